@@ -88,8 +88,8 @@ def measure(cluster: Cluster, nodes: int) -> float:
 
     cluster.start(nodes)
     join = cluster.follow(lambda status: has_joined(status, f"n{nodes}"), STEPS_AFTER)
-    leaver = "n1" if cluster.status()["coordinator"] == "n0" else "n0"
-    with subprocess.Popen([HALO, "drain", leaver, cluster.file], stdout=subprocess.DEVNULL) as command:
+    draining_node = "n1" if cluster.status()["coordinator"] == "n0" else "n0"
+    with subprocess.Popen([HALO, "drain", draining_node, cluster.file], stdout=subprocess.DEVNULL) as command:
         drain = cluster.follow(lambda _: command.poll() is not None, STEPS_AFTER)
     require(command.returncode == 0, "the node was drained")
     return max(describe("join", join, usual), describe("drain", drain, usual))

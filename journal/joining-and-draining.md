@@ -32,7 +32,7 @@ Any fault ends the epoch as it always did, and a new coordinator needs to know n
 | **Keep numbers, give none out twice, and let the last node take a leaver's place in the tree** | At most 34 links change |
 
 These were compared on paper. A message on the new tree can overtake the plan that announces it. Announcing a tree in one plan and using it in a later
-one would prevent that, at the price of another round; such a message waits instead ([membership.hpp](../src/cluster/membership.hpp)).
+one would prevent that, at the price of another round; such a message waits instead ([membership.hpp](../src/cluster/topology.hpp)).
 The balancer and the saves see the nodes by their places in the tree, so neither knows of gaps in the numbers, and saves have the same format.
 
 ## The pace
@@ -78,7 +78,7 @@ restores it unless a node fails. A run that chooses its own interval stores none
 
 ## What a change shares with the beginning of an epoch
 
-- Each node notes the cluster's members, to invite them if it becomes the coordinator, and closes its connections to those that have gone ([peers.hpp](../src/cluster/node/peers.hpp)).
+- Each node notes the cluster's members, to invite them if it becomes the coordinator, and closes its connections to those that have gone ([peers.hpp](../src/cluster/node/known_peers.hpp)).
   It keeps its connection for copies to a drained node, which is still read from. If that machine comes back, one call may fail on it.
 - Speeds are remembered and capped, and disks that take no entries are last resorts, as at a launch.
 - A new balancer counts as pressed until its first survey, which shortens the plans. No survey ends that during a resize, so it does not count then.

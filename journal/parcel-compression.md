@@ -8,7 +8,7 @@ LZ4 left about 150, and saves were a tenth of the main job. A third of those byt
 At that price a bit is worth 1.6 ns, so a few nanoseconds for each word are well spent if they spare a few bits. [Earlier trials](save-path.md) had found that
 shuffling bytes or words makes LZ4 worse. So the redundancy had to be named, and not left to a general compressor.
 
-**What was built** is in [docs/parcel-compression.md](../docs/parcel-compression.md). Ids become small numbers, each column of 32-bit words gets the best of six
+**What was built** is in [docs/parcel-compression.md](../docs/chunk-compression.md). Ids become small numbers, each column of 32-bit words gets the best of six
 predictors on a sample of 64 rows, and the width of each error gets a Huffman code. Of the schema it needs only where the ids and the padding are.
 
 ## What each part gives

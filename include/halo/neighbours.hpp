@@ -244,13 +244,14 @@ class Neighbours {
 template <class Message>
 class Received {
  public:
-  explicit Received(const std::byte* letter) : letter_(reinterpret_cast<const detail::Letter*>(letter)) {}
+  explicit Received(const std::byte* agent_message)
+      : agent_message_(reinterpret_cast<const detail::AgentMessage*>(agent_message)) {}
 
-  const Message* operator->() const { return reinterpret_cast<const Message*>(letter_ + 1); }
-  Id sender() const { return letter_->from; }
+  const Message* operator->() const { return reinterpret_cast<const Message*>(agent_message_ + 1); }
+  Id sender() const { return agent_message_->from; }
 
  private:
-  const detail::Letter* letter_;
+  const detail::AgentMessage* agent_message_;
 };
 
 /// The messages of one type sent to an agent in the last step: in order of sender's id, then as sent.
@@ -271,12 +272,13 @@ class Inbox {
     bool operator==(const Iterator& other) const { return rest.size() == other.rest.size(); }
   };
 
-  Inbox(std::span<const std::byte> letters, size_t stride) : letters_(letters), stride_(stride) {}
+  Inbox(std::span<const std::byte> agent_messages, size_t stride)
+      : agent_messages_(agent_messages), stride_(stride) {}
 
   Iterator begin() const {
-    auto rest = letters_;
-    while (!rest.empty() &&
-           reinterpret_cast<const detail::Letter*>(rest.data())->type != detail::message_index_of<Message>) {
+    auto rest = agent_messages_;
+    while (!rest.empty() && reinterpret_cast<const detail::AgentMessage*>(rest.data())->type !=
+                                detail::message_index_of<Message>) {
       rest = rest.subspan(stride_);
     }
     return {rest, stride_};
@@ -285,7 +287,7 @@ class Inbox {
   bool empty() const { return begin() == end(); }
 
  private:
-  std::span<const std::byte> letters_;
+  std::span<const std::byte> agent_messages_;
   size_t stride_;
 };
 

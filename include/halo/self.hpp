@@ -161,8 +161,8 @@ class Agent : public Random {
 
   template <class Message>
   Inbox<Message> messages() const {
-    if (batch_.has_letters[index_] == 0) return {{}, 0};
-    return {batch_.host->inbox(index_), world_.letter_bytes()};
+    if (batch_.has_agent_messages[index_] == 0) return {{}, 0};
+    return {batch_.host->inbox(index_), world_.agent_message_bytes()};
   }
 
   double concentration(Grid grid) const {

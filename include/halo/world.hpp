@@ -261,10 +261,10 @@ struct World {
   std::vector<Trigger> endings;
   std::vector<detail::LongMove> long_moves;
 
-  size_t letter_bytes() const {
+  size_t agent_message_bytes() const {
     size_t longest = 0;
     for (const detail::Schema& schema : messages) longest = std::max<size_t>(longest, schema.bytes);
-    return sizeof(detail::Letter) + (longest + 7) / 8 * 8;
+    return sizeof(detail::AgentMessage) + (longest + 7) / 8 * 8;
   }
 
   detail::Plots plots() const { return {populated, plot_side}; }

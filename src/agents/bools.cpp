@@ -30,15 +30,15 @@ void Bools::check(ByteView rows, size_t row_bytes) const {
   if (all > std::byte{1}) throw Corrupt("a bool is neither true nor false");
 }
 
-void check_letters(const World& world, ByteView letters) {
+void check_agent_messages(const World& world, ByteView agent_messages) {
   std::vector<Bools> bools;
-  for (const Schema& schema : world.messages) bools.push_back(Bools::of_record(schema, sizeof(Letter)));
-  const size_t letter_bytes = world.letter_bytes();
-  for (Reader in(letters); in.left() != 0;) {
-    const ByteView row = in.take(letter_bytes);
-    const auto type = load<Letter>(row.data()).type;
-    if (type >= bools.size()) throw Corrupt("a letter is of no known type");
-    bools[type].check(row, letter_bytes);
+  for (const Schema& schema : world.messages) bools.push_back(Bools::of_record(schema, sizeof(AgentMessage)));
+  const size_t agent_message_bytes = world.agent_message_bytes();
+  for (Reader in(agent_messages); in.left() != 0;) {
+    const ByteView row = in.take(agent_message_bytes);
+    const auto type = load<AgentMessage>(row.data()).type;
+    if (type >= bools.size()) throw Corrupt("an agent message is of no known type");
+    bools[type].check(row, agent_message_bytes);
   }
 }
 

@@ -25,7 +25,7 @@ class Bools {
   std::vector<size_t> offsets_;
 };
 
-/// Throws Corrupt unless each letter is of a known type, and its bools are sound.
-void check_letters(const World& world, ByteView letters);
+/// Throws Corrupt unless each agent message is of a known type, and its bools are sound.
+void check_agent_messages(const World& world, ByteView agent_messages);
 
 }  // namespace halo

@@ -16,8 +16,8 @@ namespace {
 
 using detail::Scalar;
 
-/// Keeps an agent, a letter and a voxel with the same bytes apart.
-enum class Thing : uint64_t { agent = 1, letter, voxel, global };
+/// Keeps an agent, an agent message and a voxel with the same bytes apart.
+enum class Thing : uint64_t { agent = 1, agent_message, voxel, global };
 
 /// XXH3 is quickest up to here, and gives the same bits at any length.
 constexpr size_t segment_bytes = 240;
@@ -126,15 +126,16 @@ Digest digest_of_agents(const Schema& schema, uint32_t kind, const AgentColumns&
   return sum;
 }
 
-Digest digest_of_letters(const World& world, ByteView letters) {
+Digest digest_of_agent_messages(const World& world, ByteView agent_messages) {
   Digest sum;
   std::vector<RecordHasher> hashers(world.messages.begin(), world.messages.end());
-  const size_t letter_bytes = world.letter_bytes();
-  for (size_t at = 0; at < letters.size(); at += letter_bytes) {
-    auto letter = load<Letter>(&letters[at]);
-    letter.place = {};  // only says again where the recipient is
-    sum += hashers[letter.type].hash_with(hash(&letter, sizeof letter, seed_of(Thing::letter, 0)),
-                                          &letters[at] + sizeof letter);
+  const size_t agent_message_bytes = world.agent_message_bytes();
+  for (size_t at = 0; at < agent_messages.size(); at += agent_message_bytes) {
+    auto agent_message = load<AgentMessage>(&agent_messages[at]);
+    agent_message.place = {};  // only says again where the recipient is
+    sum += hashers[agent_message.type].hash_with(
+        hash(&agent_message, sizeof agent_message, seed_of(Thing::agent_message, 0)),
+        &agent_messages[at] + sizeof agent_message);
   }
   return sum;
 }
@@ -158,14 +159,14 @@ Digest digest_of_voxels(const GridPart& part) {
 
 std::string Digest::hex() const { return fmt::format("{:016x}{:016x}", high, low); }
 
-[[gnu::flatten]] Digest digest_of(const World& world, const ParcelView& parcel) {
+[[gnu::flatten]] Digest digest_of(const World& world, const ChunkView& chunk) {
   Digest sum;
-  for (uint32_t kind = 0; kind < parcel.kinds.size(); ++kind) {
-    if (parcel.kinds[kind].count != 0) sum += digest_of_agents(world.kinds[kind], kind, parcel.kinds[kind]);
+  for (uint32_t kind = 0; kind < chunk.kinds.size(); ++kind) {
+    if (chunk.kinds[kind].count != 0) sum += digest_of_agents(world.kinds[kind], kind, chunk.kinds[kind]);
   }
-  if (!parcel.letters.empty()) sum += digest_of_letters(world, parcel.letters);
-  for (const GridPart& part : parcel.grids) sum += digest_of_voxels(part);
-  for (GlobalValue global : parcel.globals) {
+  if (!chunk.agent_messages.empty()) sum += digest_of_agent_messages(world, chunk.agent_messages);
+  for (const GridPart& part : chunk.grids) sum += digest_of_voxels(part);
+  for (GlobalValue global : chunk.globals) {
     global.value = one_nan(global.value);
     sum += hash(&global, sizeof global, seed_of(Thing::global, 0));
   }

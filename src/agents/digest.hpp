@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <string>
 
-#include "agents/parcel.hpp"
+#include "agents/chunk.hpp"
 
 namespace halo {
 
@@ -22,8 +22,8 @@ struct Digest {
   std::string hex() const;
 };
 
-/// Covers every field of every agent, letter, voxel and global value. Padding is ignored, and all NaNs are
-/// alike.
-Digest digest_of(const World& world, const ParcelView& parcel);
+/// Covers every field of every agent, agent message, voxel and global value. Padding is ignored, and all NaNs
+/// are alike.
+Digest digest_of(const World& world, const ChunkView& chunk);
 
 }  // namespace halo

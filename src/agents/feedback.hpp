@@ -7,8 +7,8 @@
 #include <span>
 #include <vector>
 
+#include "agents/chunk.hpp"
 #include "agents/observations.hpp"
-#include "agents/parcel.hpp"
 #include "agents/seed.hpp"
 
 namespace halo {

@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <halo/world.hpp>
 
-#include "agents/parcel.hpp"
+#include "agents/chunk.hpp"
 
 namespace halo {
 

@@ -14,7 +14,7 @@
 
 namespace halo {
 
-using detail::Letter;
+using detail::AgentMessage;
 using detail::Schema;
 using detail::Simd;
 

@@ -13,7 +13,7 @@ namespace halo {
 namespace {
 
 constexpr std::string_view name_prefix = "halo-model-";
-constexpr LoadNumber most_loads = 9999;  // a thread's name has 15 letters
+constexpr LoadNumber most_loads = 9999;  // a thread's name has 15 agent messages
 
 std::atomic<uint64_t> loads = 0, teardowns_begun = 0, teardowns_ended = 0;
 std::atomic<LoadNumber> torn_down = 0;

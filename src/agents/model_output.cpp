@@ -60,12 +60,12 @@ void finish(PrintedLine& line) {
 void add_text(uint64_t step, std::string source, std::string_view text) {
   if (open_line != nullptr && open_line->source != source) end_printed_line();
   if (open_line == nullptr) open_line = new PrintedLine{.step = step, .source = std::move(source)};
-  for (const char letter : text) {
+  for (const char agent_message : text) {
     std::string& line = open_line->text;
-    if (letter == '\n') {
+    if (agent_message == '\n') {
       finish(*open_line);
     } else if (line.size() < PrintLimit::bytes_in_a_line) {
-      line += letter;
+      line += agent_message;
     } else if (line.size() == PrintLimit::bytes_in_a_line) {
       line += " [...]";
     }

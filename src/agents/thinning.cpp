@@ -21,12 +21,12 @@ uint64_t rank_of(Id id, Id root) {
   return (hash_of(root) & ~rank_in_tree) | (hash_of(id) & rank_in_tree);
 }
 
-void AgentSample::for_each(const World& world, const ParcelView& parcel,
+void AgentSample::for_each(const World& world, const ChunkView& chunk,
                            const std::function<void(size_t, uint64_t)>& visit) const {
-  if (kind >= parcel.kinds.size() || intersection(box, parcel.box).empty()) return;
+  if (kind >= chunk.kinds.size() || intersection(box, chunk.box).empty()) return;
   const size_t record_bytes = world.kinds[kind].bytes;
   if (root_offset && *root_offset + sizeof(Id) > record_bytes) return;
-  const AgentColumns& agents = parcel.kinds[kind];
+  const AgentColumns& agents = chunk.kinds[kind];
   for (size_t index = 0; index < agents.count; ++index) {
     if (!box.contains(agents.position(index))) continue;
     const Id root = root_offset ? load<Id>(agents.records + index * record_bytes + *root_offset) : Id{};
@@ -35,10 +35,10 @@ void AgentSample::for_each(const World& world, const ParcelView& parcel,
   }
 }
 
-void VoxelSample::for_each(const ParcelView& parcel,
+void VoxelSample::for_each(const ChunkView& chunk,
                            const std::function<void(std::array<int32_t, 3>, const double&)>& visit) const {
   if (std::ranges::count(stride, 0U) != 0) return;
-  for (const GridPart& part : parcel.grids) {
+  for (const GridPart& part : chunk.grids) {
     if (part.grid != grid) continue;
     const auto [low, high] = part.range;
     const int64_t width = high[0] - low[0], depth = high[1] - low[1];
@@ -52,16 +52,16 @@ void VoxelSample::for_each(const ParcelView& parcel,
   }
 }
 
-Bytes thin(const World& world, const ParcelView& parcel, const Thinning& thinning) {
-  ParcelView kept{.box = parcel.box};
-  std::vector<AgentRows> rows(parcel.kinds.size());
+Bytes thin(const World& world, const ChunkView& chunk, const Thinning& thinning) {
+  ChunkView kept{.box = chunk.box};
+  std::vector<AgentRows> rows(chunk.kinds.size());
   for (size_t kind = 0; kind < rows.size(); ++kind) {
-    const AgentColumns& agents = parcel.kinds[kind];
+    const AgentColumns& agents = chunk.kinds[kind];
     const size_t record_bytes = world.kinds[kind].bytes;
     std::vector<bool> taken(agents.count);
     for (const AgentSample& sample : thinning.agents) {
       if (sample.kind != kind) continue;
-      sample.for_each(world, parcel, [&](size_t index, uint64_t) {
+      sample.for_each(world, chunk, [&](size_t index, uint64_t) {
         if (taken[index]) return;
         taken[index] = true;
         rows[kind].add(agents.ids[index], agents.position(index),
@@ -74,7 +74,7 @@ Bytes thin(const World& world, const ParcelView& parcel, const Thinning& thinnin
   // Each voxel becomes a part of its own, unless it continues the row of the one before.
   std::map<const double*, GridPart> voxels;
   for (const VoxelSample& sample : thinning.voxels) {
-    sample.for_each(parcel, [&](std::array<int32_t, 3> at, const double& value) {
+    sample.for_each(chunk, [&](std::array<int32_t, 3> at, const double& value) {
       voxels[&value] = {sample.grid, {at, {at[0] + 1, at[1] + 1, at[2] + 1}}, &value};
     });
   }

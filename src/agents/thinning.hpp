@@ -1,10 +1,10 @@
-// Thins a parcel to an even sample. Whether an agent or a voxel is kept depends only on that agent or voxel,
-// so the sample of a state is the same however the state is cut into parcels.
+// Thins a chunk to an even sample. Whether an agent or a voxel is kept depends only on that agent or voxel,
+// so the sample of a state is the same however the state is cut into chunks.
 #pragma once
 
 #include <optional>
 
-#include "agents/parcel.hpp"
+#include "agents/chunk.hpp"
 
 namespace halo {
 
@@ -21,8 +21,8 @@ struct AgentSample {
   uint64_t last_rank = UINT64_MAX;
   std::optional<uint32_t> root_offset;  ///< in a record, of the Id of the agent's root
 
-  /// Calls `visit` with each of these agents' index in `parcel.kinds[kind]`, and its rank.
-  void for_each(const World& world, const ParcelView& parcel,
+  /// Calls `visit` with each of these agents' index in `chunk.kinds[kind]`, and its rank.
+  void for_each(const World& world, const ChunkView& chunk,
                 const std::function<void(size_t index, uint64_t rank)>& visit) const;
 };
 
@@ -31,8 +31,8 @@ struct VoxelSample {
   uint32_t grid = 0;
   std::array<uint32_t, 3> first{}, stride{1, 1, 1};
 
-  /// Calls `visit` with each of these voxels that the parcel has, and with its value in the parcel.
-  void for_each(const ParcelView& parcel,
+  /// Calls `visit` with each of these voxels that the chunk has, and with its value in the chunk.
+  void for_each(const ChunkView& chunk,
                 const std::function<void(std::array<int32_t, 3> voxel, const double& value)>& visit) const;
 };
 
@@ -42,7 +42,7 @@ struct Thinning {
   std::vector<VoxelSample> voxels;
 };
 
-/// Packs what is in any of the samples, once, and no letters. Returns no bytes if that is nothing.
-Bytes thin(const World& world, const ParcelView& parcel, const Thinning& thinning);
+/// Packs what is in any of the samples, once, and no agent messages. Returns no bytes if that is nothing.
+Bytes thin(const World& world, const ChunkView& chunk, const Thinning& thinning);
 
 }  // namespace halo

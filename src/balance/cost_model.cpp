@@ -16,7 +16,7 @@ namespace {
 constexpr double least_contrast = 1.1, most_contrast = 1.6, contrast_for_noise = 6;
 /// No machine is taken to be this many times slower, or faster, than it usually is.
 constexpr double widest_spell = 2.6;
-/// With more noise than this, a cost beyond the counts must last, and may then grow so much in a survey.
+/// With more noise than this, a cost beyond the counts must last, and may then grow so much in a load report.
 constexpr double quiet_noise = 0.04, growth_of_excess = 1.5;
 /// A node's slowness is not judged by less of its time than this.
 constexpr double least_telling_share = 0.1;
@@ -117,8 +117,8 @@ void CostModel::fit(std::span<const LoadSummary> summaries, std::span<const doub
   }
 }
 
-// A machine that stands still for a second, or carries a move, makes all its space look costly for a survey
-// or two. To move that space would make the next nodes look so.
+// A machine that stands still for a second, or carries a move, makes all its space look costly for a load
+// report or two. To move that space would make the next nodes look so.
 Loads CostModel::Doubt::unproven(const Layout& layout, Loads differences) {
   Loads lasting = differences;
   for (Loads& remembered : lasting_) {

@@ -20,7 +20,7 @@ namespace halo {
 
 struct Costs {
   Loads loads;  ///< whose work is in seconds of one thread of slowness 1
-  /// Of each node in this survey, if any of its space could be counted.
+  /// Of each node in this load report, if any of its space could be counted.
   std::vector<std::optional<double>> slowness;
 };
 
@@ -28,20 +28,20 @@ class CostModel {
  public:
   explicit CostModel(double radius);
 
-  /// There is a summary, and a slowness from earlier surveys, for each node. In the fit of the weights,
-  /// `weight` is this survey's share against all earlier ones. The layout only speeds up searches.
+  /// There is a summary, and a slowness from earlier load reports, for each node. In the fit of the weights,
+  /// `weight` is this load report's share against all earlier ones. The layout only speeds up searches.
   Costs price(const Layout& layout, std::span<const LoadSummary> summaries,
               std::span<const double> usual_slowness, double noise, double weight);
 
  private:
-  /// Follows differences between times and counts from survey to survey.
+  /// Follows differences between times and counts from load report to load report.
   class Doubt {
    public:
-    /// The part of each difference, which is given as work, that has not lasted for three surveys.
+    /// The part of each difference, which is given as work, that has not lasted for three load reports.
     Loads unproven(const Layout& layout, Loads differences);
 
    private:
-    std::array<Loads, 2> lasting_;  ///< seen in the last survey, and in the last two
+    std::array<Loads, 2> lasting_;  ///< seen in the last load report, and in the last two
   };
 
   using Vector = std::array<double, WorkCounts::size + 1>;
@@ -61,7 +61,7 @@ class CostModel {
   std::array<Vector, WorkCounts::size + 1> products_{};  ///< with `targets_`, the normal equations of the fit
   Vector targets_{};
   double seconds_per_update_ = 0;
-  Loads timed_;  ///< the patches of the last survey whose cost was timed, with their counts as work
+  Loads timed_;  ///< the patches of the last load report whose cost was timed, with their counts as work
   Doubt excess_, shortfall_;  ///< of times, against the counts
 };
 

@@ -1,7 +1,7 @@
 // Forecasts the load from how each region's agents have grown.
 //
-// Patches are cut anew in every survey, so the growth of any one is mostly noise. That of a whole region is
-// exact. So a region's growth is measured, and its patches only say where in it that growth is.
+// Patches are cut anew in every load report, so the growth of any one is mostly noise. That of a whole region
+// is exact. So a region's growth is measured, and its patches only say where in it that growth is.
 #pragma once
 
 #include <vector>
@@ -13,7 +13,7 @@ namespace halo {
 class Growth {
  public:
   Growth() = default;
-  /// From the loads of a survey, and those of one `steps` before it.
+  /// From the loads of a load report, and those of one `steps` before it.
   Growth(const Layout& layout, const Loads& loads, const Loads& last, double steps);
 
   /// For how many steps a forecast holds. 0 unless agents are being added, and mostly in some regions.

@@ -84,7 +84,7 @@ class Judge {
       : planned_(planned), outlook_(outlook), steps_(trend.steps) {
     double byte_steps = outlook.byte_steps;
     for (const double share : shares_of_trend) {
-      const double steps = trend.lead_steps + share * trend.steps;
+      const double steps = trend.run_ahead_steps + share * trend.steps;
       Loads& loads = forecasts.emplace_back(trend.growth.forecast(steps, std::max(steps, byte_steps)));
       // No layout fits a load that overfills the whole cluster, so bytes are not followed as far as that.
       if (total(loads, &Load::bytes) > planned_fill * memory_of(outlook.nodes)) {

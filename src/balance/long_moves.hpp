@@ -14,7 +14,7 @@ namespace halo {
 /// How far a growth can be trusted, from the first step that advice can change.
 struct Trend {
   const Growth& growth;
-  double lead_steps = 0, steps = 0;
+  double run_ahead_steps = 0, steps = 0;
 };
 
 /// A move that loses less time for each step that it serves than `rival` does, its price included.

@@ -13,12 +13,12 @@ namespace {
 constexpr double memory_steps = 400;
 /// A machine is sized for a slowness this many standard deviations over its mean.
 constexpr double margin_deviations = 0.7;
-/// The mean is never farther from the last survey than so many times the machine's noise, so a steady machine
-/// that changes for good is soon believed. One with too much work holds up all, and one with too little only
-/// idles.
+/// The mean is never farther from the last load report than so many times the machine's noise, so a steady
+/// machine that changes for good is soon believed. One with too much work holds up all, and one with too
+/// little only idles.
 constexpr double lag_when_slower = 5, lag_when_faster = 12;
 /// Until spells have been seen whole, they are taken to be this long. The more they exceed the change from
-/// one survey to the next, the longer they are, up to a limit.
+/// one load report to the next, the longer they are, up to a limit.
 constexpr double guessed_spell_steps = 12, steps_for_depth = 6, longest_spell_steps = 200;
 /// A difference is put down to chance within so many of its standard errors, roughly estimated.
 constexpr double errors_by_chance = 4;
@@ -53,14 +53,14 @@ MachineSpeeds::MachineSpeeds(std::span<const Capacity> nodes) {
   for (const Capacity& node : nodes) machines_.push_back({.mean = 1 / node.speed});
 }
 
-MachineSpeeds::MachineSpeeds(Record record)
-    : machines_(std::move(record.machines)),
-      seconds_(record.seconds),
-      steps_(record.steps),
-      inherited_seconds_(record.seconds),
-      noise_(record.noise),
-      surveys_(record.surveys),
-      spread_(record.spread) {}
+MachineSpeeds::MachineSpeeds(Measurements measurements)
+    : machines_(std::move(measurements.machines)),
+      seconds_(measurements.seconds),
+      steps_(measurements.steps),
+      inherited_seconds_(measurements.seconds),
+      noise_(measurements.noise),
+      load_reports_(measurements.load_reports),
+      spread_(measurements.spread) {}
 
 // Steps count by their length, so the quick first steps of a growing tissue are soon forgotten.
 double MachineSpeeds::weight_of(const Period& period) const {
@@ -82,7 +82,7 @@ void MachineSpeeds::note(std::span<const std::optional<double>> slowness, const 
     Machine& machine = machines_[node];
     if (!slowness[node]) continue;
     const double now = *slowness[node];
-    // In the first survey, all differences between the machines may be noise.
+    // In the first load report, all differences between the machines may be noise.
     changes.push_back(std::abs(std::log(now / std::exchange(machine.last, now).value_or(machine.mean))));
     machine.noise = std::lerp(machine.noise, changes.back(), 0.1);
     const double noise = std::max({machine.noise, noise_, spread_});
@@ -96,7 +96,7 @@ void MachineSpeeds::note(std::span<const std::optional<double>> slowness, const 
   }
   if (changes.empty()) return;
   spread_ = median(std::move(spreads));
-  noise_ = std::lerp(noise_, median(std::move(changes)), std::max(0.1, 1 / ++surveys_));
+  noise_ = std::lerp(noise_, median(std::move(changes)), std::max(0.1, 1 / ++load_reports_));
 }
 
 std::vector<double> MachineSpeeds::usual_slowness() const {

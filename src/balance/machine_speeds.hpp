@@ -21,21 +21,21 @@ class MachineSpeeds {
     double noise = 0;
   };
   /// What one epoch leaves to the next, whose machines may be others.
-  struct Record {
+  struct Measurements {
     std::vector<Machine> machines;
-    double seconds = 0, steps = 0, noise = 0, surveys = 0, spread = 0;
+    double seconds = 0, steps = 0, noise = 0, load_reports = 0, spread = 0;
   };
 
   explicit MachineSpeeds(std::span<const Capacity> nodes);
-  explicit MachineSpeeds(Record record);
-  Record record() const { return {machines_, seconds_, steps_, noise_, surveys_, spread_}; }
+  explicit MachineSpeeds(Measurements measurements);
+  Measurements measurements() const { return {machines_, seconds_, steps_, noise_, load_reports_, spread_}; }
 
-  /// What a survey covers.
+  /// What a load report covers.
   struct Period {
     double steps = 0, step_seconds = 0;
     double trust = 1;  ///< less if something disturbed it
   };
-  /// The share that a survey would get in what is remembered.
+  /// The share that a load report would get in what is remembered.
   double weight_of(const Period& period) const;
   void note(std::span<const std::optional<double>> slowness, const Period& period);
 
@@ -43,7 +43,7 @@ class MachineSpeeds {
   std::vector<double> usual_slowness() const;
   /// Likewise, with room for each machine's bad spells. A few that stand out as fast are not relied on.
   std::vector<double> reliable_speeds() const;
-  /// The share by which the usual machine's time changes from one survey to the next.
+  /// The share by which the usual machine's time changes from one load report to the next.
   double noise() const { return noise_; }
 
  private:
@@ -54,7 +54,7 @@ class MachineSpeeds {
   double seconds_ = 0, steps_ = 0;  ///< that are remembered
   double inherited_seconds_ =
       0;  ///< of those, from earlier epochs. Only time wears them off, and not quick steps
-  double noise_ = 0, surveys_ = 0;
+  double noise_ = 0, load_reports_ = 0;
   double spread_ = 0;  ///< the usual machine's standard deviation, over its mean
 };
 

@@ -13,7 +13,7 @@ constexpr double share_for_moves = 0.5;
 /// To relieve one node, a tree of cuts has the busiest carry up to so many times what must go.
 constexpr double carried_per_byte_shed = 8;
 constexpr double copies_in_transit = 2;
-/// A glide is looked at in so many places at most.
+/// An incremental rebalancing is looked at in so many places at most.
 constexpr uint64_t most_samples = 16;
 
 bool fits(std::span<const Capacity> nodes, const Layout& from, const Layout& to, uint64_t steps,

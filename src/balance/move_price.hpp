@@ -44,11 +44,11 @@ class MovePrice {
     const double before = std::reduce(last_seconds_.begin(), last_seconds_.end()) / echo_steps;
     seconds_in_move_ += seconds;
     if (step + 1 < end_step()) return;
-    const auto gliding = static_cast<double>(timed_->steps), after = before / timed_->speed_up;
-    const double usual = gliding * (before + after) / 2 + echo_steps * after;
+    const auto moving_steps = static_cast<double>(timed_->steps), after = before / timed_->speed_up;
+    const double usual = moving_steps * (before + after) / 2 + echo_steps * after;
     const double expected = seconds_per_byte_ * timed_->bytes;
     // A move that is small beside the steps' own noise, or beside its gain, says little.
-    const double error = 0.1 * usual + 0.5 * (gliding + echo_steps) * std::abs(before - after);
+    const double error = 0.1 * usual + 0.5 * (moving_steps + echo_steps) * std::abs(before - after);
     const double trust = 0.8 * expected / (expected + error + least_telling_seconds);
     if (expected > 0)
       seconds_per_byte_ *= std::pow(std::clamp((seconds_in_move_ - usual) / expected, 0.125, 4.0), trust);

@@ -99,7 +99,7 @@ std::optional<Proposal> assess(const Layout& planned, const Move& move, const Ou
   proposal.fill = fullest(outlook.nodes, next, outlook.later);
   proposal.step_seconds = step_seconds(outlook.nodes, planned, outlook.later);
   proposal.for_memory = fill > crowded_fill && proposal.fill < fill - least_relief;
-  // A glide's steps take about twice as long as the others.
+  // An incremental rebalancing's steps take about twice as long as the others.
   const double brisk_steps =
       std::min(std::ceil(proposal.bytes * outlook.seconds_per_byte / (proposal.step_seconds + 1e-9)),
                static_cast<double>(outlook.window.steps) / 2);

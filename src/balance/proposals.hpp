@@ -27,7 +27,7 @@ struct Outlook {
   MoveWindow window;
   Loads later;  ///< with the work well into a new layout's life, and the bytes of the window's end
   double radius = 0, seconds_per_byte = 0;
-  double byte_steps = 0;  ///< from the survey to the forecast of those bytes
+  double byte_steps = 0;  ///< from the load report to the forecast of those bytes
 };
 
 struct Proposal {

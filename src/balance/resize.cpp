@@ -80,14 +80,14 @@ bool Resize::is_stuck() const {
 }
 
 std::optional<Move> Resize::seat(const Layout& planned, const Loads& loads) const {
-  std::vector<NodeIndex> newcomers, leavers;
+  std::vector<NodeIndex> newcomers, draining_nodes;
   for (NodeIndex node = 0; const Box& region : planned.regions()) {
     if (region.empty() && !leaving_[node]) newcomers.push_back(node);
-    if (!region.empty() && leaving_[node]) leavers.push_back(node);
+    if (!region.empty() && leaving_[node]) draining_nodes.push_back(node);
     ++node;
   }
   if (newcomers.empty()) return std::nullopt;
-  return Move{with_slivers(planned, loads, newcomers, leavers)};
+  return Move{with_slivers(planned, loads, newcomers, draining_nodes)};
 }
 
 Layout Resize::target(const Layout& planned, const Outlook& outlook) const {
@@ -104,15 +104,15 @@ Layout Resize::target(const Layout& planned, const Outlook& outlook) const {
 
 std::optional<Move> Resize::leg(const Layout& planned, const Layout& target, const Outlook& outlook) {
   // A box that gets too thin to cut changes the shape, and then there is no way between the two.
-  const bool glides = same_shape(planned, target);
+  const bool is_incremental = same_shape(planned, target);
   const auto longest = static_cast<double>(std::min(outlook.window.steps, most_steps_in_a_leg));
-  // The pace is set once. Each survey has a slightly different target, which would otherwise be chased for
-  // ever.
+  // The pace is set once. Each load report has a slightly different target, which would otherwise be chased
+  // for ever.
   if (!steps_left_) steps_left_ = steps_for(planned, target, outlook);
   const double steps = *steps_left_;
   const double most_fill = std::max(1.0, fullest(outlook.nodes, planned, outlook.window.first));
-  double share = glides ? std::min(longest / steps, 1.0) : 1;
-  for (int halvings = 0; halvings <= (glides ? most_halvings : 0); ++halvings, share /= 2) {
+  double share = is_incremental ? std::min(longest / steps, 1.0) : 1;
+  for (int halvings = 0; halvings <= (is_incremental ? most_halvings : 0); ++halvings, share /= 2) {
     Move move{share == 1 ? target : between(planned, target, share)};
     const auto wanted_steps = static_cast<uint64_t>(std::ceil(std::min(steps, longest)));
     const auto fitting = steps_to_fit(outlook.nodes, planned, move.layout, wanted_steps, outlook.window);
@@ -122,7 +122,7 @@ std::optional<Move> Resize::leg(const Layout& planned, const Layout& target, con
     shortened_legs_ += halvings > 0 ? 1 : 0;
     steps_left_ = std::max(1.0, (1 - share) * steps);
     if (share < 1) return move;
-    const std::optional<Layout> last = without_leavers(move.layout);
+    const std::optional<Layout> last = without_draining_nodes(move.layout);
     done_ = last.has_value();
     shortened_legs_ += done_ ? 0 : 1;
     if (last && !same_shape(move.layout, *last)) move.then = last;
@@ -132,7 +132,7 @@ std::optional<Move> Resize::leg(const Layout& planned, const Layout& target, con
 }
 
 /// Nothing if only they have space.
-std::optional<Layout> Resize::without_leavers(const Layout& layout) const {
+std::optional<Layout> Resize::without_draining_nodes(const Layout& layout) const {
   const Pruner pruner(layout.tree, leaving_);
   if (!pruner.leaves_any()) return std::nullopt;
   Layout pruned{BoxTree(layout.tree[BoxTree::root].box), layout.nodes};

@@ -2,8 +2,9 @@
 //
 //   1. Each node that stays and has no region gets a sliver, in one step: of a leaving node's region, so
 //      that only one cut need move, or else of a busy one.
-//   2. The cuts glide towards even shares, in which a leaving node has only a sliver. They go in *legs* of a
-//      few steps, each planned from a fresh survey, and so slowly that no step takes much longer.
+//   2. The cuts move incrementally towards even shares, in which a leaving node has only a sliver. They go in
+//   *legs* of a
+//      few steps, each planned from a fresh load report, and so slowly that no step takes much longer.
 //   3. The slivers of the leaving nodes go to their neighbours, in one step.
 // No I/O, and no judgement of whether it pays: the balancer takes over when this is done.
 #pragma once
@@ -25,7 +26,7 @@ class Resize {
   /// The next move after `planned`. Nothing if none would fit in the nodes' memory now.
   std::optional<Move> next(const Layout& planned, const Outlook& outlook);
   /// Whether the first leg has been given out.
-  bool glides() const { return steps_left_.has_value(); }
+  bool is_incremental() const { return steps_left_.has_value(); }
   /// Whether the last move has been given out.
   bool is_done() const { return done_; }
   /// Whether a node has space that it seems unable to give up.
@@ -35,11 +36,11 @@ class Resize {
   std::optional<Move> seat(const Layout& planned, const Loads& loads) const;
   Layout target(const Layout& planned, const Outlook& outlook) const;
   std::optional<Move> leg(const Layout& planned, const Layout& target, const Outlook& outlook);
-  std::optional<Layout> without_leavers(const Layout& layout) const;
+  std::optional<Layout> without_draining_nodes(const Layout& layout) const;
 
   std::vector<bool> leaving_;
   bool seated_ = false, done_ = false;
-  std::optional<double> steps_left_;  ///< of gliding
+  std::optional<double> steps_left_;  ///< of incremental rebalancing
   uint32_t shortened_legs_ = 0, refusals_ = 0;
 };
 

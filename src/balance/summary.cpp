@@ -8,7 +8,7 @@ namespace halo {
 namespace {
 
 constexpr size_t bins = 16;
-constexpr size_t patches_in_a_survey = 32768, fewest_patches = 16;
+constexpr size_t patches_in_a_load_report = 32768, fewest_patches = 16;
 constexpr double tolerated_error = 0.002;  // of the node's load
 constexpr double largest_share = 0.2;      // flat profiles can hide a chequered load, so big patches are cut
 
@@ -160,7 +160,7 @@ LoadSummary summarise(std::span<const BlockLoad> blocks, size_t nodes) {
   std::vector<Draft> drafts;
   if (!whole.box.empty()) drafts.push_back(draft_of(whole.box, all, whole));
   const size_t most_patches =
-      std::clamp(patches_in_a_survey / nodes, fewest_patches, LoadSummary::most_cuts + 1);
+      std::clamp(patches_in_a_load_report / nodes, fewest_patches, LoadSummary::most_cuts + 1);
   while (!drafts.empty() && drafts.size() < most_patches) {
     Draft& worst = *std::ranges::max_element(drafts, {}, &Draft::error);
     if (worst.error < tolerated_error) break;

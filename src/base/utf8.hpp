@@ -1,4 +1,4 @@
-// A message or a record cannot be read back if one of its texts is not UTF-8.
+// A message or metadata cannot be read back if one of its texts is not UTF-8.
 #pragma once
 
 #include <string>

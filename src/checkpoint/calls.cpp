@@ -5,7 +5,7 @@
 namespace halo {
 namespace {
 
-using vault_wire::Reply;
+using checkpoint_wire::Reply;
 
 constexpr int ticks_of_patience = 8;
 constexpr int ticks_with_no_other_hope = 4 * ticks_of_patience;
@@ -14,7 +14,7 @@ constexpr size_t most_senders_of_damage = 8;
 
 }  // namespace
 
-Calls::Calls(Loop& loop, Network& network, VaultSettings settings, Server server)
+Calls::Calls(Loop& loop, Network& network, CheckpointSettings settings, Server server)
     : loop_(loop), network_(network), settings_(std::move(settings)), server_(std::move(server)) {
   network_.listen(Lane::bulk, {.received = lifetime_.guard([this](const Address& from, Bytes bytes) {
                                  receive(from, std::move(bytes));
@@ -26,24 +26,24 @@ Calls::Calls(Loop& loop, Network& network, VaultSettings settings, Server server
                                })});
 }
 
-void Calls::call(const Holder& holder, vault_wire::Request request, Bytes payload, Answer answer,
+void Calls::call(const Replica& replica, checkpoint_wire::Request request, Bytes payload, Answer answer,
                  bool last_resort, std::shared_ptr<const bool> no_other_hope) {
   request.set_serial(++serials_);
-  request.set_holder(holder.name);
-  vault_wire::Envelope envelope;
+  request.set_replica(replica.name);
+  checkpoint_wire::Envelope envelope;
   *envelope.mutable_request() = std::move(request);
   Bytes bytes = encode(envelope, std::move(payload));
-  const Address& address = holder.name == settings_.name ? network_.address() : holder.address;
-  pending_.emplace(vault_wire::checksum_in(bytes),
+  const Address& address = replica.name == settings_.name ? network_.address() : replica.address;
+  pending_.emplace(checkpoint_wire::checksum_in(bytes),
                    Pending{address, std::move(answer), last_resort, std::move(no_other_hope)});
   network_.send(address, Lane::bulk, std::move(bytes));
   schedule_tick();
 }
 
 void Calls::receive(const Address& from, Bytes bytes) {
-  vault_wire::Message message;
+  checkpoint_wire::Message message;
   try {
-    message = vault_wire::decode(std::move(bytes));
+    message = checkpoint_wire::decode(std::move(bytes));
   } catch (const Corrupt& error) {
     spdlog::warn("ignoring a message from {}: {}", from, error.what());
     ++damage_.count;
@@ -78,19 +78,19 @@ void Calls::show_progress() {
 
 void Calls::send_reply(const Address& to, uint64_t request, Reply reply, Bytes payload) {
   reply.set_request(request);
-  vault_wire::Envelope envelope;
+  checkpoint_wire::Envelope envelope;
   *envelope.mutable_reply() = std::move(reply);
   network_.send(to, Lane::bulk, encode(envelope, std::move(payload)));
 }
 
-void Calls::serve(const Address& from, vault_wire::Message message) {
+void Calls::serve(const Address& from, checkpoint_wire::Message message) {
   serving_[message.checksum] = {from, loop_.now()};
   Answer answer = lifetime_.guard([this, from, key = message.checksum](Reply reply, Bytes payload) {
     serving_.erase(key);
     send_reply(from, key, std::move(reply), std::move(payload));
   });
-  vault_wire::Request& request = *message.envelope.mutable_request();
-  if (request.holder() != settings_.name) {
+  checkpoint_wire::Request& request = *message.envelope.mutable_request();
+  if (request.replica() != settings_.name) {
     return answer(reply_of(Reply::SILENT, "has left its address to another node"), {});
   }
   server_(from, std::move(request), std::move(message.payload), std::move(answer));

@@ -1,11 +1,11 @@
-// Requests and replies between vaults, and what all of a vault's jobs have in common.
+// Requests and replies between stores, and what all of a checkpoint store's jobs have in common.
 #pragma once
 
 #include <functional>
 #include <map>
 #include <memory>
 
-#include "checkpoint/vault.hpp"
+#include "checkpoint/checkpoint_store.hpp"
 #include "checkpoint/wire.hpp"
 #include "platform/task_joiner.hpp"
 
@@ -13,19 +13,20 @@ namespace halo {
 
 class Calls {
  public:
-  using Answer = std::function<void(vault_wire::Reply reply, Bytes payload)>;
-  using Server = std::function<void(const Address& from, vault_wire::Request, Bytes payload, Answer answer)>;
+  using Answer = std::function<void(checkpoint_wire::Reply reply, Bytes payload)>;
+  using Server =
+      std::function<void(const Address& from, checkpoint_wire::Request, Bytes payload, Answer answer)>;
 
   /// `server` gets the requests that are meant for this node, and must answer each once.
-  Calls(Loop& loop, Network& network, VaultSettings settings, Server server);
+  Calls(Loop& loop, Network& network, CheckpointSettings settings, Server server);
 
-  /// Always answers: with SILENT if the connection breaks, or the holder answers nothing for too long.
-  /// A holder that is slow but shows progress is waited for several times as long, or, if it is the caller's
+  /// Always answers: with SILENT if the connection breaks, or the replica answers nothing for too long.
+  /// A replica that is slow but shows progress is waited for several times as long, or, if it is the caller's
   /// `last_resort`, for as long as it says that it is working on this request. A client also waits for as
-  /// long as the holder's bytes keep coming, since its own link may be what is slow.
+  /// long as the replica's bytes keep coming, since its own link may be what is slow.
   /// While `no_other_hope` is set it counts as that, and its silence is borne for about as long as it takes
   /// to tell a slow disk from one that hangs.
-  void call(const Holder& holder, vault_wire::Request request, Bytes payload, Answer answer,
+  void call(const Replica& replica, checkpoint_wire::Request request, Bytes payload, Answer answer,
             bool last_resort = false, std::shared_ptr<const bool> no_other_hope = nullptr);
 
   /// `broken` hears of each connection that fails.
@@ -40,8 +41,8 @@ class Calls {
 
   Loop& loop() const { return loop_; }
   TaskJoiner& background() { return background_; }
-  const VaultSettings& settings() const { return settings_; }
-  Holder self() const { return {.name = settings_.name, .address = network_.address()}; }
+  const CheckpointSettings& settings() const { return settings_; }
+  Replica self() const { return {.name = settings_.name, .address = network_.address()}; }
 
  private:
   /// Time is counted in ticks, so that a pause of this process is not held against a peer.
@@ -61,15 +62,15 @@ class Calls {
   };
 
   void receive(const Address& from, Bytes bytes);
-  void serve(const Address& from, vault_wire::Message message);
-  void send_reply(const Address& to, uint64_t request, vault_wire::Reply reply, Bytes payload);
+  void serve(const Address& from, checkpoint_wire::Message message);
+  void send_reply(const Address& to, uint64_t request, checkpoint_wire::Reply reply, Bytes payload);
   void give_up_if(const std::function<bool(Pending&)>& hopeless, const std::string& reason);
   void schedule_tick();
   bool tick(Pending& call) const;
 
   Loop& loop_;
   Network& network_;
-  VaultSettings settings_;
+  CheckpointSettings settings_;
   Server server_;
   std::function<void(const Address&)> broken_;
   TaskJoiner background_{std::bind_front(&Loop::background, &loop_)};
@@ -85,9 +86,9 @@ class Calls {
 
 /// A job tells its owner things only through `tell`, so the owner may drop it in any callback.
 template <class Interface>
-class VaultJobOf : public Interface {
+class StoreOperationOf : public Interface {
  protected:
-  explicit VaultJobOf(Calls& calls) : calls_(calls) {}
+  explicit StoreOperationOf(Calls& calls) : calls_(calls) {}
 
   template <class Callback, class... Arguments>
   void tell(Callback callback, Arguments... arguments) {
@@ -100,7 +101,7 @@ class VaultJobOf : public Interface {
   Calls& calls_;
   Lifetime lifetime_;
 };
-using VaultJob = VaultJobOf<Vault::Job>;
+using StoreOperation = StoreOperationOf<CheckpointStore::Operation>;
 
 /// Runs `work` on the background thread, then `done` on the loop with its result, or with nothing if it
 /// threw Corrupt. `work` must own all that it uses, which is about `bytes`.

@@ -1,4 +1,4 @@
-// Looks at every copy of some pieces, each on its own.
+// Looks at every copy of some shards, each on its own.
 #pragma once
 
 #include <list>
@@ -7,15 +7,15 @@
 
 namespace halo {
 
-class Check : public VaultJob {
+class Check : public StoreOperation {
  public:
   /// The order wants the digest of everything.
-  Check(Calls& calls, Fetch::Order order, Vault::Done<CheckResult> done);
+  Check(Calls& calls, Fetch::Order order, CheckpointStore::Done<CheckResult> done);
 
  private:
   struct Look {
-    const Piece* piece = nullptr;
-    size_t next_holder = 0;
+    const Shard* shard = nullptr;
+    size_t next_replica = 0;
     std::optional<Fetch::Result> sound;  ///< what a sound copy gave
     std::unique_ptr<Fetch> fetch;
   };
@@ -23,15 +23,15 @@ class Check : public VaultJob {
 
   void pump();
   void look_at_next_copy(Looks::iterator look);
-  void read(Look& look, std::vector<std::string> holders, Vault::Done<Fetch::Result> done);
+  void read(Look& look, std::vector<std::string> replicas, CheckpointStore::Done<Fetch::Result> done);
   void end(Looks::iterator look);
 
   Fetch::Order order_;
-  Vault::Done<CheckResult> done_;
+  CheckpointStore::Done<CheckResult> done_;
   CheckResult result_;
-  size_t next_piece_ = 0;
+  size_t next_shard_ = 0;
   Looks looks_;
-  std::set<std::string> silent_;  ///< holders that are not asked again
+  std::set<std::string> silent_;  ///< replicas that are not asked again
 };
 
 }  // namespace halo

@@ -9,13 +9,13 @@
 namespace halo {
 namespace {
 
-using vault_wire::Reply;
+using checkpoint_wire::Reply;
 
-constexpr size_t most_open_pieces = 16;
-/// Reading draws on several holders at once.
+constexpr size_t most_open_shards = 16;
+/// Reading draws on several replicas at once.
 constexpr size_t windows = 6;
 constexpr size_t most_batch_entries = 1024;
-/// A connection may have broken only because its peer restarted, so a holder gets a second chance.
+/// A connection may have broken only because its peer restarted, so a replica gets a second chance.
 constexpr int most_strikes = 2;
 constexpr Duration pause_for_return = std::chrono::milliseconds(500);
 
@@ -23,14 +23,14 @@ constexpr Duration pause_for_return = std::chrono::milliseconds(500);
 uint64_t weight_of(const IndexEntry& entry) { return entry.plain_bytes + sizeof entry; }
 
 /// From 0 for the node itself, by way of its machine and its rack, to 3. `self` may be null.
-int distance(const Holder* self, const Holder& other) {
+int distance(const Replica* self, const Replica& other) {
   if (self == nullptr) return 3;
   if (other.name == self->name) return 0;
   if (!self->machine.empty() && other.machine == self->machine) return 1;
   return !self->rack.empty() && other.rack == self->rack ? 2 : 3;
 }
 
-/// A clipped parcel travels uncompressed, so a large part of one has more bytes than all of it as it is
+/// A clipped chunk travels uncompressed, so a large part of one has more bytes than all of it as it is
 /// stored.
 bool is_shorter_whole(const IndexEntry& entry, const Box& part) {
   return entry.stored_bytes < volume(part) / volume(entry.box) * entry.plain_bytes;
@@ -56,9 +56,9 @@ Opened open_reply(const Reply& reply, Bytes payload, Fetch::Want want, const Mod
     Bytes& item = opened.items[index];
     item = to_plain(std::move(item), reply.items(index).plain_bytes());
     if (want != Fetch::Want::digest || !model || item.empty()) continue;
-    const ParcelView parcel = unpack(model->world, item);
-    opened.agents += parcel.agents();
-    opened.digest += digest_of(model->world, parcel);
+    const ChunkView chunk = unpack(model->world, item);
+    opened.agents += chunk.agents();
+    opened.digest += digest_of(model->world, chunk);
     item = {};
   }
   return opened;
@@ -66,28 +66,28 @@ Opened open_reply(const Reply& reply, Bytes payload, Fetch::Want want, const Mod
 
 }  // namespace
 
-Fetch::Fetch(Calls& calls, Order order, Vault::Done<Result> done)
-    : VaultJobOf(calls),
+Fetch::Fetch(Calls& calls, Order order, CheckpointStore::Done<Result> done)
+    : StoreOperationOf(calls),
       order_(std::move(order)),
       done_(std::move(done)),
-      self_(find_holder(*order_.holders, calls.settings().name)) {
+      self_(find_replica(*order_.replicas, calls.settings().name)) {
   pump();
 }
 
-/// How many times more pieces and entries than usual may be under way. Thinned entries take little room, so
-/// all holders can work at once, on about as much each as in a restore from a few.
+/// How many times more shards and entries than usual may be under way. Thinned entries take little room, so
+/// all replicas can work at once, on about as much each as in a restore from a few.
 uint64_t Fetch::breadth() const {
   if (!order_.thinning) return 1;
-  const uint64_t most = std::min(order_.pieces.size(), order_.holders->size()) / windows + 1;
-  return std::clamp<uint64_t>(answered_bytes_ / (arrived_bytes_ + calls_.settings().chunk_bytes), 1, most);
+  const uint64_t most = std::min(order_.shards.size(), order_.replicas->size()) / windows + 1;
+  return std::clamp<uint64_t>(answered_bytes_ / (arrived_bytes_ + calls_.settings().slice_bytes), 1, most);
 }
 
 void Fetch::pump() {
-  // A holder may be copying several pieces, each from one other.
+  // A replica may be copying several shards, each from one other.
   const uint64_t open_windows = order_.want == Want::stored ? 1 : breadth() * windows;
   const uint64_t window_bytes =
-      open_windows * calls_.settings().window_chunks * calls_.settings().chunk_bytes;
-  for (open_pieces(); done_ && held_bytes_ < window_bytes; open_pieces()) {
+      open_windows * calls_.settings().window_slices * calls_.settings().slice_bytes;
+  for (open_shards(); done_ && held_bytes_ < window_bytes; open_shards()) {
     const auto ready = std::ranges::find_if(open_, [](const auto& open) { return open->indexed; });
     if (ready == open_.end()) break;
     if (std::optional<Batch> batch = next_batch(*ready)) {
@@ -100,10 +100,10 @@ void Fetch::pump() {
   if (done_ && open_.empty() && held_bytes_ == 0) tell(std::exchange(done_, nullptr), result_);
 }
 
-void Fetch::open_pieces() {
-  while (done_ && open_.size() < breadth() * most_open_pieces && next_piece_ < order_.pieces.size()) {
-    const Piece& piece = order_.pieces[next_piece_++];
-    if (wanted(piece.box)) ask({.from = open_.emplace_back(std::make_shared<Open>(Open{&piece}))});
+void Fetch::open_shards() {
+  while (done_ && open_.size() < breadth() * most_open_shards && next_shard_ < order_.shards.size()) {
+    const Shard& shard = order_.shards[next_shard_++];
+    if (wanted(shard.box)) ask({.from = open_.emplace_back(std::make_shared<Open>(Open{&shard}))});
   }
 }
 
@@ -113,7 +113,7 @@ std::optional<Fetch::Batch> Fetch::next_batch(const std::shared_ptr<Open>& open)
   for (; open->next < open->entries.size(); open->next_offset += open->entries[open->next++].stored_bytes) {
     const IndexEntry& entry = open->entries[open->next];
     const bool full =
-        bytes + weight_of(entry) > calls_.settings().chunk_bytes || batch.count == most_batch_entries;
+        bytes + weight_of(entry) > calls_.settings().slice_bytes || batch.count == most_batch_entries;
     if (batch.count != 0 && (full || !wanted(entry.box))) break;
     if (!wanted(entry.box)) continue;
     if (batch.count++ == 0) {
@@ -134,16 +134,16 @@ Box Fetch::wanted_part(const Box& box) const {
 
 void Fetch::ask(Batch batch) {
   if (!done_) return;
-  const Holder* holder = choose_holder(batch);
-  if (holder == nullptr) {
-    if (awaits_holder(batch)) return;
+  const Replica* replica = choose_replica(batch);
+  if (replica == nullptr) {
+    if (awaits_replica(batch)) return;
     if (batch.count > 1 || batch.unfit.size() < 2 || std::exchange(batch.is_spliced, true))
       return fail(batch);
     return gather_versions(batch, {batch.unfit.begin(), batch.unfit.end()}, {});
   }
-  Standing& standing = standing_[holder->name];
+  Standing& standing = standing_[replica->name];
   ++standing.unanswered;
-  auto answer = [this, batch, &standing, name = holder->name, strikes = standing.strikes](
+  auto answer = [this, batch, &standing, name = replica->name, strikes = standing.strikes](
                     Reply reply, Bytes payload) mutable {
     --standing.unanswered;
     switch (reply.status()) {
@@ -160,27 +160,27 @@ void Fetch::ask(Batch batch) {
         return ask(std::move(batch));
     }
   };
-  calls_.call(*holder, request_for(batch, *holder), {}, lifetime_.guard(std::move(answer)),
+  calls_.call(*replica, request_for(batch, *replica), {}, lifetime_.guard(std::move(answer)),
               /*last_resort=*/standing.strikes == most_strikes - 1);
 }
 
-const Holder* Fetch::choose_holder(const Batch& batch) {
-  const Holder* best = nullptr;
+const Replica* Fetch::choose_replica(const Batch& batch) {
+  const Replica* best = nullptr;
   std::tuple<int, int, size_t> best_cost{most_strikes, 0, 0};
-  for (const std::string& name : batch.from->piece->holders) {
-    const Holder* holder = find_holder(*order_.holders, name);
-    if (holder == nullptr || batch.unfit.contains(name)) continue;
+  for (const std::string& name : batch.from->shard->replicas) {
+    const Replica* replica = find_replica(*order_.replicas, name);
+    if (replica == nullptr || batch.unfit.contains(name)) continue;
     const Standing& standing = standing_[name];
-    const std::tuple cost{standing.strikes, distance(self_, *holder), standing.unanswered};
-    if (cost < best_cost) std::tie(best, best_cost) = std::pair(holder, cost);
+    const std::tuple cost{standing.strikes, distance(self_, *replica), standing.unanswered};
+    if (cost < best_cost) std::tie(best, best_cost) = std::pair(replica, cost);
   }
   return best;
 }
 
-/// If a silent holder still has time to return, gives it another chance in a moment.
-bool Fetch::awaits_holder(const Batch& batch) {
+/// If a silent replica still has time to return, gives it another chance in a moment.
+bool Fetch::awaits_replica(const Batch& batch) {
   std::vector<Standing*> awaited;
-  for (const std::string& name : batch.from->piece->holders) {
+  for (const std::string& name : batch.from->shard->replicas) {
     if (standing_.contains(name) && !batch.unfit.contains(name)) awaited.push_back(&standing_[name]);
   }
   if (awaited.empty()) return false;
@@ -193,55 +193,55 @@ bool Fetch::awaits_holder(const Batch& batch) {
   return true;
 }
 
-vault_wire::Request Fetch::request_for(const Batch& batch, const Holder& holder) const {
-  const Piece& piece = *batch.from->piece;
-  vault_wire::Request request;
-  request.set_piece(piece.name);
+checkpoint_wire::Request Fetch::request_for(const Batch& batch, const Replica& replica) const {
+  const Shard& shard = *batch.from->shard;
+  checkpoint_wire::Request request;
+  request.set_shard(shard.name);
   if (batch.count == 0) {
-    request.mutable_read_index()->set_bytes(piece.bytes);
-    request.mutable_read_index()->set_seal(piece.seal);
+    request.mutable_read_index()->set_bytes(shard.bytes);
+    request.mutable_read_index()->set_index_checksum(shard.index_checksum);
     return request;
   }
-  vault_wire::Read& read = *request.mutable_read();
+  checkpoint_wire::Read& read = *request.mutable_read();
   read.set_offset(batch.offset);
   if (order_.want == Want::digest)
-    read.set_want(order_.model ? vault_wire::Read::DIGEST : vault_wire::Read::NOTHING);
-  if (order_.thinning) *read.mutable_thinning() = vault_wire::to_wire(order_.thinning());
-  const bool may_clip = order_.region && holder.name != calls_.settings().name;
+    read.set_want(order_.model ? checkpoint_wire::Read::DIGEST : checkpoint_wire::Read::NOTHING);
+  if (order_.thinning) *read.mutable_thinning() = checkpoint_wire::to_wire(order_.thinning());
+  const bool may_clip = order_.region && replica.name != calls_.settings().name;
   for (const IndexEntry& entry : batch.entries()) {
-    vault_wire::Read::Entry& asked = *read.add_entries();
+    checkpoint_wire::Read::Entry& asked = *read.add_entries();
     asked.set_stored_bytes(entry.stored_bytes);
     asked.set_plain_bytes(entry.plain_bytes);
     asked.set_checksum(entry.checksum);
     const Box part = may_clip ? wanted_part(entry.box) : entry.box;
     if (part != entry.box && !is_shorter_whole(entry, part))
-      *asked.mutable_clip() = vault_wire::to_wire(part);
+      *asked.mutable_clip() = checkpoint_wire::to_wire(part);
   }
   return request;
 }
 
-void Fetch::take_index(Batch batch, const std::string& holder, ByteView tail) {
+void Fetch::take_index(Batch batch, const std::string& replica, ByteView tail) {
   Open& open = *batch.from;
   try {
-    PieceIndex index = PieceIndex::parse(tail);
-    if (index.seal() != open.piece->seal) throw Corrupt("the index is another piece's");
+    ShardIndex index = ShardIndex::parse(tail);
+    if (index.index_checksum() != open.shard->index_checksum) throw Corrupt("the index is another shard's");
     open.entries = std::move(index.entries);
   } catch (const Corrupt&) {
-    return retry_elsewhere(std::move(batch), holder, CopyFault::Kind::damaged);
+    return retry_elsewhere(std::move(batch), replica, CopyFault::Kind::damaged);
   }
   open.indexed = true;
   pump();
 }
 
-void Fetch::take_entries(Batch batch, const std::string& holder, Reply reply, Bytes payload) {
-  (holder == calls_.settings().name ? result_.own_bytes : result_.fetched_bytes) += payload.size();
+void Fetch::take_entries(Batch batch, const std::string& replica, Reply reply, Bytes payload) {
+  (replica == calls_.settings().name ? result_.own_bytes : result_.fetched_bytes) += payload.size();
   uint64_t bytes = 0;
   for (const IndexEntry& entry : batch.entries()) bytes += weight_of(entry);
   auto work = [reply = std::move(reply), payload = std::move(payload), want = order_.want,
                model = order_.model]() mutable { return open_reply(reply, std::move(payload), want, model); };
-  auto done = [this, batch = std::move(batch), holder](std::optional<Opened> opened) {
+  auto done = [this, batch = std::move(batch), replica](std::optional<Opened> opened) {
     if (!opened || opened->items.size() != batch.count) {
-      return retry_elsewhere(batch, holder, CopyFault::Kind::damaged);
+      return retry_elsewhere(batch, replica, CopyFault::Kind::damaged);
     }
     result_.agents += opened->agents;
     result_.digest += opened->digest;
@@ -266,10 +266,10 @@ void Fetch::release(const IndexEntry& entry) {
   pump();
 }
 
-void Fetch::retry_elsewhere(Batch batch, const std::string& holder, CopyFault::Kind kind) {
-  note({batch.from->piece->name, holder, kind});
+void Fetch::retry_elsewhere(Batch batch, const std::string& replica, CopyFault::Kind kind) {
+  note({batch.from->shard->name, replica, kind});
   if (kind == CopyFault::Kind::missing || batch.count <= 1) {
-    batch.unfit.insert(holder);
+    batch.unfit.insert(replica);
     return ask(std::move(batch));
   }
   // Each copy may be damaged in a different entry.
@@ -282,41 +282,41 @@ void Fetch::retry_elsewhere(Batch batch, const std::string& holder, CopyFault::K
   }
 }
 
-/// Asks each of the holders for what it has in the place of the batch's one entry, or of the index.
-void Fetch::gather_versions(Batch batch, std::vector<std::string> holders, std::vector<Bytes> versions) {
+/// Asks each of the replicas for what it has in the place of the batch's one entry, or of the index.
+void Fetch::gather_versions(Batch batch, std::vector<std::string> replicas, std::vector<Bytes> versions) {
   if (!done_) return;
-  if (holders.empty()) return splice(std::move(batch), std::move(versions));
-  const Piece& piece = *batch.from->piece;
+  if (replicas.empty()) return splice(std::move(batch), std::move(versions));
+  const Shard& shard = *batch.from->shard;
   const auto bytes =
-      static_cast<uint32_t>(batch.count == 0 ? bytes_around_index(piece) : batch.entries()[0].stored_bytes);
-  vault_wire::Request request;
-  request.set_piece(piece.name);
-  vault_wire::Read& read = *request.mutable_read();
-  read.set_want(vault_wire::Read::UNCHECKED);
-  read.set_offset(batch.count == 0 ? piece.bytes - bytes : batch.offset);
-  vault_wire::Read::Entry& asked = *read.add_entries();
+      static_cast<uint32_t>(batch.count == 0 ? bytes_around_index(shard) : batch.entries()[0].stored_bytes);
+  checkpoint_wire::Request request;
+  request.set_shard(shard.name);
+  checkpoint_wire::Read& read = *request.mutable_read();
+  read.set_want(checkpoint_wire::Read::UNCHECKED);
+  read.set_offset(batch.count == 0 ? shard.bytes - bytes : batch.offset);
+  checkpoint_wire::Read::Entry& asked = *read.add_entries();
   asked.set_stored_bytes(bytes);
   asked.set_plain_bytes(batch.count == 0 ? bytes : batch.entries()[0].plain_bytes);
-  const Holder& holder = *find_holder(*order_.holders, holders.back());
-  auto answer = [this, batch = std::move(batch), holders = std::move(holders),
+  const Replica& replica = *find_replica(*order_.replicas, replicas.back());
+  auto answer = [this, batch = std::move(batch), replicas = std::move(replicas),
                  versions = std::move(versions)](const Reply& reply, Bytes payload) mutable {
     if (reply.status() == Reply::DONE) versions.push_back(std::move(payload));
     if (reply.status() == Reply::SILENT || reply.status() == Reply::REFUSED)
-      batch.unfit.erase(holders.back());
-    holders.pop_back();
-    gather_versions(std::move(batch), std::move(holders), std::move(versions));
+      batch.unfit.erase(replicas.back());
+    replicas.pop_back();
+    gather_versions(std::move(batch), std::move(replicas), std::move(versions));
   };
-  calls_.call(holder, std::move(request), {}, lifetime_.guard(std::move(answer)));
+  calls_.call(replica, std::move(request), {}, lifetime_.guard(std::move(answer)));
 }
 
 void Fetch::splice(Batch batch, std::vector<Bytes> versions) {
   if (versions.size() < 2) return fail(batch);
   const std::optional<IndexEntry> entry = batch.count == 0 ? std::nullopt : std::optional(batch.entries()[0]);
   const size_t bytes = versions.front().size();
-  auto work = [piece = *batch.from->piece, entry, offset = batch.offset, versions = std::move(versions)] {
+  auto work = [shard = *batch.from->shard, entry, offset = batch.offset, versions = std::move(versions)] {
     if (entry) {
       if (std::optional<Bytes> stored = splice_entry(*entry, offset, versions)) return std::move(*stored);
-    } else if (const std::optional<PieceIndex> index = splice_index(piece, versions)) {
+    } else if (const std::optional<ShardIndex> index = splice_index(shard, versions)) {
       return index->serialise();
     }
     throw Corrupt("the copies are damaged in the same place");
@@ -324,41 +324,41 @@ void Fetch::splice(Batch batch, std::vector<Bytes> versions) {
   auto done = [this, entry, batch = std::move(batch)](std::optional<Bytes> sound) {
     if (!done_) return;
     if (!sound) return fail(batch);
-    const std::string& holder = *batch.unfit.begin();
-    if (!entry) return take_index(batch, holder, *sound);
+    const std::string& replica = *batch.unfit.begin();
+    if (!entry) return take_index(batch, replica, *sound);
     Reply reply;
     Reply::Item& item = *reply.add_items();
     item.set_stored_bytes(entry->stored_bytes);
     item.set_plain_bytes(entry->plain_bytes);
-    take_entries(batch, holder, std::move(reply), std::move(*sound));
+    take_entries(batch, replica, std::move(reply), std::move(*sound));
   };
   in_background(calls_, bytes, std::move(work), lifetime_.guard(std::move(done)));
 }
 
 void Fetch::note(const CopyFault& fault) {
   const auto same_copy = [&](const CopyFault& known) {
-    return known.piece == fault.piece && known.holder == fault.holder;
+    return known.shard == fault.shard && known.replica == fault.replica;
   };
   if (std::ranges::none_of(result_.faults, same_copy)) result_.faults.push_back(fault);
 }
 
 void Fetch::fail(const Batch& batch) {
   if (relocate_) {
-    const size_t known = batch.from->piece->holders.size();
-    relocate_(order_.pieces, order_.holders);
+    const size_t known = batch.from->shard->replicas.size();
+    relocate_(order_.shards, order_.replicas);
     awaiting_since_.reset();
-    if (batch.from->piece->holders.size() > known) return ask(batch);
+    if (batch.from->shard->replicas.size() > known) return ask(batch);
   }
-  const Piece& piece = *batch.from->piece;
+  const Shard& shard = *batch.from->shard;
   result_.lost = true;
-  for (const std::string& name : piece.holders) {
+  for (const std::string& name : shard.replicas) {
     if (batch.unfit.contains(name)) continue;
-    note({piece.name, name, CopyFault::Kind::silent});
+    note({shard.name, name, CopyFault::Kind::silent});
     result_.lost = false;
   }
   result_.failure = fmt::format(
-      "no {} of {}", result_.lost ? "sound copy is left" : "holder answers that may have a sound copy",
-      piece.name);
+      "no {} of {}", result_.lost ? "sound copy is left" : "replica answers that may have a sound copy",
+      shard.name);
   tell(std::exchange(done_, nullptr), result_);
 }
 

@@ -3,27 +3,27 @@
 namespace halo {
 namespace {
 
-using vault_wire::Reply;
+using checkpoint_wire::Reply;
 
 constexpr Duration renewal_period = std::chrono::seconds(2);
 /// A machine that has just died must not hold the reader up.
 constexpr size_t enough_nodes = 3;
 
-void refuse(const Address&, const vault_wire::Request&, const Bytes&, const Calls::Answer& answer) {
-  answer(vault_wire::reply_of(Reply::REFUSED, "does not take such requests"), {});
+void refuse(const Address&, const checkpoint_wire::Request&, const Bytes&, const Calls::Answer& answer) {
+  answer(checkpoint_wire::reply_of(Reply::REFUSED, "does not take such requests"), {});
 }
 
 }  // namespace
 
-Hold::Hold(Loop& loop, Network& network, HoldersPtr nodes, const SaveId& save, std::function<void()> placed)
+Hold::Hold(Loop& loop, Network& network, ReplicasPtr nodes, const SaveId& save, std::function<void()> placed)
     : calls_(loop, network, {}, refuse), nodes_(std::move(nodes)), placed_(std::move(placed)) {
-  request_.set_piece(piece_name(save, 0, 0));
+  request_.set_shard(shard_name(save, 0, 0));
   request_.mutable_hold();
-  for (const Holder& node : *nodes_) tell(node);
+  for (const Replica& node : *nodes_) tell(node);
   if (nodes_->empty()) loop.after({}, lifetime_.guard(std::exchange(placed_, nullptr)));
 }
 
-void Hold::tell(const Holder& node) {
+void Hold::tell(const Replica& node) {
   calls_.call(node, request_, {}, lifetime_.guard([this, &node](const Reply& reply, const Bytes&) {
     calls_.loop().after(renewal_period, lifetime_.guard([this, &node] { tell(node); }));
     tried_.insert(node.name);

@@ -17,14 +17,14 @@ class Hold {
   /// `network` must be for nothing else, and ends the hold when it is destroyed. A connection on which the
   /// save is read would not do: it breaks when its reader takes nothing in for a while. `placed` is called
   /// once several nodes have the hold, or all have been tried.
-  Hold(Loop& loop, Network& network, HoldersPtr nodes, const SaveId& save, std::function<void()> placed);
+  Hold(Loop& loop, Network& network, ReplicasPtr nodes, const SaveId& save, std::function<void()> placed);
 
  private:
-  void tell(const Holder& node);
+  void tell(const Replica& node);
 
   Calls calls_;
-  HoldersPtr nodes_;
-  vault_wire::Request request_;
+  ReplicasPtr nodes_;
+  checkpoint_wire::Request request_;
   std::function<void()> placed_;
   std::set<std::string> tried_, holding_;
   Lifetime lifetime_;

@@ -10,7 +10,7 @@
 #include <memory>
 
 #include "base/checksum.hpp"
-#include "checkpoint/piece_format.hpp"
+#include "checkpoint/shard_format.hpp"
 #include "checkpoint/wire.hpp"
 
 namespace halo {
@@ -19,23 +19,23 @@ namespace {
 constexpr size_t max_manifest_bytes = size_t{64} << 20;
 constexpr int zstd_level = 9;
 
-vault_wire::Piece to_wire(const Piece& piece) {
-  vault_wire::Piece wire;
-  wire.set_name(piece.name);
-  wire.set_bytes(piece.bytes);
-  wire.set_seal(piece.seal);
-  *wire.mutable_box() = vault_wire::to_wire(piece.box);
-  wire.mutable_holders()->Add(piece.holders.begin(), piece.holders.end());
+checkpoint_wire::Shard to_wire(const Shard& shard) {
+  checkpoint_wire::Shard wire;
+  wire.set_name(shard.name);
+  wire.set_bytes(shard.bytes);
+  wire.set_index_checksum(shard.index_checksum);
+  *wire.mutable_box() = checkpoint_wire::to_wire(shard.box);
+  wire.mutable_replicas()->Add(shard.replicas.begin(), shard.replicas.end());
   return wire;
 }
 
-Piece piece_in(const vault_wire::Piece& wire) {
-  if (!id_in_name(wire.name())) throw Corrupt("a piece has an impossible name");
+Shard shard_in(const checkpoint_wire::Shard& wire) {
+  if (!id_in_name(wire.name())) throw Corrupt("a shard has an impossible name");
   return {wire.name(),
           wire.bytes(),
-          wire.seal(),
+          wire.index_checksum(),
           from_wire(wire.box()),
-          {wire.holders().begin(), wire.holders().end()}};
+          {wire.replicas().begin(), wire.replicas().end()}};
 }
 
 /// Takes a hexadecimal or decimal number, and the character that must follow it, off the front.
@@ -51,25 +51,25 @@ bool take_number(std::string_view& text, int base, char next, uint64_t& number) 
 
 uint64_t Manifest::bytes() const {
   uint64_t sum = 0;
-  for (const Piece& piece : pieces) sum += piece.bytes;
+  for (const Shard& shard : shards) sum += shard.bytes;
   return sum;
 }
 
 void Manifest::merge(const Manifest& part) {
   agents += part.agents;
   digest += part.digest;
-  pieces.insert(pieces.end(), part.pieces.begin(), part.pieces.end());
+  shards.insert(shards.end(), part.shards.begin(), part.shards.end());
 }
 
 Bytes Manifest::serialise() const {
-  vault_wire::Manifest wire;
+  checkpoint_wire::Manifest wire;
   wire.set_version(checkpoint_version);
   wire.set_run(id.run);
   wire.set_step(id.step);
   wire.set_epoch(id.epoch);
   wire.set_agents(agents);
-  *wire.mutable_digest() = vault_wire::to_wire(digest);
-  for (const Piece& piece : pieces) *wire.add_pieces() = to_wire(piece);
+  *wire.mutable_digest() = checkpoint_wire::to_wire(digest);
+  for (const Shard& shard : shards) *wire.add_shards() = to_wire(shard);
   const std::string plain = wire.SerializeAsString();
 
   Bytes out(ZSTD_compressBound(plain.size()));
@@ -87,7 +87,7 @@ Manifest Manifest::parse(ByteView bytes) {
   const auto size = ZSTD_getFrameContentSize(frame.data(), frame.size());
   if (size > max_manifest_bytes) throw Corrupt("a manifest has an impossible length");
   Bytes plain(size);
-  vault_wire::Manifest wire;
+  checkpoint_wire::Manifest wire;
   // Making a context takes longer than a small manifest does, and a run may keep thousands.
   thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
                                                                                   &ZSTD_freeDCtx);
@@ -98,23 +98,23 @@ Manifest Manifest::parse(ByteView bytes) {
   check_version(wire.version(), checkpoint_version);
 
   Manifest manifest{{wire.run(), wire.step(), wire.epoch()}, wire.agents(), from_wire(wire.digest())};
-  for (const vault_wire::Piece& piece : wire.pieces()) manifest.pieces.push_back(piece_in(piece));
+  for (const checkpoint_wire::Shard& shard : wire.shards()) manifest.shards.push_back(shard_in(shard));
   return manifest;
 }
 
-Bytes serialise(const Piece& piece) { return bytes_of(to_wire(piece).SerializeAsString()); }
+Bytes serialise(const Shard& shard) { return bytes_of(to_wire(shard).SerializeAsString()); }
 
-Piece parse_piece(ByteView bytes) {
-  vault_wire::Piece wire;
+Shard parse_shard(ByteView bytes) {
+  checkpoint_wire::Shard wire;
   if (!wire.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-    throw Corrupt("the description of a piece cannot be read");
+    throw Corrupt("the description of a shard cannot be read");
   }
-  return piece_in(wire);
+  return shard_in(wire);
 }
 
-std::string run_folder(uint64_t run) { return fmt::format("{}/{:016x}", vault_folder, run); }
+std::string run_folder(uint64_t run) { return fmt::format("{}/{:016x}", checkpoint_store_folder, run); }
 
-std::string piece_name(const SaveId& id, uint32_t part, uint32_t index) {
+std::string shard_name(const SaveId& id, uint32_t part, uint32_t index) {
   return fmt::format("{}/{}-{}-{}-{}.piece", run_folder(id.run), id.step, id.epoch, part, index);
 }
 
@@ -131,8 +131,8 @@ std::string blob_name(const SaveId& id, ByteView content) {
 bool is_blob(std::string_view name) { return name.ends_with(".blob"); }
 
 std::optional<SaveId> id_in_name(std::string_view name) {
-  if (!name.starts_with(std::string(vault_folder) + '/') || name.size() > 200) return std::nullopt;
-  name.remove_prefix(vault_folder.size() + 1);
+  if (!name.starts_with(std::string(checkpoint_store_folder) + '/') || name.size() > 200) return std::nullopt;
+  name.remove_prefix(checkpoint_store_folder.size() + 1);
   SaveId id;
   if (!take_number(name, 16, '/', id.run) || !take_number(name, 10, '-', id.step) ||
       !take_number(name, 10, '-', id.epoch)) {

@@ -1,4 +1,4 @@
-// What must be known to find a saved step again: its pieces, and who holds a copy of each.
+// What must be known to find a saved step again: its shards, and who holds a copy of each.
 #pragma once
 
 #include <compare>
@@ -23,15 +23,15 @@ struct SaveId {
   friend auto operator<=>(const SaveId&, const SaveId&) = default;
 };
 
-/// The unit of copying: one file, which is the same on all its holders. It holds parcels, or one blob.
-struct Piece {
-  std::string name;                  ///< the file's path in a holder's data folder
-  uint64_t bytes = 0;                ///< of the file
-  uint32_t seal = 0;                 ///< a checksum of the file's index, which has those of all else
-  Box box;                           ///< holds all of its parcels
-  std::vector<std::string> holders;  ///< names of the nodes that have synced a copy
+/// The unit of copying: one file, which is the same on all its replicas. It holds chunks, or one blob.
+struct Shard {
+  std::string name;                   ///< the file's path in a replica's data folder
+  uint64_t bytes = 0;                 ///< of the file
+  uint32_t index_checksum = 0;        ///< a checksum of the file's index, which has those of all else
+  Box box;                            ///< holds all of its chunks
+  std::vector<std::string> replicas;  ///< names of the nodes that have synced a copy
 
-  friend bool operator==(const Piece&, const Piece&) = default;
+  friend bool operator==(const Shard&, const Shard&) = default;
 };
 
 /// A saved step, or one node's part of it. Its size follows the number of nodes.
@@ -39,9 +39,9 @@ struct Manifest {
   SaveId id;
   uint64_t agents = 0;
   Digest digest;
-  std::vector<Piece> pieces;
+  std::vector<Shard> shards;
 
-  /// Of one copy of every piece.
+  /// Of one copy of every shard.
   uint64_t bytes() const;
 
   /// Adds another node's part of the same save.
@@ -54,21 +54,21 @@ struct Manifest {
   friend bool operator==(const Manifest&, const Manifest&) = default;
 };
 
-Bytes serialise(const Piece& piece);
+Bytes serialise(const Shard& shard);
 /// Throws Corrupt.
-Piece parse_piece(ByteView bytes);
+Shard parse_shard(ByteView bytes);
 
-/// The folder, inside a node's data folder, that has all pieces.
-inline constexpr std::string_view vault_folder = "vault";
+/// The folder, inside a node's data folder, that has all shards.
+inline constexpr std::string_view checkpoint_store_folder = "vault";
 
 std::string run_folder(uint64_t run);
-std::string piece_name(const SaveId& id, uint32_t part, uint32_t index);
+std::string shard_name(const SaveId& id, uint32_t part, uint32_t index);
 std::string sha256_hex(ByteView content);
 /// Has the SHA-256 of `content`.
 std::string blob_name(const SaveId& id, ByteView content);
 bool is_blob(std::string_view name);
 
-/// The id that a piece or blob was named with. Nothing for any other text, so a name that passes is a
+/// The id that a shard or blob was named with. Nothing for any other text, so a name that passes is a
 /// safe path.
 std::optional<SaveId> id_in_name(std::string_view name);
 

@@ -15,7 +15,7 @@
 namespace halo {
 
 /// A node, as a place for copies.
-struct Holder {
+struct Replica {
   std::string name;  ///< stays with the node's data folder for life; manifests have only this
   Address address;
   std::string machine;
@@ -27,28 +27,28 @@ struct Holder {
 };
 
 /// The nodes that can be reached at present. Every node should get them in the same order.
-using Holders = std::vector<Holder>;
-using HoldersPtr = std::shared_ptr<const Holders>;
+using Replicas = std::vector<Replica>;
+using ReplicasPtr = std::shared_ptr<const Replicas>;
 
-const Holder* find_holder(const Holders& holders, const std::string& name);
+const Replica* find_replica(const Replicas& replicas, const std::string& name);
 
-/// The same holders, of which exactly those at these places in the list are last resorts.
-HoldersPtr with_last_resorts(HoldersPtr holders, const std::vector<uint32_t>& places);
-std::vector<uint32_t> last_resorts_in(const Holders& holders);
+/// The same replicas, of which exactly those at these places in the list are last resorts.
+ReplicasPtr with_last_resorts(ReplicasPtr replicas, const std::vector<uint32_t>& places);
+std::vector<uint32_t> last_resorts_in(const Replicas& replicas);
 
-/// Two holders each, by their places in a list of Holders.
-using HolderPairs = std::vector<std::pair<uint32_t, uint32_t>>;
-/// The holders that share any of these pieces.
-HolderPairs pairs_in(const std::vector<Piece>& pieces, const Holders& holders);
+/// Two replicas each, by their places in a list of Replicas.
+using ReplicaPairs = std::vector<std::pair<uint32_t, uint32_t>>;
+/// The replicas that share any of these shards.
+ReplicaPairs pairs_in(const std::vector<Shard>& shards, const Replicas& replicas);
 
-/// How many copies there must be of each piece.
+/// How many copies there must be of each shard.
 struct Redundancy {
   uint32_t copies = 2;
   /// Lets copies share a machine, though never a node, when too few machines can take one.
   bool share_machines = false;
   /// Those of another save, if any. Second copies avoid these pairs of machines where they can, and leave
-  /// enough pairs for the next save to do the same. Then no two machines take a piece of both with them.
-  std::shared_ptr<const HolderPairs> used_pairs;
+  /// enough pairs for the next save to do the same. Then no two machines take a shard of both with them.
+  std::shared_ptr<const ReplicaPairs> used_pairs;
 };
 
 /// What `usual` comes to for an import, which nothing can recompute: it must outlive any two of the
@@ -56,13 +56,13 @@ struct Redundancy {
 /// journal/copies-of-imports.md.
 Redundancy irreplaceable(Redundancy usual, uint32_t machines);
 
-/// The least that any of some pieces has, counting only holders that are listed and not leaving.
-/// With no pieces both are the largest number.
+/// The least that any of some shards has, counting only replicas that are listed and not leaving.
+/// With no shards both are the largest number.
 struct CopyCount {
   uint32_t copies = 0;
   uint32_t machines = 0;
   uint32_t most_places = UINT32_MAX;
-  /// The best that the worst piece is on: a disk is better than shared storage, and that than memory.
+  /// The best that the worst shard is on: a disk is better than shared storage, and that than memory.
   Medium medium = Medium::disk;
 
   /// The machines that users are told of: all that keep their copies on shared storage count as one.
@@ -73,7 +73,7 @@ struct CopyCount {
 };
 CopyCount least_of(const CopyCount& one, const CopyCount& other);
 
-/// Counts the copies of one piece.
+/// Counts the copies of one shard.
 class CopyCounter {
  public:
   /// `machine` must outlive the counter.
@@ -86,11 +86,11 @@ class CopyCounter {
   bool has_disk_ = false, has_shared_ = false;
 };
 
-CopyCount count_copies(const std::vector<Piece>& pieces, const Holders& holders);
+CopyCount count_copies(const std::vector<Shard>& shards, const Replicas& replicas);
 
-/// The best place for one more copy of `piece`, or null if none would add to its safety.
-/// Pieces with the same holders and consecutive `turn`s go to different places.
-const Holder* place_copy(const Piece& piece, const Holders& holders, const Redundancy& wanted, uint32_t turn,
-                         const std::vector<std::string>& refused = {});
+/// The best place for one more copy of `shard`, or null if none would add to its safety.
+/// Shards with the same replicas and consecutive `turn`s go to different places.
+const Replica* place_copy(const Shard& shard, const Replicas& replicas, const Redundancy& wanted,
+                          uint32_t turn, const std::vector<std::string>& refused = {});
 
 }  // namespace halo

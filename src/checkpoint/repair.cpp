@@ -5,31 +5,31 @@
 namespace halo {
 namespace {
 
-using vault_wire::Reply;
+using checkpoint_wire::Reply;
 
-/// Each copy under way takes memory on its new holder, and they may all have the same one.
-size_t most_under_way(const Holders& holders) { return std::clamp<size_t>(holders.size(), 4, 64); }
+/// Each copy under way takes memory on its new replica, and they may all have the same one.
+size_t most_under_way(const Replicas& replicas) { return std::clamp<size_t>(replicas.size(), 4, 64); }
 
-void describe(const Holder& holder, vault_wire::Copy::Source& source) {
-  source.set_name(holder.name);
-  source.set_address(holder.address);
-  source.set_machine(holder.machine);
-  source.set_rack(holder.rack);
+void describe(const Replica& replica, checkpoint_wire::Copy::Source& source) {
+  source.set_name(replica.name);
+  source.set_address(replica.address);
+  source.set_machine(replica.machine);
+  source.set_rack(replica.rack);
 }
 
 }  // namespace
 
-Repair::Repair(Calls& calls, std::vector<Piece> pieces, HoldersPtr holders, Redundancy redundancy,
-               std::vector<std::string> shunned, double bytes_per_second, Vault::Done<RepairResult> done,
-               Sources sources)
-    : VaultJobOf(calls),
-      holders_(std::move(holders)),
+Repair::Repair(Calls& calls, std::vector<Shard> shards, ReplicasPtr replicas, Redundancy redundancy,
+               std::vector<std::string> shunned, double bytes_per_second,
+               CheckpointStore::Done<RepairResult> done, Sources sources)
+    : StoreOperationOf(calls),
+      replicas_(std::move(replicas)),
       redundancy_(redundancy),
       shunned_(std::move(shunned)),
       bytes_per_second_(bytes_per_second),
       sources_(sources),
       done_(std::move(done)),
-      result_{.pieces = std::move(pieces)} {
+      result_{.shards = std::move(shards)} {
   pump();
 }
 
@@ -39,28 +39,28 @@ void Repair::hurry() {
 }
 
 void Repair::pump() {
-  const size_t most = hurried_ || bytes_per_second_ == 0 ? most_under_way(*holders_) : 1;
-  while (under_way_ < most && next_piece_ < result_.pieces.size()) {
+  const size_t most = hurried_ || bytes_per_second_ == 0 ? most_under_way(*replicas_) : 1;
+  while (under_way_ < most && next_shard_ < result_.shards.size()) {
     ++under_way_;
-    Work work{.piece = next_piece_++, .refused = shunned_};
-    if (sources_ == Sources::damaged) work.damaged.swap(result_.pieces[work.piece].holders);
+    Work work{.shard = next_shard_++, .refused = shunned_};
+    if (sources_ == Sources::damaged) work.damaged.swap(result_.shards[work.shard].replicas);
     advance(std::move(work));
   }
   if (under_way_ == 0) tell(std::move(done_), std::move(result_));
 }
 
 void Repair::advance(Work work) {
-  const Piece& piece = result_.pieces[work.piece];
-  Holders present;
-  for (const std::string& name : piece.holders) {
-    if (const Holder* holder = find_holder(*holders_, name)) present.push_back(*holder);
+  const Shard& shard = result_.shards[work.shard];
+  Replicas present;
+  for (const std::string& name : shard.replicas) {
+    if (const Replica* replica = find_replica(*replicas_, name)) present.push_back(*replica);
   }
-  if (count_copies({piece}, present).meets(redundancy_)) return end(work, true);
+  if (count_copies({shard}, present).meets(redundancy_)) return end(work, true);
   if (present.empty() && work.damaged.empty()) {
-    work.reason = "none of its holders is there";
+    work.reason = "none of its replicas is there";
     return end(work, false);
   }
-  const Holder* target = place_copy(piece, *holders_, redundancy_, turn_++, work.refused);
+  const Replica* target = place_copy(shard, *replicas_, redundancy_, turn_++, work.refused);
   if (target != nullptr) return ask(work, *target, false);
   if (work.refused.empty() || work.last_round) return end(work, false);
   work.last_round = true;
@@ -68,26 +68,26 @@ void Repair::advance(Work work) {
   advance(std::move(work));
 }
 
-void Repair::ask(const Work& work, const Holder& target, bool again) {
-  const Piece& piece = result_.pieces[work.piece];
-  vault_wire::Request request;
-  request.set_piece(piece.name);
-  vault_wire::Copy& copy = *request.mutable_copy();
-  copy.set_bytes(piece.bytes);
-  copy.set_seal(piece.seal);
+void Repair::ask(const Work& work, const Replica& target, bool again) {
+  const Shard& shard = result_.shards[work.shard];
+  checkpoint_wire::Request request;
+  request.set_shard(shard.name);
+  checkpoint_wire::Copy& copy = *request.mutable_copy();
+  copy.set_bytes(shard.bytes);
+  copy.set_index_checksum(shard.index_checksum);
   copy.set_again(again);
   copy.set_hurry(hurried_);
   copy.set_bytes_per_second(bytes_per_second_);
   describe(target, *copy.mutable_target());
-  for (const std::string& name : work.damaged.empty() ? piece.holders : work.damaged) {
-    if (const Holder* holder = find_holder(*holders_, name)) describe(*holder, *copy.add_sources());
+  for (const std::string& name : work.damaged.empty() ? shard.replicas : work.damaged) {
+    if (const Replica* replica = find_replica(*replicas_, name)) describe(*replica, *copy.add_sources());
   }
   calls_.call(
       target, request, {},
       lifetime_.guard([this, work = work, &target](const Reply& reply, const Bytes&) mutable {
         if (reply.status() == Reply::BUSY) return ask(work, target, true);
         if (reply.status() == Reply::DONE) {
-          result_.pieces[work.piece].holders.push_back(target.name);
+          result_.shards[work.shard].replicas.push_back(target.name);
         } else if (reply.status() == Reply::MISSING) {  // the sources failed, as they would for any target
           work.reason = reply.reason();
           end(work, false);
@@ -104,15 +104,15 @@ void Repair::ask(const Work& work, const Holder& target, bool again) {
 
 void Repair::end(const Work& work, bool met) {
   --under_way_;
-  Piece& piece = result_.pieces[work.piece];
+  Shard& shard = result_.shards[work.shard];
   if (met) {
-    std::erase_if(piece.holders, [&](const std::string& name) {
-      const Holder* holder = find_holder(*holders_, name);
-      return holder == nullptr || holder->leaving;
+    std::erase_if(shard.replicas, [&](const std::string& name) {
+      const Replica* replica = find_replica(*replicas_, name);
+      return replica == nullptr || replica->leaving;
     });
   } else if (result_.failure.empty()) {
     result_.failure =
-        fmt::format("cannot keep {} on {} {}: {}", piece.name, redundancy_.copies,
+        fmt::format("cannot keep {} on {} {}: {}", shard.name, redundancy_.copies,
                     redundancy_.share_machines ? "nodes" : "machines",
                     work.reason.empty() ? "too few are there with room on their disks" : work.reason);
   }

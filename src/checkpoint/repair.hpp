@@ -1,4 +1,4 @@
-// Gives pieces more copies. The leader only chooses and asks; each new holder fetches for itself,
+// Gives shards more copies. The leader only chooses and asks; each new replica fetches for itself,
 // with server/copier.hpp.
 #pragma once
 
@@ -6,23 +6,23 @@
 
 namespace halo {
 
-class Repair : public VaultJob {
+class Repair : public StoreOperation {
  public:
   /// Damaged copies are read, but do not count.
   enum class Sources : uint8_t { sound, damaged };
 
-  /// Holders that are `shunned` are asked only when no other is left. Unless hurried, pieces go one after
+  /// Replicas that are `shunned` are asked only when no other is left. Unless hurried, shards go one after
   /// another at `bytes_per_second`, so that no step meets the bursts of several. If that is 0, many go at the
   /// gentle pace.
-  Repair(Calls& calls, std::vector<Piece> pieces, HoldersPtr holders, Redundancy redundancy,
-         std::vector<std::string> shunned, double bytes_per_second, Vault::Done<RepairResult> done,
+  Repair(Calls& calls, std::vector<Shard> shards, ReplicasPtr replicas, Redundancy redundancy,
+         std::vector<std::string> shunned, double bytes_per_second, CheckpointStore::Done<RepairResult> done,
          Sources sources = Sources::sound);
   void hurry() override;
 
  private:
   struct Work {
-    size_t piece = 0;
-    std::vector<std::string> damaged;  ///< holders
+    size_t shard = 0;
+    std::vector<std::string> damaged;  ///< replicas
     std::vector<std::string> refused;
     bool last_round = false;  ///< those who refused have been given a second chance
     std::string reason;
@@ -30,17 +30,17 @@ class Repair : public VaultJob {
 
   void pump();
   void advance(Work work);
-  void ask(const Work& work, const Holder& target, bool again);
+  void ask(const Work& work, const Replica& target, bool again);
   void end(const Work& work, bool met);
 
-  HoldersPtr holders_;
+  ReplicasPtr replicas_;
   Redundancy redundancy_;
   std::vector<std::string> shunned_;
   double bytes_per_second_;
   Sources sources_;
-  Vault::Done<RepairResult> done_;
+  CheckpointStore::Done<RepairResult> done_;
   RepairResult result_;
-  size_t next_piece_ = 0, under_way_ = 0;
+  size_t next_shard_ = 0, under_way_ = 0;
   uint32_t turn_ = 0;
   bool hurried_ = false;
 };

@@ -21,39 +21,40 @@ Box coarse(Box box) {
 
 }  // namespace
 
-Save::Save(Calls& calls, OwnDisk& own_disk, SaveOrder order, bool is_whole, Vault::Done<SaveResult> done)
-    : VaultJobOf(calls),
+Save::Save(Calls& calls, OwnDisk& own_disk, SaveOrder order, bool is_whole,
+           CheckpointStore::Done<SaveResult> done)
+    : StoreOperationOf(calls),
       own_disk_(own_disk),
       order_(std::move(order)),
       done_(std::move(done)),
       part_{.id = order_.id} {
   if (!is_whole) return;
   order_.memory_bytes = UINT64_MAX;
-  std::vector<Bytes> parcels = std::move(order_.parcels);
-  if (std::ranges::any_of(parcels, [](const Bytes& parcel) { return parcel.size() > max_blob_bytes; })) {
-    end(fmt::format("cannot store more than {} MiB in one parcel or blob", max_blob_bytes >> 20));
+  std::vector<Bytes> chunks = std::move(order_.chunks);
+  if (std::ranges::any_of(chunks, [](const Bytes& chunk) { return chunk.size() > max_blob_bytes; })) {
+    end(fmt::format("cannot store more than {} MiB in one chunk or blob", max_blob_bytes >> 20));
   } else if (order_.model) {
-    prepare(std::move(parcels));
+    prepare(std::move(chunks));
   } else {
-    prepare_blob(std::move(parcels.at(0)));
+    prepare_blob(std::move(chunks.at(0)));
   }
 }
 
-void Save::prepare(std::vector<Bytes> parcels) {
+void Save::prepare(std::vector<Bytes> chunks) {
   size_t bytes = 0;
-  for (const Bytes& parcel : parcels) bytes += parcel.size();
-  auto work = [parcels = std::move(parcels), model = order_.model]() mutable {
-    std::vector<CompressedParcel> compressed;
-    for (Bytes& parcel : parcels) {
-      compressed.push_back(compress_parcel(model->world, unpack(model->world, parcel)));
-      parcel = {};
+  for (const Bytes& chunk : chunks) bytes += chunk.size();
+  auto work = [chunks = std::move(chunks), model = order_.model]() mutable {
+    std::vector<CompressedChunk> compressed;
+    for (Bytes& chunk : chunks) {
+      compressed.push_back(compress_chunk(model->world, unpack(model->world, chunk)));
+      chunk = {};
     }
     return compressed;
   };
   in_background(calls_, bytes, std::move(work),
-                lifetime_.guard([this](std::optional<std::vector<CompressedParcel>> compressed) {
-                  if (!compressed) return end("a parcel was damaged in memory");
-                  for (CompressedParcel& parcel : *compressed) add(std::move(parcel), {});
+                lifetime_.guard([this](std::optional<std::vector<CompressedChunk>> compressed) {
+                  if (!compressed) return end("a chunk was damaged in memory");
+                  for (CompressedChunk& chunk : *compressed) add(std::move(chunk), {});
                   finish();
                 }));
 }
@@ -70,10 +71,10 @@ void Save::prepare_blob(Bytes content) {
   }));
 }
 
-void Save::add(CompressedParcel parcel, std::function<void()> freed) {
-  part_.agents += parcel.agents;
-  part_.digest += parcel.digest;
-  hold(to_stored(std::move(parcel)), std::move(freed));
+void Save::add(CompressedChunk chunk, std::function<void()> freed) {
+  part_.agents += chunk.agents;
+  part_.digest += chunk.digest;
+  hold(to_stored(std::move(chunk)), std::move(freed));
 }
 
 void Save::hold(StoredEntry entry, std::function<void()> freed) {
@@ -98,28 +99,28 @@ void Save::hurry() {
 }
 
 void Save::begin() {
-  const VaultSettings& settings = calls_.settings();
+  const CheckpointSettings& settings = calls_.settings();
   const uint64_t bytes = expected_bytes();
   const uint64_t most =
-      finished_ ? std::min<uint64_t>(order_.most_pieces, early_.size()) : order_.most_pieces;
-  const auto pieces = static_cast<uint32_t>(std::clamp<uint64_t>(bytes / settings.piece_bytes, 1, most));
+      finished_ ? std::min<uint64_t>(order_.most_shards, early_.size()) : order_.most_shards;
+  const auto shards = static_cast<uint32_t>(std::clamp<uint64_t>(bytes / settings.shard_bytes, 1, most));
   const bool by_disk = goes_by_disk(bytes);
-  // On one core the pieces share a window. More cores can fill a window for each link.
-  const size_t windows = std::clamp<size_t>(order_.threads, 1, pieces);
-  const Upload::Flow flow{std::max<size_t>(settings.window_chunks * windows / pieces, 2),
-                          finished_ && !hurried_ ? bytes_per_second(bytes) / pieces : 0};
-  part_.pieces.resize(pieces);
-  for (uint32_t index = 0; index < pieces; ++index) {
-    const Piece piece{order_.model ? piece_name(order_.id, order_.part, index) : blob_name_, bytes / pieces};
-    const Holders targets = by_disk ? Holders{calls_.self()} : choose_targets(piece, index);
-    if (targets.empty()) return end("no node has room on its disk for " + piece.name);
-    uploads_.push_back({std::make_unique<Upload>(calls_, piece.name, piece.bytes, targets, flow,
+  // On one core the shards share a window. More cores can fill a window for each link.
+  const size_t windows = std::clamp<size_t>(order_.threads, 1, shards);
+  const Upload::Flow flow{std::max<size_t>(settings.window_slices * windows / shards, 2),
+                          finished_ && !hurried_ ? bytes_per_second(bytes) / shards : 0};
+  part_.shards.resize(shards);
+  for (uint32_t index = 0; index < shards; ++index) {
+    const Shard shard{order_.model ? shard_name(order_.id, order_.part, index) : blob_name_, bytes / shards};
+    const Replicas targets = by_disk ? Replicas{calls_.self()} : choose_targets(shard, index);
+    if (targets.empty()) return end("no node has room on its disk for " + shard.name);
+    uploads_.push_back({std::make_unique<Upload>(calls_, shard.name, shard.bytes, targets, flow,
                                                  std::bind_front(&Save::uploaded, this, index))});
   }
   for (Held& held : std::exchange(early_, {})) deal(std::move(held));
 }
 
-/// Of all pieces, judged by how well the first parcels were compressed.
+/// Of all shards, judged by how well the first chunks were compressed.
 uint64_t Save::expected_bytes() const {
   const uint64_t so_far = held_bytes_ + early_.size() * sizeof(IndexEntry);
   if (finished_) return so_far;
@@ -129,10 +130,10 @@ uint64_t Save::expected_bytes() const {
   return static_cast<uint64_t>(times * static_cast<double>(so_far));
 }
 
-/// The disk must have room for other nodes' pieces too, and for an estimate that is too low.
+/// The disk must have room for other nodes' shards too, and for an estimate that is too low.
 bool Save::goes_by_disk(uint64_t bytes) const {
   if (finished_ || hurried_ || own_disk_.disk == nullptr || own_disk_.has_failed) return false;
-  const Holder* self = find_holder(*order_.holders, calls_.settings().name);
+  const Replica* self = find_replica(*order_.replicas, calls_.settings().name);
   const uint64_t room = bytes * (order_.redundancy.copies + 1) + calls_.settings().reserve_bytes;
   return self != nullptr && !self->leaving && !self->last_resort && own_disk_.disk->free_bytes() >= room;
 }
@@ -142,22 +143,22 @@ double Save::bytes_per_second(uint64_t bytes) const {
                                                      : calls_.settings().bytes_per_second);
 }
 
-Holders Save::choose_targets(Piece piece, uint32_t index) const {
-  Holders targets;
-  const Holder* next = find_holder(*order_.holders, calls_.settings().name);
-  if (next != nullptr && (next->leaving || next->last_resort || next->free_bytes < piece.bytes))
+Replicas Save::choose_targets(Shard shard, uint32_t index) const {
+  Replicas targets;
+  const Replica* next = find_replica(*order_.replicas, calls_.settings().name);
+  if (next != nullptr && (next->leaving || next->last_resort || next->free_bytes < shard.bytes))
     next = nullptr;
   while (targets.size() < order_.redundancy.copies) {
-    const uint32_t turn = targets.empty() ? order_.part * most_pieces_of_part + index : index;
-    if (next == nullptr) next = place_copy(piece, *order_.holders, order_.redundancy, turn);
+    const uint32_t turn = targets.empty() ? order_.part * most_shards_of_part + index : index;
+    if (next == nullptr) next = place_copy(shard, *order_.replicas, order_.redundancy, turn);
     if (next == nullptr) break;
-    piece.holders.push_back(next->name);
+    shard.replicas.push_back(next->name);
     targets.push_back(*std::exchange(next, nullptr));
   }
   return targets;
 }
 
-/// To the piece that is shortest so far.
+/// To the shard that is shortest so far.
 void Save::deal(Held held) {
   const size_t bytes = held.entry.bytes.size();
   Stream& stream = *std::ranges::min_element(uploads_, {}, &Stream::bytes);
@@ -171,24 +172,24 @@ void Save::deal(Held held) {
 void Save::uploaded(size_t index, const Upload::Result& result) {
   if (!done_) return;
   const std::string& self = calls_.settings().name;
-  if (std::ranges::count(result.piece.holders, self) != 0) own_disk_.has_failed = false;
+  if (std::ranges::count(result.shard.replicas, self) != 0) own_disk_.has_failed = false;
   if (std::ranges::count(result.failed, self) != 0) own_disk_.has_failed = true;
-  if (result.piece.holders.empty())
-    return end(fmt::format("no node has taken {}: {}", result.piece.name, result.reason));
-  part_.pieces[index] = result.piece;
-  failed_holders_.insert(failed_holders_.end(), result.failed.begin(), result.failed.end());
+  if (result.shard.replicas.empty())
+    return end(fmt::format("no node has taken {}: {}", result.shard.name, result.reason));
+  part_.shards[index] = result.shard;
+  failed_replicas_.insert(failed_replicas_.end(), result.failed.begin(), result.failed.end());
   if (++uploads_done_ == uploads_.size()) top_up();
 }
 
-/// The parcels are gone by now, so copies that are lacking are made from those that were synced.
+/// The chunks are gone by now, so copies that are lacking are made from those that were synced.
 void Save::top_up() {
   Box all;
-  for (const Piece& piece : part_.pieces) all = hull(all, piece.box);
-  for (Piece& piece : part_.pieces) piece.box = coarse(all);
+  for (const Shard& shard : part_.shards) all = hull(all, shard.box);
+  for (Shard& shard : part_.shards) shard.box = coarse(all);
   const double pace = bytes_per_second(part_.bytes());
-  repair_ = std::make_unique<Repair>(calls_, part_.pieces, order_.holders, order_.redundancy, failed_holders_,
-                                     pace, [this](RepairResult result) {
-                                       part_.pieces = std::move(result.pieces);
+  repair_ = std::make_unique<Repair>(calls_, part_.shards, order_.replicas, order_.redundancy,
+                                     failed_replicas_, pace, [this](RepairResult result) {
+                                       part_.shards = std::move(result.shards);
                                        end(std::move(result.failure));
                                      });
   if (hurried_) repair_->hurry();

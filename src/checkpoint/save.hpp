@@ -1,13 +1,13 @@
-// Saves one node's parcels as they come, or one blob, within a bound on memory.
+// Saves one node's chunks as they come, or one blob, within a bound on memory.
 //
-// Parcels are dealt to a few pieces, which travel side by side, each to holders of its own. There are two
+// Chunks are dealt to a few shards, which travel side by side, each to replicas of its own. There are two
 // routes:
-//   direct    To all holders at once. It is paced if the whole save fits the bound, since then nobody waits.
-//   by disk   Only to this node's disk, at full speed, so that steps wait for no network. The other holders
+//   direct    To all replicas at once. It is paced if the whole save fits the bound, since then nobody waits.
+//   by disk   Only to this node's disk, at full speed, so that steps wait for no network. The other replicas
 //   then
-//             copy the pieces from there, at a pace. It is for a larger save that is not hurried.
-// If the disk fails on the second route, the parcels are gone and the save fails. Later ones go direct, until
-// the disk has taken a piece again.
+//             copy the shards from there, at a pace. It is for a larger save that is not hurried.
+// If the disk fails on the second route, the chunks are gone and the save fails. Later ones go direct, until
+// the disk has taken a shard again.
 #pragma once
 
 #include "checkpoint/repair.hpp"
@@ -15,18 +15,19 @@
 
 namespace halo {
 
-/// What all saves of one vault know of its disk.
+/// What all saves of one checkpoint store know of its disk.
 struct OwnDisk {
   const Disk* disk = nullptr;  ///< null in a client
-  bool has_failed = false;     ///< to take the last piece that it was given
+  bool has_failed = false;     ///< to take the last shard that it was given
 };
 
-class Save : public VaultJobOf<Vault::Saving> {
+class Save : public StoreOperationOf<CheckpointStore::Saving> {
  public:
-  /// Takes the order's parcels as the whole save, if it `is_whole`. With no model, the only one is a blob.
-  Save(Calls& calls, OwnDisk& own_disk, SaveOrder order, bool is_whole, Vault::Done<SaveResult> done);
+  /// Takes the order's chunks as the whole save, if it `is_whole`. With no model, the only one is a blob.
+  Save(Calls& calls, OwnDisk& own_disk, SaveOrder order, bool is_whole,
+       CheckpointStore::Done<SaveResult> done);
 
-  void add(CompressedParcel parcel, std::function<void()> freed) override;
+  void add(CompressedChunk chunk, std::function<void()> freed) override;
   void finish() override;
   void hurry() override;
   bool is_busy() const override { return finished_ || (!uploads_.empty() && held_bytes_ != 0); }
@@ -41,14 +42,14 @@ class Save : public VaultJobOf<Vault::Saving> {
     uint64_t bytes = 0;
   };
 
-  void prepare(std::vector<Bytes> parcels);
+  void prepare(std::vector<Bytes> chunks);
   void prepare_blob(Bytes content);
   void hold(StoredEntry entry, std::function<void()> freed);
   void begin();
   uint64_t expected_bytes() const;
   bool goes_by_disk(uint64_t bytes) const;
   double bytes_per_second(uint64_t bytes) const;
-  Holders choose_targets(Piece piece, uint32_t index) const;
+  Replicas choose_targets(Shard shard, uint32_t index) const;
   void deal(Held held);
   void uploaded(size_t index, const Upload::Result& result);
   void top_up();
@@ -56,14 +57,14 @@ class Save : public VaultJobOf<Vault::Saving> {
 
   OwnDisk& own_disk_;
   SaveOrder order_;
-  Vault::Done<SaveResult> done_;
+  CheckpointStore::Done<SaveResult> done_;
   Manifest part_;
   std::string blob_name_;
   std::vector<Held> early_;  ///< until the uploads begin
   uint64_t held_bytes_ = 0;  ///< that are not yet freed
   std::vector<Stream> uploads_;
   size_t uploads_done_ = 0;
-  std::vector<std::string> failed_holders_;
+  std::vector<std::string> failed_replicas_;
   std::unique_ptr<Repair> repair_;
   bool hurried_ = false, finished_ = false;
 };

@@ -204,12 +204,12 @@ std::optional<Bytes> splice_windows(std::span<const Bytes> versions, size_t stor
 }
 
 /// How long the index and the trailer may be: as some version says, or else as long as all of `ends`.
-std::set<size_t> lengths_of_tail(const Piece& piece, std::span<const Bytes> ends) {
-  const size_t most = bytes_around_index(piece);
+std::set<size_t> lengths_of_tail(const Shard& shard, std::span<const Bytes> ends) {
+  const size_t most = bytes_around_index(shard);
   std::set<size_t> lengths{most};
   for (const ByteView end : ends) {
-    if (end.size() != most || most < PieceIndex::trailer_bytes) continue;
-    lengths.insert(std::min(most, PieceIndex::claimed_tail_bytes(end.last(PieceIndex::trailer_bytes))));
+    if (end.size() != most || most < ShardIndex::trailer_bytes) continue;
+    lengths.insert(std::min(most, ShardIndex::claimed_tail_bytes(end.last(ShardIndex::trailer_bytes))));
   }
   return lengths;
 }
@@ -224,32 +224,32 @@ std::optional<Bytes> splice_entry(const IndexEntry& entry, uint64_t offset, std:
   return splice(padded, offset, is_sound);
 }
 
-uint64_t bytes_around_index(const Piece& piece) { return std::min(piece.bytes, most_index_bytes); }
+uint64_t bytes_around_index(const Shard& shard) { return std::min(shard.bytes, most_index_bytes); }
 
-std::optional<PieceIndex> splice_index(const Piece& piece, std::span<const Bytes> versions) {
-  PieceIndex index;
+std::optional<ShardIndex> splice_index(const Shard& shard, std::span<const Bytes> versions) {
+  ShardIndex index;
   const auto ends_in_index = [&](ByteView end) {
-    if (end.size() < PieceIndex::trailer_bytes) return false;
+    if (end.size() < ShardIndex::trailer_bytes) return false;
     try {
-      const size_t tail_bytes = PieceIndex::tail_bytes(end.last(PieceIndex::trailer_bytes), piece.bytes);
+      const size_t tail_bytes = ShardIndex::tail_bytes(end.last(ShardIndex::trailer_bytes), shard.bytes);
       if (tail_bytes > end.size()) return false;
-      index = PieceIndex::parse(end.last(tail_bytes));
+      index = ShardIndex::parse(end.last(tail_bytes));
     } catch (const Corrupt&) {
       return false;
     }
-    return index.seal() == piece.seal;
+    return index.index_checksum() == shard.index_checksum;
   };
-  for (const size_t bytes : lengths_of_tail(piece, versions)) {
-    if (splice(parts_of(versions, bytes_around_index(piece) - bytes, bytes), piece.bytes - bytes,
+  for (const size_t bytes : lengths_of_tail(shard, versions)) {
+    if (splice(parts_of(versions, bytes_around_index(shard) - bytes, bytes), shard.bytes - bytes,
                ends_in_index))
       return index;
   }
   return std::nullopt;
 }
 
-std::optional<Bytes> splice_file(const Piece& piece, std::span<const Bytes> files) {
-  const uint64_t last = bytes_around_index(piece);
-  const std::optional<PieceIndex> index = splice_index(piece, parts_of(files, piece.bytes - last, last));
+std::optional<Bytes> splice_file(const Shard& shard, std::span<const Bytes> files) {
+  const uint64_t last = bytes_around_index(shard);
+  const std::optional<ShardIndex> index = splice_index(shard, parts_of(files, shard.bytes - last, last));
   if (!index) return std::nullopt;
   Bytes file;
   for (const IndexEntry& entry : index->entries) {

@@ -6,25 +6,25 @@ namespace halo {
 
 namespace {
 
-/// Holders give up a piece of which they have heard nothing for five minutes.
+/// Replicas give up a shard of which they have heard nothing for five minutes.
 constexpr Duration keep_alive_period = std::chrono::minutes(1);
 
 }  // namespace
 
-double paced(const VaultSettings& settings, double wanted_bytes_per_second) {
+double paced(const CheckpointSettings& settings, double wanted_bytes_per_second) {
   return std::min(std::max(wanted_bytes_per_second, settings.gentle_bytes_per_second),
                   settings.bytes_per_second);
 }
 
-Upload::Upload(Calls& calls, std::string name, uint64_t expected_bytes, const Holders& targets, Flow flow,
-               Vault::Done<Result> done)
-    : VaultJobOf(calls),
+Upload::Upload(Calls& calls, std::string name, uint64_t expected_bytes, const Replicas& targets, Flow flow,
+               CheckpointStore::Done<Result> done)
+    : StoreOperationOf(calls),
       expected_bytes_(expected_bytes),
       done_(std::move(done)),
-      result_{.piece = {.name = std::move(name)}},
-      window_chunks_(flow.window_chunks),
+      result_{.shard = {.name = std::move(name)}},
+      window_slices_(flow.window_slices),
       bytes_per_second_(flow.bytes_per_second) {
-  for (const Holder& holder : targets) targets_.push_back({holder});
+  for (const Replica& replica : targets) targets_.push_back({replica});
   keep_alive();
 }
 
@@ -60,26 +60,26 @@ void Upload::pump() {
                                  [&](const Target& to) { return !to.failed && condition(to.unanswered); });
     };
     if (!any([&](size_t unanswered) { return !index_sent_ || unanswered != 0; })) return end();
-    if (index_sent_ || any([&](size_t unanswered) { return unanswered >= window_chunks_; })) return;
+    if (index_sent_ || any([&](size_t unanswered) { return unanswered >= window_slices_; })) return;
 
-    fill_chunk();
-    if (chunk_.size() < calls_.settings().chunk_bytes && !finishing_) return;
-    if (chunk_.empty()) {
+    fill_slice();
+    if (slice_.size() < calls_.settings().slice_bytes && !finishing_) return;
+    if (slice_.empty()) {
       index_sent_ = true;
       return send(index_.serialise(), true);
     }
     if (must_wait_for_pace()) return;
-    send(std::exchange(chunk_, {}), false);
+    send(std::exchange(slice_, {}), false);
   }
 }
 
-void Upload::fill_chunk() {
-  const size_t chunk_bytes = calls_.settings().chunk_bytes;
-  while (!queue_.empty() && chunk_.size() < chunk_bytes) {
-    chunk_.reserve(std::min<uint64_t>(chunk_bytes, expected_bytes_) + vault_wire::envelope_room_bytes);
+void Upload::fill_slice() {
+  const size_t slice_bytes = calls_.settings().slice_bytes;
+  while (!queue_.empty() && slice_.size() < slice_bytes) {
+    slice_.reserve(std::min<uint64_t>(slice_bytes, expected_bytes_) + checkpoint_wire::envelope_room_bytes);
     const ByteView rest = ByteView(queue_.front().bytes).subspan(taken_from_front_);
-    const size_t count = std::min(rest.size(), chunk_bytes - chunk_.size());
-    chunk_.append(rest.first(count));
+    const size_t count = std::min(rest.size(), slice_bytes - slice_.size());
+    slice_.append(rest.first(count));
     taken_from_front_ += count;
     if (count < rest.size()) return;
     if (queue_.front().taken) tell(std::move(queue_.front().taken));
@@ -88,7 +88,7 @@ void Upload::fill_chunk() {
   }
 }
 
-/// Chunks go in bursts of half a window. One alone would cost twice as much, in waking threads and the disk.
+/// Slices go in bursts of half a window. One alone would cost twice as much, in waking threads and the disk.
 bool Upload::must_wait_for_pace() {
   if (bytes_per_second_ == 0) return false;
   const auto time_for = [&](size_t bytes) {
@@ -96,10 +96,10 @@ bool Upload::must_wait_for_pace() {
         std::chrono::duration<double>(static_cast<double>(bytes) / bytes_per_second_));
   };
   const Duration now = calls_.loop().now();
-  const Duration pause = time_for((window_chunks_ - 1) / 2 * calls_.settings().chunk_bytes);
+  const Duration pause = time_for((window_slices_ - 1) / 2 * calls_.settings().slice_bytes);
   if (now >= next_send_) {
-    // Makes up for the pause, and for a late wake-up by one chunk at most.
-    next_send_ = std::max(next_send_ + time_for(chunk_.size()), now - pause);
+    // Makes up for the pause, and for a late wake-up by one slice at most.
+    next_send_ = std::max(next_send_ + time_for(slice_.size()), now - pause);
     return false;
   }
   if (!std::exchange(sleeping_, true)) {
@@ -112,8 +112,8 @@ bool Upload::must_wait_for_pace() {
 }
 
 void Upload::send(Bytes payload, bool last) {
-  vault_wire::Request request;
-  request.set_piece(result_.piece.name);
+  checkpoint_wire::Request request;
+  request.set_shard(result_.shard.name);
   request.mutable_write()->set_offset(offset_);
   request.mutable_write()->set_expected_bytes(expected_bytes_);
   request.mutable_write()->set_last(last);
@@ -124,12 +124,12 @@ void Upload::send(Bytes payload, bool last) {
     if (&target == &targets_.back()) {
       own.swap(payload);
     } else {
-      own.reserve(payload.size() + vault_wire::envelope_room_bytes);
+      own.reserve(payload.size() + checkpoint_wire::envelope_room_bytes);
       own.append(payload);
     }
     ++target.unanswered;
-    calls_.call(target.holder, request, std::move(own),
-                lifetime_.guard([this, &target](const vault_wire::Reply& reply, const Bytes&) {
+    calls_.call(target.replica, request, std::move(own),
+                lifetime_.guard([this, &target](const checkpoint_wire::Reply& reply, const Bytes&) {
                   answered(target, reply);
                 }),
                 /*last_resort=*/targets_.size() == 1, all_are_late_);
@@ -142,22 +142,22 @@ void Upload::note_who_is_late() {
       std::ranges::all_of(targets_, [](const Target& to) { return to.failed || to.unanswered != 0; });
 }
 
-void Upload::answered(Target& target, const vault_wire::Reply& reply) {
+void Upload::answered(Target& target, const checkpoint_wire::Reply& reply) {
   --target.unanswered;
-  if (reply.status() != vault_wire::Reply::DONE && !std::exchange(target.failed, true)) {
-    result_.failed.push_back(target.holder.name);
-    result_.reason = target.holder.name + " " + reply.reason();
+  if (reply.status() != checkpoint_wire::Reply::DONE && !std::exchange(target.failed, true)) {
+    result_.failed.push_back(target.replica.name);
+    result_.reason = target.replica.name + " " + reply.reason();
   }
   note_who_is_late();
   pump();
 }
 
 void Upload::end() {
-  result_.piece.bytes = index_.file_bytes();
-  result_.piece.seal = index_.seal();
-  result_.piece.box = index_.box();
+  result_.shard.bytes = index_.file_bytes();
+  result_.shard.index_checksum = index_.index_checksum();
+  result_.shard.box = index_.box();
   for (const Target& target : targets_) {
-    if (!target.failed) result_.piece.holders.push_back(target.holder.name);
+    if (!target.failed) result_.shard.replicas.push_back(target.replica.name);
   }
   tell(std::exchange(done_, nullptr), result_);
 }

@@ -1,4 +1,4 @@
-// Short checksums of each kibibyte of a stored parcel, which follow it in its entry.
+// Short checksums of each kibibyte of a stored chunk, which follow it in its entry.
 //
 // Nothing reads them while any copy is sound. Otherwise they tell, window by window, which of two copies is
 // right: see splice.hpp.

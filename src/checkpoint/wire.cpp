@@ -5,7 +5,7 @@
 
 #include "base/checksum.hpp"
 
-namespace halo::vault_wire {
+namespace halo::checkpoint_wire {
 namespace {
 
 template <class T>
@@ -112,4 +112,4 @@ halo::Box from_wire(const Box& box) {
 
 halo::Digest from_wire(const Digest& digest) { return {digest.high(), digest.low()}; }
 
-}  // namespace halo::vault_wire
+}  // namespace halo::checkpoint_wire

@@ -5,9 +5,9 @@
 #include "agents/digest.hpp"
 #include "agents/thinning.hpp"
 #include "base/bytes.hpp"
-#include "checkpoint/vault.pb.h"
+#include "checkpoint/checkpoint_store.pb.h"
 
-namespace halo::vault_wire {
+namespace halo::checkpoint_wire {
 
 /// Spare capacity that lets most payloads take their envelope in place.
 constexpr size_t envelope_room_bytes = 512;
@@ -35,4 +35,4 @@ halo::Thinning from_wire(const Thinning& thinning);
 halo::Box from_wire(const Box& box);
 halo::Digest from_wire(const Digest& digest);
 
-}  // namespace halo::vault_wire
+}  // namespace halo::checkpoint_wire

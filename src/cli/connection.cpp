@@ -74,10 +74,10 @@ void ClusterOptions::add_to(CLI::App& command, bool positional) {
              1, 1000000);
 }
 
-Connection::Connection(const ClusterOptions& options, Reporter& reporter)
-    : Connection(options, reporter, cluster_named(options.cluster)) {}
+Connection::Connection(const ClusterOptions& options, EventPrinter& printer)
+    : Connection(options, printer, cluster_named(options.cluster)) {}
 
-Connection::Connection(const ClusterOptions& options, Reporter& reporter, const ClusterFile& cluster)
+Connection::Connection(const ClusterOptions& options, EventPrinter& printer, const ClusterFile& cluster)
     : Connection(cluster,
                  ClientOptions{.nodes = options.via,
                                .patience = options.patience(),
@@ -87,14 +87,14 @@ Connection::Connection(const ClusterOptions& options, Reporter& reporter, const 
                                    [cluster](const KnownCluster& known) {
                                      update_known_cluster(cluster.keys, cluster.identity, known);
                                    }},
-                 reporter) {
+                 printer) {
   if (std::filesystem::is_directory(options.cluster)) {
     keep_requiring_going_on(loop_, RunFolder::existing(options.cluster), cluster.identity);
   }
 }
 
-Connection::Connection(const ClusterFile& cluster, ClientOptions options, Reporter& reporter)
-    : reporter_(reporter),
+Connection::Connection(const ClusterFile& cluster, ClientOptions options, EventPrinter& printer)
+    : printer_(printer),
       network_(loop_, {.keys = keys_in(cluster.keys), .encrypt_bulk = cluster.encrypt_bulk}),
       client_(loop_, network_, completed(std::move(options), cluster, [this](const std::string& why) {
                 tell_if_it_lasts(why);
@@ -124,16 +124,16 @@ void Connection::follow(WatchOrder order, const RunDefinition* asked,
                         std::function<bool(bool, uint64_t)> is_news) {
   order.saved = [this, &is_news, also = order.saved](const SavedStep& saved) {
     if (is_news && !is_news(true, saved.step())) return;
-    reporter_.saved(saved);
+    printer_.saved(saved);
     if (also) also(saved);
   };
   order.progress = [this, also = order.progress](uint64_t step) {
-    reporter_.progress(step);
+    printer_.progress(step);
     if (also) also(step);
   };
   order.recovery = [this, &is_news, also = order.recovery](const Rollback& recovery) {
     if (is_news && !is_news(false, recovery.from_step())) return;
-    reporter_.recovery(recovery);
+    printer_.recovery(recovery);
     if (also) also(recovery);
   };
   const auto run = ask<RunStatus>([&](Client& client, auto done) {
@@ -141,7 +141,7 @@ void Connection::follow(WatchOrder order, const RunDefinition* asked,
     client.watch(order);
   });
   if (asked != nullptr) require_asked_end(run, *asked);
-  reporter_.ended(run);
+  printer_.ended(run);
 }
 
 void Connection::raise(const Refusal& refusal) {
@@ -157,14 +157,14 @@ void Connection::tell_if_it_lasts(const std::string& reason) {
   }
   // Nodes may take turns to give different reasons, as the two sides of a partition do.
   loop_.after(hold_up_worth_telling, hold_up_.guard([this] {
-    if (told_obstacles_.insert(obstacle_).second) reporter_.note("Waiting: " + obstacle_);
+    if (told_obstacles_.insert(obstacle_).second) printer_.note("Waiting: " + obstacle_);
   }));
 }
 
-void ask_whichever_cluster(const ClusterOptions& options, Reporter& reporter,
+void ask_whichever_cluster(const ClusterOptions& options, EventPrinter& printer,
                            const std::function<void(Connection&)>& ask) {
   const auto attempt = [&] {
-    Connection connection(options, reporter);
+    Connection connection(options, printer);
     ask(connection);
   };
   if (!std::filesystem::is_directory(options.cluster)) return attempt();

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "cli/reporter.hpp"
+#include "cli/event_printer.hpp"
 #include "cluster/client/client.hpp"
 #include "keeper/cluster_file.hpp"
 #include "platform/real/real_loop.hpp"
@@ -42,9 +42,9 @@ struct RunAtRest : BadInput {
 class Connection {
  public:
   /// Throws BadInput. RunAtRest may come from here or from any later call.
-  /// Reasons for waiting go to `reporter`, which must outlive this.
-  Connection(const ClusterOptions& options, Reporter& reporter);
-  Connection(const ClusterFile& cluster, ClientOptions options, Reporter& reporter);
+  /// Reasons for waiting go to `printer`, which must outlive this.
+  Connection(const ClusterOptions& options, EventPrinter& printer);
+  Connection(const ClusterFile& cluster, ClientOptions options, EventPrinter& printer);
 
   RealLoop& loop() { return loop_; }
   Client& client() { return client_; }
@@ -66,19 +66,19 @@ class Connection {
   /// Throws BadInput for 0 if several may be the latest.
   RunStatus status_of_run(uint64_t number);
 
-  /// Reports the run's announcements and its end, and returns once it is done. Throws if it ends otherwise.
+  /// Reports the run's events and its end, and returns once it is done. Throws if it ends otherwise.
   /// What the order has for each kind of news is called as well. A run that somebody has meanwhile given
-  /// another end than that in `asked` does not count as done. `is_news` can leave announcements out.
+  /// another end than that in `asked` does not count as done. `is_news` can leave events out.
   void follow(WatchOrder order, const RunDefinition* asked = nullptr,
               std::function<bool(bool is_saved, uint64_t step)> is_news = {});
 
  private:
-  Connection(const ClusterOptions& options, Reporter& reporter, const ClusterFile& cluster);
+  Connection(const ClusterOptions& options, EventPrinter& printer, const ClusterFile& cluster);
   [[noreturn]] static void raise(const Refusal& refusal);
   /// A hold-up is told only if it lasts, since every start has a few short ones.
   void tell_if_it_lasts(const std::string& reason);
 
-  Reporter& reporter_;
+  EventPrinter& printer_;
   RealLoop loop_;
   TcpNetwork network_;
   Client client_;
@@ -89,7 +89,7 @@ class Connection {
 
 /// Calls `ask` with a connection. Each `halo resume` gives a run's folder another cluster, so if one begins
 /// meanwhile, this does the same with that. `ask` must be safe to repeat.
-void ask_whichever_cluster(const ClusterOptions& options, Reporter& reporter,
+void ask_whichever_cluster(const ClusterOptions& options, EventPrinter& printer,
                            const std::function<void(Connection&)>& ask);
 
 }  // namespace halo::cli

@@ -9,20 +9,20 @@
 namespace halo::cli {
 namespace {
 
-migrate::Clues clues_from(const std::string& model, Reporter& reporter) {
+migrate::Clues clues_from(const std::string& model, EventPrinter& printer) {
   if (model.empty()) return {};
   return {.schema_from_source = [&](const Settings& settings) {
-    return schema_of(*load_model(ModelOptions{model}.build(reporter).plugin, settings));
+    return schema_of(*load_model(ModelOptions{model}.build(printer).plugin, settings));
   }};
 }
 
 /// The run at `place` with the model that it is to have. Nothing has been written yet.
-OpenedRun open_with_new_model(SourceOptions place, const std::string& model, Reporter& reporter) {
-  place.clues = clues_from(model, reporter);
+OpenedRun open_with_new_model(SourceOptions place, const std::string& model, EventPrinter& printer) {
+  place.clues = clues_from(model, printer);
   OpenedRun opened(place);
   SavedRun& run = *opened.saved();
   if (!model.empty()) {
-    if (std::optional<Bytes> renewed = renewed_model(run.stored_model(), run.definition(), model, reporter))
+    if (std::optional<Bytes> renewed = renewed_model(run.stored_model(), run.definition(), model, printer))
       run.amend(std::move(*renewed), std::nullopt);
   }
   if (run.is_amended()) migrate::require_recorded_digest(run);
@@ -32,26 +32,26 @@ OpenedRun open_with_new_model(SourceOptions place, const std::string& model, Rep
 }  // namespace
 
 void migrate_archive(const FolderLock& lock, const std::filesystem::path& folder, const std::string& model,
-                     Reporter& reporter) {
-  const OpenedRun opened = open_with_new_model({.place = {.cluster = folder}}, model, reporter);
+                     EventPrinter& printer) {
+  const OpenedRun opened = open_with_new_model({.place = {.cluster = folder}}, model, printer);
   lock.expect_in_place();
   migrate::migrate_archive(folder, *opened.saved());
 }
 
 void migrate_run_folder(const FolderLock& lock, const RunFolder& folder, const std::string& model,
-                        Reporter& reporter) {
+                        EventPrinter& printer) {
   std::shared_ptr<SavedRun> run;
   Bytes stored;
-  if (folder.record()) {
-    run = open_with_new_model({.place = {.cluster = folder.path()}}, model, reporter).saved();
+  if (folder.metadata()) {
+    run = open_with_new_model({.place = {.cluster = folder.path()}}, model, printer).saved();
     stored = Bytes(run->stored_model());
   } else {
     const Submission unbegun = folder.read_definition();
-    migrate::Clues clues = clues_from(model, reporter);
+    migrate::Clues clues = clues_from(model, printer);
     clues.folder = folder.path();
     stored = migrate::described(unbegun.plugin, unbegun.definition, clues);
     if (auto renewed =
-            model.empty() ? std::nullopt : renewed_model(stored, unbegun.definition, model, reporter))
+            model.empty() ? std::nullopt : renewed_model(stored, unbegun.definition, model, printer))
       stored = std::move(*renewed);
   }
   folder.change(lock, [&](const RunFolder& locked) {
@@ -59,12 +59,12 @@ void migrate_run_folder(const FolderLock& lock, const RunFolder& folder, const s
   });
 }
 
-bool migrate_run_on_cluster(const SourceOptions& run, const std::string& model, Reporter& reporter) {
-  const std::shared_ptr<SavedRun> saved = open_with_new_model(run, model, reporter).saved();
+bool migrate_run_on_cluster(const SourceOptions& run, const std::string& model, EventPrinter& printer) {
+  const std::shared_ptr<SavedRun> saved = open_with_new_model(run, model, printer).saved();
   if (!saved->is_amended()) return false;
-  Connection connection(run.place, reporter);
+  Connection connection(run.place, printer);
   const RunDefinition& definition = saved->definition();
-  replace_model(connection, saved->record().id(), Bytes(saved->stored_model()),
+  replace_model(connection, saved->metadata().id(), Bytes(saved->stored_model()),
                 definition.has_salt() ? std::optional(definition.salt()) : std::nullopt);
   return true;
 }

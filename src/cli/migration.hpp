@@ -13,13 +13,13 @@ namespace halo::cli {
 // run has stored of its sources, and stored. Each throws BadInput before it has changed anything.
 
 void migrate_archive(const FolderLock& lock, const std::filesystem::path& folder, const std::string& model,
-                     Reporter& reporter);
+                     EventPrinter& printer);
 
 void migrate_run_folder(const FolderLock& lock, const RunFolder& folder, const std::string& model,
-                        Reporter& reporter);
+                        EventPrinter& printer);
 
 /// A run of a running cluster. Returns false if it needed nothing.
-bool migrate_run_on_cluster(const SourceOptions& run, const std::string& model, Reporter& reporter);
+bool migrate_run_on_cluster(const SourceOptions& run, const std::string& model, EventPrinter& printer);
 
 /// `model` takes the place of that of a run of a running cluster. A run with no salt gets any `salt`.
 void replace_model(Connection& connection, uint64_t run, Bytes model, std::optional<uint64_t> salt = {});

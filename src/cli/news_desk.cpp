@@ -12,8 +12,8 @@ namespace {
 
 constexpr auto status_period = std::chrono::seconds(2);
 
-uint64_t announcements_heard(const web::Bulletin& bulletin) {
-  return bulletin.read([](const web::News& news) { return news.story.announcements(); });
+uint64_t events_heard(const web::Bulletin& bulletin) {
+  return bulletin.read([](const web::News& news) { return news.story.events(); });
 }
 
 uint64_t progress_heard(const web::Bulletin& bulletin) {
@@ -25,18 +25,18 @@ uint64_t progress_heard(const web::Bulletin& bulletin) {
 
 /// Throws once the cluster does not answer.
 void follow_cluster(const ClusterOptions& source, web::Bulletin& bulletin, const std::stop_token& stop) {
-  Reporter reporter(/*json=*/false);
-  Connection connection(source, reporter);
+  EventPrinter printer(/*json=*/false);
+  Connection connection(source, printer);
   std::set<uint64_t> watched;
   while (!stop.stop_requested()) {
     const auto cluster = connection.ask<ClusterStatus>(&Client::status);
     bulletin.post(cluster);
     const RunStatus run = cluster.runs().empty() ? RunStatus() : *cluster.runs().rbegin();
-    const uint64_t id = run.run(), heard = announcements_heard(bulletin);
+    const uint64_t id = run.run(), heard = events_heard(bulletin);
     if (heard < run.announcements() && watched.insert(id).second) {
-      const auto post = [&bulletin, id](const auto& announcement) { bulletin.post(id, announcement); };
+      const auto post = [&bulletin, id](const auto& event) { bulletin.post(id, event); };
       connection.client().watch({.run = id,
-                                 .from_announcement = heard,
+                                 .from_event = heard,
                                  .cursor_progress = progress_heard(bulletin),
                                  .saved = post,
                                  .recovery = post,
@@ -50,16 +50,16 @@ void follow_cluster(const ClusterOptions& source, web::Bulletin& bulletin, const
 void read_at_rest(const ClusterOptions& source, web::Bulletin& bulletin) {
   const std::shared_ptr<SavedRun> run = OpenedRun({.place = source}).saved();
   ClusterStatus cluster;
-  RunStatus& status = *cluster.add_runs() = status_of(run->record());
+  RunStatus& status = *cluster.add_runs() = status_of(run->metadata());
   if (status.phase() == RUN_ACTIVE) status.set_phase(RUN_STOPPED);
   bulletin.post(cluster);
-  const uint64_t heard = announcements_heard(bulletin);
+  const uint64_t heard = events_heard(bulletin);
   if (heard >= status.announcements()) return;
   uint64_t number = 0;
-  run->for_each_announcement([&](const Announcement& announcement) {
+  run->for_each_event([&](const RunEvent& event) {
     if (number++ < heard) return;
-    if (announcement.has_saved()) bulletin.post(status.run(), announcement.saved());
-    if (announcement.has_recovery()) bulletin.post(status.run(), announcement.recovery());
+    if (event.has_saved()) bulletin.post(status.run(), event.saved());
+    if (event.has_recovery()) bulletin.post(status.run(), event.recovery());
   });
 }
 

@@ -19,17 +19,17 @@ namespace {
 
 constexpr std::chrono::seconds time_for_news_of_a_loss{1};
 
-/// A run that goes on may delete its last save between the reading of its record and that of its files.
+/// A run that goes on may delete its last save between the reading of its metadata and that of its files.
 SavedRun open_folder(const RunFolder& folder) {
   for (int attempts_left = 100;; --attempts_left) {
-    const std::optional<RunRecord> record = folder.record();
-    if (!record) throw BadInput(fmt::format("the run in {} has saved nothing", folder.path().string()));
-    SavedRun run = SavedRun::in_folders(folder.data_folders(), *record);
+    const std::optional<RunMetadata> metadata = folder.metadata();
+    if (!metadata) throw BadInput(fmt::format("the run in {} has saved nothing", folder.path().string()));
+    SavedRun run = SavedRun::in_folders(folder.data_folders(), *metadata);
     run.set_spare_model(folder.plugin());
     if (run.states().empty() || attempts_left == 0) return run;
-    const uint32_t copies = redundancy_of(run.definition(), run.holders().size()).copies;
-    if (count_copies(run.state().pieces, run.holders()).copies >= copies) return run;
-    if (status_of(folder.record().value_or(*record)).saved_step() == status_of(*record).saved_step())
+    const uint32_t copies = redundancy_of(run.definition(), run.replicas().size()).copies;
+    if (count_copies(run.state().shards, run.replicas()).copies >= copies) return run;
+    if (status_of(folder.metadata().value_or(*metadata)).saved_step() == status_of(*metadata).saved_step())
       return run;
   }
 }
@@ -40,7 +40,7 @@ size_t nodes_of(const RunFolder& folder, const SavedRun& run) {
     const ClusterFile file = read_cluster_file(folder.cluster_file());
     return file.keepers.size() + file.other_nodes.size();
   } catch (const std::runtime_error&) {
-    return run.record().last_saved().copies();
+    return run.metadata().last_saved().copies();
   }
 }
 
@@ -48,7 +48,7 @@ size_t nodes_of(const RunFolder& folder, const SavedRun& run) {
 /// disk.
 class HoldingThread {
  public:
-  HoldingThread(const ClusterFile& cluster, HoldersPtr nodes, const SaveId& save)
+  HoldingThread(const ClusterFile& cluster, ReplicasPtr nodes, const SaveId& save)
       : network_(loop_, {.keys = keys_in(cluster.keys), .encrypt_bulk = cluster.encrypt_bulk}),
         hold_(loop_, network_, std::move(nodes), save, [this] { loop_.stop(); }) {
     loop_.run();
@@ -64,19 +64,20 @@ class HoldingThread {
 };
 
 struct Link {
-  explicit Link(const ClusterOptions& options) : connection(options, reporter) {}
-  Reporter reporter{/*json=*/false};
+  explicit Link(const ClusterOptions& options) : connection(options, printer) {}
+  EventPrinter printer{/*json=*/false};
   Connection connection;
   std::optional<HoldingThread> hold;
 };
 
-/// Reads the chapters that are not known to be `sound`, and adds those that are. Reading all of them each
+/// Reads the log segments that are not known to be `sound`, and adds those that are. Reading all of them each
 /// time could take so long that the run has always merged some meanwhile.
 bool can_read_history(SavedRun& run, std::set<std::string>& sound) {
-  std::vector<Piece> chapters = run.files().chapters;
-  std::erase_if(chapters, [&](const Piece& chapter) { return !sound.insert(chapter.name).second; });
-  if (chapters.empty()) return true;
-  const CheckResult check = run.verify(chapters);
+  std::vector<Shard> log_segments = run.files().log_segments;
+  std::erase_if(log_segments,
+                [&](const Shard& log_segment) { return !sound.insert(log_segment.name).second; });
+  if (log_segments.empty()) return true;
+  const CheckResult check = run.verify(log_segments);
   for (const std::string& name : check.unreadable) sound.erase(name);
   return check.unreadable.empty();
 }
@@ -98,14 +99,15 @@ std::shared_ptr<SavedRun> open_on_cluster(const SourceOptions& options, bool wit
     id = catalogue.run.id();
     const auto open = [&] {
       return std::make_shared<SavedRun>(
-          SavedRun::Access{link, &connection.loop(), &connection.client().vault(), catalogue.holders,
-                           /*reaches_new_holders=*/true},
+          SavedRun::Access{link, &connection.loop(), &connection.client().checkpoint_store(),
+                           catalogue.replicas,
+                           /*reaches_new_replicas=*/true},
           catalogue.run);
     };
     const RunFiles files = RunFiles::of(catalogue.run);
-    // The saves before the last are kept anyway, unless they have lost a piece.
+    // The saves before the last are kept anyway, unless they have lost a shard.
     if (!files.saves.empty())
-      link->hold.emplace(read_cluster_file(options.place.cluster), catalogue.holders, files.saves.back().id);
+      link->hold.emplace(read_cluster_file(options.place.cluster), catalogue.replicas, files.saves.back().id);
     if (!with_history || can_read_history(*open(), sound)) return open();
   }
 }
@@ -115,7 +117,7 @@ void warn_once(const std::string& caution) {
   static std::mutex mutex;
   static std::set<std::string> given;
   const std::scoped_lock lock(mutex);
-  if (!caution.empty() && given.insert(caution).second) Reporter(/*json=*/false).warning(caution + ".");
+  if (!caution.empty() && given.insert(caution).second) EventPrinter(/*json=*/false).warning(caution + ".");
 }
 
 }  // namespace
@@ -153,17 +155,18 @@ OpenedRun::OpenedRun(const SourceOptions& options, bool with_history) {
         "again, "
         "and `halo resume`");
   }
-  if (options.run != 0 && saved_->record().id() != options.run)
-    throw BadInput(fmt::format("{} holds run {}, and not run {}", path, saved_->record().id(), options.run));
+  if (options.run != 0 && saved_->metadata().id() != options.run)
+    throw BadInput(
+        fmt::format("{} holds run {}, and not run {}", path, saved_->metadata().id(), options.run));
   warn_once(migrate::describe(*saved_, clues));
   SourceOptions same = options;
-  same.run = saved_->record().id();
+  same.run = saved_->metadata().id();
   saved_->set_reopen([same] { return OpenedRun(same).saved(); });
 }
 
 uint32_t OpenedRun::copies() const {
-  const size_t holders = std::max(nodes_, saved_->holders().size());
-  return on_cluster_ || holders > 1 ? redundancy_of(saved_->definition(), holders).copies : 1;
+  const size_t replicas = std::max(nodes_, saved_->replicas().size());
+  return on_cluster_ || replicas > 1 ? redundancy_of(saved_->definition(), replicas).copies : 1;
 }
 
 void OpenedRun::report_faults() const {

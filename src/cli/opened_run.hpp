@@ -28,7 +28,7 @@ class OpenedRun {
 
   const std::shared_ptr<SavedRun>& saved() const { return saved_; }
   bool on_cluster() const { return on_cluster_; }
-  /// How many there should be of each piece.
+  /// How many there should be of each shard.
   uint32_t copies() const;
   /// Warns of the damaged copies that reading has met.
   void report_faults() const;

@@ -83,7 +83,7 @@ void refuse_if_defective(const stored::Description& description) {
 }
 
 void tell_if_results_may_differ(const stored::Description& description, const BuiltModel& built,
-                                Reporter& reporter) {
+                                EventPrinter& printer) {
   const stored::Source &then = description.source(), &now = built.source;
   std::vector<std::string> reasons;
   if (description.release().results() != results_version)
@@ -102,13 +102,13 @@ void tell_if_results_may_differ(const stored::Description& description, const Bu
   const std::string origin =
       fmt::format("the run's plug-in was for halo {}, so its model has been built again",
                   description.release().version());
-  if (reasons.empty()) return reporter.note(fmt::format("Note: {}. Its results stay the same.", origin));
-  reporter.warning(fmt::format("{}. Results may differ from those of that version, since {}.", origin,
-                               fmt::join(reasons, ", and ")));
+  if (reasons.empty()) return printer.note(fmt::format("Note: {}. Its results stay the same.", origin));
+  printer.warning(fmt::format("{}. Results may differ from those of that version, since {}.", origin,
+                              fmt::join(reasons, ", and ")));
 }
 
 BuiltModel rebuild(const stored::Description& description, const std::string& how_to_name,
-                   Reporter& reporter) {
+                   EventPrinter& printer) {
   std::string obstacle = "the run has not stored all that it takes to build it again";
   for (const stored::File& file : description.source().files()) {
     if (is_source(file.path())) obstacle += fmt::format(". It was built from {}", file.path());
@@ -116,7 +116,7 @@ BuiltModel rebuild(const stored::Description& description, const std::string& ho
   try {
     if (can_rebuild(description.source())) {
       BuiltModel built = rebuild_model(description.source());
-      if (!built.warnings.empty()) reporter.warning(built.warnings);
+      if (!built.warnings.empty()) printer.warning(built.warnings);
       return built;
     }
   } catch (const BadInput& error) {
@@ -129,7 +129,7 @@ BuiltModel rebuild(const stored::Description& description, const std::string& ho
 }
 
 std::optional<Bytes> renewed_model(ByteView model, const RunDefinition& run, const std::string& named,
-                                   Reporter& reporter) {
+                                   EventPrinter& printer) {
   const stored::Description description = description_of_run(model);
   refuse_if_defective(description);
   const std::string branch =
@@ -142,11 +142,11 @@ std::optional<Bytes> renewed_model(ByteView model, const RunDefinition& run, con
   };
   std::optional<BuiltModel> built;
   if (!named.empty()) {
-    built = ModelOptions{named}.build(reporter, compiler_for(description.source()));
+    built = ModelOptions{named}.build(printer, compiler_for(description.source()));
     if (const auto differences = compare(description, model, *built)) refuse_any(*differences);
   }
   if (is_for_this_release(description)) return std::nullopt;
-  if (!built) built = rebuild(description, "give --model FILE", reporter);
+  if (!built) built = rebuild(description, "give --model FILE", printer);
   const Bytes plugin = read_file(built->plugin);
   const ModelPtr loaded = load_model(plugin, settings_of(run));
   const stored::Schema schema = schema_of(*loaded);
@@ -156,7 +156,7 @@ std::optional<Bytes> renewed_model(ByteView model, const RunDefinition& run, con
         why));
   }
   refuse_any(changed_defaults(description.schema(), schema));
-  tell_if_results_may_differ(description, *built, reporter);
+  tell_if_results_may_differ(description, *built, printer);
   return model_to_store(plugin, built->source, *loaded);
 }
 

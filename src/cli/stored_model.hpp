@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "cli/reporter.hpp"
+#include "cli/event_printer.hpp"
 #include "model/compile.hpp"
 #include "output/saved_run.hpp"
 
@@ -27,17 +27,17 @@ void refuse_if_defective(const stored::Description& description);
 
 /// Warns if `built` may compute other bits than the stored model would have. For a run of another release.
 void tell_if_results_may_differ(const stored::Description& description, const BuiltModel& built,
-                                Reporter& reporter);
+                                EventPrinter& printer);
 
 /// From the stored sources. If that fails, throws BadInput, which ends with `how_to_name`.
 BuiltModel rebuild(const stored::Description& description, const std::string& how_to_name,
-                   Reporter& reporter);
+                   EventPrinter& printer);
 
 /// Nothing if the plug-in in `model`, which a run has stored, is for this release. Otherwise what is to take
 /// its place: built from the stored sources, or from the model that the user has `named`, unless that is
 /// empty. Throws BadInput if `named` is another model, if there are no sources, or if the saved steps do not
 /// fit.
 std::optional<Bytes> renewed_model(ByteView model, const RunDefinition& run, const std::string& named,
-                                   Reporter& reporter);
+                                   EventPrinter& printer);
 
 }  // namespace halo::cli

@@ -1,7 +1,7 @@
-// Adds up what a run costs, in a form that is small enough for the record and can be merged.
+// Adds up what a run costs, in a form that is small enough for the metadata and can be merged.
 #pragma once
 
-#include "cluster/record.pb.h"
+#include "cluster/metadata.pb.h"
 
 namespace halo {
 

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "agents/parcel.hpp"
+#include "agents/chunk.hpp"
 #include "base/error.hpp"
-#include "checkpoint/piece_format.hpp"
+#include "checkpoint/shard_format.hpp"
 
 namespace halo {
 namespace {

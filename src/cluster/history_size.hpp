@@ -1,5 +1,5 @@
 // The rows of the ledger between two saves go into one blob, and the values that readings look back on into
-// one parcel. A model decides how large those are.
+// one chunk. A model decides how large those are.
 #pragma once
 
 #include "agents/model.hpp"

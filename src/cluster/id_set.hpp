@@ -1,7 +1,7 @@
 // Sets of run ids or epochs. Those are given out in runs of consecutive numbers, so the sets stay small.
 #pragma once
 
-#include "cluster/record.pb.h"
+#include "cluster/metadata.pb.h"
 
 namespace halo {
 

@@ -23,8 +23,8 @@ constexpr uint64_t memory_budget(uint64_t limit_bytes) {
 constexpr double fullness_to_stop = 1.1;
 constexpr double fullness_to_abort = 1.3;
 
-/// About what a state comes to as parcels, before they are compressed: from 0.5 to 0.95.
-constexpr double parcel_bytes_per_state_byte = 0.75;
+/// About what a state comes to as chunks, before they are compressed: from 0.5 to 0.95.
+constexpr double chunk_bytes_per_state_byte = 0.75;
 
 /// About what all of a world's grids and substances take.
 inline double grid_memory_bytes(const World& world) {

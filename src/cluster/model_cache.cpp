@@ -59,7 +59,7 @@ void ModelCache::begin_first() {
           if (watcher) watcher({run, rule_timeout_of(definition)});
           outcome->model = loader(view_of(plugin), settings_of(definition));
         } catch (const std::exception& error) {
-          outcome->failure = fit_for_record(error.what());
+          outcome->failure = fit_for_metadata(error.what());
         }
         if (watcher) watcher({});
       },

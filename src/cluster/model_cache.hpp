@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "cluster/record.hpp"
+#include "cluster/metadata.hpp"
 #include "cluster/wire.pb.h"
 #include "platform/loop.hpp"
 

@@ -56,10 +56,10 @@ std::vector<uint64_t> leaving_keys(const NodeTable& table) {
   return keys;
 }
 
-void raise_state(NodeTable& table, uint64_t branch, uint64_t key, std::string_view name,
+void raise_state(NodeTable& table, uint64_t timeline, uint64_t key, std::string_view name,
                  NodeTable::State state) {
   NodeTable change;
-  (*change.mutable_changes())[branch] = (*table.mutable_changes())[branch] + 1;
+  (*change.mutable_changes())[timeline] = (*table.mutable_changes())[timeline] + 1;
   Row& row = *change.add_rows();
   row.set_folder(key);
   row.set_name(key_of_name(name));
@@ -69,8 +69,8 @@ void raise_state(NodeTable& table, uint64_t branch, uint64_t key, std::string_vi
 }
 
 void merge(NodeTable& table, const NodeTable& other) {
-  for (const auto& [branch, changes] : other.changes())
-    (*table.mutable_changes())[branch] = std::max((*table.mutable_changes())[branch], changes);
+  for (const auto& [timeline, changes] : other.changes())
+    (*table.mutable_changes())[timeline] = std::max((*table.mutable_changes())[timeline], changes);
   std::vector<Row> rows(table.rows().begin(), table.rows().end());
   rows.insert(rows.end(), other.rows().begin(), other.rows().end());
   // Of the rows of one folder, the first is kept.

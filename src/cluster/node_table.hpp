@@ -1,7 +1,7 @@
-// The table of the nodes' states, which is in the record and in the entry of the forgotten runs.
+// The table of the nodes' states, which is in the metadata and in the metadata file of the forgotten runs.
 //
 // A row is of a data folder (node/folder_id.hpp), whatever its node's name or address. States only rise, so
-// tables are merged row by row, and neither a stale record nor an old disk undoes a drain. A node returns to
+// tables are merged row by row, and neither stale metadata nor an old disk undoes a drain. A node returns to
 // service only with another folder id.
 #pragma once
 
@@ -29,8 +29,8 @@ NodeTable::State state_left_by_blank_folder(const NodeTable& table, std::string_
 /// Every key whose state is not ACTIVE.
 std::vector<uint64_t> leaving_keys(const NodeTable& table);
 
-/// Counts as a change on `branch` of the record.
-void raise_state(NodeTable& table, uint64_t branch, uint64_t key, std::string_view name,
+/// Counts as a change on `timeline` of the metadata.
+void raise_state(NodeTable& table, uint64_t timeline, uint64_t key, std::string_view name,
                  NodeTable::State state);
 void merge(NodeTable& table, const NodeTable& other);
 

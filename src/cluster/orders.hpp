@@ -9,19 +9,19 @@
 // A run lists its latest orders. A request that is older than all of those is refused.
 #pragma once
 
-#include "cluster/record.pb.h"
+#include "cluster/metadata.pb.h"
 
 namespace halo {
 
-Order new_order(const RunRecord& run, uint64_t random);
+Order new_order(const RunMetadata& run, uint64_t random);
 /// Its id is 0 if the run lists none.
-Order latest_order(const RunRecord& run);
+Order latest_order(const RunMetadata& run);
 
-bool has_obeyed(const RunRecord& run, const Order& order);
+bool has_obeyed(const RunMetadata& run, const Order& order);
 /// Whether the run may have obeyed it, and no longer lists it.
-bool is_too_old(const RunRecord& run, const Order& order);
+bool is_too_old(const RunMetadata& run, const Order& order);
 
 /// Lists the id, unless the run does already.
-void note_order(RunRecord& run, uint64_t id);
+void note_order(RunMetadata& run, uint64_t id);
 
 }  // namespace halo

@@ -6,7 +6,7 @@
 #include <random>
 #include <string>
 
-#include "checkpoint/vault.hpp"
+#include "checkpoint/checkpoint_store.hpp"
 #include "cluster/model_cache.hpp"
 #include "cluster/wire.hpp"
 #include "keeper/known_cluster.hpp"
@@ -17,16 +17,16 @@ struct Services {
   std::string name;  ///< the node's
   Loop& loop;
   Network& network;
-  Vault& vault;
+  CheckpointStore& checkpoint_store;
   ModelCache& models;
-  const std::string& store_trouble;  ///< why the keepers have no usable store, if they have none
+  const std::string& store_fault;  ///< why the keepers have no usable store, if they have none
   KnownCluster known = {};
   mutable std::mt19937_64 random = std::mt19937_64();  ///< has another seed each time that a node starts
 
   /// Every answer tells the client where the cluster is to be found.
   void answer(const Address& client, wire::Response response) const {
-    response.set_founded(known.founded);
-    response.mutable_witnesses()->Assign(known.witnesses.begin(), known.witnesses.end());
+    response.set_bootstrapped(known.bootstrapped);
+    response.mutable_voters()->Assign(known.voters.begin(), known.voters.end());
     wire::send(network, client, std::move(response));
   }
 

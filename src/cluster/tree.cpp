@@ -11,8 +11,8 @@ void merge(wire::StepSum& sum, const wire::StepSum& part) {
   sum.set_agents(sum.agents() + part.agents());
   sum.set_births(sum.births() + part.births());
   sum.set_deaths(sum.deaths() + part.deaths());
-  sum.set_letters_sent(sum.letters_sent() + part.letters_sent());
-  sum.set_letters_dropped(sum.letters_dropped() + part.letters_dropped());
+  sum.set_agent_messages_sent(sum.agent_messages_sent() + part.agent_messages_sent());
+  sum.set_agent_messages_dropped(sum.agent_messages_dropped() + part.agent_messages_dropped());
   sum.set_ghosts(sum.ghosts() + part.ghosts());
   sum.set_halo_bytes(sum.halo_bytes() + part.halo_bytes());
   sum.set_hand_over_bytes(sum.hand_over_bytes() + part.hand_over_bytes());

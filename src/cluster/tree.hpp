@@ -13,7 +13,7 @@ namespace halo {
 
 constexpr NodeIndex fan_out = 32;
 
-/// These two take places in the list of nodes (membership.hpp). Nothing stands for the coordinator.
+/// These two take places in the list of nodes (topology.hpp). Nothing stands for the coordinator.
 std::optional<NodeIndex> parent_of(NodeIndex node);
 std::vector<NodeIndex> children_of(std::optional<NodeIndex> node, uint32_t nodes);
 

@@ -22,7 +22,7 @@ Bytes seal_in(Message* (Envelope::*field)(), Message& message) {
 }  // namespace
 
 Bytes seal(Heartbeat message) { return seal_in(&Envelope::mutable_heartbeat, message); }
-Bytes seal(Pulse message) { return seal_in(&Envelope::mutable_pulse, message); }
+Bytes seal(HeartbeatReply message) { return seal_in(&Envelope::mutable_heartbeat_reply, message); }
 Bytes seal(Begin message) { return seal_in(&Envelope::mutable_begin, message); }
 Bytes seal(Plan message) { return seal_in(&Envelope::mutable_plan, message); }
 Bytes seal(Report message) { return seal_in(&Envelope::mutable_report, message); }
@@ -31,16 +31,16 @@ Bytes seal(Directions message) { return seal_in(&Envelope::mutable_directions, m
 Bytes seal(LoadTrial message) { return seal_in(&Envelope::mutable_load_trial, message); }
 Bytes seal(Request message) { return seal_in(&Envelope::mutable_request, message); }
 Bytes seal(Response message) { return seal_in(&Envelope::mutable_response, message); }
-Bytes seal(StoreEntry message) { return seal_in(&Envelope::mutable_store_entry, message); }
-Bytes seal(FetchEntry message) { return seal_in(&Envelope::mutable_fetch_entry, message); }
-Bytes seal(Entry message) { return seal_in(&Envelope::mutable_entry, message); }
+Bytes seal(StoreMetadataFile message) { return seal_in(&Envelope::mutable_store_metadata_file, message); }
+Bytes seal(FetchMetadataFile message) { return seal_in(&Envelope::mutable_fetch_metadata_file, message); }
+Bytes seal(MetadataFile message) { return seal_in(&Envelope::mutable_metadata_file, message); }
 
-void broadcast(Network& network, const Entry& entry, std::span<const Address> nodes) {
+void broadcast(Network& network, const MetadataFile& metadata_file, std::span<const Address> nodes) {
   const size_t share = (nodes.size() + fan_out - 1) / fan_out;
   while (!nodes.empty()) {
     const std::span<const Address> group = nodes.first(std::min(share, nodes.size()));
-    StoreEntry message;
-    *message.mutable_entry() = entry;
+    StoreMetadataFile message;
+    *message.mutable_metadata_file() = metadata_file;
     message.mutable_forward_to()->Assign(group.begin() + 1, group.end());
     send(network, group.front(), std::move(message));
     nodes = nodes.subspan(group.size());
@@ -69,44 +69,45 @@ SaveId encode(const halo::SaveId& id) {
 
 halo::SaveId decode(const SaveId& id) { return {id.run(), id.step(), id.epoch()}; }
 
-HolderList encode(const Holders& holders) {
-  HolderList list;
-  for (const halo::Holder& holder : holders) {
-    Holder& encoded = *list.Add();
-    encoded.set_name(holder.name);
-    encoded.set_address(holder.address);
-    encoded.set_machine(holder.machine);
-    encoded.set_rack(holder.rack);
-    encoded.set_free_bytes(holder.free_bytes);
-    encoded.set_leaving(holder.leaving);
-    encoded.set_last_resort(holder.last_resort);
-    encoded.set_storage(static_cast<Storage>(holder.medium));
+ReplicaList encode(const Replicas& replicas) {
+  ReplicaList list;
+  for (const halo::Replica& replica : replicas) {
+    Replica& encoded = *list.Add();
+    encoded.set_name(replica.name);
+    encoded.set_address(replica.address);
+    encoded.set_machine(replica.machine);
+    encoded.set_rack(replica.rack);
+    encoded.set_free_bytes(replica.free_bytes);
+    encoded.set_leaving(replica.leaving);
+    encoded.set_last_resort(replica.last_resort);
+    encoded.set_storage(static_cast<Storage>(replica.medium));
   }
   return list;
 }
 
-HoldersPtr decode(const HolderList& list) {
-  auto holders = std::make_shared<Holders>();
-  holders->reserve(list.size());
-  for (const Holder& holder : list) {
-    holders->push_back({holder.name(), holder.address(), holder.machine(), holder.rack(), holder.free_bytes(),
-                        holder.leaving(), holder.last_resort(), static_cast<Medium>(holder.storage())});
+ReplicasPtr decode(const ReplicaList& list) {
+  auto replicas = std::make_shared<Replicas>();
+  replicas->reserve(list.size());
+  for (const Replica& replica : list) {
+    replicas->push_back({replica.name(), replica.address(), replica.machine(), replica.rack(),
+                         replica.free_bytes(), replica.leaving(), replica.last_resort(),
+                         static_cast<Medium>(replica.storage())});
   }
-  return holders;
+  return replicas;
 }
 
-void encode(const HolderPairs& pairs, PairList& list) {
+void encode(const ReplicaPairs& pairs, PairList& list) {
   for (const auto& [one, other] : pairs) {
     list.Add(one);
     list.Add(other);
   }
 }
 
-std::shared_ptr<const HolderPairs> decode(const PairList& list, size_t holders) {
-  auto pairs = std::make_shared<HolderPairs>();
+std::shared_ptr<const ReplicaPairs> decode(const PairList& list, size_t replicas) {
+  auto pairs = std::make_shared<ReplicaPairs>();
   for (int at = 0; at + 1 < list.size(); at += 2) {
-    if (std::max(list[at], list[at + 1]) >= holders)
-      throw Corrupt("a plan names a holder that is not listed");
+    if (std::max(list[at], list[at + 1]) >= replicas)
+      throw Corrupt("a plan names a replica that is not listed");
     pairs->emplace_back(list[at], list[at + 1]);
   }
   return pairs;

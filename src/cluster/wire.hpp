@@ -11,7 +11,7 @@
 namespace halo::wire {
 
 Bytes seal(Heartbeat message);
-Bytes seal(Pulse message);
+Bytes seal(HeartbeatReply message);
 Bytes seal(Begin message);
 Bytes seal(Plan message);
 Bytes seal(Report message);
@@ -20,17 +20,17 @@ Bytes seal(Directions message);
 Bytes seal(LoadTrial message);
 Bytes seal(Request message);
 Bytes seal(Response message);
-Bytes seal(StoreEntry message);
-Bytes seal(FetchEntry message);
-Bytes seal(Entry message);
+Bytes seal(StoreMetadataFile message);
+Bytes seal(FetchMetadataFile message);
+Bytes seal(MetadataFile message);
 
 template <class Message>
 void send(Network& network, const Address& to, Message message) {
   network.send(to, Lane::control, seal(std::move(message)));
 }
 
-/// Sends the entry to a few of `nodes`, each of which passes it on to its share of the others.
-void broadcast(Network& network, const Entry& entry, std::span<const Address> nodes);
+/// Sends the metadata file to a few of `nodes`, each of which passes it on to its share of the others.
+void broadcast(Network& network, const MetadataFile& metadata_file, std::span<const Address> nodes);
 
 template <class Message>
 void pad(Message& message) {
@@ -41,19 +41,19 @@ void pad(Message& message) {
 Envelope open(ByteView bytes);
 
 inline bool operator==(const Term& a, const Term& b) {
-  return a.lineage() == b.lineage() && a.generation() == b.generation() && a.revision() == b.revision();
+  return a.cluster_id() == b.cluster_id() && a.generation() == b.generation() && a.revision() == b.revision();
 }
 
 SaveId encode(const halo::SaveId& id);
 halo::SaveId decode(const SaveId& id);
 
-using HolderList = google::protobuf::RepeatedPtrField<Holder>;
-HolderList encode(const Holders& holders);
-HoldersPtr decode(const HolderList& holders);
+using ReplicaList = google::protobuf::RepeatedPtrField<Replica>;
+ReplicaList encode(const Replicas& replicas);
+ReplicasPtr decode(const ReplicaList& replicas);
 
 using PairList = google::protobuf::RepeatedField<uint32_t>;
-void encode(const HolderPairs& pairs, PairList& list);
-/// Throws Corrupt unless they are among so many holders.
-std::shared_ptr<const HolderPairs> decode(const PairList& list, size_t holders);
+void encode(const ReplicaPairs& pairs, PairList& list);
+/// Throws Corrupt unless they are among so many replicas.
+std::shared_ptr<const ReplicaPairs> decode(const PairList& list, size_t replicas);
 
 }  // namespace halo::wire

@@ -17,17 +17,17 @@ namespace halo {
 /// order. What is to happen at a step is in the first plan that reaches that step, or in an earlier one.
 struct Plan {
   uint64_t through_step = 0;
-  std::vector<uint64_t> captures;  ///< states to copy out for a save
+  std::vector<uint64_t> snapshots;  ///< states to copy out for a save
   std::vector<LayoutChange> layouts;
-  std::vector<uint64_t> surveys;  ///< states at which to tell the blocks' loads
-  std::vector<Moment> moments;    ///< of every step, if the model has readings
+  std::vector<uint64_t> load_reports;  ///< states at which to tell the blocks' loads
+  std::vector<Moment> moments;         ///< of every step, if the model has readings
 };
 
 /// All plans so far. What has been done is taken out.
 struct Agenda {
   LayoutPath layouts;
   uint64_t through_step = 0;
-  std::set<uint64_t> captures, surveys;
+  std::set<uint64_t> snapshots, load_reports;
   std::map<uint64_t, Moment> moments;
 
   Moment take_moment(uint64_t step) {
@@ -39,8 +39,8 @@ struct Agenda {
   void add(const Plan& plan) {
     for (const Moment& moment : plan.moments) moments[moment.step] = moment;
     through_step = std::max(through_step, plan.through_step);
-    captures.insert(plan.captures.begin(), plan.captures.end());
-    surveys.insert(plan.surveys.begin(), plan.surveys.end());
+    snapshots.insert(plan.snapshots.begin(), plan.snapshots.end());
+    load_reports.insert(plan.load_reports.begin(), plan.load_reports.end());
     for (const LayoutChange& change : plan.layouts) layouts.add(change);
   }
 };

@@ -27,7 +27,7 @@ struct FrameHeader {
   uint64_t checksum = 0;  ///< of all that follows it
   uint16_t version = current_version;
   Round round = Round::step;
-  uint8_t last = 1;  ///< 0 if this is a piece of a very long frame, and more follow
+  uint8_t last = 1;  ///< 0 if this is a fragment of a very long frame, and more follow
   NodeIndex sender = 0;
   uint64_t run = 0;
   uint64_t epoch = 0;
@@ -57,7 +57,7 @@ enum class SectionType : uint16_t {
   delta_ghosts,  ///< a ColumnSet, and a patch of the table `key`. One that a frame does not name is gone
   loose_ghosts,
   migrants,
-  letters,
+  agent_messages,
   deposits,
   voxels,
   packed_migrants,

@@ -39,7 +39,7 @@ class JobRunner {
   void step(StepJob& job, Thread& thread, Tally& tally);
   void ship_near(StepJob& job, Thread& thread, Tally& tally);
   void ship_far(StepJob& job, Outbox& outbox);
-  void settle(StepJob& job, Thread& thread, Tally& tally);
+  void merge_arrivals(StepJob& job, Thread& thread, Tally& tally);
   void send(StepJob& job);
   void receive(StepJob& job, Router& router);
   void close_far(StepJob& job);

@@ -9,19 +9,19 @@ namespace halo {
 Links::Links(const FrameHeader& own, Send send) : own_(own), send_(std::move(send)) {}
 
 size_t Links::send(NodeIndex to, Round round, uint64_t step, Bytes frame) {
-  constexpr size_t piece_bytes = max_message_bytes / 2;
-  if (frame.size() <= piece_bytes) return send_piece(to, round, step, std::move(frame), true);
+  constexpr size_t fragment_bytes = max_message_bytes / 2;
+  if (frame.size() <= fragment_bytes) return send_fragment(to, round, step, std::move(frame), true);
   size_t bytes = 0;
   for (ByteView rest = after_header(frame); !rest.empty();) {
-    Bytes piece = new_frame();
-    piece.append(rest.first(std::min(rest.size(), piece_bytes)));
-    rest = rest.subspan(piece.size() - sizeof(FrameHeader));
-    bytes += send_piece(to, round, step, std::move(piece), rest.empty());
+    Bytes fragment = new_frame();
+    fragment.append(rest.first(std::min(rest.size(), fragment_bytes)));
+    rest = rest.subspan(fragment.size() - sizeof(FrameHeader));
+    bytes += send_fragment(to, round, step, std::move(fragment), rest.empty());
   }
   return bytes;
 }
 
-size_t Links::send_piece(NodeIndex to, Round round, uint64_t step, Bytes frame, bool last) {
+size_t Links::send_fragment(NodeIndex to, Round round, uint64_t step, Bytes frame, bool last) {
   FrameHeader header = own_;
   header.round = round;
   header.last = last ? 1 : 0;

@@ -16,7 +16,7 @@ class Links {
   /// `own` gives the run, the epoch and this node.
   Links(const FrameHeader& own, Send send);
 
-  /// A very long frame travels in pieces. Returns the bytes sent.
+  /// A very long frame travels in fragments. Returns the bytes sent.
   size_t send(NodeIndex to, Round round, uint64_t step, Bytes frame);
 
   /// Returns the frame, with its header, unless it is of another run or epoch or more of it is to come.
@@ -24,7 +24,7 @@ class Links {
   std::optional<Bytes> receive(Bytes frame);
 
  private:
-  size_t send_piece(NodeIndex to, Round round, uint64_t step, Bytes frame, bool last);
+  size_t send_fragment(NodeIndex to, Round round, uint64_t step, Bytes frame, bool last);
 
   FrameHeader own_;
   Send send_;

@@ -1,6 +1,6 @@
 #include "exchange/packed_migrants.hpp"
 
-#include "agents/compression/compressed_parcel.hpp"
+#include "agents/compression/compressed_chunk.hpp"
 #include "exchange/frame.hpp"
 
 namespace halo {
@@ -8,19 +8,19 @@ namespace {
 
 /// Fewer do not repay the code tables.
 constexpr size_t fewest_rows = 256;
-constexpr size_t most_bytes = max_parcel_bytes / 4;
+constexpr size_t most_bytes = max_chunk_bytes / 4;
 constexpr uint32_t most_doublings_of_pause = 8;
 
-CompressedParcel compress(const Model& model, uint32_t kind, ByteView rows) {
+CompressedChunk compress(const Model& model, uint32_t kind, ByteView rows) {
   const RowFormat format(model, kind);
   AgentRows agents;
   for_each_row(rows, format.migrant_bytes, [&](const std::byte* row) {
     agents.add(load<Id>(row), RowFormat::migrant_position(row),
                {row + RowFormat::record_at, format.record_bytes});
   });
-  ParcelView parcel{model.domain.box(), std::vector<AgentColumns>(model.world.kinds.size())};
-  parcel.kinds[kind] = agents.columns();
-  return compress_parcel(model.world, parcel);
+  ChunkView chunk{model.domain.box(), std::vector<AgentColumns>(model.world.kinds.size())};
+  chunk.kinds[kind] = agents.columns();
+  return compress_chunk(model.world, chunk);
 }
 
 }  // namespace
@@ -35,17 +35,17 @@ uint64_t MigrantPacker::pack(uint32_t kind, Bytes& rows, Bytes& out) {
       break;
     }
     const ByteView some = ByteView(rows).last(std::min(rows.size(), most_rows * row_bytes));
-    const CompressedParcel parcel = compress(model_, kind, some);
-    if (3 * parcel.bytes.size() > 2 * some.size()) {
+    const CompressedChunk chunk = compress(model_, kind, some);
+    if (3 * chunk.bytes.size() > 2 * some.size()) {
       pause_ = 1U << std::min(failures_++, most_doublings_of_pause);
       break;
     }
     failures_ = 0;
     const size_t begin = begin_section(out);
-    put(out, uint64_t{parcel.plain_bytes});
-    out.append(parcel.bytes);
+    put(out, uint64_t{chunk.plain_bytes});
+    out.append(chunk.bytes);
     end_section(out, begin, SectionType::packed_migrants, kind);
-    spared += some.size() - parcel.bytes.size();
+    spared += some.size() - chunk.bytes.size();
     rows.resize(rows.size() - some.size());
   }
   return spared;
@@ -54,9 +54,9 @@ uint64_t MigrantPacker::pack(uint32_t kind, Bytes& rows, Bytes& out) {
 Bytes unpack_migrants(const Model& model, uint32_t kind, ByteView section) {
   Reader in(section);
   const auto plain_bytes = in.get<uint64_t>();
-  if (plain_bytes > max_parcel_bytes || in.left() > plain_bytes)
+  if (plain_bytes > max_chunk_bytes || in.left() > plain_bytes)
     throw Corrupt("packed migrants have a wrong length");
-  const Bytes plain = decompress_parcel(Bytes(in.take(in.left())), plain_bytes);
+  const Bytes plain = decompress_chunk(Bytes(in.take(in.left())), plain_bytes);
   const AgentColumns agents = unpack(model.world, plain).kinds[kind];
   const RowFormat format(model, kind);
   Bytes rows(agents.count * format.migrant_bytes);

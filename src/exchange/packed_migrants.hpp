@@ -1,6 +1,6 @@
 // The many migrants of a step that moves a cut, compressed as a save would compress them.
 //
-//   u64 length of the plain parcel, and the compressed one
+//   u64 length of the plain chunk, and the compressed one
 #pragma once
 
 #include <atomic>

@@ -54,10 +54,10 @@ void Schedule::expect_far(uint64_t state, uint32_t senders) {
   wake();
 }
 
-void Schedule::free_captured(uint64_t bytes) {
+void Schedule::free_snapshot_bytes(uint64_t bytes) {
   const std::scoped_lock lock(mutex_);
-  captured_bytes_ -= bytes;
-  if (captured_bytes_ >= settings_.capture_bytes) return;
+  snapshot_bytes_ -= bytes;
+  if (snapshot_bytes_ >= settings_.snapshot_bytes) return;
   for (const Ticket& ticket : std::exchange(parked_, {})) ready_.push(ticket);
   wake();
 }
@@ -88,7 +88,7 @@ size_t Schedule::useful_threads() const {
 }
 
 void Schedule::choose_threads(const Stage& stage) {
-  auto threads = static_cast<double>(std::min(rules_.threads, stage.settled.size() + stage.peers.size()));
+  auto threads = static_cast<double>(std::min(rules_.threads, stage.merged.size() + stage.peers.size()));
   if (!stage.is_first) {
     job_seconds_ = job_seconds_ == 0 ? stage.job_seconds : std::lerp(job_seconds_, stage.job_seconds, 0.25);
     if (rules_.block_agents == 0) threads = std::min(threads, job_seconds_ / least_seconds_for_a_thread);
@@ -107,8 +107,9 @@ std::optional<StepJob> Schedule::take() {
       ready_.pop();
       if (ticket.state >= failed_state_) continue;
       StepJob job{ticket.type, find(ticket.state), ticket.index};
-      const bool may_capture = job.type == StepJob::Type::settle || job.type == StepJob::Type::capture_solved;
-      if (may_capture && job.stage->captures && captured_bytes_ >= settings_.capture_bytes) {
+      const bool may_capture =
+          job.type == StepJob::Type::merge_arrivals || job.type == StepJob::Type::capture_solved;
+      if (may_capture && job.stage->snapshots && snapshot_bytes_ >= settings_.snapshot_bytes) {
         parked_.push_back(ticket);
         continue;
       }
@@ -224,7 +225,7 @@ bool Schedule::is_busy() const {
 
 size_t Schedule::jobs_in_a_step() const {
   const std::scoped_lock lock(mutex_);
-  return stages_.empty() ? 0 : 1 + 2 * (stages_.front()->settled.size() + stages_.front()->peers.size());
+  return stages_.empty() ? 0 : 1 + 2 * (stages_.front()->merged.size() + stages_.front()->peers.size());
 }
 
 std::vector<NodeIndex> Schedule::waiting_for() const {

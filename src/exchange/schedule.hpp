@@ -6,9 +6,9 @@
 // behind; and a node whose peer is late steps its inside ahead.
 //
 // Why nothing is read too early or overwritten too soon:
-//   - A block settles a state only when all that can add to it has been stepped or taken in.
-//   - So no block is two steps ahead of one within reach, and two sets of rims, arrivals and voxels are
-//   enough.
+//   - A block merges the arrivals of a state only when all that can add to it has been stepped or taken in.
+//   - So no block is two steps ahead of one within reach, and two sets of boundary layers, arrivals and
+//   voxels are enough.
 //   - A peer's frame is taken in only after ours for the same state has gone, which is after every block that
 //     reads its ghosts has used the last ones.
 #pragma once
@@ -27,8 +27,8 @@ class Schedule {
  public:
   struct Settings {
     HaloCodec codec = HaloCodec::automatic;
-    /// No more blocks are captured while so many bytes of parcels have not been freed.
-    uint64_t capture_bytes = UINT64_MAX;
+    /// No more blocks are captured while so many bytes of chunks have not been freed.
+    uint64_t snapshot_bytes = UINT64_MAX;
   };
 
   // What the loop is to hear of, in order.
@@ -36,16 +36,16 @@ class Schedule {
     uint64_t state = 0;
     std::vector<NodeIndex> members, sent_to;
   };
-  struct Captured {
+  struct SnapshotChunk {
     uint64_t state = 0;
-    CompressedParcel parcel;
+    CompressedChunk chunk;
   };
   struct Reached {
     StepReport report;
     bool captured = false;
     std::optional<std::vector<BlockLoad>> loads;
   };
-  using Event = std::variant<OutgoingFrame, FarClosed, Captured, Reached, StepFailure>;
+  using Event = std::variant<OutgoingFrame, FarClosed, SnapshotChunk, Reached, StepFailure>;
 
   /// `rules` must outlive this.
   Schedule(const StepRules& rules, std::shared_ptr<const Layout> layout, Settings settings);
@@ -57,7 +57,7 @@ class Schedule {
   void receive(Bytes frame);
   /// For a step with moves of any length: how many nodes have sent far frames.
   void expect_far(uint64_t state, uint32_t senders);
-  void free_captured(uint64_t bytes);
+  void free_snapshot_bytes(uint64_t bytes);
   /// No job is given out from now on.
   void stop();
 
@@ -74,7 +74,7 @@ class Schedule {
   std::optional<StepJob> take_exclusive();
   /// Likewise. If it returns false, the burst has ended.
   bool goes_on();
-  /// How many jobs the last burst ran, if it ended early and blocks were waiting for parcels to be freed.
+  /// How many jobs the last burst ran, if it ended early and blocks were waiting for chunks to be freed.
   std::optional<uint64_t> jobs_of_stalled_burst() const;
 
   std::vector<Event> take_events();
@@ -117,7 +117,7 @@ class Schedule {
   void complete(StepJob& job);
   void stepped(Stage& stage, uint32_t index);
   void inherited(Stage& stage, uint32_t index);
-  void settled(Stage& stage, uint32_t index, const Clump& census);
+  void merged(Stage& stage, uint32_t index, const Clump& census);
   void received(Stage& stage, uint32_t peer);
   void closed_far(Stage& stage, const std::vector<NodeIndex>& sent_to);
   void solved(StepJob& job);
@@ -127,7 +127,7 @@ class Schedule {
   void report_finished_stages();
   Reached report(Stage& stage);
   void choose_threads(const Stage& stage);
-  std::vector<BlockLoad> finish_survey(Stage& stage);
+  std::vector<BlockLoad> finish_load_report(Stage& stage);
 
   const StepRules& rules_;
   const Settings settings_;
@@ -143,8 +143,8 @@ class Schedule {
   size_t useful_threads_ = 1;
   double job_seconds_ = 0;  ///< of a step, lately
   std::priority_queue<Ticket, std::vector<Ticket>, std::greater<>> ready_;
-  std::vector<Ticket> parked_;  ///< until captured parcels are freed
-  uint64_t captured_bytes_ = 0;
+  std::vector<Ticket> parked_;  ///< until captured chunks are freed
+  uint64_t snapshot_bytes_ = 0;
   std::vector<Event> events_;
 
   Agenda agenda_;
@@ -165,8 +165,8 @@ class Schedule {
   std::optional<StepFailure> failure_;
 
   StepTimes times_;  ///< since the last report
-  uint64_t surveyed_state_ = 0;
-  double exchange_seconds_ = 0, solver_seconds_ = 0;  ///< since the last survey, of one thread
+  uint64_t load_report_state_ = 0;
+  double exchange_seconds_ = 0, solver_seconds_ = 0;  ///< since the last load report, of one thread
 };
 
 }  // namespace halo

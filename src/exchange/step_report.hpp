@@ -33,8 +33,8 @@ struct StepReport {
   uint64_t step = 0;
   uint64_t agents = 0;              ///< counted in the blocks, once all migrants are in
   uint64_t births = 0, deaths = 0;  ///< counted as the rules ran
-  uint64_t letters_sent = 0,
-           letters_dropped = 0;  ///< the second means something only in a sum over all nodes
+  uint64_t agent_messages_sent = 0,
+           agent_messages_dropped = 0;  ///< the second means something only in a sum over all nodes
   uint64_t ghosts_sent = 0;
   uint64_t halo_bytes_sent = 0;       ///< in all frames
   uint64_t hand_over_bytes_sent = 0;  ///< the part of that which a change of layout caused
@@ -43,7 +43,7 @@ struct StepReport {
   double compute_seconds = 0;         ///< spent on this state
   SaveSample save_sample;
   Observations observations;
-  Bytes globals;  ///< in the first state, as a parcel, if this node has loaded them
+  Bytes globals;  ///< in the first state, as a chunk, if this node has loaded them
 };
 
 }  // namespace halo

@@ -3,10 +3,10 @@
 // Blocks step on their own, as schedule.hpp says. These frames lead to a state:
 //   step    One to each peer, even if empty, as soon as the blocks near that peer have stepped. It has
 //   ghosts,
-//           migrants, letters, deposits and voxels. If the layout changes, the agents in space that changes
-//           hands are just more migrants, and the peers are those of both layouts.
+//           migrants, agent messages, deposits and voxels. If the layout changes, the agents in space that
+//           changes hands are just more migrants, and the peers are those of both layouts.
 //   far     Only in a step that allows long moves. Agents that go far travel straight to their new owners,
-//           and their letters after them. Every node within range gets a last frame.
+//           and their agent messages after them. Every node within range gets a last frame.
 //   tally   If there is no such range, only nodes that get something do, and counts go up and down a tree to
 //           tell each node how many senders to wait for.
 //   solve   Only in a step in which the solver acts: its rounds (solver/solver.hpp).
@@ -20,7 +20,7 @@
 #include <memory>
 #include <vector>
 
-#include "agents/compression/compressed_parcel.hpp"
+#include "agents/compression/compressed_chunk.hpp"
 #include "base/workers.hpp"
 #include "exchange/agenda.hpp"
 #include "exchange/codec_choice.hpp"
@@ -37,9 +37,9 @@ struct StepperSettings {
   Seed seed;
   NodeIndex self = 0;
   HaloCodec codec = HaloCodec::automatic;
-  size_t block_agents = 0;              ///< about how many agents a block should hold; 0 for the default
-  Simd simd = Simd::avx512;             ///< the most to use, if the processor has it
-  uint64_t capture_bytes = UINT64_MAX;  ///< blocks wait to be captured while so many are not yet freed
+  size_t block_agents = 0;               ///< about how many agents a block should hold; 0 for the default
+  Simd simd = Simd::avx512;              ///< the most to use, if the processor has it
+  uint64_t snapshot_bytes = UINT64_MAX;  ///< blocks wait to be captured while so many are not yet freed
   /// If not 0, compute times are worked out from this and not measured, so that a simulation replays.
   double modelled_seconds_per_agent = 0;
   double meter_reach = 0;  ///< see SolverTuning
@@ -53,12 +53,12 @@ class Stepper {
   struct Hooks {
     std::function<void(NodeIndex to, Bytes frame)> send;
     std::function<void(StepReport)> stepped;
-    /// Each parcel of this node's part of a state that is to be saved, as its block comes to that state.
-    std::function<void(uint64_t step, CompressedParcel parcel, std::function<void()> freed)> captured;
+    /// Each chunk of this node's part of a state that is to be saved, as its block comes to that state.
+    std::function<void(uint64_t step, CompressedChunk chunk, std::function<void()> freed)> captured;
     /// After the last of them, if there were any, and after the step's report.
-    std::function<void(uint64_t step)> capture_ended;
-    /// What each block costs, judged by its steps since the last survey. After the step's report.
-    std::function<void(uint64_t step, std::vector<BlockLoad>)> surveyed;
+    std::function<void(uint64_t step)> snapshot_ended;
+    /// What each block costs, judged by its steps since the last load report. After the step's report.
+    std::function<void(uint64_t step, std::vector<BlockLoad>)> loads_reported;
     /// Nothing is called after this.
     std::function<void(Failure)> failed;
   };
@@ -69,16 +69,16 @@ class Stepper {
   ~Stepper();
 
   /// Before anything else: it is to hold no state and take no step. What is generated or loaded goes on a
-  /// MemoryMap with this grain, whose boxes `start` gives to Hooks::surveyed.
+  /// MemoryMap with this grain, whose boxes `start` gives to Hooks::loads_reported.
   void map_only(uint64_t grain_bytes);
   /// Before anything is loaded: about how many agents the region will have.
   void expect(uint64_t agents);
   /// Makes the region's part of the first state: the grids, and with `agents` the model's own population.
   /// Fails as soon as that takes more than `most_bytes`; a map is then scaled up from what it has.
   void generate(bool agents = true, uint64_t most_bytes = UINT64_MAX);
-  /// Adds whatever of a parcel lies in the region. `done` tells when its memory is free again. Fails
+  /// Adds whatever of a chunk lies in the region. `done` tells when its memory is free again. Fails
   /// if the region then takes more than `most_bytes`.
-  void load(Bytes parcel, std::function<void()> done, uint64_t most_bytes = UINT64_MAX);
+  void load(Bytes chunk, std::function<void()> done, uint64_t most_bytes = UINT64_MAX);
   /// Says that all is generated or loaded, and is state `step`. To capture that very state, give the plan
   /// first.
   void start(uint64_t step);

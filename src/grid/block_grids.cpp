@@ -85,19 +85,19 @@ void BlockGrids::deposit(uint32_t grid, const Vec3& position, double amount, dou
   deposits_.add(grid, voxel, amount, uptake, !contains(voxels_->grids[slot].inside, voxel));
 }
 
-void BlockGrids::capture(std::vector<Bytes>& parcels) {
+void BlockGrids::capture(std::vector<Bytes>& chunks) {
   const World& world = grids_.world();
   for (uint32_t slot = 0; slot < patches_.size(); ++slot) {
     std::vector<VoxelRange> parts;
-    split_for_parcels(voxels_->grids[slot].extent.owned, parts);
+    split_for_chunks(voxels_->grids[slot].extent.owned, parts);
     for (const VoxelRange& range : parts) {
       Array<double> values;
       for_each_row(range, [&](Voxel first, size_t width) {
         values.append({&patches_[slot].values()[first], width});
       });
-      parcels.push_back(pack(world, {.box = voxels_->box,
-                                     .kinds = std::vector<AgentColumns>(world.kinds.size()),
-                                     .grids = {{grids_.all()[slot].index, range, values.data()}}}));
+      chunks.push_back(pack(world, {.box = voxels_->box,
+                                    .kinds = std::vector<AgentColumns>(world.kinds.size()),
+                                    .grids = {{grids_.all()[slot].index, range, values.data()}}}));
     }
   }
 }

@@ -49,8 +49,8 @@ class BlockGrids {
   /// Throws std::out_of_range unless the exact sums can hold it.
   void deposit(uint32_t grid, const Vec3& position, double amount, double uptake);
 
-  /// Appends the owned voxels, as parcels.
-  void capture(std::vector<Bytes>& parcels);
+  /// Appends the owned voxels, as chunks.
+  void capture(std::vector<Bytes>& chunks);
   /// Writes the owned voxels of the next state, and returns the deposits that other blocks must hear of.
   /// Throws ModelFailure.
   std::span<const VoxelDeposit> finish(const Moment& moment, VoxelStore& store);

@@ -6,8 +6,8 @@
 #include <optional>
 #include <vector>
 
+#include "agents/chunk.hpp"
 #include "agents/grid_rule.hpp"
-#include "agents/parcel.hpp"
 
 namespace halo {
 

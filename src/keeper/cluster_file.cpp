@@ -106,7 +106,7 @@ ClusterFile from_toml(const toml::table& table) {
 
 std::vector<Address> ClusterFile::contacts() const {
   std::vector<Address> addresses = via;
-  addresses.insert(addresses.end(), known.witnesses.begin(), known.witnesses.end());
+  addresses.insert(addresses.end(), known.voters.begin(), known.voters.end());
   for (const Keeper& keeper : keepers) {
     if (std::ranges::count(addresses, keeper.address) == 0) addresses.push_back(keeper.address);
   }

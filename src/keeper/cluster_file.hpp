@@ -35,7 +35,7 @@ struct ClusterFile {
   KnownCluster known;          ///< from the file beside the keys
   std::vector<Address> via;    ///< from the command line
 
-  /// Where to look for the cluster: `via`, the known witnesses, then the keepers.
+  /// Where to look for the cluster: `via`, the known voters, then the keepers.
   std::vector<Address> contacts() const;
 };
 

@@ -33,8 +33,8 @@ class ClusterKeeper final : public Keeper {
     };
     protocol_->start(std::move(listener));
   }
-  void secure(Anchor anchor, std::function<void(bool)> done) override {
-    protocol_->secure(std::move(anchor), std::move(done));
+  void persist(CommittedValue committed_value, std::function<void(bool)> done) override {
+    protocol_->persist(std::move(committed_value), std::move(done));
   }
   void read_revision(uint64_t generation, Store::Reply<Store::Revision> done) override {
     protocol_->read_revision(generation, std::move(done));
@@ -43,8 +43,8 @@ class ClusterKeeper final : public Keeper {
   void list_nodes(const std::function<void(std::optional<NodeList>)>& done) override {
     protocol_->list_nodes(done);
   }
-  uint64_t lineage() const override { return protocol_->lineage(); }
-  void heard_of_founding(uint64_t lineage) override { protocol_->heard_of_founding(lineage); }
+  uint64_t cluster_id() const override { return protocol_->cluster_id(); }
+  void heard_of_bootstrap(uint64_t cluster_id) override { protocol_->heard_of_bootstrap(cluster_id); }
   void heard_of_silent_disk(int seconds) override { protocol_->heard_of_silent_disk(seconds); }
   void leave(const std::function<void()>& released) override { protocol_->leave(released); }
 

@@ -18,11 +18,11 @@ class FixedKeeper final : public Keeper {
     loop_.after({}, lifetime_.guard([this] { offer_store(); }));
   }
 
-  void secure(Anchor, std::function<void(bool)> done) override {
+  void persist(CommittedValue, std::function<void(bool)> done) override {
     loop_.after(time_to_answer_, lifetime_.guard([done = std::move(done)] { done(true); }));
   }
 
-  /// It keeps no anchor. The simulated store, whose reads are never stale, tells of a successor.
+  /// It keeps no committed value. The simulated store, whose reads are never stale, tells of a successor.
   void read_revision(uint64_t, Store::Reply<Store::Revision> done) override {
     loop_.after(time_to_answer_, lifetime_.guard([done = std::move(done)] { done(0); }));
   }
@@ -31,7 +31,7 @@ class FixedKeeper final : public Keeper {
 
   /// As a keeper does that is cut off from the others.
   void report_waiting(const std::string& reason) { waiting_(reason); }
-  void name_witnesses(std::vector<std::string> witnesses) { learned_({.witnesses = std::move(witnesses)}); }
+  void name_voters(std::vector<std::string> voters) { learned_({.voters = std::move(voters)}); }
   /// Hands the node its store, which makes it look up who leads.
   void offer_store() { ready_(1, store_, {}); }
   void answer_after(Duration time) { time_to_answer_ = time; }

@@ -28,23 +28,24 @@ struct KeeperOptions {
 std::unique_ptr<Keeper> make_cluster_keeper(RealLoop& loop, Network& network, const ClusterFile& file,
                                             const KeeperOptions& options);
 
-/// For a run on one node: a store in memory, and the anchor on the node's own disk.
+/// For a run on one node: a store in memory, and the committed value on the node's own disk.
 /// Every start is a new generation.
 std::unique_ptr<Keeper> make_solo_keeper(Loop& loop, Disk& disk);
 
-/// The anchor that a cluster would carry on from, read from the data folders of its nodes, which may
-/// be running. Nothing if no anchor was ever synced there. Throws BadInput if a folder cannot be read.
-/// Every copy being damaged is an error too, unless the run `has_entries` from which to make it anew.
-std::optional<Anchor> newest_anchor(std::span<const std::filesystem::path> data_folders,
-                                    bool has_entries = false);
+/// The committed value that a cluster would carry on from, read from the data folders of its nodes, which may
+/// be running. Nothing if no committed value was ever synced there. Throws BadInput if a folder cannot be
+/// read. Every copy being damaged is an error too, unless the run `has_metadata_files` from which to make it
+/// anew.
+std::optional<CommittedValue> newest_committed_value(std::span<const std::filesystem::path> data_folders,
+                                                     bool has_metadata_files = false);
 
-/// Founds a cluster on this machine only, with one etcd member, which starts in a fraction of a
-/// second. Replaces the file at `path` and its keys. The cluster carries on from the newest anchor in
-/// `data_folders`, which must name the folder of every node, old or new; none may be running.
-/// Node `i` of `nodes` must then be started on `data_folders[i]`. A lone node may have a solo keeper.
+/// Founds a cluster on this machine only, with one etcd member, which starts in a fraction of a second.
+/// Replaces the file at `path` and its keys. The cluster carries on from the newest committed value in
+/// `data_folders`, which must name the folder of every node, old or new; none may be running. Node `i` of
+/// `nodes` must then be started on `data_folders[i]`. A lone node may have a solo keeper.
 ClusterFile found_local_cluster(const std::filesystem::path& path, const std::vector<Address>& nodes,
                                 std::span<const std::filesystem::path> data_folders,
-                                bool has_entries = false);
+                                bool has_metadata_files = false);
 
 /// Throws BadInput if there is a cluster file at `path` that found_local_cluster has not written.
 void expect_local_cluster(const std::filesystem::path& path);

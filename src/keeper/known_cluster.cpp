@@ -34,7 +34,7 @@ std::string to_toml(const std::string& identity, const KnownCluster& known) {
       "# Nodes and clients keep this up to date. Copy it along with the keys.\n"
       "identity = {:?}\nfounded = \"{:016x}\"\nwitnesses = [{:?}]\nruns = [{}]\ngeneration = {}\nstates = "
       "[{}]\n",
-      identity, known.founded, fmt::join(known.witnesses, ", "), fmt::join(known.runs, ", "),
+      identity, known.bootstrapped, fmt::join(known.voters, ", "), fmt::join(known.runs, ", "),
       known.generation, fmt::join(states, ", "));
 }
 
@@ -52,10 +52,10 @@ uint64_t id_in(Value value) {
 }  // namespace
 
 void KnownCluster::update(const KnownCluster& news) {
-  if (founded != 0 && founded != news.founded) return;
-  founded = news.founded;
-  if (!news.witnesses.empty()) witnesses = news.witnesses;
-  if (founded != 0) generation = std::max(generation, news.generation);
+  if (bootstrapped != 0 && bootstrapped != news.bootstrapped) return;
+  bootstrapped = news.bootstrapped;
+  if (!news.voters.empty()) voters = news.voters;
+  if (bootstrapped != 0) generation = std::max(generation, news.generation);
   for (const uint64_t run : news.runs) {
     if (std::ranges::count(runs, run) > 0) continue;
     if (runs.size() >= most_runs) runs.erase(runs.begin());
@@ -80,10 +80,9 @@ KnownCluster read_known_cluster(const fs::path& keys, const std::string& identit
     const toml::table table = parse_toml(text_of(text));
     if (table["identity"].value<std::string>() != identity) return {};
     KnownCluster known;
-    known.founded = id_in(table["founded"]);
-    if (const toml::array* witnesses = table["witnesses"].as_array()) {
-      for (const toml::node& witness : *witnesses)
-        host_of(known.witnesses.emplace_back(witness.value_or("")));
+    known.bootstrapped = id_in(table["founded"]);
+    if (const toml::array* voters = table["witnesses"].as_array()) {
+      for (const toml::node& voter : *voters) host_of(known.voters.emplace_back(voter.value_or("")));
     }
     if (const toml::array* runs = table["runs"].as_array()) {
       for (const toml::node& run : *runs) {

@@ -26,20 +26,21 @@ struct KnownState {
 };
 
 struct KnownCluster {
-  /// The lineage in which the cluster was founded, by its first submission. Zero if none is known.
-  uint64_t founded = 0;
-  /// The witnesses last heard of, through which the cluster is found once its keepers are gone.
-  std::vector<Address> witnesses;
-  /// The latest few runs that clients were told of. A cluster whose record lacks one knows that to be stale.
+  /// The cluster id in which the cluster was bootstrapped, by its first submission. Zero if none is known.
+  uint64_t bootstrapped = 0;
+  /// The voters last heard of, through which the cluster is found once its keepers are gone.
+  std::vector<Address> voters;
+  /// The latest few runs that clients were told of. A cluster whose register state lacks one knows that to be
+  /// stale.
   std::vector<uint64_t> runs;
-  /// The highest generation of the store that clients have met since the founding. It serves the same end.
+  /// The highest generation of the store that clients have met since the bootstrap. It serves the same end.
   uint64_t generation = 0;
   /// Of some of `runs`, and to the same end.
   std::map<uint64_t, KnownState> states = {};
   /// Only in news: orders that an operator has given up. A state that has one makes way for that in `states`.
   std::vector<uint64_t> lost_orders = {};
 
-  /// Takes in `news`, unless that is of another cluster or from before the founding.
+  /// Takes in `news`, unless that is of another cluster or from before the bootstrap.
   void update(const KnownCluster& news);
   bool operator==(const KnownCluster&) const = default;
 };

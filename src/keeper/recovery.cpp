@@ -5,16 +5,16 @@
 #include <utility>
 
 #include "base/checksum.hpp"
-#include "keeper/protocol/record_search.hpp"
+#include "keeper/protocol/state_search.hpp"
 
 namespace halo {
 namespace {
 
-/// For so long after a loss, first the steward and then a witness may still believe that the cluster works.
-constexpr Duration time_to_notice = 2 * keeping::steward_silence + std::chrono::seconds(1);
-/// From a new steward to a store that works.
+/// For so long after a loss, first the leader and then a voter may still believe that the cluster works.
+constexpr Duration time_to_notice = 2 * keeping::leader_silence + std::chrono::seconds(1);
+/// From a new leader to a store that works.
 constexpr Duration time_to_found = std::chrono::seconds(30);
-/// The keepers listen anew whenever they find a newer record, or the nodes that answer change.
+/// The keepers listen anew whenever they find a newer register state, or the nodes that answer change.
 constexpr Duration longest_listening = std::chrono::seconds(90);
 constexpr Duration asking_period = std::chrono::milliseconds(500);
 
@@ -43,7 +43,7 @@ void Recovery::give_up_after(Duration patience, std::function<void(bool)> failed
   }));
 }
 
-/// The nodes that answer must first notice a loss, and then listen for a newer record.
+/// The nodes that answer must first notice a loss, and then listen for a newer register state.
 bool Recovery::lacks_only_time() const {
   const Duration now = loop_.now();
   if (now - began_at_ < time_to_notice + keeping::node_silence) return !answers_.empty();
@@ -55,15 +55,15 @@ void Recovery::withdraw(std::function<void(bool)> failed) {
   id_ = 0;
   const Duration time_to_lapse = keeping::declaration_lasts + std::chrono::seconds(1);
   loop_.after(time_to_lapse, lifetime_.guard([this, failed = std::move(failed)] {
-    if (!has_new_steward_) return failed(false);
+    if (!has_new_leader_) return failed(false);
     loop_.after(time_to_found, lifetime_.guard([failed] { failed(true); }));
   }));
 }
 
 void Recovery::declare() {
   keeping::Envelope envelope;
-  envelope.set_founded(known_.founded);
-  envelope.mutable_declare()->mutable_referrals()->Assign(known_.witnesses.begin(), known_.witnesses.end());
+  envelope.set_bootstrapped(known_.bootstrapped);
+  envelope.mutable_declare()->mutable_referrals()->Assign(known_.voters.begin(), known_.voters.end());
   envelope.mutable_declare()->set_id(id_);
   if (id_ != 0 && !is_held_back()) {
     envelope.mutable_declare()->mutable_gone()->Assign(gone_.begin(), gone_.end());
@@ -77,7 +77,7 @@ void Recovery::declare() {
 
 Recovery::State Recovery::state_in(const keeping::View& view) const {
   if (view.generation() == 0) return view.commits() ? State::follows : State::waits;
-  return view.commits() && loop_.now() - began_at_ >= time_to_notice ? State::works : State::hears_steward;
+  return view.commits() && loop_.now() - began_at_ >= time_to_notice ? State::works : State::hears_leader;
 }
 
 bool Recovery::is_fresh(const Answer& answer) const {
@@ -93,7 +93,7 @@ bool Recovery::is_held_back() const {
 bool Recovery::is_awaited() const {
   return std::ranges::any_of(answers_, [this](const auto& one) {
     const State state = one.second.state;
-    return (state == State::waits || state == State::hears_steward) && is_fresh(one.second) &&
+    return (state == State::waits || state == State::hears_leader) && is_fresh(one.second) &&
            !keeping::is_among(one.first, gone_);
   });
 }
@@ -110,39 +110,39 @@ std::vector<Address> Recovery::stand_ins() const {
   if (!std::ranges::all_of(nodes, is_leaving)) std::erase_if(nodes, is_leaving);
   std::stable_partition(nodes.begin(), nodes.end(),
                         [&](const Address& node) { return !keeping::is_among(node, gone_); });
-  nodes.resize(std::min(nodes.size(), keeping::max_witnesses));
+  nodes.resize(std::min(nodes.size(), keeping::max_voters));
   return nodes;
 }
 
 void Recovery::heard(const Address& from, ByteView message) {
   keeping::Envelope envelope;
   if (!envelope.ParseFromArray(message.data(), static_cast<int>(message.size()))) return;
-  // Once one node has told of the founding, a store that was formed without it is no success.
-  if (known_.founded == 0) known_.founded = envelope.founded();
-  if (envelope.founded() != known_.founded) return;
+  // Once one node has told of the bootstrap, a store that was formed without it is no success.
+  if (known_.bootstrapped == 0) known_.bootstrapped = envelope.bootstrapped();
+  if (envelope.bootstrapped() != known_.bootstrapped) return;
   const keeping::View& view = envelope.view();
-  contacts_.insert(view.witnesses().begin(), view.witnesses().end());
+  contacts_.insert(view.voters().begin(), view.voters().end());
   Answer& answer = answers_[from];
   answer.at = loop_.now();
   if (envelope.has_view()) answer.is_leaving = view.leaving();
   if (view.waiting() == keeping::still_listening()) listening_at_ = loop_.now();
-  answer.was_without_steward |= envelope.has_view() && view.steward().empty();
-  has_new_steward_ |= answer.was_without_steward && !view.steward().empty();
+  answer.was_without_leader |= envelope.has_view() && view.leader().empty();
+  has_new_leader_ |= answer.was_without_leader && !view.leader().empty();
   const State state = state_in(view);
   if (std::exchange(answer.state, state) != state) answer.since = loop_.now();
   // Both obstacles below are also met for a moment while a cluster gets going.
   const bool has_lasted = loop_.now() - answer.since >= time_to_notice;
   if (state != State::works) {
     if (is_held_back()) return;
-    if (state != State::hears_steward || !has_lasted) return report(view.waiting());
+    if (state != State::hears_leader || !has_lasted) return report(view.waiting());
     return report(
-        fmt::format("{} still hears the steward at {}, but commits nothing: a link may work only one way, or "
+        fmt::format("{} still hears the leader at {}, but commits nothing: a link may work only one way, or "
                     "disks may hang",
-                    from, view.steward()));
+                    from, view.leader()));
   }
   if (keeping::is_among(from, gone_) && is_awaited())
     return has_lasted ? report(keeping::still_at_work(from)) : void();
-  known_.update({.founded = known_.founded, .generation = view.generation()});
+  known_.update({.bootstrapped = known_.bootstrapped, .generation = view.generation()});
   lifetime_.cancel();
   progress_("");
 }

@@ -130,14 +130,14 @@ bool SimulatedEtcd::linked(const sim::Machine& a, const sim::Machine& b) const {
 // A paused node's member goes on: it is a process of its own.
 bool SimulatedEtcd::commits(const Cluster& cluster, const Peer& peer) const {
   if (!peer.runs() || peer.listed.learner()) return false;
-  size_t voters = 0;
+  size_t voting_members = 0;
   size_t reached = 0;
   for (const Peer& other : cluster.peers) {
     if (other.listed.learner()) continue;
-    ++voters;
+    ++voting_members;
     if (other.runs() && linked(peer.process->machine(), other.process->machine())) ++reached;
   }
-  return 2 * reached > voters;
+  return 2 * reached > voting_members;
 }
 
 bool SimulatedEtcd::apply(Cluster& cluster, const Etcd::Change& change) {
@@ -175,7 +175,7 @@ void SimulatedEtcd::kill_member(const sim::Machine& machine) {
   }
 }
 
-std::vector<sim::Machine*> SimulatedEtcd::voters() {
+std::vector<sim::Machine*> SimulatedEtcd::voting_members() {
   std::vector<sim::Machine*> machines;
   if (latest_token_ == 0) return machines;
   for (const Peer& peer : clusters_[latest_token_].peers) {

@@ -11,14 +11,14 @@
 #include "keeper/cluster_file.hpp"
 #include "keeper/etcd.hpp"
 #include "keeper/keeper.hpp"
-#include "platform/sim/world.hpp"
+#include "platform/sim/sim_world.hpp"
 
 namespace halo::keeping {
 
 /// One for the whole world, which it must outlive the running of.
 class SimulatedEtcd {
  public:
-  explicit SimulatedEtcd(sim::World& world) : world_(world) {}
+  explicit SimulatedEtcd(sim::SimWorld& world) : world_(world) {}
 
   /// The real protocol on this etcd. It lives as long as `process`.
   Keeper& make_keeper(sim::Process& process, const ClusterFile& file, const std::string& machine = {});
@@ -26,9 +26,9 @@ class SimulatedEtcd {
   /// A fault: ends the machine's member, if it has one, and nothing else there.
   void kill_member(const sim::Machine& machine);
 
-  /// The machines whose members vote in the generation founded last.
-  std::vector<sim::Machine*> voters();
-  size_t foundings() const { return clusters_.size(); }
+  /// The machines whose members vote in the generation bootstrapped last.
+  std::vector<sim::Machine*> voting_members();
+  size_t bootstraps() const { return clusters_.size(); }
   size_t promotions() const { return promotions_; }
 
   /// What members report in their Health. A real member always reports true.
@@ -52,7 +52,7 @@ class SimulatedEtcd {
   bool commits(const Cluster& cluster, const Peer& peer) const;
   bool apply(Cluster& cluster, const Etcd::Change& change);
 
-  sim::World& world_;
+  sim::SimWorld& world_;
   std::map<uint64_t, Cluster> clusters_;  ///< by token, which is also the store's id
   std::set<uint64_t> started_tickets_;
   uint64_t latest_token_ = 0;

@@ -1,7 +1,7 @@
 #include <utility>
 
 #include "keeper/keepers.hpp"
-#include "keeper/protocol/record.hpp"
+#include "keeper/protocol/register_state.hpp"
 #include "platform/memory_store.hpp"
 
 namespace halo::keeping {
@@ -17,21 +17,22 @@ class SoloKeeper final : public Keeper {
                lifetime_.guard([this](std::error_code error, const Bytes& bytes) { found(error, bytes); }));
   }
 
-  void secure(Anchor anchor, std::function<void(bool)> done) override {
-    Record& record = *saved_.mutable_record();
-    StoredAnchor stored = to_stored(std::move(anchor));
-    if (stored.generation() != record.generation()) return answer(std::move(done), false);
-    if (stored > record.anchor()) *record.mutable_anchor() = std::move(stored);
+  void persist(CommittedValue committed_value, std::function<void(bool)> done) override {
+    RegisterState& register_state = *saved_.mutable_register_state();
+    StoredCommittedValue stored = to_stored(std::move(committed_value));
+    if (stored.generation() != register_state.generation()) return answer(std::move(done), false);
+    if (stored > register_state.committed_value())
+      *register_state.mutable_committed_value() = std::move(stored);
     write([done = std::move(done)](std::error_code error) { done(!error); });
   }
 
   void read_revision(uint64_t generation, Store::Reply<Store::Revision> done) override {
-    const bool is_latest = generation == saved_.record().generation();
+    const bool is_latest = generation == saved_.register_state().generation();
     answer(std::move(done),
-           is_latest ? std::optional(revision_in(saved_.record(), generation)) : std::nullopt);
+           is_latest ? std::optional(revision_in(saved_.register_state(), generation)) : std::nullopt);
   }
 
-  uint64_t lineage() const override { return local_lineage; }
+  uint64_t cluster_id() const override { return local_cluster_id; }
 
  private:
   void answer(auto done, auto result) {
@@ -45,16 +46,17 @@ class SoloKeeper final : public Keeper {
     } catch (const Corrupt& damage) {
       return give_up(damage.what());
     }
-    saved_.mutable_record()->set_lineage(local_lineage);
-    saved_.mutable_record()->set_generation(saved_.record().generation() + 1);
+    saved_.mutable_register_state()->set_cluster_id(local_cluster_id);
+    saved_.mutable_register_state()->set_generation(saved_.register_state().generation() + 1);
     write([this](std::error_code failure) {
       if (failure) return give_up(failure.message());
-      listener_.ready(saved_.record().generation(), store_, from_stored(saved_.record().anchor()));
+      listener_.ready(saved_.register_state().generation(), store_,
+                      from_stored(saved_.register_state().committed_value()));
     });
   }
 
   void write(Disk::Done done) {
-    Version& version = *saved_.mutable_record()->mutable_version();
+    Version& version = *saved_.mutable_register_state()->mutable_version();
     version.set_serial(version.serial() + 1);
     disk_.replace(saved_path, encode_saved(saved_), lifetime_.guard(std::move(done)));
   }

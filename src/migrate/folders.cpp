@@ -5,8 +5,8 @@
 #include "base/checksum.hpp"
 #include "base/presence.hpp"
 #include "cluster/client/model_replacer.hpp"
-#include "cluster/entry.hpp"
-#include "migrate/record.hpp"
+#include "cluster/metadata_file.hpp"
+#include "migrate/metadata.hpp"
 #include "migrate/released_run.hpp"
 #include "model/files.hpp"
 #include "output/stamp.hpp"
@@ -17,7 +17,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* archive_record_name = "archive.record";
+constexpr const char* archive_metadata_name = "archive.record";
 
 /// Those who could read `like`, such as the group that shares an archive, can read the new file.
 void replace_if_other(const fs::path& file, ByteView bytes, const fs::path& like) {
@@ -33,27 +33,27 @@ void stamp(const fs::path& folder) {
 }
 
 std::string value_of_archive(const fs::path& folder) {
-  const Bytes bytes = read_file(folder / archive_record_name);
+  const Bytes bytes = read_file(folder / archive_metadata_name);
   const std::optional<ByteView> value = checked_body(bytes);
-  if (!value) throw Corrupt((folder / archive_record_name).string() + " is damaged");
+  if (!value) throw Corrupt((folder / archive_metadata_name).string() + " is damaged");
   return string_of(*value);
 }
 
-/// Puts the model of `run` in each of `folders`. Returns the change to the records that makes it the run's.
+/// Puts the model of `run` in each of `folders`. Returns the change to the metadata that makes it the run's.
 AmendRun store_model(SavedRun& run, const std::vector<fs::path>& folders) {
   const Bytes& model = run.stored_model();
-  Piece blob = parse_piece(view_of(run.record().model()));
-  const std::string old_name = std::exchange(blob.name, blob_name({run.record().id()}, model));
+  Shard blob = parse_shard(view_of(run.metadata().model()));
+  const std::string old_name = std::exchange(blob.name, blob_name({run.metadata().id()}, model));
   if (blob.name != old_name) {
     auto [entry, file] = to_stored_plain(Bytes(model), everywhere);
-    const PieceIndex index{{entry}};
+    const ShardIndex index{{entry}};
     file.append(index.serialise());
     blob.bytes = index.file_bytes();
-    blob.seal = index.seal();
+    blob.index_checksum = index.index_checksum();
     for (const fs::path& folder : folders) replace_if_other(folder / blob.name, file, folder / old_name);
   }
-  return [&run, listing = string_of(serialise(blob))](RunRecord& copy) {
-    if (copy.id() != run.record().id()) return;
+  return [&run, listing = string_of(serialise(blob))](RunMetadata& copy) {
+    if (copy.id() != run.metadata().id()) return;
     copy.set_model(listing);
     note_model(run.stored_model(), *copy.mutable_definition());
     if (run.definition().has_salt()) copy.mutable_definition()->set_salt(run.definition().salt());
@@ -63,19 +63,19 @@ AmendRun store_model(SavedRun& run, const std::vector<fs::path>& folders) {
 }  // namespace
 
 SavedRun open_released_archive(const fs::path& folder) {
-  const Record record = decode_record(convert_record(value_of_archive(folder)));
-  if (record.runs_size() != 1) throw Corrupt((folder / archive_record_name).string() + " names no run");
-  return SavedRun::in_folders({folder}, record.runs(0));
+  const Metadata metadata = decode_metadata(convert_metadata(value_of_archive(folder)));
+  if (metadata.runs_size() != 1) throw Corrupt((folder / archive_metadata_name).string() + " names no run");
+  return SavedRun::in_folders({folder}, metadata.runs(0));
 }
 
-ConvertedRecords::ConvertedRecords(const std::vector<fs::path>& data_folders) {
+ConvertedMetadata::ConvertedMetadata(const std::vector<fs::path>& data_folders) {
   for (const fs::path& folder : data_folders) {
     refuse_later_format(folder);
-    NodeRecords records = read_node_records(folder);
-    for (auto& [path, content] : convert_node_records(records))
-      content ? void(records.files[path] = std::move(*content)) : void(records.files.erase(path));
+    NodeMetadata metadata = read_node_metadata(folder);
+    for (auto& [path, content] : convert_node_metadata(metadata))
+      content ? void(metadata.files[path] = std::move(*content)) : void(metadata.files.erase(path));
     const fs::path& copy = folders_.emplace_back(scratch_ / std::to_string(folders_.size()));
-    for (const auto& [path, content] : records.files) {
+    for (const auto& [path, content] : metadata.files) {
       fs::create_directories((copy / path).parent_path());
       write_file(copy / path, content);
     }
@@ -83,12 +83,14 @@ ConvertedRecords::ConvertedRecords(const std::vector<fs::path>& data_folders) {
 }
 
 bool is_data_folder(const fs::path& folder) {
-  return is_there(folder / "keeper") || is_there(folder / entries_folder) || is_there(folder / vault_folder);
+  return is_there(folder / "keeper") || is_there(folder / metadata_files_folder) ||
+         is_there(folder / checkpoint_store_folder);
 }
 
 void migrate_archive(const fs::path& folder, SavedRun& run) {
-  const std::string value = convert_record(value_of_archive(folder), store_model(run, {folder}));
-  replace_if_other(folder / archive_record_name, with_checksum(view_of(value)), folder / archive_record_name);
+  const std::string value = convert_metadata(value_of_archive(folder), store_model(run, {folder}));
+  replace_if_other(folder / archive_metadata_name, with_checksum(view_of(value)),
+                   folder / archive_metadata_name);
   stamp(folder);
 }
 
@@ -96,9 +98,9 @@ void migrate_run_folder(const fs::path& folder, const std::vector<fs::path>& dat
                         ByteView model) {
   std::vector<fs::path> nodes = data_folders;
   std::erase_if(nodes, [](const fs::path& node) { return !is_data_folder(node); });
-  const AmendRun amend = run != nullptr ? store_model(*run, nodes) : [](RunRecord&) {};
+  const AmendRun amend = run != nullptr ? store_model(*run, nodes) : [](RunMetadata&) {};
   for (const fs::path& node : nodes) {
-    convert_node_records(node, amend);
+    convert_node_metadata(node, amend);
     stamp(node);
   }
   const fs::path definition = folder / "run.json", plugin = folder / "model.so";
@@ -111,13 +113,13 @@ void migrate_run_folder(const fs::path& folder, const std::vector<fs::path>& dat
 
 void migrate_data_folder(const fs::path& folder) {
   refuse_later_format(folder);
-  convert_node_records(folder);
+  convert_node_metadata(folder);
   stamp(folder);
 }
 
 void migrate_data_folder_if_needed(const fs::path& folder) {
   if (has_present_stamp(folder)) return;
-  convert_node_records(folder);
+  convert_node_metadata(folder);
   try {
     write_stamp(folder);
   } catch (const std::system_error& error) {

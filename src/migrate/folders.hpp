@@ -1,8 +1,8 @@
 // Reads and converts the folders that have no stamp: archives, runs' folders and nodes' data folders.
 //
-// No piece is rewritten. Each file is replaced in one step, a model's blob is synced before any record names
-// it, and the stamp comes last. A folder in which any part of that has been done is read as before, and a
-// second attempt does the rest. The caller holds the folder's lock. Writing throws std::system_error.
+// No shard is rewritten. Each file is replaced in one step, a model's blob is synced before any metadata
+// names it, and the stamp comes last. A folder in which any part of that has been done is read as before, and
+// a second attempt does the rest. The caller holds the folder's lock. Writing throws std::system_error.
 #pragma once
 
 #include <filesystem>
@@ -16,13 +16,13 @@ namespace halo::migrate {
 /// What `open_archive` does, for an archive of any release. It changes nothing.
 SavedRun open_released_archive(const std::filesystem::path& folder);
 
-/// Temporary, converted copies of the records in some data folders.
-class ConvertedRecords {
+/// Temporary, converted copies of the metadata in some data folders.
+class ConvertedMetadata {
  public:
   /// Throws BadInput if a file cannot be read, or is of a later release.
-  explicit ConvertedRecords(const std::vector<std::filesystem::path>& data_folders);
+  explicit ConvertedMetadata(const std::vector<std::filesystem::path>& data_folders);
 
-  /// One for each of those, with no vault.
+  /// One for each of those, with no checkpoint store.
   const std::vector<std::filesystem::path>& folders() const { return folders_; }
 
  private:
@@ -42,7 +42,7 @@ void migrate_run_folder(const std::filesystem::path& folder,
                         const std::vector<std::filesystem::path>& data_folders, SavedRun* run,
                         ByteView model);
 
-/// Only the record changes. A run's model is described later, by a client, since a node may have no copy of
+/// Only the metadata changes. A run's model is described later, by a client, since a node may have no copy of
 /// it.
 void migrate_data_folder(const std::filesystem::path& folder);
 

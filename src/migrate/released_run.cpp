@@ -57,19 +57,19 @@ ReleasedSchema schema_of_plugin(ByteView plugin, const Settings& settings, const
   }
 }
 
-/// Returns false, perhaps after some visits, if a piece of the state is lost.
+/// Returns false, perhaps after some visits, if a shard of the state is lost.
 bool for_each_id(SavedRun& run, const Manifest& state, const std::function<void(Id)>& visit) {
   const World& world = run.model()->world;
-  ParcelStream parcels(run, state.pieces);
+  ChunkStream chunks(run, state.shards);
   while (true) {
-    Bytes parcel;
+    Bytes chunk;
     try {
-      parcel = parcels.next();
+      chunk = chunks.next();
     } catch (const std::runtime_error&) {
       return false;
     }
-    if (parcel.empty()) return true;
-    const ParcelView view = unpack(world, parcel);
+    if (chunk.empty()) return true;
+    const ChunkView view = unpack(world, chunk);
     for (const AgentColumns& agents : view.kinds) std::for_each_n(agents.ids, agents.count, visit);
   }
 }
@@ -154,7 +154,7 @@ void require_recorded_digest(SavedRun& run) {
   std::vector<const Manifest*> states = run.states();
   std::ranges::reverse(states);
   for (const Manifest* state : states) {
-    const CheckResult check = run.verify(state->pieces);
+    const CheckResult check = run.verify(state->shards);
     if (!check.unreadable.empty()) continue;
     if (check.digest == state->digest) return;
     throw BadInput(fmt::format("step {} was saved with the digest {}, but reads as {} with this model",

@@ -12,7 +12,7 @@
 
 namespace halo::migrate {
 
-/// What may be known of a run besides its record and its vault.
+/// What may be known of a run besides its metadata and its checkpoint store.
 struct Clues {
   /// The run's folder, if it has one. There the release has listed the checksums of the sources.
   std::filesystem::path folder;

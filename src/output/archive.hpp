@@ -1,6 +1,6 @@
 // An archive is a folder with one copy of one saved step, and all that is needed to go on from it.
 //
-//   archive.record   the run's definition, and the manifest; written after the vault
+//   archive.record   the run's definition, and the manifest; written after the checkpoint store
 //   halo-format      the stamp
 //   vault/           the model, the history and the step, as on a node
 #pragma once
@@ -23,11 +23,11 @@ class ArchiveWriter {
  public:
   ArchiveWriter(std::filesystem::path folder, uint64_t run);
 
-  Piece add_blob(const Bytes& content);
-  /// Takes parcels until `next_parcel` gives no bytes.
-  Manifest add_state(const World& world, uint64_t step, const std::function<Bytes()>& next_parcel);
+  Shard add_blob(const Bytes& content);
+  /// Takes chunks until `next_chunk` gives no bytes.
+  Manifest add_state(const World& world, uint64_t step, const std::function<Bytes()>& next_chunk);
   /// Syncs all, and only then makes the folder an archive.
-  void finish(const RunRecord& run);
+  void finish(const RunMetadata& run);
 
  private:
   std::filesystem::path folder_;

@@ -1,4 +1,4 @@
-// Finds where two saved steps differ, however each is cut into parcels.
+// Finds where two saved steps differ, however each is cut into chunks.
 #pragma once
 
 #include "output/tables/selection.hpp"

@@ -23,7 +23,7 @@ class Regions {
  public:
   /// Only the last layout is recorded. For an earlier step, the box round what each node saved stands in.
   Regions(const SavedRun& run, const Manifest& state, const Domain& domain) : domain_(domain) {
-    const std::string& layout = run.record().ownership().layout();
+    const std::string& layout = run.metadata().ownership().layout();
     if (&state == &run.state() && !layout.empty()) {
       const Layout last = Layout::parse(view_of(layout));
       for (const BoxTree::Branch& branch : last.tree.branches()) {
@@ -31,8 +31,8 @@ class Regions {
       }
       return;
     }
-    for (const Piece& piece : state.pieces) {
-      const Box box = intersection(piece.box, domain.box());
+    for (const Shard& shard : state.shards) {
+      const Box box = intersection(shard.box, domain.box());
       if (box.empty() || (!parts_.empty() && parts_.back().box == box)) continue;
       parts_.push_back({box, static_cast<NodeIndex>(parts_.size())});
     }
@@ -92,8 +92,8 @@ std::optional<Vec3> inhabited_point(SavedRun& run, const Manifest& state, const 
   const Model& model = *run.model();
   const Vec3 around{reach, reach, reach};
   const Box near{seam.low - around, seam.high + around};
-  ParcelStream parcels(run, state.pieces, {near});
-  for (Bytes bytes; !(bytes = parcels.next()).empty();) {
+  ChunkStream chunks(run, state.shards, {near});
+  for (Bytes bytes; !(bytes = chunks.next()).empty();) {
     for (const AgentColumns& agents : unpack(model.world, bytes).kinds) {
       for (size_t i = 0; i < agents.count; ++i) {
         Vec3 point = agents.position(i);
@@ -163,18 +163,18 @@ void check_sample(SavedRun& run, const ModelPtr& rules, const SampleOrder& order
   const Manifest& later = run.state(order.to_step);
   const Manifest* earlier = earlier_state(run, order.from_step, later.id.step);
   std::mutex turn;  // the run is read, and results are reported, by one thread at a time
-  const auto source_of = [&](const Manifest& state) -> ParcelSource {
+  const auto source_of = [&](const Manifest& state) -> ChunkSource {
     return [&](const std::vector<Box>& boxes, const auto& take) {
       const std::scoped_lock lock(turn);
-      ParcelStream parcels(run, state.pieces, boxes);
-      for (Bytes bytes; !(bytes = parcels.next()).empty();) take(bytes);
+      ChunkStream chunks(run, state.shards, boxes);
+      for (Bytes bytes; !(bytes = chunks.next()).empty();) take(bytes);
     };
   };
   Stretch stretch{rules,
                   seed_of(run.definition()),
                   earlier == nullptr ? 0 : earlier->id.step,
                   later.id.step,
-                  earlier == nullptr ? ParcelSource() : source_of(*earlier),
+                  earlier == nullptr ? ChunkSource() : source_of(*earlier),
                   source_of(later)};
 
   const Model& model = *stretch.model;

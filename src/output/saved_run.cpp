@@ -10,7 +10,7 @@
 #include "model/description.hpp"
 #include "model/files.hpp"
 #include "model/schema.hpp"
-#include "output/local_vaults.hpp"
+#include "output/folder_stores.hpp"
 
 namespace halo {
 namespace {
@@ -19,40 +19,40 @@ namespace {
   throw std::runtime_error("the run's history has been repaired while it was read: try again");
 }
 
-/// Adds to each of `pieces` the holders that `files` has for it.
-void add_holders(const std::vector<Piece*>& pieces, RunFiles& files) {
-  std::map<std::string_view, const Piece*> listed;
-  for (const Piece* piece : files.pieces()) listed[piece->name] = piece;
-  for (Piece* piece : pieces) {
-    const auto same = listed.find(piece->name);
-    if (same == listed.end() || same->second->seal != piece->seal) continue;
-    for (const std::string& holder : same->second->holders) {
-      if (std::ranges::count(piece->holders, holder) == 0) piece->holders.push_back(holder);
+/// Adds to each of `shards` the replicas that `files` has for it.
+void add_replicas(const std::vector<Shard*>& shards, RunFiles& files) {
+  std::map<std::string_view, const Shard*> listed;
+  for (const Shard* shard : files.shards()) listed[shard->name] = shard;
+  for (Shard* shard : shards) {
+    const auto same = listed.find(shard->name);
+    if (same == listed.end() || same->second->index_checksum != shard->index_checksum) continue;
+    for (const std::string& replica : same->second->replicas) {
+      if (std::ranges::count(shard->replicas, replica) == 0) shard->replicas.push_back(replica);
     }
   }
 }
 
 }  // namespace
 
-SavedRun::SavedRun(Access access, RunRecord record)
-    : access_(std::move(access)), record_(std::move(record)), files_(RunFiles::of(record_)) {}
+SavedRun::SavedRun(Access access, RunMetadata metadata)
+    : access_(std::move(access)), metadata_(std::move(metadata)), files_(RunFiles::of(metadata_)) {}
 
-SavedRun SavedRun::in_folders(const std::vector<std::filesystem::path>& folders, RunRecord record) {
-  const auto vaults = std::make_shared<LocalVaults>(folders);
-  SavedRun run({vaults, &vaults->loop(), &vaults->client(), vaults->holders()}, std::move(record));
-  for (Piece* piece : run.files_.pieces()) {
-    const bool latest = !run.files_.saves.empty() && id_in_name(piece->name) == run.files_.saves.back().id;
-    vaults->locate(*piece, latest);
+SavedRun SavedRun::in_folders(const std::vector<std::filesystem::path>& folders, RunMetadata metadata) {
+  const auto stores = std::make_shared<FolderStores>(folders);
+  SavedRun run({stores, &stores->loop(), &stores->client(), stores->replicas()}, std::move(metadata));
+  for (Shard* shard : run.files_.shards()) {
+    const bool latest = !run.files_.saves.empty() && id_in_name(shard->name) == run.files_.saves.back().id;
+    stores->locate(*shard, latest);
   }
   // No coordinator is there to put a spare in the place of a save that is not whole.
   const auto is_whole = [](const Manifest& save) {
-    return std::ranges::none_of(save.pieces, [](const Piece& piece) { return piece.holders.empty(); });
+    return std::ranges::none_of(save.shards, [](const Shard& shard) { return shard.replicas.empty(); });
   };
-  for (const std::string& listing : run.record_.spare_saves()) {
+  for (const std::string& listing : run.metadata_.spare_saves()) {
     Manifest spare = Manifest::parse(view_of(listing));
     for (Manifest& save : run.files_.saves) {
       if (save.id.step != spare.id.step || is_whole(save)) continue;
-      for (Piece& piece : spare.pieces) vaults->locate(piece, /*pin=*/&save == &run.files_.saves.back());
+      for (Shard& shard : spare.shards) stores->locate(shard, /*pin=*/&save == &run.files_.saves.back());
       if (is_whole(spare)) save = spare;
     }
   }
@@ -67,7 +67,7 @@ const Bytes& SavedRun::stored_model() {
 void SavedRun::amend(Bytes model, std::optional<uint64_t> salt) {
   stored_model_ = std::move(model);
   model_.reset();
-  if (salt) record_.mutable_definition()->set_salt(*salt);
+  if (salt) metadata_.mutable_definition()->set_salt(*salt);
   is_amended_ = true;
 }
 
@@ -100,13 +100,13 @@ const Manifest& SavedRun::state(std::optional<uint64_t> step) const {
                              fmt::join(steps, ", "), *step));
 }
 
-Bytes SavedRun::blob(const Piece& piece) {
+Bytes SavedRun::blob(const Shard& shard) {
   std::optional<Bytes> content;
-  const Vault::JobPtr job =
-      access_.vault->fetch_blob(piece, access_.holders, [&](RestoreResult result, Bytes bytes) {
+  const CheckpointStore::JobPtr job =
+      access_.checkpoint_store->fetch_blob(shard, access_.replicas, [&](RestoreResult result, Bytes bytes) {
         if (!result.failure.empty() && std::filesystem::is_regular_file(spare_model_)) {
           bytes = read_file(spare_model_);
-          if (blob_name({record_.id()}, bytes) == piece.name) result.failure.clear();
+          if (blob_name({metadata_.id()}, bytes) == shard.name) result.failure.clear();
         }
         take(result);
         content = std::move(bytes);
@@ -117,40 +117,40 @@ Bytes SavedRun::blob(const Piece& piece) {
   return std::move(*content);
 }
 
-std::shared_ptr<SavedRun> SavedRun::reopen_without(std::span<const Piece> chapters) const {
-  if (!reopen_ || chapters.empty()) return nullptr;
+std::shared_ptr<SavedRun> SavedRun::reopen_without(std::span<const Shard> log_segments) const {
+  if (!reopen_ || log_segments.empty()) return nullptr;
   std::shared_ptr<SavedRun> later = reopen_();
   std::set<std::string> listed;
-  for (const Piece& chapter : later->files_.chapters) listed.insert(chapter.name);
-  const auto is_listed = [&](const Piece& chapter) { return listed.contains(chapter.name); };
-  return std::ranges::all_of(chapters, is_listed) ? nullptr : later;
+  for (const Shard& log_segment : later->files_.log_segments) listed.insert(log_segment.name);
+  const auto is_listed = [&](const Shard& log_segment) { return listed.contains(log_segment.name); };
+  return std::ranges::all_of(log_segments, is_listed) ? nullptr : later;
 }
 
-Announcements SavedRun::read_chapter(const Piece& piece) {
-  const Bytes bytes = blob(piece);
-  Announcements chapter;
-  if (!chapter.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())))
-    throw Corrupt(piece.name + " is not a part of a run's history");
-  return chapter;
+RunEvents SavedRun::read_log_segment(const Shard& shard) {
+  const Bytes bytes = blob(shard);
+  RunEvents log_segment;
+  if (!log_segment.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())))
+    throw Corrupt(shard.name + " is not a part of a run's history");
+  return log_segment;
 }
 
-void SavedRun::for_each_announcement(const std::function<void(const Announcement&)>& visit) {
+void SavedRun::for_each_event(const std::function<void(const RunEvent&)>& visit) {
   std::shared_ptr<SavedRun> later;
-  Announcements content;
-  uint64_t content_end = 0, told = 0;  // numbers of announcements
-  for (const History::Chapter& wanted : record_.history().chapters()) {
+  RunEvents content;
+  uint64_t content_end = 0, told = 0;  // numbers of events
+  for (const History::LogSegment& wanted : metadata_.history().log_segments()) {
     while (content_end < wanted.end()) {
       SavedRun& source = later ? *later : *this;
-      const auto& listed = source.record_.history().chapters();
-      const auto chapter = std::ranges::lower_bound(listed, wanted.end(), {}, &History::Chapter::end);
-      if (chapter == listed.end()) throw_other_history();
-      const Piece piece = source.files_.chapters[chapter - listed.begin()];
+      const auto& listed = source.metadata_.history().log_segments();
+      const auto log_segment = std::ranges::lower_bound(listed, wanted.end(), {}, &History::LogSegment::end);
+      if (log_segment == listed.end()) throw_other_history();
+      const Shard shard = source.files_.log_segments[log_segment - listed.begin()];
       const size_t faults = faults_.size();
       try {
-        content = source.read_chapter(piece);
-        content_end = chapter->end();
+        content = source.read_log_segment(shard);
+        content_end = log_segment->end();
       } catch (const std::runtime_error& error) {
-        later = reopen_without({&piece, 1});
+        later = reopen_without({&shard, 1});
         if (!later) {
           throw std::runtime_error(
               fmt::format("{}; it is a part of the history, which `halo resume` recomputes", error.what()));
@@ -158,47 +158,48 @@ void SavedRun::for_each_announcement(const std::function<void(const Announcement
         faults_.resize(faults);
       }
     }
-    const auto entry = [&](uint64_t number) -> const Announcement& {
-      if (content_end - number > static_cast<uint64_t>(content.entries_size())) throw_other_history();
-      return content.entries(content.entries_size() - static_cast<int>(content_end - number));
+    const auto entry = [&](uint64_t number) -> const RunEvent& {
+      if (content_end - number > static_cast<uint64_t>(content.events_size())) throw_other_history();
+      return content.events(content.events_size() - static_cast<int>(content_end - number));
     };
     if (later && entry(wanted.end() - 1).saved().step() != wanted.latest_step()) throw_other_history();
     for (; told < wanted.end(); ++told) visit(entry(told));
   }
-  std::ranges::for_each(record_.history().recent(), visit);
+  std::ranges::for_each(metadata_.history().recent(), visit);
 }
 
 void SavedRun::for_each_saved_step(const std::function<void(const SavedStep&)>& visit) {
-  for_each_announcement([&](const Announcement& announcement) {
-    if (announcement.has_saved()) visit(announcement.saved());
+  for_each_event([&](const RunEvent& event) {
+    if (event.has_saved()) visit(event.saved());
   });
 }
 
-CheckResult SavedRun::verify(const std::vector<Piece>& pieces) {
-  const ModelPtr digested = pieces.empty() || is_blob(pieces[0].name) ? nullptr : model();
+CheckResult SavedRun::verify(const std::vector<Shard>& shards) {
+  const ModelPtr digested = shards.empty() || is_blob(shards[0].name) ? nullptr : model();
   std::optional<CheckResult> check;
-  const Vault::JobPtr job = access_.vault->verify(pieces, digested, access_.holders, [&](CheckResult result) {
-    check = std::move(result);
-    access_.loop->stop();
-  });
+  const CheckpointStore::JobPtr job =
+      access_.checkpoint_store->verify(shards, digested, access_.replicas, [&](CheckResult result) {
+        check = std::move(result);
+        access_.loop->stop();
+      });
   while (!check) access_.loop->run();
   faults_.insert(faults_.end(), check->faults.begin(), check->faults.end());
   return std::move(*check);
 }
 
-void SavedRun::follow_copies(Vault::Job& fetch) {
-  if (!access_.reaches_new_holders) return;
-  dynamic_cast<Fetch&>(fetch).set_relocate([this](std::span<Piece> pieces, HoldersPtr& holders) {
-    learn_holders();
-    std::vector<Piece*> wanted;
-    for (Piece& piece : pieces) wanted.push_back(&piece);
-    add_holders(wanted, files_);
-    holders = access_.holders;
+void SavedRun::follow_copies(CheckpointStore::Operation& fetch) {
+  if (!access_.reaches_new_replicas) return;
+  dynamic_cast<Fetch&>(fetch).set_relocate([this](std::span<Shard> shards, ReplicasPtr& replicas) {
+    learn_replicas();
+    std::vector<Shard*> wanted;
+    for (Shard& shard : shards) wanted.push_back(&shard);
+    add_replicas(wanted, files_);
+    replicas = access_.replicas;
   });
 }
 
-/// Forgets no holder, since one that is away may return.
-void SavedRun::learn_holders() {
+/// Forgets no replica, since one that is away may return.
+void SavedRun::learn_replicas() {
   std::shared_ptr<SavedRun> later;
   try {
     if (reopen_) later = reopen_();
@@ -206,12 +207,12 @@ void SavedRun::learn_holders() {
     return;  // The reader's own failure says more.
   }
   if (!later) return;
-  Holders all = later->holders();
-  for (const Holder& holder : holders()) {
-    if (find_holder(all, holder.name) == nullptr) all.push_back(holder);
+  Replicas all = later->replicas();
+  for (const Replica& replica : replicas()) {
+    if (find_replica(all, replica.name) == nullptr) all.push_back(replica);
   }
-  access_.holders = std::make_shared<const Holders>(std::move(all));
-  add_holders(files_.pieces(), later->files_);
+  access_.replicas = std::make_shared<const Replicas>(std::move(all));
+  add_replicas(files_.shards(), later->files_);
 }
 
 void SavedRun::take(const RestoreResult& result) {
@@ -219,17 +220,17 @@ void SavedRun::take(const RestoreResult& result) {
   if (!result.failure.empty()) throw std::runtime_error(result.failure);
 }
 
-ParcelStream::ParcelStream(SavedRun& run, std::vector<Piece> pieces, std::vector<Box> region,
-                           std::function<Thinning()> thinning)
+ChunkStream::ChunkStream(SavedRun& run, std::vector<Shard> shards, std::vector<Box> region,
+                         std::function<Thinning()> thinning)
     : run_(run) {
-  const auto deliver = [this](Bytes parcel, std::function<void()> freed) {
-    arrived_.emplace_back(std::move(parcel), std::move(freed));
+  const auto deliver = [this](Bytes chunk, std::function<void()> freed) {
+    arrived_.emplace_back(std::move(chunk), std::move(freed));
     run_.access_.loop->stop();
   };
-  const auto is_of_pieces = [&](const Manifest& save) { return save.id == id_in_name(pieces[0].name); };
-  const bool is_save = !pieces.empty() && std::ranges::any_of(run.files_.saves, is_of_pieces);
-  job_ = run.access_.vault->restore(
-      {std::move(pieces), std::move(region), run.access_.holders, deliver, std::move(thinning)},
+  const auto is_of_shards = [&](const Manifest& save) { return save.id == id_in_name(shards[0].name); };
+  const bool is_save = !shards.empty() && std::ranges::any_of(run.files_.saves, is_of_shards);
+  job_ = run.access_.checkpoint_store->restore(
+      {std::move(shards), std::move(region), run.access_.replicas, deliver, std::move(thinning)},
       [this, is_save](RestoreResult result) {
         if (is_save && !result.failure.empty()) result.failure += run_.remedy_;
         run_.take(result);
@@ -239,13 +240,13 @@ ParcelStream::ParcelStream(SavedRun& run, std::vector<Piece> pieces, std::vector
   run.follow_copies(*job_);
 }
 
-Bytes ParcelStream::next() {
+Bytes ChunkStream::next() {
   while (arrived_.empty() && !ended_) run_.access_.loop->run();
   if (arrived_.empty()) return {};
-  auto [parcel, freed] = std::move(arrived_.front());
+  auto [chunk, freed] = std::move(arrived_.front());
   arrived_.pop_front();
   freed();
-  return std::move(parcel);
+  return std::move(chunk);
 }
 
 }  // namespace halo

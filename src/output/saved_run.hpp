@@ -8,44 +8,45 @@
 #include <memory>
 #include <optional>
 
-#include "checkpoint/vault.hpp"
-#include "cluster/record.hpp"
+#include "checkpoint/checkpoint_store.hpp"
+#include "cluster/metadata.hpp"
 #include "platform/real/real_loop.hpp"
 
 namespace halo {
 
 class SavedRun {
  public:
-  /// How the pieces are reached.
+  /// How the shards are reached.
   struct Access {
     std::shared_ptr<void> owner;  ///< keeps the next two alive
     RealLoop* loop = nullptr;
-    Vault* vault = nullptr;
-    HoldersPtr holders;
-    bool reaches_new_holders = false;  ///< a cluster's vault does, and that of some folders does not
+    CheckpointStore* checkpoint_store = nullptr;
+    ReplicasPtr replicas;
+    bool reaches_new_replicas =
+        false;  ///< a cluster's checkpoint store does, and that of some folders does not
   };
 
-  /// The record's pieces must list their holders.
-  SavedRun(Access access, RunRecord record);
-  /// Looks for each piece in every folder. The last saved step stays readable while the run goes on.
-  static SavedRun in_folders(const std::vector<std::filesystem::path>& folders, RunRecord record);
+  /// The metadata's shards must list their replicas.
+  SavedRun(Access access, RunMetadata metadata);
+  /// Looks for each shard in every folder. The last saved step stays readable while the run goes on.
+  static SavedRun in_folders(const std::vector<std::filesystem::path>& folders, RunMetadata metadata);
 
-  const RunRecord& record() const { return record_; }
-  const RunDefinition& definition() const { return record_.definition(); }
+  const RunMetadata& metadata() const { return metadata_; }
+  const RunDefinition& definition() const { return metadata_.definition(); }
   const RunFiles& files() const { return files_; }
-  const Holders& holders() const { return *access_.holders; }
+  const Replicas& replicas() const { return *access_.replicas; }
 
   /// A plug-in that is read if no copy of the run's own can be, provided that it has the same hash.
   void set_spare_model(std::filesystem::path plugin) { spare_model_ = std::move(plugin); }
-  /// How to open the same run as it is by then. A run that goes on merges short chapters of its history, and
-  /// deletes them. They are then read from the chapter that has replaced them. Likewise a piece is read from
-  /// the nodes to which its copies have moved.
+  /// How to open the same run as it is by then. A run that goes on merges short log segments of its history,
+  /// and deletes them. They are then read from the log segment that has replaced them. Likewise a shard is
+  /// read from the nodes to which its copies have moved.
   void set_reopen(std::function<std::shared_ptr<SavedRun>()> reopen) { reopen_ = std::move(reopen); }
   /// What to tell a user, after a failure to read a save.
   void set_remedy(std::string remedy) { remedy_ = std::move(remedy); }
   const std::string& remedy() const { return remedy_; }
-  /// The run as it is now, if it no longer lists one of `chapters`. Otherwise null.
-  std::shared_ptr<SavedRun> reopen_without(std::span<const Piece> chapters) const;
+  /// The run as it is now, if it no longer lists one of `log_segments`. Otherwise null.
+  std::shared_ptr<SavedRun> reopen_without(std::span<const Shard> log_segments) const;
   /// The plug-in with its description: see model/description.hpp.
   const Bytes& stored_model();
   /// For a migration: from now on this object, and nothing that is stored, has that model, and any `salt`.
@@ -58,26 +59,26 @@ class SavedRun {
   /// The last one unless a step is given. Throws BadInput, listing those that are held.
   const Manifest& state(std::optional<uint64_t> step = {}) const;
 
-  Bytes blob(const Piece& piece);
+  Bytes blob(const Shard& shard);
   /// The whole history, in order.
-  void for_each_announcement(const std::function<void(const Announcement&)>& visit);
+  void for_each_event(const std::function<void(const RunEvent&)>& visit);
   /// Calls `visit` for every step that was ever announced as saved, in order.
   void for_each_saved_step(const std::function<void(const SavedStep&)>& visit);
-  /// Has every copy read. The pieces are of one state, or all blobs.
-  CheckResult verify(const std::vector<Piece>& pieces);
+  /// Has every copy read. The shards are of one state, or all blobs.
+  CheckResult verify(const std::vector<Shard>& shards);
 
   /// The copies that reading has had to pass over.
   const std::vector<CopyFault>& faults() const { return faults_; }
 
  private:
-  friend class ParcelStream;
-  void follow_copies(Vault::Job& fetch);
-  void learn_holders();
+  friend class ChunkStream;
+  void follow_copies(CheckpointStore::Operation& fetch);
+  void learn_replicas();
   void take(const RestoreResult& result);
-  Announcements read_chapter(const Piece& piece);
+  RunEvents read_log_segment(const Shard& shard);
 
   Access access_;
-  RunRecord record_;
+  RunMetadata metadata_;
   RunFiles files_;
   Bytes stored_model_;
   bool is_amended_ = false;
@@ -88,14 +89,14 @@ class SavedRun {
   std::vector<CopyFault> faults_;
 };
 
-/// The parcels of some pieces, in no set order. It reads only a little ahead.
-class ParcelStream {
+/// The chunks of some shards, in no set order. It reads only a little ahead.
+class ChunkStream {
  public:
-  /// Leaves out parcels that do not touch `region`. The others may hold things outside it.
+  /// Leaves out chunks that do not touch `region`. The others may hold things outside it.
   /// `thinning` is as in RestoreOrder.
-  ParcelStream(SavedRun& run, std::vector<Piece> pieces, std::vector<Box> region = {everywhere},
-               std::function<Thinning()> thinning = {});
-  ParcelStream(const ParcelStream&) = delete;
+  ChunkStream(SavedRun& run, std::vector<Shard> shards, std::vector<Box> region = {everywhere},
+              std::function<Thinning()> thinning = {});
+  ChunkStream(const ChunkStream&) = delete;
 
   /// No bytes at the end.
   Bytes next();
@@ -104,7 +105,7 @@ class ParcelStream {
   SavedRun& run_;
   std::deque<std::pair<Bytes, std::function<void()>>> arrived_;
   bool ended_ = false;
-  Vault::JobPtr job_;
+  CheckpointStore::JobPtr job_;
 };
 
 }  // namespace halo

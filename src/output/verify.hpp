@@ -8,12 +8,12 @@ namespace halo {
 struct Verdict {
   /// Null for the model and the history.
   const Manifest* state = nullptr;
-  CopyCount sound;                    ///< the least number of sound copies that any piece has
+  CopyCount sound;                    ///< the least number of sound copies that any shard has
   bool intact = false;                ///< all can be read, and has the recorded digest
   std::vector<std::string> problems;  ///< in words; none if all is as it should be
 };
 
-/// `copies` is how many there should be of each piece.
+/// `copies` is how many there should be of each shard.
 Verdict verify_blobs(SavedRun& run, uint32_t copies);
 Verdict verify_state(SavedRun& run, const Manifest& state, uint32_t copies);
 

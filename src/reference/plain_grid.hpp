@@ -5,9 +5,9 @@
 #include <map>
 #include <vector>
 
+#include "agents/chunk.hpp"
 #include "agents/feedback.hpp"
 #include "agents/grid_rule.hpp"
-#include "agents/parcel.hpp"
 #include "agents/substance_rule.hpp"
 
 namespace halo {

@@ -5,7 +5,7 @@
 #include <cstring>
 #include <vector>
 
-#include "agents/parcel.hpp"
+#include "agents/chunk.hpp"
 
 namespace halo {
 

@@ -68,23 +68,24 @@ void Reference::generate(bool agents, uint64_t most_agents) {
   }
 }
 
-void Reference::load(const ParcelView& parcel, uint64_t step) {
+void Reference::load(const ChunkView& chunk, uint64_t step) {
   ledger_.step = step;
-  for (size_t kind = 0; kind < parcel.kinds.size(); ++kind) {
-    const AgentColumns& agents = parcel.kinds[kind];
+  for (size_t kind = 0; kind < chunk.kinds.size(); ++kind) {
+    const AgentColumns& agents = chunk.kinds[kind];
     for (size_t i = 0; i < agents.count; ++i) {
       if (!any_contains(part_, agents.position(i))) continue;
       kinds_[kind].add(agents.ids[i], agents.position(i), agents.records + i * kinds_[kind].record_bytes);
       ++ledger_.agents;
     }
   }
-  const size_t letter_bytes = model_->world.letter_bytes();
-  for (size_t at = 0; at < parcel.letters.size(); at += letter_bytes) {
-    const ByteView letter = parcel.letters.subspan(at, letter_bytes);
-    if (any_contains(part_, halo::load<Letter>(letter.data()).place)) letters_.append(letter);
+  const size_t agent_message_bytes = model_->world.agent_message_bytes();
+  for (size_t at = 0; at < chunk.agent_messages.size(); at += agent_message_bytes) {
+    const ByteView agent_message = chunk.agent_messages.subspan(at, agent_message_bytes);
+    if (any_contains(part_, halo::load<AgentMessage>(agent_message.data()).place))
+      agent_messages_.append(agent_message);
   }
-  for (const GridPart& part : parcel.grids) grids_[part.grid].load(part);
-  globals_.insert(globals_.end(), parcel.globals.begin(), parcel.globals.end());
+  for (const GridPart& part : chunk.grids) grids_[part.grid].load(part);
+  globals_.insert(globals_.end(), chunk.globals.begin(), chunk.globals.end());
 }
 
 void Reference::step_within(const std::vector<Box>& boxes, std::span<const double> observed) {
@@ -93,7 +94,7 @@ void Reference::step_within(const std::vector<Box>& boxes, std::span<const doubl
   moment_ = feedback.next_moment();
   ledger_ = {.step = ledger_.step + 1};
   observations_.clear();
-  sort_letters();
+  sort_agent_messages();
 
   Turn turn(*this);
   for (uint32_t kind = 0; kind < kinds_.size(); ++kind) {
@@ -103,7 +104,7 @@ void Reference::step_within(const std::vector<Box>& boxes, std::span<const doubl
   }
   turn.finish();
 
-  drop_letters_to_the_dead();
+  drop_agent_messages_to_the_dead();
   Founders newcomers(*this);
   add_agents(*model_, seed_, moment_, part_, newcomers);
   ledger_.births += newcomers.added;
@@ -117,39 +118,41 @@ void Reference::step_within(const std::vector<Box>& boxes, std::span<const doubl
   for (const Population& agents : kinds_) ledger_.agents += agents.size();
 }
 
-void Reference::sort_letters() {
-  const size_t letter_bytes = model_->world.letter_bytes();
+void Reference::sort_agent_messages() {
+  const size_t agent_message_bytes = model_->world.agent_message_bytes();
   std::vector<const std::byte*> order;
-  for (size_t at = 0; at < letters_.size(); at += letter_bytes) order.push_back(&letters_[at]);
+  for (size_t at = 0; at < agent_messages_.size(); at += agent_message_bytes)
+    order.push_back(&agent_messages_[at]);
   std::ranges::sort(order, {}, [](const std::byte* bytes) {
-    const auto letter = halo::load<Letter>(bytes);
-    return std::tuple(letter.to, letter.from, letter.sequence);
+    const auto agent_message = halo::load<AgentMessage>(bytes);
+    return std::tuple(agent_message.to, agent_message.from, agent_message.sequence);
   });
   Bytes sorted;
-  for (const std::byte* letter : order) sorted.append({letter, letter_bytes});
-  letters_ = std::move(sorted);
+  for (const std::byte* agent_message : order) sorted.append({agent_message, agent_message_bytes});
+  agent_messages_ = std::move(sorted);
 }
 
-void Reference::drop_letters_to_the_dead() {
-  if (letters_.empty()) return;
-  sort_letters();
-  const size_t letter_bytes = model_->world.letter_bytes();
+void Reference::drop_agent_messages_to_the_dead() {
+  if (agent_messages_.empty()) return;
+  sort_agent_messages();
+  const size_t agent_message_bytes = model_->world.agent_message_bytes();
   Bytes kept;
   for (const Population& agents : kinds_) {
     for (size_t agent = 0; agent < agents.size(); ++agent) {
-      const std::span<std::byte> letters = letters_to(agents.ids[agent], letters_, letter_bytes);
-      for (size_t at = 0; at < letters.size(); at += letter_bytes) {
-        store(&letters[at + offsetof(Letter, place)], agents.position(agent));
+      const std::span<std::byte> agent_messages =
+          agent_messages_to(agents.ids[agent], agent_messages_, agent_message_bytes);
+      for (size_t at = 0; at < agent_messages.size(); at += agent_message_bytes) {
+        store(&agent_messages[at + offsetof(AgentMessage, place)], agents.position(agent));
       }
-      kept.append(letters);
+      kept.append(agent_messages);
     }
   }
-  ledger_.letters_dropped = (letters_.size() - kept.size()) / letter_bytes;
-  letters_ = std::move(kept);
+  ledger_.agent_messages_dropped = (agent_messages_.size() - kept.size()) / agent_message_bytes;
+  agent_messages_ = std::move(kept);
 }
 
-ParcelView Reference::state() const {
-  ParcelView view{.box = model_->domain.box(), .letters = letters_, .globals = globals_};
+ChunkView Reference::state() const {
+  ChunkView view{.box = model_->domain.box(), .agent_messages = agent_messages_, .globals = globals_};
   for (const Population& agents : kinds_) view.kinds.push_back(agents.columns());
   if (part_ == std::vector{view.box}) {
     for (const PlainGrid& grid : grids_) view.grids.push_back(grid.whole());

@@ -5,10 +5,10 @@
 #include <cstdint>
 #include <vector>
 
+#include "agents/chunk.hpp"
 #include "agents/digest.hpp"
 #include "agents/feedback.hpp"
 #include "agents/observations.hpp"
-#include "agents/parcel.hpp"
 #include "reference/plain_grid.hpp"
 #include "reference/population.hpp"
 #include "reference/search.hpp"
@@ -22,7 +22,7 @@ class Reference {
     uint64_t step = 0;
     uint64_t agents = 0;
     uint64_t births = 0, deaths = 0;
-    uint64_t letters_sent = 0, letters_dropped = 0;
+    uint64_t agent_messages_sent = 0, agent_messages_dropped = 0;
   };
 
   /// Starts at step 0, with no agents and with grids of zeros.
@@ -34,8 +34,8 @@ class Reference {
   /// Makes the first state: the grids, and with `agents` the model's own population. Throws ModelFailure.
   /// Gives up, between plots, once there are more than `most_agents`.
   void generate(bool agents = true, uint64_t most_agents = UINT64_MAX);
-  /// Adds a parcel to the state, which is thereby said to be state `step`.
-  void load(const ParcelView& parcel, uint64_t step = 0);
+  /// Adds a chunk to the state, which is thereby said to be state `step`.
+  void load(const ChunkView& chunk, uint64_t step = 0);
 
   /// Makes the next state. Throws ModelFailure, after which the state is of no use.
   void step() { step_within({model_->domain.box()}); }
@@ -49,7 +49,7 @@ class Reference {
   /// What was observed in the step that made this state.
   const Observations& observations() const { return observations_; }
   /// Valid until the state changes. If only a part is held, it has no voxels: ask grid() for them.
-  ParcelView state() const;
+  ChunkView state() const;
   const PlainGrid& grid(uint32_t index) const { return grids_[index]; }
   Digest digest() const { return digest_of(model_->world, state()); }
 
@@ -57,15 +57,15 @@ class Reference {
   class Turn;
   class Founders;
 
-  void sort_letters();
-  void drop_letters_to_the_dead();
+  void sort_agent_messages();
+  void drop_agent_messages_to_the_dead();
 
   ModelPtr model_;
   Seed seed_;
   Search search_ = Search::cells;
   std::vector<Box> part_;
   std::vector<Population> kinds_;
-  Bytes letters_;
+  Bytes agent_messages_;
   std::shared_ptr<const std::vector<SubstanceRule>> substances_;
   std::vector<PlainGrid> grids_;
   std::vector<GlobalValue> globals_;

@@ -36,9 +36,12 @@ std::array<int32_t, 3> evaluate(const Domain& domain, const detail::PairTerm& te
 
 }  // namespace
 
-std::span<std::byte> letters_to(Id recipient, std::span<std::byte> letters, size_t letter_bytes) {
-  const auto to = [&](size_t index) { return halo::load<Letter>(&letters[index * letter_bytes]).to; };
-  const size_t count = letters.size() / letter_bytes;
+std::span<std::byte> agent_messages_to(Id recipient, std::span<std::byte> agent_messages,
+                                       size_t agent_message_bytes) {
+  const auto to = [&](size_t index) {
+    return halo::load<AgentMessage>(&agent_messages[index * agent_message_bytes]).to;
+  };
+  const size_t count = agent_messages.size() / agent_message_bytes;
   size_t first = 0;
   for (size_t end = count; first < end;) {
     const size_t middle = (first + end) / 2;
@@ -50,7 +53,7 @@ std::span<std::byte> letters_to(Id recipient, std::span<std::byte> letters, size
   }
   size_t end = first;
   while (end < count && to(end) == recipient) ++end;
-  return letters.subspan(first * letter_bytes, (end - first) * letter_bytes);
+  return agent_messages.subspan(first * agent_message_bytes, (end - first) * agent_message_bytes);
 }
 
 Reference::Turn::Turn(Reference& reference)
@@ -79,7 +82,7 @@ void Reference::Turn::run_rule(uint32_t kind, uint32_t agent) {
   answers_.clear();
 
   const detail::Point point{position_.x, position_.y, position_.z, 0};
-  const uint8_t has_letters = 1;
+  const uint8_t has_agent_messages = 1;
   detail::Guesses guesses{};
   detail::Batch batch{.host = this,
                       .kind = kind,
@@ -91,7 +94,7 @@ void Reference::Turn::run_rule(uint32_t kind, uint32_t agent) {
                       .met_in = reference_.moment_.met_in.data(),
                       .ids = &self_.id,
                       .points = &point,
-                      .has_letters = &has_letters,
+                      .has_agent_messages = &has_agent_messages,
                       .records = agents.record(agent),
                       .visible = shown_.data(),
                       .outcomes = &outcomes_,
@@ -123,7 +126,7 @@ void Reference::Turn::finish() {
       agents.add(kind.children.ids[i], kind.children.position(i), kind.children.record(i));
     }
   }
-  reference_.letters_ = std::move(sent_);
+  reference_.agent_messages_ = std::move(sent_);
 }
 
 const std::vector<Sighting>& Reference::Turn::within_radius(uint32_t kind) {
@@ -191,15 +194,15 @@ void Reference::Turn::add_terms(const detail::PairSumSpec& spec, const detail::P
 }
 
 std::span<const std::byte> Reference::Turn::inbox(size_t /*agent*/) {
-  return letters_to(self_.id, reference_.letters_, model_.world.letter_bytes());
+  return agent_messages_to(self_.id, reference_.agent_messages_, model_.world.agent_message_bytes());
 }
 
-void Reference::Turn::send(const Letter& letter, std::span<const std::byte> fields) {
-  const size_t end = sent_.size() + model_.world.letter_bytes();
-  put(sent_, letter);
+void Reference::Turn::send(const AgentMessage& agent_message, std::span<const std::byte> fields) {
+  const size_t end = sent_.size() + model_.world.agent_message_bytes();
+  put(sent_, agent_message);
   sent_.append(fields);
   sent_.resize(end, std::byte{});
-  ++reference_.ledger_.letters_sent;
+  ++reference_.ledger_.agent_messages_sent;
 }
 
 void Reference::Turn::give_birth(size_t /*agent*/, uint32_t kind, Id child, Vec3 target, const void* record) {

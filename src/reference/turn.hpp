@@ -17,7 +17,7 @@ class Reference::Turn final : public detail::Host {
 
   /// Changes the agent's fields in place, which no other agent can see, and keeps all else for finish().
   void run_rule(uint32_t kind, uint32_t agent);
-  /// Moves, removes and adds agents, and replaces the letters.
+  /// Moves, removes and adds agents, and replaces the agent messages.
   void finish();
 
   detail::NeighbourList neighbours(size_t agent, uint32_t kind, double range, detail::Order order) override;
@@ -26,7 +26,7 @@ class Reference::Turn final : public detail::Host {
   const detail::Crowd& crowd(uint32_t kind) override { return kinds_[kind].crowd; }
   const detail::ExactSum* pair_sums(uint32_t sum) override;
   std::span<const std::byte> inbox(size_t agent) override;
-  void send(const Letter& letter, std::span<const std::byte> fields) override;
+  void send(const AgentMessage& agent_message, std::span<const std::byte> fields) override;
   void give_birth(size_t agent, uint32_t kind, Id child, Vec3 target, const void* record) override;
   double concentration(uint32_t grid, const Vec3& position) override;
   Vec3 gradient(uint32_t grid, const Vec3& position) override;
@@ -66,7 +66,8 @@ class Reference::Turn final : public detail::Host {
   Bytes shown_;  ///< takes its new visible fields, which the next step works out afresh
 };
 
-/// The letters to `recipient` among `letters`, which are sorted by recipient.
-std::span<std::byte> letters_to(Id recipient, std::span<std::byte> letters, size_t letter_bytes);
+/// The agent messages to `recipient` among `agent_messages`, which are sorted by recipient.
+std::span<std::byte> agent_messages_to(Id recipient, std::span<std::byte> agent_messages,
+                                       size_t agent_message_bytes);
 
 }  // namespace halo

@@ -13,18 +13,18 @@
 namespace halo {
 namespace {
 
-/// Every agent, letter and voxel in a window: a digest of each, by a name that a person can use.
+/// Every agent, agent message and voxel in a window: a digest of each, by a name that a person can use.
 class Contents {
  public:
   Contents(const World& world, std::vector<Box> boxes) : world_(world), boxes_(std::move(boxes)) {}
 
-  void add(const ParcelView& parcel) {
-    for (size_t kind = 0; kind < parcel.kinds.size(); ++kind) add_agents(kind, parcel.kinds[kind]);
-    for (size_t at = 0; at < parcel.letters.size(); at += world_.letter_bytes()) {
-      add_letter(parcel.letters.subspan(at, world_.letter_bytes()));
+  void add(const ChunkView& chunk) {
+    for (size_t kind = 0; kind < chunk.kinds.size(); ++kind) add_agents(kind, chunk.kinds[kind]);
+    for (size_t at = 0; at < chunk.agent_messages.size(); at += world_.agent_message_bytes()) {
+      add_agent_message(chunk.agent_messages.subspan(at, world_.agent_message_bytes()));
     }
-    for (const GlobalValue& global : parcel.globals) note(name_of(world_, global), {.globals = {&global, 1}});
-    for (const GridPart& part : parcel.grids) {
+    for (const GlobalValue& global : chunk.globals) note(name_of(world_, global), {.globals = {&global, 1}});
+    for (const GridPart& part : chunk.grids) {
       const auto [low, high] = part.range;
       const ptrdiff_t row = high[0] - low[0], plane = row * (high[1] - low[1]);
       add_voxels(part.grid, part.range, [&, low = low](Voxel at) {
@@ -60,11 +60,11 @@ class Contents {
 
  private:
   /// Adds, so that a duplicate shows too.
-  void note(const std::string& name, const ParcelView& item) { items_[name] += digest_of(world_, item); }
+  void note(const std::string& name, const ChunkView& item) { items_[name] += digest_of(world_, item); }
 
   void add_agents(size_t kind, const AgentColumns& agents) {
     const Schema& schema = world_.kinds[kind];
-    ParcelView one{.kinds = std::vector<AgentColumns>(world_.kinds.size())};
+    ChunkView one{.kinds = std::vector<AgentColumns>(world_.kinds.size())};
     for (size_t i = 0; i < agents.count; ++i) {
       if (!any_contains(boxes_, agents.position(i))) continue;
       one.kinds[kind] = {
@@ -74,13 +74,13 @@ class Contents {
     }
   }
 
-  void add_letter(ByteView bytes) {
-    const auto letter = load<Letter>(bytes.data());
-    if (!any_contains(boxes_, letter.place)) return;
-    note(fmt::format("message {} from {} to {}", letter.sequence, to_string(letter.from),
-                     to_string(letter.to)),
-         {.letters = bytes});
-    ++counts.letters;
+  void add_agent_message(ByteView bytes) {
+    const auto agent_message = load<AgentMessage>(bytes.data());
+    if (!any_contains(boxes_, agent_message.place)) return;
+    note(fmt::format("message {} from {} to {}", agent_message.sequence, to_string(agent_message.from),
+                     to_string(agent_message.to)),
+         {.agent_messages = bytes});
+    ++counts.agent_messages;
   }
 
   const World& world_;
@@ -132,8 +132,8 @@ Contents recompute(const Stretch& stretch, const SampleWindow& window, uint64_t&
   reference.generate(!stretch.earlier, window.most_agents);
   reference.load({}, stretch.from_step);  // the part may be empty
   if (stretch.earlier) {
-    stretch.earlier(and_globals(model.world, grown_by(window.margin)), [&](ByteView parcel) {
-      reference.load(unpack(model.world, parcel), stretch.from_step);
+    stretch.earlier(and_globals(model.world, grown_by(window.margin)), [&](ByteView chunk) {
+      reference.load(unpack(model.world, chunk), stretch.from_step);
       check_size(model.world, reference, window);
     });
   }
@@ -152,7 +152,7 @@ Contents recompute(const Stretch& stretch, const SampleWindow& window, uint64_t&
   }
 
   Contents contents(model.world, grown_by(0));
-  ParcelView state = reference.state();
+  ChunkView state = reference.state();
   state.grids.clear();
   contents.add(state);
   for (uint32_t grid = 0; grid < model.world.grids.size(); ++grid) {
@@ -167,7 +167,7 @@ Contents recompute(const Stretch& stretch, const SampleWindow& window, uint64_t&
 double influence_per_step(const Model& model) {
   const World& world = model.world;
   if (!world.substances.empty()) return std::numeric_limits<double>::infinity();
-  // How far from its agent a rule has an effect. A letter goes to a neighbour, which then moves.
+  // How far from its agent a rule has an effect. An agent message goes to a neighbour, which then moves.
   double effect = model.domain.longest_move() + (world.messages.empty() ? 0 : world.radius);
   // A deposit spreads by a voxel in each sub-step but the first. With a rule's sight, that also covers
   // diffusion.
@@ -206,7 +206,7 @@ WindowResult check_window(const Stretch& stretch, const SampleWindow& window) {
     refuse_to_sample(world, "leave out --margin to recompute the whole world");
   const std::vector<Box> boxes = cube_around(stretch.model->domain, window.centre, window.half_side);
   Contents saved(world, boxes);
-  stretch.later(and_globals(world, boxes), [&](ByteView parcel) { saved.add(unpack(world, parcel)); });
+  stretch.later(and_globals(world, boxes), [&](ByteView chunk) { saved.add(unpack(world, chunk)); });
   WindowResult result = saved.counts;
   result.difference = saved.first_difference_from(recompute(stretch, window, result.updates));
   return result;

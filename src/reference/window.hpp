@@ -12,7 +12,7 @@
 #include <string>
 #include <vector>
 
-#include "agents/parcel.hpp"
+#include "agents/chunk.hpp"
 #include "agents/seed.hpp"
 
 namespace halo {
@@ -23,17 +23,17 @@ double influence_per_step(const Model& model);
 /// The points within `reach` of `centre` on every axis, also round periodic walls. No two boxes overlap.
 std::vector<Box> cube_around(const Domain& domain, Vec3 centre, double reach);
 
-/// Calls `take` once for each parcel of one state that touches `boxes`.
-using ParcelSource =
-    std::function<void(const std::vector<Box>& boxes, const std::function<void(ByteView parcel)>& take)>;
+/// Calls `take` once for each chunk of one state that touches `boxes`.
+using ChunkSource =
+    std::function<void(const std::vector<Box>& boxes, const std::function<void(ByteView chunk)>& take)>;
 
 /// Two states of one run.
 struct Stretch {
   ModelPtr model;
   Seed seed;
   uint64_t from_step = 0, to_step = 0;
-  ParcelSource earlier;  ///< a save or an import; none for the model's own first state
-  ParcelSource later;
+  ChunkSource earlier;  ///< a save or an import; none for the model's own first state
+  ChunkSource later;
   /// The ledger's numbers for each state after the earlier. Only a model with readings needs them.
   std::map<uint64_t, std::vector<double>> observed;
 };
@@ -49,12 +49,12 @@ struct SampleWindow {
 };
 
 struct WindowResult {
-  uint64_t agents = 0, letters = 0, voxels = 0;  ///< that the later state has in the window
-  uint64_t updates = 0;                          ///< that the reference made
-  std::string difference;                        ///< the first; empty if every bit agrees
+  uint64_t agents = 0, agent_messages = 0, voxels = 0;  ///< that the later state has in the window
+  uint64_t updates = 0;                                 ///< that the reference made
+  std::string difference;                               ///< the first; empty if every bit agrees
 };
 
-/// Throws Corrupt for a bad parcel, and whatever the sources throw.
+/// Throws Corrupt for a bad chunk, and whatever the sources throw.
 WindowResult check_window(const Stretch& stretch, const SampleWindow& window);
 
 }  // namespace halo

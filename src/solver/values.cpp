@@ -60,13 +60,13 @@ std::vector<GridPart> Values::parts_in(const Box& region) const {
   for (uint32_t grid = 0; grid < grids_.size(); ++grid) {
     if (!has(grid)) continue;
     std::vector<VoxelRange> ranges;
-    split_for_parcels(voxels_in(model_->world, grid, region), ranges);
+    split_for_chunks(voxels_in(model_->world, grid, region), ranges);
     for (const VoxelRange& range : ranges) parts.push_back({grid, range});
   }
   return parts;
 }
 
-Bytes Values::parcel_of(GridPart part, const Box& region) const {
+Bytes Values::chunk_of(GridPart part, const Box& region) const {
   const World& world = model_->world;
   const TileArrays& arrays = *grids_[part.grid].arrays;
   const auto array = std::ranges::find_if(arrays, [&](const VoxelArray& held) {

@@ -26,7 +26,7 @@ class Values {
   /// values were made for, if the solver has not acted since.
   /// They are cut into parts, which have no values yet, so that a save need hold only a few at a time.
   std::vector<GridPart> parts_in(const Box& region) const;
-  Bytes parcel_of(GridPart part, const Box& region) const;
+  Bytes chunk_of(GridPart part, const Box& region) const;
 
  private:
   friend class Solver;

@@ -143,7 +143,7 @@ Block::Block(const Model& model, const Box& its_box, uint32_t its_serial)
     : box(its_box),
       zones(model.domain, its_box),
       serial(its_serial),
-      rims{Rim(model.world.kinds.size()), Rim(model.world.kinds.size())} {
+      boundary_layers{BoundaryLayer(model.world.kinds.size()), BoundaryLayer(model.world.kinds.size())} {
   for (uint32_t kind = 0; kind < model.world.kinds.size(); ++kind) kinds.push_back({AgentTable(model, kind)});
   for (Arrivals& arrived : arrivals) arrived.kinds.resize(kinds.size());
 }
@@ -155,11 +155,12 @@ size_t Block::agents() const {
 }
 
 size_t Block::memory_bytes() const {
-  size_t bytes = sizeof(Block) + letters.capacity() + voxels.memory_bytes();
+  size_t bytes = sizeof(Block) + agent_messages.capacity() + voxels.memory_bytes();
   for (const Kind& kind : kinds) {
     bytes += sizeof(Kind) + kind.agents.memory_bytes() + kind.links.memory_bytes();
     // A quarter more for spare room, and for the tables of the other state that have not been freed.
-    bytes += std::reduce(kind.rim_rows.begin(), kind.rim_rows.end()) * kind.agents.format.ghost_bytes * 5 / 4;
+    bytes += std::reduce(kind.boundary_layer_rows.begin(), kind.boundary_layer_rows.end()) *
+             kind.agents.format.ghost_bytes * 5 / 4;
     for (const auto& [node, sent] : kind.sent)
       bytes += 2 * (sent.rows.capacity() + sent.forecast.memory_bytes());  // and as many come in
   }

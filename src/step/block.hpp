@@ -1,7 +1,7 @@
 // A box of space and this node's agents in it: the unit of scheduling, of cost and of saving.
 //
 // Agents keep their places in the columns from step to step, and their records are changed in place.
-// Other blocks never read the columns. They read the rim (rim.hpp).
+// Other blocks never read the columns. They read the boundary layer (boundary_layer.hpp).
 //
 // A block's box never changes. It may reach beyond the node's region, whose faces move through it.
 #pragma once
@@ -11,14 +11,14 @@
 #include <mutex>
 #include <vector>
 
-#include "agents/parcel.hpp"
+#include "agents/chunk.hpp"
 #include "grid/block_grids.hpp"
 #include "space/layout.hpp"
 #include "step/block_plan.hpp"
-#include "step/chunked_rows.hpp"
+#include "step/boundary_layer.hpp"
 #include "step/ghost_forecast.hpp"
 #include "step/link_guesses.hpp"
-#include "step/rim.hpp"
+#include "step/slab_rows.hpp"
 
 namespace halo {
 
@@ -39,7 +39,7 @@ class AgentTable {
   RowFormat format;
   Array<Id> ids;
   Array<double> x, y, z;
-  ChunkedRows records;
+  SlabRows records;
 
   size_t size() const { return ids.size(); }
   Vec3 position(size_t index) const { return {x[index], y[index], z[index]}; }
@@ -97,17 +97,17 @@ class AgentTable {
 /// What has come to a block for one state, from other blocks and other nodes.
 struct Arrivals {
   struct Kind {
-    Bytes migrants;                       ///< the newly born are migrants too
-    Bytes loose_ghosts;                   ///< of migrants that have landed near, and so are in no rim
+    Bytes migrants;      ///< the newly born are migrants too
+    Bytes loose_ghosts;  ///< of migrants that have landed near, and so are in no boundary layer
     std::vector<ByteView> remote_ghosts;  ///< tables of other nodes' blocks, where they were received
   };
   std::vector<Kind> kinds;
-  Bytes letters;  ///< for agents that may be here
+  Bytes agent_messages;  ///< for agents that may be here
   Array<VoxelDeposit> deposits;
 };
 
 struct Block {
-  /// One agent's run of `letters`.
+  /// One agent's run of `agent_messages`.
   struct Mailbox {
     uint32_t kind = 0, agent = 0;
     uint32_t first = 0, count = 0;
@@ -124,7 +124,7 @@ struct Block {
   struct Kind {
     AgentTable agents;
     std::map<NodeIndex, SentGhosts> sent;
-    Zones::Counts rim_rows{};  ///< in the last rim that was made
+    Zones::Counts boundary_layer_rows{};  ///< in the last boundary layer that was made
     LinkGuesses links;
     size_t unsorted = 0;  ///< arrivals since the agents were last sorted
   };
@@ -135,8 +135,8 @@ struct Block {
   const Zones zones;
   const uint32_t serial;  ///< no other block of this node has it at the same time
   std::vector<Kind> kinds;
-  std::array<Rim, 2> rims;  ///< of even states and odd
-  Bytes letters;
+  std::array<BoundaryLayer, 2> boundary_layers;  ///< of even states and odd
+  Bytes agent_messages;
   std::vector<Mailbox> mailboxes;  ///< sorted by kind and agent
   BlockVoxels voxels;
 
@@ -148,7 +148,7 @@ struct Block {
   bool has_stepped = false;     ///< in this epoch
   size_t transit_bytes = 0;     ///< that a step needs for what comes here, beyond the room of the state
 
-  double seconds = 0, work_done = 0, pairs = 0;  ///< since the last survey
+  double seconds = 0, work_done = 0, pairs = 0;  ///< since the last load report
   std::array<double, 2> step_seconds{};  ///< of its last two steps; an interruption seldom spoils both
   Clump census;                          ///< the scheduler's, which reads it while the block is being stepped
 

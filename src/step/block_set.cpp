@@ -65,7 +65,7 @@ void BlockSet::link(const StepRules& rules) {
       entry.read_zones |= zones;
       for (; zones != 0; zones &= zones - 1) {
         const auto zone = static_cast<uint32_t>(std::countr_zero(zones));
-        entries_[other].near_rims.push_back({&block, zone});
+        entries_[other].near_boundary_layers.push_back({&block, zone});
         ++entry.zone_readers[zone];
       }
     });

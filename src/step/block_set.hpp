@@ -16,7 +16,7 @@ class BlockSet {
  public:
   static constexpr uint32_t none = BlockPlan::foreign;
 
-  struct RimZone {
+  struct BoundaryLayerZone {
     Block* block = nullptr;
     uint32_t zone = 0;
   };
@@ -26,12 +26,12 @@ class BlockSet {
   };
   struct Entry {
     std::shared_ptr<Block> block;
-    std::vector<uint32_t> near;      ///< the blocks within StepRules::reach, with this one
-    std::vector<RimZone> near_rims;  ///< of other blocks, within a radius
-    std::vector<Reader> readers;     ///< the other blocks within a radius
-    uint32_t read_zones = 0;         ///< a bit for each zone that some of them sees into
-    Zones::Counts zone_readers{};    ///< how many of them do
-    std::vector<Extent> extents;     ///< of the whole box, for each local grid
+    std::vector<uint32_t> near;  ///< the blocks within StepRules::reach, with this one
+    std::vector<BoundaryLayerZone> near_boundary_layers;  ///< of other blocks, within a radius
+    std::vector<Reader> readers;                          ///< the other blocks within a radius
+    uint32_t read_zones = 0;                              ///< a bit for each zone that some of them sees into
+    Zones::Counts zone_readers{};                         ///< how many of them do
+    std::vector<Extent> extents;                          ///< of the whole box, for each local grid
   };
 
   /// `last` may be null. The voxels have room for `span`, which holds the region before and after the change.

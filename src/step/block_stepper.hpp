@@ -23,7 +23,7 @@ class BlockStepper final : detail::Host {
   void step(const Transition& transition, uint32_t index, const Moment& moment, const Values& solved,
             Tally& tally);
 
-  /// Makes the rim of a block that is at `state` without having been stepped to it.
+  /// Makes the boundary layer of a block that is at `state` without having been stepped to it.
   void publish_all(const BlockSet::Entry& entry, uint64_t state);
 
   Outbox& outbox() { return outbox_; }
@@ -41,14 +41,15 @@ class BlockStepper final : detail::Host {
     bool mostly_draws = false;  ///< in the last batch, enough to make drawing for all at once the cheaper
   };
 
-  void step_agents(std::span<const BlockSet::RimZone> near_rims);
+  void step_agents(std::span<const BlockSet::BoundaryLayerZone> near_boundary_layers);
   void step_kind();
-  const uint8_t* mark_letters(size_t count);
+  const uint8_t* mark_agent_messages(size_t count);
   std::byte* room_for_visible();
   void run_rules(size_t count);
   void move_inside_block(size_t count, uint8_t* zones);
   uint8_t move_with_care(size_t agent);
-  void publish(RimWriter& rim, const Id* ids, const std::byte* visible, size_t count, const uint8_t* zones);
+  void publish(BoundaryLayerWriter& boundary_layer, const Id* ids, const std::byte* visible, size_t count,
+               const uint8_t* zones);
   void remove_gone(uint32_t kind);
   Culprit culprit(size_t agent) const;
 
@@ -58,7 +59,7 @@ class BlockStepper final : detail::Host {
   const detail::Crowd& crowd(uint32_t kind) override;
   const detail::ExactSum* pair_sums(uint32_t sum) override;
   ByteView inbox(size_t agent) override;
-  void send(const Letter& letter, ByteView fields) override;
+  void send(const AgentMessage& agent_message, ByteView fields) override;
   void give_birth(size_t agent, uint32_t kind, Id child, Vec3 target, const void* record) override;
   double concentration(uint32_t grid, const Vec3& position) override;
   Vec3 gradient(uint32_t grid, const Vec3& position) override;
@@ -69,7 +70,7 @@ class BlockStepper final : detail::Host {
   const Model& model_;
   Kernels kernels_;
   Seed seed_;
-  size_t letter_bytes_;
+  size_t agent_message_bytes_;
   double plainly_near_;
   Surroundings surroundings_;
   PairSums pair_sums_;
@@ -97,8 +98,8 @@ class BlockStepper final : detail::Host {
   std::vector<Bytes> batch_visible_;   ///< for each kind, with its padding zero
   std::vector<uint32_t> kind_order_;
   std::vector<Habits> habits_;  ///< for each kind
-  std::array<uint8_t, batch_agents> has_letters_;
-  std::array<const Block::Mailbox*, batch_agents> mailboxes_;  ///< of those that have letters
+  std::array<uint8_t, batch_agents> has_agent_messages_;
+  std::array<const Block::Mailbox*, batch_agents> mailboxes_;  ///< of those that have agent messages
   alignas(64) std::array<detail::RandomWords, batch_agents> random_;
   std::array<detail::Guesses, batch_agents> idle_guesses_{};  ///< until a kind is seen to follow links
   detail::Outcomes outcomes_;

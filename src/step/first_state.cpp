@@ -220,16 +220,16 @@ double FirstState::map_population(MemoryMap& map, uint64_t most_bytes) {
 }
 
 uint64_t FirstState::memory_bytes() {
-  uint64_t bytes = blocks().voxels().memory_bytes() + letters_.size();
+  uint64_t bytes = blocks().voxels().memory_bytes() + agent_messages_.size();
   for (const BlockSet::Entry& entry : blocks()) bytes += entry.block->memory_bytes();
   return bytes;
 }
 
-void FirstState::load(const ParcelView& parcel, uint64_t most_bytes) {
+void FirstState::load(const ChunkView& chunk, uint64_t most_bytes) {
   if (region_.empty()) return;
   const BlockSet& all = blocks();
-  for (uint32_t kind = 0; kind < parcel.kinds.size(); ++kind) {
-    const AgentColumns& agents = parcel.kinds[kind];
+  for (uint32_t kind = 0; kind < chunk.kinds.size(); ++kind) {
+    const AgentColumns& agents = chunk.kinds[kind];
     Block* block = nullptr;
     for (size_t i = 0; i < agents.count; ++i) {
       const Vec3 position = agents.position(i);
@@ -239,11 +239,12 @@ void FirstState::load(const ParcelView& parcel, uint64_t most_bytes) {
                                        agents.records + i * rules_.formats[kind].record_bytes);
     }
   }
-  const size_t letter_bytes = rules_.model->world.letter_bytes();
-  for_each_row(parcel.letters, letter_bytes, [&](const std::byte* row) {
-    if (region_.contains(halo::load<Letter>(row).place)) letters_.append({row, letter_bytes});
+  const size_t agent_message_bytes = rules_.model->world.agent_message_bytes();
+  for_each_row(chunk.agent_messages, agent_message_bytes, [&](const std::byte* row) {
+    if (region_.contains(halo::load<AgentMessage>(row).place))
+      agent_messages_.append({row, agent_message_bytes});
   });
-  for (const GridPart& part : parcel.grids) {
+  for (const GridPart& part : chunk.grids) {
     if (const uint32_t slot = rules_.grids.slot_of(part.grid); slot != LocalGrids::no_slot)
       all.voxels().write(slot, 0, part.range, part.values, VoxelLayout(part.range));
   }
@@ -279,11 +280,12 @@ std::shared_ptr<const BlockSet> FirstState::finish(uint64_t state) && {
     entry.block->census = census_of(rules_, all.plan(), *entry.block, region_);
     for (Block::Kind& kind : entry.block->kinds) kind.unsorted = kind.agents.size();
   }
-  const size_t letter_bytes = rules_.model->world.letter_bytes();
-  for_each_row(letters_, letter_bytes, [&](const std::byte* row) {
-    all[all.at(halo::load<Letter>(row).place)].block->arrivals[state % 2].letters.append({row, letter_bytes});
+  const size_t agent_message_bytes = rules_.model->world.agent_message_bytes();
+  for_each_row(agent_messages_, agent_message_bytes, [&](const std::byte* row) {
+    all[all.at(halo::load<AgentMessage>(row).place)].block->arrivals[state % 2].agent_messages.append(
+        {row, agent_message_bytes});
   });
-  letters_ = {};
+  agent_messages_ = {};
   return std::move(blocks_);
 }
 

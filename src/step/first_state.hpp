@@ -1,4 +1,4 @@
-// Fills a node's blocks with the first state of an epoch, from the model or from parcels.
+// Fills a node's blocks with the first state of an epoch, from the model or from chunks.
 #pragma once
 
 #include <atomic>
@@ -28,14 +28,15 @@ class FirstState {
   /// Adds the region's part of the model's population. Throws ModelFailure, or DoesNotFit as soon as that
   /// takes more than `most_bytes`.
   void populate(uint64_t most_bytes);
-  /// Adds whatever of the parcel's agents, letters and local grids lies in the region. Throws DoesNotFit if
-  /// all together then take more than `most_bytes`.
-  void load(const ParcelView& parcel, uint64_t most_bytes = UINT64_MAX);
+  /// Adds whatever of the chunk's agents, agent messages and local grids lies in the region. Throws
+  /// DoesNotFit if all together then take more than `most_bytes`.
+  void load(const ChunkView& chunk, uint64_t most_bytes = UINT64_MAX);
   /// Adds the region's part of the model's population to `map`, and not to the blocks. Stops when the map has
   /// more than `most_bytes`, and returns the share that it has done. Throws ModelFailure.
   double map_population(MemoryMap& map, uint64_t most_bytes);
 
-  /// Says which state it is. The letters are in the blocks' arrivals, and the rims are yet to be made.
+  /// Says which state it is. The agent messages are in the blocks' arrivals, and the boundary layers are yet
+  /// to be made.
   std::shared_ptr<const BlockSet> finish(uint64_t state) &&;
 
  private:
@@ -50,7 +51,7 @@ class FirstState {
   Box region_;
   const std::atomic<bool>& abandoned_;
   std::shared_ptr<const BlockSet> blocks_;
-  Bytes letters_;
+  Bytes agent_messages_;
 };
 
 }  // namespace halo

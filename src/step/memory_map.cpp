@@ -29,15 +29,15 @@ void MemoryMap::add_agent(uint32_t kind, Id id, Vec3 position) {
   add(std::as_bytes(std::span(&id, 1)), position, sizeof(Id) + sizeof(Vec3) + schema.bytes);
 }
 
-void MemoryMap::add(const ParcelView& parcel) {
-  for (uint32_t kind = 0; kind < parcel.kinds.size(); ++kind) {
-    const AgentColumns& agents = parcel.kinds[kind];
+void MemoryMap::add(const ChunkView& chunk) {
+  for (uint32_t kind = 0; kind < chunk.kinds.size(); ++kind) {
+    const AgentColumns& agents = chunk.kinds[kind];
     for (size_t agent = 0; agent < agents.count; ++agent)
       add_agent(kind, agents.ids[agent], agents.position(agent));
   }
-  const size_t letter_bytes = model_.world.letter_bytes();
-  for_each_row(parcel.letters, letter_bytes, [&](const std::byte* row) {
-    add({row, sizeof(Letter)}, load<Letter>(row).place, letter_bytes);
+  const size_t agent_message_bytes = model_.world.agent_message_bytes();
+  for_each_row(chunk.agent_messages, agent_message_bytes, [&](const std::byte* row) {
+    add({row, sizeof(AgentMessage)}, load<AgentMessage>(row).place, agent_message_bytes);
   });
 }
 

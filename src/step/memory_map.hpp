@@ -7,12 +7,12 @@
 #include <mutex>
 #include <vector>
 
-#include "agents/parcel.hpp"
+#include "agents/chunk.hpp"
 #include "space/layout.hpp"
 
 namespace halo {
 
-/// Counts agents and letters at their least size, and no grids. Threads may add to it at once.
+/// Counts agents and agent messages at their least size, and no grids. Threads may add to it at once.
 class MemoryMap {
  public:
   /// A box of the map holds about `grain_bytes` at most. The model must outlive this.
@@ -20,7 +20,7 @@ class MemoryMap {
 
   /// These ignore what is outside the region.
   void add_agent(uint32_t kind, Id id, Vec3 position);
-  void add(const ParcelView& parcel);
+  void add(const ChunkView& chunk);
 
   /// About the sum of all that was added.
   uint64_t bytes() const { return bytes_; }

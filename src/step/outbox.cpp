@@ -8,7 +8,7 @@ Outbox::Outbox(const StepRules& rules)
     : solver_deposits(rules.threads),
       rules_(rules),
       domain_(rules.model->domain),
-      letter_bytes_(rules.model->world.letter_bytes()),
+      agent_message_bytes_(rules.model->world.agent_message_bytes()),
       router_(rules) {}
 
 void Outbox::begin(const Transition& transition, const Moment& moment, Tally& tally) {
@@ -30,7 +30,7 @@ void Outbox::discard() {
   near.clear();
   far.clear();
   departures.clear();
-  letters_to_own.clear();
+  agent_messages_to_own.clear();
 }
 
 Shipment& Outbox::shipment_for(std::map<NodeIndex, Shipment>& shipments, NodeIndex node) {
@@ -69,25 +69,25 @@ void Outbox::add_migrant(uint32_t kind, Id id, Vec3 from, Vec3 to, const void* r
   });
 }
 
-void Outbox::add_letter(const Letter& letter, ByteView fields) {
-  letter_.clear();
-  put(letter_, letter);
-  letter_.append(fields);
-  letter_.resize(letter_bytes_, std::byte{});
-  ++tally_->letters_sent;
+void Outbox::add_agent_message(const AgentMessage& agent_message, ByteView fields) {
+  agent_message_.clear();
+  put(agent_message_, agent_message);
+  agent_message_.append(fields);
+  agent_message_.resize(agent_message_bytes_, std::byte{});
+  ++tally_->agent_messages_sent;
 
   NodeIndex forwarder = rules_.self;
-  if (has_far_moves_ && !transition_->region_before.contains(letter.place)) {
-    forwarder = transition_->before->owner(letter.place);
-    shipment_for(near, forwarder).letters.append(letter_);
+  if (has_far_moves_ && !transition_->region_before.contains(agent_message.place)) {
+    forwarder = transition_->before->owner(agent_message.place);
+    shipment_for(near, forwarder).agent_messages.append(agent_message_);
   } else if (has_far_moves_) {
-    letters_to_own.append(letter_);
+    agent_messages_to_own.append(agent_message_);
   }
-  if (unshared_.contains(letter.place)) return router_.add_letter(letter_.data());
-  const Box place{letter.place, letter.place};
+  if (unshared_.contains(agent_message.place)) return router_.add_agent_message(agent_message_.data());
+  const Box place{agent_message.place, agent_message.place};
   transition_->after->tree.for_each_near(domain_, place, rules_.near_move, [&](const BoxTree::Branch& leaf) {
-    if (leaf.value == rules_.self) return router_.add_letter(letter_.data());
-    if (leaf.value != forwarder) shipment_for(near, leaf.value).letters.append(letter_);
+    if (leaf.value == rules_.self) return router_.add_agent_message(agent_message_.data());
+    if (leaf.value != forwarder) shipment_for(near, leaf.value).agent_messages.append(agent_message_);
   });
 }
 

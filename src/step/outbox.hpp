@@ -17,7 +17,7 @@ namespace halo {
 /// What one thread has counted of the making of one state.
 struct Tally {
   uint64_t agents = 0, births = 0, deaths = 0;
-  uint64_t letters_sent = 0, letters_delivered = 0;
+  uint64_t agent_messages_sent = 0, agent_messages_delivered = 0;
   uint64_t ghosts_sent = 0;
   uint64_t hand_over_bytes = 0;  ///< of agents that left only because the layout changed
   uint64_t memory_bytes = 0;
@@ -29,7 +29,7 @@ struct Tally {
 struct Shipment {
   std::vector<Bytes> migrants;  ///< for each kind
   std::vector<Bytes> ghosts;    ///< for each kind: of migrants that landed near the node's region
-  Bytes letters;
+  Bytes agent_messages;
   Array<VoxelDeposit> deposits;
 };
 
@@ -43,7 +43,7 @@ class Outbox {
   std::map<NodeIndex, Shipment> far;   ///< of agents that go far; this node gets one too
   /// Only in a step that has far moves, of a model that has messages.
   Array<Departure> departures;
-  Bytes letters_to_own;  ///< copies of those whose recipients were in this node's region
+  Bytes agent_messages_to_own;  ///< copies of those whose recipients were in this node's region
 
   StripedDeposits solver_deposits;
 
@@ -56,7 +56,7 @@ class Outbox {
     return has_far_moves_ && !domain_.within(from, to, rules_.near_move);
   }
   void add_migrant(uint32_t kind, Id id, Vec3 from, Vec3 to, const void* record);
-  void add_letter(const Letter& letter, ByteView fields);
+  void add_agent_message(const AgentMessage& agent_message, ByteView fields);
   /// Of the block at `index` of Transition::from.
   void add_deposits(uint32_t index, std::span<const VoxelDeposit> deposits);
 
@@ -67,14 +67,14 @@ class Outbox {
 
   const StepRules& rules_;
   const Domain& domain_;
-  size_t letter_bytes_;
+  size_t agent_message_bytes_;
   Router router_;
 
   const Transition* transition_ = nullptr;
   Tally* tally_ = nullptr;
   bool has_far_moves_ = false;
   Box unshared_;  ///< what lands here concerns no other node
-  Bytes letter_;
+  Bytes agent_message_;
 };
 
 }  // namespace halo

@@ -69,7 +69,7 @@ Seekers PairSums::locate(const CellIndex& index, const Surroundings::Gathered& s
   return {cells_.data(), codes_.data(), seeking_.data(), inside_.size()};
 }
 
-void PairSums::add_term(const Job& job) {
+void PairSums::add_term(const SumJob& job) {
   if (job.selves.points.empty() || job.others.points.empty()) return;
   const bool one_kind = job.term.self_kind == job.term.other_kind;
   const bool selves_seek = job.selves.points.size() <= job.others.points.size();
@@ -99,7 +99,7 @@ void PairSums::add_term(const Job& job) {
 
 // Which of two agents is `self` must follow from the state alone. Then the sum is the same on every
 // layout even if the model's term is antisymmetric only up to rounding.
-void PairSums::add_batch(const Job& job, const uint32_t* self, const uint32_t* other, size_t count) {
+void PairSums::add_batch(const SumJob& job, const uint32_t* self, const uint32_t* other, size_t count) {
   const PairGeometry geometry{job.selves.points.data(), job.others.points.data(), model_.domain.period(),
                               job.range, job.sum.antisymmetric && job.term.self_kind == job.term.other_kind};
   PairColumns& pairs = pairs_;

@@ -26,7 +26,7 @@ class PairSums {
 
  private:
   /// One term of one sum, as it is being computed.
-  struct Job {
+  struct SumJob {
     const detail::PairSumSpec& sum;
     const detail::PairTerm& term;
     double range;
@@ -35,8 +35,8 @@ class PairSums {
   };
 
   Seekers locate(const CellIndex& index, const Surroundings::Gathered& seeking);
-  void add_term(const Job& job);
-  void add_batch(const Job& job, const uint32_t* self, const uint32_t* other, size_t count);
+  void add_term(const SumJob& job);
+  void add_batch(const SumJob& job, const uint32_t* self, const uint32_t* other, size_t count);
   void orient_coincident(const Id* ids);
 
   const Model& model_;

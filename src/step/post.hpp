@@ -1,7 +1,7 @@
-// Gets letters to the agents that they are for.
+// Gets agent messages to the agents that they are for.
 //
-// A letter goes to every block within a near move of where its recipient was, and the one that holds the
-// recipient keeps it. If the recipient has gone far, its old node knows where, and sends a copy after it.
+// An agent message goes to every block within a near move of where its recipient was, and the one that holds
+// the recipient keeps it. If the recipient has gone far, its old node knows where, and sends a copy after it.
 #pragma once
 
 #include <span>
@@ -29,8 +29,8 @@ class AddressBook {
   IdTable table_;
 };
 
-/// Replaces the block's letters by those of `arrived` that are for its agents, once each, sorted into
+/// Replaces the block's agent messages by those of `arrived` that are for its agents, once each, sorted into
 /// mailboxes. Returns how many they are.
-uint64_t fill_mailboxes(Block& block, ByteView arrived, size_t letter_bytes);
+uint64_t fill_mailboxes(Block& block, ByteView arrived, size_t agent_message_bytes);
 
 }  // namespace halo

@@ -11,7 +11,9 @@ constexpr size_t most_kept_route_bytes = size_t{64} << 10;
 }  // namespace
 
 Router::Router(const StepRules& rules)
-    : rules_(rules), domain_(rules.model->domain), letter_bytes_(rules.model->world.letter_bytes()) {}
+    : rules_(rules),
+      domain_(rules.model->domain),
+      agent_message_bytes_(rules.model->world.agent_message_bytes()) {}
 
 void Router::aim(const BlockSet& blocks, uint64_t state, const std::vector<bool>* open) {
   blocks_ = &blocks;
@@ -53,7 +55,7 @@ void Router::flush() {
         move(held.kinds[kind].migrants, arrived.kinds[kind].migrants);
         move(held.kinds[kind].loose_ghosts, arrived.kinds[kind].loose_ghosts);
       }
-      move(held.letters, arrived.letters);
+      move(held.agent_messages, arrived.agent_messages);
       arrived.deposits.append(held.deposits);
       held.deposits.clear();
     });
@@ -168,10 +170,12 @@ void Router::add_ghost_table(uint32_t kind, ByteView rows, std::span<const uint3
     with_arrivals(index, [&](Arrivals& arrived) { arrived.kinds[kind].remote_ghosts.push_back(rows); });
 }
 
-void Router::add_letter(const std::byte* row) {
-  const Vec3 place = load<Letter>(row).place;
+void Router::add_agent_message(const std::byte* row) {
+  const Vec3 place = load<AgentMessage>(row).place;
   const auto add = [&](uint32_t index) {
-    with_held_back(index, [&](Arrivals& arrived) { arrived.letters.append({row, letter_bytes_}); });
+    with_held_back(index, [&](Arrivals& arrived) {
+      arrived.agent_messages.append({row, agent_message_bytes_});
+    });
   };
   const BoxTree::Branch& leaf = blocks_->plan().tree.leaf_at(place);
   if (leaf.value == BlockSet::none) return blocks_->for_each_near({place, place}, rules_.near_move, add);

@@ -23,7 +23,7 @@ class Router {
   void add_ghost(uint32_t kind, const std::byte* row);
   /// The rows must stay where they are until their readers have stepped.
   void add_ghost_table(uint32_t kind, ByteView rows, std::span<const uint32_t> readers);
-  void add_letter(const std::byte* row);
+  void add_agent_message(const std::byte* row);
   /// `candidates` include all blocks that hold the voxel.
   void add_deposit(const VoxelDeposit& deposit, std::span<const uint32_t> candidates);
 
@@ -55,7 +55,7 @@ class Router {
 
   const StepRules& rules_;
   const Domain& domain_;
-  size_t letter_bytes_;
+  size_t agent_message_bytes_;
   const BlockSet* blocks_ = nullptr;
   size_t parity_ = 0;
   const std::vector<bool>* open_ = nullptr;

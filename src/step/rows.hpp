@@ -8,8 +8,8 @@
 
 #include <vector>
 
+#include "agents/chunk.hpp"
 #include "agents/model.hpp"
-#include "agents/parcel.hpp"
 #include "base/bytes.hpp"
 
 namespace halo {

@@ -22,7 +22,8 @@ struct StepRules {
   const LocalGrids grids;
 
   /// A move up to this long is *near*, and concerns only the blocks round it. A longer one is *far*: in a
-  /// step that allows those, no block can settle until every node within their range has sent its own.
+  /// step that allows those, no block can merge arrivals until every node within their range has sent its
+  /// own.
   const double near_move;
   /// Far moves apart, boxes that are farther apart than this cannot affect each other in one step.
   const double reach;

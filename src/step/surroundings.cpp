@@ -90,16 +90,17 @@ Surroundings::Surroundings(const Model& model, const Kernels& kernels)
   }
 }
 
-void Surroundings::enter(const Block& block, std::span<const BlockSet::RimZone> near_rims, uint64_t state) {
+void Surroundings::enter(const Block& block,
+                         std::span<const BlockSet::BoundaryLayerZone> near_boundary_layers, uint64_t state) {
   block_ = &block;
   for (uint32_t k = 0; k < kinds_.size(); ++k) {
     const Arrivals::Kind& arrived = block.arrivals[state % 2].kinds[k];
     kinds_[k].tables = arrived.remote_ghosts;
     kinds_[k].tables.emplace_back(arrived.loose_ghosts);
   }
-  for (const auto [other, zone] : near_rims) {
+  for (const auto [other, zone] : near_boundary_layers) {
     for (uint32_t k = 0; k < kinds_.size(); ++k) {
-      if (const ByteView rows = other->rims[state % 2].rows(zone, k); !rows.empty())
+      if (const ByteView rows = other->boundary_layers[state % 2].rows(zone, k); !rows.empty())
         kinds_[k].tables.push_back(rows);
     }
   }

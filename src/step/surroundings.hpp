@@ -37,7 +37,8 @@ class Surroundings {
   Surroundings(const Model& model, const Kernels& kernels);
 
   /// Call before any rule runs. The block must have agents, and lose none until its rules have all run.
-  void enter(const Block& block, std::span<const BlockSet::RimZone> near_rims, uint64_t state);
+  void enter(const Block& block, std::span<const BlockSet::BoundaryLayerZone> near_boundary_layers,
+             uint64_t state);
 
   size_t own(uint32_t kind) const { return kinds_[kind].own; }
   const Point* own_points(uint32_t kind) const { return kinds_[kind].points.data(); }

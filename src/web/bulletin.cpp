@@ -88,7 +88,7 @@ void Bulletin::post(uint64_t run, const SavedStep& saved) {
   const std::lock_guard lock(mutex_);
   if (!is_latest(run)) return;
   news_.story.add(saved);
-  // An announcement comes sooner than the next status, and the page should name one step throughout.
+  // An event comes sooner than the next status, and the page should name one step throughout.
   RunStatus& status = *news_.cluster.mutable_runs()->rbegin();
   if (saved.step() <= status.saved_step()) return;
   status.set_saved_step(saved.step());

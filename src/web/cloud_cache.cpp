@@ -16,7 +16,7 @@ constexpr size_t most_held_clouds = 1000;
 }  // namespace
 
 /// A reading cannot hold the run up for longer than it lasts, so 50 times that bounds the cost at 2% on any
-/// hardware. But a reading that waited for a silent holder cost nothing meanwhile, and 2 MB/s is slow enough
+/// hardware. But a reading that waited for a silent replica cost nothing meanwhile, and 2 MB/s is slow enough
 /// even if a single core has to send every byte.
 double pause_seconds(double seconds, uint64_t bytes) {
   return std::max(2.0, std::min(50 * seconds, static_cast<double>(bytes) / 2e6));
@@ -68,8 +68,8 @@ void CloudCache::read(std::optional<uint64_t> step) {
   uint64_t bytes = 0;
   try {
     const std::shared_ptr<SavedRun> run = open_();
-    if (!model_ || run_of_model_ != run->record().id()) model_ = run->model();
-    run_of_model_ = run->record().id();
+    if (!model_ || run_of_model_ != run->metadata().id()) model_ = run->model();
+    run_of_model_ = run->metadata().id();
     const Manifest& frame = run->state(step);
     bytes = frame.bytes();
     began = Clock::now();
@@ -85,14 +85,14 @@ void CloudCache::read(std::optional<uint64_t> step) {
 
 PointCloud CloudCache::read_frame(SavedRun& run, const Manifest& frame) {
   CloudSampler sampler(model_, most_points_);
-  ParcelStream parcels(run, frame.pieces, {everywhere}, [&] { return sampler.thinning(); });
-  for (Bytes parcel; !(parcel = parcels.next()).empty();) sampler.add(unpack(model_->world, parcel));
+  ChunkStream chunks(run, frame.shards, {everywhere}, [&] { return sampler.thinning(); });
+  for (Bytes chunk; !(chunk = chunks.next()).empty();) sampler.add(unpack(model_->world, chunk));
 
   PointCloud cloud = std::move(sampler).finish();
-  cloud.run = run.record().id();
+  cloud.run = run.metadata().id();
   cloud.step = frame.id.step;
   cloud.agents = frame.agents;
-  const Ownership& ownership = run.record().ownership();
+  const Ownership& ownership = run.metadata().ownership();
   if (&frame == &run.state() && !ownership.layout().empty()) {
     cloud.layout = Layout::parse(view_of(ownership.layout()));
     cloud.owners.assign(ownership.nodes().begin(), ownership.nodes().end());

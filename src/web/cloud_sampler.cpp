@@ -1,6 +1,6 @@
 #include "web/cloud_sampler.hpp"
 
-#include "checkpoint/piece_format.hpp"
+#include "checkpoint/shard_format.hpp"
 #include "output/tables/scalars.hpp"
 
 namespace halo::web {
@@ -47,8 +47,8 @@ PointCloud::Slice slice_of(const World& world, uint32_t grid, size_t across) {
   return slice;
 }
 
-void add_voxels(const ParcelView& parcel, PointCloud::Slice& slice) {
-  slice.voxels.for_each(parcel, [&](std::array<int32_t, 3> voxel, double value) {
+void add_voxels(const ChunkView& chunk, PointCloud::Slice& slice) {
+  slice.voxels.for_each(chunk, [&](std::array<int32_t, 3> voxel, double value) {
     size_t index = 0;
     for (const size_t axis : {2, 1, 0})
       index = index * slice.counts[axis] + voxel[axis] / slice.voxels.stride[axis];
@@ -104,19 +104,19 @@ Thinning CloudSampler::thinning() const {
   return thinning;
 }
 
-void CloudSampler::add(const ParcelView& parcel) {
+void CloudSampler::add(const ChunkView& chunk) {
   auto ranks = ranks_.begin();
   for (PointCloud::Section& section : cloud_.sections) {
     for (uint32_t kind = 0; kind < fields_.size(); ++kind, ++ranks) {
-      wanted(section, kind).for_each(cloud_.model->world, parcel, [&](size_t index, uint64_t rank) {
-        add_agent(parcel, kind, index, rank, section.kinds[kind], *ranks);
+      wanted(section, kind).for_each(cloud_.model->world, chunk, [&](size_t index, uint64_t rank) {
+        add_agent(chunk, kind, index, rank, section.kinds[kind], *ranks);
       });
     }
   }
-  for (PointCloud::Slice& slice : cloud_.slices) add_voxels(parcel, slice);
+  for (PointCloud::Slice& slice : cloud_.slices) add_voxels(chunk, slice);
 }
 
-void CloudSampler::add_agent(const ParcelView& parcel, uint32_t kind, size_t index, uint64_t rank,
+void CloudSampler::add_agent(const ChunkView& chunk, uint32_t kind, size_t index, uint64_t rank,
                              PointCloud::Sample& sample, Ranks& ranks) const {
   const Fields& fields = fields_[kind];
   size_t point = sample.points.size();
@@ -132,7 +132,7 @@ void CloudSampler::add_agent(const ParcelView& parcel, uint32_t kind, size_t ind
   ranks.emplace(rank, point);
   if (ranks.size() == cloud_.most_points) sample.last_rank = ranks.top().first;
 
-  const AgentColumns& agents = parcel.kinds[kind];
+  const AgentColumns& agents = chunk.kinds[kind];
   const AgentHead head{agents.ids[index], agents.position(index)};
   const std::byte* record = agents.records + index * cloud_.model->world.kinds[kind].bytes;
   const auto at = [&](size_t offset) {

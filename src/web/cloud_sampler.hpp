@@ -1,7 +1,7 @@
-// Makes a point cloud from the parcels of one state, which may come in any order and have any shape.
+// Makes a point cloud from the chunks of one state, which may come in any order and have any shape.
 //
 // For each section and kind it keeps the agents of lowest rank. Once a sample is full, each further agent
-// lowers the highest rank that can still get in, and `thinning` tells the holders not to send the others.
+// lowers the highest rank that can still get in, and `thinning` tells the replicas not to send the others.
 #pragma once
 
 #include <queue>
@@ -17,8 +17,8 @@ class CloudSampler {
 
   /// All that could still change the cloud.
   Thinning thinning() const;
-  /// `parcel` may be whole, or thinned by any earlier `thinning`.
-  void add(const ParcelView& parcel);
+  /// `chunk` may be whole, or thinned by any earlier `thinning`.
+  void add(const ChunkView& chunk);
   PointCloud finish() && { return std::move(cloud_); }
 
  private:
@@ -34,7 +34,7 @@ class CloudSampler {
 
   static Fields fields_of(const Table& table);
   AgentSample wanted(const PointCloud::Section& section, uint32_t kind) const;
-  void add_agent(const ParcelView& parcel, uint32_t kind, size_t index, uint64_t rank,
+  void add_agent(const ChunkView& chunk, uint32_t kind, size_t index, uint64_t rank,
                  PointCloud::Sample& sample, Ranks& ranks) const;
 
   PointCloud cloud_;

@@ -48,7 +48,7 @@ void measure_run(const Meter& meter, const RunStatus& run) {
   const Figures& figures = run.figures();
   meter.gauge("saved_step", "The last saved step", run.saved_step());
   meter.gauge("agents", "In the last saved step", run.agents());
-  meter.gauge("copies", "The fewest that any kept piece has on live nodes", run.copies());
+  meter.gauge("copies", "The fewest that any kept shard has on live nodes", run.copies());
   meter.gauge("imbalance", "The median of the slowest node's compute over the mean",
               figures.imbalance_median());
   meter.counter("updates", "Agent-updates that are saved", figures.updates());

@@ -14,13 +14,13 @@ class RunStory {
   static constexpr size_t most_rows = 1000;
   static constexpr size_t most_marks = 500;  ///< of each sort
 
-  /// Each announcement once, in order.
+  /// Each event once, in order.
   void add(const SavedStep& saved);
   void add(const Rollback& recovery);
-  /// The record has only the count of new layouts, so they are placed between the statuses that were seen.
+  /// The metadata has only the count of new layouts, so they are placed between the statuses that were seen.
   void note_rebalances(const RunStatus& run);
 
-  uint64_t announcements() const { return saves_made_ + recoveries_made_; }
+  uint64_t events() const { return saves_made_ + recoveries_made_; }
   uint64_t recoveries() const { return recoveries_made_; }
   /// The last saved step, with only the last row of its ledger.
   const SavedStep& latest() const { return latest_; }

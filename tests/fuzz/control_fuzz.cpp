@@ -1,26 +1,26 @@
-// The cluster's record, a run's entry, and messages on the control lane, which are fed to three nodes in
-// mid-run.
+// The cluster's metadata, a run's metadata file, and messages on the control lane, which are fed to three
+// nodes in mid-run.
 #include <spdlog/spdlog.h>
 
 #include "cluster/client/client.hpp"
+#include "cluster/metadata_merge.hpp"
 #include "cluster/node/node.hpp"
-#include "cluster/record_merge.hpp"
 #include "cluster/wire.hpp"
 #include "keeper/fixed_keeper.hpp"
 #include "model/load.hpp"
-#include "platform/sim/world.hpp"
+#include "platform/sim/sim_world.hpp"
 
 using namespace halo;
 using namespace std::chrono_literals;
 
 namespace {
 
-void read_as_record(ByteView input) {
+void read_as_metadata(ByteView input) {
   try {
-    Record record;
-    if (!record.ParseFromArray(input.data(), static_cast<int>(input.size())))
-      record = decode_record(string_of(input));
-    for (const RunRecord& run : record.runs()) {
+    Metadata metadata;
+    if (!metadata.ParseFromArray(input.data(), static_cast<int>(input.size())))
+      metadata = decode_metadata(string_of(input));
+    for (const RunMetadata& run : metadata.runs()) {
       status_of(run);
       RunFiles::of(run);
     }
@@ -28,14 +28,15 @@ void read_as_record(ByteView input) {
   }
 }
 
-void read_as_entry(ByteView input) {
+void read_as_metadata_file(ByteView input) {
   try {
-    Entry entry;
-    if (!entry.ParseFromArray(input.data(), static_cast<int>(input.size()))) entry = decode_entry(input);
-    Record record;
+    MetadataFile metadata_file;
+    if (!metadata_file.ParseFromArray(input.data(), static_cast<int>(input.size())))
+      metadata_file = decode_metadata_file(input);
+    Metadata metadata;
     std::mt19937_64 random(input.size());
-    merge_entries(
-        record, {&entry, 1}, [](const Manifest&) { return true; }, random);
+    merge_metadata_files(
+        metadata, {&metadata_file, 1}, [](const Manifest&) { return true; }, random);
   } catch (const Corrupt&) {
   }
 }
@@ -57,7 +58,7 @@ ModelPtr load_gossips(ByteView, const Settings&) {
 
 void send_to_cluster(ByteView input) {
   const std::vector<Address> nodes = {"a:1", "b:1", "c:1"};
-  sim::World world(1);
+  sim::SimWorld world(1);
   for (const Address& address : nodes) {
     sim::Process& process = world.add_machine(address).process();
     process.emplace<Node>(process.loop(), process.network(), process.disk(),
@@ -81,8 +82,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   spdlog::set_level(spdlog::level::off);
   google::protobuf::SetLogHandler(nullptr);
   const ByteView input = std::as_bytes(std::span(data, size));
-  read_as_record(input);
-  read_as_entry(input);
+  read_as_metadata(input);
+  read_as_metadata_file(input);
   if (is_message(input)) send_to_cluster(input);
   return 0;
 }

@@ -5,7 +5,7 @@
 #include "balance/first_layout.hpp"
 #include "exchange/frame.hpp"
 #include "exchange/stepper.hpp"
-#include "platform/sim/world.hpp"
+#include "platform/sim/sim_world.hpp"
 #include "support/medley_cases.hpp"
 
 namespace halo {
@@ -37,7 +37,7 @@ class Recording {
       frame[at] = std::byte{edits[3]};
       if (edits[0] >= 224) frame.resize(at);
     }
-    sim::World world(1);
+    sim::SimWorld world(1);
     Stepper& stepper = start(world, 0, [](NodeIndex, const Bytes&) {});
     for (Bytes& frame : frames) {
       seal_frame(peek_frame(frame), frame);
@@ -48,7 +48,7 @@ class Recording {
 
  private:
   void record() {
-    sim::World world(1);
+    sim::SimWorld world(1);
     std::array<Stepper*, nodes> steppers{};
     const auto send = [&](NodeIndex to, Bytes frame) {
       if (to == 0) frames_.push_back(frame);
@@ -58,7 +58,7 @@ class Recording {
     world.run_for(std::chrono::minutes(1));
   }
 
-  Stepper& start(sim::World& world, NodeIndex node, std::function<void(NodeIndex, Bytes)> send) const {
+  Stepper& start(sim::SimWorld& world, NodeIndex node, std::function<void(NodeIndex, Bytes)> send) const {
     sim::Process& process = world.add_machine(std::to_string(node)).process();
     auto& stepper = process.emplace<Stepper>(process.loop(), workers_, model_, layout_,
                                              StepperSettings{.seed = seed, .self = node, .codec = codec_},

@@ -1,7 +1,7 @@
-// Any CSV text is either refused as bad input, or gives sound parcels. '|' parts agents, messages and grids.
+// Any CSV text is either refused as bad input, or gives sound chunks. '|' parts agents, messages and grids.
 #include <sstream>
 
-#include "output/import/parcel_maker.hpp"
+#include "output/import/chunk_maker.hpp"
 #include "support/medley_cases.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
@@ -20,8 +20,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   }
   try {
     const std::unique_ptr<RowSource> rows = csv_rows(tables, inputs);
-    ParcelMaker maker(*tables.model, *rows);
-    for (Bytes parcel; !(parcel = maker.next()).empty();) unpack(tables.model->world, parcel);
+    ChunkMaker maker(*tables.model, *rows);
+    for (Bytes chunk; !(chunk = maker.next()).empty();) unpack(tables.model->world, chunk);
   } catch (const BadInput&) {
   }
   return 0;

@@ -7,7 +7,7 @@
 
 #include "keeper/protocol/agreed_keeper.hpp"
 #include "keeper/protocol/context.hpp"
-#include "platform/sim/world.hpp"
+#include "platform/sim/sim_world.hpp"
 
 namespace halo::keeping {
 namespace {
@@ -47,14 +47,14 @@ class Others final : public Network {
     Envelope envelope;
     if (!envelope.ParseFromString(message)) return listener_.received(from, bytes_of(message));
     if (envelope.has_vote() && envelope.vote().id() == 0) {
-      envelope.mutable_vote()->set_id(canvass_.id());
-      *envelope.mutable_vote()->mutable_promised() = canvass_.ballot();
+      envelope.mutable_vote()->set_id(vote_request_.id());
+      *envelope.mutable_vote()->mutable_promised() = vote_request_.ballot();
     }
     if (envelope.has_status() && envelope.status().call() == 0) {
       Status& status = *envelope.mutable_status();
       status.set_call(write_.call());
       *status.mutable_promised() = write_.ballot();
-      *status.mutable_accepted() = *status.mutable_synced() = write_.record().version();
+      *status.mutable_accepted() = *status.mutable_synced() = write_.register_state().version();
     }
     listener_.received(from, bytes_of(envelope.SerializeAsString()));
   }
@@ -63,7 +63,7 @@ class Others final : public Network {
     if (to != address_) return;
     Envelope envelope;
     HALO_CHECK(envelope.ParseFromArray(message.data(), static_cast<int>(message.size())));
-    if (envelope.has_canvass()) canvass_ = envelope.canvass();
+    if (envelope.has_vote_request()) vote_request_ = envelope.vote_request();
     if (envelope.has_write()) write_.MergeFrom(envelope.write());
     loop_.after({}, [this, message = std::move(message)] { listener_.received(address_, message); });
   }
@@ -77,17 +77,17 @@ class Others final : public Network {
   Loop& loop_;
   Address address_ = "a:1";
   Listener listener_;
-  Canvass canvass_;
+  VoteRequest vote_request_;
   Write write_;
 };
 
-/// With a record on its disk, a keeper stands for steward at once.
+/// With a register state on its disk, a keeper stands for leader at once.
 std::shared_ptr<const Bytes> earlier_state(const ClusterFile& file) {
   Saved saved;
   saved.set_cluster(file.identity);
-  saved.mutable_record()->mutable_version()->set_serial(1);
+  saved.mutable_register_state()->mutable_version()->set_serial(1);
   for (const auto& keeper : file.keepers)
-    *saved.mutable_record()->add_witnesses() = make_seat(keeper.address, 1);
+    *saved.mutable_register_state()->add_voters() = make_voter_id(keeper.address, 1);
   return std::make_shared<const Bytes>(encode_saved(saved));
 }
 
@@ -95,7 +95,7 @@ void play(FuzzedDataProvider script) {
   static const ClusterFile file{.identity = "fuzz", .keepers = {{"a:1"}, {"b:1"}, {"c:1"}}};
   static const std::shared_ptr<const Bytes> state = earlier_state(file);
   constexpr Duration time_to_sync = 20ms;
-  sim::World world(1);
+  sim::SimWorld world(1);
   sim::Process& process = world.add_machine("a:1").process();
   process.machine().drive().write(saved_path, 0, state);
   Others& others = process.emplace<Others>(process.loop());
@@ -103,7 +103,7 @@ void play(FuzzedDataProvider script) {
   process
       .emplace<std::unique_ptr<Keeper>>(
           make_agreed_keeper(process.loop(), others, process.disk(), etcd, file, 1))
-      ->start({[](uint64_t, Store&, const Anchor&) {}, [](const std::string&) {}});
+      ->start({[](uint64_t, Store&, const CommittedValue&) {}, [](const std::string&) {}});
   world.run_for(time_to_sync);
 
   for (size_t entry = 0; entry < most_entries && script.remaining_bytes() >= 2; ++entry) {

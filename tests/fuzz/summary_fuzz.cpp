@@ -5,11 +5,12 @@
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace halo;
-  Survey survey{.step = 8, .steps = 8, .steps_left = 10'000, .summaries = std::vector<LoadSummary>(3)};
+  LoadReport load_report{
+      .step = 8, .steps = 8, .steps_left = 10'000, .summaries = std::vector<LoadSummary>(3)};
   try {
     const LoadSummary all = LoadSummary::parse(std::as_bytes(std::span(data, size)));
     for (size_t next = 0; const LoadPatch& patch : all.patches)
-      survey.summaries[next++ % 3].patches.push_back(patch);
+      load_report.summaries[next++ % 3].patches.push_back(patch);
   } catch (const Corrupt&) {
     return 0;
   }
@@ -18,10 +19,11 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const Domain domain(world);
   Balancer balancer(std::vector<Capacity>(3, {.memory_bytes = 1 << 30}), {});
   Layout layout = equal_boxes(domain, 3);
-  for (; survey.step < 100; survey.step += 48) {
-    const Advice advice = balancer.advise(layout, survey);
+  for (; load_report.step < 100; load_report.step += 48) {
+    const Advice advice = balancer.advise(layout, load_report);
     if (advice.move) layout = Layout::parse(advice.move->layout.serialise());
-    std::rotate(survey.summaries.begin(), survey.summaries.begin() + 1, survey.summaries.end());
+    std::rotate(load_report.summaries.begin(), load_report.summaries.begin() + 1,
+                load_report.summaries.end());
   }
   return 0;
 }

@@ -10,12 +10,12 @@ import signal
 import time
 
 import faults
-import pieces
+import shards
 from clients import Stalled, has_two_copies
 from lookout import Lookout, wait_until
 
 AIM_S = 12  # a moment that does not come in this time is given up
-AIMS = ["any time", "an announcement", "a save", "a hand-over", "a submit or resume"]
+AIMS = ["any time", "an event", "a save", "a hand-over", "a submit or resume"]
 STEPS_THAT_SHOW_PROGRESS = 3  # saved ones; the first may have been on its way before the fault
 
 
@@ -60,7 +60,7 @@ class Driver:
 
     def stutter(self):
         """Too short for the node to be dropped, so that what was late still arrives, in the same epoch."""
-        self.hit(self.draw(faults.pause, faults.cut_off), "an announcement", 1)
+        self.hit(self.draw(faults.pause, faults.cut_off), "an event", 1)
         time.sleep(self.random.uniform(0.7, 2))
 
     def several(self):
@@ -143,7 +143,7 @@ class Driver:
 
     def read_disks(self, machines):
         for run in self.submitted_runs()[-2:]:
-            saves = pieces.saves_on_two_disks(
+            saves = shards.saves_on_two_disks(
                 [machine.disk.folder / "data" for machine in machines], run.number
             )
             self.caller.writer.add("disks", run=run.name, saves=saves)
@@ -164,7 +164,7 @@ class Driver:
         came, delay_s = True, self.random.random()
         if aim == "any time":
             time.sleep(2 * delay_s)
-        elif aim == "an announcement":
+        elif aim == "an event":
             came = self.lookout.wait_for("saved", AIM_S)
         elif aim == "a submit or resume":
             came = self.lookout.wait_for("submitted", AIM_S)

@@ -97,7 +97,7 @@ def a_whole_cluster_can_read_its_saves(history):
 
 @check
 def announced_steps_are_on_two_disks(history):
-    """After a power cut, the pieces that two disks have must make up the announced step, or a later one."""
+    """After a power cut, the shards that two disks have must make up the announced step, or a later one."""
     for found in history.record.entries["disks"]:
         step = history.saved_before(found["run"], found["t"])
         whole = [

@@ -1,6 +1,6 @@
 """Adds episodes to the driver's: a disk that hangs, and a history or a kept step that loses every copy.
 
-It is meant for runs whose histories have many chapters.
+It is meant for runs whose histories have many log segments.
 """
 
 import tempfile
@@ -13,7 +13,7 @@ import faults
 from driver import AIMS, Driver
 from machines import flip_a_bit
 
-COPIES_OF_A_CHAPTER = 3
+COPIES_OF_A_LOG_SEGMENT = 3
 HANG_IS_NOTICED_S = 40
 LOSS_IS_NOTICED_S = 10
 
@@ -33,20 +33,20 @@ class StorageDriver(Driver):
             self.await_progress(f"while the disk of {victim.name} hangs")
 
     def lose_history(self):
-        """Of the newest run that has chapters, or of the one before, which has ended."""
-        self.insist(self.runs_with_chapters, "a chapter of history")
-        run = self.random.choice(self.runs_with_chapters())
+        """Of the newest run that has log segments, or of the one before, which has ended."""
+        self.insist(self.runs_with_log_segments, "a log segment of history")
+        run = self.random.choice(self.runs_with_log_segments())
         with run.is_wanted:
             if run not in self.recorder.runs:
                 return
-            lost = self.choose_chapters(run)
+            lost = self.choose_log_segments(run)
             self.await_copies(run, lost, "before any was lost")
             last_step = self.lookout.latest(run.name)
             self.read_history(run, last_step, "watch")
             self.read_history(run, last_step, "export")
-            chapters = self.chapters(run)
+            log_segments = self.log_segments(run)
             self.destroy(
-                "lost_history", [p for name in lost for paths in chapters[name].values() for p in paths]
+                "lost_history", [p for name in lost for paths in log_segments[name].values() for p in paths]
             )
             with ThreadPoolExecutor() as pool:
                 reading = pool.submit(self.read_history, run, last_step, self.draw(*READERS))
@@ -75,11 +75,11 @@ class StorageDriver(Driver):
         run.ask("driver", "verify", "--json")
         self.disturb_the_recomputing()
 
-    def runs_with_chapters(self):
-        return [run for run in self.submitted_runs()[-2:] if self.chapters(run)]
+    def runs_with_log_segments(self):
+        return [run for run in self.submitted_runs()[-2:] if self.log_segments(run)]
 
-    def chapters(self, run):
-        """For the hash in each chapter's name, its files on each machine. Epoch 0 holds the model."""
+    def log_segments(self, run):
+        """For the hash in each log segment's name, its files on each machine. Epoch 0 holds the model."""
         found = defaultdict(lambda: defaultdict(list))
         for machine in self.machines:
             for path in machine.disk.files(f"vault/{run.number:016x}"):
@@ -87,20 +87,20 @@ class StorageDriver(Driver):
                     found[path.stem.split("-")[2]][machine].append(path)
         return found
 
-    def choose_chapters(self, run):
+    def choose_log_segments(self, run):
         """Among those of announced steps: a later one may belong to a save that never counts."""
         announced = self.lookout.latest(run.name)
         names = [
             name
-            for name, holders in sorted(self.chapters(run).items())
-            if all(int(path.stem.split("-")[0]) <= announced for paths in holders.values() for path in paths)
+            for name, replicas in sorted(self.log_segments(run).items())
+            if all(int(path.stem.split("-")[0]) <= announced for paths in replicas.values() for path in paths)
         ]
         return self.random.sample(names, min(len(names), self.draw(1, 2, len(names))))
 
     def await_copies(self, run, names, when):
         self.insist(
-            lambda: all(len(self.chapters(run)[name]) >= COPIES_OF_A_CHAPTER for name in names),
-            f"three copies of the chapters {names} of {run.name}, {when}",
+            lambda: all(len(self.log_segments(run)[name]) >= COPIES_OF_A_LOG_SEGMENT for name in names),
+            f"three copies of the log segments {names} of {run.name}, {when}",
         )
 
     def destroy(self, fault, paths):
@@ -113,7 +113,7 @@ class StorageDriver(Driver):
                 flip_a_bit(path, self.random)
 
     def disturb_the_recomputing(self):
-        """A coordinator that is replaced also forgets the chapters that it had in memory."""
+        """A coordinator that is replaced also forgets the log segments that it had in memory."""
         disturbance = self.draw("none", "the coordinator", "any machine", "a power cut")
         if disturbance == "the coordinator":
             self.hit(faults.kill, "the same moment", 1, self.coordinator())

@@ -68,10 +68,10 @@ def knock(address, keys):
         context.load_cert_chain(keys / "cluster.crt", keys / "cluster.key")
     host, _, port = address.rpartition(":")
     try:
-        with socket.create_connection((host, int(port)), 2) as plain, context.wrap_socket(plain) as secure:
-            secure.sendall(ETCD_READ)
+        with socket.create_connection((host, int(port)), 2) as plain, context.wrap_socket(plain) as persist:
+            persist.sendall(ETCD_READ)
             with suppress(TimeoutError):
-                return bool(secure.recv(1))
+                return bool(persist.recv(1))
             return True
     except OSError:
         return False

@@ -79,7 +79,7 @@ def broken_checks(story):
 
 REMOVE = object()
 EVENTS, CODE = 2, 3
-NO_CHAPTER = "no sound copy is left of vault/7/4-1-c0ffee.blob"
+NO_LOG_SEGMENT = "no sound copy is left of vault/7/4-1-c0ffee.blob"
 STALE = {"definition": {"name": RUN}, "saved_step": "4", "agents": AGENTS, "digest": saved(4)["digest"]}
 
 # The check that must fail, where in the story to write, and what.
@@ -107,7 +107,7 @@ DOCTORINGS = [
     ("history_is_told_as_before", ("retold", EVENTS, 1), saved(4)),
     ("history_is_told_as_before", ("retold", EVENTS, 1, "reason"), "another"),
     ("history_is_told_as_before", ("observables", "rows", 1), 21),
-    ("lost_history_is_waited_for", ("archive",), ["archivist", ["archive"], [], 1, NO_CHAPTER]),
+    ("lost_history_is_waited_for", ("archive",), ["archivist", ["archive"], [], 1, NO_LOG_SEGMENT]),
     ("every_due_step_is_announced", ("watch", EVENTS, 3), REMOVE),
     ("progress_carries_no_results", ("watch", EVENTS, 1, "agents"), AGENTS),
     ("no_answer_is_stale", ("status", EVENTS, 0, "runs", 0), STALE),

@@ -10,16 +10,16 @@ namespace halo::simulation {
 
 /// The points in a run that a fault can be aimed at.
 enum class Moment : uint8_t {
-  step,        ///< a frame of an ordinary step is sent
-  tally,       ///< a frame that counts far migrants or forwards their letters, or one of the solver
-  hand_over,   ///< a frame of a step that changes the layout
-  introduce,   ///< a frame that opens an epoch or a layout
-  copy,        ///< a message of a save, a restore or a repair
-  control,     ///< a message between a node and its coordinator or a client
-  commit,      ///< the coordinator has had a record agreed, and starts to secure it
-  secured,     ///< it has, and may now announce it
-  announced,   ///< a client has heard of a saved step
-  membership,  ///< a message that adds nodes to a running epoch, or removes some
+  step,       ///< a frame of an ordinary step is sent
+  tally,      ///< a frame that counts far migrants or forwards their agent messages, or one of the solver
+  hand_over,  ///< a frame of a step that changes the layout
+  introduce,  ///< a frame that opens an epoch or a layout
+  copy,       ///< a message of a save, a restore or a repair
+  control,    ///< a message between a node and its coordinator or a client
+  commit,     ///< the coordinator has had metadata agreed, and starts to persist it
+  persisted,  ///< it has, and may now announce it
+  announced,  ///< a client has heard of a saved step
+  topology,   ///< a message that adds nodes to a running epoch, or removes some
 };
 /// Of those that any schedule aims at. The last is only for Operation::resize.
 constexpr size_t moment_count = 9;
@@ -44,9 +44,9 @@ class Cluster {
 
   std::function<void(Moment, sim::Machine& actor)> on_moment;
   std::function<void(const sim::Machine& from, ByteView message)> on_keepers_message;
-  std::function<void(sim::Machine& client)> on_clients_copy;  ///< it sends a message to a vault
+  std::function<void(sim::Machine& client)> on_clients_copy;  ///< it sends a message to a checkpoint store
   std::function<void(sim::Machine&)> on_old_drain_mark;       ///< an old disk has brought the file back
-  sim::World world;
+  sim::SimWorld world;
   keeping::SimulatedEtcd etcd{world};
   DiskAuditor auditor;
   std::vector<sim::Machine*> machines;        ///< in service
@@ -54,7 +54,7 @@ class Cluster {
   KnownCluster clients_know;
   std::map<const sim::Machine*, KnownCluster> nodes_know;
   std::set<const sim::Machine*> cannot_load;  ///< any model
-  bool may_form_anew = false;                 ///< every keeper has lost every trace of the founding
+  bool may_form_anew = false;                 ///< every keeper has lost every trace of the bootstrap
   std::map<const sim::Machine*, std::string> keepers_waiting;  ///< why, as each last said
 
  private:
@@ -67,7 +67,7 @@ class Cluster {
   Findings& findings_;
   RuleTap rule_tap_{truth_.model, world, findings_};
   ClusterFile file_;
-  uint64_t founded_ = 0;                 ///< the lineage of the first record that was secured
+  uint64_t bootstrapped_ = 0;            ///< the cluster id of the first metadata that was persisted
   std::vector<const Node*> nodes_;       ///< by machine; valid while it is running
   std::set<std::string> ids_that_left_;  ///< of folders
 };

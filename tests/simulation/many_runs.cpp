@@ -1,8 +1,8 @@
 #include "many_runs.hpp"
 
-#include "cluster/entry.hpp"
 #include "cluster/id_set.hpp"
-#include "record_loss.hpp"
+#include "cluster/metadata_file.hpp"
+#include "metadata_loss.hpp"
 #include "watcher.hpp"
 
 namespace halo::simulation {
@@ -39,7 +39,7 @@ class ManyRuns {
       while (!loss_.is_over() && findings_.violation.empty()) give_any_command();
       await_whole_cluster();
       const ClusterStatus cluster = status();
-      for (const RunStatus& run : cluster.runs()) expect_holders_to_have_kept(run.run());
+      for (const RunStatus& run : cluster.runs()) expect_replicas_to_have_kept(run.run());
     }
     loss_.relent();
     await_whole_cluster();
@@ -107,10 +107,10 @@ class ManyRuns {
     if (random_.chance(0.5)) submission.definition.set_steps(last_step() - random_.below(3));
     if (scenario_.imports) {
       submission.model = truth_.model;
-      submission.next_parcel = [this, next = size_t{0}]() mutable {
-        return next < truth_.first_parcels.size() ? truth_.first_parcels[next++] : Bytes();
+      submission.next_chunk = [this, next = size_t{0}]() mutable {
+        return next < truth_.first_chunks.size() ? truth_.first_chunks[next++] : Bytes();
       };
-      submission.read_again = [unread = submission.next_parcel] { return unread; };
+      submission.read_again = [unread = submission.next_chunk] { return unread; };
     }
     submission.forget_earlier_runs = random_.chance(0.15);
     for (auto& [id, promise] : promises_) promise.may_be_forgotten |= submission.forget_earlier_runs;
@@ -159,17 +159,17 @@ class ManyRuns {
     }
   }
 
-  /// For each run, some machine must have an entry that is new enough, and each file that cannot be
+  /// For each run, some machine must have a metadata file that is new enough, and each file that cannot be
   /// recomputed.
   bool holds_all_promised(const std::vector<sim::Machine*>& machines) {
-    std::map<uint64_t, RunRecord> runs;
+    std::map<uint64_t, RunMetadata> runs;
     IdSet forgotten;
     std::set<std::string> files;
     for (sim::Machine* machine : machines) {
       for (const auto& [path, bytes] : machine->drive().durable()) {
         files.insert(path);
-        if (!path.starts_with(entries_folder)) continue;
-        const Entry entry = decode_entry(*bytes);
+        if (!path.starts_with(metadata_files_folder)) continue;
+        const MetadataFile entry = decode_metadata_file(*bytes);
         insert(forgotten, entry.head().forgotten());
         const uint64_t id = entry.head().run();
         if (id != forgotten_list && entry.head().progress() >= progress_of(runs[id]))
@@ -178,7 +178,7 @@ class ManyRuns {
     }
     // A run that has only just been admitted is confirmed in a moment.
     for (sim::Machine* machine : cluster_.machines) {
-      for (const Disk::Entry& file : machine->drive().list(std::string(vault_folder))) {
+      for (const Disk::Entry& file : machine->drive().list(std::string(checkpoint_store_folder))) {
         const SaveId id = id_in_name(file.path).value();
         if (id.epoch == 0 && !files.contains(file.path)) return false;
       }
@@ -216,7 +216,7 @@ class ManyRuns {
   }
 
   /// Whether a run that simply went on would have deleted the save.
-  bool is_passed(const Manifest& save, const RunRecord& run) const {
+  bool is_passed(const Manifest& save, const RunMetadata& run) const {
     return !keeps(scenario_.definition, save.id.step) && save.id.step < last_saved_step(run);
   }
 
@@ -226,35 +226,35 @@ class ManyRuns {
     if (!catalogue) return;
     RunFiles files = RunFiles::of(catalogue->run);
     // One side of a split may have stopped at a step that the other has superseded, and so deleted. The first
-    // side's holders must have kept their pieces, and finish_and_read needs the rest to be recomputed.
+    // side's replicas must have kept their shards, and finish_and_read needs the rest to be recomputed.
     std::erase_if(files.saves,
                   [&](const Manifest& save) { return loss_.has_split() && is_passed(save, catalogue->run); });
-    for (const Piece* piece : files.pieces()) {
+    for (const Shard* shard : files.shards()) {
       const auto has_it = [&](sim::Machine* machine) {
-        return machine->drive().durable(piece->name) != nullptr;
+        return machine->drive().durable(shard->name) != nullptr;
       };
-      findings_.expect(std::ranges::any_of(cluster_.machines, has_it), "{} was deleted", piece->name);
+      findings_.expect(std::ranges::any_of(cluster_.machines, has_it), "{} was deleted", shard->name);
     }
   }
 
-  /// A piece that a machine's entry listed when the record was lost, and that is still needed, is still
-  /// there.
-  void expect_holders_to_have_kept(uint64_t id) {
+  /// A shard that a machine's metadata file listed when the metadata was lost, and that is still needed, is
+  /// still there.
+  void expect_replicas_to_have_kept(uint64_t id) {
     const auto catalogue = ask<RunCatalogue>([&](auto done) { client_->catalogue(id, done); });
     if (!catalogue) return;
     RunFiles needed = RunFiles::of(catalogue->run);
     for (const auto& [machine, image] : loss_.survivals()) {
-      if (!image.contains(entry_path(id))) continue;
-      const RunRecord known = run_in(decode_entry(*image.at(entry_path(id))));
+      if (!image.contains(metadata_file_path(id))) continue;
+      const RunMetadata known = run_in(decode_metadata_file(*image.at(metadata_file_path(id))));
       RunFiles listed = RunFiles::of(known);
       // This machine could not know that the run had been stopped at that step.
       if (known.phase() == RUN_ACTIVE && !listed.saves.empty() &&
           is_passed(listed.saves.back(), catalogue->run))
         listed.saves.pop_back();
-      for (const Piece* piece : listed.pieces()) {
-        const bool is_needed = std::ranges::count(needed.pieces(), piece->name, &Piece::name) > 0;
-        findings_.expect(!is_needed || !image.contains(piece->name) || machine->drive().durable(piece->name),
-                         "{} has deleted {}", machine->address(), piece->name);
+      for (const Shard* shard : listed.shards()) {
+        const bool is_needed = std::ranges::count(needed.shards(), shard->name, &Shard::name) > 0;
+        findings_.expect(!is_needed || !image.contains(shard->name) || machine->drive().durable(shard->name),
+                         "{} has deleted {}", machine->address(), shard->name);
       }
     }
   }
@@ -296,16 +296,16 @@ class ManyRuns {
     if (files.imported) files.saves.push_back(*files.imported);
     return std::ranges::all_of(files.saves, [&](const Manifest& save) {
       std::optional<CheckResult> result;
-      const Vault::JobPtr job =
-          client_->vault().verify(save.pieces, truth_.model, catalogue->holders,
-                                  [&](CheckResult given) { result = std::move(given); });
+      const CheckpointStore::JobPtr job =
+          client_->checkpoint_store().verify(save.shards, truth_.model, catalogue->replicas,
+                                             [&](CheckResult given) { result = std::move(given); });
       await([&] { return result.has_value(); }, "a save to be read");
       return result && result->unreadable.empty() &&
              result->digest.hex() == truth_.states.at(save.id.step).digest;
     });
   }
 
-  /// Uploads that only a lost record knew of are named by the user too.
+  /// Uploads that only lost metadata knew of are named by the user too.
   void forget_everything() {
     const Duration end = cluster_.world.now() + longest_wait;
     for (bool is_empty = false; !is_empty && findings_.violation.empty(); wait(10s)) {
@@ -314,7 +314,7 @@ class ManyRuns {
       for (sim::Machine* machine : cluster_.machines) {
         for (const auto& [path, bytes] : machine->drive().durable()) {
           if (const auto id = id_in_name(path)) left.insert(id->run);
-          if (path.starts_with(entries_folder)) left.insert(decode_entry(*bytes).head().run());
+          if (path.starts_with(metadata_files_folder)) left.insert(decode_metadata_file(*bytes).head().run());
         }
       }
       left.erase(forgotten_list);
@@ -330,7 +330,7 @@ class ManyRuns {
   sim::Random& random_;
   sim::Machine& user_;
   Client* client_;
-  RecordLoss loss_;
+  MetadataLoss loss_;
   std::map<uint64_t, Promise> promises_;  ///< by run, as is the next
   std::map<uint64_t, std::string> names_;
   size_t submissions_ = 0;

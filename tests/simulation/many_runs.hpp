@@ -1,4 +1,4 @@
-// The schedule in which the record is lost: a user submits, stops, resumes and forgets several runs
+// The schedule in which the metadata is lost: a user submits, stops, resumes and forgets several runs
 // meanwhile.
 //
 // At the end every run that was confirmed and not forgotten must be there, with all steps that were

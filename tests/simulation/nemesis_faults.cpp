@@ -113,7 +113,7 @@ void Nemesis::list_disk_faults() {
   faults_.push_back({"flipped bit", 5, [this](Machine& victim) { return damage_a_file(victim, false); }});
   faults_.push_back({"missing file", 2, [this](Machine& victim) { return damage_a_file(victim, true); }});
   faults_.push_back(
-      {"every copy of a saved piece lost", 8, [this](Machine& victim) { return lose_a_piece(victim); }});
+      {"every copy of a saved shard lost", 8, [this](Machine& victim) { return lose_a_shard(victim); }});
   faults_.push_back({"every copy of the model lost", 8, [this](Machine&) { return lose_the_model(); }});
   faults_.push_back({"empty disk", 4, [this](Machine& victim) { return swap_disk(victim, {}); }});
   faults_.push_back({"old disk", 4, [this](Machine& victim) {
@@ -139,13 +139,13 @@ void Nemesis::list_failing_reads() {
       "listings fail", 15,
       [](Machine& victim) {
         victim.faults.read_fails = [](const std::string& path) {
-          return path == vault_folder ? make_error_code(std::errc::io_error) : std::error_code();
+          return path == checkpoint_store_folder ? make_error_code(std::errc::io_error) : std::error_code();
         };
       },
       mend);
 }
 
-/// None of these keeps a second node from the other witnesses.
+/// None of these keeps a second node from the other voters.
 void Nemesis::list_other_faults() {
   add("etcd member killed", 2, [this](Machine& victim) { cluster_.etcd.kill_member(victim); }, {});
   add(
@@ -181,7 +181,8 @@ void Nemesis::list_other_faults() {
         if (!leases.empty()) store.revoke(random_.pick(leases));
       },
       {});
-  faults_.push_back({"every copy of some chapters lost", 12, [this](Machine&) { return lose_chapters(); }});
+  faults_.push_back(
+      {"every copy of some log segments lost", 12, [this](Machine&) { return lose_log_segments(); }});
   add("a client restarts", 2, [this](Machine&) { users_.restart_a_client(); }, {});
   add("stop and resume", 2, [this](Machine&) { users_.stop_and_resume(); }, {});
   faults_.push_back({"drain", 2, [this](Machine& victim) {

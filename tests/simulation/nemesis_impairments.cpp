@@ -61,22 +61,22 @@ void Nemesis::break_links_for_good() {
   break_links(coordinator != nullptr && random_.chance(0.5) ? *coordinator : anyone());
 }
 
-std::vector<std::pair<sim::Machine*, sim::Machine*>> Nemesis::links_that_witnesses_lack() const {
-  keeping::Record newest;
+std::vector<std::pair<sim::Machine*, sim::Machine*>> Nemesis::links_that_voters_lack() const {
+  keeping::RegisterState newest;
   for (Machine* machine : cluster_.machines) {
-    const keeping::Saved saved = witnessed_by(*machine);
-    if (saved.record().version() > newest.version()) newest = saved.record();
+    const keeping::Saved saved = saved_by(*machine);
+    if (saved.register_state().version() > newest.version()) newest = saved.register_state();
   }
-  const std::set<Address> witnesses = keeping::witnesses_of(newest);
+  const std::set<Address> voters = keeping::voters_of(newest);
   std::optional<std::vector<std::pair<Machine*, Machine*>>> fewest;
-  for (const Address& address : witnesses) {
+  for (const Address& address : voters) {
     Machine* const one = world_.find(address);
     std::vector<std::pair<Machine*, Machine*>> broken;
-    for (const Address& peer : witnesses) {
+    for (const Address& peer : voters) {
       Machine* const other = world_.find(peer);
       if (!world_.reaches(*one, *other) || !world_.reaches(*other, *one)) broken.emplace_back(one, other);
     }
-    const size_t may_stay_broken = (witnesses.size() - 1) / 2;
+    const size_t may_stay_broken = (voters.size() - 1) / 2;
     broken.resize(broken.size() - std::min(broken.size(), may_stay_broken));
     if (!fewest || broken.size() < fewest->size()) fewest = broken;
   }

@@ -31,7 +31,7 @@ class Operator {
   void remove_old_drain_mark(Machine& machine);
 
   void wipe_keepers();
-  bool others_hold_the_newest_record(const std::vector<Machine*>& keepers) const;
+  bool others_hold_the_newest_metadata(const std::vector<Machine*>& keepers) const;
   bool wipe_if_data_remains(const std::vector<Machine*>& keepers);
   void recover(const std::vector<Machine*>& keepers);
 

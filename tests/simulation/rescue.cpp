@@ -2,7 +2,7 @@
 
 namespace halo::simulation {
 
-keeping::Saved witnessed_by(sim::Machine& machine) {
+keeping::Saved saved_by(sim::Machine& machine) {
   const std::shared_ptr<const Bytes> bytes = machine.drive().durable(keeping::saved_path);
   try {
     return bytes ? keeping::decode_saved(*bytes) : keeping::Saved();
@@ -22,13 +22,13 @@ Rescue::Rescue(Cluster& cluster, const sim::Machine& destroyed, const bool& othe
 
 bool Rescue::is_due() const {
   if (!is_asked_for()) return false;
-  keeping::Record newest;
+  keeping::RegisterState newest;
   for (sim::Machine* machine : cluster_.machines) {
-    keeping::Record record = witnessed_by(*machine).record();
-    if (record.version() > newest.version()) newest = std::move(record);
+    keeping::RegisterState metadata = saved_by(*machine).register_state();
+    if (metadata.version() > newest.version()) newest = std::move(metadata);
   }
-  if (newest.generation() == 0) return cluster_.etcd.foundings() == 0;
-  return others_were_away_ && (cannot_decide(newest.witnesses()) || cannot_decide(newest.outgoing()));
+  if (newest.generation() == 0) return cluster_.etcd.bootstraps() == 0;
+  return others_were_away_ && (cannot_decide(newest.voters()) || cannot_decide(newest.outgoing()));
 }
 
 bool Rescue::is_asked_for() const {
@@ -37,14 +37,14 @@ bool Rescue::is_asked_for() const {
   });
 }
 
-bool Rescue::cannot_decide(const keeping::Seats& witnesses) const {
-  if (std::ranges::count(witnesses, destroyed_.address(), &keeping::Seat::address) == 0) return false;
-  const auto has_restarted = [this](const keeping::Seat& seat) {
-    const auto known = incarnations_.find(seat.address());
-    return seat.address() != destroyed_.address() && known != incarnations_.end() &&
-           known->second != seat.incarnation();
+bool Rescue::cannot_decide(const keeping::VoterIds& voters) const {
+  if (std::ranges::count(voters, destroyed_.address(), &keeping::VoterId::address) == 0) return false;
+  const auto has_restarted = [this](const keeping::VoterId& voter_id) {
+    const auto known = incarnations_.find(voter_id.address());
+    return voter_id.address() != destroyed_.address() && known != incarnations_.end() &&
+           known->second != voter_id.incarnation();
   };
-  return witnesses.size() == 2 || (witnesses.size() == 3 && std::ranges::any_of(witnesses, has_restarted));
+  return voters.size() == 2 || (voters.size() == 3 && std::ranges::any_of(voters, has_restarted));
 }
 
 }  // namespace halo::simulation

@@ -1,17 +1,17 @@
 // Decides whether docs/faults.md lets a cluster wait for an operator, once one machine has been destroyed
 // and all other faults are over. It does only in these cases, and the cluster must name that machine:
-//   - the machine is a keeper, and the cluster had not yet been founded;
-//   - it is one of two witnesses, because another fault had kept the third away;
+//   - the machine is a keeper, and the cluster had not yet been bootstrapped;
+//   - it is one of two voters, because another fault had kept the third away;
 //   - it is one of three, and another has restarted since it took its seat.
 #pragma once
 
 #include "cluster.hpp"
-#include "keeper/protocol/record.hpp"
+#include "keeper/protocol/register_state.hpp"
 
 namespace halo::simulation {
 
 /// What the machine would find of the keepers' state after a power cut.
-keeping::Saved witnessed_by(sim::Machine& machine);
+keeping::Saved saved_by(sim::Machine& machine);
 
 class Rescue {
  public:
@@ -23,7 +23,7 @@ class Rescue {
 
  private:
   bool is_asked_for() const;
-  bool cannot_decide(const keeping::Seats& witnesses) const;
+  bool cannot_decide(const keeping::VoterIds& voters) const;
 
   Cluster& cluster_;
   const sim::Machine& destroyed_;

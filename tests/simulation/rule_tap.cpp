@@ -28,7 +28,9 @@ class RuleTap::TappedRules final : public detail::Plugin {
   void show(uint32_t kind, const std::byte* records, size_t count, std::byte* visible) const override {
     rules_.show(kind, records, count, visible);
   }
-  void make_default(uint32_t kind, std::byte* record) const override { rules_.make_default(kind, record); }
+  void make_default(uint32_t kind, std::byte* metadata) const override {
+    rules_.make_default(kind, metadata);
+  }
 
  private:
   RuleTap& tap_;
@@ -36,7 +38,7 @@ class RuleTap::TappedRules final : public detail::Plugin {
   detail::Plugin& rules_;
 };
 
-RuleTap::RuleTap(const ModelPtr& model, const sim::World& world, Findings& findings)
+RuleTap::RuleTap(const ModelPtr& model, const sim::SimWorld& world, Findings& findings)
     : world_(world),
       findings_(findings),
       model_(std::make_shared<const Model>(Model{.rules = std::make_unique<TappedRules>(*this, model),

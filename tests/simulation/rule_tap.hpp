@@ -4,13 +4,13 @@
 
 #include "agents/model.hpp"
 #include "findings.hpp"
-#include "platform/sim/world.hpp"
+#include "platform/sim/sim_world.hpp"
 
 namespace halo::simulation {
 
 class RuleTap {
  public:
-  RuleTap(const ModelPtr& model, const sim::World& world, Findings& findings);
+  RuleTap(const ModelPtr& model, const sim::SimWorld& world, Findings& findings);
 
   /// The same model, for the nodes to run.
   const ModelPtr& model() const { return model_; }
@@ -21,7 +21,7 @@ class RuleTap {
   class TappedRules;
   void note_batch(const detail::Batch& batch);
 
-  const sim::World& world_;
+  const sim::SimWorld& world_;
   Findings& findings_;
   ModelPtr model_;
   std::map<const sim::Machine*, uint64_t> highest_steps_;  ///< that a rule has read, in the present epoch

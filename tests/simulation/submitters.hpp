@@ -28,7 +28,7 @@ class Submitters {
   std::function<void(uint64_t)> accepted_;
   std::vector<sim::Machine*> machines_;
   sim::Machine& quitter_;
-  bool forerunner_is_due_;
+  bool predecessor_is_due_;
   size_t mishaps_left_;
   size_t quitters_messages_left_ = 0;
 };

@@ -18,8 +18,8 @@ struct Truth {
   /// Stands for the plug-in, so that a thousand nodes can share one loaded model.
   Bytes plugin;
   uint64_t first_step = 0;
-  std::vector<Bytes> first_parcels;  ///< if the scenario imports them
-  std::vector<State> states;         ///< by step
+  std::vector<Bytes> first_chunks;  ///< if the scenario imports them
+  std::vector<State> states;        ///< by step
 };
 
 }  // namespace halo::simulation

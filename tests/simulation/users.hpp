@@ -37,7 +37,7 @@ class Users {
 
  private:
   struct Check {
-    std::vector<Piece> pieces;
+    std::vector<Shard> shards;
     ModelPtr model;  ///< null for blobs
     uint64_t step = 0;
   };
@@ -46,7 +46,7 @@ class Users {
   void steer();
   void supply_model_if_asked(const RunStatus& status);
   void try_to_verify(std::function<void()> done);
-  void verify_each(Client& client, const HoldersPtr& holders, std::vector<Check> checks,
+  void verify_each(Client& client, const ReplicasPtr& replicas, std::vector<Check> checks,
                    std::function<void()> done);
 
   const Scenario& scenario_;
@@ -64,7 +64,7 @@ class Users {
   size_t drains_ = 0;
   std::set<const sim::Machine*> drained_;  ///< or asked to be
   size_t machines_to_verify_ = 0;
-  Vault::JobPtr verification_;
+  CheckpointStore::JobPtr verification_;
   Duration supply_model_after_{};
   Submitters submitters_;
 };

@@ -4,7 +4,7 @@
  * There are no channels. A writer's step is one node's handling of one request, at any time after it was sent, and the
  * writer acts on the answer at any time after that. So every delay, loss, pause and partition is some order of steps.
  *
- * A *log* is the sequence of all commits, one digit for each. A commit stands for a new epoch, an announcement, a
+ * A *log* is the sequence of all commits, one digit for each. A commit stands for a new epoch, an event, a
  * submission or an order to delete. Whatever is confirmed must extend all that was confirmed before. So no epoch is
  * used twice, no step is announced twice, nothing confirmed is lost, and no deposed writer announces or deletes.
  */
@@ -13,7 +13,7 @@
 #define NODES 3 /* at most 5 */
 #endif
 #ifndef FIRST
-#define FIRST 7 /* the first witnesses, as a set of bits */
+#define FIRST 7 /* the first voters, as a set of bits */
 #endif
 #ifndef WRITERS
 #define WRITERS 2
@@ -22,10 +22,10 @@
 #define COMMITS 2 /* at most 3 */
 #endif
 #ifndef CHANGES
-#define CHANGES 0 /* of the witnesses; seating a restarted one is a change too */
+#define CHANGES 0 /* of the voters; seating a restarted one is a change too */
 #endif
 #ifndef NEXT
-#define NEXT 0 /* the witnesses after a change; 0 for any two or more */
+#define NEXT 0 /* the voters after a change; 0 for any two or more */
 #endif
 #ifndef RESTARTS
 #define RESTARTS 0 /* with a sound disk; a power cut everywhere counts as one */
@@ -57,17 +57,17 @@
 
 #define FIRST_VERSION 17 /* sixteen times the ballot, plus the serial */
 
-typedef Record {
+typedef RegisterState {
   byte version; /* 0 on an empty disk */
   byte generation;
   byte log;
-  byte witnesses, outgoing;
+  byte voters, outgoing;
   short seats, outgoing_seats
 }
 
 #define COPY(to, from) \
   to.version = from.version; to.generation = from.generation; to.log = from.log; \
-  to.witnesses = from.witnesses; to.outgoing = from.outgoing; \
+  to.voters = from.voters; to.outgoing = from.outgoing; \
   to.seats = from.seats; to.outgoing_seats = from.outgoing_seats
 
 /* Who has answered a writer, who of them had an empty disk, and from which lives. */
@@ -84,7 +84,7 @@ inline count(tally, n) {
   SET_LIFE(tally.lives, n, LIFE(lives, n))
 }
 
-/* As is_quorum in src/keeper/protocol/record.cpp. */
+/* As is_quorum in src/keeper/protocol/register_state.cpp. */
 #ifdef TRUST_A_MAJORITY_OF_DISKS
 #define DISK_QUORUM(size) ((size) / 2 + 1)
 #else
@@ -99,14 +99,14 @@ inline count(tally, n) {
   (2 * SIZE(SEATED(set, seats, tally)) > SIZE(set) || \
    SIZE((set) & tally.heard & ~tally.blank) + (((set) & tally.blank) != 0) >= DISK_QUORUM(SIZE(set)))
 #ifdef NO_JOINT_QUORUM
-#define QUORUM(record, tally) QUORUM_OF(record.witnesses, record.seats, tally)
+#define QUORUM(register_state, tally) QUORUM_OF(register_state.voters, register_state.seats, tally)
 #else
-#define QUORUM(record, tally) \
-  (QUORUM_OF(record.witnesses, record.seats, tally) && \
-   (record.outgoing == 0 || QUORUM_OF(record.outgoing, record.outgoing_seats, tally)))
+#define QUORUM(register_state, tally) \
+  (QUORUM_OF(register_state.voters, register_state.seats, tally) && \
+   (register_state.outgoing == 0 || QUORUM_OF(register_state.outgoing, register_state.outgoing_seats, tally)))
 #endif
 
-Record disk[5];
+RegisterState disk[5];
 byte promised[5]; /* on the disk too */
 short lives;
 
@@ -116,49 +116,49 @@ byte commits, changes, restarts, old_disks, empty_disks;
 byte behind;   /* nodes with a bad disk that have not been seated since */
 byte released; /* drained nodes that have not been wiped yet */
 
-Record snapshot;
+RegisterState snapshot;
 byte snapshot_promised, snapshot_node = 255;
-hidden Record nothing;
+hidden RegisterState nothing;
 hidden byte i;
 
-/* A quorum holds the record, so its writer tells clients and nodes. */
-inline confirm(record) {
-  assert(EXTENDS(record.log, confirmed) || record.version < confirmed_version);
-  assert(EXTENDS(record.log, confirmed) || EXTENDS(confirmed, record.log));
+/* A quorum holds the register state, so its writer tells clients and nodes. */
+inline confirm(register_state) {
+  assert(EXTENDS(register_state.log, confirmed) || register_state.version < confirmed_version);
+  assert(EXTENDS(register_state.log, confirmed) || EXTENDS(confirmed, register_state.log));
   if
-  :: EXTENDS(record.log, confirmed) -> confirmed = record.log
+  :: EXTENDS(register_state.log, confirmed) -> confirmed = register_state.log
   :: else
   fi;
-  confirmed_version = (record.version > confirmed_version -> record.version : confirmed_version);
+  confirmed_version = (register_state.version > confirmed_version -> register_state.version : confirmed_version);
   if
-  :: record.outgoing == 0 ->
-    behind = behind & ~(record.witnesses & SAME_LIVES(record.seats, lives));
+  :: register_state.outgoing == 0 ->
+    behind = behind & ~(register_state.voters & SAME_LIVES(register_state.seats, lives));
 #ifdef WIPE_DRAINED
-    released = FIRST & ~record.witnesses & SAME_LIVES(0, lives)
+    released = FIRST & ~register_state.voters & SAME_LIVES(0, lives)
 #endif
   :: else
   fi
 }
 
-/* Begins a change to the witnesses `set`. Those that have just answered are seated as they are now. */
-#define MAY_CHANGE(record, tally, set) \
-  (changes < CHANGES && record.outgoing == 0 && (NEXT == 0 -> SIZE(set) >= 2 : (set) == NEXT) && \
-   ((set) & ~(record.witnesses | tally.heard)) == 0 && \
-   ((set) != record.witnesses || ((set) & tally.heard & ~SAME_LIVES(record.seats, tally.lives)) != 0))
+/* Begins a change to the voters `set`. Those that have just answered are seated as they are now. */
+#define MAY_CHANGE(register_state, tally, set) \
+  (changes < CHANGES && register_state.outgoing == 0 && (NEXT == 0 -> SIZE(set) >= 2 : (set) == NEXT) && \
+   ((set) & ~(register_state.voters | tally.heard)) == 0 && \
+   ((set) != register_state.voters || ((set) & tally.heard & ~SAME_LIVES(register_state.seats, tally.lives)) != 0))
 
-inline begin_change(record, tally, set) {
+inline begin_change(register_state, tally, set) {
   changes++;
-  record.outgoing = record.witnesses;
-  record.outgoing_seats = record.seats;
-  record.witnesses = set;
+  register_state.outgoing = register_state.voters;
+  register_state.outgoing_seats = register_state.seats;
+  register_state.voters = set;
   for (i : 0 .. NODES - 1) {
-    SET_LIFE(record.seats, i, HAS(set, i) * (HAS(tally.heard, i) -> LIFE(tally.lives, i) : LIFE(record.seats, i)))
+    SET_LIFE(register_state.seats, i, HAS(set, i) * (HAS(tally.heard, i) -> LIFE(tally.lives, i) : LIFE(register_state.seats, i)))
   }
 }
 
-inline end_change(record) {
-  record.outgoing = 0;
-  record.outgoing_seats = 0
+inline end_change(register_state) {
+  register_state.outgoing = 0;
+  register_state.outgoing_seats = 0
 }
 
 inline restart(n) {

@@ -1,14 +1,14 @@
 /*
- * The design that was not built: etcd is durable and holds the record, and a guard stands beside it.
+ * The design that was not built: etcd is durable and holds the register state, and a guard stands beside it.
  *
- * Each commit is a compare-and-swap in etcd, and is then synced on a quorum of witnesses before anyone is told. A new
- * coordinator hears from a quorum, repairs an etcd that is behind, and syncs what it found before it goes on. A witness
- * takes any record of a higher version, so only one record of each version can reach a quorum. There are no ballots.
+ * Each commit is a compare-and-swap in etcd, and is then synced on a quorum of voters before anyone is told. A new
+ * coordinator hears from a quorum, repairs an etcd that is behind, and syncs what it found before it goes on. A voter
+ * takes any register state of a higher version, so only one register state of each version can reach a quorum. There are no ballots.
  *
  * The model is kind to this design. When a member of etcd votes from an old disk, etcd only goes back; it never has two
- * leaders, and never needs rebuilding. The witnesses have the register's seats, quorums and joint changes.
+ * leaders, and never needs rebuilding. The voters have the register's seats, quorums and joint changes.
  *
- * After etcd has gone back, two coordinators may each have committed a record of the same version. TIE says what a third
+ * After etcd has gone back, two coordinators may each have committed a register state of the same version. TIE says what a third
  * does on seeing both, if either may have been confirmed. With BALLOTS there is no tie, and this is Paxos.
  *
  * Planted mistakes: TRUST_A_MAJORITY_OF_DISKS, NO_JOINT_QUORUM.
@@ -16,14 +16,14 @@
 
 #include "disks.pml"
 
-#define WAIT 0      /* for an operator, or a witness that may never return */
+#define WAIT 0      /* for an operator, or a voter that may never return */
 #define AS_ETCD 1   /* goes on from the one that etcd has */
 #define NOT_ETCD 2  /* or from the other */
 #ifndef TIE
 #define TIE WAIT
 #endif
 
-Record etcd, etcd_snapshot;
+RegisterState etcd, etcd_snapshot;
 byte coordinator_key = 1, key_snapshot;
 
 inline on_restart(n) { skip }
@@ -38,11 +38,11 @@ inline on_old_disk() {
   key_snapshot = 0
 }
 
-/* Here a record's `generation` is its author. */
+/* Here a register state's `generation` is its author. */
 #define IS(a, b) (a.version == b.version && a.generation == b.generation)
-/* Whether a record may be confirmed, now or later, although the witnesses `set` hold another of its version. */
-#define VOTERS (record.outgoing != 0 -> record.outgoing : record.witnesses)
-#define SEATS (record.outgoing != 0 -> record.outgoing_seats : record.seats)
+/* Whether a register state may be confirmed, now or later, although the voters `set` hold another of its version. */
+#define VOTERS (register_state.outgoing != 0 -> register_state.outgoing : register_state.voters)
+#define SEATS (register_state.outgoing != 0 -> register_state.outgoing_seats : register_state.seats)
 #define MAY_WIN_AGAINST(set) (2 * SIZE(VOTERS & ~((set) & SAME_LIVES(SEATS, tally.lives))) > SIZE(VOTERS))
 
 #ifdef BALLOTS
@@ -52,20 +52,20 @@ inline on_old_disk() {
 #define PROMISE(n) promised[n] = self
 #else
 #define MAY_ASK(n) true
-#define MAY_SYNC(n) (disk[n].version < record.version || IS(disk[n], record))
+#define MAY_SYNC(n) (disk[n].version < register_state.version || IS(disk[n], register_state))
 #define PROMISE(n) skip
 #endif
 
 inline ask(n) {
   d_step {
-    HAS(record.witnesses | record.outgoing, n) && MAY_ASK(n) ->
+    HAS(register_state.voters | register_state.outgoing, n) && MAY_ASK(n) ->
     PROMISE(n);
     if
-    :: disk[n].version > record.version ->
-      COPY(record, disk[n]); COPY(rival, nothing); CLEAR(tally);
+    :: disk[n].version > register_state.version ->
+      COPY(register_state, disk[n]); COPY(rival, nothing); CLEAR(tally);
       holders = BIT(n); rival_holders = 0
-    :: IS(disk[n], record) -> holders = holders | BIT(n)
-    :: disk[n].version == record.version && disk[n].generation != record.generation ->
+    :: IS(disk[n], register_state) -> holders = holders | BIT(n)
+    :: disk[n].version == register_state.version && disk[n].generation != register_state.generation ->
       COPY(rival, disk[n]); rival_holders = rival_holders | BIT(n)
     :: else
     fi;
@@ -77,21 +77,21 @@ inline sync(n) {
   d_step {
     n < NODES && MAY_SYNC(n) ->
     PROMISE(n);
-    COPY(disk[n], record);
+    COPY(disk[n], register_state);
     count(tally, n)
   }
 }
 
 proctype coordinator(byte self) {
-  Record record, rival;
+  RegisterState register_state, rival;
   Tally tally;
   byte holders, rival_holders, set;
   atomic {
-    record.version = FIRST_VERSION;
-    record.generation = 1;
-    record.witnesses = FIRST;
+    register_state.version = FIRST_VERSION;
+    register_state.generation = 1;
+    register_state.voters = FIRST;
     if
-    :: self == 1 -> tally.heard = ALL; goto commit /* in office from the start */
+    :: self == 1 -> tally.heard = ALL; goto commit /* in charge from the start */
     :: else -> coordinator_key = self
     fi
   }
@@ -99,29 +99,29 @@ proctype coordinator(byte self) {
   do
   FOR_ANY_NODE(ask)
   :: atomic {
-      QUORUM(record, tally) && coordinator_key == self ->
+      QUORUM(register_state, tally) && coordinator_key == self ->
       if
 #ifdef BALLOTS
-      :: true -> record.version = VERSION(1)
+      :: true -> register_state.version = VERSION(1)
 #else
-      :: etcd.version > record.version -> COPY(record, etcd) /* committed, and perhaps not synced yet */
-      :: etcd.version <= record.version && rival.version == 0
-      :: etcd.version <= record.version && rival.version != 0 ->
+      :: etcd.version > register_state.version -> COPY(register_state, etcd) /* committed, and perhaps not synced yet */
+      :: etcd.version <= register_state.version && rival.version == 0
+      :: etcd.version <= register_state.version && rival.version != 0 ->
         if
         :: !MAY_WIN_AGAINST(holders)
-        :: MAY_WIN_AGAINST(holders) && !MAY_WIN_AGAINST(rival_holders) -> COPY(record, rival)
+        :: MAY_WIN_AGAINST(holders) && !MAY_WIN_AGAINST(rival_holders) -> COPY(register_state, rival)
         :: else ->
           if
           :: TIE == WAIT -> goto resigned
-          :: TIE == AS_ETCD && IS(etcd, rival) || TIE == NOT_ETCD && !IS(etcd, rival) -> COPY(record, rival)
+          :: TIE == AS_ETCD && IS(etcd, rival) || TIE == NOT_ETCD && !IS(etcd, rival) -> COPY(register_state, rival)
           :: else
           fi
         fi;
-        record.version++;
-        record.generation = self
+        register_state.version++;
+        register_state.generation = self
 #endif
       fi;
-      COPY(etcd, record);
+      COPY(etcd, register_state);
       COPY(rival, nothing); CLEAR(tally); holders = 0; rival_holders = 0;
       break
     }
@@ -130,26 +130,26 @@ proctype coordinator(byte self) {
 agree:
   do
   FOR_ANY_NODE(sync)
-  :: d_step { QUORUM(record, tally) -> confirm(record) }; break
+  :: d_step { QUORUM(register_state, tally) -> confirm(register_state) }; break
   od;
 
 commit:
   atomic {
-    coordinator_key == self && IS(etcd, record) -> /* the compare-and-swap */
+    coordinator_key == self && IS(etcd, register_state) -> /* the compare-and-swap */
     if
-    :: record.outgoing != 0 -> end_change(record)
+    :: register_state.outgoing != 0 -> end_change(register_state)
     :: changes < CHANGES && lives != tally.lives -> CLEAR(tally); goto agree /* a heartbeat, which shows who has restarted */
-    :: commits < COMMITS -> commits++; record.log = APPEND(record.log, self)
-    :: changes < CHANGES && record.outgoing == 0 ->
+    :: commits < COMMITS -> commits++; register_state.log = APPEND(register_state.log, self)
+    :: changes < CHANGES && register_state.outgoing == 0 ->
       select(set : 1 .. ALL);
       if
-      :: MAY_CHANGE(record, tally, set) -> begin_change(record, tally, set); set = 0
+      :: MAY_CHANGE(register_state, tally, set) -> begin_change(register_state, tally, set); set = 0
       :: else -> goto resigned
       fi
     fi;
-    record.version++;
-    record.generation = self;
-    COPY(etcd, record);
+    register_state.version++;
+    register_state.generation = self;
+    COPY(etcd, register_state);
     CLEAR(tally);
     goto agree
   }
@@ -163,7 +163,7 @@ init {
   atomic {
     etcd.version = FIRST_VERSION;
     etcd.generation = 1;
-    etcd.witnesses = FIRST;
+    etcd.voters = FIRST;
     for (i : 0 .. NODES - 1) {
       COPY(disk[i], etcd);
       promised[i] = 1

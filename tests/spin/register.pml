@@ -2,34 +2,34 @@
  * The design that is built: a Paxos register under etcd (src/keeper/protocol).
  *
  * No member of etcd starts on a disk that it finds, so within a generation etcd is a correct store, and is modelled as
- * one. A coordinator commits there, and the steward then writes that log to the witnesses.
+ * one. A coordinator commits there, and the leader then writes that log to the voters.
  *
- * With SEARCH, a candidate whose quorum is in doubt first hears every node that is not gone. That is RecordSearch when
+ * With SEARCH, a candidate whose quorum is in doubt first hears every node that is not gone. That is StateSearch when
  * the nodes answer or call in time. Without it, they do not.
  *
  * Planted mistakes: TRUST_A_MAJORITY_OF_DISKS, NO_JOINT_QUORUM, BREAK_PROMISES, ACCEPT_ENDED_GENERATIONS,
- * KEEP_EARLY_VOTES, FILL_EMPTY_DISKS_UNASKED, FILL_WITHOUT_A_NEW_VERSION, STEWARD_TRUSTS_EMPTY_DISKS,
+ * KEEP_EARLY_VOTES, FILL_EMPTY_DISKS_UNASKED, FILL_WITHOUT_A_NEW_VERSION, LEADER_TRUSTS_EMPTY_DISKS,
  * TRUST_A_RETURNER_BESIDE_A_SURVIVOR.
  */
 
 #include "disks.pml"
 
 #ifndef IDLE_CALLS
-#define IDLE_CALLS 0 /* 1: a steward calls on restarted nodes even with no change left to make; a much larger search */
+#define IDLE_CALLS 0 /* 1: a leader calls on restarted nodes even with no change left to make; a much larger search */
 #endif
-#ifndef FOUNDINGS
-#define FOUNDINGS 0 /* of etcd, after the first; at most 2 */
+#ifndef BOOTSTRAPS
+#define BOOTSTRAPS 0 /* of etcd, after the first; at most 2 */
 #endif
 
 #ifndef GONE
-#define GONE 0 /* nodes that are destroyed with the first steward, and then named to `halo cluster recover` */
+#define GONE 0 /* nodes that are destroyed with the first leader, and then named to `halo cluster recover` */
 #endif
 
 bool is_destroyed;
 byte store[3];   /* by generation */
-byte founded = 1; /* the generations that have been, as bits */
-byte foundings;
-byte noticed[4], vouched[4]; /* by steward: the empty disks that it knows of, and those that it may write to */
+byte bootstrapped = 1; /* the generations that have been, as bits */
+byte bootstraps;
+byte noticed[4], vouched[4]; /* by leader: the empty disks that it knows of, and those that it may write to */
 byte cleared[4];             /* and those that were empty during its search */
 hidden byte writer;
 
@@ -50,18 +50,18 @@ inline on_old_disk() { skip }
 
 /* Campaign::adopt */
 inline strike_the_gone() {
-  record.witnesses = record.witnesses & ~GONE;
-  record.outgoing = record.outgoing & ~GONE
+  register_state.voters = register_state.voters & ~GONE;
+  register_state.outgoing = register_state.outgoing & ~GONE
 }
 
 /* rests_on_empty_disk, of a tally that is a quorum; and Campaign::doubt */
-#define WITH_RECORD(set, tally) ((set) & tally.heard & ~tally.blank)
+#define WITH_REGISTER_STATE(set, tally) ((set) & tally.heard & ~tally.blank)
 #define NEEDS_EMPTY(set, seats, tally) \
-  ((set) != 0 && SIZE(WITH_RECORD(set, tally)) < DISK_QUORUM(SIZE(set)) && \
-   2 * SIZE(WITH_RECORD(set, tally) & SAME_LIVES(seats, tally.lives)) <= SIZE(set))
-#define HAS_RESTARTED(set, seats, tally) ((WITH_RECORD(set, tally) & ~SAME_LIVES(seats, tally.lives)) != 0)
+  ((set) != 0 && SIZE(WITH_REGISTER_STATE(set, tally)) < DISK_QUORUM(SIZE(set)) && \
+   2 * SIZE(WITH_REGISTER_STATE(set, tally) & SAME_LIVES(seats, tally.lives)) <= SIZE(set))
+#define HAS_RESTARTED(set, seats, tally) ((WITH_REGISTER_STATE(set, tally) & ~SAME_LIVES(seats, tally.lives)) != 0)
 #define IN_EITHER_LIST(test, tally) \
-  (test(record.witnesses, record.seats, tally) || test(record.outgoing, record.outgoing_seats, tally))
+  (test(register_state.voters, register_state.seats, tally) || test(register_state.outgoing, register_state.outgoing_seats, tally))
 #ifdef SEARCH
 #define RESTS_ON_EMPTY_DISK(tally) (IN_EITHER_LIST(NEEDS_EMPTY, tally) && IN_EITHER_LIST(HAS_RESTARTED, tally))
 #define IN_DOUBT (GONE != 0 || RESTS_ON_EMPTY_DISK(tally))
@@ -70,25 +70,25 @@ inline strike_the_gone() {
 #define IN_DOUBT false
 #endif
 
-/* RecordSearch. It asks for no promise. */
+/* StateSearch. It asks for no promise. */
 inline search(n) {
   d_step {
-    ANSWERS(n) && !HAS(searched, n) && IN_DOUBT && QUORUM(record, tally) ->
+    ANSWERS(n) && !HAS(searched, n) && IN_DOUBT && QUORUM(register_state, tally) ->
     if
-    :: disk[n].version > record.version -> COPY(record, disk[n]); strike_the_gone(); CLEAR(tally); searched = 0
+    :: disk[n].version > register_state.version -> COPY(register_state, disk[n]); strike_the_gone(); CLEAR(tally); searched = 0
     :: else -> searched = searched | BIT(n)
     fi
   }
 }
 
-/* Campaign::count. On seeing a newer record or an empty disk, it asks again for the votes that it had. */
-inline canvass(n) {
+/* Campaign::count. On seeing a newer register state or an empty disk, it asks again for the votes that it had. */
+inline vote_request(n) {
   d_step {
-    HAS(record.witnesses | record.outgoing, n) && promised[n] <= ballot ->
+    HAS(register_state.voters | register_state.outgoing, n) && promised[n] <= ballot ->
     promised[n] = ballot;
     if
-    :: disk[n].version > record.version ->
-      COPY(record, disk[n]);
+    :: disk[n].version > register_state.version ->
+      COPY(register_state, disk[n]);
       strike_the_gone();
       searched = 0;
 #ifndef KEEP_EARLY_VOTES
@@ -106,7 +106,7 @@ inline canvass(n) {
 }
 
 #ifdef BREAK_PROMISES
-#define OBEYS(n) (disk[n].version <= record.version)
+#define OBEYS(n) (disk[n].version <= register_state.version)
 #else
 #define OBEYS(n) (promised[n] <= ballot)
 #endif
@@ -116,27 +116,27 @@ inline canvass(n) {
 #define MAY_FILL(n) HAS(vouched[ballot], n)
 #endif
 
-/* Witness::accept, and the status that follows the sync. */
+/* Voter::accept, and the status that follows the sync. */
 inline write(n) {
   d_step {
     ANSWERS(n) && OBEYS(n) && (disk[n].version != 0 || MAY_FILL(n)) ->
     promised[n] = ballot;
-    COPY(disk[n], record);
+    COPY(disk[n], register_state);
     count(tally, n)
   }
 }
 
 /*
- * Steward::heard and Peers::vouch. An empty disk is given the record only once a quorum holds a version that was made
- * after the disk was seen to be empty. That shows the steward to be in office, and voids the votes of the disk's last life.
+ * Leader::heard and Peers::vouch. An empty disk is given the register state only once a quorum holds a version that was made
+ * after the disk was seen to be empty. That shows the leader to be in charge, and voids the votes of the disk's last life.
  */
 inline notice(n) {
   d_step {
-    n < NODES && (changes < CHANGES || HAS(record.witnesses | record.outgoing, n)) &&
+    n < NODES && (changes < CHANGES || HAS(register_state.voters | register_state.outgoing, n)) &&
     disk[n].version == 0 && !HAS(noticed[ballot], n) ->
     noticed[ballot] = noticed[ballot] | BIT(n);
 #ifndef FILL_WITHOUT_A_NEW_VERSION
-    record.version++;
+    register_state.version++;
 #endif
     CLEAR(tally)
   }
@@ -145,7 +145,7 @@ inline notice(n) {
 hidden Tally loyal;
 
 /* Peers::is_trusted_quorum */
-#ifdef STEWARD_TRUSTS_EMPTY_DISKS
+#ifdef LEADER_TRUSTS_EMPTY_DISKS
 #define IS_TRUSTED(tally) true
 #else
 #define IS_TRUSTED(tally) (!RESTS_ON_EMPTY_DISK(tally) || (tally.blank & cleared[ballot]) != 0)
@@ -159,32 +159,32 @@ inline vouch() {
     SET_LIFE(loyal.lives, i, (HAS(loyal.blank, i) -> LIFE(lives, i) : LIFE(tally.lives, i)))
   }
   if
-  :: QUORUM(record, loyal) && IS_TRUSTED(loyal) -> vouched[ballot] = noticed[ballot]
+  :: QUORUM(register_state, loyal) && IS_TRUSTED(loyal) -> vouched[ballot] = noticed[ballot]
   :: else
   fi
 }
 
-proctype steward(byte ballot) {
-  Record record;
+proctype leader(byte ballot) {
+  RegisterState register_state;
   Tally tally;
   byte set, searched;
   bool is_outdated;
   atomic {
-    record.version = FIRST_VERSION; /* as old a record as there is */
-    record.witnesses = FIRST;
+    register_state.version = FIRST_VERSION; /* as old a register state as there is */
+    register_state.voters = FIRST;
     if
-    :: ballot == 1 -> tally.heard = ALL; goto plan /* in office from the start */
+    :: ballot == 1 -> tally.heard = ALL; goto plan /* in charge from the start */
     :: else -> GONE == 0 || is_destroyed; strike_the_gone()
     fi
   }
 
   do
-  FOR_ANY_NODE(canvass)
+  FOR_ANY_NODE(vote_request)
   FOR_ANY_NODE(search)
   :: d_step {
-      QUORUM(record, tally) && (!IN_DOUBT || searched == (ALL & ~GONE)) ->
+      QUORUM(register_state, tally) && (!IN_DOUBT || searched == (ALL & ~GONE)) ->
       cleared[ballot] = (IN_DOUBT -> tally.blank & SAME_LIVES(tally.lives, lives) : 0);
-      record.version = VERSION(ballot, 1); CLEAR(tally); searched = 0
+      register_state.version = VERSION(ballot, 1); CLEAR(tally); searched = 0
     };
     break
   od;
@@ -195,45 +195,45 @@ agree:
   FOR_ANY_NODE(notice)
   :: d_step { noticed[ballot] != vouched[ballot] -> vouch() }
   :: d_step {
-      QUORUM(record, tally) && !(is_destroyed && ballot == 1) ->
+      QUORUM(register_state, tally) && !(is_destroyed && ballot == 1) ->
       assert(!is_outdated);
-      confirm(record);
+      confirm(register_state);
       if
-      :: !HAS(founded, record.generation) ->
-        founded = founded | BIT(record.generation);
-        store[record.generation] = record.log
+      :: !HAS(bootstrapped, register_state.generation) ->
+        bootstrapped = bootstrapped | BIT(register_state.generation);
+        store[register_state.generation] = register_state.log
       :: else
       fi
     };
     break
   od;
 
-plan: /* Steward::advance */
+plan: /* Leader::advance */
   atomic {
     if
-    :: record.outgoing != 0 -> end_change(record)
-    :: commits < COMMITS -> /* by the coordinator of the record's generation; earlier ones may have left more there */
+    :: register_state.outgoing != 0 -> end_change(register_state)
+    :: commits < COMMITS -> /* by the coordinator of the register state's generation; earlier ones may have left more there */
       commits++;
-      store[record.generation] = APPEND(store[record.generation], ballot);
-      record.log = store[record.generation]
-    :: record.log != store[record.generation] -> record.log = store[record.generation]
+      store[register_state.generation] = APPEND(store[register_state.generation], ballot);
+      register_state.log = store[register_state.generation]
+    :: register_state.log != store[register_state.generation] -> register_state.log = store[register_state.generation]
 #ifdef ACCEPT_ENDED_GENERATIONS
-    :: commits < COMMITS && record.generation > 0 -> commits++; store[0] = APPEND(store[0], ballot); record.log = store[0]
+    :: commits < COMMITS && register_state.generation > 0 -> commits++; store[0] = APPEND(store[0], ballot); register_state.log = store[0]
 #endif
-    /* A call with no new record, where it could matter: to learn who has restarted, or to prove its office. */
-    :: (changes < CHANGES || IDLE_CALLS) && lives != tally.lives || !EXTENDS(record.log, confirmed) ->
-      is_outdated = !EXTENDS(record.log, confirmed);
+    /* A call with no new register state, where it could matter: to learn who has restarted, or to prove its leadership. */
+    :: (changes < CHANGES || IDLE_CALLS) && lives != tally.lives || !EXTENDS(register_state.log, confirmed) ->
+      is_outdated = !EXTENDS(register_state.log, confirmed);
       CLEAR(tally);
       goto agree
-    :: foundings < FOUNDINGS -> foundings++; record.generation++
-    :: changes < CHANGES && record.outgoing == 0 ->
+    :: bootstraps < BOOTSTRAPS -> bootstraps++; register_state.generation++
+    :: changes < CHANGES && register_state.outgoing == 0 ->
       select(set : 1 .. ALL);
       if
-      :: MAY_CHANGE(record, tally, set) -> begin_change(record, tally, set); set = 0
+      :: MAY_CHANGE(register_state, tally, set) -> begin_change(register_state, tally, set); set = 0
       :: else -> goto resigned
       fi
     fi;
-    record.version++;
+    register_state.version++;
     CLEAR(tally);
     goto agree
   }
@@ -253,10 +253,10 @@ init {
   atomic {
     for (i : 0 .. NODES - 1) {
       disk[i].version = FIRST_VERSION;
-      disk[i].witnesses = FIRST;
+      disk[i].voters = FIRST;
       promised[i] = 1
     }
-    for (i : 1 .. WRITERS) { run steward(i) }
+    for (i : 1 .. WRITERS) { run leader(i) }
 #if GONE
     run destruction();
 #endif

@@ -12,11 +12,11 @@ from pathlib import Path
 
 import pytest
 
-OLD_DISK = "register OLD=1 FOUNDINGS=1"
+OLD_DISK = "register OLD=1 BOOTSTRAPS=1"
 TWO_DISKS_IN_TURN = "register EMPTY=2 CHANGES=2 NEXT=7 COMMITS=1"
 TWO_DISKS_AT_ONCE = "register NODES=4 FIRST=15 EMPTY=2 AT_ONCE=2 COMMITS=1"
 DRAIN = "register NODES=4 CHANGES=1 NEXT=8 COMMITS=1 WIPE_DRAINED"
-FORMER_WITNESS = "register NODES=4 FIRST=3 CHANGES=1 NEXT=13 COMMITS=1 WIPE_DRAINED OLD=1 ONE_SNAPSHOT"
+FORMER_VOTER = "register NODES=4 FIRST=3 CHANGES=1 NEXT=13 COMMITS=1 WIPE_DRAINED OLD=1 ONE_SNAPSHOT"
 RECOVER = "register NODES=4 CHANGES=1 NEXT=14 COMMITS=1 GONE=6"
 GUARD = "guard OLD=1 ONE_SNAPSHOT CHANGES=1"
 GUARD_TIE = "guard OLD=1 ONE_SNAPSHOT WRITERS=3"
@@ -53,7 +53,7 @@ def holds(case, folder):
         OLD_DISK,
         TWO_DISKS_AT_ONCE,
         DRAIN,
-        f"{FORMER_WITNESS} SEARCH",
+        f"{FORMER_VOTER} SEARCH",
         f"{RECOVER} SEARCH",
         "register OLD=1 ONE_SNAPSHOT CHANGES=1 COMMITS=1",
         GUARD,
@@ -64,7 +64,7 @@ def holds(case, folder):
             f"{TWO_DISKS_AT_ONCE} IDLE_CALLS=1",
             "register NODES=5 FIRST=31 EMPTY=2 AT_ONCE=2 COMMITS=1",
             "register OLD=1 WRITERS=3",
-            "register OLD=1 ONE_SNAPSHOT CHANGES=1 FOUNDINGS=1",
+            "register OLD=1 ONE_SNAPSHOT CHANGES=1 BOOTSTRAPS=1",
             "register EMPTY=1 RESTARTS=1 CHANGES=1 COMMITS=1",
             "register OLD=1 RESTARTS=1 CHANGES=1 COMMITS=1",
             "register OLD=1 EMPTY=1 CHANGES=2 NEXT=7 COMMITS=1 ONE_SNAPSHOT",
@@ -92,7 +92,7 @@ def test_nothing_confirmed_is_lost_or_contradicted(case, tmp_path):
         f"{TWO_DISKS_AT_ONCE} KEEP_EARLY_VOTES",
         f"{DRAIN} NO_JOINT_QUORUM",
         f"{DRAIN} FILL_EMPTY_DISKS_UNASKED",
-        f"{FORMER_WITNESS} SEARCH STEWARD_TRUSTS_EMPTY_DISKS",
+        f"{FORMER_VOTER} SEARCH LEADER_TRUSTS_EMPTY_DISKS",
         f"{GUARD} TRUST_A_MAJORITY_OF_DISKS",
         *long(
             f"{TWO_DISKS_IN_TURN} KEEP_EARLY_VOTES",
@@ -109,8 +109,8 @@ def test_without_ballots_the_guard_must_wait_at_a_tie(case, tmp_path):
     assert not holds(case, tmp_path)
 
 
-@pytest.mark.parametrize("case", [FORMER_WITNESS, RECOVER])
-def test_without_the_search_a_stale_record_wins(case, tmp_path):
+@pytest.mark.parametrize("case", [FORMER_VOTER, RECOVER])
+def test_without_the_search_a_stale_register_state_wins(case, tmp_path):
     assert not holds(case, tmp_path)
 
 

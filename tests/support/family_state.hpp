@@ -1,4 +1,4 @@
-// A made-up state with all that the compression of parcels looks for: fixed-point positions, families, links
+// A made-up state with all that the compression of chunks looks for: fixed-point positions, families, links
 // between their members, and arrays that are in proportion.
 #pragma once
 
@@ -29,7 +29,7 @@ inline World family_world() {
 }
 
 /// Has `count` of each kind, and zeros for padding. Each family is of up to 40 members, and has a tag's id.
-inline Bytes family_parcel(const World& world, size_t count, uint64_t seed) {
+inline Bytes family_chunk(const World& world, size_t count, uint64_t seed) {
   std::mt19937_64 random(seed);
   const auto place = [&] {
     const auto coordinate = [&] { return static_cast<double>(random() % (16 << 12)) * 0x1p-12; };

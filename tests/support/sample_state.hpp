@@ -49,8 +49,8 @@ ByteView bytes_in(const T& value) {
   return std::as_bytes(std::span(&value, 1));
 }
 
-/// `count` agents of each kind, a letter for every tenth, and all the voxels of `box`.
-inline Bytes parcel(const World& world, const Box& box, size_t count, uint64_t seed) {
+/// `count` agents of each kind, an agent message for every tenth, and all the voxels of `box`.
+inline Bytes chunk(const World& world, const Box& box, size_t count, uint64_t seed) {
   std::mt19937_64 random(seed);
   const auto uniform = [&] { return static_cast<double>(random() >> 12) * 0x1p-52; };
   const auto place = [&] {
@@ -58,7 +58,7 @@ inline Bytes parcel(const World& world, const Box& box, size_t count, uint64_t s
     return box.low + Vec3{uniform() * size.x, uniform() * size.y, uniform() * size.z};
   };
   AgentRows cells, dust;
-  Bytes letters;
+  Bytes agent_messages;
   for (size_t index = 0; index < count; ++index) {
     const Id id{random(), random()};
     const Vec3 position = place();
@@ -67,13 +67,13 @@ inline Bytes parcel(const World& world, const Box& box, size_t count, uint64_t s
     cells.add(id, position, bytes_in(cell));
     dust.add({random(), random()}, place(), bytes_in(Dust{static_cast<float>(uniform())}));
     if (index % 10 != 0) continue;
-    put(letters, Letter{.to = id, .from = {2, index}, .place = position});
-    letters.append(bytes_in(Ping{7, static_cast<float>(uniform())}));
+    put(agent_messages, AgentMessage{.to = id, .from = {2, index}, .place = position});
+    agent_messages.append(bytes_in(Ping{7, static_cast<float>(uniform())}));
   }
   const VoxelRange range = voxels_in(world, 0, box);
   std::vector<double> voxels(range.count());
   for (double& value : voxels) value = uniform();
-  return pack(world, {box, {cells.columns(), dust.columns()}, letters, {{0, range, voxels.data()}}});
+  return pack(world, {box, {cells.columns(), dust.columns()}, agent_messages, {{0, range, voxels.data()}}});
 }
 
 /// Slice `index` of `count` along x.
@@ -85,9 +85,9 @@ inline Box slab(const Box& box, size_t index, size_t count) {
   return {{edge(index), box.low.y, box.low.z}, {edge(index + 1), box.high.y, box.high.z}};
 }
 
-inline Digest digest(const World& world, const std::vector<Bytes>& parcels) {
+inline Digest digest(const World& world, const std::vector<Bytes>& chunks) {
   Digest sum;
-  for (const Bytes& bytes : parcels) {
+  for (const Bytes& bytes : chunks) {
     if (!bytes.empty()) sum += digest_of(world, unpack(world, bytes));
   }
   return sum;

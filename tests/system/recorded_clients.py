@@ -64,7 +64,7 @@ class RecordedClients:
     def start(self, *words, at=None, timeout_s=30):
         """With `at`, the client runs on that machine, has its files, and asks it first.
 
-        It knows nothing of earlier answers, so that a side with a stale record does go on.
+        It knows nothing of earlier answers, so that a side with stale metadata does go on.
         """
         erase_known_history(at.file if at else self.cluster.file)
         if at is None:

@@ -148,7 +148,7 @@ def main(release):
         bundle.run("cortex", *CORTEX, "--steps=100", "--nodes=2", "--save-every=25", "--keep=50")
         bundle.interrupted_run("stopped", signal.SIGINT, *POND)
         bundle.interrupted_run("killed", signal.SIGKILL, *CORTEX, "--nodes=3")
-        bundle.run("long", *POND, "--steps=1500", "--save-every=300")  # its history has a chapter
+        bundle.run("long", *POND, "--steps=1500", "--save-every=300")  # its history has a log segment
         bundle.archive("pond", "--step=20")
         bundle.archive("cortex")
         bundle.imports()

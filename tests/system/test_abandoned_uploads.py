@@ -8,40 +8,45 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-import test_entries_under_faults
+import test_metadata_files_under_faults
 from harness import wait_until
 from networks import needs_root
-from test_entries_under_faults import finish_a_run, grow, reach
-from test_lost_holders import TIME_FOR_DELETIONS_S, pause_client_after_upload, refuse_entries, take_entries
+from test_lost_replicas import (
+    TIME_FOR_DELETIONS_S,
+    pause_client_after_upload,
+    refuse_metadata_files,
+    take_metadata_files,
+)
+from test_metadata_files_under_faults import finish_a_run, grow, reach
 
 pytestmark = [needs_root, pytest.mark.long]
-begin = test_entries_under_faults.begin
+begin = test_metadata_files_under_faults.begin
 
 TIME_FOR_COPIES_S = 20
 
 
 class Upload:
-    """Five witnesses. The two `holders` have an import, whose client is paused until `hand_in`."""
+    """Five voters. The two `replicas` have an import, whose client is paused until `hand_in`."""
 
     def __init__(self, begin, pool):
-        self.attack, self.clients, self.holders = begin(2)
+        self.attack, self.clients, self.replicas = begin(2)
         finish_a_run(self.clients)
-        self.submission, self._client = pause_client_after_upload(self.attack, pool, self.holders)
+        self.submission, self._client = pause_client_after_upload(self.attack, pool, self.replicas)
         self.others = grow(self.attack, 3)
-        self.nodes = self.holders + self.others
-        self.attack.await_witnesses(self.nodes)
+        self.nodes = self.replicas + self.others
+        self.attack.await_voters(self.nodes)
 
     def hand_in(self):
         os.kill(self._client, signal.SIGCONT)
 
-    def hand_in_and_kill_before_the_entry(self, victims):
+    def hand_in_and_kill_before_the_metadata_file(self, victims):
         with contextlib.ExitStack() as tracers:
             for node in victims:
                 tracers.enter_context(node.at_each_sync("delay_enter=4s"))
             self.hand_in()
-            wait_until(lambda: len(entries_on(self.others[-1])) == 2, "the entry")
+            wait_until(lambda: len(metadata_files_on(self.others[-1])) == 2, "the metadata file")
             self.attack.kill(victims)
-        assert all(len(entries_on(node)) == 1 for node in victims)
+        assert all(len(metadata_files_on(node)) == 1 for node in victims)
 
     def confirmed_run(self):
         run = self.submission.result()
@@ -50,7 +55,7 @@ class Upload:
         return run
 
     def abandon_on(self, side, run):
-        """All nodes must be down. The others join afterwards, without their records."""
+        """All nodes must be down. The others join afterwards, without their metadata."""
         rest = self.attack.cluster.without(*side)
         assert copies_on(self.nodes, run), "the faults must leave a copy"
         self.attack.start(side)
@@ -60,7 +65,7 @@ class Upload:
         time.sleep(TIME_FOR_DELETIONS_S)
         print("copies after the upload was abandoned:", copies_on(self.nodes, run))
         for node in rest:
-            self.attack.put_back_record(node)
+            self.attack.put_back_metadata(node)
         self.attack.start(rest)
         assert self.attack.gather(self.nodes)
         shown = self.clients.status()["runs"][run.name]
@@ -74,7 +79,7 @@ def upload(begin):
         yield Upload(begin, pool)
 
 
-def entries_on(node):
+def metadata_files_on(node):
     return list(node.data.glob("entries/" + "?" * 16))
 
 
@@ -82,13 +87,13 @@ def copies_on(nodes, run):
     return [node.name for node in nodes if list(node.data.glob(f"vault/{run.id:016x}/0-0-*.piece"))]
 
 
-def test_holders_that_return_for_the_entry_keep_the_import_from_a_side_that_has_abandoned_it(upload):
+def test_replicas_that_return_for_the_metadata_file_keep_the_import_from_a_side_that_has_abandoned_it(upload):
     attack, side = upload.attack, upload.others[:2]
     snapshots = attack.snapshot(side)
-    upload.hand_in_and_kill_before_the_entry(upload.holders)
+    upload.hand_in_and_kill_before_the_metadata_file(upload.replicas)
     time.sleep(TIME_FOR_COPIES_S)
     assert not upload.submission.done()
-    attack.start(upload.holders)
+    attack.start(upload.replicas)
     run = upload.confirmed_run()
     attack.kill(upload.nodes)
     attack.put_back_disks(snapshots)
@@ -96,59 +101,69 @@ def test_holders_that_return_for_the_entry_keep_the_import_from_a_side_that_has_
 
 
 @pytest.mark.parametrize("other_disk", ["stays", "is lost"])
-@pytest.mark.parametrize("fault", ["killed", "refuses the entry"])
-def test_an_import_outlives_a_stale_side_with_the_one_holder_that_missed_the_entry(upload, fault, other_disk):
+@pytest.mark.parametrize("fault", ["killed", "refuses the metadata file"])
+def test_an_import_outlives_a_stale_side_with_the_one_replica_that_missed_the_metadata_file(
+    upload, fault, other_disk
+):
     """One disk at most is lost, and the cluster has had time to make further copies."""
-    attack, (with_entry, without_entry), bystander = upload.attack, upload.holders, upload.others[0]
-    snapshots = attack.snapshot([without_entry])
+    attack, (with_metadata_file, without_metadata_file), bystander = (
+        upload.attack,
+        upload.replicas,
+        upload.others[0],
+    )
+    snapshots = attack.snapshot([without_metadata_file])
     attack.kill([bystander])
-    attack.await_witnesses(attack.cluster.without(bystander))
+    attack.await_voters(attack.cluster.without(bystander))
     if fault == "killed":
-        upload.hand_in_and_kill_before_the_entry([without_entry])
+        upload.hand_in_and_kill_before_the_metadata_file([without_metadata_file])
     else:
-        refuse_entries(without_entry)
+        refuse_metadata_files(without_metadata_file)
         upload.hand_in()
     run = upload.confirmed_run()
     time.sleep(TIME_FOR_COPIES_S)
     attack.kill(upload.nodes)
-    if fault == "refuses the entry":
-        take_entries(without_entry)
-        attack.put_back_record(without_entry, snapshots[without_entry])
+    if fault == "refuses the metadata file":
+        take_metadata_files(without_metadata_file)
+        attack.put_back_metadata(without_metadata_file, snapshots[without_metadata_file])
     if other_disk == "is lost":
-        attack.put_back_disks({with_entry: None})
-        attack.give_files(with_entry)
-    upload.abandon_on([without_entry, bystander], run)
+        attack.put_back_disks({with_metadata_file: None})
+        attack.give_files(with_metadata_file)
+    upload.abandon_on([without_metadata_file, bystander], run)
 
 
-def test_an_import_outlives_a_holder_that_dies_before_the_entry_and_one_that_is_lost_once_it_is_confirmed(
+def test_an_import_outlives_a_replica_that_dies_before_the_metadata_file_and_one_lost_once_it_is_confirmed(
     upload,
 ):
-    """No record is put back."""
-    attack, (with_entry, without_entry), bystander = upload.attack, upload.holders, upload.others[0]
+    """No metadata is put back."""
+    attack, (with_metadata_file, without_metadata_file), bystander = (
+        upload.attack,
+        upload.replicas,
+        upload.others[0],
+    )
     attack.kill([bystander])
-    attack.await_witnesses(attack.cluster.without(bystander))
-    upload.hand_in_and_kill_before_the_entry([without_entry])
+    attack.await_voters(attack.cluster.without(bystander))
+    upload.hand_in_and_kill_before_the_metadata_file([without_metadata_file])
     run = upload.submission.result()
     attack.kill(upload.nodes)
     assert run.confirmed
-    attack.put_back_disks({with_entry: None})
-    attack.give_files(with_entry)
-    upload.abandon_on([without_entry, bystander], run)
+    attack.put_back_disks({with_metadata_file: None})
+    attack.give_files(with_metadata_file)
+    upload.abandon_on([without_metadata_file, bystander], run)
 
 
-def test_holders_whose_disks_go_back_to_the_upload_do_not_delete_the_import(upload):
-    snapshots = upload.attack.snapshot(upload.holders)
+def test_replicas_whose_disks_go_back_to_the_upload_do_not_delete_the_import(upload):
+    snapshots = upload.attack.snapshot(upload.replicas)
     upload.hand_in()
     run = upload.confirmed_run()
     upload.attack.kill(upload.nodes)
     upload.attack.put_back_disks(snapshots)
-    upload.abandon_on(upload.holders, run)
+    upload.abandon_on(upload.replicas, run)
 
 
-def test_a_run_begins_though_both_holders_of_its_import_take_no_entries(upload):
+def test_a_run_begins_though_both_replicas_of_its_import_take_no_metadata_files(upload):
     """They serve their copies, and three sound machines have room for more."""
-    for node in upload.holders:
-        refuse_entries(node)
+    for node in upload.replicas:
+        refuse_metadata_files(node)
     upload.hand_in()
     run = upload.submission.result()
     assert run.confirmed, upload.clients.status()["runs"][run.name]

@@ -25,7 +25,7 @@ def exported_rows(folder, out, *options):
 
 @pytest.mark.parametrize("scenario", [JUMPERS, Scenario("cortex", 300, "scale=0.02")], ids=["agents", "all"])
 @pytest.mark.parametrize("box", [[], ["--box=1,2,0,11,1e9,1e9"]], ids=["whole", "box"])
-def test_parts_add_up_although_the_step_was_computed_again_in_other_pieces(tmp_path, scenario, box):
+def test_parts_add_up_although_the_step_was_computed_again_in_other_shards(tmp_path, scenario, box):
     parts = []
     for part, nodes in enumerate([5, 1, 3], start=1):
         run(scenario, folder := tmp_path / f"run{part}", "--nodes", nodes)
@@ -115,7 +115,7 @@ def test_a_damaged_copy_does_not_spread_to_more_nodes(run_dir, node):
     assert {step["copies"] for step in halo("verify", run_dir, "--json").events("verified")} == {3}
 
 
-def test_the_only_record_of_a_local_run_is_rebuilt_if_it_is_damaged(run_dir):
+def test_the_only_metadata_of_a_local_run_is_rebuilt_if_it_is_damaged(run_dir):
     run(JUMPERS, run_dir)
     state = bytearray((file := run_dir / "nodes/0/keeper/state").read_bytes())
     state[len(state) // 2] ^= 1
@@ -126,12 +126,12 @@ def test_the_only_record_of_a_local_run_is_rebuilt_if_it_is_damaged(run_dir):
     assert resumed.done["digest"] == reference(Scenario("jumpers", 12, "side=12")).done["digest"]
 
 
-def test_a_damaged_record_with_no_entry_beside_it_deletes_nothing(run_dir):
+def test_damaged_metadata_with_no_metadata_file_beside_it_deletes_nothing(run_dir):
     run(JUMPERS, run_dir)
     (run_dir / "nodes/0/keeper/state").write_bytes(b"damaged")
-    for entry in run_dir.glob("nodes/0/entries/*"):
-        entry.unlink()
-    pieces = sorted(run_dir.rglob("*.piece"))
+    for metadata_file in run_dir.glob("nodes/0/entries/*"):
+        metadata_file.unlink()
+    shards = sorted(run_dir.rglob("*.piece"))
     assert "no other copy" in halo("resume", run_dir, code=1).errors
     run(JUMPERS, run_dir, "--reuse", code=1)
-    assert pieces and sorted(run_dir.rglob("*.piece")) == pieces
+    assert shards and sorted(run_dir.rglob("*.piece")) == shards

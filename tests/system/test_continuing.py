@@ -220,7 +220,7 @@ HALO_MODEL(Talkers, Cell)
 """
 
 
-def test_a_state_whose_letters_far_outweigh_its_agents_can_be_imported(tmp_path):
+def test_a_state_whose_agent_messages_far_outweigh_its_agents_can_be_imported(tmp_path):
     model = tmp_path / "talkers.cpp"
     model.write_text(TALKERS)
     whole = run(Scenario(model, steps=2), tmp_path / "whole", "--keep=1")

@@ -11,7 +11,7 @@ import pytest
 from cluster import ENDLESS, JUMPERS
 from harness import Scenario, halo, reference, run, wait_until
 
-LARGE = Scenario("spheres", 1, "side=72")  # 96 MB, which an import stores as two pieces
+LARGE = Scenario("spheres", 1, "side=72")  # 96 MB, which an import stores as two shards
 HUGE = Scenario("spheres", 1, "side=90")  # which an import stores in several parts
 
 
@@ -114,7 +114,7 @@ def test_an_import_whose_copies_were_lost_on_the_way_is_refused_and_its_source_i
     """The client does not know that they have gone."""
     cluster = make_cluster(3)
     with paused_after_its_first_part(cluster) as (client, source, first_part):
-        generations = len(cluster.logged("founding generation"))
+        generations = len(cluster.logged("bootstrapping generation"))
         for file in first_part:
             file.unlink()
         for node in cluster.nodes:
@@ -122,9 +122,9 @@ def test_an_import_whose_copies_were_lost_on_the_way_is_refused_and_its_source_i
                 await_a_scan(cluster, node, source)
         client.popen.send_signal(signal.SIGCONT)
         client.finish(code=None)
-        if client.code == 0 and len(cluster.logged("founding generation")) > generations:
+        if client.code == 0 and len(cluster.logged("bootstrapping generation")) > generations:
             cluster.verify("--step", 1)
-            pytest.skip("etcd was founded anew, as in the next test")
+            pytest.skip("etcd was bootstrapped anew, as in the next test")
         assert client.code == 1
         assert "submit again" in client.errors
     assert [int(listed["run"]) for listed in cluster.status()["runs"]] == [source]
@@ -162,16 +162,16 @@ def test_an_import_has_three_copies_and_the_same_command_stores_it_again(make_cl
         "--json",
     ]
     (accepted,) = cluster.ask(*words).events("submitted")
-    assert all(node.pieces(1) for node in cluster.nodes)
+    assert all(node.shards(1) for node in cluster.nodes)
 
     cluster.cut_all_power()
     for node in cluster.nodes:
-        for file in node.pieces():
+        for file in node.shards():
             file.unlink()
     start(cluster.nodes)
     cluster.waits_because("the same `halo submit`")
     assert cluster.ask(*words).events("submitted")[0]["run"] == accepted["run"]
-    assert all(node.pieces(1) for node in cluster.nodes)
+    assert all(node.shards(1) for node in cluster.nodes)
     cluster.watch().wait_for("progress")
     (stopped,) = cluster.ask("stop", "--json").events("stopped")
     assert stopped["digest"] == reference(Scenario("spheres", stopped["step"], "side=12")).done["digest"]
@@ -190,7 +190,7 @@ def model_files(folder):
     return list(folder.glob("**/vault/*/0-0-*.blob"))
 
 
-def holders_of_the_model(cluster):
+def replicas_of_the_model(cluster):
     return [node for node in cluster.nodes if model_files(node.data)]
 
 
@@ -198,7 +198,7 @@ def test_the_model_is_stored_again_by_the_nodes_that_have_it_loaded(make_cluster
     cluster = make_cluster(4).begin()
     for file in model_files(cluster.folder):
         file.unlink()
-    wait_until(lambda: len(holders_of_the_model(cluster)) >= 2, "copies of the model")
+    wait_until(lambda: len(replicas_of_the_model(cluster)) >= 2, "copies of the model")
     cluster.cut_all_power()
     start(cluster.nodes)
     cluster.goes_on(cluster.nodes)

@@ -9,7 +9,7 @@ import pytest
 from cluster import ENDLESS
 from harness import Process, Scenario, halo, plugin_for_tests, run, wait_until
 from known_bugs import expect, known_bug
-from test_lost_record import copy_disks, put_back_records
+from test_lost_metadata import copy_disks, put_back_metadata
 
 LEAVING = ("DRAINING", "DRAINED")
 
@@ -64,19 +64,19 @@ def test_a_disk_that_damages_every_copy_is_not_given_the_next(cluster):
     *_, (bad, file) = copies(cluster).items()
     content = file.read_bytes()
 
-    def sound_holders():
-        holders = []
+    def sound_replicas():
+        replicas = []
         for node, copy in copies(cluster).items():
             with contextlib.suppress(FileNotFoundError):
-                holders += [node] * (copy.read_bytes() == content)
-        return holders
+                replicas += [node] * (copy.read_bytes() == content)
+        return replicas
 
     for _ in range(4):
         damage(file)
         with cluster.command("verify") as verify:
             verify.finish(code=None)
-        wait_until(lambda: len(sound_holders()) >= 3, "another copy")
-        if bad not in sound_holders():
+        wait_until(lambda: len(sound_replicas()) >= 3, "another copy")
+        if bad not in sound_replicas():
             return
     pytest.fail("another disk has room, and the copy went to the bad one four times")
 
@@ -99,7 +99,7 @@ def test_a_run_that_is_resumed_on_fewer_nodes_reads_the_sound_copy_of_two(run_di
 
 @pytest.fixture
 def only_an_import(run_dir, tmp_path):
-    """The two copies of a piece that a run on three nodes can only be resumed from, and its true ending."""
+    """The two copies of a shard that a run on three nodes can only be resumed from, and its true ending."""
     run(Scenario("spheres", 1, "side=12"), tmp_path / "origin")
     words = ["--from", tmp_path / "origin", "--steps=10", "--nodes=3", "--threads=1", "--json"]
     digest = halo("run", *words, "--dir", run_dir).events("done")[0]["digest"]
@@ -168,32 +168,32 @@ def state_after_restart(cluster, node):
 
 
 def test_a_drained_node_that_could_not_write_its_mark_stays_drained(cluster):
-    leaver, *_ = copies(cluster)
-    (leaver.data / "drained.replacing").mkdir()
-    cluster.ask("drain", leaver.name)
-    expect(state_after_restart(cluster, leaver) in LEAVING, "it is in service again")
+    draining_node, *_ = copies(cluster)
+    (draining_node.data / "drained.replacing").mkdir()
+    cluster.ask("drain", draining_node.name)
+    expect(state_after_restart(cluster, draining_node) in LEAVING, "it is in service again")
 
 
 @pytest.mark.long
-def test_a_drain_that_left_no_mark_outlives_a_record_that_goes_back(cluster):
-    leaver, *_ = copies(cluster)
+def test_a_drain_that_left_no_mark_outlives_metadata_that_goes_back(cluster):
+    draining_node, *_ = copies(cluster)
     snapshots = copy_disks(cluster.nodes)
-    (leaver.data / "drained.replacing").mkdir()
-    cluster.ask("drain", leaver.name)
+    (draining_node.data / "drained.replacing").mkdir()
+    cluster.ask("drain", draining_node.name)
     cluster.cut_all_power()
-    put_back_records(cluster.nodes, snapshots)
+    put_back_metadata(cluster.nodes, snapshots)
     for node in cluster.nodes:
         node.start()
     wait_until(lambda: len(cluster.status()["nodes"]) == 4, "all nodes")
-    expect(state_after_restart(cluster, leaver) in LEAVING, "it is in service again")
+    expect(state_after_restart(cluster, draining_node) in LEAVING, "it is in service again")
 
 
 def test_a_drained_node_stays_drained_until_its_mark_is_removed(cluster):
-    leaver, *_ = copies(cluster)
-    cluster.ask("drain", leaver.name)
-    assert state_after_restart(cluster, leaver) in LEAVING
-    (leaver.data / "drained").unlink()
-    assert state_after_restart(cluster, leaver) not in LEAVING
+    draining_node, *_ = copies(cluster)
+    cluster.ask("drain", draining_node.name)
+    assert state_after_restart(cluster, draining_node) in LEAVING
+    (draining_node.data / "drained").unlink()
+    assert state_after_restart(cluster, draining_node) not in LEAVING
 
 
 def blocks_read_by(who):

@@ -9,7 +9,7 @@ import pytest
 
 from harness import wait_until
 
-RECORD_HEAD = b"\x02\x28\xb5\x2f\xfd"  # its version, and the mark of zstd
+METADATA_HEAD = b"\x02\x28\xb5\x2f\xfd"  # its version, and the mark of zstd
 
 
 def begin(make_cluster):
@@ -43,10 +43,10 @@ def test_the_sound_machines_go_on(make_cluster):
     assert cluster.logged("a message whose checksum is wrong")
 
 
-def test_the_witnesses_keep_no_record_that_was_damaged_on_its_way(make_cluster):
+def test_the_voters_keep_no_metadata_that_was_damaged_on_its_way(make_cluster):
     cluster = begin(make_cluster)
-    damage(cluster.role("coordinator"), RECORD_HEAD)
-    damaged_head = RECORD_HEAD[:-1] + bytes([RECORD_HEAD[-1] ^ 1])
+    damage(cluster.role("coordinator"), METADATA_HEAD)
+    damaged_head = METADATA_HEAD[:-1] + bytes([METADATA_HEAD[-1] ^ 1])
     saves = len(cluster.heard())
 
     def goes_on_saving():
@@ -60,14 +60,14 @@ def test_the_witnesses_keep_no_record_that_was_damaged_on_its_way(make_cluster):
 
 @pytest.mark.parametrize(
     ("letter", "complaint"),
-    [(5, "cannot coordinate: the cluster's record has no sound size"), (6, "do not take the record")],
+    [(5, "cannot coordinate: the cluster's metadata has no sound size"), (6, "do not take the metadata")],
     ids=["etcd takes it", "etcd refuses it"],
 )
-def test_a_record_that_is_damaged_on_its_way_to_etcd_stops_no_run(make_cluster, letter, complaint):
+def test_metadata_that_is_damaged_on_its_way_to_etcd_stops_no_run(make_cluster, letter, complaint):
     cluster = begin(make_cluster)
     coordinator = cluster.role("coordinator")
-    damage(coordinator, base64.b64encode(RECORD_HEAD)[:letter])
-    wait_until(lambda: cluster.logged("the text is damaged"), "the record to be written whole")
+    damage(coordinator, base64.b64encode(METADATA_HEAD)[:letter])
+    wait_until(lambda: cluster.logged("the text is damaged"), "the metadata to be written whole")
     cluster.goes_on()
     coordinator.kill()
     assert_saves_go_on(cluster)

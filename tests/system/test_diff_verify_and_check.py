@@ -16,8 +16,8 @@ def test_diff_reads_the_states_that_it_calls_the_same(tmp_path, run_dir):
     halo("archive", run_dir, "--out", tmp_path / "copy")
     same = halo("diff", run_dir, tmp_path / "copy")
     assert ("The same" in same.output, same.errors) == (True, "")
-    for piece in (tmp_path / "copy").rglob("*.piece"):
-        piece.write_bytes(bytes(piece.stat().st_size))
+    for shard in (tmp_path / "copy").rglob("*.piece"):
+        shard.write_bytes(bytes(shard.stat().st_size))
     assert "not intact" in halo("diff", run_dir, tmp_path / "copy", code=1).errors
     assert "not intact" in halo("diff", tmp_path / "copy", run_dir, code=1).errors
 

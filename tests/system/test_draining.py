@@ -28,7 +28,7 @@ def runs_found_by_files(cluster):
     return json.loads(status.output)["runs"]
 
 
-def witnesses(cluster):
+def voters(cluster):
     latest = max(cluster.logged("is kept on"))  # Lines begin with the time.
     return [node for node in cluster.nodes if f"{node.host}:{PORT}" in latest]
 
@@ -36,29 +36,29 @@ def witnesses(cluster):
 @pytest.mark.sample
 def test_two_of_four_are_drained_and_shut_down_with_no_rollback(make_cluster):
     cluster = make_cluster(4).begin()
-    leavers = [cluster.role("coordinator"), cluster.role("keeper")]
+    draining_nodes = [cluster.role("coordinator"), cluster.role("keeper")]
     recoveries = cluster.heard("recovery")
-    drain(cluster, leavers)
-    assert not any(node.etcd_pids() for node in leavers)
-    destroy(leavers)
+    drain(cluster, draining_nodes)
+    assert not any(node.etcd_pids() for node in draining_nodes)
+    destroy(draining_nodes)
     assert len(runs_found_by_files(cluster)) == 1
-    cluster.goes_on(cluster.without(*leavers))
+    cluster.goes_on(cluster.without(*draining_nodes))
     assert cluster.heard("recovery") == recoveries
     cluster.finish()
 
 
-def test_all_five_witnesses_of_eight_are_drained_and_wiped(make_cluster):
+def test_all_five_voters_of_eight_are_drained_and_wiped(make_cluster):
     cluster = make_cluster(8).begin()
-    leavers = witnesses(cluster)
-    assert len(leavers) == 5
-    drain(cluster, leavers)
+    draining_nodes = voters(cluster)
+    assert len(draining_nodes) == 5
+    drain(cluster, draining_nodes)
     cluster.cut_all_power()
-    for node in leavers:
+    for node in draining_nodes:
         node.swap_disk()
-    for node in cluster.without(*leavers):
+    for node in cluster.without(*draining_nodes):
         node.start()
     assert len(runs_found_by_files(cluster)) == 1
-    cluster.goes_on(cluster.without(*leavers))
+    cluster.goes_on(cluster.without(*draining_nodes))
     cluster.finish()
 
 
@@ -87,7 +87,7 @@ def test_every_machine_is_replaced_in_turn_and_newcomers_find_the_cluster(make_c
     cluster.finish()
 
 
-def test_the_record_keeps_two_machines_even_with_no_run(make_cluster):
+def test_the_metadata_keeps_two_machines_even_with_no_run(make_cluster):
     cluster = make_cluster(2)
     for node in cluster.nodes:
         node.start()

@@ -49,7 +49,7 @@ def test_archives_and_cluster_files_sync_every_new_folders_name(finished, tmp_pa
     assert {out.parent, out.parent.parent, tmp_path} <= synced_by(tmp_path / "trace", *words, "--out", out)
 
 
-@pytest.mark.parametrize("name", ["+10-", "model.so"], ids=["piece", "definition"])
+@pytest.mark.parametrize("name", ["+10-", "model.so"], ids=["shard", "definition"])
 def test_a_write_that_fails_at_close_has_not_saved_anything(run_dir, odd_disk, name):
     outcome = run(SMALL, run_dir, env=odd_disk("fails_at_close", f"{name}"), code=None)
     if name == "model.so":

@@ -59,7 +59,7 @@ def test_all_is_read_where_it_cannot_be_written(stored):
     assert (files_in(stored / "runs"), files_in(stored / "archives")) == before
 
 
-def test_a_migration_rewrites_no_piece_and_a_second_changes_nothing(stored):
+def test_a_migration_rewrites_no_shard_and_a_second_changes_nothing(stored):
     for parent in ("runs", "archives"):
         before = files_in(stored / parent)
         halo("migrate", stored / parent)

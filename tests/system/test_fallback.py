@@ -9,16 +9,16 @@ from cluster import JUMPERS, RECOMPUTED
 from harness import wait_until
 
 
-def test_losing_both_holders_of_a_piece_goes_back_one_save(make_cluster):
+def test_losing_both_replicas_of_a_shard_goes_back_one_save(make_cluster):
     cluster = make_cluster(5).begin(JUMPERS, save_every=20)
     (stopped,) = cluster.ask("stop", "--json").events("stopped")
     cluster.watchers[0].wait_for("stopped")
     before_last = cluster.heard()[-2]["step"]
     cluster.cut_all_power()
-    held = {node: {file.name for file in node.pieces(stopped["step"])} for node in cluster.nodes}
+    held = {node: {file.name for file in node.shards(stopped["step"])} for node in cluster.nodes}
     losers = next(pair for pair in itertools.combinations(cluster.nodes, 2) if held[pair[0]] & held[pair[1]])
     for node in losers:
-        for file in node.pieces():
+        for file in node.shards():
             file.unlink()
     for node in cluster.nodes:
         node.start()
@@ -34,12 +34,12 @@ def test_losing_both_holders_of_a_piece_goes_back_one_save(make_cluster):
 
 
 @pytest.mark.long
-def test_losing_both_holders_of_an_earlier_runs_piece_goes_back_one_save(make_cluster):
-    test_losing_both_holders_of_a_piece_after_the_end_goes_back_one_save(make_cluster, later_runs=1)
+def test_losing_both_replicas_of_an_earlier_runs_shard_goes_back_one_save(make_cluster):
+    test_losing_both_replicas_of_a_shard_after_the_end_goes_back_one_save(make_cluster, later_runs=1)
 
 
 @pytest.mark.long
-def test_losing_both_holders_of_a_piece_after_the_end_goes_back_one_save(make_cluster, later_runs=0):
+def test_losing_both_replicas_of_a_shard_after_the_end_goes_back_one_save(make_cluster, later_runs=0):
     cluster = make_cluster(5)
     for node in cluster.nodes:
         node.start()
@@ -47,10 +47,10 @@ def test_losing_both_holders_of_a_piece_after_the_end_goes_back_one_save(make_cl
     for _ in range(later_runs):
         cluster.ask("submit", *dataclasses.replace(JUMPERS, steps=2).arguments(), "--watch")
     cluster.cut_all_power()
-    held = {node: {file.name for file in node.pieces(100)} for node in cluster.nodes}
+    held = {node: {file.name for file in node.shards(100)} for node in cluster.nodes}
     losers = next(pair for pair in itertools.combinations(cluster.nodes, 2) if held[pair[0]] & held[pair[1]])
     for node in losers:
-        for file in node.pieces():
+        for file in node.shards():
             file.unlink()
     for node in cluster.nodes:
         node.start()
@@ -62,7 +62,7 @@ def test_losing_both_holders_of_a_piece_after_the_end_goes_back_one_save(make_cl
 def test_damage_to_a_copy_that_nobody_reads_is_mended(make_cluster):
     cluster = make_cluster(2).begin(JUMPERS, "--keep", 5)
     cluster.finish()
-    file = cluster.nodes[0].pieces(5)[0]
+    file = cluster.nodes[0].shards(5)[0]
     sound = file.read_bytes()
     file.write_bytes(bytes([sound[0] ^ 1]) + sound[1:])
     wait_until(lambda: file.read_bytes() == sound, "the copy to be made again")

@@ -88,7 +88,7 @@ def test_silent_callers_cannot_make_etcd_hold_any_number_of_connections(run_dir)
         cluster.status()
         node = wait_until(lambda: next(filter(Node.etcd_pids, cluster.nodes), None), "a member of etcd")
         most = 0
-        with contextlib.suppress(FileNotFoundError, IndexError):  # etcd may be founded anew at any time
+        with contextlib.suppress(FileNotFoundError, IndexError):  # etcd may be bootstrapped anew at any time
             files = Path(f"/proc/{node.etcd_pids()[0]}/fd")
             most = most_during_flood(node.host, 1500, b"", lambda: len(os.listdir(files)), ETCD_PORT)
     expect(most < 1000, f"etcd held {most} descriptors")
@@ -112,7 +112,7 @@ def test_callers_that_stall_after_a_byte_take_few_descriptors_of_a_node_and_its_
         assert len(folders) == 2
 
         def descriptors():
-            with contextlib.suppress(FileNotFoundError):  # etcd may be founded anew at any time
+            with contextlib.suppress(FileNotFoundError):  # etcd may be bootstrapped anew at any time
                 return sum(len(os.listdir(folder)) for folder in folders)
             return 0
 

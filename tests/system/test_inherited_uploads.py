@@ -8,18 +8,23 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-import test_entries_under_faults
+import test_metadata_files_under_faults
 from confirmed_data import eventually
 from harness import processes_using, wait_until
 from known_bugs import expect, known_bug
+from metadata_attack import MetadataAttack
 from networks import needs_root
-from record_attack import RecordAttack
-from test_abandoned_uploads import TIME_FOR_COPIES_S, copies_on, entries_on
-from test_entries_under_faults import finish_a_run, grow, reach
-from test_lost_holders import TIME_FOR_DELETIONS_S, pause_client_after_upload, refuse_entries, take_entries
+from test_abandoned_uploads import TIME_FOR_COPIES_S, copies_on, metadata_files_on
+from test_lost_replicas import (
+    TIME_FOR_DELETIONS_S,
+    pause_client_after_upload,
+    refuse_metadata_files,
+    take_metadata_files,
+)
+from test_metadata_files_under_faults import finish_a_run, grow, reach
 
 pytestmark = [needs_root, pytest.mark.long]
-begin = test_entries_under_faults.begin
+begin = test_metadata_files_under_faults.begin
 
 TIME_TO_PROMOTE_LEARNERS_S = 5
 TIME_TO_NAME_AN_UPLOAD_S = 420  # five minutes for the client, one for the next report, and one to spare
@@ -72,45 +77,47 @@ def test_forget_frees_an_upload_that_a_power_cut_interrupted(begin, then):
 
 
 class Split:
-    """The two `holders` and the `third` are cut off with a paused client, and are told to go on alone.
+    """The two `replicas` and the `third` are cut off with a paused client, and are told to go on alone.
 
     With five etcd members, the `majority` keeps the store in which the upload began, and so may abandon it.
-    With one, which is on a holder, it founds another.
+    With one, which is on a replica, it bootstraps another.
     """
 
     def __init__(self, cluster, pool, etcd_members):
         text = cluster.file.read_text()
         cluster.file.write_text(text.replace("etcd_members = 1", f"etcd_members = {etcd_members}"))
-        attack = self.attack = RecordAttack(cluster)
+        attack = self.attack = MetadataAttack(cluster)
         clients = self.clients = attack.clients
-        self.holders = cluster.nodes[:]
-        attack.start(self.holders)
-        attack.await_witnesses(self.holders)
+        self.replicas = cluster.nodes[:]
+        attack.start(self.replicas)
+        attack.await_voters(self.replicas)
         finish_a_run(clients)
-        self.submission, self._client = self._pause_client_on_a_holder(pool)
+        self.submission, self._client = self._pause_client_on_a_replica(pool)
         self.majority = grow(attack, 3)
-        attack.await_witnesses(self.holders + self.majority)
+        attack.await_voters(self.replicas + self.majority)
         wait_until(lambda: len(self._etcd_processes()) == etcd_members, "etcd to grow")
         time.sleep(TIME_TO_PROMOTE_LEARNERS_S)
         (self.third,) = grow(attack, 1)
-        self.side = [*self.holders, self.third]
+        self.side = [*self.replicas, self.third]
         attack.cluster.partition(self.side)
-        assert attack.recover(self.majority, at=self.holders[0], timeout_s=120)
+        assert attack.recover(self.majority, at=self.replicas[0], timeout_s=120)
         assert eventually(lambda: attack.members(at=self.third) == {node.name for node in self.side})
         finish_a_run(clients, at=self.majority[0])
-        is_founded_anew = any("founding generation" in node.log.read_text() for node in self.majority)
-        assert is_founded_anew == (etcd_members == 1)
+        is_bootstrapped_anew = any(
+            "bootstrapping generation" in node.log.read_text() for node in self.majority
+        )
+        assert is_bootstrapped_anew == (etcd_members == 1)
 
     def _etcd_processes(self):
         processes = processes_using(self.attack.cluster.folder).values()
         return [words for words in processes if words.split()[0].endswith("etcd")]
 
-    def _pause_client_on_a_holder(self, pool):
-        first, second = self.holders
-        earlier = set(first.pieces(0))
+    def _pause_client_on_a_replica(self, pool):
+        first, second = self.replicas
+        earlier = set(first.shards(0))
         with second.at_each_sync("delay_exit=1s"):
             submission = pool.submit(self.clients.submit, 20, imported=True, at=first, timeout_s=300)
-            wait_until(lambda: set(first.pieces(0)) - earlier, "the upload")
+            wait_until(lambda: set(first.shards(0)) - earlier, "the upload")
             processes = processes_using(self.attack.cluster.folder)
             (client,) = [pid for pid, words in processes.items() if "--import" in words]
             os.kill(client, signal.SIGSTOP)
@@ -120,15 +127,15 @@ class Split:
         os.kill(self._client, signal.SIGCONT)
 
     def reunite(self, run):
-        """The side must be down. The third, which has the entry, is the last to come back."""
+        """The side must be down. The third, which has the metadata file, is the last to come back."""
         attack = self.attack
         assert run.confirmed
         assert copies_on(self.side, run), "the faults must leave a copy"
         print("copies after the faults:", copies_on(self.side, run))
         attack.cluster.network.heal()
         for node in self.side:
-            attack.put_back_record(node)
-        attack.bring_in(self.holders)
+            attack.put_back_metadata(node)
+        attack.bring_in(self.replicas)
         time.sleep(TIME_FOR_DELETIONS_S)
         attack.start([self.third])
         assert attack.gather(self.majority + self.side)
@@ -145,7 +152,7 @@ def split(make_cluster, request):
 
 @pytest.mark.parametrize("disks", ["stay", "go back"])
 def test_the_side_where_an_upload_began_does_not_delete_what_the_other_confirmed(split, disks):
-    snapshots = split.attack.snapshot(split.holders)
+    snapshots = split.attack.snapshot(split.replicas)
     split.hand_in()
     run = split.submission.result()
     reach(split.clients, run, 20, at=split.third)
@@ -161,37 +168,37 @@ def test_the_side_where_an_upload_began_does_not_delete_what_the_other_confirmed
     split.reunite(run)
 
 
-@pytest.mark.parametrize("fault", ["killed", "refuses the entry"])
+@pytest.mark.parametrize("fault", ["killed", "refuses the metadata file"])
 def test_an_import_that_was_confirmed_in_a_partition_outlives_one_disk(split, fault):
-    """One holder misses the entry, and the other's disk is lost. No record is put back."""
-    attack, (with_entry, without_entry) = split.attack, split.holders
+    """One replica misses the metadata file, and the other's disk is lost. No metadata is put back."""
+    attack, (with_metadata_file, without_metadata_file) = split.attack, split.replicas
     if fault == "killed":
-        with without_entry.at_each_sync("delay_enter=4s"):
+        with without_metadata_file.at_each_sync("delay_enter=4s"):
             split.hand_in()
-            wait_until(lambda: len(entries_on(split.third)) == 2, "the entry")
-            attack.kill([without_entry])
+            wait_until(lambda: len(metadata_files_on(split.third)) == 2, "the metadata file")
+            attack.kill([without_metadata_file])
         run = split.submission.result()
     else:
-        refuse_entries(without_entry)
+        refuse_metadata_files(without_metadata_file)
         split.hand_in()
         run = split.submission.result()
         time.sleep(TIME_FOR_COPIES_S)
     attack.kill(split.side)
-    assert len(entries_on(without_entry)) == 1
-    if fault == "refuses the entry":
-        take_entries(without_entry)
-    attack.put_back_disks({with_entry: None})
-    attack.give_files(with_entry)
+    assert len(metadata_files_on(without_metadata_file)) == 1
+    if fault == "refuses the metadata file":
+        take_metadata_files(without_metadata_file)
+    attack.put_back_disks({with_metadata_file: None})
+    attack.give_files(with_metadata_file)
     split.reunite(run)
 
 
-def test_disks_that_take_no_entries_do_not_multiply_an_import(begin):
+def test_disks_that_take_no_metadata_files_do_not_multiply_an_import(begin):
     """Two copies on the two sound disks are all that can help, beside the two that were there."""
-    attack, clients, holders = begin(2)
+    attack, clients, replicas = begin(2)
     run = finish_a_run(clients, imported=True)
     others = grow(attack, 5)
-    for node in holders + others[2:]:
-        refuse_entries(node)
+    for node in replicas + others[2:]:
+        refuse_metadata_files(node)
     finish_a_run(clients)
     time.sleep(TIME_FOR_COPIES_S)
     print("copies:", copies_on(attack.cluster.nodes, run))

@@ -7,7 +7,7 @@ import pytest
 from cluster import ENDLESS, PORT
 from harness import ROOT, Scenario, halo, start_run, wait_until
 from test_counted_copies import LEAVING
-from test_lost_record import put_back_records, run_to_end, start
+from test_lost_metadata import put_back_metadata, run_to_end, start
 
 
 def state_of(cluster, node):
@@ -33,38 +33,38 @@ def cluster(make_cluster):
 
 
 def test_a_disk_that_goes_back_to_before_the_drain_stays_drained(cluster):
-    leaver = cluster.nodes[3]
-    in_service = leaver.copy_disk()
-    cluster.ask("drain", leaver.name)
-    switch_off(cluster, leaver)
-    leaver.swap_disk(in_service)
-    assert state_at_return(cluster, leaver) in LEAVING, "it is in service again"
+    draining_node = cluster.nodes[3]
+    in_service = draining_node.copy_disk()
+    cluster.ask("drain", draining_node.name)
+    switch_off(cluster, draining_node)
+    draining_node.swap_disk(in_service)
+    assert state_at_return(cluster, draining_node) in LEAVING, "it is in service again"
 
-    cluster.ask("drain", leaver.name)
-    switch_off(cluster, leaver)
-    (leaver.data / "drained").unlink()
-    assert state_at_return(cluster, leaver) not in LEAVING
+    cluster.ask("drain", draining_node.name)
+    switch_off(cluster, draining_node)
+    (draining_node.data / "drained").unlink()
+    assert state_at_return(cluster, draining_node) not in LEAVING
 
 
 def test_a_disk_that_goes_back_to_before_the_drain_stays_drained_under_another_name(cluster):
-    leaver = cluster.nodes[3]
-    in_service = leaver.copy_disk()
-    cluster.ask("drain", leaver.name)
-    switch_off(cluster, leaver)
-    leaver.swap_disk(in_service)
-    leaver.name = "renamed"
-    assert state_at_return(cluster, leaver) in LEAVING, "it is in service again"
+    draining_node = cluster.nodes[3]
+    in_service = draining_node.copy_disk()
+    cluster.ask("drain", draining_node.name)
+    switch_off(cluster, draining_node)
+    draining_node.swap_disk(in_service)
+    draining_node.name = "renamed"
+    assert state_at_return(cluster, draining_node) in LEAVING, "it is in service again"
 
 
 @pytest.mark.parametrize("is_marked", [True, False])
 def test_a_node_that_takes_the_name_of_a_retired_one_stays_in_service(cluster, is_marked):
-    successor, leaver = cluster.nodes[2:]
+    successor, draining_node = cluster.nodes[2:]
     if not is_marked:
-        (leaver.data / "drained.replacing").mkdir()
-    cluster.ask("drain", leaver.name)
-    switch_off(cluster, leaver)
+        (draining_node.data / "drained.replacing").mkdir()
+    cluster.ask("drain", draining_node.name)
+    switch_off(cluster, draining_node)
     switch_off(cluster, successor)
-    successor.name = leaver.name
+    successor.name = draining_node.name
     assert state_at_return(cluster, successor) not in LEAVING, "it is drained unasked"
 
 
@@ -82,24 +82,26 @@ def test_a_local_run_that_shrinks_and_grows_after_a_drain_uses_all_its_nodes(tmp
 
 
 def test_a_drain_that_left_no_mark_outlives_a_change_of_address(cluster):
-    leaver = cluster.nodes[3]
-    (leaver.data / "drained.replacing").mkdir()
-    cluster.ask("drain", leaver.name)
-    switch_off(cluster, leaver)
-    leaver.name = leaver.address = f"{leaver.host}:{PORT + 1}"  # as it is named by default
-    assert state_at_return(cluster, leaver) in LEAVING, "it is in service again"
+    draining_node = cluster.nodes[3]
+    (draining_node.data / "drained.replacing").mkdir()
+    cluster.ask("drain", draining_node.name)
+    switch_off(cluster, draining_node)
+    draining_node.name = draining_node.address = (
+        f"{draining_node.host}:{PORT + 1}"  # as it is named by default
+    )
+    assert state_at_return(cluster, draining_node) in LEAVING, "it is in service again"
 
 
 @pytest.mark.long
 def test_recover_seats_no_drained_node_as_a_stand_in(cluster):
-    survivor, *gone, leaver = cluster.nodes
-    cluster.ask("drain", leaver.name)
+    survivor, *gone, draining_node = cluster.nodes
+    cluster.ask("drain", draining_node.name)
     cluster.cut_all_power()
-    put_back_records([survivor, leaver])
-    start([survivor, leaver])
+    put_back_metadata([survivor, draining_node])
+    start([survivor, draining_node])
     cluster.ask("cluster", "recover", "--gone", *(node.address for node in gone))
-    leaver.cut_power()
-    leaver.swap_disk()
+    draining_node.cut_power()
+    draining_node.swap_disk()
     survivor.kill()
     survivor.start()
     with cluster.command("status", timeout_s=60) as client:
@@ -107,12 +109,12 @@ def test_recover_seats_no_drained_node_as_a_stand_in(cluster):
 
 
 def test_systemd_does_not_restart_a_drained_node_whose_folder_is_removed(cluster, tmp_path):
-    leaver = cluster.nodes[3]
-    cluster.ask("drain", leaver.name)
-    leaver.data.rename(tmp_path / "removed")
-    wait_until(lambda: not leaver.running(), "the node to end")
+    draining_node = cluster.nodes[3]
+    cluster.ask("drain", draining_node.name)
+    draining_node.data.rename(tmp_path / "removed")
+    wait_until(lambda: not draining_node.running(), "the node to end")
     unit = (ROOT / "share/halo/cluster/halo-node.service").read_text()
-    assert str(leaver.process.returncode) in re.findall(r"(?m)^RestartPreventExitStatus=(\d+)$", unit)
+    assert str(draining_node.process.returncode) in re.findall(r"(?m)^RestartPreventExitStatus=(\d+)$", unit)
 
 
 def test_a_run_that_is_resumed_before_its_first_save_says_that_it_waits_for_its_nodes(cluster):
@@ -136,4 +138,4 @@ def test_a_drain_does_not_found_a_cluster_that_has_no_run(make_cluster):
     cluster.ask("drain", cluster.nodes[3].name)
     cluster.status()
     known = cluster.folder / "keys" / "known.toml"
-    assert not known.exists() or not re.search(r'founded = "0*[^0"]', known.read_text())
+    assert not known.exists() or not re.search(r'bootstrapped = "0*[^0"]', known.read_text())

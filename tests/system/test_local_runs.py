@@ -165,8 +165,8 @@ def test_a_finished_run_is_extended_on_other_node_counts(counts, run_dir):
 def test_a_half_written_copy_keeps_no_node_from_being_dropped(node, run_dir):
     """A run can end while a copy is on its way."""
     run(SHORT, run_dir, "--nodes", 2)
-    for piece in (run_dir / "nodes" / str(node)).rglob("*.piece"):
-        os.truncate(piece, piece.stat().st_size // 2)
+    for shard in (run_dir / "nodes" / str(node)).rglob("*.piece"):
+        os.truncate(shard, shard.stat().st_size // 2)
     later = resume(run_dir, "--nodes", 1, "--steps", 30)
     assert not any(event["from_step"] < 20 for event in later.events("recovery"))
     assert later.done["digest"] == reference(with_steps(30)).done["digest"]

@@ -21,11 +21,11 @@ def test_a_node_leaves_alone_a_disk_that_comes_after_its_start_unless_it_can_loc
     for node in cluster.nodes:
         node.start()
     cluster.ask("submit", *ENDLESS.arguments(), "--save-every=1")
-    wait_until(node.pieces, "a save")
+    wait_until(node.shards, "a save")
     with node.frozen():
         node.data.rename(tmp_path / "hidden")
         (node.data / "keeper/etcd").mkdir(parents=True)
-        (node.data / "keeper/state").write_text("the real record")
+        (node.data / "keeper/state").write_text("the real metadata")
         before = contents(node.data)
         lock = os.open(node.data, os.O_RDONLY)
         fcntl.flock(lock, fcntl.LOCK_EX)
@@ -64,9 +64,9 @@ def test_a_node_whose_folder_is_taken_away_is_given_copies_again(make_cluster, t
     for node in cluster.nodes:
         node.start()
     cluster.ask("submit", *ENDLESS.arguments(), "--save-every=1")
-    wait_until(node.pieces, "a save")
+    wait_until(node.shards, "a save")
     node.data.rename(tmp_path / "removed")
-    wait_until(lambda: not node.running() or node.pieces(), "a save in the new folder")
+    wait_until(lambda: not node.running() or node.shards(), "a save in the new folder")
     assert node.running()
 
 

@@ -36,7 +36,7 @@ def test_a_node_keeps_no_descriptor_for_the_settings_of_forgotten_runs(make_clus
 
 
 @pytest.mark.long
-def test_thirty_short_runs_do_not_fill_the_record(make_cluster, tmp_path):
+def test_thirty_short_runs_do_not_fill_the_metadata(make_cluster, tmp_path):
     source = write_model(
         tmp_path,
         members="std::array<halo::Observable, 20> all;",
@@ -53,8 +53,8 @@ def test_thirty_short_runs_do_not_fill_the_record(make_cluster, tmp_path):
 
 
 @pytest.mark.long
-def test_the_chapters_of_one_run_do_not_fill_the_record(make_cluster, tmp_path):
-    """It takes 17,000 in an empty record. Here earlier runs with long names have taken most of the room."""
+def test_the_log_segments_of_one_run_do_not_fill_the_metadata(make_cluster, tmp_path):
+    """It takes 17,000 in empty metadata. Here earlier runs with long names have taken most of the room."""
     cluster = started(make_cluster(2))
     names = random.Random(1)
     for _ in range(100):

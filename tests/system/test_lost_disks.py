@@ -113,10 +113,10 @@ def shorten(file):
 @pytest.mark.parametrize(
     "harm", [flip_bits, shorten, lambda file: file.unlink()], ids=["flip", "cut", "remove"]
 )
-def test_harmed_pieces_are_read_from_their_other_copies(make_cluster, harm):
+def test_harmed_shards_are_read_from_their_other_copies(make_cluster, harm):
     cluster = make_cluster(3).begin()
     cluster.cut_all_power()
-    harmed = [file for file in cluster.nodes[0].pieces() if file.stat().st_size > 0]
+    harmed = [file for file in cluster.nodes[0].shards() if file.stat().st_size > 0]
     assert harmed
     for file in harmed:
         harm(file)
@@ -128,12 +128,12 @@ def test_harmed_pieces_are_read_from_their_other_copies(make_cluster, harm):
 
 def test_missing_copies_of_a_kept_step_are_made_again(make_cluster):
     cluster = make_cluster(3).begin(JUMPERS, "--keep", 5)
-    copies = sum(len(node.pieces(5)) for node in cluster.nodes)
+    copies = sum(len(node.shards(5)) for node in cluster.nodes)
     cluster.nodes[0].kill()
-    for file in cluster.nodes[0].pieces(5):
+    for file in cluster.nodes[0].shards(5):
         file.unlink()
     cluster.nodes[0].start()
-    wait_until(lambda: sum(len(node.pieces(5)) for node in cluster.nodes) >= copies, "the repair")
+    wait_until(lambda: sum(len(node.shards(5)) for node in cluster.nodes) >= copies, "the repair")
     cluster.goes_on(cluster.nodes)
     cluster.finish()
     cluster.verify("--step", 5)
@@ -144,7 +144,7 @@ def test_step_whose_copies_are_all_gone_is_computed_again_and_not_announced_twic
     cluster = make_cluster(3).begin(JUMPERS, *(["--keep", kept] if kept else []))
     cluster.cut_all_power()
     for node in cluster.nodes:
-        for file in set(node.pieces()) - set(node.pieces(kept)):
+        for file in set(node.shards()) - set(node.shards(kept)):
             file.unlink()
     start(cluster.nodes)
     recovery = cluster.watchers[0].wait_for("recovery", lambda event: RECOMPUTED in event["reason"])
@@ -157,9 +157,9 @@ def test_history_whose_copies_are_all_gone_is_computed_again(tmp_path):
     folder, epidemic = tmp_path / "run", Scenario("epidemic", 5000, "scale=0.1")
     run(epidemic, folder, "--nodes", 2, "--save-every", 100)
     halo("export", folder, "--format", "observables", "--out", tmp_path / "before.csv")
-    chapters = [file for file in folder.rglob("*.blob") if file.name.split("-")[1] != "0"]  # 0: the model
-    assert len(chapters) >= 4
-    for file in chapters:
+    log_segments = [file for file in folder.rglob("*.blob") if file.name.split("-")[1] != "0"]  # 0: the model
+    assert len(log_segments) >= 4
+    for file in log_segments:
         file.unlink()
     refused = halo("archive", folder, "--out", tmp_path / "archive", code=1)
     assert "halo resume" in refused.errors

@@ -92,7 +92,7 @@ def test_replacing_a_silent_etcd_member_costs_no_second_rollback(make_cluster, s
     wait_until(lambda: cluster.logged(f"{cluster.nodes[3].address} is serving"), "its replacement")
     cluster.goes_on(cluster.without(gone))
     assert len(cluster.heard("recovery")) == 1
-    assert not cluster.logged("founding generation 2")
+    assert not cluster.logged("bootstrapping generation 2")
     cluster.finish()
 
 
@@ -126,7 +126,7 @@ def test_all_of_etcd_dies(make_cluster):
     for pid in [pid for node in cluster.nodes for pid in node.etcd_pids()]:
         os.kill(pid, signal.SIGKILL)
     cluster.goes_on(cluster.nodes)
-    assert cluster.logged("founding generation 2")
+    assert cluster.logged("bootstrapping generation 2")
     cluster.finish()
 
 
@@ -138,7 +138,7 @@ def test_restarted_etcd_members_rejoin_as_learners(make_cluster):
         wait_until(lambda: cluster.logged(f"{node.address} is serving")[1:], "its promotion")  # noqa: B023
         assert cluster.logged(f"{node.address} as a learner")
     cluster.goes_on(cluster.nodes)
-    assert not cluster.logged("founding generation 2")
+    assert not cluster.logged("bootstrapping generation 2")
     cluster.finish()
 
 
@@ -278,7 +278,7 @@ def test_power_loss_in_a_save_that_is_streamed(make_cluster, tmp_path, stage):
     def is_in_that_stage():
         arriving = list(node.data.glob("incoming/*.piece.*"))
         steps = {path.name.split("+")[-1].split("-")[0] for path in arriving}
-        return any(bool(node.pieces(step)) == (stage == "copied") for step in steps)
+        return any(bool(node.shards(step)) == (stage == "copied") for step in steps)
 
     deadline = time.monotonic() + 120
     while not is_in_that_stage():  # a stage lasts for milliseconds

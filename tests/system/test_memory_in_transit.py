@@ -1,4 +1,4 @@
-"""Letters and migrants on their way from one block to another count towards a node's `--memory-limit`."""
+"""Agent messages and migrants on their way between blocks count towards a node's `--memory-limit`."""
 
 import contextlib
 import re
@@ -15,7 +15,7 @@ NEAR, FAR = "world.longest_move = 0.5;", "world.longest_move = INFINITY;"
 
 
 def talkers(folder, cells, moves):
-    """Each sends about 14 letters in a step, which take 1 kB."""
+    """Each sends about 14 agent messages in a step, which take 1 kB."""
     side = (cells / 3.24) ** (1 / 3)
     return write_model(
         folder,
@@ -58,15 +58,15 @@ def run_and_measure(source, run_dir, least_mib=100):
     return process, peak_mib
 
 
-def test_a_node_whose_letters_fit_keeps_within_its_limit(run_dir, tmp_path):
+def test_a_node_whose_agent_messages_fit_keeps_within_its_limit(run_dir, tmp_path):
     process, peak_mib = run_and_measure(talkers(tmp_path, 180_000, NEAR), run_dir)
     assert process.code == 0, process.errors
     assert peak_mib <= LIMIT_MIB
 
 
-@pytest.mark.parametrize("kind", ["letters", "migrants"])
+@pytest.mark.parametrize("kind", ["agent_messages", "migrants"])
 def test_a_run_that_lacks_the_room_for_its_far_moves_says_so(run_dir, tmp_path, kind):
-    source = talkers(tmp_path, 180_000, FAR) if kind == "letters" else jumpers(tmp_path, 650_000)
+    source = talkers(tmp_path, 180_000, FAR) if kind == "agent_messages" else jumpers(tmp_path, 650_000)
     process, peak_mib = run_and_measure(source, run_dir)
     assert peak_mib <= LIMIT_MIB
     assert process.code == 1 and "add machines or memory" in process.errors, process.errors
@@ -94,7 +94,7 @@ def test_far_moves_that_come_again_after_a_pause_count(run_dir, tmp_path):
 
 
 @known_bug("H13")
-def test_a_node_keeps_within_its_limit_in_a_step_that_sends_far_too_many_letters(run_dir, tmp_path):
+def test_a_node_keeps_within_its_limit_in_a_step_that_sends_far_too_many_agent_messages(run_dir, tmp_path):
     process, peak_mib = run_and_measure(talkers(tmp_path, 700_000, NEAR), run_dir)
     assert process.code == 1 and "memory" in process.errors, process.errors
     expect(peak_mib <= LIMIT_MIB, f"the node took {peak_mib:.0f} MiB")

@@ -124,8 +124,8 @@ def test_one_that_cannot_be_migrated_does_not_hold_up_the_others(stored):
 
 @pytest.mark.sample
 def test_a_lost_last_step_does_not_shut_in_an_earlier_one(stored):
-    for piece in stored.folder.glob("runs/pond/nodes/*/vault/*/60-*.piece"):
-        piece.unlink()
+    for shard in stored.folder.glob("runs/pond/nodes/*/vault/*/60-*.piece"):
+        shard.unlink()
     halo("migrate", stored / "runs/pond")
     assert verified(halo("verify", stored / "runs/pond", "--step=20", "--json")) == {
         20: stored.held("runs/pond")[20]

@@ -74,24 +74,24 @@ def test_so_does_one_whose_step_the_run_has_passed(make_cluster, tmp_path):
 
 def test_an_archive_that_failed_can_be_repeated(run_dir, tmp_path):
     run(Scenario("spheres", 2, "side=6"), run_dir)
-    pieces = {piece: piece.read_bytes() for piece in run_dir.rglob("2-*.piece")}
-    for piece, content in pieces.items():
-        piece.write_bytes(bytes(len(content)))
+    shards = {shard: shard.read_bytes() for shard in run_dir.rglob("2-*.piece")}
+    for shard, content in shards.items():
+        shard.write_bytes(bytes(len(content)))
     halo("archive", run_dir, "--out", tmp_path / "archive", code=1)
-    for piece, content in pieces.items():
-        piece.write_bytes(content)
+    for shard, content in shards.items():
+        shard.write_bytes(content)
     halo("archive", run_dir, "--out", tmp_path / "archive")
 
 
 @pytest.fixture
 def busy_without_step_5(make_cluster):
     cluster = make_cluster(3).begin(Scenario("spheres", ENDLESS, "side=6"), "--keep=5")
-    pieces = [piece for node in cluster.nodes for piece in node.pieces(5)]
-    assert pieces
+    shards = [shard for node in cluster.nodes for shard in node.shards(5)]
+    assert shards
     for node in cluster.nodes:
         node.kill()  # or a node would make copies anew from those that are not yet removed
-    for piece in pieces:
-        piece.unlink()
+    for shard in shards:
+        shard.unlink()
     start(cluster).goes_on()
     return cluster
 

@@ -47,7 +47,7 @@ def test_broken_link_between_two_nodes_that_both_reach_etcd(make_cluster, role):
     cluster.finish()
 
 
-def test_holders_of_copies_that_the_others_cannot_reach(make_cluster):
+def test_replicas_of_copies_that_the_others_cannot_reach(make_cluster):
     """The coordinator reaches all. Of the rest, one half cannot reach the other."""
     cluster = make_cluster(5).begin(CORTEX)
     others = cluster.without(cluster.role("coordinator"))

@@ -72,10 +72,10 @@ def test_nor_if_its_own_link_leads_to_that_one(finished, secret, tmp_path):
 @pytest.mark.parametrize("kind", ["csv", "hdf5", "vtkhdf"])
 def test_an_export_through_ones_own_link_replaces_the_file_whole_or_not_at_all(kind, finished, tmp_path):
     damaged = shutil.copytree(finished, tmp_path / "damaged", ignore=shutil.ignore_patterns("keeper", "*:*"))
-    pieces = list(damaged.rglob("2-*.piece"))
-    assert pieces
-    for piece in pieces:
-        piece.write_bytes(bytes(piece.stat().st_size))
+    shards = list(damaged.rglob("2-*.piece"))
+    assert shards
+    for shard in shards:
+        shard.write_bytes(bytes(shard.stat().st_size))
     (target := tmp_path / "store/result").parent.mkdir()
     target.write_text("earlier")
     (link := tmp_path / "out").symlink_to("store/result")

@@ -171,8 +171,8 @@ def test_an_import_that_came_from_the_clusters_latest_run_is_stored_anew_as_stat
     for node in cluster.nodes:
         node.kill()
     for node in cluster.nodes:
-        for piece in node.data.glob(f"vault/{made[0]:016x}/*.piece"):
-            piece.unlink()
+        for shard in node.data.glob(f"vault/{made[0]:016x}/*.piece"):
+            shard.unlink()
         node.start()
 
     def warning():

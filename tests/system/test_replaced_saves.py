@@ -22,7 +22,7 @@ def on(node, script):
     ).stdout
 
 
-def test_cramped_disks_keep_the_announced_step_through_old_records_and_a_lost_disk(make_cluster):
+def test_cramped_disks_keep_the_announced_step_through_old_metadata_and_a_lost_disk(make_cluster):
     """Each disk holds two saves and a half, so there is no save before the last to fall back on."""
     cluster = make_cluster(3)
     for node in cluster.nodes:
@@ -31,10 +31,10 @@ def test_cramped_disks_keep_the_announced_step_through_old_records_and_a_lost_di
     share = 54_000 * 250 * 2 // 3
     for node in cluster.nodes:
         with node.frozen():
-            on(node, f"cp -a {node.data}/keeper {cluster.folder}/record-of-{node.name}")
+            on(node, f"cp -a {node.data}/keeper {cluster.folder}/state-of-{node.name}")
             free = int(on(node, f"df -B1 --output=avail {node.data} | tail -1"))
-            pieces = sum(map(int, on(node, f"find {node.data}/vault -name '*.piece*' -printf '%s '").split()))
-            on(node, f"fallocate -l {free + pieces - RESERVE - 5 * share // 2} {node.data}/filler")
+            shards = sum(map(int, on(node, f"find {node.data}/vault -name '*.piece*' -printf '%s '").split()))
+            on(node, f"fallocate -l {free + shards - RESERVE - 5 * share // 2} {node.data}/filler")
 
     for turn, loser in enumerate(2 * cluster.nodes):
         cluster.goes_on(cluster.nodes)
@@ -46,7 +46,7 @@ def test_cramped_disks_keep_the_announced_step_through_old_records_and_a_lost_di
             assert len({name.split("-")[0] for name in names}) <= 3, "the disks are not cramped"
             on(
                 node,
-                f"rm -r {node.data}/keeper; cp -a {cluster.folder}/record-of-{node.name} {node.data}/keeper",
+                f"rm -r {node.data}/keeper; cp -a {cluster.folder}/state-of-{node.name} {node.data}/keeper",
             )
         on(loser, f"rm -r {loser.data}/vault {loser.data}/entries")
         for node in cluster.nodes:
@@ -75,11 +75,11 @@ def test_an_import_of_several_parts_is_whole_though_a_disk_is_lost_between_them(
         lost.swap_disk()
         lost.start()
         client.wait_for("submitted")
-        # Every piece must have two copies by now, so another disk may go with all its pieces.
+        # Every shard must have two copies by now, so another disk may go with all its shards.
         other = cluster.without(lost)[0]
         other.kill()
-        for piece in other.pieces(0):
-            piece.unlink()
+        for shard in other.shards(0):
+            shard.unlink()
         other.start()
         done = client.finish().done
     expected = halo("reference", *words).done

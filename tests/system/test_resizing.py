@@ -31,16 +31,16 @@ def epochs(cluster):
 def test_two_nodes_join_and_two_are_drained_in_one_epoch(make_cluster, scenario):
     cluster = make_cluster(4).begin(scenario, save_every=20)
     before, recoveries = epochs(cluster), cluster.heard("recovery")
-    leavers = cluster.without(cluster.role("coordinator"))[:2]
+    draining_nodes = cluster.without(cluster.role("coordinator"))[:2]
     joiners = [cluster.add_node(), cluster.add_node()]
     for node in joiners:
         node.start()
-    for node in leavers:
+    for node in draining_nodes:
         cluster.ask("drain", node.name)
         node.cut_power()
         node.swap_disk()
     wait_until(lambda: all(agents_on(cluster, node) for node in joiners), "both to have agents")
-    cluster.goes_on(cluster.without(*leavers))
+    cluster.goes_on(cluster.without(*draining_nodes))
     assert (epochs(cluster), cluster.heard("recovery")) == (before, recoveries)
     cluster.finish()
 
@@ -63,18 +63,18 @@ def test_a_machine_loses_power_while_space_changes_hands(make_cluster, change, v
     if change == "join":
         mover = cluster.add_node()
     lost = {"mover": mover, "bystander": bystander, "coordinator": coordinator}[victim]
-    recoveries, glides = len(cluster.heard("recovery")), len(cluster.logged("cuts glide"))
+    recoveries, rebalancings = len(cluster.heard("recovery")), len(cluster.logged("cuts move incrementally"))
 
-    def strike_in_the_glide():
-        wait_until(lambda: len(cluster.logged("cuts glide")) > glides, "the cuts to move")
+    def strike_in_the_rebalancing():
+        wait_until(lambda: len(cluster.logged("cuts move incrementally")) > rebalancings, "the cuts to move")
         lost.cut_power()
 
     if change == "join":
         mover.start()
-        strike_in_the_glide()
+        strike_in_the_rebalancing()
     else:
         with cluster.command("drain", mover.name) as drain:
-            strike_in_the_glide()
+            strike_in_the_rebalancing()
             if lost is not mover:
                 drain.finish()
                 mover.cut_power()

@@ -14,7 +14,7 @@ def peak_bytes(pid):
 
 
 def test_etcd_stays_small_while_every_step_is_kept(run_dir):
-    """It took over 160 MiB when each step wrote the whole record to it."""
+    """It took over 160 MiB when each step wrote the whole metadata to it."""
     with start_run(Scenario("spheres", 4000, "side=6"), run_dir, "--nodes", 2, "--keep-every", 1) as process:
         wait_until(lambda: sum('"saved"' in line for line in process.lines) >= 1200, "1,200 saved steps")
         members = [pid for pid, command in processes_using(run_dir).items() if "--initial-cluster" in command]

@@ -45,14 +45,14 @@ def test_verify_reads_every_copy_and_export_reads_around_damage(run_dir, tmp_pat
 def test_a_copy_that_was_never_finished_is_not_counted(run_dir):
     """A run can end while a spare copy is on its way."""
     run(SPHERES, run_dir, "--nodes", 3)
-    piece = next(run_dir.rglob("*.piece"))
-    path = piece.relative_to(piece.parents[2])
+    shard = next(run_dir.rglob("*.piece"))
+    path = shard.relative_to(shard.parents[2])
     (spare,) = (node / path for node in (run_dir / "nodes").iterdir() if not (node / path).exists())
     spare.parent.mkdir(parents=True, exist_ok=True)
-    spare.write_bytes(piece.read_bytes()[:1000])
+    spare.write_bytes(shard.read_bytes()[:1000])
     assert halo("verify", run_dir, "--json").events("verified")[0]["copies"] == 2
 
-    piece.write_bytes(spare.read_bytes())
+    shard.write_bytes(spare.read_bytes())
     assert "missing" in halo("verify", run_dir, code=1).errors
 
 

@@ -17,7 +17,7 @@ def test_the_sound_machines_go_on(make_cluster):
     cluster = make_cluster(4)
     for node in cluster.nodes:
         node.start()
-    # This makes the record about 50 kB.
+    # This makes the metadata about 50 kB.
     cluster.submit(Scenario("jumpers", 400, "side=12 jump=5", 7), "--keep-every=1", "--watch", save_every=1)
     cluster.submit(JUMPERS, save_every=5)
     cluster.watch()

@@ -22,7 +22,7 @@ def test_an_archive_keeps_its_step_when_the_coordinator_restarts(make_cluster, t
     (out := tmp_path / "out").mkdir()
     coordinator = cluster.role("coordinator")
     with cluster.command("archive", "--out", out / "archive") as archive:
-        wait_until(lambda: any(out.rglob("*.piece*")) or archive.popen.poll() is not None, "its first piece")
+        wait_until(lambda: any(out.rglob("*.piece*")) or archive.popen.poll() is not None, "its first shard")
         archive.popen.send_signal(signal.SIGSTOP)
         coordinator.kill()
         coordinator.start()
@@ -52,7 +52,7 @@ def test_a_watch_ends_at_its_timeout_once_the_cluster_is_gone(make_cluster):
 @pytest.mark.parametrize("command", ["status", "watch"])
 @pytest.mark.parametrize("cluster_file", ["old", "gone"])
 def test_a_reader_waits_for_the_cluster_of_a_resume_that_is_beginning(command, cluster_file, run_dir):
-    """The test holds the folder's lock as `halo resume` does, while that still has to found its cluster."""
+    """The test holds the folder's lock as `halo resume` does, before that has bootstrapped its cluster."""
     run(Scenario("spheres", 2, "side=6"), run_dir)
     if cluster_file == "gone":
         (run_dir / "cluster.toml").unlink()

@@ -380,7 +380,7 @@ def test_a_node_that_has_run_keeps_its_data_if_a_later_start_is_refused(tmp_path
     )  # so the first node runs until it is killed
     (tool := tmp_path / "tool").write_text(
         f"#!/bin/bash\necho >>{tmp_path}/starts\ncase $(wc -l <{tmp_path}/starts) in\n"
-        f'1) mkdir -p "$5/vault"; touch "$5/vault/piece"; exit {code} ;;\n'
+        f'1) mkdir -p "$5/vault"; touch "$5/vault/shard"; exit {code} ;;\n'
         f"2) exit 2 ;; *) touch {tmp_path}/third; exec sleep 600 ;; esac\n"
     )
     tool.chmod(0o755)
@@ -396,7 +396,7 @@ def test_a_node_that_has_run_keeps_its_data_if_a_later_start_is_refused(tmp_path
         wait_until(lambda: task.popen.poll() is not None or (tmp_path / "third").exists(), "a third start")
         task.popen.terminate()
         task.finish()
-    assert list(tmp_path.glob("halo-*/vault/piece"))
+    assert list(tmp_path.glob("halo-*/vault/shard"))
 
 
 def test_a_job_goes_on_if_its_cluster_starts_just_after_the_submission_gave_up(queue):

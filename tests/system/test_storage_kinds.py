@@ -42,7 +42,7 @@ def test_nodes_that_are_given_one_shared_folder_each_take_their_own(on_shared_st
     outcome = cluster.ask("submit", *SMALL.arguments(), "--nodes=3", "--watch", "--json")
     assert outcome.done["digest"] == reference(SMALL).done["digest"]
     assert places(outcome.events("saved")) == {(2, 1, "shared", True)}
-    assert all(node.pieces() for node in cluster.nodes)
+    assert all(node.shards() for node in cluster.nodes)
     assert "2 copies on one shared file system" in cluster.ask("watch").output
     assert "2 copies on one shared file system" in cluster.ask("status").output
     assert cluster.ask("verify", "--json").events("verified")[0]["machines"] == 1
@@ -53,21 +53,21 @@ def test_nodes_that_are_given_one_shared_folder_each_take_their_own(on_shared_st
     assert at_rest[-1]["digest"] == outcome.done["digest"]
 
 
-def test_a_step_outlives_all_machines_that_held_a_piece_while_their_folders_can_be_read(on_shared_storage):
+def test_a_step_outlives_all_machines_that_held_a_shard_while_their_folders_can_be_read(on_shared_storage):
     cluster = on_shared_storage(5)
     cluster.submit(Scenario("epidemic", ENDLESS, "scale=0.1"), "--keep=5", save_every=0)
     watcher = cluster.watch()
     watcher.wait_for("saved")
     wait_until(lambda: any(line.count(":7400") == 5 for line in cluster.logged("is kept on")), "witnesses")
-    name = next(piece.name for node in cluster.nodes for piece in node.pieces(5))
-    holders = [node for node in cluster.nodes if name in {piece.name for piece in node.pieces(5)}]
-    for node in holders:
+    name = next(shard.name for node in cluster.nodes for shard in node.shards(5))
+    replicas = [node for node in cluster.nodes if name in {shard.name for shard in node.shards(5)}]
+    for node in replicas:
         node.kill()
     recovery = watcher.wait_for("recovery")
     assert recovery["from_step"] == 5
     assert RECOMPUTED not in recovery["reason"]
-    left = cluster.without(*holders)
-    wait_until(lambda: sum(piece.name == name for node in left for piece in node.pieces(5)) == 2, "copies")
+    left = cluster.without(*replicas)
+    wait_until(lambda: sum(shard.name == name for node in left for shard in node.shards(5)) == 2, "copies")
     cluster.ask("stop")
     assert not any(RECOMPUTED in event["reason"] for event in watcher.events("recovery"))
     cluster.verify("--step=5")
@@ -112,7 +112,7 @@ def test_saves_in_memory_count_against_the_limit(memory):
         assert sum(file.stat().st_size for file in memory.rglob("*.piece")) <= 50 << 20
 
 
-def test_where_only_some_machines_have_a_disk_each_piece_is_on_one(make_cluster, memory):
+def test_where_only_some_machines_have_a_disk_each_shard_is_on_one(make_cluster, memory):
     cluster = make_cluster(4)
     for node in cluster.nodes[1:]:
         node.data = memory / node.name
@@ -120,8 +120,8 @@ def test_where_only_some_machines_have_a_disk_each_piece_is_on_one(make_cluster,
         node.start()
     outcome = cluster.ask("submit", *SMALL.arguments(), "--nodes=4", "--watch", "--json")
     assert places(outcome.events("saved")) == {(2, 2, "disk", True)}
-    on_disk = {piece.name for piece in cluster.nodes[0].pieces(10)}
-    assert on_disk == {piece.name for node in cluster.nodes for piece in node.pieces(10)}
+    on_disk = {shard.name for shard in cluster.nodes[0].shards(10)}
+    assert on_disk == {shard.name for node in cluster.nodes for shard in node.shards(10)}
     assert json.dumps(cluster.status()["nodes"]).count("STORAGE_MEMORY") == 3
 
 

@@ -90,7 +90,7 @@ def test_files_that_have_seen_only_the_named_side_are_not_told_less(make_cluster
         expect(not denies(client, run), "the side that was named as gone answers without the run")
 
 
-def test_a_run_whose_files_have_returned_is_not_denied_while_a_newcomer_has_its_entry(make_cluster):
+def test_a_run_whose_files_have_returned_is_not_denied_while_a_newcomer_has_its_metadata_file(make_cluster):
     """The named side has never heard of the newcomer, so every node that it knows of is there."""
     cluster = make_cluster(5)
     most, few = split(cluster)
@@ -116,4 +116,4 @@ def test_a_run_whose_files_have_returned_is_not_denied_while_a_newcomer_has_its_
             assert len(json.loads(client.output)["nodes"]) < 5, "the run is denied, with its files in sight"
             return False
 
-    wait_until(have_joined, "the holders")
+    wait_until(have_joined, "the replicas")

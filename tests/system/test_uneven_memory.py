@@ -38,7 +38,7 @@ def test_an_archive_goes_on_with_nodes_that_have_room_for_it(run_dir, tmp_path):
 
 
 def test_an_import_in_one_corner_is_shared_out(run_dir, tmp_path):
-    """Its rows are in no order, and a few lie far off, so the boxes of its parcels tell nothing."""
+    """Its rows are in no order, and a few lie far off, so the boxes of its chunks tell nothing."""
     random = np.random.default_rng(1)
     positions = np.vstack([random.uniform(0, 20, (60_000, 3)), random.uniform(0, 100, (600, 3))])
     with h5py.File(tmp_path / "cells.h5", "w") as file:

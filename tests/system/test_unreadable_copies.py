@@ -37,54 +37,54 @@ def test_a_copy_that_may_not_be_read_is_made_again(cluster):
 
 
 def test_a_drain_leaves_three_sound_copies_although_one_rotted_while_its_node_was_down(cluster):
-    (leaver, _), (other, file), _ = copies(cluster).items()
+    (draining_node, _), (other, file), _ = copies(cluster).items()
     content = file.read_bytes()
     other.kill()
     wait_until(lambda: len(copies(cluster)) == 4, "a fourth copy")
     file.write_bytes(bytes([content[0] ^ 1]) + content[1:])
     other.start()
     wait_until(lambda: other.name in {node["name"] for node in cluster.status()["nodes"]}, "its return")
-    cluster.ask("drain", leaver.name)
-    leaver.kill()
-    leaver.swap_disk()
+    cluster.ask("drain", draining_node.name)
+    draining_node.kill()
+    draining_node.swap_disk()
     assert len(sound_copies(cluster, content)) >= 3
 
 
 def test_a_node_is_not_drained_while_it_may_have_the_last_copy_of_an_import(cluster):
-    (leaver, last), *others = copies(cluster).items()
+    (draining_node, last), *others = copies(cluster).items()
     content = last.read_bytes()
     last.chmod(0)
     for _, lost in others:
         lost.unlink()
     with cluster.command("verify") as verify:
         verify.finish(code=None)
-    with cluster.command("drain", leaver.name) as drain:
+    with cluster.command("drain", draining_node.name) as drain:
         wait_until(lambda: "cannot read" in drain.errors or drain.popen.poll() is not None, "the reason")
         assert drain.popen.poll() is None
         last.chmod(0o600)
         drain.finish()
-    leaver.kill()
-    leaver.swap_disk()
+    draining_node.kill()
+    draining_node.swap_disk()
     assert len(sound_copies(cluster, content)) >= 3
 
 
 def test_a_node_is_not_drained_while_it_cannot_list_the_folder_of_a_last_copy(cluster):
-    holders = copies(cluster)
-    (leaver, last), *others = holders.items()
+    replicas = copies(cluster)
+    (draining_node, last), *others = replicas.items()
     content = last.read_bytes()
-    for node in holders:
+    for node in replicas:
         node.kill()
     last.parent.chmod(0)
     for _, lost in others:
         lost.unlink()
-    for node in holders:
+    for node in replicas:
         node.start()
     wait_until(lambda: len(cluster.status()["nodes"]) == 4, "their return")
-    with cluster.command("drain", leaver.name) as drain:
+    with cluster.command("drain", draining_node.name) as drain:
         wait_until(lambda: "cannot tell" in drain.errors or drain.popen.poll() is not None, "the reason")
         assert drain.popen.poll() is None
         last.parent.chmod(0o700)
         drain.finish()
-    leaver.kill()
-    leaver.swap_disk()
+    draining_node.kill()
+    draining_node.swap_disk()
     assert len(sound_copies(cluster, content)) >= 3

@@ -25,7 +25,7 @@ def refusals(folder, **options):
 @pytest.mark.parametrize(
     "name", ["nodes", "nodes/0", "nodes/0/keeper", "nodes/0/keeper/state", "nodes/0/entries", "run.json"]
 )
-def test_a_run_whose_record_may_not_be_read_is_left_alone(run_dir, name):
+def test_a_run_whose_metadata_may_not_be_read_is_left_alone(run_dir, name):
     run(SMALL, run_dir)
     before, mode = contents(run_dir), (run_dir / name).stat().st_mode
     (run_dir / name).chmod(0)
@@ -45,34 +45,34 @@ def test_a_run_whose_nodes_are_on_a_disk_that_is_not_there_is_left_alone(run_dir
     halo("verify", run_dir)
 
 
-def test_saved_steps_that_no_record_lists_go_only_with_overwrite(run_dir):
+def test_saved_steps_that_no_metadata_lists_go_only_with_overwrite(run_dir):
     run(SMALL, run_dir)
     for name in ("keeper", "entries"):
         shutil.rmtree(run_dir / "nodes/0" / name)
     before = contents(run_dir)
     for errors in refusals(run_dir):
-        assert "no record" in errors
+        assert "no metadata" in errors
     assert contents(run_dir) == before
     run(SMALL, run_dir, "--overwrite")
 
 
 def test_a_node_is_not_dropped_while_its_copies_cannot_be_listed(run_dir):
     run(SMALL, run_dir, "--nodes=3")
-    vault = run_dir / "nodes/2/vault"
-    before = contents(vault)
-    vault.chmod(0)
+    checkpoint_store = run_dir / "nodes/2/vault"
+    before = contents(checkpoint_store)
+    checkpoint_store.chmod(0)
     refused = halo("resume", run_dir, "--nodes=1", "--threads=1", code=2, prefix=BOUND_BY_MODES)
     assert "Permission denied" in refused.errors
-    vault.chmod(0o700)
-    assert contents(vault) == before
+    checkpoint_store.chmod(0o700)
+    assert contents(checkpoint_store) == before
     halo("resume", run_dir, "--nodes=1", "--threads=1")
     halo("verify", run_dir)
 
 
 def test_a_copy_that_may_not_be_read_is_not_reported_as_missing(run_dir):
     run(SMALL, run_dir)
-    for piece in run_dir.rglob("*.piece"):
-        piece.chmod(0)
+    for shard in run_dir.rglob("*.piece"):
+        shard.chmod(0)
     outcome = halo("verify", run_dir, code=1, prefix=BOUND_BY_MODES)
     assert "damaged" in outcome.output + outcome.errors
 

@@ -89,10 +89,10 @@ print(opener.open({flags["--advertise-client-urls"]!r} + "/metrics").read().deco
 def node_in_role(cluster, role):
     if role == "etcd's leader":
         return next(node for node in cluster.nodes if leads_etcd(node))
-    if role == "steward":
+    if role == "leader":
         return max(
             cluster.nodes,
-            key=lambda node: re.findall(r".* now the keepers' steward", node.log.read_text())[-1:],
+            key=lambda node: re.findall(r".* now the keepers' leader", node.log.read_text())[-1:],
         )
     return cluster.role(role)
 
@@ -106,7 +106,7 @@ def node_in_role(cluster, role):
             way,
             marks=[] if way == "in" and role in ("coordinator", "etcd's leader") else pytest.mark.long,
         )
-        for role in ("coordinator", "etcd's leader", "steward", "worker")
+        for role in ("coordinator", "etcd's leader", "leader", "worker")
         for way in ("in", "out")
     ],
 )
@@ -160,14 +160,16 @@ def test_undersized_node_does_not_fail_a_sound_run(make_cluster, balance, when):
     cluster.finish()
 
 
-def test_founding_the_store_anew_costs_no_rollback(run_dir):
+def test_bootstrap_the_store_anew_costs_no_rollback(run_dir):
     """A local run has one etcd member. So this was the second rollback after a pause of that one's node."""
     with start_run(PACED, run_dir, "--nodes", 4, "--save-every", 20, env={"STEP_MS": "5"}) as run:
         run.wait_for("saved")
         (etcd,) = (pid for pid, command in processes_using(run_dir).items() if "--initial-cluster" in command)
         os.kill(etcd, signal.SIGKILL)
         logs = list((run_dir / "logs").iterdir())
-        wait_until(lambda: any("founding generation 2" in log.read_text() for log in logs), "a new store")
+        wait_until(
+            lambda: any("bootstrapping generation 2" in log.read_text() for log in logs), "a new store"
+        )
         goal = int(json.loads(halo("status", run_dir, "--json").output)["runs"][-1]["saved_step"]) + 60
         run.wait_for("saved", lambda event: event["step"] >= goal)
         assert not run.events("recovery")

@@ -46,7 +46,7 @@ def check_pond(stored, cluster):
     stored.check_reading("cluster/pond", lambda *words: cluster.ask(*words, *run))
 
 
-def test_its_runs_are_read_and_go_on_and_then_outlive_its_record(stored, cluster):
+def test_its_runs_are_read_and_go_on_and_then_outlive_its_metadata(stored, cluster):
     ids = stored.expected["cluster"]
     halo("migrate", cluster.nodes[0].data)  # the others do it as they start
     start(cluster.nodes)
@@ -58,7 +58,7 @@ def test_its_runs_are_read_and_go_on_and_then_outlive_its_record(stored, cluster
     assert resumed.done["digest"] == cortex_digest(last)
     assert resumed.events("recovery") == []
     if stored.release == "ae355da":  # before which a drain ended with the node's process
-        assert cluster.nodes[-1].pieces(last) == [], "the drained node is given no copy"
+        assert cluster.nodes[-1].shards(last) == [], "the drained node is given no copy"
     history = cluster.ask("watch", "--json").events("saved")
     assert {event["step"]: event["digest"] for event in history}[20] == cortex_digest(20)
 
@@ -83,7 +83,7 @@ def test_its_runs_are_read_and_go_on_and_then_outlive_its_record(stored, cluster
 
 
 @pytest.mark.parametrize("stored", ["1c83617"], indirect=True)
-def test_a_model_is_replaced_though_machines_fail_and_one_returns_with_the_old_record(stored, cluster):
+def test_a_model_is_replaced_though_machines_fail_and_one_returns_with_the_old_metadata(stored, cluster):
     run = stored.expected["cluster"]["pond"]
     resume = ["resume", "--run", run, "--watch", "--json"]
     absent, present = cluster.nodes[-1], cluster.nodes[:-1]
@@ -113,8 +113,8 @@ def test_a_model_is_replaced_though_machines_fail_and_one_returns_with_the_old_r
 
 
 @pytest.mark.parametrize("converter", ["migrate", "node"])
-def test_its_runs_outlive_a_record_that_is_replaced_before_any_commit(stored, cluster, converter):
-    """As when `recover` has been given to other machines, whose record then overwrites that of these."""
+def test_its_runs_outlive_metadata_that_is_replaced_before_any_commit(stored, cluster, converter):
+    """As when `recover` has been given to other machines, whose metadata then overwrites that of these."""
     for node in cluster.nodes:
         if converter == "migrate":
             halo("migrate", node.data)

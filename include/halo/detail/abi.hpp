@@ -81,9 +81,9 @@ struct alignas(32) ExactSum {
 
 inline constexpr size_t max_pair_sums = 8;
 
-/// A message. World::letter_bytes() apart, each is followed by its fields. Letters are delivered in
-/// the order of (from, sequence).
-struct Letter {
+/// A message. World::agent_message_bytes() apart, each is followed by its fields. Agent messages are
+/// delivered in the order of (from, sequence).
+struct AgentMessage {
   Id to, from;
   Vec3 place;             ///< where the recipient is, or was last seen
   uint32_t sequence = 0;  ///< how many messages the sender had already sent in the step
@@ -101,12 +101,12 @@ class Host {
   virtual const Crowd& crowd(uint32_t kind) = 0;
   /// One for each agent of the batch, and valid for all of it.
   virtual const ExactSum* pair_sums(uint32_t sum) = 0;
-  /// The agent's letters, in order, World::letter_bytes() each.
+  /// The agent's agent messages, in order, World::agent_message_bytes() each.
   virtual std::span<const std::byte> inbox(size_t agent) = 0;
   /// The exact sum, rounded once.
   virtual double exact_total(std::span<const double> terms) = 0;
 
-  virtual void send(const Letter& letter, std::span<const std::byte> fields) = 0;
+  virtual void send(const AgentMessage& agent_message, std::span<const std::byte> fields) = 0;
   /// `target` is where the child is to be, before the walls have acted.
   virtual void give_birth(size_t agent, uint32_t kind, Id child, Vec3 target, const void* record) = 0;
 
@@ -150,8 +150,8 @@ struct Batch {
   const uint64_t* met_in = nullptr;  ///< for each of World::conditions: the step in which it was first met
   const Id* ids = nullptr;
   const Point* points = nullptr;
-  const RandomWords* random = nullptr;   ///< philox(id, key) of each, or null
-  const uint8_t* has_letters = nullptr;  ///< 0 for each agent whose inbox is empty
+  const RandomWords* random = nullptr;          ///< philox(id, key) of each, or null
+  const uint8_t* has_agent_messages = nullptr;  ///< 0 for each agent whose inbox is empty
 
   std::byte* records = nullptr;  ///< changed in place
   /// Receives the new visible fields; their padding is left alone. Null if the plug-in says that none can

@@ -36,8 +36,8 @@ inline constexpr uint32_t abi_stamp = [] {
   uint32_t stamp = abi_version;
   for (const size_t size : {sizeof(Batch), sizeof(PairBatch), sizeof(PairTerm), sizeof(Crowd),
                             sizeof(Sighting), sizeof(NeighbourList), sizeof(ExactSum), sizeof(Outcomes),
-                            sizeof(Letter), sizeof(World), sizeof(GridSettings), sizeof(SubstanceSettings),
-                            sizeof(Reaction), sizeof(Field), sizeof(Parameter)}) {
+                            sizeof(AgentMessage), sizeof(World), sizeof(GridSettings),
+                            sizeof(SubstanceSettings), sizeof(Reaction), sizeof(Field), sizeof(Parameter)}) {
     stamp = stamp * 1021 + static_cast<uint32_t>(size);
   }
   return stamp;

@@ -2,9 +2,9 @@
 // and then the rest of the record.
 #pragma once
 
+#include "agents/chunk.hpp"
 #include "agents/compression/id_numbers.hpp"
 #include "agents/compression/word_table.hpp"
-#include "agents/parcel.hpp"
 
 namespace halo::compression {
 

@@ -1,4 +1,4 @@
-// Gives each id in a parcel a small number, which can stand for it in the fields of agents.
+// Gives each id in a chunk a small number, which can stand for it in the fields of agents.
 #pragma once
 
 #include <bit>

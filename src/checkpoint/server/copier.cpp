@@ -3,15 +3,15 @@
 namespace halo {
 namespace {
 
-using vault_wire::Reply;
+using checkpoint_wire::Reply;
 
-Holder holder_of(const vault_wire::Copy::Source& source) {
+Replica replica_of(const checkpoint_wire::Copy::Source& source) {
   return {source.name(), source.address(), source.machine(), source.rack()};
 }
 
 }  // namespace
 
-void Copier::copy(const std::string& name, const vault_wire::Copy& order, Calls::Answer answer) {
+void Copier::copy(const std::string& name, const checkpoint_wire::Copy& order, Calls::Answer answer) {
   if (const auto known = copyings_.find(name); known != copyings_.end() && known->second.outcome) {
     if (order.again()) return answer(*known->second.outcome, {});
     copyings_.erase(known);
@@ -25,25 +25,25 @@ void Copier::copy(const std::string& name, const vault_wire::Copy& order, Calls:
   }));
 }
 
-void Copier::start(Copying& copying, const std::string& name, const vault_wire::Copy& order) {
-  const VaultSettings& settings = calls_.settings();
-  const Upload::Flow flow{settings.window_chunks,
+void Copier::start(Copying& copying, const std::string& name, const checkpoint_wire::Copy& order) {
+  const CheckpointSettings& settings = calls_.settings();
+  const Upload::Flow flow{settings.window_slices,
                           order.bytes_per_second() >= 1 ? order.bytes_per_second() : paced(settings, 0)};
   copying.upload = std::make_unique<Upload>(
-      calls_, name, order.bytes(), Holders{calls_.self()}, flow,
-      [this, name, seal = order.seal()](const Upload::Result& result) {
-        const bool synced = !result.piece.holders.empty() && result.piece.seal == seal;
+      calls_, name, order.bytes(), Replicas{calls_.self()}, flow,
+      [this, name, index_checksum = order.index_checksum()](const Upload::Result& result) {
+        const bool synced = !result.shard.replicas.empty() && result.shard.index_checksum == index_checksum;
         end(name,
             synced ? reply_of(Reply::DONE) : reply_of(Reply::REFUSED, "could not copy it: " + result.reason));
       });
 
-  Piece piece{name, order.bytes(), order.seal()};
-  auto sources = std::make_shared<Holders>();
-  for (const vault_wire::Copy::Source& source : order.sources()) {
-    piece.holders.push_back(source.name());
-    sources->push_back(holder_of(source));
+  Shard shard{name, order.bytes(), order.index_checksum()};
+  auto sources = std::make_shared<Replicas>();
+  for (const checkpoint_wire::Copy::Source& source : order.sources()) {
+    shard.replicas.push_back(source.name());
+    sources->push_back(replica_of(source));
   }
-  sources->push_back(holder_of(order.target()));
+  sources->push_back(replica_of(order.target()));
   const auto deliver = [&copying](Fetch::Item item, std::function<void()> freed) {
     copying.early[item.number] = {StoredEntry{item.entry, std::move(item.bytes)}, std::move(freed)};
     while (auto next = copying.early.extract(copying.next_entry)) {
@@ -53,12 +53,12 @@ void Copier::start(Copying& copying, const std::string& name, const vault_wire::
   };
   copying.fetch = std::make_unique<Fetch>(
       calls_,
-      Fetch::Order{.pieces = {piece}, .holders = sources, .want = Fetch::Want::stored, .deliver = deliver},
-      [this, piece, &copying](const Fetch::Result& result) {
+      Fetch::Order{.shards = {shard}, .replicas = sources, .want = Fetch::Want::stored, .deliver = deliver},
+      [this, shard, &copying](const Fetch::Result& result) {
         if (result.failure.empty()) return copying.upload->finish();
-        if (!result.lost) return end(piece.name, reply_of(Reply::REFUSED, result.failure));
-        shelf_.copy_from_neighbour(piece, copying.lifetime.guard([this, piece, result](bool is_held) {
-          end(piece.name, is_held ? reply_of(Reply::DONE) : reply_of(Reply::MISSING, result.failure));
+        if (!result.lost) return end(shard.name, reply_of(Reply::REFUSED, result.failure));
+        local_store_.copy_from_neighbour(shard, copying.lifetime.guard([this, shard, result](bool is_held) {
+          end(shard.name, is_held ? reply_of(Reply::DONE) : reply_of(Reply::MISSING, result.failure));
         }));
       });
 }

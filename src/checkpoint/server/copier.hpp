@@ -1,20 +1,20 @@
-// The new holder's side of a repair: fetches a piece from other holders, and stores it here.
+// The new replica's side of a repair: fetches a shard from other replicas, and stores it here.
 #pragma once
 
 #include <map>
 
 #include "checkpoint/fetch.hpp"
-#include "checkpoint/server/shelf.hpp"
+#include "checkpoint/server/local_store.hpp"
 #include "checkpoint/upload.hpp"
 
 namespace halo {
 
 class Copier {
  public:
-  Copier(Calls& calls, Shelf& shelf) : calls_(calls), shelf_(shelf) {}
+  Copier(Calls& calls, LocalStore& local_store) : calls_(calls), local_store_(local_store) {}
 
   /// Starts the copy unless it is under way, and answers when it ends or, before the asker tires, BUSY.
-  void copy(const std::string& name, const vault_wire::Copy& order, Calls::Answer answer);
+  void copy(const std::string& name, const checkpoint_wire::Copy& order, Calls::Answer answer);
 
  private:
   struct Copying {
@@ -23,15 +23,15 @@ class Copier {
     std::map<size_t, std::pair<StoredEntry, std::function<void()>>> early;  ///< by their number
     size_t next_entry = 0;
     std::map<uint64_t, Calls::Answer> askers;
-    std::optional<vault_wire::Reply> outcome;  ///< kept a while, for an asker who is between two calls
+    std::optional<checkpoint_wire::Reply> outcome;  ///< kept a while, for an asker who is between two calls
     Lifetime lifetime;
   };
 
-  void start(Copying& copying, const std::string& name, const vault_wire::Copy& order);
-  void end(const std::string& name, const vault_wire::Reply& outcome);
+  void start(Copying& copying, const std::string& name, const checkpoint_wire::Copy& order);
+  void end(const std::string& name, const checkpoint_wire::Reply& outcome);
 
   Calls& calls_;
-  Shelf& shelf_;
+  LocalStore& local_store_;
   std::map<std::string, Copying> copyings_;
   uint64_t asks_ = 0;
 };

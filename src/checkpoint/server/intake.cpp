@@ -5,14 +5,14 @@
 #include <cerrno>
 #include <charconv>
 
-#include "checkpoint/server/shelf.hpp"
+#include "checkpoint/server/local_store.hpp"
 
 namespace halo {
 namespace {
 
-using vault_wire::Reply;
+using checkpoint_wire::Reply;
 
-/// Far longer than a sender waits for the slowest of its holders.
+/// Far longer than a sender waits for the slowest of its replicas.
 constexpr Duration longest_silence = std::chrono::minutes(5);
 constexpr Duration pause_after_failed_sweep = std::chrono::seconds(5);
 constexpr Duration first_refusal_term = std::chrono::minutes(1);
@@ -33,7 +33,7 @@ bool is_temporary(const std::string& path) {
 
 Reply refusal(const std::string& reason) { return reply_of(Reply::REFUSED, reason); }
 
-constexpr const char* name_in_use = "has another piece of that name";
+constexpr const char* name_in_use = "has another shard of that name";
 
 }  // namespace
 
@@ -45,7 +45,8 @@ std::string final_path(std::string_view path) {
   return name;
 }
 
-Intake::Intake(Calls& calls, Disk& disk, Shelf& shelf) : calls_(calls), disk_(disk), shelf_(shelf) {
+Intake::Intake(Calls& calls, Disk& disk, LocalStore& local_store)
+    : calls_(calls), disk_(disk), local_store_(local_store) {
   remove_leftovers();
 }
 
@@ -57,7 +58,7 @@ void Intake::remove_leftovers() {
       if (is_temporary(file.path) && !in_use_.contains(file.path)) remove(file.path);
     }
   };
-  disk_.list(std::string(incoming_folder), shelf_.from_disk(listed));
+  disk_.list(std::string(incoming_folder), local_store_.from_disk(listed));
 }
 
 void Intake::sweep_later() {
@@ -74,12 +75,12 @@ void Intake::remove(const std::string& temporary) {
   }));
 }
 
-void Intake::write(const Address& from, const std::string& name, const vault_wire::Write& write,
+void Intake::write(const Address& from, const std::string& name, const checkpoint_wire::Write& write,
                    Bytes payload, Calls::Answer answer) {
   const Key key{name, from};
   if (write.offset() == 0) {
     if (const auto earlier = arrivals_.find(key); earlier != arrivals_.end()) cancel(earlier);
-    const bool is_repeat = shelf_.holds(name);
+    const bool is_repeat = local_store_.holds(name);
     if (!is_repeat && room() < write.expected_bytes()) return answer(refuse(), {});
     ++serials_;
     arrivals_[key] = {serials_, is_repeat ? "" : temporary_path(name, serials_),
@@ -92,7 +93,7 @@ void Intake::write(const Address& from, const std::string& name, const vault_wir
   }
   const auto found = arrivals_.find(key);
   if (found == arrivals_.end() || found->second.next_offset != write.offset()) {
-    return answer(refusal("has missed a part of the piece"), {});
+    return answer(refusal("has missed a part of the shard"), {});
   }
   Arrival& arrival = found->second;
   if (!arrival.temporary.empty() && write.offset() > arrival.expected_bytes && room() < payload.size()) {
@@ -139,10 +140,10 @@ DiskRefusal Intake::disk_refusal() const {
 
 void Intake::complete(const Key& key, uint64_t offset, Bytes tail, const Calls::Answer& answer) {
   const auto arrival = arrivals_.find(key);
-  Piece piece;
+  Shard shard;
   try {
-    piece = shelf_.describe(key.first, PieceIndex::parse(tail));
-    if (piece.bytes != offset + tail.size()) throw Corrupt("the index is another piece's");
+    shard = local_store_.describe(key.first, ShardIndex::parse(tail));
+    if (shard.bytes != offset + tail.size()) throw Corrupt("the index is another shard's");
   } catch (const Corrupt& error) {
     cancel(arrival);
     return answer(refusal(error.what()), {});
@@ -150,51 +151,51 @@ void Intake::complete(const Key& key, uint64_t offset, Bytes tail, const Calls::
   const std::string temporary = arrival->second.temporary;
   if (temporary.empty()) {
     arrivals_.erase(arrival);
-    return shelf_.examine(piece.name, [piece, answer](Reply::Status status, const Piece& held) {
+    return local_store_.examine(shard.name, [shard, answer](Reply::Status status, const Shard& held) {
       if (status != Reply::DONE) return answer(refusal("has just lost its copy"), {});
-      answer(held == piece ? reply_of(Reply::DONE) : refusal(name_in_use), {});
+      answer(held == shard ? reply_of(Reply::DONE) : refusal(name_in_use), {});
     });
   }
   disk_.write(temporary, offset, std::make_shared<const Bytes>(std::move(tail)),
               unless_failed(key, answer, [=, this] {
                 disk_.sync(temporary, unless_failed(key, answer, [=, this] {
                              arrivals_.erase(key);
-                             publish(temporary, piece, answer);
+                             publish(temporary, shard, answer);
                            }));
               }));
 }
 
 /// A file that has the name already is replaced only if it is damaged, or was never counted as a copy.
-void Intake::publish(const std::string& temporary, const Piece& piece, const Calls::Answer& answer) {
+void Intake::publish(const std::string& temporary, const Shard& shard, const Calls::Answer& answer) {
   const auto discard = [=, this](Reply reply) {
     remove(temporary);
     answer(std::move(reply), {});
   };
-  if (!publishing_.insert(piece.name).second)
-    return discard(refusal("is taking the piece from another node"));
-  const auto renamed = shelf_.from_disk([=, this](std::error_code error) {
-    publishing_.erase(piece.name);
+  if (!publishing_.insert(shard.name).second)
+    return discard(refusal("is taking the shard from another node"));
+  const auto renamed = local_store_.from_disk([=, this](std::error_code error) {
+    publishing_.erase(shard.name);
     if (error) return discard(refuse(error));
     in_use_.erase(temporary);
-    shelf_.add(piece);
+    local_store_.add(shard);
     answer(reply_of(Reply::DONE), {});
   });
-  shelf_.examine(piece.name, [=, this](Reply::Status status, const Piece& held) {
-    const bool is_other = status == Reply::DONE && held != piece;
-    if (status != Reply::REFUSED && !is_other && !shelf_.holds(piece.name))
-      return disk_.rename(temporary, piece.name, renamed);
-    publishing_.erase(piece.name);
+  local_store_.examine(shard.name, [=, this](Reply::Status status, const Shard& held) {
+    const bool is_other = status == Reply::DONE && held != shard;
+    if (status != Reply::REFUSED && !is_other && !local_store_.holds(shard.name))
+      return disk_.rename(temporary, shard.name, renamed);
+    publishing_.erase(shard.name);
     if (status != Reply::DONE) return discard(refusal("cannot read its disk"));
     discard(is_other ? refusal(name_in_use) : reply_of(Reply::DONE));
   });
 }
 
 Disk::Done Intake::unless_failed(const Key& key, Calls::Answer answer, std::function<void()> next) {
-  return shelf_.from_disk([this, key, serial = arrivals_.at(key).serial, answer = std::move(answer),
-                           next = std::move(next)](std::error_code error) {
+  return local_store_.from_disk([this, key, serial = arrivals_.at(key).serial, answer = std::move(answer),
+                                 next = std::move(next)](std::error_code error) {
     const auto arrival = arrivals_.find(key);
     if (arrival == arrivals_.end() || arrival->second.serial != serial) {
-      return answer(refusal("has given the piece up"), {});
+      return answer(refusal("has given the shard up"), {});
     }
     if (!error) return next();
     cancel(arrival);

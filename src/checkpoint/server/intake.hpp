@@ -1,8 +1,9 @@
-// Takes pieces in from the network, and puts them on one node's disk.
+// Takes shards in from the network, and puts them on one node's disk.
 //
 // Each upload is written to a temporary file of its own. Only when that is whole and synced is it renamed
-// into the vault. So a file in the vault is never written to, whatever other senders do, and a failed upload
-// costs nothing that was there before. An upload that brings other bytes for a name in use is refused.
+// into the checkpoint store. So a file in the checkpoint store is never written to, whatever other senders
+// do, and a failed upload costs nothing that was there before. An upload that brings other bytes for a name
+// in use is refused.
 #pragma once
 
 #include <map>
@@ -12,7 +13,7 @@
 
 namespace halo {
 
-class Shelf;
+class LocalStore;
 
 /// The folder of the temporary files, inside a node's data folder.
 inline constexpr std::string_view incoming_folder = "incoming";
@@ -23,12 +24,12 @@ std::string final_path(std::string_view path);
 class Intake {
  public:
   /// Deletes the temporary files of an earlier process, and nothing else in their folder.
-  Intake(Calls& calls, Disk& disk, Shelf& shelf);
+  Intake(Calls& calls, Disk& disk, LocalStore& local_store);
 
-  void write(const Address& from, const std::string& name, const vault_wire::Write& write, Bytes payload,
+  void write(const Address& from, const std::string& name, const checkpoint_wire::Write& write, Bytes payload,
              Calls::Answer answer);
 
-  /// Ends the uploads of the pieces whose names are `unwanted`, and deletes what has come of them.
+  /// Ends the uploads of the shards whose names are `unwanted`, and deletes what has come of them.
   void cancel_if(const std::function<bool(const std::string& name)>& unwanted);
   /// The same for uploads whose senders have long been silent.
   void cancel_stale();
@@ -36,10 +37,10 @@ class Intake {
   DiskRefusal disk_refusal() const;
 
  private:
-  /// A piece that one sender is writing. It is forgotten at any failure, which fails the rest.
+  /// A shard that one sender is writing. It is forgotten at any failure, which fails the rest.
   struct Arrival {
     uint64_t serial = 0;
-    std::string temporary;  ///< empty if the piece is here already, and is only to be compared
+    std::string temporary;  ///< empty if the shard is here already, and is only to be compared
     uint64_t expected_bytes = 0;
     uint64_t next_offset = 0;
     Duration heard{};
@@ -52,16 +53,16 @@ class Intake {
   void sweep_later();
   void remove(const std::string& temporary);
   uint64_t room() const;
-  /// Remembers that the disk has refused a piece: with `error`, or else for lack of room.
-  vault_wire::Reply refuse(std::error_code error = {});
+  /// Remembers that the disk has refused a shard: with `error`, or else for lack of room.
+  checkpoint_wire::Reply refuse(std::error_code error = {});
   void complete(const Key& key, uint64_t offset, Bytes tail, const Calls::Answer& answer);
-  void publish(const std::string& temporary, const Piece& piece, const Calls::Answer& answer);
+  void publish(const std::string& temporary, const Shard& shard, const Calls::Answer& answer);
   Disk::Done unless_failed(const Key& key, Calls::Answer answer, std::function<void()> next);
   Arrivals::iterator cancel(Arrivals::iterator arrival);
 
   Calls& calls_;
   Disk& disk_;
-  Shelf& shelf_;
+  LocalStore& local_store_;
   Arrivals arrivals_;
   uint64_t serials_ = 0;
   std::set<std::string> in_use_;  ///< temporary files

@@ -4,20 +4,20 @@
 // copy that was taken for damaged and now reads well, as after a passing error of the disk, is counted again.
 #pragma once
 
-#include "checkpoint/server/shelf.hpp"
+#include "checkpoint/server/local_store.hpp"
 
 namespace halo {
 
 class Scrubber {
  public:
-  Scrubber(Calls& calls, Shelf& shelf);
+  Scrubber(Calls& calls, LocalStore& local_store);
 
  private:
   void begin_pass();
-  void next_piece();
+  void next_shard();
 
   Calls& calls_;
-  Shelf& shelf_;
+  LocalStore& local_store_;
   std::optional<std::set<std::string>> seen_;  ///< at the beginning of the last pass
   std::vector<std::string> to_read_;           ///< the last is next
   Lifetime lifetime_;

@@ -67,15 +67,16 @@ struct Result {
 };
 
 /// The result of each step, from the first state on. Also gives the warnings that a run would.
-std::vector<Result> expected_results(const Submission& submission, uint64_t most_agents, Reporter& reporter) {
+std::vector<Result> expected_results(const Submission& submission, uint64_t most_agents,
+                                     EventPrinter& printer) {
   const RunDefinition& definition = submission.definition;
-  Reference reference(load_for_reference(submission.plugin, settings_of(definition), reporter),
+  Reference reference(load_for_reference(submission.plugin, settings_of(definition), printer),
                       definition.seed());
   reference.generate(true, most_agents);
   std::vector<Result> results;
   SavedStep first;
   first.set_agents(reference.ledger().agents);
-  reporter.warn_of_result(first);
+  printer.warn_of_result(first);
   for (;; reference.step()) {
     if (reference.ledger().agents > most_agents) {
       throw BadInput(fmt::format(
@@ -93,10 +94,10 @@ std::string run_trial(const Trial& trial, Submission submission, const std::vect
   trial.engine.write_to(submission.definition);
   submission.definition.set_share_machines(true);
   const ScratchFolder scratch;
-  Reporter reporter(false);
+  EventPrinter printer(false);
   const FolderLock lock(scratch.path());
-  LocalCluster cluster(RunFolder::unused(scratch.path()), lock, trial.resources, reporter);
-  Connection connection(cluster.file(), {}, reporter);
+  LocalCluster cluster(RunFolder::unused(scratch.path()), lock, trial.resources, printer);
+  Connection connection(cluster.file(), {}, printer);
   cluster.supervise(connection.loop());
   for (const int signal : {SIGINT, SIGTERM}) {
     connection.loop().on_signal(signal, [] { throw std::runtime_error("interrupted"); });
@@ -137,7 +138,7 @@ void print_row(const std::string& name, const std::string& verdict) {
 
 /// Runs the reference on another compiler's build of the model. Returns false if the results differ.
 bool compilers_agree(const CheckOptions& options, Submission submission, const std::vector<Result>& expected,
-                     Reporter& reporter) {
+                     EventPrinter& printer) {
   const ModelOptions& model = options.scenario.model;
   const auto skip = [](const std::string& why) {
     print_row("another compiler", "not compared: " + why);
@@ -148,10 +149,10 @@ bool compilers_agree(const CheckOptions& options, Submission submission, const s
   const std::optional<std::string> compiler = named ? options.other_compiler : other_compiler();
   if (!compiler) return skip("install both g++ and clang++, or give --other-compiler");
   try {
-    submission.model = load_model(model.build(reporter, *compiler).plugin, model.settings());
+    submission.model = load_model(model.build(printer, *compiler).plugin, model.settings());
   } catch (const BadInput& error) {
     if (named) throw;
-    reporter.warning(fmt::format("with {}, {}", *compiler, error.what()));
+    printer.warning(fmt::format("with {}, {}", *compiler, error.what()));
     return skip(*compiler + " cannot build the model");
   }
 
@@ -170,16 +171,16 @@ bool compilers_agree(const CheckOptions& options, Submission submission, const s
 }
 
 void check(const CheckOptions& options) {
-  Reporter reporter(false);
-  const Submission submission = options.scenario.prepare(reporter);
-  const std::vector<Result> expected = expected_results(submission, options.most_agents, reporter);
+  EventPrinter printer(false);
+  const Submission submission = options.scenario.prepare(printer);
+  const std::vector<Result> expected = expected_results(submission, options.most_agents, printer);
   bool all_agree = true;
   for (const Trial& trial : trials()) {
     const std::string problem = run_trial(trial, submission, expected);
     print_row(trial.name, problem.empty() ? agreement : problem);
     all_agree = all_agree && problem.empty();
   }
-  const bool portable = compilers_agree(options, submission, expected, reporter);
+  const bool portable = compilers_agree(options, submission, expected, printer);
   if (!all_agree) {
     throw std::runtime_error(
         "the model's results depend on how it is run. Look for a global, static or mutable variable that a "

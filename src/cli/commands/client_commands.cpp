@@ -64,11 +64,11 @@ void require_same_end(const RunStatus& run, uint64_t steps) {
 }
 
 /// The commands that follow a submission, such as `halo export`, mean the latest run.
-void make_latest(Connection& connection, uint64_t id, Reporter& reporter) {
+void make_latest(Connection& connection, uint64_t id, EventPrinter& printer) {
   const auto run =
       connection.ask<RunStatus>([&](Client& client, auto done) { client.make_latest(id, done); });
   if (!run.has_latest_run()) return;
-  reporter.warning(
+  printer.warning(
       fmt::format("run {} is active, so other commands must now name their run. For this one, give --run {}.",
                   run.latest_run(), id));
 }
@@ -79,21 +79,21 @@ void submit(const SubmitOptions& given) {
       are_files_of_one_cluster(options.scenario.from, options.cluster.cluster);
   options.scenario.from_timeout_s = options.cluster.timeout_s;
   if (options.scenario.from_own_cluster) options.scenario.from_via = options.cluster.via;
-  Reporter reporter(options.json);
-  Submission submission = options.scenario.prepare(reporter);
+  EventPrinter printer(options.json);
+  Submission submission = options.scenario.prepare(printer);
   options.engine.write_to(submission.definition);
   submission.definition.set_name(options.name);
   submission.definition.set_wait_for_nodes(options.wait_for_nodes);
   submission.forget_earlier_runs = options.forget_earlier;
   if (!options.scenario.from.empty()) submission.command = fingerprint_of(options, submission);
 
-  Connection connection(options.cluster, reporter);
+  Connection connection(options.cluster, printer);
   const auto run = connection.ask<RunStatus>(
       [&](Client& client, auto done) { client.submit(std::move(submission), done); });
   require_same_end(run, options.scenario.steps);
-  if (run.is_repeat() || run.has_latest_run()) make_latest(connection, run.run(), reporter);
-  reporter.submitted(run);
-  reporter.expect(run.definition());
+  if (run.is_repeat() || run.has_latest_run()) make_latest(connection, run.run(), printer);
+  printer.submitted(run);
+  printer.expect(run.definition());
   if (options.watch) connection.follow({.run = run.run()}, &run.definition());
 }
 
@@ -110,7 +110,7 @@ struct Told {
   std::optional<uint64_t> step;  ///< the last that was saved
   size_t recoveries = 0;         ///< since then
 
-  /// Is given the other source's announcements in order, and is used up by those that were told.
+  /// Is given the other source's events in order, and is used up by those that were told.
   bool is_news(bool is_saved, uint64_t its_step) {
     if (step && (!is_saved || its_step < *step)) return false;
     if (std::exchange(step, std::nullopt) == its_step) return false;
@@ -122,27 +122,27 @@ struct Told {
 };
 
 void watch_at_rest(const ChosenRunOptions& options, Told told, const RunDefinition* asked,
-                   Reporter& reporter) {
+                   EventPrinter& printer) {
   const std::shared_ptr<SavedRun> run = OpenedRun({.place = options.cluster, .run = options.run}).saved();
-  reporter.expect(run->definition());
-  run->for_each_announcement([&](const Announcement& news) {
+  printer.expect(run->definition());
+  run->for_each_event([&](const RunEvent& news) {
     const uint64_t step = news.has_saved() ? news.saved().step() : news.recovery().from_step();
     if (step < options.from_step || !told.is_news(news.has_saved(), step)) return;
-    news.has_saved() ? reporter.saved(news.saved()) : reporter.recovery(news.recovery());
+    news.has_saved() ? printer.saved(news.saved()) : printer.recovery(news.recovery());
   });
-  const RunStatus status = status_of(run->record());
+  const RunStatus status = status_of(run->metadata());
   if (asked != nullptr) require_asked_end(status, *asked);
-  reporter.ended(status);
+  printer.ended(status);
 }
 
 void watch_until(ChosenRunOptions options, const RunDefinition* asked) {
-  Reporter reporter(options.json, /*timed=*/false);
+  EventPrinter printer(options.json, /*timed=*/false);
   Told told;
   try {
-    ask_whichever_cluster(options.cluster, reporter, [&](Connection& connection) {
+    ask_whichever_cluster(options.cluster, printer, [&](Connection& connection) {
       const RunStatus run = connection.status_of_run(options.run);
       options.run = run.run();
-      reporter.expect(run.definition());
+      printer.expect(run.definition());
       connection.follow({.run = run.run(),
                          .from_step = told.step.value_or(options.from_step),
                          .saved = [&](const SavedStep& saved) { told = {saved.step()}; },
@@ -150,29 +150,29 @@ void watch_until(ChosenRunOptions options, const RunDefinition* asked) {
                         asked, std::bind_front(&Told::is_news, told));
     });
   } catch (const RunAtRest&) {
-    watch_at_rest(options, told, asked, reporter);
+    watch_at_rest(options, told, asked, printer);
   }
 }
 
 void watch(const ChosenRunOptions& options) { watch_until(options, nullptr); }
 
 void stop(const ChosenRunOptions& options) {
-  Reporter reporter(options.json);
+  EventPrinter printer(options.json);
   try {
-    Connection connection(options.cluster, reporter);
+    Connection connection(options.cluster, printer);
     const auto run = connection.ask<RunStatus>(
         [&](Client& client, auto done) { client.stop(options.run, done, options.at_once); });
     if (run.phase() == RUN_ACTIVE)
       throw std::runtime_error(fmt::format("run {} did stop, but has been resumed since", run.run()));
-    reporter.stopped(run);
+    printer.stopped(run);
   } catch (const RunAtRest&) {
-    reporter.stopped(RunFolder::existing(options.cluster.cluster).status_at_rest());
+    printer.stopped(RunFolder::existing(options.cluster.cluster).status_at_rest());
   }
 }
 
 void forget(const ChosenRunOptions& options) {
-  Reporter reporter(false);
-  Connection(options.cluster, reporter).ask<ClusterStatus>([&](Client& client, auto done) {
+  EventPrinter printer(false);
+  Connection(options.cluster, printer).ask<ClusterStatus>([&](Client& client, auto done) {
     client.forget(options.run, done);
   });
   fmt::print("Run {} and its saved steps are deleted.\n", options.run);
@@ -184,8 +184,8 @@ struct DrainOptions {
 };
 
 void drain(const DrainOptions& options) {
-  Reporter reporter(false);
-  Connection(options.cluster, reporter).ask<ClusterStatus>([&](Client& client, auto done) {
+  EventPrinter printer(false);
+  Connection(options.cluster, printer).ask<ClusterStatus>([&](Client& client, auto done) {
     client.drain(options.node, done);
   });
   fmt::print("{} holds nothing that the cluster needs. It may be shut down, and its disk wiped.\n",
@@ -201,7 +201,7 @@ void add_submit(CLI::App& app) {
   command.add_option("--name", options.name, "Tells apart runs that are otherwise the same");
   add_number(command, "--nodes", options.wait_for_nodes, "Wait for this many nodes before the first step", 1,
              1000000);
-  // Off, since it deletes results. It frees their room on the disks and in the record; how much was not
+  // Off, since it deletes results. It frees their room on the disks and in the metadata; how much was not
   // measured. Turn it on once the earlier runs are archived, or not wanted. See
   // journal/l6-repeated-submit.md.
   command.add_flag("--forget-earlier", options.forget_earlier, "Delete earlier runs and their saved steps");

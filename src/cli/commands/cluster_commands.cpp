@@ -80,7 +80,8 @@ void recover(const RecoverOptions& options) {
   loop.run();
   if (!failure.empty()) throw std::runtime_error(failure);
   const KnownCluster& known = recovery.known();
-  update_known_cluster(file.keys, file.identity, {.founded = known.founded, .generation = known.generation});
+  update_known_cluster(file.keys, file.identity,
+                       {.bootstrapped = known.bootstrapped, .generation = known.generation});
   fmt::print("The cluster is working. A machine that was named may return as it is, and will catch up.\n");
 }
 
@@ -108,9 +109,9 @@ void add_init_command(CLI::App& cluster) {
 }
 
 void add_recover_command(CLI::App& cluster) {
-  auto [command, options] =
-      add_command(cluster, "recover", "Go on without machines that are gone for good, or without the record",
-                  "halo cluster recover --cluster cluster.toml --gone host1 host2", recover);
+  auto [command, options] = add_command(
+      cluster, "recover", "Go on without machines that are gone for good, or without the metadata",
+      "halo cluster recover --cluster cluster.toml --gone host1 host2", recover);
   options.cluster.add_to(command);
   command.add_option("--gone", options.gone, "What only they hold is missing until they return")
       ->type_name("HOST[:PORT]");

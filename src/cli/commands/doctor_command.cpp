@@ -190,8 +190,8 @@ Finding check_keeper(const Address& address) {
 
 /// A node that has other keys, or speaks another version of the protocol, refuses this, and logs why.
 Finding check_cluster(const ClusterFile& file) {
-  Reporter reporter(/*json=*/false);
-  const auto cluster = Connection(file, {.patience = cluster_patience, .watches_give_up = true}, reporter)
+  EventPrinter printer(/*json=*/false);
+  const auto cluster = Connection(file, {.patience = cluster_patience, .watches_give_up = true}, printer)
                            .ask<ClusterStatus>(&Client::status);
   const std::string facts =
       fmt::format("takes these keys and this version, and has {} nodes", cluster.nodes_size());
@@ -216,9 +216,8 @@ void examine_cluster(const DoctorOptions& options, Examination& examination) {
   if (!options.data_folder.empty())
     examination.check("ports", [&] { return check_own_ports(cluster, options); });
   bool is_up = false;
-  // Once the witnesses are known, a keeper that is none of them may have been replaced.
-  for (const Address& contact :
-       cluster.known.witnesses.empty() ? cluster.contacts() : cluster.known.witnesses) {
+  // Once the voters are known, a keeper that is none of them may have been replaced.
+  for (const Address& contact : cluster.known.voters.empty() ? cluster.contacts() : cluster.known.voters) {
     examination.check("keeper", [&] {
       Finding finding = check_keeper(contact);
       is_up |= !finding.warning;

@@ -29,7 +29,8 @@ Holding holding_of(const fs::path& folder) {
   return migrate::is_data_folder(folder) ? Holding::node : Holding::nothing;
 }
 
-void migrate_folder(const fs::path& folder, Holding holding, const std::string& model, Reporter& reporter) {
+void migrate_folder(const fs::path& folder, Holding holding, const std::string& model,
+                    EventPrinter& printer) {
   bool was_stamped = has_present_stamp(folder);
   if (holding == Holding::node && !model.empty()) {
     throw BadInput(
@@ -37,7 +38,7 @@ void migrate_folder(const fs::path& folder, Holding holding, const std::string& 
         "N`");
   }
   const FolderLock lock(folder);
-  if (holding == Holding::archive) migrate_archive(lock, folder, model, reporter);
+  if (holding == Holding::archive) migrate_archive(lock, folder, model, printer);
   if (holding == Holding::node) migrate::migrate_data_folder(lock.pinned());
   if (holding == Holding::run) {
     const RunFolder run = RunFolder::existing(folder);
@@ -46,7 +47,7 @@ void migrate_folder(const fs::path& folder, Holding holding, const std::string& 
         throw BadInput(fmt::format("{} is in use; stop its node", node.string()));
     }
     was_stamped = !run.needs_migration();
-    migrate_run_folder(lock, run, model, reporter);
+    migrate_run_folder(lock, run, model, printer);
   }
   fmt::print("{} {}\n", folder.string(),
              was_stamped && model.empty() ? "is up to date." : "has been migrated.");
@@ -71,15 +72,15 @@ void do_each(const std::vector<std::pair<std::string, std::function<void()>>>& t
   throw std::runtime_error(text);
 }
 
-void migrate_cluster(const MigrateOptions& options, Reporter& reporter) {
+void migrate_cluster(const MigrateOptions& options, EventPrinter& printer) {
   const auto migrate_run = [&](uint64_t run) {
-    const bool changed = migrate_run_on_cluster({options.source.place, run}, options.model, reporter);
+    const bool changed = migrate_run_on_cluster({options.source.place, run}, options.model, printer);
     fmt::print("Run {} {}\n", run, changed ? "has been migrated." : "is up to date.");
   };
   if (options.source.run != 0) return migrate_run(options.source.run);
   if (!options.model.empty())
     throw BadInput("say with --run whose model that is; `halo status` lists the runs");
-  const auto cluster = Connection(options.source.place, reporter).ask<ClusterStatus>(&Client::status);
+  const auto cluster = Connection(options.source.place, printer).ask<ClusterStatus>(&Client::status);
   std::vector<std::pair<std::string, std::function<void()>>> tasks;
   for (const RunStatus& run : cluster.runs())
     tasks.emplace_back(fmt::format("run {}", run.run()), [&] { migrate_run(run.run()); });
@@ -87,13 +88,13 @@ void migrate_cluster(const MigrateOptions& options, Reporter& reporter) {
 }
 
 void migrate_path(const MigrateOptions& options) {
-  Reporter reporter(/*json=*/false);
+  EventPrinter printer(/*json=*/false);
   const fs::path path = options.source.place.cluster;
   std::error_code not_there;
-  if (fs::is_regular_file(path, not_there)) return migrate_cluster(options, reporter);
+  if (fs::is_regular_file(path, not_there)) return migrate_cluster(options, printer);
   if (options.source.run != 0) throw BadInput("--run is only for a cluster's file");
   if (const Holding holding = holding_of(path); holding != Holding::nothing)
-    return migrate_folder(path, holding, options.model, reporter);
+    return migrate_folder(path, holding, options.model, printer);
 
   std::vector<std::pair<std::string, std::function<void()>>> tasks;
   for (const fs::path& inner : paths_in(path)) {
@@ -106,7 +107,7 @@ void migrate_path(const MigrateOptions& options) {
     };
     if (fs::is_symlink(inner) || !is_of_halo()) continue;
     tasks.emplace_back(inner,
-                       [&, inner] { migrate_folder(inner, holding_of(inner), options.model, reporter); });
+                       [&, inner] { migrate_folder(inner, holding_of(inner), options.model, printer); });
   }
   if (tasks.empty()) {
     throw BadInput(fmt::format(

@@ -93,8 +93,8 @@ void describe(const DescribeOptions& options) {
   std::error_code unreadable;
   const bool is_run = fs::is_directory(name, unreadable) && (is_archive(name) || RunFolder::holds_run(name));
   if (is_run && std::ranges::count(shipped_models(), name) == 0) return describe_run(options);
-  Reporter reporter(false);
-  const BuiltModel built = options.model.build(reporter);
+  EventPrinter printer(false);
+  const BuiltModel built = options.model.build(printer);
   if (options.sources) return print_sources(built.source);
   const ModelPtr model = load_model(built.plugin, options.model.settings());
   print_title(model->rules->name(), model->world);
@@ -119,8 +119,8 @@ struct CompileOptions {
 
 void compile(const CompileOptions& options) {
   if (fs::path(options.out).extension() != ".so") throw BadInput("--out must end in .so");
-  Reporter reporter(false);
-  write_whole(with_sources(ModelOptions{options.source}.build(reporter)), options.out);
+  EventPrinter printer(false);
+  write_whole(with_sources(ModelOptions{options.source}.build(printer)), options.out);
 }
 
 struct AttachOptions {

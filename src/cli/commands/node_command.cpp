@@ -17,7 +17,7 @@
 #include "cli/local/machine.hpp"
 #include "cli/local/private_files.hpp"
 #include "cli/local/rule_watchdog.hpp"
-#include "cluster/entry.hpp"
+#include "cluster/metadata_file.hpp"
 #include "cluster/node/node.hpp"
 #include "keeper/keepers.hpp"
 #include "migrate/folders.hpp"
@@ -104,11 +104,12 @@ FolderFiles open_folder_files(const std::filesystem::path& data_folder, uint64_t
     }
   };
   std::error_code error;
-  const bool has_entries = !std::filesystem::is_empty(data_folder / entries_folder, error) && !error;
-  return FolderFiles::open(read, write, has_entries, random_bits);
+  const bool has_metadata_files =
+      !std::filesystem::is_empty(data_folder / metadata_files_folder, error) && !error;
+  return FolderFiles::open(read, write, has_metadata_files, random_bits);
 }
 
-/// These go into the records on the disks, which could not be read back otherwise.
+/// These go into the metadata on the disks, which could not be read back otherwise.
 void require_utf8(const std::string& name, const char* option) {
   if (!is_utf8(name))
     throw BadInput(fmt::format("'{}' is not UTF-8: give another {}", to_utf8(name), option));

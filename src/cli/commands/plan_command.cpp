@@ -137,8 +137,8 @@ void print_sentences(const Plan& plan, const PlanOptions& options, uint64_t node
 }
 
 void plan(const PlanOptions& options) {
-  Reporter reporter(false);
-  const ModelPtr model = load_model(options.model.build(reporter).plugin, options.model.settings());
+  EventPrinter printer(false);
+  const ModelPtr model = load_model(options.model.build(printer).plugin, options.model.settings());
   const uint64_t node_memory_bytes =
       options.memory_limit_bytes != 0 ? options.memory_limit_bytes : usable_memory_bytes();
   const Plan plan = make_plan(*model, options, node_memory_bytes);

@@ -3,8 +3,8 @@
 #include <chrono>
 
 #include "cli/commands/commands.hpp"
+#include "cli/event_printer.hpp"
 #include "cli/options/run_options.hpp"
-#include "cli/reporter.hpp"
 #include "model/load.hpp"
 #include "reference/reference.hpp"
 
@@ -45,7 +45,7 @@ void set_step_times(std::vector<double> step_ms, Figures& figures) {
 
 class ReferenceRun {
  public:
-  ReferenceRun(Reference& reference, Reporter& reporter) : reference_(reference), reporter_(reporter) {}
+  ReferenceRun(Reference& reference, EventPrinter& printer) : reference_(reference), printer_(printer) {}
 
   void step() {
     const auto start = Clock::now();
@@ -55,7 +55,7 @@ class ReferenceRun {
     updates_ += reference_.ledger().agents;
     append_row(reference_, unreported_);
     if (end < next_progress_) return;
-    reporter_.progress(reference_.ledger().step);
+    printer_.progress(reference_.ledger().step);
     next_progress_ = end + progress_interval;
   }
 
@@ -66,7 +66,7 @@ class ReferenceRun {
     unreported_.set_step(status_.saved_step());
     unreported_.set_agents(status_.agents());
     unreported_.set_digest(status_.digest());
-    reporter_.state(unreported_);
+    printer_.state(unreported_);
     unreported_.Clear();
   }
 
@@ -77,12 +77,12 @@ class ReferenceRun {
     figures.set_imbalance_median(1);
     figures.set_imbalance_worst(1);
     set_step_times(step_ms_, figures);
-    reporter_.done(status_);
+    printer_.done(status_);
   }
 
  private:
   Reference& reference_;
-  Reporter& reporter_;
+  EventPrinter& printer_;
   SavedStep unreported_;
   RunStatus status_;
   std::vector<double> step_ms_;
@@ -91,20 +91,20 @@ class ReferenceRun {
 };
 
 void run_reference(const ReferenceOptions& options) {
-  Reporter reporter(options.json);
-  const ReportedPrinting printing(reporter);
-  const Submission scenario = options.scenario.prepare(reporter, ScenarioOptions::Purpose::reference);
+  EventPrinter printer(options.json);
+  const ReportedPrinting printing(printer);
+  const Submission scenario = options.scenario.prepare(printer, ScenarioOptions::Purpose::reference);
   const RunDefinition& definition = scenario.definition;
   Reference reference(scenario.model, seed_of(definition));
-  reference.generate(!scenario.next_parcel);
-  if (scenario.next_parcel) {
-    for (Bytes parcel; !(parcel = scenario.next_parcel()).empty();) {
-      reference.load(unpack(scenario.model->world, parcel), definition.first_step());
+  reference.generate(!scenario.next_chunk);
+  if (scenario.next_chunk) {
+    for (Bytes chunk; !(chunk = scenario.next_chunk()).empty();) {
+      reference.load(unpack(scenario.model->world, chunk), definition.first_step());
     }
   }
 
-  reporter.expect(definition);
-  ReferenceRun run(reference, reporter);
+  printer.expect(definition);
+  ReferenceRun run(reference, printer);
   for (uint64_t step = definition.first_step() + 1; step <= definition.steps(); ++step) {
     run.step();
     if (reference.ended()) break;

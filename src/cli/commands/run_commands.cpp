@@ -34,17 +34,17 @@ class LocalRun {
   LocalRun(const RunFolder& folder, const FolderLock& lock, LocalResources resources, bool json,
            bool with_earlier_lines = false)
       : lock_(lock),
-        reporter_(json),
+        printer_(json),
         printed_(folder, with_earlier_lines),
-        cluster_(folder, lock, resources, reporter_),
-        connection_(cluster_.file(), {.patience = local_patience}, reporter_) {
+        cluster_(folder, lock, resources, printer_),
+        connection_(cluster_.file(), {.patience = local_patience}, printer_) {
     if (const FileSystem system = file_system_of(folder.path()); system.medium == Medium::memory) {
-      reporter_.note(
+      printer_.note(
           fmt::format("{} is in memory ({}), so a power cut or a restart would lose this run, and its steps "
                       "use the nodes' memory. To keep it, give a --dir on a disk, or use `halo archive`.",
                       folder.path().string(), system.name));
     } else if (system.medium == Medium::disk) {
-      reporter_.note("All nodes share this machine, so a saved step would not outlive the loss of its disk.");
+      printer_.note("All nodes share this machine, so a saved step would not outlive the loss of its disk.");
     }
     cluster_.supervise(connection_.loop());
     for (const int signal : {SIGINT, SIGTERM}) connection_.loop().on_signal(signal, [this] { interrupt(); });
@@ -62,8 +62,8 @@ class LocalRun {
         [&](Client& client, auto done) { client.resume(0, steps, done, past_ending); });
   }
 
-  void follow(const RunStatus& run, uint64_t from_announcement) {
-    reporter_.expect(run.definition());
+  void follow(const RunStatus& run, uint64_t from_event) {
+    printer_.expect(run.definition());
     following_ = true;
     if (interrupted_at_) request_stop();
     keep_showing_printed();
@@ -73,7 +73,7 @@ class LocalRun {
     };
     try {
       connection_.follow({.run = run.run(),
-                          .from_announcement = from_announcement,
+                          .from_event = from_event,
                           .saved = saved,
                           .progress = [this](uint64_t step) { cluster_.note_progress(step); }},
                          &run.definition());
@@ -86,7 +86,7 @@ class LocalRun {
 
  private:
   void show_printed() {
-    printed_.collect([this](const PrintedLine& line) { reporter_.printed(line); });
+    printed_.collect([this](const PrintedLine& line) { printer_.printed(line); });
   }
 
   void keep_showing_printed() {
@@ -102,7 +102,7 @@ class LocalRun {
       throw std::runtime_error("interrupted twice; `halo resume` goes on from the last saved step");
     }
     interrupted_at_ = now;
-    reporter_.note("Saving, then stopping. Interrupt again to stop at once.");
+    printer_.note("Saving, then stopping. Interrupt again to stop at once.");
     if (following_) request_stop();
   }
 
@@ -113,7 +113,7 @@ class LocalRun {
   }
 
   const FolderLock& lock_;
-  Reporter reporter_;
+  EventPrinter printer_;
   PrintedLines printed_;
   LocalCluster cluster_;
   Connection connection_;
@@ -135,7 +135,7 @@ struct ResumeOptions {
 
 /// For a run that was killed before its nodes had accepted it, or whose nodes' folders are all gone.
 Submission from_the_start(const RunFolder& folder, uint64_t steps) {
-  folder.refuse_if_saved_without_record();
+  folder.refuse_if_saved_without_metadata();
   Submission submission = folder.read_definition();
   if (!submission.definition.import_hash().empty()) {
     throw BadInput(
@@ -149,7 +149,7 @@ Submission from_the_start(const RunFolder& folder, uint64_t steps) {
 /// A run keeps its model for life, so one whose source has been edited goes on only if the user says so.
 /// Returns the model built again, if `stored` is for another release.
 std::optional<Bytes> settle_model(ByteView stored, const RunStatus& run, const ResumeOptions& options,
-                                  Reporter& reporter) {
+                                  EventPrinter& printer) {
   const bool steps_on =
       !run.has_saved_step() || std::max(options.steps, run.definition().steps()) > run.saved_step();
   if (steps_on && options.model.empty() && !options.stored_model) {
@@ -158,12 +158,12 @@ std::optional<Bytes> settle_model(ByteView stored, const RunStatus& run, const R
         "Give --stored-model to go on with the run's own. For the new one, `halo run MODEL --from` "
         "this run starts another at its last saved step");
   }
-  return renewed_model(stored, run.definition(), options.model, reporter);
+  return renewed_model(stored, run.definition(), options.model, printer);
 }
 
 /// The same for a run that its nodes have accepted.
 std::optional<Bytes> settle_model(const SourceOptions& place, const RunStatus& run,
-                                  const ResumeOptions& options, Reporter& reporter) {
+                                  const ResumeOptions& options, EventPrinter& printer) {
   Bytes stored;
   try {
     stored = OpenedRun(place).saved()->stored_model();
@@ -176,22 +176,22 @@ std::optional<Bytes> settle_model(const SourceOptions& place, const RunStatus& r
                     "--stored-model the run waits for it",
                     error.what()));
   }
-  return settle_model(stored, run, options, reporter);
+  return settle_model(stored, run, options, printer);
 }
 
 /// A user who hopes for a cure must hear that the model is the same.
-void tell_what_resumes(const RunStatus& run, Reporter& reporter) {
-  reporter.note(fmt::format("Going on with the model '{}' as it was when the run began.",
-                            run.definition().model_name()));
+void tell_what_resumes(const RunStatus& run, EventPrinter& printer) {
+  printer.note(fmt::format("Going on with the model '{}' as it was when the run began.",
+                           run.definition().model_name()));
   if (run.phase() != RUN_FAILED) return;
-  reporter.warning(fmt::format(
+  printer.warning(fmt::format(
       "this run has failed before: {}.\nIf that was the model's mistake, it will fail again.", run.reason()));
 }
 
 /// If going on to `steps` passes the model's own ending, warns of that and returns its step. Otherwise 0.
-uint64_t warn_of_passed_ending(const RunDefinition& run, uint64_t steps, Reporter& reporter) {
+uint64_t warn_of_passed_ending(const RunDefinition& run, uint64_t steps, EventPrinter& printer) {
   if (!run.has_asked_steps() || steps <= run.steps()) return 0;
-  reporter.warning(
+  printer.warning(
       fmt::format("the model ended this run at step {}, and --steps goes on past that.", run.steps()));
   return run.steps();
 }
@@ -211,7 +211,7 @@ void resume_here(const ResumeOptions& options) {
   if (resources.nodes == 0) resources.nodes = folder.data_folders(1).size();
   if (resources.nodes > 1) keeping::find_etcd();
 
-  Reporter reporter(options.json);
+  EventPrinter printer(options.json);
   const RunStatus before = folder.status_at_rest();
   const auto write_model = [&](const Bytes& model) {
     const Submission renewed{.definition = before.definition(), .plugin = model};
@@ -219,30 +219,30 @@ void resume_here(const ResumeOptions& options) {
   };
   // Only once the model is settled: until then the run's own release can still go on with it.
   const auto migrate_if_needed = [&] {
-    if (folder.needs_migration()) migrate_run_folder(lock, folder, "", reporter);
+    if (folder.needs_migration()) migrate_run_folder(lock, folder, "", printer);
   };
-  if (const std::optional<RunRecord> record = folder.record()) {
+  if (const std::optional<RunMetadata> metadata = folder.metadata()) {
     const std::optional<Bytes> renewed =
-        settle_model({.place = {.cluster = options.folder}}, before, options, reporter);
+        settle_model({.place = {.cluster = options.folder}}, before, options, printer);
     migrate_if_needed();
-    tell_what_resumes(before, reporter);
-    const uint64_t ending = warn_of_passed_ending(record->definition(), options.steps, reporter);
+    tell_what_resumes(before, printer);
+    const uint64_t ending = warn_of_passed_ending(metadata->definition(), options.steps, printer);
     LocalRun local(folder, lock, resources, options.json);
     if (renewed) {
-      replace_model(local.connection(), record->id(), *renewed);
+      replace_model(local.connection(), metadata->id(), *renewed);
       write_model(*renewed);
     }
-    return local.follow(local.resume(options.steps, ending), status_of(*record).announcements());
+    return local.follow(local.resume(options.steps, ending), status_of(*metadata).announcements());
   }
   Submission submission = from_the_start(folder, options.steps);
   submission.plugin = migrate::described(submission.plugin, submission.definition, {.folder = folder.path()});
-  std::optional<Bytes> renewed = settle_model(submission.plugin, before, options, reporter);
+  std::optional<Bytes> renewed = settle_model(submission.plugin, before, options, printer);
   migrate_if_needed();
   if (renewed) {
     write_model(*renewed);
     submission.plugin = std::move(*renewed);
   }
-  tell_what_resumes(before, reporter);
+  tell_what_resumes(before, printer);
   LocalRun local(folder, lock, resources, options.json);
   local.follow(local.submit(std::move(submission)), 0);
 }
@@ -291,21 +291,21 @@ constexpr int most_pauses = 1200;
 bool is_halted(RunPhase phase) { return phase == RUN_STOPPED || phase == RUN_FAILED; }
 
 /// Whoever has the folder of a stopped or failed run is about to resume it, or to let go.
-void await_holders_choice(const RunFolder& folder) {
+void await_replicas_choice(const RunFolder& folder) {
   for (int pauses = 0; pauses < most_pauses && folder.in_use(); ++pauses) {
-    const std::optional<RunRecord> run = folder.record();  // `status_at_rest` calls an active one stopped
+    const std::optional<RunMetadata> run = folder.metadata();  // `status_at_rest` calls an active one stopped
     if (!run || !is_halted(run->phase())) return;
     std::this_thread::sleep_for(short_pause);
   }
 }
 
 /// The disks have a resume before the coordinator tells of it, and a watch in between would end at once.
-void await_word_of_resume(const RunFolder& folder, uint64_t run, Reporter& reporter) {
+void await_word_of_resume(const RunFolder& folder, uint64_t run, EventPrinter& printer) {
   try {
-    ask_whichever_cluster({.cluster = folder.path()}, reporter, [&](Connection& connection) {
+    ask_whichever_cluster({.cluster = folder.path()}, printer, [&](Connection& connection) {
       for (int pauses = 0; pauses < most_pauses; ++pauses) {
         if (!is_halted(connection.status_of_run(run).phase())) return;
-        if (const auto record = folder.record(); !record || record->phase() != RUN_ACTIVE) return;
+        if (const auto metadata = folder.metadata(); !metadata || metadata->phase() != RUN_ACTIVE) return;
         std::this_thread::sleep_for(short_pause);
       }
     });
@@ -315,10 +315,10 @@ void await_word_of_resume(const RunFolder& folder, uint64_t run, Reporter& repor
 }
 
 /// Tells one stop from another. It is empty unless the run has been stopped on purpose.
-std::string stop_of(const std::optional<RunRecord>& run) {
+std::string stop_of(const std::optional<RunMetadata>& run) {
   if (!run || run->phase() != RUN_STOPPED) return "";
   const uint64_t orders = run->unlisted_orders() + static_cast<uint64_t>(run->orders_size());
-  return fmt::format("{} {} {}", run->id(), announcements_in(run->history()), orders);
+  return fmt::format("{} {} {}", run->id(), events_in(run->history()), orders);
 }
 
 /// What a command keeps from one look at its folder to the next.
@@ -330,26 +330,26 @@ struct Looks {
 /// Does for `run` in `folder` whatever is left to do, and tells all of it again, as if it were new.
 /// Returns false if another command has taken the folder first.
 bool reuse(const RunFolder& folder, uint64_t run, const Submission& wanted, const RunOptions& options,
-           const Looks& looks, Reporter& reporter) {
+           const Looks& looks, EventPrinter& printer) {
   bool going = folder.in_use();
-  if (going && looks.may_wait) await_holders_choice(folder);
+  if (going && looks.may_wait) await_replicas_choice(folder);
   if (going && looks.may_wait && !folder.in_use()) return false;
   const bool finished = folder.status_at_rest().phase() == RUN_DONE;
   std::optional<FolderLock> lock;
   if (!finished && !going && !take(lock, folder.path(), looks.may_wait)) return false;
-  const std::optional<RunRecord> record = folder.record();
-  if (!record || record->id() != run) return false;
-  if (const std::string stop = stop_of(record); !stop.empty() && stop != looks.first_stop) {
+  const std::optional<RunMetadata> metadata = folder.metadata();
+  if (!metadata || metadata->id() != run) return false;
+  if (const std::string stop = stop_of(metadata); !stop.empty() && stop != looks.first_stop) {
     lock.reset();
     going = true;
   }
   if (!finished) refuse_other_options(folder, wanted.definition);
-  reporter.folder(folder.path(), finished ? "finished" : going ? "going" : "unfinished", run);
+  printer.folder(folder.path(), finished ? "finished" : going ? "going" : "unfinished", run);
   if (!lock) {
     PrintedLines(folder, /*from_start=*/true).collect([&](const PrintedLine& line) {
-      reporter.printed(line);
+      printer.printed(line);
     });
-    if (!finished) await_word_of_resume(folder, run, reporter);
+    if (!finished) await_word_of_resume(folder, run, printer);
     watch_folder(folder.path(), run, wanted.definition, options.json);
     return true;
   }
@@ -368,7 +368,7 @@ void refuse_to_overwrite_origin(const RunOptions& options, const std::filesystem
 }
 
 /// Returns false, having changed nothing, if another command has taken the folder first.
-bool run_in_folder(Submission& submission, const RunOptions& options, Looks& looks, Reporter& reporter) {
+bool run_in_folder(Submission& submission, const RunOptions& options, Looks& looks, EventPrinter& printer) {
   const bool is_named = options.parent.empty(), reuses = options.reuse || !is_named;
   const bool may_wait = looks.may_wait;
   const std::filesystem::path path =
@@ -380,22 +380,22 @@ bool run_in_folder(Submission& submission, const RunOptions& options, Looks& loo
   } else if (replaces) {
     const RunFolder held = RunFolder::existing(path);
     if (!reuses) held.refuse(submission);
-    const std::optional<RunRecord> record = held.record();  // first, so that a later run has another id
-    if (!looks.first_stop) looks.first_stop = stop_of(record);
+    const std::optional<RunMetadata> metadata = held.metadata();  // first, so that a later run has another id
+    if (!looks.first_stop) looks.first_stop = stop_of(metadata);
     if (!held.holds_same(submission)) held.refuse(submission);
-    if (record) return reuse(held, record->id(), submission, options, looks, reporter);
+    if (metadata) return reuse(held, metadata->id(), submission, options, looks, printer);
   }
   if (!looks.first_stop) looks.first_stop = "";
 
   std::optional<FolderLock> taken;
   if (!take(taken, path, may_wait)) return false;
   const FolderLock& lock = *taken;
-  if (may_wait && RunFolder::holds_run(path) && (!replaces || RunFolder::existing(path).record()))
+  if (may_wait && RunFolder::holds_run(path) && (!replaces || RunFolder::existing(path).metadata()))
     return false;
   const RunFolder folder = replaces ? RunFolder::existing(path) : RunFolder::unused(path);
   if (replaces && !overwrites) {
-    if (folder.record()) folder.refuse(submission);  // another command has got further meanwhile
-    folder.refuse_if_saved_without_record();
+    if (folder.metadata()) folder.refuse(submission);  // another command has got further meanwhile
+    folder.refuse_if_saved_without_metadata();
     folder.change(lock, &RunFolder::remove_files);
   }
   try {
@@ -403,18 +403,18 @@ bool run_in_folder(Submission& submission, const RunOptions& options, Looks& loo
       folder.settle(lock);  // another command may have been killed meanwhile
       folder.change(lock, &RunFolder::set_aside);
     }
-    if (reuses) reporter.folder(folder.path(), "nothing");
+    if (reuses) printer.folder(folder.path(), "nothing");
     folder.change(lock, [&](const RunFolder& locked) { locked.write_definition(submission); });
     LocalRun local(folder, lock, options.resources, options.json);
     const RunStatus accepted = local.submit(std::move(submission));
     folder.change(lock, &RunFolder::remove_what_is_aside);
-    if (reuses && options.json) reporter.submitted(accepted);  // `folder` could not tell its number yet
+    if (reuses && options.json) printer.submitted(accepted);  // `folder` could not tell its number yet
     local.follow(accepted, 0);
   } catch (const std::exception& error) {
     if (lock.is_displaced()) throw;
     if (overwrites) {
       folder.settle(lock);
-    } else if (dynamic_cast<const BadInput*>(&error) != nullptr && !folder.record()) {
+    } else if (dynamic_cast<const BadInput*>(&error) != nullptr && !folder.metadata()) {
       folder.clear(lock);  // so that the corrected command can use it
     }
     throw;
@@ -424,42 +424,42 @@ bool run_in_folder(Submission& submission, const RunOptions& options, Looks& loo
 
 void run(const RunOptions& options) {
   create_only_private_files();
-  Reporter reporter(options.json);
-  const ReportedPrinting printing(reporter);
+  EventPrinter printer(options.json);
+  const ReportedPrinting printing(printer);
   const bool is_named = options.parent.empty();
   if (is_named) RunFolder::settle(options.folder);
   if (is_named && !RunFolder::holds_run(options.folder))
     RunFolder::unused(options.folder);  // before the model is built, which takes seconds
   if (options.resources.nodes > 1) keeping::find_etcd();
-  Submission submission = options.scenario.prepare(reporter);
+  Submission submission = options.scenario.prepare(printer);
   options.engine.write_to(submission.definition);
   submission.definition.set_share_machines(true);
 
   // Of equal commands at once, one begins the run, and the others find it when they look again.
   const bool shares = (options.reuse || !is_named) && !options.overwrite;
   Looks looks{.may_wait = shares};
-  for (int count = 1; !run_in_folder(submission, options, looks, reporter);)
+  for (int count = 1; !run_in_folder(submission, options, looks, printer);)
     looks.may_wait = shares && ++count < most_looks;
 }
 
 void resume_on_cluster(const ResumeOptions& options) {
-  Reporter reporter(options.json);
-  Connection connection(options.cluster, reporter);
+  EventPrinter printer(options.json);
+  Connection connection(options.cluster, printer);
   const RunStatus before = connection.status_of_run(options.run);
   const SourceOptions place{.place = options.cluster, .run = before.run()};
-  if (std::optional<Bytes> renewed = settle_model(place, before, options, reporter)) {
-    migrate_run_on_cluster(place, "", reporter);
+  if (std::optional<Bytes> renewed = settle_model(place, before, options, printer)) {
+    migrate_run_on_cluster(place, "", printer);
     replace_model(connection, before.run(), std::move(*renewed));
   }
-  const uint64_t ending = warn_of_passed_ending(before.definition(), options.steps, reporter);
+  const uint64_t ending = warn_of_passed_ending(before.definition(), options.steps, printer);
   const auto run = connection.ask<RunStatus>(
       [&](Client& client, auto done) { client.resume(before.run(), options.steps, done, ending); });
-  tell_what_resumes(before, reporter);
-  reporter.submitted(run);
-  reporter.expect(run.definition());
+  tell_what_resumes(before, printer);
+  printer.submitted(run);
+  printer.expect(run.definition());
   if (!options.watch) return;
   connection.follow({.run = run.run(),
-                     .from_announcement = before.announcements(),
+                     .from_event = before.announcements(),
                      .cursor_progress = before.has_saved_step() ? before.saved_step() + 1 : 0},
                     &run.definition());
 }

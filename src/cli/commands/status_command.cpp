@@ -52,9 +52,9 @@ void print_nodes(const ClusterStatus& cluster) {
 ClusterStatus find_status(ClusterOptions options) {
   options.timeout_s = options.patience().count();  // Whoever asks this wants to know why it waits.
   try {
-    Reporter reporter(false);
+    EventPrinter printer(false);
     ClusterStatus status;
-    ask_whichever_cluster(options, reporter, [&](Connection& connection) {
+    ask_whichever_cluster(options, printer, [&](Connection& connection) {
       status = connection.ask<ClusterStatus>(&Client::status);
     });
     return status;

@@ -107,8 +107,8 @@ void Archiver::work(const std::stop_token& stop) {
 std::optional<ClusterStatus> Archiver::status_or_recovery(const std::stop_token& stop) {
   std::vector<Address> gone;
   try {
-    Reporter reporter(false);
-    Connection connection(cluster_, reporter);
+    EventPrinter printer(false);
+    Connection connection(cluster_, printer);
     keep_checking(connection.loop(), [&] {
       if (stop.stop_requested()) throw std::runtime_error("the job is over");
     });
@@ -155,7 +155,7 @@ void Archiver::archive(uint64_t run, ArchiveSeries& series, std::optional<uint64
   const Clock::time_point began = Clock::now();
   const OpenedRun opened({.place = {.cluster = cluster_.cluster}, .run = run}, /*with_history=*/true);
   const Manifest& state = opened.saved()->state(step);
-  series.expect(kept_steps_of(status_of(opened.saved()->record())));
+  series.expect(kept_steps_of(status_of(opened.saved()->metadata())));
   const auto archive =
       series.add(state.id.step, [&](const fs::path& folder) { make_archive(opened, state, folder); });
   if (!archive) return;
@@ -224,8 +224,8 @@ ClusterStatus Archiver::finish(const std::function<void()>& after_failure) {
   std::optional<Clock::time_point> deadline;
   for (Duration wait = 1s;; wait = std::min(2 * wait, longest_pause)) {
     try {
-      Reporter reporter(false);
-      Connection connection(cluster_, reporter);
+      EventPrinter printer(false);
+      Connection connection(cluster_, printer);
       auto status = connection.ask<ClusterStatus>(&Client::status);
       for (RunStatus& run : *status.mutable_runs()) {
         if (run.phase() == RUN_ACTIVE)

@@ -88,10 +88,10 @@ void inherit_options(const RunDefinition& earlier, RunDefinition& run) {
 
 class Comparison {
  public:
-  Comparison(const ScenarioOptions& asked, const fs::path& latest, Reporter& reporter)
+  Comparison(const ScenarioOptions& asked, const fs::path& latest, EventPrinter& printer)
       : asked_(asked),
         latest_(latest),
-        reporter_(reporter),
+        printer_(printer),
         archive_(open(latest)),
         description_(description_of_run(archive_->stored_model())),
         origin_(origin_of(archive_->definition(), latest.parent_path())),
@@ -105,7 +105,7 @@ class Comparison {
 
   void require_same_model() const {
     if (!asked_.model.model.empty()) {
-      const BuiltModel built = asked_.model.build(reporter_);
+      const BuiltModel built = asked_.model.build(printer_);
       std::vector<std::string> differences = differences_in_model(*archive_, built);
       if (const stored::Source listed = sources_listed_in(latest_.parent_path());
           differences.empty() && !has_files(description_.source()) && has_files(listed) &&
@@ -177,15 +177,15 @@ class Comparison {
 
   const ScenarioOptions& asked_;
   const fs::path latest_;
-  Reporter& reporter_;
+  EventPrinter& printer_;
   const std::shared_ptr<SavedRun> archive_;
   const stored::Description description_;
   const JobOrigin origin_;
   const std::shared_ptr<SavedRun> parent_;  ///< the run that --from names, while it is there
 };
 
-Submission begin_run(const ScenarioOptions& asked, Reporter& reporter) {
-  Submission submission = asked.prepare(reporter);
+Submission begin_run(const ScenarioOptions& asked, EventPrinter& printer) {
+  Submission submission = asked.prepare(printer);
   JobOrigin& origin = *submission.definition.mutable_job_origin() = origin_of_import(submission.definition);
   origin.set_path(first_state_in(asked).string());
   if (!asked.from.empty()) add_what_is_inherited(open(asked.from, asked.from_run)->definition(), origin);
@@ -195,8 +195,8 @@ Submission begin_run(const ScenarioOptions& asked, Reporter& reporter) {
 
 /// What `named` names must be so of the archive. The rest is from `asked`.
 Submission continue_run(const ScenarioOptions& asked, const ScenarioOptions& named, const fs::path& latest,
-                        Reporter& reporter) {
-  const Comparison comparison(named, latest, reporter);
+                        EventPrinter& printer) {
+  const Comparison comparison(named, latest, printer);
   comparison.require_same_model();
   comparison.require_same_seed();
   comparison.require_same_settings();
@@ -208,7 +208,7 @@ Submission continue_run(const ScenarioOptions& asked, const ScenarioOptions& nam
   if (!comparison.has_own_model()) rest.model.model = named.model.model;
   rest.steps = asked.steps;
   rest.save_every = asked.save_every;
-  Submission submission = rest.prepare(reporter);
+  Submission submission = rest.prepare(printer);
   comparison.require_same_first_state(submission.model);
   *submission.definition.mutable_job_origin() = comparison.origin();
   return submission;
@@ -223,10 +223,10 @@ std::string identity_of(const RunDefinition& run) {
 
 Submission prepare_job(const ScenarioOptions& asked, const EngineOptions& engine,
                        const std::optional<fs::path>& latest, const std::set<std::string>& own_runs,
-                       Reporter& reporter) {
+                       EventPrinter& printer) {
   const RunDefinition earlier = latest ? open(*latest)->definition() : RunDefinition();
   const ScenarioOptions named = own_runs.contains(identity_of(earlier)) ? ScenarioOptions() : asked;
-  Submission submission = latest ? continue_run(asked, named, *latest, reporter) : begin_run(asked, reporter);
+  Submission submission = latest ? continue_run(asked, named, *latest, printer) : begin_run(asked, printer);
   engine.write_to(submission.definition);
   if (leaves_the_rest(asked)) inherit_options(earlier, submission.definition);
   note_model(submission.plugin, submission.definition);

@@ -19,6 +19,6 @@ std::string identity_of(const RunDefinition& run);
 /// whatever has since become of the files that it names.
 Submission prepare_job(const ScenarioOptions& asked, const EngineOptions& engine,
                        const std::optional<std::filesystem::path>& latest,
-                       const std::set<std::string>& own_runs, Reporter& reporter);
+                       const std::set<std::string>& own_runs, EventPrinter& printer);
 
 }  // namespace halo::cli

@@ -9,7 +9,7 @@
 
 #include "base/error.hpp"
 #include "cli/commands/commands.hpp"
-#include "cli/reporter.hpp"
+#include "cli/event_printer.hpp"
 #include "keeper/cluster_file.hpp"
 #include "model/installation.hpp"
 #include "model/run_compiler.hpp"

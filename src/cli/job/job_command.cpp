@@ -49,9 +49,9 @@ void tell(const std::function<void()>& report) {
   }
 }
 
-void wait_for_other_job(const fs::path& results, const Options& options, Reporter& reporter) {
+void wait_for_other_job(const fs::path& results, const Options& options, EventPrinter& printer) {
   if (!FolderLock::is_held(results)) return;
-  reporter.note(fmt::format("Waiting: another job is using {}", results.string()));
+  printer.note(fmt::format("Waiting: another job is using {}", results.string()));
   const Clock::time_point deadline = Clock::now() + options.timeout_s.value_or(lock_patience_s) * 1s;
   while (FolderLock::is_held(results)) {
     if (Clock::now() > deadline)
@@ -61,14 +61,14 @@ void wait_for_other_job(const fs::path& results, const Options& options, Reporte
 }
 
 /// The caller has the lock of `results`. A job that has lost it may still be writing its last archives.
-void tidy_up_after_earlier_jobs(const fs::path& results, Reporter& reporter) {
+void tidy_up_after_earlier_jobs(const fs::path& results, EventPrinter& printer) {
   for (const fs::path& path : paths_in(results)) {
     const JobFolder job{path};
     if (!path.filename().string().starts_with("job") || !fs::exists(job.cluster_file())) continue;
     if (FolderLock::is_held(path)) continue;
     fs::remove_all(job.drafts());
     if (fs::exists(job.rescue_note()))
-      reporter.note(
+      printer.note(
           fmt::format("An earlier job has left data with its nodes: see {}", job.rescue_note().string()));
   }
 }
@@ -82,13 +82,13 @@ std::set<std::string> runs_before_requeues(const fs::path& results, const Alloca
 }
 
 /// A cluster and its archiver, from the start of the nodes to the last archive.
-class Job {
+class BatchJob {
  public:
-  Job(const Options& options, Allocation& allocation, const JobFolder& folder, const fs::path& results,
-      const FolderLock* owner, std::optional<uint64_t> start, Reporter& reporter)
+  BatchJob(const Options& options, Allocation& allocation, const JobFolder& folder, const fs::path& results,
+           const FolderLock* owner, std::optional<uint64_t> start, EventPrinter& printer)
       : allocation_(allocation),
         owner_(owner),
-        reporter_(reporter),
+        printer_(printer),
         place_{.cluster = folder.cluster_file(), .timeout_s = options.timeout_s},
         cluster_(folder, allocation, options.machines),
         archiver_({folder, cluster_.addresses(), results, owner, start, options.times}) {}
@@ -100,7 +100,7 @@ class Job {
     for (int attempt = 1;; ++attempt) {
       try {
         replace_file(cluster_.folder().run_note(), view_of(identity_of(submission.definition)));
-        Connection connection(place_, reporter_);
+        Connection connection(place_, printer_);
         keep_checking(connection.loop(), [this] { check(); });
         return connection.ask<RunStatus>([&](Client& client, auto done) { client.submit(submission, done); });
       } catch (const std::exception& error) {
@@ -112,7 +112,7 @@ class Job {
         }
         note(fmt::format("The run is submitted again, since {}. The nodes' logs are in {}", error.what(),
                          cluster_.folder().path.string()));
-        if (submission.read_again) submission.next_parcel = submission.read_again();
+        if (submission.read_again) submission.next_chunk = submission.read_again();
       }
     }
   }
@@ -120,15 +120,15 @@ class Job {
   /// Reports on the run until it ends, or with no run just waits. Returns why the job is to end first, if so.
   Interruption follow(std::optional<uint64_t> run) {
     try {
-      Connection connection({.cluster = place_.cluster}, reporter_);
+      Connection connection({.cluster = place_.cluster}, printer_);
       keep_checking(connection.loop(), [this] { check(); });
       while (!run) connection.loop().run();
       connection.ask<RunStatus>([&](Client& client, auto done) {
         client.watch(
             {.run = *run,
-             .saved = [this](const SavedStep& saved) { tell([&] { reporter_.saved(saved); }); },
-             .recovery = [this](const Rollback& recovery) { tell([&] { reporter_.recovery(recovery); }); },
-             .progress = [this](uint64_t step) { tell([&] { reporter_.progress(step); }); },
+             .saved = [this](const SavedStep& saved) { tell([&] { printer_.saved(saved); }); },
+             .recovery = [this](const Rollback& recovery) { tell([&] { printer_.recovery(recovery); }); },
+             .progress = [this](uint64_t step) { tell([&] { printer_.progress(step); }); },
              .ended = done});
       });
     } catch (const Cut& cut) {
@@ -162,7 +162,7 @@ class Job {
 
  private:
   void note(const std::string& text) {
-    tell([&] { reporter_.note(text); });
+    tell([&] { printer_.note(text); });
   }
 
   void check() {
@@ -175,29 +175,29 @@ class Job {
 
   Allocation& allocation_;
   const FolderLock* const owner_;
-  Reporter& reporter_;
+  EventPrinter& printer_;
   const ClusterOptions place_;
   JobCluster cluster_;
   Archiver archiver_;
 };
 
 /// `archived` is the step from which the next job goes on.
-void report_cut(Interruption cause, std::optional<uint64_t> archived, Reporter& reporter) {
+void report_cut(Interruption cause, std::optional<uint64_t> archived, EventPrinter& printer) {
   const std::string what = cause == Interruption::time_is_up ? "Out of time" : "Interrupted";
   if (!archived) throw std::runtime_error(what + " before the first save.");
   const std::string text = fmt::format("{} at step {}. Submit the same job again to go on.", what, *archived);
   if (cause == Interruption::cancelled) throw std::runtime_error(text);
-  reporter.note(text);
+  printer.note(text);
 }
 
-void keep_cluster_up(const Options& options, Allocation& allocation, Reporter& reporter) {
+void keep_cluster_up(const Options& options, Allocation& allocation, EventPrinter& printer) {
   const JobFolder folder{fs::absolute(options.results)};
   if (options.steps->count() != 0 || !options.scenario.model.model.empty())
     throw BadInput("--cluster-only takes no model: submit runs with `halo submit`");
   if (!paths_in(folder.path).empty())
     throw BadInput(fmt::format("{} is not empty: name a new folder", folder.path.string()));
   catch_interruptions();
-  Job job(options, allocation, folder, folder.path, nullptr, std::nullopt, reporter);
+  BatchJob job(options, allocation, folder, folder.path, nullptr, std::nullopt, printer);
   fmt::print("Give clients --cluster {}\n", folder.cluster_file().string());
   std::fflush(stdout);
   const Interruption cut = job.follow(std::nullopt);
@@ -207,39 +207,39 @@ void keep_cluster_up(const Options& options, Allocation& allocation, Reporter& r
 }
 
 void run_job(const Options& options) {
-  Reporter reporter(options.json);
+  EventPrinter printer(options.json);
   Allocation allocation(options.machines.hosts);
-  if (options.cluster_only) return keep_cluster_up(options, allocation, reporter);
+  if (options.cluster_only) return keep_cluster_up(options, allocation, printer);
   if (options.steps->count() == 0) throw BadInput("--steps is required");
 
   const fs::path results = fs::weakly_canonical(fs::absolute(options.results));
-  wait_for_other_job(results, options, reporter);
+  wait_for_other_job(results, options, printer);
   const FolderLock owner(results);
   const std::optional<fs::path> latest = latest_archive_in(results);
   catch_interruptions();
   Submission submission = prepare_job(options.scenario, options.engine, latest,
-                                      runs_before_requeues(results, allocation), reporter);
+                                      runs_before_requeues(results, allocation), printer);
   RunDefinition& definition = submission.definition;
   definition.set_name(options.name);
   definition.set_wait_for_nodes(options.wait_for_nodes);
-  tidy_up_after_earlier_jobs(results, reporter);
+  tidy_up_after_earlier_jobs(results, printer);
   const JobFolder folder{unused_name(results / allocation.name())};
   settle_periodic_archives(results, folder.drafts());
 
   const std::optional<uint64_t> start = latest ? std::optional(definition.first_step()) : std::nullopt;
   if (start == definition.steps())
-    return reporter.done(status_of(OpenedRun({.place = {.cluster = *latest}}).saved()->record()));
+    return printer.done(status_of(OpenedRun({.place = {.cluster = *latest}}).saved()->metadata()));
 
-  Job job(options, allocation, folder, results, &owner, start, reporter);
+  BatchJob job(options, allocation, folder, results, &owner, start, printer);
   create_only_private_files();
   RunStatus run;
   try {
     run = job.submit(std::move(submission));
   } catch (const Cut& cut) {
-    return report_cut(cut.cause, std::nullopt, reporter);
+    return report_cut(cut.cause, std::nullopt, printer);
   }
-  tell([&] { reporter.submitted(run); });
-  reporter.expect(run.definition());
+  tell([&] { printer.submitted(run); });
+  printer.expect(run.definition());
   const Interruption cut = job.follow(run.run());
   const ClusterStatus ended = job.finish();
   if (owner.is_displaced()) {
@@ -249,11 +249,11 @@ void run_job(const Options& options) {
   for (const RunStatus& one : ended.runs()) {
     if (one.run() == run.run()) run = one;
   }
-  if (run.phase() != RUN_STOPPED) return tell([&] { reporter.ended(run); });
-  tell([&] { reporter.stopped(run); });
+  if (run.phase() != RUN_STOPPED) return tell([&] { printer.ended(run); });
+  tell([&] { printer.stopped(run); });
   if (cut == Interruption::none)
     throw std::runtime_error("the run was stopped. Submit the same job again to go on");
-  report_cut(cut, run.has_saved_step() ? run.saved_step() : start, reporter);
+  report_cut(cut, run.has_saved_step() ? run.saved_step() : start, printer);
 }
 
 }  // namespace

@@ -87,7 +87,7 @@ std::optional<Death> CallTrace::take_death() const {
   for (CallSite site; read(file, site);) {
     is_step_known &= site.has_step();
     death.set_step(std::max(death.step(), site.step));
-    if (site.code != CallSite::Code::none) death.add_places(fit_for_record(site.describe()));
+    if (site.code != CallSite::Code::none) death.add_places(fit_for_metadata(site.describe()));
   }
   const bool for_memory = count_memory_kills() > header.memory_kills;
   if (!for_memory && death.places().empty()) return std::nullopt;

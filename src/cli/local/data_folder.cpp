@@ -39,9 +39,9 @@ RealDisk::Storage divide_storage(const fs::path& folder, uint64_t& memory_limit_
     uint64_t share = memory_limit_bytes / 2;
     if (const uint64_t size = fs::space(folder).capacity; size != 0) share = std::min(share, size);
     memory_limit_bytes -= share;
-    // The vault leaves its reserve unused, for etcd. A small node must still have room to save.
-    storage.capacity_bytes = std::max(share, VaultSettings().reserve_bytes + share / 2);
-    storage.counted = {std::string(vault_folder), std::string(incoming_folder)};
+    // The checkpoint store leaves its reserve unused, for etcd. A small node must still have room to save.
+    storage.capacity_bytes = std::max(share, CheckpointSettings().reserve_bytes + share / 2);
+    storage.counted = {std::string(checkpoint_store_folder), std::string(incoming_folder)};
   }
   return storage;
 }

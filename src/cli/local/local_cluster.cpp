@@ -10,7 +10,7 @@
 
 #include "cli/local/call_trace.hpp"
 #include "cli/local/machine.hpp"
-#include "cluster/entry.hpp"
+#include "cluster/metadata_file.hpp"
 #include "cluster/node/folder_id.hpp"
 #include "keeper/keepers.hpp"
 #include "model/installation.hpp"
@@ -37,11 +37,11 @@ std::string last_line(const std::filesystem::path& file) {
 }  // namespace
 
 LocalCluster::LocalCluster(RunFolder folder, const FolderLock& lock, LocalResources resources,
-                           Reporter& reporter)
+                           EventPrinter& printer)
     : folder_(std::move(folder)),
       lock_(lock),
       resources_(resources),
-      reporter_(reporter),
+      printer_(printer),
       seats_(resources.nodes) {
   if (resources.threads_per_node == 0) {
     resources_.threads_per_node = std::max<size_t>(1, usable_cores() / seats_.size());
@@ -78,13 +78,14 @@ void LocalCluster::found(const RunFolder& locked) {
     const FolderLock no_node_is_left(data_folder);
     // This command chooses the nodes anew.
     const Bytes id = new_folder_id_file(std::uniform_int_distribution<uint64_t>()(device));
-    if (is_there(data_folder / entries_folder)) replace_file(data_folder / folder_id_path, id, only_owner);
+    if (is_there(data_folder / metadata_files_folder))
+      replace_file(data_folder / folder_id_path, id, only_owner);
     std::filesystem::remove(data_folder / drain_mark_path);
   }
   std::vector<Address> addresses;
   for (const Seat& seat : seats_) addresses.push_back(seat.port.address());
   file_ = found_local_cluster(locked.cluster_file(), addresses, data_folders,
-                              /*has_entries=*/locked.record().has_value());
+                              /*has_metadata_files=*/locked.metadata().has_value());
   locked.shrink_to(seats_.size());
   locked.restore_model();
   locked.complete_copies(seats_.size());
@@ -107,7 +108,7 @@ void LocalCluster::start(size_t node) {
   std::filesystem::create_directories(log.parent_path());
   const ChildProcess& process =
       seats_[node].process.emplace(command, log, ChildProcess::Environment::inherited);
-  reporter_.node(node, process.pid(), folder_.data_folder(node));
+  printer_.node(node, process.pid(), folder_.data_folder(node));
 }
 
 void LocalCluster::supervise(Loop& loop) {
@@ -130,7 +131,7 @@ void LocalCluster::check(Loop& loop, size_t node) {
         fmt::format("node {} keeps failing, soon after step {}: it {}. {} ends with:\n{}", node, step_,
                     *ending, log.string(), last_line(log)));
   }
-  reporter_.note(fmt::format("Node {} {}, and will be started again.", node, *ending));
+  printer_.note(fmt::format("Node {} {}, and will be started again.", node, *ending));
   seat.process.reset();
   loop.after(restart_delay, [this, node] { start(node); });
 }

@@ -8,9 +8,9 @@
 #include <deque>
 #include <optional>
 
+#include "cli/event_printer.hpp"
 #include "cli/local/folder_lock.hpp"
 #include "cli/local/run_folder.hpp"
-#include "cli/reporter.hpp"
 #include "keeper/cluster_file.hpp"
 #include "platform/loop.hpp"
 #include "platform/real/child_process.hpp"
@@ -29,7 +29,7 @@ class LocalCluster {
  public:
   /// Starts the nodes. They carry on from whatever the folder holds, on any number of nodes.
   /// `lock` is the folder's. Once its path leads elsewhere, nothing more is done there.
-  LocalCluster(RunFolder folder, const FolderLock& lock, LocalResources resources, Reporter& reporter);
+  LocalCluster(RunFolder folder, const FolderLock& lock, LocalResources resources, EventPrinter& printer);
   ~LocalCluster();
 
   const ClusterFile& file() const { return file_; }
@@ -55,7 +55,7 @@ class LocalCluster {
   RunFolder folder_;
   const FolderLock& lock_;
   LocalResources resources_;
-  Reporter& reporter_;
+  EventPrinter& printer_;
   std::deque<Seat> seats_;
   ClusterFile file_;
   uint64_t step_ = 0;

@@ -153,7 +153,7 @@ Death refusal(uint64_t run, const std::string& what) {
   Death failure;
   failure.set_run(run);
   failure.set_text(
-      fit_for_record(fmt::format("its {}. That node tries it again only after a restart", what)));
+      fit_for_metadata(fmt::format("its {}. That node tries it again only after a restart", what)));
   return failure;
 }
 
@@ -346,7 +346,7 @@ void RuleWatchdog::end_process(const ThreadCalls* culprit, Death::Cause cause, c
   std::string text = fmt::format("{} {}", named ? culprit->site().describe() : "a thread", what);
   if (const std::string lines = named ? source_lines_of(culprit->stack()) : ""; !lines.empty())
     text += (cause == Death::CRASHED ? " at " : "; it was at ") + lines;
-  death.set_text(fit_for_record(text));
+  death.set_text(fit_for_metadata(text));
   {
     const std::scoped_lock lock(mutex_);
     if (work_.model && (culprit == nullptr || progress.is_in(*work_.model))) {

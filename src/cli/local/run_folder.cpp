@@ -12,10 +12,10 @@
 #include "base/checksum.hpp"
 #include "base/presence.hpp"
 #include "checkpoint/splice.hpp"
+#include "cli/event_printer.hpp"
 #include "cli/local/folder_lock.hpp"
-#include "cli/reporter.hpp"
 #include "cluster/client/model_replacer.hpp"
-#include "cluster/record_merge.hpp"
+#include "cluster/metadata_merge.hpp"
 #include "keeper/keepers.hpp"
 #include "migrate/folders.hpp"
 #include "migrate/released_run.hpp"
@@ -95,50 +95,50 @@ bool rehome(const fs::path& file, const fs::path& name, std::span<const fs::path
                              [&](const fs::path& folder) { return is_prefix_of(file, folder / name); });
 }
 
-/// If the folders' copies of the piece differ, and a sound one can be had from them, replaces the others.
-void mend(const Piece& piece, std::span<const fs::path> folders) {
+/// If the folders' copies of the shard differ, and a sound one can be had from them, replaces the others.
+void mend(const Shard& shard, std::span<const fs::path> folders) {
   std::vector<fs::path> paths;
   std::vector<Bytes> copies;
   for (const fs::path& folder : folders) {
-    if (!is_there(folder / piece.name)) continue;
-    paths.push_back(folder / piece.name);
+    if (!is_there(folder / shard.name)) continue;
+    paths.push_back(folder / shard.name);
     try {
-      copies.push_back(read_at(paths.back(), 0, piece.bytes + 1));
+      copies.push_back(read_at(paths.back(), 0, shard.bytes + 1));
     } catch (const std::system_error&) {
       copies.emplace_back();
     }
   }
   const auto equals_first = [&](const Bytes& copy) { return std::ranges::equal(copy, copies.front()); };
   if (std::ranges::all_of(copies, equals_first)) return;
-  const std::optional<Bytes> sound = splice_file(piece, copies);
+  const std::optional<Bytes> sound = splice_file(shard, copies);
   for (size_t copy = 0; sound && copy < copies.size(); ++copy) {
     if (!std::ranges::equal(copies[copy], *sound)) replace_file(paths[copy], *sound, only_owner);
   }
 }
 
 /// Those that are not damaged.
-std::vector<Entry> entries_in(std::span<const fs::path> data_folders) {
-  std::vector<Entry> entries;
+std::vector<MetadataFile> metadata_files_in(std::span<const fs::path> data_folders) {
+  std::vector<MetadataFile> metadata_files;
   for (const fs::path& folder : data_folders) {
-    for (const fs::path& file : paths_in(folder / entries_folder)) {
-      const std::optional<uint64_t> run = run_of_entry_path(file.lexically_relative(folder).string());
+    for (const fs::path& file : paths_in(folder / metadata_files_folder)) {
+      const std::optional<uint64_t> run = run_of_metadata_file_path(file.lexically_relative(folder).string());
       const std::optional<Bytes> bytes = run ? read_if_there(file) : std::nullopt;
       if (!bytes) continue;
       try {
-        Entry entry = decode_entry(*bytes);
-        if (run == entry.head().run()) entries.push_back(std::move(entry));
+        MetadataFile metadata_file = decode_metadata_file(*bytes);
+        if (run == metadata_file.head().run()) metadata_files.push_back(std::move(metadata_file));
       } catch (const Corrupt&) {
         continue;
       }
     }
   }
-  return entries;
+  return metadata_files;
 }
 
-/// The names of the pieces and blobs in a node's data folder.
+/// The names of the shards and blobs in a node's data folder.
 std::vector<std::string> copies_in(const fs::path& data_folder) {
   std::vector<std::string> names;
-  for (const fs::path& run : paths_in(data_folder / vault_folder)) {
+  for (const fs::path& run : paths_in(data_folder / checkpoint_store_folder)) {
     for (const fs::path& file : paths_in(run)) {
       std::string name = file.lexically_relative(data_folder);
       if (id_in_name(name)) names.push_back(std::move(name));
@@ -182,12 +182,12 @@ fs::path RunFolder::log_file(size_t node) const { return path_ / "logs" / fmt::f
 std::vector<fs::path> RunFolder::data_folders(size_t nodes) const {
   if (nodes == 0 && !is_there(definition_file()) && own_files(aside).empty()) {
     std::vector<fs::path> named = paths_in(path_ / "nodes");  // as in a cluster's --data on shared storage
-    std::erase_if(named, [](const fs::path& entry) { return !fs::is_directory(entry); });
+    std::erase_if(named, [](const fs::path& metadata_file) { return !fs::is_directory(metadata_file); });
     return named;
   }
-  for (const fs::path& entry : paths_in(path_ / "nodes")) {
-    const size_t index = number_at(entry.filename());
-    if (entry == data_folder(index)) nodes = std::max(nodes, index + 1);
+  for (const fs::path& metadata_file : paths_in(path_ / "nodes")) {
+    const size_t index = number_at(metadata_file.filename());
+    if (metadata_file == data_folder(index)) nodes = std::max(nodes, index + 1);
   }
   std::vector<fs::path> folders(nodes);
   for (size_t node = 0; node < nodes; ++node) folders[node] = data_folder(node);
@@ -203,33 +203,34 @@ bool RunFolder::needs_migration() const {
   return !has_present_stamp(path_) || std::ranges::any_of(data_folders(), is_old);
 }
 
-std::optional<RunRecord> RunFolder::record() const {
-  std::optional<migrate::ConvertedRecords> converted;
+std::optional<RunMetadata> RunFolder::metadata() const {
+  std::optional<migrate::ConvertedMetadata> converted;
   if (needs_migration()) converted.emplace(data_folders());
   const std::vector<fs::path> folders = converted ? converted->folders() : data_folders();
-  const std::vector<Entry> entries = entries_in(folders);
-  const std::optional<Anchor> anchor = newest_anchor(folders, !entries.empty());
-  Record agreed = decode_record(anchor ? anchor->value : "");
-  std::mt19937_64 names_of_branches(agreed.version());  // This record is never committed.
-  merge_entries(
-      agreed, entries, [](const Manifest&) { return true; }, names_of_branches);
-  const RunRecord* run = find_run(agreed);
+  const std::vector<MetadataFile> metadata_files = metadata_files_in(folders);
+  const std::optional<CommittedValue> committed_value =
+      newest_committed_value(folders, !metadata_files.empty());
+  Metadata agreed = decode_metadata(committed_value ? committed_value->value : "");
+  std::mt19937_64 names_of_timelines(agreed.version());  // This metadata is never committed.
+  merge_metadata_files(
+      agreed, metadata_files, [](const Manifest&) { return true; }, names_of_timelines);
+  const RunMetadata* run = find_run(agreed);
   if (run == nullptr) return std::nullopt;
   require_one_run(agreed);
   return *run;
 }
 
-// The record may have the same run twice, if it was begun again while the nodes' folders were away.
-void RunFolder::require_one_run(const Record& record) const {
-  const RunDefinition& latest = find_run(record)->definition();
-  const auto is_another = [&](const RunRecord& run) {
+// The metadata may have the same run twice, if it was begun again while the nodes' folders were away.
+void RunFolder::require_one_run(const Metadata& metadata) const {
+  const RunDefinition& latest = find_run(metadata)->definition();
+  const auto is_another = [&](const RunMetadata& run) {
     return run.definition().model_hash() != latest.model_hash() ||
            !differences_between(run.definition(), latest).empty();
   };
   RunDefinition written;
   const bool is_written = is_there(definition_file()) &&
                           google::protobuf::util::JsonStringToMessage(definition_text(), &written).ok();
-  if (std::ranges::none_of(record.runs(), is_another) &&
+  if (std::ranges::none_of(metadata.runs(), is_another) &&
       (!is_written || differences_between(written, latest).empty()))
     return;
   throw BadInput(
@@ -238,13 +239,13 @@ void RunFolder::require_one_run(const Record& record) const {
                   path_.string()));
 }
 
-// Only a run that was in the record can have had an epoch.
-void RunFolder::refuse_if_saved_without_record() const {
+// Only a run that was in the metadata can have had an epoch.
+void RunFolder::refuse_if_saved_without_metadata() const {
   for (const fs::path& folder : data_folders()) {
     for (const std::string& name : copies_in(folder)) {
       if (id_in_name(name)->epoch == 0) continue;
       throw BadInput(fmt::format(
-          "{} holds saved steps, but no record that lists them: put back the folders nodes/*/keeper or "
+          "{} holds saved steps, but no metadata that lists them: put back the folders nodes/*/keeper or "
           "nodes/*/entries, or start anew with `halo run --overwrite`",
           path_.string()));
     }
@@ -252,7 +253,7 @@ void RunFolder::refuse_if_saved_without_record() const {
 }
 
 RunStatus RunFolder::status_at_rest() const {
-  const std::optional<RunRecord> run = record();
+  const std::optional<RunMetadata> run = metadata();
   RunStatus status = run ? status_of(*run) : RunStatus();
   if (!run) *status.mutable_definition() = read_definition().definition;
   if (status.phase() == RUN_ACTIVE) status.set_phase(RUN_STOPPED);
@@ -310,7 +311,7 @@ std::string RunFolder::advice() const {
 
 std::vector<std::string> RunFolder::differences_from(const Submission& wanted) const {
   const Submission held = read_definition();
-  const std::optional<RunRecord> run = record();
+  const std::optional<RunMetadata> run = metadata();
   std::vector<std::string> differences = differences_between(held.definition, wanted.definition);
   if ((run ? run->definition().model_hash() : sha256_hex(plugin_in(held.plugin))) !=
       sha256_hex(plugin_in(wanted.plugin)))
@@ -320,7 +321,7 @@ std::vector<std::string> RunFolder::differences_from(const Submission& wanted) c
   return differences;
 }
 
-// The record has the last step, since `halo resume` may have changed that.
+// The metadata has the last step, since `halo resume` may have changed that.
 bool RunFolder::holds_same(const Submission& wanted) const {
   if (!differences_from(wanted).empty()) return false;
   const RunDefinition held = status_at_rest().definition();
@@ -351,57 +352,58 @@ fs::path RunFolder::named_after(const Submission& wanted, const fs::path& parent
 }
 
 void RunFolder::restore_model() const {
-  const std::optional<RunRecord> run = record();
+  const std::optional<RunMetadata> run = metadata();
   if (!run || !is_there(plugin())) return;
-  const Piece blob = parse_piece(view_of(run->model()));
+  const Shard blob = parse_shard(view_of(run->model()));
   Bytes content = read_file(plugin());
   if (content.size() > max_blob_bytes || blob_name({run->id()}, content) != blob.name) return;
-  auto [entry, file] = to_stored_plain(std::move(content), everywhere);
-  const PieceIndex index{{entry}};
+  auto [metadata_file, file] = to_stored_plain(std::move(content), everywhere);
+  const ShardIndex index{{metadata_file}};
   file.append(index.serialise());
   const auto has_it = [&, &file = file](const fs::path& folder) {
     return is_there(folder / blob.name) && std::ranges::equal(read_file(folder / blob.name), file);
   };
   const std::vector<fs::path> folders = data_folders();
-  if (index.seal() != blob.seal || std::ranges::any_of(folders, has_it)) return;
+  if (index.index_checksum() != blob.index_checksum || std::ranges::any_of(folders, has_it)) return;
   for (const fs::path& folder : folders) replace_file(folder / blob.name, file, only_owner);
 }
 
 void RunFolder::shrink_to(size_t nodes) const {
   const std::vector<fs::path> folders = data_folders(nodes);
-  if (const std::optional<RunRecord> run = folders.size() > nodes ? record() : std::nullopt) {
+  if (const std::optional<RunMetadata> run = folders.size() > nodes ? metadata() : std::nullopt) {
     RunFiles files = RunFiles::of(*run);
-    for (const Piece* piece : files.pieces()) mend(*piece, folders);
-    for (const Piece& piece : files.previous.value_or(Manifest()).pieces) mend(piece, folders);
+    for (const Shard* shard : files.shards()) mend(*shard, folders);
+    for (const Shard& shard : files.previous.value_or(Manifest()).shards) mend(shard, folders);
   }
   for (size_t node = nodes; node < folders.size(); ++node) {
     bool all_moved = true;
     for (const std::string& name : copies_in(folders[node]))
       all_moved &= rehome(folders[node] / name, name, std::span(folders).first(nodes), node);
-    for (const Entry& entry : entries_in(std::span(folders).subspan(node, 1))) {
-      const auto is_as_new = [&](const Entry& own) {
-        return own.head().run() == entry.head().run() && covers(own.head(), entry.head());
+    for (const MetadataFile& metadata_file : metadata_files_in(std::span(folders).subspan(node, 1))) {
+      const auto is_as_new = [&](const MetadataFile& own) {
+        return own.head().run() == metadata_file.head().run() && covers(own.head(), metadata_file.head());
       };
-      if (std::ranges::none_of(entries_in(std::span(folders).first(nodes)), is_as_new))
-        replace_file(folders[0] / entry_path(entry.head().run()), encode_entry(entry), only_owner);
+      if (std::ranges::none_of(metadata_files_in(std::span(folders).first(nodes)), is_as_new))
+        replace_file(folders[0] / metadata_file_path(metadata_file.head().run()),
+                     encode_metadata_file(metadata_file), only_owner);
     }
     if (all_moved) fs::remove_all(folders[node]);
   }
 }
 
 void RunFolder::complete_copies(size_t nodes) const {
-  const std::optional<RunRecord> run = nodes > 1 ? record() : std::nullopt;
+  const std::optional<RunMetadata> run = nodes > 1 ? metadata() : std::nullopt;
   if (!run) return;
   const size_t wanted = redundancy_of(run->definition(), nodes).copies;
   std::vector<fs::path> folders = data_folders(nodes);
   RunFiles files = RunFiles::of(*run);
-  for (const Piece* piece : files.pieces()) {
+  for (const Shard* shard : files.shards()) {
     std::rotate(folders.begin(), folders.begin() + 1, folders.end());  // so that the copies spread
     try {
       std::vector<fs::path> held, lacking;
       for (const fs::path& folder : folders)
-        (is_there(folder / piece->name) ? held : lacking).push_back(folder / piece->name);
-      if (held.size() > 1 && held.size() < wanted) mend(*piece, folders);  // or a damaged copy might spread
+        (is_there(folder / shard->name) ? held : lacking).push_back(folder / shard->name);
+      if (held.size() > 1 && held.size() < wanted) mend(*shard, folders);  // or a damaged copy might spread
       for (size_t made = 0; !held.empty() && made < lacking.size() && held.size() + made < wanted; ++made)
         replace_file(lacking[made], read_file(held.front()), only_owner);
     } catch (const std::runtime_error&) {
@@ -481,7 +483,7 @@ bool RunFolder::settle(const FolderLock& lock) const {
     const std::vector<fs::path> files = locked.own_files(aside);
     if (files.empty()) return;
     const bool all_are_aside = files.front() == locked.definition_file();
-    puts_back = !all_are_aside || !locked.record();
+    puts_back = !all_are_aside || !locked.metadata();
     if (!puts_back) return locked.remove_what_is_aside();
     if (all_are_aside) locked.remove_files();
     for (const fs::path& file : files) rename_durably(file.string() + aside, file);

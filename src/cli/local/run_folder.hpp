@@ -45,9 +45,9 @@ class RunFolder {
 
   /// What the nodes' disks say was agreed, also while they run. Nothing if the run was never submitted.
   /// Throws BadInput if any of them cannot be read, or if they are not all of the run in run.json.
-  std::optional<RunRecord> record() const;
-  /// For a folder that has no record. Throws BadInput if starting anew would delete a saved step.
-  void refuse_if_saved_without_record() const;
+  std::optional<RunMetadata> metadata() const;
+  /// For a folder that has no metadata. Throws BadInput if starting anew would delete a saved step.
+  void refuse_if_saved_without_metadata() const;
   /// Of a run that is not going on. One that was killed counts as stopped.
   RunStatus status_at_rest() const;
 
@@ -72,7 +72,7 @@ class RunFolder {
 
   /// Moves the saved files of later nodes to the first `nodes`, and removes their folders. Where a
   /// copy is damaged, a sound one takes its place first.
-  /// No node may be running, and the keepers' records must have been moved already.
+  /// No node may be running, and the keepers' metadata must have been moved already.
   void shrink_to(size_t nodes) const;
   /// Gives the saved files the copies that they lack on so many nodes, since the run may end before the nodes
   /// have made them. No node may be running.
@@ -95,7 +95,7 @@ class RunFolder {
 
  private:
   explicit RunFolder(const std::filesystem::path& path) : path_(std::filesystem::absolute(path)) {}
-  void require_one_run(const Record& record) const;
+  void require_one_run(const Metadata& metadata) const;
   /// What makes the results of `wanted` differ from those of the run that is here, in words.
   std::vector<std::string> differences_from(const Submission& wanted) const;
   /// The run's files and its nodes' folders, with run.json first: those that exist with this suffix.

@@ -54,10 +54,10 @@ void ModelOptions::add_to(CLI::App& command) {
   command.add_option("--config", config, "Set parameters from lines of KEY = VALUE")->type_name("FILE.toml");
 }
 
-BuiltModel ModelOptions::build(Reporter& reporter, const std::string& compiler) const {
+BuiltModel ModelOptions::build(EventPrinter& printer, const std::string& compiler) const {
   BuiltModel built = resolve_model(model, compiler);
   if (const size_t last = built.warnings.find_last_not_of('\n'); last != std::string::npos) {
-    reporter.warning(fmt::format("{} says of {}:\n{}", compiler, model, built.warnings.substr(0, last + 1)));
+    printer.warning(fmt::format("{} says of {}:\n{}", compiler, model, built.warnings.substr(0, last + 1)));
   }
   return built;
 }
@@ -73,10 +73,10 @@ Settings ModelOptions::settings() const {
   return all;
 }
 
-ModelPtr load_for_reference(ByteView plugin, const Settings& settings, Reporter& reporter) {
+ModelPtr load_for_reference(ByteView plugin, const Settings& settings, EventPrinter& printer) {
   if (const std::optional<Bytes> plain = plain_build_in(plugin)) return load_model(*plain, settings);
   ModelPtr model = load_model(plugin, settings);
-  reporter.warning(
+  printer.warning(
       "the model's plug-in has no plain build, so the reference runs the same machine code as a run, and "
       "shares any mistake of the compiler. Build it with `halo compile` or halo_add_model");
   return model;

@@ -6,8 +6,8 @@
 #include <functional>
 #include <span>
 
+#include "agents/chunk.hpp"
 #include "agents/model.hpp"
-#include "agents/parcel.hpp"
 
 namespace halo::cli {
 

@@ -27,8 +27,9 @@ const std::map<std::string, RunDefinition::Instructions> instruction_sets = {
     {"scalar", RunDefinition::SCALAR}, {"avx2", RunDefinition::AVX2}, {"avx512", RunDefinition::BEST}};
 
 /// Nothing if the plug-in that `origin` has stored is to be run.
-std::optional<BuiltModel> build_model(const ScenarioOptions& options, SavedRun* origin, Reporter& reporter) {
-  if (origin == nullptr) return options.model.build(reporter);
+std::optional<BuiltModel> build_model(const ScenarioOptions& options, SavedRun* origin,
+                                      EventPrinter& printer) {
+  if (origin == nullptr) return options.model.build(printer);
   const stored::Description description = description_of_run(origin->stored_model());
   refuse_if_defective(description);
   const bool is_named = !options.model.model.empty();
@@ -38,23 +39,23 @@ std::optional<BuiltModel> build_model(const ScenarioOptions& options, SavedRun* 
         "Name the model's file to go on with it as it is now, or give --stored-model for the run's own");
   }
   if (is_for_this_release(description))
-    return is_named ? std::optional(options.model.build(reporter)) : std::nullopt;
-  BuiltModel built = is_named ? options.model.build(reporter, compiler_for(description.source()))
-                              : rebuild(description, "`halo run MODEL --from ...`", reporter);
-  tell_if_results_may_differ(description, built, reporter);
+    return is_named ? std::optional(options.model.build(printer)) : std::nullopt;
+  BuiltModel built = is_named ? options.model.build(printer, compiler_for(description.source()))
+                              : rebuild(description, "`halo run MODEL --from ...`", printer);
+  tell_if_results_may_differ(description, built, printer);
   return built;
 }
 
 /// What `options` do not give is taken from `origin`, which may be null.
 Submission with_model(const ScenarioOptions& options, SavedRun* origin,
                       const std::optional<BuiltModel>& built, ScenarioOptions::Purpose purpose,
-                      Reporter& reporter) {
+                      EventPrinter& printer) {
   Settings settings = options.model.settings();
   if (origin != nullptr) settings.merge(settings_of(origin->definition()));
   const Bytes plugin = built ? read_file(built->plugin) : origin->stored_model();
   Submission submission;
   if (purpose == ScenarioOptions::Purpose::reference) {
-    submission.model = load_for_reference(plugin, settings, reporter);
+    submission.model = load_for_reference(plugin, settings, printer);
   } else {
     submission.model = load_model(plugin, settings);
     require_savable(submission.model->world);
@@ -83,7 +84,7 @@ bool began_as_branch_at(const RunDefinition& run, uint64_t step) {
 /// a run that continues that branch from its first state.
 /// The state itself tells, so it does not matter what wrote it. `origin` is null for an imported file.
 void heed_ending(Submission& submission, const SavedRun* origin, const std::vector<GlobalValue>& globals,
-                 Reporter& reporter) {
+                 EventPrinter& printer) {
   const World& world = submission.model->world;
   RunDefinition& run = submission.definition;
   const uint64_t step = run.first_step();
@@ -91,15 +92,15 @@ void heed_ending(Submission& submission, const SavedRun* origin, const std::vect
   const bool branches = origin != nullptr && (branches_from(origin->definition(), run) ||
                                               began_as_branch_at(origin->definition(), step));
   if (run.steps() > step) {
-    reporter.warning(fmt::format("the model ends the run at step {}, where this one starts, {}.", step,
-                                 branches ? "but this is a branch, and goes on past that"
-                                          : "so no step is made. `halo resume --steps` can go further"));
+    printer.warning(fmt::format("the model ends the run at step {}, where this one starts, {}.", step,
+                                branches ? "but this is a branch, and goes on past that"
+                                         : "so no step is made. `halo resume --steps` can go further"));
   }
   if (!branches) end_at(run, step);
 }
 
 void start_from(Import import, uint64_t step, const SavedRun* origin, Submission& submission,
-                Reporter& reporter) {
+                EventPrinter& printer) {
   if (submission.definition.steps() < step) {
     throw BadInput(fmt::format("--steps is the last step, counted from 0, so it must be at least {}", step));
   }
@@ -108,11 +109,11 @@ void start_from(Import import, uint64_t step, const SavedRun* origin, Submission
   if (import.salt) submission.definition.set_salt(*import.salt);
   if (import.meter_reach > submission.model->domain.longest_move())
     submission.definition.set_meter_reach(import.meter_reach);
-  submission.next_parcel = std::move(import.next_parcel);
+  submission.next_chunk = std::move(import.next_chunk);
   submission.read_again = std::move(import.read_again);
-  if (!import.summary.empty()) reporter.note(import.summary);
-  if (!import.warning.empty()) reporter.warning(import.warning);
-  heed_ending(submission, origin, import.globals, reporter);
+  if (!import.summary.empty()) printer.note(import.summary);
+  if (!import.warning.empty()) printer.warning(import.warning);
+  heed_ending(submission, origin, import.globals, printer);
 }
 
 /// `built` is the model, unless that is the origin's own.
@@ -181,7 +182,7 @@ void ScenarioOptions::add_to(CLI::App& command) {
       ->group(start);
 }
 
-Submission ScenarioOptions::prepare(Reporter& reporter, Purpose purpose) const {
+Submission ScenarioOptions::prepare(EventPrinter& printer, Purpose purpose) const {
   std::optional<OpenedRun> opened;
   if (!from.empty())
     opened.emplace(SourceOptions{
@@ -191,9 +192,9 @@ Submission ScenarioOptions::prepare(Reporter& reporter, Purpose purpose) const {
   if (!origin && !seed) throw BadInput("--seed is required");
   if (from_step && !origin && import_path.empty()) throw BadInput("--from-step needs --from or --import");
 
-  const std::optional<BuiltModel> built = build_model(*this, origin.get(), reporter);
-  Submission submission = with_model(*this, origin.get(), built, purpose, reporter);
-  if (opened && opened->on_cluster() && from_run == 0) submission.origin = origin->record().id();
+  const std::optional<BuiltModel> built = build_model(*this, origin.get(), printer);
+  Submission submission = with_model(*this, origin.get(), built, purpose, printer);
+  if (opened && opened->on_cluster() && from_run == 0) submission.origin = origin->metadata().id();
   RunDefinition& definition = submission.definition;
   definition.set_seed(seed ? *seed : origin->definition().seed());
   definition.set_steps(steps);
@@ -203,12 +204,12 @@ Submission ScenarioOptions::prepare(Reporter& reporter, Purpose purpose) const {
     const Manifest& state = origin->state(from_step);
     Import import = import_state(submission.model, origin, state, definition.seed());
     if (!past_treatments) check_treatments(submission, *origin, built, state.id.step, import);
-    start_from(std::move(import), state.id.step, origin.get(), submission, reporter);
+    start_from(std::move(import), state.id.step, origin.get(), submission, printer);
   } else if (!import_path.empty()) {
     const uint64_t step = from_step.value_or(0);
     start_from(import_file(submission.model, import_path, definition.seed(), step,
                            as_is ? Incomplete::take_as_is : Incomplete::refuse),
-               step, nullptr, submission, reporter);
+               step, nullptr, submission, printer);
   }
   return submission;
 }

@@ -33,7 +33,7 @@ struct ScenarioOptions {
   enum class Purpose { run, reference };
 
   /// Finds, builds and loads the model, and opens any first state. Throws BadInput.
-  Submission prepare(Reporter& reporter, Purpose purpose = Purpose::run) const;
+  Submission prepare(EventPrinter& printer, Purpose purpose = Purpose::run) const;
 };
 
 /// How the engine does it. None of these changes the result.

@@ -24,7 +24,7 @@ std::string event_of(const SampledWindow& sampled) {
                                 {"full_margin", sampled.full_margin},
                                 {"regions", sampled.regions},
                                 {"agents", result.agents},
-                                {"messages", result.letters},
+                                {"messages", result.agent_messages},
                                 {"voxels", result.voxels},
                                 {"updates", result.updates},
                                 {"equal", result.difference.empty()},
@@ -37,7 +37,7 @@ std::string sentence_of(const SampledWindow& sampled) {
   const WindowResult& result = sampled.result;
   const std::string verdict = result.difference.empty()
                                   ? fmt::format("{} agents, {} messages and {} voxels equal the reference",
-                                                result.agents, result.letters, result.voxels)
+                                                result.agents, result.agent_messages, result.voxels)
                                   : result.difference;
   return fmt::format("Steps {} to {} at {:g},{:g},{:g} (regions: {}, {} margin: {:.4g}): {}",
                      sampled.from_step, sampled.to_step, centre.x, centre.y, centre.z, sampled.regions,
@@ -97,10 +97,10 @@ void SampleOptions::check(SavedRun& run, std::optional<uint64_t> step, bool json
   }
 
   std::string failure;
-  Reporter reporter(json);
-  const std::optional<Bytes> renewed = renewed_model(run.stored_model(), run.definition(), model, reporter);
+  EventPrinter printer(json);
+  const std::optional<Bytes> renewed = renewed_model(run.stored_model(), run.definition(), model, printer);
   const ModelPtr rules =
-      load_for_reference(renewed ? *renewed : run.stored_model(), settings_of(run.definition()), reporter);
+      load_for_reference(renewed ? *renewed : run.stored_model(), settings_of(run.definition()), printer);
   check_sample(run, rules, complete, [&](const SampledWindow& sampled) {
     fmt::print("{}\n", json ? event_of(sampled) : sentence_of(sampled));
     std::fflush(stdout);

@@ -10,7 +10,7 @@
 namespace halo {
 namespace {
 
-VaultSettings settings_of_vault(const ClientOptions& options) {
+CheckpointSettings settings_of_checkpoint_store(const ClientOptions& options) {
   return {.time_to_return = std::min(options.patience, Hold::grace)};
 }
 
@@ -39,14 +39,14 @@ class Client::Parts {
   Parts(Loop& loop, Network& network, const ClientOptions& options)
       : loop(loop),
         caller(loop, network, options),
-        vault(loop, network, nullptr, settings_of_vault(options)) {}
+        checkpoint_store(loop, network, nullptr, settings_of_checkpoint_store(options)) {}
 
-  /// Asks for what follows the announcements that `order` has had.
+  /// Asks for what follows the events that `order` has had.
   void poll(const std::shared_ptr<WatchOrder>& order, std::optional<uint64_t> known_step) {
     wire::Request request = about(order->run);
     if (order->cursor_progress) request.mutable_watch()->set_cursor_progress(*order->cursor_progress);
     request.mutable_watch()->set_from_step(order->from_step);
-    request.mutable_watch()->set_next_announcement(order->from_announcement);
+    request.mutable_watch()->set_next_event(order->from_event);
     if (known_step) request.mutable_watch()->set_known_step(*known_step);
     caller.call(std::move(request), [this, order, known_step](const Answer<wire::Response>& answer) {
       if (!answer.refusal) return deliver(order, known_step, answer.value);
@@ -69,7 +69,7 @@ class Client::Parts {
 
   Loop& loop;
   Caller caller;
-  Vault vault;
+  CheckpointStore checkpoint_store;
   std::list<std::optional<Submitter>> submitters;
   std::list<std::optional<ModelReplacer>> replacers;
 
@@ -82,13 +82,13 @@ class Client::Parts {
     });
     const bool moved = response.has_step() && response.step() != known_step;
     order->run = response.run();
-    order->from_announcement = response.next_announcement();
+    order->from_event = response.next_event();
     order->cursor_progress = response.cursor_progress();
     if (!response.has_run_status()) poll(order, moved ? response.step() : known_step);
     caller.tell_waiting(response.text());
-    for (const Announcement& announcement : response.announcements()) {
-      if (announcement.has_saved()) tell(order->saved, announcement.saved());
-      if (announcement.has_recovery()) tell(order->recovery, announcement.recovery());
+    for (const RunEvent& event : response.events()) {
+      if (event.has_saved()) tell(order->saved, event.saved());
+      if (event.has_recovery()) tell(order->recovery, event.recovery());
     }
     if (moved) tell(order->progress, response.step());
     if (response.has_run_status()) tell(order->ended, Answer<RunStatus>{.value = response.run_status()});
@@ -105,7 +105,7 @@ Client::~Client() = default;
 void Client::submit(Submission submission, Done<RunStatus> done) {
   auto& submitters = parts_->submitters;
   const auto place = submitters.emplace(submitters.end());
-  place->emplace(parts_->loop, parts_->caller, parts_->vault, std::move(submission),
+  place->emplace(parts_->loop, parts_->caller, parts_->checkpoint_store, std::move(submission),
                  [&submitters, place, done = std::move(done)](Answer<RunStatus> answer) {
                    submitters.erase(place);
                    done(std::move(answer));
@@ -165,7 +165,7 @@ void Client::catalogue(uint64_t run, Done<RunCatalogue> done, bool with_history)
   request.mutable_catalogue()->set_with_history(with_history);
   parts_->caller.call(std::move(request), [done = std::move(done)](const Answer<wire::Response>& answer) {
     if (answer.refusal) return done({answer.refusal});
-    done({.value = {answer.value.run_record(), wire::decode(answer.value.holders())}});
+    done({.value = {answer.value.run_metadata(), wire::decode(answer.value.replicas())}});
   });
 }
 
@@ -173,13 +173,13 @@ void Client::replace_model(const RunCatalogue& run, Bytes model, Done<RunStatus>
   if (model.size() > max_blob_bytes) return done({Refusal{true, "the model's plug-in is too large"}});
   auto& replacers = parts_->replacers;
   const auto place = replacers.emplace(replacers.end());
-  place->emplace(parts_->caller, parts_->vault, run, std::move(model),
+  place->emplace(parts_->caller, parts_->checkpoint_store, run, std::move(model),
                  [&replacers, place, done = std::move(done)](Answer<RunStatus> answer) {
                    replacers.erase(place);
                    done(std::move(answer));
                  });
 }
 
-Vault& Client::vault() { return parts_->vault; }
+CheckpointStore& Client::checkpoint_store() { return parts_->checkpoint_store; }
 
 }  // namespace halo

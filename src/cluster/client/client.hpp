@@ -11,8 +11,8 @@
 #include <string>
 #include <vector>
 
-#include "checkpoint/vault.hpp"
-#include "cluster/record.hpp"
+#include "checkpoint/checkpoint_store.hpp"
+#include "cluster/metadata.hpp"
 #include "keeper/known_cluster.hpp"
 
 namespace halo {
@@ -31,41 +31,41 @@ struct Answer {
 struct Submission {
   RunDefinition definition;
   Bytes plugin;  ///< with its description: see model/description.hpp
-  /// With an import_hash: the model, and a source of the first state's parcels, which ends with no bytes.
-  /// Voxels that no parcel has are generated. The source may throw BadInput or Corrupt.
+  /// With an import_hash: the model, and a source of the first state's chunks, which ends with no bytes.
+  /// Voxels that no chunk has are generated. The source may throw BadInput or Corrupt.
   ModelPtr model;
-  std::function<Bytes()> next_parcel;
+  std::function<Bytes()> next_chunk;
   bool forget_earlier_runs = false;  ///< deletes their saved steps
   /// Gives a new source of the same first state, or throws as a source does. Without it, an import is refused
   /// if it has to be stored a second time.
   std::function<std::function<Bytes()>()> read_again;
 
   /// If the first state is that of whichever run of a cluster is the latest: that run, and see
-  /// RunRecord::command.
+  /// RunMetadata::command.
   uint64_t origin = 0, command = 0;
 };
 
 struct WatchOrder {
   uint64_t run = 0;
-  uint64_t from_step = 0;          ///< leaves out announcements of earlier steps
-  uint64_t from_announcement = 0;  ///< leaves out this many; see RunStatus::announcements
+  uint64_t from_step = 0;   ///< leaves out events of earlier steps
+  uint64_t from_event = 0;  ///< leaves out this many; see RunStatus::events
   /// The last saved step among those plus one, or 0 if there is none. With this the watch repeats no step,
-  /// even if the run has since been given another history (see chronicle.hpp).
+  /// even if the run has since been given another history (see history_reader.hpp).
   std::optional<uint64_t> cursor_progress;
 
-  /// Each announcement once, in order.
+  /// Each event once, in order.
   std::function<void(const SavedStep&)> saved;
   std::function<void(const Rollback&)> recovery;
   /// A few times a second at most.
   std::function<void(uint64_t step)> progress;
-  /// After all announcements, once the run is no longer active.
+  /// After all events, once the run is no longer active.
   std::function<void(Answer<RunStatus>)> ended;
 };
 
-/// A run, and the nodes from which Client::vault() can read its files.
+/// A run, and the nodes from which Client::checkpoint_store() can read its files.
 struct RunCatalogue {
-  RunRecord run;
-  HoldersPtr holders;
+  RunMetadata run;
+  ReplicasPtr replicas;
 };
 
 struct ClientOptions {
@@ -78,7 +78,7 @@ struct ClientOptions {
   /// Tells, when it changes, why a request or the watched run is being held up; empty once it is not.
   std::function<void(const std::string& reason)> waiting;
   /// What the cluster's files say. It is asked again whenever a node has failed to answer, since other
-  /// clients may have learned more. Once a founding is known, no cluster of another lineage answers.
+  /// clients may have learned more. Once a bootstrap is known, no cluster of another cluster id answers.
   std::function<KnownCluster()> recall;
   /// Tells what the coordinator knows, when that changes, and before the answer that came with it.
   std::function<void(const KnownCluster& known)> learned;
@@ -121,7 +121,7 @@ class Client {
   /// somebody else has replaced it since `run` was read, theirs stays. A run that has no salt gets that of
   /// `run`.
   void replace_model(const RunCatalogue& run, Bytes model, Done<RunStatus> done);
-  Vault& vault();
+  CheckpointStore& checkpoint_store();
 
  private:
   class Parts;

@@ -1,4 +1,4 @@
-// Gives a run another model blob: stores that, and only then has the record name it.
+// Gives a run another model blob: stores that, and only then has the metadata name it.
 #pragma once
 
 #include "cluster/client/caller.hpp"
@@ -8,14 +8,14 @@ namespace halo {
 class ModelReplacer {
  public:
   /// `done` may destroy the replacer.
-  ModelReplacer(Caller& caller, Vault& vault, const RunCatalogue& run, Bytes model,
+  ModelReplacer(Caller& caller, CheckpointStore& checkpoint_store, const RunCatalogue& run, Bytes model,
                 Client::Done<RunStatus> done);
 
  private:
   void end(Answer<RunStatus> answer);
 
   Client::Done<RunStatus> done_;
-  Vault::JobPtr job_;
+  CheckpointStore::JobPtr job_;
   Lifetime lifetime_;
 };
 

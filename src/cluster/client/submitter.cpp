@@ -17,11 +17,11 @@ constexpr Duration renewal_period = 3s;
 
 }  // namespace
 
-Submitter::Submitter(Loop& loop, Caller& caller, Vault& vault, Submission submission,
+Submitter::Submitter(Loop& loop, Caller& caller, CheckpointStore& checkpoint_store, Submission submission,
                      Client::Done<RunStatus> done)
     : loop_(loop),
       caller_(caller),
-      vault_(vault),
+      checkpoint_store_(checkpoint_store),
       submission_(std::move(submission)),
       done_(std::move(done)) {
   RunDefinition& definition = *run_.mutable_definition() = submission_.definition;
@@ -78,17 +78,17 @@ void Submitter::ask_for_places(std::function<void()> next) {
 void Submitter::take_places(const wire::Response& response) {
   run_.set_id(response.run());
   if (!files_.imported) parts_ = response.first_part();
-  holders_ = wire::decode(response.holders());
+  replicas_ = wire::decode(response.replicas());
   redundancy_ = {response.copies(), run_.definition().share_machines()};
 }
 
-/// Files that were handed in may be those of a run on another branch, so only others are withdrawn.
+/// Files that were handed in may be those of a run on another timeline, so only others are withdrawn.
 void Submitter::start_again() {
-  const std::string cause = "the cluster's record was restored or repaired meanwhile";
+  const std::string cause = "the cluster's metadata was restored or repaired meanwhile";
   if (files_.imported) {
     if (!submission_.read_again)
       return end({Refusal{false, "the run was not admitted, since " + cause + ": submit again"}});
-    submission_.next_parcel = nullptr;
+    submission_.next_chunk = nullptr;
   }
   lifetime_.cancel();
   job_.reset();
@@ -96,7 +96,7 @@ void Submitter::start_again() {
   withdrawn_ = handed_in_ ? 0 : run_.id();
   run_.clear_id();
   files_ = {};
-  parcels_.clear();
+  chunks_.clear();
   source_ended_ = handed_in_ = awaits_renewal_ = false;
   try_again(cause);
 }
@@ -108,24 +108,26 @@ void Submitter::show_life() {
 /// Some run has this model too, and has lost it. That may be the very run that is being submitted.
 void Submitter::restore_model(const wire::Response& response) {
   const Redundancy redundancy{response.copies(), run_.definition().share_machines()};
-  job_ = vault_.store_blob({response.run(), 0, 0}, submission_.plugin, wire::decode(response.holders()),
-                           redundancy, [this, run = response.run()](const SaveResult& result) {
-                             if (!result.failure.empty()) return try_again(result.failure);
-                             // With an id, this was a sign of life, and the next may find it lost again.
-                             if (run_.id() != 0) return void(awaits_renewal_ = false);
-                             supplied_.push_back(run);
-                             prepare();
-                           });
+  job_ = checkpoint_store_.store_blob({response.run(), 0, 0}, submission_.plugin,
+                                      wire::decode(response.replicas()), redundancy,
+                                      [this, run = response.run()](const SaveResult& result) {
+                                        if (!result.failure.empty()) return try_again(result.failure);
+                                        // With an id, this was a sign of life, and the next may find it lost
+                                        // again.
+                                        if (run_.id() != 0) return void(awaits_renewal_ = false);
+                                        supplied_.push_back(run);
+                                        prepare();
+                                      });
 }
 
 void Submitter::store_model() {
   if (!files_.model.name.empty()) return store_import();
-  job_ = vault_.store_blob({run_.id(), 0, 0}, submission_.plugin, holders_, redundancy_,
-                           [this](const SaveResult& result) {
-                             if (!result.failure.empty()) return try_again(result.failure);
-                             files_.model = result.part.pieces.front();
-                             store_import();
-                           });
+  job_ = checkpoint_store_.store_blob({run_.id(), 0, 0}, submission_.plugin, replicas_, redundancy_,
+                                      [this](const SaveResult& result) {
+                                        if (!result.failure.empty()) return try_again(result.failure);
+                                        files_.model = result.part.shards.front();
+                                        store_import();
+                                      });
 }
 
 void Submitter::store_import() {
@@ -133,35 +135,35 @@ void Submitter::store_import() {
   const SaveId id{run_.id(), run_.definition().first_step(), 0};
   if (!files_.imported) files_.imported = Manifest{.id = id};
   try {
-    if (parcels_.empty()) parcels_ = next_parcels();
+    if (chunks_.empty()) chunks_ = next_chunks();
   } catch (const BadInput& error) {
     return end({Refusal{true, error.what()}});
   } catch (const std::runtime_error& error) {
     // Another client may have submitted the same run meanwhile, and had the source forgotten.
     return ask_for_places([this, text = std::string(error.what())] { end({Refusal{true, text}}); });
   }
-  if (parcels_.empty()) return hand_in();
-  job_ = vault_.save({id, parts_, submission_.model, parcels_, holders_, redundancy_},
-                     [this](const SaveResult& result) {
-                       if (!result.failure.empty()) return try_again(result.failure);
-                       files_.imported->merge(result.part);
-                       parcels_.clear();
-                       ++parts_;
-                       store_import();
-                     });
+  if (chunks_.empty()) return hand_in();
+  job_ = checkpoint_store_.save({id, parts_, submission_.model, chunks_, replicas_, redundancy_},
+                                [this](const SaveResult& result) {
+                                  if (!result.failure.empty()) return try_again(result.failure);
+                                  files_.imported->merge(result.part);
+                                  chunks_.clear();
+                                  ++parts_;
+                                  store_import();
+                                });
   job_->hurry();
 }
 
-std::vector<Bytes> Submitter::next_parcels() {
-  if (!submission_.next_parcel) submission_.next_parcel = submission_.read_again();
-  std::vector<Bytes> parcels;
+std::vector<Bytes> Submitter::next_chunks() {
+  if (!submission_.next_chunk) submission_.next_chunk = submission_.read_again();
+  std::vector<Bytes> chunks;
   for (size_t bytes = 0; bytes < import_part_bytes && !source_ended_;) {
-    Bytes parcel = submission_.next_parcel();
-    source_ended_ = parcel.empty();
-    bytes += parcel.size();
-    if (!source_ended_) parcels.push_back(std::move(parcel));
+    Bytes chunk = submission_.next_chunk();
+    source_ended_ = chunk.empty();
+    bytes += chunk.size();
+    if (!source_ended_) chunks.push_back(std::move(chunk));
   }
-  return parcels;
+  return chunks;
 }
 
 /// The nodes may have changed since they were listed.
@@ -190,18 +192,19 @@ void Submitter::hand_in() {
     if (answer.refusal || response.has_run_status()) return end({answer.refusal, response.run_status()});
     if (response.needs_new_id()) return start_again();
     take_places(response);
-    add_copies(RunFiles::of(response.run_record()));
+    add_copies(RunFiles::of(response.run_metadata()));
   }));
 }
 
 /// Some copies have been lost since they were stored. `found` lists those that are left.
 void Submitter::add_copies(RunFiles found) {
-  if (found.model.holders.empty()) files_.model = {};
-  std::vector<Piece> pieces;
-  for (const Piece* piece : found.pieces()) pieces.push_back(*piece);
-  job_ = vault_.repair(std::move(pieces), holders_, redundancy_, [this](const RepairResult& result) {
-    try_again(result.failure.empty() ? "copies of them were lost" : result.failure);
-  });
+  if (found.model.replicas.empty()) files_.model = {};
+  std::vector<Shard> shards;
+  for (const Shard* shard : found.shards()) shards.push_back(*shard);
+  job_ =
+      checkpoint_store_.repair(std::move(shards), replicas_, redundancy_, [this](const RepairResult& result) {
+        try_again(result.failure.empty() ? "copies of them were lost" : result.failure);
+      });
   job_->hurry();
 }
 

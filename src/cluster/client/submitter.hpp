@@ -9,7 +9,8 @@ namespace halo {
 class Submitter {
  public:
   /// `done` may destroy the submitter.
-  Submitter(Loop& loop, Caller& caller, Vault& vault, Submission submission, Client::Done<RunStatus> done);
+  Submitter(Loop& loop, Caller& caller, CheckpointStore& checkpoint_store, Submission submission,
+            Client::Done<RunStatus> done);
 
  private:
   void prepare();
@@ -20,7 +21,7 @@ class Submitter {
   void restore_model(const wire::Response& response);
   void store_model();
   void store_import();
-  std::vector<Bytes> next_parcels();
+  std::vector<Bytes> next_chunks();
   void try_again(const std::string& failure);
   void hand_in();
   void add_copies(RunFiles found);
@@ -28,22 +29,22 @@ class Submitter {
 
   Loop& loop_;
   Caller& caller_;
-  Vault& vault_;
+  CheckpointStore& checkpoint_store_;
   Submission submission_;
   Client::Done<RunStatus> done_;
 
-  RunRecord run_;
+  RunMetadata run_;
   RunFiles files_;
-  HoldersPtr holders_;
+  ReplicasPtr replicas_;
   Redundancy redundancy_;
-  std::vector<Bytes> parcels_;  ///< of the part that is being stored
+  std::vector<Bytes> chunks_;  ///< of the part that is being stored
   bool source_ended_ = false;
   bool handed_in_ = false;  ///< under the present id
   uint64_t withdrawn_ = 0;  ///< as in Request::Prepare
   uint32_t parts_ = 0;
   uint32_t failures_ = 0;
   std::vector<uint64_t> supplied_;  ///< the runs whose model has been stored again
-  Vault::JobPtr job_;
+  CheckpointStore::JobPtr job_;
   std::optional<Ticker> renewing_;
   bool awaits_renewal_ = false;
   Lifetime lifetime_;

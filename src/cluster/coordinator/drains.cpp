@@ -7,45 +7,46 @@ namespace {
 
 using wire::Response;
 
-/// The record needs two nodes, and two machines if it has had them.
-bool can_keep_record_without(const Roster& roster, const Member& leaver) {
+/// The metadata needs two nodes, and two machines if it has had them.
+bool can_keep_metadata_without(const Membership& membership, const Member& draining_node) {
   size_t nodes = 0;
   std::set<std::string> machines;
-  for (const auto& [name, member] : roster.members()) {
-    if (member.leaving || &member == &leaver) continue;
+  for (const auto& [name, member] : membership.members()) {
+    if (member.leaving || &member == &draining_node) continue;
     ++nodes;
     machines.insert(member.status().machine());
   }
-  return nodes >= 2 && (machines.size() >= 2 || machines.contains(leaver.status().machine()));
+  return nodes >= 2 && (machines.size() >= 2 || machines.contains(draining_node.status().machine()));
 }
 
 }  // namespace
 
-Drains::Drains(const Services& services, Registry& registry, Roster& roster, Custodian& custodian,
-               const EntryReplicator& replicator, Repairer& repairer, Historian& historian, RunJob& run_job)
+Drains::Drains(const Services& services, Registry& registry, Membership& membership,
+               ReplicaIndex& replica_index, const MetadataFileReplicator& replicator, Repairer& repairer,
+               ReplayJob& replay_job, RunJob& run_job)
     : services_(services),
       registry_(registry),
-      roster_(roster),
-      custodian_(custodian),
+      membership_(membership),
+      replica_index_(replica_index),
       replicator_(replicator),
       repairer_(repairer),
-      historian_(historian),
+      replay_job_(replay_job),
       run_job_(run_job) {}
 
 void Drains::advance() {
-  for (const auto& [name, member] : roster_.members()) {
-    const NodeTable& table = registry_.record().nodes();
+  for (const auto& [name, member] : membership_.members()) {
+    const NodeTable& table = registry_.metadata().nodes();
     if (table.rows().empty()) break;
     const NodeTable::State state =
         std::max({state_of(table, member.folder_key()), state_left_by_blank_folder(table, name),
                   state_of(table, folder_key_under(member.latest.folder_id(), name))});
-    if (state != NodeTable::ACTIVE) roster_.ask_to_leave(name, state);
+    if (state != NodeTable::ACTIVE) membership_.ask_to_leave(name, state);
   }
   issue_folder_ids();
   check_.advance([this](const Member& member) { return is_spare(member); });
   if (!registry_.idle()) return;
   std::vector<const Member*> due;
-  for (const auto& [name, member] : roster_.members()) {
+  for (const auto& [name, member] : membership_.members()) {
     if (member.leaving && awaits_retirement(member) &&
         (member.is_retired() || (check_.passed(member) && is_spare(member))))
       due.push_back(&member);
@@ -59,20 +60,20 @@ void Drains::issue_folder_ids() {
   if (services_.loop.now() < next_look_at_ids_) return;
   next_look_at_ids_ = services_.loop.now() + tick_period;
   std::map<uint64_t, const Member*> owners;
-  for (const auto& [name, member] : roster_.members()) {
+  for (const auto& [name, member] : membership_.members()) {
     const uint64_t id = member.latest.folder_id();
     const Member& owner = *owners.try_emplace(id, &member).first->second;
     const bool is_shared = &owner != &member && owner.heard > member.arrived && member.heard > owner.arrived;
-    if (id == 0 || is_shared) roster_.issue_folder_id(name, new_folder_id(services_.random()));
-    if (is_shared) roster_.issue_folder_id(owner.name(), new_folder_id(services_.random()));
+    if (id == 0 || is_shared) membership_.issue_folder_id(name, new_folder_id(services_.random()));
+    if (is_shared) membership_.issue_folder_id(owner.name(), new_folder_id(services_.random()));
   }
 }
 
 Response::Outcome Drains::drain(const std::string& node, Response& response) {
-  if (!roster_.settled()) return Response::NOT_YET;
-  const Member* member = roster_.find(node) ? roster_.find(node) : roster_.at(node);
+  if (!membership_.settled()) return Response::NOT_YET;
+  const Member* member = membership_.find(node) ? membership_.find(node) : membership_.at(node);
   if (!member) return say(response, Response::BAD_INPUT, fmt::format("no node {} is in the cluster", node));
-  // A change that is under way may list pieces that count on the node.
+  // A change that is under way may list shards that count on the node.
   if (registry_.idle() && is_drained(*member)) return Response::GRANTED;
   if (!member->leaving) {
     if (const std::string what = why_refused(*member); !what.empty()) {
@@ -86,17 +87,17 @@ Response::Outcome Drains::drain(const std::string& node, Response& response) {
   response.set_is_at_work(true);
   return say(response, Response::NOT_YET,
              fmt::format("moving the work and the copies of node {}{}", node,
-                         member->latest.released() ? "" : ", and its part in keeping the record of runs"));
+                         member->latest.released() ? "" : ", and its part in keeping the metadata of runs"));
 }
 
 /// What the other members are too few for, or nothing.
 std::string Drains::why_refused(const Member& member) const {
   const auto is_it = [&](const std::string& name) { return name == member.name(); };
-  for (const RunRecord& run : registry_.record().runs()) {
-    if (std::ranges::count(choose_crew(roster_, run.definition(), is_it).nodes, &member) > 0)
+  for (const RunMetadata& run : registry_.metadata().runs()) {
+    if (std::ranges::count(choose_worker_set(membership_, run.definition(), is_it).nodes, &member) > 0)
       return fmt::format("the copies of run {}", run.id());
   }
-  return can_keep_record_without(roster_, member) ? "" : "the record of runs";
+  return can_keep_metadata_without(membership_, member) ? "" : "the metadata of runs";
 }
 
 /// Does nothing until the member has a folder id of its own, and the registry is idle.
@@ -104,10 +105,10 @@ void Drains::begin(const Member& member) {
   const auto shares_id = [&](const auto& other) {
     return &other.second != &member && other.second.folder_key() == member.folder_key();
   };
-  if (!registry_.idle() || member.awaits_folder_id() || std::ranges::any_of(roster_.members(), shares_id))
+  if (!registry_.idle() || member.awaits_folder_id() || std::ranges::any_of(membership_.members(), shares_id))
     return;
-  // A cluster is founded by its first submission, and not by this.
-  if (registry_.record().version() == 0) return roster_.ask_to_leave(member.name(), NodeTable::RETIRED);
+  // A cluster is bootstrapped by its first submission, and not by this.
+  if (registry_.metadata().version() == 0) return membership_.ask_to_leave(member.name(), NodeTable::RETIRED);
   // A run that stands still even with the node has no claim on it.
   set_states(registry_, {&member}, run_job_.waits_for_machines() ? NodeTable::RETIRED : NodeTable::DRAINING);
 }
@@ -115,11 +116,11 @@ void Drains::begin(const Member& member) {
 /// What the operator must mend before the drain can end, or nothing.
 std::string Drains::obstacle(const Member& member) {
   const std::string& node = member.name();
-  if (const std::string piece = custodian_.unreadable_last_copy(member); !piece.empty()) {
+  if (const std::string shard = replica_index_.unreadable_last_copy(member); !shard.empty()) {
     return fmt::format(
         "node {} cannot read its copy of {}, which cannot be recomputed and is on no "
         "other node: make that file readable, or forget its run",
-        node, piece);
+        node, shard);
   }
   if (!member.inventory.doubt().empty()) {
     return fmt::format(
@@ -144,12 +145,12 @@ std::string Drains::obstacle(const Member& member) {
         "node {} is still in the model's setup; if it is stuck there, drain it or stop the run", awaited);
   }
   if (member.status().free_disk_bytes() != 0) return "";
-  for (const RunRecord& run : registry_.record().runs()) {
-    RunFiles files = custodian_.files_of(run);
-    if (std::ranges::none_of(files.pieces(), [](const Piece* piece) { return piece->holders.empty(); }))
+  for (const RunMetadata& run : registry_.metadata().runs()) {
+    RunFiles files = replica_index_.files_of(run);
+    if (std::ranges::none_of(files.shards(), [](const Shard* shard) { return shard->replicas.empty(); }))
       continue;
     return fmt::format(
-        "the disk of node {} does not answer, and may hold a piece of run {} that is on no "
+        "the disk of node {} does not answer, and may hold a shard of run {} that is on no "
         "other node: mend the disk, or forget that run",
         node, run.id());
   }
@@ -159,7 +160,7 @@ std::string Drains::obstacle(const Member& member) {
 /// One for which an epoch is waiting, or nothing.
 std::string Drains::node_in_setup() {
   if (run_job_.is_in_own_setup()) return services_.name;
-  for (Job* job : std::initializer_list<Job*>{&run_job_, &historian_}) {
+  for (EpochJob* job : std::initializer_list<EpochJob*>{&run_job_, &replay_job_}) {
     if (const auto nodes = job->nodes_in_setup(); !nodes.empty()) return nodes.front()->name();
   }
   return "";
@@ -167,28 +168,29 @@ std::string Drains::node_in_setup() {
 
 /// Until a roll call is answered, the inventories may lack the copies of the last save.
 bool Drains::is_spare(const Member& member) {
-  return roster_.roll_answered() && member.leaving && member.latest.released() &&
-         member.name() != services_.name && !run_job_.needs(member) && !historian_.has_work() &&
-         custodian_.can_spare(member.name()) && replicator_.can_spare(member) &&
+  return membership_.roll_answered() && member.leaving && member.latest.released() &&
+         member.name() != services_.name && !run_job_.needs(member) && !replay_job_.has_work() &&
+         replica_index_.can_spare(member.name()) && replicator_.can_spare(member) &&
          !repairer_.moves_previous_save_of(member);
 }
 
 /// A folder that has the file `drained` and no row gets one, unless that would found the cluster, or take
 /// the place of a later row. So does one that is no longer blank, which frees its name.
 bool Drains::awaits_retirement(const Member& member) const {
-  const Record& record = registry_.record();
+  const Metadata& metadata = registry_.metadata();
   if (!member.latest.folder_is_blank() &&
-      state_left_by_blank_folder(record.nodes(), member.name()) != NodeTable::ACTIVE)
+      state_left_by_blank_folder(metadata.nodes(), member.name()) != NodeTable::ACTIVE)
     return true;
-  const NodeTable::State state = state_of(record.nodes(), member.folder_key());
+  const NodeTable::State state = state_of(metadata.nodes(), member.folder_key());
   if (state != NodeTable::ACTIVE) return state == NodeTable::DRAINING;
-  return (record.version() != 0 && record.nodes().rows_size() < most_node_rows) ||
+  return (metadata.version() != 0 && metadata.nodes().rows_size() < most_node_rows) ||
          (member.latest.released() && member.latest.lacks_drain_mark());
 }
 
-/// Whether the drain would outlive the record.
+/// Whether the drain would outlive the metadata.
 bool Drains::is_listed_safely(const Member& member) const {
-  return !member.latest.lacks_drain_mark() || replicator_.is_synced(forgotten_list, /*counts_leavers=*/false);
+  return !member.latest.lacks_drain_mark() ||
+         replicator_.is_synced(forgotten_list, /*counts_draining_nodes=*/false);
 }
 
 bool Drains::is_drained(const Member& member) {
@@ -196,7 +198,7 @@ bool Drains::is_drained(const Member& member) {
 }
 
 bool Drains::has_stand_ins(const Member& member) {
-  return member.leaving && custodian_.can_spare(member.name()) && check_.passed(member);
+  return member.leaving && replica_index_.can_spare(member.name()) && check_.passed(member);
 }
 
 }  // namespace halo

@@ -1,8 +1,8 @@
 // Keeps the table of nodes (cluster/node_table.hpp), and answers `halo drain`.
 //
-// A drain is a row in the record, so it outlives restarts, faults and coordinators. The other parts only read
-// it from the Roster: the balancer empties the node's region, and the Repairer moves its copies. When nothing
-// depends on the node any more, its row is retired, and only then does the command return.
+// A drain is a row in the metadata, so it outlives restarts, faults and coordinators. The other parts only
+// read it from the Membership: the balancer empties the node's region, and the Repairer moves its copies.
+// When nothing depends on the node any more, its row is retired, and only then does the command return.
 #pragma once
 
 #include "cluster/coordinator/jobs/run_job.hpp"
@@ -12,10 +12,11 @@ namespace halo {
 
 class Drains {
  public:
-  Drains(const Services& services, Registry& registry, Roster& roster, Custodian& custodian,
-         const EntryReplicator& replicator, Repairer& repairer, Historian& historian, RunJob& run_job);
+  Drains(const Services& services, Registry& registry, Membership& membership, ReplicaIndex& replica_index,
+         const MetadataFileReplicator& replicator, Repairer& repairer, ReplayJob& replay_job,
+         RunJob& run_job);
 
-  /// Call it after every change, before members are given anything, and only while the record is current.
+  /// Call it after every change, before members are given anything, and only while the metadata is current.
   void advance();
   /// `node` is a name or an address. Grants the request once the node may be wiped.
   wire::Response::Outcome drain(const std::string& node, wire::Response& response);
@@ -37,13 +38,13 @@ class Drains {
 
   const Services& services_;
   Registry& registry_;
-  Roster& roster_;
-  Custodian& custodian_;
-  const EntryReplicator& replicator_;
+  Membership& membership_;
+  ReplicaIndex& replica_index_;
+  const MetadataFileReplicator& replicator_;
   Repairer& repairer_;
-  Historian& historian_;
+  ReplayJob& replay_job_;
   RunJob& run_job_;
-  DrainCheck check_{services_, registry_, roster_, custodian_};
+  DrainCheck check_{services_, registry_, membership_, replica_index_};
   Duration next_look_at_ids_{};
 };
 

@@ -17,7 +17,8 @@ SuccessorChoice::Outcome SuccessorChoice::advance(const std::vector<Address>& co
   const Duration now = services_.loop.now();
   if (nominated_at_) return await_successor();
   if (!tested_at_ || now - *tested_at_ > test_period) begin_test(complainants, absentees);
-  if (std::ranges::any_of(testers_, [this](const std::string& name) { return roster_.owes_link_test(name); }))
+  if (std::ranges::any_of(testers_,
+                          [this](const std::string& name) { return membership_.owes_link_test(name); }))
     return Outcome::pending;
   const Member* successor = best_tester();
   found_at_ = successor ? std::optional(found_at_.value_or(now)) : std::nullopt;
@@ -30,7 +31,7 @@ SuccessorChoice::Outcome SuccessorChoice::advance(const std::vector<Address>& co
 SuccessorChoice::Outcome SuccessorChoice::avoid(const std::set<std::string>& unfit) {
   if (nominated_at_) return await_successor();
   std::vector<const Member*> fit;
-  for (const auto& [name, member] : roster_.members()) {
+  for (const auto& [name, member] : membership_.members()) {
     if (name != services_.name && !member.leaving && !unfit.contains(name)) fit.push_back(&member);
   }
   if (unfit.empty() || fit.empty()) return Outcome::none;
@@ -39,7 +40,7 @@ SuccessorChoice::Outcome SuccessorChoice::avoid(const std::set<std::string>& unf
 
 SuccessorChoice::Outcome SuccessorChoice::nominate(const Member& successor, std::string_view merit) {
   services_.log("passes its role to node {}, which {}", successor.name(), merit);
-  roster_.nominate(successor.name());
+  membership_.nominate(successor.name());
   nominated_at_ = services_.loop.now();
   return Outcome::pending;
 }
@@ -56,19 +57,19 @@ void SuccessorChoice::begin_test(const std::vector<Address>& complainants,
   for (const Address& node : absentees) {
     if (std::ranges::count(complainants, node) == 0) outsiders_.push_back(node);
   }
-  roster_.set_outsiders(outsiders_);
+  membership_.set_outsiders(outsiders_);
   testers_.clear();
-  for (const auto& [name, member] : roster_.members()) {
+  for (const auto& [name, member] : membership_.members()) {
     const bool tests = name == services_.name ? outsiders_ != complainants_ : testers_.size() < most_testers;
     if (!tests) continue;
     testers_.push_back(name);
-    roster_.ask_to_test_links(name);
+    membership_.ask_to_test_links(name);
   }
 }
 
 bool SuccessorChoice::is_unheard(const Address& outsider) const {
-  if (roster_.at(outsider) != nullptr) return false;
-  const Member* self = roster_.find(services_.name);
+  if (membership_.at(outsider) != nullptr) return false;
+  const Member* self = membership_.find(services_.name);
   return std::ranges::count(complainants_, outsider) != 0 ||
          (self != nullptr && std::ranges::count(self->latest.unreached(), outsider) != 0);
 }
@@ -78,12 +79,13 @@ const Member* SuccessorChoice::best_tester() const {
   auto fewest_unreached =
       std::ranges::count_if(outsiders_, [this](const Address& node) { return is_unheard(node); });
   for (const std::string& name : testers_) {
-    const Member* member = name == services_.name ? nullptr : roster_.find(name);
+    const Member* member = name == services_.name ? nullptr : membership_.find(name);
     if (!member || member->link_test == 0 || member->leaving || member->latest.load_result().has_failure())
       continue;
     const auto& unreached = member->latest.unreached();
     if (unreached.size() >= fewest_unreached) continue;
-    if (std::ranges::any_of(unreached, [this](const Address& peer) { return roster_.at(peer) != nullptr; }))
+    if (std::ranges::any_of(unreached,
+                            [this](const Address& peer) { return membership_.at(peer) != nullptr; }))
       continue;
     best = member;
     fewest_unreached = unreached.size();

@@ -2,14 +2,14 @@
 //
 // Merely resigning does not do. The nodes that hear no coordinator stand first, and those are the badly
 // linked ones, so the role would go round among them. The members therefore test their links, also to the
-// unheard nodes. A *successor* reaches every member and more nodes besides. Any crew that is possible now is
-// possible under it too, and a chain of successors ends.
+// unheard nodes. A *successor* reaches every member and more nodes besides. Any worker set that is possible
+// now is possible under it too, and a chain of successors ends.
 //
 // An absentee that has not complained may answer probes and yet be unable to join anyone. So it counts only
 // if it does not answer the coordinator's own probes.
 #pragma once
 
-#include "cluster/coordinator/facts/roster.hpp"
+#include "cluster/coordinator/facts/membership.hpp"
 
 namespace halo {
 
@@ -17,7 +17,8 @@ class SuccessorChoice {
  public:
   enum class Outcome : uint8_t { pending, none, passed_on };
 
-  SuccessorChoice(const Services& services, Roster& roster) : services_(services), roster_(roster) {}
+  SuccessorChoice(const Services& services, Membership& membership)
+      : services_(services), membership_(membership) {}
 
   /// Call it at every tick while a successor is wanted. After `passed_on`, this node must resign.
   Outcome advance(const std::vector<Address>& complainants, const std::vector<Address>& absentees);
@@ -32,7 +33,7 @@ class SuccessorChoice {
   const Member* best_tester() const;
 
   const Services& services_;
-  Roster& roster_;
+  Membership& membership_;
   std::vector<std::string> testers_;
   std::vector<Address> outsiders_;     ///< that they were asked to probe
   std::vector<Address> complainants_;  ///< some of those

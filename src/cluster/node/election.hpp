@@ -2,11 +2,11 @@
 //
 // The role is one key under a lease. Only its holder talks to the store while all is well: the other
 // nodes look there only while they hear no coordinator. Safety does not rest on the lease, since every
-// change to the record is conditional on the key's revision.
+// change to the metadata is conditional on the key's revision.
 //
-// A coordinator whose lease has lapsed, or whose store has been founded anew, stands again at once, and the
-// nodes that still hear it leave the role to it. Its *tenure*, the term by which those know it, then goes on.
-// One that has restarted or resigned lets the others stand first, since it may well fail again.
+// A coordinator whose lease has lapsed, or whose store has been bootstrapped anew, stands again at once, and
+// the nodes that still hear it leave the role to it. Its *first term*, the term by which those know it, then
+// goes on. One that has restarted or resigned lets the others stand first, since it may well fail again.
 #pragma once
 
 #include <functional>
@@ -26,21 +26,21 @@ class Election {
   /// None may destroy the election.
   struct Hooks {
     std::function<void(const wire::Term&, const Address& coordinator)> found;
-    std::function<void(const wire::Term&)> won;  ///< also during a tenure
+    std::function<void(const wire::Term&)> won;  ///< also during a leadership
     std::function<void()> lost;
   };
 
-  /// Starts in doubt. `tenure` is that of an earlier election, if this node is still the coordinator.
-  Election(Loop& loop, Store& store, uint64_t lineage, uint64_t generation, Address self, Hooks hooks,
-           std::optional<wire::Term> tenure);
+  /// Starts in doubt. `first_term` is that of an earlier election, if this node is still the coordinator.
+  Election(Loop& loop, Store& store, uint64_t cluster_id, uint64_t generation, Address self, Hooks hooks,
+           std::optional<wire::Term> first_term);
 
   /// The coordinator is not being heard: looks in the store until `trust` is called.
   void doubt();
   /// The coordinator has been heard, and has this many members.
   void trust(size_t nodes);
-  /// The store has refused a change of the record: finds out whether another node has the role.
+  /// The store has refused a change of the metadata: finds out whether another node has the role.
   void defend();
-  /// A node that cannot reach the keepers could secure nothing, so it does not stand, and soon resigns.
+  /// A node that cannot reach the keepers could persist nothing, so it does not stand, and soon resigns.
   void note_keepers(bool reached);
   /// The coordinator has asked this node to take the role from it.
   void take_over_from(const Address& coordinator);
@@ -49,7 +49,7 @@ class Election {
   /// Whether this node lets others stand first.
   void stand_back(bool does) { standing_back_ = does; }
 
-  const std::optional<wire::Term>& tenure() const { return tenure_; }
+  const std::optional<wire::Term>& first_term() const { return first_term_; }
   /// While this node leads: the nodes that have said that they reach the store, but not this node.
   const std::vector<Address>& complainants() const { return complainants_; }
 
@@ -66,7 +66,7 @@ class Election {
   void step_down();
   wire::Term term_at(Store::Revision revision) const;
 
-  struct Office {
+  struct HeldLease {
     Store::LeaseId lease = 0;
     Store::Revision revision = 0;
     Duration renewal_sent{};
@@ -78,7 +78,7 @@ class Election {
 
   Loop& loop_;
   Store& store_;
-  uint64_t lineage_;
+  uint64_t cluster_id_;
   uint64_t generation_;
   Address self_;
   Hooks hooks_;
@@ -96,9 +96,9 @@ class Election {
   std::optional<Duration> keepers_lost_;
 
   AwakeClock clock_;
-  std::optional<wire::Term> tenure_;
+  std::optional<wire::Term> first_term_;
   Duration renewed_{};
-  std::unique_ptr<Office> office_;
+  std::unique_ptr<HeldLease> held_lease_;
   std::vector<Address> complainants_;
   Ticker ticker_;
   Lifetime lifetime_;

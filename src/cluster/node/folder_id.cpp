@@ -26,11 +26,12 @@ uint64_t id_in(const std::optional<Bytes>& file) {
 
 Bytes new_folder_id_file(uint64_t random_bits) { return bytes_of(line_of(new_folder_id(random_bits))); }
 
-FolderFiles FolderFiles::open(const Read& read, const Write& write, bool has_entries, uint64_t random_bits) {
+FolderFiles FolderFiles::open(const Read& read, const Write& write, bool has_metadata_files,
+                              uint64_t random_bits) {
   const std::optional<Bytes> mark = read(std::string(drain_mark_path));
   if (id_in(mark) != 0) return {true, id_in(mark)};
   const std::optional<Bytes> file = read(std::string(folder_id_path));
-  if (file || has_entries) return {mark.has_value(), id_in(file)};
+  if (file || has_metadata_files) return {mark.has_value(), id_in(file)};
   if (write(std::string(folder_id_path), new_folder_id_file(random_bits)))
     return {mark.has_value(), new_folder_id(random_bits)};
   return {.is_drained = mark.has_value(), .is_blank = !mark};

@@ -25,8 +25,10 @@ struct FolderFiles {
   /// Returns whether the file is synced.
   using Write = std::function<bool(const std::string& path, Bytes bytes)>;
 
-  /// A folder with neither an id nor any entry is new, and gets an id that is made from `random_bits`.
-  static FolderFiles open(const Read& read, const Write& write, bool has_entries, uint64_t random_bits);
+  /// A folder with neither an id nor any metadata file is new, and gets an id that is made from
+  /// `random_bits`.
+  static FolderFiles open(const Read& read, const Write& write, bool has_metadata_files,
+                          uint64_t random_bits);
 
   bool is_drained = false;
   uint64_t id = 0;  ///< 0 if it is missing or damaged

@@ -1,15 +1,16 @@
 // One node of a cluster: what `halo node` runs, and what the simulator runs by the thousand.
 //
-// A node keeps copies in its vault, steps its region in each epoch that names it, and follows one
-// coordinator. If there is none it stands for that role itself. It remembers nothing across a restart
-// but its vault, which the coordinator trusts only as far as the node's inventory goes, and its entries.
+// A node keeps copies in its checkpoint store, steps its region in each epoch that names it, and follows one
+// coordinator. If there is none it stands for that role itself. It remembers nothing across a restart but its
+// checkpoint store, which the coordinator trusts only as far as the node's inventory goes, and its metadata
+// files.
 #pragma once
 
 #include <memory>
 #include <optional>
 #include <string>
 
-#include "checkpoint/vault.hpp"
+#include "checkpoint/checkpoint_store.hpp"
 #include "cluster/node/folder_id.hpp"
 #include "cluster/services.hpp"
 #include "keeper/keeper.hpp"
@@ -41,7 +42,7 @@ struct NodeOptions {
   size_t expected_nodes = 0;
   uint64_t incarnation = 0;  ///< differs each time that the node starts: give a random number
 
-  VaultSettings vault;                    ///< the name is filled in
+  CheckpointSettings checkpoint_store;    ///< the name is filled in
   ModelLoader load_model;                 ///< by default, load_model
   LoadRunner run_load;                    ///< by default, on the loop: only for quick loads
   double modelled_seconds_per_agent = 0;  ///< see StepperSettings

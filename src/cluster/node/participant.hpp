@@ -1,10 +1,10 @@
 // One node's part in one epoch: restores its region, steps it as the plans allow, and saves it.
 //
-// A node may also join an epoch that is running, or leave it (cluster/membership.hpp).
+// A node may also join an epoch that is running, or leave it (cluster/topology.hpp).
 //
 // While it loads the model it reports itself as busy, and keeps what arrives for later.
 //
-// It mends nothing. At the first sign of trouble it stops, and says why in every heartbeat until the
+// It mends nothing. At the first sign of fault it stops, and says why in every heartbeat until the
 // coordinator ends the epoch.
 #pragma once
 
@@ -13,10 +13,10 @@
 #include <optional>
 #include <set>
 
+#include "cluster/node/known_peers.hpp"
 #include "cluster/node/link_watch.hpp"
 #include "cluster/node/node.hpp"
-#include "cluster/node/peers.hpp"
-#include "cluster/node/reporter.hpp"
+#include "cluster/node/report_sender.hpp"
 #include "cluster/wire.hpp"
 #include "exchange/stepper.hpp"
 
@@ -26,7 +26,7 @@ class Participant {
  public:
   /// Passes `begin` on down the tree. `changed` asks for a heartbeat, and is never called from inside a call.
   Participant(const Services& services, const NodeOptions& options, std::shared_ptr<Workers> workers,
-              Peers& peers, const wire::Begin& begin, std::function<void()> changed);
+              KnownPeers& peers, const wire::Begin& begin, std::function<void()> changed);
   ~Participant();
 
   uint64_t epoch() const { return save_id_.epoch; }
@@ -58,47 +58,47 @@ class Participant {
   void load_model(const wire::Begin& begin);
   void start(const wire::Begin& begin, const ModelPtr& model);
   void give_up_start();
-  bool is_loading() const { return !model_ && !trouble_; }
+  bool is_loading() const { return !model_ && !fault_; }
   void make_stepper(const wire::Begin& begin);
   void load_state(const wire::Begin& begin);
   void restore_failed(const RestoreResult& result);
   void pass_on_and_adopt(const wire::Plan& plan);
   void adopt(const wire::Plan& plan);
-  void change_membership(MembershipPtr next);
+  void change_topology(TopologyPtr next);
   std::shared_ptr<const Layout> parse_next_layout(const std::string& bytes) const;
   void use_link(const Address& peer);
   void stop_tracing();
   void stepped(StepReport report);
   uint64_t save_memory_bytes() const;
-  Vault::Saving& saving(uint64_t step);
-  void capture_ended(uint64_t step);
+  CheckpointStore::Saving& saving(uint64_t step);
+  void snapshot_ended(uint64_t step);
   void finish_save();
   void stepper_failed(const Stepper::Failure& failure);
-  void give_up(wire::Trouble::Kind kind, const std::string& text, const Address& peer = {});
-  bool has_left() const { return !membership_->has(self_); }
+  void give_up(wire::FaultReport::Kind kind, const std::string& text, const Address& peer = {});
+  bool has_left() const { return !topology_->has(self_); }
   const Address& address_of(NodeIndex node) const { return addresses_.at(node); }
   std::vector<Address> tree_peers() const {
-    return reporter_ ? reporter_->tree_peers() : std::vector<Address>();
+    return report_sender_ ? report_sender_->tree_peers() : std::vector<Address>();
   }
 
   const Services& services_;
   const NodeOptions& options_;
   std::shared_ptr<Workers> workers_;
-  Peers& peers_;
+  KnownPeers& peers_;
   std::function<void()> changed_;
-  std::optional<wire::Trouble> trouble_;
-  std::optional<wire::Trouble> mistake_;  ///< ends the stepping, but not the saving of earlier steps
+  std::optional<wire::FaultReport> fault_;
+  std::optional<wire::FaultReport> mistake_;  ///< ends the stepping, but not the saving of earlier steps
 
   SaveId save_id_;  ///< of the epoch's first state, then of its latest save
   uint64_t first_step_;
   const RunDefinition definition_;
   Redundancy redundancy_;  ///< of the latest save, as are the next three
-  HoldersPtr holders_;
+  ReplicasPtr replicas_;
   bool saves_globals_ = false;
-  std::vector<uint32_t> last_resorts_;  ///< places among those holders
+  std::vector<uint32_t> last_resorts_;  ///< places among those replicas
   Address coordinator_;
   NodeIndex self_ = 0;
-  MembershipPtr membership_;
+  TopologyPtr topology_;
   std::map<NodeIndex, Address> addresses_;  ///< of all who have been in one
   std::vector<wire::Plan> early_plans_;     ///< from a parent in a tree that is not known yet
   std::set<Address> halo_peers_;
@@ -109,7 +109,7 @@ class Participant {
   std::shared_ptr<const Layout> layout_;  ///< of the first state
   uint64_t plans_ = 0;
   uint64_t saves_ = 0;
-  const uint64_t earlier_unanswered_calls_ = services_.vault.unanswered_calls();
+  const uint64_t earlier_unanswered_calls_ = services_.checkpoint_store.unanswered_calls();
   uint64_t through_step_ = 0;
   uint64_t hurry_step_ = 0;
   std::optional<uint64_t> single_steps_through_;
@@ -121,15 +121,15 @@ class Participant {
   uint64_t memory_bytes_ = 0;
   uint64_t saved_memory_bytes_ = 0;  ///< at the step that is being saved
 
-  /// One node saves the global values too, which come from the coordinator after the capture.
-  bool capture_ended_ = false;
+  /// One node saves the global values too, which come from the coordinator after the snapshot.
+  bool snapshot_ended_ = false;
   Bytes globals_;
 
   LinkWatch link_watch_;
-  std::optional<Reporter> reporter_;
+  std::optional<ReportSender> report_sender_;
   std::optional<Stepper> stepper_;
-  Vault::JobPtr restoring_;
-  std::unique_ptr<Vault::Saving> saving_;
+  CheckpointStore::JobPtr restoring_;
+  std::unique_ptr<CheckpointStore::Saving> saving_;
   Lifetime lifetime_;
 };
 

@@ -8,19 +8,20 @@
 
 namespace halo::keeping {
 
-/// What `record` means to a follower. `steward` is empty if this node hears from none.
-View view_of_record(const Record& record, const Address& steward, const std::string& obstacle);
+/// What `register_state` means to a follower. `leader` is empty if this node hears from none.
+View view_of_register_state(const RegisterState& register_state, const Address& leader,
+                            const std::string& obstacle);
 
 class Audience {
  public:
   explicit Audience(Context& context) : context_(context) {}
 
-  void publish(View view, const StoredAnchor& carried);
-  void asked(const Address& from, const Ask& ask, const StoredAnchor& carried);
+  void publish(View view, const StoredCommittedValue& carried);
+  void asked(const Address& from, const Ask& ask, const StoredCommittedValue& carried);
   void forget(const Address& address) { followers_.erase(address); }
 
-  /// The last few to ask, of which the steward may make witnesses.
-  const std::vector<Seat>& latest() const { return latest_; }
+  /// The last few to ask, of which the leader may make voters.
+  const std::vector<VoterId>& latest() const { return latest_; }
 
  private:
   struct Known {
@@ -28,12 +29,12 @@ class Audience {
     Duration asked_at{};
   };
 
-  void tell(const Address& to, uint64_t known_generation, const StoredAnchor& carried);
+  void tell(const Address& to, uint64_t known_generation, const StoredCommittedValue& carried);
 
   Context& context_;
   View view_;
   std::map<Address, Known> followers_;
-  std::vector<Seat> latest_;
+  std::vector<VoterId> latest_;
 };
 
 }  // namespace halo::keeping

@@ -1,25 +1,25 @@
-// A witness's attempt to become the steward: the first phase of Paxos, after a round that only asks.
+// A voter's attempt to become the leader: the first phase of Paxos, after a round that only asks.
 //
 // The asking changes nothing, so a node that is cut off or waits for a quorum disturbs nobody. In both
-// rounds the quorum is that of the newest record seen, which leads from an old list of witnesses to
-// the present one. If that quorum is in doubt, the candidate first searches for a newer record.
+// rounds the quorum is that of the newest register state seen, which leads from an old list of voters to
+// the present one. If that quorum is in doubt, the candidate first searches for a newer register state.
 #pragma once
 
 #include <map>
 #include <optional>
 #include <set>
 
-#include "keeper/protocol/record_search.hpp"
-#include "keeper/protocol/witness.hpp"
+#include "keeper/protocol/state_search.hpp"
+#include "keeper/protocol/voter.hpp"
 
 namespace halo::keeping {
 
 class Campaign {
  public:
-  /// The witnesses in `gone`, named by address or by host, are left out of every quorum.
-  /// If that leaves none, or there is no record, the operator's `stand_ins` are the witnesses.
+  /// The voters in `gone`, named by address or by host, are left out of every quorum.
+  /// If that leaves none, or there is no register state, the operator's `stand_ins` are the voters.
   /// The ballot will be higher than `highest_round`.
-  Campaign(Context& context, Witness& witness, const Follower& follower, std::set<std::string> gone,
+  Campaign(Context& context, Voter& voter, const Follower& follower, std::set<std::string> gone,
            const std::vector<Address>& stand_ins, uint64_t highest_round);
 
   /// If so, the campaign must begin again when they change.
@@ -27,54 +27,54 @@ class Campaign {
 
   /// Asks again.
   void tick();
-  /// Asks a node that may be no witness of the newest record seen, but knows a newer one.
+  /// Asks a node that may be no voter of the newest register state seen, but knows a newer one.
   void ask(const Address& address);
-  /// The node's disk was at the `former` address, unless that is empty. It is given a silent witness's seat
+  /// The node's disk was at the `former` address, unless that is empty. It is given a silent voter's seat
   /// if that was its own. It has restarted, so it counts only as a disk, of which one may be old.
   void note_move(const Address& node, Address former);
   bool knows(const Version& version) const { return version <= newest_.version(); }
 
-  /// Once the ballot has won: the record to go on from, with the ballot as its version.
-  std::optional<Record> count(const Address& from, const Vote& vote);
-  /// Once it has won: the incarnations of the witnesses with empty disks, if it has searched for a newer
-  /// record.
+  /// Once the ballot has won: the register state to go on from, with the ballot as its version.
+  std::optional<RegisterState> count(const Address& from, const Vote& vote);
+  /// Once it has won: the incarnations of the voters with empty disks, if it has searched for a newer
+  /// register state.
   std::set<uint64_t> cleared_empty_disks() const;
 
   /// Whose answer is missing, in words for the operator.
   std::string obstacle() const;
 
  private:
-  struct Voter {
+  struct Respondent {
     Answer answer;
     Duration heard_at{};
   };
 
-  void canvass();
+  void vote_request();
   void begin_round(std::optional<Ballot> ballot);
-  void adopt(Record record);
-  bool lacks_the_record() const;
+  void adopt(RegisterState register_state);
+  bool lacks_the_register_state() const;
   bool has_stand_ins() const { return needs_stand_ins_ && !stand_ins_.empty(); }
-  void seat_stand_ins(Record& won) const;
+  void voter_id_stand_ins(RegisterState& won) const;
   Answers answers() const;
   Doubt doubt() const;
 
   Context& context_;
-  Witness& witness_;
+  Voter& voter_;
   const std::set<std::string> gone_;
   const std::vector<Address>& stand_ins_;
-  Record newest_;
+  RegisterState newest_;
   bool needs_stand_ins_ = false;
-  bool overruled_ = false;  ///< the operator has struck witnesses from `newest_`
+  bool overruled_ = false;  ///< the operator has struck voters from `newest_`
   uint64_t highest_round_;
   std::set<uint64_t> blank_incarnations_;
-  RecordSearch search_;
+  StateSearch search_;
   std::map<Address, Address> former_addresses_;
   const Duration created_at_;
 
   uint64_t id_ = 0;
   std::optional<Ballot> ballot_;  ///< none while only asking
   Duration began_at_{};
-  std::map<Address, Voter> voters_;
+  std::map<Address, Respondent> respondents_;
 };
 
 }  // namespace halo::keeping

@@ -7,7 +7,7 @@
 
 #include "keeper/cluster_file.hpp"
 #include "keeper/etcd.hpp"
-#include "keeper/protocol/record.hpp"
+#include "keeper/protocol/register_state.hpp"
 #include "platform/disk.hpp"
 #include "platform/loop.hpp"
 #include "platform/network.hpp"
@@ -16,16 +16,16 @@ namespace halo::keeping {
 
 using namespace std::chrono_literals;
 
-// These times decide only who acts and when. No anchor is lost if they prove too short.
+// These times decide only who acts and when. No committed value is lost if they prove too short.
 constexpr Duration tick_interval = 250ms;
-constexpr Duration steward_silence = 3s;  ///< after this another node stands
-constexpr Duration node_silence = 5s;     ///< after this a witness is replaced
-constexpr Duration broken_silence = 1s;   ///< the same, if its connection has failed too
+constexpr Duration leader_silence = 3s;  ///< after this another node stands
+constexpr Duration node_silence = 5s;    ///< after this a voter is replaced
+constexpr Duration broken_silence = 1s;  ///< the same, if its connection has failed too
 constexpr Duration padding_period = 2s;
 /// An operator's declaration lapses unless repeated, so it cannot take effect in some later outage.
 constexpr Duration declaration_lasts = 5s;
 
-constexpr size_t max_witnesses = 5;
+constexpr size_t max_voters = 5;
 
 class Context {
  public:
@@ -37,12 +37,12 @@ class Context {
         etcd(etcd),
         file(std::move(file)),
         random_(seed),
-        seat(make_seat(network.address(), draw(), machine.empty() ? network.address() : machine)) {}
+        voter_id(make_voter_id(network.address(), draw(), machine.empty() ? network.address() : machine)) {}
 
   /// A random number that is not zero.
   uint64_t draw() { return random_() | 1; }
   Duration since(Duration moment) const { return loop.now() - moment; }
-  const Address& address() const { return seat.address(); }
+  const Address& address() const { return voter_id.address(); }
 
   /// `slot` names the body's place in an envelope, such as &Envelope::mutable_vote.
   template <class Body>
@@ -52,7 +52,7 @@ class Context {
     send(to, std::move(envelope));
   }
   void send(const Address& to, Envelope envelope) {
-    envelope.set_founded(founded);
+    envelope.set_bootstrapped(bootstrapped);
     if (needs_padding(to, envelope)) envelope.mutable_padding()->resize(padding_bytes);
     network.send(to, Lane::keeper, bytes_of(envelope.SerializeAsString()));
   }
@@ -69,9 +69,9 @@ class Context {
   const ClusterFile file;
 
  private:
-  /// A node that could not pass a record on must not win a ballot, nor seem to be in touch.
+  /// A node that could not pass a register state on must not win a ballot, nor seem to be in touch.
   bool needs_padding(const Address& to, const Envelope& envelope) {
-    if (envelope.has_canvass() || envelope.has_vote()) return true;
+    if (envelope.has_vote_request() || envelope.has_vote()) return true;
     if (!envelope.has_write() && !envelope.has_status()) return false;
     const auto [last, is_first] = padded_at_.try_emplace(to, loop.now());
     if (!is_first && since(last->second) < padding_period) return false;
@@ -83,9 +83,9 @@ class Context {
   std::mt19937_64 random_;
 
  public:
-  Seat seat;
-  uint64_t founded = 0;    ///< as in Saved; only the Witness sets it
-  Address former_address;  ///< as in Ask; only the Witness sets it
+  VoterId voter_id;
+  uint64_t bootstrapped = 0;  ///< as in Saved; only the Voter sets it
+  Address former_address;     ///< as in Ask; only the Voter sets it
   bool leaving = false;
 };
 

@@ -7,7 +7,7 @@ namespace halo::keeping {
 namespace {
 
 constexpr int max_listed = 4096;
-constexpr int max_past_witnesses = 256;
+constexpr int max_past_voters = 256;
 constexpr Duration write_interval = 10s;
 constexpr Duration absence = 30s;
 
@@ -19,10 +19,10 @@ bool add_to(Addresses& list, const Address& address, int limit) {
   return true;
 }
 
-Referral referral_to(const Record& record, bool has_steward) {
+Referral referral_to(const RegisterState& register_state, bool has_leader) {
   Referral referral;
-  for (const Address& witness : witnesses_of(record)) referral.add_witnesses(witness);
-  if (has_steward) *referral.mutable_ballot() = record.version().ballot();
+  for (const Address& voter : voters_of(register_state)) referral.add_voters(voter);
+  if (has_leader) *referral.mutable_ballot() = register_state.version().ballot();
   return referral;
 }
 
@@ -32,25 +32,27 @@ void send_referral(Context& context, const Address& node, Referral referral) {
 
 }  // namespace
 
-void answer_other_steward(Context& context, const Address& caller, const Ballot& ballot,
-                          const Record& record) {
-  if (ballot == record.version().ballot()) return;
-  Referral referral = referral_to(record, /*has_steward=*/true);
-  if (ballot < record.version().ballot()) *referral.mutable_record() = record;
+void answer_other_leader(Context& context, const Address& caller, const Ballot& ballot,
+                         const RegisterState& register_state) {
+  if (ballot == register_state.version().ballot()) return;
+  Referral referral = referral_to(register_state, /*has_leader=*/true);
+  if (ballot < register_state.version().ballot()) *referral.mutable_register_state() = register_state;
   send_referral(context, caller, std::move(referral));
 }
 
-void call_on_past_witnesses(Context& context, const Record& record, bool is_steward, uint64_t tick) {
-  constexpr int stride = past_witness_period / tick_interval;
-  const std::set<Address> present = witnesses_of(record);
-  for (auto index = static_cast<int>(tick % stride); index < record.past_witnesses_size(); index += stride) {
-    const Address& address = record.past_witnesses(index);
-    if (!present.contains(address)) send_referral(context, address, referral_to(record, is_steward));
+void call_on_past_voters(Context& context, const RegisterState& register_state, bool is_leader,
+                         uint64_t tick) {
+  constexpr int stride = past_voter_period / tick_interval;
+  const std::set<Address> present = voters_of(register_state);
+  for (auto index = static_cast<int>(tick % stride); index < register_state.past_voters_size();
+       index += stride) {
+    const Address& address = register_state.past_voters(index);
+    if (!present.contains(address)) send_referral(context, address, referral_to(register_state, is_leader));
   }
 }
 
-std::set<Address> nodes_of(const Record& record, const ClusterFile& file) {
-  std::set<Address> nodes = nodes_of(record);
+std::set<Address> nodes_of(const RegisterState& register_state, const ClusterFile& file) {
+  std::set<Address> nodes = nodes_of(register_state);
   nodes.insert(file.other_nodes.begin(), file.other_nodes.end());
   for (const auto& keeper : file.keepers) nodes.insert(keeper.address);
   return nodes;
@@ -60,8 +62,8 @@ bool is_among(const Address& address, const std::set<std::string>& gone) {
   return gone.contains(address) || gone.contains(address.substr(0, address.rfind(':')));
 }
 
-bool add_departed(Record& record, const Address& address) {
-  return add_to(*record.mutable_departed(), address, max_listed);
+bool add_departed(RegisterState& register_state, const Address& address) {
+  return add_to(*register_state.mutable_departed(), address, max_listed);
 }
 
 void Directory::heard(const Address& from, const Status& status) {
@@ -69,32 +71,32 @@ void Directory::heard(const Address& from, const Status& status) {
     if (heard_at_.insert_or_assign(address, context_.loop.now()).second) unplanned_.push_back(address);
   };
   if (!status.leaving()) note(from);
-  std::ranges::for_each(status.followers(), note, &Seat::address);
+  std::ranges::for_each(status.followers(), note, &VoterId::address);
 }
 
-bool Directory::note_release(Record& record, const Address& address) {
+bool Directory::note_release(RegisterState& register_state, const Address& address) {
   released_at_[address] = context_.loop.now();
-  return add_departed(record, address);
+  return add_departed(register_state, address);
 }
 
-void Directory::note_declaration(Record& record, const Declare& declare) {
+void Directory::note_declaration(RegisterState& register_state, const Declare& declare) {
   if (declare.id() == 0) return;
-  const std::set<Address> listed = nodes_of(record);
+  const std::set<Address> listed = nodes_of(register_state);
   // A word that names nobody does not say that those who departed before it are still gone.
-  bool counts =
-      std::ranges::none_of(record.departed(), [&](const Address& one) { return listed.contains(one); });
+  bool counts = std::ranges::none_of(register_state.departed(),
+                                     [&](const Address& one) { return listed.contains(one); });
   const std::set<std::string> gone(declare.gone().begin(), declare.gone().end());
-  std::set<Address> known = nodes_of(record, context_.file);
+  std::set<Address> known = nodes_of(register_state, context_.file);
   known.insert(unplanned_.begin(), unplanned_.end());
   for (const Address& address : known) {
     if (!is_among(address, gone)) continue;
-    note_release(record, address);
+    note_release(register_state, address);
     counts = true;
   }
-  if (counts) record.set_declaration(declare.id());
+  if (counts) register_state.set_declaration(declare.id());
 }
 
-/// Witnesses go on naming a follower for a while after it last asked them.
+/// Voters go on naming a follower for a while after it last asked them.
 bool Directory::has_returned(const Address& departed) const {
   const auto heard = heard_at_.find(departed);
   const auto released = released_at_.find(departed);
@@ -102,15 +104,15 @@ bool Directory::has_returned(const Address& departed) const {
   return heard != heard_at_.end() && heard->second > left_at + 2 * node_silence;
 }
 
-bool Directory::plan(Record& record, bool is_changed) {
+bool Directory::plan(RegisterState& register_state, bool is_changed) {
   if (!is_changed && context_.since(planned_at_) < write_interval) return false;
   planned_at_ = context_.loop.now();
   bool changed = false;
   for (const Address& address : std::exchange(unplanned_, {}))
-    changed |= add_to(*record.mutable_nodes(), address, max_listed);
-  for (const Address& address : witnesses_of(record))
-    changed |= add_to(*record.mutable_past_witnesses(), address, max_past_witnesses);
-  Addresses& departed = *record.mutable_departed();
+    changed |= add_to(*register_state.mutable_nodes(), address, max_listed);
+  for (const Address& address : voters_of(register_state))
+    changed |= add_to(*register_state.mutable_past_voters(), address, max_past_voters);
+  Addresses& departed = *register_state.mutable_departed();
   const auto returned =
       std::remove_if(departed.begin(), departed.end(), [&](const Address& one) { return has_returned(one); });
   changed |= returned != departed.end();
@@ -118,16 +120,17 @@ bool Directory::plan(Record& record, bool is_changed) {
   return changed;
 }
 
-void Directory::call_on_an_absent_node(const Record& record) {
+void Directory::call_on_an_absent_node(const RegisterState& register_state) {
   const std::vector<Address>& planned = context_.file.other_nodes;
-  const size_t count = planned.size() + record.nodes_size();
+  const size_t count = planned.size() + register_state.nodes_size();
   for (size_t tried = 0; tried < count; ++tried) {
     const size_t index = turn_++ % count;
-    const Address& address =
-        index < planned.size() ? planned[index] : record.nodes(static_cast<int>(index - planned.size()));
+    const Address& address = index < planned.size()
+                                 ? planned[index]
+                                 : register_state.nodes(static_cast<int>(index - planned.size()));
     const auto heard = heard_at_.find(address);
     if (heard == heard_at_.end() || context_.since(heard->second) > absence)
-      return send_referral(context_, address, referral_to(record, /*has_steward=*/true));
+      return send_referral(context_, address, referral_to(register_state, /*has_leader=*/true));
   }
 }
 

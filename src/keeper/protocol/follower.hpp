@@ -1,7 +1,7 @@
-// What every node does, witness or not: learn the present generation, and have anchors secured.
+// What every node does, voter or not: learn the present generation, and have committed values persisted.
 //
-// A node asks one witness at a time, which also tells it of each change, so a cluster of thousands
-// costs a witness one small message from each of its followers every few seconds.
+// A node asks one voter at a time, which also tells it of each change, so a cluster of thousands
+// costs a voter one small message from each of its followers every few seconds.
 #pragma once
 
 #include <map>
@@ -18,65 +18,65 @@ class Follower {
  public:
   Follower(Context& context, Keeper::Listener listener);
 
-  /// `informed`: this node hears from the steward itself, and need ask nobody.
+  /// `informed`: this node hears from the leader itself, and need ask nobody.
   void tick(bool informed);
   void heard(const Address& from, const View& view);
-  /// Another node, or the operator, has heard of these witnesses.
-  void refer(const Addresses& witnesses);
+  /// Another node, or the operator, has heard of these voters.
+  void refer(const Addresses& voters);
   void broken(const Address& address);
 
-  void secure(Anchor anchor, std::function<void(bool)> done);
+  void persist(CommittedValue committed_value, std::function<void(bool)> done);
   void read_revision(uint64_t generation, Store::Reply<Store::Revision> done);
   void discard_store(uint64_t generation);
   void list_nodes(std::function<void(std::optional<NodeList>)> done);
-  /// Has the operator's word written into the record, unless that is under way. A steward may be heard
-  /// although it does not hear this node, or its witnesses' disks hang.
+  /// Has the operator's word written into the register state, unless that is under way. A leader may be heard
+  /// although it does not hear this node, or its voters' disks hang.
   void try_commit(const Declare& declare);
   /// Whether that has lately succeeded.
   bool has_committed(const Declare& declare) const;
-  /// Asks the steward until it has released this node.
+  /// Asks the leader until it has released this node.
   void seek_release(Loop::Task released);
-  void heard(const Address& from, const Secured& reply);
+  void heard(const Address& from, const Persisted& reply);
 
-  /// Forgets the generation if it is of another lineage, and tells the listener.
-  void note_founding();
+  /// Forgets the generation if it is of another cluster id, and tells the listener.
+  void note_bootstrap();
 
   uint64_t generation() const { return generation_; }
-  uint64_t lineage() const { return lineage_; }
-  const auto& witnesses() const { return hints_.witnesses(); }
-  /// The witnesses last heard of, then those that other nodes and the cluster's files name.
+  uint64_t cluster_id() const { return cluster_id_; }
+  const auto& voters() const { return hints_.voters(); }
+  /// The voters last heard of, then those that other nodes and the cluster's files name.
   std::vector<Address> contacts() const { return hints_and(context_.file.contacts()); }
-  /// The contacts that are said to have been witnesses.
-  std::vector<Address> reported_witnesses() const { return hints_and(context_.file.known.witnesses); }
+  /// The contacts that are said to have been voters.
+  std::vector<Address> reported_voters() const { return hints_and(context_.file.known.voters); }
 
  private:
   struct Pending {
-    Secure request;
-    std::function<void(const Secured&)> done;
+    Persist request;
+    std::function<void(const Persisted&)> done;
     int attempts = 0;
   };
 
   std::vector<Address> hints_and(const std::vector<Address>& from_files) const;
   void ask();
   void try_another();
-  void note_witnesses(const View& view);
+  void note_voters(const View& view);
   void use_store(const View& view);
   void explain(std::string obstacle);
   void report();
   void tell_listener();
-  void request(Secure request, std::function<void(const Secured&)> done);
-  void send_anchor(uint64_t id);
+  void request(Persist request, std::function<void(const Persisted&)> done);
+  void send_committed_value(uint64_t id);
 
   Context& context_;
   Keeper::Listener listener_;
   Hints hints_;  ///< kept on disk, in case the cluster file's keepers are gone
-  Address steward_;
-  Address detour_;  ///< the witness that passed on the steward's last answer, if one did
+  Address leader_;
+  Address detour_;  ///< the voter that passed on the leader's last answer, if one did
   std::vector<Address> referrals_;
   KnownCluster known_;
   KnownCluster told_;
   uint64_t store_id_ = 0;
-  uint64_t lineage_ = 0;
+  uint64_t cluster_id_ = 0;
   uint64_t generation_ = 0;
   std::unique_ptr<Etcd::Client> client_;
 

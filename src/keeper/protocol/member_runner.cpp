@@ -20,16 +20,16 @@ MemberRunner::MemberRunner(Context& context, Loop::Task changed)
   *status_.mutable_offer() = context_.etcd.offer();
 }
 
-void MemberRunner::follow(const Record& record) {
-  const auto order = std::ranges::find(record.members(), context_.seat, &Member::seat);
-  const uint64_t ticket = order == record.members().end() ? 0 : order->ticket();
+void MemberRunner::follow(const RegisterState& register_state) {
+  const auto order = std::ranges::find(register_state.members(), context_.voter_id, &Member::voter_id);
+  const uint64_t ticket = order == register_state.members().end() ? 0 : order->ticket();
   if (ticket == status_.ticket()) return;
   running_.cancel();
   context_.etcd.stop();
   status_.set_ticket(ticket);
   status_.clear_health();
   status_.set_ended(ticket == 0 || !used_tickets_.insert(ticket).second);
-  if (!status_.ended()) start(*order, record.token());
+  if (!status_.ended()) start(*order, register_state.token());
 }
 
 void MemberRunner::start(const Member& member, uint64_t token) {

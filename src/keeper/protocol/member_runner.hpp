@@ -1,4 +1,4 @@
-// Runs the etcd member that the record orders this node to run, and watches its health.
+// Runs the etcd member that the register state orders this node to run, and watches its health.
 //
 // An order names one life of the node and is carried out once. So no member ever starts on a folder
 // that an earlier one wrote, and nothing that a member has promised in etcd's own votes is forgotten.
@@ -16,7 +16,7 @@ class MemberRunner {
   MemberRunner(Context& context, Loop::Task changed);
   ~MemberRunner() { context_.etcd.stop(); }
 
-  void follow(const Record& record);
+  void follow(const RegisterState& register_state);
   const MemberStatus& status() const { return status_; }
 
  private:

@@ -52,7 +52,7 @@ class StateFile {
     }
     return [this, &rows, appendages = std::move(appendages)] {
       for (const Appendage& one : appendages) one.dataset->append(one.values.data(), one.rows);
-      for (const GridPart& part : rows.parcel.grids) hdf5::write_voxels(grids_[part.grid], part);
+      for (const GridPart& part : rows.chunk.grids) hdf5::write_voxels(grids_[part.grid], part);
     };
   }
 

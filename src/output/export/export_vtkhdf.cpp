@@ -150,7 +150,7 @@ Written export_vtkhdf(SavedRun& run, const ExportOrder& order, Workers& workers)
     scan(run, *state, order.selection, workers, [&](const Rows& rows) {
       return [&, add_agents = arrays.convert(rows, agents)] {
         add_agents();
-        for (const GridPart& part : rows.parcel.grids) grids[part.grid].add(part);
+        for (const GridPart& part : rows.chunk.grids) grids[part.grid].add(part);
       };
     });
     agents.end_step(state->id.step);

@@ -4,8 +4,8 @@
 
 #include "agents/moves.hpp"
 #include "base/checksum.hpp"
+#include "output/import/chunk_maker.hpp"
 #include "output/import/meters.hpp"
-#include "output/import/parcel_maker.hpp"
 #include "output/tables/provenance.hpp"
 
 namespace halo {
@@ -41,8 +41,8 @@ class Survey final : public RowSource {
 };
 
 /// Agents that a user has taken out of an export lose their messages, as if they had died.
-ParcelMaker::Strays strays_of(const InputFiles& files) {
-  return files.are_agents_edited() ? ParcelMaker::Strays::drop : ParcelMaker::Strays::refuse;
+ChunkMaker::Strays strays_of(const InputFiles& files) {
+  return files.are_agents_edited() ? ChunkMaker::Strays::drop : ChunkMaker::Strays::refuse;
 }
 
 void refuse_unless_as_is(Incomplete incomplete, const std::string& reason) {
@@ -77,38 +77,38 @@ std::string explain_new_start(const World& world, const InputFiles& files, const
   return text;
 }
 
-/// Gives a parcel's kinds, messages and grids the numbers that they have in `world`. Leaves out its globals.
-Bytes renumbered(const World& world, const Renumbering& numbers, ParcelView parcel) {
+/// Gives a chunk's kinds, messages and grids the numbers that they have in `world`. Leaves out its globals.
+Bytes renumbered(const World& world, const Renumbering& numbers, ChunkView chunk) {
   const auto number_of = [&](Table::Group group, size_t index) {
     return numbers[static_cast<size_t>(group)][index];
   };
-  const std::vector<AgentColumns> kinds = parcel.kinds;
+  const std::vector<AgentColumns> kinds = chunk.kinds;
   for (size_t kind = 0; kind < kinds.size(); ++kind)
-    parcel.kinds[number_of(Table::Group::agents, kind)] = kinds[kind];
-  Bytes letters(parcel.letters);
-  for (size_t at = 0; at < letters.size(); at += world.letter_bytes()) {
-    auto letter = load<Letter>(&letters[at]);
-    letter.type = number_of(Table::Group::messages, letter.type);
-    store(&letters[at], letter);
+    chunk.kinds[number_of(Table::Group::agents, kind)] = kinds[kind];
+  Bytes agent_messages(chunk.agent_messages);
+  for (size_t at = 0; at < agent_messages.size(); at += world.agent_message_bytes()) {
+    auto agent_message = load<AgentMessage>(&agent_messages[at]);
+    agent_message.type = number_of(Table::Group::messages, agent_message.type);
+    store(&agent_messages[at], agent_message);
   }
-  parcel.letters = letters;
-  for (GridPart& part : parcel.grids) part.grid = number_of(Table::Group::grids, part.grid);
-  parcel.globals = {};
-  return pack(world, parcel);
+  chunk.agent_messages = agent_messages;
+  for (GridPart& part : chunk.grids) part.grid = number_of(Table::Group::grids, part.grid);
+  chunk.globals = {};
+  return pack(world, chunk);
 }
 
-/// The parcels of `rest`, and before them one with the global values if there are any or it has no parcel.
+/// The chunks of `rest`, and before them one with the global values if there are any or it has no chunk.
 std::function<Bytes()> with_globals(ModelPtr model, std::vector<GlobalValue> globals,
                                     std::function<Bytes()> rest) {
   return [model = std::move(model), globals = std::move(globals), rest = std::move(rest),
           begun = false]() mutable {
     if (std::exchange(begun, true)) return rest();
-    Bytes parcel = globals.empty() ? rest() : Bytes();
-    return parcel.empty() ? pack_globals(model->world, globals) : std::move(parcel);
+    Bytes chunk = globals.empty() ? rest() : Bytes();
+    return chunk.empty() ? pack_globals(model->world, globals) : std::move(chunk);
   };
 }
 
-/// The same parcels. An agent with the id of an addition's plot is refused, since both would make the same
+/// The same chunks. An agent with the id of an addition's plot is refused, since both would make the same
 /// ids.
 std::function<Bytes()> without_ids_of_plots(const ModelPtr& model, uint64_t seed,
                                             std::function<Bytes()> next) {
@@ -123,20 +123,20 @@ std::function<Bytes()> without_ids_of_plots(const ModelPtr& model, uint64_t seed
                       "another id, or the run another --seed",
                       to_string(id)));
     };
-    Bytes parcel = next();
-    if (parcel.empty() || world.additions.empty()) return parcel;
-    const ParcelView view = unpack(world, parcel);
+    Bytes chunk = next();
+    if (chunk.empty() || world.additions.empty()) return chunk;
+    const ChunkView view = unpack(world, chunk);
     for (const AgentColumns& agents : view.kinds) std::for_each_n(agents.ids, agents.count, check);
-    return parcel;
+    return chunk;
   };
 }
 
-/// Opens the files when the first parcel is asked for.
-std::function<Bytes()> parcels_of(const ModelPtr& model, const std::shared_ptr<const InputFiles>& files) {
+/// Opens the files when the first chunk is asked for.
+std::function<Bytes()> chunks_of(const ModelPtr& model, const std::shared_ptr<const InputFiles>& files) {
   struct Reading {
     std::shared_ptr<const InputFiles> files;
     std::unique_ptr<RowSource> rows;
-    std::optional<ParcelMaker> maker;
+    std::optional<ChunkMaker> maker;
   };
   const auto reading = std::make_shared<Reading>();
   reading->files = files;
@@ -145,36 +145,36 @@ std::function<Bytes()> parcels_of(const ModelPtr& model, const std::shared_ptr<c
       reading->rows = reading->files->rows();
       reading->maker.emplace(*model, *reading->rows, strays_of(*reading->files));
     }
-    Bytes parcel = reading->maker->next();
-    if (parcel.empty()) reading->files->check_unchanged();
-    return parcel;
+    Bytes chunk = reading->maker->next();
+    if (chunk.empty()) reading->files->check_unchanged();
+    return chunk;
   };
 }
 
-std::function<Bytes()> parcels_of(const ModelPtr& model, const Renumbering& numbers,
-                                  std::shared_ptr<SavedRun> run, const Manifest& state) {
+std::function<Bytes()> chunks_of(const ModelPtr& model, const Renumbering& numbers,
+                                 std::shared_ptr<SavedRun> run, const Manifest& state) {
   struct Reading {
     Reading(std::shared_ptr<SavedRun> from, const Manifest& state)
-        : run(std::move(from)), parcels(*run, state.pieces) {}
+        : run(std::move(from)), chunks(*run, state.shards) {}
     std::shared_ptr<SavedRun> run;
-    ParcelStream parcels;
+    ChunkStream chunks;
     Digest digest;
   };
   return [model, numbers, reading = std::make_shared<Reading>(std::move(run), state), digest = state.digest] {
     const World& world = reading->run->model()->world;
-    const Bytes parcel = reading->parcels.next();
-    if (parcel.empty() && reading->digest != digest)
+    const Bytes chunk = reading->chunks.next();
+    if (chunk.empty() && reading->digest != digest)
       throw Corrupt("the saved step does not have its recorded digest");
-    if (parcel.empty()) return Bytes();
-    const ParcelView view = unpack(world, parcel);
+    if (chunk.empty()) return Bytes();
+    const ChunkView view = unpack(world, chunk);
     reading->digest += digest_of(world, view);
     return renumbered(model->world, numbers, view);
   };
 }
 
-std::string digest_of(const World& world, const std::function<Bytes()>& next_parcel) {
+std::string digest_of(const World& world, const std::function<Bytes()>& next_chunk) {
   Digest digest;
-  for (Bytes parcel; !(parcel = next_parcel()).empty();) digest += digest_of(world, unpack(world, parcel));
+  for (Bytes chunk; !(chunk = next_chunk()).empty();) digest += digest_of(world, unpack(world, chunk));
   return digest.hex();
 }
 
@@ -183,8 +183,8 @@ bool hold_exported_state(const ModelPtr& model, const std::shared_ptr<const Inpu
   const std::optional<Provenance>& origin = files->provenance();
   if (!origin || !origin->salt) return false;
   try {
-    const auto parcels = with_globals(model, origin->globals_in(model->world), parcels_of(model, files));
-    return origin->digest == digest_of(model->world, parcels);
+    const auto chunks = with_globals(model, origin->globals_in(model->world), chunks_of(model, files));
+    return origin->digest == digest_of(model->world, chunks);
   } catch (const BadInput&) {
     return false;
   }
@@ -203,16 +203,16 @@ Import import_file(const ModelPtr& model, const fs::path& path, uint64_t seed, u
   Import import{.hash = files->hash(), .meter_reach = origin ? origin->meter_reach : 0};
   if (of_this_step) import.globals = origin->globals_in(world);
   const auto read = [model, seed, files, globals = import.globals] {
-    return with_globals(model, globals, without_ids_of_plots(model, seed, parcels_of(model, files)));
+    return with_globals(model, globals, without_ids_of_plots(model, seed, chunks_of(model, files)));
   };
-  import.next_parcel = read();
+  import.next_chunk = read();
   import.read_again = read;
-  import.meter_reach = std::max(import.meter_reach, reach_of_meters(*model, parcels_of(model, files)));
+  import.meter_reach = std::max(import.meter_reach, reach_of_meters(*model, chunks_of(model, files)));
 
   Survey survey(*files);
   bool whole = false;
   if (of_this_step && origin->salt) {
-    ParcelMaker maker(*model, survey, strays_of(*files));
+    ChunkMaker maker(*model, survey, strays_of(*files));
     whole =
         origin->digest == digest_of(world, with_globals(model, import.globals, [&] { return maker.next(); }));
   }
@@ -240,9 +240,9 @@ Import import_state(const ModelPtr& model, std::shared_ptr<SavedRun> run, const 
 
   const auto read = [model, seed, numbers, run = std::move(run), state, globals = import.globals] {
     return with_globals(model, globals,
-                        without_ids_of_plots(model, seed, parcels_of(model, numbers, run, state)));
+                        without_ids_of_plots(model, seed, chunks_of(model, numbers, run, state)));
   };
-  import.next_parcel = read();
+  import.next_chunk = read();
   import.read_again = read;
   return import;
 }

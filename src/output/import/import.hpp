@@ -31,11 +31,11 @@ class FreshSalt {
 
 struct Import {
   std::string hash;  ///< tells different imports apart
-  /// Gives at least one parcel, and no bytes at the end. Throws BadInput, naming the line or the column.
-  std::function<Bytes()> next_parcel;
+  /// Gives at least one chunk, and no bytes at the end. Throws BadInput, naming the line or the column.
+  std::function<Bytes()> next_chunk;
   /// Gives another such function, which begins at the start. The earlier one must not be used again.
   std::function<std::function<Bytes()>()> read_again;
-  std::vector<GlobalValue> globals;  ///< those in the parcels
+  std::vector<GlobalValue> globals;  ///< those in the chunks
   std::optional<uint64_t> salt;      ///< for RunDefinition
   std::string warning;               ///< if it seems meant to continue a run, and does not
   double meter_reach = 0;            ///< as in Provenance
@@ -43,7 +43,7 @@ struct Import {
 };
 
 /// For a run with this seed that starts at this step. Reads HDF5 if the file is that, and otherwise CSV, once
-/// now and again for the parcels. It holds about 200 MB, all messages, and a bit for each voxel. To find
+/// now and again for the chunks. It holds about 200 MB, all messages, and a bit for each voxel. To find
 /// duplicate ids it writes 40 bytes for each agent to a temporary file, and the rows of HDF5 to another. Call
 /// it before any key is read. Throws BadInput.
 Import import_file(const ModelPtr& model, const std::filesystem::path& path, uint64_t seed = 0,

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "agents/chunk.hpp"
 #include "agents/moves.hpp"
-#include "agents/parcel.hpp"
 #include "base/error.hpp"
 
 namespace halo {
@@ -31,12 +31,12 @@ std::vector<const detail::Field*> meters_in(const Schema& kind) {
 
 }  // namespace
 
-double reach_of_meters(const Model& model, const std::function<Bytes()>& next_parcel) {
+double reach_of_meters(const Model& model, const std::function<Bytes()>& next_chunk) {
   const World& world = model.world;
   if (std::ranges::none_of(world.substances, [](const auto& one) { return one.settings.metered; })) return 0;
   double reach = 0;
-  for (Bytes parcel; !(parcel = next_parcel()).empty();) {
-    const ParcelView view = unpack(world, parcel);
+  for (Bytes chunk; !(chunk = next_chunk()).empty();) {
+    const ChunkView view = unpack(world, chunk);
     for (size_t kind = 0; kind < view.kinds.size(); ++kind) {
       const AgentColumns& agents = view.kinds[kind];
       for (const detail::Field* field : meters_in(world.kinds[kind])) {

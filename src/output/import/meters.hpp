@@ -8,8 +8,8 @@
 
 namespace halo {
 
-/// The farthest that an agent of the parcels is from a meter that it has yet to read. They are not read if no
+/// The farthest that an agent of the chunks is from a meter that it has yet to read. They are not read if no
 /// substance is metered. Throws BadInput if such a meter is outside the world.
-double reach_of_meters(const Model& model, const std::function<Bytes()>& next_parcel);
+double reach_of_meters(const Model& model, const std::function<Bytes()>& next_chunk);
 
 }  // namespace halo

@@ -106,9 +106,9 @@ Provenance Provenance::of(SavedRun& run, const Manifest& state) {
     provenance.meter_reach = std::max(run.model()->domain.longest_move(), provenance.meter_reach);
   }
   if (world.readings.empty()) return provenance;
-  ParcelStream parcels(run, state.pieces, {origin_box});
-  for (Bytes parcel; !(parcel = parcels.next()).empty();) {
-    const ParcelView view = unpack(world, parcel);
+  ChunkStream chunks(run, state.shards, {origin_box});
+  for (Bytes chunk; !(chunk = chunks.next()).empty();) {
+    const ChunkView view = unpack(world, chunk);
     for (const GlobalValue& global : view.globals) {
       if (global.type == GlobalValue::Type::met) {
         provenance.conditions[global.index].met_in = global.step;

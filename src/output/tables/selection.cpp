@@ -32,7 +32,7 @@ void check_names(const std::vector<std::string>& names, const std::set<std::stri
   }
 }
 
-/// A slab of the selection's box, across its longest side within the world. It must not depend on the pieces:
+/// A slab of the selection's box, across its longest side within the world. It must not depend on the shards:
 /// a step that is computed again has other ones.
 Box box_of_part(const World& world, const Selection& selection) {
   const Box within = intersection(selection.box, {{}, world.size});
@@ -53,10 +53,10 @@ bool read_rows(const World& world, const std::vector<Table>& tables, const Box& 
   const Box box = box_of(bytes);
   if (intersection(box, wanted) != box) bytes = clip(world, unpack(world, bytes), wanted);
   if (bytes.empty()) return false;
-  rows.parcel = unpack(world, bytes);
+  rows.chunk = unpack(world, bytes);
   for (const Table& table : tables) {
     Bytes& chosen = rows.of_table.emplace_back();
-    for_each_row(world, rows.parcel, table, [&](const std::byte* row) {
+    for_each_row(world, rows.chunk, table, [&](const std::byte* row) {
       if (table.group != Table::Group::agents || in_sample(row, sample))
         chosen.append({row, table.row_bytes});
     });
@@ -99,10 +99,10 @@ void scan(SavedRun& run, const Manifest& state, const Selection& selection, Work
   const World& world = run.model()->world;
   const std::vector<Table> tables = chosen_tables(world, selection);
   const Box box = box_of_part(world, selection);
-  ParcelStream stream(run, state.pieces, {box});
+  ChunkStream stream(run, state.shards, {box});
 
   struct Work {
-    Bytes parcel;
+    Bytes chunk;
     Rows rows;
     std::function<void()> then;
   };
@@ -114,7 +114,7 @@ void scan(SavedRun& run, const Manifest& state, const Selection& selection, Work
     }
     workers.for_each(batch.size(), [&](size_t index, size_t) {
       Work& work = batch[index];
-      if (read_rows(world, tables, box, selection.sample, work.parcel, work.rows))
+      if (read_rows(world, tables, box, selection.sample, work.chunk, work.rows))
         work.then = convert(work.rows);
     });
     for (const Work& work : batch) {

@@ -23,10 +23,10 @@ bool in_sample(const std::byte* row, double share);
 /// chosen, then the grids. Throws BadInput for a kind or field that the model does not have.
 std::vector<Table> chosen_tables(const World& world, const Selection& selection);
 
-/// What one parcel has of the selection.
+/// What one chunk has of the selection.
 struct Rows {
   std::vector<Bytes> of_table;  ///< side by side, for each of chosen_tables
-  ParcelView parcel;
+  ChunkView chunk;
 };
 
 /// Streams a state. `convert` runs on many threads at once, and what it returns is then run on this

@@ -82,12 +82,12 @@ std::vector<Table> tables_of(const World& world, Table::Group group) {
     for (const Schema& kind : world.kinds)
       tables.push_back(table_of({group, next(), kind.name, head}, sizeof(AgentHead), kind));
   } else if (group == Table::Group::messages) {
-    const std::vector head{field_at("to", offsetof(Letter, to), Id{}),
-                           field_at("from", offsetof(Letter, from), Id{}),
-                           field_at("sequence", offsetof(Letter, sequence), uint32_t{})};
+    const std::vector head{field_at("to", offsetof(AgentMessage, to), Id{}),
+                           field_at("from", offsetof(AgentMessage, from), Id{}),
+                           field_at("sequence", offsetof(AgentMessage, sequence), uint32_t{})};
     for (const Schema& type : world.messages) {
       tables.push_back(
-          table_of({group, next(), fmt::format("message{}", next()), head}, sizeof(Letter), type));
+          table_of({group, next(), fmt::format("message{}", next()), head}, sizeof(AgentMessage), type));
     }
   } else {
     const std::vector head{field_at("voxel", offsetof(VoxelRow, voxel), VoxelRow{}.voxel),
@@ -98,16 +98,16 @@ std::vector<Table> tables_of(const World& world, Table::Group group) {
   return tables;
 }
 
-void for_each_row(const World& world, const ParcelView& parcel, const Table& table,
+void for_each_row(const World& world, const ChunkView& chunk, const Table& table,
                   const std::function<void(const std::byte*)>& visit) {
   if (table.group == Table::Group::agents) {
-    for_each_agent(parcel.kinds[table.index], table.row_bytes, visit);
+    for_each_agent(chunk.kinds[table.index], table.row_bytes, visit);
   } else if (table.group == Table::Group::messages) {
-    for (size_t at = 0; at < parcel.letters.size(); at += world.letter_bytes()) {
-      if (load<Letter>(&parcel.letters[at]).type == table.index) visit(&parcel.letters[at]);
+    for (size_t at = 0; at < chunk.agent_messages.size(); at += world.agent_message_bytes()) {
+      if (load<AgentMessage>(&chunk.agent_messages[at]).type == table.index) visit(&chunk.agent_messages[at]);
     }
   } else {
-    for (const GridPart& part : parcel.grids) {
+    for (const GridPart& part : chunk.grids) {
       if (part.grid == table.index) for_each_voxel_row(part, visit);
     }
   }

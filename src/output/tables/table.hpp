@@ -8,14 +8,14 @@
 #include <string_view>
 #include <vector>
 
-#include "agents/parcel.hpp"
+#include "agents/chunk.hpp"
 
 namespace halo {
 
 using detail::Field;
 using detail::Scalar;
 
-/// What a row starts with. An agent's record follows its head, and a message's fields follow a Letter.
+/// What a row starts with. An agent's record follows its head, and a message's fields follow an AgentMessage.
 struct AgentHead {
   Id id;
   Vec3 position;
@@ -49,8 +49,8 @@ const char* name_of(Table::Group group);
 
 std::vector<Table> tables_of(const World& world, Table::Group group);
 
-/// Calls visit(row) for each row that the parcel has for the table.
-void for_each_row(const World& world, const ParcelView& parcel, const Table& table,
+/// Calls visit(row) for each row that the chunk has for the table.
+void for_each_row(const World& world, const ChunkView& chunk, const Table& table,
                   const std::function<void(const std::byte* row)>& visit);
 
 /// For each group, the index that each table of one world has in another.

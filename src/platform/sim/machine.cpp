@@ -1,6 +1,6 @@
 #include "platform/sim/machine.hpp"
 
-#include "platform/sim/world.hpp"
+#include "platform/sim/sim_world.hpp"
 
 namespace halo::sim {
 
@@ -11,7 +11,7 @@ Process::Process(Machine& machine)
       disk_(*this),
       store_(world().store().connect(*this)) {}
 
-World& Process::world() const { return machine_.world(); }
+SimWorld& Process::world() const { return machine_.world(); }
 
 void Process::run(Loop::Task task) {
   if (!alive_) return;
@@ -41,7 +41,7 @@ void Process::destroy_objects() {
   overdue_.clear();
 }
 
-Machine::Machine(World& world, Address address, size_t index, bool listens)
+Machine::Machine(SimWorld& world, Address address, size_t index, bool listens)
     : world_(world), address_(std::move(address)), index_(index), listens_(listens) {
   start();
 }

@@ -13,7 +13,7 @@
 namespace halo::sim {
 
 class Machine;
-class World;
+class SimWorld;
 
 /// One life of a machine's program. The interfaces stay valid, but do nothing, after it has ended.
 class Process {
@@ -34,13 +34,13 @@ class Process {
   }
 
   Machine& machine() const { return machine_; }
-  World& world() const;
+  SimWorld& world() const;
   bool alive() const { return alive_; }
   bool paused() const { return paused_; }
 
  private:
   friend class Machine;
-  friend class World;
+  friend class SimWorld;
 
   void run(Loop::Task task);
   void resume();
@@ -86,7 +86,7 @@ class Machine {
     double clock_rate = 1;  ///< of the processes that start from now on
   };
 
-  Machine(World& world, Address address, size_t index, bool listens);
+  Machine(SimWorld& world, Address address, size_t index, bool listens);
   Machine(const Machine&) = delete;
 
   /// Runs `program` in the present process, and in every later one as it starts.
@@ -109,7 +109,7 @@ class Machine {
   bool powered() const { return powered_; }
   bool listens() const { return listens_; }
   Drive& drive() { return drive_; }
-  World& world() const { return world_; }
+  SimWorld& world() const { return world_; }
   const Address& address() const { return address_; }
   /// For a process that is starting. As with real clients, each life of a client has a name of its own.
   Address next_address() const;
@@ -118,7 +118,7 @@ class Machine {
   Faults faults;
 
  private:
-  World& world_;
+  SimWorld& world_;
   Address address_;
   size_t index_;
   bool listens_;

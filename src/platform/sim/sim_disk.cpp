@@ -1,6 +1,6 @@
 #include "platform/sim/sim_disk.hpp"
 
-#include "platform/sim/world.hpp"
+#include "platform/sim/sim_world.hpp"
 
 namespace halo::sim {
 
@@ -89,7 +89,7 @@ void SimDisk::enqueue(uint64_t bytes, Loop::Task task, double share) {
 
 /// The time is drawn only now, so that a disk that is no longer slow works off its queue.
 void SimDisk::begin_next() {
-  World& world = process_.world();
+  SimWorld& world = process_.world();
   const Duration usual =
       std::chrono::floor<Duration>(queue_.front().share * world.random().within(world.conditions().disk)) +
       world.conditions().per_byte * static_cast<int64_t>(queue_.front().bytes);
@@ -99,7 +99,7 @@ void SimDisk::begin_next() {
 
 void SimDisk::end_first() {
   if (process_.machine().faults.disk_hangs) {
-    World& world = process_.world();
+    SimWorld& world = process_.world();
     return world.schedule(world.now() + std::chrono::seconds(1), &process_, [this] { end_first(); });
   }
   const Loop::Task task = std::move(queue_.front().task);

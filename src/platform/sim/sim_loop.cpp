@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "platform/sim/world.hpp"
+#include "platform/sim/sim_world.hpp"
 
 namespace halo::sim {
 
@@ -46,7 +46,7 @@ void SimLoop::background(Task work, Task done) {
 }
 
 void SimLoop::enqueue(Queue& queue, Task work, Task done, double share) {
-  World& world = process_.world();
+  SimWorld& world = process_.world();
   const Duration start = queue.empty() ? world.now() : std::max(queue.back().span.most, world.now());
   const Duration usual = floor<Duration>(share * world.random().within(world.conditions().compute));
   const double slowdown = process_.machine().faults.compute_slowdown;
@@ -63,7 +63,7 @@ void SimLoop::enqueue(Queue& queue, Task work, Task done, double share) {
 }
 
 /// A job that has been sped up has several events, of which the first counts.
-void SimLoop::schedule_end(const Job& job) {
+void SimLoop::schedule_end(const QueuedWork& job) {
   process_.world().schedule(job.span.most, &process_, [end = job.end.lock()] {
     if (*end) std::exchange(*end, {})();
   });
@@ -83,7 +83,7 @@ void SimLoop::speed_up(Queue& queue) {
   const Duration now = process_.world().now();
   const double slowdown = process_.machine().faults.compute_slowdown;
   Duration free_at = now;
-  for (Job& job : queue) {
+  for (QueuedWork& job : queue) {
     Range& span = job.span;
     if (span.most <= now) continue;
     Duration left = span.most - std::max(span.least, now);

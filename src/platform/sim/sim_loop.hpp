@@ -28,15 +28,15 @@ class SimLoop final : public Loop {
   void background(Task work, Task done) override;
 
  private:
-  struct Job {
+  struct QueuedWork {
     Range span;  ///< from its start to its end
     double slowdown = 1;
     std::weak_ptr<Task> end;  ///< belongs to the world's events, and is emptied when it runs
   };
-  using Queue = std::deque<Job>;
+  using Queue = std::deque<QueuedWork>;
 
   void enqueue(Queue& queue, Task work, Task done, double share = 1);
-  void schedule_end(const Job& job);
+  void schedule_end(const QueuedWork& job);
   void await_recovery();
   void speed_up(Queue& queue);
 

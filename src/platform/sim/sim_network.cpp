@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "platform/sim/world.hpp"
+#include "platform/sim/sim_world.hpp"
 
 namespace halo::sim {
 namespace {
@@ -44,7 +44,7 @@ void SimNetwork::listen(Lane lane, Listener listener) {
 
 void SimNetwork::send(const Address& to, Lane lane, Bytes message) {
   HALO_CHECK(message.size() <= max_message_bytes);
-  World& world = process_.world();
+  SimWorld& world = process_.world();
   if (process_.alive() && world.on_send) world.on_send(process_.machine(), to, lane, message);
   if (!process_.alive()) return;
   if (lane == Lane::halo || lane == Lane::bulk) garble(message);
@@ -71,7 +71,7 @@ size_t SimNetwork::arriving_bytes(const Address& from, Lane lane) const {
   if (found == sockets_.end() || found->second->incoming.empty()) return 0;
   const Socket& socket = *found->second;
   const Socket::Packet& next = socket.incoming.front();
-  World& world = process_.world();
+  SimWorld& world = process_.world();
   const Duration per_byte = per_byte_in();
   if (!next.message || next.due <= world.now() || per_byte == Duration{}) return 0;
   const size_t bytes = next.message->size();
@@ -92,7 +92,7 @@ void SimNetwork::reset_connections(double probability) {
 }
 
 void SimNetwork::shut_down(bool closes_connections) {
-  World& world = process_.world();
+  SimWorld& world = process_.world();
   const Range silence{{}, world.conditions().link_timeout};
   while (!sockets_.empty()) {
     close(SocketPtr(sockets_.begin()->second),
@@ -101,7 +101,7 @@ void SimNetwork::shut_down(bool closes_connections) {
 }
 
 SimNetwork::SocketPtr SimNetwork::connect(const Address& to, Lane lane) {
-  World& world = process_.world();
+  SimWorld& world = process_.world();
   const SocketPtr socket = open(to, lane);
   Machine* machine = socket->peer_machine;
   if (machine == &process_.machine()) {
@@ -127,7 +127,7 @@ SimNetwork::SocketPtr SimNetwork::open(const Address& peer, Lane lane) {
 }
 
 void SimNetwork::close(const SocketPtr& socket, Duration notice_delay) {
-  World& world = process_.world();
+  SimWorld& world = process_.world();
   socket->open = false;
   socket->incoming.clear();
   socket->incoming_bytes = 0;
@@ -161,7 +161,7 @@ Duration SimNetwork::per_byte_in() const {
 }
 
 Duration SimNetwork::latency() {
-  World& world = process_.world();
+  SimWorld& world = process_.world();
   const Range usual = world.conditions().latency;
   return world.random().within({usual.least, usual.most + process_.machine().faults.delay});
 }
@@ -172,7 +172,7 @@ void SimNetwork::schedule_arrival(const SocketPtr& socket, Duration time) {
 }
 
 void SimNetwork::arrive(const SocketPtr& socket) {
-  World& world = process_.world();
+  SimWorld& world = process_.world();
   if (socket->incoming.empty()) return;
   const Duration due = socket->incoming.front().due;
   if (due > world.now()) return schedule_arrival(socket, due);

@@ -1,6 +1,6 @@
 #include "platform/sim/store_service.hpp"
 
-#include "platform/sim/world.hpp"
+#include "platform/sim/sim_world.hpp"
 
 namespace halo::sim {
 namespace {
@@ -122,13 +122,13 @@ class StoreService::Client final : public Store {
   }
 
   StoreService& service_;
-  World& world_;
+  SimWorld& world_;
   Process& process_;
   Machine& machine_;
   Lifetime lifetime_;
 };
 
-StoreService::StoreService(World& world) : world_(world) { expire_leases(); }
+StoreService::StoreService(SimWorld& world) : world_(world) { expire_leases(); }
 
 std::unique_ptr<Store> StoreService::connect(Process& process) {
   return std::make_unique<Client>(*this, process);

@@ -7,11 +7,11 @@ namespace halo::sim {
 
 class Machine;
 class Process;
-class World;
+class SimWorld;
 
 class StoreService {
  public:
-  explicit StoreService(World& world);
+  explicit StoreService(SimWorld& world);
   StoreService(const StoreService&) = delete;
 
   /// Replies that are still owed are dropped when the Store is destroyed.
@@ -40,7 +40,7 @@ class StoreService {
   bool answers(const Machine& machine) const;
   void expire_leases();
 
-  World& world_;
+  SimWorld& world_;
   StoreState state_;
 };
 

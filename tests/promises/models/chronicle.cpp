@@ -1,4 +1,5 @@
-// Walkers whose every step is observed in great detail, so that a short run has a history of many chapters.
+// Walkers whose every step is observed in great detail, so that a short run has a history of many log
+// segments.
 #include <halo/halo.hpp>
 
 struct Walker {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "agents/compression/compressed_parcel.hpp"
+#include "agents/compression/compressed_chunk.hpp"
 #include "agents/compression/lz4.hpp"
 #include "agents/compression/tile_residuals.hpp"
 #include "base/checksum.hpp"
@@ -11,8 +11,8 @@ namespace {
 
 using namespace compression;
 
-CompressedParcel compressed(const World& world, const Bytes& parcel) {
-  return compress_parcel(world, unpack(world, parcel));
+CompressedChunk compressed(const World& world, const Bytes& chunk) {
+  return compress_chunk(world, unpack(world, chunk));
 }
 
 constexpr std::array<uint32_t, 14> awkward_words = {
@@ -86,65 +86,65 @@ TEST(Compression, TablesOfAnyShapeAndContentComeBack) {
   }
 }
 
-TEST(Compression, ParcelsComeBackByteForByte) {
+TEST(Compression, ChunksComeBackByteForByte) {
   const World world = sample::family_world();
   for (const size_t count : {0, 1, 2, 9, 127, 128, 129, 3000}) {
-    const Bytes parcel = sample::family_parcel(world, count, count);
-    const CompressedParcel small = compressed(world, parcel);
-    EXPECT_EQ(small.plain_bytes, parcel.size());
-    EXPECT_LE(small.bytes.size(), parcel.size());
-    EXPECT_EQ(decompress_parcel(small.bytes, parcel.size()), parcel) << count;
+    const Bytes chunk = sample::family_chunk(world, count, count);
+    const CompressedChunk small = compressed(world, chunk);
+    EXPECT_EQ(small.plain_bytes, chunk.size());
+    EXPECT_LE(small.bytes.size(), chunk.size());
+    EXPECT_EQ(decompress_chunk(small.bytes, chunk.size()), chunk) << count;
   }
 }
 
-TEST(Compression, KeepsLettersVoxelsAndPositionsThatAreNotFixedPoint) {
+TEST(Compression, KeepsAgentMessagesVoxelsAndPositionsThatAreNotFixedPoint) {
   World world = sample::model()->world;
   world.fixed_point_bits = 4;
-  const Bytes parcel = sample::parcel(world, {{}, world.size}, 500, 1);
-  const CompressedParcel small = compressed(world, parcel);
-  EXPECT_LT(small.bytes.size(), parcel.size() / 2);
+  const Bytes chunk = sample::chunk(world, {{}, world.size}, 500, 1);
+  const CompressedChunk small = compressed(world, chunk);
+  EXPECT_LT(small.bytes.size(), chunk.size() / 2);
   EXPECT_EQ(small.agents, 1000);
-  EXPECT_EQ(small.digest, sample::digest(world, {parcel}));
-  EXPECT_EQ(sample::digest(world, {decompress_parcel(small.bytes, parcel.size())}), small.digest);
+  EXPECT_EQ(small.digest, sample::digest(world, {chunk}));
+  EXPECT_EQ(sample::digest(world, {decompress_chunk(small.bytes, chunk.size())}), small.digest);
 }
 
 /// Two ids, two positions of 48 bits, one level, one mood and a family leave about 52 bytes.
 TEST(Compression, FindsLinksFamiliesAndProportions) {
   const World world = sample::family_world();
-  EXPECT_LT(compressed(world, sample::family_parcel(world, 4000, 1)).bytes.size(), 4000 * 60);
+  EXPECT_LT(compressed(world, sample::family_chunk(world, 4000, 1)).bytes.size(), 4000 * 60);
 }
 
 TEST(Compression, PaddingDoesNotMatter) {
   const World world = sample::family_world();
-  Bytes parcel = sample::family_parcel(world, 500, 1);
-  const Bytes expected = compressed(world, parcel).bytes;
-  parcel[unpack(world, parcel).kinds[1].records - parcel.data() + 3] = std::byte{99};
-  EXPECT_EQ(compressed(world, parcel).bytes, expected);
+  Bytes chunk = sample::family_chunk(world, 500, 1);
+  const Bytes expected = compressed(world, chunk).bytes;
+  chunk[unpack(world, chunk).kinds[1].records - chunk.data() + 3] = std::byte{99};
+  EXPECT_EQ(compressed(world, chunk).bytes, expected);
 }
 
 /// A change here may have made old saves unreadable. If only the choices of the writer have changed, it is
 /// safe.
 TEST(Compression, TheFormatStaysAsItIs) {
   const World world = sample::family_world();
-  EXPECT_EQ(checksum(compressed(world, sample::family_parcel(world, 1000, 1)).bytes), 0x9a2d76bc8717e559U);
+  EXPECT_EQ(checksum(compressed(world, sample::family_chunk(world, 1000, 1)).bytes), 0x9a2d76bc8717e559U);
 }
 
 TEST(Compression, ReadsTheLz4BlocksOfOlderSaves) {
   const World world = sample::family_world();
-  const Bytes parcel = sample::family_parcel(world, 1000, 1);
+  const Bytes chunk = sample::family_chunk(world, 1000, 1);
   Bytes block;
-  append_lz4_or_plain(parcel, block);
-  ASSERT_LT(block.size(), parcel.size());
-  EXPECT_EQ(decompress_parcel(block, parcel.size()), parcel);
+  append_lz4_or_plain(chunk, block);
+  ASSERT_LT(block.size(), chunk.size());
+  EXPECT_EQ(decompress_chunk(block, chunk.size()), chunk);
 }
 
 TEST(Compression, RefusesWhatIsCutShortOrHasAnotherLength) {
   const World world = sample::family_world();
-  const CompressedParcel small = compressed(world, sample::family_parcel(world, 60, 1));
+  const CompressedChunk small = compressed(world, sample::family_chunk(world, 60, 1));
   for (size_t size = 0; size < small.bytes.size(); ++size)
-    EXPECT_THROW(decompress_parcel(Bytes(ByteView(small.bytes).first(size)), small.plain_bytes), Corrupt);
+    EXPECT_THROW(decompress_chunk(Bytes(ByteView(small.bytes).first(size)), small.plain_bytes), Corrupt);
   for (const size_t plain_bytes : {small.plain_bytes - 8, small.plain_bytes + 8})
-    EXPECT_THROW(decompress_parcel(small.bytes, plain_bytes), Corrupt);
+    EXPECT_THROW(decompress_chunk(small.bytes, plain_bytes), Corrupt);
 }
 
 }  // namespace

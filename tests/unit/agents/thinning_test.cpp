@@ -14,8 +14,8 @@ class Thin : public testing::Test {
   ModelPtr model = sample::model();
   const World& world = model->world;
   Box all = model->domain.box();
-  Bytes bytes = sample::parcel(world, all, 2000, 1);
-  ParcelView whole = unpack(world, bytes);
+  Bytes bytes = sample::chunk(world, all, 2000, 1);
+  ChunkView whole = unpack(world, bytes);
 };
 
 TEST_F(Thin, KeepsWhatIsInAnySampleOnce) {
@@ -27,10 +27,10 @@ TEST_F(Thin, KeepsWhatIsInAnySampleOnce) {
     if (rank_of(id) <= UINT64_MAX / (half.contains(whole.kinds[0].position(index)) ? 2 : 10))
       expected.insert(id);
   }
-  const ParcelView kept = unpack(world, thinned);
+  const ChunkView kept = unpack(world, thinned);
   EXPECT_EQ(std::multiset(kept.kinds[0].ids, kept.kinds[0].ids + kept.kinds[0].count), expected);
   EXPECT_NEAR(static_cast<double>(kept.agents()), 600, 80);
-  EXPECT_TRUE(kept.letters.empty() && kept.grids.empty());
+  EXPECT_TRUE(kept.agent_messages.empty() && kept.grids.empty());
 }
 
 TEST_F(Thin, KeepsTheVoxelsOfCrossingPlanesWithTheirValues) {

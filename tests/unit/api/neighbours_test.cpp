@@ -44,7 +44,7 @@ class Shuffler final : public detail::Host {
   const detail::Crowd& crowd(uint32_t) override { return crowd_; }
   const detail::ExactSum* pair_sums(uint32_t) override { return nullptr; }
   std::span<const std::byte> inbox(size_t) override { return {}; }
-  void send(const detail::Letter&, std::span<const std::byte>) override {}
+  void send(const detail::AgentMessage&, std::span<const std::byte>) override {}
   void give_birth(size_t, uint32_t, Id, Vec3, const void*) override {}
   double concentration(uint32_t, const Vec3&) override { return 0; }
   Vec3 gradient(uint32_t, const Vec3&) override { return {}; }

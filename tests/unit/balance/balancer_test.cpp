@@ -16,17 +16,19 @@ ToyCluster with_memory(ToyCluster cluster, uint64_t bytes) {
   return cluster;
 }
 
-/// The plans of a real run are about 16 steps ahead of a survey, and about 4 while the balancer is pressed.
-class BalancerWithLead : public testing::TestWithParam<uint64_t> {
+/// The plans of a real run are about 16 steps ahead of a load report, and about 4 while the balancer is
+/// pressed.
+class BalancerWithRunAheadWindow : public testing::TestWithParam<uint64_t> {
  protected:
   static ToyCluster led(ToyCluster cluster) {
-    cluster.lead_steps = GetParam();
+    cluster.run_ahead_steps = GetParam();
     return cluster;
   }
 };
-INSTANTIATE_TEST_SUITE_P(, BalancerWithLead, testing::Values(4, 16), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(, BalancerWithRunAheadWindow, testing::Values(4, 16),
+                         testing::PrintToStringParamName());
 
-TEST_P(BalancerWithLead, FollowsATumourCheaply) {
+TEST_P(BalancerWithRunAheadWindow, FollowsATumourCheaply) {
   ToyCluster cluster = led(tumour());
   const ToyCluster::Result run = cluster.run();
   EXPECT_LT(run.imbalance(0.5), 1.10);
@@ -36,25 +38,27 @@ TEST_P(BalancerWithLead, FollowsATumourCheaply) {
   EXPECT_GT(cluster.run().seconds, 4 * run.seconds);
 }
 
-TEST_P(BalancerWithLead, FollowsAMovingHotSpot) { EXPECT_LT(led(hot_spot()).run().imbalance(0.5), 1.15); }
+TEST_P(BalancerWithRunAheadWindow, FollowsAMovingHotSpot) {
+  EXPECT_LT(led(hot_spot()).run().imbalance(0.5), 1.15);
+}
 
-TEST_P(BalancerWithLead, CutsASheetInEmptySpaceIntoCompactRegions) {
+TEST_P(BalancerWithRunAheadWindow, CutsASheetInEmptySpaceIntoCompactRegions) {
   const ToyCluster::Result run = led(sheet()).run();
   EXPECT_LT(run.imbalance(0.5), 1.10);
   EXPECT_LT(run.ghost_share, 0.08);
 }
 
-TEST_P(BalancerWithLead, FindsAndSharesOutWhatGrowsFromOneCell) {
+TEST_P(BalancerWithRunAheadWindow, FindsAndSharesOutWhatGrowsFromOneCell) {
   EXPECT_LT(last_imbalance(led(one_cell()).run()), 1.5);
 }
 
-TEST_P(BalancerWithLead, RecoversSoonFromACollapse) {
+TEST_P(BalancerWithRunAheadWindow, RecoversSoonFromACollapse) {
   const ToyCluster::Result run = led(collapse()).run();
   EXPECT_GT(run.imbalances[500], 7);
   EXPECT_LT(run.imbalances[650], 1.25);
 }
 
-TEST_P(BalancerWithLead, CountsTimeAndNotAgents) {
+TEST_P(BalancerWithRunAheadWindow, CountsTimeAndNotAgents) {
   ToyCluster cluster = led(even());
   const Load corner = spheres(40);
   cluster.crowds = [=](double) { return Loads{spheres(120), {corner.box, 4 * corner.work}}; };
@@ -63,7 +67,7 @@ TEST_P(BalancerWithLead, CountsTimeAndNotAgents) {
   EXPECT_LT(run.imbalances[300], 1.15);
 }
 
-TEST_P(BalancerWithLead, EvensOutSlowMachinesEarly) {
+TEST_P(BalancerWithRunAheadWindow, EvensOutSlowMachinesEarly) {
   for (const double speed : {1 / 1.3, 0.5}) {
     ToyCluster cluster = led(even());
     cluster.true_speeds.assign(27, 1);
@@ -83,7 +87,7 @@ TEST(Balancer, LeavesRoomOnMachinesWhoseSpeedWanders) {
   EXPECT_LT(run.seconds, 0.8 * cluster.run().seconds);
 }
 
-TEST_P(BalancerWithLead, DoesNotRelyOnOneMachineThatIsMuchFasterForAWhile) {
+TEST_P(BalancerWithRunAheadWindow, DoesNotRelyOnOneMachineThatIsMuchFasterForAWhile) {
   ToyCluster cluster = led(even());
   cluster.steps = 700;
   cluster.recorded_slowness.assign(27, std::vector<double>(cluster.steps, 1));
@@ -91,7 +95,7 @@ TEST_P(BalancerWithLead, DoesNotRelyOnOneMachineThatIsMuchFasterForAWhile) {
   EXPECT_LT(cluster.run().imbalance(1), 1.15);
 }
 
-TEST_P(BalancerWithLead, GivesMoreToAFasterKindOfMachine) {
+TEST_P(BalancerWithRunAheadWindow, GivesMoreToAFasterKindOfMachine) {
   ToyCluster cluster = led(even());
   cluster.steps = 400;
   cluster.true_speeds.assign(27, 1);
@@ -106,11 +110,11 @@ TEST(Balancer, GivesMoreToMachinesWithMoreCores) {
   const ToyCluster::Result run = cluster.run();
   EXPECT_NEAR(volume_of(run.layout, 4) / (120 * 120 * 120), 8.0 / 15, 0.03);
   EXPECT_LT(run.move_steps.at(0), 20U);
-  cluster.lead_steps = 16;
+  cluster.run_ahead_steps = 16;
   EXPECT_LT(cluster.run().move_steps.at(0), 30U);
 }
 
-TEST_P(BalancerWithLead, DoesNotChaseNoise) {
+TEST_P(BalancerWithRunAheadWindow, DoesNotChaseNoise) {
   for (const auto& [noise, noise_steps] : {std::pair(0.03, 10), {0.2, 3}, {0.15, 50}}) {
     ToyCluster cluster = led(even());
     cluster.noise = noise;
@@ -123,7 +127,7 @@ TEST_P(BalancerWithLead, DoesNotChaseNoise) {
   }
 }
 
-TEST_P(BalancerWithLead, DoesNotMoveWhenTooFewStepsAreLeftToRepayIt) {
+TEST_P(BalancerWithRunAheadWindow, DoesNotMoveWhenTooFewStepsAreLeftToRepayIt) {
   ToyCluster cluster = led(even(27, 360));
   cluster.nodes[0].threads = 4;
   cluster.noise = 0;
@@ -133,7 +137,7 @@ TEST_P(BalancerWithLead, DoesNotMoveWhenTooFewStepsAreLeftToRepayIt) {
   EXPECT_TRUE(cluster.run().move_steps.empty());
 }
 
-TEST_P(BalancerWithLead, ActsBeforeMemoryIsFullEvenIfTimeIsEven) {
+TEST_P(BalancerWithRunAheadWindow, ActsBeforeMemoryIsFullEvenIfTimeIsEven) {
   ToyCluster cluster = led(with_memory(even(), 60e6));
   const Load corner = spheres(40);
   cluster.crowds = [=](double step) {
@@ -144,7 +148,7 @@ TEST_P(BalancerWithLead, ActsBeforeMemoryIsFullEvenIfTimeIsEven) {
   EXPECT_LT(run.fill, 1);
 }
 
-TEST_P(BalancerWithLead, UsesMostOfTheClustersMemoryWhereverGrowthIs) {
+TEST_P(BalancerWithRunAheadWindow, UsesMostOfTheClustersMemoryWhereverGrowthIs) {
   std::mt19937 random(3);
   const auto uniform = [&](double low, double high) { return std::lerp(low, high, random() * 0x1p-32); };
   for (int trial = 0; trial < 40; ++trial) {
@@ -163,7 +167,7 @@ TEST_P(BalancerWithLead, UsesMostOfTheClustersMemoryWhereverGrowthIs) {
   }
 }
 
-TEST_P(BalancerWithLead, GoesOnSheddingWhenTheTrendWouldOverfillTheWholeCluster) {
+TEST_P(BalancerWithRunAheadWindow, GoesOnSheddingWhenTheTrendWouldOverfillTheWholeCluster) {
   for (const size_t nodes : {9, 13, 17, 21}) {
     for (const double growth_steps : {150, 180, 220}) {
       ToyCluster cluster = led(with_memory(even(nodes), 3000e6 / nodes));
@@ -180,7 +184,7 @@ TEST_P(BalancerWithLead, GoesOnSheddingWhenTheTrendWouldOverfillTheWholeCluster)
 }
 
 // Half way through a move a node may hold more than at either end, so room must be made early.
-TEST_P(BalancerWithLead, IsNotBoxedInByASmallClumpThatGrowsFast) {
+TEST_P(BalancerWithRunAheadWindow, IsNotBoxedInByASmallClumpThatGrowsFast) {
   for (const size_t nodes : {14, 17, 18, 20}) {
     for (const double growth_steps : {270, 300, 360}) {
       ToyCluster cluster = led(with_memory(even(nodes), 3000e6 / nodes));
@@ -196,7 +200,7 @@ TEST_P(BalancerWithLead, IsNotBoxedInByASmallClumpThatGrowsFast) {
   }
 }
 
-TEST_P(BalancerWithLead, DoesNotOverfillAFastNodeWithLittleMemory) {
+TEST_P(BalancerWithRunAheadWindow, DoesNotOverfillAFastNodeWithLittleMemory) {
   ToyCluster cluster = led(with_memory(even(8), 200e6));
   cluster.nodes[2] = {.threads = 16, .memory_bytes = 150'000'000};
   const ToyCluster::Result run = cluster.run();
@@ -204,7 +208,7 @@ TEST_P(BalancerWithLead, DoesNotOverfillAFastNodeWithLittleMemory) {
   EXPECT_LT(run.fill, 1);
 }
 
-TEST_P(BalancerWithLead, SaysWhatIsNeededBeforeTheClusterOverflows) {
+TEST_P(BalancerWithRunAheadWindow, SaysWhatIsNeededBeforeTheClusterOverflows) {
   ToyCluster cluster = led(with_memory(tumour(), 28e6));
   for (const bool balancing : {true, false}) {
     cluster.balances = balancing;
@@ -217,7 +221,7 @@ TEST_P(BalancerWithLead, SaysWhatIsNeededBeforeTheClusterOverflows) {
   }
 }
 
-TEST_P(BalancerWithLead, MovesLittleForOneHotRegionAmongHundreds) {
+TEST_P(BalancerWithRunAheadWindow, MovesLittleForOneHotRegionAmongHundreds) {
   ToyCluster cluster = led(with_memory(tumour(216, 720, 120), 1800e6));
   cluster.seconds_per_byte = 5e-9;
   const ToyCluster::Result run = cluster.run();
@@ -229,7 +233,7 @@ TEST_P(BalancerWithLead, MovesLittleForOneHotRegionAmongHundreds) {
 TEST(Balancer, FollowsAFastTumourOnASlowNetworkInFewMoves) {
   ToyCluster cluster = with_memory(tumour(64, 480, 160, 400), 2200e6);
   cluster.steps = 400;
-  cluster.lead_steps = 16;
+  cluster.run_ahead_steps = 16;
   cluster.seconds_per_byte = 13e-9;
   const ToyCluster::Result run = cluster.run();
   EXPECT_LT(run.hand_over_seconds, 0.22 * run.seconds);
@@ -289,7 +293,7 @@ TEST(Balancer, StaysCalmAndWithinMemoryWhenSomeOfManyNodesAreSlowed) {
     SCOPED_TRACE(testing::Message() << "for " << spell_steps << " steps, " << slowness << " times");
     ToyCluster cluster = with_memory(tumour(216, 720, 120, 600), spheres(720).bytes / 216 / 0.7);
     cluster.steps = 600;
-    cluster.lead_steps = 16;
+    cluster.run_ahead_steps = 16;
     cluster.seconds_per_byte = 13e-9;
     cluster.recorded_slowness.resize(216);
     for (std::vector<double>& factors : cluster.recorded_slowness) {

@@ -10,7 +10,8 @@ double lead_of_the_fast(size_t fast) {
   MachineSpeeds speeds(std::vector<Capacity>(64));
   std::vector<std::optional<double>> slowness(64, 1.0);
   std::fill_n(slowness.begin(), fast, 0.5);
-  for (int survey = 0; survey < 100; ++survey) speeds.note(slowness, {.steps = 20, .step_seconds = 0.1});
+  for (int load_report = 0; load_report < 100; ++load_report)
+    speeds.note(slowness, {.steps = 20, .step_seconds = 0.1});
   return speeds.reliable_speeds().front() / speeds.reliable_speeds().back();
 }
 

@@ -21,10 +21,10 @@ TEST(MoveLimits, HoldTheWildestAdviceToAThirdOfTheTime) {
     MoveLimits limits(nodes_filled_to(0.1));
     Layout layout = equal_boxes(cube(480), 64);
     double stepping = 0, moving = 0;
-    for (uint64_t survey = 0; survey < 5000; ++survey) {
+    for (uint64_t load_report = 0; load_report < 5000; ++load_report) {
       limits.note(1, 0);
       stepping += 1;
-      const Move move{randomly_shifted(equal_boxes(cube(480), 64), survey), 8};
+      const Move move{randomly_shifted(equal_boxes(cube(480), 64), load_report), 8};
       if (!limits.admit(layout, move, window, for_memory, seconds_per_byte)) continue;
       moving += seconds_per_byte * std::ranges::max(bytes_carried(layout, move.layout, agents));
       layout = move.layout;

@@ -14,17 +14,18 @@ namespace {
 constexpr double side = 120, region_bytes = 600e6, region_seconds = 0.13, seconds_per_byte = 15e-9;
 
 /// An even load on `before` equal boxes, and then more nodes with none.
-struct Glide {
-  Glide(uint32_t before, uint32_t after, const std::vector<NodeIndex>& leavers, double fill = 0.1)
+struct Rebalancing {
+  Rebalancing(uint32_t before, uint32_t after, const std::vector<NodeIndex>& draining_nodes,
+              double fill = 0.1)
       : nodes(after, {.memory_bytes = static_cast<uint64_t>(region_bytes / fill)}),
         leaving(after),
         layout(equal_boxes(cube(side), before)),
         loads{{{{}, {side, side, side}}, before * region_seconds, before * region_bytes}} {
     layout.nodes = after;
-    for (const NodeIndex node : leavers) leaving[node] = true;
+    for (const NodeIndex node : draining_nodes) leaving[node] = true;
   }
 
-  /// Each survey puts the work somewhere else, by up to `noise`.
+  /// Each load report puts the work somewhere else, by up to `noise`.
   void run(double noise = 0) {
     std::mt19937_64 random(1);
     Outlook outlook{.nodes = nodes, .radius = 1, .seconds_per_byte = seconds_per_byte};
@@ -66,23 +67,25 @@ struct Glide {
 };
 
 TEST(Resize, EndsInEvenSharesAndNoStepCarriesMuch) {
-  for (Glide glide : {Glide(4, 5, {}), Glide(2, 9, {}), Glide(8, 8, {3}), Glide(27, 29, {0, 1, 2, 13}),
-                      Glide(2, 4, {0, 1}), Glide(216, 217, {})}) {
-    glide.run();
-    glide.expect_even_shares();
-    EXPECT_LT(glide.most_carried * seconds_per_byte, region_seconds) << glide.nodes.size() << " nodes";
+  for (Rebalancing rebalancing :
+       {Rebalancing(4, 5, {}), Rebalancing(2, 9, {}), Rebalancing(8, 8, {3}),
+        Rebalancing(27, 29, {0, 1, 2, 13}), Rebalancing(2, 4, {0, 1}), Rebalancing(216, 217, {})}) {
+    rebalancing.run();
+    rebalancing.expect_even_shares();
+    EXPECT_LT(rebalancing.most_carried * seconds_per_byte, region_seconds)
+        << rebalancing.nodes.size() << " nodes";
   }
 }
 
 TEST(Resize, ANodeThatReplacesAnotherFillsNoThird) {
-  Glide glide(8, 9, {5}, 0.8);
-  glide.run();
-  glide.expect_even_shares();
-  EXPECT_LT(glide.most_fill, 0.81);
+  Rebalancing rebalancing(8, 9, {5}, 0.8);
+  rebalancing.run();
+  rebalancing.expect_even_shares();
+  EXPECT_LT(rebalancing.most_fill, 0.81);
 }
 
 TEST(Resize, NoiseDoesNotProlongIt) {
-  Glide calm(8, 8, {3}), noisy = calm;
+  Rebalancing calm(8, 8, {3}), noisy = calm;
   calm.run();
   noisy.run(0.3);
   EXPECT_TRUE(noisy.layout.region(3).empty());
@@ -90,10 +93,10 @@ TEST(Resize, NoiseDoesNotProlongIt) {
 }
 
 TEST(Resize, SaysWhenTheOthersCannotTakeARegion) {
-  Glide glide(3, 3, {1}, 0.9);
-  glide.run();
-  EXPECT_TRUE(glide.stuck);
-  EXPECT_LE(glide.most_fill, 1);
+  Rebalancing rebalancing(3, 3, {1}, 0.9);
+  rebalancing.run();
+  EXPECT_TRUE(rebalancing.stuck);
+  EXPECT_LE(rebalancing.most_fill, 1);
 }
 
 }  // namespace

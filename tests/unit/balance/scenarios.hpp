@@ -30,7 +30,7 @@ inline ToyCluster unequal(size_t nodes, double side, uint64_t steps) {
     cluster.true_speeds.push_back(1 / (1 + 0.5 * random() * 0x1p-32));
   cluster.wanderers = nodes / 16;
   cluster.steps = steps;
-  cluster.lead_steps = 10;
+  cluster.run_ahead_steps = 10;
   cluster.seconds_per_byte = 20e-9;
   return cluster;
 }
@@ -46,7 +46,7 @@ inline ToyCluster on_recorded_machines(ToyCluster cluster, const std::string& tr
   }
   cluster.steps = cluster.recorded_slowness.at(0).size();
   cluster.noise = 0;
-  cluster.lead_steps = 16;
+  cluster.run_ahead_steps = 16;
   cluster.seconds_per_byte = 13e-9;
   return cluster;
 }

@@ -44,14 +44,15 @@ TEST(Succession, TheBalancerRelievesAnHeirOfTwoRegions) {
   EXPECT_NEAR(volume(std::ranges::max(layout.regions(), {}, volume)), 2000, 1e-6);
 
   Balancer balancer(std::vector<Capacity>(999), {});
-  Survey survey{.step = 0, .steps = 8, .lead_steps = 16, .steps_left = 10'000};
+  LoadReport load_report{.step = 0, .steps = 8, .run_ahead_steps = 16, .steps_left = 10'000};
   for (const Box& region : layout.regions()) {
     LoadPatch patch{{region, 200e-6 * volume(region), 1e6 * volume(region), 3000 * volume(region)}};
     patch.counts.of[0] = static_cast<float>(patch.agents);
-    survey.summaries.push_back({{patch}});
+    load_report.summaries.push_back({{patch}});
   }
   std::optional<Move> move;
-  while (!move && (survey.step += survey.steps) < 100) move = balancer.advise(layout, survey).move;
+  while (!move && (load_report.step += load_report.steps) < 100)
+    move = balancer.advise(layout, load_report).move;
   ASSERT_TRUE(move);
   double volume_moved = 0;
   for (NodeIndex node = 0; node < 999; ++node) {

@@ -51,7 +51,7 @@ class ToyRun {
       if (layout_ != last) hand_over(*last, parts, path_.changes_begun() != changes);
       take_step(step, crowds, parts);
       balancer_.note_step(step, result_.seconds - began);
-      if (step % 8 == 4) survey(step, parts);
+      if (step % 8 == 4) load_report(step, parts);
     }
     result_.layout = *layout_;
     return result_;
@@ -93,10 +93,10 @@ class ToyRun {
   }
 
   /// Each crowd's part of a region is one block.
-  void survey(uint64_t step, const std::vector<Loads>& parts) {
-    const uint64_t first_step = std::max(step + cluster_.lead_steps, path_.last_step()) + 1;
-    Survey survey{step, steps_measured_, first_step - step,
-                  cluster_.steps - std::min(cluster_.steps, first_step)};
+  void load_report(uint64_t step, const std::vector<Loads>& parts) {
+    const uint64_t first_step = std::max(step + cluster_.run_ahead_steps, path_.last_step()) + 1;
+    LoadReport load_report{step, steps_measured_, first_step - step,
+                           cluster_.steps - std::min(cluster_.steps, first_step)};
     for (NodeIndex node = 0; node < parts.size(); ++node) {
       std::vector<BlockLoad> blocks;
       for (const Load& part : parts[node]) {
@@ -106,12 +106,12 @@ class ToyRun {
         if (cluster_.work_is_in_pairs)
           blocks.back().counts.of[WorkCounts::pairs] = std::max(0.0, part.work - 40e-9 * part.agents) / 5e-9;
       }
-      survey.summaries.push_back(summarise(blocks));
+      load_report.summaries.push_back(summarise(blocks));
     }
     steps_measured_ = 0;
     std::ranges::fill(slowness_sums_, 0);
 
-    const Advice advice = balancer_.advise(path_.last(), survey);
+    const Advice advice = balancer_.advise(path_.last(), load_report);
     result_.bytes_needed = advice.bytes_needed;
     if (!advice.move) return;
     path_.add({first_step, advice.move->steps,

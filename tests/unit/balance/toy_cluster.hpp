@@ -24,8 +24,8 @@ struct ToyCluster {
   std::vector<Capacity> nodes = std::vector<Capacity>(27);
   std::function<Loads(double step)> crowds;
   uint64_t steps = 2000;
-  uint64_t lead_steps = 4;                             ///< from a survey to the first step that it can change
-  std::vector<double> true_speeds;                     ///< hidden from the balancer; all 1 if empty
+  uint64_t run_ahead_steps = 4;     ///< from a load report to the first step that it can change
+  std::vector<double> true_speeds;  ///< hidden from the balancer; all 1 if empty
   std::vector<std::vector<double>> recorded_slowness;  ///< if given, a factor for each node and step
   double noise = 0.03;                                 ///< of each node's time
   double noise_steps = 10;                             ///< for how long the noise is correlated

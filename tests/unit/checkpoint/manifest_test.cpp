@@ -7,39 +7,39 @@
 #include <random>
 #include <set>
 
-#include "checkpoint/piece_format.hpp"
 #include "checkpoint/placement.hpp"
+#include "checkpoint/shard_format.hpp"
 
 namespace halo {
 namespace {
 
-Holders racked(size_t nodes, size_t per_machine, const std::function<std::string(size_t)>& rack_of) {
-  Holders holders;
+Replicas racked(size_t nodes, size_t per_machine, const std::function<std::string(size_t)>& rack_of) {
+  Replicas replicas;
   for (size_t node = 0; node < nodes; ++node) {
-    holders.push_back({.name = fmt::format("n{}", node),
-                       .machine = "machine" + std::to_string(node / per_machine),
-                       .rack = rack_of(node)});
+    replicas.push_back({.name = fmt::format("n{}", node),
+                        .machine = "machine" + std::to_string(node / per_machine),
+                        .rack = rack_of(node)});
   }
-  return holders;
+  return replicas;
 }
 
 std::string no_rack(size_t) { return ""; }
 
-/// Four pieces of about 130 MB from each node.
-Manifest full_size(const Holders& holders) {
+/// Four shards of about 130 MB from each node.
+Manifest full_size(const Replicas& replicas) {
   std::mt19937_64 random(1);
-  Manifest manifest{{random(), 2000, 3}, 2'000'000 * holders.size(), {random(), random()}};
-  for (uint32_t part = 0; part < holders.size(); ++part) {
+  Manifest manifest{{random(), 2000, 3}, 2'000'000 * replicas.size(), {random(), random()}};
+  for (uint32_t part = 0; part < replicas.size(); ++part) {
     const auto edge = [&] { return static_cast<double>(random() % 4800) / 4; };
     const Box box{{edge(), edge(), edge()}, {edge(), edge(), edge()}};
     for (uint32_t index = 0; index < 4; ++index) {
-      Piece piece{piece_name(manifest.id, part, index),
+      Shard shard{shard_name(manifest.id, part, index),
                   130'000'000 + random() % 4'000'000,
                   static_cast<uint32_t>(random()),
                   box,
-                  {holders[part].name}};
-      piece.holders.push_back(place_copy(piece, holders, {}, index)->name);
-      manifest.pieces.push_back(piece);
+                  {replicas[part].name}};
+      shard.replicas.push_back(place_copy(shard, replicas, {}, index)->name);
+      manifest.shards.push_back(shard);
     }
   }
   return manifest;
@@ -51,7 +51,7 @@ TEST(Manifest, TakesUnderAHundredBytesForEachNode) {
   RecordProperty("bytes", static_cast<int>(bytes.size()));
   EXPECT_LT(bytes.size(), 100 * 1000);
   EXPECT_EQ(Manifest::parse(bytes), manifest);
-  EXPECT_EQ(parse_piece(serialise(manifest.pieces[9])), manifest.pieces[9]);
+  EXPECT_EQ(parse_shard(serialise(manifest.shards[9])), manifest.shards[9]);
 }
 
 TEST(Manifest, AnyChangeIsCorrupt) {
@@ -64,9 +64,9 @@ TEST(Manifest, AnyChangeIsCorrupt) {
   }
 }
 
-TEST(Manifest, OnlyNamesOfPiecesPass) {
+TEST(Manifest, OnlyNamesOfShardsPass) {
   const SaveId id{0xabc, 12, 3};
-  EXPECT_EQ(id_in_name(piece_name(id, 4, 5)), id);
+  EXPECT_EQ(id_in_name(shard_name(id, 4, 5)), id);
   EXPECT_EQ(id_in_name(blob_name(id, view_of("text"))), id);
   for (const char* name : {"", "vault", "vault/1/2-3-", "vault/../1-2-3.piece", "/vault/1/1-2-3.piece",
                            "vault/1/1-2-/../../x.piece", "vault/1/1-2-3.piece/..", "keeper/1/1-2-3.piece"}) {
@@ -74,7 +74,7 @@ TEST(Manifest, OnlyNamesOfPiecesPass) {
   }
 }
 
-TEST(PieceFormat, CompressesOnlyWhatShrinks) {
+TEST(ShardFormat, CompressesOnlyWhatShrinks) {
   const Bytes zeros(50000, std::byte{});
   Bytes noise;
   for (std::mt19937_64 random(1); noise.size() < zeros.size();) put(noise, random());
@@ -91,60 +91,60 @@ TEST(PieceFormat, CompressesOnlyWhatShrinks) {
   EXPECT_EQ(to_plain(stored.bytes, tissue.size()), tissue);
 }
 
-TEST(Placement, NoTwoMachinesHoldAPieceOfTwoSavesInARow) {
-  std::vector<Holders> clusters = {racked(48, 4, no_rack),
-                                   racked(24, 1, [](size_t node) { return std::to_string(node / 8); }),
-                                   racked(8, 1, [](size_t node) { return std::to_string(node % 2); })};
+TEST(Placement, NoTwoMachinesHoldAShardOfTwoSavesInARow) {
+  std::vector<Replicas> clusters = {racked(48, 4, no_rack),
+                                    racked(24, 1, [](size_t node) { return std::to_string(node / 8); }),
+                                    racked(8, 1, [](size_t node) { return std::to_string(node % 2); })};
   for (size_t nodes = 4; nodes <= 20; ++nodes) clusters.push_back(racked(nodes, 1, no_rack));
-  for (const Holders& holders : clusters) {
-    SCOPED_TRACE(&holders - clusters.data());
-    Redundancy wanted{.used_pairs = std::make_shared<HolderPairs>()};
+  for (const Replicas& replicas : clusters) {
+    SCOPED_TRACE(&replicas - clusters.data());
+    Redundancy wanted{.used_pairs = std::make_shared<ReplicaPairs>()};
     std::set<std::set<std::string>> before;
     for (int save = 0; save < 5; ++save) {
-      std::vector<Piece> pieces;
+      std::vector<Shard> shards;
       std::set<std::set<std::string>> machines;
       std::map<std::string, int> taken;
-      for (const Holder& first : holders) {
+      for (const Replica& first : replicas) {
         for (uint32_t index = 0; index < 4; ++index) {
-          const Holder& second = *place_copy({.holders = {first.name}}, holders, wanted, index);
-          pieces.push_back({.holders = {first.name, second.name}});
+          const Replica& second = *place_copy({.replicas = {first.name}}, replicas, wanted, index);
+          shards.push_back({.replicas = {first.name, second.name}});
           machines.insert({first.machine, second.machine});
           EXPECT_FALSE(before.contains({first.machine, second.machine})) << first.name << second.name;
           EXPECT_TRUE(first.rack.empty() ? first.machine != second.machine : first.rack != second.rack);
           ++taken[second.name];
         }
       }
-      for (const Holder& holder : holders) EXPECT_EQ(taken[holder.name], 4) << holder.name;
+      for (const Replica& replica : replicas) EXPECT_EQ(taken[replica.name], 4) << replica.name;
       before = std::move(machines);
-      wanted.used_pairs = std::make_shared<HolderPairs>(pairs_in(pieces, holders));
+      wanted.used_pairs = std::make_shared<ReplicaPairs>(pairs_in(shards, replicas));
     }
   }
 }
 
 TEST(Placement, IsEvenAndKeepsCopiesApart) {
-  for (const Holders& holders : {racked(24, 1, no_rack), racked(24, 4, no_rack),
-                                 racked(24, 1, [](size_t node) { return std::to_string(node / 8); }),
-                                 racked(24, 1, [](size_t node) { return std::to_string(node % 3); })}) {
+  for (const Replicas& replicas : {racked(24, 1, no_rack), racked(24, 4, no_rack),
+                                   racked(24, 1, [](size_t node) { return std::to_string(node / 8); }),
+                                   racked(24, 1, [](size_t node) { return std::to_string(node % 3); })}) {
     std::map<std::string, int> taken;
-    for (const Piece& piece : full_size(holders).pieces) {
-      const Holder *first = find_holder(holders, piece.holders[0]),
-                   *second = find_holder(holders, piece.holders[1]);
+    for (const Shard& shard : full_size(replicas).shards) {
+      const Replica *first = find_replica(replicas, shard.replicas[0]),
+                    *second = find_replica(replicas, shard.replicas[1]);
       EXPECT_NE(first->machine, second->machine);
       EXPECT_TRUE(first->rack.empty() || first->rack != second->rack);
       ++taken[second->name];
     }
-    for (const Holder& holder : holders) EXPECT_EQ(taken[holder.name], 4) << holder.name;
+    for (const Replica& replica : replicas) EXPECT_EQ(taken[replica.name], 4) << replica.name;
   }
 }
 
-TEST(Placement, PassesOverFullLeavingAndRefusingHolders) {
-  Holders holders = racked(5, 1, no_rack);
-  holders[1].free_bytes = 99;
-  holders[2].leaving = true;
-  const Piece piece{.bytes = 100, .holders = {"n0"}};
-  EXPECT_EQ(place_copy(piece, holders, {}, 0, {"n3"}), &holders[4]);
-  EXPECT_EQ(place_copy(piece, holders, {}, 0, {"n3", "n4"}), nullptr);
-  EXPECT_EQ(count_copies({{.holders = {"n0", "n0", "n2", "gone"}}}, holders).copies, 1);
+TEST(Placement, PassesOverFullLeavingAndRefusingReplicas) {
+  Replicas replicas = racked(5, 1, no_rack);
+  replicas[1].free_bytes = 99;
+  replicas[2].leaving = true;
+  const Shard shard{.bytes = 100, .replicas = {"n0"}};
+  EXPECT_EQ(place_copy(shard, replicas, {}, 0, {"n3"}), &replicas[4]);
+  EXPECT_EQ(place_copy(shard, replicas, {}, 0, {"n3", "n4"}), nullptr);
+  EXPECT_EQ(count_copies({{.replicas = {"n0", "n0", "n2", "gone"}}}, replicas).copies, 1);
 }
 
 }  // namespace

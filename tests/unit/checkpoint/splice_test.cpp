@@ -18,7 +18,7 @@ Bytes noise(size_t size) {
   return bytes;
 }
 
-StoredEntry parcel_of(size_t bytes) { return to_stored({.bytes = noise(bytes), .plain_bytes = bytes}); }
+StoredEntry chunk_of(size_t bytes) { return to_stored({.bytes = noise(bytes), .plain_bytes = bytes}); }
 
 /// Every byte is wrong in one of them at most.
 std::vector<Bytes> damaged_in_turn(const Bytes& sound, size_t copies, size_t gap) {
@@ -28,13 +28,13 @@ std::vector<Bytes> damaged_in_turn(const Bytes& sound, size_t copies, size_t gap
   return versions;
 }
 
-TEST(Splice, ALongParcelMayBeDamagedInTurnInThousandsOfPlaces) {
-  const StoredEntry stored = parcel_of(300'000);
+TEST(Splice, ALongChunkMayBeDamagedInTurnInThousandsOfPlaces) {
+  const StoredEntry stored = chunk_of(300'000);
   EXPECT_EQ(splice_entry(stored.entry, 0, damaged_in_turn(stored.bytes, 2, 101)), stored.bytes);
 }
 
 TEST(Splice, SectorsOfNoiseMayAlternateWhereverTheEntryBegins) {
-  const StoredEntry stored = parcel_of(100'000);
+  const StoredEntry stored = chunk_of(100'000);
   const Bytes wrong = noise(stored.bytes.size());
   for (const uint64_t offset : {0, 1, 300, 511}) {
     std::vector<Bytes> versions(2, stored.bytes);
@@ -44,7 +44,7 @@ TEST(Splice, SectorsOfNoiseMayAlternateWhereverTheEntryBegins) {
 }
 
 TEST(Splice, EachSectorMayBeSoundInOnlyOneOfManyCopies) {
-  const StoredEntry stored = parcel_of(10'000);
+  const StoredEntry stored = chunk_of(10'000);
   for (const size_t copies : {3, 4}) {
     for (const uint64_t offset : {0, 300}) {
       std::vector<Bytes> versions;
@@ -60,7 +60,7 @@ TEST(Splice, EachSectorMayBeSoundInOnlyOneOfManyCopies) {
 }
 
 TEST(Splice, AWrongWindowMayFitItsSumByChance) {
-  const StoredEntry stored = parcel_of(30'000);
+  const StoredEntry stored = chunk_of(30'000);
   std::vector<Bytes> versions = damaged_in_turn(stored.bytes, 2, 700);
   for (const size_t window : {0, 5}) {
     const ByteView wrong = ByteView(versions[0]).subspan(window * sum_window_bytes, sum_window_bytes);
@@ -80,24 +80,24 @@ TEST(Splice, AnEntryWithoutWindowSumsMayHaveAFewStretches) {
 }
 
 TEST(Splice, DamageBeyondAllThatGivesNothingWrong) {
-  const StoredEntry stored = parcel_of(3000);
+  const StoredEntry stored = chunk_of(3000);
   const std::optional<Bytes> spliced = splice_entry(stored.entry, 0, damaged_in_turn(stored.bytes, 2, 7));
   EXPECT_EQ(spliced.value_or(stored.bytes), stored.bytes);
 }
 
-TEST(WindowSums, AParcelComesBackWhetherOrNotItWasCompressed) {
+TEST(WindowSums, AChunkComesBackWhetherOrNotItWasCompressed) {
   for (const size_t bytes : {1023, 1024, 1025, 2048, 2049, 100'000}) {
-    const StoredEntry stored = parcel_of(bytes);
+    const StoredEntry stored = chunk_of(bytes);
     EXPECT_LE(stored.bytes.size(), most_stored_bytes(bytes));
     EXPECT_EQ(to_plain(stored.bytes, bytes), noise(bytes));
     EXPECT_EQ(without_window_sums(with_window_sums(bytes)), bytes);
   }
   const ModelPtr model = sample::model();
-  const Bytes parcel = sample::parcel(model->world, model->domain.box(), 500, 1);
-  const CompressedParcel compressed = compress_parcel(model->world, unpack(model->world, parcel));
+  const Bytes chunk = sample::chunk(model->world, model->domain.box(), 500, 1);
+  const CompressedChunk compressed = compress_chunk(model->world, unpack(model->world, chunk));
   const StoredEntry stored = to_stored(compressed);
   EXPECT_EQ(stored.bytes.size(), with_window_sums(compressed.bytes.size()));
-  EXPECT_EQ(to_plain(stored.bytes, parcel.size()), decompress_parcel(compressed.bytes, parcel.size()));
+  EXPECT_EQ(to_plain(stored.bytes, chunk.size()), decompress_chunk(compressed.bytes, chunk.size()));
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
-// Saves whose parcels come one by one, and do not fit the bound on memory.
+// Saves whose chunks come one by one, and do not fit the bound on memory.
 #include <gmock/gmock.h>
 
-#include "unit/checkpoint/vaults.hpp"
+#include "unit/checkpoint/checkpoint_stores.hpp"
 
 namespace halo {
 namespace {
@@ -10,54 +10,54 @@ using namespace std::chrono_literals;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-/// Feeds node 0's save as a stepper does: the next parcel only while few bytes are not yet freed.
+/// Feeds node 0's save as a stepper does: the next chunk only while few bytes are not yet freed.
 class Feeder {
  public:
   static constexpr uint64_t memory_bytes = 30'000;
   static constexpr size_t rounds = 8;
 
-  explicit Feeder(Vaults& vaults, uint64_t step = 10, double seconds = 0, size_t threads = 1)
-      : vaults_(vaults) {
-    const World& world = vaults.model->world;
-    SaveOrder order{.id = {Vaults::run, step, 1},
-                    .model = vaults.model,
-                    .holders = vaults.listed(),
+  explicit Feeder(CheckpointStores& stores, uint64_t step = 10, double seconds = 0, size_t threads = 1)
+      : stores_(stores) {
+    const World& world = stores.model->world;
+    SaveOrder order{.id = {CheckpointStores::run, step, 1},
+                    .model = stores.model,
+                    .replicas = stores.listed(),
                     .seconds = seconds,
                     .threads = threads,
                     .memory_bytes = memory_bytes};
     for (size_t round = 0; round < rounds; ++round) {
-      for (const Bytes& parcel : vaults.parcels(0)) {
-        digest += parcels_.emplace_back(compress_parcel(world, unpack(world, parcel))).digest;
-        order.plain_bytes += parcel.size();
+      for (const Bytes& chunk : stores.chunks(0)) {
+        digest += chunks_.emplace_back(compress_chunk(world, unpack(world, chunk))).digest;
+        order.plain_bytes += chunk.size();
       }
     }
-    job = vaults[0].begin_save(std::move(order), [this](SaveResult given) { result = std::move(given); });
+    job = stores[0].begin_save(std::move(order), [this](SaveResult given) { result = std::move(given); });
   }
 
   void feed(size_t most = SIZE_MAX) {
-    for (most_ = most; next_ < std::min(most, parcels_.size()) && held_ < memory_bytes;) {
-      const size_t bytes = parcels_[next_].bytes.size();
+    for (most_ = most; next_ < std::min(most, chunks_.size()) && held_ < memory_bytes;) {
+      const size_t bytes = chunks_[next_].bytes.size();
       held_ += bytes;
-      job->add(std::move(parcels_[next_++]), [this, bytes] {
+      job->add(std::move(chunks_[next_++]), [this, bytes] {
         held_ -= bytes;
         feed(most_);
       });
-      if (next_ == parcels_.size()) job->finish();
+      if (next_ == chunks_.size()) job->finish();
     }
   }
 
-  bool all_freed() const { return next_ == parcels_.size() && held_ == 0; }
+  bool all_freed() const { return next_ == chunks_.size() && held_ == 0; }
 
   const SaveResult& await() {
     feed();
-    EXPECT_TRUE(vaults_.world.run_until([&] { return result.has_value(); }, 60min));
+    EXPECT_TRUE(stores_.world.run_until([&] { return result.has_value(); }, 60min));
     return result.value();
   }
 
   void expect_saved() {
     ASSERT_EQ(await().failure, "");
-    EXPECT_EQ(count_copies(result->part.pieces, vaults_.holders).machines, 2);
-    const CheckResult check = vaults_.verify(result->part.pieces);
+    EXPECT_EQ(count_copies(result->part.shards, stores_.replicas).machines, 2);
+    const CheckResult check = stores_.verify(result->part.shards);
     EXPECT_THAT(check.faults, IsEmpty());
     EXPECT_EQ(check.digest, digest);
     EXPECT_EQ(result->part.digest, digest);
@@ -65,83 +65,83 @@ class Feeder {
 
   Digest digest;
   std::optional<SaveResult> result;
-  std::unique_ptr<Vault::Saving> job;
+  std::unique_ptr<CheckpointStore::Saving> job;
 
  private:
-  Vaults& vaults_;
-  std::vector<CompressedParcel> parcels_;
+  CheckpointStores& stores_;
+  std::vector<CompressedChunk> chunks_;
   size_t next_ = 0, most_ = 0;
   uint64_t held_ = 0;
 };
 
 TEST(StreamedSave, StepsWaitOnlyForTheOwnDiskAndTheReplicaKeepsItsPace) {
-  Vaults vaults(6);
+  CheckpointStores stores(6);
   uint64_t sent_to_others = 0;
-  vaults.world.on_send = [&](sim::Machine& from, const Address& to, Lane, ByteView bytes) {
+  stores.world.on_send = [&](sim::Machine& from, const Address& to, Lane, ByteView bytes) {
     if (from.address() != to) sent_to_others += bytes.size();
   };
-  Feeder feeder(vaults);
+  Feeder feeder(stores);
   feeder.feed();
-  ASSERT_TRUE(vaults.world.run_until([&] { return feeder.all_freed(); }, 1min));
+  ASSERT_TRUE(stores.world.run_until([&] { return feeder.all_freed(); }, 1min));
   EXPECT_EQ(sent_to_others, 0);
 
-  const Duration freed_at = vaults.world.now();
+  const Duration freed_at = stores.world.now();
   const Manifest part = feeder.await().part;
-  EXPECT_GT(seconds_of(vaults.world.now() - freed_at),
-            0.8 * static_cast<double>(part.bytes()) / Vaults::settings("").bytes_per_second);
+  EXPECT_GT(seconds_of(stores.world.now() - freed_at),
+            0.8 * static_cast<double>(part.bytes()) / CheckpointStores::settings("").bytes_per_second);
   feeder.expect_saved();
-  std::set<std::string> holders;
-  for (const Piece& piece : part.pieces) holders.insert(piece.holders.begin(), piece.holders.end());
-  EXPECT_EQ(holders.size(), 5);
+  std::set<std::string> replicas;
+  for (const Shard& shard : part.shards) replicas.insert(shard.replicas.begin(), shard.replicas.end());
+  EXPECT_EQ(replicas.size(), 5);
 }
 
-TEST(StreamedSave, AHurriedOneGoesToAllHoldersAtOnceAndReadsNothingBack) {
-  Vaults vaults(6);
-  Feeder feeder(vaults);
+TEST(StreamedSave, AHurriedOneGoesToAllReplicasAtOnceAndReadsNothingBack) {
+  CheckpointStores stores(6);
+  Feeder feeder(stores);
   feeder.job->hurry();
-  feeder.feed(Feeder::rounds * Vaults::parcels_per_node - 1);
-  vaults.world.run_for(10s);
+  feeder.feed(Feeder::rounds * CheckpointStores::chunks_per_node - 1);
+  stores.world.run_for(10s);
   for (size_t node = 0; node < 5; ++node)
-    EXPECT_THAT(vaults.machine(node).drive().list("incoming"), Not(IsEmpty()));
+    EXPECT_THAT(stores.machine(node).drive().list("incoming"), Not(IsEmpty()));
   feeder.expect_saved();
 }
 
-TEST(StreamedSave, AHurriedOneOnManyThreadsMakesTheSamePieces) {
-  Vaults alone(2), helped(2);
-  helped.use_parcels_of(alone);
+TEST(StreamedSave, AHurriedOneOnManyThreadsMakesTheSameShards) {
+  CheckpointStores alone(2), helped(2);
+  helped.use_chunks_of(alone);
   Feeder calm(alone), hurried(helped, 10, 0, 3);
   hurried.job->hurry();
   hurried.expect_saved();
-  EXPECT_EQ(hurried.result->part.pieces, calm.await().part.pieces);
+  EXPECT_EQ(hurried.result->part.shards, calm.await().part.shards);
 }
 
 TEST(StreamedSave, SlowDisksOnlyDelayIt) {
   for (const std::vector<size_t>& slow : {std::vector<size_t>{0}, {1}, {0, 1}}) {
     for (const bool hurried : {false, true}) {
       SCOPED_TRACE(fmt::format("{} slow from {}, hurried {}", slow.size(), slow[0], hurried));
-      Vaults vaults(2);
-      for (const size_t node : slow) vaults.machine(node).faults.disk_slowdown = 400;
-      Feeder feeder(vaults);
+      CheckpointStores stores(2);
+      for (const size_t node : slow) stores.machine(node).faults.disk_slowdown = 400;
+      Feeder feeder(stores);
       if (hurried) feeder.job->hurry();
       feeder.expect_saved();
     }
   }
 }
 
-TEST(StreamedSave, ItOutlastsALongWaitForTheNextParcel) {
-  Vaults vaults(2);
-  Feeder feeder(vaults);
+TEST(StreamedSave, ItOutlastsALongWaitForTheNextChunk) {
+  CheckpointStores stores(2);
+  Feeder feeder(stores);
   feeder.feed(50);
-  vaults.world.run_for(20min);
-  vaults.inventory(0);  // gives up pieces whose senders are silent
+  stores.world.run_for(20min);
+  stores.inventory(0);  // gives up shards whose senders are silent
   EXPECT_FALSE(feeder.job->is_busy());
   feeder.expect_saved();
 }
 
 TEST(StreamedSave, GoesRoundAnOwnDiskThatIsKnownToBeFull) {
-  Vaults vaults(3);
-  vaults.machine(0).drive().capacity_bytes = 100'000;
-  Feeder(vaults).expect_saved();
+  CheckpointStores stores(3);
+  stores.machine(0).drive().capacity_bytes = 100'000;
+  Feeder(stores).expect_saved();
 }
 
 TEST(StreamedSave, AnOwnDiskThatFailsInTheMiddleCostsOnlyThatSave) {
@@ -153,41 +153,41 @@ TEST(StreamedSave, AnOwnDiskThatFailsInTheMiddleCostsOnlyThatSave) {
       },
   };
   for (const auto& trouble : troubles) {
-    Vaults vaults(3);
-    Feeder first(vaults, 10);
+    CheckpointStores stores(3);
+    Feeder first(stores, 10);
     first.feed(50);
-    vaults.world.run_for(5s);
-    trouble(vaults.machine(0), true);
+    stores.world.run_for(5s);
+    trouble(stores.machine(0), true);
     EXPECT_THAT(first.await().failure, HasSubstr("n0"));
     first.job.reset();
 
-    Feeder(vaults, 20).expect_saved();
+    Feeder(stores, 20).expect_saved();
 
-    trouble(vaults.machine(0), false);
-    vaults.world.run_for(1min);
-    Feeder(vaults, 30).expect_saved();
-    Feeder last(vaults, 40);
-    for (const size_t node : {1, 2}) vaults.machine(node).pause();
+    trouble(stores.machine(0), false);
+    stores.world.run_for(1min);
+    Feeder(stores, 30).expect_saved();
+    Feeder last(stores, 40);
+    for (const size_t node : {1, 2}) stores.machine(node).pause();
     last.feed();
-    EXPECT_TRUE(vaults.world.run_until([&] { return last.all_freed(); }, 5s));
+    EXPECT_TRUE(stores.world.run_until([&] { return last.all_freed(); }, 5s));
   }
 }
 
-TEST(StreamedSave, PiecesThatArriveTogetherLeaveTheReserve) {
-  Vaults vaults(3);
-  sim::Drive& drive = vaults.machine(1).drive();
+TEST(StreamedSave, ShardsThatArriveTogetherLeaveTheReserve) {
+  CheckpointStores stores(3);
+  sim::Drive& drive = stores.machine(1).drive();
   drive.capacity_bytes = 150'000;
-  Feeder feeder(vaults);
+  Feeder feeder(stores);
   feeder.job->hurry();
   feeder.feed();
   uint64_t least_free = drive.free_bytes();
-  vaults.world.run_until(
+  stores.world.run_until(
       [&] {
         least_free = std::min(least_free, drive.free_bytes());
         return feeder.result.has_value();
       },
       1min);
-  EXPECT_GE(least_free, Vaults::settings("").reserve_bytes);
+  EXPECT_GE(least_free, CheckpointStores::settings("").reserve_bytes);
   feeder.expect_saved();
 }
 
@@ -196,21 +196,21 @@ TEST(StreamedSave, NoClaimIsFalseAfterAPowerCutAtAnyMoment) {
   size_t saved = 0, interrupted = 0;
   for (uint64_t seed = 0; seed < 150; ++seed) {
     SCOPED_TRACE(seed);
-    Vaults vaults(3, seed);
-    Feeder feeder(vaults);
+    CheckpointStores stores(3, seed);
+    Feeder feeder(stores);
     if (seed % 3 == 0) feeder.job->hurry();
     feeder.feed();
-    vaults.world.run_for(12ms * seed);
+    stores.world.run_for(12ms * seed);
     feeder.job.reset();
-    vaults.cut_all_power();
-    vaults.world.run_for(1min);
-    for (size_t node = 0; node < vaults.size(); ++node) {
-      ASSERT_THAT(vaults.verify(vaults.inventory(node)).faults, IsEmpty());
-      ASSERT_THAT(vaults.machine(node).drive().list("incoming"), IsEmpty());
+    stores.cut_all_power();
+    stores.world.run_for(1min);
+    for (size_t node = 0; node < stores.size(); ++node) {
+      ASSERT_THAT(stores.verify(stores.inventory(node)).faults, IsEmpty());
+      ASSERT_THAT(stores.machine(node).drive().list("incoming"), IsEmpty());
     }
     ++(feeder.result ? saved : interrupted);
     if (!feeder.result) continue;
-    const CheckResult check = vaults.verify(feeder.result->part.pieces);
+    const CheckResult check = stores.verify(feeder.result->part.shards);
     ASSERT_THAT(check.faults, IsEmpty());
     ASSERT_EQ(check.digest, feeder.digest);
   }
@@ -218,15 +218,15 @@ TEST(StreamedSave, NoClaimIsFalseAfterAPowerCutAtAnyMoment) {
   EXPECT_GT(interrupted, 0);
 }
 
-TEST(StreamedSave, AHolderThatIsLostAtAnyMomentIsReplaced) {
+TEST(StreamedSave, AReplicaThatIsLostAtAnyMomentIsReplaced) {
   for (uint64_t seed = 0; seed < 100; ++seed) {
     SCOPED_TRACE(seed);
-    Vaults vaults(4, seed);
-    sim::Machine& victim = vaults.machine(1 + seed % 3);
-    Feeder feeder(vaults);
+    CheckpointStores stores(4, seed);
+    sim::Machine& victim = stores.machine(1 + seed % 3);
+    Feeder feeder(stores);
     if (seed % 2 == 0) feeder.job->hurry();
     feeder.feed();
-    vaults.world.run_until([&] { return feeder.result.has_value(); }, 15ms * seed);
+    stores.world.run_until([&] { return feeder.result.has_value(); }, 15ms * seed);
     victim.cut_power();
     feeder.await();
     victim.start();

@@ -12,7 +12,7 @@ using testing::IsEmpty;
 
 std::set<uint64_t> runs_on(sim::Machine& machine) {
   std::set<uint64_t> runs;
-  for (const Disk::Entry& file : machine.drive().list(std::string(vault_folder)))
+  for (const Disk::Entry& file : machine.drive().list(std::string(checkpoint_store_folder)))
     runs.insert(id_in_name(file.path).value().run);
   return runs;
 }

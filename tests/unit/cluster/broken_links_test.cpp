@@ -133,8 +133,8 @@ TEST_P(NodesThatReachNoStore, JoinACoordinatorThatReachesThem) {
   expect_no_recomputing(told);
 }
 
-/// It has followed nobody in this life. The first witness that it knows of is gone.
-TEST_P(NodesThatReachNoStore, OneThatRestartsLearnsFromAWitnessWhoLeads) {
+/// It has followed nobody in this life. The first voter that it knows of is gone.
+TEST_P(NodesThatReachNoStore, OneThatRestartsLearnsFromAVoterWhoLeads) {
   SmallCluster cluster(5);
   RunDefinition definition = gossips(100);
   definition.set_copies(4);
@@ -145,7 +145,7 @@ TEST_P(NodesThatReachNoStore, OneThatRestartsLearnsFromAWitnessWhoLeads) {
   gone.cut_power();
   nodes[0]->restart();
   cluster.world.run_for(1s);
-  cluster.keeper(*nodes[0]).name_witnesses({gone.address(), nodes[0]->address(), nodes[2]->address()});
+  cluster.keeper(*nodes[0]).name_voters({gone.address(), nodes[0]->address(), nodes[2]->address()});
   const Duration restarted_at = cluster.world.now();
   cluster.expect_right_ending(told);
   EXPECT_LT(cluster.world.now() - restarted_at, 90s);
@@ -228,7 +228,7 @@ TEST(BrokenLinks, AStepThatCannotBeBroughtToTheNodesIsRecomputed) {
 }
 
 /// Its heartbeats still arrive, so only the padding can show that it hears nothing.
-TEST(PaddedPulses, ANodeThatHearsNoneAfterAPaddedOneIsDropped) {
+TEST(PaddedHeartbeatReplies, ANodeThatHearsNoneAfterAPaddedOneIsDropped) {
   SmallCluster cluster(4);
   cluster.world.run_for(20s);
   const sim::Machine& coordinator = cluster.coordinator();

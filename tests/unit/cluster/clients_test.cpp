@@ -18,11 +18,12 @@ std::set<uint64_t> steps_on_disk(SmallCluster& cluster, size_t nodes) {
   cluster.world.run_for(5s);
   std::set<uint64_t> steps;
   for (size_t node = 0; node < nodes; ++node) {
-    cluster.machine(node).process().disk().list(std::string(vault_folder), [&](auto, const auto& files) {
-      for (const Disk::Entry& file : files) {
-        if (const SaveId id = id_in_name(file.path).value(); id.epoch != 0) steps.insert(id.step);
-      }
-    });
+    cluster.machine(node).process().disk().list(
+        std::string(checkpoint_store_folder), [&](auto, const auto& files) {
+          for (const Disk::Entry& file : files) {
+            if (const SaveId id = id_in_name(file.path).value(); id.epoch != 0) steps.insert(id.step);
+          }
+        });
   }
   cluster.world.run_for(1s);
   return steps;
@@ -141,7 +142,7 @@ TEST(Clients, AReaderFindsAStepThatWasAnnouncedJustBeforeAStopAtOnce) {
     client.catalogue(0, std::move(done));
   };
   const RunCatalogue catalogue = cluster.ask<RunCatalogue>(stop_and_look).value;
-  EXPECT_GE(count_copies(RunFiles::of(catalogue.run).saves.back().pieces, *catalogue.holders).copies, 1);
+  EXPECT_GE(count_copies(RunFiles::of(catalogue.run).saves.back().shards, *catalogue.replicas).copies, 1);
 }
 
 TEST(Clients, ARunCanBeExtendedWhileItSteps) {
@@ -153,7 +154,7 @@ TEST(Clients, ARunCanBeExtendedWhileItSteps) {
   EXPECT_THAT(told.rollbacks, IsEmpty());
 }
 
-TEST(Clients, AHistoryTooLongForTheRecordIsReplayedFromAnyStepByAnyCoordinator) {
+TEST(Clients, AHistoryTooLongForTheMetadataIsReplayedFromAnyStepByAnyCoordinator) {
   SmallCluster cluster(4);
   RunDefinition definition = gossips(2000);
   definition.set_save_every(1);
@@ -161,7 +162,7 @@ TEST(Clients, AHistoryTooLongForTheRecordIsReplayedFromAnyStepByAnyCoordinator) 
   cluster.expect_right_ending(cluster.run_until_saved(definition, 2000));
   const auto catalogue =
       cluster.ask<RunCatalogue>([](Client& client, auto done) { client.catalogue(0, done); });
-  ASSERT_GE(catalogue.value.run.history().chapters_size(), 2);
+  ASSERT_GE(catalogue.value.run.history().log_segments_size(), 2);
 
   cluster.coordinator().cut_power();
   cluster.expect_right_ending(cluster.watch());

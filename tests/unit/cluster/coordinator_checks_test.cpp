@@ -4,7 +4,7 @@
 #include "cluster/coordinator/epochs/ledger.hpp"
 #include "cluster/coordinator/epochs/save_schedule.hpp"
 #include "cluster/costs.hpp"
-#include "cluster/record.hpp"
+#include "cluster/metadata.hpp"
 
 namespace halo {
 namespace {
@@ -83,14 +83,14 @@ TEST(Costs, QuantilesSurviveMerging) {
   EXPECT_EQ(figures.updates(), 5000);
 }
 
-TEST(Record, OneThatIsCutShortOrOfAnotherVersionIsRefused) {
-  Record record;
-  record.set_epoch(9);
-  std::string value = encode_record(record);
-  EXPECT_EQ(decode_record(value).epoch(), 9);
-  EXPECT_THROW(decode_record(value.substr(0, value.size() - 1)), Corrupt);
+TEST(Metadata, OneThatIsCutShortOrOfAnotherVersionIsRefused) {
+  Metadata metadata;
+  metadata.set_epoch(9);
+  std::string value = encode_metadata(metadata);
+  EXPECT_EQ(decode_metadata(value).epoch(), 9);
+  EXPECT_THROW(decode_metadata(value.substr(0, value.size() - 1)), Corrupt);
   ++value[0];
-  EXPECT_THROW(decode_record(value), Corrupt);
+  EXPECT_THROW(decode_metadata(value), Corrupt);
 }
 
 }  // namespace

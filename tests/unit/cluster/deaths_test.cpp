@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "cluster/record.hpp"
+#include "cluster/metadata.hpp"
 
 namespace halo {
 namespace {
@@ -29,7 +29,7 @@ class Deaths : public testing::Test {
     return is_news(run, death) ? add_death(run, death) : std::nullopt;
   }
 
-  RunRecord run;
+  RunMetadata run;
 };
 
 TEST_F(Deaths, KillsInDifferentAgentsNeverFailARun) {
@@ -59,14 +59,14 @@ TEST_F(Deaths, ACrashIsForgottenOnlyWhenItsStepIsSaved) {
   EXPECT_TRUE(report(Death::CRASHED, 3));
 }
 
-TEST(Texts, AreCutAndMadeValidForTheRecord) {
+TEST(Texts, AreCutAndMadeValidForTheMetadata) {
   std::string text = "x";
   while (text.size() < 100'000) text += "é";
-  RunRecord run;
-  run.set_reason(fit_for_record(text));
+  RunMetadata run;
+  run.set_reason(fit_for_metadata(text));
   EXPECT_LT(run.reason().size(), 1100);
   EXPECT_TRUE(run.ParseFromString(run.SerializeAsString()));
-  EXPECT_EQ(fit_for_record("déjà \"vu\"\n"), "déjà \"vu\"\n");
+  EXPECT_EQ(fit_for_metadata("déjà \"vu\"\n"), "déjà \"vu\"\n");
 }
 
 }  // namespace

@@ -1,28 +1,28 @@
 // When a drain returns, the copies that stand in for the drained node's can really be read.
+#include "cluster/metadata.hpp"
 #include "cluster/node/folder_id.hpp"
-#include "cluster/record.hpp"
 #include "small_cluster.hpp"
 
 namespace halo {
 namespace {
 
-/// A finished run, and a piece of its last step, whose first holder is to be drained.
+/// A finished run, and a shard of its last step, whose first replica is to be drained.
 class DrainedCopies : public testing::Test {
  protected:
   void SetUp() override {
     cluster.expect_right_ending(cluster.run_until_saved(gossips(10), 10));
     const auto catalogue =
         cluster.ask<RunCatalogue>([](Client& client, auto done) { client.catalogue(0, done); });
-    piece = RunFiles::of(catalogue.value.run).saves.back().pieces.at(0);
-    sound = *holder(0).drive().find(piece.name);
+    shard = RunFiles::of(catalogue.value.run).saves.back().shards.at(0);
+    sound = *replica(0).drive().find(shard.name);
   }
 
-  sim::Machine& holder(size_t copy) { return *cluster.world.find(piece.holders.at(copy)); }
+  sim::Machine& replica(size_t copy) { return *cluster.world.find(shard.replicas.at(copy)); }
 
   void rot(sim::Machine& machine) {
     Bytes bytes = sound;
     bytes[0] ^= std::byte{1};
-    ASSERT_FALSE(machine.drive().replace(piece.name, std::move(bytes)));
+    ASSERT_FALSE(machine.drive().replace(shard.name, std::move(bytes)));
   }
 
   Answer<ClusterStatus> drain(const sim::Machine& machine) {
@@ -31,60 +31,60 @@ class DrainedCopies : public testing::Test {
   }
 
   void expect_two_sound_copies_after_the_drain() {
-    ASSERT_FALSE(drain(holder(0)).refusal);
-    holder(0).drive().remove(piece.name);
+    ASSERT_FALSE(drain(replica(0)).refusal);
+    replica(0).drive().remove(shard.name);
     const auto has_it = [&](sim::Machine& machine) {
-      return !machine.drive().read_error(piece.name) &&
-             std::ranges::equal(*machine.drive().find(piece.name), sound);
+      return !machine.drive().read_error(shard.name) &&
+             std::ranges::equal(*machine.drive().find(shard.name), sound);
     };
     EXPECT_GE(std::ranges::count_if(cluster.world.machines(), has_it), 2);
   }
 
-  /// A third holder gets a copy while the second is away.
+  /// A third replica gets a copy while the second is away.
   void make_a_third_copy() {
-    holder(1).crash();
+    replica(1).crash();
     cluster.world.run_for(30s);
-    holder(1).start();
+    replica(1).start();
     cluster.world.run_for(5s);
   }
 
-  SmallCluster cluster{4, {.vault = {.scrub_rest = 1h}}};  // so only the drain can find the damage
-  Piece piece;
+  SmallCluster cluster{4, {.checkpoint_store = {.scrub_rest = 1h}}};  // so only the drain can find the damage
+  Shard shard;
   Bytes sound;
 };
 
 TEST_F(DrainedCopies, ARottenCopyThatNobodyHasReadDoesNotCount) {
   make_a_third_copy();
-  rot(holder(1));
+  rot(replica(1));
   expect_two_sound_copies_after_the_drain();
 }
 
 TEST_F(DrainedCopies, ACopyThatMayNotBeReadDoesNotCount) {
-  holder(1).drive().refuse_reads(piece.name, make_error_code(std::errc::permission_denied));
+  replica(1).drive().refuse_reads(shard.name, make_error_code(std::errc::permission_denied));
   expect_two_sound_copies_after_the_drain();
 }
 
 TEST_F(DrainedCopies, ACopyThatRottedWhileItsNodeWasDownDoesNotCount) {
   make_a_third_copy();
-  holder(1).cut_power();
-  rot(holder(1));
-  holder(1).start();
+  replica(1).cut_power();
+  rot(replica(1));
+  replica(1).start();
   cluster.world.run_for(5s);
   expect_two_sound_copies_after_the_drain();
 }
 
 TEST_F(DrainedCopies, TheDrainedNodesOwnDamagedCopyIsReplacedFirst) {
-  rot(holder(0));
+  rot(replica(0));
   cluster.ask<bool>([&](Client& client, auto done) {
-    auto holders = std::make_shared<Holders>(Holders{{piece.holders[0], piece.holders[0]}});
-    auto job = std::make_shared<Vault::JobPtr>();
-    *job = client.vault().verify({piece}, nullptr, holders, [job, done](const CheckResult&) {
+    auto replicas = std::make_shared<Replicas>(Replicas{{shard.replicas[0], shard.replicas[0]}});
+    auto job = std::make_shared<CheckpointStore::JobPtr>();
+    *job = client.checkpoint_store().verify({shard}, nullptr, replicas, [job, done](const CheckResult&) {
       done({});
       job->reset();
     });
   });
   for (sim::Machine& machine : cluster.world.machines()) {
-    if (&machine == &holder(0) || &machine == &holder(1)) continue;
+    if (&machine == &replica(0) || &machine == &replica(1)) continue;
     machine.faults.disk_fails = [](const std::string&) { return true; };
     cluster.world.after(1min, [&machine] { machine.faults.disk_fails = nullptr; });
   }
@@ -92,26 +92,26 @@ TEST_F(DrainedCopies, TheDrainedNodesOwnDamagedCopyIsReplacedFirst) {
 }
 
 TEST_F(DrainedCopies, ADrainedNodeThatRestartsIsGivenNothing) {
-  sim::Machine& leaver = holder(0);
-  ASSERT_FALSE(drain(leaver).refusal);
+  sim::Machine& draining_node = replica(0);
+  ASSERT_FALSE(drain(draining_node).refusal);
   for (size_t node = 0; node < 4; ++node) cluster.machine(node).cut_power();
   for (size_t node = 0; node < 4; ++node) cluster.machine(node).start();
-  const size_t files = leaver.drive().list(std::string(vault_folder)).size();
+  const size_t files = draining_node.drive().list(std::string(checkpoint_store_folder)).size();
   cluster.expect_right_ending(cluster.run_until_saved(gossips(20), 20));
-  EXPECT_LE(leaver.drive().list(std::string(vault_folder)).size(), files);
+  EXPECT_LE(draining_node.drive().list(std::string(checkpoint_store_folder)).size(), files);
   const ClusterStatus status = cluster.status();
   EXPECT_EQ(std::ranges::count(status.nodes(), NodeStatus::DRAINED, &NodeStatus::state), 1);
 }
 
 /// The node cannot tell this from a disk that was wiped, used, and then went back.
 TEST_F(DrainedCopies, ADrainedDiskThatWasAwayIsStillDrained) {
-  sim::Machine& leaver = holder(0);
-  ASSERT_FALSE(drain(leaver).refusal);
-  const sim::Drive::Image drained = leaver.drive().durable();
+  sim::Machine& draining_node = replica(0);
+  ASSERT_FALSE(drain(draining_node).refusal);
+  const sim::Drive::Image drained = draining_node.drive().durable();
   for (const auto& [disk, count] : {std::pair(sim::Drive::Image(), 0), std::pair(drained, 1)}) {
-    leaver.cut_power();
-    leaver.drive().restore(disk);
-    leaver.start();
+    draining_node.cut_power();
+    draining_node.drive().restore(disk);
+    draining_node.start();
     cluster.world.run_for(1min);
     const ClusterStatus status = cluster.status();
     EXPECT_EQ(std::ranges::count(status.nodes(), NodeStatus::DRAINED, &NodeStatus::state), count);
@@ -119,7 +119,7 @@ TEST_F(DrainedCopies, ADrainedDiskThatWasAwayIsStillDrained) {
 }
 
 TEST_F(DrainedCopies, ANodeWhoseDiskTakesNoWritesIsDrained) {
-  holder(0).faults.disk_fails = [](const std::string& path) { return !id_in_name(path); };
+  replica(0).faults.disk_fails = [](const std::string& path) { return !id_in_name(path); };
   expect_two_sound_copies_after_the_drain();
 }
 
@@ -127,7 +127,7 @@ TEST_F(DrainedCopies, ANodeWhoseDiskTakesNoWritesIsDrained) {
 class UnmarkedDrain : public DrainedCopies {
  protected:
   void drain_and_switch_off(sim::Machine& machine, bool hangs = false) {
-    leaver = &machine;
+    draining_node = &machine;
     if (!hangs) machine.faults.disk_fails = [](const std::string&) { return true; };
     machine.faults.disk_hangs = hangs;
     ASSERT_FALSE(drain(machine).refusal);
@@ -147,43 +147,44 @@ class UnmarkedDrain : public DrainedCopies {
   }
 
   NodeStatus::State state_after_restart() {
-    leaver->restart();
+    draining_node->restart();
     cluster.world.run_for(30s);
     const ClusterStatus status = cluster.status();
     EXPECT_EQ(status.nodes_size(), cluster.followers().size() + 1);
-    return std::ranges::find(status.nodes(), leaver->address(), &NodeStatus::name)->state();
+    return std::ranges::find(status.nodes(), draining_node->address(), &NodeStatus::name)->state();
   }
 
-  sim::Machine* leaver = nullptr;
+  sim::Machine* draining_node = nullptr;
 };
 
 TEST_F(UnmarkedDrain, OutlivesARestartOfEveryNode) {
-  drain_and_switch_off(holder(0));
+  drain_and_switch_off(replica(0));
   for (size_t node = 0; node < 4; ++node) cluster.machine(node).cut_power();
   for (size_t node = 0; node < 4; ++node) cluster.machine(node).start();
-  const size_t files = leaver->drive().list(std::string(vault_folder)).size();
+  const size_t files = draining_node->drive().list(std::string(checkpoint_store_folder)).size();
   cluster.expect_right_ending(cluster.run_until_saved(gossips(20), 20));
-  EXPECT_LE(leaver->drive().list(std::string(vault_folder)).size(), files);
+  EXPECT_LE(draining_node->drive().list(std::string(checkpoint_store_folder)).size(), files);
   EXPECT_EQ(state_after_restart(), NodeStatus::DRAINED);
 }
 
 TEST_F(UnmarkedDrain, EndsWhenTheMarkHasBeenWrittenAndRemoved) {
-  drain_and_switch_off(holder(0), /*hangs=*/true);
+  drain_and_switch_off(replica(0), /*hangs=*/true);
   EXPECT_EQ(state_after_restart(), NodeStatus::DRAINED);
-  leaver->drive().remove(std::string(drain_mark_path));
+  draining_node->drive().remove(std::string(drain_mark_path));
   EXPECT_EQ(state_after_restart(), NodeStatus::IDLE);
 }
 
 TEST_F(UnmarkedDrain, EndsWhenTheDiskIsWiped) {
-  drain_and_switch_off(holder(0));
-  leaver->drive().restore({});
+  drain_and_switch_off(replica(0));
+  draining_node->drive().restore({});
   EXPECT_EQ(state_after_restart(), NodeStatus::IDLE);
   EXPECT_EQ(state_after_restart(), NodeStatus::IDLE);
 }
 
-TEST_F(UnmarkedDrain, ADiskThatHasLostOnlyItsEntriesIsNotTakenForWiped) {
-  drain_and_switch_off(holder(0));
-  for (const Disk::Entry& file : leaver->drive().list("entries")) leaver->drive().remove(file.path);
+TEST_F(UnmarkedDrain, ADiskThatHasLostOnlyItsMetadataFilesIsNotTakenForWiped) {
+  drain_and_switch_off(replica(0));
+  for (const Disk::Entry& file : draining_node->drive().list("entries"))
+    draining_node->drive().remove(file.path);
   EXPECT_EQ(state_after_restart(), NodeStatus::DRAINED);
 }
 
@@ -206,14 +207,14 @@ TEST_F(UnmarkedDrain, NorIsOneThatCouldNotEvenWriteItsId) {
 
 TEST_F(UnmarkedDrain, OfSuchADiskOutlivesRestartsWhileItFailsAndEndsWhenTheMarkIsRemoved) {
   for (const bool restarts : {false, true}) {
-    leaver = &add_node_that_cannot_write_its_id();
-    ASSERT_FALSE(drain(*leaver).refusal);
+    draining_node = &add_node_that_cannot_write_its_id();
+    ASSERT_FALSE(drain(*draining_node).refusal);
     if (restarts) {
       EXPECT_EQ(state_after_restart(), NodeStatus::DRAINED);
     }
-    leaver->faults = {};
+    draining_node->faults = {};
     cluster.world.run_for(30s);
-    leaver->drive().remove(std::string(drain_mark_path));
+    draining_node->drive().remove(std::string(drain_mark_path));
     EXPECT_EQ(state_after_restart(), NodeStatus::IDLE);
   }
 }
@@ -224,15 +225,15 @@ class LastingDrain : public DrainedCopies, public testing::WithParamInterface<bo
  protected:
   void SetUp() override {
     DrainedCopies::SetUp();
-    leaver = &holder(0);
-    in_service = leaver->drive().durable();
+    draining_node = &replica(0);
+    in_service = draining_node->drive().durable();
   }
 
   void drain_and_switch_off() {
-    if (!GetParam()) leaver->faults.disk_fails = [](const std::string&) { return true; };
-    ASSERT_FALSE(drain(*leaver).refusal);
-    leaver->cut_power();
-    leaver->faults = {};
+    if (!GetParam()) draining_node->faults.disk_fails = [](const std::string&) { return true; };
+    ASSERT_FALSE(drain(*draining_node).refusal);
+    draining_node->cut_power();
+    draining_node->faults = {};
     cluster.world.run_for(30s);
   }
 
@@ -256,61 +257,62 @@ class LastingDrain : public DrainedCopies, public testing::WithParamInterface<bo
     return disk;
   }
 
-  sim::Machine* leaver = nullptr;
+  sim::Machine* draining_node = nullptr;
   sim::Drive::Image in_service;
 };
 
 TEST_P(LastingDrain, OutlivesADiskThatGoesBackAndEndsWhenTheMarkIsRemoved) {
   for (int round = 0; round < 2; ++round) {
-    in_service = leaver->drive().durable();
+    in_service = draining_node->drive().durable();
     drain_and_switch_off();
-    for (int again = 0; again < 2; ++again) EXPECT_EQ(state_with(*leaver, in_service), NodeStatus::DRAINED);
-    EXPECT_EQ(state_with(*leaver, without_mark(*leaver)), NodeStatus::IDLE);
-    EXPECT_EQ(state_with(*leaver, leaver->drive().durable()), NodeStatus::IDLE);
+    for (int again = 0; again < 2; ++again)
+      EXPECT_EQ(state_with(*draining_node, in_service), NodeStatus::DRAINED);
+    EXPECT_EQ(state_with(*draining_node, without_mark(*draining_node)), NodeStatus::IDLE);
+    EXPECT_EQ(state_with(*draining_node, draining_node->drive().durable()), NodeStatus::IDLE);
   }
 }
 
 TEST_P(LastingDrain, OutlivesAChangeOfName) {
   drain_and_switch_off();
-  EXPECT_EQ(state_with(*leaver, leaver->drive().durable(), "renamed"), NodeStatus::DRAINED);
-  EXPECT_EQ(state_with(*leaver, in_service), NodeStatus::DRAINED);
+  EXPECT_EQ(state_with(*draining_node, draining_node->drive().durable(), "renamed"), NodeStatus::DRAINED);
+  EXPECT_EQ(state_with(*draining_node, in_service), NodeStatus::DRAINED);
 }
 
 TEST_P(LastingDrain, OutlivesADiskThatGoesBackUnderAnotherName) {
   drain_and_switch_off();
-  EXPECT_EQ(state_with(*leaver, in_service, "renamed"), NodeStatus::DRAINED);
-  EXPECT_EQ(state_with(*leaver, without_mark(*leaver), "renamed"), NodeStatus::IDLE);
+  EXPECT_EQ(state_with(*draining_node, in_service, "renamed"), NodeStatus::DRAINED);
+  EXPECT_EQ(state_with(*draining_node, without_mark(*draining_node), "renamed"), NodeStatus::IDLE);
 }
 
 TEST_P(LastingDrain, OutlivesADiskThatGoesBackToBeforeFoldersHadIds) {
   drain_and_switch_off();
   in_service.erase(std::string(folder_id_path));
-  EXPECT_EQ(state_with(*leaver, in_service), NodeStatus::DRAINED);
-  EXPECT_EQ(state_with(*leaver, without_mark(*leaver)), NodeStatus::IDLE);
+  EXPECT_EQ(state_with(*draining_node, in_service), NodeStatus::DRAINED);
+  EXPECT_EQ(state_with(*draining_node, without_mark(*draining_node)), NodeStatus::IDLE);
 }
 
 TEST_P(LastingDrain, OfAFolderWhoseIdWasDamagedOutlivesAChangeOfName) {
   in_service.erase(std::string(folder_id_path));
-  ASSERT_EQ(state_with(*leaver, in_service), NodeStatus::IDLE);
-  ASSERT_FALSE(leaver->drive().replace(std::string(folder_id_path), bytes_of("rot")));
-  ASSERT_EQ(state_with(*leaver, leaver->drive().durable()), NodeStatus::IDLE);
-  in_service = leaver->drive().durable();
+  ASSERT_EQ(state_with(*draining_node, in_service), NodeStatus::IDLE);
+  ASSERT_FALSE(draining_node->drive().replace(std::string(folder_id_path), bytes_of("rot")));
+  ASSERT_EQ(state_with(*draining_node, draining_node->drive().durable()), NodeStatus::IDLE);
+  in_service = draining_node->drive().durable();
   drain_and_switch_off();
-  EXPECT_EQ(state_with(*leaver, in_service, "renamed"), NodeStatus::DRAINED);
+  EXPECT_EQ(state_with(*draining_node, in_service, "renamed"), NodeStatus::DRAINED);
 }
 
 TEST_P(LastingDrain, OutlivesAStartBeforeTheDiskWasMounted) {
   drain_and_switch_off();
-  const sim::Drive::Image drained = leaver->drive().durable();
-  EXPECT_EQ(state_with(*leaver, {}), NodeStatus::IDLE);
-  EXPECT_EQ(state_with(*leaver, drained), NodeStatus::DRAINED);
+  const sim::Drive::Image drained = draining_node->drive().durable();
+  EXPECT_EQ(state_with(*draining_node, {}), NodeStatus::IDLE);
+  EXPECT_EQ(state_with(*draining_node, drained), NodeStatus::DRAINED);
 }
 
 TEST_P(LastingDrain, DoesNotPassToANodeThatTakesTheName) {
   drain_and_switch_off();
-  const sim::Drive::Image drained = leaver->drive().durable();
-  EXPECT_EQ(state_with(holder(1), holder(1).drive().durable(), leaver->address()), NodeStatus::IDLE);
-  EXPECT_EQ(state_with(*leaver, drained, "renamed"), NodeStatus::DRAINED);
+  const sim::Drive::Image drained = draining_node->drive().durable();
+  EXPECT_EQ(state_with(replica(1), replica(1).drive().durable(), draining_node->address()), NodeStatus::IDLE);
+  EXPECT_EQ(state_with(*draining_node, drained, "renamed"), NodeStatus::DRAINED);
 }
 
 TEST_P(LastingDrain, DoesNotPassToAMachineFromTheSameImage) {
@@ -318,42 +320,43 @@ TEST_P(LastingDrain, DoesNotPassToAMachineFromTheSameImage) {
   ASSERT_EQ(state_with(clone, in_service), NodeStatus::IDLE);
   drain_and_switch_off();
   EXPECT_EQ(state_with(clone, clone.drive().durable()), NodeStatus::IDLE);
-  EXPECT_EQ(state_with(*leaver, leaver->drive().durable()), NodeStatus::DRAINED);
+  EXPECT_EQ(state_with(*draining_node, draining_node->drive().durable()), NodeStatus::DRAINED);
   EXPECT_EQ(state_with(cluster.add_node(), in_service), NodeStatus::IDLE);
 }
 
 TEST_P(LastingDrain, OutlivesDamageToEveryFile) {
   drain_and_switch_off();
-  for (const auto& [path, file] : leaver->drive().durable())
-    ASSERT_FALSE(leaver->drive().replace(path, bytes_of("rot")));
-  EXPECT_EQ(state_with(*leaver, leaver->drive().durable()), NodeStatus::DRAINED);
+  for (const auto& [path, file] : draining_node->drive().durable())
+    ASSERT_FALSE(draining_node->drive().replace(path, bytes_of("rot")));
+  EXPECT_EQ(state_with(*draining_node, draining_node->drive().durable()), NodeStatus::DRAINED);
 }
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutMark, LastingDrain, testing::Bool());
 
 /// The node is cut off as it begins to leave, so only its next process can tell of the drain.
 TEST_F(DrainedCopies, ADrainThatARestartInterruptedOutlivesADiskThatGoesBack) {
-  sim::Machine& leaver = *cluster.followers()[0];
-  const sim::Drive::Image in_service = leaver.drive().durable();
+  sim::Machine& draining_node = *cluster.followers()[0];
+  const sim::Drive::Image in_service = draining_node.drive().durable();
   bool has_returned = false;
-  cluster.client().drain(leaver.address(), [&](const auto& answer) { has_returned = !answer.refusal; });
-  leaver.faults.disk_fails = [&](const std::string& path) {
-    if (path == drain_mark_path) cluster.world.partition({&leaver});
+  cluster.client().drain(draining_node.address(),
+                         [&](const auto& answer) { has_returned = !answer.refusal; });
+  draining_node.faults.disk_fails = [&](const std::string& path) {
+    if (path == drain_mark_path) cluster.world.partition({&draining_node});
     return false;
   };
-  cluster.await([&] { return leaver.drive().durable().contains(std::string(drain_mark_path)); });
+  cluster.await([&] { return draining_node.drive().durable().contains(std::string(drain_mark_path)); });
   cluster.world.run_for(1s);
   ASSERT_FALSE(has_returned);
-  leaver.cut_power();
-  leaver.faults = {};
+  draining_node.cut_power();
+  draining_node.faults = {};
   cluster.world.heal();
-  leaver.start();
+  draining_node.start();
   cluster.world.run_for(30s);
-  ASSERT_FALSE(drain(leaver).refusal);
+  ASSERT_FALSE(drain(draining_node).refusal);
 
-  leaver.cut_power();
-  leaver.drive().restore(in_service);
-  leaver.start();
+  draining_node.cut_power();
+  draining_node.drive().restore(in_service);
+  draining_node.start();
   cluster.world.run_for(1min);
   const ClusterStatus status = cluster.status();
   EXPECT_EQ(std::ranges::count(status.nodes(), NodeStatus::DRAINED, &NodeStatus::state), 1);

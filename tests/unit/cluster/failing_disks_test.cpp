@@ -1,7 +1,7 @@
 // What the real keepers and the coordinator make, together, of a node whose disk hangs or takes no writes.
-#include "cluster/entry.hpp"
+#include "cluster/metadata_file.hpp"
 #include "cluster/node/folder_id.hpp"
-#include "keeper/protocol/record.hpp"
+#include "keeper/protocol/register_state.hpp"
 #include "keeper/recovery.hpp"
 #include "small_cluster.hpp"
 
@@ -17,24 +17,25 @@ class FailingDisk : public testing::Test {
 
   void SetUp() override {
     cluster.expect_right_ending(cluster.run_until_saved(gossips(10), 10));
-    cluster.await([&] { return witnesses().size() == nodes; });
+    cluster.await([&] { return voters().size() == nodes; });
   }
 
-  /// By the newest record on any disk.
-  std::set<Address> witnesses() {
-    keeping::Record newest;
+  /// By the newest metadata on any disk.
+  std::set<Address> voters() {
+    keeping::RegisterState newest;
     for (size_t node = 0; node < nodes; ++node) {
       const Bytes* bytes = cluster.machine(node).drive().find(keeping::saved_path);
-      const keeping::Record record = bytes ? keeping::decode_saved(*bytes).record() : keeping::Record();
-      if (record.version() > newest.version()) newest = record;
+      const keeping::RegisterState metadata =
+          bytes ? keeping::decode_saved(*bytes).register_state() : keeping::RegisterState();
+      if (metadata.version() > newest.version()) newest = metadata;
     }
-    return keeping::witnesses_of(newest);
+    return keeping::voters_of(newest);
   }
 
   SmallCluster cluster{nodes, {}, SmallCluster::Keepers::agreed};
 };
 
-/// The parameter is when the disk begins to hang, within the period at which an idle witness tries it.
+/// The parameter is when the disk begins to hang, within the period at which an idle voter tries it.
 class HungDisk : public FailingDisk, public testing::WithParamInterface<int> {};
 
 TEST_P(HungDisk, AnotherMachineCanGoOnceTheNodeHasNoticed) {
@@ -50,7 +51,7 @@ TEST_P(HungDisk, AnotherMachineCanGoOnceTheNodeHasNoticed) {
   cluster.await([&] { return has_noticed; });
   cluster.world.on_send = nullptr;
   cluster.world.run_for(500ms);
-  EXPECT_THAT(witnesses(), Not(Contains(followers[0]->address())));
+  EXPECT_THAT(voters(), Not(Contains(followers[0]->address())));
   followers[1]->crash();
   cluster.expect_right_ending(cluster.run_until_saved(gossips(20), 20));
 }
@@ -61,35 +62,35 @@ INSTANTIATE_TEST_SUITE_P(AtAnyTime, HungDisk, testing::Range(0, 30, 3));
 class DrainWithoutMark : public FailingDisk, public testing::WithParamInterface<size_t> {
  protected:
   void drain() {
-    const auto request = [&](Client& client, auto done) { client.drain(leaver.address(), done); };
+    const auto request = [&](Client& client, auto done) { client.drain(draining_node.address(), done); };
     ASSERT_FALSE(cluster.ask<ClusterStatus>(request).refusal);
   }
 
   void drain_and_switch_off() {
-    leaver.faults.disk_fails = [](const std::string&) { return true; };
+    draining_node.faults.disk_fails = [](const std::string&) { return true; };
     drain();
-    leaver.cut_power();
-    leaver.faults = {};
-    ASSERT_FALSE(leaver.drive().find(std::string(drain_mark_path)));
+    draining_node.cut_power();
+    draining_node.faults = {};
+    ASSERT_FALSE(draining_node.drive().find(std::string(drain_mark_path)));
   }
 
-  void note_records() {
+  void note_metadata() {
     for (size_t node = 0; node < nodes; ++node)
-      records[node] = *cluster.machine(node).drive().find(keeping::saved_path);
+      metadata[node] = *cluster.machine(node).drive().find(keeping::saved_path);
   }
 
-  /// After a power cut, every node has the record that was noted.
-  void put_back_records() {
+  /// After a power cut, every node has the metadata that was noted.
+  void put_back_metadata() {
     for (size_t node = 0; node < nodes; ++node) cluster.machine(node).cut_power();
     for (size_t node = 0; node < nodes; ++node) {
-      ASSERT_FALSE(cluster.machine(node).drive().replace(keeping::saved_path, records[node]));
+      ASSERT_FALSE(cluster.machine(node).drive().replace(keeping::saved_path, metadata[node]));
       cluster.machine(node).start();
     }
   }
 
   void recover_on_one_machine() {
     const sim::Machine& survivor = cluster.machine((GetParam() + 1) % nodes);
-    std::vector<Address> gone{leaver.address()};
+    std::vector<Address> gone{draining_node.address()};
     for (const size_t other : {2, 3}) {
       sim::Machine& machine = cluster.machine((GetParam() + other) % nodes);
       machine.crash();
@@ -102,13 +103,13 @@ class DrainWithoutMark : public FailingDisk, public testing::WithParamInterface<
                                          [&](const std::string& obstacle) { works = obstacle.empty(); });
     cluster.await([&] { return works; });
     terminal.crash();
-    cluster.await([&] { return witnesses().size() == 1; });
+    cluster.await([&] { return voters().size() == 1; });
   }
 
-  NodeStatus::State state_of_leaver() {
+  NodeStatus::State state_of_draining_node() {
     cluster.world.run_for(1min);
     const ClusterStatus status = cluster.status();
-    const auto found = std::ranges::find(status.nodes(), leaver.address(), &NodeStatus::name);
+    const auto found = std::ranges::find(status.nodes(), draining_node.address(), &NodeStatus::name);
     if (found == status.nodes().end()) throw std::runtime_error("the node has not joined");
     return found->state();
   }
@@ -120,46 +121,47 @@ class DrainWithoutMark : public FailingDisk, public testing::WithParamInterface<
     moved.drive().restore(disk);
     moved.faults.cut_from_store = true;
     moved.start();
-    return cluster.world.run_until([&] { return witnesses().contains(moved.address()); }, 1min);
+    return cluster.world.run_until([&] { return voters().contains(moved.address()); }, 1min);
   }
 
-  bool is_witness() { return witnesses().contains(leaver.address()); }
+  bool is_voter() { return voters().contains(draining_node.address()); }
 
-  sim::Machine& leaver = cluster.machine(GetParam());
-  std::array<Bytes, nodes> records;
+  sim::Machine& draining_node = cluster.machine(GetParam());
+  std::array<Bytes, nodes> metadata;
 };
 
-TEST_P(DrainWithoutMark, OutlivesARecordThatGoesBack) {
-  note_records();
+TEST_P(DrainWithoutMark, OutlivesMetadataThatGoesBack) {
+  note_metadata();
   drain_and_switch_off();
-  const size_t files = leaver.drive().list(std::string(vault_folder)).size();
-  put_back_records();
+  const size_t files = draining_node.drive().list(std::string(checkpoint_store_folder)).size();
+  put_back_metadata();
   cluster.expect_right_ending(cluster.run_until_saved(gossips(20), 20));
-  EXPECT_LE(leaver.drive().list(std::string(vault_folder)).size(), files);
-  EXPECT_EQ(state_of_leaver(), NodeStatus::DRAINED);
-  EXPECT_FALSE(is_witness());
+  EXPECT_LE(draining_node.drive().list(std::string(checkpoint_store_folder)).size(), files);
+  EXPECT_EQ(state_of_draining_node(), NodeStatus::DRAINED);
+  EXPECT_FALSE(is_voter());
 }
 
-TEST_P(DrainWithoutMark, DoesNotReturnWithTheRecordOnceItHasEnded) {
+TEST_P(DrainWithoutMark, DoesNotReturnWithTheMetadataOnceItHasEnded) {
   drain_and_switch_off();
-  note_records();
-  leaver.drive().restore({});
-  leaver.start();
-  ASSERT_EQ(state_of_leaver(), NodeStatus::IDLE);
-  put_back_records();
-  EXPECT_EQ(state_of_leaver(), NodeStatus::IDLE);
-  EXPECT_TRUE(is_witness());
+  note_metadata();
+  draining_node.drive().restore({});
+  draining_node.start();
+  ASSERT_EQ(state_of_draining_node(), NodeStatus::IDLE);
+  put_back_metadata();
+  EXPECT_EQ(state_of_draining_node(), NodeStatus::IDLE);
+  EXPECT_TRUE(is_voter());
 }
 
-TEST_P(DrainWithoutMark, WaitsUntilTwoMachinesThatStayHaveItInTheirEntries) {
+TEST_P(DrainWithoutMark, WaitsUntilTwoMachinesThatStayHaveItInTheirMetadataFiles) {
   for (const size_t other : {1, 2}) {
     cluster.machine((GetParam() + other) % nodes).faults.disk_fails = [](const std::string& path) {
-      return path == entry_path(forgotten_list);
+      return path == metadata_file_path(forgotten_list);
     };
   }
-  leaver.faults.disk_fails = [](const std::string& path) { return path == drain_mark_path; };
+  draining_node.faults.disk_fails = [](const std::string& path) { return path == drain_mark_path; };
   bool has_returned = false;
-  cluster.client().drain(leaver.address(), [&](const auto& answer) { has_returned = !answer.refusal; });
+  cluster.client().drain(draining_node.address(),
+                         [&](const auto& answer) { has_returned = !answer.refusal; });
   cluster.world.run_for(1min);
   EXPECT_FALSE(has_returned);
   EXPECT_THAT(cluster.reasons_to_wait, Contains(testing::HasSubstr("disks of two other machines")));
@@ -169,69 +171,69 @@ TEST_P(DrainWithoutMark, WaitsUntilTwoMachinesThatStayHaveItInTheirEntries) {
 
 TEST_P(DrainWithoutMark, GivesNoSeatToANodeThatHasNotReachedTheCoordinator) {
   drain_and_switch_off();
-  leaver.faults.cut_from_store = true;
-  leaver.start();
-  EXPECT_FALSE(cluster.world.run_until([&] { return is_witness(); }, 1min));
+  draining_node.faults.cut_from_store = true;
+  draining_node.start();
+  EXPECT_FALSE(cluster.world.run_until([&] { return is_voter(); }, 1min));
 }
 
 TEST_P(DrainWithoutMark, KeepsNoOtherNodeAtItsAddressFromASeat) {
   drain_and_switch_off();
-  leaver.drive().restore({});
+  draining_node.drive().restore({});
   cluster.options.name = "successor";
-  leaver.start();
-  cluster.await([&] { return is_witness(); });
+  draining_node.start();
+  cluster.await([&] { return is_voter(); });
 }
 
 TEST_P(DrainWithoutMark, EndsForAWipedNodeThatIsTheSecondMachineAfterRecover) {
   drain_and_switch_off();
   recover_on_one_machine();
-  leaver.drive().restore({});
-  leaver.start();
-  EXPECT_EQ(state_of_leaver(), NodeStatus::IDLE);
+  draining_node.drive().restore({});
+  draining_node.start();
+  EXPECT_EQ(state_of_draining_node(), NodeStatus::IDLE);
 }
 
 TEST_P(DrainWithoutMark, GivesNoSeatToANodeThatIsTheSecondMachineAfterRecover) {
   drain_and_switch_off();
   recover_on_one_machine();
-  leaver.start();
-  ASSERT_FALSE(cluster.world.run_until([&] { return is_witness(); }, 1min));
+  draining_node.start();
+  ASSERT_FALSE(cluster.world.run_until([&] { return is_voter(); }, 1min));
   // It has reached no coordinator, but can be put back into service as any drained node can.
-  ASSERT_TRUE(leaver.drive().find(std::string(drain_mark_path)));
-  leaver.drive().remove(std::string(drain_mark_path));
-  leaver.restart();
-  EXPECT_EQ(state_of_leaver(), NodeStatus::IDLE);
-  EXPECT_TRUE(is_witness());
+  ASSERT_TRUE(draining_node.drive().find(std::string(drain_mark_path)));
+  draining_node.drive().remove(std::string(drain_mark_path));
+  draining_node.restart();
+  EXPECT_EQ(state_of_draining_node(), NodeStatus::IDLE);
+  EXPECT_TRUE(is_voter());
 }
 
 TEST_P(DrainWithoutMark, GivesNoSeatToANodeThatKeepsItsNameAtANewAddress) {
   drain_and_switch_off();
-  cluster.options.name = leaver.address();
-  EXPECT_FALSE(gets_a_seat_at_a_new_address(leaver.drive().durable()));
+  cluster.options.name = draining_node.address();
+  EXPECT_FALSE(gets_a_seat_at_a_new_address(draining_node.drive().durable()));
 }
 
 TEST_P(DrainWithoutMark, GivesNoSeatToANodeWithANewNameAndAddress) {
   drain_and_switch_off();
-  EXPECT_FALSE(gets_a_seat_at_a_new_address(leaver.drive().durable()));
+  EXPECT_FALSE(gets_a_seat_at_a_new_address(draining_node.drive().durable()));
 }
 
 TEST_P(DrainWithoutMark, GivesNoSeatToADiskThatHasGoneBack) {
-  const sim::Drive::Image in_service = leaver.drive().durable();
+  const sim::Drive::Image in_service = draining_node.drive().durable();
   drain();
-  leaver.cut_power();
-  leaver.drive().restore(in_service);
-  leaver.faults.cut_from_store = true;
-  leaver.start();
-  EXPECT_FALSE(cluster.world.run_until([&] { return is_witness(); }, 1min));
+  draining_node.cut_power();
+  draining_node.drive().restore(in_service);
+  draining_node.faults.cut_from_store = true;
+  draining_node.start();
+  EXPECT_FALSE(cluster.world.run_until([&] { return is_voter(); }, 1min));
 }
 
 TEST_P(DrainWithoutMark, GivesNoSeatToADiskThatHasGoneBackAndHasANewNameAndAddress) {
-  const sim::Drive::Image in_service = leaver.drive().durable();
+  const sim::Drive::Image in_service = draining_node.drive().durable();
   drain();
   EXPECT_FALSE(gets_a_seat_at_a_new_address(in_service));
 }
 
 TEST_P(DrainWithoutMark, KeepsNoMachineFromASeatWhoseImageIsKnownToBeShared) {
-  const sim::Drive::Image image = leaver.drive().durable();
+  const sim::Drive::Image image = draining_node.drive().durable();
   sim::Machine& clone = cluster.add_node();
   clone.cut_power();
   clone.drive().restore(image);
@@ -243,26 +245,26 @@ TEST_P(DrainWithoutMark, KeepsNoMachineFromASeatWhoseImageIsKnownToBeShared) {
 
 TEST_P(DrainWithoutMark, GivesNoSeatToANodeWhoseIdIsMissing) {
   drain_and_switch_off();
-  cluster.options.name = leaver.address();
-  sim::Drive::Image disk = leaver.drive().durable();
+  cluster.options.name = draining_node.address();
+  sim::Drive::Image disk = draining_node.drive().durable();
   disk.erase(std::string(folder_id_path));
   EXPECT_FALSE(gets_a_seat_at_a_new_address(disk));
 }
 
 TEST_P(DrainWithoutMark, GivesNoSeatToANodeThatHasLostItsIdAndKeepsItsNameAtANewAddress) {
   drain_and_switch_off();
-  cluster.options.name = leaver.address();
-  ASSERT_FALSE(leaver.drive().replace(std::string(folder_id_path), bytes_of("rot")));
-  EXPECT_FALSE(gets_a_seat_at_a_new_address(leaver.drive().durable()));
+  cluster.options.name = draining_node.address();
+  ASSERT_FALSE(draining_node.drive().replace(std::string(folder_id_path), bytes_of("rot")));
+  EXPECT_FALSE(gets_a_seat_at_a_new_address(draining_node.drive().durable()));
 }
 
-TEST_P(DrainWithoutMark, GivesNoSeatWhileARecordThatHasGoneBackIsNotRepaired) {
-  note_records();
+TEST_P(DrainWithoutMark, GivesNoSeatWhileMetadataThatHasGoneBackIsNotRepaired) {
+  note_metadata();
   drain_and_switch_off();
   for (size_t node = 0; node < nodes; ++node) cluster.machine(node).faults.cut_from_store = true;
-  put_back_records();
+  put_back_metadata();
   cluster.world.run_for(1min);
-  EXPECT_FALSE(is_witness());
+  EXPECT_FALSE(is_voter());
 }
 
 INSTANTIATE_TEST_SUITE_P(OfEachNode, DrainWithoutMark, testing::Range<size_t>(0, 4));
@@ -307,7 +309,7 @@ TEST(DrainedSurvivors, RecoverTheClusterUntilOtherMachinesComeAndTakeTheirSeats)
     const ClusterStatus status = cluster.status();
     return std::ranges::count(status.nodes(), NodeStatus::DRAINED, &NodeStatus::state);
   };
-  EXPECT_EQ(drained(), 0) << "they hold the only record";
+  EXPECT_EQ(drained(), 0) << "they hold the only metadata";
   cluster.add_node();
   cluster.add_node();
   cluster.world.run_for(2min);

@@ -1,5 +1,5 @@
 // A node that cannot list or open its files may have any of them.
-#include "cluster/record.hpp"
+#include "cluster/metadata.hpp"
 #include "small_cluster.hpp"
 
 namespace halo {
@@ -7,7 +7,7 @@ namespace {
 
 struct Fault {
   std::errc error;
-  bool of_listings, of_pieces;
+  bool of_listings, of_shards;
 };
 
 constexpr Fault no_file_handles{std::errc::too_many_files_open, true, true};
@@ -17,7 +17,8 @@ constexpr Fault forbidden_files{std::errc::permission_denied, false, true};
 
 void fail_reads(sim::Machine& machine, Fault fault) {
   machine.faults.read_fails = [fault](const std::string& path) {
-    const bool fails = path == vault_folder ? fault.of_listings : id_in_name(path) && fault.of_pieces;
+    const bool fails =
+        path == checkpoint_store_folder ? fault.of_listings : id_in_name(path) && fault.of_shards;
     return fails ? make_error_code(fault.error) : std::error_code();
   };
 }
@@ -29,13 +30,13 @@ INSTANTIATE_TEST_SUITE_P(Errors, FailingReads,
                          testing::Values(no_file_handles, bad_folder, bad_disk, forbidden_files));
 INSTANTIATE_TEST_SUITE_P(Errors, HiddenCopies, testing::Values(no_file_handles, bad_folder, bad_disk));
 
-TEST_P(FailingReads, NoHolderIsDrainedUntilItsCopiesHaveBeenMadeElsewhere) {
+TEST_P(FailingReads, NoReplicaIsDrainedUntilItsCopiesHaveBeenMadeElsewhere) {
   SmallCluster cluster(5);
   cluster.expect_right_ending(cluster.run_until_saved(gossips(10), 10));
   const auto catalogue =
       cluster.ask<RunCatalogue>([](Client& client, auto done) { client.catalogue(0, done); });
   RunFiles files = RunFiles::of(catalogue.value.run);
-  const Piece& model = files.model;  // which cannot be recomputed
+  const Shard& model = files.model;  // which cannot be recomputed
   for (sim::Machine& machine : cluster.world.machines()) {
     fail_reads(machine, GetParam());
     // Otherwise the nodes would store the model again from their memory, and recompute the rest.
@@ -44,7 +45,7 @@ TEST_P(FailingReads, NoHolderIsDrainedUntilItsCopiesHaveBeenMadeElsewhere) {
   cluster.world.run_for(1min);
 
   std::optional<Answer<ClusterStatus>> answer;
-  cluster.client().drain(model.holders.back(), [&](Answer<ClusterStatus> given) { answer = given; });
+  cluster.client().drain(model.replicas.back(), [&](Answer<ClusterStatus> given) { answer = given; });
   cluster.world.run_for(3min);
   ASSERT_FALSE(answer);
   EXPECT_THAT(cluster.reasons_to_wait, testing::Contains(testing::HasSubstr(" cannot ")));

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cluster/node/folder_id.hpp"
-#include "platform/sim/world.hpp"
+#include "platform/sim/sim_world.hpp"
 
 namespace halo {
 

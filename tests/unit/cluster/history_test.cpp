@@ -1,4 +1,4 @@
-// A history whose chapters have lost every copy is recomputed, and is then told exactly as before.
+// A history whose log segments have lost every copy is recomputed, and is then told exactly as before.
 #include "cluster/coordinator/history/outline.hpp"
 #include "small_cluster.hpp"
 
@@ -20,12 +20,12 @@ RunCatalogue catalogue(SmallCluster& cluster) {
   return cluster.ask<RunCatalogue>([&](Client& client, auto done) { client.catalogue(0, done); }).value;
 }
 
-/// No node is told: they find out when they next read the chapter.
-void lose_chapters(SmallCluster& cluster, const std::vector<size_t>& numbers) {
-  const std::vector<Piece> chapters = RunFiles::of(catalogue(cluster).run).chapters;
+/// No node is told: they find out when they next read the log segment.
+void lose_log_segments(SmallCluster& cluster, const std::vector<size_t>& numbers) {
+  const std::vector<Shard> log_segments = RunFiles::of(catalogue(cluster).run).log_segments;
   for (const size_t number : numbers) {
     for (size_t node = 0; node < nodes; ++node)
-      cluster.machine(node).process().disk().remove(chapters.at(number).name, [](auto) {});
+      cluster.machine(node).process().disk().remove(log_segments.at(number).name, [](auto) {});
   }
   cluster.world.run_for(10s);
 }
@@ -40,11 +40,11 @@ size_t files_on_disks(SmallCluster& cluster) {
   cluster.world.run_for(90s);
   size_t files = 0;
   for (size_t node = 0; node < nodes; ++node)
-    files += cluster.machine(node).drive().list(std::string(vault_folder)).size();
+    files += cluster.machine(node).drive().list(std::string(checkpoint_store_folder)).size();
   return files;
 }
 
-TEST(History, LostChaptersOfAFinishedRunAreToldAgainWithTheirRecoveries) {
+TEST(History, LostLogSegmentsOfAFinishedRunAreToldAgainWithTheirRecoveries) {
   SmallCluster cluster(nodes);
   RunDefinition definition = long_run(4000);
   definition.add_keep_steps(0);
@@ -56,7 +56,7 @@ TEST(History, LostChaptersOfAFinishedRunAreToldAgainWithTheirRecoveries) {
   ASSERT_FALSE(told.rollbacks.empty());
   const size_t files = files_on_disks(cluster);
 
-  lose_chapters(cluster, {0, 2});
+  lose_log_segments(cluster, {0, 2});
   const Transcript& again = cluster.watch();
   cluster.expect_right_ending(again);
   expect_same(told, again);
@@ -66,7 +66,7 @@ TEST(History, LostChaptersOfAFinishedRunAreToldAgainWithTheirRecoveries) {
 TEST(History, ARunThatStepsGivesWayToAClientThatWaitsAndThenGoesOn) {
   SmallCluster cluster(nodes);
   const Transcript& told = cluster.run_until_saved(long_run(6000), 3000);
-  lose_chapters(cluster, {1});
+  lose_log_segments(cluster, {1});
   const Transcript& again = cluster.watch();
   cluster.await([&] { return !again.saved.empty() && again.saved.back().step() >= 3000; });
   EXPECT_FALSE(told.ending.has_value());
@@ -80,7 +80,7 @@ TEST(History, ARunThatStepsGivesWayToAClientThatWaitsAndThenGoesOn) {
 TEST(History, RecomputingOutlivesTheLossOfAFollowerAndThenOfTheCoordinator) {
   SmallCluster cluster(nodes);
   const Transcript& told = cluster.run_until_saved(long_run(4000), 4000);
-  lose_chapters(cluster, {0, 1, 2});
+  lose_log_segments(cluster, {0, 1, 2});
   const Transcript& again = cluster.watch();
   cluster.world.run_for(20s);
   cluster.followers()[0]->crash();
@@ -91,10 +91,10 @@ TEST(History, RecomputingOutlivesTheLossOfAFollowerAndThenOfTheCoordinator) {
   expect_same(told, again);
 }
 
-TEST(History, ATroubleThatKeepsSpoilingTheRecomputingIsToldAndNotGivenUpOnForGood) {
+TEST(History, AFaultThatKeepsSpoilingTheRecomputingIsToldAndNotGivenUpOnForGood) {
   SmallCluster cluster(nodes);
   const Transcript& told = cluster.run_until_saved(long_run(2000), 2000);
-  lose_chapters(cluster, {0});
+  lose_log_segments(cluster, {0});
   const Transcript& again = cluster.watch();
   bool strikes = true;
   cluster.world.on_send = [&](sim::Machine& from, const Address&, Lane lane, ByteView) {
@@ -116,17 +116,17 @@ TEST(History, ATroubleThatKeepsSpoilingTheRecomputingIsToldAndNotGivenUpOnForGoo
 TEST(History, AnIdleClusterRecomputesWhatItKnowsToBeLostUnasked) {
   SmallCluster cluster(nodes);
   cluster.expect_right_ending(cluster.run_until_saved(long_run(2000, 1), 2000));
-  lose_chapters(cluster, {0});
+  lose_log_segments(cluster, {0});
   const RunCatalogue before = catalogue(cluster);
-  Vault::JobPtr job;
+  CheckpointStore::JobPtr job;
   const auto verified = [&](Client& client, auto done) {
-    job = client.vault().verify(RunFiles::of(before.run).chapters, nullptr, before.holders,
-                                [done](const CheckResult& result) { done({.value = result}); });
+    job = client.checkpoint_store().verify(RunFiles::of(before.run).log_segments, nullptr, before.replicas,
+                                           [done](const CheckResult& result) { done({.value = result}); });
   };
   ASSERT_FALSE(cluster.ask<CheckResult>(verified).value.unreadable.empty());
   cluster.world.run_for(5min);
-  for (const Piece& chapter : RunFiles::of(catalogue(cluster).run).chapters)
-    EXPECT_EQ(chapter.holders.size(), 3);
+  for (const Shard& log_segment : RunFiles::of(catalogue(cluster).run).log_segments)
+    EXPECT_EQ(log_segment.replicas.size(), 3);
 }
 
 TEST(History, KeptStepsAndTheLastThatLoseEveryCopyAreRecomputedAndNotAnnouncedAgain) {
@@ -139,7 +139,7 @@ TEST(History, KeptStepsAndTheLastThatLoseEveryCopyAreRecomputedAndNotAnnouncedAg
   const std::vector<Manifest> before = RunFiles::of(catalogue(cluster).run).saves;
   for (size_t node = 0; node < nodes; ++node) {
     for (const size_t save : {0, 2, 3})
-      cluster.machine(node).process().disk().remove(before.at(save).pieces.at(0).name, [](auto) {});
+      cluster.machine(node).process().disk().remove(before.at(save).shards.at(0).name, [](auto) {});
   }
   cluster.world.run_for(10min);
 
@@ -151,65 +151,65 @@ TEST(History, KeptStepsAndTheLastThatLoseEveryCopyAreRecomputedAndNotAnnouncedAg
     EXPECT_EQ(after[save].id.step, before[save].id.step);
     EXPECT_EQ(after[save].digest, before[save].digest);
     EXPECT_EQ(after[save].id == before[save].id, save == 1);
-    for (const Piece& piece : after[save].pieces) EXPECT_EQ(piece.holders.size(), 2);
+    for (const Shard& shard : after[save].shards) EXPECT_EQ(shard.replicas.size(), 2);
   }
   const Transcript& again = cluster.watch();
   cluster.expect_right_ending(again);
   expect_same(told, again);
 }
 
-/// Each save makes a chapter.
+/// Each save makes a log segment.
 RunDefinition wide_run(uint64_t saves) {
   RunDefinition definition = long_run(saves * 9, 9);
   (*definition.mutable_settings())["bins"] = "1000";
   return definition;
 }
 
-TEST(History, ShortChaptersAreMergedAndCanStillBeRecomputed) {
+TEST(History, ShortLogSegmentsAreMergedAndCanStillBeRecomputed) {
   SmallCluster cluster(nodes);
   const Transcript& told = cluster.run_until_saved(wide_run(260), 100);
   cluster.followers()[0]->restart();
   cluster.expect_right_ending(told);
   ASSERT_FALSE(told.rollbacks.empty());
-  ASSERT_LT(catalogue(cluster).run.history().chapters_size(), 40);
+  ASSERT_LT(catalogue(cluster).run.history().log_segments_size(), 40);
   EXPECT_LT(files_on_disks(cluster), 3 * 50);
   for (const bool is_lost : {false, true}) {
-    if (is_lost) lose_chapters(cluster, {1});
+    if (is_lost) lose_log_segments(cluster, {1});
     const Transcript& again = cluster.watch();
     cluster.expect_right_ending(again);
     expect_same(told, again);
   }
 }
 
-TEST(History, AChapterThatIsLostUnnoticedHoldsUpNoSaveAndNoLaterMerge) {
-  SmallCluster cluster(nodes, {.vault = {.scrub_rest = 1h}});
+TEST(History, ALogSegmentThatIsLostUnnoticedHoldsUpNoSaveAndNoLaterMerge) {
+  SmallCluster cluster(nodes, {.checkpoint_store = {.scrub_rest = 1h}});
   const Transcript& told = cluster.run_until_saved(wide_run(200), 400);
-  const Piece chapter = RunFiles::of(catalogue(cluster).run).chapters.at(10);
-  for (const std::string& holder : chapter.holders) {
-    Bytes bytes = *cluster.world.find(holder)->drive().find(chapter.name);
+  const Shard log_segment = RunFiles::of(catalogue(cluster).run).log_segments.at(10);
+  for (const std::string& replica : log_segment.replicas) {
+    Bytes bytes = *cluster.world.find(replica)->drive().find(log_segment.name);
     bytes[0] ^= std::byte{1};
-    ASSERT_FALSE(cluster.world.find(holder)->drive().replace(chapter.name, std::move(bytes)));
+    ASSERT_FALSE(cluster.world.find(replica)->drive().replace(log_segment.name, std::move(bytes)));
   }
   cluster.expect_right_ending(told);
   EXPECT_THAT(told.rollbacks, testing::IsEmpty());
-  EXPECT_LT(catalogue(cluster).run.history().chapters_size(), 100);
+  EXPECT_LT(catalogue(cluster).run.history().log_segments_size(), 100);
   const Transcript& again = cluster.watch();
   cluster.expect_right_ending(again);
   expect_same(told, again);
 }
 
 TEST(History, AnOutlineOfRegularSavesIsShort) {
-  Announcements content;
+  RunEvents content;
   for (uint64_t step = 15; step <= 5000; step += 5) {
-    SavedStep& saved = *content.add_entries()->mutable_saved();
+    SavedStep& saved = *content.add_events()->mutable_saved();
     saved.set_step(step);
     saved.set_copies(step < 100 ? 2 : 3);
-    if (step == 500) content.add_entries()->mutable_recovery()->set_reason("a node was lost");
+    if (step == 500) content.add_events()->mutable_recovery()->set_reason("a node was lost");
   }
-  History::Chapter chapter;
-  write_outline(chapter, 10, content.entries());
-  EXPECT_EQ(chapter.outline_size(), 4);
-  EXPECT_EQ(read_outline(chapter, 10).SerializeAsString(), content.SerializeAsString());
+  History::LogSegment log_segment;
+  write_outline(log_segment, 10, content.events());
+  EXPECT_EQ(log_segment.outline_size(), 4);
+  EXPECT_EQ(read_outline(log_segment, 10).SerializeAsString(), content.SerializeAsString());
 }
 
 TEST(History, ARunWithManyHopelessGapsHoldsUpAnotherOnlyOnce) {
@@ -222,7 +222,7 @@ TEST(History, ARunWithManyHopelessGapsHoldsUpAnotherOnlyOnce) {
   for (size_t node = 0; node < nodes; ++node) {
     sim::Machine& machine = cluster.machine(node);
     machine.cut_power();
-    for (const Disk::Entry& file : machine.drive().list(std::string(vault_folder))) {
+    for (const Disk::Entry& file : machine.drive().list(std::string(checkpoint_store_folder))) {
       if (id_in_name(file.path)->run == first || !is_blob(file.path)) machine.drive().remove(file.path);
     }
     machine.start();

@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "cluster/record.hpp"
+#include "cluster/metadata.hpp"
 
 namespace halo {
 namespace {
@@ -47,8 +47,8 @@ TEST(NodeTable, KeepsOnlyItsLatestRowsUnderLongChurn) {
     row.set_state(NodeTable::RETIRED);
     row.set_serial(serial);
   }
-  Record record;
-  NodeTable& table = *record.mutable_nodes();
+  Metadata metadata;
+  NodeTable& table = *metadata.mutable_nodes();
   raise_state(table, 1, first, "a", NodeTable::RETIRED);
   const NodeTable stale = table;
   merge(table, churn);
@@ -58,7 +58,7 @@ TEST(NodeTable, KeepsOnlyItsLatestRowsUnderLongChurn) {
   EXPECT_EQ(state_of(table, first), NodeTable::ACTIVE);
   EXPECT_EQ(state_of(table, second), NodeTable::RETIRED);
   EXPECT_EQ(state_of(table, churn.rows(churn.rows_size() - most_node_rows + 1).folder()), NodeTable::RETIRED);
-  EXPECT_LT(encode_record(record).size(), 80'000);
+  EXPECT_LT(encode_metadata(metadata).size(), 80'000);
 }
 
 }  // namespace

@@ -31,8 +31,8 @@ class LostAnswer : public testing::TestWithParam<bool> {
   /// Cuts the distant client off as soon as the store has the run in this phase.
   void lose_answer_at(RunPhase phase) {
     cluster.await([&] {
-      const RecordLog log(cluster.world.newest_store().state().list(record_key));
-      return parse_record(log.plain()).runs(0).phase() == phase;
+      const MetadataLog log(cluster.world.newest_store().state().list(metadata_key));
+      return parse_metadata(log.plain()).runs(0).phase() == phase;
     });
     distant_machine.faults.deaf = distant_machine.faults.mute = true;
     cluster.world.run_for(20s);

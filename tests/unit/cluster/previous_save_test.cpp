@@ -14,7 +14,7 @@ using testing::IsEmpty;
 std::set<uint64_t> steps_on(const std::vector<sim::Machine*>& machines) {
   std::set<uint64_t> steps;
   for (sim::Machine* machine : machines) {
-    for (const Disk::Entry& file : machine->drive().list(std::string(vault_folder))) {
+    for (const Disk::Entry& file : machine->drive().list(std::string(checkpoint_store_folder))) {
       if (!is_blob(file.path)) steps.insert(id_in_name(file.path).value().step);
     }
   }
@@ -59,33 +59,33 @@ TEST(PreviousSave, OutlivesTheEndOfARunOnFourMachinesAndLaterRunsToo) {
 TEST(PreviousSave, OutlivesTheReplacementOfMachines) {
   SmallCluster cluster(4);
   std::vector all{&cluster.machine(0), &cluster.machine(1), &cluster.machine(2), &cluster.machine(3)};
-  const auto pieces_of = [&](uint64_t step) {
-    std::set<std::string> pieces;
+  const auto shards_of = [&](uint64_t step) {
+    std::set<std::string> shards;
     for (sim::Machine* machine : all) {
-      for (const Disk::Entry& file : machine->drive().list(std::string(vault_folder))) {
-        if (!is_blob(file.path) && id_in_name(file.path).value().step == step) pieces.insert(file.path);
+      for (const Disk::Entry& file : machine->drive().list(std::string(checkpoint_store_folder))) {
+        if (!is_blob(file.path) && id_in_name(file.path).value().step == step) shards.insert(file.path);
       }
     }
-    return pieces.size();
+    return shards.size();
   };
   cluster.expect_right_ending(cluster.run_until_saved(gossips(30), 30));
-  ASSERT_EQ(pieces_of(20), 4);
+  ASSERT_EQ(shards_of(20), 4);
   for (size_t node = 0; node < 3; ++node) {
-    sim::Machine* leaver = std::exchange(all[node], &cluster.add_node());
+    sim::Machine* draining_node = std::exchange(all[node], &cluster.add_node());
     cluster.world.run_for(30s);
-    const auto drain = [&](Client& client, auto done) { client.drain(leaver->address(), done); };
+    const auto drain = [&](Client& client, auto done) { client.drain(draining_node->address(), done); };
     ASSERT_FALSE(cluster.ask<ClusterStatus>(drain).refusal);
-    leaver->cut_power();
+    draining_node->cut_power();
     cluster.world.run_for(1min);
   }
-  ASSERT_EQ(pieces_of(30), 4);
-  EXPECT_EQ(pieces_of(20), 4);
+  ASSERT_EQ(shards_of(30), 4);
+  EXPECT_EQ(shards_of(20), 4);
 
   const std::vector<sim::Machine*> four = all;
   for (size_t one = 0; one < four.size(); ++one) {
     for (size_t other = 0; other < one; ++other) {
       all = {four[one], four[other]};
-      EXPECT_TRUE(pieces_of(30) == 4 || pieces_of(20) == 4) << "with only " << one << " and " << other;
+      EXPECT_TRUE(shards_of(30) == 4 || shards_of(20) == 4) << "with only " << one << " and " << other;
     }
   }
 }
@@ -95,13 +95,13 @@ TEST(PreviousSave, IsOnOtherPairsAgainOnceADrainedMachineOfFourIsReplaced) {
   SmallCluster cluster(4);
   std::vector all{&cluster.machine(0), &cluster.machine(1), &cluster.machine(2), &cluster.machine(3)};
   const auto is_whole = [](uint64_t step, const std::vector<sim::Machine*>& machines) {
-    std::set<std::string> pieces;
+    std::set<std::string> shards;
     for (sim::Machine* machine : machines) {
-      for (const Disk::Entry& file : machine->drive().list(std::string(vault_folder))) {
-        if (!is_blob(file.path) && id_in_name(file.path).value().step == step) pieces.insert(file.path);
+      for (const Disk::Entry& file : machine->drive().list(std::string(checkpoint_store_folder))) {
+        if (!is_blob(file.path) && id_in_name(file.path).value().step == step) shards.insert(file.path);
       }
     }
-    return pieces.size() == 4;
+    return shards.size() == 4;
   };
   cluster.expect_right_ending(cluster.run_until_saved(gossips(30), 30));
   const auto drain = [&](Client& client, auto done) { client.drain(all[0]->address(), done); };
@@ -125,14 +125,15 @@ TEST(PreviousSave, GetsBackTheCopiesThatWereLostWithADisk) {
   constexpr size_t nodes = 6;
   SmallCluster cluster(nodes);
   const auto is_whole_without = [&](uint64_t step, const std::set<size_t>& lost) {
-    std::set<std::string> pieces;
+    std::set<std::string> shards;
     for (size_t node = 0; node < nodes; ++node) {
       if (lost.contains(node)) continue;
-      for (const Disk::Entry& file : cluster.machine(node).drive().list(std::string(vault_folder))) {
-        if (!is_blob(file.path) && id_in_name(file.path).value().step == step) pieces.insert(file.path);
+      for (const Disk::Entry& file :
+           cluster.machine(node).drive().list(std::string(checkpoint_store_folder))) {
+        if (!is_blob(file.path) && id_in_name(file.path).value().step == step) shards.insert(file.path);
       }
     }
-    return pieces.size() == nodes;
+    return shards.size() == nodes;
   };
   const auto outlives_any_two = [&] {
     for (size_t one = 0; one < nodes; ++one) {
@@ -167,9 +168,9 @@ TEST(PreviousSave, HoldsUpNoDrainIfItCannotBeMoved) {
       return id && id->step == 20 ? make_error_code(std::errc::too_many_files_open) : std::error_code();
     };
   }
-  const Address leaver = cluster.followers()[0]->address();
+  const Address draining_node = cluster.followers()[0]->address();
   const Duration began = cluster.world.now();
-  const auto drain = [&](Client& client, auto done) { client.drain(leaver, done); };
+  const auto drain = [&](Client& client, auto done) { client.drain(draining_node, done); };
   EXPECT_FALSE(cluster.ask<ClusterStatus>(drain).refusal);
   EXPECT_LT(cluster.world.now() - began, 1min);
 }
@@ -184,7 +185,7 @@ std::vector<Rollback> rollbacks_of_a_larger_run(const std::string& agents) {
   cluster.world.run_for(5s);
   for (sim::Machine* machine : all) {
     sim::Drive& drive = machine->drive();
-    drive.capacity_bytes = VaultSettings().reserve_bytes + drive.used_bytes() * 7 / 4;
+    drive.capacity_bytes = CheckpointSettings().reserve_bytes + drive.used_bytes() * 7 / 4;
   }
   cluster.world.run_for(5s);
   (*definition.mutable_settings())["agents"] = agents;
@@ -203,7 +204,7 @@ TEST(PreviousSave, AndTheFirstSaveWaitsUntilItIsGone) {
   for (const char* agents : {"4400", "4900"}) EXPECT_THAT(rollbacks_of_a_larger_run(agents), IsEmpty());
 }
 
-/// Two of its pieces are more than one of the disks has room for, even after the deletion. That may cost one
+/// Two of its shards are more than one of the disks has room for, even after the deletion. That may cost one
 /// try, and the others have the room. Expected to fail: see N5 in the README's known issues.
 TEST(PreviousSave, AFirstSaveThatDoesNotFitOneDiskCostsOneTry) {
   // At which of these sizes it shows depends on the timing of the commits.
@@ -228,7 +229,7 @@ TEST(PreviousSave, ThoseOfEarlierRunsTakeNoMoreRoomThanIsLeft) {
   EXPECT_THAT(steps_on(all), ElementsAre(0, 20, 30));
   for (sim::Machine* machine : all) {
     sim::Drive& drive = machine->drive();
-    drive.capacity_bytes = VaultSettings().reserve_bytes + drive.used_bytes() * 5 / 4;
+    drive.capacity_bytes = CheckpointSettings().reserve_bytes + drive.used_bytes() * 5 / 4;
   }
   cluster.world.run_for(5s);
   cluster.ask<RunStatus>([&](Client& client, auto done) { client.resume(small.ending->run(), 5, done); });
@@ -237,7 +238,7 @@ TEST(PreviousSave, ThoseOfEarlierRunsTakeNoMoreRoomThanIsLeft) {
   EXPECT_THAT(steps_on(all), ElementsAre(0, 5, 30));
 }
 
-/// Four machines and a finished run. No disk has room for another piece.
+/// Four machines and a finished run. No disk has room for another shard.
 class PreviousSaveOnFullDisks : public testing::Test {
  protected:
   void finish_run(uint64_t steps) {
@@ -248,11 +249,12 @@ class PreviousSaveOnFullDisks : public testing::Test {
     for (size_t node = 0; node < 4; ++node) leave_room(cluster.machine(node), 1000);
     cluster.world.run_for(5s);
     staying = cluster.followers();
-    leaver = std::exchange(staying[0], &cluster.coordinator());
+    draining_node = std::exchange(staying[0], &cluster.coordinator());
   }
 
   static void leave_room(sim::Machine& machine, uint64_t bytes) {
-    machine.drive().capacity_bytes = VaultSettings().reserve_bytes + machine.drive().used_bytes() + bytes;
+    machine.drive().capacity_bytes =
+        CheckpointSettings().reserve_bytes + machine.drive().used_bytes() + bytes;
   }
 
   /// As `halo drain --timeout=20`.
@@ -262,7 +264,7 @@ class PreviousSaveOnFullDisks : public testing::Test {
         process.loop(), process.network(),
         ClientOptions{.nodes = {staying[0]->address()}, .patience = 20s, .watches_give_up = true});
     outcome.reset();
-    client.drain(leaver->address(),
+    client.drain(draining_node->address(),
                  [this](const auto& answer) { outcome = answer.refusal ? answer.refusal->text : "drained"; });
     cluster.world.run_until([this] { return outcome.has_value(); }, 60s);
     return outcome.value_or("still waiting");
@@ -271,18 +273,18 @@ class PreviousSaveOnFullDisks : public testing::Test {
   size_t fewest_copies_of_step(uint64_t step) {
     std::map<std::string, size_t> copies;
     for (sim::Machine* machine : staying) {
-      for (const Disk::Entry& file : machine->drive().list(std::string(vault_folder))) {
+      for (const Disk::Entry& file : machine->drive().list(std::string(checkpoint_store_folder))) {
         if (!is_blob(file.path) && id_in_name(file.path).value().step == step) ++copies[file.path];
       }
     }
-    const auto count = [](const auto& piece) { return piece.second; };
+    const auto count = [](const auto& shard) { return shard.second; };
     return copies.size() < 4 ? 0 : std::ranges::min_element(copies, {}, count)->second;
   }
 
   SmallCluster cluster{4};
   sim::Machine& terminal = cluster.world.add_client("terminal");
   std::vector<sim::Machine*> staying;
-  sim::Machine* leaver = nullptr;
+  sim::Machine* draining_node = nullptr;
   std::optional<std::string> outcome;
 };
 
@@ -294,7 +296,7 @@ TEST_F(PreviousSaveOnFullDisks, MakesWayForADrain) {
 
 TEST_F(PreviousSaveOnFullDisks, MakesWayForTheCopiesOfALostMachine) {
   finish_run(30);
-  leaver->cut_power();
+  draining_node->cut_power();
   cluster.world.run_for(60s);
   EXPECT_EQ(fewest_copies_of_step(30), 2);
 }
@@ -323,7 +325,7 @@ TEST(PreviousSave, NoOlderStatesPileUpWhileALostSaveIsRecomputed) {
   const Transcript& told = cluster.run_until_saved(gossips(420), 400);
   for (sim::Machine* machine : all) machine->cut_power();
   for (sim::Machine* machine : all) {
-    for (const Disk::Entry& file : machine->drive().list(std::string(vault_folder))) {
+    for (const Disk::Entry& file : machine->drive().list(std::string(checkpoint_store_folder))) {
       if (!is_blob(file.path)) machine->drive().remove(file.path);
     }
     machine->start();
@@ -380,12 +382,12 @@ TEST(PreviousSave, IsKeptUntilTheRunIsDoneIfThereIsRoom) {
     const Transcript& told = cluster.run_until_saved(rarely_saved(), 150);
     for (sim::Machine* machine : all) {
       uint64_t save_bytes = 0;
-      for (const Disk::Entry& file : machine->drive().list(std::string(vault_folder)))
+      for (const Disk::Entry& file : machine->drive().list(std::string(checkpoint_store_folder)))
         save_bytes += file.bytes;
-      // Enough for two saves beside the run's entry, but not for three.
+      // Enough for two saves beside the run's metadata file, but not for three.
       if (!roomy)
         machine->drive().capacity_bytes =
-            VaultSettings().reserve_bytes + machine->drive().used_bytes() + save_bytes * 3 / 2;
+            CheckpointSettings().reserve_bytes + machine->drive().used_bytes() + save_bytes * 3 / 2;
     }
     cluster.await([&] { return told.saved.back().step() == 300; });
     for (sim::Machine* machine : all) machine->faults.compute_slowdown = 100;
@@ -408,12 +410,13 @@ TEST(PreviousSave, IsDeletedBeforeTheNextBeginsOnDisksThatHoldOnlyTwo) {
   for (size_t node = 0; node < 3; ++node) {
     sim::Drive& drive = cluster.machine(node).drive();
     uint64_t of_saves = 0, of_first = 0;
-    for (const Disk::Entry& file : drive.list(std::string(vault_folder))) {
+    for (const Disk::Entry& file : drive.list(std::string(checkpoint_store_folder))) {
       if (is_blob(file.path)) continue;
       of_saves += file.bytes;
       if (id_in_name(file.path).value().step == 2) of_first += file.bytes;
     }
-    drive.capacity_bytes = VaultSettings().reserve_bytes + drive.used_bytes() - of_saves + of_first * 11 / 4;
+    drive.capacity_bytes =
+        CheckpointSettings().reserve_bytes + drive.used_bytes() - of_saves + of_first * 11 / 4;
   }
   cluster.expect_right_ending(told);
   EXPECT_THAT(told.rollbacks, IsEmpty());
@@ -424,7 +427,7 @@ TEST(PreviousSave, MakesWayWhenTheDisksFillUp) {
   const Transcript& told = cluster.run_until_saved(rarely_saved(), 300);
   for (size_t node = 0; node < 3; ++node) {
     sim::Drive& drive = cluster.machine(node).drive();
-    drive.capacity_bytes = VaultSettings().reserve_bytes + drive.used_bytes() * 6 / 5;
+    drive.capacity_bytes = CheckpointSettings().reserve_bytes + drive.used_bytes() * 6 / 5;
   }
   cluster.await([&] { return told.ending || told.saved.back().step() == 450; });
   EXPECT_EQ(told.saved.back().step(), 450);

@@ -11,7 +11,8 @@ TEST(Racks, ARackThatComesLaterGetsACopyOfAllThatIsNeeded) {
   const auto needed_on = [&](size_t first, size_t end) {
     std::multiset<std::string> names;
     for (size_t node = first; node < end; ++node) {
-      for (const Disk::Entry& file : cluster.machine(node).drive().list(std::string(vault_folder))) {
+      for (const Disk::Entry& file :
+           cluster.machine(node).drive().list(std::string(checkpoint_store_folder))) {
         if (is_blob(file.path) || id_in_name(file.path).value().step == 30) names.insert(file.path);
       }
     }
@@ -32,24 +33,24 @@ TEST(Racks, ARackThatWasFullGetsItsCopiesOnceItHasRoom) {
   RunDefinition definition = gossips(30);
   (*definition.mutable_settings())["agents"] = "3000";
   cluster.expect_right_ending(cluster.run_until_saved(definition, 30));
-  const auto pieces_on = [](sim::Machine& machine) {
-    return std::ranges::count_if(machine.drive().list(std::string(vault_folder)),
+  const auto shards_on = [](sim::Machine& machine) {
+    return std::ranges::count_if(machine.drive().list(std::string(checkpoint_store_folder)),
                                  [](const Disk::Entry& file) {
                                    return !is_blob(file.path) && id_in_name(file.path).value().step == 30;
                                  });
   };
   cluster.options.rack = std::string("b");
   sim::Machine& other = cluster.add_node();
-  other.drive().capacity_bytes = VaultSettings().reserve_bytes + 20'000;
+  other.drive().capacity_bytes = CheckpointSettings().reserve_bytes + 20'000;
   cluster.world.run_for(2min);
   ASSERT_EQ(cluster.status().nodes_size(), 5);
-  ASSERT_EQ(pieces_on(other), 0);
+  ASSERT_EQ(shards_on(other), 0);
   int64_t in_first_rack = 0;
-  for (size_t node = 0; node < 4; ++node) in_first_rack += pieces_on(cluster.machine(node));
+  for (size_t node = 0; node < 4; ++node) in_first_rack += shards_on(cluster.machine(node));
   EXPECT_EQ(in_first_rack, 8);
   other.drive().capacity_bytes = 1 << 30;
   cluster.world.run_for(5min);
-  EXPECT_GE(pieces_on(other), 4);
+  EXPECT_GE(shards_on(other), 4);
 }
 
 }  // namespace

@@ -137,7 +137,7 @@ TEST(Recovery, ASavedStepWithNoCopyLeftIsRecomputedAndNotAnnouncedAgain) {
   const Transcript& told = cluster.run_until_saved(definition, 50);
   for (size_t node = 0; node < 6; ++node) {
     cluster.machine(node).process().disk().list(
-        std::string(vault_folder), [&, node](auto, const auto& files) {
+        std::string(checkpoint_store_folder), [&, node](auto, const auto& files) {
           for (const Disk::Entry& file : files) {
             const SaveId id = id_in_name(file.path).value();
             if (id.step > 30) cluster.machine(node).process().disk().remove(file.path, [](auto) {});

@@ -6,30 +6,31 @@
 #include "cluster/timing.hpp"
 #include "keeper/fixed_keeper.hpp"
 #include "keeper/keepers.hpp"
+#include "platform/sim/sim_world.hpp"
 #include "platform/sim/store_service.hpp"
-#include "platform/sim/world.hpp"
 
 namespace halo {
 namespace {
 
 /// In a whole cluster a coordinator nearly always hears of its successor first, so no scenario gets here.
 TEST(Registry, ACoordinatorThatHasNotHeardOfItsSuccessorChangesNothing) {
-  sim::World world(1);
+  sim::SimWorld world(1);
   sim::Process& process = world.add_client("coordinator").process();
   StoreState& store = world.newest_store().state();
   const auto elect = [&] { return store.commit({.puts = {{coordinator_key, "somebody"}}}).revision; };
   wire::Term term;
   term.set_revision(elect());
 
-  Vault vault(process.loop(), process.network(), nullptr, {});
+  CheckpointStore checkpoint_store(process.loop(), process.network(), nullptr, {});
   ModelCache models(nullptr);
-  const std::string no_trouble;
-  const Services services{"coordinator", process.loop(), process.network(), vault, models, no_trouble};
+  const std::string no_fault;
+  const Services services{"coordinator",    process.loop(), process.network(),
+                          checkpoint_store, models,         no_fault};
   FixedKeeper keeper(process.loop(), process.store());
   Registry registry(services, {process.store(), keeper, term, ""}, [] {});
   const auto is_settled = [&] { return registry.idle() || registry.deposed(); };
   const auto begin_epoch = [&](uint64_t epoch) {
-    registry.change([&](Record& record) { record.set_epoch(epoch); });
+    registry.change([&](Metadata& metadata) { metadata.set_epoch(epoch); });
     return world.run_until(is_settled, 10s);
   };
   ASSERT_TRUE(world.run_until(is_settled, 10s));
@@ -38,7 +39,7 @@ TEST(Registry, ACoordinatorThatHasNotHeardOfItsSuccessorChangesNothing) {
   elect();
   ASSERT_TRUE(begin_epoch(2));
   EXPECT_TRUE(registry.deposed());
-  EXPECT_EQ(decode_record(store.list(record_key).entries.at(0).value).epoch(), 1);
+  EXPECT_EQ(decode_metadata(store.list(metadata_key).entries.at(0).value).epoch(), 1);
 }
 
 /// Answers each read as it first did, as a member of etcd may that has lost touch with its leader.
@@ -66,28 +67,30 @@ class StaleStore final : public Store {
 };
 
 TEST(Registry, AStaleReadOfTheStoreDoesNotConfirmADeposedCoordinator) {
-  sim::World world(1);
+  sim::SimWorld world(1);
   sim::Process& process = world.add_client("coordinators").process();
   const std::unique_ptr<Keeper> keeper = make_solo_keeper(process.loop(), process.disk());
   wire::Term term;
-  keeper->start(
-      {.ready = [&](uint64_t generation, Store&, const Anchor&) { term.set_generation(generation); }});
+  keeper->start({.ready = [&](uint64_t generation, Store&, const CommittedValue&) {
+    term.set_generation(generation);
+  }});
   ASSERT_TRUE(world.run_until([&] { return term.generation() != 0; }, 10s));
   const auto elect = [&] {
     term.set_revision(
         world.newest_store().state().commit({.puts = {{coordinator_key, "somebody"}}}).revision);
     return term;
   };
-  Vault vault(process.loop(), process.network(), nullptr, {});
+  CheckpointStore checkpoint_store(process.loop(), process.network(), nullptr, {});
   ModelCache models(nullptr);
-  const std::string no_trouble;
-  const Services services{"coordinator", process.loop(), process.network(), vault, models, no_trouble};
+  const std::string no_fault;
+  const Services services{"coordinator",    process.loop(), process.network(),
+                          checkpoint_store, models,         no_fault};
   const auto begin_epoch = [&](Registry& registry, uint64_t epoch) {
     ASSERT_TRUE(world.run_until([&] { return registry.idle(); }, 10s));
-    registry.change([&](Record& record) { record.set_epoch(epoch); });
+    registry.change([&](Metadata& metadata) { metadata.set_epoch(epoch); });
   };
   const auto is_confirmed = [&](Registry& registry) {
-    const uint64_t ticket = registry.confirm_office();
+    const uint64_t ticket = registry.confirm_leadership();
     world.run_for(10s);
     return registry.confirmed(ticket);
   };
@@ -105,90 +108,93 @@ TEST(Registry, AStaleReadOfTheStoreDoesNotConfirmADeposedCoordinator) {
 }
 
 /// The store that it has left may be going on elsewhere, and may decide the other way.
-TEST(Registry, WhatBecomesOfAnUploadIsNotCarriedIntoANewBranch) {
+TEST(Registry, WhatBecomesOfAnUploadIsNotCarriedIntoANewTimeline) {
   for (const bool makes_run : {true, false}) {
-    sim::World world(1);
+    sim::SimWorld world(1);
     sim::Process& process = world.add_client("coordinator").process();
     StoreState& store = world.newest_store().state();
     wire::Term term;
     term.set_revision(store.commit({.puts = {{coordinator_key, "somebody"}}}).revision);
-    Vault vault(process.loop(), process.network(), nullptr, {});
+    CheckpointStore checkpoint_store(process.loop(), process.network(), nullptr, {});
     ModelCache models(nullptr);
-    const std::string no_trouble;
-    const Services services{"coordinator", process.loop(), process.network(), vault, models, no_trouble};
+    const std::string no_fault;
+    const Services services{"coordinator",    process.loop(), process.network(),
+                            checkpoint_store, models,         no_fault};
     FixedKeeper keeper(process.loop(), process.store());
     Registry registry(services, {process.store(), keeper, term, ""}, [] {});
     const auto is_settled = [&] { return registry.idle() || registry.superseded(); };
     ASSERT_TRUE(world.run_until(is_settled, 10s));
-    RunRecord run;
-    registry.change([&](Record& record) { run.set_id(reserve_run_id(record, 0)); });
+    RunMetadata run;
+    registry.change([&](Metadata& metadata) { run.set_id(reserve_run_id(metadata, 0)); });
     ASSERT_TRUE(world.run_until(is_settled, 10s));
 
     registry.leave_store();
-    registry.change(
-        [&](Record& record) { makes_run ? activate_run(record, run) : abandon_upload(record, run.id()); });
+    registry.change([&](Metadata& metadata) {
+      makes_run ? activate_run(metadata, run) : abandon_upload(metadata, run.id());
+    });
     Store::Transaction emptying;
-    for (const Store::Entry& entry : store.list(record_key).entries) emptying.removals.push_back(entry.key);
+    for (const Store::Entry& entry : store.list(metadata_key).entries) emptying.removals.push_back(entry.key);
     store.commit(emptying);
-    registry.move_to({process.store(), keeper, term, encode_record(registry.record())});
+    registry.move_to({process.store(), keeper, term, encode_metadata(registry.metadata())});
     ASSERT_TRUE(world.run_until(is_settled, 10s));
-    EXPECT_EQ(registry.record().runs_size(), 0);
-    EXPECT_EQ(registry.record().abandoned_uploads().ranges_size(), 0);
+    EXPECT_EQ(registry.metadata().runs_size(), 0);
+    EXPECT_EQ(registry.metadata().abandoned_uploads().ranges_size(), 0);
   }
 }
 
 TEST(Registry, TheFirstUploadIsInheritedOnlyIfItsStoreHasBeenLeft) {
   for (const bool is_same_store : {true, false}) {
-    sim::World world(1);
+    sim::SimWorld world(1);
     sim::Process& process = world.add_client("coordinator").process();
     wire::Term term;
     term.set_revision(
         world.newest_store().state().commit({.puts = {{coordinator_key, "somebody"}}}).revision);
-    Vault vault(process.loop(), process.network(), nullptr, {});
+    CheckpointStore checkpoint_store(process.loop(), process.network(), nullptr, {});
     ModelCache models(nullptr);
-    const std::string no_trouble;
-    const Services services{"coordinator", process.loop(), process.network(), vault, models, no_trouble};
+    const std::string no_fault;
+    const Services services{"coordinator",    process.loop(), process.network(),
+                            checkpoint_store, models,         no_fault};
     FixedKeeper keeper(process.loop(), process.store());
     Registry registry(services, {process.store(), keeper, term, ""}, [] {});
     ASSERT_TRUE(world.run_until([&] { return registry.idle(); }, 10s));
 
     registry.leave_store();
     uint64_t id = 0;
-    registry.change([&](Record& record) { id = reserve_run_id(record, 0); });
+    registry.change([&](Metadata& metadata) { id = reserve_run_id(metadata, 0); });
     if (!is_same_store) term.set_generation(term.generation() + 1);
     registry.move_to({process.store(), keeper, term, ""});
     ASSERT_TRUE(world.run_until([&] { return registry.idle(); }, 10s));
-    EXPECT_EQ(is_own_upload(registry.record(), id), is_same_store);
+    EXPECT_EQ(is_own_upload(registry.metadata(), id), is_same_store);
   }
 }
 
-TEST(RecordLog, NoDamagedBitGivesAnotherRecord) {
-  Record record;
-  record.add_runs()->mutable_definition()->set_steps(123'456'789);
-  const std::string plain = canonical_bytes(record);
-  for (size_t bit = 0; bit < 8 * compress_record(plain).size(); ++bit) {
-    std::string value = compress_record(plain);
+TEST(MetadataLog, NoDamagedBitGivesOtherMetadata) {
+  Metadata metadata;
+  metadata.add_runs()->mutable_definition()->set_steps(123'456'789);
+  const std::string plain = canonical_bytes(metadata);
+  for (size_t bit = 0; bit < 8 * compress_metadata(plain).size(); ++bit) {
+    std::string value = compress_metadata(plain);
     value[bit / 8] = static_cast<char>(value[bit / 8] ^ 1 << bit % 8);
     try {
-      EXPECT_EQ(expand_record(value), plain) << bit;
+      EXPECT_EQ(expand_metadata(value), plain) << bit;
     } catch (const Corrupt&) {
     }
   }
 }
 
-TEST(RecordLog, ALargeRecordChangesBySmallWritesAndIsReadBackAtAnyTime) {
-  sim::World world(1);
+TEST(MetadataLog, LargeMetadataChangesBySmallWritesAndIsReadBackAtAnyTime) {
+  sim::SimWorld world(1);
   StoreState& store = world.newest_store().state();
-  RecordLog log;
-  Record record;
-  RunRecord& run = *record.add_runs();
+  MetadataLog log;
+  Metadata metadata;
+  RunMetadata& run = *metadata.add_runs();
   size_t written_bytes = 0, whole_bytes = 0;
   for (uint64_t version = 1; version <= 1000; ++version) {
-    record.set_version(version);
+    metadata.set_version(version);
     Bytes save;
     while (save.size() < 200) put(save, world.random().bits());
     run.add_saves(string_of(save));
-    const std::string plain = canonical_bytes(record), snapshot = compress_record(plain);
+    const std::string plain = canonical_bytes(metadata), snapshot = compress_metadata(plain);
     const Store::Transaction change = log.change_to(plain, snapshot);
     ASSERT_LE(change.conditions.size() + change.puts.size() + change.removals.size(), 127);
     const Store::Outcome outcome = store.commit(change);
@@ -198,7 +204,7 @@ TEST(RecordLog, ALargeRecordChangesBySmallWritesAndIsReadBackAtAnyTime) {
     written_bytes += change.puts[0].value.size();
     whole_bytes += snapshot.size();
     if (version % 37 != 0) continue;
-    log = RecordLog(store.list(record_key));
+    log = MetadataLog(store.list(metadata_key));
     ASSERT_EQ(log.plain(), plain);
     ASSERT_EQ(log.revision(), outcome.revision);
   }

@@ -30,12 +30,12 @@ RunDefinition tissue(uint64_t steps) {
 TEST(DrainOfANodeThatGoes, IsNotCalledBadInput) {
   SmallCluster cluster(5);
   cluster.run_until_saved(gossips(100'000), 10);
-  sim::Machine& leaver = *cluster.followers()[0];
+  sim::Machine& draining_node = *cluster.followers()[0];
   const auto answer = cluster.ask<ClusterStatus>([&](Client& client, auto done) {
     cluster.reasons_to_wait.clear();
-    client.drain(leaver.address(), done);
+    client.drain(draining_node.address(), done);
     cluster.await([&] { return !cluster.reasons_to_wait.empty(); });
-    leaver.cut_power();
+    draining_node.cut_power();
   });
   ASSERT_TRUE(answer.refusal);
   EXPECT_FALSE(answer.refusal->bad_input);
@@ -48,11 +48,11 @@ TEST(DrainOfANodeThatGoes, IsNotCalledBadInput) {
 TEST(DrainOfANodeThatGoes, NorIfThatIsBeforeTheFirstAnswer) {
   SmallCluster cluster(5);
   cluster.run_until_saved(gossips(100'000), 10);
-  sim::Machine& leaver = *cluster.followers()[0];
+  sim::Machine& draining_node = *cluster.followers()[0];
   const auto answer = cluster.ask<ClusterStatus>([&](Client& client, auto done) {
-    client.drain(leaver.address(), done);
+    client.drain(draining_node.address(), done);
     cluster.world.run_for(100ms);
-    leaver.restart();
+    draining_node.restart();
   });
   EXPECT_FALSE(answer.refusal && answer.refusal->bad_input);
 }
@@ -134,12 +134,12 @@ TEST_F(Resizing, SeveralNodesJoinAndOthersLeaveInOneEpoch) {
 /// The simulator's steps vary by themselves, so the measure is the longest of a calm stretch.
 TEST_F(Resizing, NoOtherNodeWaitsLongerThanItDoesAnyway) {
   begin(4, long_run(1200));
-  sim::Machine& leaver = *cluster->followers()[0];
+  sim::Machine& draining_node = *cluster->followers()[0];
   std::map<Address, std::pair<uint64_t, Duration>> latest;  // the step of its frames, and since when
   Duration longest{};
   std::optional<uint64_t> newcomers_first_step;
   cluster->world.on_send = [&](sim::Machine& from, const Address& /*to*/, Lane lane, ByteView message) {
-    if (lane != Lane::halo || &from == &leaver) return;
+    if (lane != Lane::halo || &from == &draining_node) return;
     const auto now = std::pair(peek_frame(message).step, cluster->world.now());
     if (from.address() == "m4:1") {
       // With no space it runs ahead, so it sends the frames of its first step with space long before the
@@ -153,7 +153,7 @@ TEST_F(Resizing, NoOtherNodeWaitsLongerThanItDoesAnyway) {
   cluster->await([&] { return told->progress > 400; });
   const Duration calm = std::exchange(longest, {});
   await_agents(cluster->add_node(), 40);
-  drain({&leaver});
+  drain({&draining_node});
   EXPECT_LT(longest, 2 * calm);
   expect_undisturbed_ending();
 }
@@ -221,7 +221,7 @@ TEST_F(Resizing, ALateOrderToLeaveDoesNotDrainANodeThatHasRestarted) {
   sim::Machine &node = *cluster->followers()[0], &coordinator = cluster->coordinator();
   Bytes order;
   cluster->world.on_send = [&](sim::Machine& /*from*/, const Address& /*to*/, Lane lane, ByteView message) {
-    if (lane == Lane::control && wire::open(message).pulse().leave()) order = Bytes(message);
+    if (lane == Lane::control && wire::open(message).heartbeat_reply().leave()) order = Bytes(message);
   };
   drain({&node});
   cluster->world.run_for(6s);
@@ -259,16 +259,16 @@ struct SlowChange {
     world.conditions().per_byte = usual_per_byte;
     if (lane != Lane::control) return;
     const wire::Envelope envelope = wire::open(message);
-    if (envelope.plan().next_membership().version() == 1 && (&from == sender || to == receiver)) {
+    if (envelope.plan().next_topology().version() == 1 && (&from == sender || to == receiver)) {
       world.conditions().per_byte = Duration(2s) / std::ssize(message);
       due[to] = world.now() + 2s;
     }
     if (!due.contains(to) || world.now() + 100ms > due[to]) return;
-    plans_ahead += envelope.plan().membership_version() == 1 ? 1 : 0;
-    reports_ahead += envelope.report().membership_version() == 1 ? 1 : 0;
+    plans_ahead += envelope.plan().topology_version() == 1 ? 1 : 0;
+    reports_ahead += envelope.report().topology_version() == 1 ? 1 : 0;
   }
 
-  sim::World& world;
+  sim::SimWorld& world;
   const sim::Machine* sender = nullptr;
   Address receiver;
   const Duration usual_per_byte = world.conditions().per_byte;
@@ -287,36 +287,36 @@ TEST_P(InnerNode, LeavesTheTreeWhileOthersJoinBelowIt) {
   // In a smaller cube, most of the time would go on frames between nodes that are not side by side.
   (*definition.mutable_settings())["side"] = "36";
   begin(66, definition);
-  sim::Machine& leaver = cluster->machine(&cluster->coordinator() == &cluster->machine(0) ? 1 : 0);
+  sim::Machine& draining_node = cluster->machine(&cluster->coordinator() == &cluster->machine(0) ? 1 : 0);
   sim::Machine& last = cluster->add_node();
-  sim::Machine& late = GetParam() == "leaver" ? leaver : *cluster->world.find("m9:1");
+  sim::Machine& late = GetParam() == "draining_node" ? draining_node : *cluster->world.find("m9:1");
   SlowChange slow{cluster->world};
-  if (&late == &leaver) slow.sender = &late;
-  if (&late != &leaver) slow.receiver = late.address();
+  if (&late == &draining_node) slow.sender = &late;
+  if (&late != &draining_node) slow.receiver = late.address();
   cluster->world.on_send = [&](sim::Machine& from, const Address& to, Lane lane, ByteView message) {
     slow.on_send(from, to, lane, message);
-    if (lane != Lane::control || to != late.address() || !wire::open(message).plan().has_next_membership())
+    if (lane != Lane::control || to != late.address() || !wire::open(message).plan().has_next_topology())
       return;
     cluster->world.after({}, [&] { late.pause(); });
     cluster->world.after(700ms, [&] { late.resume(); });
   };
-  drain({&leaver});
+  drain({&draining_node});
   await_agents(last, 1);
   expect_undisturbed_ending();
   EXPECT_GT(slow.plans_ahead, 0);
-  EXPECT_TRUE(&late == &leaver || slow.reports_ahead > 0);
+  EXPECT_TRUE(&late == &draining_node || slow.reports_ahead > 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Late, InnerNode, testing::Values("leaver", "other"));
+INSTANTIATE_TEST_SUITE_P(Late, InnerNode, testing::Values("draining_node", "other"));
 
 TEST_F(Resizing, ADrainWaitsUntilTheOthersHaveTheMemory) {
   begin(3, tissue(400), {.memory_limit_bytes = 8 << 20});
-  sim::Machine& leaver = *cluster->followers()[0];
-  start_draining({&leaver});
+  sim::Machine& draining_node = *cluster->followers()[0];
+  start_draining({&draining_node});
   const uint64_t step = told->progress;
   cluster->await([&] { return told->progress > step + 80; });
   EXPECT_EQ(draining, 1);
-  EXPECT_GT(agents_on(leaver), 3000);
+  EXPECT_GT(agents_on(draining_node), 3000);
   cluster->add_node();
   cluster->await([&] { return draining == 0; });
   expect_undisturbed_ending();
@@ -349,11 +349,11 @@ TEST_F(Resizing, TheCoordinatorCanBeDrainedWhileTheRunWaitsForMachines) {
 
 TEST_F(Resizing, ARunThatIsBeingHandedOnWaitsForALostMachine) {
   begin(4, tissue(100), {.memory_limit_bytes = 8 << 20});
-  sim::Machine &leaver = cluster->coordinator(), &lost = *cluster->followers()[0];
-  cluster->client().drain(leaver.address(), [](const auto&) {});
-  cluster->await([&] { return !cluster->node(leaver).is_coordinator(); });
+  sim::Machine &draining_node = cluster->coordinator(), &lost = *cluster->followers()[0];
+  cluster->client().drain(draining_node.address(), [](const auto&) {});
+  cluster->await([&] { return !cluster->node(draining_node).is_coordinator(); });
   lost.cut_power();
-  leaver.cut_power();
+  draining_node.cut_power();
   cluster->world.run_for(60s);
   ASSERT_FALSE(told->ending) << told->ending->reason();
   lost.start();
@@ -362,9 +362,9 @@ TEST_F(Resizing, ARunThatIsBeingHandedOnWaitsForALostMachine) {
 
 TEST_F(Resizing, OrGoesOnWithItsDrainingNode) {
   begin(4, tissue(100), {.memory_limit_bytes = 8 << 20});
-  sim::Machine &leaver = cluster->coordinator(), &lost = *cluster->followers()[0];
-  start_draining({&leaver});
-  cluster->await([&] { return !cluster->node(leaver).is_coordinator(); });
+  sim::Machine &draining_node = cluster->coordinator(), &lost = *cluster->followers()[0];
+  start_draining({&draining_node});
+  cluster->await([&] { return !cluster->node(draining_node).is_coordinator(); });
   lost.cut_power();
   cluster->expect_right_ending(*told);
   cluster->await([&] { return draining == 0; });
@@ -391,19 +391,19 @@ class DrainThatWaitsForMemory : public Resizing {
  protected:
   void SetUp() override {
     begin(3, tissue(400), {.memory_limit_bytes = 8 << 20});
-    leaver = choose_leaver();
+    draining_node = choose_draining_node();
     other = cluster->followers()[1];
-    start_draining({leaver});
+    start_draining({draining_node});
     step = told->progress;
     cluster->await([&] { return told->progress > step + 20; });
     ASSERT_EQ(draining, 1);
   }
 
-  virtual sim::Machine* choose_leaver() { return cluster->followers()[0]; }
+  virtual sim::Machine* choose_draining_node() { return cluster->followers()[0]; }
 
   bool goes_on_waiting() {
     cluster->await([&] { return draining == 0 || told->progress > step + 80; });
-    return draining == 1 && agents_on(*leaver) > 3000;
+    return draining == 1 && agents_on(*draining_node) > 3000;
   }
 
   void expect_end_with_another_machine() {
@@ -413,7 +413,7 @@ class DrainThatWaitsForMemory : public Resizing {
     cluster->expect_right_ending(*told);
   }
 
-  sim::Machine *leaver = nullptr, *other = nullptr;
+  sim::Machine *draining_node = nullptr, *other = nullptr;
   uint64_t step = 0;
 };
 
@@ -449,7 +449,7 @@ TEST_F(Resizing, ADrainThatWaitsForMemoryOutlastsAFirstStateThatDoesNotFit) {
 }
 
 class DrainOfTheCoordinatorThatWaitsForMemory : public DrainThatWaitsForMemory {
-  sim::Machine* choose_leaver() override { return &cluster->coordinator(); }
+  sim::Machine* choose_draining_node() override { return &cluster->coordinator(); }
 };
 
 TEST_F(DrainOfTheCoordinatorThatWaitsForMemory, GoesOnWaitingWhileAMachineIsAway) {
@@ -475,17 +475,17 @@ TEST_F(DrainThatWaitsForMemory, GoesOnWaitingUnderAnotherCoordinator) {
 
 TEST_F(Resizing, ADrainingNodeThatRestartsStepsAgainWhileTheRunNeedsItsMemory) {
   begin(4, tissue(400), {.memory_limit_bytes = 5000 << 10});
-  sim::Machine& leaver = *cluster->followers()[0];
-  cluster->client().drain(leaver.address(), [](const auto&) {});
+  sim::Machine& draining_node = *cluster->followers()[0];
+  cluster->client().drain(draining_node.address(), [](const auto&) {});
   const uint64_t step = told->progress;
   cluster->await([&] { return told->progress > step + 20; });
-  leaver.cut_power();
+  draining_node.cut_power();
   cluster->world.run_for(1min);
-  leaver.start();
+  draining_node.start();
   cluster->await([&] { return told->progress > step + 80; });
   const ClusterStatus status = cluster->status();
   EXPECT_EQ(std::ranges::count(status.nodes(), NodeStatus::DRAINING, &NodeStatus::state), 1);
-  EXPECT_GT(agents_on(leaver), 2000);
+  EXPECT_GT(agents_on(draining_node), 2000);
 }
 
 TEST_F(DrainThatWaitsForMemory, GoesOnWaitingAfterASecondFaultJustAfterARollback) {
@@ -553,12 +553,12 @@ TEST_F(Resizing, OverlappingDrainsLeaveEverySavedStepOnTwoMachinesThatStay) {
   definition.set_save_every(5);
   begin(5, definition, {.memory_limit_bytes = 6 << 20});
   const std::vector<sim::Machine*> followers = cluster->followers();
-  const std::vector leavers(followers.begin(), followers.begin() + 3);
-  start_draining(leavers);
+  const std::vector draining_nodes(followers.begin(), followers.begin() + 3);
+  start_draining(draining_nodes);
   cluster->await([&] { return !cluster->reasons_to_wait.empty(); });
   const auto copies_on = [](sim::Machine& machine, uint64_t step) {
     return std::ranges::count_if(
-        machine.drive().list(std::string(vault_folder)), [&](const Disk::Entry& file) {
+        machine.drive().list(std::string(checkpoint_store_folder)), [&](const Disk::Entry& file) {
           return !is_blob(file.path) && id_in_name(file.path).value_or(SaveId()).step == step;
         });
   };
@@ -570,7 +570,8 @@ TEST_F(Resizing, OverlappingDrainsLeaveEverySavedStepOnTwoMachinesThatStay) {
     EXPECT_EQ(told->saved.back().copies(), 2);
     EXPECT_EQ(copies_on(*followers[3], step), 5);
     // The first may have been planned before the drains.
-    for (sim::Machine* leaver : leavers) EXPECT_TRUE(round < 2 || copies_on(*leaver, step) == 0);
+    for (sim::Machine* draining_node : draining_nodes)
+      EXPECT_TRUE(round < 2 || copies_on(*draining_node, step) == 0);
     EXPECT_GE(cluster->status().runs(0).copies(), 2);
   }
 }
@@ -608,7 +609,7 @@ TEST_P(FaultWhileResizing, CostsOneRollback) {
   int left = frames;
   cluster->world.on_send = [&](sim::Machine& from, const Address& /*to*/, Lane lane, ByteView message) {
     const bool counts =
-        frames == 0 ? lane == Lane::control && wire::open(message).plan().has_next_membership()
+        frames == 0 ? lane == Lane::control && wire::open(message).plan().has_next_topology()
                     : lane == Lane::halo && &from == &mover && peek_frame(message).round == Round::hand_over;
     if (counts && --left == (frames == 0 ? -1 : 0)) cluster->world.after({}, [&] { victim.cut_power(); });
   };

@@ -118,7 +118,7 @@ TEST(SaveCost, GrowthDuringASaveIsNotTakenForItsCost) {
 }
 
 TEST(FaultRate, OnlyTheLatestFaultsCount) {
-  RunRecord run;
+  RunMetadata run;
   for (const double seconds : {10'000, 20'000, 20'010, 20'020, 20'030, 20'040}) {
     run.mutable_costs()->mutable_seconds()->set_total(seconds);
     note_fault(run);

@@ -17,8 +17,8 @@ Manifest last_save(const RunCatalogue& catalogue) { return RunFiles::of(catalogu
 /// Of every copy of the last save.
 CheckResult verify(SmallCluster& cluster, const RunCatalogue& catalogue) {
   std::optional<CheckResult> result;
-  const Vault::JobPtr job = cluster.client().vault().verify(
-      last_save(catalogue).pieces, nullptr, catalogue.holders, [&](CheckResult given) { result = given; });
+  const CheckpointStore::JobPtr job = cluster.client().checkpoint_store().verify(
+      last_save(catalogue).shards, nullptr, catalogue.replicas, [&](CheckResult given) { result = given; });
   cluster.await([&] { return result.has_value(); });
   return *result;
 }
@@ -27,9 +27,9 @@ CheckResult verify(SmallCluster& cluster, const RunCatalogue& catalogue) {
 std::string read(SmallCluster& cluster, const RunCatalogue& catalogue) {
   std::optional<std::string> failure;
   const auto drop = [](const Bytes&, const std::function<void()>& freed) { freed(); };
-  const Vault::JobPtr job =
-      cluster.client().vault().restore({last_save(catalogue).pieces, {everywhere}, catalogue.holders, drop},
-                                       [&](const RestoreResult& result) { failure = result.failure; });
+  const CheckpointStore::JobPtr job = cluster.client().checkpoint_store().restore(
+      {last_save(catalogue).shards, {everywhere}, catalogue.replicas, drop},
+      [&](const RestoreResult& result) { failure = result.failure; });
   cluster.await([&] { return failure.has_value(); });
   return *failure;
 }
@@ -44,7 +44,7 @@ class HeldSave : public testing::Test {
     catalogue = catalogue_of(cluster);
     bool is_placed = false;
     sim::Process& process = reader.process();
-    process.emplace<Hold>(process.loop(), process.network(), catalogue.holders, last_save(catalogue).id,
+    process.emplace<Hold>(process.loop(), process.network(), catalogue.replicas, last_save(catalogue).id,
                           [&] { is_placed = true; });
     cluster.await([&] { return is_placed; });
     cluster.world.find("client")->process().network().reset_connections();  // It would keep the save too.
@@ -88,7 +88,7 @@ TEST_F(HeldSave, IsDeletedOnceTheReadersMachineIsGone) {
   go_on_for(Hold::grace);
   reader.cut_power();
   go_on_for(2 * Hold::grace);
-  EXPECT_EQ(verify(cluster, catalogue).unreadable.size(), last_save(catalogue).pieces.size());
+  EXPECT_EQ(verify(cluster, catalogue).unreadable.size(), last_save(catalogue).shards.size());
 }
 
 TEST(Catalogues, KeepTheirSaveUntilTheyHaveArrived) {
@@ -113,7 +113,7 @@ class FinishedRun : public testing::Test {
   RunCatalogue catalogue;
 };
 
-TEST_F(FinishedRun, IsReadAlthoughEveryHolderIsAwayForAWhile) {
+TEST_F(FinishedRun, IsReadAlthoughEveryReplicaIsAwayForAWhile) {
   for (size_t node = 0; node < 3; ++node) {
     cluster.machine(node).crash();
     cluster.world.after(Hold::grace / 2, [this, node] { cluster.machine(node).start(); });
@@ -121,17 +121,17 @@ TEST_F(FinishedRun, IsReadAlthoughEveryHolderIsAwayForAWhile) {
   EXPECT_EQ(read(cluster, catalogue), "");
 }
 
-TEST_F(FinishedRun, VerifiesAlthoughAHolderRestarts) {
-  sim::Machine& holder = *cluster.world.find(last_save(catalogue).pieces[0].holders[0]);
-  holder.crash();
-  cluster.world.after(5s, [&] { holder.start(); });
+TEST_F(FinishedRun, VerifiesAlthoughAReplicaRestarts) {
+  sim::Machine& replica = *cluster.world.find(last_save(catalogue).shards[0].replicas[0]);
+  replica.crash();
+  cluster.world.after(5s, [&] { replica.start(); });
   EXPECT_THAT(verify(cluster, catalogue).faults, IsEmpty());
 }
 
-TEST_F(FinishedRun, IsGivenUpIfNoHolderReturns) {
+TEST_F(FinishedRun, IsGivenUpIfNoReplicaReturns) {
   for (size_t node = 0; node < 3; ++node) cluster.machine(node).cut_power();
   const Duration start = cluster.world.now();
-  EXPECT_THAT(read(cluster, catalogue), HasSubstr("no holder answers"));
+  EXPECT_THAT(read(cluster, catalogue), HasSubstr("no replica answers"));
   EXPECT_LT(cluster.world.now() - start, 2 * Hold::grace);
 }
 

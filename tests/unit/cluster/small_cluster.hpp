@@ -9,7 +9,7 @@
 #include "cluster/timing.hpp"
 #include "keeper/fixed_keeper.hpp"
 #include "keeper/simulated_etcd.hpp"
-#include "platform/sim/world.hpp"
+#include "platform/sim/sim_world.hpp"
 
 namespace halo {
 
@@ -65,7 +65,7 @@ class SmallCluster {
   /// Throws if ten simulated minutes pass first.
   void await(const std::function<bool()>& goal);
 
-  sim::World world{1};
+  sim::SimWorld world{1};
   NodeOptions options;                       ///< of the nodes that start from now on
   KnownCluster known;                        ///< the same, as in their known.toml
   std::vector<std::string> reasons_to_wait;  ///< that the client has been given

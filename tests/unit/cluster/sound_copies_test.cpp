@@ -1,6 +1,6 @@
 // Copies count only while they are there, leave the disks that lose them, and are put together if all are
 // damaged.
-#include "cluster/record.hpp"
+#include "cluster/metadata.hpp"
 #include "small_cluster.hpp"
 
 namespace halo {
@@ -14,26 +14,26 @@ class SoundCopies : public testing::TestWithParam<size_t> {
         cluster.ask<RunCatalogue>([](Client& client, auto done) { client.catalogue(0, done); }).value.run);
   }
 
-  void choose(const Piece& chosen) {
-    piece = chosen;
-    sound = *holder(0).drive().find(piece.name);
+  void choose(const Shard& chosen) {
+    shard = chosen;
+    sound = *replica(0).drive().find(shard.name);
   }
 
-  /// Chooses a piece of its last step that the coordinator does not hold, if there is one.
+  /// Chooses a shard of its last step that the coordinator does not hold, if there is one.
   void finish_a_run() {
     cluster.expect_right_ending(cluster.run_until_saved(gossips(10), 10));
     cluster.world.run_for(5s);
     const RunFiles all = files();
-    for (const Piece& one : all.saves.back().pieces) {
+    for (const Shard& one : all.saves.back().shards) {
       choose(one);
-      if (std::ranges::count(one.holders, cluster.coordinator().address()) == 0) return;
+      if (std::ranges::count(one.replicas, cluster.coordinator().address()) == 0) return;
     }
   }
 
-  sim::Machine& holder(size_t copy) { return *cluster.world.find(piece.holders.at(copy)); }
+  sim::Machine& replica(size_t copy) { return *cluster.world.find(shard.replicas.at(copy)); }
 
   bool has_it(sim::Machine& machine) {
-    const Bytes* file = machine.drive().find(piece.name);
+    const Bytes* file = machine.drive().find(shard.name);
     return file != nullptr && std::ranges::equal(*file, sound);
   }
 
@@ -44,11 +44,11 @@ class SoundCopies : public testing::TestWithParam<size_t> {
   void rot(sim::Machine& machine, size_t offset) {
     Bytes bytes = sound;
     bytes[offset] ^= std::byte{1};
-    ASSERT_FALSE(machine.drive().replace(piece.name, std::move(bytes)));
+    ASSERT_FALSE(machine.drive().replace(shard.name, std::move(bytes)));
   }
 
   SmallCluster cluster{GetParam()};
-  Piece piece;
+  Shard shard;
   Bytes sound;
 };
 
@@ -63,9 +63,9 @@ INSTANTIATE_TEST_SUITE_P(Machines, DamagedCopies, testing::Values(2, 4));
 TEST_P(ReplacedDisk, StatusCountsNoCopyThatHadJustBeenMadeOnIt) {
   finish_a_run();
   for (int round = 0; round < 8; ++round) {
-    std::vector<sim::Machine*> holders = cluster.followers();
-    std::erase_if(holders, [&](sim::Machine* one) { return !has_it(*one); });
-    sim::Machine& machine = *holders.at(round % holders.size());
+    std::vector<sim::Machine*> replicas = cluster.followers();
+    std::erase_if(replicas, [&](sim::Machine* one) { return !has_it(*one); });
+    sim::Machine& machine = *replicas.at(round % replicas.size());
     machine.crash();
     machine.drive().restore({});
     while (cluster.status().nodes_size() == 5) cluster.world.run_for(10ms);
@@ -92,27 +92,27 @@ TEST_P(BadDisk, ACopyThatItDamagedGoesElsewhere) {
 TEST_P(BadDisk, ACopyThatItLosesAgainAndAgainGoesElsewhere) {
   finish_a_run();
   for (const size_t copy : {0, 1}) {
-    for (int loss = 0; loss < 2 && has_it(holder(copy)); ++loss) {
-      holder(copy).drive().remove(piece.name);
+    for (int loss = 0; loss < 2 && has_it(replica(copy)); ++loss) {
+      replica(copy).drive().remove(shard.name);
       cluster.await([&] { return sound_copies() == 2; });
       cluster.world.run_for(5s);
     }
-    EXPECT_FALSE(has_it(holder(copy)));
+    EXPECT_FALSE(has_it(replica(copy)));
     if (GetParam() == 3) break;
   }
 }
 
 TEST_P(BadDisk, LaterSavesDoNotCountOnIt) {
   finish_a_run();
-  rot(holder(0), 0);
+  rot(replica(0), 0);
   cluster.world.run_for(1min);
   RunDefinition next = gossips(10);
   next.set_seed(8);
   ASSERT_FALSE(cluster.submit(next).refusal);
   cluster.world.run_for(1min);
   const RunFiles all = files();
-  for (const Piece& one : all.saves.at(0).pieces)
-    EXPECT_THAT(one.holders, testing::Not(testing::Contains(piece.holders[0])));
+  for (const Shard& one : all.saves.at(0).shards)
+    EXPECT_THAT(one.replicas, testing::Not(testing::Contains(shard.replicas[0])));
 }
 
 TEST_P(DamagedCopies, ThoseOfAModelArePutTogetherWhereverTheyDiffer) {
@@ -120,8 +120,8 @@ TEST_P(DamagedCopies, ThoseOfAModelArePutTogetherWhereverTheyDiffer) {
   for (const bool in_entry : {true, false}) {
     choose(files().model);
     const size_t first = in_entry ? 0 : sound.size() - 40;
-    for (size_t copy = 0; copy < piece.holders.size(); ++copy)
-      rot(holder(copy), first + copy * (in_entry ? 2 : 10));
+    for (size_t copy = 0; copy < shard.replicas.size(); ++copy)
+      rot(replica(copy), first + copy * (in_entry ? 2 : 10));
     // No node may have the model in memory.
     for (size_t node = 0; node < GetParam(); ++node) cluster.machine(node).restart();
     cluster.world.run_for(2min);
@@ -133,10 +133,10 @@ TEST_P(DamagedCopies, ARunGoesOnFromTheStepThatTheyHold) {
   RunDefinition definition = gossips(4000);
   definition.set_save_every(1000);
   const Transcript& told = cluster.run_until_saved(definition, 1000);
-  choose(files().saves.back().pieces.at(0));
+  choose(files().saves.back().shards.at(0));
   for (size_t node = 0; node < GetParam(); ++node) cluster.machine(node).cut_power();
-  rot(holder(0), 0);
-  rot(holder(1), sound.size() - 1);
+  rot(replica(0), 0);
+  rot(replica(1), sound.size() - 1);
   for (size_t node = 0; node < GetParam(); ++node) cluster.machine(node).start();
   cluster.await([&] { return told.saved.back().step() > 1000; });
   for (const Rollback& rollback : told.rollbacks) EXPECT_EQ(rollback.from_step(), 1000);

@@ -1,7 +1,7 @@
-// Two histories of a run have saved the same step, and meet while the holders of both saves are away.
-#include "cluster/branch.hpp"
+// Two histories of a run have saved the same step, and meet while the replicas of both saves are away.
 #include "cluster/coordinator/facts/registry.hpp"
-#include "cluster/entry.hpp"
+#include "cluster/metadata_file.hpp"
+#include "cluster/timeline.hpp"
 #include "model/load.hpp"
 #include "platform/sim/store_service.hpp"
 #include "reference/reference.hpp"
@@ -12,23 +12,23 @@ namespace {
 
 using Side = std::vector<size_t>;
 
-/// The parameter is the side whose holders return. The import and all other saves are lost.
+/// The parameter is the side whose replicas return. The import and all other saves are lost.
 class TwoSavesOfOneStep : public testing::TestWithParam<size_t> {
  protected:
   void SetUp() override {
     for (size_t node = 2; node < nodes; ++node) cluster.machine(node).cut_power();
     submit_with_import();
-    Record stale = stored_record();
+    Metadata stale = stored_metadata();
     cut_power();
-    for (const size_t node : sides[1]) copy_files(0, node, vault_folder);
+    for (const size_t node : sides[1]) copy_files(0, node, checkpoint_store_folder);
     go_on_to_step_20(0);
     std::mt19937_64 random(1);
-    begin_branch(stale, random);
+    begin_timeline(stale, random);
     put_back(stale);
     go_on_to_step_20(1);
 
     for (const size_t side : {0, 1}) {
-      copy_files(sides[side][0], others[side], entries_folder);
+      copy_files(sides[side][0], others[side], metadata_files_folder);
       copy_files(sides[side][0], others[side], model);
       for (const size_t node : sides[side]) remove_all_states_but(node, saves[side].id);
     }
@@ -43,8 +43,8 @@ class TwoSavesOfOneStep : public testing::TestWithParam<size_t> {
         load_model(HALO_BUILD_DIR "/lib/halo/test_models/gossips.so", settings_of(submission.definition));
     Reference reference(submission.model, submission.definition.seed());
     reference.generate();
-    submission.next_parcel = [parcel = pack(submission.model->world, reference.state())]() mutable {
-      return std::exchange(parcel, {});
+    submission.next_chunk = [chunk = pack(submission.model->world, reference.state())]() mutable {
+      return std::exchange(chunk, {});
     };
     cluster.ask<RunStatus>([&](Client& client, auto done) { client.submit(submission, done); });
     await_step(10);
@@ -64,7 +64,7 @@ class TwoSavesOfOneStep : public testing::TestWithParam<size_t> {
   }
 
   void await_step(uint64_t step) {
-    cluster.await([&] { return last_saved_step(*find_run(stored_record())) == step; });
+    cluster.await([&] { return last_saved_step(*find_run(stored_metadata())) == step; });
     cluster.world.run_for(10s);
   }
 
@@ -93,24 +93,24 @@ class TwoSavesOfOneStep : public testing::TestWithParam<size_t> {
     cluster.machine(node).drive().restore(image);
   }
 
-  Record stored_record() {
-    return parse_record(RecordLog(cluster.world.newest_store().state().list(record_key)).plain());
+  Metadata stored_metadata() {
+    return parse_metadata(MetadataLog(cluster.world.newest_store().state().list(metadata_key)).plain());
   }
 
-  void put_back(const Record& record) {
+  void put_back(const Metadata& metadata) {
     StoreState& store = cluster.world.newest_store().state();
-    Store::Transaction change{.puts = {{record_key, encode_record(record)}}};
-    for (const Store::Entry& entry : store.list(record_key + "/").entries)
+    Store::Transaction change{.puts = {{metadata_key, encode_metadata(metadata)}}};
+    for (const Store::Entry& entry : store.list(metadata_key + "/").entries)
       change.removals.push_back(entry.key);
     store.commit(change);
   }
 
-  RunFiles files() { return RunFiles::of(*find_run(stored_record())); }
+  RunFiles files() { return RunFiles::of(*find_run(stored_metadata())); }
 
-  size_t copies_of(const Piece& piece) {
+  size_t copies_of(const Shard& shard) {
     size_t copies = 0;
     for (size_t node = 0; node < nodes; ++node)
-      copies += cluster.machine(node).running() && cluster.machine(node).drive().durable(piece.name) ? 1 : 0;
+      copies += cluster.machine(node).running() && cluster.machine(node).drive().durable(shard.name) ? 1 : 0;
     return copies;
   }
 
@@ -148,9 +148,9 @@ TEST_P(TwoSavesOfOneStep, AReaderIsGivenThatOneAsSoonAsItIsThere) {
 }
 
 TEST_P(TwoSavesOfOneStep, ADrainMovesWhatHasReturnedOfEither) {
-  const std::vector<Piece>& pieces = saves[GetParam()].pieces;
-  ASSERT_GT(pieces.size(), 1);
-  for (const size_t node : {0, 1}) cluster.machine(returning[node]).drive().remove(pieces[node].name);
+  const std::vector<Shard>& shards = saves[GetParam()].shards;
+  ASSERT_GT(shards.size(), 1);
+  for (const size_t node : {0, 1}) cluster.machine(returning[node]).drive().remove(shards[node].name);
   sim::Machine& first = cluster.machine(returning[0]);
   first.start();
   cluster.world.run_for(1s);
@@ -169,8 +169,8 @@ TEST_P(TwoSavesOfOneStep, TheOtherIsDeletedOnceThatOneHasItsCopies) {
   cluster.world.run_for(1min);
   start(sides[1 - GetParam()]);
   cluster.world.run_for(3min);
-  for (const Piece& piece : saves[GetParam()].pieces) EXPECT_GE(copies_of(piece), 2);
-  for (const Piece& piece : saves[1 - GetParam()].pieces) EXPECT_EQ(copies_of(piece), 0);
+  for (const Shard& shard : saves[GetParam()].shards) EXPECT_GE(copies_of(shard), 2);
+  for (const Shard& shard : saves[1 - GetParam()].shards) EXPECT_EQ(copies_of(shard), 0);
 }
 
 }  // namespace

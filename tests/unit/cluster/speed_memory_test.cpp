@@ -8,11 +8,12 @@ namespace {
 using Names = std::vector<std::string>;
 
 /// The last machine is `slowness` times as slow as the others, and all flicker by a fifth.
-void time_steps(MachineSpeeds& speeds, size_t machines, double slowness, int surveys, double step_seconds) {
-  for (int survey = 0; survey < surveys; ++survey) {
+void time_steps(MachineSpeeds& speeds, size_t machines, double slowness, int load_reports,
+                double step_seconds) {
+  for (int load_report = 0; load_report < load_reports; ++load_report) {
     std::vector<std::optional<double>> times;
     for (size_t node = 0; node < machines; ++node)
-      times.emplace_back((node + 1 == machines ? slowness : 1) * ((survey + node) % 2 == 0 ? 0.9 : 1.1));
+      times.emplace_back((node + 1 == machines ? slowness : 1) * ((load_report + node) % 2 == 0 ? 0.9 : 1.1));
     speeds.note(times, {8, step_seconds});
   }
 }

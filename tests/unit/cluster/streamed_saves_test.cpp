@@ -9,8 +9,8 @@ using testing::SizeIs;
 
 NodeOptions with_little_room_for_saves() {
   NodeOptions options{.save_memory_bytes = 1};
-  options.vault.chunk_bytes = options.vault.piece_bytes = 4096;
-  options.vault.window_chunks = 2;
+  options.checkpoint_store.slice_bytes = options.checkpoint_store.shard_bytes = 4096;
+  options.checkpoint_store.window_slices = 2;
   return options;
 }
 

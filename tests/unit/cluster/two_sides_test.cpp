@@ -1,6 +1,6 @@
 // `halo cluster recover` is given on one side of a partition, and both sides go on.
-#include "cluster/branch.hpp"
-#include "cluster/entry.hpp"
+#include "cluster/metadata_file.hpp"
+#include "cluster/timeline.hpp"
 #include "keeper/recovery.hpp"
 #include "small_cluster.hpp"
 
@@ -143,7 +143,7 @@ class TwoSides : public testing::TestWithParam<int> {
 
   /// The machines that were named never hear of it.
   sim::Machine& add_node_to_the_few() {
-    cluster.known.witnesses = addresses(few);
+    cluster.known.voters = addresses(few);
     sim::Machine& newcomer = cluster.add_node();
     for (const size_t node : most) cut(newcomer, cluster.machine(node));
     cluster.world.run_for(30s);
@@ -151,13 +151,13 @@ class TwoSides : public testing::TestWithParam<int> {
     return newcomer;
   }
 
-  /// The partition ends. Only one of the few returns, with the run's files and no record or entry.
+  /// The partition ends. Only one of the few returns, with the run's files and no metadata or metadata file.
   void return_with_only_files() {
     for (const size_t node : few) {
       cluster.machine(node).cut_power();
       remove_folder(node, "keeper/");
     }
-    remove_folder(few[0], entries_folder);
+    remove_folder(few[0], metadata_files_folder);
     cluster.world.run_for(1min);  // What they had sent is no longer on its way.
     cluster.world.heal();
     cluster.machine(few[0]).start();
@@ -242,7 +242,7 @@ TEST_P(TwoSides, TheOperatorsNextWordEndsThatWaitAndLosesNothing) {
   expect_to_hear_of(run, stranger, all);
 }
 
-TEST_P(TwoSides, ARunWhoseFilesHaveReturnedIsNotDeniedWhileItsEntryIsAway) {
+TEST_P(TwoSides, ARunWhoseFilesHaveReturnedIsNotDeniedWhileItsMetadataFileIsAway) {
   const uint64_t run = finish_a_run(traveller, few);
   return_with_only_files();
   expect_to_wait_for(run, stranger, all);
@@ -255,7 +255,7 @@ TEST_P(TwoSides, ARunThatIsOnNoNodeIsGivenUpOnlyByAnOperator) {
   return_with_only_files();
   Terminal& asker = GetParam() == 0 ? stranger : traveller;
   expect_to_wait_for(run, asker, all);
-  remove_folder(few[1], entries_folder);
+  remove_folder(few[1], metadata_files_folder);
   cluster.machine(few[1]).start();
   expect_to_wait_for(run, asker, all);
   recover(all, {});
@@ -268,12 +268,12 @@ TEST_P(TwoSides, ARunThatIsOnNoNodeIsGivenUpOnlyByAnOperator) {
   EXPECT_TRUE(runs_told(asker, all));
 }
 
-TEST_P(TwoSides, ARunWhoseStepsHaveReturnedIsNotDeniedWhileOnlyANewcomerHasItsEntry) {
+TEST_P(TwoSides, ARunWhoseStepsHaveReturnedIsNotDeniedWhileOnlyANewcomerHasItsMetadataFile) {
   sim::Machine& newcomer = add_node_to_the_few();
   const uint64_t run = finish_a_run(traveller, few);
   newcomer.cut_power();
   return_with_only_files();
-  remove_folder(few[1], entries_folder);
+  remove_folder(few[1], metadata_files_folder);
   cluster.machine(few[1]).start();
   expect_to_wait_for(run, stranger, all);
   for (const size_t node : all) cluster.machine(node).restart();
@@ -297,7 +297,7 @@ TEST_P(TwoSides, NorOneOfWhichOnlyTheUploadHasReturned) {
     cluster.machine(node).drive().restore(image);
   }
   return_with_only_files();
-  remove_folder(few[1], entries_folder);
+  remove_folder(few[1], metadata_files_folder);
   cluster.machine(few[1]).start();
   if (runs_told(stranger, all)) GTEST_SKIP() << "L4: the run is denied";
   ADD_FAILURE() << "this part of L4 no longer shows: take the skip off";
@@ -448,7 +448,7 @@ TEST_P(TwoSides, OneWordGivesAStepUpForAllThatKnewOfItAndTheirFilesThenNoteEarli
     EXPECT_EQ(terminal->known.states.begin()->second.progress, 11);
   }
 
-  // A record that is rebuilt from the entries knows of no step that was given up.
+  // Metadata that is rebuilt from the metadata files knows of no step that was given up.
   for (const size_t node : few) {
     cluster.machine(node).cut_power();
     remove_folder(node, "keeper/");
@@ -507,7 +507,7 @@ TEST_P(TwoSides, ARunThatWasBegunAfterTheOperatorsWordGoesOnAlsoIfTheNodesHaveRe
   EXPECT_EQ(runs.back(), later);
 }
 
-TEST_P(TwoSides, AlsoIfTheDisksHaveGoneBackAndFoundedTheSameGenerationAgain) {
+TEST_P(TwoSides, AlsoIfTheDisksHaveGoneBackAndBootstrappedTheSameGenerationAgain) {
   std::map<size_t, sim::Drive::Image> disks;
   const auto restart_the_few = [&](const std::function<void(size_t)>& meanwhile) {
     for (const size_t node : few) cluster.machine(node).cut_power();
@@ -523,13 +523,13 @@ TEST_P(TwoSides, AlsoIfTheDisksHaveGoneBackAndFoundedTheSameGenerationAgain) {
   finish_a_run(traveller, few);
   for (const size_t node : few) cluster.machine(node).faults.compute_slowdown = 100;
   const uint64_t earlier = begin_a_run(traveller, few, 100000);
-  const Bytes entry{ByteView(*cluster.machine(few[0]).drive().durable(entry_path(earlier)))};
+  const Bytes metadata_file{ByteView(*cluster.machine(few[0]).drive().durable(metadata_file_path(earlier)))};
   restart_the_few([&](size_t node) { cluster.machine(node).drive().restore(disks[node]); });
   EXPECT_EQ(runs_told(traveller, few), std::nullopt);
   recover(few, most);
   const uint64_t later = begin_a_run(traveller, few, 200000);
   restart_the_few([&](size_t node) {
-    cluster.machine(node).drive().replace(entry_path(earlier), Bytes(ByteView(entry)));
+    cluster.machine(node).drive().replace(metadata_file_path(earlier), Bytes(ByteView(metadata_file)));
   });
   const std::vector<uint64_t> runs = runs_told(traveller, few).value();
   EXPECT_THAT(runs, Contains(earlier));

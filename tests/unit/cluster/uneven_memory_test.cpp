@@ -74,7 +74,7 @@ TEST(UnevenMemory, SuchARunCanBeRecomputed) {
   };
   const Manifest lost = last_save();
   for (size_t node = 0; node < 4; ++node)
-    cluster.machine(node).process().disk().remove(lost.pieces.at(0).name, [](auto) {});
+    cluster.machine(node).process().disk().remove(lost.shards.at(0).name, [](auto) {});
   cluster.world.run_for(3min);
   EXPECT_NE(last_save().id, lost.id);
   EXPECT_EQ(last_save().digest, lost.digest);
@@ -139,12 +139,13 @@ TEST(UnevenMemory, ADrainedMachineIsNotWaitedFor) {
     SmallCluster cluster(5, filled(4, 0.5));
     const Transcript& told = cluster.run_until_saved(
         huddles(400, {{"rest_steps", "150"}, {"pull", "1"}, {"pulled_steps", "1"}}), 10);
-    sim::Machine& leaver = coordinator ? cluster.coordinator() : *cluster.followers()[0];
-    ASSERT_FALSE(
-        cluster.ask<ClusterStatus>([&](Client& client, auto done) { client.drain(leaver.address(), done); })
-            .refusal);
+    sim::Machine& draining_node = coordinator ? cluster.coordinator() : *cluster.followers()[0];
+    ASSERT_FALSE(cluster
+                     .ask<ClusterStatus>(
+                         [&](Client& client, auto done) { client.drain(draining_node.address(), done); })
+                     .refusal);
     ASSERT_LT(told.progress, 150);
-    leaver.crash();
+    draining_node.crash();
     cluster.await([&] { return told.ending.has_value(); });
     EXPECT_THAT(told.ending->reason(), HasSubstr("add machines or memory"));
   }

@@ -34,8 +34,8 @@ class HopelessGaps : public testing::Test {
     submission.model = load_model(HALO_BUILD_DIR "/lib/halo/test_models/gossips.so", settings_of(definition));
     Reference reference(submission.model, definition.seed());
     reference.generate();
-    submission.next_parcel = [parcel = pack(submission.model->world, reference.state())]() mutable {
-      return std::exchange(parcel, {});
+    submission.next_chunk = [chunk = pack(submission.model->world, reference.state())]() mutable {
+      return std::exchange(chunk, {});
     };
     return submission;
   }
@@ -52,12 +52,12 @@ class HopelessGaps : public testing::Test {
     return answer.value.run();
   }
 
-  /// In a power cut, every copy goes of the pieces and blobs that are chosen.
+  /// In a power cut, every copy goes of the shards and blobs that are chosen.
   void lose(const std::function<bool(const SaveId&, bool is_blob)>& is_chosen) {
     for (size_t node = 0; node < nodes; ++node) {
       sim::Machine& machine = cluster.machine(node);
       machine.cut_power();
-      for (const Disk::Entry& file : machine.drive().list(std::string(vault_folder))) {
+      for (const Disk::Entry& file : machine.drive().list(std::string(checkpoint_store_folder))) {
         if (is_chosen(*id_in_name(file.path), is_blob(file.path))) machine.drive().remove(file.path);
       }
       machine.start();
@@ -66,7 +66,8 @@ class HopelessGaps : public testing::Test {
 
   bool is_on_a_disk(uint64_t run, uint64_t step) {
     for (size_t node = 0; node < nodes; ++node) {
-      for (const Disk::Entry& file : cluster.machine(node).drive().list(std::string(vault_folder))) {
+      for (const Disk::Entry& file :
+           cluster.machine(node).drive().list(std::string(checkpoint_store_folder))) {
         const std::optional<SaveId> id = id_in_name(file.path);
         if (id && id->run == run && id->step == step && !is_blob(file.path)) return true;
       }
@@ -156,14 +157,14 @@ TEST_F(HopelessGaps, ANodeCanBeDrained) {
   finish_imported_run(20);
   lose([](const SaveId& id, bool is_blob) { return !is_blob && id.step != 20; });
   cluster.world.run_for(60s);
-  const Address leaver = cluster.followers()[0]->address();
+  const Address draining_node = cluster.followers()[0]->address();
   const auto answer =
-      cluster.ask<ClusterStatus>([&](Client& client, auto done) { client.drain(leaver, done); });
+      cluster.ask<ClusterStatus>([&](Client& client, auto done) { client.drain(draining_node, done); });
   EXPECT_FALSE(answer.refusal) << answer.refusal->text;
 }
 
 TEST_F(HopelessGaps, AClientThatWaitsForThemLeavesTheActiveRunMostOfTheTime) {
-  const uint64_t old_run = finish_imported_run(40, "1000");  // its history has several chapters
+  const uint64_t old_run = finish_imported_run(40, "1000");  // its history has several log segments
   lose([](const SaveId& id, bool is_blob) { return !is_blob || id.step != 0; });
   cluster.world.run_for(60s);
   const auto seconds_of_a_run = [&](const std::string& name, const std::function<void()>& meanwhile) {
@@ -197,7 +198,7 @@ TEST_P(GapsOfAbsentFiles, CostTheActiveRunNothingAndAreRecomputedWhenThoseAreBac
   std::map<std::string, Bytes> away;
   for (size_t node = 0; node < nodes; ++node) {
     sim::Drive& drive = cluster.machine(node).drive();
-    for (const Disk::Entry& file : drive.list(std::string(vault_folder))) {
+    for (const Disk::Entry& file : drive.list(std::string(checkpoint_store_folder))) {
       if (is_away(*id_in_name(file.path), is_blob(file.path))) away[file.path] = *drive.find(file.path);
     }
   }
@@ -245,21 +246,21 @@ class OnlySource : public HopelessGaps {
     cluster.run_until_saved(gossips(100'000), 10);
     lose([&](const SaveId& id, bool is_blob) { return id.run == old_run && !is_blob && id.step != 20; });
     cluster.world.run_for(60s);
-    ASSERT_EQ(holders_of_source().size(), nodes);
+    ASSERT_EQ(replicas_of_source().size(), nodes);
   }
 
-  /// Of each piece of step 20, the running machines that have it.
-  std::map<std::string, std::vector<sim::Machine*>> holders_of_source() {
-    std::map<std::string, std::vector<sim::Machine*>> holders;
+  /// Of each shard of step 20, the running machines that have it.
+  std::map<std::string, std::vector<sim::Machine*>> replicas_of_source() {
+    std::map<std::string, std::vector<sim::Machine*>> replicas;
     std::vector running = cluster.followers();
     running.push_back(&cluster.coordinator());
     for (sim::Machine* machine : running) {
-      for (const Disk::Entry& file : machine->drive().list(std::string(vault_folder))) {
+      for (const Disk::Entry& file : machine->drive().list(std::string(checkpoint_store_folder))) {
         const SaveId id = id_in_name(file.path).value();
-        if (id.run == old_run && id.step == 20 && !is_blob(file.path)) holders[file.path].push_back(machine);
+        if (id.run == old_run && id.step == 20 && !is_blob(file.path)) replicas[file.path].push_back(machine);
       }
     }
-    return holders;
+    return replicas;
   }
 
   void expect_result_once_the_other_run_is_stopped() {
@@ -274,7 +275,7 @@ TEST_F(OnlySource, IsNotDeletedForRoom) {
   const auto leave_room = [&](uint64_t bytes) {
     for (size_t node = 0; node < nodes; ++node) {
       sim::Drive& drive = cluster.machine(node).drive();
-      drive.capacity_bytes = VaultSettings().reserve_bytes + drive.used_bytes() + bytes;
+      drive.capacity_bytes = CheckpointSettings().reserve_bytes + drive.used_bytes() + bytes;
     }
     cluster.world.run_for(30s);
   };
@@ -286,28 +287,28 @@ TEST_F(OnlySource, IsNotDeletedForRoom) {
 TEST_F(OnlySource, GetsBackTheCopiesOfALostMachine) {
   cluster.followers()[0]->cut_power();
   cluster.world.run_for(2min);
-  const auto holders = holders_of_source();
-  EXPECT_EQ(holders.size(), nodes);
-  for (const auto& [piece, machines] : holders) EXPECT_EQ(machines.size(), 2) << piece;
+  const auto replicas = replicas_of_source();
+  EXPECT_EQ(replicas.size(), nodes);
+  for (const auto& [shard, machines] : replicas) EXPECT_EQ(machines.size(), 2) << shard;
   expect_result_once_the_other_run_is_stopped();
 }
 
-TEST_F(OnlySource, IsMovedByADrainAlsoWhileAPieceOfItIsAway) {
-  const auto holders = holders_of_source();
-  const auto& [away, its_holders] = *holders.begin();
-  for (sim::Machine* machine : its_holders) {
+TEST_F(OnlySource, IsMovedByADrainAlsoWhileAShardOfItIsAway) {
+  const auto replicas = replicas_of_source();
+  const auto& [away, its_replicas] = *replicas.begin();
+  for (sim::Machine* machine : its_replicas) {
     machine->cut_power();
     machine->drive().remove(away);
     machine->start();
   }
   cluster.world.run_for(60s);
-  sim::Machine* leaver = cluster.followers()[0];
-  const auto drain = [&](Client& client, auto done) { client.drain(leaver->address(), done); };
+  sim::Machine* draining_node = cluster.followers()[0];
+  const auto drain = [&](Client& client, auto done) { client.drain(draining_node->address(), done); };
   ASSERT_FALSE(cluster.ask<ClusterStatus>(drain).refusal);
-  leaver->cut_power();
-  const auto left = holders_of_source();
+  draining_node->cut_power();
+  const auto left = replicas_of_source();
   EXPECT_EQ(left.size(), nodes - 1);
-  for (const auto& [piece, machines] : left) EXPECT_GE(machines.size(), 2) << piece;
+  for (const auto& [shard, machines] : left) EXPECT_GE(machines.size(), 2) << shard;
 }
 
 TEST_F(OnlySource, ItsRunIsNotSaidToBeLost) {
@@ -317,34 +318,35 @@ TEST_F(OnlySource, ItsRunIsNotSaidToBeLost) {
 /// No node has the import of a run, and the disk of a node that is drained is at fault.
 class DrainAfterLostImport : public HopelessGaps {
  protected:
-  sim::Machine& lose_import_and_choose_leaver() {
+  sim::Machine& lose_import_and_choose_draining_node() {
     finish_imported_run(3);
     lose([](const SaveId& id, bool is_blob) { return id.epoch == 0 && !is_blob; });
     cluster.world.run_for(1min);
     return *cluster.followers().front();
   }
 
-  Answer<ClusterStatus> drain(const sim::Machine& leaver) {
+  Answer<ClusterStatus> drain(const sim::Machine& draining_node) {
     cluster.world.run_for(2min);
     sim::Process& process = cluster.world.add_client("operator").process();
     ClientOptions options;
     options.nodes = {cluster.coordinator().address()};
     options.watches_give_up = true;
     Client& impatient = process.emplace<Client>(process.loop(), process.network(), options);
-    return cluster.ask<ClusterStatus>([&](Client&, auto done) { impatient.drain(leaver.address(), done); });
+    return cluster.ask<ClusterStatus>(
+        [&](Client&, auto done) { impatient.drain(draining_node.address(), done); });
   }
 };
 
 TEST_F(DrainAfterLostImport, EndsIfTheDiskIsFull) {
-  sim::Machine& leaver = lose_import_and_choose_leaver();
-  leaver.drive().capacity_bytes = 0;
-  EXPECT_FALSE(drain(leaver).refusal);
+  sim::Machine& draining_node = lose_import_and_choose_draining_node();
+  draining_node.drive().capacity_bytes = 0;
+  EXPECT_FALSE(drain(draining_node).refusal);
 }
 
 TEST_F(DrainAfterLostImport, WaitsAndSaysWhyIfTheDiskHangs) {
-  sim::Machine& leaver = lose_import_and_choose_leaver();
-  leaver.faults.disk_hangs = true;
-  const Answer<ClusterStatus> answer = drain(leaver);
+  sim::Machine& draining_node = lose_import_and_choose_draining_node();
+  draining_node.faults.disk_hangs = true;
+  const Answer<ClusterStatus> answer = drain(draining_node);
   ASSERT_TRUE(answer.refusal);
   EXPECT_THAT(answer.refusal->text, testing::HasSubstr("does not answer, and may hold"));
 }
@@ -354,11 +356,12 @@ class ImportedRun : public HopelessGaps {
  protected:
   ImportedRun() { keep_every = 0; }
 
-  /// The machines that have each piece of each step.
-  std::map<uint64_t, std::map<std::string, std::set<size_t>>> holders() {
+  /// The machines that have each shard of each step.
+  std::map<uint64_t, std::map<std::string, std::set<size_t>>> replicas() {
     std::map<uint64_t, std::map<std::string, std::set<size_t>>> found;
     for (size_t node = 0; node < machines; ++node) {
-      for (const Disk::Entry& file : cluster.machine(node).drive().list(std::string(vault_folder))) {
+      for (const Disk::Entry& file :
+           cluster.machine(node).drive().list(std::string(checkpoint_store_folder))) {
         const SaveId id = id_in_name(file.path).value();
         if (id.run == run && !is_blob(file.path)) found[id.step][file.path].insert(node);
       }
@@ -367,11 +370,11 @@ class ImportedRun : public HopelessGaps {
   }
 
   bool outlives_any_two() {
-    const auto states = holders();
+    const auto states = replicas();
     for (size_t one = 0; one < machines; ++one) {
       for (size_t other = 0; other < one; ++other) {
-        const auto is_lost = [&](const auto& piece) {
-          return std::ranges::includes(std::set{one, other}, piece.second);
+        const auto is_lost = [&](const auto& shard) {
+          return std::ranges::includes(std::set{one, other}, shard.second);
         };
         const auto has_gap = [&](const auto& state) { return std::ranges::any_of(state.second, is_lost); };
         if (std::ranges::all_of(states, has_gap)) return false;
@@ -387,8 +390,8 @@ class ImportedRun : public HopelessGaps {
 TEST_F(ImportedRun, OutlivesTwoLossesAtTheMomentThatItIsAccepted) {
   cluster.world.conditions().compute = {1s, 2s};
   run = submit(imported_run(10)).value.run();
-  const std::set<size_t> first_holders = holders().at(0).begin()->second;
-  const std::array lost{*first_holders.begin(), *first_holders.rbegin()};
+  const std::set<size_t> first_replicas = replicas().at(0).begin()->second;
+  const std::array lost{*first_replicas.begin(), *first_replicas.rbegin()};
   for (const size_t node : lost) {
     cluster.machine(node).cut_power();
     cluster.machine(node).drive().restore({});
@@ -399,7 +402,7 @@ TEST_F(ImportedRun, OutlivesTwoLossesAtTheMomentThatItIsAccepted) {
 
 TEST_F(ImportedRun, IsRefusedIfOnlyTwoOfTheMachinesHaveRoomForIt) {
   for (const size_t node : {2, 3})
-    cluster.machine(node).drive().capacity_bytes = VaultSettings().reserve_bytes;
+    cluster.machine(node).drive().capacity_bytes = CheckpointSettings().reserve_bytes;
   const Answer<RunStatus> answer = submit(imported_run(10));
   ASSERT_TRUE(answer.refusal);
   EXPECT_THAT(answer.refusal->text, testing::HasSubstr("must be on 3 machines"));
@@ -413,7 +416,7 @@ TEST_F(ImportedRun, BeginsOnTwoMachinesAndGetsItsThirdCopyWhenAnotherComes) {
   run = finish_imported_run(10);
   away[0]->start();
   cluster.world.run_for(1min);
-  EXPECT_THAT(holders().at(0), testing::Each(testing::Pair(testing::_, testing::SizeIs(3))));
+  EXPECT_THAT(replicas().at(0), testing::Each(testing::Pair(testing::_, testing::SizeIs(3))));
 }
 
 TEST_F(ImportedRun, GetsItsLostImportBackFromTheSameSubmission) {
@@ -425,7 +428,7 @@ TEST_F(ImportedRun, GetsItsLostImportBackFromTheSameSubmission) {
   EXPECT_THAT(cluster.status().runs(0).reason(), testing::HasSubstr("the same `halo submit`"));
 
   Submission other_state = submission;
-  other_state.next_parcel = [] { return Bytes(); };
+  other_state.next_chunk = [] { return Bytes(); };
   const Answer<RunStatus> refused = submit(other_state);
   ASSERT_TRUE(refused.refusal);
   EXPECT_THAT(refused.refusal->text, testing::HasSubstr("differs"));
@@ -436,22 +439,23 @@ TEST_F(ImportedRun, GetsItsLostImportBackFromTheSameSubmission) {
 }
 
 TEST_F(ImportedRun, ItsLastCopiesAreRepairedWithoutPacing) {
-  cluster.options.vault.gentle_bytes_per_second = cluster.options.vault.bytes_per_second = 1;
-  cluster.options.vault.chunk_bytes = 4096;
-  cluster.options.vault.window_chunks = 2;
+  cluster.options.checkpoint_store.gentle_bytes_per_second =
+      cluster.options.checkpoint_store.bytes_per_second = 1;
+  cluster.options.checkpoint_store.slice_bytes = 4096;
+  cluster.options.checkpoint_store.window_slices = 2;
   lose([](const SaveId&, bool) { return false; });  // so that the nodes have those settings
   Submission submission = imported_run(1'000'000);
   submission.definition.set_save_every(0);
   run = submit(submission).value.run();
   cluster.world.run_for(30s);
-  const auto pieces = holders().at(0);
-  for (const auto& [name, its_holders] : pieces) {
-    for (const size_t node : its_holders) {
-      if (node != *its_holders.begin()) cluster.machine(node).drive().remove(name);
+  const auto shards = replicas().at(0);
+  for (const auto& [name, its_replicas] : shards) {
+    for (const size_t node : its_replicas) {
+      if (node != *its_replicas.begin()) cluster.machine(node).drive().remove(name);
     }
   }
   const auto has_second_copies = [&] {
-    return std::ranges::all_of(holders().at(0), [](const auto& piece) { return piece.second.size() > 1; });
+    return std::ranges::all_of(replicas().at(0), [](const auto& shard) { return shard.second.size() > 1; });
   };
   EXPECT_TRUE(cluster.world.run_until(has_second_copies, 2min));
 }
@@ -468,13 +472,13 @@ TEST_P(ImportOnSixMachines, OutlivesAnyTwoBeforeAndAfterADiskIsReplaced) {
   for (const uint64_t steps : {10, 20, 30}) {
     run = finish_imported_run(steps);
     const auto has_three_copies = testing::Each(testing::Pair(testing::_, testing::SizeIs(3)));
-    EXPECT_THAT(holders().at(0), has_three_copies);
+    EXPECT_THAT(replicas().at(0), has_three_copies);
     cluster.machine(GetParam()).cut_power();
     cluster.machine(GetParam()).drive().restore({});
     cluster.machine(GetParam()).start();
     cluster.world.run_for(2min);
-    EXPECT_THAT(holders().at(0), has_three_copies);
-    EXPECT_THAT(holders().at(steps), testing::Each(testing::Pair(testing::_, testing::SizeIs(2))));
+    EXPECT_THAT(replicas().at(0), has_three_copies);
+    EXPECT_THAT(replicas().at(steps), testing::Each(testing::Pair(testing::_, testing::SizeIs(2))));
   }
 }
 
@@ -488,7 +492,7 @@ class ImportOnFourMachines : public ImportedRun {
   void leave_room(uint64_t bytes) {
     for (size_t node = 0; node < nodes; ++node) {
       sim::Drive& drive = cluster.machine(node).drive();
-      drive.capacity_bytes = VaultSettings().reserve_bytes + drive.used_bytes() + bytes;
+      drive.capacity_bytes = CheckpointSettings().reserve_bytes + drive.used_bytes() + bytes;
     }
     cluster.world.run_for(30s);
   }

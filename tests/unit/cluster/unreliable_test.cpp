@@ -1,6 +1,6 @@
 // Nodes that answer, and yet would keep a run from saving. All times are simulated.
-#include "cluster/coordinator/epochs/probation.hpp"
-#include "cluster/coordinator/facts/record_log.hpp"
+#include "cluster/coordinator/epochs/quarantine.hpp"
+#include "cluster/coordinator/facts/metadata_log.hpp"
 #include "small_cluster.hpp"
 
 namespace halo {
@@ -10,21 +10,21 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::SizeIs;
 
-TEST(Probation, TheTermDoublesOnlyOnceItHasBeenServed) {
-  Probation probation;
-  EXPECT_FALSE(probation.note_loss("a", 0s));
-  EXPECT_EQ(probation.note_loss("a", 1h).value().term, 20s) << "no step was saved in that hour";
-  probation.note_work("a", 1h, 1h + 1s);  // it was needed
-  EXPECT_EQ(probation.note_loss("a", 1h + 2s).value().term, 20s);
+TEST(Quarantine, TheTermDoublesOnlyOnceItHasBeenServed) {
+  Quarantine quarantine;
+  EXPECT_FALSE(quarantine.note_loss("a", 0s));
+  EXPECT_EQ(quarantine.note_loss("a", 1h).value().term, 20s) << "no step was saved in that hour";
+  quarantine.note_work("a", 1h, 1h + 1s);  // it was needed
+  EXPECT_EQ(quarantine.note_loss("a", 1h + 2s).value().term, 20s);
 
-  EXPECT_TRUE(probation.term_of("a", 2h, 2h + 19s)) << "the term runs from when it has joined";
-  probation.note_work("a", 2h, 2h + 20s);
-  probation.note_save("a", 2h + 30s);
-  EXPECT_EQ(probation.note_loss("a", 2h + 40s).value().term, 40s);
+  EXPECT_TRUE(quarantine.term_of("a", 2h, 2h + 19s)) << "the term runs from when it has joined";
+  quarantine.note_work("a", 2h, 2h + 20s);
+  quarantine.note_save("a", 2h + 30s);
+  EXPECT_EQ(quarantine.note_loss("a", 2h + 40s).value().term, 40s);
 
-  probation.note_work("a", 3h, 3h + 40s);
-  probation.note_save("a", 4h);
-  EXPECT_FALSE(probation.note_loss("a", 4h));
+  quarantine.note_work("a", 3h, 3h + 40s);
+  quarantine.note_save("a", 4h);
+  EXPECT_FALSE(quarantine.note_loss("a", 4h));
 }
 
 /// A follower restarts every so many seconds. A save takes longer than that.
@@ -67,7 +67,7 @@ TEST(Kills, AreNotBlamedOnACallThatHasReturnedBefore) {
   cluster.expect_right_ending(told);
 }
 
-TEST(Office, ALeaseThatLapsesCostsNoRollback) {
+TEST(Leadership, ALeaseThatLapsesCostsNoRollback) {
   SmallCluster cluster(4);
   const Transcript& told = cluster.run_until_saved(gossips(200), 20);
   StoreState& store = cluster.world.store().state();
@@ -76,7 +76,7 @@ TEST(Office, ALeaseThatLapsesCostsNoRollback) {
   EXPECT_THAT(told.rollbacks, IsEmpty());
 }
 
-/// Has the first follower win the office while the others still trust the coordinator, which is returned.
+/// Has the first follower win the leadership while the others still trust the coordinator, which is returned.
 sim::Machine& depose_unnoticed(SmallCluster& cluster) {
   sim::Machine& coordinator = cluster.coordinator();
   const sim::Machine& successor = *cluster.followers()[0];
@@ -91,18 +91,18 @@ sim::Machine& depose_unnoticed(SmallCluster& cluster) {
 
 /// How many nodes the successor has when it begins its first epoch.
 int nodes_at_recovery(SmallCluster& cluster, const sim::Machine& successor) {
-  const auto record = [&] {
-    Record present;
-    present.ParseFromString(RecordLog(cluster.world.store().state().list(record_key)).plain());
+  const auto metadata = [&] {
+    Metadata present;
+    present.ParseFromString(MetadataLog(cluster.world.store().state().list(metadata_key)).plain());
     return present;
   };
   cluster.await([&] { return cluster.node(successor).is_coordinator(); });
-  const uint64_t epoch = record().epoch();
-  cluster.await([&] { return record().epoch() != epoch; });
-  return record().members_size();
+  const uint64_t epoch = metadata().epoch();
+  cluster.await([&] { return metadata().epoch() != epoch; });
+  return metadata().members_size();
 }
 
-TEST(Office, ASuccessorBeginsWithTheNodesThatTrustedADeposedCoordinator) {
+TEST(Leadership, ASuccessorBeginsWithTheNodesThatTrustedADeposedCoordinator) {
   for (const size_t nodes : {3, 5}) {
     for (size_t phase = 0; phase < 4; ++phase) {
       SmallCluster cluster(nodes);
@@ -117,10 +117,10 @@ TEST(Office, ASuccessorBeginsWithTheNodesThatTrustedADeposedCoordinator) {
   }
 }
 
-TEST(Office, ASuccessorBeginsWithTheNodesThatTrustedACoordinatorWhichFellSilentJustThen) {
+TEST(Leadership, ASuccessorBeginsWithTheNodesThatTrustedACoordinatorWhichFellSilentJustThen) {
   for (size_t phase = 0; phase < 4; ++phase) {
     SmallCluster cluster(5);
-    RunDefinition unsaved = gossips(2000);  // or the successor would wait for the holders
+    RunDefinition unsaved = gossips(2000);  // or the successor would wait for the replicas
     unsaved.set_save_every(0);
     cluster.submit(unsaved);
     cluster.world.run_for(2s + phase * 250ms);
@@ -136,7 +136,7 @@ TEST(Office, ASuccessorBeginsWithTheNodesThatTrustedACoordinatorWhichFellSilentJ
   }
 }
 
-TEST(Office, TheFirstRunWaitsForTheNodesThatAreExpectedButNotForEver) {
+TEST(Leadership, TheFirstRunWaitsForTheNodesThatAreExpectedButNotForEver) {
   for (const Duration lateness : {10s, 100s}) {
     SmallCluster cluster(4, {.expected_nodes = 4});
     cluster.machine(3).cut_power();
@@ -146,7 +146,7 @@ TEST(Office, TheFirstRunWaitsForTheNodesThatAreExpectedButNotForEver) {
   }
 }
 
-TEST(Office, AClientHearsOfTheSuccessorOfAPausedCoordinatorAtOnce) {
+TEST(Leadership, AClientHearsOfTheSuccessorOfAPausedCoordinatorAtOnce) {
   for (size_t seed = 0; seed < 4; ++seed) {
     SmallCluster cluster(8);
     const Transcript& told = cluster.run_until_saved(gossips(100), 20);

@@ -34,7 +34,9 @@ class TappedRules final : public detail::Plugin {
   void show(uint32_t kind, const std::byte* records, size_t count, std::byte* visible) const override {
     rules_.show(kind, records, count, visible);
   }
-  void make_default(uint32_t kind, std::byte* record) const override { rules_.make_default(kind, record); }
+  void make_default(uint32_t kind, std::byte* metadata) const override {
+    rules_.make_default(kind, metadata);
+  }
 
  private:
   ModelPtr model_;

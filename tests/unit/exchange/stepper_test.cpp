@@ -7,7 +7,7 @@
 
 #include "balance/first_layout.hpp"
 #include "exchange/frame.hpp"
-#include "platform/sim/world.hpp"
+#include "platform/sim/sim_world.hpp"
 #include "reference/reference.hpp"
 #include "step/rows.hpp"
 #include "support/medley_cases.hpp"
@@ -20,13 +20,13 @@ using testing::HasSubstr;
 
 struct State {
   Digest digest;
-  uint64_t agents = 0, births = 0, deaths = 0, letters_sent = 0, letters_dropped = 0;
+  uint64_t agents = 0, births = 0, deaths = 0, agent_messages_sent = 0, agent_messages_dropped = 0;
   Observations observations;
 
   std::string text() const {
     std::ostringstream out;
-    out << digest.hex() << " agents " << agents << " +" << births << " -" << deaths << " letters "
-        << letters_sent << " -" << letters_dropped << std::hexfloat;
+    out << digest.hex() << " agents " << agents << " +" << births << " -" << deaths << " agent messages "
+        << agent_messages_sent << " -" << agent_messages_dropped << std::hexfloat;
     for (const Observations::Value& value : observations.values()) {
       for (const double number : value.numbers) out << ' ' << number;
     }
@@ -40,7 +40,8 @@ struct Shape {
   StepperSettings settings;
   uint64_t layout_seed = 0;  ///< 0 for equal boxes
   uint64_t steps_per_layout = 0;
-  double unevenness = 0;  ///< of the equal boxes, and different in each layout; the cuts then glide
+  double unevenness =
+      0;  ///< of the equal boxes, and different in each layout; the cuts then move incrementally
 };
 
 class Nodes {
@@ -62,19 +63,19 @@ class Nodes {
     }
   }
 
-  /// Runs until nothing more happens. Starts from the first state unless given the parcels of `first`.
-  void run(uint64_t last, uint64_t first = 0, const std::vector<Bytes>& parcels = {}) {
+  /// Runs until nothing more happens. Starts from the first state unless given the chunks of `first`.
+  void run(uint64_t last, uint64_t first = 0, const std::vector<Bytes>& chunks = {}) {
     Plan plan{.through_step = last};
     for (uint64_t step = first; step <= last; ++step) {
-      plan.captures.push_back(step);
-      plan.surveys.push_back(step);
+      plan.snapshots.push_back(step);
+      plan.load_reports.push_back(step);
       if (step != first && shape_.steps_per_layout != 0 && step % shape_.steps_per_layout == 0)
         plan.layouts.push_back(
             {step, shape_.layout_seed == 0 ? shape_.steps_per_layout : 1, layout_at(step)});
     }
     for (Stepper* stepper : steppers) {
       if (first == 0) stepper->generate();
-      for (const Bytes& parcel : parcels) stepper->load(parcel, {});
+      for (const Bytes& chunk : chunks) stepper->load(chunk, {});
       stepper->follow(plan);
       stepper->start(first);
     }
@@ -124,35 +125,35 @@ class Nodes {
                   state.agents += report.agents;
                   state.births += report.births;
                   state.deaths += report.deaths;
-                  state.letters_sent += report.letters_sent;
-                  state.letters_dropped += report.letters_dropped;
+                  state.agent_messages_sent += report.agent_messages_sent;
+                  state.agent_messages_dropped += report.agent_messages_dropped;
                   state.observations.merge(report.observations);
                   halo_bytes += report.halo_bytes_sent;
                   ghosts += report.ghosts_sent;
                 },
             .captured =
-                [this, &process, node](uint64_t step, const CompressedParcel& captured,
+                [this, &process, node](uint64_t step, const CompressedChunk& captured,
                                        std::function<void()> freed) {
-                  Bytes parcel = decompress_parcel(captured.bytes, captured.plain_bytes);
-                  EXPECT_EQ(captured.digest, digest_of(model_->world, unpack(model_->world, parcel)));
+                  Bytes chunk = decompress_chunk(captured.bytes, captured.plain_bytes);
+                  EXPECT_EQ(captured.digest, digest_of(model_->world, unpack(model_->world, chunk)));
                   state_at(step).digest += captured.digest;
-                  most_unfreed = std::max(most_unfreed, unfreed[node] += parcel.size());
+                  most_unfreed = std::max(most_unfreed, unfreed[node] += chunk.size());
                   furthest[node] = std::max(furthest[node], step);
                   widest_spread = std::max(widest_spread, furthest[node] - reached[node]);
-                  process.loop().after(3ms, [this, node, bytes = parcel.size(), freed = std::move(freed)] {
+                  process.loop().after(3ms, [this, node, bytes = chunk.size(), freed = std::move(freed)] {
                     unfreed[node] -= bytes;
                     freed();
                   });
-                  saved[step].push_back(std::move(parcel));
+                  saved[step].push_back(std::move(chunk));
                 },
-            .capture_ended = [](uint64_t) {},
-            .surveyed = [](uint64_t, const std::vector<BlockLoad>&) {},
+            .snapshot_ended = [](uint64_t) {},
+            .loads_reported = [](uint64_t, const std::vector<BlockLoad>&) {},
             .failed = [this](const Stepper::Failure& failure) { failures.push_back(failure); }};
   }
 
   ModelPtr model_;
   Shape shape_;
-  sim::World world_;
+  sim::SimWorld world_;
 };
 
 std::vector<State> reference_states(const ModelPtr& model, uint64_t steps) {
@@ -162,8 +163,8 @@ std::vector<State> reference_states(const ModelPtr& model, uint64_t steps) {
   for (uint64_t step = 0; step <= steps; ++step) {
     if (step != 0) reference.step();
     const Reference::Ledger& ledger = reference.ledger();
-    states.push_back({reference.digest(), ledger.agents, ledger.births, ledger.deaths, ledger.letters_sent,
-                      ledger.letters_dropped, reference.observations()});
+    states.push_back({reference.digest(), ledger.agents, ledger.births, ledger.deaths,
+                      ledger.agent_messages_sent, ledger.agent_messages_dropped, reference.observations()});
   }
   return states;
 }
@@ -209,7 +210,7 @@ TEST_P(AwkwardStates, EqualTheReferenceWhileFacesMoveALittle) {
               {.nodes = 4, .settings = {.block_agents = 40}, .steps_per_layout = 2, .unevenness = 0.3});
 }
 
-TEST_P(AwkwardStates, GoOnFromACaptureOnOtherNodes) {
+TEST_P(AwkwardStates, GoOnFromASnapshotOnOtherNodes) {
   const uint64_t last = expected.size() - 1;
   Nodes before(model, {.nodes = 4, .layout_seed = 300});
   before.run(last / 2);
@@ -289,10 +290,10 @@ TEST(Stepper, TheInsideGoesAheadWhileAFrameIsMissing) {
   EXPECT_GE(nodes.furthest[0], 7U);
 }
 
-TEST(Stepper, BlocksWaitForTheirCapturesToBeFreed) {
+TEST(Stepper, BlocksWaitForTheirSnapshotsToBeFreed) {
   const ModelPtr model = ribbon();
   Nodes unbounded(model, {.nodes = 2, .settings = {.block_agents = 30}});
-  Nodes bounded(model, {.nodes = 2, .settings = {.block_agents = 30, .capture_bytes = 1}});
+  Nodes bounded(model, {.nodes = 2, .settings = {.block_agents = 30, .snapshot_bytes = 1}});
   unbounded.run(6);
   bounded.run(6);
   EXPECT_EQ(bounded.states[6].text(), unbounded.states[6].text());
@@ -302,7 +303,7 @@ TEST(Stepper, BlocksWaitForTheirCapturesToBeFreed) {
 TEST(Stepper, TheSolversGridsAreCapturedAFewPartsAtATime) {
   const ModelPtr model = load_model(HALO_BUILD_DIR "/lib/halo/test_models/oxygen.so", {{"side", "2000"}});
   const size_t grid_bytes = size_t{100} * 100 * 100 * sizeof(double);
-  Nodes nodes(model, {.settings = {.capture_bytes = 1}});
+  Nodes nodes(model, {.settings = {.snapshot_bytes = 1}});
   nodes.run(1);
   EXPECT_EQ(nodes.reached[0], 1);
   EXPECT_LT(nodes.most_unfreed, grid_bytes / 2);
@@ -367,8 +368,8 @@ TEST(Stepper, NoBlockThatAMissingFrameCanConcernGoesAhead) {
   const Box region = equal_boxes(model->domain, 2).region(0);
   size_t ahead = 0;
   for (uint64_t step = 3; step <= 40; ++step) {
-    for (const Bytes& parcel : nodes.saved[step]) {
-      for (const AgentColumns& agents : unpack(model->world, parcel).kinds) {
+    for (const Bytes& chunk : nodes.saved[step]) {
+      for (const AgentColumns& agents : unpack(model->world, chunk).kinds) {
         for (const double x : std::span(agents.x, agents.count)) {
           if (x >= region.high.x) continue;
           ++ahead;

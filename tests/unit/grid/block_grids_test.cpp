@@ -128,7 +128,7 @@ std::vector<Deposit> random_deposits(const Model& model, Dice& dice) {
 }
 
 Digest digest_of_all(const Model& model, const std::vector<PlainGrid>& plain) {
-  ParcelView whole{.box = model.domain.box()};
+  ChunkView whole{.box = model.domain.box()};
   for (const PlainGrid& grid : plain) whole.grids.push_back(grid.whole());
   return digest_of(model.world, whole);
 }
@@ -155,11 +155,11 @@ void compare_with_reference(uint64_t seed, int most_voxels) {
   for (uint64_t state = 0; state <= 4; ++state) {
     auto next = std::make_unique<Blocks>(*model, grids, random_boxes(model->domain, dice));
     const std::vector<Deposit> deposits = random_deposits(*model, dice);
-    std::vector<Bytes> parcels;
+    std::vector<Bytes> chunks;
     for (Blocks::Block& block : blocks->all) {
       scratch.take_deposits(block.arrived, block.voxels);
       scratch.enter(block.box, block.voxels, block.store, state);
-      scratch.capture(parcels);
+      scratch.capture(chunks);
       for (const auto& [grid, position, amount, uptake] : deposits) {
         if (!block.box.contains(position)) continue;
         ASSERT_EQ(scratch.concentration(grid, position), plain[grid].concentration(position));
@@ -170,7 +170,7 @@ void compare_with_reference(uint64_t seed, int most_voxels) {
       next->hear(block.box, block.store, state + 1, scratch.finish({state}, block.store));
     }
     Digest sum;
-    for (const Bytes& parcel : parcels) sum += digest_of(world, unpack(world, parcel));
+    for (const Bytes& chunk : chunks) sum += digest_of(world, unpack(world, chunk));
     ASSERT_EQ(sum, digest_of_all(*model, plain));
     for (PlainGrid& grid : plain) grid.step(world, {});
     blocks = std::move(next);

@@ -54,9 +54,9 @@ class OneGrid {
   }
 
   double total() {
-    std::vector<Bytes> parcels;
-    set().capture(parcels);
-    const GridPart part = unpack(world_, parcels.at(0)).grids.at(0);
+    std::vector<Bytes> chunks;
+    set().capture(chunks);
+    const GridPart part = unpack(world_, chunks.at(0)).grids.at(0);
     return std::accumulate(part.values, part.values + part.range.count(), 0.0);
   }
 

@@ -30,13 +30,14 @@ TEST(ClusterFile, ReadsWhatInitWrote) {
   EXPECT_THAT(file.other_nodes, testing::ElementsAre("d:4"));
 }
 
-TEST(ClusterFile, AFoundingIsNeverForgottenOrReplaced) {
+TEST(ClusterFile, ABootstrapIsNeverForgottenOrReplaced) {
   const ScratchFolder scratch;
   const ClusterFile file = init_cluster({.nodes = {"a:1", "b:1"}}, scratch / "cluster.toml");
-  const KnownCluster founded{~uint64_t{0}, {"c:1", "b:1"}};
-  for (const KnownCluster& news : {{0, {"x:1"}}, founded, {founded.founded, {}}, {0, {"y:1"}}, {7, {"z:1"}}})
+  const KnownCluster bootstrapped{~uint64_t{0}, {"c:1", "b:1"}};
+  for (const KnownCluster& news :
+       {{0, {"x:1"}}, bootstrapped, {bootstrapped.bootstrapped, {}}, {0, {"y:1"}}, {7, {"z:1"}}})
     EXPECT_EQ(update_known_cluster(file.keys, file.identity, news), "");
-  EXPECT_EQ(read_cluster_file(scratch / "cluster.toml").known, founded);
+  EXPECT_EQ(read_cluster_file(scratch / "cluster.toml").known, bootstrapped);
   EXPECT_THAT(read_cluster_file(scratch / "cluster.toml").contacts(),
               testing::ElementsAre("c:1", "b:1", "a:1"));
 

@@ -35,9 +35,9 @@ fs::path shared_keys(const fs::path& folder) {
 
 TEST(KnownCluster, KeepsTheLatestRunsWhoeverWritesNext) {
   KnownCluster known{7};
-  for (uint64_t run = 1; run <= 20; ++run) known.update({.founded = 7, .runs = {run, run + 1}});
+  for (uint64_t run = 1; run <= 20; ++run) known.update({.bootstrapped = 7, .runs = {run, run + 1}});
   known.update({7, {"a:1"}});
-  known.update({.founded = 8, .runs = {99}});
+  known.update({.bootstrapped = 8, .runs = {99}});
   EXPECT_EQ(known.runs.size(), 16U);
   EXPECT_EQ(known.runs.back(), 21U);
 }
@@ -46,7 +46,7 @@ TEST(KnownCluster, KeepsTheLatestStateOfEachRunThatItLists) {
   const ScratchFolder scratch;
   generate_keys(scratch / "keys");
   const auto after = [&](uint64_t run, KnownState told) {
-    update_known_cluster(scratch / "keys", "x", {.founded = 7, .runs = {5}, .states = {{run, told}}});
+    update_known_cluster(scratch / "keys", "x", {.bootstrapped = 7, .runs = {5}, .states = {{run, told}}});
     return read_known_cluster(scratch / "keys", "x").states;
   };
   using States = std::map<uint64_t, KnownState>;
@@ -65,10 +65,10 @@ TEST(KnownCluster, AWatchThatWritesWithoutAPauseUndoesNobodysNews) {
   generate_keys(keys);
   const std::jthread watch([&](const std::stop_token& stop) {
     for (uint64_t step = 1; !stop.stop_requested(); ++step)
-      update_known_cluster(keys, "x", {.founded = 7, .runs = {5}, .states = {{5, {step}}}});
+      update_known_cluster(keys, "x", {.bootstrapped = 7, .runs = {5}, .states = {{5, {step}}}});
   });
   for (uint64_t generation = 1; generation <= 30; ++generation) {
-    ASSERT_EQ(update_known_cluster(keys, "x", {.founded = 7, .generation = generation}), "");
+    ASSERT_EQ(update_known_cluster(keys, "x", {.bootstrapped = 7, .generation = generation}), "");
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
     ASSERT_EQ(read_known_cluster(keys, "x").generation, generation);
   }

@@ -1,4 +1,4 @@
-// `halo cluster recover` names machines that are alive, or that return with their records.
+// `halo cluster recover` names machines that are alive, or that return with their register states.
 #include <gmock/gmock.h>
 
 #include "unit/keeper/simulated_cluster.hpp"
@@ -10,13 +10,13 @@ using testing::Contains;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-/// Five witnesses, of which the operator names the first three.
+/// Five voters, of which the operator names the first three.
 class LivingMachines : public testing::TestWithParam<int> {
  protected:
   void SetUp() override {
     ASSERT_TRUE(cluster.progresses(0));
     cluster.world.run_for(15s);
-    ASSERT_EQ(cluster.saved(4).record().witnesses_size(), 5);
+    ASSERT_EQ(cluster.saved(4).register_state().voters_size(), 5);
   }
 
   void cut(sim::Machine& one, sim::Machine& other) {
@@ -28,12 +28,12 @@ class LivingMachines : public testing::TestWithParam<int> {
     for (const size_t node : named) cut(cluster[node], other);
   }
 
-  /// Returns that one of the named, which is not their steward.
+  /// Returns that one of the named, which is not their leader.
   sim::Machine& mend_links_of_one() {
-    const Record record = cluster.saved(0).record();
-    const auto steward =
-        std::ranges::find(record.witnesses(), record.version().ballot().owner(), &Seat::incarnation);
-    sim::Machine& one = cluster[steward->address() == SimulatedCluster::address(0) ? 1 : 0];
+    const RegisterState register_state = cluster.saved(0).register_state();
+    const auto leader = std::ranges::find(register_state.voters(), register_state.version().ballot().owner(),
+                                          &VoterId::incarnation);
+    sim::Machine& one = cluster[leader->address() == SimulatedCluster::address(0) ? 1 : 0];
     for (const size_t other : {3, 4}) {
       cluster.world.mend(one, cluster[other]);
       cluster.world.mend(cluster[other], one);
@@ -53,7 +53,7 @@ class LivingMachines : public testing::TestWithParam<int> {
     return cluster.world.run_until([&] { return !told.empty() && told.back().empty(); }, 2min);
   }
 
-  uint64_t store_of(size_t node) { return cluster.saved(node).record().store_id(); }
+  uint64_t store_of(size_t node) { return cluster.saved(node).register_state().store_id(); }
 
   static constexpr std::array<size_t, 3> named{0, 1, 2};
   SimulatedCluster cluster{static_cast<uint64_t>(GetParam()), 5};
@@ -82,7 +82,7 @@ TEST_P(LivingMachines, RecoverSucceedsOnlyWhenTheOthersGoOnIfTheirDisksHang) {
   EXPECT_TRUE(cluster.progresses(3));
 }
 
-/// A steward writes to the cluster file's keepers whether or not they answer.
+/// A leader writes to the cluster file's keepers whether or not they answer.
 TEST_P(LivingMachines, RecoverDoesNotSucceedForAKeeperThatOnlyHearsThem) {
   for (const size_t other : {1, 2, 3, 4}) cluster.world.cut(cluster[0], cluster[other]);
   for (const size_t other : {1, 2, 3, 4}) {
@@ -133,24 +133,24 @@ TEST_P(LivingMachines, NoSecondClusterIsMadeByNodesThatReachOneOfThem) {
   EXPECT_THAT(cluster.violations, IsEmpty());
 }
 
-/// Their own side has confirmed nothing, so every anchor that was secured must stay.
-TEST_P(LivingMachines, ThoseThatReturnTakeTheNewerRecord) {
-  for (const size_t node : named) cluster.nodes[node].secures = false;
+/// Their own side has confirmed nothing, so every committed value that was persisted must stay.
+TEST_P(LivingMachines, ThoseThatReturnTakeTheNewerRegisterState) {
+  for (const size_t node : named) cluster.nodes[node].persists = false;
   cluster.world.run_for(2s);
   for (sim::Machine* other : {&cluster[3], &cluster[4], &terminal}) cut_named_from(*other);
   recover();
   ASSERT_TRUE(succeeds() && cluster.progresses(3));
-  const uint64_t generation = cluster.saved(3).record().generation();
+  const uint64_t generation = cluster.saved(3).register_state().generation();
 
-  // Its refusal deposes their steward at once, while its vote, which has the newer record, waits for the
-  // disk.
+  // Its refusal deposes their leader at once, while its vote, which has the newer register state, waits for
+  // the disk.
   mend_links_of_one().faults.disk_slowdown = 1000;
   cluster.world.run_for(GetParam() * 1s);
   cluster.world.heal();
   cluster.world.run_for(1min);
   for (size_t node = 0; node < 5; ++node) {
-    EXPECT_GE(cluster.saved(node).record().generation(), generation) << node;
-    cluster.nodes[node].secures = true;
+    EXPECT_GE(cluster.saved(node).register_state().generation(), generation) << node;
+    cluster.nodes[node].persists = true;
     EXPECT_TRUE(cluster.progresses(node)) << node;
   }
   EXPECT_THAT(cluster.violations, IsEmpty());
@@ -174,7 +174,7 @@ TEST_P(LivingMachines, OneThatIsNamedToAWorkingClusterAndStaysIsNotTakenForGone)
   ASSERT_TRUE(succeeds());
   terminal.crash();
   cluster.world.run_for(30s);
-  EXPECT_THAT(cluster.saved(0).record().departed(), IsEmpty());
+  EXPECT_THAT(cluster.saved(0).register_state().departed(), IsEmpty());
 }
 
 /// The keepers listen for 20 s before they act on it.

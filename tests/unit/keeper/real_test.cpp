@@ -8,7 +8,7 @@
 
 #include "base/scratch_folder.hpp"
 #include "keeper/keepers.hpp"
-#include "keeper/protocol/record.hpp"
+#include "keeper/protocol/register_state.hpp"
 #include "keeper/real_etcd.hpp"
 #include "platform/real/etcd_store.hpp"
 #include "platform/real/real_disk.hpp"
@@ -28,7 +28,7 @@ class RealKeepers : public testing::Test {
     std::unique_ptr<Keeper> keeper;
     Store* store = nullptr;
     uint64_t generation = 0;
-    Anchor carried;
+    CommittedValue carried;
     std::string waiting;
   };
 
@@ -75,7 +75,7 @@ class RealKeepers : public testing::Test {
   }
 
   static void listen(Node& node) {
-    node.keeper->start({[&node](uint64_t generation, Store& store, const Anchor& carried) {
+    node.keeper->start({[&node](uint64_t generation, Store& store, const CommittedValue& carried) {
                           node.generation = generation;
                           node.store = &store;
                           node.carried = carried;
@@ -92,7 +92,7 @@ class RealKeepers : public testing::Test {
     return true;
   }
 
-  /// Commits `value` and secures it, as a coordinator would, trying until both have worked.
+  /// Commits `value` and persists it, as a coordinator would, trying until both have worked.
   bool announce(size_t i, const std::string& value) {
     Node& node = nodes_[i];
     auto state = std::make_shared<std::optional<bool>>(false);
@@ -101,20 +101,20 @@ class RealKeepers : public testing::Test {
       state->reset();
       node.store->commit({.puts = {{"key", value}}}, [&node, state, value](auto outcome) {
         if (!outcome) return void(*state = false);
-        node.keeper->secure({node.generation, outcome->revision, value},
-                            [state](bool done) { *state = done; });
+        node.keeper->persist({node.generation, outcome->revision, value},
+                             [state](bool done) { *state = done; });
       });
       return false;
     });
   }
 
-  /// The nodes whose etcd members have been seen to commit, by the record on node `i`'s disk.
+  /// The nodes whose etcd members have been seen to commit, by the register state on node `i`'s disk.
   std::set<uint64_t> serving_tickets(size_t i) const {
     std::ifstream file(folders_[i] / keeping::saved_path, std::ios::binary);
     const std::string bytes(std::istreambuf_iterator<char>(file), {});
     const keeping::Saved saved = keeping::decode_saved(view_of(bytes));
     std::set<uint64_t> tickets;
-    for (const keeping::Member& member : saved.record().members()) {
+    for (const keeping::Member& member : saved.register_state().members()) {
       if (member.serving()) tickets.insert(member.ticket());
     }
     return tickets;
@@ -158,7 +158,7 @@ TEST_F(RealKeepers, MembersAreReplacedWithoutANewGeneration) {
   }
 }
 
-TEST_F(RealKeepers, AnchorOutlivesTheLossOfAllMembersAndAnOldDisk) {
+TEST_F(RealKeepers, CommittedValueOutlivesTheLossOfAllMembersAndAnOldDisk) {
   begin(3);
   ASSERT_TRUE(announce(0, "old"));
   fs::copy(folders_[1] / keeping::saved_path, scratch_ / "old");
@@ -187,7 +187,7 @@ TEST_F(RealKeepers, LocalRunCarriesOnWithAnyNodeCount) {
     ASSERT_TRUE(announce(count - 1, value += "x"));
     generation = nodes_[count - 1].generation;
     nodes_.clear();
-    EXPECT_EQ(newest_anchor(folders_).value_or(Anchor()).value, value);
+    EXPECT_EQ(newest_committed_value(folders_).value_or(CommittedValue()).value, value);
   }
 }
 
@@ -197,7 +197,7 @@ TEST_F(RealKeepers, DamagedOnlyCopyIsAnErrorAndNotAFreshStart) {
   ASSERT_TRUE(announce(0, "saved"));
   nodes_.clear();
   std::ofstream(folders_[0] / keeping::saved_path, std::ios::app) << "x";
-  EXPECT_THROW(newest_anchor(folders_), Corrupt);
+  EXPECT_THROW(newest_committed_value(folders_), Corrupt);
   EXPECT_THROW(found_local_cluster(file_path(), addresses_, folders_), Corrupt);
 }
 

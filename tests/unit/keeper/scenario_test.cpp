@@ -23,7 +23,7 @@ class Scenario : public testing::TestWithParam<int> {
     return *cluster_;
   }
 
-  /// Each seed aims at another node, since any of them may be the steward.
+  /// Each seed aims at another node, since any of them may be the leader.
   size_t node(size_t offset) const {
     return (GetParam() + offset) % std::min<size_t>(cluster_->nodes.size(), 3);
   }
@@ -44,11 +44,11 @@ TEST_P(Scenario, RestartedMemberRejoinsAsLearnerInTheSameGeneration) {
     EXPECT_TRUE(cluster.world.run_until([&] { return cluster.etcd.promotions() == i + 1; }, 30s));
     EXPECT_TRUE(cluster.progresses(node(i)));
   }
-  EXPECT_EQ(cluster.etcd.foundings(), 1U);
-  EXPECT_THAT(cluster.etcd.voters(), SizeIs(3));
+  EXPECT_EQ(cluster.etcd.bootstraps(), 1U);
+  EXPECT_THAT(cluster.etcd.voting_members(), SizeIs(3));
 }
 
-TEST_P(Scenario, RecordsThatCannotBeReadAreAwaitedAndNotReplaced) {
+TEST_P(Scenario, RegisterStatesThatCannotBeReadAreAwaitedAndNotReplaced) {
   SimulatedCluster& cluster = begin(3);
   cluster.cut_all_power();
   std::vector<sim::Drive::Image> before;
@@ -66,11 +66,11 @@ TEST_P(Scenario, RecordsThatCannotBeReadAreAwaitedAndNotReplaced) {
   EXPECT_TRUE(cluster.progresses(node(0)));
 }
 
-TEST_P(Scenario, SecuresWithOneKeeperOfThreeDead) {
+TEST_P(Scenario, PersistsWithOneKeeperOfThreeDead) {
   SimulatedCluster& cluster = begin(3);
   cluster[node(0)].cut_power();
   EXPECT_TRUE(cluster.progresses(node(1), 15s));
-  EXPECT_EQ(cluster.etcd.foundings(), 1U);
+  EXPECT_EQ(cluster.etcd.bootstraps(), 1U);
 }
 
 TEST_P(Scenario, KeepersGoneForGoodAreReplacedOneAfterAnother) {
@@ -78,9 +78,9 @@ TEST_P(Scenario, KeepersGoneForGoodAreReplacedOneAfterAnother) {
   for (size_t i = 0; i < 3; ++i) {
     cluster[node(i)].cut_power();
     cluster.world.run_for(25s);
-    EXPECT_THAT(cluster.etcd.voters(), SizeIs(3));
+    EXPECT_THAT(cluster.etcd.voting_members(), SizeIs(3));
   }
-  EXPECT_EQ(cluster.etcd.foundings(), 1U);
+  EXPECT_EQ(cluster.etcd.bootstraps(), 1U);
 
   cluster.cut_all_power();
   for (size_t i = 3; i < 9; ++i) cluster[i].start();
@@ -94,11 +94,11 @@ TEST_P(Scenario, WithoutAStreamTimeoutOnlyACrashedMemberIsReplacedAtOnce) {
     const bool silently = i == 1;
     silently ? cluster[node(i)].cut_power() : cluster[node(i)].crash();
     cluster.world.run_for(25s);
-    EXPECT_THAT(cluster.etcd.voters(), SizeIs(silently ? 2 : 3));
+    EXPECT_THAT(cluster.etcd.voting_members(), SizeIs(silently ? 2 : 3));
     cluster.world.run_for(silently ? 90s : 0s);
-    EXPECT_THAT(cluster.etcd.voters(), SizeIs(3));
+    EXPECT_THAT(cluster.etcd.voting_members(), SizeIs(3));
   }
-  EXPECT_EQ(cluster.etcd.foundings(), 1U);
+  EXPECT_EQ(cluster.etcd.bootstraps(), 1U);
 
   cluster.cut_all_power();
   for (size_t i = 3; i < 9; ++i) cluster[i].start();
@@ -108,24 +108,24 @@ TEST_P(Scenario, WithoutAStreamTimeoutOnlyACrashedMemberIsReplacedAtOnce) {
 TEST_P(Scenario, AVolunteerThatReachesTooFewMembersMakesWayForAnother) {
   SimulatedCluster& cluster = begin(7, 5);
   cluster.world.run_for(20s);
-  const std::vector<sim::Machine*> voters = cluster.etcd.voters();
-  ASSERT_THAT(voters, SizeIs(5));
+  const std::vector<sim::Machine*> voting_members = cluster.etcd.voting_members();
+  ASSERT_THAT(voting_members, SizeIs(5));
   size_t first_spare = 0;
-  while (std::ranges::count(voters, &cluster[first_spare]) != 0) ++first_spare;
-  std::vector<sim::Machine*> others = voters;
-  const Record record = cluster.saved(0).record();
-  const auto steward =
-      std::ranges::find(record.witnesses(), record.version().ballot().owner(), &Seat::incarnation);
-  if (steward != record.witnesses().end()) std::erase(others, cluster.world.find(steward->address()));
+  while (std::ranges::count(voting_members, &cluster[first_spare]) != 0) ++first_spare;
+  std::vector<sim::Machine*> others = voting_members;
+  const RegisterState register_state = cluster.saved(0).register_state();
+  const auto leader = std::ranges::find(register_state.voters(), register_state.version().ballot().owner(),
+                                        &VoterId::incarnation);
+  if (leader != register_state.voters().end()) std::erase(others, cluster.world.find(leader->address()));
   for (sim::Machine* voter : others) cluster.world.cut(cluster[first_spare], *voter);
   others.back()->cut_power();
   cluster.world.run_for(90s);
-  EXPECT_THAT(cluster.etcd.voters(), SizeIs(5));
-  EXPECT_THAT(cluster.etcd.voters(), Not(Contains(&cluster[first_spare])));
-  EXPECT_EQ(cluster.etcd.foundings(), 1U);
+  EXPECT_THAT(cluster.etcd.voting_members(), SizeIs(5));
+  EXPECT_THAT(cluster.etcd.voting_members(), Not(Contains(&cluster[first_spare])));
+  EXPECT_EQ(cluster.etcd.bootstraps(), 1U);
 }
 
-TEST_P(Scenario, LostQuorumOfEtcdIsFoundedAnew) {
+TEST_P(Scenario, LostQuorumOfEtcdIsBootstrappedAnew) {
   SimulatedCluster& cluster = begin(3);
   cluster.etcd.kill_member(cluster[node(0)]);
   cluster.etcd.kill_member(cluster[node(1)]);
@@ -161,7 +161,7 @@ TEST_P(Scenario, PowerCutEverywhereWithOneMachineGoneAndOneDiskOld) {
   EXPECT_TRUE(cluster.progresses(node(1)));
 }
 
-TEST_P(Scenario, OldDiskAndOneThatMissedTheAnchorWaitForTheThird) {
+TEST_P(Scenario, OldDiskAndOneThatMissedTheCommittedValueWaitForTheThird) {
   SimulatedCluster& cluster = begin(3);
   const sim::Drive::Image old = cluster[node(1)].drive().durable();
   cluster[node(0)].cut_power();
@@ -216,22 +216,22 @@ TEST_P(Scenario, EmptyReplacementsOfAllKeepersDoNotFoundASecondCluster) {
   EXPECT_TRUE(cluster.progresses(0));
 }
 
-TEST_P(Scenario, MinoritySecuresNothingEvenWithEtcdsMajority) {
+TEST_P(Scenario, MinorityPersistsNothingEvenWithEtcdsMajority) {
   SimulatedCluster& cluster = begin(5);
   cluster.world.partition({&cluster[node(0)], &cluster[node(1)]});
   cluster.world.run_for(1s);
-  const size_t secured_before = cluster.nodes[node(0)].secured;
+  const size_t persisted_before = cluster.nodes[node(0)].persisted;
   EXPECT_TRUE(cluster.progresses(4));
   cluster.world.run_for(20s);
   EXPECT_EQ(cluster.nodes[4].generation, 2U);
-  EXPECT_EQ(cluster.nodes[node(0)].secured, secured_before);
+  EXPECT_EQ(cluster.nodes[node(0)].persisted, persisted_before);
   EXPECT_THAT(cluster.nodes[node(0)].waiting, Not(IsEmpty()));
 
   cluster.world.heal();
   EXPECT_TRUE(cluster.progresses(node(0), 60s));
 }
 
-TEST_P(Scenario, PausedStewardAndAWitnessThatForgotItsPromiseAreNoQuorum) {
+TEST_P(Scenario, PausedLeaderAndAVoterThatForgotItsPromiseAreNoQuorum) {
   SimulatedCluster& cluster = begin(3, 1);
   const sim::Drive::Image old = cluster[node(1)].drive().durable();
   cluster[node(0)].pause();
@@ -258,17 +258,17 @@ TEST_P(Scenario, BrokenLinkBetweenTwoKeepersStopsNeither) {
   for (size_t i = 0; i < 3; ++i) EXPECT_TRUE(cluster.progresses(i));
 }
 
-TEST_P(Scenario, WitnessWithAFullDiskIsDropped) {
+TEST_P(Scenario, VoterWithAFullDiskIsDropped) {
   SimulatedCluster& cluster = begin(3);
   cluster[node(0)].drive().capacity_bytes = 0;
   cluster.world.run_for(10s);
   EXPECT_TRUE(cluster.progresses(node(0)));
-  EXPECT_THAT(witnesses_of(cluster.saved(node(1)).record()), Not(Contains(cluster.address(node(0)))));
+  EXPECT_THAT(voters_of(cluster.saved(node(1)).register_state()), Not(Contains(cluster.address(node(0)))));
 }
 
-// The steward is cut off from the other two witnesses just as it writes that more are to join. The
-// write then reaches a majority of the new witnesses, but not of the old.
-TEST_P(Scenario, NewWitnessesCannotOutvoteTheOldOnesWhoNeverHeardOfThem) {
+// The leader is cut off from the other two voters just as it writes that more are to join. The
+// write then reaches a majority of the new voters, but not of the old.
+TEST_P(Scenario, NewVotersCannotOutvoteTheOldOnesWhoNeverHeardOfThem) {
   SimulatedCluster& cluster = begin(5);
   cluster[3].crash();
   cluster[4].crash();
@@ -276,11 +276,11 @@ TEST_P(Scenario, NewWitnessesCannotOutvoteTheOldOnesWhoNeverHeardOfThem) {
   cluster.world.on_send = [&, cut = false](sim::Machine& from, const Address&, Lane, ByteView bytes) mutable {
     Envelope envelope;
     envelope.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
-    if (cut || envelope.write().record().witnesses_size() <= 3) return;
+    if (cut || envelope.write().register_state().voters_size() <= 3) return;
     cut = true;
     cluster.world.partition({&from, &cluster[3], &cluster[4]});
   };
-  // With the old witnesses' disks slow, both newcomers are ready by the time of the next write.
+  // With the old voters' disks slow, both newcomers are ready by the time of the next write.
   for (size_t i = 0; i < 3; ++i) cluster[i].faults.disk_slowdown = 500;
   cluster[3].start();
   cluster[4].start();
@@ -312,7 +312,7 @@ TEST_P(Scenario, UnusedKeepersWaitForASilentOneWhetherItIsDeadOrHoldsTheCluster)
 
 TEST(ManyNodes, AllLearnEachGenerationAndNoneHasConnectionsToAll) {
   SimulatedCluster cluster(1, 2000);
-  for (size_t i = 1; i < cluster.nodes.size(); ++i) cluster.nodes[i].secures = false;
+  for (size_t i = 1; i < cluster.nodes.size(); ++i) cluster.nodes[i].persists = false;
   const auto all_know = [&](uint64_t generation) {
     return std::ranges::all_of(cluster.nodes,
                                [&](const auto& node) { return node.generation == generation; });

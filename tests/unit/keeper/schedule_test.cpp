@@ -79,14 +79,15 @@ class Schedule {
   void roll_back(size_t node) {
     if (behind_ && behind_ != node) {
       const Saved saved = cluster.saved(*behind_);
-      const Version& version = saved.record().version();
-      if (version <= lost_.record().version() || version.ballot() < lost_.promised()) return;
+      const Version& version = saved.register_state().version();
+      if (version <= lost_.register_state().version() || version.ballot() < lost_.promised()) return;
     }
     cluster[node].cut_power();
     const Saved saved = cluster.saved(node);
     if (behind_ != node) lost_.Clear();
     if (saved.promised() > lost_.promised()) *lost_.mutable_promised() = saved.promised();
-    if (saved.record().version() > lost_.record().version()) *lost_.mutable_record() = saved.record();
+    if (saved.register_state().version() > lost_.register_state().version())
+      *lost_.mutable_register_state() = saved.register_state();
     behind_ = node;
     ++old_disks;
     cluster[node].drive().restore(random_.pick(images_[node]));
@@ -115,7 +116,7 @@ void run_schedules(unsigned long count, const std::function<void(SimulatedCluste
   if (const char* seeds = std::getenv("HALO_KEEPER_SEEDS")) {
     ASSERT_EQ(std::sscanf(seeds, "%lu:%lu", &first, &count), 2);
   }
-  size_t foundings = 0;
+  size_t bootstraps = 0;
   size_t promotions = 0;
   size_t old_disks = 0;
   for (uint64_t seed = first; seed < first + count; ++seed) {
@@ -129,15 +130,15 @@ void run_schedules(unsigned long count, const std::function<void(SimulatedCluste
       break;
     }
     EXPECT_TRUE(cluster.violations.empty()) << "seed " << seed << ": " << cluster.violations.front();
-    foundings += cluster.etcd.foundings();
+    bootstraps += cluster.etcd.bootstraps();
     promotions += cluster.etcd.promotions();
     old_disks += schedule.old_disks;
   }
-  std::printf("%lu schedules: %zu foundings, %zu promotions, %zu old or empty disks\n", count, foundings,
+  std::printf("%lu schedules: %zu bootstraps, %zu promotions, %zu old or empty disks\n", count, bootstraps,
               promotions, old_disks);
 }
 
-TEST(Schedules, NoAnchorIsLostAndAllGoOnOnceTheFaultsEnd) {
+TEST(Schedules, NoCommittedValueIsLostAndAllGoOnOnceTheFaultsEnd) {
   run_schedules(250, [](SimulatedCluster&) {});
 }
 

@@ -7,8 +7,8 @@
 #include <map>
 
 #include "keeper/protocol/agreed_keeper.hpp"
-#include "keeper/protocol/record.hpp"
-#include "platform/sim/world.hpp"
+#include "keeper/protocol/register_state.hpp"
+#include "platform/sim/sim_world.hpp"
 
 namespace halo::keeping {
 
@@ -36,7 +36,7 @@ class ScriptedNode final : Network, Etcd {
                       make_agreed_keeper(process.loop(), *this, process.disk(), *this, file_, seed))
                   .get();
     generation_ = 0;
-    keeper_->start({[this](uint64_t generation, Store&, const Anchor&) { generation_ = generation; },
+    keeper_->start({[this](uint64_t generation, Store&, const CommittedValue&) { generation_ = generation; },
                     [](const std::string&) {}});
     wait();
   }
@@ -57,9 +57,9 @@ class ScriptedNode final : Network, Etcd {
   }
 
   /// As the coordinator of the last generation that this node has heard of.
-  void secure(const std::string& value, Store::Revision revision) {
-    keeper_->secure({generation_, revision, value}, [this, value](bool secured) {
-      say_(fmt::format("{}: {} is {}", name_, value, secured ? "secured" : "not secured"));
+  void persist(const std::string& value, Store::Revision revision) {
+    keeper_->persist({generation_, revision, value}, [this, value](bool persisted) {
+      say_(fmt::format("{}: {} is {}", name_, value, persisted ? "persisted" : "not persisted"));
     });
     wait();
   }
@@ -115,7 +115,7 @@ class ScriptedNode final : Network, Etcd {
   uint64_t generation_ = 0;
   Listener listener_;
   Keeper* keeper_ = nullptr;
-  sim::World world_{1, {.disk = {1us, 1us}, .per_byte = {}}};
+  sim::SimWorld world_{1, {.disk = {1us, 1us}, .per_byte = {}}};
   sim::Machine& machine_ = world_.add_machine(name_);
 };
 

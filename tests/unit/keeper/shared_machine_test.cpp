@@ -45,7 +45,7 @@ class SharedMachine : public testing::TestWithParam<int> {
 INSTANTIATE_TEST_SUITE_P(Seeds, SharedMachine, testing::Range(0, 6));
 
 // From that moment on, a step may be announced as on two machines.
-TEST_P(SharedMachine, ASecondMachineHasTheRecordAsSoonAsItHasTheStore) {
+TEST_P(SharedMachine, ASecondMachineHasTheRegisterStateAsSoonAsItHasTheStore) {
   SimulatedCluster& cluster = begin("aaaaab");
   cluster[5].faults.disk_slowdown = GetParam() % 2 == 0 ? 1 : 500;
   cluster[5].start();
@@ -66,13 +66,13 @@ TEST_P(SharedMachine, AnyOfThreeMachinesCanBeLostWithNoOperator) {
 
 TEST_P(SharedMachine, ALoneNodeIsFoundAmongHundredsOnAnotherMachine) {
   SimulatedCluster& cluster = begin(std::string(300, 'a') + "b");
-  for (auto& node : cluster.nodes) node.secures = false;
+  for (auto& node : cluster.nodes) node.persists = false;
   cluster[300].start();
   cluster.world.run_for(5s);
-  EXPECT_TRUE(witnesses_of(cluster.saved(300).record()).contains(cluster.address(300)));
+  EXPECT_TRUE(voters_of(cluster.saved(300).register_state()).contains(cluster.address(300)));
 }
 
-TEST_P(SharedMachine, AWitnessOfTwoMachinesIsDrainedForItsNeighbour) {
+TEST_P(SharedMachine, AVoterOfTwoMachinesIsDrainedForItsNeighbour) {
   SimulatedCluster& cluster = begin("aaabb");
   cluster[3].start();
   EXPECT_TRUE(cluster.progresses(3));
@@ -85,7 +85,7 @@ TEST_P(SharedMachine, AWitnessOfTwoMachinesIsDrainedForItsNeighbour) {
 
 TEST_P(SharedMachine, OnOneMachineNodesAreLostOneAfterAnother) {
   SimulatedCluster& cluster = begin("aaaaaa");
-  EXPECT_THAT(witnesses_of(cluster.saved(0).record()), SizeIs(5));
+  EXPECT_THAT(voters_of(cluster.saved(0).register_state()), SizeIs(5));
   for (size_t node = 0; node < 4; ++node) {
     cluster[node].crash();
     cluster.world.run_for(10s);

@@ -1,4 +1,4 @@
-// Keepers in the simulator, on nodes that do nothing but secure anchors and check what comes of it.
+// Keepers in the simulator, on nodes that do nothing but persist committed values and check what comes of it.
 #pragma once
 
 #include <gtest/gtest.h>
@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "keeper/protocol/record.hpp"
+#include "keeper/protocol/register_state.hpp"
 #include "keeper/recovery.hpp"
 #include "keeper/simulated_etcd.hpp"
 
@@ -22,8 +22,8 @@ class SimulatedCluster {
     sim::Machine* machine = nullptr;
     uint64_t generation = 0;  ///< as its present process knows it
     std::string waiting;
-    size_t secured = 0;
-    bool secures = true;
+    size_t persisted = 0;
+    bool persists = true;
     Keeper* keeper = nullptr;  ///< of its present process
     KnownCluster known;        ///< what its next process finds beside the keys
     std::string machine_name;  ///< of its next process
@@ -44,10 +44,10 @@ class SimulatedCluster {
   static Address address(size_t node) { return fmt::format("n{}:1", node); }
   sim::Machine& operator[](size_t node) { return *nodes[node].machine; }
 
-  /// True if the node secures a few more anchors within `limit`.
+  /// True if the node persists a few more committed values within `limit`.
   bool progresses(size_t node, Duration limit = 30s) {
-    const size_t goal = nodes[node].secured + 3;
-    return world.run_until([&] { return nodes[node].secured >= goal; }, limit);
+    const size_t goal = nodes[node].persisted + 3;
+    return world.run_until([&] { return nodes[node].persisted >= goal; }, limit);
   }
 
   void cut_all_power() {
@@ -86,7 +86,7 @@ class SimulatedCluster {
     return bytes == nullptr ? Saved() : decode_saved(*bytes);
   }
 
-  sim::World world;
+  sim::SimWorld world;
   SimulatedEtcd etcd{world};
   std::vector<Node> nodes;
   std::vector<std::string> violations;
@@ -105,25 +105,25 @@ class SimulatedCluster {
     file.known = node.known;
     node.keeper = &etcd.make_keeper(process, file, node.machine_name);
     Life& life = process.emplace<Life>(Life{node, process, *node.keeper});
-    life.keeper.start({[this, &node](uint64_t generation, Store&, const Anchor& carried) {
+    life.keeper.start({[this, &node](uint64_t generation, Store&, const CommittedValue& carried) {
                          if (generation <= node.generation) violations.emplace_back("a generation went back");
                          node.generation = generation;
-                         founded(generation, to_stored(carried));
+                         bootstrapped(generation, to_stored(carried));
                        },
                        [&node](const std::string& reason) { node.waiting = reason; }});
-    secure_soon(life);
+    persist_soon(life);
   }
 
   /// Every node acts as if it were the coordinator of the last generation that it has heard of.
-  void secure_soon(Life& life) {
+  void persist_soon(Life& life) {
     life.process.loop().after(world.random().within({10ms, 1500ms}), [this, &life] {
-      if (life.node.generation == 0 || !life.node.secures) return secure_soon(life);
+      if (life.node.generation == 0 || !life.node.persists) return persist_soon(life);
       if (world.random().chance(0.2)) return confirm(life);
       ++revision_;
-      const Anchor anchor{life.node.generation, revision_, std::to_string(revision_)};
-      life.keeper.secure(anchor, [this, &life, anchor](bool done) {
-        if (done) secured(life.node, to_stored(anchor));
-        secure_soon(life);
+      const CommittedValue committed_value{life.node.generation, revision_, std::to_string(revision_)};
+      life.keeper.persist(committed_value, [this, &life, committed_value](bool done) {
+        if (done) persisted(life.node, to_stored(committed_value));
+        persist_soon(life);
       });
     });
   }
@@ -131,49 +131,51 @@ class SimulatedCluster {
   /// As a coordinator asks, to learn whether it has been fenced.
   void confirm(Life& life) {
     const bool fenced = carried_.rbegin()->first > life.node.generation;
-    const auto newest = secured_.find(life.node.generation);
-    const Store::Revision known = newest == secured_.end() ? 0 : newest->second.revision();
+    const auto newest = persisted_.find(life.node.generation);
+    const Store::Revision known = newest == persisted_.end() ? 0 : newest->second.revision();
     life.keeper.read_revision(life.node.generation,
                               [this, &life, fenced, known](std::optional<Store::Revision> read) {
                                 if (read && fenced)
                                   violations.emplace_back("a fenced generation was confirmed");
                                 if (read && *read < known)
-                                  violations.emplace_back("a read missed a secured anchor");
-                                secure_soon(life);
+                                  violations.emplace_back("a read missed a persisted value");
+                                persist_soon(life);
                               });
   }
 
-  void founded(uint64_t generation, const StoredAnchor& carried) {
+  void bootstrapped(uint64_t generation, const StoredCommittedValue& carried) {
     const auto [known, is_new] = carried_.try_emplace(generation, carried);
-    if (std::is_neq(known->second <=> carried)) violations.emplace_back("a generation was founded twice");
+    if (std::is_neq(known->second <=> carried))
+      violations.emplace_back("a generation was bootstrapped twice");
     if (carried.generation() != 0 && carried.value() != std::to_string(carried.revision())) {
-      violations.emplace_back("an anchor's value changed");
+      violations.emplace_back("a committed value changed");
     }
     if (carried.generation() != 0 && carried.revision() == 0)
-      violations.emplace_back("a proof of office took the place of an anchor");
+      violations.emplace_back("a read-index check took the place of a committed value");
     if (is_new) check_carried();
   }
 
-  void secured(Node& node, const StoredAnchor& anchor) {
-    ++node.secured;
-    StoredAnchor& newest = secured_[anchor.generation()];
-    if (anchor > newest) newest = anchor;
+  void persisted(Node& node, const StoredCommittedValue& committed_value) {
+    ++node.persisted;
+    StoredCommittedValue& newest = persisted_[committed_value.generation()];
+    if (committed_value > newest) newest = committed_value;
     check_carried();
   }
 
-  /// Whichever came first, the anchor or the later generation: this also finds one that was not fenced.
+  /// Whichever came first, the committed value or the later generation: this also finds one that was not
+  /// fenced.
   void check_carried() {
     for (const auto& [generation, carried] : carried_) {
-      const auto later = secured_.lower_bound(generation);
-      if (later == secured_.begin() || carried >= std::prev(later)->second) continue;
-      return violations.push_back("generation " + std::to_string(generation) + " lost a secured anchor");
+      const auto later = persisted_.lower_bound(generation);
+      if (later == persisted_.begin() || carried >= std::prev(later)->second) continue;
+      return violations.push_back("generation " + std::to_string(generation) + " lost a persisted value");
     }
   }
 
   ClusterFile file_;
   Store::Revision revision_ = 0;
-  std::map<uint64_t, StoredAnchor> carried_;  ///< by generation
-  std::map<uint64_t, StoredAnchor> secured_;  ///< the newest of each generation
+  std::map<uint64_t, StoredCommittedValue> carried_;    ///< by generation
+  std::map<uint64_t, StoredCommittedValue> persisted_;  ///< the newest of each generation
 };
 
 }  // namespace halo::keeping

@@ -12,7 +12,7 @@
 //   run SECONDS NODE...   their clocks run, and they hear each other
 //   deliver FROM TO       all that is waiting, shown but for repeats and followers' messages
 //   lose FROM TO...       all that is waiting
-//   secure NODE VALUE     as a coordinator there would
+//   persist NODE VALUE     as a coordinator there would
 //   leave NODE...         as in a drain
 //   disks NODE...         shows what they hold. A version is ROUND.SERIAL
 #include <fmt/ranges.h>
@@ -30,9 +30,9 @@ namespace {
 
 using Words = std::vector<std::string>;
 
-std::string names_of(const Seats& seats) {
+std::string names_of(const VoterIds& voter_ids) {
   std::set<Address> names;
-  for (const Seat& seat : seats) names.insert(seat.address());
+  for (const VoterId& voter_id : voter_ids) names.insert(voter_id.address());
   return fmt::format("{}", fmt::join(names, " "));
 }
 
@@ -40,26 +40,29 @@ std::string text_of(const Version& version) {
   return fmt::format("{}.{}", version.ballot().round(), version.serial());
 }
 
-std::string text_of(const Record& record) {
-  if (!record.has_version()) return "no record";
-  const std::string& anchor = record.anchor().value();
-  return fmt::format("record {} (witnesses {}{}; {})", text_of(record.version()),
-                     names_of(record.witnesses()),
-                     record.outgoing().empty() ? "" : ", outgoing " + names_of(record.outgoing()),
-                     anchor.empty() ? "no anchor" : anchor);
+std::string text_of(const RegisterState& register_state) {
+  if (!register_state.has_version()) return "no register state";
+  const std::string& committed_value = register_state.committed_value().value();
+  return fmt::format(
+      "register state {} (voters {}{}; {})", text_of(register_state.version()),
+      names_of(register_state.voters()),
+      register_state.outgoing().empty() ? "" : ", outgoing " + names_of(register_state.outgoing()),
+      committed_value.empty() ? "no committed value" : committed_value);
 }
 
 std::string text_of(const Envelope& message) {
   switch (message.body_case()) {
-    case Envelope::kCanvass:
-      if (!message.canvass().has_ballot()) return "would you vote?";
-      return fmt::format("promise round {}", message.canvass().ballot().round());
+    case Envelope::kVoteRequest:
+      if (!message.vote_request().has_ballot()) return "would you vote?";
+      return fmt::format("promise round {}", message.vote_request().ballot().round());
     case Envelope::kVote:
-      if (message.vote().led()) return "I have a steward";
+      if (message.vote().led()) return "I have a leader";
       return fmt::format("I have promised round {}{}", message.vote().promised().round(),
-                         message.vote().has_record() ? ", and hold " + text_of(message.vote().record()) : "");
+                         message.vote().has_register_state()
+                             ? ", and hold " + text_of(message.vote().register_state())
+                             : "");
     case Envelope::kWrite:
-      if (message.write().has_record()) return "accept " + text_of(message.write().record());
+      if (message.write().has_register_state()) return "accept " + text_of(message.write().register_state());
       return fmt::format("heartbeat of round {}", message.write().ballot().round());
     case Envelope::kStatus:
       return fmt::format(
@@ -90,7 +93,7 @@ class Player {
  private:
   void obey(const std::string& command, const Words& words) {
     if (command == "deliver") return deliver(words.at(0), words.at(1), /*shown=*/true);
-    if (command == "secure") return node(words.at(0)).secure(words.at(1), ++revision_);
+    if (command == "persist") return node(words.at(0)).persist(words.at(1), ++revision_);
     if (command == "run" || command == "wait") {
       return pass(std::chrono::seconds(std::stoi(words.at(0))), {words.begin() + 1, words.end()},
                   command == "run");
@@ -108,7 +111,7 @@ class Player {
       } else if (command == "leave") {
         node(name).leave();
       } else if (command == "disks") {
-        say(fmt::format("{}: {}", name, text_of(node(name).saved().record())));
+        say(fmt::format("{}: {}", name, text_of(node(name).saved().register_state())));
       } else {
         FAIL() << "there is no command " << command;
       }
@@ -166,8 +169,9 @@ TEST_P(Transcript, HappensAsWritten) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, Transcript,
-                         testing::Values("commit", "deposed_steward", "early_votes", "two_empty_disks",
-                                         "wiped_after_a_drain", "founded_once", "old_disk_beside_a_sleeper"),
+                         testing::Values("commit", "deposed_leader", "early_votes", "two_empty_disks",
+                                         "wiped_after_a_drain", "bootstrapped_once",
+                                         "old_disk_beside_a_sleeper"),
                          [](const auto& info) { return info.param; });
 
 }  // namespace

@@ -25,7 +25,7 @@ TEST(Description, ASchemaIsReadAsItWasWritten) {
     schema.clear_parameters();
     const ModelPtr read = model_to_read(schema);
     EXPECT_EQ(schema_of(*read).DebugString(), schema.DebugString()) << name;
-    EXPECT_EQ(read->world.letter_bytes(), loaded->world.letter_bytes());
+    EXPECT_EQ(read->world.agent_message_bytes(), loaded->world.agent_message_bytes());
     EXPECT_EQ(read->domain.box(), loaded->domain.box());
     EXPECT_EQ(read->domain.longest_move(), loaded->domain.longest_move());
   }

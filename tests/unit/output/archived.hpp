@@ -15,9 +15,9 @@
 
 namespace halo {
 
-/// Saves a state of medley, cut into `slabs` parcels.
-inline SavedRun archived(const std::filesystem::path& folder, const medley::Case& one,
-                         const ParcelView& state, size_t slabs = 5, const RunDefinition& definition = {}) {
+/// Saves a state of medley, cut into `slabs` chunks.
+inline SavedRun archived(const std::filesystem::path& folder, const medley::Case& one, const ChunkView& state,
+                         size_t slabs = 5, const RunDefinition& definition = {}) {
   const ModelPtr model = one.load();
   ArchiveWriter writer(folder, 1);
   stored::Description description;
@@ -27,16 +27,16 @@ inline SavedRun archived(const std::filesystem::path& folder, const medley::Case
   RunFiles files{.model = writer.add_blob(with_description(plugin, description))};
   size_t slab = 0;
   files.saves.push_back(writer.add_state(model->world, one.steps, [&] {
-    Bytes parcel;
-    while (parcel.empty() && slab < slabs)
-      parcel = clip(model->world, state, sample::slab(model->domain.box(), slab++, slabs));
-    return parcel;
+    Bytes chunk;
+    while (chunk.empty() && slab < slabs)
+      chunk = clip(model->world, state, sample::slab(model->domain.box(), slab++, slabs));
+    return chunk;
   }));
-  RunRecord record;
-  *record.mutable_definition() = definition;
-  record.mutable_definition()->mutable_settings()->insert(one.settings.begin(), one.settings.end());
-  files.write_to(record);
-  writer.finish(record);
+  RunMetadata metadata;
+  *metadata.mutable_definition() = definition;
+  metadata.mutable_definition()->mutable_settings()->insert(one.settings.begin(), one.settings.end());
+  files.write_to(metadata);
+  writer.finish(metadata);
   return open_archive(folder);
 }
 
@@ -47,7 +47,7 @@ inline void run_case(Reference& reference, const medley::Case& one) {
 
 inline void load_import(Reference& reference, const World& world, const Import& import, uint64_t step = 0) {
   reference.generate(false);
-  for (Bytes parcel; !(parcel = import.next_parcel()).empty();) reference.load(unpack(world, parcel), step);
+  for (Bytes chunk; !(chunk = import.next_chunk()).empty();) reference.load(unpack(world, chunk), step);
 }
 
 }  // namespace halo

@@ -6,20 +6,20 @@
 namespace halo {
 namespace {
 
-/// A repair of the record can keep a step that only the other of two histories has announced.
+/// A repair of the metadata can keep a step that only the other of two histories has announced.
 TEST(ArchivedHistory, ReachesAStepThatWasNeverAnnounced) {
   const ScratchFolder scratch;
   const medley::Case one{.steps = 3};
   Reference reference(one.load(), 1);
   run_case(reference, one);
-  RunRecord record = archived(scratch.path() / "run", one, reference.state()).record();
+  RunMetadata metadata = archived(scratch.path() / "run", one, reference.state()).metadata();
   for (uint64_t step = 2; step <= 6; step += 2) {
-    SavedStep& saved = *record.mutable_history()->add_recent()->mutable_saved();
+    SavedStep& saved = *metadata.mutable_history()->add_recent()->mutable_saved();
     saved.set_step(step);
     saved.add_ledger()->set_step(step - 1);
     saved.add_ledger()->set_step(step);
   }
-  SavedRun run = SavedRun::in_folders({scratch.path() / "run"}, record);
+  SavedRun run = SavedRun::in_folders({scratch.path() / "run"}, metadata);
   write_archive(run, run.state(), scratch.path() / "archive");
 
   std::vector<uint64_t> rows;

@@ -35,7 +35,7 @@ class Diff : public testing::Test {
   medley::Case one;
   ModelPtr model = one.load();
   Bytes bytes;
-  ParcelView state;
+  ChunkView state;
   std::optional<SavedRun> first;
 };
 
@@ -58,10 +58,10 @@ TEST_F(Diff, NamesAMissingAgent) {
 }
 
 TEST_F(Diff, NamesAMessage) {
-  ASSERT_FALSE(state.letters.empty());
-  flip(&state.letters[offsetof(Letter, sequence)]);
+  ASSERT_FALSE(state.agent_messages.empty());
+  flip(&state.agent_messages[offsetof(AgentMessage, sequence)]);
   EXPECT_THAT(compared().first,
-              HasSubstr("a message to id_" + to_string(load<Letter>(state.letters.data()).to)));
+              HasSubstr("a message to id_" + to_string(load<AgentMessage>(state.agent_messages.data()).to)));
 }
 
 TEST_F(Diff, NamesAVoxel) {

@@ -7,21 +7,21 @@ namespace {
 
 class RoundTrip : public testing::TestWithParam<medley::Case> {};
 
-/// A repair of the record keeps a step that the history which it takes has passed unsaved.
+/// A repair of the metadata keeps a step that the history which it takes has passed unsaved.
 TEST_P(RoundTrip, AnArchiveOfAStepThatWasNotAnnouncedHasItsRows) {
   const medley::Case& one = GetParam();
   const auto step = static_cast<uint64_t>(one.steps);
   const ScratchFolder scratch;
   Reference original(one.load(), 3);
   run_case(original, one);
-  RunRecord record = archived(scratch / "first", one, original.state()).record();
+  RunMetadata metadata = archived(scratch / "first", one, original.state()).metadata();
   uint64_t next_row = 0;
   for (const uint64_t announced : {step + 2, step + 4}) {
-    SavedStep& saved = *record.mutable_history()->add_recent()->mutable_saved();
+    SavedStep& saved = *metadata.mutable_history()->add_recent()->mutable_saved();
     saved.set_step(announced);
     while (next_row <= announced) saved.add_ledger()->set_step(next_row++);
   }
-  SavedRun run = SavedRun::in_folders({scratch / "first"}, record);
+  SavedRun run = SavedRun::in_folders({scratch / "first"}, metadata);
   write_archive(run, run.state(), scratch / "second");
 
   std::vector<SavedStep> told;
@@ -61,7 +61,7 @@ TEST_P(RoundTrip, KeepsEveryBit) {
 
     import.read_again()();  // A reading may be broken off.
     Reference again(model, 3);
-    load_import(again, model->world, {.next_parcel = import.read_again()}, one.steps);
+    load_import(again, model->world, {.next_chunk = import.read_again()}, one.steps);
     EXPECT_EQ(again.digest(), saved);
   }
 }

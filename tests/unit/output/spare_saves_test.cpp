@@ -1,4 +1,4 @@
-// A folder whose record names a spare for a step, read with no node running.
+// A folder whose metadata names a spare for a step, read with no node running.
 #include "unit/output/archived.hpp"
 
 namespace halo {
@@ -9,18 +9,18 @@ TEST(SpareAtRest, IsReadOnlyIfTheListedSaveIsNotWhole) {
   const medley::Case one{.steps = 3};
   Reference reference(one.load(), 1);
   run_case(reference, one);
-  const RunRecord sound = archived(scratch.path() / "run", one, reference.state()).record();
+  const RunMetadata sound = archived(scratch.path() / "run", one, reference.state()).metadata();
   const Manifest whole = RunFiles::of(sound).saves.back();
   Manifest lost = whole;
   ++lost.id.epoch;
-  for (size_t index = 0; index < lost.pieces.size(); ++index)
-    lost.pieces[index].name = piece_name(lost.id, 0, index);
+  for (size_t index = 0; index < lost.shards.size(); ++index)
+    lost.shards[index].name = shard_name(lost.id, 0, index);
 
   for (const bool lists_lost : {true, false}) {
-    RunRecord record = sound;
-    record.set_saves(0, string_of((lists_lost ? lost : whole).serialise()));
-    record.add_spare_saves(string_of((lists_lost ? whole : lost).serialise()));
-    SavedRun run = SavedRun::in_folders({scratch.path() / "run"}, record);
+    RunMetadata metadata = sound;
+    metadata.set_saves(0, string_of((lists_lost ? lost : whole).serialise()));
+    metadata.add_spare_saves(string_of((lists_lost ? whole : lost).serialise()));
+    SavedRun run = SavedRun::in_folders({scratch.path() / "run"}, metadata);
     ASSERT_EQ(run.state().id, whole.id);
     const std::filesystem::path archive = scratch.path() / std::to_string(lists_lost ? 1 : 0);
     write_archive(run, run.state(), archive);

@@ -60,10 +60,10 @@ EtcdCluster::EtcdCluster(RealRig& rig, const std::string& token,
                          const std::vector<Address>& client_addresses) {
   const Keys keys = keys_for_host(rig.keys, "127.0.0.1", rig.folder / token);
   std::vector<std::string> peer_urls;
-  std::vector<std::string> roster;
+  std::vector<std::string> membership;
   for (size_t member = 0; member < client_addresses.size(); ++member) {
     peer_urls.push_back("https://" + free_address());
-    roster.push_back(fmt::format("m{}={}", member, peer_urls.back()));
+    membership.push_back(fmt::format("m{}={}", member, peer_urls.back()));
   }
   for (size_t member = 0; member < client_addresses.size(); ++member) {
     const std::string home = rig.folder / token / std::to_string(member);
@@ -73,7 +73,7 @@ EtcdCluster::EtcdCluster(RealRig& rig, const std::string& token,
                                       "--logger=zap",
                                       "--log-outputs=" + home + ".log",
                                       "--initial-cluster-token=" + token,
-                                      fmt::format("--initial-cluster={}", fmt::join(roster, ",")),
+                                      fmt::format("--initial-cluster={}", fmt::join(membership, ",")),
                                       "--listen-peer-urls=" + peer_urls[member],
                                       "--initial-advertise-peer-urls=" + peer_urls[member],
                                       "--listen-client-urls=https://" + client_addresses[member],

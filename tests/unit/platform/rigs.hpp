@@ -10,7 +10,7 @@
 #include "platform/real/etcd_store.hpp"
 #include "platform/real/real_disk.hpp"
 #include "platform/real/tcp_network.hpp"
-#include "platform/sim/world.hpp"
+#include "platform/sim/sim_world.hpp"
 
 namespace halo {
 
@@ -50,7 +50,7 @@ class SimRig : public Rig {
     return world.run_until(done, limit);
   }
 
-  sim::World world{1};
+  sim::SimWorld world{1};
   sim::Machine& machine = world.add_machine("first:1");
 };
 

@@ -153,7 +153,7 @@ TEST(SimulatedDrive, FillsFlipsAndGoesBackInTime) {
 
 /// Two thousand machines pass messages on at random, while some of them crash.
 uint64_t trace_of_gossip(uint64_t seed) {
-  sim::World world(seed);
+  sim::SimWorld world(seed);
   for (int index = 0; index < 2000; ++index) world.add_machine(fmt::format("n:{}", index));
   for (sim::Machine& machine : world.machines()) {
     machine.install([&world](sim::Process& process) {

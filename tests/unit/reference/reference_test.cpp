@@ -36,7 +36,7 @@ TEST_P(EveryMedley, CellListAgreesWithAllPairs) {
   EXPECT_EQ(cells.ledger().agents == 0, GetParam().name == "no_agents");
 }
 
-TEST_P(EveryMedley, CarriesOnFromParcelsInAnotherOrder) {
+TEST_P(EveryMedley, CarriesOnFromChunksInAnotherOrder) {
   const ModelPtr model = GetParam().load();
   Reference first(model, 2), second(model, 2);
   first.generate();
@@ -44,8 +44,8 @@ TEST_P(EveryMedley, CarriesOnFromParcelsInAnotherOrder) {
   Box lower = model->domain.box(), upper = lower;
   lower.high.y = upper.low.y = 0.4 * lower.high.y;
   for (const Box& half : {upper, lower}) {
-    const Bytes parcel = clip(model->world, first.state(), half);
-    if (!parcel.empty()) second.load(unpack(model->world, parcel), 1);
+    const Bytes chunk = clip(model->world, first.state(), half);
+    if (!chunk.empty()) second.load(unpack(model->world, chunk), 1);
   }
   first.step();
   second.step();
@@ -55,15 +55,15 @@ TEST_P(EveryMedley, CarriesOnFromParcelsInAnotherOrder) {
 INSTANTIATE_TEST_SUITE_P(Reference, EveryMedley, testing::ValuesIn(medley::cases()),
                          testing::PrintToStringParamName());
 
-TEST(Reference, TheMedleyHasBirthsDeathsAndLettersToTheDead) {
+TEST(Reference, TheMedleyHasBirthsDeathsAndAgentMessagesToTheDead) {
   Reference reference(medley::Case{}.load(), 1);
   reference.generate();
   for (int step = 0; step < 5; ++step) reference.step();
   const Reference::Ledger& ledger = reference.ledger();
   EXPECT_GT(ledger.births, 10);
   EXPECT_GT(ledger.deaths, 10);
-  EXPECT_GT(ledger.letters_dropped, 10);
-  EXPECT_GT(ledger.letters_sent, 5 * ledger.letters_dropped);
+  EXPECT_GT(ledger.agent_messages_dropped, 10);
+  EXPECT_GT(ledger.agent_messages_sent, 5 * ledger.agent_messages_dropped);
 }
 
 // Changes only if the meaning of a step does, and must be the same with every compiler and processor.

@@ -11,8 +11,8 @@ namespace {
 
 using testing::HasSubstr;
 
-ParcelSource source_of(const Bytes& parcel) {
-  return [&parcel](const std::vector<Box>& /*boxes*/, const auto& take) { take(parcel); };
+ChunkSource source_of(const Bytes& chunk) {
+  return [&chunk](const std::vector<Box>& /*boxes*/, const auto& take) { take(chunk); };
 }
 
 /// States 0 to 4 of a world that is long on x, so that a window's margin does not cover it.
@@ -30,7 +30,7 @@ class LongRun {
   WindowResult check(uint64_t from, uint64_t to, double x, double share_of_margin = 1) const {
     const double margin = share_of_margin * static_cast<double>(to - from) * influence_per_step(*model);
     return check_window(
-        {model, seed, from, to, from == 0 ? ParcelSource() : source_of(states[from]), source_of(states[to])},
+        {model, seed, from, to, from == 0 ? ChunkSource() : source_of(states[from]), source_of(states[to])},
         {.centre = {x, 2, 1}, .half_side = 3, .margin = margin, .most_agents = most_agents});
   }
 
@@ -64,7 +64,7 @@ TEST(SampleWindow, AgreesWithTheWholeRunGivenTheMarginAndNotGivenLess) {
 TEST(SampleWindow, StepsOnlyAPart) {
   const WindowResult result = LongRun(Settings{}).check(0, 4, 0);
   EXPECT_GT(result.agents, 50);
-  EXPECT_GT(result.letters, 50);
+  EXPECT_GT(result.agent_messages, 50);
   EXPECT_GT(result.voxels, 100);
   EXPECT_LT(result.updates, 4 * 160 * 4 * 3 * 1.5 / 5);
 }
@@ -84,7 +84,7 @@ void flip_lowest_bit(const T& value) {
 
 TEST(SampleWindow, NamesOneWrongBit) {
   LongRun run(Settings{});
-  const ParcelView last = unpack(run.model->world, run.states[4]);
+  const ChunkView last = unpack(run.model->world, run.states[4]);
   const auto spoilt = [&](const auto& value, double x) {
     flip_lowest_bit(value);
     const std::string difference = run.check(0, 4, x).difference;
@@ -96,14 +96,15 @@ TEST(SampleWindow, NamesOneWrongBit) {
   EXPECT_THAT(spoilt(cells.x[0], cells.x[0]), HasSubstr("(Cell) differs"));
   EXPECT_THAT(spoilt(cells.records[0], cells.x[0]), HasSubstr("(Cell) differs"));
   EXPECT_THAT(spoilt(cells.ids[0], cells.x[0]), HasSubstr("(Cell) is missing"));
-  EXPECT_THAT(spoilt(last.letters[sizeof(Letter)], load<Letter>(last.letters.data()).place.x),
+  EXPECT_THAT(spoilt(last.agent_messages[sizeof(AgentMessage)],
+                     load<AgentMessage>(last.agent_messages.data()).place.x),
               HasSubstr("message"));
   EXPECT_THAT(spoilt(last.grids[1].values[0], 0), HasSubstr("voxel (0, 0, 0) of grid 'food' differs"));
 }
 
 TEST(SampleWindow, SeesAnAgentThatWasSavedTwice) {
   const LongRun run(Settings{});
-  const ParcelSource twice = [&](const std::vector<Box>& /*boxes*/, const auto& take) {
+  const ChunkSource twice = [&](const std::vector<Box>& /*boxes*/, const auto& take) {
     take(run.states[1]);
     take(run.states[1]);
   };

@@ -241,14 +241,14 @@ void compare_with_reference(uint64_t seed, ModelPtr (*make)(Dice&) = random_mode
     plain.step(state, deposits);
     const std::shared_ptr<const Values> old_values = nodes->solvers[0].values();
     const Layout old_layout = nodes->layout;
-    const std::vector<Bytes> old_parcels = parcels_of(*old_values, old_layout.region(0));
+    const std::vector<Bytes> old_chunks = chunks_of(*old_values, old_layout.region(0));
     nodes->step(deposits, dice.one_in(3) ? random_layout(model->domain, dice)
                                          : nudged(nodes->layout, dice.one_in(2) ? 0.02 : 0.5, dice));
     ASSERT_EQ(nodes->digest(), plain.digest());
-    ASSERT_TRUE(parcels_of(*old_values, old_layout.region(0)) == old_parcels)
+    ASSERT_TRUE(chunks_of(*old_values, old_layout.region(0)) == old_chunks)
         << "values changed under their reader";
     if (state == 2) {
-      const std::vector<Bytes> saved = nodes->parcels();
+      const std::vector<Bytes> saved = nodes->chunks();
       nodes = new_nodes();
       nodes->load(saved, state + 1);
     }

@@ -24,10 +24,10 @@ inline ModelPtr model_of(const World& world) {
   return std::make_shared<const Model>(Model{.world = world, .domain = Domain(world)});
 }
 
-inline std::vector<Bytes> parcels_of(const Values& values, const Box& region) {
-  std::vector<Bytes> parcels;
-  for (const GridPart& part : values.parts_in(region)) parcels.push_back(values.parcel_of(part, region));
-  return parcels;
+inline std::vector<Bytes> chunks_of(const Values& values, const Box& region) {
+  std::vector<Bytes> chunks;
+  for (const GridPart& part : values.parts_in(region)) chunks.push_back(values.chunk_of(part, region));
+  return chunks;
 }
 
 /// Cuts the world in halves, along one axis after another, `cuts` times.
@@ -63,10 +63,10 @@ class Nodes {
     introduce();
   }
 
-  void load(const std::vector<Bytes>& parcels, uint64_t step) {
+  void load(const std::vector<Bytes>& chunks, uint64_t step) {
     state = step;
-    for (const Bytes& parcel : parcels) {
-      for (const GridPart& part : unpack(model_->world, parcel).grids) {
+    for (const Bytes& chunk : chunks) {
+      for (const GridPart& part : unpack(model_->world, chunk).grids) {
         for (Solver& solver : solvers) solver.load(part);
       }
     }
@@ -91,24 +91,24 @@ class Nodes {
 
   const Values& at(Vec3 position) const { return *solvers[layout.owner(position)].values(); }
 
-  std::vector<Bytes> parcels() const {
+  std::vector<Bytes> chunks() const {
     std::vector<Bytes> all;
     for (NodeIndex node = 0; node < solvers.size(); ++node)
-      std::ranges::move(parcels_of(*solvers[node].values(), layout.region(node)), std::back_inserter(all));
+      std::ranges::move(chunks_of(*solvers[node].values(), layout.region(node)), std::back_inserter(all));
     return all;
   }
 
   Digest digest() const {
     Digest digest;
-    for (const Bytes& parcel : parcels()) digest += digest_of(model_->world, unpack(model_->world, parcel));
+    for (const Bytes& chunk : chunks()) digest += digest_of(model_->world, unpack(model_->world, chunk));
     return digest;
   }
 
   /// Calls visit(centre, value) for each voxel.
   void for_each_value(uint32_t grid, const std::function<void(Vec3, double)>& visit) const {
     const GridRule rule = grid_rule(model_->world, grid);
-    for (const Bytes& parcel : parcels()) {
-      for (GridPart part : unpack(model_->world, parcel).grids) {
+    for (const Bytes& chunk : chunks()) {
+      for (GridPart part : unpack(model_->world, chunk).grids) {
         if (part.grid == grid)
           for_each_voxel(part.range, [&](Voxel at) { visit(rule.centre(at), *part.values++); });
       }
@@ -192,7 +192,7 @@ class PlainGrids {
   }
 
   Digest digest() const {
-    ParcelView all;
+    ChunkView all;
     for (const PlainGrid& grid : grids) all.grids.push_back(grid.whole());
     return digest_of(world_, all);
   }

@@ -1,4 +1,4 @@
-// From parcels to what the page is sent.
+// From chunks to what the page is sent.
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
@@ -13,12 +13,12 @@ namespace {
 
 using nlohmann::json;
 
-/// Thins each parcel first, as its holder would.
-PointCloud cloud_of(const ModelPtr& model, const std::vector<Bytes>& parcels, uint64_t most_points) {
+/// Thins each chunk first, as its replica would.
+PointCloud cloud_of(const ModelPtr& model, const std::vector<Bytes>& chunks, uint64_t most_points) {
   CloudSampler sampler(model, most_points);
-  for (const Bytes& parcel : parcels) {
-    if (parcel.empty()) continue;
-    const Bytes thinned = thin(model->world, unpack(model->world, parcel), sampler.thinning());
+  for (const Bytes& chunk : chunks) {
+    if (chunk.empty()) continue;
+    const Bytes thinned = thin(model->world, unpack(model->world, chunk), sampler.thinning());
     if (!thinned.empty()) sampler.add(unpack(model->world, thinned));
   }
   return std::move(sampler).finish();
@@ -28,10 +28,10 @@ json picture(const PointCloud& cloud, const CloudView& view = {}) {
   return json::parse(to_json(cloud, view));
 }
 
-TEST(Cloud, IsTheSameForAnyShapeAndOrderOfParcels) {
+TEST(Cloud, IsTheSameForAnyShapeAndOrderOfChunks) {
   const ModelPtr model = sample::model();
   const Box all = model->domain.box();
-  const Bytes whole = sample::parcel(model->world, all, 5000, 1);
+  const Bytes whole = sample::chunk(model->world, all, 5000, 1);
   std::vector<Bytes> slabs;
   for (size_t index = 0; index < 50; ++index)
     slabs.push_back(clip(model->world, unpack(model->world, whole), sample::slab(all, index * 7 % 50, 50)));
@@ -47,10 +47,10 @@ TEST(Cloud, IsTheSameForAnyShapeAndOrderOfParcels) {
 
 TEST(Cloud, ShowsKindsInProportionAndAllOfARareOneAlone) {
   const ModelPtr model = sample::model();
-  const Bytes bytes = sample::parcel(model->world, model->domain.box(), 10'000, 1);
-  ParcelView parcel = unpack(model->world, bytes);
-  parcel.kinds[1].count = 500;
-  const PointCloud cloud = cloud_of(model, {pack(model->world, parcel)}, 1050);
+  const Bytes bytes = sample::chunk(model->world, model->domain.box(), 10'000, 1);
+  ChunkView chunk = unpack(model->world, bytes);
+  chunk.kinds[1].count = 500;
+  const PointCloud cloud = cloud_of(model, {pack(model->world, chunk)}, 1050);
   const json both = picture(cloud);
   EXPECT_NEAR(both["share"].get<double>(), 0.1, 0.01);
   EXPECT_NEAR(static_cast<double>(std::ranges::count(both["values"].get<std::vector<int>>(), 1)), 50, 20);

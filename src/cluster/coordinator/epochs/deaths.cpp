@@ -12,7 +12,7 @@ namespace {
 constexpr ptrdiff_t crashes_to_fail = 2;
 constexpr size_t kills_to_fail = 3;
 
-// These keep the record small.
+// These keep the metadata small.
 constexpr ptrdiff_t most_kills_in_an_epoch = 3;
 constexpr int most_deaths = 12;
 constexpr int most_places = 16;
@@ -21,7 +21,7 @@ bool is_kill(const Death& death) {
   return death.cause() == Death::KILLED || death.cause() == Death::OUT_OF_MEMORY;
 }
 
-size_t count_epochs(const RunRecord& run, const auto& matches) {
+size_t count_epochs(const RunMetadata& run, const auto& matches) {
   std::set<uint64_t> epochs;
   for (const Death& death : run.deaths()) {
     if (matches(death)) epochs.insert(death.epoch());
@@ -29,7 +29,7 @@ size_t count_epochs(const RunRecord& run, const auto& matches) {
   return epochs.size();
 }
 
-std::optional<std::string> judge(const RunRecord& run, const Death& death) {
+std::optional<std::string> judge(const RunMetadata& run, const Death& death) {
   const std::string account = fmt::format("{}, on node {}", death.text(), death.node());
   if (death.cause() == Death::RUNAWAY) return account;
   if (death.cause() == Death::CRASHED) {
@@ -55,7 +55,7 @@ std::optional<std::string> judge(const RunRecord& run, const Death& death) {
 
 }  // namespace
 
-bool is_news(const RunRecord& run, const Death& death) {
+bool is_news(const RunMetadata& run, const Death& death) {
   if (death.run() != run.id() || death.epoch() <= run.excused_epoch()) return false;
   const auto& known = run.deaths();
   const auto is_same = [&](const Death& other) {
@@ -65,7 +65,7 @@ bool is_news(const RunRecord& run, const Death& death) {
   return !is_kill(death) || std::ranges::count(known, death.epoch(), &Death::epoch) < most_kills_in_an_epoch;
 }
 
-std::optional<std::string> add_death(RunRecord& run, const Death& death,
+std::optional<std::string> add_death(RunMetadata& run, const Death& death,
                                      std::optional<uint64_t> furthest_step) {
   auto& deaths = *run.mutable_deaths();
   Death& added = *deaths.Add() = death;
@@ -81,7 +81,7 @@ std::optional<std::string> add_death(RunRecord& run, const Death& death,
   return verdict;
 }
 
-void excuse_deaths(RunRecord& run, uint64_t epoch, uint64_t step) {
+void excuse_deaths(RunMetadata& run, uint64_t epoch, uint64_t step) {
   auto& deaths = *run.mutable_deaths();
   const auto is_past = [&](const Death& death) { return death.step() <= step && death.epoch() <= epoch; };
   deaths.erase(std::remove_if(deaths.begin(), deaths.end(), is_past), deaths.end());

@@ -10,7 +10,7 @@ constexpr double grains_in_a_node = 64;
 /// No layout is expected to bring the fullest node nearer to the mean than this many times.
 constexpr double even_fullness = 1.1;
 
-wire::Begin common_begin(const Services& services, const RunRecord& run, uint64_t epoch) {
+wire::Begin common_begin(const Services& services, const RunMetadata& run, uint64_t epoch) {
   wire::Begin begin;
   begin.set_run(run.id());
   begin.set_epoch(epoch);
@@ -23,7 +23,7 @@ wire::Begin common_begin(const Services& services, const RunRecord& run, uint64_
 
 wire::Begin begin_message(wire::Begin begin, const Services& services, const Launch& launch) {
   if (launch.send_plugin) begin.set_plugin(services.models.plugin());
-  *begin.mutable_holders() = wire::encode(*launch.holders);
+  *begin.mutable_replicas() = wire::encode(*launch.replicas);
   begin.set_layout(string_of(launch.layout.serialise()));
   begin.set_copies(launch.redundancy.copies);
   begin.set_step(launch.opening.step);
@@ -37,7 +37,7 @@ wire::Begin begin_message(wire::Begin begin, const Services& services, const Lau
   return begin;
 }
 
-bool saves_first_state(const RunRecord& run, const Launch& launch) {
+bool saves_first_state(const RunMetadata& run, const Launch& launch) {
   const uint64_t step = launch.opening.step;
   if (launch.source && launch.source->id.epoch != 0) return false;
   if (!run.saves().empty()) return step == launch.opening.announced_step;
@@ -46,7 +46,7 @@ bool saves_first_state(const RunRecord& run, const Launch& launch) {
 
 }  // namespace
 
-Epoch::Epoch(const Services& services, const RunRecord& run, uint64_t number, Launch launch,
+Epoch::Epoch(const Services& services, const RunMetadata& run, uint64_t number, Launch launch,
              std::function<void()> changed)
     : services_(services),
       run_(run.id()),
@@ -54,19 +54,19 @@ Epoch::Epoch(const Services& services, const RunRecord& run, uint64_t number, La
       model_(services.models.model()),
       shares_machines_(launch.redundancy.share_machines),
       names_interval_(run.definition().has_save_every()),
-      membership_(std::make_shared<const Membership>(launch.opening.step, launch.layout.nodes, launch.holders,
-                                                     launch.redundancy.copies)),
-      holders_(launch.holders),
+      topology_(std::make_shared<const Topology>(launch.opening.step, launch.layout.nodes, launch.replicas,
+                                                 launch.redundancy.copies)),
+      replicas_(launch.replicas),
       begin_(common_begin(services, run, number)),
       changed_(std::move(changed)),
-      merger_(model_->world, launch.opening.step, membership_->children_of(std::nullopt)),
+      merger_(model_->world, launch.opening.step, topology_->children_of(std::nullopt)),
       ledger_(launch.opening),
-      lead_(membership_->size()),
-      save_cost_(launch.capacities, membership_->copies(), membership_->is_on_one_machine()),
+      run_ahead_window_(topology_->size()),
+      save_cost_(launch.capacities, topology_->copies(), topology_->is_on_one_machine()),
       schedule_(run.definition(), launch.opening.announced_step, FaultRate::of(run)),
-      last_pieces_(std::move(launch.last_saved)),
-      steering_(model_->domain, membership_, launch.capacities, run.definition(), launch.layout,
-                std::move(launch.speeds)),
+      last_shards_(std::move(launch.last_saved)),
+      balance_control_(model_->domain, topology_, launch.capacities, run.definition(), launch.layout,
+                       std::move(launch.speeds)),
       may_end_after_(launch.may_end_after),
       single_steps_(launch.single_steps),
       planned_step_(launch.opening.step),
@@ -77,7 +77,7 @@ Epoch::Epoch(const Services& services, const RunRecord& run, uint64_t number, La
       last_progress_(services.loop.now()),
       pause_step_(launch.pause_step.value_or(UINT64_MAX)),
       awaits_room_(launch.awaits_room) {
-  if (launch.only_maps) unmapped_nodes_ = membership_->size();
+  if (launch.only_maps) unmapped_nodes_ = topology_->size();
   for (const Capacity& node : launch.capacities) memory_budget_ += static_cast<double>(node.memory_bytes);
   if (!launch.source || model_->world.readings.empty())
     feedback_.emplace(model_->world, first_step_, std::span<const GlobalValue>());
@@ -86,60 +86,63 @@ Epoch::Epoch(const Services& services, const RunRecord& run, uint64_t number, La
   wire::Plan first;
   if (saves_first_state(run, launch)) plan_save(first, first_step_);
   *begin.mutable_plan() = next_plan();
-  begin.mutable_plan()->mutable_captures()->MergeFrom(first.captures());
+  begin.mutable_plan()->mutable_snapshots()->MergeFrom(first.snapshots());
   begin.mutable_plan()->mutable_last_resorts()->MergeFrom(first.last_resorts());
-  begin.mutable_plan()->mutable_leavers()->MergeFrom(first.leavers());
+  begin.mutable_plan()->mutable_draining_nodes()->MergeFrom(first.draining_nodes());
   begin.mutable_plan()->set_serial(plans_++);
   const Bytes message = wire::seal(std::move(begin));
-  for (const NodeIndex child : membership_->children_of(std::nullopt))
-    services_.network.send(membership_->holder_of(child).address, Lane::control, message);
+  for (const NodeIndex child : topology_->children_of(std::nullopt))
+    services_.network.send(topology_->replica_of(child).address, Lane::control, message);
 }
 
 void Epoch::receive(const wire::Report& report) {
-  if (trouble_ || report.epoch() != number_) return;
+  if (fault_ || report.epoch() != number_) return;
   try {
     merger_.add(report);
     for (const StepTotal& step : merger_.take_complete()) enter(step);
-    for (const auto& survey : report.surveys())
-      unmapped_nodes_ ? add_to_map(survey) : steering_.take(survey, schedule_.last_step(), planned_step_);
+    for (const auto& load_report : report.load_reports())
+      unmapped_nodes_ ? add_to_map(load_report)
+                      : balance_control_.take(load_report, schedule_.last_step(), planned_step_);
     for (const auto& part : report.parts()) add_part(part);
   } catch (const Corrupt& error) {
-    give_up(wire::Trouble::UNEXPLAINED, error.what());
+    give_up(wire::FaultReport::UNEXPLAINED, error.what());
   }
   extend();
 }
 
 void Epoch::enter(const StepTotal& step) {
-  if (trouble_) return;
+  if (fault_) return;
   const wire::StepSum& sum = step.sum;
-  const uint32_t nodes = (sum.step() < membership_->first_step() ? earlier_ : membership_)->size();
+  const uint32_t nodes = (sum.step() < topology_->first_step() ? earlier_ : topology_)->size();
   ledger_.set_nodes(nodes);
-  lead_.set_nodes(nodes);
-  if (const auto mistake = ledger_.enter(step)) return give_up(wire::Trouble::FATAL, *mistake);
+  run_ahead_window_.set_nodes(nodes);
+  if (const auto mistake = ledger_.enter(step)) return give_up(wire::FaultReport::FATAL, *mistake);
   last_progress_ = last_step_time_ = services_.loop.now();
   save_cost_.note(sum);
   schedule_.reached(last_progress_, save_cost_.forecast_seconds());
   reached_step_ = sum.step();
   memory_bytes_ = static_cast<double>(sum.memory_bytes());
   if (holds_at(sum.step())) hold();
-  lead_.note(sum, last_progress_, steering_.is_pressed());
+  run_ahead_window_.note(sum, last_progress_, balance_control_.is_pressed());
   ledger_.costs().set_rebalances(ledger_.costs().rebalances() +
-                                 steering_.note(sum.step(), sum.seconds().total() / nodes));
+                                 balance_control_.note(sum.step(), sum.seconds().total() / nodes));
   check_memory(sum);
-  if (steering_.begins_resize(sum.step()))
-    services_.log("at step {} the cuts glide for nodes that join or leave", sum.step());
-  if (steering_.is_stuck() && !std::exchange(halting_, true))
+  if (balance_control_.begins_resize(sum.step()))
+    services_.log("at step {} the cuts move incrementally for nodes that join or leave", sum.step());
+  if (balance_control_.is_stuck() && !std::exchange(halting_, true))
     services_.log(
-        "no gliding of the cuts fits in memory, so the run is saved and restored to let nodes leave");
+        "no incremental move of the cuts fits in memory, so the run is saved and restored to let nodes "
+        "leave");
   feed_back(step);
   if (save_ && save_->step == sum.step()) {
     save_->state.ends_run = end_step_ == sum.step();
     save_->reached = last_progress_;
     save_->state.agents = ledger_.agents();
-    save_->state.pages = save_->state.is_waypoint ? ledger_.pages() : ledger_.tear_off();
-    save_->state.ownership.set_layout(string_of(save_->membership->by_place(steering_.layout()).serialise()));
+    save_->state.pages = save_->state.is_unannounced_checkpoint ? ledger_.pages() : ledger_.tear_off();
+    save_->state.ownership.set_layout(
+        string_of(save_->topology->by_place(balance_control_.layout()).serialise()));
   }
-  if (sum.step() == membership_->first_step() || (save_ && save_->step == sum.step())) changed_();
+  if (sum.step() == topology_->first_step() || (save_ && save_->step == sum.step())) changed_();
 }
 
 void Epoch::hold() {
@@ -150,7 +153,7 @@ void Epoch::hold() {
   }));
 }
 
-void Epoch::add_to_map(const wire::Report::Survey& part) {
+void Epoch::add_to_map(const wire::Report::LoadReport& part) {
   if (unmapped_nodes_ == 0U) throw Corrupt("a node reported a map that was not asked for");
   for (const Load& patch : LoadSummary::parse(view_of(part.summary())).patches) map_.push_back(patch);
   last_progress_ = services_.loop.now();
@@ -163,9 +166,8 @@ void Epoch::feed_back(const StepTotal& step) {
   if (step.sum.step() != first_step_) {
     feedback_->observe(step.observations.numbers());
   } else if (!feedback_) {
-    const Bytes parcel = bytes_of(step.sum.globals());
-    feedback_.emplace(world, first_step_,
-                      parcel.empty() ? ParcelView().globals : unpack(world, parcel).globals);
+    const Bytes chunk = bytes_of(step.sum.globals());
+    feedback_.emplace(world, first_step_, chunk.empty() ? ChunkView().globals : unpack(world, chunk).globals);
   }
   if (save_ && save_->step == step.sum.step()) globals_ = pack_globals(world, feedback_->values());
 }
@@ -195,9 +197,10 @@ void Epoch::add_feedback(wire::Plan& plan) {
 }
 
 void Epoch::check_memory(const wire::StepSum& sum) {
-  if (shortage_ || (steering_.bytes_needed() == 0 && sum.fullest() <= fullness_to_stop)) return;
-  const double needed = steering_.bytes_needed() != 0 ? static_cast<double>(steering_.bytes_needed())
-                                                      : sum.fullest() * memory_budget_;
+  if (shortage_ || (balance_control_.bytes_needed() == 0 && sum.fullest() <= fullness_to_stop)) return;
+  const double needed = balance_control_.bytes_needed() != 0
+                            ? static_cast<double>(balance_control_.bytes_needed())
+                            : sum.fullest() * memory_budget_;
   const double mean = static_cast<double>(sum.memory_bytes()) / memory_budget_;
   const bool is_full = mean > 1 || (mean > comfortable_fill && sum.fullest() <= even_fullness * mean);
   using enum Shortage::Kind;
@@ -211,31 +214,30 @@ void Epoch::check_memory(const wire::StepSum& sum) {
 
 void Epoch::add_part(const wire::Report::SavePart& part) {
   const Manifest manifest = Manifest::parse(view_of(part.manifest()));
-  if (!save_ || save_->missing_parts == 0 || !save_->membership->has(part.node()) ||
+  if (!save_ || save_->missing_parts == 0 || !save_->topology->has(part.node()) ||
       manifest.id != save_->state.manifest.id) {
     throw Corrupt("a node reported a save that was not planned");
   }
   save_->state.manifest.merge(manifest);
-  save_->state.ownership.set_memory_bytes(static_cast<int>(save_->membership->place_of(part.node())),
+  save_->state.ownership.set_memory_bytes(static_cast<int>(save_->topology->place_of(part.node())),
                                           part.memory_bytes());
   last_progress_ = services_.loop.now();
   if (--save_->missing_parts == 0) changed_();
 }
 
 std::optional<StoredState> Epoch::take_stored() {
-  if (trouble_ || !save_ || save_->missing_parts > 0 || !save_->reached || save_->seconds)
-    return std::nullopt;
+  if (fault_ || !save_ || save_->missing_parts > 0 || !save_->reached || save_->seconds) return std::nullopt;
   StoredState& state = save_->state;
-  state.copies = count_copies(state.manifest.pieces, *holders());
+  state.copies = count_copies(state.manifest.shards, *replicas());
   if (state.manifest.agents != state.agents) {
-    give_up(wire::Trouble::FATAL, fmt::format("step {} has {} agents, but {} were saved", save_->step,
-                                              state.agents, state.manifest.agents));
+    give_up(wire::FaultReport::FATAL, fmt::format("step {} has {} agents, but {} were saved", save_->step,
+                                                  state.agents, state.manifest.agents));
   } else if (!state.copies.meets(redundancy())) {
-    give_up(wire::Trouble::PASSING, fmt::format("step {} was stored with too few copies", save_->step));
+    give_up(wire::FaultReport::PASSING, fmt::format("step {} was stored with too few copies", save_->step));
   }
-  if (trouble_) return std::nullopt;
+  if (fault_) return std::nullopt;
   save_->seconds = seconds_of(services_.loop.now() - *save_->reached);
-  if (!state.is_waypoint) last_pieces_ = state.manifest.pieces;
+  if (!state.is_unannounced_checkpoint) last_shards_ = state.manifest.shards;
   schedule_.ended(services_.loop.now(), save_cost_.end());
   CostSums& costs = state.pages.costs;
   costs.set_saves(costs.saves() + 1);
@@ -244,13 +246,13 @@ std::optional<StoredState> Epoch::take_stored() {
   return std::move(state);
 }
 
-void Epoch::release(const Roster& roster) {
+void Epoch::release(const Membership& membership) {
   std::vector<uint32_t> last_resorts;
-  for (uint32_t place = 0; place < holders_->size(); ++place) {
-    const Member* member = roster.find((*holders_)[place].name);
-    if (member != nullptr && member->as_holder().last_resort) last_resorts.push_back(place);
+  for (uint32_t place = 0; place < replicas_->size(); ++place) {
+    const Member* member = membership.find((*replicas_)[place].name);
+    if (member != nullptr && member->as_replica().last_resort) last_resorts.push_back(place);
   }
-  holders_ = with_last_resorts(holders_, last_resorts);
+  replicas_ = with_last_resorts(replicas_, last_resorts);
   last_progress_ = services_.loop.now();
   if (save_) stored_step_ = save_->step;
   save_.reset();
@@ -263,7 +265,7 @@ void Epoch::has_room() {
   extend();
 }
 
-void Epoch::note_mistake(const wire::Trouble& mistake) {
+void Epoch::note_mistake(const wire::FaultReport& mistake) {
   if (!mistake_ || mistake.step() < mistake_->step()) mistake_ = mistake;
   extend();
 }
@@ -284,22 +286,23 @@ bool Epoch::set_last_step(uint64_t step) {
 /// A save that is planned now begins only then.
 Duration Epoch::time_of_planned_step() const {
   const auto steps = static_cast<double>(planned_step_ - reached_step_.value_or(planned_step_));
-  return services_.loop.now() + std::chrono::duration_cast<Duration>(steps * lead_.time_between_steps());
+  return services_.loop.now() +
+         std::chrono::duration_cast<Duration>(steps * run_ahead_window_.time_between_steps());
 }
 
 uint64_t Epoch::step_to_plan() const {
   if (halting_) return final_step_;
   if (single_steps_ && reached_step_ < single_steps_->last_step)
     return reached_step_ && !is_holding_ ? *reached_step_ + 1 : planned_step_;
-  return lead_.through_step(reached_step_.value_or(first_step_), planned_step_);
+  return run_ahead_window_.through_step(reached_step_.value_or(first_step_), planned_step_);
 }
 
 wire::Plan Epoch::next_plan() {
   wire::Plan plan;
   const uint64_t from_step = planned_step_;
-  const bool ends_with_save = save_ && save_->step == from_step && !save_->state.is_waypoint;
+  const bool ends_with_save = save_ && save_->step == from_step && !save_->state.is_unannounced_checkpoint;
   if (halting_) final_step_ = std::min(final_step_, from_step + (ends_with_save ? 0 : 1));
-  const double seconds_left = static_cast<double>(final_step_ - from_step) * lead_.step_seconds();
+  const double seconds_left = static_cast<double>(final_step_ - from_step) * run_ahead_window_.step_seconds();
   const bool holds_next = holds_at(from_step + 1);
   const bool save_now =
       halting_ || (holds_next && !names_interval_) || schedule_.is_due(time_of_planned_step(), seconds_left);
@@ -308,7 +311,7 @@ wire::Plan Epoch::next_plan() {
     const uint64_t full_step =
         std::max(planned_step_ + 1, torn_off_step_ + most_steps_between_saves(model_->world));
     const uint64_t next_named = std::min(schedule_.next_after(planned_step_), full_step);
-    const bool saves_next = holds_next || ((save_now || needs_waypoint()) && !save_);
+    const bool saves_next = holds_next || ((save_now || needs_unannounced_checkpoint()) && !save_);
     const uint64_t next_save = saves_next ? planned_step_ + 1 : next_named;
     const uint64_t step = std::min(next_save, wanted_step);
     const bool saves = step == next_save || step == final_step_;
@@ -319,8 +322,8 @@ wire::Plan Epoch::next_plan() {
     }
     if (saves) {
       plan_save(plan, step);
-      save_->state.is_waypoint = !save_now && step != next_named && step != final_step_;
-      if (!save_->state.is_waypoint) torn_off_step_ = std::max(torn_off_step_, step);
+      save_->state.is_unannounced_checkpoint = !save_now && step != next_named && step != final_step_;
+      if (!save_->state.is_unannounced_checkpoint) torn_off_step_ = std::max(torn_off_step_, step);
     }
     planned_step_ = step;
   }
@@ -329,20 +332,21 @@ wire::Plan Epoch::next_plan() {
   plan.set_through_step(planned_step_);
   plan.set_hurry_step(hurry_step_);
   add_feedback(plan);
-  steering_.add_to(plan, from_step, final_step_, lead_.step_seconds());
+  balance_control_.add_to(plan, from_step, final_step_, run_ahead_window_.step_seconds());
   return plan;
 }
 
 void Epoch::plan_save(wire::Plan& plan, uint64_t step) {
-  plan.add_captures(step);
-  for (const uint32_t place : last_resorts_in(*holders_)) plan.add_last_resorts(place);
-  wire::encode(pairs_in(last_pieces_, *holders_), *plan.mutable_used_pairs());
-  plan.set_save_seconds(schedule_.begin(time_of_planned_step(), step, lead_.step_seconds()));
-  const auto stays = [this](NodeIndex node) { return !steering_.leaving().contains(node); };
-  plan.set_globals_node(*std::ranges::find_if(membership_->nodes(), stays));
-  const std::vector<uint32_t> leavers = places_without_copies();
-  plan.mutable_leavers()->Assign(leavers.begin(), leavers.end());
-  save_ = Save{step, membership_, with_leavers(holders_, leavers), plan.globals_node(), membership_->size()};
+  plan.add_snapshots(step);
+  for (const uint32_t place : last_resorts_in(*replicas_)) plan.add_last_resorts(place);
+  wire::encode(pairs_in(last_shards_, *replicas_), *plan.mutable_used_pairs());
+  plan.set_save_seconds(schedule_.begin(time_of_planned_step(), step, run_ahead_window_.step_seconds()));
+  const auto stays = [this](NodeIndex node) { return !balance_control_.leaving().contains(node); };
+  plan.set_globals_node(*std::ranges::find_if(topology_->nodes(), stays));
+  const std::vector<uint32_t> draining_nodes = places_without_copies();
+  plan.mutable_draining_nodes()->Assign(draining_nodes.begin(), draining_nodes.end());
+  save_ = Save{step, topology_, with_draining_nodes(replicas_, draining_nodes), plan.globals_node(),
+               topology_->size()};
   save_cost_.begin();
   save_->state.manifest.id = {run_, step, number_};
   for (const std::string& name : node_names()) {
@@ -352,27 +356,27 @@ void Epoch::plan_save(wire::Plan& plan, uint64_t step) {
 }
 
 void Epoch::extend() {
-  if (trouble_) return;
+  if (fault_) return;
   if (mistake_ && reached_step_ >= mistake_->step() - 1 && (!save_ || save_->step >= mistake_->step())) {
-    return give_up(wire::Trouble::FATAL, mistake_->text());
+    return give_up(wire::FaultReport::FATAL, mistake_->text());
   }
   const auto before = std::pair(planned_step_, hurry_step_);
   wire::Plan plan = next_plan();
   if (before == std::pair(planned_step_, hurry_step_) && plan.globals().empty() && plan.layouts().empty())
     return;
-  send_down(std::move(plan), *membership_);
+  send_down(std::move(plan), *topology_);
 }
 
-void Epoch::send_down(wire::Plan plan, const Membership& tree, const Membership* next) {
+void Epoch::send_down(wire::Plan plan, const Topology& tree, const Topology* next) {
   plan.set_serial(plans_++);
-  plan.set_membership_version(tree.version());
+  plan.set_topology_version(tree.version());
   pass_down(services_.network, plan, std::nullopt, tree, next);
 }
 
-void Epoch::give_up(wire::Trouble::Kind kind, const std::string& text) {
-  trouble_.emplace();
-  trouble_->set_kind(kind);
-  trouble_->set_text(text);
+void Epoch::give_up(wire::FaultReport::Kind kind, const std::string& text) {
+  fault_.emplace();
+  fault_->set_kind(kind);
+  fault_->set_text(text);
   changed_();
 }
 

@@ -1,7 +1,7 @@
 // The coordinator's side of one epoch: reports in, plans out, and now and then a state that is on disk.
 //
 // At most one save is planned or under way at a time, which bounds every node's memory. Steps go on
-// beside it, up to the step before the next save. A save keeps the nodes and holders that it was planned
+// beside it, up to the step before the next save. A save keeps the nodes and replicas that it was planned
 // with.
 #pragma once
 
@@ -9,32 +9,32 @@
 #include <optional>
 
 #include "agents/feedback.hpp"
+#include "cluster/coordinator/epochs/balance_control.hpp"
 #include "cluster/coordinator/epochs/launch.hpp"
-#include "cluster/coordinator/epochs/lead.hpp"
+#include "cluster/coordinator/epochs/run_ahead_window.hpp"
 #include "cluster/coordinator/epochs/save_cost.hpp"
 #include "cluster/coordinator/epochs/save_schedule.hpp"
-#include "cluster/coordinator/epochs/steering.hpp"
 
 namespace halo {
 
 class Epoch {
  public:
   /// Sends Begin down the tree. `changed` is called when there is news below, and must not destroy this.
-  Epoch(const Services& services, const RunRecord& run, uint64_t number, Launch launch,
+  Epoch(const Services& services, const RunMetadata& run, uint64_t number, Launch launch,
         std::function<void()> changed);
 
   uint64_t number() const { return number_; }
   /// The last step that every node has reached; nothing until all have the first state.
   std::optional<uint64_t> reached_step() const { return reached_step_; }
   /// About what all copies of a save of that step would take.
-  uint64_t save_bytes() const { return static_cast<uint64_t>(save_cost_.bytes() * membership_->copies()); }
+  uint64_t save_bytes() const { return static_cast<uint64_t>(save_cost_.bytes() * topology_->copies()); }
   Duration last_progress() const { return last_progress_; }
   /// Unlike that, it does not count the progress of saves.
   Duration last_step_time() const { return last_step_time_; }
   /// These two are for the save that is under way, or else for the next.
-  const HoldersPtr& holders() const { return save_ ? save_->holders : holders_; }
+  const ReplicasPtr& replicas() const { return save_ ? save_->replicas : replicas_; }
   Redundancy redundancy() const {
-    return {(save_ ? save_->membership : membership_)->copies(), shares_machines_};
+    return {(save_ ? save_->topology : topology_)->copies(), shares_machines_};
   }
   void note_speeds(SpeedMemory& memory) const;
   /// See SingleSteps.
@@ -44,10 +44,10 @@ class Epoch {
 
   void receive(const wire::Report& report);
   /// Set when the epoch cannot go on.
-  const std::optional<wire::Trouble>& trouble() const { return trouble_; }
+  const std::optional<wire::FaultReport>& fault() const { return fault_; }
   /// The epoch fails of it once every earlier step has been reached, and saved if it was to be. So the
   /// outcome of a faulty model does not depend on which node was ahead.
-  void note_mistake(const wire::Trouble& mistake);
+  void note_mistake(const wire::FaultReport& mistake);
   /// Set if the epoch is halting for lack of memory.
   const std::optional<Shortage>& shortage() const { return shortage_; }
   uint64_t first_step() const { return first_step_; }
@@ -56,10 +56,10 @@ class Epoch {
   /// Of a mapping epoch, once every node has reported. Otherwise null.
   const Loads* map() const { return unmapped_nodes_ == 0U ? &map_ : nullptr; }
 
-  /// Gives out, once, a state whose every piece is synced. No other is planned until `release`.
+  /// Gives out, once, a state whose every shard is synced. No other is planned until `release`.
   std::optional<StoredState> take_stored();
   /// The next save avoids the members that have become last resorts.
-  void release(const Roster& roster);
+  void release(const Membership& membership);
   /// Until `has_room` it plans no save, but for one of its first state.
   bool awaits_room() const { return awaits_room_; }
   void has_room();
@@ -71,7 +71,7 @@ class Epoch {
   bool set_last_step(uint64_t step);
 
   // Nodes join and leave by the rest, which is in epoch_nodes.cpp. See resizer.hpp.
-  const Membership& membership() const { return *membership_; }
+  const Topology& topology() const { return *topology_; }
   /// By place.
   std::vector<std::string> node_names() const;
   /// Says whether any nodes are waiting to join. While some are, it works towards `can_add_nodes`.
@@ -81,8 +81,8 @@ class Epoch {
   void vacate(const std::set<std::string>& names);
   bool vacates(const std::string& name) const;
   /// Whether that waits, because the others lack the memory.
-  bool lacks_room_to_vacate() const { return steering_.lacks_room(); }
-  bool has_resized() const { return steering_.has_resized(); }
+  bool lacks_room_to_vacate() const { return balance_control_.lacks_room(); }
+  bool has_resized() const { return balance_control_.has_resized(); }
   /// Those that have given it up, if they can be removed now.
   std::vector<std::string> vacated_nodes() const;
   /// `team` has the present nodes and then new ones, or lacks some that are vacated.
@@ -94,8 +94,8 @@ class Epoch {
  private:
   struct Save {
     uint64_t step = 0;
-    MembershipPtr membership;
-    HoldersPtr holders;
+    TopologyPtr topology;
+    ReplicasPtr replicas;
     NodeIndex globals_node = 0;
     uint32_t missing_parts = 0;
     std::optional<Duration> reached;
@@ -106,7 +106,7 @@ class Epoch {
   void enter(const StepTotal& step);
   void add_part(const wire::Report::SavePart& part);
   void hold();
-  void add_to_map(const wire::Report::Survey& part);
+  void add_to_map(const wire::Report::LoadReport& part);
   void feed_back(const StepTotal& step);
   uint64_t look_ahead(uint64_t step);
   void add_feedback(wire::Plan& plan);
@@ -118,22 +118,24 @@ class Epoch {
   void plan_save(wire::Plan& plan, uint64_t step);
   std::vector<uint32_t> places_without_copies() const;
   void extend();
-  void send_down(wire::Plan plan, const Membership& tree, const Membership* next = nullptr);
+  void send_down(wire::Plan plan, const Topology& tree, const Topology* next = nullptr);
   bool can_change_nodes() const;
   bool holds_at(uint64_t step) const {
     return single_steps_ && single_steps_->hold != Duration() && step + 1 == single_steps_->last_step;
   }
-  bool needs_waypoint() const { return waypoint_from_ && stored_step_ < *waypoint_from_; }
-  void give_up(wire::Trouble::Kind kind, const std::string& text);
+  bool needs_unannounced_checkpoint() const {
+    return unannounced_checkpoint_from_ && stored_step_ < *unannounced_checkpoint_from_;
+  }
+  void give_up(wire::FaultReport::Kind kind, const std::string& text);
 
   const Services& services_;
   const uint64_t run_;
   const uint64_t number_;
   const ModelPtr model_;
   const bool shares_machines_, names_interval_;
-  MembershipPtr membership_;
-  MembershipPtr earlier_;     ///< the one before, until nothing can come up its tree
-  HoldersPtr holders_;        ///< those of membership_, with the latest news of last resorts
+  TopologyPtr topology_;
+  TopologyPtr earlier_;       ///< the one before, until nothing can come up its tree
+  ReplicasPtr replicas_;      ///< those of topology_, with the latest news of last resorts
   wire::Begin begin_;         ///< what is the same for every node that joins
   double memory_budget_ = 0;  ///< of all nodes
   double memory_bytes_ = 0;
@@ -141,11 +143,11 @@ class Epoch {
 
   StepMerger merger_;
   Ledger ledger_;
-  Lead lead_;
+  RunAheadWindow run_ahead_window_;
   SaveCost save_cost_;
   SaveSchedule schedule_;
-  std::vector<Piece> last_pieces_;  ///< of the last save
-  Steering steering_;
+  std::vector<Shard> last_shards_;  ///< of the last save
+  BalanceControl balance_control_;
 
   std::optional<Feedback> feedback_;  ///< once the first state's global values are known
   std::deque<Moment> moments_;        ///< of the steps after the planned one
@@ -165,16 +167,17 @@ class Epoch {
   Duration last_progress_;
   Duration last_step_time_ = last_progress_;
   std::optional<Save> save_;
-  uint64_t stored_step_ = first_step_;     ///< of the last save that was released
-  std::optional<uint64_t> waypoint_from_;  ///< newcomers are waiting for a save of this step or a later one
+  uint64_t stored_step_ = first_step_;  ///< of the last save that was released
+  std::optional<uint64_t>
+      unannounced_checkpoint_from_;  ///< newcomers are waiting for a save of this step or a later one
   bool halting_ = false;
   const uint64_t pause_step_;
   bool awaits_room_;
   std::optional<Shortage> shortage_;
   std::optional<uint32_t> unmapped_nodes_;  ///< if it only maps
   Loads map_;
-  std::optional<wire::Trouble> mistake_;  ///< the earliest
-  std::optional<wire::Trouble> trouble_;
+  std::optional<wire::FaultReport> mistake_;  ///< the earliest
+  std::optional<wire::FaultReport> fault_;
   Lifetime lifetime_;
 };
 

@@ -12,18 +12,18 @@ namespace halo {
 namespace {
 
 Box bounds_of(const Manifest& manifest, const Box& otherwise) {
-  if (manifest.pieces.empty()) return otherwise;
+  if (manifest.shards.empty()) return otherwise;
   Box bounds;
-  for (const Piece& piece : manifest.pieces) bounds = hull(bounds, piece.box);
+  for (const Shard& shard : manifest.shards) bounds = hull(bounds, shard.box);
   return bounds;
 }
 
-Succession inherit(const Ownership& old, const Crew& crew, const std::vector<Capacity>& capacities,
+Succession inherit(const Ownership& old, const WorkerSet& worker_set, const std::vector<Capacity>& capacities,
                    const Box& populated) {
   std::map<std::string_view, NodeIndex> places;
   for (const std::string& name : old.nodes()) places.emplace(name, static_cast<NodeIndex>(places.size()));
   std::vector<Successor> successors;
-  for (const Member* member : crew.nodes) {
+  for (const Member* member : worker_set.nodes) {
     Successor& successor = successors.emplace_back(Successor{capacities[successors.size()]});
     if (const auto place = places.find(member->name()); place != places.end()) successor.was = place->second;
   }
@@ -31,7 +31,7 @@ Succession inherit(const Ownership& old, const Crew& crew, const std::vector<Cap
   return succeed(Layout::parse(view_of(old.layout())), bytes, successors, populated);
 }
 
-/// The pieces are compressed, so the agents tell more, unless most of the state is grids.
+/// The shards are compressed, so the agents tell more, unless most of the state is grids.
 double least_memory_bytes(const World& world, const Manifest& state) {
   const auto smallest = std::ranges::min_element(world.kinds, {}, &Schema::bytes);
   const uint64_t agent_bytes =
@@ -40,8 +40,8 @@ double least_memory_bytes(const World& world, const Manifest& state) {
 }
 
 void lay_out(Launch& launch, const Model& model, const RunDefinition& definition, const Ownership& old,
-             const Crew& crew) {
-  const auto nodes = static_cast<uint32_t>(crew.nodes.size());
+             const WorkerSet& worker_set) {
+  const auto nodes = static_cast<uint32_t>(worker_set.nodes.size());
   double budget = 0, needed = 0;
   for (const Capacity& node : launch.capacities) budget += static_cast<double>(node.memory_bytes);
   if (old.layout().empty()) {
@@ -52,7 +52,7 @@ void lay_out(Launch& launch, const Model& model, const RunDefinition& definition
     if (launch.source) needed = least_memory_bytes(model.world, *launch.source);
     if (needed <= budget) needed = 0;
   } else {
-    Succession succession = inherit(old, crew, launch.capacities,
+    Succession succession = inherit(old, worker_set, launch.capacities,
                                     launch.source ? bounds_of(*launch.source, everywhere) : everywhere);
     launch.layout = std::move(succession.layout);
     needed = static_cast<double>(succession.bytes_needed);
@@ -90,41 +90,42 @@ Capacity capacity_of(const Member& member) {
 
 }  // namespace
 
-Crew crew_without(const Roster& roster, const RunDefinition& definition,
-                  const std::function<bool(const std::string&)>& set_aside, bool with_draining) {
-  Crew crew;
+WorkerSet worker_set_without(const Membership& membership, const RunDefinition& definition,
+                             const std::function<bool(const std::string&)>& set_aside, bool with_draining) {
+  WorkerSet worker_set;
   size_t staying = 0;
-  Holders holders, others;
+  Replicas replicas, others;
   std::set<std::string_view> machines;
-  for (const auto& [name, member] : roster.members()) {
+  for (const auto& [name, member] : membership.members()) {
     const bool left_out = !member.counts(with_draining) || (set_aside && set_aside(name));
-    (left_out ? others : holders).emplace_back(member.as_holder()).leaving = left_out;
+    (left_out ? others : replicas).emplace_back(member.as_replica()).leaving = left_out;
     if (left_out) continue;
-    crew.nodes.push_back(&member);
+    worker_set.nodes.push_back(&member);
     if (member.leaving) continue;
     ++staying;
     machines.insert(member.status().machine());
   }
-  holders.insert(holders.end(), others.begin(), others.end());
-  crew.holders = std::make_shared<const Holders>(std::move(holders));
-  crew.redundancy = redundancy_of(definition, staying);
-  const size_t places = crew.redundancy.share_machines ? staying : machines.size();
-  if (places >= crew.redundancy.copies) return crew;
-  crew.lack = fmt::format("waiting for machines: a saved step must be on {}, and there {} {}",
-                          crew.redundancy.copies, places == 1 ? "is" : "are", places);
-  return crew;
+  replicas.insert(replicas.end(), others.begin(), others.end());
+  worker_set.replicas = std::make_shared<const Replicas>(std::move(replicas));
+  worker_set.redundancy = redundancy_of(definition, staying);
+  const size_t places = worker_set.redundancy.share_machines ? staying : machines.size();
+  if (places >= worker_set.redundancy.copies) return worker_set;
+  worker_set.lack = fmt::format("waiting for machines: a saved step must be on {}, and there {} {}",
+                                worker_set.redundancy.copies, places == 1 ? "is" : "are", places);
+  return worker_set;
 }
 
-Crew choose_crew(const Roster& roster, const RunDefinition& definition,
-                 const std::function<bool(const std::string&)>& set_aside) {
-  Crew crew = crew_without(roster, definition, set_aside);
-  return crew.lack.empty() || !set_aside ? crew : crew_without(roster, definition, {});
+WorkerSet choose_worker_set(const Membership& membership, const RunDefinition& definition,
+                            const std::function<bool(const std::string&)>& set_aside) {
+  WorkerSet worker_set = worker_set_without(membership, definition, set_aside);
+  return worker_set.lack.empty() || !set_aside ? worker_set : worker_set_without(membership, definition, {});
 }
 
-Source choose_source(Custodian& custodian, const RunRecord& run, const StoredState* waypoint,
+Source choose_source(ReplicaIndex& replica_index, const RunMetadata& run,
+                     const StoredState* unannounced_checkpoint,
                      const std::function<bool(Manifest&)>& is_usable) {
   const auto can_be_had = [&](Manifest& state) {
-    return custodian.locate(state) && (!is_usable || is_usable(state));
+    return replica_index.locate(state) && (!is_usable || is_usable(state));
   };
   RunFiles files = RunFiles::of(run);
   Source source{.step = run.definition().first_step()};
@@ -132,9 +133,9 @@ Source choose_source(Custodian& custodian, const RunRecord& run, const StoredSta
   for (auto save = files.saves.rbegin(); save != files.saves.rend() && !source.manifest; ++save) {
     if (can_be_had(*save)) source = {save->id.step, std::move(*save)};
   }
-  if (source.manifest) source.last_saved = source.manifest->pieces;
-  if (waypoint && waypoint->manifest.id.step > source.step) {
-    Manifest manifest = waypoint->manifest;
+  if (source.manifest) source.last_saved = source.manifest->shards;
+  if (unannounced_checkpoint && unannounced_checkpoint->manifest.id.step > source.step) {
+    Manifest manifest = unannounced_checkpoint->manifest;
     if (can_be_had(manifest))
       source = {manifest.id.step, std::move(manifest), true, std::move(source.last_saved)};
   }
@@ -144,33 +145,34 @@ Source choose_source(Custodian& custodian, const RunRecord& run, const StoredSta
   return source;
 }
 
-Team team_of(const std::vector<std::string>& names, const Roster& roster, const RunDefinition& definition,
-             const SpeedMemory& speeds) {
+Team team_of(const std::vector<std::string>& names, const Membership& membership,
+             const RunDefinition& definition, const SpeedMemory& speeds) {
   Team team{.redundancy = redundancy_of(definition, names.size()), .speeds = speeds.recall(names)};
   const std::vector<double> reliable_speeds = team.speeds.reliable_speeds();
-  Holders holders;
+  Replicas replicas;
   for (size_t place = 0; place < names.size(); ++place) {
-    const Member& member = *roster.find(names[place]);
-    holders.emplace_back(member.as_holder()).leaving = false;
+    const Member& member = *membership.find(names[place]);
+    replicas.emplace_back(member.as_replica()).leaving = false;
     team.capacities.emplace_back(capacity_of(member)).speed = reliable_speeds[place];
   }
   const std::set<std::string_view> listed(names.begin(), names.end());
-  for (const auto& [name, member] : roster.members()) {
-    if (!listed.contains(name)) holders.emplace_back(member.as_holder()).leaving = true;
+  for (const auto& [name, member] : membership.members()) {
+    if (!listed.contains(name)) replicas.emplace_back(member.as_replica()).leaving = true;
   }
-  team.holders = std::make_shared<const Holders>(std::move(holders));
+  team.replicas = std::make_shared<const Replicas>(std::move(replicas));
   return team;
 }
 
-Launch prepare_launch(const Model& model, const RunRecord& run, const Crew& crew, Source source,
-                      const StoredState* waypoint, const SpeedMemory& speeds, const Shortages& shortages) {
+Launch prepare_launch(const Model& model, const RunMetadata& run, const WorkerSet& worker_set, Source source,
+                      const StoredState* unannounced_checkpoint, const SpeedMemory& speeds,
+                      const Shortages& shortages) {
   Launch launch;
-  launch.holders = crew.holders;
-  launch.redundancy = crew.redundancy;
+  launch.replicas = worker_set.replicas;
+  launch.redundancy = worker_set.redundancy;
   launch.source = std::move(source.manifest);
   launch.last_saved = std::move(source.last_saved);
   std::vector<std::string> names;
-  for (const Member* member : crew.nodes) {
+  for (const Member* member : worker_set.nodes) {
     names.push_back(member->name());
     if (member->leaving) launch.draining.insert(member->name());
     launch.capacities.push_back(capacity_of(*member));
@@ -181,26 +183,27 @@ Launch prepare_launch(const Model& model, const RunRecord& run, const Crew& crew
     launch.capacities[node++].speed = speed;
   launch.opening = {.step = source.step,
                     .announced_step = last_saved_step(run).value_or(run.definition().first_step()),
-                    .nodes = static_cast<uint32_t>(crew.nodes.size())};
+                    .nodes = static_cast<uint32_t>(worker_set.nodes.size())};
   if (launch.source) launch.opening.agents = launch.source->agents;
-  if (source.is_waypoint) launch.opening.pages = waypoint->pages;
-  const Ownership& old = source.is_waypoint ? waypoint->ownership : run.ownership();
-  lay_out(launch, model, run.definition(), old, crew);
+  if (source.is_unannounced_checkpoint) launch.opening.pages = unannounced_checkpoint->pages;
+  const Ownership& old =
+      source.is_unannounced_checkpoint ? unannounced_checkpoint->ownership : run.ownership();
+  lay_out(launch, model, run.definition(), old, worker_set);
   if (!is_balanced(run.definition())) return launch;
   launch.pause_step = shortages.pause_after(source.step);
   if (!launch.lack.empty() || !shortages.wants_map(source.step)) return launch;
   const Loads* map = shortages.map_of(source.step);
   const bool is_measured =
-      !old.layout().empty() && (source.is_waypoint || source.step == last_saved_step(run));
+      !old.layout().empty() && (source.is_unannounced_checkpoint || source.step == last_saved_step(run));
   if (map)
     lay_out_by_map(launch, model, *map, is_measured && shortages.trusts_measurements() ? &old : nullptr);
   launch.only_maps = map == nullptr;
   return launch;
 }
 
-double room_bytes_of(const Roster& roster, const std::function<bool(const Member&)>& counts) {
+double room_bytes_of(const Membership& membership, const std::function<bool(const Member&)>& counts) {
   double bytes = 0;
-  for (const auto& [name, member] : roster.members()) {
+  for (const auto& [name, member] : membership.members()) {
     if (!member.leaving || (counts && counts(member)))
       bytes += static_cast<double>(capacity_of(member).memory_bytes);
   }

@@ -9,7 +9,7 @@
 namespace halo {
 namespace {
 
-constexpr Duration time_for_holders = 30s;
+constexpr Duration time_for_replicas = 30s;
 constexpr Duration time_for_disks = 5min;
 /// Only a new epoch deletes what a failed save left behind, so full disks are tried again now and then.
 constexpr Duration time_between_tries_of_full_disks = 100s;
@@ -18,7 +18,7 @@ constexpr Duration longest_back_off = 8s;
 constexpr Duration longest_lack_of_nodes = 20s;
 constexpr uint32_t failed_saves_to_wait = 3;
 /// A round under each of two coordinators. The fault at which the first passes its role on is not recorded.
-constexpr uint32_t unexplained_faults_to_fail = 2 * Elimination::trials_in_a_round - 1;
+constexpr uint32_t unexplained_faults_to_fail = 2 * FaultIsolation::trials_in_a_round - 1;
 constexpr size_t most_nodes_named = 4;
 
 /// Such as "node a was" or "nodes a, b were".
@@ -30,75 +30,76 @@ std::string subject_for(const std::vector<std::string>& nodes, const char* singu
 
 uint64_t usable_disk_bytes(const Member& member) {
   const uint64_t free_bytes = member.status().free_disk_bytes();
-  return free_bytes - std::min(free_bytes, VaultSettings().reserve_bytes);
+  return free_bytes - std::min(free_bytes, CheckpointSettings().reserve_bytes);
 }
 
 }  // namespace
 
-std::vector<std::string> lost_of(const Enrolments& nodes, const Roster& roster) {
+std::vector<std::string> lost_of(const Sessions& nodes, const Membership& membership) {
   std::vector<std::string> lost;
-  for (const auto& [name, enrolment] : nodes) {
-    const Member* member = roster.find(name);
-    if (!member || member->enrolment != enrolment) lost.push_back(name);
+  for (const auto& [name, session] : nodes) {
+    const Member* member = membership.find(name);
+    if (!member || member->session != session) lost.push_back(name);
   }
   return lost;
 }
 
-void list_members(Record& record, const Enrolments& nodes) {
-  record.clear_members();
-  for (const auto& [name, enrolment] : nodes) record.add_members(name);
+void list_members(Metadata& metadata, const Sessions& nodes) {
+  metadata.clear_members();
+  for (const auto& [name, session] : nodes) metadata.add_members(name);
 }
 
 void set_states(Registry& registry, const std::vector<const Member*>& members, NodeTable::State state) {
-  registry.change([&](Record& record) {
+  registry.change([&](Metadata& metadata) {
     for (const Member* member : members) {
       const std::string& name = member->name();
-      raise_state(*record.mutable_nodes(), record.branch(), member->folder_key(), name, state);
+      raise_state(*metadata.mutable_nodes(), metadata.timeline(), member->folder_key(), name, state);
       if (member->latest.folder_is_blank())
-        raise_state(*record.mutable_nodes(), record.branch(), folder_key_under(0, name), name, state);
+        raise_state(*metadata.mutable_nodes(), metadata.timeline(), folder_key_under(0, name), name, state);
     }
   });
 }
 
-void begin_epoch(Record& record, const Enrolments& nodes) {
-  record.set_epoch(std::max(record.epoch() + 1, record.first_epoch()));
-  list_members(record, nodes);
+void begin_epoch(Metadata& metadata, const Sessions& nodes) {
+  metadata.set_epoch(std::max(metadata.epoch() + 1, metadata.first_epoch()));
+  list_members(metadata, nodes);
 }
 
-wire::Trouble passing_trouble(const std::string& text) {
-  wire::Trouble trouble;
-  trouble.set_text(text);
-  return trouble;
+wire::FaultReport passing_fault(const std::string& text) {
+  wire::FaultReport report;
+  report.set_text(text);
+  return report;
 }
 
-wire::Trouble unexplained_trouble(const std::string& text) {
-  wire::Trouble trouble = passing_trouble(text);
-  trouble.set_kind(wire::Trouble::UNEXPLAINED);
-  return trouble;
+wire::FaultReport unexplained_fault(const std::string& text) {
+  wire::FaultReport report = passing_fault(text);
+  report.set_kind(wire::FaultReport::UNEXPLAINED);
+  return report;
 }
 
-wire::Trouble broken_link_to(const Address& peer) {
-  wire::Trouble trouble = passing_trouble(fmt::format("the link from the coordinator to {} broke", peer));
-  trouble.set_kind(wire::Trouble::BROKEN_LINK);
-  trouble.set_peer(peer);
-  return trouble;
+wire::FaultReport broken_link_to(const Address& peer) {
+  wire::FaultReport report = passing_fault(fmt::format("the link from the coordinator to {} broke", peer));
+  report.set_kind(wire::FaultReport::BROKEN_LINK);
+  report.set_peer(peer);
+  return report;
 }
 
-Launcher::Launcher(const Services& services, const Registry& registry, Roster& roster, Custodian& custodian,
-                   Probation& probation, LinkGraph& links, const std::function<void()>& changed)
+Launcher::Launcher(const Services& services, const Registry& registry, Membership& membership,
+                   ReplicaIndex& replica_index, Quarantine& quarantine, LinkGraph& links,
+                   const std::function<void()>& changed)
     : services_(services),
       registry_(registry),
-      roster_(roster),
-      custodian_(custodian),
+      membership_(membership),
+      replica_index_(replica_index),
       links_(links),
-      chooser_(services, roster, probation, links),
-      models_(services, roster, custodian, changed),
-      relay_(services, roster, custodian, links, changed) {}
+      chooser_(services, membership, quarantine, links),
+      models_(services, membership, replica_index, changed),
+      relay_(services, membership, replica_index, links, changed) {}
 
-void Launcher::note_fault(Enrolments nodes, const std::string& reporter, const wire::Trouble& trouble) {
-  fault_ = {std::move(nodes), reporter, trouble};
-  if (trouble.kind() != wire::Trouble::NO_MEMORY) return;
-  shortage_ = trouble.text();
+void Launcher::note_fault(Sessions nodes, const std::string& reporter, const wire::FaultReport& report) {
+  fault_ = {std::move(nodes), reporter, report};
+  if (report.kind() != wire::FaultReport::NO_MEMORY) return;
+  shortage_ = report.text();
   shortages_.note({});
 }
 
@@ -109,7 +110,7 @@ void Launcher::note_failed_save(uint64_t bytes) {
   ++failed_saves_;
   try_full_disks_at_ = now + time_between_tries_of_full_disks;
   uint64_t free_bytes = 0;
-  for (const auto& [name, member] : roster_.members()) free_bytes += usable_disk_bytes(member);
+  for (const auto& [name, member] : membership_.members()) free_bytes += usable_disk_bytes(member);
   if (free_bytes >= bytes || now - *unsaved_since_ < time_for_disks) return;
   disks_too_small_ = fmt::format(
       "the cluster's disks are too small: a save needs about {:.1f} MiB beside those that are "
@@ -117,7 +118,7 @@ void Launcher::note_failed_save(uint64_t bytes) {
       mebibytes(bytes), mebibytes(free_bytes));
 }
 
-void Launcher::note_shortage(const RunRecord& run, Shortage shortage, bool has_resized) {
+void Launcher::note_shortage(const RunMetadata& run, Shortage shortage, bool has_resized) {
   const bool can_lay_out = is_balanced(run.definition());
   shortage_ = shortage.text;
   shortages_.note(can_lay_out ? shortage : Shortage{Shortage::Kind::full});
@@ -127,9 +128,9 @@ void Launcher::note_shortage(const RunRecord& run, Shortage shortage, bool has_r
   if (can_lay_out && shortages_.is_exhausted(room_bytes(run)) && chooser_.widen()) shortages_.excuse();
 }
 
-void Launcher::note_progress(const Enrolments& nodes) {
-  for (const auto& [name, enrolment] : nodes) chooser_.probation().note_save(name, services_.loop.now());
-  chooser_.elimination().note_save(chooser_.probation(), services_.loop.now());
+void Launcher::note_progress(const Sessions& nodes) {
+  for (const auto& [name, session] : nodes) chooser_.quarantine().note_save(name, services_.loop.now());
+  chooser_.fault_isolation().note_save(chooser_.quarantine(), services_.loop.now());
   links_.note_save();
   note_lack_of_nodes(false);
   unsaved_since_.reset();
@@ -159,7 +160,7 @@ void Launcher::forget_run() {
   shortages_ = {};
 }
 
-Crew Launcher::crew(const RunRecord& run) {
+WorkerSet Launcher::worker_set(const RunMetadata& run) {
   models_.retry_members(run);
   return chooser_.choose(run, /*with_draining=*/false);
 }
@@ -170,45 +171,47 @@ void Launcher::note_memory(double bytes) {
 }
 
 /// A new coordinator knows nothing of the size of a run that has yet to save.
-bool Launcher::needs_draining_nodes(const RunRecord& run) const {
+bool Launcher::needs_draining_nodes(const RunMetadata& run) const {
   const auto& saved = run.ownership().memory_bytes();
   if (has_lacked_memory_ || (!state_bytes_ && saved.empty())) return has_lacked_memory_ || run.stepping();
   const double bytes = state_bytes_.value_or(std::accumulate(saved.begin(), saved.end(), 0.0));
-  return bytes > comfortable_fill * room_bytes_of(roster_);
+  return bytes > comfortable_fill * room_bytes_of(membership_);
 }
 
-double Launcher::room_bytes(const RunRecord& run) const {
-  return needs_draining_nodes(run) ? room_bytes_of(roster_, &Member::is_draining) : room_bytes_of(roster_);
+double Launcher::room_bytes(const RunMetadata& run) const {
+  return needs_draining_nodes(run) ? room_bytes_of(membership_, &Member::is_draining)
+                                   : room_bytes_of(membership_);
 }
 
-/// The nodes of the crew lack the memory. Returns whether there are others to try.
-bool Launcher::takes_draining_nodes(const RunRecord& run) {
+/// The nodes of the worker set lack the memory. Returns whether there are others to try.
+bool Launcher::takes_draining_nodes(const RunMetadata& run) {
   const double before = room_bytes(run);
   has_lacked_memory_ = true;
   return room_bytes(run) > before;
 }
 
-void Launcher::supply_model(const RunRecord& run, const Enrolments& newcomers) {
+void Launcher::supply_model(const RunMetadata& run, const Sessions& newcomers) {
   std::vector<const Member*> members;
-  for (const auto& [name, enrolment] : newcomers) members.push_back(roster_.find(name));
+  for (const auto& [name, session] : newcomers) members.push_back(membership_.find(name));
   models_.supply(run, members);
 }
 
-void Launcher::expect_equal_boxes(const Enrolments& nodes) {
+void Launcher::expect_equal_boxes(const Sessions& nodes) {
   Ownership present;
-  for (const auto& [name, enrolment] : nodes)
-    present.add_memory_bytes(roster_.find(name)->status().memory_bytes());
+  for (const auto& [name, session] : nodes)
+    present.add_memory_bytes(membership_.find(name)->status().memory_bytes());
   chooser_.expect_equal_boxes(present);
 }
 
 void Launcher::note_work(const Member& member) {
-  chooser_.probation().note_work(member.name(), member.joined, services_.loop.now());
+  chooser_.quarantine().note_work(member.name(), member.joined, services_.loop.now());
 }
 
-Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* waypoint, bool orderly) {
+Launcher::Verdict Launcher::consider(const RunMetadata& run, const StoredState* unannounced_checkpoint,
+                                     bool orderly) {
   Verdict verdict;
   verdict.fatal = disks_too_small_;
-  if (!verdict.fatal.empty() || !roster_.roll_answered()) return verdict;
+  if (!verdict.fatal.empty() || !membership_.roll_answered()) return verdict;
   if (fault_) judge(*std::exchange(fault_, std::nullopt));
   if (link_fault_ && links_.is_testing()) return verdict;
   if (link_fault_) blame_link(*std::exchange(link_fault_, std::nullopt));
@@ -216,20 +219,21 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
   if (!has_launched_) earlier_rollbacks_ = rollbacks_in_a_row(run.history());
   passes_role_on_ = should_pass_role_on();
   if (passes_role_on_)
-    verdict.waiting = "a trouble keeps coming back, so another node is to coordinate: " + cause_;
+    verdict.waiting = "a fault keeps coming back, so another node is to coordinate: " + cause_;
   if (passes_role_on_ || !gathered(run, verdict)) return verdict;
   VanishingWatch::Finding finding =
-      vanishing_watch_.consider(registry_.record(), run, roster_, services_.loop.now());
+      vanishing_watch_.consider(registry_.metadata(), run, membership_, services_.loop.now());
   verdict.fatal = finding.fatal;
   verdict.waiting = finding.waiting;
   if (!verdict.fatal.empty() || !verdict.waiting.empty()) return verdict;
-  Source source = choose_source(custodian_, run, waypoint);
+  Source source = choose_source(replica_index_, run, unannounced_checkpoint);
   verdict.done = last_saved_step(run) == run.definition().steps() &&
                  source.step == run.definition().steps() && source.manifest && source.manifest->id.epoch != 0;
   if (run.definition().balance_off())
-    chooser_.expect_equal_boxes(source.is_waypoint ? waypoint->ownership : run.ownership());
+    chooser_.expect_equal_boxes(source.is_unannounced_checkpoint ? unannounced_checkpoint->ownership
+                                                                 : run.ownership());
   models_.retry_members(run);
-  const Crew chosen = chooser_.choose(run, needs_draining_nodes(run));
+  const WorkerSet chosen = chooser_.choose(run, needs_draining_nodes(run));
   tell_of_left_out(std::exchange(may_be_left_out_, {}));
   verdict.waiting = chosen.lack.empty() ? source.lack : chosen.lack;
   if (verdict.done) return verdict;
@@ -237,11 +241,12 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
     note_lack_of_nodes(true);
     // Without the model, this node could not ask those that failed to load it to try again.
     const auto has_failed = [&](const auto& entry) { return !load_failure(entry.second, run.id()).empty(); };
-    if (std::ranges::any_of(roster_.members(), has_failed)) models_.load(run, verdict.waiting, verdict.fatal);
+    if (std::ranges::any_of(membership_.members(), has_failed))
+      models_.load(run, verdict.waiting, verdict.fatal);
     return verdict;
   }
   if (shortages_.is_exhausted(room_bytes(run))) {
-    if (takes_draining_nodes(run)) return consider(run, waypoint, orderly);
+    if (takes_draining_nodes(run)) return consider(run, unannounced_checkpoint, orderly);
     wait_or_fail_for_memory(run, shortage_, verdict);
     note_lack_of_nodes(true);
     return verdict;
@@ -250,17 +255,18 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
     if (!verdict.waiting.empty()) note_lack_of_nodes(true);
     return verdict;
   }
-  if (!bring_within_reach(run, waypoint, chosen, source, verdict) || !may_fall_back(run, source, verdict))
+  if (!bring_within_reach(run, unannounced_checkpoint, chosen, source, verdict) ||
+      !may_fall_back(run, source, verdict))
     return verdict;
 
-  const bool hands_on = orderly && (source.is_waypoint || !waypoint);
+  const bool hands_on = orderly && (source.is_unannounced_checkpoint || !unannounced_checkpoint);
   if (verdict.rollback.empty() && run.stepping() && !hands_on) {
     verdict.rollback = cause_.empty() ? "the coordinator was lost" : cause_;
   }
-  Launch launch = prepare_launch(*services_.models.model(), run, chosen, std::move(source), waypoint,
-                                 roster_.speeds(), shortages_);
+  Launch launch = prepare_launch(*services_.models.model(), run, chosen, std::move(source),
+                                 unannounced_checkpoint, membership_.speeds(), shortages_);
   if (!launch.lack.empty() && (takes_draining_nodes(run) || chooser_.widen()))
-    return consider(run, waypoint, orderly);
+    return consider(run, unannounced_checkpoint, orderly);
   note_lack_of_nodes(!launch.lack.empty() || chooser_.has_broken_link(chosen));
   if (!launch.lack.empty()) {
     // One that a leaving coordinator has halted is not stepping, but has had its room.
@@ -273,29 +279,30 @@ Launcher::Verdict Launcher::consider(const RunRecord& run, const StoredState* wa
     }
     return verdict;
   }
-  for (const Member* member : chosen.nodes) verdict.nodes[member->name()] = member->enrolment;
+  for (const Member* member : chosen.nodes) verdict.nodes[member->name()] = member->session;
   launch.single_steps = finding.single_steps;
   if (!launch.only_maps) shortage_.clear();
   shortages_.note_launch(room_bytes(run));
   verdict.launch = std::move(launch);
-  verdict.suspicions = {run.unexplained_faults() + (unexplained_epoch_ == registry_.record().epoch() ? 1 : 0),
-                        std::move(finding.vanishings)};
+  verdict.suspicions = {
+      run.unexplained_faults() + (unexplained_epoch_ == registry_.metadata().epoch() ? 1 : 0),
+      std::move(finding.vanishings)};
   has_launched_ = true;
   damaged_messages_.clear();
-  for (const auto& [name, member] : roster_.members())
+  for (const auto& [name, member] : membership_.members())
     damaged_messages_[name] = member.latest.damaged_messages();
   relay_.reset();
   needs_damaging_nodes_ = std::ranges::any_of(chosen.nodes, [this](const Member* member) {
-    return damaging_nodes_.contains(member->name()) && chooser_.elimination().suspects(member->name());
+    return damaging_nodes_.contains(member->name()) && chooser_.fault_isolation().suspects(member->name());
   });
   chooser_.note_launch(chosen);
   return verdict;
 }
 
 /// Machines that the run has had may come back.
-void Launcher::wait_or_fail_for_memory(const RunRecord& run, const std::string& lack,
+void Launcher::wait_or_fail_for_memory(const RunMetadata& run, const std::string& lack,
                                        Verdict& verdict) const {
-  if (room_bytes_of(roster_) < run.most_room_bytes()) {
+  if (room_bytes_of(membership_) < run.most_room_bytes()) {
     verdict.waiting = "waiting for machines: " + lack;
   } else {
     verdict.fatal = lack + "; add machines or memory, then resume";
@@ -303,24 +310,24 @@ void Launcher::wait_or_fail_for_memory(const RunRecord& run, const std::string& 
 }
 
 void Launcher::judge(const Fault& fault) {
-  const std::vector<std::string> lost = lost_of(fault.nodes, roster_);
-  const wire::Trouble& trouble = fault.trouble;
-  cause_ = lost.empty() || trouble.kind() == wire::Trouble::CRASH
-               ? trouble.text()
+  const std::vector<std::string> lost = lost_of(fault.nodes, membership_);
+  const wire::FaultReport& report = fault.report;
+  cause_ = lost.empty() || report.kind() == wire::FaultReport::CRASH
+               ? report.text()
                : subject_for(lost, "was", "were") + " lost";
   const Duration now = services_.loop.now();
-  Probation& probation = chooser_.probation();
-  for (const std::string& node : lost) set_aside(probation.note_loss(node, now), lost.size() == 1);
+  Quarantine& quarantine = chooser_.quarantine();
+  for (const std::string& node : lost) set_aside(quarantine.note_loss(node, now), lost.size() == 1);
   if (!lost.empty()) return doubtful_faults_.push_back(lost);
-  if (trouble.kind() == wire::Trouble::TOO_SMALL) return;
-  if (trouble.kind() == wire::Trouble::CANNOT_LOAD || trouble.kind() == wire::Trouble::NO_MEMORY) {
+  if (report.kind() == wire::FaultReport::TOO_SMALL) return;
+  if (report.kind() == wire::FaultReport::CANNOT_LOAD || report.kind() == wire::FaultReport::NO_MEMORY) {
     // A node forgets that it failed when it restarts.
-    set_aside(probation.note_loss(fault.reporter, now), false);
+    set_aside(quarantine.note_loss(fault.reporter, now), false);
     may_be_left_out_ = fault.nodes;
     return;
   }
   link_fault_ = fault;
-  const Member* accused = roster_.at(trouble.peer());
+  const Member* accused = membership_.at(report.peer());
   links_.begin_test({fault.reporter, accused ? accused->name() : fault.reporter});
   search_for_cause(fault, accused ? accused->name() : fault.reporter);
   if (++faults_without_loss_ > 2) {
@@ -329,38 +336,40 @@ void Launcher::judge(const Fault& fault) {
   }
 }
 
-/// `peer` is the node that the trouble names, or else its reporter.
+/// `peer` is the node that the fault names, or else its reporter.
 void Launcher::search_for_cause(const Fault& fault, const std::string& peer) {
-  using wire::Trouble;
-  const Trouble::Kind kind = fault.trouble.kind();
-  const auto refuses = [](const auto& entry) { return entry.second.as_holder().last_resort; };
-  const bool is_of_link = kind == Trouble::BROKEN_LINK || kind == Trouble::UNREACHABLE;
-  const bool is_unsaved = kind == Trouble::NOT_SAVED && std::ranges::none_of(roster_.members(), refuses);
+  using wire::FaultReport;
+  const FaultReport::Kind kind = fault.report.kind();
+  const auto refuses = [](const auto& entry) { return entry.second.as_replica().last_resort; };
+  const bool is_of_link = kind == FaultReport::BROKEN_LINK || kind == FaultReport::UNREACHABLE;
+  const bool is_unsaved =
+      kind == FaultReport::NOT_SAVED && std::ranges::none_of(membership_.members(), refuses);
   // Otherwise a restore or a save has failed for a link, a disk or a few nodes, which are avoided or mended.
-  const bool is_damaged = (fault.trouble.in_restore() || is_unsaved) && note_damaged_messages();
+  const bool is_damaged = (fault.report.in_restore() || is_unsaved) && note_damaged_messages();
   const bool is_spoilt =
-      is_damaged && (needs_damaging_nodes_ || 2 * damaging_nodes_.size() > roster_.members().size());
-  const bool is_unexplained = kind == Trouble::UNEXPLAINED || is_spoilt;
-  const bool is_of_anyone = is_unexplained || kind == Trouble::NOT_RESTORED;
-  if (is_unexplained) unexplained_epoch_ = registry_.record().epoch();
-  Elimination& elimination = chooser_.elimination();
+      is_damaged && (needs_damaging_nodes_ || 2 * damaging_nodes_.size() > membership_.members().size());
+  const bool is_unexplained = kind == FaultReport::UNEXPLAINED || is_spoilt;
+  const bool is_of_anyone = is_unexplained || kind == FaultReport::NOT_RESTORED;
+  if (is_unexplained) unexplained_epoch_ = registry_.metadata().epoch();
+  FaultIsolation& fault_isolation = chooser_.fault_isolation();
   const bool has_trial =
-      is_damaged && faults_without_loss_ > 0 && elimination.try_without(few_damaging_nodes());
-  if (!has_trial && (is_of_anyone || is_unsaved)) elimination.note_fault(roster_, chooser_.probation(), peer);
+      is_damaged && faults_without_loss_ > 0 && fault_isolation.try_without(few_damaging_nodes());
+  if (!has_trial && (is_of_anyone || is_unsaved))
+    fault_isolation.note_fault(membership_, chooser_.quarantine(), peer);
   if (is_of_anyone || (is_of_link && (peer == services_.name || fault.reporter == services_.name)))
     doubtful_faults_.emplace_back();
 }
 
-/// Returns whether a member has sent any to a vault since the last launch.
+/// Returns whether a member has sent any to a checkpoint store since the last launch.
 bool Launcher::note_damaged_messages() {
   const Member* culprit = nullptr;
   for (const auto& [name, earlier] : damaged_messages_) {
-    const Member* receiver = roster_.find(name);
+    const Member* receiver = membership_.find(name);
     if (!receiver || receiver->latest.damaged_messages() <= earlier) continue;
     uint64_t news = receiver->latest.damaged_messages() - earlier;
     for (const Address& address : receiver->latest.damage_from()) {
       if (news-- == 0) break;
-      if (const Member* sender = roster_.at(address)) {
+      if (const Member* sender = membership_.at(address)) {
         damaging_nodes_.insert(sender->name());
         culprit = sender;
       }
@@ -371,15 +380,15 @@ bool Launcher::note_damaged_messages() {
 }
 
 std::set<std::string> Launcher::few_damaging_nodes() const {
-  if (2 * damaging_nodes_.size() > roster_.members().size()) return {};
+  if (2 * damaging_nodes_.size() > membership_.members().size()) return {};
   return damaging_nodes_;
 }
 
-bool Launcher::is_hopeless(const RunRecord& run, Verdict& verdict) const {
+bool Launcher::is_hopeless(const RunMetadata& run, Verdict& verdict) const {
   const uint32_t faults = run.unexplained_faults() + 1;
-  if (unexplained_epoch_ != registry_.record().epoch() || faults < unexplained_faults_to_fail) return false;
+  if (unexplained_epoch_ != registry_.metadata().epoch() || faults < unexplained_faults_to_fail) return false;
   verdict.fatal = fmt::format(
-      "{}: such a trouble has come back {} times with no step saved, also on other nodes where there were "
+      "{}: such a fault has come back {} times with no step saved, also on other nodes where there were "
       "any; "
       "check the machines and their network, and the model with `halo check`, then resume",
       cause_, faults);
@@ -390,35 +399,35 @@ bool Launcher::is_hopeless(const RunRecord& run, Verdict& verdict) const {
 /// gets as many tries as all before it had, since what it learns of the nodes and links is lost with it.
 bool Launcher::should_pass_role_on() const {
   const auto has_returned = [this](const std::string& name) {
-    return roster_.find(name) != nullptr && roster_.find(name)->has_returned;
+    return membership_.find(name) != nullptr && membership_.find(name)->has_returned;
   };
   const auto faults = std::ranges::count_if(
       doubtful_faults_, [&](const auto& lost) { return std::ranges::all_of(lost, has_returned); });
-  const bool has_had_its_tries = faults >= Elimination::trials_in_a_round && faults >= earlier_rollbacks_;
+  const bool has_had_its_tries = faults >= FaultIsolation::trials_in_a_round && faults >= earlier_rollbacks_;
   const bool damages = faults_without_loss_ > 1 && few_damaging_nodes().contains(services_.name);
-  return (has_had_its_tries || damages) && roster_.others_can_lead();
+  return (has_had_its_tries || damages) && membership_.others_can_lead();
 }
 
 /// A connection that breaks once is forgiven. If a test shows nothing, the fault may be of either node.
 void Launcher::blame_link(const Fault& fault) {
   chooser_.narrow();
   may_be_left_out_ = fault.nodes;
-  const Member* accused = roster_.at(fault.trouble.peer());
-  if (!accused || fault.trouble.kind() == wire::Trouble::UNEXPLAINED) return;
+  const Member* accused = membership_.at(fault.report.peer());
+  if (!accused || fault.report.kind() == wire::FaultReport::UNEXPLAINED) return;
   const bool is_shown = links_.fails_test(fault.reporter, accused->name());
-  std::optional<Probation::Sentence> sentence;
+  std::optional<Quarantine::Sentence> sentence;
   if (!is_shown) {
-    sentence = chooser_.probation().note_broken_link(fault.reporter, accused->name(), services_.name,
-                                                     services_.loop.now());
+    sentence = chooser_.quarantine().note_broken_link(fault.reporter, accused->name(), services_.name,
+                                                      services_.loop.now());
   }
   set_aside(sentence, false);
-  if (is_shown || sentence || fault.trouble.kind() == wire::Trouble::UNREACHABLE)
+  if (is_shown || sentence || fault.report.kind() == wire::FaultReport::UNREACHABLE)
     links_.distrust(fault.reporter, accused->name());
 }
 
-void Launcher::tell_of_left_out(const Enrolments& nodes) {
+void Launcher::tell_of_left_out(const Sessions& nodes) {
   std::vector<std::string> left_out;
-  for (const auto& [name, enrolment] : nodes) {
+  for (const auto& [name, session] : nodes) {
     if (why_left_out(name).empty()) continue;
     services_.log("node {} is set aside, because {}", name, why_left_out(name));
     left_out.push_back(name);
@@ -432,7 +441,7 @@ void Launcher::note_lack_of_nodes(bool lacks) {
   lacks_nodes_ = now - lacking_nodes_since_.value_or(now) > longest_lack_of_nodes;
 }
 
-void Launcher::set_aside(const std::optional<Probation::Sentence>& sentence, bool tell_clients) {
+void Launcher::set_aside(const std::optional<Quarantine::Sentence>& sentence, bool tell_clients) {
   if (!sentence) return;
   const std::string text =
       fmt::format("node {} is set aside for {:.0f} s", sentence->node, seconds_of(sentence->term));
@@ -440,28 +449,30 @@ void Launcher::set_aside(const std::optional<Probation::Sentence>& sentence, boo
   if (tell_clients) cause_ += ", so " + text;
 }
 
-bool Launcher::gathered(const RunRecord& run, Verdict& verdict) {
+bool Launcher::gathered(const RunMetadata& run, Verdict& verdict) {
   if (services_.loop.now() < not_before_) {
     verdict.waiting = "about to try again: " + cause_;
     return false;
   }
   const size_t wanted = run.definition().wait_for_nodes();
   if (!run.stepping() && !run.has_last_saved() && wanted != 0) {
-    if (roster_.members().size() >= wanted) return true;
+    if (membership_.members().size() >= wanted) return true;
     verdict.waiting = fmt::format("waiting for {} nodes", wanted);
     return false;
   }
-  if (!run.stepping()) return roster_.settled();
+  if (!run.stepping()) return membership_.settled();
   if (has_launched_) return true;
   // This coordinator is new. If just one node is absent, it is most likely the old one.
-  const auto absent = std::ranges::count_if(registry_.record().members(),
-                                            [&](const auto& name) { return !roster_.find(name); });
-  if (absent == 0 || (absent == 1 && roster_.since_last_arrival() > time_for_old_coordinator)) return true;
+  const auto absent = std::ranges::count_if(registry_.metadata().members(),
+                                            [&](const auto& name) { return !membership_.find(name); });
+  if (absent == 0 || (absent == 1 && membership_.since_last_arrival() > time_for_old_coordinator))
+    return true;
   // The others may still trust the old one, so they get as long to be heard as any member does.
-  return roster_.settled() && roster_.since_opening() > longest_silence(registry_.record().members().size());
+  return membership_.settled() &&
+         membership_.since_opening() > longest_silence(registry_.metadata().members().size());
 }
 
-bool Launcher::has_room(const Crew& chosen, Verdict& verdict) const {
+bool Launcher::has_room(const WorkerSet& chosen, Verdict& verdict) const {
   if (services_.loop.now() >= try_full_disks_at_) return true;
   const auto roomy = [this](const Member* member) {
     return usable_disk_bytes(*member) != 0 &&
@@ -473,16 +484,16 @@ bool Launcher::has_room(const Crew& chosen, Verdict& verdict) const {
 }
 
 /// If that has long failed, the newest state that is within reach takes the place of `source`.
-bool Launcher::bring_within_reach(const RunRecord& run, const StoredState* waypoint, const Crew& crew,
-                                  Source& source, Verdict& verdict) {
-  if (!source.manifest || chooser_.has_broken_link(crew)) return true;
+bool Launcher::bring_within_reach(const RunMetadata& run, const StoredState* unannounced_checkpoint,
+                                  const WorkerSet& worker_set, Source& source, Verdict& verdict) {
+  if (!source.manifest || chooser_.has_broken_link(worker_set)) return true;
   relay_.shun(few_damaging_nodes());
   const Manifest newest = *source.manifest;
-  const auto is_within_reach = [&](Manifest& state) { return relay_.narrow(state, crew); };
+  const auto is_within_reach = [&](Manifest& state) { return relay_.narrow(state, worker_set); };
   if (is_within_reach(*source.manifest)) return true;
-  relay_.copy_some(newest, crew);
+  relay_.copy_some(newest, worker_set);
   if (relay_.is_hopeless()) {
-    source = choose_source(custodian_, run, waypoint, is_within_reach);
+    source = choose_source(replica_index_, run, unannounced_checkpoint, is_within_reach);
     if (source.lack.empty()) return true;
     note_lack_of_nodes(true);
   }
@@ -491,7 +502,7 @@ bool Launcher::bring_within_reach(const RunRecord& run, const StoredState* waypo
   return false;
 }
 
-bool Launcher::may_fall_back(const RunRecord& run, const Source& source, Verdict& verdict) {
+bool Launcher::may_fall_back(const RunMetadata& run, const Source& source, Verdict& verdict) {
   const std::optional<uint64_t> saved_step = last_saved_step(run);
   if (!saved_step || source.step >= *saved_step) {
     missing_since_.reset();
@@ -500,23 +511,23 @@ bool Launcher::may_fall_back(const RunRecord& run, const Source& source, Verdict
   const Duration now = services_.loop.now();
   if (!missing_since_) missing_since_ = now;
   const bool all_writers_here =
-      std::ranges::all_of(run.ownership().nodes(), [&](const auto& name) { return roster_.find(name); });
+      std::ranges::all_of(run.ownership().nodes(), [&](const auto& name) { return membership_.find(name); });
   const std::string loss = fmt::format("part of saved step {} is on no machine that is here", *saved_step);
-  if (!all_writers_here && now - *missing_since_ < time_for_holders) {
+  if (!all_writers_here && now - *missing_since_ < time_for_replicas) {
     verdict.waiting =
-        fmt::format("{}: waiting up to {:.0f} s before recomputing it", loss, seconds_of(time_for_holders));
+        fmt::format("{}: waiting up to {:.0f} s before recomputing it", loss, seconds_of(time_for_replicas));
     return false;
   }
-  const RunFiles files = custodian_.files_of(run);
-  const auto may_be_salvaged = [this](const Piece& piece) {
-    return !custodian_.salvage_sources(piece).empty();
+  const RunFiles files = replica_index_.files_of(run);
+  const auto may_be_salvaged = [this](const Shard& shard) {
+    return !replica_index_.salvage_sources(shard).empty();
   };
-  if (!files.saves.empty() && std::ranges::any_of(files.saves.back().pieces, may_be_salvaged) &&
+  if (!files.saves.empty() && std::ranges::any_of(files.saves.back().shards, may_be_salvaged) &&
       now - *missing_since_ < time_for_disks) {
     verdict.waiting = fmt::format("putting saved step {} together from damaged copies", *saved_step);
     return false;
   }
-  for (const auto& [name, member] : roster_.members()) {
+  for (const auto& [name, member] : membership_.members()) {
     if (member.inventory.doubt().empty() || now - *missing_since_ >= time_for_disks) continue;
     verdict.waiting = fmt::format("node {} may have part of saved step {}, but {}: waiting up to {:.0f} s",
                                   name, *saved_step, member.inventory.doubt(), seconds_of(time_for_disks));

@@ -1,74 +1,76 @@
 // Between two epochs: decides when the next can begin, and says what it is waiting for.
 //
 // It begins once every member has answered a roll call, so has left the last epoch, and there are enough
-// machines, the model, a state and the memory for it. If the last saved step cannot be had, its holders
+// machines, the model, a state and the memory for it. If the last saved step cannot be had, its replicas
 // get some time to come back, and then it is recomputed from an older state. If no lost node explains
 // the last fault, the members first test their links.
 //
-// No trouble comes back for ever. Nodes and links that keep failing are put on probation, and disks that
-// refuse pieces become last resorts. For any other trouble the nodes are left out in turn (elimination.hpp).
-// After a round of faults that the coordinator may have caused, it passes its role on. A trouble that
-// outlasts a second round fails the run. A few nodes that are seen to damage their messages are left out
-// at once, and neither coordinate nor are restored from. If the run needs them, their faults count too.
+// No fault comes back for ever. Nodes and links that keep failing are put in quarantine, and disks that
+// refuse shards become last resorts. For any other fault the nodes are left out in turn
+// (fault_isolation.hpp). After a round of faults that the coordinator may have caused, it passes its role on.
+// A report that outlasts a second round fails the run. A few nodes that are seen to damage their messages are
+// left out at once, and neither coordinate nor are restored from. If the run needs them, their faults count
+// too.
 #pragma once
 
 #include <optional>
 #include <set>
 
-#include "cluster/coordinator/epochs/crew_chooser.hpp"
 #include "cluster/coordinator/epochs/model_supply.hpp"
 #include "cluster/coordinator/epochs/relay.hpp"
 #include "cluster/coordinator/epochs/vanishings.hpp"
+#include "cluster/coordinator/epochs/worker_set_chooser.hpp"
 
 namespace halo {
 
-/// Who was enrolled when, by name.
-using Enrolments = std::map<std::string, uint64_t>;
+/// Who has which session, by name.
+using Sessions = std::map<std::string, uint64_t>;
 
-/// Those of `nodes` that have left the roster, or have enrolled again.
-std::vector<std::string> lost_of(const Enrolments& nodes, const Roster& roster);
-/// An edit of the record, which tells a new coordinator whom to wait for.
-void list_members(Record& record, const Enrolments& nodes);
+/// Those of `nodes` that have left the membership, or have begun a new session.
+std::vector<std::string> lost_of(const Sessions& nodes, const Membership& membership);
+/// An edit of the metadata, which tells a new coordinator whom to wait for.
+void list_members(Metadata& metadata, const Sessions& nodes);
 /// Begins a change of the table of nodes. Only when the registry is idle.
 void set_states(Registry& registry, const std::vector<const Member*>& members, NodeTable::State state);
-/// An edit of the record, which fences every earlier epoch.
-void begin_epoch(Record& record, const Enrolments& nodes);
+/// An edit of the metadata, which fences every earlier epoch.
+void begin_epoch(Metadata& metadata, const Sessions& nodes);
 /// One that the next epoch may well not have.
-wire::Trouble passing_trouble(const std::string& text);
-wire::Trouble unexplained_trouble(const std::string& text);
-wire::Trouble broken_link_to(const Address& peer);
+wire::FaultReport passing_fault(const std::string& text);
+wire::FaultReport unexplained_fault(const std::string& text);
+wire::FaultReport broken_link_to(const Address& peer);
 
 class Launcher {
  public:
-  Launcher(const Services& services, const Registry& registry, Roster& roster, Custodian& custodian,
-           Probation& probation, LinkGraph& links, const std::function<void()>& changed);
+  Launcher(const Services& services, const Registry& registry, Membership& membership,
+           ReplicaIndex& replica_index, Quarantine& quarantine, LinkGraph& links,
+           const std::function<void()>& changed);
 
   /// An epoch on `nodes` has ended by a fault, which `reporter` may have seen.
-  void note_fault(Enrolments nodes, const std::string& reporter, const wire::Trouble& trouble);
+  void note_fault(Sessions nodes, const std::string& reporter, const wire::FaultReport& report);
   /// The fault was that a save of about this many bytes, all copies together, could not be stored.
   void note_failed_save(uint64_t bytes);
   /// Some node has had too little memory for its region, in an epoch whose nodes may have changed.
-  void note_shortage(const RunRecord& run, Shortage shortage, bool has_resized);
+  void note_shortage(const RunMetadata& run, Shortage shortage, bool has_resized);
   /// An epoch has stored a state with no shortage.
   void note_fit() { shortages_.note_fit(); }
   void note_map(uint64_t step, Loads map) { shortages_.note_map(step, std::move(map)); }
   /// These nodes have saved a step.
-  void note_progress(const Enrolments& nodes);
+  void note_progress(const Sessions& nodes);
   void forget_run();
   /// The running epoch's state takes so much memory.
   void note_memory(double bytes);
   /// Whether the next epoch is to step on the draining nodes too, since the others may lack the memory. Its
   /// balancer empties them once they do not.
-  bool needs_draining_nodes(const RunRecord& run) const;
+  bool needs_draining_nodes(const RunMetadata& run) const;
 
-  /// What the record must keep of the faults, since the coordinator may change. See RunRecord.
+  /// What the metadata must keep of the faults, since the coordinator may change. See RunMetadata.
   struct Suspicions {
     uint32_t unexplained_faults = 0;
     Vanishings vanishings;
   };
   struct Verdict {
     std::optional<Launch> launch;
-    Enrolments nodes;
+    Sessions nodes;
     std::string rollback;   ///< the reason, if the launch is a recovery
     std::string waiting;    ///< with no launch: why not, unless that will pass in a moment
     std::string fatal;      ///< why there will never be one
@@ -76,15 +78,15 @@ class Launcher {
     bool done = false;      ///< the last step is saved and can be had
   };
   /// `orderly` is whether the last epoch ended by storing its state, and not by a fault.
-  Verdict consider(const RunRecord& run, const StoredState* waypoint, bool orderly);
+  Verdict consider(const RunMetadata& run, const StoredState* unannounced_checkpoint, bool orderly);
 
   /// The staying nodes that an epoch would have now. Those that could not load the model are asked again when
   /// due.
-  Crew crew(const RunRecord& run);
+  WorkerSet worker_set(const RunMetadata& run);
   /// Has these members load the model, so that they can join the running epoch.
-  void supply_model(const RunRecord& run, const Enrolments& newcomers);
+  void supply_model(const RunMetadata& run, const Sessions& newcomers);
   /// The running epoch on `nodes` is not balanced, so a newcomer needs the memory for a share like theirs.
-  void expect_equal_boxes(const Enrolments& nodes);
+  void expect_equal_boxes(const Sessions& nodes);
   /// The member has joined the running epoch.
   void note_work(const Member& member);
   std::string why_left_out(const std::string& node) const { return chooser_.why_left_out(node); }
@@ -103,36 +105,36 @@ class Launcher {
 
  private:
   struct Fault {
-    Enrolments nodes;
+    Sessions nodes;
     std::string reporter;
-    wire::Trouble trouble;
+    wire::FaultReport report;
   };
 
-  double room_bytes(const RunRecord& run) const;
-  bool takes_draining_nodes(const RunRecord& run);
+  double room_bytes(const RunMetadata& run) const;
+  bool takes_draining_nodes(const RunMetadata& run);
   void judge(const Fault& fault);
   void search_for_cause(const Fault& fault, const std::string& peer);
   bool note_damaged_messages();
-  bool is_hopeless(const RunRecord& run, Verdict& verdict) const;
+  bool is_hopeless(const RunMetadata& run, Verdict& verdict) const;
   bool should_pass_role_on() const;
   void blame_link(const Fault& fault);
-  void tell_of_left_out(const Enrolments& nodes);
+  void tell_of_left_out(const Sessions& nodes);
   void note_lack_of_nodes(bool lacks);
-  bool bring_within_reach(const RunRecord& run, const StoredState* waypoint, const Crew& crew, Source& source,
-                          Verdict& verdict);
-  void set_aside(const std::optional<Probation::Sentence>& sentence, bool tell_clients);
-  bool gathered(const RunRecord& run, Verdict& verdict);
-  bool has_room(const Crew& chosen, Verdict& verdict) const;
-  void wait_or_fail_for_memory(const RunRecord& run, const std::string& lack, Verdict& verdict) const;
-  bool may_fall_back(const RunRecord& run, const Source& source, Verdict& verdict);
+  bool bring_within_reach(const RunMetadata& run, const StoredState* unannounced_checkpoint,
+                          const WorkerSet& worker_set, Source& source, Verdict& verdict);
+  void set_aside(const std::optional<Quarantine::Sentence>& sentence, bool tell_clients);
+  bool gathered(const RunMetadata& run, Verdict& verdict);
+  bool has_room(const WorkerSet& chosen, Verdict& verdict) const;
+  void wait_or_fail_for_memory(const RunMetadata& run, const std::string& lack, Verdict& verdict) const;
+  bool may_fall_back(const RunMetadata& run, const Source& source, Verdict& verdict);
 
   const Services& services_;
   const Registry& registry_;
-  Roster& roster_;
-  Custodian& custodian_;
+  Membership& membership_;
+  ReplicaIndex& replica_index_;
   LinkGraph& links_;
 
-  CrewChooser chooser_;
+  WorkerSetChooser chooser_;
   ModelSupply models_;
   Relay relay_;
   VanishingWatch vanishing_watch_;
@@ -142,7 +144,7 @@ class Launcher {
   bool has_lacked_memory_ = false;     ///< since then
   std::optional<Fault> fault_;         ///< until the roll call tells whose it was
   std::optional<Fault> link_fault_;    ///< from then until the links have been tested
-  Enrolments may_be_left_out_;         ///< for the last fault, which clients are yet to be told
+  Sessions may_be_left_out_;           ///< for the last fault, which clients are yet to be told
   std::string cause_;
   bool has_launched_ = false;
   uint32_t faults_without_loss_ = 0;                  ///< since the last save

@@ -33,8 +33,8 @@ void Ledger::add_row(const StepTotal& step) {
   row.set_agents(step.sum.agents());
   row.set_births(step.sum.births());
   row.set_deaths(step.sum.deaths());
-  row.set_letters_sent(step.sum.letters_sent());
-  row.set_letters_dropped(step.sum.letters_dropped());
+  row.set_agent_messages_sent(step.sum.agent_messages_sent());
+  row.set_agent_messages_dropped(step.sum.agent_messages_dropped());
   for (const Observations::Value& value : step.observations.values()) {
     row.mutable_observed()->Add(value.numbers.begin(), value.numbers.end());
     if (!first) continue;

@@ -6,7 +6,7 @@
 #include <string>
 #include <utility>
 
-#include "cluster/record.pb.h"
+#include "cluster/metadata.pb.h"
 #include "cluster/tree.hpp"
 
 namespace halo {

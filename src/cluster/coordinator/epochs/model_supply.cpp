@@ -23,7 +23,7 @@ std::string load_failure(const Member& member, uint64_t run) {
   return result.run() == run && result.has_failure() ? "cannot load the model: " + result.failure() : "";
 }
 
-bool ModelSupply::load(const RunRecord& run, std::string& waiting, std::string& fatal) {
+bool ModelSupply::load(const RunMetadata& run, std::string& waiting, std::string& fatal) {
   ModelCache& models = services_.models;
   needs_other_coordinator_ = false;
   if (models.choose(run.id())) {
@@ -39,8 +39,8 @@ bool ModelSupply::load(const RunRecord& run, std::string& waiting, std::string& 
   if (loading_run_ == run.id()) return false;
 
   send_trials(run, fetched_plugin_, /*also_to_untried=*/true);
-  bool all_have_failed = roster_.settled() && roster_.since_last_arrival() > time_for_others_to_join;
-  for (const auto& [name, member] : roster_.members()) {
+  bool all_have_failed = membership_.settled() && membership_.since_last_arrival() > time_for_others_to_join;
+  for (const auto& [name, member] : membership_.members()) {
     needs_other_coordinator_ |= name != services_.name && !member.leaving && can_load(member, run.id());
     all_have_failed &= has_answered(member) && !can_load(member, run.id());
   }
@@ -52,7 +52,7 @@ bool ModelSupply::load(const RunRecord& run, std::string& waiting, std::string& 
   return false;
 }
 
-void ModelSupply::begin_load(const RunRecord& run) {
+void ModelSupply::begin_load(const RunMetadata& run) {
   loading_.cancel();
   loading_run_ = run.id();
   services_.models.load(run.id(), fetched_plugin_, run.definition(),
@@ -62,21 +62,21 @@ void ModelSupply::begin_load(const RunRecord& run) {
                         }));
 }
 
-void ModelSupply::fetch(const RunRecord& run, std::string& waiting) {
+void ModelSupply::fetch(const RunMetadata& run, std::string& waiting) {
   if (failing_since_ && services_.loop.now() - *failing_since_ > time_to_fetch) {
     waiting = fmt::format("node {} cannot fetch the model: {}", services_.name, fetch_failure_);
-    needs_other_coordinator_ = roster_.others_can_lead();
+    needs_other_coordinator_ = membership_.others_can_lead();
   }
   if (fetching_) return;
-  Piece blob = parse_piece(view_of(run.model()));
-  if (!custodian_.locate(blob)) {
+  Shard blob = parse_shard(view_of(run.model()));
+  if (!replica_index_.locate(blob)) {
     failing_since_.reset();
     needs_other_coordinator_ = false;
     waiting = awaiting_model;
     return;
   }
-  fetching_ = services_.vault.fetch_blob(
-      std::move(blob), custodian_.holders(),
+  fetching_ = services_.checkpoint_store.fetch_blob(
+      std::move(blob), replica_index_.replicas(),
       [this, id = run.id(), listing = run.model()](const RestoreResult& result, const Bytes& plugin) {
         fetch_failure_ = result.failure;
         if (!failing_since_) failing_since_ = services_.loop.now();
@@ -92,12 +92,12 @@ void ModelSupply::fetch(const RunRecord& run, std::string& waiting) {
       });
 }
 
-void ModelSupply::retry_members(const RunRecord& run) {
+void ModelSupply::retry_members(const RunMetadata& run) {
   if (services_.models.run() == run.id())
     send_trials(run, services_.models.plugin(), /*also_to_untried=*/false);
 }
 
-void ModelSupply::supply(const RunRecord& run, const std::vector<const Member*>& members) {
+void ModelSupply::supply(const RunMetadata& run, const std::vector<const Member*>& members) {
   if (services_.models.run() != run.id() || members.empty()) return;
   ptrdiff_t under_way = trials_under_way();
   for (const Member* member : members) {
@@ -106,23 +106,23 @@ void ModelSupply::supply(const RunRecord& run, const std::vector<const Member*>&
   }
 }
 
-void ModelSupply::send_trials(const RunRecord& run, const std::string& plugin, bool also_to_untried) {
+void ModelSupply::send_trials(const RunMetadata& run, const std::string& plugin, bool also_to_untried) {
   ptrdiff_t under_way = trials_under_way();
-  for (const auto& [name, member] : roster_.members()) {
+  for (const auto& [name, member] : membership_.members()) {
     if (under_way >= most_trials_under_way) return;
     if (also_to_untried ? can_load(member, run.id()) : load_failure(member, run.id()).empty()) continue;
     under_way += send_trial(run, plugin, member, /*keep=*/false) ? 1 : 0;
   }
 }
 
-bool ModelSupply::send_trial(const RunRecord& run, const std::string& plugin, const Member& member,
+bool ModelSupply::send_trial(const RunMetadata& run, const std::string& plugin, const Member& member,
                              bool keep) {
   const Duration now = services_.loop.now();
   Trial& trial = trials_[member.name()];
-  if (trial.enrolment != member.enrolment) trial = {member.enrolment};
+  if (trial.session != member.session) trial = {member.session};
   const bool follows_success = keep && !trial.keep;
   if (now < trial.sent + trial.pause && !follows_success) return false;
-  trial = {member.enrolment, static_cast<uint64_t>(now.count()), now,
+  trial = {member.session, static_cast<uint64_t>(now.count()), now,
            std::max(first_pause, (follows_success ? 1 : 2) * trial.pause), keep};
   wire::LoadTrial message;
   message.set_serial(trial.serial);
@@ -136,7 +136,7 @@ bool ModelSupply::send_trial(const RunRecord& run, const std::string& plugin, co
 
 ptrdiff_t ModelSupply::trials_under_way() const {
   return std::ranges::count_if(trials_, [now = services_.loop.now(), this](const auto& entry) {
-    const Member* member = roster_.find(entry.first);
+    const Member* member = membership_.find(entry.first);
     return member != nullptr && !has_answered(*member) && now < entry.second.sent + first_pause;
   });
 }

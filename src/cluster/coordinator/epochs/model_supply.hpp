@@ -5,7 +5,7 @@
 // it has all the others try, and makes way for any that can. Only if none can is the model at fault.
 #pragma once
 
-#include "cluster/coordinator/facts/custodian.hpp"
+#include "cluster/coordinator/facts/replica_index.hpp"
 
 namespace halo {
 
@@ -17,44 +17,47 @@ std::string load_failure(const Member& member, uint64_t run);
 
 class ModelSupply {
  public:
-  ModelSupply(const Services& services, const Roster& roster, Custodian& custodian,
+  ModelSupply(const Services& services, const Membership& membership, ReplicaIndex& replica_index,
               std::function<void()> changed)
-      : services_(services), roster_(roster), custodian_(custodian), changed_(std::move(changed)) {}
+      : services_(services),
+        membership_(membership),
+        replica_index_(replica_index),
+        changed_(std::move(changed)) {}
 
   /// Returns whether this node has the model loaded. If not, works towards that, and may set one of the
   /// texts.
-  bool load(const RunRecord& run, std::string& waiting, std::string& fatal);
+  bool load(const RunMetadata& run, std::string& waiting, std::string& fatal);
   /// Has those members try again that have failed, and are due.
-  void retry_members(const RunRecord& run);
+  void retry_members(const RunMetadata& run);
   /// Has members that are to join a running epoch load the model, unless they have been asked lately.
-  void supply(const RunRecord& run, const std::vector<const Member*>& members);
+  void supply(const RunMetadata& run, const std::vector<const Member*>& members);
   /// Whether this node cannot load the model and another member can, or has long failed to fetch it.
   bool needs_other_coordinator() const { return needs_other_coordinator_; }
   void forget_run();
 
  private:
   struct Trial {
-    uint64_t enrolment = 0;
+    uint64_t session = 0;
     uint64_t serial = 0;
     Duration sent{};
     Duration pause{};
     bool keep = false;
   };
 
-  void begin_load(const RunRecord& run);
-  void fetch(const RunRecord& run, std::string& waiting);
-  void send_trials(const RunRecord& run, const std::string& plugin, bool also_to_untried);
+  void begin_load(const RunMetadata& run);
+  void fetch(const RunMetadata& run, std::string& waiting);
+  void send_trials(const RunMetadata& run, const std::string& plugin, bool also_to_untried);
   /// Returns false if it is too early for another.
-  bool send_trial(const RunRecord& run, const std::string& plugin, const Member& member, bool keep);
+  bool send_trial(const RunMetadata& run, const std::string& plugin, const Member& member, bool keep);
   ptrdiff_t trials_under_way() const;
   bool has_answered(const Member& member) const;
 
   const Services& services_;
-  const Roster& roster_;
-  Custodian& custodian_;
+  const Membership& membership_;
+  ReplicaIndex& replica_index_;
   std::function<void()> changed_;
 
-  Vault::JobPtr fetching_;
+  CheckpointStore::JobPtr fetching_;
   uint64_t fetched_run_ = 0;
   std::string fetched_blob_;               ///< its listing, which changes if the run's model is built again
   std::string fetched_plugin_;             ///< until it is loaded

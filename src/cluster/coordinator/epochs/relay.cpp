@@ -8,56 +8,58 @@ constexpr Duration longest_failing = 60s;
 
 }  // namespace
 
-MemberSet Relay::out_of_reach(const Crew& crew) {
+MemberSet Relay::out_of_reach(const WorkerSet& worker_set) {
   const std::vector<MemberSet>& broken = links_.broken();
   MemberSet far(broken.size());
-  for (const Member* member : crew.nodes) far |= broken[links_.index_of(*member)];
+  for (const Member* member : worker_set.nodes) far |= broken[links_.index_of(*member)];
   for (const std::string& name : damaging_nodes_) {
-    const Member* member = roster_.find(name);
-    if (member && std::ranges::count(crew.nodes, member) == 0) far.set(links_.index_of(*member));
+    const Member* member = membership_.find(name);
+    if (member && std::ranges::count(worker_set.nodes, member) == 0) far.set(links_.index_of(*member));
   }
   return far;
 }
 
-bool Relay::narrow(Manifest& state, const Crew& crew) {
-  const MemberSet far = out_of_reach(crew);
-  for (Piece& piece : state.pieces)
-    std::erase_if(piece.holders, [&](const std::string& name) { return is_in(far, name); });
-  return std::ranges::none_of(state.pieces, [](const Piece& piece) { return piece.holders.empty(); });
+bool Relay::narrow(Manifest& state, const WorkerSet& worker_set) {
+  const MemberSet far = out_of_reach(worker_set);
+  for (Shard& shard : state.shards)
+    std::erase_if(shard.replicas, [&](const std::string& name) { return is_in(far, name); });
+  return std::ranges::none_of(state.shards, [](const Shard& shard) { return shard.replicas.empty(); });
 }
 
-/// The pieces of one holder go at a time. After a failure another holder has its turn.
-void Relay::copy_some(const Manifest& state, const Crew& crew) {
+/// The shards of one replica go at a time. After a failure another replica has its turn.
+void Relay::copy_some(const Manifest& state, const WorkerSet& worker_set) {
   if (copying_ || services_.loop.now() < not_before_) return;
-  const MemberSet far = out_of_reach(crew);
-  std::map<std::string, std::vector<Piece>> by_holder;
-  for (const Piece& piece : state.pieces) {
-    if (!std::ranges::all_of(piece.holders, [&](const std::string& name) { return is_in(far, name); }))
+  const MemberSet far = out_of_reach(worker_set);
+  std::map<std::string, std::vector<Shard>> by_replica;
+  for (const Shard& shard : state.shards) {
+    if (!std::ranges::all_of(shard.replicas, [&](const std::string& name) { return is_in(far, name); }))
       continue;
-    for (const std::string& name : piece.holders) by_holder[name].emplace_back(piece).holders = {name};
+    for (const std::string& name : shard.replicas) by_replica[name].emplace_back(shard).replicas = {name};
   }
-  if (by_holder.empty()) return;
-  auto& [name, pieces] = *std::next(by_holder.begin(), static_cast<ptrdiff_t>(failures_ % by_holder.size()));
-  const Member& source = *roster_.find(name);
+  if (by_replica.empty()) return;
+  auto& [name, shards] =
+      *std::next(by_replica.begin(), static_cast<ptrdiff_t>(failures_ % by_replica.size()));
+  const Member& source = *membership_.find(name);
   const MemberSet unfit = far | links_.broken()[links_.index_of(source)];
-  Holders places{source.as_holder()};
+  Replicas places{source.as_replica()};
   places.front().leaving = true;  // so that its copy is read, and does not count
-  for (const auto& [target, member] : roster_.members()) {
-    if (!is_in(unfit, target)) places.emplace_back(member.as_holder()).leaving = false;
+  for (const auto& [target, member] : membership_.members()) {
+    if (!is_in(unfit, target)) places.emplace_back(member.as_replica()).leaving = false;
   }
-  services_.log("copying {} pieces from node {}, which not all nodes can reach", pieces.size(), name);
+  services_.log("copying {} shards from node {}, which not all nodes can reach", shards.size(), name);
   copying_since_ = services_.loop.now();
-  copying_ = services_.vault.repair(std::move(pieces), std::make_shared<const Holders>(std::move(places)),
-                                    {.copies = 1}, [this](RepairResult result) { take(std::move(result)); });
+  copying_ = services_.checkpoint_store.repair(
+      std::move(shards), std::make_shared<const Replicas>(std::move(places)), {.copies = 1},
+      [this](RepairResult result) { take(std::move(result)); });
   copying_->hurry();
 }
 
 void Relay::take(RepairResult result) {
   if (result.failure.empty()) {
-    custodian_.credit(result.pieces, copying_since_);
+    replica_index_.credit(result.shards, copying_since_);
     failing_since_.reset();
   } else {
-    services_.log("cannot bring a piece within reach: {}", result.failure);
+    services_.log("cannot bring a shard within reach: {}", result.failure);
     ++failures_;
     if (!failing_since_) failing_since_ = services_.loop.now();
     not_before_ = services_.loop.now() + pause_after_failure;

@@ -47,7 +47,7 @@ void SaveCost::note(const wire::StepSum& sum) {
 
 double SaveCost::bytes() const {
   const bool sampled = samples_.memory_bytes > 0;
-  return memory_bytes_ * (sampled ? samples_.bytes / samples_.memory_bytes : parcel_bytes_per_state_byte);
+  return memory_bytes_ * (sampled ? samples_.bytes / samples_.memory_bytes : chunk_bytes_per_state_byte);
 }
 
 double SaveCost::forecast_seconds() const {

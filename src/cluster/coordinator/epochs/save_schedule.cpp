@@ -34,7 +34,7 @@ uint64_t next_multiple(uint64_t step, uint64_t every) {
 
 }  // namespace
 
-FaultRate FaultRate::of(const RunRecord& run) {
+FaultRate FaultRate::of(const RunMetadata& run) {
   const auto& times = run.fault_times();
   if (times.empty()) return {};
   const double now = run.costs().seconds().total();
@@ -42,7 +42,7 @@ FaultRate FaultRate::of(const RunRecord& run) {
   return {std::min(times.size(), faults_remembered), now - since, *times.rbegin() == now};
 }
 
-void note_fault(RunRecord& run) {
+void note_fault(RunMetadata& run) {
   auto& times = *run.mutable_fault_times();
   times.Add(run.costs().seconds().total());
   if (times.size() > faults_remembered + 1) times.erase(times.begin());
@@ -100,7 +100,7 @@ double SaveSchedule::interval_seconds(Duration now) const {
   if (faults_.faults == 0) return calm_interval_seconds();
   const double cost = cost_seconds();
   const double between_faults = (faults_.seconds + seconds_of(now - started_.value_or(now))) / faults_.faults;
-  // Faults come in bursts, and until the next save some pieces have one copy.
+  // Faults come in bursts, and until the next save some shards have one copy.
   const double best = faults_.is_fresh ? 0 : std::sqrt(2 * cost * between_faults);
   return std::min(calm_interval_seconds(),
                   std::max({best, least_costs_per_interval * cost, shortest_interval_seconds}));

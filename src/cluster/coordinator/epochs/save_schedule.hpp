@@ -7,7 +7,7 @@
 
 #include <optional>
 
-#include "cluster/record.pb.h"
+#include "cluster/metadata.pb.h"
 #include "platform/loop.hpp"
 
 namespace halo {
@@ -18,11 +18,11 @@ struct FaultRate {
   double seconds = 0;     ///< of stepping in which they happened, up to the last saved step
   bool is_fresh = false;  ///< no step has been saved since the last one
 
-  static FaultRate of(const RunRecord& run);
+  static FaultRate of(const RunMetadata& run);
 };
 
-/// An edit of the record: the run has to go back to a saved step.
-void note_fault(RunRecord& run);
+/// An edit of the metadata: the run has to go back to a saved step.
+void note_fault(RunMetadata& run);
 
 class SaveSchedule {
  public:

@@ -2,7 +2,7 @@
 
 #include <fmt/ranges.h>
 
-#include "cluster/record.hpp"
+#include "cluster/metadata.hpp"
 
 namespace halo {
 namespace {
@@ -13,9 +13,9 @@ constexpr Duration shortest_rest = 6s, longest_rest = 5min;
 constexpr int rest_per_time_at_work = 5;
 
 /// What the members tell of the epoch. Plans come down a tree, so not all may have had the last.
-std::optional<wire::Heartbeat::Part> part_in(uint64_t epoch, uint64_t run, const Roster& roster) {
+std::optional<wire::Heartbeat::Part> part_in(uint64_t epoch, uint64_t run, const Membership& membership) {
   std::optional<wire::Heartbeat::Part> furthest;
-  for (const auto& [name, member] : roster.members()) {
+  for (const auto& [name, member] : membership.members()) {
     const wire::Heartbeat::Part& part = member.latest.last_part();
     if (part.epoch() == epoch && part.run() == run && (!furthest || part.step() > furthest->step()))
       furthest = part;
@@ -24,7 +24,7 @@ std::optional<wire::Heartbeat::Part> part_in(uint64_t epoch, uint64_t run, const
 }
 
 /// Whether every call of this step has returned in some epoch, so that no rule can be fatal there.
-bool has_completed(const RunRecord& run, uint64_t step) {
+bool has_completed(const RunMetadata& run, uint64_t step) {
   const auto was_later = [step](const Vanishing& loss) { return loss.is_exact() && loss.step() > step; };
   return last_saved_step(run) >= step || std::ranges::any_of(run.vanishings(), was_later);
 }
@@ -42,12 +42,12 @@ std::string names_in(const Vanishings& vanishings) {
 
 }  // namespace
 
-VanishingWatch::Finding VanishingWatch::consider(const Record& record, const RunRecord& run,
-                                                 const Roster& roster, Duration now) {
-  const auto is_absent = [&](const std::string& name) { return roster.find(name) == nullptr; };
-  const auto lost = std::ranges::find_if(record.members(), is_absent);
-  const auto part = part_in(record.epoch(), run.id(), roster);
-  const bool is_new = run.stepping() && lost != record.members().end();
+VanishingWatch::Finding VanishingWatch::consider(const Metadata& metadata, const RunMetadata& run,
+                                                 const Membership& membership, Duration now) {
+  const auto is_absent = [&](const std::string& name) { return membership.find(name) == nullptr; };
+  const auto lost = std::ranges::find_if(metadata.members(), is_absent);
+  const auto part = part_in(metadata.epoch(), run.id(), membership);
+  const bool is_new = run.stepping() && lost != metadata.members().end();
   if (is_new && (!part || has_completed(run, part->step()))) return {};
 
   Finding finding;
@@ -86,10 +86,10 @@ VanishingWatch::Finding VanishingWatch::consider(const Record& record, const Run
     finding.single_steps->hold_reason = fmt::format("holding still for {:.0f} s before step {}, {}",
                                                     seconds_of(rest_after(*part)), latest.step(), purpose);
   }
-  if (!rest_ || rest_->epoch != record.epoch()) {
+  if (!rest_ || rest_->epoch != metadata.epoch()) {
     // Nothing can be held before the first state is made.
-    rest_ = {record.epoch(), now + (latest.step() == 0 ? rest_after(*part) : shortest_rest)};
-    for (const auto& [name, member] : roster.members()) {
+    rest_ = {metadata.epoch(), now + (latest.step() == 0 ? rest_after(*part) : shortest_rest)};
+    for (const auto& [name, member] : membership.members()) {
       if (!member.leaving) rest_->members.insert(name);
     }
   }

@@ -13,21 +13,21 @@ constexpr Duration time_to_forgive = 60s;
 
 void LinkGraph::begin_test(const std::vector<std::string>& suspects) {
   testers_.clear();
-  for (const auto& [name, member] : roster_.members()) {
-    if (roster_.members().size() <= most_nodes_that_all_test || std::ranges::count(suspects, name) != 0)
+  for (const auto& [name, member] : membership_.members()) {
+    if (membership_.members().size() <= most_nodes_that_all_test || std::ranges::count(suspects, name) != 0)
       ask_to_test(name);
   }
 }
 
 void LinkGraph::ask_to_test(const std::string& name) {
-  if (testers_.insert(name).second) roster_.ask_to_test_links(name);
+  if (testers_.insert(name).second) membership_.ask_to_test_links(name);
 }
 
 bool LinkGraph::is_testing() {
-  const auto is_busy = [this](const std::string& name) { return roster_.owes_link_test(name); };
+  const auto is_busy = [this](const std::string& name) { return membership_.owes_link_test(name); };
   if (testers_.empty() || std::ranges::any_of(testers_, is_busy)) return !testers_.empty();
   const size_t asked = testers_.size();
-  for (const auto& [name, member] : roster_.members()) {
+  for (const auto& [name, member] : membership_.members()) {
     if (broken()[index_of(member)].any()) ask_to_test(name);
   }
   if (testers_.size() == asked) testers_.clear();
@@ -57,7 +57,7 @@ bool LinkGraph::fails_test(const std::string& one, const std::string& other) con
   const auto misses = [](const Member& tester, const Member& peer) {
     return std::ranges::count(tester.latest.unreached(), peer.address()) != 0;
   };
-  const Member *first = roster_.find(one), *second = roster_.find(other);
+  const Member *first = membership_.find(one), *second = membership_.find(other);
   return first != nullptr && second != nullptr && (misses(*first, *second) || misses(*second, *first));
 }
 
@@ -67,7 +67,7 @@ const std::vector<MemberSet>& LinkGraph::broken() {
 }
 
 size_t LinkGraph::index_of(const Member& member) {
-  if (roster_version_ != roster_.links_version()) refresh();
+  if (membership_version_ != membership_.links_version()) refresh();
   return indices_.at(member.address());
 }
 
@@ -77,14 +77,15 @@ void LinkGraph::refresh() {
   for (auto& [link, distrust] : distrusted_) {
     if (now >= distrust.until) continue;
     if (fails_test(link.first, link.second)) distrust.until = now + distrust.term;
-    if (roster_.find(link.first) && roster_.find(link.second)) in_term.push_back(link);
+    if (membership_.find(link.first) && membership_.find(link.second)) in_term.push_back(link);
   }
-  if (roster_version_ == roster_.links_version() && in_term == in_term_) return;
-  roster_version_ = roster_.links_version();
+  if (membership_version_ == membership_.links_version() && in_term == in_term_) return;
+  membership_version_ = membership_.links_version();
   in_term_ = std::move(in_term);
 
   indices_.clear();
-  for (const auto& [name, member] : roster_.members()) indices_.emplace(member.address(), indices_.size());
+  for (const auto& [name, member] : membership_.members())
+    indices_.emplace(member.address(), indices_.size());
   broken_.assign(indices_.size(), MemberSet(indices_.size()));
   const auto add = [this](const Address& one, const Address& other) {
     if (one == other || !indices_.contains(other)) return;
@@ -92,10 +93,11 @@ void LinkGraph::refresh() {
     broken_[first].set(second);
     broken_[second].set(first);
   };
-  for (const auto& [name, member] : roster_.members()) {
+  for (const auto& [name, member] : membership_.members()) {
     for (const Address& peer : member.latest.unreached()) add(member.address(), peer);
   }
-  for (const auto& [one, other] : in_term_) add(roster_.find(one)->address(), roster_.find(other)->address());
+  for (const auto& [one, other] : in_term_)
+    add(membership_.find(one)->address(), membership_.find(other)->address());
 }
 
 }  // namespace halo

@@ -11,16 +11,17 @@
 #include <set>
 #include <unordered_map>
 
-#include "cluster/coordinator/facts/roster.hpp"
+#include "cluster/coordinator/facts/membership.hpp"
 
 namespace halo {
 
-/// Bit k stands for the roster's k-th member.
+/// Bit k stands for the membership's k-th member.
 using MemberSet = boost::dynamic_bitset<>;
 
 class LinkGraph {
  public:
-  LinkGraph(const Services& services, Roster& roster) : services_(services), roster_(roster) {}
+  LinkGraph(const Services& services, Membership& membership)
+      : services_(services), membership_(membership) {}
 
   /// Has members test their links: all in a small cluster. In a large one `suspects` begin, and whoever is
   /// found at an end of a broken link follows.
@@ -33,7 +34,7 @@ class LinkGraph {
   void note_save();
   void forgive_all() { distrusted_.clear(); }
 
-  /// For each member, those to which its link is broken or distrusted. Valid until the roster changes.
+  /// For each member, those to which its link is broken or distrusted. Valid until the membership changes.
   const std::vector<MemberSet>& broken();
   /// Whether a test has found the link between these members broken, and it still is.
   bool fails_test(const std::string& one, const std::string& other) const;
@@ -50,11 +51,11 @@ class LinkGraph {
   void ask_to_test(const std::string& name);
 
   const Services& services_;
-  Roster& roster_;
+  Membership& membership_;
   std::set<std::string> testers_;  ///< of the test that is under way
   std::map<Link, Distrust> distrusted_;
 
-  std::optional<uint64_t> roster_version_;  ///< of the rest
+  std::optional<uint64_t> membership_version_;  ///< of the rest
   std::vector<Link> in_term_;
   std::unordered_map<Address, size_t> indices_;
   std::vector<MemberSet> broken_;

@@ -1,20 +1,20 @@
 #include "cluster/coordinator/facts/registry.hpp"
 
-#include "cluster/branch.hpp"
 #include "cluster/node_table.hpp"
+#include "cluster/timeline.hpp"
 #include "cluster/timing.hpp"
 
 namespace halo {
 namespace {
 
-/// From the first failure. An attempt to secure takes 10 s, so this allows three.
-constexpr Duration longest_unsecured = 15s;
+/// From the first failure. An attempt to persist takes 10 s, so this allows three.
+constexpr Duration longest_unpersisted = 15s;
 
-/// Why the next coordinator would not get the record from this value. Empty if it would.
+/// Why the next coordinator would not get the metadata from this value. Empty if it would.
 std::string why_unreadable(const std::string& value) {
-  if (value.size() > max_stored_record_bytes) return "it is too large for the store";
+  if (value.size() > max_stored_metadata_bytes) return "it is too large for the store";
   try {
-    decode_record(value);
+    decode_metadata(value);
     return "";
   } catch (const Corrupt& error) {
     return error.what();
@@ -23,24 +23,24 @@ std::string why_unreadable(const std::string& value) {
 
 }  // namespace
 
-Registry::Registry(const Services& services, Office office, std::function<void()> changed,
+Registry::Registry(const Services& services, Leadership leadership, std::function<void()> changed,
                    Replicate replicate)
     : services_(services),
-      office_(std::move(office)),
+      leadership_(std::move(leadership)),
       changed_(std::move(changed)),
       replicate_(std::move(replicate)) {
   read();
 }
 
-const RunRecord* Registry::active_run() const {
-  const RunRecord* run = find_run(record_);
+const RunMetadata* Registry::active_run() const {
+  const RunMetadata* run = find_run(metadata_);
   return run && run->phase() == RUN_ACTIVE ? run : nullptr;
 }
 
 void Registry::leave_store() {
   lifetime_.cancel();
   has_read_ = false;
-  unsecured_since_.reset();
+  unpersisted_since_.reset();
 }
 
 void Registry::note_refusal() {
@@ -48,75 +48,76 @@ void Registry::note_refusal() {
   deposed_ = true;
 }
 
-void Registry::move_to(Office office) {
+void Registry::move_to(Leadership leadership) {
   leave_store();
   deposed_ = false;
-  office_.emplace(std::move(office));
+  leadership_.emplace(std::move(leadership));
   read();
 }
 
 void Registry::read() {
-  office_->store.list(record_key, lifetime_.guard([this](std::optional<Store::Listing> listing) {
+  leadership_->store.list(metadata_key, lifetime_.guard([this](std::optional<Store::Listing> listing) {
     if (!listing) return retry(&Registry::read);
     if (!take_log(*listing)) return;
     try {
-      go_on_from(parse_record(log_.empty() ? expand_record(office_->carried) : log_.plain()));
+      go_on_from(parse_metadata(log_.empty() ? expand_metadata(leadership_->carried) : log_.plain()));
     } catch (const Corrupt& error) {
       give_up(error);
     }
   }));
 }
 
-void Registry::go_on_from(Record found) {
+void Registry::go_on_from(Metadata found) {
   const uint64_t version = found.version();
   std::function<void()> done;
-  bool has_unsecured_edit = false;
+  bool has_unpersisted_edit = false;
   if (ready_) {
     const std::string bytes = canonical_bytes(found);
     superseded_ =
-        bytes != canonical_bytes(record_) && (!change_ || bytes != canonical_bytes(change_->record));
+        bytes != canonical_bytes(metadata_) && (!change_ || bytes != canonical_bytes(change_->metadata));
     if (superseded_) return;
-    has_unsecured_edit =
-        change_ && bytes == canonical_bytes(record_) && change_->record.branch() == record_.branch();
-    // Only the branch that gave an id out decides what becomes of it, and that one may be going on elsewhere.
+    has_unpersisted_edit = change_ && bytes == canonical_bytes(metadata_) &&
+                           change_->metadata.timeline() == metadata_.timeline();
+    // Only the timeline that gave an id out decides what becomes of it, and that one may be going on
+    // elsewhere.
     superseded_ =
-        log_.empty() && has_unsecured_edit && !std::ranges::all_of(record_.uploads(), [&](uint64_t id) {
-          return std::ranges::count(change_->record.uploads(), id) > 0;
+        log_.empty() && has_unpersisted_edit && !std::ranges::all_of(metadata_.uploads(), [&](uint64_t id) {
+          return std::ranges::count(change_->metadata.uploads(), id) > 0;
         });
     if (superseded_) return;
-    if (change_) found = change_->record, done = change_->done;
+    if (change_) found = change_->metadata, done = change_->done;
   }
   has_read_ = true;
   const bool is_same_store =
-      std::exchange(generation_, office_->term.generation()) == office_->term.generation();
-  if (looks_wanted_ > looks_ended_) look_at_office();
+      std::exchange(generation_, leadership_->term.generation()) == leadership_->term.generation();
+  if (looks_wanted_ > looks_ended_) look_at_leadership();
   found.set_version(version);
   if (!ready_) {
-    const bool is_new_cluster = version == 0 && services_.known.founded == 0;
+    const bool is_new_cluster = version == 0 && services_.known.bootstrapped == 0;
     may_be_stale_ = log_.empty() ? !is_new_cluster : found.first_epoch() > found.epoch();
   }
   if (found.ByteSizeLong() == 0) {
     ready_ = true;
     return changed_();
   }
-  // A cluster's first change, if its own store has refused it, has been on no other branch.
-  const bool is_first_again = is_same_store && change_ && record_.branch() == 0 && ready_;
-  if (log_.empty() && !is_first_again) begin_branch(found, services_.random);
-  if (log_.empty() && has_unsecured_edit) count_on_new_branch(record_, found);
-  begin(prepare([&](Record& record) { record = std::move(found); }, std::move(done)));
+  // A cluster's first change, if its own store has refused it, has been on no other timeline.
+  const bool is_first_again = is_same_store && change_ && metadata_.timeline() == 0 && ready_;
+  if (log_.empty() && !is_first_again) begin_timeline(found, services_.random);
+  if (log_.empty() && has_unpersisted_edit) count_on_new_timeline(metadata_, found);
+  begin(prepare([&](Metadata& metadata) { metadata = std::move(found); }, std::move(done)));
 }
 
 Registry::Change Registry::prepare(const Edit& edit, std::function<void()> done) const {
-  Change change{record_, std::move(done)};
-  if (change.record.branch() == 0) begin_branch(change.record, services_.random);
-  edit(change.record);
-  count_changes(record_, change.record);
-  change.record.set_version(change.record.version() + 1);
-  change.record.set_author(office_->term.revision());
-  change.plain = canonical_bytes(change.record);
-  change.value = compress_record(change.plain);
+  Change change{metadata_, std::move(done)};
+  if (change.metadata.timeline() == 0) begin_timeline(change.metadata, services_.random);
+  edit(change.metadata);
+  count_changes(metadata_, change.metadata);
+  change.metadata.set_version(change.metadata.version() + 1);
+  change.metadata.set_author(leadership_->term.revision());
+  change.plain = canonical_bytes(change.metadata);
+  change.value = compress_metadata(change.plain);
   change.transaction = log_.change_to(change.plain, change.value);
-  change.transaction.conditions.push_back({coordinator_key, office_->term.revision()});
+  change.transaction.conditions.push_back({coordinator_key, leadership_->term.revision()});
   return change;
 }
 
@@ -136,7 +137,7 @@ void Registry::begin(Change change) {
 bool Registry::grow(const Edit& edit, std::function<void()> done) {
   HALO_CHECK(idle());
   Change change = prepare(edit, std::move(done));
-  if (change.value.size() > max_record_bytes || change.plain.size() > max_grown_plain_record_bytes ||
+  if (change.value.size() > max_metadata_bytes || change.plain.size() > max_grown_plain_metadata_bytes ||
       !why_unreadable(change.value).empty())
     return false;
   change_ = std::move(change);
@@ -146,34 +147,35 @@ bool Registry::grow(const Edit& edit, std::function<void()> done) {
 
 void Registry::commit() {
   if (!has_read_) return;
-  office_->store.commit(change_->transaction, lifetime_.guard([this](std::optional<Store::Outcome> outcome) {
-    if (!outcome) {
-      note_unsecured();
-      return retry(&Registry::commit);
-    }
-    unsecured_since_.reset();
-    if (!outcome->applied) return find_out();
-    log_.applied(change_->transaction, change_->plain, outcome->revision);
-    secure();
-  }));
+  leadership_->store.commit(change_->transaction,
+                            lifetime_.guard([this](std::optional<Store::Outcome> outcome) {
+                              if (!outcome) {
+                                note_unpersisted();
+                                return retry(&Registry::commit);
+                              }
+                              unpersisted_since_.reset();
+                              if (!outcome->applied) return find_out();
+                              log_.applied(change_->transaction, change_->plain, outcome->revision);
+                              persist();
+                            }));
 }
 
 /// A refusal may only mean that an earlier attempt, whose answer was lost, has been applied.
 void Registry::find_out() {
-  office_->store.list(record_key, lifetime_.guard([this](std::optional<Store::Listing> listing) {
+  leadership_->store.list(metadata_key, lifetime_.guard([this](std::optional<Store::Listing> listing) {
     if (!listing) return retry(&Registry::find_out);
     if (!take_log(*listing)) return;
-    log_.plain() == change_->plain ? secure() : note_refusal();
+    log_.plain() == change_->plain ? persist() : note_refusal();
   }));
 }
 
 /// The keepers' copy has all that was ever told to anyone, and a new store begins from that.
 bool Registry::take_log(const Store::Listing& listing) {
   try {
-    log_ = RecordLog(listing);
+    log_ = MetadataLog(listing);
     return true;
   } catch (const Corrupt& error) {
-    office_->keeper.discard_store(generation());
+    leadership_->keeper.discard_store(generation());
     give_up(error);
     return false;
   }
@@ -184,36 +186,37 @@ void Registry::give_up(const Corrupt& error) {
   superseded_ = true;
 }
 
-Anchor Registry::anchor() const {
-  return {office_->term.generation(), log_.revision(), change_->value, leaving_keys(change_->record.nodes())};
+CommittedValue Registry::committed_value() const {
+  return {leadership_->term.generation(), log_.revision(), change_->value,
+          leaving_keys(change_->metadata.nodes())};
 }
 
-void Registry::secure() {
-  office_->keeper.secure(anchor(), lifetime_.guard([this](bool secured) {
-    if (!secured) {
-      note_unsecured();
-      return retry(&Registry::secure);
+void Registry::persist() {
+  leadership_->keeper.persist(committed_value(), lifetime_.guard([this](bool persisted) {
+    if (!persisted) {
+      note_unpersisted();
+      return retry(&Registry::persist);
     }
-    unsecured_since_.reset();
-    replicate_(change_->record, lifetime_.guard([this] { show_change(); }));
+    unpersisted_since_.reset();
+    replicate_(change_->metadata, lifetime_.guard([this] { show_change(); }));
   }));
 }
 
 /// If the store and the keepers grant small requests but never this change, the fault is with this node or
 /// its links.
-void Registry::note_unsecured() {
-  const auto judge = [this, version = change_->record.version()](bool is_granted) {
-    if (!is_granted || !change_ || change_->record.version() != version) return unsecured_since_.reset();
+void Registry::note_unpersisted() {
+  const auto judge = [this, version = change_->metadata.version()](bool is_granted) {
+    if (!is_granted || !change_ || change_->metadata.version() != version) return unpersisted_since_.reset();
     const Duration now = services_.loop.now();
-    if (!unsecured_since_) unsecured_since_ = now;
-    if (now - *unsecured_since_ < longest_unsecured) return;
-    give_up(
-        Corrupt("etcd and the keepers answer, but do not take the record; check this machine and its links"));
+    if (!unpersisted_since_) unpersisted_since_ = now;
+    if (now - *unpersisted_since_ < longest_unpersisted) return;
+    give_up(Corrupt(
+        "etcd and the keepers answer, but do not take the metadata; check this machine and its links"));
   };
-  office_->store.list(
+  leadership_->store.list(
       coordinator_key, lifetime_.guard([this, judge](const std::optional<Store::Listing>& listing) {
         if (!listing) return judge(false);
-        office_->keeper.read_revision(
+        leadership_->keeper.read_revision(
             generation(),
             lifetime_.guard([judge](std::optional<Store::Revision> got) { judge(got.has_value()); }));
       }));
@@ -221,36 +224,36 @@ void Registry::note_unsecured() {
 
 void Registry::show_change() {
   Change change = *std::exchange(change_, std::nullopt);
-  record_ = std::move(change.record);
+  metadata_ = std::move(change.metadata);
   ready_ = true;
   if (change.done) change.done();
   changed_();
 }
 
-uint64_t Registry::confirm_office() {
+uint64_t Registry::confirm_leadership() {
   HALO_CHECK(ready_);
   // A look that is under way began too early to count.
   const bool looking = looks_wanted_ > looks_ended_;
   looks_wanted_ = looks_ended_ + (looking ? 2 : 1);
-  if (!looking) look_at_office();
+  if (!looking) look_at_leadership();
   return looks_wanted_;
 }
 
-/// The proof is the keepers': a successor tells nobody anything before it has secured a change. The store's
-/// answer may be stale, and only ends the office sooner.
-void Registry::look_at_office() {
+/// The proof is the keepers': a successor tells nobody anything before it has persisted a change. The store's
+/// answer may be stale, and only ends the leadership sooner.
+void Registry::look_at_leadership() {
   if (!has_read_) return;
-  office_->store.list(coordinator_key, lifetime_.guard([this](std::optional<Store::Listing> listing) {
-    if (!listing) return retry(&Registry::look_at_office);
-    if (listing->entries.empty() || listing->entries.front().revision != office_->term.revision())
+  leadership_->store.list(coordinator_key, lifetime_.guard([this](std::optional<Store::Listing> listing) {
+    if (!listing) return retry(&Registry::look_at_leadership);
+    if (listing->entries.empty() || listing->entries.front().revision != leadership_->term.revision())
       return note_refusal();
-    office_->keeper.read_revision(generation(),
-                                  lifetime_.guard([this](std::optional<Store::Revision> secured) {
-                                    if (!secured) return retry(&Registry::look_at_office);
-                                    if (*secured > log_.revision()) return note_refusal();
-                                    if (++looks_ended_ < looks_wanted_) look_at_office();
-                                    changed_();
-                                  }));
+    leadership_->keeper.read_revision(generation(),
+                                      lifetime_.guard([this](std::optional<Store::Revision> persisted) {
+                                        if (!persisted) return retry(&Registry::look_at_leadership);
+                                        if (*persisted > log_.revision()) return note_refusal();
+                                        if (++looks_ended_ < looks_wanted_) look_at_leadership();
+                                        changed_();
+                                      }));
   }));
 }
 

@@ -12,25 +12,25 @@ class SpeedMemory {
  public:
   /// There is a name for each of the machines.
   void note(std::span<const std::string> names, const MachineSpeeds& speeds) {
-    const MachineSpeeds::Record record = speeds.record();
-    if (record.seconds == 0) return;
-    for (size_t node = 0; node < names.size(); ++node) machines_[names[node]] = record.machines[node];
-    last_ = record;
+    const MachineSpeeds::Measurements measurements = speeds.measurements();
+    if (measurements.seconds == 0) return;
+    for (size_t node = 0; node < names.size(); ++node) machines_[names[node]] = measurements.machines[node];
+    last_ = measurements;
   }
 
   MachineSpeeds recall(std::span<const std::string> names) const {
-    MachineSpeeds::Record record = last_;
-    record.machines.clear();
+    MachineSpeeds::Measurements measurements = last_;
+    measurements.machines.clear();
     for (const std::string& name : names) {
       const auto known = machines_.find(name);
-      record.machines.push_back(known != machines_.end() ? known->second : MachineSpeeds::Machine());
+      measurements.machines.push_back(known != machines_.end() ? known->second : MachineSpeeds::Machine());
     }
-    return MachineSpeeds(std::move(record));
+    return MachineSpeeds(std::move(measurements));
   }
 
  private:
   std::map<std::string, MachineSpeeds::Machine> machines_;
-  MachineSpeeds::Record last_;
+  MachineSpeeds::Measurements last_;
 };
 
 }  // namespace halo

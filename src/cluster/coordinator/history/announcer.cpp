@@ -7,51 +7,52 @@
 namespace halo {
 namespace {
 
-/// Listing a chapter takes about half of this.
-constexpr size_t least_chapter_bytes = 256;
+/// Listing a log segment takes about half of this.
+constexpr size_t least_log_segment_bytes = 256;
 /// Recoveries with no save between them are not listed for ever.
 constexpr int most_rollbacks_in_a_row = 100;
 
 /// Of all runs but the latest.
-size_t earlier_history_bytes(const Record& record) {
+size_t earlier_history_bytes(const Metadata& metadata) {
   size_t bytes = 0;
-  for (int run = 0; run + 1 < record.runs_size(); ++run) {
-    for (const Announcement& entry : record.runs(run).history().recent()) bytes += entry.ByteSizeLong();
+  for (int run = 0; run + 1 < metadata.runs_size(); ++run) {
+    for (const RunEvent& event : metadata.runs(run).history().recent()) bytes += event.ByteSizeLong();
   }
   return bytes;
 }
 
-/// The blob takes the place of the recent announcements, and of the chapters that were merged into it.
-void list_chapter(RunRecord& run, const ChapterWriter::Result& written, uint64_t step) {
+/// The blob takes the place of the recent events, and of the log segments that were merged into it.
+void list_log_segment(RunMetadata& run, const LogSegmentWriter::Result& written, uint64_t step) {
   History& history = *run.mutable_history();
-  const int first = history.chapters_size() - written.merged;
-  Announcements content;
-  for (int merged = first; merged < history.chapters_size(); ++merged)
-    content.MergeFrom(read_outline(history.chapters(merged), step_before_chapter(run, merged)));
-  content.mutable_entries()->MergeFrom(history.recent());
+  const int first = history.log_segments_size() - written.merged;
+  RunEvents content;
+  for (int merged = first; merged < history.log_segments_size(); ++merged)
+    content.MergeFrom(read_outline(history.log_segments(merged), step_before_log_segment(run, merged)));
+  content.mutable_events()->MergeFrom(history.recent());
 
-  History::Chapter chapter;
-  chapter.set_blob(string_of(serialise(written.blob)));
-  chapter.set_plain_bytes(written.plain_bytes);
-  chapter.set_end(announcements_in(history));
-  chapter.set_latest_step(step);
-  write_outline(chapter, step_before_chapter(run, first), content.entries());
-  history.mutable_chapters()->DeleteSubrange(first, written.merged);
-  *history.add_chapters() = std::move(chapter);
+  History::LogSegment log_segment;
+  log_segment.set_blob(string_of(serialise(written.blob)));
+  log_segment.set_plain_bytes(written.plain_bytes);
+  log_segment.set_end(events_in(history));
+  log_segment.set_latest_step(step);
+  write_outline(log_segment, step_before_log_segment(run, first), content.events());
+  history.mutable_log_segments()->DeleteSubrange(first, written.merged);
+  *history.add_log_segments() = std::move(log_segment);
   history.clear_recent();
 }
 
 }  // namespace
 
-Announcer::Announcer(const Services& services, Custodian& custodian, const Record& record, StoredState state,
-                     bool is_last, HoldersPtr holders, Redundancy redundancy, std::function<void()> changed)
+Announcer::Announcer(const Services& services, ReplicaIndex& replica_index, const Metadata& metadata,
+                     StoredState state, bool is_last, ReplicasPtr replicas, Redundancy redundancy,
+                     std::function<void()> changed)
     : state_(std::move(state)) {
-  // A state with nothing in it has no pieces, and is as safe as the record.
+  // A state with nothing in it has no shards, and is as safe as the metadata.
   CopyCount of_nothing{redundancy.copies, redundancy.share_machines ? 1 : redundancy.copies};
-  of_nothing.medium = custodian.room().medium;
+  of_nothing.medium = replica_index.room().medium;
   if (of_nothing.medium == Medium::shared) of_nothing.most_places = 1;
-  const CopyCount copies = state_.manifest.pieces.empty() ? of_nothing : state_.copies;
-  SavedStep& saved = *announcement_.mutable_saved() = std::move(state_.pages.told);
+  const CopyCount copies = state_.manifest.shards.empty() ? of_nothing : state_.copies;
+  SavedStep& saved = *event_.mutable_saved() = std::move(state_.pages.told);
   saved.set_step(step());
   saved.set_agents(state_.agents);
   saved.set_digest(state_.manifest.digest.hex());
@@ -59,45 +60,47 @@ Announcer::Announcer(const Services& services, Custodian& custodian, const Recor
   saved.set_machines(copies.places());
   saved.set_storage(static_cast<Storage>(copies.medium));
 
-  const RunRecord& run = *find_run(record);
-  move_off_leavers(services, custodian, run, redundancy, changed);
-  Announcements chapter;
-  *chapter.mutable_entries() = run.history().recent();
-  *chapter.add_entries() = announcement_;
-  const size_t bytes = chapter.ByteSizeLong();
-  // A chapter with no step in it could not be recomputed.
-  const bool shares_room = is_last && bytes >= least_chapter_bytes && step() > run.definition().first_step();
-  if (bytes + (shares_room ? earlier_history_bytes(record) : 0) <= max_recent_history_bytes) return;
-  writer_.emplace(services, custodian, run.history(),
-                  ChapterWriter::Order{state_.manifest.id, bytes_of(chapter.SerializeAsString()),
-                                       std::move(holders), redundancy},
+  const RunMetadata& run = *find_run(metadata);
+  move_off_draining_nodes(services, replica_index, run, redundancy, changed);
+  RunEvents log_segment;
+  *log_segment.mutable_events() = run.history().recent();
+  *log_segment.add_events() = event_;
+  const size_t bytes = log_segment.ByteSizeLong();
+  // A log segment with no step in it could not be recomputed.
+  const bool shares_room =
+      is_last && bytes >= least_log_segment_bytes && step() > run.definition().first_step();
+  if (bytes + (shares_room ? earlier_history_bytes(metadata) : 0) <= max_recent_history_bytes) return;
+  writer_.emplace(services, replica_index, run.history(),
+                  LogSegmentWriter::Order{state_.manifest.id, bytes_of(log_segment.SerializeAsString()),
+                                          std::move(replicas), redundancy},
                   std::move(changed));
 }
 
 /// A drain may have begun since the save was planned. If no other machine takes those copies, they count as
 /// the node's older ones do, and its drain waits.
-void Announcer::move_off_leavers(const Services& services, Custodian& custodian, const RunRecord& run,
-                                 Redundancy redundancy, std::function<void()> changed) {
-  const HoldersPtr holders = custodian.holders();
-  if (std::ranges::none_of(*holders, &Holder::leaving) || !custodian.room().meets(redundancy) ||
-      state_.manifest.pieces.empty())
+void Announcer::move_off_draining_nodes(const Services& services, ReplicaIndex& replica_index,
+                                        const RunMetadata& run, Redundancy redundancy,
+                                        std::function<void()> changed) {
+  const ReplicasPtr replicas = replica_index.replicas();
+  if (std::ranges::none_of(*replicas, &Replica::leaving) || !replica_index.room().meets(redundancy) ||
+      state_.manifest.shards.empty())
     return;
-  std::vector<Piece> pieces = state_.manifest.pieces;
-  for (Piece& piece : pieces) custodian.locate(piece);
-  if (count_copies(pieces, *holders).meets(redundancy)) return;
-  const RunFiles files = custodian.files_of(run);
+  std::vector<Shard> shards = state_.manifest.shards;
+  for (Shard& shard : shards) replica_index.locate(shard);
+  if (count_copies(shards, *replicas).meets(redundancy)) return;
+  const RunFiles files = replica_index.files_of(run);
   if (!files.saves.empty())
-    redundancy.used_pairs = std::make_shared<HolderPairs>(pairs_in(files.saves.back().pieces, *holders));
-  const auto moved = [this, &custodian, changed = std::move(changed),
+    redundancy.used_pairs = std::make_shared<ReplicaPairs>(pairs_in(files.saves.back().shards, *replicas));
+  const auto moved = [this, &replica_index, changed = std::move(changed),
                       ordered = services.loop.now()](RepairResult result) {
-    custodian.credit(result.pieces, ordered);
+    replica_index.credit(result.shards, ordered);
     changed();
     moving_.reset();
   };
-  moving_ = services.vault.repair(std::move(pieces), holders, redundancy, moved);
+  moving_ = services.checkpoint_store.repair(std::move(shards), replicas, redundancy, moved);
 }
 
-void Announcer::apply(RunRecord& run, bool keeps_previous) const {
+void Announcer::apply(RunMetadata& run, bool keeps_previous) const {
   run.clear_previous_save();
   if (run.has_last_saved() && !keeps(run.definition(), run.last_saved().step())) {
     if (keeps_previous) run.set_previous_save(*run.saves().rbegin());
@@ -105,9 +108,9 @@ void Announcer::apply(RunRecord& run, bool keeps_previous) const {
   }
   run.add_saves(string_of(state_.manifest.serialise()));
 
-  *run.mutable_history()->add_recent() = announcement_;
-  if (writer_) list_chapter(run, writer_->result().value(), step());
-  *run.mutable_last_saved() = announcement_.saved();
+  *run.mutable_history()->add_recent() = event_;
+  if (writer_) list_log_segment(run, writer_->result().value(), step());
+  *run.mutable_last_saved() = event_.saved();
   run.mutable_last_saved()->clear_ledger();
   *run.mutable_ownership() = state_.ownership;
   add_costs(*run.mutable_costs(), state_.pages.costs);
@@ -115,11 +118,11 @@ void Announcer::apply(RunRecord& run, bool keeps_previous) const {
   excuse_deaths(run, state_.manifest.id.epoch - 1, step());
 }
 
-void announce_rollback(RunRecord& run, uint64_t from_step, const std::string& reason) {
+void announce_rollback(RunMetadata& run, uint64_t from_step, const std::string& reason) {
   if (rollbacks_in_a_row(run.history()) >= most_rollbacks_in_a_row) return;
   Rollback& rollback = *run.mutable_history()->add_recent()->mutable_recovery();
   rollback.set_from_step(from_step);
-  rollback.set_reason(fit_for_record(reason));
+  rollback.set_reason(fit_for_metadata(reason));
 }
 
 }  // namespace halo

@@ -4,26 +4,26 @@
 
 namespace halo {
 
-Draft::Draft(const RunRecord& run, Gap gap) : run_(run.id()), gap_(std::move(gap)), step_(gap_.step) {
-  if (gap_.chapter) {
-    step_ = step_before_chapter(run, *gap_.chapter);
-    content_ = read_outline(run.history().chapters(*gap_.chapter), step_);
+Draft::Draft(const RunMetadata& run, Gap gap) : run_(run.id()), gap_(std::move(gap)), step_(gap_.step) {
+  if (gap_.log_segment) {
+    step_ = step_before_log_segment(run, *gap_.log_segment);
+    content_ = read_outline(run.history().log_segments(*gap_.log_segment), step_);
   } else {
-    content_.add_entries()->mutable_saved()->set_step(step_);
+    content_.add_events()->mutable_saved()->set_step(step_);
   }
   skip_recoveries();
 }
 
 void Draft::skip_recoveries() {
-  while (!is_complete() && content_.entries(next_).has_recovery()) ++next_;
+  while (!is_complete() && content_.events(next_).has_recovery()) ++next_;
 }
 
 bool Draft::can_follow(uint64_t step) const {
-  return step <= step_ && !is_complete() && step < content_.entries(next_).saved().step();
+  return step <= step_ && !is_complete() && step < content_.events(next_).saved().step();
 }
 
-RunRecord Draft::as_run(const RunRecord& run) const {
-  RunRecord replay;
+RunMetadata Draft::as_run(const RunMetadata& run) const {
+  RunMetadata replay;
   replay.set_id(run.id());
   replay.set_model(run.model());
   replay.set_imported(run.imported());
@@ -40,9 +40,8 @@ RunRecord Draft::as_run(const RunRecord& run) const {
   definition.clear_keep_every();
   definition.clear_keep_steps();
   definition.clear_wait_for_nodes();
-  for (int entry = next_; entry < content_.entries_size(); ++entry) {
-    if (content_.entries(entry).has_saved())
-      definition.add_keep_steps(content_.entries(entry).saved().step());
+  for (int event = next_; event < content_.events_size(); ++event) {
+    if (content_.events(event).has_saved()) definition.add_keep_steps(content_.events(event).saved().step());
   }
   return replay;
 }
@@ -50,7 +49,7 @@ RunRecord Draft::as_run(const RunRecord& run) const {
 void Draft::take(StoredState& state) {
   const SavedStep told = std::exchange(state.pages, {}).told;
   const uint64_t step = state.manifest.id.step;
-  SavedStep& saved = *content_.mutable_entries(next_)->mutable_saved();
+  SavedStep& saved = *content_.mutable_events(next_)->mutable_saved();
   for (const LedgerRow& row : told.ledger()) {
     if (row.step() <= step_) continue;
     if (saved.ledger().empty()) *saved.mutable_observables() = told.observables();
@@ -66,7 +65,7 @@ void Draft::take(StoredState& state) {
 
 std::optional<Bytes> Draft::bytes() const {
   Bytes bytes = bytes_of(content_.SerializeAsString());
-  const std::string name = parse_piece(view_of(gap_.listing)).name;
+  const std::string name = parse_shard(view_of(gap_.listing)).name;
   if (blob_name(id_in_name(name).value_or(SaveId{}), bytes) != name) return std::nullopt;
   return bytes;
 }

@@ -2,36 +2,36 @@
 
 namespace halo {
 
-Gap chapter_gap(const RunRecord& run, int chapter) {
-  const History::Chapter& listed = run.history().chapters(chapter);
-  return {listed.blob(), chapter, listed.latest_step()};
+Gap log_segment_gap(const RunMetadata& run, int log_segment) {
+  const History::LogSegment& listed = run.history().log_segments(log_segment);
+  return {listed.blob(), log_segment, listed.latest_step()};
 }
 
-const std::vector<Gap>& GapFinder::gaps_in(const RunRecord& run) {
-  const Record& record = registry_.record();
+const std::vector<Gap>& GapFinder::gaps_in(const RunMetadata& run) {
+  const Metadata& metadata = registry_.metadata();
   OfRun& known = runs_[run.id()];
-  const std::pair versions(record.version(), custodian_.version());
+  const std::pair versions(metadata.version(), replica_index_.version());
   if (std::exchange(known.versions, versions) == versions) return known.gaps;
 
   const auto look_up = [&](const std::string& listing, bool is_save) -> const Listed& {
     const auto [entry, is_new] = known.parsed.try_emplace(listing);
     Listed& listed = entry->second;
-    listed.seen_in = record.version();
+    listed.seen_in = metadata.version();
     if (!is_new) return listed;
     const Manifest manifest =
-        is_save ? Manifest::parse(view_of(listing)) : Manifest{.pieces = {parse_piece(view_of(listing))}};
+        is_save ? Manifest::parse(view_of(listing)) : Manifest{.shards = {parse_shard(view_of(listing))}};
     listed.step = manifest.id.step;
-    for (const Piece& piece : manifest.pieces) listed.keys.push_back(Custodian::key_of(piece));
+    for (const Shard& shard : manifest.shards) listed.keys.push_back(ReplicaIndex::key_of(shard));
     return listed;
   };
   const auto is_whole = [this](const Listed& listed) {
     return std::ranges::all_of(listed.keys,
-                               [this](const std::string& key) { return custodian_.has_copy(key); });
+                               [this](const std::string& key) { return replica_index_.has_copy(key); });
   };
   known.gaps.clear();
-  for (int chapter = 0; chapter < run.history().chapters_size(); ++chapter) {
-    if (!is_whole(look_up(run.history().chapters(chapter).blob(), false)))
-      known.gaps.push_back(chapter_gap(run, chapter));
+  for (int log_segment = 0; log_segment < run.history().log_segments_size(); ++log_segment) {
+    if (!is_whole(look_up(run.history().log_segments(log_segment).blob(), false)))
+      known.gaps.push_back(log_segment_gap(run, log_segment));
   }
   for (int save = 0; save < run.saves_size() - (run.phase() == RUN_ACTIVE ? 1 : 0); ++save) {
     const Listed& listed = look_up(run.saves(save), true);
@@ -46,8 +46,8 @@ const std::vector<Gap>& GapFinder::gaps_in(const RunRecord& run) {
     if (!run.previous_save().empty()) consider(look_up(run.previous_save(), true));
     for (Gap& gap : known.gaps) gap.lacks_source = !Draft(run, gap).can_follow(earliest);
   }
-  std::erase_if(known.parsed, [&](const auto& entry) { return entry.second.seen_in != record.version(); });
-  std::erase_if(runs_, [&](const auto& entry) { return find_run(record, entry.first) == nullptr; });
+  std::erase_if(known.parsed, [&](const auto& entry) { return entry.second.seen_in != metadata.version(); });
+  std::erase_if(runs_, [&](const auto& entry) { return find_run(metadata, entry.first) == nullptr; });
   return known.gaps;
 }
 

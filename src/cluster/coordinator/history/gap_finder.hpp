@@ -1,7 +1,7 @@
-// Lists what a run's record names, and no member has.
+// Lists what a run's metadata names, and no member has.
 //
 // A run may keep thousands of saves, and this is asked every second. So it parses each listing once, and
-// looks for the pieces again only after the record or the copies have changed.
+// looks for the shards again only after the metadata or the copies have changed.
 #pragma once
 
 #include <unordered_map>
@@ -10,29 +10,30 @@
 
 namespace halo {
 
-Gap chapter_gap(const RunRecord& run, int chapter);
+Gap log_segment_gap(const RunMetadata& run, int log_segment);
 
 class GapFinder {
  public:
-  GapFinder(const Registry& registry, Custodian& custodian) : registry_(registry), custodian_(custodian) {}
+  GapFinder(const Registry& registry, ReplicaIndex& replica_index)
+      : registry_(registry), replica_index_(replica_index) {}
 
-  /// `run` is one of the record's. Chapters come first. The last save of an active run is never a gap.
-  const std::vector<Gap>& gaps_in(const RunRecord& run);
+  /// `run` is one of the metadata's. Log segments come first. The last save of an active run is never a gap.
+  const std::vector<Gap>& gaps_in(const RunMetadata& run);
 
  private:
   struct Listed {
     uint64_t step = 0;
-    std::vector<std::string> keys;  ///< of its pieces
-    uint64_t seen_in = 0;           ///< a version of the record
+    std::vector<std::string> keys;  ///< of its shards
+    uint64_t seen_in = 0;           ///< a version of the metadata
   };
   struct OfRun {
-    std::optional<std::pair<uint64_t, uint64_t>> versions;  ///< of the record and of the copies
+    std::optional<std::pair<uint64_t, uint64_t>> versions;  ///< of the metadata and of the copies
     std::unordered_map<std::string, Listed> parsed;         ///< by listing
     std::vector<Gap> gaps;
   };
 
   const Registry& registry_;
-  Custodian& custodian_;
+  ReplicaIndex& replica_index_;
   std::map<uint64_t, OfRun> runs_;
 };
 

@@ -2,24 +2,25 @@
 
 namespace halo {
 
-uint64_t step_before_chapter(const RunRecord& run, int chapter) {
-  return chapter == 0 ? run.definition().first_step() : run.history().chapters(chapter - 1).latest_step();
+uint64_t step_before_log_segment(const RunMetadata& run, int log_segment) {
+  return log_segment == 0 ? run.definition().first_step()
+                          : run.history().log_segments(log_segment - 1).latest_step();
 }
 
-void write_outline(History::Chapter& chapter, uint64_t step,
-                   const google::protobuf::RepeatedPtrField<Announcement>& entries) {
+void write_outline(History::LogSegment& log_segment, uint64_t step,
+                   const google::protobuf::RepeatedPtrField<RunEvent>& events) {
   History::Passage* passage = nullptr;
-  for (const Announcement& entry : entries) {
-    if (entry.has_recovery()) {
-      *chapter.add_outline()->mutable_recovery() = entry.recovery();
+  for (const RunEvent& event : events) {
+    if (event.has_recovery()) {
+      *log_segment.add_outline()->mutable_recovery() = event.recovery();
       passage = nullptr;
       continue;
     }
-    const SavedStep& saved = entry.saved();
+    const SavedStep& saved = event.saved();
     const uint64_t interval = saved.step() - std::exchange(step, saved.step());
     if (!passage || passage->interval() != interval || passage->copies() != saved.copies() ||
         passage->machines() != saved.machines() || passage->storage() != saved.storage()) {
-      passage = chapter.add_outline();
+      passage = log_segment.add_outline();
       passage->set_interval(interval);
       passage->set_copies(saved.copies());
       passage->set_machines(saved.machines());
@@ -29,12 +30,12 @@ void write_outline(History::Chapter& chapter, uint64_t step,
   }
 }
 
-Announcements read_outline(const History::Chapter& chapter, uint64_t step) {
-  Announcements content;
-  for (const History::Passage& passage : chapter.outline()) {
-    if (passage.has_recovery()) *content.add_entries()->mutable_recovery() = passage.recovery();
+RunEvents read_outline(const History::LogSegment& log_segment, uint64_t step) {
+  RunEvents content;
+  for (const History::Passage& passage : log_segment.outline()) {
+    if (passage.has_recovery()) *content.add_events()->mutable_recovery() = passage.recovery();
     for (uint32_t save = 0; save < passage.saves(); ++save) {
-      SavedStep& saved = *content.add_entries()->mutable_saved();
+      SavedStep& saved = *content.add_events()->mutable_saved();
       saved.set_step(step += passage.interval());
       saved.set_copies(passage.copies());
       saved.set_machines(passage.machines());

@@ -1,18 +1,18 @@
-// What no recomputing could tell of a chapter of history: which steps were saved, on how many disks, and
-// the recoveries between them. It stays in the record, where a row of like saves takes a few bytes.
+// What no recomputing could tell of a log segment of history: which steps were saved, on how many disks, and
+// the recoveries between them. It stays in the metadata, where a row of like saves takes a few bytes.
 #pragma once
 
-#include "cluster/record.pb.h"
+#include "cluster/metadata.pb.h"
 
 namespace halo {
 
-/// The step that a chapter's ledger follows.
-uint64_t step_before_chapter(const RunRecord& run, int chapter);
+/// The step that a log segment's ledger follows.
+uint64_t step_before_log_segment(const RunMetadata& run, int log_segment);
 
-/// `step` is the step that the entries' ledger follows.
-void write_outline(History::Chapter& chapter, uint64_t step,
-                   const google::protobuf::RepeatedPtrField<Announcement>& entries);
-/// The chapter's entries. Saved steps lack their count of agents, digest, observables and ledger.
-Announcements read_outline(const History::Chapter& chapter, uint64_t step);
+/// `step` is the step that the events' ledger follows.
+void write_outline(History::LogSegment& log_segment, uint64_t step,
+                   const google::protobuf::RepeatedPtrField<RunEvent>& events);
+/// The log segment's events. Saved steps lack their count of agents, digest, observables and ledger.
+RunEvents read_outline(const History::LogSegment& log_segment, uint64_t step);
 
 }  // namespace halo

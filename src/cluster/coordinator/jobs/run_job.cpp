@@ -1,9 +1,9 @@
 #include "cluster/coordinator/jobs/run_job.hpp"
 
-#include "cluster/branch.hpp"
 #include "cluster/coordinator/epochs/deaths.hpp"
 #include "cluster/costs.hpp"
 #include "cluster/orders.hpp"
+#include "cluster/timeline.hpp"
 
 namespace halo {
 namespace {
@@ -15,16 +15,17 @@ constexpr const char* mending_history = "a client is waiting for lost history, w
 
 }  // namespace
 
-RunJob::RunJob(const JobContext& context, Historian& historian)
-    : Job(context),
-      historian_(historian),
+RunJob::RunJob(const JobContext& context, ReplayJob& replay_job)
+    : EpochJob(context),
+      replay_job_(replay_job),
       replicator_(context.replicator),
-      probation_(context.probation),
+      quarantine_(context.quarantine),
       links_(context.links) {}
 
 bool RunJob::prepare() {
   if (!registry_.active_run()) return false;
-  const bool ahead = waypoint_ && waypoint_->manifest.id.step > last_saved_step(run()).value_or(0);
+  const bool ahead = unannounced_checkpoint_ &&
+                     unannounced_checkpoint_->manifest.id.step > last_saved_step(run()).value_or(0);
   if (!deaths_.empty()) {
     judge_deaths();
   } else if (!fatal_.empty()) {
@@ -39,9 +40,9 @@ bool RunJob::prepare() {
   return false;
 }
 
-/// Returns whether it has begun a change of the record.
+/// Returns whether it has begun a change of the metadata.
 bool RunJob::makes_room() {
-  if (!custodian_.previous_saves_are_in_the_way(run())) return false;
+  if (!replica_index_.previous_saves_are_in_the_way(run())) return false;
   services_.log("the save before the last is deleted, to make room for the next");
   give_up_previous_saves();
   return true;
@@ -54,37 +55,38 @@ bool RunJob::makes_room(Epoch& epoch) {
   if (now < next_look_at_room_ || !epoch.reached_step()) return false;
   next_look_at_room_ = now + (epoch.awaits_room() ? tick_period / 2 : room_period);
   const Redundancy redundancy = epoch.redundancy();
-  if (custodian_.earlier_runs_are_in_the_way(epoch.save_bytes() / redundancy.copies, redundancy)) {
+  if (replica_index_.earlier_runs_are_in_the_way(epoch.save_bytes() / redundancy.copies, redundancy)) {
     services_.log("earlier runs give up the save before their last, to make room");
     give_up_previous_saves(/*except_run=*/run().id());
     return true;
   }
-  if (now >= making_way_until_ || !custodian_.awaits_deletions(making_way_)) making_way_.clear();
+  if (now >= making_way_until_ || !replica_index_.awaits_deletions(making_way_)) making_way_.clear();
   if (epoch.awaits_room() && making_way_.empty()) epoch.has_room();
   return false;
 }
 
 void RunJob::give_up_previous_saves(uint64_t except_run) {
-  const std::set<uint64_t> runs = custodian_.runs_with_spare_saves(except_run);
-  for (const RunRecord& run : registry_.record().runs()) {
+  const std::set<uint64_t> runs = replica_index_.runs_with_spare_saves(except_run);
+  for (const RunMetadata& run : registry_.metadata().runs()) {
     if (runs.contains(run.id())) making_way_.insert(Manifest::parse(view_of(run.previous_save())).id);
   }
   making_way_until_ = services_.loop.now() + time_for_deletions;
-  registry_.change([&](Record& record) { drop_previous_saves(record, runs); });
+  registry_.change([&](Metadata& metadata) { drop_previous_saves(metadata, runs); });
 }
 
 Launcher::Verdict RunJob::consider_launch() {
-  const RunRecord& run = this->run();
+  const RunMetadata& run = this->run();
   if (!idle_since_) idle_since_ = services_.loop.now();
-  if (waypoint_ && waypoint_->manifest.id.step >= run.definition().steps()) set_waypoint(std::nullopt);
+  if (unannounced_checkpoint_ && unannounced_checkpoint_->manifest.id.step >= run.definition().steps())
+    set_unannounced_checkpoint(std::nullopt);
 
-  Launcher::Verdict verdict = launcher_.consider(run, waypoint(), orderly_);
+  Launcher::Verdict verdict = launcher_.consider(run, unannounced_checkpoint(), orderly_);
   if (verdict.launch && !replicator_.guards_submitted_files(run, /*absent_too=*/false)) {
     verdict.launch.reset();
-    verdict.waiting = awaiting_entry;
+    verdict.waiting = awaiting_metadata_file;
   }
   if (!verdict.waiting.empty() && verdict.waiting != waiting_) services_.log("{}", verdict.waiting);
-  if (roster_.roll_answered()) waiting_ = verdict.waiting;
+  if (membership_.roll_answered()) waiting_ = verdict.waiting;
   if (verdict.done) {
     finish(RUN_DONE, "");
   } else if (!verdict.fatal.empty()) {
@@ -92,47 +94,49 @@ Launcher::Verdict RunJob::consider_launch() {
   }
   if (!registry_.idle() || !verdict.launch || (is_leaving() && !run.stepping())) return {};
 
-  if (waypoint_ && waypoint_->manifest.id.step != verdict.launch->opening.step) set_waypoint(std::nullopt);
+  if (unannounced_checkpoint_ && unannounced_checkpoint_->manifest.id.step != verdict.launch->opening.step)
+    set_unannounced_checkpoint(std::nullopt);
   verdict.launch->awaits_room =
-      !making_way_.empty() || !custodian_.runs_with_spare_saves(/*except_run=*/run.id()).empty();
+      !making_way_.empty() || !replica_index_.runs_with_spare_saves(/*except_run=*/run.id()).empty();
   verdict.launch->may_end_after = verdict.launch->opening.announced_step;
   if (!verdict.rollback.empty()) {
     recovering_ = true;
-    idle_since_ = std::min(*idle_since_, roster_.last_step_time(run.id()).value_or(*idle_since_));
+    idle_since_ = std::min(*idle_since_, membership_.last_step_time(run.id()).value_or(*idle_since_));
   }
   orderly_ = false;
   suspicions_ = verdict.suspicions;
   return verdict;
 }
 
-void RunJob::record_launch(Record& record, uint64_t step, const std::string& rollback) {
+void RunJob::metadata_launch(Metadata& metadata, uint64_t step, const std::string& rollback) {
   // The room may be taken by saves that a power cut interrupted.
   if (std::exchange(save_failed_, false)) {
-    for (RunRecord& run : *record.mutable_runs()) close_epochs(run, 0);
+    for (RunMetadata& run : *metadata.mutable_runs()) close_epochs(run, 0);
   }
-  RunRecord& run = latest_run(record);
-  open_epoch(record, run);
+  RunMetadata& run = latest_run(metadata);
+  open_epoch(metadata, run);
   run.set_stepping(true);
   run.set_unexplained_faults(suspicions_.unexplained_faults);
   *run.mutable_vanishings() = suspicions_.vanishings;
   // Until a state has been measured, nothing shows that the run can do without a machine that it once had.
   if (!run.ownership().nodes().empty() || room_bytes() > run.most_room_bytes()) note_room(run);
   if (rollback.empty()) return;
-  // Clients know of no waypoint, so they are told the step that is safe.
+  // Clients know of no unannounced checkpoint, so they are told the step that is safe.
   const uint64_t safe_step = last_saved_step(run).value_or(run.definition().first_step());
   announce_rollback(run, std::min(step, safe_step), rollback);
   halo::note_fault(run);
 }
 
 /// With no machine absent the figure may fall, so that one which is being drained is not waited for.
-void RunJob::note_room(RunRecord& run) const {
-  if (room_bytes_of(roster_, &Member::leaving) >= run.most_room_bytes())
+void RunJob::note_room(RunMetadata& run) const {
+  if (room_bytes_of(membership_, &Member::leaving) >= run.most_room_bytes())
     run.set_most_room_bytes(room_bytes());
 }
 
 double RunJob::room_bytes() const {
-  return room_bytes_of(roster_,
-                       [this](const Member& leaver) { return control_.nodes().contains(leaver.name()); });
+  return room_bytes_of(membership_, [this](const Member& draining_node) {
+    return control_.nodes().contains(draining_node.name());
+  });
 }
 
 std::string RunJob::describe_launch(const Launch& launch) {
@@ -142,31 +146,31 @@ std::string RunJob::describe_launch(const Launch& launch) {
 
 /// A run that has nothing left to compute was resumed to make it whole.
 bool RunJob::gives_way_to_history() {
-  const RunRecord& run = this->run();
-  if (historian_.has_work()) waiting_ = mending_history;
-  if (last_saved_step(run) != run.definition().steps() || !roster_.roll_answered())
-    return historian_.has_work();
-  const auto prospect = historian_.ask_for_all(run, /*with_saves=*/true);
+  const RunMetadata& run = this->run();
+  if (replay_job_.has_work()) waiting_ = mending_history;
+  if (last_saved_step(run) != run.definition().steps() || !membership_.roll_answered())
+    return replay_job_.has_work();
+  const auto prospect = replay_job_.ask_for_all(run, /*with_saves=*/true);
   if (prospect) waiting_ = prospect->text;
-  return historian_.has_work() || (prospect && !prospect->hopeless);
+  return replay_job_.has_work() || (prospect && !prospect->hopeless);
 }
 
 void RunJob::watch_members(Epoch& epoch) {
-  if (end_if_held_up_by_leavers(epoch)) {
+  if (end_if_held_up_by_draining_nodes(epoch)) {
     orderly_ = true;
     return;
   }
   if (epoch.reached_step()) launcher_.note_memory(epoch.memory_bytes());
-  const RunRecord& run = this->run();
+  const RunMetadata& run = this->run();
   if (is_leaving() && epoch.reached_step() >= last_saved_step(run) && epoch.reached_step()) {
     const Duration now = services_.loop.now();
     if (now < next_look_at_role_) return;
     next_look_at_role_ = now + role_period;
     const bool can_be_spared = !control_.nodes().contains(services_.name) ||
-                               epoch.memory_bytes() <= comfortable_fill * room_bytes_of(roster_);
-    if (can_be_spared && launcher_.crew(run).lack.empty() && roster_.settled()) return epoch.halt();
+                               epoch.memory_bytes() <= comfortable_fill * room_bytes_of(membership_);
+    if (can_be_spared && launcher_.worker_set(run).lack.empty() && membership_.settled()) return epoch.halt();
   }
-  if (!resizer_) resizer_.emplace(services_, roster_, launcher_);
+  if (!resizer_) resizer_.emplace(services_, membership_, launcher_);
   members_changed_ |= resizer_->advance(run, epoch, control_.nodes());
 }
 
@@ -183,35 +187,35 @@ void RunJob::steer(Epoch& epoch) {
     }
   }
   if (is_stopping()) {
-    if (!epoch.reached_step() && !waypoint_) return finish(RUN_STOPPED, "");
+    if (!epoch.reached_step() && !unannounced_checkpoint_) return finish(RUN_STOPPED, "");
     epoch.halt();
   }
   if (makes_room(epoch) || !std::exchange(members_changed_, false)) return;
-  registry_.change([this](Record& record) {
-    list_members(record, control_.nodes());
-    note_room(latest_run(record));
+  registry_.change([this](Metadata& metadata) {
+    list_members(metadata, control_.nodes());
+    note_room(latest_run(metadata));
   });
 }
 
 void RunJob::take(Epoch& epoch, StoredState state) {
-  const RunRecord& run = this->run();
+  const RunMetadata& run = this->run();
   const uint64_t step = state.manifest.id.step;
   const RunDefinition& definition = run.definition();
   const bool recomputed = run.has_last_saved() && step <= run.last_saved().step();
   if (recomputed && (step == run.last_saved().step() || keeps(definition, step))) return replace_save(state);
-  if (recomputed || state.is_waypoint) {
+  if (recomputed || state.is_unannounced_checkpoint) {
     if (!recomputed) services_.log("step {} is stored, in case a node fails", step);
-    set_waypoint(std::move(state));
+    set_unannounced_checkpoint(std::move(state));
     return after_save(step);
   }
   add_costs(state.pages.costs, delays_);
   const bool is_last = state.ends_run || step == definition.steps() || epoch.halts_at(step);
-  announcer_.emplace(services_, custodian_, registry_.record(), std::move(state), is_last, epoch.holders(),
-                     epoch.redundancy(), changed_);
+  announcer_.emplace(services_, replica_index_, registry_.metadata(), std::move(state), is_last,
+                     epoch.replicas(), epoch.redundancy(), changed_);
 }
 
 void RunJob::replace_save(const StoredState& state) {
-  const RunRecord& run = this->run();
+  const RunMetadata& run = this->run();
   const uint64_t step = state.manifest.id.step;
   RunFiles files = RunFiles::of(run);
   const auto old = std::ranges::find(files.saves, step, [](const Manifest& save) { return save.id.step; });
@@ -226,14 +230,14 @@ void RunJob::replace_save(const StoredState& state) {
   *old = state.manifest;
   const bool caught_up = step == run.last_saved().step();
   registry_.change(
-      [&](Record& record) {
-        files.write_to(latest_run(record));
-        latest_run(record).clear_unexplained_faults();
-        if (caught_up) *latest_run(record).mutable_ownership() = state.ownership;
+      [&](Metadata& metadata) {
+        files.write_to(latest_run(metadata));
+        latest_run(metadata).clear_unexplained_faults();
+        if (caught_up) *latest_run(metadata).mutable_ownership() = state.ownership;
       },
       [this, step, caught_up] {
         if (caught_up) launcher_.note_progress(control_.nodes());
-        set_waypoint(std::nullopt);
+        set_unannounced_checkpoint(std::nullopt);
         after_save(step);
       });
 }
@@ -244,34 +248,34 @@ bool RunJob::commit_taken(Epoch& epoch) {
     waiting_ = "copying the model and the history to another disk, before a step counts as saved";
   } else if (!replicator_.is_durable(run())) {
     // Until then nothing is deleted, so further saves would fill the disks.
-    waiting_ = awaiting_entry;
+    waiting_ = awaiting_metadata_file;
   } else {
     waiting_.clear();
-    commit_announcement(epoch);
+    commit_event(epoch);
   }
   return true;
 }
 
-void RunJob::commit_announcement(Epoch& epoch) {
+void RunJob::commit_event(Epoch& epoch) {
   if (!announcer_->failure().empty())
     return control_.fault("the history was not stored: " + announcer_->failure());
   const uint64_t step = announcer_->step();
   const bool halted = epoch.halts_at(step);
   // The next save must fit too, even if the state has doubled by then.
   const Manifest& save = announcer_->manifest();
-  bool has_room = custodian_.has_room_for(2 * save.bytes(), epoch.redundancy(), save.pieces);
-  const auto edit = [&](Record& record) {
-    if (!has_room) drop_previous_saves(record, custodian_.runs_with_spare_saves());
-    RunRecord& run = latest_run(record);
+  bool has_room = replica_index_.has_room_for(2 * save.bytes(), epoch.redundancy(), save.shards);
+  const auto edit = [&](Metadata& metadata) {
+    if (!has_room) drop_previous_saves(metadata, replica_index_.runs_with_spare_saves());
+    RunMetadata& run = latest_run(metadata);
     announcer_->apply(run, has_room);
     if (announcer_->ends_run()) end_at(*run.mutable_definition(), step);
-    if (step == run.definition().steps()) return end_latest_run(record, RUN_DONE, "");
+    if (step == run.definition().steps()) return end_latest_run(metadata, RUN_DONE, "");
     if (halted && is_leaving()) run.set_stepping(false);
   };
   const auto saved = [this, step, is_cramped = !has_room] {
     services_.log("step {} is saved", step);
     launcher_.note_progress(control_.nodes());
-    set_waypoint(std::nullopt);
+    set_unannounced_checkpoint(std::nullopt);
     registry_.active_run() ? after_save(step, is_cramped) : forget_run();
   };
   bool fits = registry_.grow(edit, saved);
@@ -289,8 +293,8 @@ void RunJob::after_save(uint64_t step, bool is_cramped) {
     orderly_ = true;
     return;
   }
-  if (historian_.has_work()) return control_.fault(mending_history);
-  if (!is_cramped) return epoch->release(roster_);
+  if (replay_job_.has_work()) return control_.fault(mending_history);
+  if (!is_cramped) return epoch->release(membership_);
   deletion_wait_ = {.until = services_.loop.now() + time_for_deletions};
 }
 
@@ -299,9 +303,9 @@ void RunJob::release_after_deletions(Epoch& epoch) {
   const Duration now = services_.loop.now();
   if (!deletion_wait_ || now < deletion_wait_->next_look) return;
   deletion_wait_->next_look = now + tick_period / 2;
-  if (now < deletion_wait_->until && custodian_.awaits_deletions(run())) return;
+  if (now < deletion_wait_->until && replica_index_.awaits_deletions(run())) return;
   deletion_wait_.reset();
-  epoch.release(roster_);
+  epoch.release(membership_);
 }
 
 void RunJob::request_stop(uint64_t order, bool at_once) {
@@ -316,7 +320,7 @@ void RunJob::note_death(const Member& member) {
 }
 
 void RunJob::judge_deaths() {
-  RunRecord judged = run();
+  RunMetadata judged = run();
   std::optional<std::string> verdict;
   for (const auto& [node, death] : std::exchange(deaths_, {})) {
     if (!verdict && is_news(judged, death)) verdict = add_death(judged, death, furthest_step_);
@@ -324,26 +328,30 @@ void RunJob::judge_deaths() {
   if (verdict) {
     finish(RUN_FAILED, *verdict);
   } else {
-    registry_.change([&](Record& record) { latest_run(record) = judged; });
+    registry_.change([&](Metadata& metadata) { latest_run(metadata) = judged; });
   }
 }
 
-void RunJob::note_fault(const Epoch& epoch, const std::string& reporter, const wire::Trouble& trouble) {
-  Job::note_fault(epoch, reporter, trouble);
+void RunJob::note_fault(const Epoch& epoch, const std::string& reporter, const wire::FaultReport& report) {
+  EpochJob::note_fault(epoch, reporter, report);
   // A layout that cannot hold its first state has lost no step.
-  if (trouble.kind() == wire::Trouble::TOO_SMALL && !epoch.reached_step()) {
+  if (report.kind() == wire::FaultReport::TOO_SMALL && !epoch.reached_step()) {
     orderly_ = true;
     return;
   }
-  save_failed_ |= trouble.kind() == wire::Trouble::NOT_SAVED;
-  if (!waypoint_ || waypoint_->manifest.id.step <= last_saved_step(run()).value_or(0)) return;
+  save_failed_ |= report.kind() == wire::FaultReport::NOT_SAVED;
+  if (!unannounced_checkpoint_ ||
+      unannounced_checkpoint_->manifest.id.step <= last_saved_step(run()).value_or(0))
+    return;
   // A node that fails just after it has been taken in must not cost all the work since the last saved step.
-  // Any other fault, such as full disks, gives up a waypoint that is ahead of that step.
+  // Any other fault, such as full disks, gives up an unannounced checkpoint that is ahead of that step.
   const bool has_lost_node =
-      trouble.kind() == wire::Trouble::BROKEN_LINK || !lost_of(control_.nodes(), roster_).empty();
-  // Nobody repairs a waypoint's copies, so one that cannot be restored gives way to the last saved step.
-  if (!epoch.reached_step()) ++failed_waypoint_restores_;
-  if (!has_lost_node || is_stopping() || failed_waypoint_restores_ > 1) set_waypoint(std::nullopt);
+      report.kind() == wire::FaultReport::BROKEN_LINK || !lost_of(control_.nodes(), membership_).empty();
+  // Nobody repairs an unannounced checkpoint's copies, so one that cannot be restored gives way to the last
+  // saved step.
+  if (!epoch.reached_step()) ++failed_unannounced_checkpoint_restores_;
+  if (!has_lost_node || is_stopping() || failed_unannounced_checkpoint_restores_ > 1)
+    set_unannounced_checkpoint(std::nullopt);
 }
 
 void RunJob::epoch_ends(const Epoch& epoch) {
@@ -358,39 +366,40 @@ void RunJob::epoch_ends(const Epoch& epoch) {
 
 void RunJob::start_afresh() {
   forget_run();
-  launcher_.note_fault({}, services_.name, passing_trouble(repaired_record));
+  launcher_.note_fault({}, services_.name, passing_fault(repaired_metadata));
 }
 
-void RunJob::end_latest_run(Record& record, RunPhase phase, const std::string& reason) const {
-  RunRecord& run = latest_run(record);
-  close_epochs(run, record.first_epoch());
+void RunJob::end_latest_run(Metadata& metadata, RunPhase phase, const std::string& reason) const {
+  RunMetadata& run = latest_run(metadata);
+  close_epochs(run, metadata.first_epoch());
   run.set_phase(phase);
-  run.set_reason(fit_for_record(reason));
+  run.set_reason(fit_for_metadata(reason));
   run.set_stepping(false);
   run.clear_unexplained_faults();
   run.clear_vanishings();
   run.clear_most_room_bytes();
   for (const uint64_t order : stop_orders_) note_order(run, order);
-  if (phase == RUN_STOPPED) note_command(record, run);
-  if (phase == RUN_DONE && custodian_.room().machines < machines_for_other_pairs) run.clear_previous_save();
+  if (phase == RUN_STOPPED) note_command(metadata, run);
+  if (phase == RUN_DONE && replica_index_.room().machines < machines_for_other_pairs)
+    run.clear_previous_save();
 }
 
 void RunJob::finish(RunPhase phase, const std::string& reason) {
   if (epoch()) control_.end_epoch();
   services_.log("the run has ended as {}{}{}", RunPhase_Name(phase), reason.empty() ? "" : ": ", reason);
   registry_.change(
-      [&](Record& record) {
-        end_latest_run(record, phase, reason);
-        excuse_deaths(latest_run(record), record.epoch());
+      [&](Metadata& metadata) {
+        end_latest_run(metadata, phase, reason);
+        excuse_deaths(latest_run(metadata), metadata.epoch());
       },
       [this] { forget_run(); });
 }
 
 void RunJob::forget_run() {
   if (epoch()) control_.end_epoch();
-  set_waypoint(std::nullopt);
+  set_unannounced_checkpoint(std::nullopt);
   launcher_.forget_run();
-  probation_ = {};
+  quarantine_ = {};
   links_.forgive_all();
   stop_orders_.clear();
   orderly_ = recovering_ = false;
@@ -402,14 +411,15 @@ void RunJob::forget_run() {
   delays_.Clear();
 }
 
-void RunJob::set_waypoint(std::optional<StoredState> state) {
-  waypoint_ = std::move(state);
-  failed_waypoint_restores_ = 0;
-  collector_.hold(waypoint_ ? std::optional(waypoint_->manifest.id) : std::nullopt);
+void RunJob::set_unannounced_checkpoint(std::optional<StoredState> state) {
+  unannounced_checkpoint_ = std::move(state);
+  failed_unannounced_checkpoint_restores_ = 0;
+  collector_.hold(unannounced_checkpoint_ ? std::optional(unannounced_checkpoint_->manifest.id)
+                                          : std::nullopt);
 }
 
 bool RunJob::is_leaving() const {
-  const Member* self = roster_.find(services_.name);
+  const Member* self = membership_.find(services_.name);
   return self && self->leaving;
 }
 
@@ -419,10 +429,10 @@ bool RunJob::needs(const Member& member) const {
                 : epoch() || waiting_.empty() || needs_memory_of(member);
 }
 
-bool RunJob::needs_memory_of(const Member& leaver) const {
-  const RunRecord* run = registry_.active_run();
-  if (!run || !leaver.is_draining) return false;
-  if (step()) return epoch()->lacks_room_to_vacate() && control_.nodes().contains(leaver.name());
+bool RunJob::needs_memory_of(const Member& draining_node) const {
+  const RunMetadata* run = registry_.active_run();
+  if (!run || !draining_node.is_draining) return false;
+  if (step()) return epoch()->lacks_room_to_vacate() && control_.nodes().contains(draining_node.name());
   return !waiting_.empty() && launcher_.needs_draining_nodes(*run);
 }
 
@@ -433,12 +443,12 @@ Repairer::Pace RunJob::pace_of_repairs() const {
 }
 
 bool RunJob::is_in_own_setup() const {
-  const RunRecord* run = registry_.active_run();
+  const RunMetadata* run = registry_.active_run();
   return run && services_.models.loading_run() == run->id();
 }
 
 bool RunJob::is_at_rest() const {
-  const RunRecord* run = registry_.active_run();
+  const RunMetadata* run = registry_.active_run();
   return registry_.idle() && !epoch() &&
          (!run || !run->stepping() || launcher_.lacks_nodes() || is_in_own_setup());
 }

@@ -1,8 +1,8 @@
 // The job of stepping the active run, and of announcing the steps that it saves.
 //
-// After a fault the next epoch starts from the last saved step, or from a later *waypoint*: a stored state
-// that is not announced, and lives in this coordinator's memory. Those are stored while a lost saved step is
-// being recomputed, and before nodes join a run that names its save interval.
+// After a fault the next epoch starts from the last saved step, or from a later *unannounced checkpoint*: a
+// stored state that is not announced, and lives in this coordinator's memory. Those are stored while a lost
+// saved step is being recomputed, and before nodes join a run that names its save interval.
 //
 // Nodes join and leave while the epoch runs (epochs/resizer.hpp). Only a coordinator that is drained saves
 // and ends the epoch, since its successor must begin a new one.
@@ -12,13 +12,13 @@
 
 #include "cluster/coordinator/epochs/resizer.hpp"
 #include "cluster/coordinator/history/announcer.hpp"
-#include "cluster/coordinator/jobs/historian.hpp"
+#include "cluster/coordinator/jobs/replay_job.hpp"
 
 namespace halo {
 
-class RunJob final : public Job {
+class RunJob final : public EpochJob {
  public:
-  RunJob(const JobContext& context, Historian& historian);
+  RunJob(const JobContext& context, ReplayJob& replay_job);
 
   /// `at_once` gives up the steps since the last saved one. The run lists `order` when it ends.
   void request_stop(uint64_t order, bool at_once);
@@ -34,7 +34,7 @@ class RunJob final : public Job {
   /// Whether the node has a region, or may be restored from although no saved step needs it.
   bool needs(const Member& member) const;
   /// Whether a leaving node keeps its region, because the others lack the memory.
-  bool needs_memory_of(const Member& leaver) const;
+  bool needs_memory_of(const Member& draining_node) const;
   bool waits_for_machines() const { return !epoch() && launcher_.waits_for_nodes(); }
   Repairer::Pace pace_of_repairs() const;
   /// Whether the run waits for the coordinator to load its model.
@@ -43,7 +43,7 @@ class RunJob final : public Job {
   bool is_at_rest() const;
 
  private:
-  void note_room(RunRecord& run) const;
+  void note_room(RunMetadata& run) const;
   double room_bytes() const;
   struct DeletionWait {
     Duration until{}, next_look{};
@@ -51,14 +51,14 @@ class RunJob final : public Job {
 
   bool prepare() override;
   Launcher::Verdict consider_launch() override;
-  void record_launch(Record& record, uint64_t step, const std::string& rollback) override;
+  void metadata_launch(Metadata& metadata, uint64_t step, const std::string& rollback) override;
   std::string describe_launch(const Launch& launch) override;
-  const RunRecord& run() override { return *registry_.active_run(); }
+  const RunMetadata& run() override { return *registry_.active_run(); }
   void watch_members(Epoch& epoch) override;
   void steer(Epoch& epoch) override;
   void take(Epoch& epoch, StoredState state) override;
   bool commit_taken(Epoch& epoch) override;
-  void note_fault(const Epoch& epoch, const std::string& reporter, const wire::Trouble& trouble) override;
+  void note_fault(const Epoch& epoch, const std::string& reporter, const wire::FaultReport& report) override;
   void epoch_ends(const Epoch& epoch) override;
   void start_afresh() override;
 
@@ -68,36 +68,36 @@ class RunJob final : public Job {
   void give_up_previous_saves(uint64_t except_run = 0);
   bool gives_way_to_history();
   void replace_save(const StoredState& state);
-  void commit_announcement(Epoch& epoch);
+  void commit_event(Epoch& epoch);
   void after_save(uint64_t step, bool is_cramped = false);
   void release_after_deletions(Epoch& epoch);
-  void end_latest_run(Record& record, RunPhase phase, const std::string& reason) const;
+  void end_latest_run(Metadata& metadata, RunPhase phase, const std::string& reason) const;
   void finish(RunPhase phase, const std::string& reason);
   void forget_run();
-  void set_waypoint(std::optional<StoredState> state);
+  void set_unannounced_checkpoint(std::optional<StoredState> state);
   bool is_leaving() const;
   bool is_stopping() const { return !stop_orders_.empty(); }
 
-  Historian& historian_;
-  const EntryReplicator& replicator_;
-  Probation& probation_;
+  ReplayJob& replay_job_;
+  const MetadataFileReplicator& replicator_;
+  Quarantine& quarantine_;
   LinkGraph& links_;
 
   std::optional<Resizer> resizer_;  ///< of the running epoch
-  bool members_changed_ = false;    ///< since the record listed them
+  bool members_changed_ = false;    ///< since the metadata listed them
   Duration next_look_at_role_{};
   Duration next_look_at_room_{};
   std::optional<Announcer> announcer_;
   std::optional<DeletionWait> deletion_wait_;
   std::set<SaveId> making_way_;  ///< previous saves that were given up, and may still be on the disks
   Duration making_way_until_{};
-  int failed_waypoint_restores_ = 0;
+  int failed_unannounced_checkpoint_restores_ = 0;
   std::set<uint64_t> stop_orders_;
   bool orderly_ = false;
   bool save_failed_ = false;         ///< since the last launch
   Launcher::Suspicions suspicions_;  ///< of the launch that is beginning
   std::string waiting_;
-  std::map<std::string, Death> deaths_;    ///< that the record lacks, by node
+  std::map<std::string, Death> deaths_;    ///< that the metadata lacks, by node
   std::optional<uint64_t> furthest_step_;  ///< that any of this coordinator's epochs has reached
 
   std::optional<Duration> idle_since_;  ///< until an epoch has its first state

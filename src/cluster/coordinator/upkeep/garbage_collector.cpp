@@ -11,9 +11,9 @@ constexpr uint64_t every_step = std::numeric_limits<uint64_t>::max();
 
 }  // namespace
 
-GarbageCollector::GarbageCollector(const Services& services, const Registry& registry, Roster& roster,
-                                   const EntryReplicator& replicator)
-    : services_(services), registry_(registry), roster_(roster), replicator_(replicator) {}
+GarbageCollector::GarbageCollector(const Services& services, const Registry& registry, Membership& membership,
+                                   const MetadataFileReplicator& replicator)
+    : services_(services), registry_(registry), membership_(membership), replicator_(replicator) {}
 
 void GarbageCollector::hold(std::optional<SaveId> save) {
   if (held_ && save && held_->step < save->step) passed_.insert(*held_);
@@ -28,23 +28,24 @@ void GarbageCollector::hold_for_replay(uint64_t run, std::optional<SaveId> save)
 
 std::set<uint64_t> GarbageCollector::unknown_runs() const {
   std::set<uint64_t> runs;
-  for (const auto& [name, member] : roster_.members()) {
+  for (const auto& [name, member] : membership_.members()) {
     for (const auto& copy : member.inventory.copies()) {
       if (const std::optional<SaveId> id = id_in_name(copy.name())) runs.insert(id->run);
     }
   }
-  const Record& record = registry_.record();
-  std::erase_if(runs, [&](uint64_t run) { return is_known(record, run); });
+  const Metadata& metadata = registry_.metadata();
+  std::erase_if(runs, [&](uint64_t run) { return is_known(metadata, run); });
   return runs;
 }
 
 void GarbageCollector::report_unknown_runs() {
-  if (services_.loop.now() < report_at_ || !roster_.settled()) return;
+  if (services_.loop.now() < report_at_ || !membership_.settled()) return;
   report_at_ = services_.loop.now() + tidying_period;
   for (const uint64_t run : unknown_runs()) {
     if (!reported_.insert(run).second) continue;
     services_.log(
-        "there are files of run {0}, but no record or entry of it: `halo forget --run {0}` deletes them. "
+        "there are files of run {0}, but no metadata or metadata file of it: `halo forget --run {0}` deletes "
+        "them. "
         "Give that only when no machine is away: one that is may have confirmed the run, which would be lost",
         run);
   }
@@ -52,7 +53,7 @@ void GarbageCollector::report_unknown_runs() {
 
 std::set<SaveId> GarbageCollector::saves_being_read() const {
   std::set<SaveId> saves = pins_.saves();
-  for (const auto& [name, member] : roster_.members()) {
+  for (const auto& [name, member] : membership_.members()) {
     for (const wire::SaveId& save : member.latest.held_saves()) saves.insert(wire::decode(save));
   }
   return saves;
@@ -61,37 +62,37 @@ std::set<SaveId> GarbageCollector::saves_being_read() const {
 /// An order carries an epoch and a step, and spares all that is begun after those. So a late order is safe.
 void GarbageCollector::keep_house() {
   report_unknown_runs();
-  const Record& record = registry_.record();
+  const Metadata& metadata = registry_.metadata();
   const Duration now = services_.loop.now();
-  has_heard_members_ |= roster_.settled();
+  has_heard_members_ |= membership_.settled();
   if (!has_heard_members_ || now < tidied_at_ + tick_period) return;
   const std::set<SaveId> read_before = std::exchange(being_read_, saves_being_read());
   const bool unpinned = !std::ranges::includes(being_read_, read_before);
-  const bool changed = std::exchange(tidied_version_, record.version()) != record.version();
+  const bool changed = std::exchange(tidied_version_, metadata.version()) != metadata.version();
   if (!changed && !unpinned && now < tidied_at_ + tidying_period) return;
   tidied_at_ = now;
   std::erase_if(passed_, [&](const SaveId& save) {
-    const RunRecord* run = find_run(record, save.run);
+    const RunMetadata* run = find_run(metadata, save.run);
     return !run || save.step < progress_of(*run);
   });
   wire::Housekeeping housekeeping;
-  housekeeping.set_branch(record.branch());
-  *housekeeping.mutable_forgotten() = record.forgotten();
-  *housekeeping.mutable_abandoned_uploads() = record.abandoned_uploads();
-  for (const RunRecord& run : record.runs()) {
-    if (record.epoch() == 0) break;
+  housekeeping.set_timeline(metadata.timeline());
+  *housekeeping.mutable_forgotten() = metadata.forgotten();
+  *housekeeping.mutable_abandoned_uploads() = metadata.abandoned_uploads();
+  for (const RunMetadata& run : metadata.runs()) {
+    if (metadata.epoch() == 0) break;
     if (!replicator_.is_durable(run)) {
       tidied_version_.reset();
       continue;
     }
     const RunFiles files = RunFiles::of(run);
-    SaveId moment{run.id(), every_step, record.epoch()};
+    SaveId moment{run.id(), every_step, metadata.epoch()};
     if (run.phase() == RUN_ACTIVE || run.id() == replayed_run_) {
-      moment.epoch = record.epoch() - 1;
-      if (!files.saves.empty() && files.saves.back().id.epoch == record.epoch())
+      moment.epoch = metadata.epoch() - 1;
+      if (!files.saves.empty() && files.saves.back().id.epoch == metadata.epoch())
         moment = files.saves.back().id;
       for (const std::optional<SaveId>& held : {held_, replayed_}) {
-        if (held && held->run == run.id() && held->epoch == record.epoch()) moment = *held;
+        if (held && held->run == run.id() && held->epoch == metadata.epoch()) moment = *held;
       }
     }
     wire::Housekeeping::Keep& keep = *housekeeping.add_keep();
@@ -108,11 +109,11 @@ void GarbageCollector::keep_house() {
       if (held) *keep.add_saves() = wire::encode(*held);
     }
     for (const SaveId& save : passed_) {
-      if (save.run == run.id()) *keep.add_passed_waypoints() = wire::encode(save);
+      if (save.run == run.id()) *keep.add_passed_unannounced_checkpoints() = wire::encode(save);
     }
-    for (const Piece& chapter : files.chapters) keep.add_blobs(chapter.name);
+    for (const Shard& log_segment : files.log_segments) keep.add_blobs(log_segment.name);
   }
-  roster_.publish(std::move(housekeeping));
+  membership_.publish(std::move(housekeeping));
 }
 
 }  // namespace halo

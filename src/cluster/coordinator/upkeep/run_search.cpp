@@ -2,10 +2,10 @@
 
 #include <fmt/ranges.h>
 
-#include "cluster/entry.hpp"
 #include "cluster/id_set.hpp"
+#include "cluster/metadata.hpp"
+#include "cluster/metadata_file.hpp"
 #include "cluster/orders.hpp"
-#include "cluster/record.hpp"
 #include "cluster/run_ids.hpp"
 
 namespace halo {
@@ -26,53 +26,53 @@ std::string words_for(const ToldState& told) {
 
 }  // namespace
 
-RunSearch::RunSearch(const Services& services, Registry& registry, const Roster& roster, Keeper& keeper,
-                     std::function<void()> changed)
+RunSearch::RunSearch(const Services& services, Registry& registry, const Membership& membership,
+                     Keeper& keeper, std::function<void()> changed)
     : services_(services),
       registry_(registry),
-      roster_(roster),
+      membership_(membership),
       keeper_(keeper),
       changed_(std::move(changed)) {}
 
-/// Before the founding there is no other branch, and a commit would found the cluster.
+/// Before the bootstrap there is no other timeline, and a commit would found the cluster.
 bool RunSearch::is_missing(uint64_t run) const {
-  const Record& record = registry_.record();
-  return (record.version() != 0 || services_.known.founded != 0) && run != 0 &&
-         find_run(record, run) == nullptr && !contains(record.forgotten(), run) &&
-         !contains(record.lost_runs(), run);
+  const Metadata& metadata = registry_.metadata();
+  return (metadata.version() != 0 || services_.known.bootstrapped != 0) && run != 0 &&
+         find_run(metadata, run) == nullptr && !contains(metadata.forgotten(), run) &&
+         !contains(metadata.lost_runs(), run);
 }
 
 bool RunSearch::is_stray(uint64_t run) const {
-  const Record& record = registry_.record();
-  return is_missing(run) && !is_known(record, run) && !contains(record.inherited_uploads(), run);
+  const Metadata& metadata = registry_.metadata();
+  return is_missing(run) && !is_known(metadata, run) && !contains(metadata.inherited_uploads(), run);
 }
 
 /// A run that is missing altogether is sought as such.
 bool RunSearch::lacks(const ToldState& told) const {
-  const RunRecord* run = told.run() == 0 ? nullptr : find_run(registry_.record(), told.run());
+  const RunMetadata* run = told.run() == 0 ? nullptr : find_run(registry_.metadata(), told.run());
   if (run == nullptr) return false;
   if (!told.has_order()) return progress_of(*run) < told.progress();
   return !has_obeyed(*run, told.order()) && !is_too_old(*run, told.order());
 }
 
 void RunSearch::note_confirmed(uint64_t run) {
-  if (is_missing(run) && !registry_.record().missing_runs().contains(run) && told_.insert(run).second)
+  if (is_missing(run) && !registry_.metadata().missing_runs().contains(run) && told_.insert(run).second)
     heard_.clear();
 }
 
 void RunSearch::note_confirmed(const ToldState& told) {
   const auto implies_it = [&](const ToldState& other) { return implies(other, told); };
   if (!lacks(told) || std::ranges::any_of(told_states_, implies_it) ||
-      std::ranges::any_of(registry_.record().missing_states(), implies_it, &MissingState::told))
+      std::ranges::any_of(registry_.metadata().missing_states(), implies_it, &MissingState::told))
     return;
   told_states_.push_back(told);
   heard_.clear();
 }
 
-/// Files of another branch come only with a node that joins.
+/// Files of another timeline come only with a node that joins.
 void RunSearch::note(const Member& member) {
-  if (member.enrolment <= latest_enrolment_) return;
-  latest_enrolment_ = member.enrolment;
+  if (member.session <= latest_session_) return;
+  latest_session_ = member.session;
   const auto note_file = [this](const std::string& name) {
     const SaveId id = id_in_name(name).value_or(SaveId{});
     if (is_missing(id.run)) unjudged_[id.run] = std::max(unjudged_[id.run], id.epoch);
@@ -105,17 +105,17 @@ void RunSearch::hear(const wire::Request& request) {
   }
   if (request.generation() <= std::max(registry_.generation(), later_generation_)) return;
   later_generation_ = request.generation();
-  if (later_generation_ > registry_.record().later_generation()) heard_.clear();
+  if (later_generation_ > registry_.metadata().later_generation()) heard_.clear();
 }
 
 bool RunSearch::seeks_generation() const {
-  const Record& record = registry_.record();
-  return std::max(later_generation_, record.later_generation()) > record.sought_generation();
+  const Metadata& metadata = registry_.metadata();
+  return std::max(later_generation_, metadata.later_generation()) > metadata.sought_generation();
 }
 
 std::set<uint64_t> RunSearch::sought() const {
   std::set<uint64_t> runs = told_;
-  for (const auto& [run, declaration] : registry_.record().missing_runs()) runs.insert(run);
+  for (const auto& [run, declaration] : registry_.metadata().missing_runs()) runs.insert(run);
   for (const uint64_t run : stray_) {
     if (is_stray(run)) runs.insert(run);
   }
@@ -123,9 +123,9 @@ std::set<uint64_t> RunSearch::sought() const {
   return runs;
 }
 
-/// What the record is to list. A state that is new to it is missed under the keepers' present declaration.
+/// What the metadata is to list. A state that is new to it is missed under the keepers' present declaration.
 std::vector<MissingState> RunSearch::states_to_note(bool all_are_heard) const {
-  const auto& noted = registry_.record().missing_states();
+  const auto& noted = registry_.metadata().missing_states();
   std::vector<MissingState> states(noted.begin(), noted.end());
   for (const ToldState& told : told_states_) {
     std::erase_if(states, [&](const MissingState& state) { return implies(told, state.told()); });
@@ -135,7 +135,7 @@ std::vector<MissingState> RunSearch::states_to_note(bool all_are_heard) const {
   // A step that was given up stays, since answers count those.
   std::erase_if(states, [this](const MissingState& state) {
     const ToldState& told = state.told();
-    return state.is_lost() && !told.has_order() ? find_run(registry_.record(), told.run()) == nullptr
+    return state.is_lost() && !told.has_order() ? find_run(registry_.metadata(), told.run()) == nullptr
                                                 : !lacks(told);
   });
   for (MissingState& state : states) {
@@ -156,7 +156,7 @@ bool RunSearch::awaits_word_after(uint64_t declaration) const {
 }
 
 bool RunSearch::needs_operator(uint64_t run) const {
-  const auto& missing = registry_.record().missing_runs();
+  const auto& missing = registry_.metadata().missing_runs();
   if (missing.contains(run)) return awaits_word_after(missing.at(run));
   return list_ && told_.contains(run) && awaits_word_after(list_->declaration);
 }
@@ -166,7 +166,8 @@ std::vector<Address> RunSearch::absent_nodes(bool departed_too) const {
   const std::set<Address> departed(list_->departed.begin(), list_->departed.end());
   std::vector<Address> absent = list_->nodes;
   std::erase_if(absent, [&](const Address& node) {
-    return roster_.at(node) != nullptr || heard_.contains(node) || (!departed_too && departed.contains(node));
+    return membership_.at(node) != nullptr || heard_.contains(node) ||
+           (!departed_too && departed.contains(node));
   });
   return absent;
 }
@@ -178,15 +179,15 @@ std::string RunSearch::obstacle() const {
   std::string lack = "the cluster has gone on elsewhere";
   bool is_told = false;
   if (!runs.empty()) {
-    lack = fmt::format("the record lacks run {}", *runs.begin());
+    lack = fmt::format("the metadata lacks run {}", *runs.begin());
     is_told = needs_operator(*runs.begin());
   } else if (!states.empty()) {
-    lack = "the record lacks " + words_for(states.back().told());
+    lack = "the metadata lacks " + words_for(states.back().told());
     is_told = awaits_word_after(states.back().declaration());
   }
   lack += ", so any answer might be stale";
   std::vector<Address> absent = absent_nodes(/*departed_too=*/is_told);
-  if (absent.empty() && (!is_told || !roster_.settled())) return lack;
+  if (absent.empty() && (!is_told || !membership_.settled())) return lack;
   if (absent.empty())
     return lack + ". Start the machines that have it. If it is lost for good, give `halo cluster recover`";
   if (absent.size() > most_named_nodes) {
@@ -213,18 +214,18 @@ void RunSearch::ask_keepers() {
 
 void RunSearch::ask_if_whole(std::function<void(bool)> done) {
   keeper_.list_nodes(lifetime_.guard([this, done = std::move(done)](const std::optional<NodeList>& list) {
-    done(list && std::ranges::all_of(list->nodes,
-                                     [this](const Address& node) { return roster_.at(node) != nullptr; }));
+    done(list && std::ranges::all_of(
+                     list->nodes, [this](const Address& node) { return membership_.at(node) != nullptr; }));
     changed_();
   }));
 }
 
 void RunSearch::advance() {
   judge_files();
-  const auto& missing = registry_.record().missing_runs();
+  const auto& missing = registry_.metadata().missing_runs();
   std::erase_if(told_, [&](uint64_t run) { return !is_missing(run) || missing.contains(run); });
   std::erase_if(stray_, [&](uint64_t run) { return !is_stray(run); });
-  const auto& missing_states = registry_.record().missing_states();
+  const auto& missing_states = registry_.metadata().missing_states();
   std::erase_if(told_states_, [&](const ToldState& told) {
     const auto implies_it = [&](const MissingState& noted) { return implies(noted.told(), told); };
     return !lacks(told) || std::ranges::any_of(missing_states, implies_it);
@@ -232,41 +233,43 @@ void RunSearch::advance() {
   if (told_.empty() && stray_.empty() && missing.empty() && !seeks_generation() && told_states_.empty() &&
       std::ranges::all_of(missing_states, &MissingState::is_lost))
     return list_.reset();
-  if (roster_.settled()) {
-    for (const auto& [name, member] : roster_.members()) heard_.insert(member.address());
+  if (membership_.settled()) {
+    for (const auto& [name, member] : membership_.members()) heard_.insert(member.address());
   }
   ask_keepers();
   if (!list_ || !registry_.idle()) return;
 
-  const bool all_are_heard = roster_.settled() && absent_nodes(/*departed_too=*/false).empty();
+  const bool all_are_heard = membership_.settled() && absent_nodes(/*departed_too=*/false).empty();
   std::set<uint64_t> ended = sought();
   std::erase_if(ended, [&](uint64_t run) { return !all_are_heard || needs_operator(run); });
   const auto is_settled = [this](const auto& entry) { return !is_missing(entry.first); };
   const std::vector<MissingState> states = states_to_note(all_are_heard);
   const bool has_news =
-      !told_.empty() || !told_states_.empty() || later_generation_ > registry_.record().later_generation();
+      !told_.empty() || !told_states_.empty() || later_generation_ > registry_.metadata().later_generation();
   const bool has_result =
       !std::ranges::equal(states, missing_states, {}, &MissingState::is_lost, &MissingState::is_lost) ||
       !ended.empty() || std::ranges::any_of(missing, is_settled) || (all_are_heard && seeks_generation());
   if (!has_news && !has_result) return;
   const bool gives_up =
       all_are_heard && (!ended.empty() || std::ranges::any_of(states, &MissingState::is_lost));
-  if (has_news) services_.log("a client or a node knows of more than the record has");
-  registry_.change([&, declaration = list_->declaration](Record& record) {
-    record.set_later_generation(std::max(later_generation_, record.later_generation()));
+  if (has_news) services_.log("a client or a node knows of more than the metadata has");
+  registry_.change([&, declaration = list_->declaration](Metadata& metadata) {
+    metadata.set_later_generation(std::max(later_generation_, metadata.later_generation()));
     // What is given up may be of a generation with this one's number, and must count as earlier if it
     // returns.
-    if (gives_up) record.set_later_generation(std::max(registry_.generation(), record.later_generation()));
-    if (all_are_heard) record.set_sought_generation(record.later_generation());
-    record.mutable_missing_states()->Assign(states.begin(), states.end());
-    auto& noted = *record.mutable_missing_runs();
+    if (gives_up)
+      metadata.set_later_generation(std::max(registry_.generation(), metadata.later_generation()));
+    if (all_are_heard) metadata.set_sought_generation(metadata.later_generation());
+    metadata.mutable_missing_states()->Assign(states.begin(), states.end());
+    auto& noted = *metadata.mutable_missing_runs();
     for (const auto& entry : missing) {
       if (is_settled(entry)) noted.erase(entry.first);
     }
     for (const uint64_t run : told_) noted[run] = declaration;
-    // Files alone are those of an upload whose fate another branch has decided.
+    // Files alone are those of an upload whose fate another timeline has decided.
     for (const uint64_t run : ended)
-      insert(noted.erase(run) != 0 ? *record.mutable_lost_runs() : *record.mutable_inherited_uploads(), run);
+      insert(noted.erase(run) != 0 ? *metadata.mutable_lost_runs() : *metadata.mutable_inherited_uploads(),
+             run);
   });
 }
 

@@ -1,40 +1,40 @@
-// Notices that the record lacks what another branch has done, and says why no client may be answered.
+// Notices that the metadata lacks what another timeline has done, and says why no client may be answered.
 //
-// That branch is the other side of a split, or was lost when the record went back. Its entries repair the
-// record, but may be on nodes that are away. These are the signs of it:
+// That timeline is the other side of a split, or was lost when the metadata went back. Its metadata files
+// repair the metadata, but may be on nodes that are away. These are the signs of it:
 //
-//   A client has met a later generation of the store, as `halo cluster recover` founds one.
-//   A node has files of an upload whose id this record has never heard of.
-//   A node has files of a saved step of a run that the record lacks.
-//   A client has been told of a run, or of a run's saved step, stop or resume, that the record lacks.
+//   A client has met a later generation of the store, as `halo cluster recover` bootstraps one.
+//   A node has files of an upload whose id this metadata has never heard of.
+//   A node has files of a saved step of a run that the metadata lacks.
+//   A client has been told of a run, or of a run's saved step, stop or resume, that the metadata lacks.
 //
 // The search ends when every node that the keepers list has joined since the latest sign, or is drained or
 // declared gone. But the last two signs show that confirmed work is missing. A node that was declared gone
-// may be at work, and a stale record does not list every node, so that work is given up only after a further
+// may be at work, and stale metadata does not list every node, so that work is given up only after a further
 // `halo cluster recover`. A step that is given up excuses only the words of clients that heard before then,
 // which have no more `losses` than it has.
 //
-// The record notes the end of each search, so that a node which is lost later does not start it again.
+// The metadata notes the end of each search, so that a node which is lost later does not start it again.
 #pragma once
 
 #include <map>
 #include <set>
 
+#include "cluster/coordinator/facts/membership.hpp"
 #include "cluster/coordinator/facts/registry.hpp"
-#include "cluster/coordinator/facts/roster.hpp"
 
 namespace halo {
 
 class RunSearch {
  public:
-  RunSearch(const Services& services, Registry& registry, const Roster& roster, Keeper& keeper,
+  RunSearch(const Services& services, Registry& registry, const Membership& membership, Keeper& keeper,
             std::function<void()> changed);
 
-  /// The member is new, or its list of entries is.
+  /// The member is new, or its list of metadata files is.
   void note(const Member& member);
-  /// Takes in what the client knows. The coordinator must have proved its office since the request came.
+  /// Takes in what the client knows. The coordinator must have proved its leadership since the request came.
   void hear(const wire::Request& request);
-  /// Call it after every change and at every tick, while the record has all that the members know.
+  /// Call it after every change and at every tick, while the metadata has all that the members know.
   void advance();
 
   bool seeks(uint64_t run) const { return sought().contains(run); }
@@ -62,17 +62,18 @@ class RunSearch {
 
   const Services& services_;
   Registry& registry_;
-  const Roster& roster_;
+  const Membership& membership_;
   Keeper& keeper_;
   std::function<void()> changed_;
 
   std::map<uint64_t, uint64_t> unjudged_;  ///< the highest epoch among the files of each run that was missing
-  std::set<uint64_t> told_;                ///< by clients or saved steps, and not yet noted in the record
+  std::set<uint64_t> told_;                ///< by clients or saved steps, and not yet noted in the metadata
   std::vector<ToldState> told_states_;     ///< the same
   std::set<uint64_t> stray_;               ///< known from the files of their uploads
-  std::set<Address> heard_;  ///< have been members since the latest sign, and the record has their entries
-  uint64_t later_generation_ = 0;  ///< as in Record, where it may not be noted yet
-  uint64_t latest_enrolment_ = 0;
+  std::set<Address>
+      heard_;  ///< have been members since the latest sign, and the metadata has their metadata files
+  uint64_t later_generation_ = 0;  ///< as in Metadata, where it may not be noted yet
+  uint64_t latest_session_ = 0;
   std::optional<NodeList> list_;                 ///< only during a search
   std::optional<Duration> ask_at_ = Duration();  ///< none while the keepers are being asked
   Lifetime lifetime_;

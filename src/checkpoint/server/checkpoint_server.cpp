@@ -1,0 +1,73 @@
+#include "checkpoint/server/checkpoint_server.hpp"
+
+namespace halo {
+namespace {
+
+using checkpoint_wire::Reply;
+using checkpoint_wire::Request;
+
+bool still_needed(const KeepOrder& order, const std::string& name) {
+  const std::optional<SaveId> id = id_in_name(name);
+  if (!id || id->run != order.moment.run || id->epoch == 0) return true;
+  if (std::tie(id->epoch, id->step) > std::tie(order.moment.epoch, order.moment.step)) return true;
+  if (!order.is_obsolete(*id)) return true;
+  return is_blob(name) ? order.blobs.contains(name) : order.saves.contains(*id);
+}
+
+}  // namespace
+
+CheckpointServer::CheckpointServer(Calls& calls, Disk& disk)
+    : local_store_(calls, disk),
+      copier_(calls, local_store_),
+      intake_(calls, disk, local_store_),
+      scrubber_(calls, local_store_),
+      holds_(calls.loop()) {
+  calls.on_broken([this](const Address& peer) { holds_.broken(peer); });
+}
+
+void CheckpointServer::set_model(uint64_t run, ModelPtr model) {
+  model_run_ = run;
+  model_ = std::move(model);
+}
+
+void CheckpointServer::serve(const Address& from, Request request, Bytes payload, Calls::Answer answer) {
+  if (local_store_.hangs() && !request.has_hold())
+    return answer(reply_of(Reply::REFUSED, "has a disk that hangs"), {});
+  const std::string& name = request.shard();
+  const std::optional<SaveId> id = id_in_name(name);
+  switch (id ? request.order_case() : Request::ORDER_NOT_SET) {
+    case Request::kWrite:
+      return intake_.write(from, name, request.write(), std::move(payload), std::move(answer));
+    case Request::kReadIndex:
+      return local_store_.read_index(name, request.read_index(), std::move(answer));
+    case Request::kRead:
+      return local_store_.read(name, request.read(), id->run == model_run_ ? model_ : nullptr,
+                               std::move(answer));
+    case Request::kCopy:
+      return copier_.copy(name, request.copy(), std::move(answer));
+    case Request::kHold:
+      holds_.add(from, *id);
+      return answer(reply_of(Reply::DONE), {});
+    case Request::ORDER_NOT_SET:
+      return answer(reply_of(Reply::REFUSED, "does not take such requests"), {});
+  }
+}
+
+void CheckpointServer::inventory(CheckpointStore::Done<std::vector<Shard>> done) {
+  intake_.cancel_stale();
+  local_store_.inventory(std::move(done));
+}
+
+void CheckpointServer::keep_only(KeepOrder order, std::function<void()> done) {
+  order.saves.merge(holds_.saves());
+  const auto unwanted = [&](const std::string& name) { return !still_needed(order, name); };
+  intake_.cancel_if(unwanted);
+  local_store_.remove_if(order.moment.run, unwanted, std::move(done));
+}
+
+void CheckpointServer::forget(const std::function<bool(uint64_t run)>& unwanted, std::function<void()> done) {
+  intake_.cancel_if([&](const std::string& name) { return unwanted(id_in_name(name)->run); });
+  local_store_.remove_runs(unwanted, std::move(done));
+}
+
+}  // namespace halo

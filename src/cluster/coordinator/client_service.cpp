@@ -1,0 +1,503 @@
+#include "cluster/coordinator/client_service.hpp"
+
+#include "base/utf8.hpp"
+#include "cluster/coordinator/facts/spare_saves.hpp"
+#include "cluster/id_set.hpp"
+#include "cluster/latest_runs.hpp"
+#include "cluster/metadata_room.hpp"
+#include "cluster/orders.hpp"
+#include "cluster/run_ids.hpp"
+#include "cluster/timeline.hpp"
+
+namespace halo {
+namespace {
+
+using wire::Request;
+using wire::Response;
+
+constexpr Duration progress_period = 200ms;
+constexpr Duration time_to_prove_leadership = 3s;
+constexpr int most_named_runs = 4;
+
+Response::Outcome hold_out(const ReplayJob::Prospect& prospect, Response& response) {
+  response.set_is_at_work(prospect.is_under_way);
+  return say(response, prospect.hopeless ? Response::REFUSED : Response::NOT_YET, prospect.text);
+}
+
+/// A request that was made before the model ended the run, and comes late or again, does not undo that.
+uint64_t last_step_after(const Request::Resume& resume, const RunDefinition& run) {
+  const bool has_missed_ending =
+      run.has_asked_steps() && resume.steps() > run.steps() && resume.past_ending() != run.steps();
+  return resume.steps() == 0 || has_missed_ending ? run.steps() : resume.steps();
+}
+
+}  // namespace
+
+ClientService::ClientService(const Services& services, Registry& registry, Membership& membership,
+                             ReplicaIndex& replica_index, const MetadataFileReplicator& replicator,
+                             const MetadataRepairer& metadata_repairer, RunSearch& run_search,
+                             GarbageCollector& collector, ReplayJob& replay_job, RunJob& run_job,
+                             Drains& drains, std::function<void()> changed)
+    : services_(services),
+      registry_(registry),
+      membership_(membership),
+      replica_index_(replica_index),
+      replicator_(replicator),
+      metadata_repairer_(metadata_repairer),
+      run_search_(run_search),
+      collector_(collector),
+      replay_job_(replay_job),
+      run_job_(run_job),
+      drains_(drains),
+      admission_(services, registry, membership, replica_index),
+      history_reader_(services, replica_index, std::move(changed)) {}
+
+void ClientService::receive(const Address& client, Request request) {
+  held_.push_back({client, std::move(request), services_.loop.now()});
+}
+
+void ClientService::broken(const Address& peer) { admission_.broken(peer); }
+
+void ClientService::advance() {
+  held_.remove_if([&](Held& held) {
+    const Duration waited = services_.loop.now() - held.since;
+    Response response;
+    if (may_answer(held)) {
+      try {
+        response.set_outcome(attempt(held, response));
+      } catch (const Corrupt& error) {
+        response.set_outcome(say(response, Response::BAD_INPUT, error.what()));
+      }
+      if (response.outcome() == Response::NOT_YET && waited < longest_hold) return false;
+    } else {
+      if (waited < time_to_prove_leadership) return false;
+      response.set_outcome(Response::ELSEWHERE);
+      if (held.ticket) {
+        response.mutable_ticket()->set_issuer(issuer_);
+        response.mutable_ticket()->set_number(*held.ticket);
+      }
+    }
+    if (response.text().empty() && !services_.store_fault.empty()) {
+      // This node may be the one that is cut off. A client believes such a text only if all nodes have one.
+      if (response.outcome() == Response::NOT_YET) response.set_outcome(Response::ELSEWHERE);
+      if (response.outcome() == Response::ELSEWHERE) response.set_text(services_.store_fault);
+    }
+    response.set_text(to_utf8(response.text()));
+    response.set_id(held.request.id());
+    describe_metadata(held.request, response);
+    services_.answer(held.client, std::move(response));
+    return true;
+  });
+  if (metadata_repairer_.is_metadata_current()) admission_.advance();
+}
+
+/// A watch that goes on from an earlier answer needs no read-index check: old metadata only makes it late. If
+/// that answer was from a later version, either this coordinator is deposed or the metadata has been stale.
+bool ClientService::may_answer(Held& held) {
+  if (!registry_.ready()) return false;
+  const uint64_t known = held.request.metadata_version();
+  const bool goes_on =
+      held.request.watch().has_cursor_progress() && known != 0 && known <= registry_.metadata().version();
+  if (goes_on) return true;
+  // The client may have met a later generation since that proof began, and RunSearch must not hear of it
+  // then.
+  const bool brings_proof =
+      held.request.ticket().issuer() == issuer_ && held.request.generation() <= registry_.generation();
+  if (!held.ticket && brings_proof) held.ticket = held.request.ticket().number();
+  if (!held.ticket) held.ticket = registry_.confirm_leadership();
+  return registry_.confirmed(*held.ticket);
+}
+
+/// Empty if the request may be answered. Without a read-index check the metadata may be old, and lack any
+/// run.
+std::string ClientService::why_stale(const Held& held) {
+  if (!held.ticket) return "";
+  run_search_.hear(held.request);
+  const uint64_t run = held.request.run();
+  const bool settles_one = held.request.has_forget() &&
+                           (run_search_.seeks(run) || contains(registry_.metadata().forgotten(), run));
+  return settles_one ? "" : run_search_.obstacle();
+}
+
+/// What the client is to tell other coordinators: see RunSearch. States go only with a command's result and
+/// a watch's events, so that a client syncs its file only for what it tells its user.
+void ClientService::describe_metadata(const Request& request, Response& response) const {
+  if (!registry_.ready()) return;
+  response.set_generation(registry_.generation());
+  const bool is_result = response.has_run_status() || response.has_cluster_status() ||
+                         response.has_run_metadata() || !response.events().empty();
+  const auto& runs = registry_.metadata().runs();
+  for (int index = std::max(0, runs.size() - most_named_runs); index < runs.size(); ++index) {
+    const RunMetadata& run = runs[index];
+    const bool is_durable = replicator_.is_durable(run);
+    if (is_durable) response.add_known_runs(run.id());
+    if (!is_result || !replicator_.may_tell_of(run)) continue;
+    ToldState& told = *response.add_states();
+    told.set_run(run.id());
+    told.set_progress(is_durable ? progress_of(run) : progress_of(replicator_.without_undurable_step(run)));
+    if (replicator_.is_synced(run.id())) *told.mutable_order() = latest_order(run);
+    // The metadata may have lost its count, and a client ignores a step that comes with a lower one.
+    for (const ToldState& known : request.states()) {
+      if (known.run() == run.id()) told.set_losses(known.losses());
+    }
+    for (const MissingState& missing : registry_.metadata().missing_states()) {
+      const ToldState& lost = missing.told();
+      if (!missing.is_lost() || lost.run() != run.id()) continue;
+      if (!lost.has_order()) {
+        told.set_losses(std::max(told.losses(), lost.losses() + 1));
+      } else if (!has_obeyed(run, lost.order())) {
+        response.add_lost_orders(lost.order().id());
+      }
+    }
+  }
+}
+
+Response::Outcome ClientService::attempt(Held& held, Response& response) {
+  const Request& request = held.request;
+  response.set_metadata_version(registry_.metadata().version());
+  if (!metadata_repairer_.is_metadata_current()) return Response::NOT_YET;
+  if (const std::string why = why_stale(held); !why.empty()) return say(response, Response::NOT_YET, why);
+  const std::vector<uint64_t> latest = latest_runs(registry_.metadata());
+  switch (request.what_case()) {
+    case Request::kPrepare: {
+      const RunMetadata* same = admission_.find_same(request.prepare());
+      if ((request.run() == 0 || same) && admission_.ask_for_model(request.prepare(), response))
+        return Response::GRANTED;
+      if (same) {
+        const auto asked = admission_.ask_for_import(*same, request.run(), request.prepare(), response);
+        return asked ? *asked : confirm_submission(*same, response);
+      }
+      if (request.run() == 0 && latest.size() > 1 && latest.back() == request.prepare().origin())
+        return say(response, Response::BAD_INPUT, ask_which_run(latest));
+      return admission_.prepare(held.client, request.run(), request.prepare(), response);
+    }
+    case Request::kSubmit:
+      if (const RunMetadata* same = admission_.find_same(request.submit().run().fingerprint())) {
+        const auto replacing = admission_.replace_import(*same, request.submit().run(), response);
+        return replacing ? *replacing : confirm_submission(*same, response);
+      }
+      return admission_.submit(held.client, request.submit(), response);
+    case Request::kStatus:
+      return tell_of_cluster(response);
+    case Request::kDrain: {
+      const Outcome outcome = drains_.drain(request.drain(), response);
+      if (outcome == Response::GRANTED) return tell_of_cluster(response);
+      held.has_begun |= outcome == Response::NOT_YET && !response.text().empty();
+      if (outcome != Response::BAD_INPUT || !held.has_begun) return outcome;
+      return say(response, Response::NOT_YET,
+                 fmt::format("node {} has gone during its drain", request.drain()));
+    }
+    default:
+      break;
+  }
+  if (request.run() == 0 && latest.size() > 1)
+    return say(response, Response::BAD_INPUT, ask_which_run(latest));
+  if (const RunMetadata* run = find_run(registry_.metadata(), request.run())) {
+    held.request.set_run(run->id());
+    response.set_run(run->id());
+    return attempt_on_run(held, *run, response);
+  }
+  return attempt_on_unknown_run(request, response);
+}
+
+Response::Outcome ClientService::attempt_on_unknown_run(const Request& request, Response& response) {
+  const uint64_t id = request.run();
+  if (id == 0) return say(response, Response::BAD_INPUT, "the cluster has no run");
+  const bool forgotten = contains(registry_.metadata().forgotten(), id);
+  if (request.has_forget() && forgotten)
+    return replicator_.is_synced(forgotten_list) ? tell_of_cluster(response) : Response::NOT_YET;
+  // Lost metadata may leave files of which there is no metadata file. Only an operator can name those.
+  const bool is_lost = contains(registry_.metadata().lost_runs(), id) && !forgotten;
+  if (request.has_forget() && (is_lost || run_search_.seeks(id) || collector_.unknown_runs().contains(id) ||
+                               contains(registry_.metadata().inherited_uploads(), id))) {
+    if (registry_.idle()) registry_.change([&](Metadata& metadata) { forget_run(metadata, id); });
+    return Response::NOT_YET;
+  }
+  if (request.watch().has_cursor_progress() && !forgotten) {
+    return say(response, Response::NOT_YET,
+               fmt::format("the metadata has lost run {}: waiting for a machine that holds it", id));
+  }
+  return say(
+      response, Response::BAD_INPUT,
+      fmt::format("the cluster has no run {}{}", id,
+                  is_lost ? ": it was lost with the machines that held it, and returns if they do" : ""));
+}
+
+Response::Outcome ClientService::confirm_submission(const RunMetadata& run, Response& response) {
+  const bool may_tell =
+      replicator_.is_durable(run) && replicator_.guards_submitted_files(run, /*absent_too=*/true);
+  return may_tell ? tell(run, response) : await_metadata_file(run, response);
+}
+
+Response::Outcome ClientService::confirm_phase(const RunMetadata& run, Response& response) {
+  // A run must not be said to have stopped at the step before its last.
+  const bool may_tell =
+      replicator_.is_synced(run.id()) && (run.phase() == RUN_ACTIVE || may_tell_last_step(run));
+  return may_tell ? tell(run, response) : await_metadata_file(run, response);
+}
+
+bool ClientService::may_tell_last_step(const RunMetadata& run) const {
+  return replicator_.may_tell_of(run) &&
+         progress_of(replicator_.without_undurable_step(run)) == progress_of(run);
+}
+
+Response::Outcome ClientService::await_metadata_file(const RunMetadata& run, Response& response) {
+  if (!membership_.settled()) return Response::NOT_YET;
+  if (run.phase() == RUN_ACTIVE && !run_job_.waiting().empty())
+    return say(response, Response::NOT_YET, run_job_.waiting());
+  return say(response, Response::NOT_YET, awaiting_metadata_file);
+}
+
+Response::Outcome ClientService::attempt_on_run(Held& held, const RunMetadata& run, Response& response) {
+  switch (held.request.what_case()) {
+    case Request::kWatch:
+      return watch(held, run, response);
+    case Request::kNewOrder:
+      *response.mutable_order() = new_order(run, services_.random());
+      return Response::GRANTED;
+    case Request::kStop:
+    case Request::kResume:
+    case Request::kMakeLatest:
+      return obey(held, run, response);
+    case Request::kForget:
+      return forget(run, response);
+    case Request::kReplaceModel:
+      return replace_model(held.request.replace_model(), run, response);
+    case Request::kCatalogue:
+      if (!replicator_.may_tell_of(run)) return await_metadata_file(run, response);
+      if (held.request.catalogue().with_history()) {
+        if (const auto prospect = replay_job_.ask_for_all(run, /*with_saves=*/false))
+          return hold_out(*prospect, response);
+      }
+      return catalogue(held.client, replicator_.without_undurable_step(run), response);
+    default:
+      return say(response, Response::BAD_INPUT, "the request is of a kind that this version does not know");
+  }
+}
+
+Response::Outcome ClientService::watch(const Held& held, const RunMetadata& run, Response& response) {
+  const Request::Watch& watch = held.request.watch();
+  response.set_is_at_work(run.phase() == RUN_ACTIVE);
+  if (!replicator_.is_durable(run)) return await_metadata_file(run, response);
+  if (run.phase() != RUN_ACTIVE && watch.cursor_progress() > progress_of(run)) {
+    return say(response, Response::NOT_YET,
+               fmt::format("the metadata has lost saved step {}: waiting for a machine that holds it",
+                           watch.cursor_progress() - 1));
+  }
+  const HistoryReader::Reading reading = history_reader_.read(run, watch, response);
+  if (reading.lost_log_segment)
+    return hold_out(replay_job_.ask_for(run, *reading.lost_log_segment), response);
+  response.set_is_at_work(run.phase() == RUN_ACTIVE || !reading.done);
+  if (!reading.done) return Response::NOT_YET;
+  if (run.phase() != RUN_ACTIVE) return reading.has_all ? tell(run, response) : Response::GRANTED;
+  response.set_text(run_job_.waiting());
+  if (run_job_.step()) response.set_step(*run_job_.step());
+  const bool moved =
+      response.has_step() && (!watch.has_known_step() || response.step() != watch.known_step());
+  const bool news = response.next_event() != watch.next_event() || !watch.has_cursor_progress() ||
+                    !response.events().empty() ||
+                    (moved && services_.loop.now() - held.since >= progress_period);
+  return news ? Response::GRANTED : Response::NOT_YET;
+}
+
+Response::Outcome ClientService::obey(Held& held, const RunMetadata& run, Response& response) {
+  const Request& request = held.request;
+  if (!request.has_order()) return say(response, Response::BAD_INPUT, "the request has no order");
+  if (has_obeyed(run, request.order())) return confirm_phase(run, response);
+  if (is_too_old(run, request.order())) {
+    return say(response, Response::REFUSED,
+               fmt::format("this command was out of touch while run {} was given many others, and may or may "
+                           "not have taken effect: see `halo status`",
+                           run.id()));
+  }
+  if (request.has_make_latest()) return bring_forward(held, run, response);
+  return request.has_stop() ? stop(request, run, response) : resume(held, run, response);
+}
+
+Response::Outcome ClientService::replace_model(const Request::ReplaceModel& request, const RunMetadata& run,
+                                               Response& response) {
+  if (parse_shard(view_of(run.model())).name != request.replaced() || run.model() == request.model())
+    return confirm_phase(run, response);
+  try {
+    if (id_in_name(parse_shard(view_of(request.model())).name) != SaveId{run.id()})
+      throw Corrupt("it is of another run");
+  } catch (const Corrupt& error) {
+    return say(response, Response::BAD_INPUT, fmt::format("the model is refused: {}", error.what()));
+  }
+  if (!registry_.idle()) return Response::NOT_YET;
+  registry_.change([&, id = run.id()](Metadata& metadata) {
+    RunMetadata& changed = *std::ranges::find(*metadata.mutable_runs(), id, &RunMetadata::id);
+    changed.set_model(request.model());
+    changed.mutable_definition()->set_model_hash(fit_for_metadata(request.model_hash()));
+    changed.mutable_definition()->set_compiler(fit_for_metadata(request.compiler()));
+    if (request.has_salt() && !changed.definition().has_salt())
+      changed.mutable_definition()->set_salt(request.salt());
+  });
+  return Response::NOT_YET;
+}
+
+Response::Outcome ClientService::stop(const Request& request, const RunMetadata& run, Response& response) {
+  if (run.phase() != RUN_ACTIVE) return confirm_phase(run, response);
+  run_job_.request_stop(request.order().id(), request.stop().at_once());
+  response.set_is_at_work(true);
+  return Response::NOT_YET;
+}
+
+Response::Outcome ClientService::resume(Held& held, const RunMetadata& run, Response& response) {
+  const Request& request = held.request;
+  if (!registry_.idle()) return Response::NOT_YET;
+  const uint64_t steps = last_step_after(request.resume(), run.definition());
+  if (run.phase() == RUN_ACTIVE && steps == run.definition().steps())
+    return bring_forward(held, run, response);
+  if (const RunMetadata* active = registry_.active_run(); active && active != &run)
+    return refuse_for(*active, response);
+  const uint64_t reached = last_saved_step(run).value_or(run.definition().first_step());
+  if (steps < reached) {
+    if (!may_tell_last_step(run)) return await_metadata_file(run, response);
+    return say(
+        response, Response::BAD_INPUT,
+        fmt::format("the run is already at step {}: give a total of at least that many steps", reached));
+  }
+  if (steps > run.definition().steps()) {
+    RunDefinition longer = run.definition();
+    longer.set_steps(steps);
+    if (const std::string excess = excess_of_kept_saves(longer, membership_.members().size());
+        !excess.empty())
+      return say(response, Response::BAD_INPUT, excess + ". Give fewer steps, or branch with --from");
+  }
+  const auto activate = [&](Metadata& metadata) {
+    const bool is_extended = steps != run.definition().steps();
+    activate_run(metadata, run, registry_.generation());
+    note_order(latest_run(metadata), request.order().id());
+    RunDefinition& definition = *latest_run(metadata).mutable_definition();
+    if (is_extended && definition.has_asked_steps()) definition.set_passed_ending(definition.steps());
+    if (is_extended) definition.clear_asked_steps();
+    definition.set_steps(steps);
+  };
+  // A run that only makes lost files again adds nothing.
+  const size_t least_nodes = steps == reached ? 0 : redundancy_of(run.definition(), 1).copies;
+  return activate_if_it_fits(registry_, replica_index_, least_nodes, activate, response);
+}
+
+/// Commits even if the run is the latest already, since the other side of a split may have taken a run.
+Response::Outcome ClientService::bring_forward(Held& held, const RunMetadata& run, Response& response) {
+  const Request& request = held.request;
+  if (!registry_.idle()) return Response::NOT_YET;
+  // A commit that the keepers cannot sync would keep users from their results too.
+  if (are_voters_full()) return stay_latest(held, run, response);
+  const RunMetadata* active = registry_.active_run();
+  registry_.change([&](Metadata& metadata) {
+    // An active run must stay the metadata's last, and whoever began it may still mean it.
+    if (active == nullptr || active == &run) make_latest(metadata, run, registry_.generation());
+    RunMetadata& edited = *std::ranges::find(*metadata.mutable_runs(), run.id(), &RunMetadata::id);
+    if (&edited != &latest_run(metadata)) mark_as_latest(metadata, edited);
+    note_order(edited, request.order().id());
+  });
+  return Response::NOT_YET;
+}
+
+/// In place of `bring_forward`, while nothing can be committed.
+Response::Outcome ClientService::stay_latest(Held& held, const RunMetadata& run, Response& response) {
+  if (!membership_.settled()) return Response::NOT_YET;
+  if (!held.is_whole) {
+    held.is_whole = std::make_shared<std::optional<bool>>();
+    run_search_.ask_if_whole([answer = held.is_whole](bool is_whole) { *answer = is_whole; });
+  }
+  if (!held.is_whole->has_value()) return Response::NOT_YET;
+  if (**held.is_whole && latest_runs(registry_.metadata()) == std::vector{run.id()})
+    return tell(run, response);
+  return say(response, Response::REFUSED,
+             fmt::format("the disks are too full to note that run {0} is the latest: make room on them, or "
+                         "give --run {0} to the commands that follow",
+                         run.id()));
+}
+
+/// Whether so many have no room for a commit that the others are no majority.
+bool ClientService::are_voters_full() const {
+  // A voter's file holds the metadata twice, and the run's metadata file is written beside it.
+  const uint64_t commit_bytes = 3 * std::min(registry_.metadata().ByteSizeLong(), max_stored_metadata_bytes);
+  const std::vector<Address>& voters = services_.known.voters;
+  const size_t full = std::ranges::count_if(voters, [&](const Address& voter) {
+    return membership_.at(voter) != nullptr &&
+           membership_.at(voter)->status().free_disk_bytes() < commit_bytes;
+  });
+  return full != 0 && 2 * full >= voters.size();
+}
+
+Response::Outcome ClientService::forget(const RunMetadata& run, Response& response) {
+  if (run.phase() == RUN_ACTIVE) return refuse_for(run, response);
+  if (registry_.idle()) registry_.change([&](Metadata& metadata) { forget_run(metadata, run.id()); });
+  return Response::NOT_YET;
+}
+
+Response::Outcome ClientService::catalogue(const Address& client, const RunMetadata& run,
+                                           Response& response) {
+  RunMetadata settled = run;
+  settle_spares(settled, replica_index_);  // The repairer may have yet to commit that.
+  RunFiles files = replica_index_.files_of(settled);
+  const bool whole =
+      std::ranges::none_of(files.shards(), [](const Shard* shard) { return shard->replicas.empty(); });
+  if (!whole && !(membership_.settled() && membership_.roll_answered())) return Response::NOT_YET;
+  for (const Manifest& save : files.saves) collector_.pin(client, save.id);
+  // A drained node may have been switched off, and then stays a member for some seconds.
+  for (const auto& [name, member] : membership_.members()) {
+    if (!drains_.has_stand_ins(member)) continue;
+    for (Shard* shard : files.shards()) std::erase(shard->replicas, name);
+  }
+  files.write_to(*response.mutable_run_metadata() = settled);
+  *response.mutable_replicas() = wire::encode(*replica_index_.replicas());
+  // To a reader, a copy on a node that is being drained is as good as any.
+  for (wire::Replica& replica : *response.mutable_replicas()) replica.clear_leaving();
+  return Response::GRANTED;
+}
+
+Response::Outcome ClientService::tell(const RunMetadata& run, Response& response) {
+  if (!replicator_.may_tell_of(run)) return await_metadata_file(run, response);
+  *response.mutable_run_status() = live_status(run);
+  if (const RunMetadata* latest = find_run(registry_.metadata()); latest != &run)
+    response.mutable_run_status()->set_latest_run(latest->id());
+  return Response::GRANTED;
+}
+
+RunStatus ClientService::live_status(const RunMetadata& committed) {
+  const RunMetadata run = replicator_.without_undurable_step(committed);
+  RunStatus status = status_of(run);
+  const CopyCount count = replica_index_.count(run);
+  status.set_copies(count.copies);
+  status.set_machines(count.places());
+  status.set_storage(static_cast<Storage>(count.medium));
+  if (count.copies == 0) status.set_warning(replica_index_.irreplaceable_loss(run));
+  if (status.warning().empty() && membership_.settled() && !replicator_.is_durable(committed))
+    status.set_warning(awaiting_metadata_file);
+  // To clients, the latest run is not done or stopped until its last step is durable.
+  const bool hides_end = committed.phase() != run.phase() ||
+                         (run.phase() == RUN_STOPPED && progress_of(committed) != progress_of(run));
+  if (hides_end && &committed == find_run(registry_.metadata())) status.set_phase(RUN_ACTIVE);
+  if (run.phase() != RUN_ACTIVE) return status;
+  status.set_epoch(registry_.metadata().epoch());
+  status.set_reason(run_job_.waiting());
+  status.set_step(run_job_.step().value_or(status.step()));
+  return status;
+}
+
+Response::Outcome ClientService::tell_of_cluster(Response& response) {
+  for (const RunMetadata& run : registry_.metadata().runs()) {
+    if (replicator_.may_tell_of(run)) continue;
+    if (!membership_.settled()) return Response::NOT_YET;
+    return say(response, Response::NOT_YET, fmt::format("run {}: {}", run.id(), awaiting_metadata_file));
+  }
+  ClusterStatus& cluster = *response.mutable_cluster_status();
+  cluster.set_coordinator(services_.name);
+  for (const RunMetadata& run : registry_.metadata().runs()) *cluster.add_runs() = live_status(run);
+  for (const uint64_t id : latest_runs(registry_.metadata())) cluster.add_latest_runs(id);
+  for (const auto& [name, member] : membership_.members()) {
+    NodeStatus& node = *cluster.add_nodes() = member.status();
+    node.set_reason(run_job_.why_left_out(name));
+    if (!node.reason().empty() && node.state() == NodeStatus::IDLE) node.set_state(NodeStatus::SET_ASIDE);
+    if (member.leaving)
+      node.set_state(drains_.is_drained(member) ? NodeStatus::DRAINED : NodeStatus::DRAINING);
+  }
+  return Response::GRANTED;
+}
+
+}  // namespace halo

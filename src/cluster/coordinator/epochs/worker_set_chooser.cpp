@@ -1,0 +1,224 @@
+#include "cluster/coordinator/epochs/worker_set_chooser.hpp"
+
+#include "cluster/coordinator/epochs/clique.hpp"
+#include "cluster/coordinator/epochs/model_supply.hpp"
+#include "cluster/memory.hpp"
+
+namespace halo {
+namespace {
+
+double budget_of(const Member* member) {
+  return static_cast<double>(memory_budget(member->status().memory_limit_bytes()));
+}
+
+struct Cut {
+  double least_budget = 0;  ///< smaller nodes are left out
+  double room = 0;
+};
+
+/// Leaves out as few as gives the room that is needed, or else as gives the most.
+Cut cut_for(const WorkerSet& worker_set, double room_needed) {
+  std::vector<double> budgets(worker_set.nodes.size());
+  std::ranges::transform(worker_set.nodes, budgets.begin(), budget_of);
+  std::ranges::sort(budgets, std::greater());
+  Cut best;
+  for (size_t nodes = budgets.size(); nodes >= worker_set.redundancy.copies; --nodes) {
+    const double room = static_cast<double>(nodes) * budgets[nodes - 1];
+    if (room > best.room) best = {budgets[nodes - 1], room};
+    if (best.room >= room_needed) break;
+  }
+  return best;
+}
+
+double room_of(const WorkerSet& worker_set) { return cut_for(worker_set, 0).room; }
+
+/// Enough places for the copies come first, and then the memory.
+Worth worth_of(const MemberSet& set, const std::vector<const Member*>& members, const Redundancy& wanted) {
+  std::set<std::string_view> places;
+  double budget = 0;
+  for (size_t index = set.find_first(); index != MemberSet::npos; index = set.find_next(index)) {
+    const Member& member = *members[index];
+    if (places.size() < wanted.copies)
+      places.insert(wanted.share_machines ? member.name() : member.status().machine());
+    budget += budget_of(&member);
+  }
+  return {places.size(), budget};
+}
+
+}  // namespace
+
+WorkerSet WorkerSetChooser::choose(const RunMetadata& run, bool with_draining) {
+  with_draining_ = with_draining;
+  return within_metadata(run, choose_fit(run));
+}
+
+WorkerSet WorkerSetChooser::choose_fit(const RunMetadata& run) {
+  const RunDefinition& definition = run.definition();
+  if (std::exchange(membership_version_, membership_.version()) != membership_.version()) narrow();
+  Reasons unable;
+  for (const auto& [name, member] : membership_.members()) {
+    for (const std::string& predecessor : member.predecessors) quarantine_.inherit(name, predecessor);
+    if (const std::string failure = load_failure(member, run.id()); !failure.empty())
+      unable[name] = "it " + failure;
+  }
+  left_out_ = unable;
+  WorkerSet able = without(unable, definition);
+  if (!able.lack.empty() && !unable.empty()) {
+    const std::string& name = unable.begin()->first;
+    able.lack += fmt::format("; node {} {}", name, load_failure(*membership_.find(name), run.id()));
+  }
+  if (!able.lack.empty() || kinds_taken_back_ > 1) return able;
+
+  Reasons unlinked = with_unlinked(unable, definition);
+  WorkerSet linked = without(unlinked, definition);
+  if (!linked.lack.empty()) return able;
+  left_out_ = std::move(unlinked);
+  if (kinds_taken_back_ > 0) return linked;
+  // A trial must be made even if those in quarantine have to step for it, since they may have been misjudged.
+  Reasons suspected = unable;
+  for (const auto& [name, member] : membership_.members()) {
+    if (fault_isolation_.suspects(name))
+      suspected.try_emplace(name, "a fault keeps coming back, and the run is being tried without it");
+  }
+  Reasons unfit = with_quarantined(suspected);
+  if (fault_isolation_.has_suspects() && !without(unfit, definition).lack.empty())
+    unfit = std::move(suspected);
+  unfit = unfit.size() == unable.size() ? left_out_ : with_unlinked(std::move(unfit), definition);
+  return choose_among_linked(linked, std::move(unfit), definition);
+}
+
+WorkerSetChooser::Reasons WorkerSetChooser::with_quarantined(Reasons unfit) const {
+  Duration failing_nodes_heard = Duration::max();
+  for (const auto& [name, member] : membership_.members()) {
+    if (quarantine_.remembers(name)) failing_nodes_heard = std::min(failing_nodes_heard, member.heard);
+  }
+  for (const auto& [name, member] : membership_.members()) {
+    if (member.is_stranger && member.arrived > failing_nodes_heard)
+      unfit.try_emplace(name, "it is new, and a node that has failed before has not been heard since");
+    const auto term = quarantine_.term_of(name, member.joined, services_.loop.now());
+    if (!term || !member.counts(with_draining_)) continue;
+    unfit.try_emplace(
+        name, fmt::format("it or its links keep failing; it gets work again once it has lasted {:.0f} s",
+                          seconds_of(*term)));
+  }
+  return unfit;
+}
+
+/// `linked` is the worker set to fall back on, for which `left_out_` is set.
+WorkerSet WorkerSetChooser::choose_among_linked(const WorkerSet& linked, Reasons unfit,
+                                                const RunDefinition& definition) {
+  const WorkerSet sound = without(unfit, definition);
+  Cut cut = cut_for(sound, room_needed_);
+  const Cut of_linked = cut_for(linked, room_needed_);
+  if (!sound.lack.empty() || cut.room < std::min(room_needed_, of_linked.room)) {
+    cut = of_linked;
+    unfit = left_out_;
+  }
+
+  for (const auto& [name, member] : membership_.members()) {
+    if (member.counts(with_draining_) && budget_of(&member) < cut.least_budget)
+      unfit.try_emplace(name, "it has too little memory for its share of this run");
+  }
+  WorkerSet worker_set = without(unfit, definition);
+  if (!worker_set.lack.empty()) return linked;
+  left_out_ = std::move(unfit);
+  return worker_set;
+}
+
+/// Of the nodes that are staying, those that last saved a step come first, so that the choice does not change
+/// with each coordinator.
+WorkerSet WorkerSetChooser::within_metadata(const RunMetadata& run, WorkerSet worker_set) {
+  if (run.most_nodes() == 0 || worker_set.nodes.size() <= run.most_nodes()) return worker_set;
+  const std::set<std::string_view> owners(run.ownership().nodes().begin(), run.ownership().nodes().end());
+  std::vector<const Member*> nodes = worker_set.nodes;
+  std::ranges::sort(nodes, {}, [&](const Member* node) {
+    return std::tuple(!node->counts(/*with_draining=*/false), !owners.contains(node->name()), node->session);
+  });
+  Reasons left_out = left_out_;
+  for (const Member* node : std::span(nodes).subspan(run.most_nodes()))
+    left_out[node->name()] = "the metadata of runs has no room to list this run's saved steps on more nodes";
+  WorkerSet fewer = without(left_out, run.definition());
+  if (!fewer.lack.empty()) return worker_set;
+  left_out_ = std::move(left_out);
+  return fewer;
+}
+
+WorkerSet WorkerSetChooser::without(const Reasons& left_out, const RunDefinition& definition) const {
+  return worker_set_without(
+      membership_, definition, [&](const std::string& node) { return left_out.contains(node); },
+      with_draining_);
+}
+
+/// Every node must reach the coordinator too, whether or not that one steps.
+WorkerSetChooser::Reasons WorkerSetChooser::with_unlinked(Reasons left_out, const RunDefinition& definition) {
+  const std::vector<MemberSet>& broken = links_.broken();
+  if (std::ranges::none_of(broken, &MemberSet::any)) return left_out;
+  std::vector<const Member*> members;
+  MemberSet candidates, coordinator;
+  for (const auto& [name, member] : membership_.members()) {
+    members.push_back(&member);
+    candidates.push_back(member.counts(with_draining_) && !left_out.contains(name));
+    coordinator.push_back(name == services_.name);
+  }
+  const Redundancy wanted = redundancy_of(definition, candidates.count());
+  const MemberSet chosen =
+      best_clique(coordinator.any() ? candidates - broken[coordinator.find_first()] : candidates, broken,
+                  [&](const MemberSet& set) { return worth_of(set, members, wanted); });
+  for (size_t index = 0; index < members.size(); ++index) {
+    const size_t peer = (broken[index] & (chosen | coordinator)).find_first();
+    if (candidates[index] && peer != MemberSet::npos) {
+      left_out[members[index]->name()] =
+          fmt::format("it and node {} cannot reach each other, or lately could not", members[peer]->name());
+    }
+  }
+  return left_out;
+}
+
+bool WorkerSetChooser::has_broken_link(const WorkerSet& worker_set) {
+  const std::vector<MemberSet>& broken = links_.broken();
+  MemberSet nodes(broken.size());
+  for (const Member* member : worker_set.nodes) nodes.set(links_.index_of(*member));
+  if (const Member* self = membership_.find(services_.name)) nodes.set(links_.index_of(*self));
+  return std::ranges::any_of(worker_set.nodes, [&](const Member* member) {
+    return nodes.intersects(broken[links_.index_of(*member)]);
+  });
+}
+
+bool WorkerSetChooser::widen() {
+  if (left_out_.empty() || kinds_taken_back_ > 1) return false;
+  ++kinds_taken_back_;
+  return true;
+}
+
+std::string WorkerSetChooser::why_left_out(const std::string& node) const {
+  const auto found = left_out_.find(node);
+  return found == left_out_.end() ? "" : found->second;
+}
+
+void WorkerSetChooser::expect_equal_boxes(const Ownership& old) {
+  for (const uint64_t bytes : old.memory_bytes())
+    room_needed_ = std::max(room_needed_, static_cast<double>(bytes) * old.memory_bytes_size());
+}
+
+void WorkerSetChooser::note_launch(const WorkerSet& worker_set) {
+  room_launched_ = room_of(worker_set);
+  for (const Member* member : worker_set.nodes) {
+    quarantine_.note_work(member->name(), member->joined, services_.loop.now());
+    fault_isolation_.acquit(member->name());
+  }
+}
+
+bool WorkerSetChooser::note_shortage(const RunMetadata& run) {
+  constexpr double least_gain = 1.1;
+  room_needed_ = std::max(room_needed_, least_gain * room_launched_);
+  return room_of(choose(run, with_draining_)) > room_launched_;
+}
+
+void WorkerSetChooser::forget_run() {
+  room_needed_ = 0;
+  fault_isolation_ = {};
+  narrow();
+  left_out_.clear();
+}
+
+}  // namespace halo

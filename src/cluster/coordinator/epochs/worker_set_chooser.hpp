@@ -1,0 +1,68 @@
+// Decides which members get a part in a run's epochs.
+//
+// It leaves out, in this order:
+//   1. those that cannot load the model;
+//   2. as few as it takes for the rest to reach each other;
+//   3. those in quarantine or under suspicion, and those too small for their share.
+// If the rest are too few, or lack the memory, it takes the third kind after all, and then the second, since
+// nodes whose link is broken may not need it. A worker set's *room* is the size of the state that it could
+// hold if every node had an equal share: its smallest node's memory times their number.
+#pragma once
+
+#include "cluster/coordinator/epochs/fault_isolation.hpp"
+#include "cluster/coordinator/epochs/launch.hpp"
+#include "cluster/coordinator/epochs/quarantine.hpp"
+#include "cluster/coordinator/facts/link_graph.hpp"
+
+namespace halo {
+
+class WorkerSetChooser {
+ public:
+  WorkerSetChooser(const Services& services, const Membership& membership, Quarantine& quarantine,
+                   LinkGraph& links)
+      : services_(services), membership_(membership), quarantine_(quarantine), links_(links) {}
+
+  /// See worker_set_without.
+  WorkerSet choose(const RunMetadata& run, bool with_draining);
+  bool has_broken_link(const WorkerSet& worker_set);
+  /// Why the last choice left the node out. Empty if it did not, or only because it is leaving.
+  std::string why_left_out(const std::string& node) const;
+
+  /// Regions will be equal boxes, so the fullest of `old` tells how much room is needed.
+  void expect_equal_boxes(const Ownership& old);
+  /// Takes back one more kind of node, until the members change or `narrow` is called. False if none is left.
+  bool widen();
+  void narrow() { kinds_taken_back_ = 0; }
+  void note_launch(const WorkerSet& worker_set);
+  /// Some node of the last launch has run out of memory. Returns whether another worker set has more room.
+  bool note_shortage(const RunMetadata& run);
+
+  Quarantine& quarantine() { return quarantine_; }
+  FaultIsolation& fault_isolation() { return fault_isolation_; }
+  void forget_run();
+
+ private:
+  /// Why each node is left out, by name.
+  using Reasons = std::map<std::string, std::string>;
+
+  WorkerSet choose_fit(const RunMetadata& run);
+  WorkerSet within_metadata(const RunMetadata& run, WorkerSet worker_set);
+  WorkerSet without(const Reasons& left_out, const RunDefinition& definition) const;
+  Reasons with_unlinked(Reasons left_out, const RunDefinition& definition);
+  Reasons with_quarantined(Reasons unfit) const;
+  WorkerSet choose_among_linked(const WorkerSet& linked, Reasons unfit, const RunDefinition& definition);
+
+  const Services& services_;
+  const Membership& membership_;
+  Quarantine& quarantine_;
+  LinkGraph& links_;
+  FaultIsolation fault_isolation_;
+  bool with_draining_ = false;  ///< in the last choice
+  double room_needed_ = 0;
+  double room_launched_ = 0;
+  int kinds_taken_back_ = 0;
+  uint64_t membership_version_ = 0;  ///< for which that holds
+  Reasons left_out_;
+};
+
+}  // namespace halo

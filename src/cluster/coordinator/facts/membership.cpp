@@ -1,0 +1,356 @@
+#include "cluster/coordinator/facts/membership.hpp"
+
+namespace halo {
+namespace {
+
+/// Nodes that never stop arriving must not hold a run up for ever.
+constexpr Duration longest_gathering = 60s;
+constexpr int most_arrivals_in_a_row = 3;
+/// A longer silence was a fault, and not an overload that may come again.
+constexpr Duration most_lateness = 12s;
+constexpr Duration time_to_forget_lateness = 120s;
+constexpr size_t most_absentees_remembered = 4096, most_absentees_called = 64;
+/// So many may come and go before the next worker set is chosen, when their failures are passed on.
+constexpr size_t most_predecessors = 16;
+constexpr Duration invitation_period = 2s;
+
+/// The coordinator pads at most 25 heartbeat replies a second.
+Duration padding_period(size_t nodes) { return std::max<Duration>(2s, static_cast<int64_t>(nodes) * 40ms); }
+
+Duration time_to_settle(size_t nodes) {
+  return std::min<Duration>(2s + static_cast<int64_t>(nodes) * 10ms, 8s);
+}
+
+}  // namespace
+
+Membership::Membership(const Services& services, wire::Term term, size_t expected_nodes, Hooks hooks)
+    : services_(services),
+      term_(std::move(term)),
+      expected_nodes_(expected_nodes),
+      hooks_(std::move(hooks)),
+      clock_(services.loop) {}
+
+void Membership::open(uint64_t ended_epoch) {
+  if (std::exchange(open_, true)) return;
+  ended_epoch_ = ended_epoch;
+  opened_ = arriving_since_ = last_arrival_ = clock_.now();
+  awaits_expected_ = ended_epoch == 0 && expected_nodes_ != 0;
+  for (auto& [address, heartbeat] : std::exchange(early_, {})) receive(std::move(heartbeat));
+}
+
+const Member* Membership::find(const std::string& name) const {
+  const auto found = members_.find(name);
+  return found == members_.end() ? nullptr : &found->second;
+}
+
+const Member* Membership::at(const Address& address) const {
+  const auto found = names_.find(address);
+  return found == names_.end() ? nullptr : find(found->second);
+}
+
+void Membership::receive(wire::Heartbeat heartbeat) {
+  if (!(heartbeat.term() == term_)) return;
+  const Address address = heartbeat.status().address();
+  if (!open_) {
+    early_[address] = std::move(heartbeat);
+    return;
+  }
+  if (const Member* known = at(address); known && known->latest.incarnation() != heartbeat.incarnation()) {
+    drop(known->name(), "it has restarted");
+  }
+  const Member* known = at(address);
+  if (!known) return consider(std::move(heartbeat));
+  // An answer to the latest roll call is on its way, unless the node cannot hear us.
+  if (heartbeat.roll_call() != roll_call_) return call(*known);
+  update(members_.at(known->name()), std::move(heartbeat));
+}
+
+/// Takes a node on only when it has shown that it hears us too.
+void Membership::consider(wire::Heartbeat heartbeat) {
+  const NodeStatus status = heartbeat.status();
+  if (heartbeat.fault().kind() == wire::FaultReport::CRASH) return;
+  forgive(heartbeat);
+  const Member* namesake = find(status.name());
+  if (namesake || heartbeat.roll_call() != roll_call_ || !heartbeat.has_inventory() ||
+      !heartbeat.has_metadata_files() || heartbeat.padding().empty()) {
+    wire::HeartbeatReply heartbeat_reply = heartbeat_reply_for(nullptr);
+    heartbeat_reply.set_answer_now(!namesake);
+    if (!namesake) wire::pad(heartbeat_reply);
+    if (namesake)
+      heartbeat_reply.set_refusal(fmt::format("the node at {} has the same name", namesake->address()));
+    return wire::send(services_.network, status.address(), std::move(heartbeat_reply));
+  }
+  Member arrival;
+  recognise(arrival, status.name(), heartbeat.incarnation());
+  note_arrival(status.name());
+  names_[status.address()] = status.name();
+  std::erase(absentees_, status.address());
+  Member& member = members_[status.name()] = std::move(arrival);
+  member.arrived = clock_.now();
+  member.session = ++version_;
+  member.joined = services_.loop.now();
+  awaits_expected_ &= members_.size() < expected_nodes_;
+  ++unanswered_;
+  services_.log("node {} has joined", status.name());
+  update(member, std::move(heartbeat));
+}
+
+void Membership::recognise(Member& member, const std::string& name, uint64_t incarnation) {
+  member.is_stranger = !arrivals_.contains(name);
+  const bool is_same_process = std::exchange(arrivals_[name].incarnation, incarnation) == incarnation;
+  member.has_returned = !member.is_stranger && is_same_process;
+  if (!member.is_stranger) {
+    const auto is_its = [&](const auto& line) { return !line.empty() && line.front() == name; };
+    std::erase_if(vacancies_, is_its);
+    for (auto& [other_name, other] : members_) {
+      if (is_its(other.predecessors)) other.predecessors.clear();
+    }
+  } else if (!vacancies_.empty()) {
+    member.predecessors = std::move(vacancies_.front());
+    vacancies_.pop_front();
+  }
+}
+
+/// A node that restarts at another address may be back before its silence has been noticed.
+void Membership::note_vacancy(const Member& dropped) {
+  std::vector<std::string> line = dropped.predecessors;
+  line.insert(line.begin(), dropped.name());
+  if (line.size() > most_predecessors) line.pop_back();
+  for (auto& [name, member] : members_) {
+    if (!member.is_stranger || !member.predecessors.empty() || member.arrived <= dropped.heard) continue;
+    member.predecessors = std::move(line);
+    return;
+  }
+  vacancies_.push_front(std::move(line));
+  if (vacancies_.size() > most_absentees_remembered) vacancies_.pop_back();
+}
+
+/// A node that comes again and again is no sign that others are on their way.
+void Membership::note_arrival(const std::string& name) {
+  const Duration now = clock_.now(), pause = time_to_settle(members_.size());
+  Arrivals& arrivals = arrivals_[name];
+  if (now - std::exchange(arrivals.last, now) > pause) arrivals.in_a_row = 0;
+  if (++arrivals.in_a_row > most_arrivals_in_a_row) return;
+  if (now - last_arrival_ > pause) arriving_since_ = now;
+  last_arrival_ = now;
+}
+
+void Membership::update(Member& member, wire::Heartbeat heartbeat) {
+  bool news = member.latest.roll_call() != roll_call_ && --unanswered_ == 0;
+  if (heartbeat.has_inventory()) {
+    member.inventory.Swap(heartbeat.mutable_inventory());
+    heartbeat.clear_inventory();
+    ++inventories_;
+    news = true;
+  }
+  if (!std::ranges::equal(heartbeat.unreached(), member.latest.unreached())) ++link_reports_;
+  news |= heartbeat.link_test() != member.latest.link_test();
+  const bool lists_metadata_files = heartbeat.has_metadata_files();
+  if (lists_metadata_files) member.metadata_files.Swap(heartbeat.mutable_metadata_files());
+  heartbeat.clear_metadata_files();
+  latest_epoch_ = std::max(latest_epoch_, heartbeat.latest_epoch());
+  if (heartbeat.leaving() && !std::exchange(member.leaving, true)) ++version_;
+  member.heard = clock_.now();
+  if (!heartbeat.padding().empty()) member.passed_padding = member.heard;
+  std::string().swap(*heartbeat.mutable_padding());
+  const double idle_seconds = heartbeat.seconds_since_step();
+  if (idle_seconds >= 0 && idle_seconds < 1e9)
+    member.stepped_at = services_.loop.now() - duration_cast<Duration>(idle_seconds * 1s);
+  member.latest = std::move(heartbeat);
+  member.link_broken = false;
+  wire::HeartbeatReply heartbeat_reply = heartbeat_reply_for(&member);
+  const bool padding_is_due = member.heard - member.passed_padding >= padding_period(members_.size());
+  if (padding_is_due) wire::pad(heartbeat_reply);
+  if (!padding_is_due) member.owes_padding_since.reset();
+  if (padding_is_due && !member.owes_padding_since) member.owes_padding_since = member.heard;
+  wire::send(services_.network, member.address(), std::move(heartbeat_reply));
+  if (lists_metadata_files) hooks_.listed_metadata_files(member);
+  if (member.latest.has_fault() || member.latest.has_death()) hooks_.faulty(member);
+  if (member.latest.fault().kind() == wire::FaultReport::CRASH) return drop(member.name(), "it has crashed");
+  if (news) hooks_.changed();
+}
+
+void Membership::broken(const Address& peer) {
+  const Member* known = at(peer);
+  if (!known) return;
+  if (known->link_broken) return drop(known->name(), "it takes no connection");
+  members_.at(known->name()).link_broken = true;
+  call(*known);
+}
+
+void Membership::tick() {
+  const Duration now = clock_.now();
+  std::erase_if(silent_, [&](const auto& entry) { return now - entry.second.heard > most_lateness; });
+  const Duration limit = now - patience();
+  std::vector<std::string> silent, choked;
+  for (const auto& [name, member] : members_) {
+    // A padded heartbeat reply may be queued behind a large message on a slow link, so it gets twice as long.
+    if (member.heard >= limit && member.owes_padding_since.value_or(now) < limit - patience())
+      choked.push_back(name);
+    if (member.heard >= limit) continue;
+    silent.push_back(name);
+    silent_[name] = {member.latest.incarnation(), member.heard};
+  }
+  for (const std::string& name : silent) drop(name, "it is silent");
+  for (const std::string& name : choked)
+    drop(name, "large messages do not reach it; check that the whole path allows the same MTU");
+}
+
+void Membership::forgive(const wire::Heartbeat& heartbeat) {
+  const auto entry = silent_.extract(heartbeat.status().name());
+  if (!entry || entry.mapped().incarnation != heartbeat.incarnation()) return;
+  const Duration now = clock_.now();
+  if (now - lateness_noted_ > time_to_forget_lateness) longest_lateness_ = {};
+  longest_lateness_ = std::clamp(now - entry.mapped().heard, longest_lateness_, most_lateness);
+  lateness_noted_ = now;
+}
+
+Duration Membership::patience() const {
+  const bool remembered = clock_.now() - lateness_noted_ <= time_to_forget_lateness;
+  return std::max(longest_silence(members_.size()), remembered ? longest_lateness_ * 5 / 4 : 0s);
+}
+
+void Membership::drop(const std::string& name, std::string_view why) {
+  services_.log("node {} is dropped: {}", name, why);
+  const auto found = members_.find(name);
+  if (found->second.latest.roll_call() != roll_call_) --unanswered_;
+  if (!found->second.leaving) {
+    note_absentee(found->second.address());
+    note_vacancy(found->second);
+  }
+  names_.erase(found->second.address());
+  members_.erase(found);
+  ++version_;
+  hooks_.changed();
+}
+
+std::vector<Address> Membership::absentees() const {
+  const auto count = static_cast<ptrdiff_t>(std::min(absentees_.size(), most_absentees_called));
+  return {absentees_.begin(), absentees_.begin() + count};
+}
+
+void Membership::note_absentee(const Address& node) {
+  absentees_.push_front(node);
+  if (absentees_.size() > most_absentees_remembered) absentees_.pop_back();
+}
+
+void Membership::note_earlier_node(const Address& node) {
+  if (!at(node) && absentees_.size() < most_absentees_remembered && std::ranges::count(absentees_, node) == 0)
+    absentees_.push_back(node);
+}
+
+void Membership::invite_absentees() {
+  if (invited_at_ && clock_.now() - *invited_at_ < invitation_period) return;
+  invited_at_ = clock_.now();
+  for (const Address& node : absentees()) wire::send(services_.network, node, heartbeat_reply_for(nullptr));
+}
+
+bool Membership::others_can_lead() const {
+  return std::ranges::any_of(
+      members_, [this](const auto& entry) { return entry.first != services_.name && !entry.second.leaving; });
+}
+
+bool Membership::settled() const {
+  if (!open_ || members_.empty()) return false;
+  if (expected_nodes_ != 0 && members_.size() >= expected_nodes_) return true;
+  if (awaits_expected_ && since_opening() < longest_gathering) return false;
+  const Duration now = clock_.now();
+  return now - last_arrival_ > time_to_settle(members_.size()) || now - arriving_since_ > longest_gathering;
+}
+
+/// The median, since a node that was paused may have made a step long after the others stalled.
+std::optional<Duration> Membership::last_step_time(uint64_t run) const {
+  std::vector<Duration> times;
+  for (const auto& [name, member] : members_) {
+    if (member.latest.stepped_run() == run) times.push_back(member.stepped_at);
+  }
+  std::ranges::sort(times);
+  return times.empty() ? std::nullopt : std::optional(times[(times.size() - 1) / 2]);
+}
+
+void Membership::call_roll() {
+  ++roll_call_;
+  unanswered_ = members_.size();
+  for (const auto& [name, member] : members_) call(member);
+}
+
+void Membership::dismiss() const {
+  wire::HeartbeatReply heartbeat_reply;
+  *heartbeat_reply.mutable_term() = term_;
+  heartbeat_reply.set_farewell(true);
+  for (const auto& [name, member] : members_)
+    wire::send(services_.network, member.address(), heartbeat_reply);
+}
+
+void Membership::end_epoch(uint64_t epoch) {
+  ended_epoch_ = epoch;
+  call_roll();
+}
+
+void Membership::ask_to_leave(const std::string& name, NodeTable::State state) {
+  Member& member = members_.at(name);
+  member.is_draining = state == NodeTable::DRAINING;
+  if (std::exchange(member.leaving, true)) return;
+  ++version_;
+  call(member);
+  hooks_.changed();
+}
+
+void Membership::issue_folder_id(const std::string& name, uint64_t id) {
+  Member& member = members_.at(name);
+  if (member.leaving || member.awaits_folder_id()) return;
+  services_.log("node {} gets a new folder id, since it has none of its own", name);
+  member.issued_folder_id = id;
+  call(member);
+}
+
+void Membership::ask_to_test_links(const std::string& name) {
+  Member& member = members_.at(name);
+  member.link_test = services_.loop.now().count();
+  call(member);
+}
+
+void Membership::nominate(const std::string& name) {
+  const Member& member = members_.at(name);
+  wire::HeartbeatReply heartbeat_reply = heartbeat_reply_for(&member);
+  heartbeat_reply.set_take_over(true);
+  wire::send(services_.network, member.address(), std::move(heartbeat_reply));
+}
+
+void Membership::publish(wire::Housekeeping housekeeping) {
+  housekeeping.set_version(housekeeping_.version() + 1);
+  housekeeping_ = std::move(housekeeping);
+}
+
+wire::HeartbeatReply Membership::heartbeat_reply_for(const Member* member) const {
+  wire::HeartbeatReply heartbeat_reply;
+  *heartbeat_reply.mutable_term() = term_;
+  heartbeat_reply.set_roll_call(roll_call_);
+  heartbeat_reply.set_ended_epoch(ended_epoch_);
+  heartbeat_reply.set_nodes(static_cast<uint32_t>(members_.size()));
+  if (!member) return heartbeat_reply;
+  heartbeat_reply.set_inventory(member->inventory.version());
+  heartbeat_reply.set_metadata_files(member->metadata_files.version());
+  heartbeat_reply.set_leave(member->leaving);
+  if (member->awaits_folder_id()) heartbeat_reply.set_folder_id(member->issued_folder_id);
+  if (member->leaving || member->awaits_folder_id())
+    heartbeat_reply.set_incarnation(member->latest.incarnation());
+  if (member->owes_link_test()) {
+    heartbeat_reply.mutable_link_test()->set_id(member->link_test);
+    for (const auto& [address, name] : names_) heartbeat_reply.mutable_link_test()->add_peers(address);
+    for (const Address& address : outsiders_) {
+      if (!at(address)) heartbeat_reply.mutable_link_test()->add_peers(address);
+    }
+  }
+  if (member->latest.housekeeping() != housekeeping_.version())
+    *heartbeat_reply.mutable_housekeeping() = housekeeping_;
+  return heartbeat_reply;
+}
+
+void Membership::call(const Member& member) {
+  wire::HeartbeatReply heartbeat_reply = heartbeat_reply_for(&member);
+  heartbeat_reply.set_answer_now(true);
+  wire::send(services_.network, member.address(), std::move(heartbeat_reply));
+}
+
+}  // namespace halo

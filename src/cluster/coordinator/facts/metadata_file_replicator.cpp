@@ -1,0 +1,265 @@
+#include "cluster/coordinator/facts/metadata_file_replicator.hpp"
+
+#include "cluster/id_set.hpp"
+#include "cluster/timeline.hpp"
+
+namespace halo {
+namespace {
+
+/// A member that has been behind for this long holds up no commit until it has caught up.
+constexpr Duration patience = 5s;
+constexpr Duration resend_period = 2s;
+/// A node that restarts again and again keeps the membership from settling.
+constexpr Duration longest_wait_for_metadata_files = 10s;
+
+const wire::MetadataFileList::Item* item_of(const Member& member, uint64_t run) {
+  const auto& items = member.metadata_files.items();
+  const auto run_of = [](const wire::MetadataFileList::Item& item) { return item.head().run(); };
+  const auto found = std::ranges::lower_bound(items, run, {}, run_of);
+  return found != items.end() && run_of(*found) == run ? &*found : nullptr;
+}
+
+bool has_synced(const Member& member, uint64_t run, uint64_t progress) {
+  const wire::MetadataFileList::Item* item = item_of(member, run);
+  return item != nullptr && item->has_synced_progress() && item->synced_progress() >= progress;
+}
+
+/// What clients are told of next: the last save, or else the model and any imported state.
+std::vector<Manifest> files_to_confirm(const RunMetadata& run) {
+  RunFiles files = RunFiles::of(run);
+  if (!files.saves.empty()) return {std::move(files.saves.back())};
+  std::vector<Manifest> submitted{{.shards = {std::move(files.model)}}};
+  if (files.imported) submitted.push_back(std::move(*files.imported));
+  return submitted;
+}
+
+}  // namespace
+
+MetadataFileReplicator::MetadataFileReplicator(const Services& services, const Membership& membership,
+                                               ReplicaIndex& replica_index, uint64_t cluster_id,
+                                               std::function<void()> changed)
+    : services_(services),
+      membership_(membership),
+      replica_index_(replica_index),
+      cluster_id_(cluster_id),
+      changed_(std::move(changed)),
+      clock_(services.loop) {}
+
+void MetadataFileReplicator::replicate(const Metadata& metadata, std::function<void()> done) {
+  std::map<uint64_t, Target> earlier = std::exchange(targets_, {});
+  // A new timeline may bring back steps that clients have heard of.
+  const bool is_new_timeline = std::exchange(timeline_, metadata.timeline()) != metadata.timeline();
+  for (const RunMetadata& run : metadata.runs()) {
+    Target& target = targets_[run.id()] = std::move(earlier[run.id()]);
+    if (!covers(target.metadata_file.head().versions(), run.versions())) {
+      MetadataFile before =
+          std::exchange(target.metadata_file, metadata_file_of_run(metadata, run, cluster_id_));
+      const uint64_t progress = before.head().progress();
+      if (target.durable_progress == progress && progress < progress_of(run))
+        target.last_durable = std::move(before);
+    }
+    if (is_new_timeline) target.last_durable.reset();
+    target.wanted = redundancy_of(run.definition(), 2);
+  }
+  if (!metadata.forgotten().ranges().empty() || metadata.has_nodes())
+    targets_[forgotten_list] = {metadata_file_of_forgotten(metadata, cluster_id_), Redundancy{.copies = 1}};
+  for (auto& [name, lag] : lagging_) lag.send_at = {};
+  for (const auto& [name, member] : membership_.members()) note(member);
+  has_waited_ |= !membership_.members().empty();
+  done_ = std::move(done);
+  chase_at_ = {};
+  advance();
+}
+
+/// A member whose metadata file is news cannot take the metadata's, until the metadata has been repaired.
+std::vector<uint64_t> MetadataFileReplicator::lacking_on(const Member& member, bool counts_unsynced) const {
+  std::vector<uint64_t> runs;
+  for (const auto& [run, target] : targets_) {
+    const wire::MetadataFileList::Item* item = item_of(member, run);
+    if (item != nullptr && !covers(target.metadata_file.head(), item->head())) continue;
+    if (item == nullptr || !covers(item->head(), target.metadata_file.head()) ||
+        (counts_unsynced && !item->synced()))
+      runs.push_back(run);
+  }
+  return runs;
+}
+
+void MetadataFileReplicator::note(const Member& member) {
+  const bool lags = !lacking_on(member, /*counts_unsynced=*/true).empty();
+  if (!lags) {
+    lagging_.erase(member.name());
+  } else if (lagging_.try_emplace(member.name(), Lag{.since = clock_.now()}).second) {
+    awaited_.insert(member.name());
+    chase_at_ = {};
+  }
+  if (!lags || member.metadata_files.disk_fails()) awaited_.erase(member.name());
+  if (awaited_.empty()) changed_();
+}
+
+void MetadataFileReplicator::advance() {
+  if (clock_.now() >= chase_at_) chase_laggards();
+  if (!awaited_.empty()) return;
+  // The coordinator before this one may have died between a commit and the wait for the members.
+  if (has_waited_ || membership_.settled() || clock_.now() > longest_wait_for_metadata_files) {
+    for (auto& [run, target] : targets_) {
+      const uint64_t progress = target.metadata_file.head().progress();
+      if (run != forgotten_list && target.durable_progress != progress && has_enough_copies(target, true) &&
+          !awaits_replicas(target)) {
+        target.durable_progress = progress;
+        target.last_durable.reset();
+      }
+    }
+  }
+  if (done_) std::exchange(done_, {})();
+}
+
+void MetadataFileReplicator::chase_laggards() {
+  const Duration now = clock_.now();
+  chase_at_ = now + tick_period / 2;
+  std::erase_if(lagging_, [&](const auto& lag) { return membership_.find(lag.first) == nullptr; });
+  std::erase_if(awaited_, [&](const std::string& name) {
+    return !lagging_.contains(name) || now - lagging_.at(name).since > patience;
+  });
+  std::map<uint64_t, std::vector<Address>> first_sends;
+  for (auto& [name, lag] : lagging_) {
+    const Member& member = *membership_.find(name);
+    const bool is_congested =
+        services_.network.queued_bytes(member.address(), Lane::control) > max_metadata_bytes;
+    if (now < lag.send_at || is_congested) continue;
+    // The node that was to pass it on may be the one that failed, so a second attempt goes directly.
+    const bool is_first =
+        std::exchange(lag.send_at, now + resend_period) == Duration() && awaited_.contains(name);
+    for (const uint64_t run : lacking_on(member, /*counts_unsynced=*/false)) {
+      is_first ? first_sends[run].push_back(member.address())
+               : wire::broadcast(services_.network, targets_.at(run).metadata_file, {&member.address(), 1});
+    }
+  }
+  for (const auto& [run, nodes] : first_sends)
+    wire::broadcast(services_.network, targets_.at(run).metadata_file, nodes);
+}
+
+bool MetadataFileReplicator::is_news(const MetadataFileHead& head) const {
+  if (const auto target = targets_.find(head.run()); target != targets_.end())
+    return !covers(target->second.metadata_file.head(), head);
+  return !targets_.contains(forgotten_list) ||
+         !contains(targets_.at(forgotten_list).metadata_file.head().forgotten(), head.run());
+}
+
+/// A local run has one machine, and counts nodes.
+bool MetadataFileReplicator::has_enough_copies(const Target& target, bool counts_draining_nodes) const {
+  const MetadataFileHead& head = target.metadata_file.head();
+  const size_t nodes = std::max<size_t>(membership_.members().size(), 1);
+  const size_t wanted = std::min<size_t>({2, target.wanted.copies, target.wanted.share_machines ? nodes : 2});
+  std::set<std::string_view> places;
+  for (const auto& [name, member] : membership_.members()) {
+    // One that the keepers have released may be wiped at any moment.
+    if ((member.leaving && !counts_draining_nodes) || member.latest.released() ||
+        !has_synced(member, head.run(), head.progress()))
+      continue;
+    places.insert(target.wanted.share_machines ? name : member.status().machine());
+    if (places.size() >= wanted) return true;
+  }
+  return false;
+}
+
+/// The wait ends, since a disk that hangs soon lists no copies.
+bool MetadataFileReplicator::awaits_replicas(const Target& target) const {
+  const MetadataFileHead& head = target.metadata_file.head();
+  std::set<std::string_view> lacking, slow;
+  for (const auto& [name, member] : membership_.members()) {
+    if (has_synced(member, head.run(), head.progress())) continue;
+    lacking.insert(name);
+    const wire::MetadataFileList::Item* item = item_of(member, head.run());
+    if (!member.metadata_files.disk_fails() && (item == nullptr || covers(head, item->head())))
+      slow.insert(name);
+  }
+  if (slow.empty()) return false;
+  const auto is_on = [](const std::set<std::string_view>& nodes) {
+    return [&nodes](const Shard& shard) {
+      return std::ranges::any_of(shard.replicas,
+                                 [&](const std::string& name) { return nodes.contains(name); });
+    };
+  };
+  return std::ranges::any_of(files_to_confirm(run_in(target.metadata_file)), [&](Manifest files) {
+    return replica_index_.locate(files) && std::ranges::all_of(files.shards, is_on(lacking)) &&
+           std::ranges::any_of(files.shards, is_on(slow));
+  });
+}
+
+/// Whether all voters are on one machine, as when an operator has declared all others gone. A released
+/// node is no second machine, since its metadata files do not count.
+bool MetadataFileReplicator::is_one_machine() const {
+  std::set<std::string_view> machines;
+  for (const Address& voter : services_.known.voters) {
+    if (membership_.at(voter) == nullptr) return false;
+  }
+  for (const auto& [name, member] : membership_.members()) {
+    if (!member.latest.released()) machines.insert(member.status().machine());
+  }
+  return !services_.known.voters.empty() && machines.size() == 1 && membership_.settled();
+}
+
+bool MetadataFileReplicator::may_tell_of(const RunMetadata& run) const {
+  if (!run.has_last_saved() || is_durable(run)) return true;
+  const auto target = targets_.find(run.id());
+  // A last survivor could never tell of its runs otherwise, nor let them be exported.
+  return (target != targets_.end() && target->second.last_durable) || is_one_machine();
+}
+
+bool MetadataFileReplicator::is_durable(const RunMetadata& run) const {
+  const auto target = targets_.find(run.id());
+  return target != targets_.end() && target->second.durable_progress >= progress_of(run);
+}
+
+RunMetadata MetadataFileReplicator::without_undurable_step(const RunMetadata& run) const {
+  const auto target = targets_.find(run.id());
+  if (is_durable(run) || target == targets_.end() || !target->second.last_durable) return run;
+  RunMetadata earlier = run_in(*target->second.last_durable);
+  earlier.set_phase(run.phase() == RUN_DONE ? RUN_STOPPED : run.phase());
+  earlier.set_reason(run.reason());
+  // A resume since then counts, but not an ending at the step that is hidden.
+  RunDefinition& definition = *earlier.mutable_definition() = run.definition();
+  // One at the first step was known from the start, and tells the run from a timeline.
+  if (definition.steps() > definition.first_step()) {
+    definition.set_steps(asked_steps_of(definition));
+    definition.clear_asked_steps();
+  }
+  return earlier;
+}
+
+bool MetadataFileReplicator::is_synced(uint64_t run, bool counts_draining_nodes) const {
+  if (!targets_.contains(run)) return false;
+  const MetadataFileHead& head = targets_.at(run).metadata_file.head();
+  std::set<std::string_view> machines, synced;
+  for (const auto& [name, member] : membership_.members()) {
+    if (member.leaving && !counts_draining_nodes) continue;
+    machines.insert(member.status().machine());
+    const wire::MetadataFileList::Item* item = item_of(member, run);
+    if (item != nullptr && item->synced() && covers(item->head(), head))
+      synced.insert(member.status().machine());
+  }
+  return synced.size() >= 2 || (membership_.settled() && synced == machines);
+}
+
+bool MetadataFileReplicator::guards_submitted_files(const RunMetadata& run, bool absent_too) const {
+  if (run.has_last_saved()) return true;
+  const auto has_metadata_file = [&](const std::string& name) {
+    return has_synced(*membership_.find(name), run.id(), 0);
+  };
+  for (Manifest& files : files_to_confirm(run)) {
+    for (Shard& shard : files.shards) {
+      if (replica_index_.locate(shard) ? std::ranges::none_of(shard.replicas, has_metadata_file) : absent_too)
+        return false;
+    }
+  }
+  return true;
+}
+
+bool MetadataFileReplicator::can_spare(const Member& draining_node) const {
+  const auto has_news = [this](const wire::MetadataFileList::Item& item) { return is_news(item.head()); };
+  const auto is_safe = [this](const auto& target) { return has_enough_copies(target.second, false); };
+  return awaited_.empty() && std::ranges::none_of(draining_node.metadata_files.items(), has_news) &&
+         std::ranges::all_of(targets_, is_safe);
+}
+
+}  // namespace halo

@@ -1,0 +1,75 @@
+#include "cluster/coordinator/history/log_segment_writer.hpp"
+
+namespace halo {
+namespace {
+
+/// Log segments are merged once they are this long together, or this many.
+constexpr uint64_t long_log_segment_bytes = uint64_t{8} << 20;
+constexpr size_t most_short_log_segments = 128;
+
+}  // namespace
+
+LogSegmentWriter::LogSegmentWriter(const Services& services, ReplicaIndex& replica_index,
+                                   const History& history, Order order, std::function<void()> changed)
+    : services_(services),
+      replica_index_(replica_index),
+      order_(std::move(order)),
+      changed_(std::move(changed)) {
+  const std::vector<Shard> log_segments = log_segments_to_merge(history);
+  if (log_segments.empty()) {
+    store();
+    return;
+  }
+  earlier_.resize(awaited_ = log_segments.size());
+  const ReplicasPtr replicas = replica_index_.replicas();
+  for (size_t index = 0; index < log_segments.size(); ++index) {
+    const auto fetched = [this, index](const RestoreResult& result, Bytes bytes) {
+      earlier_[index] = std::move(bytes);
+      if (!result.failure.empty()) earlier_.clear();
+      if (earlier_.empty() || --awaited_ == 0) store();
+    };
+    jobs_.push_back(services_.checkpoint_store.fetch_blob(log_segments[index], replicas, fetched));
+  }
+}
+
+/// They follow the last that is long, of unknown length, or on no member.
+std::vector<Shard> LogSegmentWriter::log_segments_to_merge(const History& history) {
+  std::vector<Shard> log_segments;
+  uint64_t bytes = 0;
+  const auto& listed = history.log_segments();
+  for (auto log_segment = listed.rbegin(); log_segment != listed.rend() && bytes < long_log_segment_bytes;
+       ++log_segment) {
+    Shard blob = parse_shard(view_of(log_segment->blob()));
+    if (log_segment->plain_bytes() == 0 || log_segment->plain_bytes() >= long_log_segment_bytes ||
+        !replica_index_.locate(blob))
+      break;
+    bytes += log_segment->plain_bytes();
+    log_segments.push_back(std::move(blob));
+  }
+  bytes += order_.content.size();
+  if ((bytes < long_log_segment_bytes && log_segments.size() < most_short_log_segments) ||
+      bytes > max_blob_bytes)
+    return {};
+  std::ranges::reverse(log_segments);
+  return log_segments;
+}
+
+void LogSegmentWriter::store() {
+  // Lists of events that lie side by side are one list.
+  Bytes content;
+  for (const Bytes& log_segment : earlier_) content.append(log_segment);
+  content.append(order_.content);
+  const auto stored = [this, bytes = content.size(), merged = static_cast<int>(earlier_.size()),
+                       ordered = services_.loop.now()](SaveResult saved) {
+    if (!saved.failure.empty() && merged != 0) return store();
+    replica_index_.credit(saved.part.shards, ordered);
+    result_ = {saved.failure, saved.failure.empty() ? saved.part.shards.front() : Shard(), bytes, merged};
+    changed_();
+  };
+  earlier_.clear();
+  jobs_.clear();
+  jobs_.push_back(services_.checkpoint_store.store_blob(order_.id, std::move(content), order_.replicas,
+                                                        order_.redundancy, stored));
+}
+
+}  // namespace halo

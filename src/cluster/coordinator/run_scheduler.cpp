@@ -1,0 +1,152 @@
+#include "cluster/coordinator/run_scheduler.hpp"
+
+#include "cluster/timeline.hpp"
+
+namespace halo {
+
+RunScheduler::RunScheduler(const Services& services, Registry& registry, Membership& membership,
+                           ReplicaIndex& replica_index, const MetadataFileReplicator& replicator,
+                           Repairer& repairer, GarbageCollector& collector, std::function<void()> changed)
+    : links_(services, membership),
+      context_{services,  registry,    membership, replica_index, replicator,        repairer,
+               collector, quarantine_, links_,     *this,         std::move(changed)},
+      replay_job_(context_),
+      run_job_(context_, replay_job_) {}
+
+bool RunScheduler::needs_other_coordinator() const {
+  return replay_job_.launcher().needs_other_coordinator() || run_job_.launcher().needs_other_coordinator();
+}
+
+std::set<std::string> RunScheduler::damaging_nodes() const {
+  std::set<std::string> nodes = run_job_.launcher().few_damaging_nodes();
+  nodes.merge(replay_job_.launcher().few_damaging_nodes());
+  return nodes;
+}
+
+void RunScheduler::advance() {
+  if (job_) watch_members();
+  if (!job_ && context_.registry.idle()) pass_unknown_epochs();
+  advance(replay_job_);
+  advance(run_job_);
+}
+
+/// A member that has known a timeline which the metadata lacks would refuse an epoch with a lower number.
+void RunScheduler::pass_unknown_epochs() {
+  const uint64_t latest = context_.membership.latest_epoch();
+  const Metadata& known = context_.registry.metadata();
+  // A cluster is bootstrapped by its first submission, and not by this.
+  if (latest <= known.epoch() || known.version() == 0) return;
+  context_.registry.change([&](Metadata& metadata) {
+    metadata.set_epoch(latest);
+    leap_epochs(metadata, context_.services.random);
+  });
+}
+
+void RunScheduler::start_afresh() {
+  if (job_) fault(repaired_metadata);
+  for (EpochJob* job : std::initializer_list<EpochJob*>{&replay_job_, &run_job_}) job->start_afresh();
+}
+
+void RunScheduler::advance(EpochJob& job) {
+  if (!context_.registry.idle() || !job.prepare()) return;
+  if (job_ == &job) return supervise();
+  if (!job_) launch(job);
+}
+
+void RunScheduler::launch(EpochJob& job) {
+  Launcher::Verdict verdict = job.consider_launch();
+  if (!verdict.launch) return;
+  nodes_ = std::move(verdict.nodes);
+  const uint64_t step = verdict.launch->opening.step;
+  context_.registry.change(
+      [&](Metadata& metadata) {
+        begin_epoch(metadata, nodes_);
+        job.metadata_launch(metadata, step, verdict.rollback);
+      },
+      [this, &job, launch = std::move(*verdict.launch)]() mutable {
+        const uint64_t number = context_.registry.metadata().epoch();
+        context_.services.log("epoch {} {}", number, job.describe_launch(launch));
+        epoch_.emplace(context_.services, job.run(), number, std::move(launch), context_.changed);
+        job_ = &job;
+        membership_version_ = unanswered_calls_ = 0;
+      });
+}
+
+void RunScheduler::watch_members() {
+  const Membership& membership = context_.membership;
+  if (std::exchange(membership_version_, membership.version()) != membership.version()) {
+    const std::vector<std::string> lost = lost_of(nodes_, membership);
+    if (!lost.empty()) return fault(fmt::format("node {} was lost", lost.front()));
+  }
+  links_.is_testing();  // takes a test further
+  job_->watch_members(*epoch_);
+}
+
+/// A broken link that no step needs ends no epoch, but every save would wait for it. Once a test has shown
+/// it, other nodes are chosen.
+void RunScheduler::test_links_if_calls_failed() {
+  std::vector<std::string> callers;
+  uint64_t calls = 0;
+  for (const auto& [name, member] : context_.membership.members()) {
+    if (member.latest.epoch() != epoch_->number() || member.latest.unanswered_calls() == 0) continue;
+    callers.push_back(name);
+    calls += member.latest.unanswered_calls();
+  }
+  if (std::exchange(unanswered_calls_, calls) < calls && !links_.is_testing()) links_.begin_test(callers);
+}
+
+/// Each call into the job may end the epoch, or begin a change of the metadata.
+void RunScheduler::supervise() {
+  const auto goes_on = [this] { return job_ != nullptr && context_.registry.idle(); };
+  job_->steer(*epoch_);
+  if (!goes_on()) return;
+  if (epoch_->map()) {
+    job_->take_map(*epoch_);
+    return end_epoch();
+  }
+  if (std::optional<StoredState> state = epoch_->take_stored()) {
+    // The replicas are nodes of the epoch, which would have ended had one of them restarted.
+    context_.replica_index.credit(state->manifest.shards, context_.services.loop.now());
+    test_links_if_calls_failed();
+    job_->take(*epoch_, std::move(*state));
+    if (!goes_on()) return;
+  }
+  if (epoch_->fault()) return fault(context_.services.name, wire::FaultReport(*epoch_->fault()));
+  const bool held_up = job_->commit_taken(*epoch_) || (goes_on() && epoch_->is_holding());
+  if (goes_on() &&
+      stall_watch_.is_stalled(*epoch_, context_.membership, context_.services.loop.now(), held_up))
+    fault(context_.services.name, unexplained_fault("all nodes were waiting"));
+}
+
+void RunScheduler::receive(const wire::Report& report) {
+  if (epoch_) epoch_->receive(report);
+}
+
+void RunScheduler::faulty(const Member& member) {
+  run_job_.note_death(member);
+  if (!member.latest.has_fault() || !epoch_ || member.latest.epoch() != epoch_->number()) return;
+  if (!nodes_.contains(member.name())) return;  // It has left the epoch.
+  const wire::FaultReport& report = member.latest.fault();
+  report.kind() == wire::FaultReport::MISTAKE ? epoch_->note_mistake(report) : fault(member.name(), report);
+}
+
+void RunScheduler::broken(const Address& peer) {
+  if (epoch_ && epoch_->sends_to(peer)) fault(context_.services.name, broken_link_to(peer));
+}
+
+void RunScheduler::fault(const std::string& reporter, const wire::FaultReport& report) {
+  context_.services.log("epoch {} ends: {}", epoch_->number(), report.text());
+  job_->note_fault(*epoch_, reporter, report);
+  context_.replica_index.forget_credits();
+  end_epoch();
+}
+
+void RunScheduler::end_epoch() {
+  std::exchange(job_, nullptr)->epoch_ends(*epoch_);
+  context_.membership.end_epoch(epoch_->number());
+  epoch_->note_speeds(context_.membership.speeds());
+  epoch_.reset();
+  context_.changed();
+}
+
+}  // namespace halo

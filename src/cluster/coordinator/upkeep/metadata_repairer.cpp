@@ -1,0 +1,147 @@
+#include "cluster/coordinator/upkeep/metadata_repairer.hpp"
+
+#include "cluster/metadata_merge.hpp"
+
+namespace halo {
+namespace {
+
+/// A node that restarts again and again keeps the membership from settling.
+constexpr Duration longest_gathering = 10s;
+constexpr Duration time_to_answer = 2s;
+
+uint64_t size_of(const IdSet& set) {
+  uint64_t size = 0;
+  for (const IdSet::Range& range : set.ranges()) size += range.last() - range.first() + 1;
+  return size;
+}
+
+/// A metadata file that descends from another has more.
+uint64_t changes_in(const MetadataFileHead& head) {
+  uint64_t sum = 0;
+  for (const auto& [timeline, changes] : head.versions().changes()) sum += changes;
+  return sum + size_of(head.forgotten());
+}
+
+}  // namespace
+
+MetadataRepairer::MetadataRepairer(const Services& services, Registry& registry, const Membership& membership,
+                                   ReplicaIndex& replica_index, const MetadataFileReplicator& replicator)
+    : services_(services),
+      registry_(registry),
+      membership_(membership),
+      replica_index_(replica_index),
+      replicator_(replicator) {}
+
+bool MetadataRepairer::is_wanted(const MetadataFileHead& head) const {
+  const auto [first, last] = refused_.equal_range(head.run());
+  return replicator_.is_news(head) &&
+         std::none_of(first, last, [&](const auto& refused) { return covers(refused.second, head); });
+}
+
+bool MetadataRepairer::note(const Member& member) {
+  const auto is_wanted_item = [this](const wire::MetadataFileList::Item& item) {
+    return is_wanted(item.head());
+  };
+  return std::ranges::any_of(member.metadata_files.items(), is_wanted_item) &&
+         informed_.insert(member.name()).second;
+}
+
+void MetadataRepairer::receive(MetadataFile metadata_file) {
+  const uint64_t run = metadata_file.head().run();
+  if (asked_at_.erase(run) == 0) return;
+  try {
+    if (run != forgotten_list) run_in(metadata_file);
+    fetched_[run] = std::move(metadata_file);
+  } catch (const Corrupt& error) {
+    refuse(metadata_file, error.what());
+  }
+}
+
+/// Metadata that may be stale is not used until the nodes that are running have had their say.
+bool MetadataRepairer::has_gathered() {
+  if (!first_look_) first_look_ = services_.loop.now();
+  if (services_.loop.now() - *first_look_ > longest_gathering || membership_.settled()) return true;
+  if (registry_.may_be_stale()) return false;
+  return registry_.metadata().version() != 0 || membership_.find(services_.name) != nullptr;
+}
+
+void MetadataRepairer::advance(const std::function<void()>& before_commit) {
+  if (!gathered_) gathered_ = has_gathered();
+  if (!gathered_ || !registry_.idle()) return;
+  if (!refused_.empty() && registry_.metadata().runs_size() < runs_at_refusal_) {
+    refused_.clear();
+    for (const auto& [name, member] : membership_.members()) note(member);
+  }
+  const std::map<uint64_t, Offer> offers = best_offers();
+  if (offers.empty() || !fetch(offers)) return;
+  std::vector<MetadataFile> metadata_files;
+  metadata_files.reserve(offers.size());
+  for (const auto& [run, offer] : offers) metadata_files.push_back(std::move(fetched_.at(run)));
+  fetched_.clear();
+  before_commit();
+  commit(std::move(metadata_files));
+}
+
+/// One for each run. If others do not descend from it or lead to it, they have their turn in a further
+/// commit.
+std::map<uint64_t, MetadataRepairer::Offer> MetadataRepairer::best_offers() {
+  std::map<uint64_t, Offer> offers;
+  for (const std::string& name : std::exchange(informed_, {})) {
+    const Member* member = membership_.find(name);
+    if (member == nullptr || !note(*member)) continue;
+    for (const wire::MetadataFileList::Item& item : member->metadata_files.items()) {
+      if (!is_wanted(item.head())) continue;
+      Offer& best = offers[item.head().run()];
+      if (best.head == nullptr || changes_in(item.head()) > changes_in(*best.head))
+        best = {member, &item.head()};
+    }
+  }
+  return offers;
+}
+
+/// Returns whether all have come.
+bool MetadataRepairer::fetch(const std::map<uint64_t, Offer>& offers) {
+  const Duration now = services_.loop.now();
+  bool complete = true;
+  for (const auto& [run, offer] : offers) {
+    if (fetched_.contains(run) && covers(fetched_.at(run).head(), *offer.head)) continue;
+    complete = false;
+    if (asked_at_.contains(run) && now - asked_at_.at(run) < time_to_answer) continue;
+    asked_at_[run] = now;
+    wire::FetchMetadataFile request;
+    request.set_run(run);
+    wire::send(services_.network, offer.member->address(), std::move(request));
+  }
+  return complete;
+}
+
+void MetadataRepairer::commit(std::vector<MetadataFile> metadata_files) {
+  const auto merge = [&](Metadata& metadata) {
+    merge_metadata_files(
+        metadata, metadata_files, [this](Manifest save) { return replica_index_.locate(save); },
+        services_.random);
+  };
+  while (!metadata_files.empty() && !registry_.grow(merge, [this] { committing_ = false; })) {
+    const auto largest = std::ranges::max_element(metadata_files, {},
+                                                  [](const MetadataFile& one) { return one.run().size(); });
+    refuse(*largest, "the metadata has no room for it: forget other runs");
+    metadata_files.erase(largest);
+  }
+  committing_ = !metadata_files.empty();
+  for (const MetadataFile& metadata_file : metadata_files) {
+    metadata_file.head().run() == forgotten_list
+        ? services_.log("the metadata is repaired from a list of forgotten runs and drained nodes")
+        : services_.log("the metadata is repaired from a metadata file of run {}",
+                        metadata_file.head().run());
+  }
+}
+
+/// The nodes keep the metadata file and the run's files.
+void MetadataRepairer::refuse(const MetadataFile& metadata_file, std::string_view why) {
+  spdlog::error("{}: cannot take in a metadata file of run {}: {}", services_.name,
+                metadata_file.head().run(), why);
+  refused_.emplace(metadata_file.head().run(), metadata_file.head());
+  runs_at_refusal_ = registry_.metadata().runs_size();
+}
+
+}  // namespace halo

@@ -1,0 +1,192 @@
+#include "cluster/metadata.hpp"
+
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+#include <zstd.h>
+
+#include <algorithm>
+#include <memory>
+
+#include "base/utf8.hpp"
+#include "cluster/costs.hpp"
+
+namespace halo {
+namespace {
+
+constexpr char format_version = 2;
+constexpr size_t most_text_bytes = 1000;
+
+}  // namespace
+
+std::string canonical_bytes(const google::protobuf::MessageLite& message) {
+  std::string bytes;
+  {
+    google::protobuf::io::StringOutputStream stream(&bytes);
+    google::protobuf::io::CodedOutputStream coded(&stream);
+    coded.SetSerializationDeterministic(true);
+    message.SerializeToCodedStream(&coded);
+  }
+  return bytes;
+}
+
+std::string fit_for_metadata(std::string_view text) {
+  const std::string valid = to_utf8(text.substr(0, most_text_bytes));
+  return text.size() > most_text_bytes ? valid + " [...]" : valid;
+}
+
+std::string encode_metadata(const Metadata& metadata) {
+  std::string value = compress_metadata(canonical_bytes(metadata));
+  decode_metadata(value);
+  return value;
+}
+
+Metadata decode_metadata(const std::string& value) { return parse_metadata(expand_metadata(value)); }
+
+std::string compress_metadata(const std::string& plain) {
+  std::string value(1 + ZSTD_compressBound(plain.size()), format_version);
+  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), &ZSTD_freeCCtx);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
+  const size_t size =
+      ZSTD_compress2(context.get(), value.data() + 1, value.size() - 1, plain.data(), plain.size());
+  HALO_CHECK(!ZSTD_isError(size));
+  value.resize(1 + size);
+  return value;
+}
+
+std::string expand_metadata(const std::string& value) {
+  if (value.empty()) return {};
+  if (value[0] != format_version)
+    throw Corrupt("the metadata is of another release of halo; `halo migrate` converts an earlier one's");
+  return decompress_metadata(value);
+}
+
+std::string decompress_metadata(const std::string& value) {
+  const auto size = ZSTD_getFrameContentSize(value.data() + 1, value.size() - 1);
+  if (size > max_plain_metadata_bytes) throw Corrupt("the cluster's metadata has no sound size");
+  std::string plain(size, '\0');
+  if (ZSTD_decompress(plain.data(), plain.size(), value.data() + 1, value.size() - 1) != size)
+    throw Corrupt("the cluster's metadata is damaged");
+  return plain;
+}
+
+Metadata parse_metadata(const std::string& plain) {
+  Metadata metadata;
+  if (!metadata.ParseFromString(plain)) throw Corrupt("the cluster's metadata is damaged");
+  return metadata;
+}
+
+const RunMetadata* find_run(const Metadata& metadata, uint64_t id) {
+  const auto& runs = metadata.runs();
+  const auto found = std::find_if(runs.rbegin(), runs.rend(),
+                                  [&](const RunMetadata& run) { return id == 0 || run.id() == id; });
+  return found == runs.rend() ? nullptr : &*found;
+}
+
+RunFiles RunFiles::of(const RunMetadata& run) {
+  RunFiles files = blobs_of(run);
+  if (!run.imported().empty()) files.imported = Manifest::parse(view_of(run.imported()));
+  if (!run.previous_save().empty()) files.previous = Manifest::parse(view_of(run.previous_save()));
+  for (const std::string& save : run.saves()) files.saves.push_back(Manifest::parse(view_of(save)));
+  return files;
+}
+
+RunFiles RunFiles::blobs_of(const RunMetadata& run) {
+  RunFiles files;
+  files.model = parse_shard(view_of(run.model()));
+  for (const auto& log_segment : run.history().log_segments()) {
+    files.log_segments.push_back(parse_shard(view_of(log_segment.blob())));
+  }
+  return files;
+}
+
+void RunFiles::write_to(RunMetadata& run) const {
+  run.set_model(string_of(serialise(model)));
+  if (imported) run.set_imported(string_of(imported->serialise()));
+  run.clear_saves();
+  for (const Manifest& save : saves) run.add_saves(string_of(save.serialise()));
+  int index = 0;
+  for (const Shard& log_segment : log_segments) {
+    run.mutable_history()->mutable_log_segments(index++)->set_blob(string_of(serialise(log_segment)));
+  }
+}
+
+std::vector<Shard*> RunFiles::shards() {
+  std::vector<Shard*> all{&model};
+  const auto add = [&](std::vector<Shard>& shards) {
+    for (Shard& shard : shards) all.push_back(&shard);
+  };
+  if (imported) add(imported->shards);
+  add(log_segments);
+  for (Manifest& save : saves) add(save.shards);
+  if (needs_previous) add(previous->shards);
+  return all;
+}
+
+void drop_previous_saves(Metadata& metadata, const std::set<uint64_t>& runs) {
+  for (RunMetadata& run : *metadata.mutable_runs()) {
+    if (runs.contains(run.id())) run.clear_previous_save();
+  }
+}
+
+Seed seed_of(const RunDefinition& definition) { return {definition.seed(), definition.salt()}; }
+
+Settings settings_of(const RunDefinition& definition) {
+  return {definition.settings().begin(), definition.settings().end()};
+}
+
+Redundancy redundancy_of(const RunDefinition& definition, size_t nodes) {
+  const uint32_t wanted = definition.copies() == 0 ? 2 : definition.copies();
+  if (!definition.share_machines()) return {wanted, false};
+  return {static_cast<uint32_t>(std::clamp<size_t>(nodes, 1, wanted)), true};
+}
+
+bool keeps(const RunDefinition& definition, uint64_t step) {
+  return (definition.keep_every() != 0 && step % definition.keep_every() == 0) ||
+         std::ranges::find(definition.keep_steps(), step) != definition.keep_steps().end();
+}
+
+void end_at(RunDefinition& definition, uint64_t step) {
+  definition.set_asked_steps(definition.steps());
+  definition.set_steps(step);
+}
+
+uint64_t asked_steps_of(const RunDefinition& definition) {
+  return definition.has_asked_steps() ? definition.asked_steps() : definition.steps();
+}
+
+std::optional<uint64_t> last_saved_step(const RunMetadata& run) {
+  return run.has_last_saved() ? std::optional(run.last_saved().step()) : std::nullopt;
+}
+
+int64_t rollbacks_in_a_row(const History& history) {
+  const auto& recent = history.recent();
+  return std::find_if(recent.rbegin(), recent.rend(), std::mem_fn(&RunEvent::has_saved)) - recent.rbegin();
+}
+
+uint64_t events_in(const History& history) {
+  return (history.log_segments().empty() ? 0 : history.log_segments().rbegin()->end()) +
+         history.recent_size();
+}
+
+RunStatus status_of(const RunMetadata& run) {
+  RunStatus status;
+  status.set_run(run.id());
+  *status.mutable_definition() = run.definition();
+  status.set_phase(run.phase());
+  status.set_reason(run.reason());
+  status.set_step(last_saved_step(run).value_or(run.definition().first_step()));
+  if (run.has_last_saved()) {
+    status.set_saved_step(run.last_saved().step());
+    status.set_agents(run.last_saved().agents());
+    status.set_digest(run.last_saved().digest());
+    status.set_copies(run.last_saved().copies());
+    status.set_machines(run.last_saved().machines());
+    status.set_storage(run.last_saved().storage());
+  }
+  for (const std::string& save : run.saves()) status.add_kept_steps(Manifest::parse(view_of(save)).id.step);
+  *status.mutable_figures() = figures_of(run.costs());
+  status.set_announcements(events_in(run.history()));
+  return status;
+}
+
+}  // namespace halo

@@ -1,0 +1,245 @@
+#include "cluster/metadata_merge.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+#include <vector>
+
+#include "cluster/id_set.hpp"
+#include "cluster/latest_runs.hpp"
+#include "cluster/node_table.hpp"
+#include "cluster/orders.hpp"
+#include "cluster/timeline.hpp"
+
+namespace halo {
+namespace {
+
+/// Of two histories that have saved the same step, the later command counts: a resume, or an ending. Then
+/// the one that has announced more steps does.
+auto rank_of(const RunMetadata& run) {
+  return std::tuple(progress_of(run), run.activation(), run.phase() != RUN_ACTIVE, run.costs().saves());
+}
+
+/// A step at which a user had the run end is a result, which the other history may have passed unsaved.
+bool ended_as_asked(const RunMetadata& run) { return run.phase() != RUN_ACTIVE && run.reason().empty(); }
+
+/// Of several saves of one step, any may be the one whose replicas return. See spare_saves.hpp.
+void keep_spares(RunMetadata& winner, const std::vector<Manifest>& offered, const IsReadable& is_readable) {
+  const RunFiles files = RunFiles::of(winner);
+  winner.clear_spare_saves();
+  if (!files.imported) return;
+  std::set<SaveId> kept;
+  for (const Manifest& spare : offered) {
+    const auto is_alike = [&](const Manifest& save) {
+      return save.id.step == spare.id.step && save.digest == spare.digest;
+    };
+    const auto save = std::ranges::find_if(files.saves, is_alike);
+    if (save != files.saves.end() && save->id != spare.id && !is_readable(*save) &&
+        kept.insert(spare.id).second)
+      winner.add_spare_saves(string_of(spare.serialise()));
+  }
+}
+
+std::vector<Manifest> all_saves_of(const RunMetadata& one, const RunMetadata& other) {
+  std::vector<Manifest> all;
+  for (const RunMetadata* run : {&one, &other}) {
+    for (const std::string& save : run->saves()) all.push_back(Manifest::parse(view_of(save)));
+    for (const std::string& save : run->spare_saves()) all.push_back(Manifest::parse(view_of(save)));
+    if (!run->previous_save().empty()) all.push_back(Manifest::parse(view_of(run->previous_save())));
+  }
+  return all;
+}
+
+/// Gives `winner` the saves of `loser` that it would otherwise have to recompute, or would lack.
+void take_saves(RunMetadata& winner, const RunMetadata& loser, const IsReadable& is_readable) {
+  RunFiles files = RunFiles::of(winner);
+  const RunFiles others = RunFiles::of(loser);
+  std::vector<Manifest> offered = others.saves;
+  // Then any save may prove to be the only state that is left, also one whose replicas have yet to join.
+  const bool is_stranded = files.imported && !is_readable(*files.imported) && !files.saves.empty() &&
+                           !is_readable(files.saves.back());
+  if (is_stranded && others.previous && !offered.empty()) offered.insert(offered.end() - 1, *others.previous);
+  for (const Manifest& save : offered) {
+    const auto own = std::ranges::lower_bound(files.saves, save.id.step, {},
+                                              [](const Manifest& one) { return one.id.step; });
+    if (own == files.saves.end()) break;
+    if (own->id.step != save.id.step) {
+      // Any but the last was kept by an earlier merge.
+      if (is_stranded || &save != &offered.back() || ended_as_asked(loser) ||
+          keeps(loser.definition(), save.id.step))
+        files.saves.insert(own, save);
+    } else if (own->digest == save.digest && !is_readable(*own) &&
+               (is_readable(save) || save.id.epoch > own->id.epoch)) {
+      // A save that was recomputed has superseded the earlier one, and its replicas may yet have to join.
+      *own = save;
+    }
+  }
+  files.write_to(winner);
+  // The winner's last save may have been on disks that were lost with the metadata.
+  if (offered.empty() || files.saves.empty() || offered.back().id.step >= files.saves.back().id.step) return;
+  if (!is_readable(files.saves.back()) && is_readable(offered.back()) &&
+      !(files.previous && is_readable(*files.previous)))
+    winner.set_previous_save(*loser.saves().rbegin());
+}
+
+/// Whether the last command that `run` was given counts as later than that of `other`. Of two that did not
+/// see each other, a resume on the present timeline does, then a stop, and then the higher activation.
+bool has_later_command(const RunMetadata& run, const RunMetadata& other, uint64_t present_timeline) {
+  if (covers(other.versions(), run.commanded_at())) return false;
+  if (covers(run.versions(), other.commanded_at())) return true;
+  const auto rank = [&](const RunMetadata& one) {
+    const bool is_active = one.phase() == RUN_ACTIVE;
+    return std::tuple(is_active && one.activated_on() == present_timeline, !is_active, one.activation());
+  };
+  return rank(run) > rank(other);
+}
+
+/// The other history may have had the later stop or resume, and with it another last step. A resume undoes no
+/// failure and no ending by the model that it never saw, and a result that it never saw is kept.
+void take_command(RunMetadata& winner, const RunMetadata& loser, uint64_t present_timeline) {
+  if (!has_later_command(loser, winner, present_timeline)) return;
+  RunDefinition& definition = *winner.mutable_definition();
+  const uint64_t steps = asked_steps_of(loser.definition());
+  const bool has_seen_command = covers(loser.versions(), winner.commanded_at());
+  const bool is_done = winner.phase() == RUN_DONE;
+  const bool takes_steps = !definition.has_asked_steps() && steps >= progress_of(winner) &&
+                           (loser.phase() == RUN_ACTIVE || has_seen_command || steps > definition.steps());
+  if (takes_steps) definition.set_steps(steps);
+  if (winner.phase() == RUN_FAILED || (is_done && !takes_steps)) return;
+  const bool resumes = loser.phase() == RUN_ACTIVE && takes_steps;
+  const bool stops = !resumes && (is_done || (loser.phase() == RUN_STOPPED && ended_as_asked(loser)));
+  if (!resumes && !stops) return;
+  const std::optional<uint64_t> step = last_saved_step(winner);
+  const bool is_unseen_result = is_done || (resumes && ended_as_asked(winner) && !has_seen_command);
+  if (is_unseen_result && step && !keeps(definition, *step)) definition.add_keep_steps(*step);
+  winner.set_phase(resumes ? RUN_ACTIVE : RUN_STOPPED);
+  resumes ? winner.clear_reason() : winner.set_stepping(false);
+  *winner.mutable_commanded_at() = loser.commanded_at();
+}
+
+/// Whichever history last made the run the latest has done so for both.
+void take_activation(RunMetadata& winner, const RunMetadata& loser, uint64_t present_timeline) {
+  const auto rank = [&](const RunMetadata& run) {
+    return std::pair(present_timeline != 0 && run.activated_on() == present_timeline, run.activation());
+  };
+  if (rank(loser) > rank(winner)) winner.set_activated_on(loser.activated_on());
+  winner.set_activation(std::max(winner.activation(), loser.activation()));
+}
+
+/// What a merge needs to know beside the metadata and the metadata files.
+struct Circumstances {
+  uint64_t present_timeline = 0;  ///< the metadata's, before the merge
+  const IsReadable& is_readable;
+};
+
+void join_histories(const Metadata& metadata, RunMetadata& own, RunMetadata other,
+                    const Circumstances& known) {
+  if (rank_of(other) > rank_of(own)) own.Swap(&other);
+  const std::vector<Manifest> saves = all_saves_of(own, other);
+  take_saves(own, other, known.is_readable);
+  keep_spares(own, saves, known.is_readable);
+  take_command(own, other, known.present_timeline);
+  take_activation(own, other, known.present_timeline);
+  join_latest_marks(own, other);
+  join(*own.mutable_versions(), other.versions());
+  own.set_unlisted_orders(std::max(own.unlisted_orders(), other.unlisted_orders()));
+  for (const uint64_t id : other.orders()) note_order(own, id);
+  insert(*own.mutable_closed_epochs(), other.closed_epochs());
+  for (const uint64_t epoch : other.open_epochs()) {
+    if (std::ranges::count(own.open_epochs(), epoch) == 0) own.add_open_epochs(epoch);
+  }
+  count_change(metadata, own);
+}
+
+void merge_run(Metadata& metadata, RunMetadata run, const Circumstances& known) {
+  erase(*metadata.mutable_abandoned_uploads(), run.id());
+  if (const auto upload = std::ranges::find(metadata.uploads(), run.id()); upload != metadata.uploads().end())
+    metadata.mutable_uploads()->erase(upload);
+  const auto own = std::ranges::find(*metadata.mutable_runs(), run.id(), &RunMetadata::id);
+  if (own == metadata.mutable_runs()->end()) {
+    // In front, so that a run of the metadata counts as the later of two with the same activation.
+    *metadata.add_runs() = std::move(run);
+    auto& runs = *metadata.mutable_runs();
+    std::rotate(runs.begin(), runs.end() - 1, runs.end());
+  } else if (covers(run.versions(), own->versions())) {
+    *own = std::move(run);
+  } else if (!covers(own->versions(), run.versions())) {
+    join_histories(metadata, *own, std::move(run), known);
+  }
+}
+
+/// What users have begun on `present_timeline` is later than all that returns, whatever the numbers say. Such
+/// a run is renumbered, so that this also holds at the next repair.
+void sort_by_activation(Metadata& metadata, uint64_t present_timeline) {
+  const auto is_of_present_timeline = [&](const RunMetadata& run) {
+    return present_timeline != 0 && run.activated_on() == present_timeline;
+  };
+  const auto key_of = [&](const RunMetadata& run) {
+    return std::pair(is_of_present_timeline(run), run.activation());
+  };
+  std::vector<RunMetadata> runs(metadata.runs().begin(), metadata.runs().end());
+  std::ranges::stable_sort(runs, {}, key_of);
+  uint64_t latest = 0;
+  for (RunMetadata& run : runs) {
+    if (is_of_present_timeline(run)) {
+      run.set_activation(std::max(run.activation(), latest + 1));
+      run.set_activated_on(metadata.timeline());
+      count_change(metadata, run);
+    }
+    latest = std::max(latest, run.activation());
+  }
+  metadata.mutable_runs()->Assign(runs.begin(), runs.end());
+}
+
+/// The latest of the active runs goes on, and must be the metadata's last. None does if that one has only
+/// just returned, and one begun on this timeline has ended. `at_work` was active before the merge, or is 0.
+void leave_one_active(Metadata& metadata, uint64_t at_work) {
+  auto& runs = *metadata.mutable_runs();
+  const auto is_active = [](const RunMetadata& run) { return run.phase() == RUN_ACTIVE; };
+  const auto latest = std::find_if(runs.rbegin(), runs.rend(), is_active);
+  if (latest == runs.rend()) return;
+  const RunMetadata& last = *runs.rbegin();
+  const bool is_superseded = latest->id() != at_work && last.activated_on() == metadata.timeline();
+  if (!is_superseded) std::rotate(latest.base() - 1, latest.base(), runs.end());
+  const char* const why = is_active(*runs.rbegin()) ? "was active too" : "was the latest";
+  for (RunMetadata& run : runs) {
+    if (!is_active(run) || &run == &*runs.rbegin()) continue;
+    run.set_phase(RUN_STOPPED);
+    run.set_reason(fmt::format("run {} {} when the metadata was repaired; `halo resume` goes on",
+                               runs.rbegin()->id(), why));
+    run.set_stepping(false);
+    count_change(metadata, run);
+  }
+}
+
+void merge_list(Metadata& metadata, const MetadataFile& list) {
+  insert(*metadata.mutable_forgotten(), list.head().forgotten());
+  if (list.has_nodes()) merge(*metadata.mutable_nodes(), list.nodes());
+}
+
+}  // namespace
+
+void merge_metadata_files(Metadata& metadata, std::span<const MetadataFile> metadata_files,
+                          const IsReadable& is_readable, std::mt19937_64& random) {
+  const uint64_t present_timeline = metadata.timeline();
+  const RunMetadata* latest = find_run(metadata);
+  const uint64_t at_work = latest != nullptr && latest->phase() == RUN_ACTIVE ? latest->id() : 0;
+  for (const MetadataFile& metadata_file : metadata_files)
+    metadata.set_epoch(std::max(metadata.epoch(), metadata_file.epoch()));
+  // Even a run that has had no epoch may have had one on the timeline that was lost.
+  metadata.set_epoch(std::max<uint64_t>(metadata.epoch(), 1));
+  begin_timeline(metadata, random);
+  for (const MetadataFile& metadata_file : metadata_files) {
+    metadata_file.head().run() == forgotten_list
+        ? merge_list(metadata, metadata_file)
+        : merge_run(metadata, run_in(metadata_file), {present_timeline, is_readable});
+  }
+  auto& runs = *metadata.mutable_runs();
+  const auto is_forgotten = [&](const RunMetadata& run) { return contains(metadata.forgotten(), run.id()); };
+  runs.erase(std::remove_if(runs.begin(), runs.end(), is_forgotten), runs.end());
+  sort_by_activation(metadata, present_timeline);
+  leave_one_active(metadata, at_work);
+}
+
+}  // namespace halo

@@ -1,0 +1,172 @@
+#include "cluster/node/coordinator_link.hpp"
+
+#include "cluster/id_set.hpp"
+#include "cluster/timeline.hpp"
+
+namespace halo {
+namespace {
+
+/// How much later than its interval a heartbeat reply may come before the store is asked who leads.
+constexpr Duration heartbeat_reply_allowance = 1500ms;
+constexpr Duration scan_period = 10s;
+
+KeepOrder decode(const wire::Housekeeping::Keep& keep) {
+  KeepOrder order{.moment = wire::decode(keep.moment()), .blobs = {keep.blobs().begin(), keep.blobs().end()}};
+  for (const wire::SaveId& save : keep.saves()) order.saves.insert(wire::decode(save));
+  std::set<SaveId> passed;
+  for (const wire::SaveId& unannounced_checkpoint : keep.passed_unannounced_checkpoints())
+    passed.insert(wire::decode(unannounced_checkpoint));
+  order.is_obsolete = [progress = keep.progress(), closed = keep.closed_epochs(), passed](const SaveId& id) {
+    return id.step < progress || contains(closed, id.epoch) || passed.contains(id);
+  };
+  return order;
+}
+
+}  // namespace
+
+CoordinatorLink::CoordinatorLink(const Services& services, const MetadataFileStore& metadata_files,
+                                 Hooks hooks)
+    : services_(services),
+      metadata_files_(metadata_files),
+      hooks_(std::move(hooks)),
+      ticker_(services.loop, tick_period, [this] { tick(); }) {
+  scan_disk();
+}
+
+void CoordinatorLink::follow(const wire::Term& term, const Address& coordinator) {
+  if (tie_ && tie_->term == term && tie_->coordinator == coordinator) return;
+  tie_ = Tie{.term = term, .coordinator = coordinator};
+  last_term_ = term;
+  beat();
+}
+
+void CoordinatorLink::consider_invitation(const wire::Term& term, const Address& coordinator) {
+  if (in_touch() || !last_term_ || term.cluster_id() != last_term_->cluster_id()) return;
+  const auto rank = [](const wire::Term& one) { return std::pair(one.generation(), one.revision()); };
+  if (rank(term) > rank(*last_term_)) follow(term, coordinator);
+}
+
+void CoordinatorLink::leave() { tie_.reset(); }
+
+Address CoordinatorLink::coordinator() const { return in_touch() ? tie_->coordinator : Address(); }
+
+bool CoordinatorLink::in_touch() const {
+  return tie_ && tie_->heard &&
+         services_.loop.now() - *tie_->heard < heartbeat_interval(tie_->nodes) + heartbeat_reply_allowance;
+}
+
+void CoordinatorLink::receive(const wire::HeartbeatReply& heartbeat_reply) {
+  if (!tie_ || !(heartbeat_reply.term() == tie_->term)) return;
+  if (heartbeat_reply.farewell()) {
+    tie_->heard.reset();
+    return hooks_.unheard();
+  }
+  tie_->heard = services_.loop.now();
+  tie_->roll_call = heartbeat_reply.roll_call();
+  tie_->inventory = heartbeat_reply.inventory();
+  tie_->metadata_files = heartbeat_reply.metadata_files();
+  tie_->nodes = heartbeat_reply.nodes();
+  tie_->padded = !heartbeat_reply.padding().empty();
+  if (std::exchange(tie_->refusal, heartbeat_reply.refusal()) != heartbeat_reply.refusal() &&
+      !heartbeat_reply.refusal().empty()) {
+    spdlog::warn("{}: {}", services_.name, heartbeat_reply.refusal());
+  }
+  if (heartbeat_reply.has_housekeeping() && metadata_files_.loaded()) tidy(heartbeat_reply.housekeeping());
+  hooks_.heard(heartbeat_reply);
+  if (heartbeat_reply.answer_now()) beat();
+}
+
+void CoordinatorLink::broken(const Address& peer) {
+  if (tie_ && peer == tie_->coordinator) tie_->heard.reset();
+}
+
+void CoordinatorLink::tick() {
+  const bool hangs = services_.checkpoint_store.disk_hangs();
+  if (std::exchange(disk_hung_, hangs) != hangs)
+    services_.log("{}", hangs ? "its disk hangs, so its copies are made elsewhere" : "its disk works again");
+  model_copy_.tick();
+  if (!in_touch()) hooks_.unheard();
+  if (!tie_) return;
+  const Duration interval = tie_->heard ? heartbeat_interval(tie_->nodes) : 2 * tick_period;
+  if (services_.loop.now() - sent_ >= interval - tick_period / 2) beat();
+}
+
+/// Finds files that have vanished. Only the first heartbeat waits for this: a slow disk is no death.
+void CoordinatorLink::scan_disk() {
+  services_.checkpoint_store.inventory(lifetime_.guard([this](const std::vector<Shard>&) {
+    services_.loop.after(scan_period, lifetime_.guard([this] { scan_disk(); }));
+    if (!std::exchange(scanned_, true)) beat();
+  }));
+}
+
+void CoordinatorLink::take_inventory() {
+  std::vector<Shard> held = services_.checkpoint_store.held();
+  const std::vector<std::string> unreadable = services_.checkpoint_store.unreadable();
+  const std::string doubt = services_.checkpoint_store.doubt();
+  if (inventory_.version() != 0 && held == held_ && std::ranges::equal(unreadable, inventory_.unreadable()) &&
+      doubt == inventory_.doubt())
+    return;
+  inventory_.set_doubt(doubt);
+  inventory_.mutable_unreadable()->Assign(unreadable.begin(), unreadable.end());
+  held_ = std::move(held);
+  inventory_.set_version(inventory_.version() + 1);
+  inventory_.clear_copies();
+  for (const Shard& shard : held_) {
+    wire::Heartbeat::Copy& copy = *inventory_.add_copies();
+    copy.set_name(shard.name);
+    copy.set_index_checksum(shard.index_checksum);
+    latest_epoch_held_ = std::max(latest_epoch_held_, id_in_name(shard.name).value_or(SaveId{}).epoch);
+  }
+}
+
+void CoordinatorLink::beat() {
+  if (!tie_ || !scanned_ || !metadata_files_.loaded()) return;
+  take_inventory();
+  sent_ = services_.loop.now();
+  wire::Heartbeat heartbeat;
+  *heartbeat.mutable_term() = tie_->term;
+  heartbeat.set_roll_call(tie_->roll_call);
+  heartbeat.set_housekeeping(tie_->housekeeping);
+  if (tie_->inventory != inventory_.version()) *heartbeat.mutable_inventory() = inventory_;
+  if (tie_->metadata_files != metadata_files_.version())
+    *heartbeat.mutable_metadata_files() = metadata_files_.list(tie_->term.cluster_id());
+  // Padding confirms that large heartbeat replies arrive, so one from long ago must not be confirmed again.
+  if (tie_->padded && in_touch()) wire::pad(heartbeat);
+  for (const SaveId& save : services_.checkpoint_store.saves_being_read())
+    *heartbeat.add_held_saves() = wire::encode(save);
+  const DamagedMessages& damaged = services_.checkpoint_store.damaged_messages();
+  heartbeat.set_damaged_messages(damaged.count);
+  heartbeat.mutable_damage_from()->Assign(damaged.latest_senders.begin(), damaged.latest_senders.end());
+  hooks_.describe(heartbeat);
+  heartbeat.set_latest_epoch(std::max(heartbeat.latest_epoch(), latest_epoch_held_));
+  wire::send(services_.network, tie_->coordinator, std::move(heartbeat));
+}
+
+void CoordinatorLink::tidy(const wire::Housekeeping& housekeeping) {
+  tie_->housekeeping = housekeeping.version();
+  // A metadata file shows that the upload became a run after all, on a timeline that the coordinator does not
+  // know.
+  const auto is_unwanted = [&](uint64_t run) {
+    return contains(housekeeping.forgotten(), run) ||
+           (contains(housekeeping.abandoned_uploads(), run) && !metadata_files_.may_have(run));
+  };
+  model_copy_.note(housekeeping.forgotten());
+  if (services_.checkpoint_store.disk_hangs()) return;  // Orders would pile up, and they are repeated anyway.
+  for (const auto& keep : housekeeping.keep()) {
+    if (!knows_better(keep, housekeeping.timeline()))
+      services_.checkpoint_store.keep_only(decode(keep), [] {});
+  }
+  services_.checkpoint_store.forget(is_unwanted, [] {});
+}
+
+/// Whether this node's metadata file has changes that the order lacks. Later ones on its own timeline do not
+/// count: an order is safe for all that follows it there.
+bool CoordinatorLink::knows_better(const wire::Housekeeping::Keep& keep, uint64_t timeline) const {
+  const MetadataFile* own = metadata_files_.find(keep.moment().run());
+  if (own == nullptr) return false;
+  VersionVector elsewhere = own->head().versions();
+  elsewhere.mutable_changes()->erase(timeline);
+  return !covers(keep.versions(), elsewhere);
+}
+
+}  // namespace halo

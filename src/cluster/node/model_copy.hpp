@@ -1,0 +1,28 @@
+// Keeps the model that a node has loaded on that node's disk too.
+//
+// A model cannot be recomputed, and no saved step can be read without it. So every node that steps a run
+// holds a copy, and writes it again from memory if the file is lost.
+#pragma once
+
+#include "cluster/services.hpp"
+#include "cluster/wire.pb.h"
+
+namespace halo {
+
+class ModelCopy {
+ public:
+  explicit ModelCopy(const Services& services) : services_(services) {}
+
+  void tick();
+  /// The model of a forgotten run is not written again.
+  void note(const IdSet& forgotten);
+
+ private:
+  const Services& services_;
+  uint64_t run_ = 0;
+  std::string name_;  ///< of the blob; empty if it is not wanted
+  Duration not_before_{};
+  CheckpointStore::JobPtr storing_;
+};
+
+}  // namespace halo

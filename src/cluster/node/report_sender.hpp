@@ -1,0 +1,66 @@
+// Sends what a node and those below it have to report up the tree, in batches.
+#pragma once
+
+#include "cluster/services.hpp"
+#include "cluster/topology.hpp"
+#include "exchange/stepper.hpp"
+
+namespace halo {
+
+class ReportSender {
+ public:
+  struct Place {
+    uint64_t epoch = 0;
+    uint64_t first_step = 0;
+    NodeIndex self = 0;
+    TopologyPtr topology;  ///< the first that has this node
+    Address coordinator;
+    uint64_t memory_budget = 0;
+  };
+
+  /// `world` must outlive this.
+  ReportSender(const Services& services, const World& world, Place place);
+
+  /// Batches end early enough that the next plan comes before this step is reached.
+  void expect(uint64_t through_step) { through_step_ = through_step; }
+
+  /// Takes the next topology, which need not have this node. Throws Corrupt.
+  void change_tree(TopologyPtr next);
+  /// The parents and children with which this node still has reports or plans to exchange.
+  std::vector<Address> tree_peers() const;
+
+  void add_step(StepReport report);
+  void add_load_report(uint64_t step, ByteView summary);
+  void add_save(const Manifest& part, uint64_t memory_bytes);
+  /// Takes a child's report. Throws Corrupt.
+  void relay(const wire::Report& report);
+
+  /// Fills in the node's own figures, as of its last step.
+  void describe(NodeStatus& status) const;
+
+ private:
+  wire::StepSum sum_of(const StepReport& report);
+  void send_soon();
+  void send();
+  void send_up(const Topology& tree, wire::Report report);
+  Address parent_in(const Topology& tree) const;
+
+  const Services& services_;
+  const World& world_;
+  Place place_;
+  TopologyPtr earlier_;                      ///< the one before place_.topology, if this node was in it
+  std::vector<wire::Report> early_reports_;  ///< from children in a tree that is not known yet
+  StepMerger merger_;
+  wire::Report batch_;
+  uint64_t through_step_ = 0;
+  uint64_t next_step_;  ///< the first that has not been sent
+  Duration next_batch_{};
+  bool timer_set_ = false;
+
+  double window_compute_ = 0;
+  uint64_t halo_bytes_counted_;
+  NodeStatus own_;
+  Lifetime lifetime_;
+};
+
+}  // namespace halo

@@ -1,0 +1,154 @@
+#include "output/folder_stores.hpp"
+
+#include <deque>
+#include <fstream>
+#include <map>
+
+#include "platform/real/files.hpp"
+
+namespace halo {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Hands messages to the others of this process.
+class InProcessNetwork final : public Network {
+ public:
+  using Listeners = std::map<Address, Listener>;
+  InProcessNetwork(Loop& loop, Listeners& listeners, Address address)
+      : loop_(loop), listeners_(listeners), address_(std::move(address)) {}
+
+  const Address& address() const override { return address_; }
+  void listen(Lane, Listener listener) override { listeners_[address_] = std::move(listener); }
+  void send(const Address& to, Lane, Bytes message) override {
+    loop_.after({}, [this, to, message = std::move(message)]() mutable {
+      listeners_.at(to).received(address_, std::move(message));
+    });
+  }
+  size_t queued_bytes(const Address&, Lane) const override { return 0; }
+  void disconnect(const Address&, Lane) override {}
+  uint64_t sent_bytes(Lane) const override { return 0; }
+
+ private:
+  Loop& loop_;
+  Listeners& listeners_;
+  Address address_;
+};
+
+/// Refuses all changes. It lists nothing, since `has` finds the copies and its checkpoint store needs no
+/// inventory.
+class ReadOnlyDisk final : public Disk {
+ public:
+  ReadOnlyDisk(Loop& loop, fs::path folder) : loop_(loop), folder_(std::move(folder)) {}
+
+  enum class Has : uint8_t { nothing, beginning, all };
+  Has has(const Shard& shard, bool pin) {
+    std::ifstream file(folder_ / shard.name, std::ios::binary | std::ios::ate);
+    if (!file) return errno == ENOENT ? Has::nothing : Has::all;  // Reading tells what is wrong.
+    if (static_cast<uint64_t>(file.tellg()) < shard.bytes) return Has::beginning;
+    if (pin) pinned_[shard.name] = std::move(file);
+    return Has::all;
+  }
+
+  void read(const std::string& path, uint64_t offset, uint64_t count,
+            std::function<void(std::error_code, Bytes)> done) override {
+    loop_.after({}, [=, this] {
+      std::ifstream opened;
+      if (!pinned_.contains(path)) opened.open(folder_ / path, std::ios::binary);
+      std::ifstream& file = pinned_.contains(path) ? pinned_[path] : opened;
+      if (!file.is_open()) return done({errno, std::generic_category()}, {});
+      Bytes bytes(count);
+      file.clear();
+      // What lies beyond the end of a file that is cut short is missing, and not damaged.
+      if (file.seekg(0, std::ios::end).tellg() < static_cast<std::streamoff>(offset))
+        return done(make_error_code(file ? std::errc::no_such_file_or_directory : std::errc::io_error), {});
+      file.seekg(static_cast<std::streamoff>(offset));
+      file.read(reinterpret_cast<char*>(bytes.data()), static_cast<std::streamsize>(count));
+      bytes.resize(file.gcount());
+      done(file.bad() ? make_error_code(std::errc::io_error) : std::error_code(), std::move(bytes));
+    });
+  }
+
+  void drop_from_cache(const std::string& path) override {
+    try {
+      drop_cached_pages(folder_ / path);
+    } catch (const std::system_error&) {
+      return;  // Reading tells what is wrong.
+    }
+  }
+
+  void write(const std::string&, uint64_t, std::shared_ptr<const Bytes>, Done done) override { refuse(done); }
+  void sync(const std::string&, Done done) override { refuse(done); }
+  void replace(const std::string&, Bytes, Done done) override { refuse(done); }
+  void rename(const std::string&, const std::string&, Done done) override { refuse(done); }
+  void remove(const std::string&, Done done) override { refuse(done); }
+  void copy_from_neighbour(const std::string&, size_t, Done done) override { refuse(done); }
+  void list(const std::string&, std::function<void(std::error_code, std::vector<Entry>)> done) override {
+    loop_.after({}, [done] { done({}, {}); });
+  }
+  uint64_t free_bytes() const override { return 0; }
+
+ private:
+  void refuse(const Done& done) {
+    loop_.after({}, [done] { done(make_error_code(std::errc::operation_not_supported)); });
+  }
+
+  Loop& loop_;
+  fs::path folder_;
+  std::map<std::string, std::ifstream> pinned_;
+};
+
+struct FolderStore {
+  FolderStore(Loop& loop, InProcessNetwork::Listeners& listeners, const fs::path& folder)
+      : network(loop, listeners, folder),
+        disk(loop, folder),
+        checkpoint_store(loop, network, &disk, {.name = folder}) {}
+
+  InProcessNetwork network;
+  ReadOnlyDisk disk;
+  CheckpointStore checkpoint_store;
+};
+
+}  // namespace
+
+struct FolderStores::Parts {
+  RealLoop loop;
+  InProcessNetwork::Listeners listeners;
+  InProcessNetwork network{loop, listeners, ""};
+  CheckpointStore client{loop, network, nullptr, {}};
+  std::deque<FolderStore> folders;
+};
+
+FolderStores::FolderStores(const std::vector<fs::path>& folders) : parts_(std::make_unique<Parts>()) {
+  for (const fs::path& folder : folders)
+    parts_->folders.emplace_back(parts_->loop, parts_->listeners, folder);
+}
+
+FolderStores::~FolderStores() = default;
+
+RealLoop& FolderStores::loop() { return parts_->loop; }
+
+CheckpointStore& FolderStores::client() { return parts_->client; }
+
+ReplicasPtr FolderStores::replicas() const {
+  auto replicas = std::make_shared<Replicas>();
+  for (const FolderStore& folder : parts_->folders) {
+    replicas->push_back({.name = folder.network.address(), .address = folder.network.address()});
+  }
+  return replicas;
+}
+
+void FolderStores::locate(Shard& shard, bool pin) {
+  shard.replicas.clear();
+  std::vector<std::string> beginnings;
+  for (FolderStore& folder : parts_->folders) {
+    const ReadOnlyDisk::Has has = folder.disk.has(shard, pin);
+    if (has == ReadOnlyDisk::Has::all) shard.replicas.push_back(folder.network.address());
+    if (has == ReadOnlyDisk::Has::beginning) beginnings.push_back(folder.network.address());
+  }
+  // These may have what is damaged in the last whole copy.
+  if (shard.replicas.size() == 1)
+    shard.replicas.insert(shard.replicas.end(), beginnings.begin(), beginnings.end());
+}
+
+}  // namespace halo

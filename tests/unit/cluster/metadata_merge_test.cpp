@@ -1,0 +1,631 @@
+// Timelines of the metadata, and what becomes of a run when they meet.
+#include "cluster/metadata_merge.hpp"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "cluster/coordinator/epochs/launcher.hpp"
+#include "cluster/id_set.hpp"
+#include "cluster/latest_runs.hpp"
+#include "cluster/run_ids.hpp"
+#include "cluster/timeline.hpp"
+
+namespace halo {
+namespace {
+
+using testing::ElementsAre;
+
+std::mt19937_64& chance() {
+  static std::mt19937_64 random(1);
+  return random;
+}
+
+/// A line of commits, as a coordinator makes them.
+struct Line {
+  Line() { begin_timeline(metadata, chance()); }
+
+  /// The line that a store begins from this one's present metadata.
+  Line fork() const {
+    Line stale = *this;
+    begin_timeline(stale.metadata, chance());
+    return stale;
+  }
+
+  void commit(const std::function<void(RunMetadata&)>& edit) {
+    const Metadata before = metadata;
+    edit(latest_run(metadata));
+    count_changes(before, metadata);
+  }
+
+  uint64_t submit(uint64_t generation = 0) {
+    const Metadata before = metadata;
+    RunMetadata run;
+    run.set_id(reserve_run_id(metadata, chance()()));
+    run.mutable_definition()->set_steps(100);
+    RunFiles{.model = {blob_name({run.id()}, view_of("model"))}}.write_to(run);
+    activate_run(metadata, run, generation);
+    count_changes(before, metadata);
+    return run.id();
+  }
+
+  void save(uint64_t step) {
+    begin_epoch(metadata, {});
+    commit([&](RunMetadata& run) {
+      run.clear_saves();
+      run.add_saves(string_of(Manifest{{run.id(), step, metadata.epoch()}}.serialise()));
+      run.mutable_last_saved()->set_step(step);
+    });
+  }
+
+  void end(RunPhase phase) {
+    commit([&](RunMetadata& run) {
+      run.set_phase(phase);
+      if (phase == RUN_STOPPED) note_command(metadata, run);
+    });
+  }
+
+  void resume(uint64_t steps) {
+    commit([&](RunMetadata& run) {
+      run.mutable_definition()->set_steps(steps);
+      activate_run(metadata, run);
+    });
+  }
+
+  void repair_from(
+      const Line& other, const IsReadable& is_readable = [](const Manifest&) { return true; }) {
+    std::vector<MetadataFile> metadata_files{metadata_file_of_forgotten(other.metadata, 1)};
+    for (const RunMetadata& run : other.metadata.runs())
+      metadata_files.push_back(
+          decode_metadata_file(encode_metadata_file(metadata_file_of_run(other.metadata, run, 1))));
+    merge_metadata_files(metadata, metadata_files, is_readable, chance());
+    for (const RunMetadata& run : other.metadata.runs()) {
+      const RunMetadata* merged = find_run(metadata, run.id());
+      EXPECT_TRUE(merged ? covers(merged->versions(), run.versions())
+                         : contains(metadata.forgotten(), run.id()));
+    }
+  }
+
+  RunStatus status(uint64_t id) const { return status_of(*find_run(metadata, id)); }
+
+  /// The run that a command means if it names none, or nothing if it is refused.
+  std::optional<uint64_t> latest() const {
+    const std::vector<uint64_t> candidates = latest_runs(metadata);
+    return candidates.size() == 1 ? std::optional(candidates[0]) : std::nullopt;
+  }
+
+  Metadata metadata;
+};
+
+TEST(IdSet, IsASetAndKeepsNeighboursAsOneRange) {
+  IdSet ids;
+  std::set<uint64_t> same;
+  for (int round = 0; round < 2000; ++round) {
+    const uint64_t id = chance()() % 40;
+    const IdSet before = ids;
+    if (chance()() % 3 == 0) {
+      erase(ids, id);
+      ASSERT_EQ(contains(ids, before), same.erase(id) == 0);
+    } else {
+      insert(ids, id);
+      ASSERT_EQ(contains(before, ids), !same.insert(id).second);
+    }
+    for (uint64_t other = 0; other <= 40; ++other) ASSERT_EQ(contains(ids, other), same.contains(other));
+    ASSERT_EQ(ids.ranges_size(),
+              std::ranges::count_if(same, [&](uint64_t one) { return !same.contains(one + 1); }));
+  }
+}
+
+TEST(Timelines, ShareNoRunIdAndNoEpoch) {
+  Line common;
+  common.submit();
+  common.save(10);
+  std::vector<Line> lines(100, common);
+  for (size_t index = 1; index < lines.size(); ++index) lines[index] = common.fork();
+  std::set<uint64_t> ids, epochs;
+  for (Line& line : lines) {
+    for (int run = 0; run < 10; ++run) {
+      EXPECT_TRUE(ids.insert(line.submit()).second);
+      line.save(10);
+      EXPECT_TRUE(epochs.insert(line.metadata.epoch()).second);
+    }
+  }
+}
+
+TEST(Timelines, ForgottenRunsAreListedForEverInLittleRoom) {
+  Line line;
+  const uint64_t first = line.submit();
+  forget_run(line.metadata, first);
+  for (int run = 0; run < 10'000; ++run) forget_run(line.metadata, line.submit());
+  EXPECT_TRUE(contains(line.metadata.forgotten(), first));
+  EXPECT_LT(line.metadata.ByteSizeLong(), 100);
+}
+
+TEST(Timelines, AnEpochThatMayHaveGoneOnElsewhereIsNotClosed) {
+  Line line;
+  line.submit();
+  const auto launch = [](Line& on) {
+    begin_epoch(on.metadata, {});
+    open_epoch(on.metadata, latest_run(on.metadata));
+    return on.metadata.epoch();
+  };
+  const uint64_t ended = launch(line), inherited = launch(line);
+  Line stale = line.fork();
+  const uint64_t own = launch(stale), running = launch(stale);
+  const IdSet& closed = latest_run(stale.metadata).closed_epochs();
+  EXPECT_TRUE(contains(closed, ended) && contains(closed, own));
+  EXPECT_FALSE(contains(closed, inherited) || contains(closed, running));
+}
+
+TEST(Timelines, AnEditThatIsCarriedOverDoesNotPassForASuccessorsEdit) {
+  Line successor;
+  successor.submit();
+  const Line before = successor;
+  Line paused = successor;
+  paused.end(RUN_STOPPED);
+  successor.save(10);
+  Line carried = paused.fork();
+  count_on_new_timeline(before.metadata, carried.metadata);
+  const RunMetadata &one = latest_run(carried.metadata), &other = latest_run(successor.metadata);
+  EXPECT_FALSE(covers(one.versions(), other.versions()) || covers(other.versions(), one.versions()));
+  EXPECT_FALSE(covers(other.versions(), one.commanded_at()));
+}
+
+TEST(MetadataMerge, AnOlderMetadataFileChangesNothing) {
+  Line line;
+  const uint64_t id = line.submit();
+  line.save(10);
+  line.end(RUN_STOPPED);
+  const Line old = line;
+  line.resume(100);
+  line.save(20);
+  line.repair_from(old);
+  EXPECT_EQ(line.status(id).phase(), RUN_ACTIVE);
+  EXPECT_THAT(line.status(id).kept_steps(), ElementsAre(20));
+}
+
+TEST(MetadataMerge, AForgottenRunStaysSoWhicheverSideForgotIt) {
+  Line line;
+  const uint64_t id = line.submit();
+  Line stale = line.fork();
+  stale.save(50);
+  forget_run(line.metadata, id);
+  const Line unaware = stale;
+  stale.repair_from(line);
+  EXPECT_TRUE(stale.metadata.runs().empty());
+  line.repair_from(unaware);
+  EXPECT_TRUE(line.metadata.runs().empty());
+}
+
+TEST(MetadataMerge, AnUploadThatStaleMetadataAbandonedWasARunAfterAll) {
+  Line line, stale;
+  const uint64_t id = line.submit();
+  stale.metadata.add_uploads(id);
+  abandon_upload(stale.metadata, id);
+  stale.repair_from(line);
+  EXPECT_EQ(stale.status(id).phase(), RUN_ACTIVE);
+  EXPECT_FALSE(contains(stale.metadata.abandoned_uploads(), id));
+}
+
+TEST(MetadataMerge, ARunThatWentOnPastItsStopIsStoppedAndKeepsThatStep) {
+  Line line;
+  const uint64_t id = line.submit();
+  line.save(10);
+  Line stale = line.fork();
+  line.save(17);
+  line.end(RUN_STOPPED);
+  stale.save(40);
+  stale.repair_from(line);
+  EXPECT_EQ(stale.status(id).phase(), RUN_STOPPED);
+  EXPECT_THAT(stale.status(id).kept_steps(), ElementsAre(17, 40));
+}
+
+TEST(MetadataMerge, TheFurtherHistoryIsTakenWithTheLaterResume) {
+  Line line;
+  const uint64_t id = line.submit();
+  line.save(10);
+  Line stale = line.fork();
+  line.save(50);
+  line.end(RUN_STOPPED);
+  stale.resume(200);
+  stale.save(20);
+  stale.repair_from(line);
+  EXPECT_EQ(stale.status(id).phase(), RUN_ACTIVE);
+  EXPECT_EQ(stale.status(id).definition().steps(), 200);
+  EXPECT_THAT(stale.status(id).kept_steps(), ElementsAre(50));
+  EXPECT_TRUE(keeps(stale.status(id).definition(), 50));
+}
+
+TEST(MetadataMerge, AStopStandsAgainstALostResumeThatNeverSawIt) {
+  for (const uint64_t lost_step : {20, 60}) {
+    Line line;
+    const uint64_t id = line.submit();
+    line.save(10);
+    Line stale = line.fork();
+    line.end(RUN_STOPPED);
+    line.resume(100);
+    line.save(lost_step);
+    stale.save(40);
+    stale.end(RUN_STOPPED);
+    stale.repair_from(line);
+    EXPECT_EQ(stale.status(id).phase(), RUN_STOPPED);
+    EXPECT_THAT(stale.status(id).kept_steps(), testing::Contains(40));
+  }
+}
+
+TEST(MetadataMerge, ALostResumeUndoesTheStopThatItSaw) {
+  Line line;
+  const uint64_t id = line.submit();
+  line.save(10);
+  line.end(RUN_STOPPED);
+  Line stale = line.fork();
+  line.resume(100);
+  stale.save(10);  // recomputed
+  stale.repair_from(line);
+  EXPECT_EQ(stale.status(id).phase(), RUN_ACTIVE);
+}
+
+TEST(MetadataMerge, ALostResumeExtendsARunThatIsDoneOnAFurtherHistory) {
+  for (const RunPhase phase : {RUN_ACTIVE, RUN_STOPPED}) {
+    for (const bool is_own : {false, true}) {
+      Line line;
+      const uint64_t id = line.submit();
+      Line stale = line.fork();
+      line.save(10);
+      line.end(RUN_STOPPED);
+      line.resume(200);
+      if (phase == RUN_STOPPED) line.end(phase);
+      stale.save(100);
+      stale.end(RUN_DONE);
+      Line& own = is_own ? line : stale;
+      own.repair_from(is_own ? stale : line);
+      EXPECT_EQ(own.status(id).phase(), phase);
+      EXPECT_EQ(own.status(id).definition().steps(), 200);
+      EXPECT_EQ(own.status(id).saved_step(), 100);
+      EXPECT_TRUE(keeps(own.status(id).definition(), 100));
+    }
+  }
+}
+
+TEST(MetadataMerge, ButDoesNotPassTheModelsEnding) {
+  Line line;
+  const uint64_t id = line.submit();
+  Line stale = line.fork();
+  line.resume(200);
+  stale.save(50);
+  stale.commit([](RunMetadata& run) { end_at(*run.mutable_definition(), 50); });
+  stale.end(RUN_DONE);
+  stale.repair_from(line);
+  EXPECT_EQ(stale.status(id).phase(), RUN_DONE);
+  EXPECT_EQ(stale.status(id).definition().steps(), 50);
+}
+
+TEST(MetadataMerge, ALostStopBringsTheStepsOfTheResumeBeforeIt) {
+  Line line;
+  const uint64_t id = line.submit();
+  Line stale = line.fork();
+  line.resume(200);
+  line.end(RUN_STOPPED);
+  stale.save(40);
+  stale.repair_from(line);
+  EXPECT_EQ(stale.status(id).phase(), RUN_STOPPED);
+  EXPECT_EQ(stale.status(id).definition().steps(), 200);
+}
+
+TEST(MetadataMerge, ALostResumeMakesARunTheLatestThatIsDoneOnAFurtherHistory) {
+  Line line;
+  const uint64_t id = line.submit();
+  Line stale = line.fork();
+  line.end(RUN_STOPPED);
+  line.submit();
+  line.end(RUN_DONE);
+  const Metadata before = line.metadata;
+  activate_run(line.metadata, *find_run(before, id));
+  count_changes(before, line.metadata);
+  stale.save(100);
+  stale.end(RUN_DONE);
+  stale.repair_from(line);
+  EXPECT_EQ(stale.status(0).run(), id);
+  EXPECT_EQ(stale.status(0).phase(), RUN_DONE);
+}
+
+TEST(MetadataMerge, TheResultsOfThreeHistoriesAreAllKept) {
+  Line common;
+  const uint64_t id = common.submit();
+  std::vector<Line> lines;
+  for (const uint64_t step : {48, 128, 228}) {
+    lines.push_back(common.fork());
+    lines.back().save(step);
+    lines.back().end(RUN_DONE);
+  }
+  lines[1].repair_from(lines[0]);
+  lines[1].repair_from(lines[2]);
+  EXPECT_THAT(lines[1].status(id).kept_steps(), ElementsAre(48, 128, 228));
+}
+
+TEST(MetadataMerge, AResumeThatNeverSawTheModelsEndingDoesNotPassIt) {
+  Line line;
+  const uint64_t id = line.submit();
+  line.save(10);
+  Line stale = line.fork();
+  line.save(50);
+  line.commit([](RunMetadata& run) { end_at(*run.mutable_definition(), 50); });
+  line.resume(50);  // as to make lost files again
+  stale.resume(150);
+  stale.resume(200);
+  stale.repair_from(line);
+  EXPECT_EQ(stale.status(id).definition().steps(), 50);
+}
+
+TEST(MetadataMerge, ASaveThatCanBeReadIsNotGivenUpForOneThatCannot) {
+  for (const uint64_t own_step : {40, 50}) {
+    Line line;
+    line.submit();
+    Line stale = line.fork();
+    line.save(50);
+    line.end(RUN_DONE);
+    stale.save(own_step);
+    const SaveId own = RunFiles::of(latest_run(stale.metadata)).saves.back().id;
+    stale.repair_from(line, [&](const Manifest& save) { return save.id == own; });
+    const RunFiles files = RunFiles::of(latest_run(stale.metadata));
+    EXPECT_EQ(files.saves.back().id.step, 50);
+    EXPECT_EQ(files.previous.value_or(files.saves.back()).id, own);
+  }
+}
+
+TEST(MetadataMerge, ARecomputedSaveIsTakenBeforeItsReplicasHaveJoined) {
+  for (const bool is_own : {false, true}) {
+    Line line;
+    line.submit();
+    line.save(50);
+    Line recomputed = line.fork();
+    line.end(RUN_DONE);
+    recomputed.save(50);
+    const SaveId later = RunFiles::of(latest_run(recomputed.metadata)).saves.back().id;
+    Line& own = is_own ? recomputed : line;
+    own.repair_from(is_own ? line : recomputed, [](const Manifest&) { return false; });
+    EXPECT_EQ(RunFiles::of(latest_run(own.metadata)).saves.back().id, later);
+  }
+}
+
+Line line_with_import() {
+  Line line;
+  line.submit();
+  line.commit([](RunMetadata& run) { run.set_imported(string_of(Manifest{{run.id()}}.serialise())); });
+  return line;
+}
+
+/// Nothing can be read at the merge. Any of the saves may be the one whose replicas then join.
+TEST(MetadataMerge, AShorterHistorysSavesAreKeptWhileTheRunCouldNotBeRecomputed) {
+  for (const bool has_import : {false, true}) {
+    Line line = line_with_import();
+    Line shorter = line.fork();
+    line.save(50);
+    shorter.save(30);
+    const std::string previous = latest_run(shorter.metadata).saves(0);
+    shorter.save(40);
+    shorter.commit([&](RunMetadata& run) { run.set_previous_save(previous); });
+    line.repair_from(shorter, [&](const Manifest& state) { return has_import && state.id.step == 0; });
+    std::vector<uint64_t> steps;
+    for (const Manifest& save : RunFiles::of(latest_run(line.metadata)).saves) steps.push_back(save.id.step);
+    const std::vector<uint64_t> all{30, 40, 50}, last{50};
+    EXPECT_EQ(steps, has_import ? last : all);
+  }
+}
+
+TEST(MetadataMerge, SoAreBothSavesOfOneStep) {
+  Line line = line_with_import();
+  Line other = line.fork();
+  line.save(50);
+  other.save(50);
+  const std::set both{latest_run(line.metadata).saves(0), latest_run(other.metadata).saves(0)};
+  line.repair_from(other, [](const Manifest&) { return false; });
+  const RunMetadata& run = latest_run(line.metadata);
+  std::set listed{run.previous_save()};
+  listed.insert(run.saves().begin(), run.saves().end());
+  listed.insert(run.spare_saves().begin(), run.spare_saves().end());
+  EXPECT_THAT(listed, testing::IsSupersetOf(both));
+}
+
+TEST(MetadataMerge, AndThoseOfAThirdHistory) {
+  const Line common = line_with_import();
+  std::vector<Line> lines;
+  std::set<std::string> all;
+  for (int history = 0; history < 3; ++history) {
+    lines.emplace_back(common.fork()).save(50);
+    all.insert(latest_run(lines.back().metadata).saves(0));
+  }
+  lines[1].repair_from(lines[2], [](const Manifest&) { return false; });
+  lines[0].repair_from(lines[1], [](const Manifest&) { return false; });
+  const RunMetadata& run = latest_run(lines[0].metadata);
+  std::vector listed{run.saves(0)};
+  listed.insert(listed.end(), run.spare_saves().begin(), run.spare_saves().end());
+  EXPECT_THAT(listed, testing::UnorderedElementsAreArray(all));
+}
+
+TEST(MetadataMerge, OfTwoActiveRunsTheOneThatAUserBeganLastGoesOn) {
+  Line line;
+  const uint64_t first = line.submit();
+  const Line old = line;
+  for (int run = 0; run < 3; ++run) {
+    line.end(RUN_DONE);
+    line.submit();
+  }
+  const uint64_t returning = latest_run(line.metadata).id();
+  Line untouched = old.fork(), used = old.fork();
+  untouched.save(90);
+  untouched.repair_from(line);
+  EXPECT_EQ(untouched.status(first).phase(), RUN_STOPPED);
+  EXPECT_EQ(untouched.status(0).run(), returning);
+  EXPECT_EQ(untouched.status(0).phase(), RUN_ACTIVE);
+
+  used.end(RUN_DONE);
+  const uint64_t newer = used.submit();
+  used.repair_from(old);
+  used.repair_from(line);
+  EXPECT_EQ(used.status(returning).phase(), RUN_STOPPED);
+  EXPECT_EQ(used.status(0).run(), newer);
+  EXPECT_EQ(used.status(0).phase(), RUN_ACTIVE);
+}
+
+TEST(MetadataMerge, AnActiveRunThatReturnsDoesNotDisplaceALaterOneThatIsDone) {
+  for (const bool has_restarted : {false, true}) {
+    Line lost, line;
+    const uint64_t earlier = lost.submit();
+    lost.save(10);
+    const uint64_t later = line.submit(/*generation=*/1001);
+    line.end(RUN_DONE);
+    if (has_restarted) line = line.fork();
+    line.repair_from(lost);
+    EXPECT_EQ(line.latest(), std::nullopt);
+    // After a restart the metadata is as in the next test, where the active run must go on.
+    if (has_restarted) continue;
+    EXPECT_EQ(line.status(0).run(), later);
+    EXPECT_EQ(line.status(earlier).phase(), RUN_STOPPED);
+    EXPECT_THAT(line.status(earlier).kept_steps(), ElementsAre(10));
+  }
+}
+
+TEST(MetadataMerge, NorIsItStoppedForAnEarlierOneOfARecoveredSide) {
+  Line recovered, other;
+  recovered.submit(/*generation=*/1001);
+  recovered.end(RUN_DONE);
+  recovered = recovered.fork();
+  const uint64_t at_work = other.submit();
+  other.save(10);
+  recovered.repair_from(other);
+  EXPECT_EQ(recovered.status(0).run(), at_work);
+  EXPECT_EQ(recovered.status(0).phase(), RUN_ACTIVE);
+}
+
+TEST(MetadataMerge, ButTheRunAtWorkIsNotStoppedForOneThatIsDone) {
+  Line lost, line;
+  lost.submit(/*generation=*/5);
+  lost.end(RUN_DONE);
+  const uint64_t at_work = line.submit();
+  line = line.fork();
+  line.repair_from(lost);
+  EXPECT_EQ(line.status(0).run(), at_work);
+  EXPECT_EQ(line.status(0).phase(), RUN_ACTIVE);
+}
+
+/// The two lines are the same whichever submission came first.
+TEST(MetadataMerge, OfTwoSidesThatBothTakeRunsNeitherRunPassesForTheLatest) {
+  Line other;
+  other.submit();
+  other.end(RUN_DONE);
+  Line recovered = other.fork();
+  const uint64_t own = recovered.submit(/*generation=*/1001);
+  const uint64_t returning = other.submit();
+  recovered.repair_from(other);
+  EXPECT_EQ(recovered.latest(), std::nullopt);
+  EXPECT_EQ(recovered.status(0).run(), own);
+  EXPECT_THAT(latest_runs(recovered.metadata), ElementsAre(returning, own));
+
+  Line rebuilt;
+  rebuilt.repair_from(recovered);
+  EXPECT_EQ(rebuilt.latest(), std::nullopt);
+  for (const auto& [forgotten, left] : {std::pair(own, returning), {returning, own}}) {
+    Line line = recovered;
+    forget_run(line.metadata, forgotten);
+    EXPECT_EQ(line.latest(), left);
+  }
+  recovered.resume(200);
+  EXPECT_EQ(recovered.latest(), own);
+  rebuilt.repair_from(recovered);
+  EXPECT_EQ(rebuilt.latest(), own);
+}
+
+TEST(MetadataMerge, NorIfOneSideHasOnlyResumedARunOrHasForgottenItsEarlierOnes) {
+  for (const bool forgets : {false, true}) {
+    Line line;
+    const uint64_t first = line.submit();
+    line.end(RUN_DONE);
+    Line other = line.fork();
+    other.submit();
+    if (forgets) forget_run(line.metadata, first);
+    forgets ? static_cast<void>(line.submit()) : line.resume(200);
+    other.repair_from(line);
+    EXPECT_EQ(other.latest(), std::nullopt);
+  }
+}
+
+TEST(MetadataMerge, MetadataThatWasOnlyLostOrStaleKnowsItsLatestRun) {
+  Line line;
+  std::vector<Line> earlier{Line()};
+  for (int round = 0; round < 100; ++round) {
+    if (chance()() % 2 == 0) line = line.fork();
+    if (round == 0 || chance()() % 3 != 0) {
+      line.submit();
+    } else {
+      const Metadata before = line.metadata;
+      activate_run(line.metadata, before.runs(static_cast<int>(chance()() % before.runs_size())));
+      count_changes(before, line.metadata);
+    }
+    line.end(RUN_DONE);
+    if (line.metadata.runs_size() > 1 && chance()() % 4 == 0)
+      forget_run(line.metadata,
+                 line.metadata.runs(static_cast<int>(chance()() % line.metadata.runs_size())).id());
+    earlier.push_back(line.fork());
+  }
+  for (Line& stale : earlier) {
+    stale.repair_from(line);
+    EXPECT_EQ(latest_runs(stale.metadata), latest_runs(line.metadata));
+  }
+}
+
+TEST(MetadataMerge, ARunThatHasOnlySteppedOnFromStaleMetadataIsNoCandidateOnceItHasEnded) {
+  Line line;
+  line.submit();
+  Line stale = line.fork();
+  line.end(RUN_STOPPED);
+  const uint64_t later = line.submit();
+  stale.save(100);
+  stale.end(RUN_DONE);
+  stale.repair_from(line);
+  EXPECT_EQ(stale.latest(), later);
+}
+
+TEST(MetadataMerge, AMarkThatIsCarriedOverIsNotTakenOffByASuccessorThatNeverSawIt) {
+  Line successor;
+  successor.submit();
+  successor.end(RUN_DONE);
+  const Line before = successor;
+  Line paused = successor;
+  paused.resume(200);
+  paused.end(RUN_STOPPED);
+  for (const uint64_t step : {10, 20, 30, 40}) successor.save(step);
+  successor.submit();
+  Line carried = paused.fork();
+  count_on_new_timeline(before.metadata, carried.metadata);
+  successor.repair_from(carried);
+  EXPECT_EQ(successor.latest(), std::nullopt);
+}
+
+TEST(LatestRuns, NoOtherRunTakesThePlaceOfOneThatIsForgottenUnlessItIsTheOnlyOne) {
+  Line line;
+  std::vector<uint64_t> runs;
+  for (int count = 0; count < 3; ++count) {
+    runs.push_back(line.submit());
+    line.end(RUN_DONE);
+  }
+  forget_run(line.metadata, runs[2]);
+  EXPECT_THAT(latest_runs(line.metadata), ElementsAre(runs[0], runs[1]));
+  forget_run(line.metadata, runs[1]);
+  EXPECT_EQ(line.latest(), runs[0]);
+}
+
+TEST(MetadataFile, AnyDamageIsNoticed) {
+  Line line;
+  line.submit();
+  const Bytes sound = encode_metadata_file(metadata_file_of_run(line.metadata, latest_run(line.metadata), 1));
+  for (size_t at = 0; at < sound.size(); ++at) {
+    Bytes flipped{ByteView(sound)};
+    flipped[at] ^= std::byte{1};
+    EXPECT_THROW(decode_metadata_file(flipped), Corrupt);
+    EXPECT_THROW(decode_metadata_file(ByteView(sound).first(at)), Corrupt);
+  }
+}
+
+}  // namespace
+}  // namespace halo
