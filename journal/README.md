@@ -112,6 +112,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 
 | | |
 | --- | --- |
+| [the-fields-words.md](the-fields-words.md) | The old nouns of earlier entries, and the words that replaced them |
 | [first-use.md](first-use.md) | A new user's trial on a bare Debian, and each stumble |
 | [local-runs.md](local-runs.md) | `halo run` is a real cluster on one machine |
 | [export-formats.md](export-formats.md) | Every format from one view of a state, and what each costs |

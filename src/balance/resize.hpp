@@ -3,8 +3,8 @@
 //   1. Each node that stays and has no region gets a sliver, in one step: of a leaving node's region, so
 //      that only one cut need move, or else of a busy one.
 //   2. The cuts move incrementally towards even shares, in which a leaving node has only a sliver. They go in
-//   *legs* of a
-//      few steps, each planned from a fresh load report, and so slowly that no step takes much longer.
+//      *legs* of a few steps, each planned from a fresh load report, and so slowly that no step takes much
+//      longer.
 //   3. The slivers of the leaving nodes go to their neighbours, in one step.
 // No I/O, and no judgement of whether it pays: the balancer takes over when this is done.
 #pragma once

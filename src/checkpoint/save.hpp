@@ -4,8 +4,7 @@
 // routes:
 //   direct    To all replicas at once. It is paced if the whole save fits the bound, since then nobody waits.
 //   by disk   Only to this node's disk, at full speed, so that steps wait for no network. The other replicas
-//   then
-//             copy the shards from there, at a pace. It is for a larger save that is not hurried.
+//             then copy the shards from there, at a pace. It is for a larger save that is not hurried.
 // If the disk fails on the second route, the chunks are gone and the save fails. Later ones go direct, until
 // the disk has taken a shard again.
 #pragma once

@@ -8,7 +8,7 @@
 // Why nothing is read too early or overwritten too soon:
 //   - A block merges the arrivals of a state only when all that can add to it has been stepped or taken in.
 //   - So no block is two steps ahead of one within reach, and two sets of boundary layers, arrivals and
-//   voxels are enough.
+//     voxels are enough.
 //   - A peer's frame is taken in only after ours for the same state has gone, which is after every block that
 //     reads its ghosts has used the last ones.
 #pragma once

@@ -1,8 +1,10 @@
 // The half of a checkpoint store that has the disk, and answers the requests of all stores, its own included.
 //
-//   Intake    takes shards in, and syncs them       LocalStore     gives them out, and deletes them
-//   Copier    fetches a shard from another replica   Scrubber  reads them to find damage
-//   HoldList  knows what readers are reading
+//   Intake      takes shards in, and syncs them
+//   LocalStore  gives them out, and deletes them
+//   Copier      fetches a shard from another replica
+//   Scrubber    reads shards to find damage
+//   HoldList    knows what readers are reading
 #pragma once
 
 #include "checkpoint/server/copier.hpp"

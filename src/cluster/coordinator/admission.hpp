@@ -1,8 +1,8 @@
 // Admits new runs.
 //
 // 1. A client *prepares*. The metadata gives it a run id that no other client has, and lists that as an
-// upload. 2. The client stores the model and any imported state under that id. It prepares again every few
-// seconds,
+//    upload.
+// 2. The client stores the model and any imported state under that id. It prepares again every few seconds,
 //    to show that it is alive. The upload of a client that has gone is named in the metadata as abandoned,
 //    so that the nodes delete its files.
 // 3. The client *submits*. The run enters the metadata only if the nodes, asked anew, list enough copies of

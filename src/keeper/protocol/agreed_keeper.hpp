@@ -4,12 +4,12 @@
 // who runs etcd. They cannot keep it in etcd, as it is what etcd is rebuilt from. One of them, the *leader*,
 // writes it. The stages, each in its own file:
 //
-//   voter        promises and accepts, and answers only once that is on its disk
+//   voter          promises and accepts, and answers only once that is on its disk
 //   campaign       finds the newest register state and makes this node the leader
-//   state_search  looks further for that register state, if the campaign's quorum is in doubt
-//   leader        writes the next register state to a quorum; voter_choice says who should voter
+//   state_search   looks further for that state, if the campaign's quorum is in doubt
+//   leader         writes the next register state to a quorum; voter_choice says who should vote
 //   directory      lists all nodes, so that the leader can call those that have lost their way
-//   membership     decides who runs etcd, and when it is bootstrapped anew
+//   etcd_members   decides who runs etcd, and when it is bootstrapped anew
 //   member_runner  runs this node's etcd member, if the register state says so
 //   audience       passes the generation and etcd's endpoints on to followers
 //   follower       hands them to the node, and sends its committed values to the leader

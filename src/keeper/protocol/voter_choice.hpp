@@ -5,7 +5,7 @@
 
 namespace halo::keeping {
 
-/// Who should voter next. The restarted are seated anew, the lost and the leaving are dropped as long as
+/// Who should vote next. The restarted are seated anew, the lost and the leaving are dropped as long as
 /// two remain, and others are added up to the limit. Voters share a machine only while there is no second
 /// one, and those that span two machines always go on doing so.
 VoterIds next_voters(const RegisterState& register_state, const PeerTracker& peers);

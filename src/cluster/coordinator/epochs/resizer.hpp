@@ -1,9 +1,8 @@
 // Brings a running epoch's nodes into line with the worker set that a new epoch would have.
 //
 //   To join    The node loads the model. If the run names its save interval, the epoch stores an unannounced
-//   checkpoint
-//              beside its steps, so that a newcomer that fails costs no earlier work. The node then enters
-//              the tree with no space, and is given some (balance/resize.hpp).
+//              checkpoint beside its steps, so that a newcomer that fails costs no earlier work. The node
+//              then enters the tree with no space, and is given some (balance/resize.hpp).
 //   To leave   Its space goes to the others. It is then taken out of the tree, and of the replicas for new
 //              saves. It counts as one of the epoch's nodes until nothing under way can pass through it.
 #pragma once

@@ -4,9 +4,9 @@
 //   forgotten    any file of a run that the metadata lists as forgotten
 //   superseded   a save or a log segment that is not listed, of a step no later than the run's last saved one
 //   abandoned    the same of a later step, if its epoch is closed (timeline.hpp); or a file of an abandoned
-//   upload
+//                upload
 //
-// A node whose own metadata file knows better than the order does not obey it: see Follower::tidy.
+// A node whose own metadata file knows better than the order does not obey it: see CoordinatorLink::tidy.
 // A save that a reader holds on any member is kept on all, since a node that restarts forgets its holds.
 #pragma once
 
