@@ -39,13 +39,11 @@
   };                                                                                                        \
   void halo_show([[maybe_unused]] Visible& shown) const { HALO_DETAIL_EACH(HALO_DETAIL_SHOW, __VA_ARGS__) } \
   constexpr void halo_visible([[maybe_unused]] auto visit) const {                                          \
-    HALO_DETAIL_EACH(HALO_DETAIL_VISIT, __VA_ARGS__)                                                        \
-  }
+      HALO_DETAIL_EACH(HALO_DETAIL_VISIT, __VA_ARGS__)} HALO_DETAIL_MIRROR(halo_visible_mirror, __VA_ARGS__)
 
 #define HALO_PRIVATE(...)                                          \
   constexpr void halo_private([[maybe_unused]] auto visit) const { \
-    HALO_DETAIL_EACH(HALO_DETAIL_VISIT, __VA_ARGS__)               \
-  }
+      HALO_DETAIL_EACH(HALO_DETAIL_VISIT, __VA_ARGS__)} HALO_DETAIL_MIRROR(halo_private_mirror, __VA_ARGS__)
 
 /// Lists the fields of a message.
 #define HALO_FIELDS(...) HALO_PRIVATE(__VA_ARGS__)
@@ -55,6 +53,19 @@
 #define HALO_DETAIL_MEMBER(field) halo_type_of_##field field;
 #define HALO_DETAIL_SHOW(field) ::halo::detail::show(this->field, shown.field);
 #define HALO_DETAIL_VISIT(field) visit(#field, this->field);
+
+// A struct with the same names, in which each T is a HaloEach<T>: see halo/lanes/mirror.hpp. It is inside a
+// function, since a list may come before the fields that it names.
+#define HALO_DETAIL_MIRROR(name, ...)                   \
+  template <template <class> class HaloEach>            \
+  auto name() {                                         \
+    HALO_DETAIL_EACH(HALO_DETAIL_MIRRORED, __VA_ARGS__) \
+    struct FieldsOnLanes {                              \
+      HALO_DETAIL_EACH(HALO_DETAIL_MEMBER, __VA_ARGS__) \
+    };                                                  \
+    return ::std::type_identity<FieldsOnLanes>();       \
+  }
+#define HALO_DETAIL_MIRRORED(field) using halo_type_of_##field = HaloEach<decltype(this->field)>;
 
 // Applies a macro to each of up to 64 arguments.
 #define HALO_DETAIL_EACH(macro, ...) __VA_OPT__(HALO_DETAIL_SCAN64(HALO_DETAIL_NEXT(macro, __VA_ARGS__)))
@@ -85,6 +96,7 @@ struct Field {
   bool vector = false;  ///< the scalars are x, y, z, x, y, z, ...
   bool visible = false;
   uint32_t visible_offset = 0;  ///< in the struct that neighbours read
+  uint64_t link_kinds = 0;      ///< for a Link, a bit for each kind that it may lead to; it is not stored
 };
 
 /// A kind of agent or a type of message, as the engine sees it. Visible fields are listed first.
@@ -94,6 +106,22 @@ struct Schema {
   uint32_t visible_bytes = 0;  ///< of the struct that neighbours read
   std::vector<Field> fields;
 };
+
+/// A struct's place in the world's list of kinds, and in that of messages. It may be in both. They are set
+/// when the model is loaded.
+inline constexpr uint32_t unlisted = ~uint32_t{0};
+template <class Kind>
+[[gnu::visibility("hidden")]] inline uint32_t index_of = unlisted;
+template <class Message>
+[[gnu::visibility("hidden")]] inline uint32_t message_index_of = unlisted;
+
+template <class Record>
+uint32_t listed_index() {
+  if (index_of<Record> == unlisted) [[unlikely]] {
+    throw std::logic_error("name each kind in HALO_MODEL, and each message in world.message<...>()");
+  }
+  return index_of<Record>;
+}
 
 template <class T>
 void describe_type(Field& field, const T&) {
@@ -112,6 +140,12 @@ void describe_type(Field& field, const T&) {
     const auto narrowest = static_cast<int>(std::is_signed_v<T> ? Scalar::i8 : Scalar::u8);
     field.scalar = static_cast<Scalar>(narrowest + __builtin_ctz(sizeof(T)));
   }
+}
+
+template <class... Kinds>
+void describe_type(Field& field, const Link<Kinds...>&) {
+  field.link_kinds = ((uint64_t{1} << listed_index<Kinds>()) | ...);
+  field.scalar = Scalar::id;
 }
 
 template <class Real>
@@ -357,14 +391,6 @@ Schema schema_of(std::string name) {
   }
   return schema;
 }
-
-/// A struct's place in the world's list of kinds, and in that of messages. It may be in both. They are set
-/// when the model is loaded.
-inline constexpr uint32_t unlisted = ~uint32_t{0};
-template <class Kind>
-[[gnu::visibility("hidden")]] inline uint32_t index_of = unlisted;
-template <class Message>
-[[gnu::visibility("hidden")]] inline uint32_t message_index_of = unlisted;
 
 }  // namespace detail
 

@@ -49,14 +49,22 @@ Real length(Vector<Real> a) {
   return std::sqrt(dot(a, a));
 }
 
+namespace detail {
+/// A power of two brings a vector to where its square neither loses digits nor overflows.
+template <class Real>
+struct UnitScaling {
+  static constexpr bool is_float = std::is_same_v<Real, float>;
+  static constexpr auto least = Real(is_float ? 0x1p-100 : 0x1p-960),
+                        factor = Real(is_float ? 0x1p90 : 0x1p600);
+};
+}  // namespace detail
+
 /// The same direction with length 1, or zero for zero.
 template <class Real>
 Vector<Real> unit(Vector<Real> a) {
-  // A power of two first brings `a` to where its square neither loses digits nor overflows.
-  constexpr bool is_float = std::is_same_v<Real, float>;
-  constexpr auto least = Real(is_float ? 0x1p-100 : 0x1p-960), factor = Real(is_float ? 0x1p90 : 0x1p600);
+  using Scaling = detail::UnitScaling<Real>;
   const Real square = dot(a, a);
-  a *= square < least ? factor : square > 1 / least ? 1 / factor : 1;
+  a *= square < Scaling::least ? Scaling::factor : square > 1 / Scaling::least ? 1 / Scaling::factor : 1;
   const Real size = length(a);
   return size > 0 ? a / size : Vector<Real>{};
 }

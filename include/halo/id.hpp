@@ -14,4 +14,15 @@ struct Id {
   friend constexpr auto operator<=>(const Id&, const Id&) = default;
 };
 
+/// A field that holds the id of an agent of one of these kinds, or no id. Self::follow goes to that agent. It
+/// is saved, exported and digested as the Id that it is.
+template <class... Kinds>
+struct Link : Id {
+  static_assert(sizeof...(Kinds) != 0,
+                "a Link names the kinds that it may lead to, as in Link<Segment, Soma>");
+
+  constexpr Link() = default;
+  constexpr Link(Id id) : Id(id) {}  // NOLINT(google-explicit-constructor)
+};
+
 }  // namespace halo

@@ -12,6 +12,7 @@
 #include "halo/detail/abi.hpp"
 #include "halo/detail/effects.hpp"
 #include "halo/detail/errors.hpp"
+#include "halo/detail/terms.hpp"
 #include "halo/detail/totals.hpp"
 #include "halo/fields.hpp"
 
@@ -42,17 +43,14 @@ class Found;
 template <class Kind>
 class Neighbour {
  public:
-  Neighbour(const detail::Crowd& crowd, const detail::Sighting& seen)
-      : crowd_(&crowd), x_(seen.offset.x), y_(seen.offset.y), z_(seen.offset.z), index_(seen.index) {}
+  Neighbour(const detail::Space& space, const detail::Crowd& crowd, uint32_t slot, Vec3 offset)
+      : space_(&space), crowd_(&crowd), x_(offset.x), y_(offset.y), z_(offset.z), slot_(slot) {}
 
   const Visible<Kind>* operator->() const {
-    return reinterpret_cast<const Visible<Kind>*>(crowd_->visible) + index_;
+    return reinterpret_cast<const Visible<Kind>*>(crowd_->visible) + slot_;
   }
-  Id id() const { return crowd_->ids[index_]; }
-  Vec3 position() const {
-    const size_t at = index_ * crowd_->stride;
-    return {crowd_->x[at], crowd_->y[at], crowd_->z[at]};
-  }
+  Id id() const { return crowd_->ids[slot_]; }
+  Vec3 position() const { return space_->position(*crowd_, slot_); }
   /// From the agent to this neighbour, by the shortest way round periodic walls.
   Vec3 offset() const { return {x_, y_, z_}; }
   double distance() const { return length(offset()); }
@@ -62,9 +60,10 @@ class Neighbour {
   Neighbour() = default;
 
   // g++ 12 keeps a const variable in memory, and stalls on reading it back, unless a member is mutable.
+  const detail::Space* space_ = nullptr;
   const detail::Crowd* crowd_ = nullptr;
   double x_ = 0, y_ = 0, z_ = 0;
-  mutable size_t index_ = 0;
+  mutable size_t slot_ = 0;
 };
 
 /// A neighbour or nothing. It reads like a std::optional, which would be copied through memory.
@@ -73,7 +72,6 @@ class Found {
  public:
   Found() = default;
   explicit Found(const Neighbour<Kind>& neighbour) : neighbour_(neighbour) {}
-  Found(const detail::Crowd& crowd, const detail::Sighting& seen) : neighbour_(crowd, seen) {}
 
   bool has_value() const { return neighbour_.crowd_ != nullptr; }
   explicit operator bool() const { return has_value(); }
@@ -94,32 +92,43 @@ class Found {
 /// skip the sorting unless the function has side effects, such as a random draw.
 template <class Kind>
 class Neighbours {
+  /// Where the agent is, and what it takes to measure from there.
+  struct Viewpoint {
+    const detail::Space* space;
+    const detail::Crowd* crowd;
+    Vec3 held;
+    bool is_near_wall;  ///< a periodic one
+  };
+
  public:
   struct Iterator {
-    detail::NeighbourList list;
-    Vec3 from;
+    std::span<const uint32_t> slots;
+    Viewpoint from;
     size_t at;
 
     Neighbour<Kind> operator*() const {
-      if (at >= list.indices.size()) detail::throw_no_such_neighbour(at, list.indices.size());
-      const uint32_t index = list.indices[at];
-      const Vec3 offset = list.points[index].vector() - from;
-      return {*list.crowd, {list.period != nullptr ? nearest_image(offset, *list.period) : offset, index}};
+      if (at >= slots.size()) detail::throw_no_such_neighbour(at, slots.size());
+      const uint32_t slot = slots[at];
+      const Vec3 offset = from.space->held(*from.crowd, slot) - from.held;
+      return {*from.space, *from.crowd, slot,
+              from.is_near_wall ? nearest_image(offset, from.space->period) : offset};
     }
     void operator++() { ++at; }
     bool operator==(const Iterator& other) const { return at == other.at; }
   };
 
-  Neighbours(detail::Host& host, size_t agent, uint32_t kind, double range, Vec3 from)
-      : host_(&host), agent_(agent), kind_(kind), range_(range), from_(from) {}
+  /// `among` is null if the whole kind is sought.
+  Neighbours(const detail::Batch& batch, size_t agent, detail::Sought sought, double range,
+             const detail::SubpopulationSpec* among = nullptr)
+      : batch_(&batch), agent_(agent), sought_(sought), range_(range), among_(among) {}
 
   Iterator begin() const { return in(detail::Order::by_id).begin(); }
   Iterator end() const { return in(detail::Order::by_id).end(); }
-  size_t size() const { return in(detail::Order::any).list.indices.size(); }
+  size_t size() const { return slots_in(detail::Order::any).size(); }
   bool empty() const { return size() == 0; }
   /// Throws if there is no such neighbour.
   Neighbour<Kind> operator[](size_t index) const {
-    return *Iterator{in(detail::Order::by_id).list, from_, index};
+    return *Iterator{slots_in(detail::Order::by_id), viewpoint(), index};
   }
 
   /// Stops at the first that passes.
@@ -165,7 +174,7 @@ class Neighbours {
       std::vector<double> rest;
       detail::RealTotal total(rest);
       for (const Neighbour<Kind> other : all) total.add(term(other));
-      return total.result(*host_);
+      return total.result(*batch_->host);
     } else {
       std::array<std::vector<double>, 3> rest;
       detail::RealTotal x(rest[0]), y(rest[1]), z(rest[2]);
@@ -175,27 +184,44 @@ class Neighbours {
         y.add(value.y);
         z.add(value.z);
       }
-      return Vec3{x.result(*host_), y.result(*host_), z.result(*host_)};
+      return Vec3{x.result(*batch_->host), y.result(*batch_->host), z.result(*batch_->host)};
     }
   }
 
  private:
   struct Range {
-    detail::NeighbourList list;
-    Vec3 from;
+    std::span<const uint32_t> slots;
+    Viewpoint from;
 
-    Iterator begin() const { return {list, from, 0}; }
-    Iterator end() const { return {list, from, list.indices.size()}; }
+    Iterator begin() const { return {slots, from, 0}; }
+    Iterator end() const { return {slots, from, slots.size()}; }
   };
 
-  Range in(detail::Order order) const {
+  Viewpoint viewpoint() const {
+    const detail::Space& space = batch_->space;
+    const Vec3 held = space.held(batch_->crowds[batch_->kind], batch_->first + agent_);
+    // The margin covers rounding. If the axis does not repeat, both sides of the comparison are infinite.
+    const auto is_near = [&](double at, double period) {
+      return std::abs(at - 0.5 * period) > (0.5 - 0x1p-40) * period - range_;
+    };
+    return {&space, &batch_->crowds[sought_.kind], held,
+            is_near(held.x, space.period.x) || is_near(held.y, space.period.y) ||
+                is_near(held.z, space.period.z)};
+  }
+
+  std::span<const uint32_t> slots_in(detail::Order order) const {
     if (!has_list_ || order > order_) {
-      list_ = host_->neighbours(agent_, kind_, range_, order);
-      order_ = order;
+      // A subpopulation's test may throw, and must do so for the lowest id.
+      order_ = among_ != nullptr ? detail::Order::by_id : order;
+      slots_ = batch_->host->neighbours(agent_, sought_, range_, order_);
+      if (among_ != nullptr && !slots_.empty())
+        among_->test_again(batch_->crowds[sought_.kind].visible, slots_);
       has_list_ = true;
     }
-    return {list_, from_};
+    return slots_;
   }
+
+  Range in(detail::Order order) const { return {slots_in(order), viewpoint()}; }
 
   [[gnu::always_inline]] Range in_order_for(const auto&... functions) const {
     const bool order_is_hidden = (detail::has_no_effects<Neighbour<Kind>>(functions) && ...);
@@ -218,7 +244,7 @@ class Neighbours {
           if (std::isnan(its_key))
             detail::throw_out_of_range("the key of min or max was NaN for a neighbour");
         }
-        if (chosen == none || other.id() < all.list.crowd->ids[all.list.indices[chosen]]) chosen = next.at;
+        if (chosen == none || other.id() < all.from.crowd->ids[all.slots[chosen]]) chosen = next.at;
         chosen_key = its_key;
         continue;
       }
@@ -226,18 +252,18 @@ class Neighbours {
       chosen += (next.at - chosen) & -static_cast<size_t>(is_better(its_key, chosen_key));
       chosen_key = is_better(its_key, chosen_key) ? its_key : chosen_key;
     }
-    return chosen == none ? Found<Kind>() : Found<Kind>(*Iterator{all.list, from_, chosen});
+    return chosen == none ? Found<Kind>() : Found<Kind>(*Iterator{all.slots, all.from, chosen});
   }
 
-  detail::Host* host_;
+  const detail::Batch* batch_;
   size_t agent_;
-  uint32_t kind_;
+  detail::Sought sought_;
   double range_;
-  Vec3 from_;
+  const detail::SubpopulationSpec* among_;
   // The host's last answer.
   mutable bool has_list_ = false;
   mutable detail::Order order_ = detail::Order::any;
-  mutable detail::NeighbourList list_;
+  mutable std::span<const uint32_t> slots_;
 };
 
 /// A message that has arrived. `->` reaches its fields.

@@ -15,18 +15,6 @@
 
 namespace halo {
 
-namespace detail {
-
-template <class Record>
-uint32_t listed_index() {
-  if (index_of<Record> == unlisted) [[unlikely]] {
-    throw std::logic_error("name each kind in HALO_MODEL, and each message in world.message<...>()");
-  }
-  return index_of<Record>;
-}
-
-}  // namespace detail
-
 /// The points origin + spacing * (i, j, k), for all whole numbers i, j and k.
 struct LatticeSettings {
   PerAxis<double> spacing = 1;

@@ -7,7 +7,9 @@
 #include <span>
 #include <stdexcept>
 
+#include "halo/clock.hpp"
 #include "halo/detail/abi.hpp"
+#include "halo/detail/lookups.hpp"
 #include "halo/detail/padding.hpp"
 #include "halo/neighbours.hpp"
 #include "halo/plot.hpp"
@@ -17,17 +19,20 @@
 namespace halo {
 namespace detail {
 
-/// Set as the plug-in is loaded, if any of its code can look at agents of the kind.
-template <class Kind>
-inline bool is_looked_at = false;
-template <class Kind>
-inline const bool looks_at = is_looked_at<Kind> = true;
-
 template <class Kind>
 uint32_t index_to_look_at() {
-  static_cast<void>(&looks_at<Kind>);
+  note<IsSearched<Kind>>();
   return listed_index<Kind>();
 }
+
+/// What the agents of a batch share, beside the batch itself.
+struct BatchCache {
+  const Id* ids = nullptr;
+  const RandomWords* first_words = nullptr;  ///< philox(id, key) of each, or null
+  /// Two agents whose positions differ by less, squared, are neighbours, with no wall between.
+  double plainly_near = 0;
+  std::array<const ExactSum*, max_pair_sums> sums{};  ///< each is asked for when it is first needed
+};
 
 template <class Message>
 uint32_t listed_message_index() {
@@ -39,35 +44,30 @@ uint32_t listed_message_index() {
 
 }  // namespace detail
 
-/// Rules take it as Self<Kind>. It also has every member of Random: chance, uniform, normal and so on.
+/// Rules take it as Self<Kind>. It also has every member of Random, such as chance and uniform, and of Clock.
 template <class Kind>
-class Agent : public Random {
+class Agent : public Random, public Clock<Agent<Kind>> {
  public:
-  Agent(const World& world, detail::Batch& batch, size_t index)
-      : Random(batch.ids, index, batch.key, batch.random),
+  using Clock<Agent>::step;
+
+  Agent(const World& world, const detail::Batch& batch, detail::BatchCache& cache, size_t index, Kind& fields)
+      : Random(cache.ids, index, batch.key, cache.first_words),
         world_(world),
         batch_(batch),
+        cache_(cache),
         index_(index),
-        fields_(reinterpret_cast<Kind*>(batch.records)[index]),
-        point_(batch.points[index]) {}
+        fields_(fields) {}
 
   /// The agent's own fields, visible and private. Neighbours see changes in the next step.
   Kind* operator->() const { return &fields_; }
   Kind& operator*() const { return fields_; }
 
-  Id id() const { return batch_.ids[index_]; }
+  Id id() const { return cache_.ids[index_]; }
   /// Where the agent was when the step began. Moves do not change it.
-  Vec3 position() const { return point_.vector(); }
-  /// The number of the state that is being read: 0 in the first step.
-  uint64_t step() const { return batch_.step; }
-  /// The run's, for what all agents must agree on, such as a random landscape.
-  uint64_t seed() const { return batch_.seed; }
-
-  /// For slow processes: true in steps 0, `steps`, 2 `steps` and so on, for all agents at once.
-  bool every(uint64_t steps) const { return step() % period(steps) == 0; }
+  Vec3 position() const { return batch_.space.position(batch_.crowds[batch_.kind], batch_.first + index_); }
   /// True once in `steps` steps too, but each agent has its own turn, so all steps cost the same.
   bool every_staggered(uint64_t steps) const {
-    const uint64_t turn = step() % period(steps);
+    const uint64_t turn = step() % detail::checked_period(steps);
     return turn == id().low % steps;
   }
 
@@ -78,30 +78,58 @@ class Agent : public Random {
   }
   template <class Other = Kind>
   Neighbours<Other> neighbours(double range) const {
-    if (!(range >= 0 && range <= world_.radius)) detail::throw_bad_range(range, world_.radius);
-    return {*batch_.host, index_, detail::index_to_look_at<Other>(), range, position()};
+    return {batch_, index_, {detail::index_to_look_at<Other>()}, checked_range(range)};
+  }
+  /// Those that are in a subpopulation.
+  template <class Other>
+  Neighbours<Other> neighbours(Subpopulation<Other> among) const {
+    return neighbours(among, world_.radius);
+  }
+  template <class Other>
+  Neighbours<Other> neighbours(Subpopulation<Other> among, double range) const {
+    const uint32_t kind = detail::index_to_look_at<Other>();
+    if (among.index >= world_.subpopulations.size() || world_.subpopulations[among.index].kind != kind)
+      detail::throw_out_of_range("it used a subpopulation that world.subpopulation did not make");
+    return {batch_, index_, {kind, among.index}, checked_range(range), &world_.subpopulations[among.index]};
   }
 
   /// The neighbour with this id, if it is alive, of that kind and within the radius.
   template <class Other = Kind>
   Found<Other> find(Id id) const {
-    // Links last, and agents keep their places, so the one that is sought is mostly where it was.
-    uint16_t& guess = batch_.guesses[index_][finds_++ % std::tuple_size_v<detail::Guesses>];
-    const uint32_t place = guess;
-    const detail::Crowd& crowd = crowd_so_far<Other>();
-    if (place < crowd.count && crowd.ids[place] == id) [[likely]] {
-      const detail::Point& point = reinterpret_cast<const detail::Point*>(crowd.x)[place];
-      const Vec3 offset = point.vector() - position();
-      if (&point != &point_ && dot(offset, offset) < batch_.plainly_near) [[likely]] {
-        return {crowd, {offset, place}};
-      }
-    }
-    const uint32_t kind = detail::index_to_look_at<Other>();
-    detail::Sighting found{.index = place};
-    if (!search(batch_, index_, kind, id, found)) return {};
-    if (finds_ <= std::tuple_size_v<detail::Guesses>) guess = static_cast<uint16_t>(found.index);
-    return {std::is_same_v<Other, Kind> ? crowd : batch_.host->crowd(kind), found};
+    detail::note<detail::IsSearched<Other>>();
+    return neighbour_at<Other>(look_up<Other>(id));
   }
+
+  /// Calls body(neighbour) for the agent at the end of a link. It does nothing if the link is empty, or leads
+  /// to a child of this very call. If that agent has died or is too far, it calls broken(*this).
+  template <class... Kinds>
+  void follow(Link<Kinds...> link, auto body, auto broken) {
+    if (!link) return;
+    const detail::LookupResult end = look_up<Kinds...>(link);
+    const double longest = world_.longest_links[batch_.kind];
+    const auto visit = [&]<class Other>(const Found<Other>& other) {
+      if (!other || dot(other->offset(), other->offset()) > longest * longest) return false;
+      body(*other);
+      return true;
+    };
+    if (!(visit(neighbour_at<Kinds>(end)) || ...) && !has_just_made(link)) broken(*this);
+  }
+  /// The same, but a broken link fails the run.
+  template <class... Kinds>
+  void follow(Link<Kinds...> link, auto body) {
+    follow(link, body, [](Agent&) { throw std::logic_error("a link has broken"); });
+  }
+
+  // These three are for rules that also run on lanes: see halo/lanes.hpp.
+  template <class T>
+  T each(T value) const {
+    return value;
+  }
+  void when(bool condition, auto body) {
+    if (condition) body();
+  }
+  /// Returns what body(*this) does, or else zero.
+  auto rarely(bool condition, auto body) { return condition ? body(*this) : decltype(body(*this))(); }
 
   /// Throws if one of this agent's terms was NaN, was too large, or threw.
   Sum sum(PairSum which) const {
@@ -159,20 +187,28 @@ class Agent : public Random {
                       detail::ZeroPadded(message).bytes);
   }
 
+  /// Of any type.
+  bool has_messages() const { return batch_.states[index_] == detail::SlotState::has_messages; }
   template <class Message>
   Inbox<Message> messages() const {
-    if (batch_.has_agent_messages[index_] == 0) return {{}, 0};
+    if (!has_messages()) return {{}, 0};
     return {batch_.host->inbox(index_), world_.agent_message_bytes()};
   }
 
   double concentration(Grid grid) const {
-    return batch_.host->concentration(checked(grid.index), position());
+    return batch_.host->concentration(detail::checked_handle(grid.index), position());
   }
-  Vec3 gradient(Grid grid) const { return batch_.host->gradient(checked(grid.index), position()); }
+  Vec3 gradient(Grid grid) const {
+    return batch_.host->gradient(detail::checked_handle(grid.index), position());
+  }
   /// Raises the concentration of the agent's voxel by `amount`, in equal parts over the grid's sub-steps.
-  void secrete(Grid grid, double amount) { batch_.host->deposit(checked(grid.index), position(), amount, 0); }
+  void secrete(Grid grid, double amount) {
+    batch_.host->deposit(detail::checked_handle(grid.index), position(), amount, 0);
+  }
   /// Each sub-step divides the concentration of the agent's voxel by one plus its part of these rates.
-  void take_up(Grid grid, double rate) { batch_.host->deposit(checked(grid.index), position(), 0, rate); }
+  void take_up(Grid grid, double rate) {
+    batch_.host->deposit(detail::checked_handle(grid.index), position(), 0, rate);
+  }
 
   double concentration(Substance substance) const { return concentration(Grid{substance.index}); }
   Vec3 gradient(Substance substance) const { return gradient(Grid{substance.index}); }
@@ -201,39 +237,24 @@ class Agent : public Random {
 
   /// Adds a value to this step's entry in a time series. A count needs none.
   void observe(Observable observable, double value = 1) {
-    batch_.host->observe(checked(observable.index), value);
+    batch_.host->observe(detail::checked_handle(observable.index), value);
   }
-
-  /// What was observed in the whole world, the reading's lag ago.
-  double read(Reading reading) const { return batch_.readings[checked(reading.index)]; }
-  /// How long ago the trigger last fired: 0 if it fires in this step, and nothing if it has not yet.
-  std::optional<uint64_t> steps_since(const Trigger& trigger) const {
-    return trigger.steps_since(batch_.step, batch_.met_in);
-  }
-  bool fires(const Trigger& trigger) const { return steps_since(trigger) == 0; }
-  bool has_fired(const Trigger& trigger) const { return steps_since(trigger).has_value(); }
 
   /// For the engine: what the rule has decided so far.
   Vec3 target() const { return moved_ ? target_ : position(); }
   bool dead() const { return dead_; }
 
  private:
-  static uint64_t period(uint64_t steps) {
-    if (steps == 0) [[unlikely]] {
-      throw std::out_of_range("a rule cannot run every 0 steps: give every() 1 or more");
-    }
-    return steps;
-  }
+  friend Clock<Agent>;
+  const detail::Batch& batch() const { return batch_; }
 
-  static uint32_t checked(uint32_t index) {
-    if (index == detail::unlisted) [[unlikely]] {
-      throw std::logic_error("a grid, pair sum, observable or reading was used that setup did not make");
-    }
-    return index;
+  double checked_range(double range) const {
+    if (!(range >= 0 && range <= world_.radius)) detail::throw_bad_range(range, world_.radius);
+    return range;
   }
 
   const detail::ExactSum& exact_sum(PairSum which) const {
-    const detail::ExactSum*& sums = batch_.sums[checked(which.index)];
+    const detail::ExactSum*& sums = cache_.sums[detail::checked_handle(which.index)];
     if (sums == nullptr) [[unlikely]] {
       sums = batch_.host->pair_sums(which.index);
     }
@@ -248,7 +269,7 @@ class Agent : public Random {
 
   void set_rates(Substance substance, double mass_per_time, double clearance) {
     if (substance.advances_in(step()))
-      batch_.host->deposit(checked(substance.index), position(), mass_per_time, clearance);
+      batch_.host->deposit(detail::checked_handle(substance.index), position(), mass_per_time, clearance);
   }
 
   double read(Substance substance, const Meter& meter) const {
@@ -264,28 +285,47 @@ class Agent : public Random {
     return substance.advance_time * (meter.clearance * (meter.saturation - mean));
   }
 
-  template <class Other>
-  const detail::Crowd& crowd_so_far() const {
-    static constexpr detail::Crowd nobody;
-    if constexpr (std::is_same_v<Other, Kind>) return batch_.own_crowd;
-    return batch_.crowds != nullptr ? *batch_.crowds[detail::listed_index<Other>()] : nobody;
+  template <class... Kinds>
+  detail::LookupResult look_up(Id id) const {
+    (detail::note<detail::LooksUp<Kind, Kinds>>(), ...);
+    constexpr size_t guesses = detail::guess_count<Kind>;
+    const size_t turn = lookups_++;
+    const uint32_t word = batch_.columns.links[detail::grouped_index(index_, turn % guesses, guesses)];
+    detail::LookupResult found;
+    const auto is_among = [&](detail::LookupKind among) {
+      found = {among.kind, detail::checked_guess(batch_, word, among, id)};
+      return found.slot != detail::no_slot;
+    };
+    if ((is_among({detail::index_of<Kinds>, detail::link_base<Kind, Kinds>}) || ...)) [[likely]] {
+      return found;
+    }
+    const std::array kinds{
+        detail::LookupKind{detail::listed_index<Kinds>(), detail::link_base<Kind, Kinds>}...};
+    return detail::look_up(batch_, index_, turn, guesses, kinds, id);
   }
 
-  [[gnu::noinline]] static bool search(detail::Batch& batch, size_t index, uint32_t kind, Id id,
-                                       detail::Sighting& found) {
-    if (!id || id == batch.ids[index] || !batch.host->find(index, kind, id, found)) return false;
-    if (kind == batch.kind) batch.own_crowd = batch.host->crowd(kind);
-    return true;
+  template <class Other>
+  Found<Other> neighbour_at(detail::LookupResult found) const {
+    if (found.kind != detail::index_of<Other>) return {};
+    const detail::Space& space = batch_.space;
+    const detail::Crowd& crowd = batch_.crowds[found.kind];
+    Vec3 offset =
+        space.held(crowd, found.slot) - space.held(batch_.crowds[batch_.kind], batch_.first + index_);
+    if (!(dot(offset, offset) < cache_.plainly_near)) [[unlikely]] {
+      offset = nearest_image(offset, space.period);
+      if (!(dot(offset, offset) < world_.radius * world_.radius)) return {};
+    }
+    return Found<Other>({space, crowd, found.slot, offset});
   }
 
   const World& world_;
-  detail::Batch& batch_;
+  const detail::Batch& batch_;
+  detail::BatchCache& cache_;
   size_t index_;
   Kind& fields_;
-  const detail::Point& point_;
   Vec3 target_;  ///< once it has moved: until then no register is spent on it
   uint32_t sent_ = 0;
-  mutable uint32_t finds_ = 0;
+  mutable uint32_t lookups_ = 0;
   bool moved_ = false, dead_ = false;
 };
 

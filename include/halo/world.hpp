@@ -11,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "halo/detail/terms.hpp"
 #include "halo/fields.hpp"
 #include "halo/geometry.hpp"
 #include "halo/pair.hpp"
@@ -45,6 +46,12 @@ struct Grid {
 
 /// Names a time series. World::count and its siblings make one.
 struct Observable {
+  uint32_t index = detail::unlisted;
+};
+
+/// Names the agents of a kind that pass a test. World::subpopulation makes one.
+template <class Kind>
+struct Subpopulation {
   uint32_t index = detail::unlisted;
 };
 
@@ -185,12 +192,35 @@ struct World {
     return {static_cast<uint32_t>(pair_sums.size() - 1), quantum};
   }
 
-  /// Says what a neighbour nearer than `range` (0 for the radius) adds to `sum`. `term` takes a
-  /// `const Pair<Self, Other>&`, returns a number or a vector, and does nothing else.
+  /// Says what a neighbour nearer than `range` (0 for the radius), or one in_contact_within(range), adds to
+  /// `sum`. `term` takes a `const Pair<Self, Other>&`, returns a number or a vector, and does nothing else.
   /// A sum has at most one term for each two kinds; if antisymmetric, in either order.
   template <class Term>
-  void add_term(PairSum sum, Term term, double range = 0) {
+  void add_term(PairSum sum, Term term, TermRange range = {}) {
     pair_sums.at(sum.index).terms.push_back(detail::make_term(term, range, &Term::operator()));
+  }
+
+  /// Says how far from its position an agent can touch others, for terms that are in_contact_within.
+  /// `function` takes a `const Visible<Kind>&`, returns a number, and does nothing else.
+  template <class Kind>
+  void extent(auto function) {
+    extents[detail::listed_index<Kind>()] = detail::make_extents<Kind>(function);
+  }
+
+  /// The agents for which `test` is true as a step begins. They get an index of their own, so a search for
+  /// them with Self::neighbours does not meet the others. `test` takes a `const Visible<Kind>&`, and does
+  /// nothing else.
+  template <class Kind>
+  Subpopulation<Kind> subpopulation(auto test) {
+    subpopulations.push_back(detail::make_subpopulation<Kind>(test));
+    return {static_cast<uint32_t>(subpopulations.size() - 1)};
+  }
+
+  /// A Link that an agent of this kind follows is broken if it is longer. Without this, it is broken once its
+  /// ends are no longer neighbours.
+  template <class Kind>
+  void longest_link(double length) {
+    longest_links[detail::listed_index<Kind>()] = length;
   }
 
   // Each of these is taken, exactly, over what agents observe in one step.
@@ -247,6 +277,10 @@ struct World {
 
   // The rest is for the engine.
   std::vector<detail::Schema> kinds;
+  std::vector<detail::SlotLayout> slot_layouts;  ///< for each kind
+  std::vector<detail::Extents> extents;          ///< for each kind
+  std::vector<double> longest_links;             ///< for each kind; infinite unless declared
+  std::vector<detail::SubpopulationSpec> subpopulations;
   std::vector<detail::Schema> messages;
   std::vector<GridSettings> grids;  ///< also one or two for each substance, which hold its values
   std::vector<detail::SubstanceSpec> substances;

@@ -111,7 +111,7 @@ void ThreadCalls::copy_to_site() {
   CallSite& site = *site_.load(std::memory_order_relaxed);
   if (name_ != nullptr) site.name[name_->copy(site.name.data(), site.name.size() - 1)] = '\0';
   std::ranges::copy(ids_, site.ids.data());
-  std::copy_n(points_, ids_.size(), site.points.data());
+  for (size_t i = 0; i < ids_.size(); ++i) site.points[i] = space_.position(crowd_, first_slot_ + i);
 }
 
 ModelCall::ModelCall(const Model& model, detail::Batch& batch) : thread_(own_thread()) {
@@ -136,8 +136,13 @@ CallSite& ModelCall::prepare(uint64_t step, const std::string* name, const detai
   CallSite& site = traced ? traced_sites[thread_.number_] : thread_.own_site_;
   thread_.site_.store(&site, std::memory_order_release);
   thread_.name_ = name;
-  thread_.ids_ = batch != nullptr ? std::span(batch->ids, batch->count) : std::span<const Id>();
-  thread_.points_ = batch != nullptr ? batch->points : nullptr;
+  thread_.ids_ = {};
+  if (batch != nullptr) {
+    thread_.space_ = batch->space;
+    thread_.crowd_ = batch->crowds[batch->kind];
+    thread_.first_slot_ = batch->first;
+    thread_.ids_ = {thread_.crowd_.ids + batch->first, batch->count};
+  }
   site.step = step;
   site.cursor.agent = 0;
   if (traced) thread_.copy_to_site();

@@ -31,7 +31,7 @@ struct CallSite {
   // Filled in only while calls are traced, or by ThreadCalls::complete_site.
   std::array<char, 64> name{};  ///< of the kind or the grid
   std::array<Id, detail::batch_agents> ids;
-  std::array<detail::Point, detail::batch_agents> points;
+  std::array<Vec3, detail::batch_agents> points;
 
   /// Such as "step 7: agent 00...2a (Cell) at (1, 2, 3)". Any bytes are safe. Calls for different agents,
   /// plots, voxels or steps get different words, since a run fails if its nodes keep dying in the same call.
@@ -99,7 +99,9 @@ class ThreadCalls {
   const std::string* name_ = nullptr;
   // The batch itself is on the stack, which a rule that crashes may have overwritten.
   std::span<const Id> ids_;
-  const detail::Point* points_ = nullptr;
+  detail::Space space_;
+  detail::Crowd crowd_;
+  size_t first_slot_ = 0;
 };
 
 /// Says, while it lives, that this thread is in the model's code. They do not nest.

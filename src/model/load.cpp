@@ -8,6 +8,7 @@
 
 #include "agents/float_mode.hpp"
 #include "agents/model_life.hpp"
+#include "model/contact.hpp"
 #include "model/description.hpp"
 #include "model/files.hpp"
 #include "model/isolation.hpp"
@@ -67,6 +68,7 @@ Model instantiate(void* library, const Settings& settings) {
     rules->setup(world);
     check_float_mode();
     validate_world(world);
+    add_contact_tests(world);
   } catch (const std::exception& error) {
     throw BadInput(fmt::format("{}: {}", rules->name(), error.what()));
   }

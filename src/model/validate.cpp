@@ -156,6 +156,11 @@ void validate_pair_sum(const World& world, size_t index) {
     require(!term.gives_integers || sum.quantum <= 1,
             "pair sum {}: a term gives integers, which are exact only if largest_term is at most 2^30",
             index);
+    for (const uint32_t kind : {term.self_kind, term.other_kind}) {
+      require(!term.in_contact || world.extents[kind],
+              "pair sum {0}: a term is for agents in contact, so {1} needs a world.extent<{1}>(...)", index,
+              world.kinds[kind].name);
+    }
     std::pair kinds{term.self_kind, term.other_kind};
     if (sum.antisymmetric && kinds.first > kinds.second) std::swap(kinds.first, kinds.second);
     require(seen.insert(kinds).second, "pair sum {} has two terms for {} and {}", index,
@@ -181,6 +186,14 @@ void validate_world(const World& world) {
   require(world.pair_sums.size() <= detail::max_pair_sums, "a model may have {} pair sums, not {}",
           detail::max_pair_sums, world.pair_sums.size());
   for (size_t index = 0; index < world.pair_sums.size(); ++index) validate_pair_sum(world, index);
+  require(world.subpopulations.size() <= detail::max_subpopulations,
+          "a model may have {} subpopulations, not {}", detail::max_subpopulations,
+          world.subpopulations.size());
+  for (const detail::SubpopulationSpec& subpopulation : world.subpopulations)
+    require(subpopulation.kind < world.kinds.size(),
+            "world.subpopulation names a kind that HALO_MODEL does not");
+  for (const double length : world.longest_links)
+    require(length > 0, "world.longest_link needs a length above 0, not {}", length);
   std::ranges::for_each(world.observables, validate_observable);
   require_unique_names(world.kinds, "kind");
   for (const detail::Schema& kind : world.kinds) require_unique_names(kind.fields, "field");

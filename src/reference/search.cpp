@@ -47,7 +47,7 @@ CellList::Adjacent CellList::adjacent(Vec3 position, size_t axis) const {
   return near;
 }
 
-void CellList::neighbours(Id self, Vec3 position, std::vector<detail::Sighting>& found) const {
+void CellList::neighbours(Id self, Vec3 position, std::vector<Sighting>& found) const {
   found.clear();
   const auto look_in = [&](uint64_t first_cell, uint64_t last_cell) {
     const size_t end = starts_[bucket_of(last_cell) + 1];
@@ -72,7 +72,7 @@ void CellList::neighbours(Id self, Vec3 position, std::vector<detail::Sighting>&
       }
     }
   }
-  std::ranges::sort(found, {}, [&](const detail::Sighting& seen) { return agents_.ids[seen.index]; });
+  std::ranges::sort(found, {}, [&](const Sighting& seen) { return agents_.ids[seen.index]; });
 }
 
 }  // namespace halo

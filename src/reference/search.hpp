@@ -13,11 +13,16 @@ enum class Search : uint8_t { cells, all_pairs };
 
 class CellList {
  public:
+  struct Sighting {
+    Vec3 offset;         ///< from the agent to the neighbour's nearest image
+    uint32_t index = 0;  ///< of the neighbour
+  };
+
   /// `domain` and `agents` must outlive this, and the agents must not move.
   CellList(const Domain& domain, const Population& agents, Search search);
 
   /// Replaces `found` by the agents nearer to `position` than the radius, except `self`, in order of id.
-  void neighbours(Id self, Vec3 position, std::vector<detail::Sighting>& found) const;
+  void neighbours(Id self, Vec3 position, std::vector<Sighting>& found) const;
 
  private:
   struct Entry {

@@ -8,8 +8,6 @@
 namespace halo {
 namespace {
 
-using detail::Sighting;
-
 /// Whether the term of an antisymmetric pair of one kind is evaluated for `self`, and not for `other`.
 bool evaluated_for(Id self, Id other, Vec3 offset) {
   if (offset == Vec3{}) return self < other;
@@ -20,16 +18,19 @@ struct Member {
   const detail::Crowd& crowd;
   uint32_t index;
 
-  Vec3 position() const { return {crowd.x[index], crowd.y[index], crowd.z[index]}; }
+  Vec3 position() const { return detail::Space::point(crowd, index).vector(); }
 };
 
 std::array<int32_t, 3> evaluate(const Domain& domain, const detail::PairTerm& term, double quantum,
                                 Member self, Member other) {
   const Vec3 offset = domain.offset(self.position(), other.position());
   int32_t x = 0, y = 0, z = 0;
-  term.evaluate({1, self.crowd, other.crowd, &self.index, &other.index, &offset.x, &offset.y, &offset.z,
-                 1 / quantum, &x, &y, &z},
-                Simd::scalar);
+  const auto evaluate_at = [&](auto given) {
+    term.evaluate({1, self.crowd, other.crowd, &self.index, &other.index, &given.x, &given.y, &given.z,
+                   1 / quantum, &x, &y, &z},
+                  Simd::scalar);
+  };
+  term.takes_floats ? evaluate_at(narrow(offset)) : evaluate_at(offset);
   check_float_mode();
   return {x, y, z};
 }
@@ -67,7 +68,8 @@ Reference::Turn::Turn(Reference& reference)
     Kind& kind = kinds_[index];
     kind.visible.resize(agents.size() * visible_bytes);
     model_.rules->show(index, agents.records.data(), agents.size(), kind.visible.data());
-    kind.crowd = {agents.ids.data(), agents.x.data(), agents.y.data(), agents.z.data(), kind.visible.data()};
+    for (size_t i = 0; i < agents.size(); ++i) kind.points.push_back({agents.x[i], agents.y[i], agents.z[i]});
+    crowds_.push_back({agents.ids.data(), kind.points.data(), kind.visible.data()});
     kind.arrival.resize(agents.size());
     kind.children.record_bytes = agents.record_bytes;
     shown_.resize(std::max(shown_.size(), visible_bytes));
@@ -81,27 +83,26 @@ void Reference::Turn::run_rule(uint32_t kind, uint32_t agent) {
   position_ = agents.position(agent);
   answers_.clear();
 
-  const detail::Point point{position_.x, position_.y, position_.z, 0};
-  const uint8_t has_agent_messages = 1;
-  detail::Guesses guesses{};
-  detail::Batch batch{.host = this,
-                      .kind = kind,
-                      .count = 1,
-                      .step = self_.step - 1,
-                      .key = key_,
-                      .seed = reference_.seed_.value,
-                      .readings = reference_.moment_.readings.data(),
-                      .met_in = reference_.moment_.met_in.data(),
-                      .ids = &self_.id,
-                      .points = &point,
-                      .has_agent_messages = &has_agent_messages,
-                      .records = agents.record(agent),
-                      .visible = shown_.data(),
-                      .outcomes = &outcomes_,
-                      .guesses = &guesses};
+  const auto state = inbox(0).empty() ? detail::SlotState::ordinary : detail::SlotState::has_messages;
+  guesses_.assign(detail::group_slots * detail::most_guesses, detail::unknown_link);
+  detail::Batch batch{
+      .host = this,
+      .kind = kind,
+      .first = agent,
+      .count = 1,
+      .step = self_.step - 1,
+      .key = key_,
+      .seed = reference_.seed_.value,
+      .readings = reference_.moment_.readings.data(),
+      .met_in = reference_.moment_.met_in.data(),
+      .space = {.period = period_},
+      .crowds = crowds_.data(),
+      .states = &state,
+      .columns = {.visible = shown_.data(), .cold = agents.record(agent), .links = guesses_.data()},
+      .outcomes = &outcomes_};
   try {
     const ModelCall call(model_, batch);
-    model_.rules->step(model_.world, batch, Simd::scalar);
+    model_.rules->singly().step(model_.world, batch, Simd::scalar);
     check_float_mode();
   } catch (...) {
     throw rule_threw(model_, self_);
@@ -129,7 +130,7 @@ void Reference::Turn::finish() {
   reference_.agent_messages_ = std::move(sent_);
 }
 
-const std::vector<Sighting>& Reference::Turn::within_radius(uint32_t kind) {
+const std::vector<CellList::Sighting>& Reference::Turn::within_radius(uint32_t kind) {
   Kind& others = kinds_[kind];
   if (!others.cells) others.cells.emplace(model_.domain, reference_.kinds_[kind], reference_.search_);
   if (others.searched_for != self_.id) others.cells->neighbours(self_.id, position_, others.near);
@@ -138,26 +139,32 @@ const std::vector<Sighting>& Reference::Turn::within_radius(uint32_t kind) {
 }
 
 // Always in order of id, which is what every question means.
-detail::NeighbourList Reference::Turn::neighbours(size_t /*agent*/, uint32_t kind, double range,
-                                                  detail::Order /*order*/) {
+std::span<const uint32_t> Reference::Turn::neighbours(size_t /*agent*/, detail::Sought sought, double range,
+                                                      detail::Order /*order*/) {
+  const World& world = model_.world;
+  const auto is_sought = [&](size_t other) {
+    if (sought.subpopulation == detail::Sought::whole_kind) return true;
+    uint16_t member = 0;
+    world.subpopulations[sought.subpopulation].members(
+        crowds_[sought.kind].visible + other * world.kinds[sought.kind].visible_bytes, 1, &member);
+    return member != 0;
+  };
   std::vector<uint32_t>& answer = answers_.emplace_back();
-  for (const Sighting& seen : within_radius(kind)) {
-    if (dot(seen.offset, seen.offset) < range * range) answer.push_back(seen.index);
+  for (const CellList::Sighting& seen : within_radius(sought.kind)) {
+    if (dot(seen.offset, seen.offset) < range * range && is_sought(seen.index)) answer.push_back(seen.index);
   }
-  const Population& agents = reference_.kinds_[kind];
-  std::vector<detail::Point>& points = kinds_[kind].points;
-  for (size_t i = points.size(); i < agents.size(); ++i)
-    points.push_back({agents.x[i], agents.y[i], agents.z[i], 0});
-  return {answer, &crowd(kind), points.data(), &period_};
+  return answer;
 }
 
-bool Reference::Turn::find(size_t /*agent*/, uint32_t kind, Id id, Sighting& found) {
-  for (const Sighting& seen : within_radius(kind)) {
-    if (crowd(kind).ids[seen.index] != id) continue;
-    found = seen;
-    return true;
+uint32_t Reference::Turn::find(size_t /*agent*/, uint32_t kind, Id id) {
+  for (const CellList::Sighting& seen : within_radius(kind)) {
+    if (crowds_[kind].ids[seen.index] == id) return seen.index;
   }
-  return false;
+  return detail::no_slot;
+}
+
+void Reference::Turn::draw(std::span<const Id> ids, uint64_t key, detail::RandomWords* words) {
+  for (const Id id : ids) *words++ = detail::philox(id, key);
 }
 
 const detail::ExactSum* Reference::Turn::pair_sums(uint32_t sum) {
@@ -176,15 +183,16 @@ const detail::ExactSum* Reference::Turn::pair_sums(uint32_t sum) {
 void Reference::Turn::add_terms(const detail::PairSumSpec& spec, const detail::PairTerm& term,
                                 uint32_t other_kind, detail::ExactSum& total) {
   const double range = term.range == 0 ? model_.world.radius : term.range;
-  const Member self{crowd(self_.kind), index_};
-  for (const Sighting& seen : within_radius(other_kind)) {
+  const Member self{crowds_[self_.kind], index_};
+  for (const CellList::Sighting& seen : within_radius(other_kind)) {
     if (!(dot(seen.offset, seen.offset) < range * range)) continue;
-    const Member other{crowd(other_kind), seen.index};
+    const Member other{crowds_[other_kind], seen.index};
     const bool forward = spec.antisymmetric && other_kind == self_.kind
                              ? evaluated_for(self_.id, other.crowd.ids[other.index], seen.offset)
                              : term.self_kind == self_.kind;
     const auto [x, y, z] = forward ? evaluate(model_.domain, term, spec.quantum, self, other)
                                    : evaluate(model_.domain, term, spec.quantum, other, self);
+    if (x == detail::no_term) continue;
     const int64_t sign = forward ? 1 : -1;
     total.x += sign * x;
     total.y += sign * y;

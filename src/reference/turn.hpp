@@ -20,10 +20,11 @@ class Reference::Turn final : public detail::Host {
   /// Moves, removes and adds agents, and replaces the agent messages.
   void finish();
 
-  detail::NeighbourList neighbours(size_t agent, uint32_t kind, double range, detail::Order order) override;
+  std::span<const uint32_t> neighbours(size_t agent, detail::Sought sought, double range,
+                                       detail::Order order) override;
   double exact_total(std::span<const double> terms) override { return exact_sum(terms); }
-  bool find(size_t agent, uint32_t kind, Id id, detail::Sighting& found) override;
-  const detail::Crowd& crowd(uint32_t kind) override { return kinds_[kind].crowd; }
+  uint32_t find(size_t agent, uint32_t kind, Id id) override;
+  void draw(std::span<const Id> ids, uint64_t key, detail::RandomWords* words) override;
   const detail::ExactSum* pair_sums(uint32_t sum) override;
   std::span<const std::byte> inbox(size_t agent) override;
   void send(const AgentMessage& agent_message, std::span<const std::byte> fields) override;
@@ -35,17 +36,16 @@ class Reference::Turn final : public detail::Host {
 
  private:
   struct Kind {
-    Bytes visible;  ///< as the step found it
-    detail::Crowd crowd;
-    std::optional<CellList> cells;             ///< made when first needed
+    Bytes visible;                             ///< as the step found it
     std::vector<detail::Point> points;         ///< likewise
+    std::optional<CellList> cells;             ///< made when first needed
     std::optional<Id> searched_for;            ///< whose neighbours `near` holds
-    std::vector<detail::Sighting> near;        ///< within the radius
+    std::vector<CellList::Sighting> near;      ///< within the radius
     std::vector<std::optional<Vec3>> arrival;  ///< of each agent; nothing if it has died
     Population children;
   };
 
-  const std::vector<detail::Sighting>& within_radius(uint32_t kind);
+  const std::vector<CellList::Sighting>& within_radius(uint32_t kind);
   void add_terms(const detail::PairSumSpec& spec, const detail::PairTerm& term, uint32_t other_kind,
                  detail::ExactSum& total);
 
@@ -54,6 +54,7 @@ class Reference::Turn final : public detail::Host {
   Vec3 period_ = model_.domain.period();
   uint64_t key_;
   std::vector<Kind> kinds_;
+  std::vector<detail::Crowd> crowds_;
   Bytes sent_;
 
   // Of the agent whose rule is running.
@@ -63,7 +64,8 @@ class Reference::Turn final : public detail::Host {
   std::deque<std::vector<uint32_t>> answers_;
   std::array<detail::ExactSum, detail::max_pair_sums> sums_;
   detail::Outcomes outcomes_;
-  Bytes shown_;  ///< takes its new visible fields, which the next step works out afresh
+  std::vector<uint32_t> guesses_;  ///< all unknown, so that every id is searched for
+  Bytes shown_;                    ///< takes its new visible fields, which the next step works out afresh
 };
 
 /// The agent messages to `recipient` among `agent_messages`, which are sorted by recipient.

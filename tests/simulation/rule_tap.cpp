@@ -1,41 +1,22 @@
 #include "rule_tap.hpp"
 
+#include "agents/forwarding_rules.hpp"
+
 namespace halo::simulation {
 
-class RuleTap::TappedRules final : public detail::Plugin {
+class RuleTap::TappedRules final : public ForwardingRules {
  public:
-  TappedRules(RuleTap& tap, ModelPtr model) : tap_(tap), model_(std::move(model)), rules_(*model_->rules) {}
+  TappedRules(RuleTap& tap, ModelPtr model)
+      : ForwardingRules(*model->rules), tap_(tap), model_(std::move(model)) {}
 
   void step(const World& world, detail::Batch& batch, Simd simd) const override {
     tap_.note_batch(batch);
-    rules_.step(world, batch, simd);
-  }
-
-  const char* name() const override { return rules_.name(); }
-  bool fuses_multiply_add() const override { return rules_.fuses_multiply_add(); }
-  bool skips_rounding() const override { return rules_.skips_rounding(); }
-  bool vectorises_loops() const override { return rules_.vectorises_loops(); }
-  bool looks_at(uint32_t kind) const override { return rules_.looks_at(kind); }
-  void parameters(Parameters& parameters) override { rules_.parameters(parameters); }
-  void setup(World& world) override { rules_.setup(world); }
-  void populate(const World& world, uint64_t seed, uint64_t index, detail::Nursery& nursery) const override {
-    rules_.populate(world, seed, index, nursery);
-  }
-  void add_agents(const World& world, uint32_t addition, uint64_t seed, uint64_t step, uint64_t index,
-                  detail::Nursery& nursery) const override {
-    rules_.add_agents(world, addition, seed, step, index, nursery);
-  }
-  void show(uint32_t kind, const std::byte* records, size_t count, std::byte* visible) const override {
-    rules_.show(kind, records, count, visible);
-  }
-  void make_default(uint32_t kind, std::byte* metadata) const override {
-    rules_.make_default(kind, metadata);
+    ForwardingRules::step(world, batch, simd);
   }
 
  private:
   RuleTap& tap_;
   ModelPtr model_;
-  detail::Plugin& rules_;
 };
 
 RuleTap::RuleTap(const ModelPtr& model, const sim::SimWorld& world, Findings& findings)

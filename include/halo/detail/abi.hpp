@@ -1,11 +1,25 @@
 // The boundary between a model's plug-in and whoever runs it: the engine or the reference.
 // Nothing here is for a model's author.
+//
+// Each agent has a slot, which is a number within its kind. A slot's bytes are in these columns:
+//
+//   column     bytes a slot              generations  written by
+//   ids        16                        1            the engine
+//   positions  16 or 32: see Space       2            the engine
+//   visible    Schema::visible_bytes     2            the plug-in; it is a Visible<Kind>, with zeros for
+//   padding cold       SlotLayout::cold_bytes    1            the plug-in hot        4 *
+//   SlotLayout::hot_words 1, grouped   the plug-in links      4 * links.size()          1, grouped   the
+//   plug-in; a sort remaps them
+//
+// A ghost has only the first three. To move an agent to another slot, copy its bytes in each column. The
+// generation that is not being read holds nothing of value: a step writes all of it.
 #pragma once
 
 #include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "halo/geometry.hpp"
 #include "halo/id.hpp"
@@ -20,59 +34,147 @@ namespace detail {
 
 /// Changes with any change to the headers that a plug-in and the engine share. Stored runs do not depend on
 /// it.
-inline constexpr uint32_t abi_version = 12;
+inline constexpr uint32_t abi_version = 13;
 
-/// The instructions that the engine's kernels may use. Every level gives the same bits. A model's code
-/// is the same on every processor.
+/// The instructions that the engine's kernels, and rules and terms on lanes, may use. Every level gives the
+/// same bits. A model's plain code is the same on every processor.
 enum class Simd : uint8_t { scalar, avx2, avx512 };
 
-/// A position, padded so that one vector instruction can subtract two.
+/// A position in binary64, padded so that one vector instruction can subtract two.
 struct alignas(32) Point {
-  double x, y, z, unused;
+  double x, y, z;
+  uint64_t marks = 0;
 
   Vec3 vector() const { return {x, y, z}; }
 };
 
-/// What can be seen of some agents of one kind, as the step found them.
-struct Crowd {
-  const Id* ids = nullptr;
-  const double *x = nullptr, *y = nullptr, *z = nullptr;
-  const std::byte* visible = nullptr;  ///< Schema::visible_bytes for each
-  size_t stride = 1;                   ///< from one agent's x, y or z to the next
-  size_t count = 0;  ///< of those that may be guessed at; unless it is 0, the positions are Points
+/// A position in fixed point: see Space.
+struct alignas(16) FixedPoint {
+  uint32_t x, y, z;
+  uint32_t marks = 0;
 };
 
-/// One neighbour of the agent that is being stepped.
-struct Sighting {
-  Vec3 offset;         ///< from the agent to the neighbour's nearest image
-  uint32_t index = 0;  ///< in the crowd of the neighbour's kind
+/// In a position's `marks`: the slot shows no agent in this state. The other bits are the engine's.
+inline constexpr uint32_t vacant_mark = uint32_t{1} << 31;
+
+/// What can be seen of the agents of one kind, by slot, as the step found them. Each column can be read for
+/// column_overrun bytes past its last group.
+struct Crowd {
+  const Id* ids = nullptr;
+  const void* positions = nullptr;
+  const std::byte* visible = nullptr;
+};
+
+/// How positions are held, which is the same for all kinds.
+struct Space {
+  double resolution = 0;  ///< 0 if positions are Points. Otherwise they are FixedPoints, with this unit.
+  /// A FixedPoint counts up from here, round the wall if the axis is periodic. It is on the lattice, and zero
+  /// unless the world is longer than 2^32 units.
+  Vec3 origin;
+  Vec3 period;  ///< infinite on an axis that does not repeat
+
+  size_t position_bytes() const { return resolution == 0 ? sizeof(Point) : sizeof(FixedPoint); }
+  bool is_vacant(const Crowd& crowd, size_t slot) const {
+    return (resolution == 0 ? point(crowd, slot).marks : fixed_point(crowd, slot).marks) & vacant_mark;
+  }
+  /// From `origin`. The nearest image of the difference of two is that of their positions.
+  Vec3 held(const Crowd& crowd, size_t slot) const {
+    if (resolution == 0) return point(crowd, slot).vector();
+    const FixedPoint& units = fixed_point(crowd, slot);
+    return {resolution * units.x, resolution * units.y, resolution * units.z};
+  }
+  Vec3 position(const Crowd& crowd, size_t slot) const {
+    const Vec3 at = held(crowd, slot);
+    if (resolution == 0) return at;
+    const auto wrapped = [](double sum, double side) { return sum >= side ? sum - side : sum; };
+    return {wrapped(at.x + origin.x, period.x), wrapped(at.y + origin.y, period.y),
+            wrapped(at.z + origin.z, period.z)};
+  }
+
+  static const Point& point(const Crowd& crowd, size_t slot) {
+    return static_cast<const Point*>(crowd.positions)[slot];
+  }
+  static const FixedPoint& fixed_point(const Crowd& crowd, size_t slot) {
+    return static_cast<const FixedPoint*>(crowd.positions)[slot];
+  }
+};
+
+/// In a grouped column, each word of 16 slots fills one cache line. Only one thread at a time writes a group.
+inline constexpr size_t group_slots = 16;
+inline constexpr size_t column_overrun = 64;
+
+/// Where word number `word` of a slot is, in a grouped column with `words` for each slot.
+constexpr size_t grouped_index(size_t slot, size_t word, size_t words) {
+  return (slot / group_slots * words + word) * group_slots + slot % group_slots;
+}
+
+/// A link word remembers the slot of the agent that an id names. Its low 30 bits are that slot, and its top
+/// two choose one of LinkWord::kinds. It is no part of the state: the engine may set any to unknown_link.
+///
+/// A word must lead to the right agent or to a vacant slot. So before a slot is given to another agent, or
+/// can no longer be read, the engine remaps or clears every word that leads there.
+inline constexpr uint32_t link_slot_bits = 30, link_slot_mask = (uint32_t{1} << link_slot_bits) - 1;
+/// These two have no slot. no_link says that the id is null.
+inline constexpr uint32_t no_link = ~uint32_t{0}, unknown_link = no_link - 1;
+inline constexpr uint32_t any_kind = ~uint32_t{0};
+
+/// A plain rule's kind has no more link words than this.
+inline constexpr size_t most_guesses = 16;
+
+struct LinkWord {
+  /// any_kind is for choices that are never made.
+  std::array<uint32_t, 4> kinds{any_kind, any_kind, any_kind, any_kind};
+};
+
+/// The private columns of one kind. Any of them may be empty.
+struct SlotLayout {
+  /// For a plain rule this is the whole record. For a rule on lanes, it is what only `rarely` touches.
+  uint32_t cold_bytes = 0;
+  uint32_t hot_words = 0;
+  std::vector<LinkWord> links;
+};
+
+/// The columns that the plug-in writes, from some slot on that begins a group. `hot` and `links` are aligned
+/// to 64 bytes, and the others to 8. All hold whole groups.
+struct Columns {
+  std::byte* visible = nullptr;
+  std::byte* cold = nullptr;
+  uint32_t* hot = nullptr;
+  uint32_t* links = nullptr;
 };
 
 enum class Order : uint8_t { any, by_id };
 
-/// All neighbours of one kind of the agent that is being stepped.
-struct NeighbourList {
-  std::span<const uint32_t> indices;  ///< in the crowd, and in `points`
-  const Crowd* crowd = nullptr;
-  const Point* points = nullptr;
-  const Vec3* period = nullptr;  ///< may be null if no neighbour is beyond a periodic wall
+/// Whom an agent searches for.
+struct Sought {
+  static constexpr uint32_t whole_kind = ~uint32_t{0};
+
+  uint32_t kind = 0;
+  uint32_t subpopulation = whole_kind;  ///< in World::subpopulations
+
+  bool operator==(const Sought&) const = default;
 };
+inline constexpr size_t max_subpopulations = 16;
+inline constexpr uint32_t no_slot = ~uint32_t{0};
 
-/// Where in their crowds an agent's first four finds succeeded last time. Any values are safe.
-using Guesses = std::array<uint16_t, 4>;
-
-/// Pairs of agents for one term of a pair sum, and room for the results.
+/// Pairs of agents for one term of a pair sum, and room for the results. The engine has tested their range,
+/// and has chosen which of each two is `self`. Each array is padded to a multiple of 16, the inputs with any
+/// pairs that can be read.
 struct PairBatch {
   static constexpr size_t capacity = 256;  ///< so that a batch stays in the first-level cache
   size_t count = 0;
   Crowd selves, others;
-  const uint32_t *self = nullptr, *other = nullptr;          ///< indices in the two crowds
-  const double *dx = nullptr, *dy = nullptr, *dz = nullptr;  ///< from self to other
+  const uint32_t *self = nullptr, *other = nullptr;  ///< slots
+  /// From self to other: doubles, or floats rounded from them if PairTerm::takes_floats.
+  const void *dx = nullptr, *dy = nullptr, *dz = nullptr;
   double quanta_per_unit = 0;
-  /// In quanta. `x` is bad_term if any component is not a number or is out of range.
+  /// In quanta. Where `x` is bad_term or no_term, `y` and `z` are 0.
   int32_t *x = nullptr, *y = nullptr, *z = nullptr;
 };
+/// A component is not a number or is out of range, or the term threw.
 inline constexpr int32_t bad_term = INT32_MIN;
+/// The term is PairTerm::in_contact and the two do not touch, so the pair is not even counted.
+inline constexpr int32_t no_term = INT32_MIN + 1;
 
 /// An agent's pair sum, in quanta. `terms` is negative if one of them was bad.
 struct alignas(32) ExactSum {
@@ -81,8 +183,8 @@ struct alignas(32) ExactSum {
 
 inline constexpr size_t max_pair_sums = 8;
 
-/// A message. World::agent_message_bytes() apart, each is followed by its fields. Agent messages are
-/// delivered in the order of (from, sequence).
+/// A message. World::agent_message_bytes() apart, each is followed by its fields. Messages are delivered in
+/// the order of (from, sequence).
 struct AgentMessage {
   Id to, from;
   Vec3 place;             ///< where the recipient is, or was last seen
@@ -90,24 +192,29 @@ struct AgentMessage {
   uint32_t type = 0;
 };
 
-/// Answers the questions of the agents in a Batch, and takes what they do to others.
-/// `agent` is an index in the batch. All that is returned stays valid until that agent's rule ends.
+/// Answers the questions of the agents in a Batch, and takes what they do to others. `agent` is an index in
+/// the batch, and mostly rises from call to call. What an agent is given stays valid until its rule
+/// ends.
 class Host {
  public:
-  /// The agents of `kind` nearer than `range`, which is at most the radius.
-  virtual NeighbourList neighbours(size_t agent, uint32_t kind, double range, Order order) = 0;
-  /// False unless an agent of `kind` with this id is a neighbour. `found.index` comes in as a guess.
-  virtual bool find(size_t agent, uint32_t kind, Id id, Sighting& found) = 0;
-  virtual const Crowd& crowd(uint32_t kind) = 0;
-  /// One for each agent of the batch, and valid for all of it.
+  /// The slots of the agents nearer than `range`, which is at most the radius. The plug-in tests the
+  /// members of a subpopulation again, since those for which the test throws are listed too.
+  virtual std::span<const uint32_t> neighbours(size_t agent, Sought sought, double range, Order order) = 0;
+  /// The slot of the agent of `kind` with this id, if it is nearer than the radius. If it is not, either its
+  /// slot or no_slot. `id` is neither null nor the agent's own.
+  virtual uint32_t find(size_t agent, uint32_t kind, Id id) = 0;
+  /// One for each slot of the batch's groups, and valid for all of the batch.
   virtual const ExactSum* pair_sums(uint32_t sum) = 0;
-  /// The agent's agent messages, in order, World::agent_message_bytes() each.
+  /// The agent's messages, in order, World::agent_message_bytes() each.
   virtual std::span<const std::byte> inbox(size_t agent) = 0;
   /// The exact sum, rounded once.
   virtual double exact_total(std::span<const double> terms) = 0;
+  /// philox(id, key) of each id. `words` has room for a whole batch.
+  virtual void draw(std::span<const Id> ids, uint64_t key, RandomWords* words) = 0;
 
-  virtual void send(const AgentMessage& agent_message, std::span<const std::byte> fields) = 0;
-  /// `target` is where the child is to be, before the walls have acted.
+  virtual void send(const AgentMessage& message, std::span<const std::byte> fields) = 0;
+  /// `target` is where the child is to be, before the walls have acted. The host may fill a slot at once,
+  /// also one of the batch's groups, but no column may move.
   virtual void give_birth(size_t agent, uint32_t kind, Id child, Vec3 target, const void* record) = 0;
 
   // By reference: a copy would load at once what was just stored number by number, and that stalls.
@@ -120,14 +227,14 @@ class Host {
   ~Host() = default;
 };
 
-/// Rules run on so many agents at a time, so that their inputs and outputs stay in the nearest cache.
+/// Rules run on so many slots at a time, so that their inputs and outputs stay in the nearest cache.
 inline constexpr size_t batch_agents = 256;
-inline constexpr size_t records_read_ahead_bytes = 3072, guesses_read_ahead = 8;
 
-/// What the rules of a batch have decided.
+/// What the rules of a batch have decided. For a skipped slot it may hold anything.
 struct alignas(64) Outcomes {
-  std::array<double, batch_agents> x, y, z;  ///< targets, before the walls act
-  std::array<uint8_t, batch_agents> dead;    ///< 0 or 1
+  std::array<double, batch_agents> x, y, z;           ///< targets, before the walls act
+  std::array<uint8_t, batch_agents> dead;             ///< 0 or 1
+  std::array<RandomWords, batch_agents> first_words;  ///< room for the plug-in to draw in
 };
 
 /// The agent of a batch whose rule is running. It is up to date even if that rule never returns.
@@ -135,41 +242,39 @@ struct Cursor {
   volatile uint32_t agent = 0;
 };
 
-/// Agents of one kind whose rule is to run. Nothing that the rules write is read through `host`.
+enum class SlotState : uint8_t {
+  ordinary = 0,
+  has_messages = 1,
+  skipped = 2,  ///< no agent is stepped here, and the slot's bytes keep their values in every column
+};
+
+/// Neighbouring slots of one kind whose rule is to run. Nothing that the rules write is read through `host`.
 struct Batch {
   Host* host = nullptr;
   uint32_t kind = 0;
-  /// Many guesses lead into the kind's own crowd, and guesses_read_ahead more follow the batch's.
-  /// It is only a hint.
-  bool links_own_kind = false;
-  size_t count = 0;
-  uint64_t step = 0;  ///< the state that is read
-  uint64_t key = 0;   ///< step_key(seed, step + salt + 1)
+  uint32_t first = 0;  ///< the slot of agent 0, which begins a group
+  size_t count = 0;    ///< at most batch_agents
+  uint64_t step = 0;   ///< the state that is read
+  uint64_t key = 0;    ///< step_key(seed, step + salt + 1)
   uint64_t seed = 0;
   const double* readings = nullptr;  ///< for each of World::readings
   const uint64_t* met_in = nullptr;  ///< for each of World::conditions: the step in which it was first met
-  const Id* ids = nullptr;
-  const Point* points = nullptr;
-  const RandomWords* random = nullptr;          ///< philox(id, key) of each, or null
-  const uint8_t* has_agent_messages = nullptr;  ///< 0 for each agent whose inbox is empty
 
-  std::byte* records = nullptr;  ///< changed in place
-  /// Receives the new visible fields; their padding is left alone. Null if the plug-in says that none can
-  /// look.
-  std::byte* visible = nullptr;
+  Space space;
+  const Crowd* crowds = nullptr;      ///< for each kind, from slot 0
+  const SlotState* states = nullptr;  ///< from `first`; it can be read to the end of the last group
+  Columns columns;                    ///< from `first`; `visible` is the generation that is being made
   Outcomes* outcomes = nullptr;
   Cursor* cursor = nullptr;
-  size_t drawers = 0;  ///< receives how many agents drew a random number
-
-  Guesses* guesses = nullptr;            ///< one for each agent
-  const Crowd* const* crowds = nullptr;  ///< for each kind, its crowd or an empty one; or null
-  /// Two agents whose positions differ by less, squared, are neighbours, with no wall between.
-  double plainly_near = 0;
-
-  // These may start empty. They are filled from the host when needed.
-  Crowd own_crowd;
-  std::array<const ExactSum*, max_pair_sums> sums{};
+  /// A hint, which the plug-in reads and updates: hand it on to the kind's next batch.
+  bool mostly_draws = false;
+  /// The agents before this one are left out, and Columns::cold begins with this one.
+  size_t first_agent = 0;
 };
+
+namespace lanes {
+struct Rule;
+}
 
 /// Takes the agents of the first state as a model makes them.
 class Nursery {
@@ -191,9 +296,16 @@ class Plugin {
   /// True if it was built so that a double that goes to a float and back may come back unrounded.
   virtual bool skips_rounding() const = 0;
   virtual bool vectorises_loops() const = 0;
-  /// Whether a rule can ask for neighbours of a kind, or find one.
+  /// Whether a rule can ask for neighbours of a kind, find one or follow a link to one.
   virtual bool looks_at(uint32_t kind) const = 0;
+  /// How far from itself it can: the radius, or less if it only follows links that have a longest length.
+  virtual double sight_of(const World& world, uint32_t kind) const = 0;
+  /// The same model with no lanes: its `cold` columns are whole records, and its batches may begin anywhere.
+  virtual const Plugin& singly() const { return *this; }
+  /// Null unless the kind's rule is written for lanes.
+  virtual const lanes::Rule* rule_on_lanes(uint32_t kind) const = 0;
   virtual void parameters(Parameters& parameters) = 0;
+  /// It also fills World::slot_layouts.
   virtual void setup(World& world) = 0;
   /// `index` is below World::plots().count().
   virtual void populate(const World& world, uint64_t seed, uint64_t index, Nursery& nursery) const = 0;
@@ -201,6 +313,13 @@ class Plugin {
   virtual void add_agents(const World& world, uint32_t addition, uint64_t seed, uint64_t step, uint64_t index,
                           Nursery& nursery) const = 0;
   virtual void step(const World& world, Batch& batch, Simd simd) const = 0;
+
+  /// Puts `count` records, side by side, in the slots from `first` on. Both it and the next count slots from
+  /// where `columns` begin, and take records at any alignment.
+  virtual void to_slots(uint32_t kind, const std::byte* records, size_t count, const Columns& columns,
+                        size_t first) const = 0;
+  virtual void to_records(uint32_t kind, const Columns& columns, size_t first, size_t count,
+                          std::byte* records) const = 0;
   /// Copies the visible fields of `count` records.
   virtual void show(uint32_t kind, const std::byte* records, size_t count, std::byte* visible) const = 0;
   /// Writes a record with every field at its default.

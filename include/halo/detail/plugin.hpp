@@ -35,7 +35,7 @@ namespace halo::detail {
 inline constexpr uint32_t abi_stamp = [] {
   uint32_t stamp = abi_version;
   for (const size_t size : {sizeof(Batch), sizeof(PairBatch), sizeof(PairTerm), sizeof(Crowd),
-                            sizeof(Sighting), sizeof(NeighbourList), sizeof(ExactSum), sizeof(Outcomes),
+                            sizeof(SlotLayout), sizeof(SubpopulationSpec), sizeof(ExactSum), sizeof(Outcomes),
                             sizeof(AgentMessage), sizeof(World), sizeof(GridSettings),
                             sizeof(SubstanceSettings), sizeof(Reaction), sizeof(Field), sizeof(Parameter)}) {
     stamp = stamp * 1021 + static_cast<uint32_t>(size);
@@ -43,51 +43,67 @@ inline constexpr uint32_t abi_stamp = [] {
   return stamp;
 }();
 
+/// halo/lanes.hpp specialises this for rules that are written for lanes.
+template <class Model, class Kind>
+struct RuleOnLanes {
+  static std::shared_ptr<const lanes::Rule> make(const Model&) { return nullptr; }
+};
+
 template <class Kind>
-void show_each(const std::byte* records, size_t count, std::byte* visible) {
+void show_one(const Kind& record, std::byte* visible, size_t slot) {
   if constexpr (visible_bytes<Kind> != 0) {
-    for (size_t i = 0; i < count; ++i)
-      reinterpret_cast<const Kind*>(records)[i].halo_show(reinterpret_cast<Visible<Kind>*>(visible)[i]);
+    record.halo_show(reinterpret_cast<Visible<Kind>*>(visible)[slot]);
+    zero_padding<Visible<Kind>>(visible + slot * visible_bytes<Kind>);
   }
 }
 
-/// A large block does not fit the second-level cache, and a rule leaves time to wait for memory in.
-/// Unless it is inlined at once, g++ takes it for a function without effect, and drops the call.
+/// A rule leaves time to wait for memory in. Unless this is inlined at once, g++ takes it for a function
+/// without effect, and drops the call.
 template <class Kind>
-[[gnu::always_inline]] inline void read_ahead(const Batch& batch, size_t i) {
-  if constexpr (sizeof(Kind) <= 512)
-    prefetch(batch.records + i * sizeof(Kind), records_read_ahead_bytes, sizeof(Kind));
-  if constexpr (visible_bytes<Kind> >= 16) prefetch(batch.visible, i * visible_bytes<Kind>);
-  if (!batch.links_own_kind) return;
-  prefetch(batch.points, (i + 4 * guesses_read_ahead) * sizeof(Point));
-  const Guesses& soon = batch.guesses[i + guesses_read_ahead];
-  for (const size_t place : {soon[0], soon[1]}) {
-    prefetch(batch.own_crowd.x, place * sizeof(Point));
-    prefetch(batch.own_crowd.ids, place * sizeof(Id));
-    prefetch(batch.own_crowd.visible, place * visible_bytes<Kind> + visible_bytes<Kind> / 2);
+[[gnu::always_inline]] inline void read_ahead(const Batch& batch, const Kind& record, size_t agent) {
+  constexpr size_t record_bytes_ahead = 3072, guesses_ahead = 8;
+  if constexpr (sizeof(Kind) <= 512) prefetch(std::addressof(record), record_bytes_ahead, sizeof(Kind));
+  if constexpr (visible_bytes<Kind> >= 16) prefetch(batch.columns.visible, agent * visible_bytes<Kind>);
+  if (link_base<Kind, Kind> != 0 || agent + guesses_ahead >= batch.count) return;
+  const Crowd& crowd = batch.crowds[batch.kind];
+  for (const size_t word : {0, 1}) {
+    const size_t slot = batch.columns.links[grouped_index(agent + guesses_ahead, word, guess_count<Kind>)];
+    if (slot > link_slot_mask) continue;
+    prefetch(crowd.positions, slot * batch.space.position_bytes());
+    prefetch(crowd.ids, slot * sizeof(Id));
+    prefetch(crowd.visible, slot * visible_bytes<Kind> + visible_bytes<Kind> / 2);
   }
 }
 
 template <class Model, class Kind>
-[[gnu::flatten]] void step_batch(const Model& model, const World& world, Batch& batch) {
-  const size_t count = batch.count;
+[[gnu::flatten]] void step_batch(const Model& model, const World& world, Batch& batch, BatchCache cache) {
+  const size_t first = batch.first_agent, count = batch.count;
+  Kind* const records = reinterpret_cast<Kind*>(batch.columns.cold);
   Cursor& cursor = *batch.cursor;
-  for (size_t i = 0; i < count; ++i) {
+  size_t drawers = 0;
+  for (size_t i = first; i < count; ++i) {
+    if (batch.states[i] == SlotState::skipped) continue;
     cursor.agent = static_cast<uint32_t>(i);
-    read_ahead<Kind>(batch, i);
-    Agent<Kind> self(world, batch, i);
+    Kind& record = records[i - first];
+    read_ahead(batch, record, i);
+    Agent<Kind> self(world, batch, cache, i, record);
     model.step(self);
-    zero_padding<Kind>(batch.records + i * sizeof(Kind));
+    zero_padding<Kind>(reinterpret_cast<std::byte*>(records + (i - first)));
     const Vec3 target = self.target();
     Outcomes& outcomes = *batch.outcomes;
     outcomes.x[i] = target.x;
     outcomes.y[i] = target.y;
     outcomes.z[i] = target.z;
     outcomes.dead[i] = self.dead() ? 1 : 0;
-    if (self.has_drawn()) ++batch.drawers;
+    if (self.has_drawn()) ++drawers;
   }
+  batch.mostly_draws = 5 * drawers > count;
   // Apart from the rules, since a wide load of what narrow stores have just written would stall.
-  if (batch.visible != nullptr) show_each<Kind>(batch.records, count, batch.visible);
+  const SlotState* const states = batch.states;
+  std::byte* const visible = batch.columns.visible;
+  for (size_t i = first; i < count; ++i) {
+    if (states[i] != SlotState::skipped) show_one(records[i - first], visible, i);
+  }
 }
 
 template <class Model, class... Kinds>
@@ -108,7 +124,15 @@ class PluginOf final : public Plugin {
 
   bool skips_rounding() const override { return detail::skips_rounding(); }
   bool vectorises_loops() const override { return detail::vectorises_loops(); }
-  bool looks_at(uint32_t kind) const override { return std::array{is_looked_at<Kinds>...}[kind]; }
+  bool looks_at(uint32_t kind) const override {
+    return std::array{is_noted<IsSearched<Kinds>>...}[kind] || (looks_up<Kinds>(kind) || ...);
+  }
+  double sight_of(const World& world, uint32_t kind) const override {
+    if (std::array{is_noted<IsSearched<Kinds>>...}[kind]) return world.radius;
+    return std::min(world.radius,
+                    std::max({(looks_up<Kinds>(kind) ? world.longest_links[index_of<Kinds>] : 0.0)...}));
+  }
+  const lanes::Rule* rule_on_lanes(uint32_t kind) const override { return rules_on_lanes_[kind].get(); }
 
   void parameters(Parameters& parameters) override {
     if constexpr (requires { &Model::parameters; }) model_.parameters(parameters);
@@ -116,6 +140,10 @@ class PluginOf final : public Plugin {
 
   void setup(World& world) override {
     world.kinds = {schema_of<Kinds>(kind_names_[index_of<Kinds>])...};
+    world.slot_layouts = {lay_out<Kinds>()...};
+    world.extents.resize(sizeof...(Kinds));
+    world.longest_links.assign(sizeof...(Kinds), infinity);
+    rules_on_lanes_ = {RuleOnLanes<Model, Kinds>::make(model_)...};
     model_.setup(world);
     if (world.populated == Box{}) world.populated.high = world.size;
     if (world.plot_side == 0) world.plot_side = 16 * world.radius;
@@ -137,13 +165,40 @@ class PluginOf final : public Plugin {
   }
 
   void step(const World& world, Batch& batch, Simd) const override {
-    with_kind(batch.kind, [&]<class Kind>() { step_batch<Model, Kind>(model_, world, batch); });
+    const Vec3 half = 0.5 * batch.space.period;
+    const double near = std::min({world.radius, half.x, half.y, half.z});
+    BatchCache cache{.ids = batch.crowds[batch.kind].ids + batch.first, .plainly_near = near * near};
+    if (batch.mostly_draws) {
+      batch.host->draw({cache.ids, batch.count}, batch.key, batch.outcomes->first_words.data());
+      cache.first_words = batch.outcomes->first_words.data();
+    }
+    with_kind(batch.kind, [&]<class Kind>() { step_batch<Model, Kind>(model_, world, batch, cache); });
   }
 
-  void show(uint32_t kind, const std::byte* records, size_t count, std::byte* visible) const override {
+  void to_slots(uint32_t kind, const std::byte* records, size_t count, const Columns& columns,
+                size_t first) const override {
     with_kind(kind, [&]<class Kind>() {
-      std::fill_n(visible, count * visible_bytes<Kind>, std::byte{0});  // padding must not look like a change
-      show_each<Kind>(records, count, visible);
+      std::byte* const kept = columns.cold + first * sizeof(Kind);
+      std::copy_n(records, count * sizeof(Kind), kept);
+      show(kind, kept, count, columns.visible + first * visible_bytes<Kind>);
+      if (!(is_noted<LooksUp<Kind, Kinds>> || ...)) return;
+      for (size_t slot = first; slot < first + count; ++slot) {
+        for (size_t word = 0; word < guess_count<Kind>; ++word)
+          columns.links[grouped_index(slot, word, guess_count<Kind>)] = unknown_link;
+      }
+    });
+  }
+
+  void to_records(uint32_t kind, const Columns& columns, size_t first, size_t count,
+                  std::byte* records) const override {
+    const size_t bytes = std::array{sizeof(Kinds)...}[kind];
+    std::copy_n(columns.cold + first * bytes, count * bytes, records);
+  }
+
+  [[gnu::noinline]] void show(uint32_t kind, const std::byte* records, size_t count,
+                              std::byte* visible) const override {
+    with_kind(kind, [&]<class Kind>() {
+      for (size_t i = 0; i < count; ++i) show_one(reinterpret_cast<const Kind*>(records)[i], visible, i);
     });
   }
 
@@ -157,7 +212,28 @@ class PluginOf final : public Plugin {
     ((kind == index_of<Kinds> ? action.template operator()<Kinds>() : void()), ...);
   }
 
+  template <class Kind>
+  static bool looks_up(uint32_t other) {
+    return std::array{is_noted<LooksUp<Kind, Kinds>>...}[other];
+  }
+
+  /// Gives each kind that `Kind` looks up its place in a link word, the own kind first.
+  template <class Kind>
+  static SlotLayout lay_out() {
+    const std::array bases{&link_base<Kind, Kinds>...};
+    LinkWord word;
+    uint64_t chosen = 0;
+    for (uint32_t turn = 0; turn < bases.size() && chosen < word.kinds.size(); ++turn) {
+      const uint32_t other = (index_of<Kind> + turn) % bases.size();
+      if (!looks_up<Kind>(other)) continue;
+      *bases[other] = chosen << link_slot_bits;
+      word.kinds[chosen++] = other;
+    }
+    return {sizeof(Kind), 0, std::vector(chosen == 0 ? 0 : guess_count<Kind>, word)};
+  }
+
   Model model_{};
+  std::array<std::shared_ptr<const lanes::Rule>, sizeof...(Kinds)> rules_on_lanes_;
   const char* name_;
   std::vector<std::string> kind_names_;
 };

@@ -27,21 +27,26 @@ class Shuffler final : public detail::Host {
       ids_.push_back({0, ids_.size() + 1});
       points_.push_back({weight, 0, 0, 0});
     }
-    crowd_ = {.ids = ids_.data(), .visible = reinterpret_cast<const std::byte*>(weights_.data())};
+    points_.push_back({0, 0, 0, 0});
+    crowd_ = {ids_.data(), points_.data(), reinterpret_cast<const std::byte*>(weights_.data())};
+    batch_ = {.host = this,
+              .first = static_cast<uint32_t>(ids_.size()),
+              .space = {.period = {INFINITY, INFINITY, INFINITY}},
+              .crowds = &crowd_};
   }
 
-  Neighbours<Dot> all() { return {*this, 0, 0, 1, {}}; }
+  Neighbours<Dot> all() { return {batch_, 0, {}, 1}; }
   Order last_order = Order::any;
 
-  detail::NeighbourList neighbours(size_t, uint32_t, double, Order order) override {
+  std::span<const uint32_t> neighbours(size_t, detail::Sought, double, Order order) override {
     last_order = order;
     std::iota(indices_.begin(), indices_.end(), 0);
     if (order == Order::any) std::shuffle(indices_.begin(), indices_.end(), random_);
-    return {indices_, &crowd_, points_.data()};
+    return indices_;
   }
   double exact_total(std::span<const double> terms) override { return exact_sum(terms); }
-  bool find(size_t, uint32_t, Id, detail::Sighting&) override { return false; }
-  const detail::Crowd& crowd(uint32_t) override { return crowd_; }
+  uint32_t find(size_t, uint32_t, Id) override { return detail::no_slot; }
+  void draw(std::span<const Id>, uint64_t, detail::RandomWords*) override {}
   const detail::ExactSum* pair_sums(uint32_t) override { return nullptr; }
   std::span<const std::byte> inbox(size_t) override { return {}; }
   void send(const detail::AgentMessage&, std::span<const std::byte>) override {}
@@ -57,6 +62,7 @@ class Shuffler final : public detail::Host {
   std::vector<Id> ids_;
   std::vector<detail::Point> points_;
   detail::Crowd crowd_;
+  detail::Batch batch_;
   std::mt19937_64 random_{1};
 };
 

@@ -1,4 +1,5 @@
 // Nodes that are lost one after another, and that nothing starts again. All times are simulated.
+#include "agents/forwarding_rules.hpp"
 #include "small_cluster.hpp"
 
 namespace halo {
@@ -7,40 +8,18 @@ namespace {
 using testing::HasSubstr;
 
 /// A model's rules, which show each batch to `tap` first.
-class TappedRules final : public detail::Plugin {
+class TappedRules final : public ForwardingRules {
  public:
   TappedRules(ModelPtr model, std::function<void(const detail::Batch&)> tap)
-      : model_(std::move(model)), rules_(*model_->rules), tap_(std::move(tap)) {}
+      : ForwardingRules(*model->rules), model_(std::move(model)), tap_(std::move(tap)) {}
 
   void step(const World& world, detail::Batch& batch, Simd simd) const override {
     tap_(batch);
-    rules_.step(world, batch, simd);
-  }
-
-  const char* name() const override { return rules_.name(); }
-  bool fuses_multiply_add() const override { return rules_.fuses_multiply_add(); }
-  bool skips_rounding() const override { return rules_.skips_rounding(); }
-  bool vectorises_loops() const override { return rules_.vectorises_loops(); }
-  bool looks_at(uint32_t kind) const override { return rules_.looks_at(kind); }
-  void parameters(Parameters& parameters) override { rules_.parameters(parameters); }
-  void setup(World& world) override { rules_.setup(world); }
-  void populate(const World& world, uint64_t seed, uint64_t index, detail::Nursery& nursery) const override {
-    rules_.populate(world, seed, index, nursery);
-  }
-  void add_agents(const World& world, uint32_t addition, uint64_t seed, uint64_t step, uint64_t index,
-                  detail::Nursery& nursery) const override {
-    rules_.add_agents(world, addition, seed, step, index, nursery);
-  }
-  void show(uint32_t kind, const std::byte* records, size_t count, std::byte* visible) const override {
-    rules_.show(kind, records, count, visible);
-  }
-  void make_default(uint32_t kind, std::byte* metadata) const override {
-    rules_.make_default(kind, metadata);
+    ForwardingRules::step(world, batch, simd);
   }
 
  private:
   ModelPtr model_;
-  detail::Plugin& rules_;
   std::function<void(const detail::Batch&)> tap_;
 };
 
@@ -71,8 +50,14 @@ class LostInTurn : public testing::TestWithParam<int> {
   void kill_in(uint64_t step) {
     tap_rules([this, step](const detail::Batch& batch) {
       if (!kills || batch.step + 1 != step || batch.count == 0) return;
-      if (!guilty) guilty = batch.ids[0];
-      if (std::count(batch.ids, batch.ids + batch.count, *guilty) == 0) return;
+      std::vector<Id> ids;
+      for (size_t i = 0; i < batch.count; ++i) {
+        if (batch.states[i] != detail::SlotState::skipped)
+          ids.push_back(batch.crowds[batch.kind].ids[batch.first + i]);
+      }
+      if (ids.empty()) return;
+      if (!guilty) guilty = ids[0];
+      if (std::ranges::count(ids, *guilty) == 0) return;
       ++victims;
       cluster.world.after({}, [&victim = cluster.world.current()->machine()] { victim.crash(); });
     });

@@ -1,0 +1,189 @@
+// The loops that evaluate a model's pair terms, extents and subpopulations, with its functions inlined.
+//
+// The engine calls these for agents that no rule asks about, and for which depends on the layout. So none may
+// fail the step by throwing: each leaves a mark, and the rule that meets the mark fails.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <concepts>
+#include <cstdint>
+#include <functional>
+#include <limits>
+#include <memory>
+#include <new>
+#include <type_traits>
+#include <vector>
+
+#include "halo/detail/abi.hpp"
+#include "halo/pair.hpp"
+
+namespace halo::detail {
+
+namespace lanes {
+struct Term;
+}
+
+struct PairTerm {
+  uint32_t self_kind = 0, other_kind = 0;
+  double range = 0;  ///< 0 for the radius
+  bool gives_integers = false;
+  bool takes_floats = false;
+  /// A pair counts only if its distance, as the term sees it, is less than the two extents added as floats.
+  bool in_contact = false;
+  /// As the plug-in makes it, this ignores `in_contact` and takes one pair at a time. The loader adds the
+  /// rest.
+  std::function<void(const PairBatch&, Simd)> evaluate;
+  std::shared_ptr<const lanes::Term> on_lanes;  ///< null unless the term is generic
+
+  double range_or(double radius) const { return range > 0 ? range : radius; }
+};
+
+struct PairSumSpec {
+  double quantum = 0;
+  bool antisymmetric = false;
+  std::vector<PairTerm> terms;
+};
+
+/// Gives the extents of agents of one kind. None is negative, and one is infinite if the model's function
+/// throws or gives NaN.
+struct Extents {
+  /// For the agents in `slots`, or if that is null for the first `count`.
+  std::function<void(const std::byte* visible, const uint32_t* slots, size_t count, float* extents)> of_slots;
+
+  explicit operator bool() const { return of_slots != nullptr; }
+  void operator()(const std::byte* visible, size_t count, float* extents) const {
+    of_slots(visible, nullptr, count, extents);
+  }
+};
+
+struct SubpopulationSpec {
+  uint32_t kind = 0;
+  /// Sets bit i % 16 of bits[i / 16] if agent i passes the test, or if the test throws for it.
+  std::function<void(const std::byte* visible, size_t count, uint16_t* bits)> members;
+  /// Runs the test for each, in order, so that it throws what it has to.
+  std::function<void(const std::byte* visible, std::span<const uint32_t> slots)> test_again;
+};
+
+template <class Kind>
+const Visible<Kind>& visible_at(const std::byte* visible, size_t slot) {
+  static constexpr Visible<Kind> nothing{};
+  return visible_bytes<Kind> == 0 ? nothing : reinterpret_cast<const Visible<Kind>*>(visible)[slot];
+}
+
+/// What `function` returns, or `otherwise` if it throws. Running out of memory is not the model's mistake.
+template <class Result>
+[[gnu::always_inline]] inline Result unless_it_throws(const auto& function, Result otherwise) {
+  try {
+    return function();
+  } catch (const std::bad_alloc&) {
+    throw;
+  } catch (...) {
+    return otherwise;
+  }
+}
+
+template <class Real>
+Vector<Real> as_vector(Vector<Real> term) {
+  return term;
+}
+template <std::floating_point Real>
+Vector<Real> as_vector(Real term) {
+  return {term, 0, 0};
+}
+/// Any integer that is in range is a whole number of quanta, since the quantum is then at most 1.
+Vec3 as_vector(std::integral auto term) { return {static_cast<double>(term), 0, 0}; }
+
+/// Rounds to the nearest whole number, and halves away from zero, up to the rounding of one addition.
+template <class Real>
+int32_t to_quanta(Real scaled) {
+  using Bits = std::conditional_t<sizeof(Real) == 4, uint32_t, uint64_t>;
+  const Bits sign = std::bit_cast<Bits>(scaled) & std::bit_cast<Bits>(Real{-0.0});
+  return static_cast<int32_t>(scaled + std::bit_cast<Real>(std::bit_cast<Bits>(Real{0.5}) | sign));
+}
+inline constexpr float most_quanta = 0x1p30;
+
+template <class Real>
+Vector<Real> offset_in_batch(const PairBatch& batch, size_t pair) {
+  using Held = std::conditional_t<std::is_same_v<Real, float>, float, double>;
+  const auto in = [&](const void* column) {
+    return static_cast<Real>(static_cast<const Held*>(column)[pair]);
+  };
+  return {in(batch.dx), in(batch.dy), in(batch.dz)};
+}
+
+template <class SelfKind, class OtherKind, class Real, class Function>
+[[gnu::flatten]] void evaluate_pairs(const Function function, const PairBatch batch) {
+  using Given = Pair<SelfKind, OtherKind, Real>;
+  using Result = decltype(as_vector(function(std::declval<Given>())).x);
+  static constexpr Vector<int32_t> bad{bad_term, 0, 0};
+  for (size_t i = 0; i < batch.count; ++i) {
+    const auto evaluate = [&] {
+      const uint32_t self = batch.self[i], other = batch.other[i];
+      const Vector<Real> offset = offset_in_batch<Real>(batch, i);
+      const Vector<Result> scaled =
+          as_vector(function(Given{visible_at<SelfKind>(batch.selves.visible, self),
+                                   visible_at<OtherKind>(batch.others.visible, other), batch.selves.ids[self],
+                                   batch.others.ids[other], offset, length(offset)})) *
+          static_cast<Result>(batch.quanta_per_unit);
+      const bool in_range = std::abs(scaled.x) <= most_quanta && std::abs(scaled.y) <= most_quanta &&
+                            std::abs(scaled.z) <= most_quanta;
+      return in_range ? Vector<int32_t>{to_quanta(scaled.x), to_quanta(scaled.y), to_quanta(scaled.z)} : bad;
+    };
+    const Vector<int32_t> quanta = unless_it_throws(evaluate, bad);
+    batch.x[i] = quanta.x;
+    batch.y[i] = quanta.y;
+    batch.z[i] = quanta.z;
+  }
+}
+
+/// The last argument is the function's call operator, from which the kinds are read.
+template <class Function, class Result, class SelfKind, class OtherKind, class Real>
+PairTerm make_term(Function function, TermRange range,
+                   Result (Function::*)(const Pair<SelfKind, OtherKind, Real>&) const) {
+  PairTerm term;
+  term.self_kind = index_of<SelfKind>;
+  term.other_kind = index_of<OtherKind>;
+  term.range = range.range;
+  term.gives_integers = std::is_integral_v<Result>;
+  term.takes_floats = std::is_same_v<Real, float>;
+  term.in_contact = range.in_contact;
+  term.evaluate = [function](const PairBatch& batch, Simd) {
+    evaluate_pairs<SelfKind, OtherKind, Real>(function, batch);
+  };
+  if constexpr (requires { function.halo_on_lanes(); }) term.on_lanes = function.halo_on_lanes();
+  return term;
+}
+
+template <class Kind>
+Extents make_extents(auto function) {
+  return {[function](const std::byte* visible, const uint32_t* slots, size_t count,
+                     float* __restrict extents) {
+    constexpr float infinite = std::numeric_limits<float>::infinity();
+    for (size_t i = 0; i < count; ++i) {
+      const Visible<Kind>& agent = visible_at<Kind>(visible, slots != nullptr ? slots[i] : i);
+      const float extent = unless_it_throws([&] { return static_cast<float>(function(agent)); }, infinite);
+      extents[i] = extent >= 0 ? extent : extent < 0 ? 0 : infinite;
+    }
+  }};
+}
+
+template <class Kind>
+SubpopulationSpec make_subpopulation(auto test) {
+  static_assert(visible_bytes<Kind> != 0, "a subpopulation is chosen by fields that are in HALO_VISIBLE");
+  const auto members = [test](const std::byte* visible, size_t count, uint16_t* bits) {
+    for (size_t first = 0; first < count; first += group_slots) {
+      uint32_t group = 0;
+      for (size_t i = std::min(count, first + group_slots); i-- > first;)
+        group += group + unless_it_throws([&] { return bool(test(visible_at<Kind>(visible, i))); }, true);
+      bits[first / group_slots] = static_cast<uint16_t>(group);
+    }
+  };
+  const auto test_again = [test](const std::byte* visible, std::span<const uint32_t> slots) {
+    for (const uint32_t slot : slots) static_cast<void>(test(visible_at<Kind>(visible, slot)));
+  };
+  return {index_of<Kind>, members, test_again};
+}
+
+}  // namespace halo::detail
