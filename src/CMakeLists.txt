@@ -20,6 +20,8 @@ if(HALO_SANITIZE MATCHES undefined AND CMAKE_CXX_COMPILER_ID STREQUAL Clang)
   target_compile_options(halo_solver PRIVATE -fno-sanitize=function)  # clang 14 cannot do that for coroutines
 endif()
 
+halo_add_layer(search halo_agents PkgConfig::hwy)
+
 halo_add_layer(step halo_solver PkgConfig::hwy)
 
 halo_add_layer(reference halo_agents)

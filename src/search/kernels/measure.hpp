@@ -1,0 +1,256 @@
+// SearchKernels::measure: the stage between the search and a model's term. See vectors.hpp.
+namespace halo::HWY_NAMESPACE {
+
+/// Covers the rounding of a term's own test of two extents, which is the exact one.
+constexpr double extent_allowance = 1 + 0x1p-16;
+
+#if HALO_VECTORS
+
+HWY_INLINE hn::Vec<Doubles> compressed(hn::Vec<Doubles> items, uint32_t kept) {
+#if HWY_TARGET == HWY_AVX3
+  return {_mm512_maskz_compress_pd(kept, items.raw)};
+#else
+  const uint32_t spread = (kept & 1) | (kept & 2) << 1 | (kept & 4) << 2 | (kept & 8) << 3;
+  return hn::BitCast(Doubles(), compressed(hn::BitCast(Words(), items), size_t{3} * spread));
+#endif
+}
+
+/// Appends a vector of pairs at a time to some PairColumns. Unless `marked`, no marks are read.
+template <class Position, bool marked>
+class PairWriter {
+ public:
+  PairWriter(const PairGeometry& geometry, PairColumns& pairs)
+      : geometry_(geometry),
+        selves_(static_cast<const Position*>(geometry.self.positions.column)),
+        others_(static_cast<const Position*>(geometry.other.positions.column)),
+        images_(geometry.self.positions.period),
+        pairs_(pairs) {}
+
+  size_t count = 0;
+  uint32_t coincident = 0;
+
+  HWY_INLINE void add(const uint32_t* self, const uint32_t* other, uint32_t kept) {
+    auto [low, high] = differences(selves_, others_, geometry_.self.positions.resolution, self, other);
+    auto low_limit = every_double(geometry_.range), high_limit = low_limit;
+    if constexpr (marked) {
+      const auto share = hn::Min(test_marks(gather_marks(selves_, self), gather_marks(others_, other), kept),
+                                 hn::Set(Floats(), 1));
+      const hn::Half<Floats> half;
+      low_limit = hn::Mul(low_limit, hn::PromoteTo(Doubles(), hn::LowerHalf(half, share)));
+      high_limit = hn::Mul(high_limit, hn::PromoteTo(Doubles(), hn::UpperHalf(half, share)));
+    }
+    const auto low_squares = images_.choose_nearest(low), high_squares = images_.choose_nearest(high);
+    const uint32_t low_kept = kept & bits_of(hn::Lt(low_squares, hn::Mul(low_limit, low_limit)));
+    const uint32_t high_kept =
+        kept >> double_lanes & bits_of(hn::Lt(high_squares, hn::Mul(high_limit, high_limit)));
+    auto turned = every_word(0);
+    if (geometry_.oriented) {
+      coincident |= bits_of(hn::Eq(hn::Min(low_squares, high_squares), every_double(0)));
+      turned = joined(orient(low), orient(high));
+    }
+    store_offsets(low, low_kept, count);
+    store_offsets(high, high_kept, count + std::popcount(low_kept));
+    store_slots(self, other, turned, low_kept | high_kept << double_lanes);
+  }
+
+  /// For FixedPoints and a term that takes floats, with twice the lanes. False, and nothing is
+  /// added, if floats cannot tell whether a pair is in range, or if a periodic wall may lie between the two.
+  HWY_INLINE bool add_in_floats(const uint32_t* self, const uint32_t* other, uint32_t kept) {
+    Quads units;
+    const auto range = hn::Set(Floats(), range_in_units_);
+    auto limit = range;
+    if constexpr (marked) {
+      const Quads from = gather_quads(selves_, self), to = gather_quads(others_, other);
+      units = {hn::Sub(to.x, from.x), hn::Sub(to.y, from.y), hn::Sub(to.z, from.z), to.marks};
+      limit = hn::Mul(range, test_marks(from.marks, to.marks, kept));
+    } else {
+      const auto row = [&](size_t i) HWY_ATTR __attribute__((always_inline)) {
+        return hn::Sub(load_row(others_, other + i), load_row(selves_, self + i));
+      };
+      units = transposed(row(0), row(1), row(2), row(3));
+    }
+    auto turned = every_word(0);
+    if (geometry_.oriented) {
+      const auto flat = hn::IfThenElse(hn::Eq(units.y, turned), units.x, units.y);
+      const auto deciding = hn::IfThenElse(hn::Eq(units.z, turned), flat, units.z);
+      coincident |= equal(deciding, turned);
+      turned = hn::BitCast(Words(), hn::BroadcastSignBit(hn::BitCast(Ints(), deciding)));
+    }
+    const auto real = [&](hn::Vec<Words> v) HWY_ATTR {
+      return hn::ConvertTo(Floats(), hn::BitCast(Ints(), hn::Sub(hn::Xor(v, turned), turned)));
+    };
+    const auto x = real(units.x), y = real(units.y), z = real(units.z);
+    const auto squares = hn::MulAdd(x, x, hn::MulAdd(y, y, hn::Mul(z, z)));
+    const auto under = [&](hn::Vec<Floats> bound) HWY_ATTR {
+      return less(hn::BitCast(Words(), squares), hn::BitCast(Words(), hn::Mul(bound, bound)));
+    };
+    const uint32_t within = under(hn::Mul(range, hn::Set(Floats(), 1 - 0x1p-20F)));
+    const uint32_t doubtful = (under(hn::Mul(range, hn::Set(Floats(), 1 + 0x1p-20F))) ^ within) |
+                              ~under(hn::Set(Floats(), direct_in_units_));
+    if (HWY_UNLIKELY((doubtful & kept) != 0)) return false;
+    kept &= marked ? within & under(limit) : within;
+    const auto store = [&](size_t axis, hn::Vec<Floats> v) HWY_ATTR {
+      const auto offsets = hn::BitCast(Words(), hn::Mul(v, hn::Set(Floats(), resolution_)));
+      hn::StoreU(hn::BitCast(Floats(), compressed(offsets, kept)), Floats(),
+                 &pairs_.float_offsets[axis][count]);
+    };
+    store(0, x), store(1, y), store(2, z);
+    store_slots(self, other, turned, kept);
+    return true;
+  }
+
+ private:
+  /// Drops those that lack the required marks. Returns how far apart each pair may be, in ranges.
+  HWY_INLINE hn::Vec<Floats> test_marks(hn::Vec<Words> self, hn::Vec<Words> other, uint32_t& kept) const {
+    kept &= have(self, every_word(geometry_.self.required_marks)) &
+            have(other, every_word(geometry_.other.required_marks));
+    const auto extents = [](hn::Vec<Words> marks, float tick) HWY_ATTR {
+      const auto ticks =
+          hn::ConvertTo(Floats(), hn::BitCast(Ints(), hn::And(hn::ShiftRight<mark::extent_shift>(marks),
+                                                              every_word(mark::largest_extent))));
+      const auto known = hn::Mul(ticks, hn::Set(Floats(), tick));
+      return hn::IfThenElse(hn::Eq(known, hn::Zero(Floats())), hn::Set(Floats(), 2), known);
+    };
+    return hn::Add(hn::Add(extents(self, self_tick_), extents(other, other_tick_)), hn::Set(Floats(), gap_));
+  }
+
+  /// Returns -1 for each offset that it has turned round, and 0 for the others.
+  HWY_INLINE static hn::Vec<HalfInts> orient(Coordinates& offset) {
+    const auto zero = every_double(0);
+    const auto flat = hn::IfThenElse(hn::Eq(offset.y, zero), offset.x, offset.y);
+    const auto sign =
+        hn::CopySignToAbs(every_double(1), hn::IfThenElse(hn::Eq(offset.z, zero), flat, offset.z));
+    // The product is exact, and adding zero turns -0 into 0.
+    offset = {hn::MulAdd(offset.x, sign, zero), hn::MulAdd(offset.y, sign, zero),
+              hn::MulAdd(offset.z, sign, zero)};
+    return hn::BroadcastSignBit(truncated(sign));
+  }
+
+  HWY_INLINE void store_offsets(const Coordinates& offset, uint32_t kept, size_t at) {
+    const auto x = compressed(offset.x, kept), y = compressed(offset.y, kept), z = compressed(offset.z, kept);
+    if (geometry_.as_floats) {
+      const hn::Half<Floats> half;
+      hn::StoreU(hn::DemoteTo(half, x), half, &pairs_.float_offsets[0][at]);
+      hn::StoreU(hn::DemoteTo(half, y), half, &pairs_.float_offsets[1][at]);
+      hn::StoreU(hn::DemoteTo(half, z), half, &pairs_.float_offsets[2][at]);
+    } else {
+      hn::StoreU(x, Doubles(), &pairs_.offsets[0][at]);
+      hn::StoreU(y, Doubles(), &pairs_.offsets[1][at]);
+      hn::StoreU(z, Doubles(), &pairs_.offsets[2][at]);
+    }
+  }
+
+  HWY_INLINE void store_slots(const uint32_t* self, const uint32_t* other, hn::Vec<Words> turned,
+                              uint32_t kept) {
+    const auto selves = load_words(self), others = load_words(other);
+    const auto swap = hn::And(hn::Xor(selves, others), turned);
+    store_words(compressed(hn::Xor(selves, swap), kept), &pairs_.self[count]);
+    store_words(compressed(hn::Xor(others, swap), kept), &pairs_.other[count]);
+    count += std::popcount(kept);
+  }
+
+  float in_ranges(double length) const {
+    return static_cast<float>(extent_allowance * length / geometry_.range);
+  }
+  float in_units(double length) const {
+    return std::is_same_v<Position, Point> ? 0
+                                           : static_cast<float>(length / geometry_.self.positions.resolution);
+  }
+
+  const PairGeometry geometry_;  // a copy that no store can alias
+  const Position *const selves_, *const others_;
+  const Images images_;
+  PairColumns& pairs_;
+  const float self_tick_ = in_ranges(geometry_.self.extent_tick),
+              other_tick_ = in_ranges(geometry_.other.extent_tick);
+  const float gap_ = in_ranges(geometry_.gap);
+  const float resolution_ = static_cast<float>(geometry_.self.positions.resolution);
+  const float range_in_units_ = in_units(geometry_.range),
+              direct_in_units_ = in_units(0.999 * geometry_.direct);
+};
+
+template <class Position, bool marked, bool in_floats>
+HWY_NOINLINE bool measure_vectors(const PairGeometry& geometry, const uint32_t* self, const uint32_t* other,
+                                  size_t count, PairColumns& pairs) {
+  PairWriter<Position, marked> writer(geometry, pairs);
+  writer.count = pairs.count;
+  PaddedSlots padded_selves, padded_others;
+  for (size_t at = 0; at < count; at += lanes) {
+    const uint32_t* const selves = padded_selves.from(self + at, count - at);
+    const uint32_t* const others = padded_others.from(other + at, count - at);
+    if constexpr (!in_floats) {
+      writer.add(selves, others, filled_by(count - at));
+    } else if (HWY_UNLIKELY(!writer.add_in_floats(selves, others, filled_by(count - at)))) {
+      pairs.count = writer.count;
+      writer.coincident |=
+          measure_vectors<Position, true, false>(geometry, selves, others, HWY_MIN(count - at, lanes), pairs);
+      writer.count = pairs.count;
+    }
+  }
+  pairs.count = writer.count;
+  return writer.coincident != 0;
+}
+
+template <bool marked>
+bool measure_pairs(const PairGeometry& geometry, const uint32_t* self, const uint32_t* other, size_t count,
+                   PairColumns& pairs) {
+  if (geometry.self.positions.resolution == 0)
+    return measure_vectors<Point, marked, false>(geometry, self, other, count, pairs);
+  if (geometry.as_floats && geometry.direct > 2 * geometry.range)
+    return measure_vectors<FixedPoint, marked, true>(geometry, self, other, count, pairs);
+  return measure_vectors<FixedPoint, marked, false>(geometry, self, other, count, pairs);
+}
+
+#else
+
+template <bool marked>
+bool measure_pairs(const PairGeometry& geometry, const uint32_t* self, const uint32_t* other, size_t count,
+                   PairColumns& pairs) {
+  bool coincident = false;
+  for (size_t i = 0; i < count; ++i) {
+    bool kept = true;
+    const auto extent = [&](const PairEnd& end, uint32_t slot) {
+      const uint32_t marks = marked ? end.positions.marks(slot) : 0;
+      kept &= (marks & end.required_marks) == end.required_marks;
+      const double known = end.extent_tick * (marks >> mark::extent_shift & mark::largest_extent);
+      return known > 0 ? known : geometry.range;
+    };
+    const double extents = extent(geometry.self, self[i]) + extent(geometry.other, other[i]);
+    const double limit = std::min(extent_allowance * (extents + geometry.gap), geometry.range);
+    const Vec3 offset =
+        nearest_image(geometry.other.positions.at(other[i]) - geometry.self.positions.at(self[i]),
+                      geometry.self.positions.period);
+    if (!kept || !(dot(offset, offset) < limit * limit)) continue;
+    const double deciding = offset.z != 0 ? offset.z : offset.y != 0 ? offset.y : offset.x;
+    const bool turn = geometry.oriented && deciding < 0;
+    coincident |= geometry.oriented && deciding == 0;
+    const size_t at = pairs.count++;
+    pairs.self[at] = turn ? other[i] : self[i];
+    pairs.other[at] = turn ? self[i] : other[i];
+    for (size_t axis = 0; axis < 3; ++axis) {
+      pairs.offsets[axis][at] = (turn ? -1 : 1) * offset[axis] + 0.0;
+      pairs.float_offsets[axis][at] = static_cast<float>(pairs.offsets[axis][at]);
+    }
+  }
+  return coincident;
+}
+
+#endif
+
+inline bool measure(const PairGeometry& geometry, const uint32_t* self, const uint32_t* other, size_t count,
+                    PairColumns& pairs) {
+  const bool marked =
+      (geometry.self.required_marks | geometry.other.required_marks) != 0 || geometry.self.extent_tick != 0;
+  pairs.count = 0;
+  const bool coincident =
+      (marked ? measure_pairs<true> : measure_pairs<false>)(geometry, self, other, count, pairs);
+  if (pairs.count == 0) return false;
+  const auto pad = [end = pairs.count](auto& column)
+                       HWY_ATTR { std::fill_n(&column[end], detail::group_slots, +column[0]); };
+  pad(pairs.self), pad(pairs.other);
+  for (size_t axis = 0; axis < 3; ++axis)
+    geometry.as_floats ? pad(pairs.float_offsets[axis]) : pad(pairs.offsets[axis]);
+  return coincident;
+}
+
+}  // namespace halo::HWY_NAMESPACE

@@ -1,0 +1,201 @@
+#include "search/pair_sums.hpp"
+
+#include <algorithm>
+
+#include "agents/model_call.hpp"
+
+namespace halo {
+namespace {
+
+bool is_anchored(const Surroundings::Group& group) {
+  return group.part == Surroundings::Group::Part::anchored;
+}
+
+void in_batches(const uint32_t* self, const uint32_t* other, size_t count, const auto& take) {
+  for (size_t first = 0; first < count; first += PairColumns::capacity) {
+    ModelCall::note_progress();
+    take(self + first, other + first, std::min(PairColumns::capacity, count - first));
+  }
+}
+
+}  // namespace
+
+PairSums::PairSums(const SearchRules& rules, Surroundings& surroundings, SearchAudit* audit)
+    : rules_(rules), kernels_(rules.kernels), surroundings_(surroundings), audit_(audit) {
+  for (size_t index = 0; index < rules.model.world.pair_sums.size(); ++index) {
+    for (const detail::PairTerm& term : rules.model.world.pair_sums[index].terms) {
+      sums_[index].try_emplace(term.self_kind);
+      sums_[index].try_emplace(term.other_kind);
+    }
+  }
+}
+
+const detail::ExactSum* PairSums::of(uint32_t sum, uint32_t kind, uint32_t first_slot) {
+  static constexpr std::array<detail::ExactSum, page_slots> zeros{};
+  const auto sums = sums_[sum].find(kind);
+  if (sums == sums_[sum].end()) return zeros.data();
+  if (!computed_[sum]) compute(sum);
+  return &sums->second.view()[first_slot];
+}
+
+void PairSums::compute(uint32_t index) {
+  const Scene& scene = surroundings_.scene();
+  for (auto& [kind, sums] : sums_[index]) {
+    sums.reset(surroundings_.end_slot(kind));
+    for (const PageSlots& page : scene.own->shown(scene.state, kind).pages) sums.cover(page.first);
+    for (const Scene::KindSlot& arrived : scene.arrived) {
+      if (arrived.kind == kind) sums.cover(arrived.slot);
+    }
+    sums.make_items();
+  }
+  // Terms within a kind go first, since those across kinds can make do with their indices.
+  const detail::PairSumSpec& sum = rules_.model.world.pair_sums[index];
+  for (const bool one_kind : {true, false}) {
+    for (const detail::PairTerm& term : sum.terms) {
+      if ((term.self_kind == term.other_kind) != one_kind) continue;
+      add_term({sum, term, term.range_or(rules_.domain.radius()), sums_[index].at(term.self_kind).view(),
+                sum.antisymmetric ? sums_[index].at(term.other_kind).view() : SlotView<detail::ExactSum>{}});
+    }
+  }
+  computed_[index] = true;
+}
+
+void PairSums::add_term(const Job& job) {
+  if (audit_ != nullptr) audit_->begin_term();
+  Group &selves = surroundings_.fresh(job.term.self_kind), &others = surroundings_.fresh(job.term.other_kind);
+  Group* const anchored_selves = surroundings_.anchored(job.term.self_kind);
+  Group* const anchored_others = surroundings_.anchored(job.term.other_kind);
+  if (anchored_selves != nullptr && anchored_others != nullptr)
+    add_kept_pairs(job, *anchored_selves, *anchored_others);
+  if (anchored_others != nullptr) add_fresh_pairs(job, selves, *anchored_others);
+  if (anchored_selves != nullptr && &selves != &others) add_fresh_pairs(job, *anchored_selves, others);
+  add_fresh_pairs(job, selves, others);
+  if (audit_ != nullptr) audit_->check_term(job.sum, job.term);
+}
+
+PairGeometry PairSums::geometry_of(const Job& job, const Group& selves, const Group& others) const {
+  const auto end = [&](const Group& group) {
+    return PairEnd{surroundings_.positions(group.kind), is_anchored(group) ? mark::anchored : 0,
+                   job.term.in_contact ? rules_.kinds[group.kind].extent_tick : 0};
+  };
+  return {.self = end(selves),
+          .other = end(others),
+          .range = job.range,
+          .oriented = job.sum.antisymmetric && selves.kind == others.kind,
+          .as_floats = job.term.takes_floats,
+          .direct = rules_.direct};
+}
+
+void PairSums::search(Group& selves, Group& others, double reach, const auto& take) {
+  const bool alike = is_anchored(selves) == is_anchored(others);
+  const auto size = [&](Group& group) { return surroundings_.members(group, reach).slots.size(); };
+  const bool selves_seek = alike ? size(selves) <= size(others) : is_anchored(others);
+  Group& sought = selves_seek ? others : selves;
+  const Members& seeking = surroundings_.members(selves_seek ? selves : others, reach);
+  if (seeking.slots.empty()) return;
+
+  const bool within = &selves == &others;
+  const size_t count = within ? SIZE_MAX : seeking.slots.size();
+  const double range = reach + (alike ? surroundings_.drift(selves) + surroundings_.drift(others) : 0);
+  const MemberIndex& index = alike ? surroundings_.current_index(sought, reach, range, count)
+                                   : surroundings_.index(sought, range, count);
+  if (index.cells.slots().empty()) return;
+  Seekers seekers = index.cells.members();
+  if (!within) {
+    cells_.resize(count + CellView::overrun);
+    codes_.resize(count + CellView::overrun);
+    index.cells.locate(seeking.positions, seeking.slots, seeking.own, cells_.data(), codes_.data());
+    seekers = {cells_.data(), codes_.data(), seeking.slots.data(), count};
+  }
+
+  constexpr size_t enough = 4 * PairColumns::capacity - 64;
+  for (Array<uint32_t>* room : {&seeker_, &found_}) {
+    room->clear();  // so that growing copies nothing
+    room->resize(index.cells.room_to_search(enough));
+  }
+  const CellView cells = index.cells.view(range + index.drift + rules_.domain.slack());
+  for (size_t next = 0; next < seekers.count;) {
+    Candidates found{seeker_.data(), found_.data()};
+    next = (within ? kernels_.search_within : kernels_.search_across)(cells, seekers, next, enough, found);
+    in_batches(selves_seek ? found.seeker : found.found, selves_seek ? found.found : found.seeker,
+               found.count, take);
+  }
+}
+
+void PairSums::add_fresh_pairs(const Job& job, Group& selves, Group& others) {
+  const PairGeometry geometry = geometry_of(job, selves, others);
+  search(selves, others, job.range, [&](auto... batch) { add_batch(job, geometry, batch...); });
+}
+
+void PairSums::add_kept_pairs(const Job& job, Group& selves, Group& others) {
+  const PairGeometry geometry = geometry_of(job, selves, others);
+  auto& by_term = surroundings_.kept().pairs;
+  if (!by_term.contains(&job.term)) {
+    PairGeometry generous = geometry;
+    generous.gap = surroundings_.drift(selves) + surroundings_.drift(others) + rules_.domain.slack();
+    generous.range += generous.gap;
+    generous.oriented = false;
+    generous.as_floats = true;
+    listed_.self.clear();
+    listed_.other.clear();
+    search(selves, others, job.range, [&](auto... batch) {
+      kernels_.measure(generous, batch..., pairs_);
+      listed_.self.append({pairs_.self.data(), pairs_.count});
+      listed_.other.append({pairs_.other.data(), pairs_.count});
+    });
+    by_term.emplace(&job.term, listed_);
+  }
+  const KeptSearch::Pairs& kept = by_term.at(&job.term);
+  in_batches(kept.self.data(), kept.other.data(), kept.self.size(),
+             [&](auto... batch) { add_batch(job, geometry, batch...); });
+}
+
+// Which of two agents is `self` must follow from the state alone. Then the sum is the same on every
+// layout even if the model's term is antisymmetric only up to rounding.
+void PairSums::add_batch(const Job& job, const PairGeometry& geometry, const uint32_t* self,
+                         const uint32_t* other, size_t count) {
+  count_ += count;
+  if (kernels_.measure(geometry, self, other, count, pairs_)) orient_coincident(job.term.self_kind);
+  if (pairs_.count == 0) return;
+  evaluate(job);
+  if (job.term.self_kind != job.term.other_kind || job.sum.antisymmetric) return;
+  detail::with_simd(kernels_.simd, [&] { turn_round(job.term.takes_floats); });
+  evaluate(job);
+}
+
+void PairSums::evaluate(const Job& job) {
+  const std::span crowds = surroundings_.scene().crowds;
+  const auto offsets = [&](size_t axis) -> const void* {
+    if (job.term.takes_floats) return pairs_.float_offsets[axis].data();
+    return pairs_.offsets[axis].data();
+  };
+  if (audit_ != nullptr) audit_->note_pairs(job.term, pairs_);
+  job.term.evaluate({pairs_.count, crowds[job.term.self_kind], crowds[job.term.other_kind],
+                     pairs_.self.data(), pairs_.other.data(), offsets(0), offsets(1), offsets(2),
+                     1 / job.sum.quantum, pairs_.x.data(), pairs_.y.data(), pairs_.z.data()},
+                    kernels_.simd);
+  check_float_mode();
+  kernels_.accumulate(pairs_, job.self_sums, job.other_sums);
+}
+
+void PairSums::turn_round(bool floats) {
+  const size_t padded = (pairs_.count + detail::group_slots - 1) / detail::group_slots * detail::group_slots;
+  std::swap_ranges(pairs_.self.begin(), pairs_.self.begin() + padded, pairs_.other.begin());
+  const auto negate = [padded](auto& columns) {
+    for (auto& column : columns) {
+      for (size_t i = 0; i < padded; ++i) column[i] = 0 - column[i];
+    }
+  };
+  floats ? negate(pairs_.float_offsets) : negate(pairs_.offsets);
+}
+
+void PairSums::orient_coincident(uint32_t kind) {
+  const Id* const ids = surroundings_.scene().crowds[kind].ids;
+  const Positions positions = surroundings_.positions(kind);
+  for (size_t i = 0; i < pairs_.count; ++i) {
+    uint32_t &self = pairs_.self[i], &other = pairs_.other[i];
+    if (positions.at(self) == positions.at(other) && ids[other] < ids[self]) std::swap(self, other);
+  }
+}
+
+}  // namespace halo

@@ -1,0 +1,69 @@
+// Computes a pair sum for all of a block's agents at once.
+//
+// Pairs of two anchored agents are kept from step to step, and those with a fresh one are searched for. Both
+// flow through in batches that stay in the first-level cache: exact offsets, the model's term, and integer
+// addition.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "search/audit.hpp"
+#include "search/slot_map.hpp"
+#include "search/surroundings.hpp"
+
+namespace halo {
+
+class PairSums {
+ public:
+  /// `audit` may be null.
+  PairSums(const SearchRules& rules, Surroundings& surroundings, SearchAudit* audit);
+
+  /// Forgets the sums of the last block.
+  void reset() { computed_.fill(false); }
+
+  /// The sums of the slots of one of the block's pages.
+  const detail::ExactSum* of(uint32_t sum, uint32_t kind, uint32_t first_slot);
+
+  /// How many pairs have been measured since the last call.
+  size_t take_count() { return std::exchange(count_, 0); }
+
+ private:
+  using Group = Surroundings::Group;
+
+  /// One term of one sum, as it is being computed.
+  struct Job {
+    const detail::PairSumSpec& sum;
+    const detail::PairTerm& term;
+    double range;
+    SlotView<detail::ExactSum> self_sums, other_sums;
+  };
+
+  void compute(uint32_t sum);
+  void add_term(const Job& job);
+  PairGeometry geometry_of(const Job& job, const Group& selves, const Group& others) const;
+  void add_fresh_pairs(const Job& job, Group& selves, Group& others);
+  void add_kept_pairs(const Job& job, Group& selves, Group& others);
+  /// Calls take(self, other, count) with batches of candidates, among which is each pair that is within
+  /// `reach`. If both groups are anchored, so is each pair that may drift to within that.
+  void search(Group& selves, Group& others, double reach, const auto& take);
+  void add_batch(const Job& job, const PairGeometry& geometry, const uint32_t* self, const uint32_t* other,
+                 size_t count);
+  void evaluate(const Job& job);
+  void orient_coincident(uint32_t kind);
+  void turn_round(bool floats);
+
+  const SearchRules& rules_;
+  const SearchKernels& kernels_;
+  Surroundings& surroundings_;
+  SearchAudit* audit_;
+  std::array<bool, detail::max_pair_sums> computed_{};
+  /// For each kind that has a term.
+  std::array<std::map<uint32_t, SlotMap<detail::ExactSum>>, detail::max_pair_sums> sums_;
+  Array<uint32_t> seeker_, found_, cells_, codes_;
+  KeptSearch::Pairs listed_;
+  PairColumns pairs_;
+  size_t count_ = 0;
+};
+
+}  // namespace halo

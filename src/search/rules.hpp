@@ -1,0 +1,45 @@
+// What all the searches of a node share, and which never changes.
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "search/kernels.hpp"
+
+namespace halo {
+
+/// On a periodic axis of at least so many radii, a block should span half at most. A longer block is folded
+/// onto itself, and its searches then test twice as many pairs.
+constexpr double fewest_radii_to_search = 4.5;
+
+struct SearchRules {
+  struct Kind {
+    bool is_seen = false;
+    /// How far an agent may stray from its anchor before it is fast. 0 if none is ever anchored.
+    double skin = 0;
+    double extent_tick = 0;  ///< 0 if its extents are not used
+    Marking marking;
+    std::vector<uint32_t> subpopulations;
+    std::vector<uint32_t> partners;  ///< the other kinds in its pair terms
+  };
+
+  /// With `audits`, every answer is compared with a plain search, and the process stops if they differ.
+  SearchRules(const Model& its_model, Simd most, bool with_audits);
+
+  Positions positions(const detail::Crowd& crowd) const {
+    return {crowd.positions, domain.resolution(), domain.period()};
+  }
+  /// Holds all that is within `reach` of the box.
+  Window window(const Box& box, double reach) const;
+
+  const Model& model;
+  const Domain& domain;
+  const SearchKernels kernels;
+  const bool audits;
+  std::vector<Kind> kinds;
+  double widest_skin = 0;
+  double direct = 0;                             ///< as in PairGeometry
+  mutable std::atomic<uint64_t> anchorings = 0;  ///< gives each setting of anchors a number of its own
+};
+
+}  // namespace halo

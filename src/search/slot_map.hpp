@@ -1,0 +1,38 @@
+// Scratch items for the slots of a few pages, out of the many that a node has.
+#pragma once
+
+#include "base/array.hpp"
+#include "search/kernels.hpp"
+
+namespace halo {
+
+/// All pages that are not covered share one page of items, so any slot may be written without a test.
+template <class T>
+class SlotMap {
+ public:
+  /// Covers no page, and serves the slots below `end_slot`.
+  void reset(uint32_t end_slot) {
+    for (const uint32_t page : covered_) shifts_[page] = -page * page_slots;
+    covered_.clear();
+    for (uint32_t page = shifts_.size(); page * page_slots < end_slot; ++page)
+      shifts_.push_back(-page * page_slots);
+  }
+  void cover(uint32_t slot) {
+    const uint32_t page = slot / page_slots;
+    if (shifts_[page] != -page * page_slots) return;
+    covered_.push_back(page);
+    shifts_[page] += covered_.size() * page_slots;
+  }
+  /// Call it once all pages are covered. The items' bytes are zeros.
+  void make_items() {
+    items_.resize((covered_.size() + 1) * page_slots);
+    std::memset(static_cast<void*>(items_.data()), 0, items_.size() * sizeof(T));
+  }
+  SlotView<T> view() { return {items_.data(), shifts_.data()}; }
+
+ private:
+  Array<uint32_t> shifts_, covered_;
+  Array<T> items_;
+};
+
+}  // namespace halo
