@@ -31,6 +31,10 @@
 #include "halo/geometry.hpp"
 #include "halo/id.hpp"
 
+// For code that runs once, as a model is loaded. Optimising it would take a third of the time of compiling a
+// model.
+#define HALO_DETAIL_ONLY_IN_SETUP [[gnu::cold, gnu::noinline]]
+
 #define HALO_VISIBLE(...)                                                                                   \
   HALO_DETAIL_EACH(HALO_DETAIL_ALIAS, __VA_ARGS__)                                                          \
   struct Visible {                                                                                          \
@@ -314,30 +318,54 @@ size_t offset_in(const auto& record, const auto& field) {
          reinterpret_cast<uintptr_t>(std::addressof(record));
 }
 
-template <class Record>
-void add_fields(const Record& record, const Field& whole, std::vector<Field>& fields);
+/// How a field or a part is reached from its record.
+struct FieldPath {
+  const FieldPath* whole = nullptr;  ///< null for the record itself
+  const char* name = nullptr;        ///< null for an item of an array
+  size_t index = 0;
+  size_t offset = 0;
+  bool visible = true;
 
-/// Adds the innermost fields of `value`. `field` has its name, its offset and whether it is visible.
+  HALO_DETAIL_ONLY_IN_SETUP std::string text() const {
+    std::string text = whole->whole != nullptr ? whole->text() + '.' : "";
+    return name != nullptr ? text += name : text += std::to_string(index);
+  }
+};
+
+HALO_DETAIL_ONLY_IN_SETUP inline Field& new_field(const FieldPath& path, uint32_t bytes,
+                                                  std::vector<Field>& fields) {
+  Field& field = fields.emplace_back();
+  field.name = path.text();
+  field.offset = static_cast<uint32_t>(path.offset);
+  field.bytes = bytes;
+  field.visible = path.visible;
+  return field;
+}
+
+[[noreturn]] HALO_DETAIL_ONLY_IN_SETUP inline void throw_outside_record(const FieldPath& path) {
+  throw std::invalid_argument("the field '" + path.text() +
+                              "' is a bit-field, a reference or static: make it an ordinary member");
+}
+
+template <class Record>
+HALO_DETAIL_ONLY_IN_SETUP void add_fields(const Record& record, const FieldPath& whole,
+                                          std::vector<Field>& fields);
+
+/// Adds the innermost fields of `value`.
 template <class T>
-void add_field(const T& value, Field field, std::vector<Field>& fields) {
+void add_field(const T& value, const FieldPath& path, std::vector<Field>& fields) {
   if constexpr (!holds_parts<T>) {
-    field.bytes = sizeof value;
-    describe_type(field, value);
-    fields.push_back(field);
+    describe_type(new_field(path, sizeof value, fields), value);
   } else if constexpr (requires { std::tuple_size<T>::value; }) {
-    const std::string name = field.name;
-    for (size_t i = 0; i < value.size(); ++i, field.offset += sizeof value[0]) {
-      field.name = name + "." + std::to_string(i);
-      add_field(value[i], field, fields);
-    }
+    for (size_t i = 0; i < value.size(); ++i)
+      add_field(value[i], {&path, nullptr, i, path.offset + i * sizeof value[0], path.visible}, fields);
   } else {
-    field.name += ".";
-    add_fields(value, field, fields);
+    add_fields(value, path, fields);
   }
 }
 
 template <class Record>
-void add_fields(const Record& record, const Field& whole, std::vector<Field>& fields) {
+void add_fields(const Record& record, const FieldPath& whole, std::vector<Field>& fields) {
   static_assert(
       std::is_aggregate_v<Record> && !std::is_union_v<Record> && std::is_trivially_copyable_v<Record> &&
           alignof(Record) <= 8,
@@ -353,42 +381,38 @@ void add_fields(const Record& record, const Field& whole, std::vector<Field>& fi
   }
   for_each_field(record, [&](const char* name, const auto& value, bool visible) {
     const size_t offset = offset_in(record, value);  // a bit-field arrives as a copy, which is elsewhere
-    if (offset >= sizeof record) {
-      throw std::invalid_argument("the field '" + whole.name + name +
-                                  "' is a bit-field, a reference or static: make it an ordinary member");
-    }
-    add_field(value,
-              {.name = whole.name + name,
-               .offset = whole.offset + static_cast<uint32_t>(offset),
-               .visible = whole.visible && visible},
-              fields);
+    const FieldPath path{&whole, name, 0, whole.offset + offset, whole.visible && visible};
+    if (offset >= sizeof record) throw_outside_record(path);
+    add_field(value, path, fields);
   });
 }
 
-inline void refuse_shared_bytes(const Schema& schema) {
+/// `all` are the fields of the record, and `shown` those of the struct that neighbours read.
+HALO_DETAIL_ONLY_IN_SETUP inline void list_fields(const std::vector<Field>& all,
+                                                  const std::vector<Field>& shown, Schema& schema) {
   std::vector<char> is_taken(schema.bytes);
-  for (const Field& field : schema.fields) {
+  schema.fields = std::vector<Field>(all.size());
+  size_t next_visible = 0, next_private = shown.size();
+  for (const Field& field : all) {
     for (uint32_t at = field.offset; at < field.offset + field.bytes; ++at) {
       if (is_taken[at]++ != 0) {
         throw std::invalid_argument("the field '" + field.name +
                                     "' is listed twice, or shares its bytes with another");
       }
     }
+    const size_t place = field.visible ? next_visible++ : next_private++;
+    schema.fields[place] = field;
+    if (field.visible) schema.fields[place].visible_offset = shown[place].offset;
   }
 }
 
 template <class Record>
-Schema schema_of(std::string name) {
-  Schema schema{std::move(name), sizeof(Record), visible_bytes<Record>, {}};
-  add_fields(Record{}, {.name = "", .visible = true}, schema.fields);
-  refuse_shared_bytes(schema);
-  if constexpr (HasVisible<Record>) {
-    std::stable_partition(schema.fields.begin(), schema.fields.end(),
-                          [](const Field& field) { return field.visible; });
-    std::vector<Field> shown;
-    add_fields(typename Record::Visible{}, {}, shown);
-    for (size_t i = 0; i < shown.size(); ++i) schema.fields[i].visible_offset = shown[i].offset;
-  }
+HALO_DETAIL_ONLY_IN_SETUP Schema schema_of(const std::string& name) {
+  std::vector<Field> all, shown;
+  add_fields(Record{}, {}, all);
+  if constexpr (HasVisible<Record>) add_fields(typename Record::Visible{}, {}, shown);
+  Schema schema{name, sizeof(Record), visible_bytes<Record>, {}};
+  list_fields(all, shown, schema);
   return schema;
 }
 

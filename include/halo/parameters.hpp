@@ -12,6 +12,8 @@
 #include <utility>
 #include <vector>
 
+#include "halo/fields.hpp"
+
 namespace halo {
 
 /// Both ends are allowed.
@@ -40,8 +42,8 @@ struct Parameter {
 class Parameters {
  public:
   template <class Number>
-  requires std::is_arithmetic_v<Number>
-  void add(std::string name, Number& member, Range range, std::string help) {
+  requires std::is_arithmetic_v<Number> HALO_DETAIL_ONLY_IN_SETUP void add(std::string name, Number& member,
+                                                                           Range range, std::string help) {
     using Limits = std::numeric_limits<Number>;
     const auto most = std::is_integral_v<Number> && sizeof(Number) == 8 ? 0x1p53 : double(Limits::max());
     const double least = Limits::is_signed ? -most : 0;
@@ -50,14 +52,15 @@ class Parameters {
          std::move(help));
   }
 
-  void add(std::string name, bool& member, std::string help) {
+  HALO_DETAIL_ONLY_IN_SETUP void add(std::string name, bool& member, std::string help) {
     bind(std::move(name), member, Type::flag, {0, 1}, std::move(help));
   }
 
   /// `choices` names the enum's values 0, 1, 2 and so on.
   template <class Enum>
-  requires std::is_enum_v<Enum>
-  void add(std::string name, Enum& member, std::initializer_list<const char*> choices, std::string help) {
+  requires std::is_enum_v<Enum> HALO_DETAIL_ONLY_IN_SETUP void add(std::string name, Enum& member,
+                                                                   std::initializer_list<const char*> choices,
+                                                                   std::string help) {
     bind(std::move(name), member, Type::choice, {0, static_cast<double>(choices.size() - 1)},
          std::move(help));
     list.back().choices.assign(choices.begin(), choices.end());

@@ -30,7 +30,8 @@ class Plot : public Random {
  public:
   /// `owner` and `key` decide its random numbers and its agents' ids. The high half of `owner` is the seed,
   /// and its low half less `index` is the same for all plots of the box.
-  Plot(const detail::Plots& plots, uint64_t index, Id owner, uint64_t key, detail::Nursery& nursery)
+  [[gnu::noinline]] Plot(const detail::Plots& plots, uint64_t index, Id owner, uint64_t key,
+                         detail::Nursery& nursery)
       : Random(owner, key),
         whole_(plots.whole),
         box_(plots.box(index)),
@@ -119,7 +120,7 @@ class Plot : public Random {
   /// The parts of the first `plots` together. What does not divide evenly is split between the two halves of
   /// all plots, then between their halves, and so on. Each split is in proportion, and rounded up or down at
   /// random, by a draw that is the same in every plot.
-  uint64_t shares_of(uint64_t plots, uint64_t total) const {
+  [[gnu::noinline]] uint64_t shares_of(uint64_t plots, uint64_t total) const {
     __extension__ using Wide = unsigned __int128;
     uint64_t sum = total / count_ * plots, extras = total % count_;
     for (uint64_t low = 0, high = count_; extras != 0 && plots != low;) {

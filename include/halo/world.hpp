@@ -67,7 +67,7 @@ struct ObservableSpec {
 
 /// Without spaces and unnamed namespaces, which compilers spell differently.
 template <class T>
-std::string name_of_type() {
+HALO_DETAIL_ONLY_IN_SETUP std::string name_of_type() {
   std::string name = __PRETTY_FUNCTION__;
   name.erase(0, name.find("T = ") + 4);
   name.erase(std::min(name.find(';'), name.rfind(']')));
@@ -113,7 +113,7 @@ struct Plots {
   Box whole;
   double longest_side = 0;
 
-  uint64_t along(size_t axis) const {
+  [[gnu::noinline]] uint64_t along(size_t axis) const {
     return static_cast<uint64_t>(std::max(1.0, std::ceil(whole.size()[axis] / longest_side)));
   }
   uint64_t count() const { return along(0) * along(1) * along(2); }
@@ -158,12 +158,12 @@ struct World {
   /// That part is cut into equal plots with sides of at most this; 16 radii unless set.
   double plot_side = 0;
 
-  Grid grid(GridSettings settings) {
+  HALO_DETAIL_ONLY_IN_SETUP Grid grid(GridSettings settings) {
     grids.push_back(std::move(settings));
     return {static_cast<uint32_t>(grids.size() - 1)};
   }
 
-  Substance substance(SubstanceSettings settings) {
+  HALO_DETAIL_ONLY_IN_SETUP Substance substance(SubstanceSettings settings) {
     const auto add_grid = [&](std::string name) {
       return grid({.name = std::move(name), .voxels = settings.voxels, .walls = settings.walls}).index;
     };
@@ -175,16 +175,16 @@ struct World {
     return handle;
   }
 
-  void reaction(Reaction settings) { reactions.push_back(std::move(settings)); }
+  HALO_DETAIL_ONLY_IN_SETUP void reaction(Reaction settings) { reactions.push_back(std::move(settings)); }
 
   /// Declares a struct that agents send to each other.
   template <class Message>
-  void message() {
+  HALO_DETAIL_ONLY_IN_SETUP void message() {
     detail::message_index_of<Message> = static_cast<uint32_t>(messages.size());
     messages.push_back(detail::schema_of<Message>("message " + detail::name_of_type<Message>()));
   }
 
-  PairSum pair_sum(PairSumSettings settings) {
+  HALO_DETAIL_ONLY_IN_SETUP PairSum pair_sum(PairSumSettings settings) {
     int exponent = 0;
     const double fraction = std::frexp(settings.largest_term, &exponent);
     const double quantum = fraction > 0 ? std::ldexp(1.0, exponent - (fraction == 0.5 ? 31 : 30)) : 0;
@@ -196,14 +196,14 @@ struct World {
   /// `sum`. `term` takes a `const Pair<Self, Other>&`, returns a number or a vector, and does nothing else.
   /// A sum has at most one term for each two kinds; if antisymmetric, in either order.
   template <class Term>
-  void add_term(PairSum sum, Term term, TermRange range = {}) {
+  HALO_DETAIL_ONLY_IN_SETUP void add_term(PairSum sum, Term term, TermRange range = {}) {
     pair_sums.at(sum.index).terms.push_back(detail::make_term(term, range, &Term::operator()));
   }
 
   /// Says how far from its position an agent can touch others, for terms that are in_contact_within.
   /// `function` takes a `const Visible<Kind>&`, returns a number, and does nothing else.
   template <class Kind>
-  void extent(auto function) {
+  HALO_DETAIL_ONLY_IN_SETUP void extent(auto function) {
     extents[detail::listed_index<Kind>()] = detail::make_extents<Kind>(function);
   }
 
@@ -211,7 +211,7 @@ struct World {
   /// them with Self::neighbours does not meet the others. `test` takes a `const Visible<Kind>&`, and does
   /// nothing else.
   template <class Kind>
-  Subpopulation<Kind> subpopulation(auto test) {
+  HALO_DETAIL_ONLY_IN_SETUP Subpopulation<Kind> subpopulation(auto test) {
     subpopulations.push_back(detail::make_subpopulation<Kind>(test));
     return {static_cast<uint32_t>(subpopulations.size() - 1)};
   }
@@ -235,12 +235,12 @@ struct World {
 
   /// Lets rules and conditions read what was observed `lag` steps earlier. No node can be further than that
   /// ahead of the slowest, so a long lag is cheaper. Until there is such a step, rules read `at_first`.
-  Reading reading(Observable observable, int64_t lag, double at_first = 0) {
+  HALO_DETAIL_ONLY_IN_SETUP Reading reading(Observable observable, int64_t lag, double at_first = 0) {
     readings.push_back({observable.index, lag, at_first});
     return {static_cast<uint32_t>(readings.size() - 1)};
   }
   /// Fires once, in the first step in which the condition holds.
-  Trigger when(Condition condition) {
+  HALO_DETAIL_ONLY_IN_SETUP Trigger when(Condition condition) {
     conditions.push_back(std::move(condition));
     return {.condition = static_cast<uint32_t>(conditions.size() - 1), .times = 1};
   }
@@ -306,7 +306,7 @@ struct World {
  private:
   using Type = detail::ObservableSpec::Type;
 
-  Observable observable(detail::ObservableSpec spec) {
+  HALO_DETAIL_ONLY_IN_SETUP Observable observable(detail::ObservableSpec spec) {
     observables.push_back(std::move(spec));
     return {static_cast<uint32_t>(observables.size() - 1)};
   }
