@@ -1,0 +1,36 @@
+// Signal particles wander until they decay or meet a growth cone. The particle chooses the cone, and
+// only once, which is why no two cones can take up the same one.
+#pragma once
+
+#include "tissue.hpp"
+
+namespace cortex {
+
+inline constexpr double signal_wander = 1.1;
+
+/// The nearest growth cone in range that is not of the neuron that released the signal.
+inline std::optional<halo::Neighbour<Segment>> nearest_cone(Self<Signal> self, double range) {
+  std::optional<halo::Neighbour<Segment>> nearest;
+  for (const auto segment : self.neighbours<Segment>(range)) {
+    if (!segment->is_cone || segment->neuron == self->source) continue;
+    if (!nearest || segment.distance() < nearest->distance()) nearest = segment;
+  }
+  return nearest;
+}
+
+inline void step_signal(Self<Signal> self, const Tissue& tissue) {
+  self.observe(tissue.signals_alive);
+  if (self->caught) {
+    self.die();
+  } else if (self.chance(tissue.signal_decay)) {
+    self.observe(tissue.signals_decayed);
+    self.die();
+  } else if (const auto cone = nearest_cone(self, tissue.capture_range)) {
+    self.send(*cone, Uptake{narrow(unit(-cone->offset())), self->layer});
+    self->caught = true;
+  } else {
+    self.move_by(self.jitter(signal_wander));
+  }
+}
+
+}  // namespace cortex
