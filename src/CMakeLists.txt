@@ -5,7 +5,9 @@ halo_add_layer(space halo_base)
 
 halo_add_layer(agents halo_space PkgConfig::lz4)
 
-halo_add_layer(model halo_agents PkgConfig::elf PkgConfig::dw PkgConfig::zstd ${CMAKE_DL_LIBS})
+halo_add_layer(lanes halo_agents PkgConfig::hwy)
+
+halo_add_layer(model halo_lanes PkgConfig::elf PkgConfig::dw PkgConfig::zstd ${CMAKE_DL_LIBS})
 set_source_files_properties(model/installation.cpp PROPERTIES COMPILE_DEFINITIONS HALO_VERSION="${PROJECT_VERSION}")
 halo_set_model_flags()
 foreach(name HALO_MODEL_FLAGS HALO_FAST_FLAGS HALO_PLAIN_FLAGS HALO_CLANG_FLAGS HALO_GCC_FLAGS)

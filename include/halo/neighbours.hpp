@@ -43,6 +43,8 @@ class Found;
 template <class Kind>
 class Neighbour {
  public:
+  using KindOfAgent = Kind;
+
   Neighbour(const detail::Space& space, const detail::Crowd& crowd, uint32_t slot, Vec3 offset)
       : space_(&space), crowd_(&crowd), x_(offset.x), y_(offset.y), z_(offset.z), slot_(slot) {}
 

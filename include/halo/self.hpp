@@ -100,11 +100,12 @@ class Agent : public Random, public Clock<Agent<Kind>> {
     return neighbour_at<Other>(look_up<Other>(id));
   }
 
-  /// Calls body(neighbour) for the agent at the end of a link. It does nothing if the link is empty, or leads
-  /// to a child of this very call. If that agent has died or is too far, it calls broken(*this).
+  /// Calls body(neighbour) for the agent at the end of a link, unless that is a child of this very call. If
+  /// it has died or is too far, it calls broken(*this). Returns false, and does nothing, if the link is
+  /// empty.
   template <class... Kinds>
-  void follow(Link<Kinds...> link, auto body, auto broken) {
-    if (!link) return;
+  bool follow(Link<Kinds...> link, auto body, auto broken) {
+    if (!link) return false;
     const detail::LookupResult end = look_up<Kinds...>(link);
     const double longest = world_.longest_links[batch_.kind];
     const auto visit = [&]<class Other>(const Found<Other>& other) {
@@ -113,11 +114,12 @@ class Agent : public Random, public Clock<Agent<Kind>> {
       return true;
     };
     if (!(visit(neighbour_at<Kinds>(end)) || ...) && !has_just_made(link)) broken(*this);
+    return true;
   }
   /// The same, but a broken link fails the run.
   template <class... Kinds>
-  void follow(Link<Kinds...> link, auto body) {
-    follow(link, body, [](Agent&) { throw std::logic_error("a link has broken"); });
+  bool follow(Link<Kinds...> link, auto body) {
+    return follow(link, body, [](Agent&) { throw std::logic_error("a link has broken"); });
   }
 
   // These three are for rules that also run on lanes: see halo/lanes.hpp.
@@ -125,11 +127,11 @@ class Agent : public Random, public Clock<Agent<Kind>> {
   T each(T value) const {
     return value;
   }
-  void when(bool condition, auto body) {
+  void when(bool condition, auto body) const {
     if (condition) body();
   }
   /// Returns what body(*this) does, or else zero.
-  auto rarely(bool condition, auto body) { return condition ? body(*this) : decltype(body(*this))(); }
+  auto rarely(bool condition, auto body) { return condition ? out_of_line(body) : decltype(body(*this))(); }
 
   /// Throws if one of this agent's terms was NaN, was too large, or threw.
   Sum sum(PairSum which) const {
@@ -227,7 +229,7 @@ class Agent : public Random, public Clock<Agent<Kind>> {
     return 0 - produce_towards(substance, clearance, 0, meter);
   }
   double produce_towards(Substance substance, double clearance, double saturation, Meter& meter) {
-    const double given = read(substance, meter);
+    const double given = read_meter(substance, meter);
     produce_towards(substance, clearance, saturation);
     meter = substance.advances_in(step()) && clearance != 0
                 ? Meter{position(), clearance, saturation, step() + 1, id().low}
@@ -247,6 +249,8 @@ class Agent : public Random, public Clock<Agent<Kind>> {
  private:
   friend Clock<Agent>;
   const detail::Batch& batch() const { return batch_; }
+
+  [[gnu::noinline]] auto out_of_line(auto& body) { return body(*this); }
 
   double checked_range(double range) const {
     if (!(range >= 0 && range <= world_.radius)) detail::throw_bad_range(range, world_.radius);
@@ -272,7 +276,7 @@ class Agent : public Random, public Clock<Agent<Kind>> {
       batch_.host->deposit(detail::checked_handle(substance.index), position(), mass_per_time, clearance);
   }
 
-  double read(Substance substance, const Meter& meter) const {
+  double read_meter(Substance substance, const Meter& meter) const {
     if (substance.mean == detail::unlisted)
       throw std::logic_error("a meter was used on a substance that is not metered; set .metered = true");
     if (meter.due == 0 || meter.owner != id().low) return 0;

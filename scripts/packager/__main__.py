@@ -99,8 +99,9 @@ def main():
     for earlier in (*options.out.glob("halo.tar.gz"), *options.out.glob("halosim-*.whl")):
         earlier.unlink()
     elf.output_of("cmake", "--install", options.build, "--prefix", folder.path)
-    for header in Path("/usr/include/Random123").rglob("*.h*"):
-        folder.copy(header, folder.path / header.relative_to("/usr"))
+    for library in ("Random123", "hwy"):
+        for header in Path("/usr/include", library).rglob("*.h*"):
+            folder.copy(header, folder.path / header.relative_to("/usr"))
     if options.quick:
         folder.add_libraries()
         print(f"Made {folder.path}")

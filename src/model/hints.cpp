@@ -165,7 +165,7 @@ std::string with_hints(std::string_view errors, const std::filesystem::path& sou
           "a pair term must be a lambda of one argument, whose type is written out, as in "
           "[](const halo::Pair<Cell>& pair) { ... }. It cannot be `auto`, a copy, or mutable.");
     } else if (holds(line, "call to 'as_vector") ||
-               (holds(line, "/halo/pair.hpp") && holds(line, "void expression"))) {
+               (holds(line, "/halo/detail/terms.hpp") && holds(line, "void expression"))) {
       add(place_of_template_use(lines) + "a pair term must return a number, a halo::Vec3 or a halo::Vec3f.");
     } else if (holds(line, "deduced for lambda return type") ||
                holds(line, "must match previous return type")) {

@@ -8,6 +8,7 @@
 
 #include "agents/float_mode.hpp"
 #include "agents/model_life.hpp"
+#include "lanes/with_lanes.hpp"
 #include "model/contact.hpp"
 #include "model/description.hpp"
 #include "model/files.hpp"
@@ -59,6 +60,7 @@ std::set<uint32_t> unseen_kinds(const detail::Plugin& rules, const World& world)
 
 Model instantiate(void* library, const Settings& settings) {
   std::unique_ptr<detail::Plugin> rules = make_plugin(library);
+  const std::string name = rules->name();
   Parameters parameters;
   World world;
   try {
@@ -68,9 +70,10 @@ Model instantiate(void* library, const Settings& settings) {
     rules->setup(world);
     check_float_mode();
     validate_world(world);
+    rules = with_lanes(std::move(rules), world);
     add_contact_tests(world);
   } catch (const std::exception& error) {
-    throw BadInput(fmt::format("{}: {}", rules->name(), error.what()));
+    throw BadInput(fmt::format("{}: {}", name, error.what()));
   }
   const Domain domain(world);
   const std::set<uint32_t> unseen = unseen_kinds(*rules, world);

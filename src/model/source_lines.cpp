@@ -30,9 +30,9 @@ class LineList {
  private:
   static bool is_users(std::string_view file) {
     const auto holds = [&](const char* part) { return file.find(part) != std::string_view::npos; };
-    return std::ranges::none_of(
-        std::array{"/include/halo/", "/include/Random123/", "/include/c++/", "/usr/include/", "/usr/lib/"},
-        holds);
+    return std::ranges::none_of(std::array{"/include/halo/", "/include/Random123/", "/include/hwy/",
+                                           "/include/c++/", "/usr/include/", "/usr/lib/"},
+                                holds);
   }
 
   std::vector<std::string> lines_;

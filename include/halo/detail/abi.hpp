@@ -302,7 +302,7 @@ class Plugin {
   virtual double sight_of(const World& world, uint32_t kind) const = 0;
   /// The same model with no lanes: its `cold` columns are whole records, and its batches may begin anywhere.
   virtual const Plugin& singly() const { return *this; }
-  /// Null unless the kind's rule is written for lanes.
+  /// Null unless the kind's rule is written for lanes. Call it only just after `setup`.
   virtual const lanes::Rule* rule_on_lanes(uint32_t kind) const = 0;
   virtual void parameters(Parameters& parameters) = 0;
   /// It also fills World::slot_layouts.

@@ -59,8 +59,7 @@ struct LookupKind {
 };
 
 /// The slot that `word` leads to, if that shows the agent of this kind and id. Otherwise no_slot.
-[[gnu::always_inline]] inline uint32_t checked_guess(const Batch& batch, uint32_t word, LookupKind among,
-                                                     Id id) {
+inline uint32_t checked_guess(const Batch& batch, uint32_t word, LookupKind among, Id id) {
   const uint64_t slot = word - among.link_base;
   if (slot >= (unknown_link & link_slot_mask)) return no_slot;
   const Crowd& crowd = batch.crowds[among.kind];

@@ -46,7 +46,7 @@ inline constexpr uint32_t abi_stamp = [] {
 /// halo/lanes.hpp specialises this for rules that are written for lanes.
 template <class Model, class Kind>
 struct RuleOnLanes {
-  static std::shared_ptr<const lanes::Rule> make(const Model&) { return nullptr; }
+  static const lanes::Rule* rule(const Model&) { return nullptr; }
 };
 
 template <class Kind>
@@ -106,11 +106,26 @@ template <class Model, class Kind>
   }
 }
 
+/// For the next kind. Gives each kind that it looks up a place in its link words, its own kind first.
+HALO_DETAIL_ONLY_IN_SETUP inline void add_slot_layout(World& world, uint32_t bytes, size_t guesses,
+                                                      std::span<const bool> looks_up,
+                                                      std::span<uint64_t* const> bases) {
+  LinkWord word;
+  uint64_t chosen = 0;
+  for (size_t turn = 0; turn < bases.size() && chosen < word.kinds.size(); ++turn) {
+    const size_t other = (world.slot_layouts.size() + turn) % bases.size();
+    if (!looks_up[other]) continue;
+    *bases[other] = chosen << link_slot_bits;
+    word.kinds[chosen++] = static_cast<uint32_t>(other);
+  }
+  world.slot_layouts.push_back({bytes, 0, std::vector(chosen == 0 ? 0 : guesses, word)});
+}
+
 template <class Model, class... Kinds>
 class PluginOf final : public Plugin {
  public:
-  PluginOf(const char* name, std::vector<std::string> kind_names)
-      : name_(name), kind_names_(std::move(kind_names)) {
+  HALO_DETAIL_ONLY_IN_SETUP PluginOf(const char* name, std::array<const char*, sizeof...(Kinds)> kind_names)
+      : name_(name), kind_names_(kind_names) {
     uint32_t next = 0;
     ((index_of<Kinds> = next++), ...);
   }
@@ -132,18 +147,19 @@ class PluginOf final : public Plugin {
     return std::min(world.radius,
                     std::max({(looks_up<Kinds>(kind) ? world.longest_links[index_of<Kinds>] : 0.0)...}));
   }
-  const lanes::Rule* rule_on_lanes(uint32_t kind) const override { return rules_on_lanes_[kind].get(); }
+  const lanes::Rule* rule_on_lanes(uint32_t kind) const override {
+    return std::array{RuleOnLanes<Model, Kinds>::rule(model_)...}[kind];
+  }
 
-  void parameters(Parameters& parameters) override {
+  HALO_DETAIL_ONLY_IN_SETUP void parameters(Parameters& parameters) override {
     if constexpr (requires { &Model::parameters; }) model_.parameters(parameters);
   }
 
-  void setup(World& world) override {
-    world.kinds = {schema_of<Kinds>(kind_names_[index_of<Kinds>])...};
-    world.slot_layouts = {lay_out<Kinds>()...};
-    world.extents.resize(sizeof...(Kinds));
-    world.longest_links.assign(sizeof...(Kinds), infinity);
-    rules_on_lanes_ = {RuleOnLanes<Model, Kinds>::make(model_)...};
+  HALO_DETAIL_ONLY_IN_SETUP void setup(World& world) override {
+    (world.kinds.push_back(schema_of<Kinds>(kind_names_[index_of<Kinds>])), ...);
+    (lay_out<Kinds>(world), ...);
+    world.extents = std::vector<Extents>(sizeof...(Kinds));
+    world.longest_links = std::vector<double>(sizeof...(Kinds), infinity);
     model_.setup(world);
     if (world.populated == Box{}) world.populated.high = world.size;
     if (world.plot_side == 0) world.plot_side = 16 * world.radius;
@@ -217,25 +233,15 @@ class PluginOf final : public Plugin {
     return std::array{is_noted<LooksUp<Kind, Kinds>>...}[other];
   }
 
-  /// Gives each kind that `Kind` looks up its place in a link word, the own kind first.
   template <class Kind>
-  static SlotLayout lay_out() {
-    const std::array bases{&link_base<Kind, Kinds>...};
-    LinkWord word;
-    uint64_t chosen = 0;
-    for (uint32_t turn = 0; turn < bases.size() && chosen < word.kinds.size(); ++turn) {
-      const uint32_t other = (index_of<Kind> + turn) % bases.size();
-      if (!looks_up<Kind>(other)) continue;
-      *bases[other] = chosen << link_slot_bits;
-      word.kinds[chosen++] = other;
-    }
-    return {sizeof(Kind), 0, std::vector(chosen == 0 ? 0 : guess_count<Kind>, word)};
+  static void lay_out(World& world) {
+    add_slot_layout(world, sizeof(Kind), guess_count<Kind>, std::array{is_noted<LooksUp<Kind, Kinds>>...},
+                    std::array{&link_base<Kind, Kinds>...});
   }
 
   Model model_{};
-  std::array<std::shared_ptr<const lanes::Rule>, sizeof...(Kinds)> rules_on_lanes_;
   const char* name_;
-  std::vector<std::string> kind_names_;
+  std::array<const char*, sizeof...(Kinds)> kind_names_;
 };
 
 }  // namespace halo::detail

@@ -74,7 +74,7 @@ const Visible<Kind>& visible_at(const std::byte* visible, size_t slot) {
 
 /// What `function` returns, or `otherwise` if it throws. Running out of memory is not the model's mistake.
 template <class Result>
-[[gnu::always_inline]] inline Result unless_it_throws(const auto& function, Result otherwise) {
+Result unless_it_throws(const auto& function, Result otherwise) {
   try {
     return function();
   } catch (const std::bad_alloc&) {

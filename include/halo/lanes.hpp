@@ -1,0 +1,17 @@
+// Rules and pair terms that are written once, and run for one agent or for 16 at a time. docs/lanes.md is the
+// guide.
+//
+//   void step(halo::lanes::Agents<Cell> auto& self) const {
+//     self->age += 1;
+//     self.when(self->energy > 2, [&] { self->size += 0.1F * self->energy; });
+//     self.rarely(self->size > 10, [&](halo::Self<Cell> one) { divide(one); });
+//   }
+//
+// What such a rule means is what it does for one agent, as plain C++: the reference runs only that.
+#pragma once
+
+#include "halo/halo.hpp"
+#include "halo/lanes/agents.hpp"
+#include "halo/lanes/functions.hpp"
+#include "halo/lanes/term.hpp"
+#include "halo/lanes/vectors.hpp"

@@ -1,0 +1,146 @@
+#include "lanes/group_server.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
+namespace halo::on_lanes {
+
+using detail::lanes::Action;
+using detail::lanes::Question;
+
+void GroupServer::begin_batch(const World& world, const detail::Batch& batch, const KindOnLanes& kind,
+                              const Plan& plan, const Kernels& kernels, Frame& frame) {
+  world_ = &world;
+  batch_ = frame.batch = &batch;
+  plan_ = &plan;
+  kernels_ = &kernels;
+  frame_ = &frame;
+  frame.group = this;
+  sums_ = {};
+  targets_.clear();
+  if (plan.follows.empty()) return;
+
+  const detail::Space& space = batch.space;
+  const double longest = world.longest_links[batch.kind];
+  constexpr double below_one_over_root_3 = 0.577;
+  const double near = std::min({below_one_over_root_3 * std::min(world.radius, longest), 0.5 * space.period.x,
+                                0.5 * space.period.y, 0.5 * space.period.z});
+  const auto near_units =
+      static_cast<uint32_t>(space.resolution == 0 ? 0 : std::min<double>(near / space.resolution, INT32_MAX));
+  for (const Plan::Follow& follow : plan.follows) {
+    const auto& choices = kind.guesses[0].kinds;
+    const auto choice = static_cast<uint32_t>(std::ranges::find(choices, follow.kind) - choices.begin());
+    targets_.push_back({choice < choices.size() ? &follow.moves : nullptr, batch.crowds[follow.kind],
+                        world.kinds[follow.kind].visible_bytes, choice, world.radius * world.radius,
+                        longest * longest, near_units});
+  }
+}
+
+void GroupServer::begin_group(size_t first) {
+  first_ = first;
+  actions_.clear();
+  drawn_by_all_ = blocks_drawn_ = 0;
+  draws_differ_ = false;
+}
+
+void GroupServer::end_group() {
+  if (failure_) std::rethrow_exception(std::exchange(failure_, nullptr));
+}
+
+Vec3 GroupServer::position(size_t lane) const {
+  const auto* const x =
+      reinterpret_cast<const double*>(frame_->cells() + detail::lanes::own::position) + lane;
+  return {x[0], x[width], x[2 * width]};
+}
+
+const Cell* GroupServer::ask(Question question, uint32_t index) noexcept {
+  if (index == detail::unlisted) frame_->live &= ~frame_->active;  // the plain rule says what is wrong
+  const Bits lanes = frame_->active & frame_->live;
+  if (lanes == 0) return answer_.data();
+  try {
+    if (question == Question::random_word) return draw(lanes);
+    if (question == Question::pair_sum) {
+      if (sums_[index] == nullptr) sums_[index] = batch_->host->pair_sums(index);
+      frame_->live &= ~(lanes & kernels_->load_sums(sums_[index] + first_, world_->pair_sums[index].quantum,
+                                                    answer_.data()));
+    } else {
+      read_grid(question, index, lanes);
+    }
+  } catch (...) {
+    failure_ = std::current_exception();
+    frame_->live = 0;
+  }
+  return answer_.data();
+}
+
+void GroupServer::read_grid(Question question, uint32_t grid, Bits lanes) {
+  auto* const answers = reinterpret_cast<double*>(answer_.data());
+  for (; lanes != 0; lanes &= lanes - 1) {
+    const size_t lane = std::countr_zero(lanes);
+    if (question == Question::concentration) {
+      answers[lane] = batch_->host->concentration(grid, position(lane));
+    } else {
+      const Vec3 gradient = batch_->host->gradient(grid, position(lane));
+      for (size_t axis = 0; axis < 3; ++axis) answers[axis * width + lane] = gradient[axis];
+    }
+  }
+}
+
+const Cell& GroupServer::random_words(uint32_t number) {
+  for (; blocks_drawn_ <= number / 4; ++blocks_drawn_) {
+    if (random_.size() == blocks_drawn_) random_.emplace_back();
+    detail::RandomWords* const drawn = batch_->outcomes->first_words.data();
+    batch_->host->draw({batch_->crowds[batch_->kind].ids + batch_->first + first_, width},
+                       batch_->key + blocks_drawn_, drawn);
+    kernels_->load_random_words(drawn, random_[blocks_drawn_].data());
+  }
+  return random_[number / 4][number % 4];
+}
+
+const Cell* GroupServer::draw(Bits lanes) {
+  if (!draws_differ_ && lanes == frame_->live) return &random_words(drawn_by_all_++);
+  if (!std::exchange(draws_differ_, true)) drawn_more_ = {};
+  for (; lanes != 0; lanes &= lanes - 1) {
+    const size_t lane = std::countr_zero(lanes);
+    answer_[0].words[lane] = random_words(drawn_by_all_ + drawn_more_[lane]++).words[lane];
+  }
+  return answer_.data();
+}
+
+void GroupServer::act(Action action, uint32_t index, const Cell* first, const Cell* second) noexcept {
+  if (index == detail::unlisted) frame_->live &= ~frame_->active;
+  try {
+    HeldAction& held = actions_.emplace_back(HeldAction{action, index, frame_->active});
+    std::memcpy(held.first.data(), first, sizeof held.first);
+    std::memcpy(held.second.data(), second, sizeof held.second);
+  } catch (...) {
+    failure_ = std::current_exception();
+  }
+}
+
+void GroupServer::carry_out_actions(Bits lanes) {
+  detail::Host& host = *batch_->host;
+  for (const HeldAction& held : actions_) {
+    for (Bits left = lanes & held.lanes; left != 0; left &= left - 1) {
+      const size_t lane = std::countr_zero(left);
+      batch_->cursor->agent = static_cast<uint32_t>(first_ + lane);
+      held.action == Action::observe
+          ? host.observe(held.index, held.first[lane])
+          : host.deposit(held.index, position(lane), held.first[lane], held.second[lane]);
+    }
+  }
+}
+
+const Cell* GroupServer::follow(const Cell& link_words, uint32_t kind, uint32_t line) noexcept {
+  const size_t first_cell = plan_->own_cells + frame_->depth * plan_->linked_cells;
+  for (size_t i = 0; i < targets_.size() && first_cell < plan_->all_cells; ++i) {
+    if (plan_->follows[i].line != line || plan_->follows[i].kind != kind) continue;
+    kernels_->follow(targets_[i], link_words, batch_->space, *frame_, frame_->cells() + first_cell);
+    return frame_->cells() + first_cell;
+  }
+  frame_->live = 0;  // the trace never came here
+  return answer_.data();
+}
+
+}  // namespace halo::on_lanes

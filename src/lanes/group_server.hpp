@@ -1,0 +1,63 @@
+// Answers what a rule on lanes asks for its 16 agents, and holds back what it does until they are known to
+// stay.
+#pragma once
+
+#include <exception>
+
+#include "lanes/kernels.hpp"
+#include "lanes/kind_on_lanes.hpp"
+
+namespace halo::on_lanes {
+
+class GroupServer final : public detail::lanes::Group {
+ public:
+  struct HeldAction {
+    detail::lanes::Action action;
+    uint32_t index;
+    Bits lanes;
+    std::array<double, width> first, second;
+  };
+
+  void begin_batch(const World& world, const detail::Batch& batch, const KindOnLanes& kind, const Plan& plan,
+                   const Kernels& kernels, Frame& frame);
+  /// `first` is the agent of the batch that is in lane 0.
+  void begin_group(size_t first);
+  /// Throws what the host has thrown since then, if anything.
+  void end_group();
+
+  std::span<const HeldAction> actions() const { return actions_; }
+  void carry_out_actions(Bits lanes);
+
+  const Cell* ask(detail::lanes::Question question, uint32_t index) noexcept override;
+  void act(detail::lanes::Action action, uint32_t index, const Cell* first,
+           const Cell* second) noexcept override;
+  const Cell* follow(const Cell& link_words, uint32_t kind, uint32_t line) noexcept override;
+
+ private:
+  using RandomBlock = std::array<Cell, 4>;
+
+  Vec3 position(size_t lane) const;
+  const Cell& random_words(uint32_t number);
+  const Cell* draw(Bits lanes);
+  void read_grid(detail::lanes::Question question, uint32_t grid, Bits lanes);
+
+  std::array<Cell, 8> answer_{};
+  const World* world_ = nullptr;
+  const detail::Batch* batch_ = nullptr;
+  const Plan* plan_ = nullptr;
+  const Kernels* kernels_ = nullptr;
+  Frame* frame_ = nullptr;
+  std::vector<LinkTarget> targets_;  ///< for each of Plan::follows
+  std::array<const detail::ExactSum*, detail::max_pair_sums> sums_{};
+
+  size_t first_ = 0;
+  std::vector<HeldAction> actions_;
+  std::exception_ptr failure_;
+  // Each lane has drawn the words that all have, and some more under masks.
+  uint32_t drawn_by_all_ = 0, blocks_drawn_ = 0;
+  bool draws_differ_ = false;
+  std::array<uint32_t, width> drawn_more_{};
+  std::vector<RandomBlock> random_;
+};
+
+}  // namespace halo::on_lanes

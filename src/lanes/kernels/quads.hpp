@@ -1,0 +1,139 @@
+// Turns rows of four words into four cells, and back. Only kernels.cpp includes this, once for each target.
+namespace halo::on_lanes::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
+constexpr hn::ScalableTag<uint32_t> words;
+constexpr hn::ScalableTag<int32_t> ints;
+constexpr hn::ScalableTag<uint64_t> longs;
+constexpr hn::ScalableTag<double> doubles;
+constexpr hn::FixedTag<uint32_t, 4> quad_words;
+constexpr hn::FixedTag<uint32_t, 8> two_quads;
+using Words = hn::Vec<decltype(words)>;
+using Longs = hn::Vec<decltype(longs)>;
+using Doubles = hn::Vec<decltype(doubles)>;
+
+/// The lanes of 32 bits in a vector, and those of 64. A loop over a group takes one vector at a time.
+constexpr size_t part = HWY_MAX_BYTES / 4, long_part = part / 2;
+
+HWY_INLINE Words get(const Cell& cell, size_t lane) { return hn::Load(words, &cell.words[lane]); }
+HWY_INLINE void put(Words value, Cell& cell, size_t lane) { hn::Store(value, words, &cell.words[lane]); }
+HWY_INLINE double* doubles_in(Cell* cells) { return reinterpret_cast<double*>(cells); }
+
+template <class Tag>
+HWY_INLINE Bits bits_of(Tag tag, hn::Mask<Tag> mask) {
+  std::conditional_t<hn::MaxLanes(Tag()) == 16, uint16_t, uint8_t> bits = 0;
+  hn::StoreMaskBits(tag, mask, reinterpret_cast<uint8_t*>(&bits));
+  return bits;
+}
+HWY_INLINE auto mask_of(uint64_t bits) {
+  return hn::LoadMaskBits(words, reinterpret_cast<const uint8_t*>(&bits));
+}
+
+struct FourVectors {
+  Words a, b, c, d;
+};
+
+/// Within each 128 bits, word j of vector i becomes word i of vector j.
+HWY_INLINE FourVectors transposed(const FourVectors& in) {
+  const Longs low_ab = hn::BitCast(longs, hn::InterleaveLower(words, in.a, in.b));
+  const Longs high_ab = hn::BitCast(longs, hn::InterleaveUpper(words, in.a, in.b));
+  const Longs low_cd = hn::BitCast(longs, hn::InterleaveLower(words, in.c, in.d));
+  const Longs high_cd = hn::BitCast(longs, hn::InterleaveUpper(words, in.c, in.d));
+  return {hn::BitCast(words, hn::InterleaveLower(longs, low_ab, low_cd)),
+          hn::BitCast(words, hn::InterleaveUpper(longs, low_ab, low_cd)),
+          hn::BitCast(words, hn::InterleaveLower(longs, high_ab, high_cd)),
+          hn::BitCast(words, hn::InterleaveUpper(longs, high_ab, high_cd))};
+}
+
+/// The rows of neighbouring slots.
+struct RowsInOrder {
+  const std::byte* first;
+  size_t bytes;
+
+  HWY_INLINE const std::byte* operator[](size_t lane) const { return first + lane * bytes; }
+};
+
+struct RowsBySlot {
+  const std::byte* column;
+  size_t bytes;
+  const uint32_t* slots;
+
+  HWY_INLINE const std::byte* operator[](size_t lane) const { return column + slots[lane] * bytes; }
+};
+
+HWY_INLINE auto load_quad(const std::byte* at) {
+  return hn::LoadU(quad_words, reinterpret_cast<const uint32_t*>(at));
+}
+
+/// The quads of every fourth lane. Plain loads are faster than a processor's gather.
+HWY_INLINE Words load_every_fourth(const auto& rows, size_t offset, size_t lane) {
+  const auto low = hn::Combine(two_quads, load_quad(rows[lane + 4] + offset), load_quad(rows[lane] + offset));
+#if HWY_TARGET == HWY_AVX3
+  return hn::Combine(
+      words, hn::Combine(two_quads, load_quad(rows[lane + 12] + offset), load_quad(rows[lane + 8] + offset)),
+      low);
+#else
+  return low;
+#endif
+}
+
+HWY_INLINE FourVectors load_quads(const auto& rows, size_t offset, size_t lane) {
+  return transposed({load_every_fourth(rows, offset, lane), load_every_fourth(rows, offset, lane + 1),
+                     load_every_fourth(rows, offset, lane + 2), load_every_fourth(rows, offset, lane + 3)});
+}
+
+HWY_INLINE void load_quad_cells(const Quad quad, const auto& rows, Cell* cells) {
+  HWY_UNROLL(2)
+  for (size_t lane = 0; lane < width; lane += part) {
+    const FourVectors loaded = load_quads(rows, quad.offset, lane);
+    put(loaded.a, cells[quad.cells[0]], lane);
+    put(loaded.b, cells[quad.cells[1]], lane);
+    put(loaded.c, cells[quad.cells[2]], lane);
+    put(loaded.d, cells[quad.cells[3]], lane);
+  }
+}
+
+/// Stores each 128 bits `stride` bytes after the ones before.
+template <class Tag>
+HWY_INLINE void store_apart(Tag tag, hn::Vec<Tag> quads, std::byte* to, size_t stride) {
+  if constexpr (hn::MaxLanes(Tag()) == 4) {
+    hn::StoreU(quads, tag, reinterpret_cast<uint32_t*>(to));
+  } else {
+    constexpr hn::Half<Tag> half;
+    store_apart(half, hn::LowerHalf(quads), to, stride);
+    store_apart(half, hn::UpperHalf(half, quads), to + hn::MaxLanes(half) / 4 * stride, stride);
+  }
+}
+
+/// The quad lies within each row.
+HWY_INLINE void store_quad_cells(const Quad quad, const Cell* cells, std::byte* rows, size_t row_bytes) {
+  HWY_UNROLL(2)
+  for (size_t lane = 0; lane < width; lane += part) {
+    const FourVectors quads = transposed({get(cells[quad.cells[0]], lane), get(cells[quad.cells[1]], lane),
+                                          get(cells[quad.cells[2]], lane), get(cells[quad.cells[3]], lane)});
+    std::byte* const first = rows + lane * row_bytes + quad.offset;
+    store_apart(words, quads.a, first, 4 * row_bytes);
+    store_apart(words, quads.b, first + row_bytes, 4 * row_bytes);
+    store_apart(words, quads.c, first + 2 * row_bytes, 4 * row_bytes);
+    store_apart(words, quads.d, first + 3 * row_bytes, 4 * row_bytes);
+  }
+}
+
+/// The same for some lanes only, and for rows that may end inside the quad.
+inline void store_quad_with_care(const Quad& quad, const Cell* cells, std::byte* rows, size_t row_bytes,
+                                 Bits lanes) {
+  std::array<std::byte, 16 * width> whole;
+  store_quad_cells({0, quad.cells}, cells, whole.data(), 16);
+  const size_t bytes = std::min<size_t>(16, row_bytes - quad.offset);
+  for (; lanes != 0; lanes &= lanes - 1) {
+    const size_t lane = std::countr_zero(lanes);
+    std::memcpy(rows + lane * row_bytes + quad.offset, &whole[16 * lane], bytes);
+  }
+}
+
+inline void load_random_words(const detail::RandomWords* drawn, Cell* cells) {
+  load_quad_cells({0, {0, 1, 2, 3}}, RowsInOrder{reinterpret_cast<const std::byte*>(drawn), sizeof *drawn},
+                  cells);
+}
+
+}  // namespace halo::on_lanes::HWY_NAMESPACE

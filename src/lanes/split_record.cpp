@@ -1,0 +1,68 @@
+#include "lanes/split_record.hpp"
+
+#include <algorithm>
+#include <cstring>
+
+namespace halo::on_lanes {
+
+using Column = WordPlace::Column;
+
+SplitRecord::SplitRecord(const Schema& schema, const CellMap& map, std::span<const Use> uses)
+    : record_bytes_(schema.bytes), visible_bytes_(schema.visible_bytes), places_((schema.bytes + 3) / 4) {
+  for (const Leaf& leaf : map.leaves) {
+    if (leaf.home != Leaf::Home::record) continue;
+    for (const uint32_t word : {leaf.offset / 4, (leaf.offset + leaf.bytes - 1) / 4}) {
+      const bool is_hot = uses[leaf.cell] != Use::none && 4 * word + 4 <= record_bytes_;
+      if (places_[word].column != Column::hot) places_[word].column = is_hot ? Column::hot : Column::cold;
+    }
+  }
+  for (uint32_t word = 0; word < places_.size(); ++word) {
+    if (places_[word].column == Column::hot) {
+      places_[word].index = hot_words();
+      hot_.push_back(4 * word);
+    } else if (places_[word].column == Column::cold) {
+      places_[word].index = cold_bytes_ / 4;
+      extend(cold_, {4 * word, cold_bytes_, std::min(4U, record_bytes_ - 4 * word)});
+      cold_bytes_ += 4;
+    }
+  }
+  if (cold_bytes_ != 0) cold_bytes_ = std::max(cold_bytes_, 16U);  // so that a Quad fits
+
+  std::vector<detail::Field> fields = schema.fields;
+  std::ranges::sort(fields, {}, &detail::Field::offset);
+  for (const detail::Field& field : fields) {
+    if (field.visible) extend(visible_, {field.offset, field.visible_offset, field.bytes});
+  }
+}
+
+void SplitRecord::extend(std::vector<Span>& spans, Span next) {
+  if (spans.empty() || spans.back().in_record + spans.back().bytes != next.in_record ||
+      spans.back().in_row + spans.back().bytes != next.in_row)
+    return spans.push_back(next);
+  spans.back().bytes += next.bytes;
+}
+
+void SplitRecord::split(const std::byte* record, const detail::Columns& columns, size_t slot) const {
+  for (const Span span : cold_)
+    std::memcpy(columns.cold + slot * cold_bytes_ + span.in_row, record + span.in_record, span.bytes);
+  size_t at = detail::grouped_index(slot, 0, hot_.size());
+  for (const uint32_t offset : hot_)
+    std::memcpy(&columns.hot[std::exchange(at, at + width)], record + offset, 4);
+  std::byte* const row = columns.visible + slot * visible_bytes_;
+  std::fill_n(row, visible_bytes_, std::byte{});
+  for (const Span span : visible_) std::memcpy(row + span.in_row, record + span.in_record, span.bytes);
+}
+
+void SplitRecord::join(const detail::Columns& columns, size_t slot, std::byte* record) const {
+  std::memset(record, 0, record_bytes_);
+  for (const Span span : cold_)
+    std::memcpy(record + span.in_record, columns.cold + slot * cold_bytes_ + span.in_row, span.bytes);
+  size_t at = detail::grouped_index(slot, 0, hot_.size());
+  for (const uint32_t offset : hot_)
+    std::memcpy(record + offset, &columns.hot[std::exchange(at, at + width)], 4);
+  // Last, since a private word may hold a stale copy of a visible field beside it.
+  for (const Span span : visible_)
+    std::memcpy(record + span.in_record, columns.visible + slot * visible_bytes_ + span.in_row, span.bytes);
+}
+
+}  // namespace halo::on_lanes

@@ -1,0 +1,56 @@
+#include "lanes/with_lanes.hpp"
+
+#include "agents/forwarding_rules.hpp"
+#include "lanes/step_batch.hpp"
+#include "lanes/term_on_lanes.hpp"
+
+namespace halo {
+namespace {
+
+class RulesWithLanes final : public ForwardingRules {
+ public:
+  RulesWithLanes(std::unique_ptr<detail::Plugin> rules, World& world)
+      : ForwardingRules(*rules), rules_(std::move(rules)) {
+    for (uint32_t kind = 0; kind < world.kinds.size(); ++kind) {
+      kinds_.push_back(on_lanes::KindOnLanes::make(*rules_, world, kind));
+      if (kinds_.back()) world.slot_layouts[kind] = kinds_.back()->layout();
+    }
+    for (detail::PairSumSpec& sum : world.pair_sums) {
+      for (detail::PairTerm& term : sum.terms) on_lanes::put_term_on_lanes(term, world);
+    }
+  }
+
+  void step(const World& world, detail::Batch& batch, Simd simd) const override {
+    if (!kinds_[batch.kind]) return rules_->step(world, batch, simd);
+    on_lanes::step_batch(*kinds_[batch.kind], world, batch, simd);
+  }
+
+  void to_slots(uint32_t kind, const std::byte* records, size_t count, const detail::Columns& columns,
+                size_t first) const override {
+    const on_lanes::KindOnLanes* const split = kinds_[kind].get();
+    if (split == nullptr) return rules_->to_slots(kind, records, count, columns, first);
+    for (size_t i = 0; i < count; ++i)
+      split->to_slot(records + i * split->record.bytes(), columns, first + i);
+  }
+
+  void to_records(uint32_t kind, const detail::Columns& columns, size_t first, size_t count,
+                  std::byte* records) const override {
+    const on_lanes::KindOnLanes* const split = kinds_[kind].get();
+    if (split == nullptr) return rules_->to_records(kind, columns, first, count, records);
+    for (size_t i = 0; i < count; ++i)
+      split->record.join(columns, first + i, records + i * split->record.bytes());
+  }
+
+ private:
+  std::unique_ptr<detail::Plugin> rules_;
+  std::vector<std::unique_ptr<const on_lanes::KindOnLanes>>
+      kinds_;  ///< null for those that are stepped singly
+};
+
+}  // namespace
+
+std::unique_ptr<detail::Plugin> with_lanes(std::unique_ptr<detail::Plugin> rules, World& world) {
+  return std::make_unique<RulesWithLanes>(std::move(rules), world);
+}
+
+}  // namespace halo
