@@ -1,5 +1,7 @@
 // Two types of cell, each drawn to a substance that only its own type secretes, sort into clusters.
-#include <halo/halo.hpp>
+#include <halo/lanes.hpp>
+
+namespace lanes = halo::lanes;
 
 struct Cell {
   float diameter = 10;
@@ -7,19 +9,17 @@ struct Cell {
   HALO_VISIBLE(diameter, type)
 };
 
-using CellPair = halo::Pair<Cell, Cell, float>;
-
 /// Cells repel when they overlap much, and adhere when they barely touch.
-constexpr auto contact_force = [](const CellPair& pair) {
-  const float r1 = pair.self.diameter / 2 + 1.5F;
-  const float r2 = pair.other.diameter / 2 + 1.5F;
-  const float overlap = std::max(r1 + r2 - pair.distance, 0.0F);
-  const float repulsion = 2 * overlap - halo::sqrt(r1 * r2 / (r1 + r2) * overlap);
-  const float per_length = -repulsion / pair.distance;
-  return (pair.distance > 0 ? per_length : 0) * pair.offset;
+constexpr auto contact_force = [](const auto& pair) {
+  const auto r1 = pair.self.diameter / 2 + 1.5F;
+  const auto r2 = pair.other.diameter / 2 + 1.5F;
+  const auto overlap = lanes::max(r1 + r2 - pair.distance, 0);
+  const auto repulsion = 2 * overlap - lanes::sqrt(r1 * r2 / (r1 + r2) * overlap);
+  const auto per_length = -repulsion / pair.distance;
+  return lanes::where(pair.distance > 0, per_length, 0) * pair.offset;
 };
 
-constexpr auto one_if_mixed = [](const CellPair& pair) {
+constexpr auto one_if_mixed = [](const halo::Pair<Cell, Cell, float>& pair) {
   return pair.self.type != pair.other.type ? 1.0F : 0.0F;
 };
 
@@ -61,7 +61,7 @@ struct Clustering {
                                      .time_step = time_step});
     }
     force = world.pair_sum({.largest_term = 32, .antisymmetric = true});
-    world.add_term(force, contact_force, contact_range);
+    world.add_term(force, lanes::term<Cell, Cell, float>(contact_force), contact_range);
     mixed_neighbours = world.pair_sum({});
     world.add_term(mixed_neighbours, one_if_mixed);
     pairs = world.sum("pairs");

@@ -1,20 +1,25 @@
 // The three kinds of agent in the cortex, and the one message. Lengths are in micrometres, times in steps.
 #pragma once
 
-#include <halo/halo.hpp>
+#include <halo/lanes.hpp>
 
 namespace cortex {
 
 using halo::Id;
+using halo::Link;
 using halo::Self;
 using halo::Vec3;
 using halo::Vec3f;
+using halo::lanes::Agents;
+namespace lanes = halo::lanes;
 
 /// Layers are numbered from the deepest, which is born first. Each has a signal of its own.
 inline constexpr size_t layers = 6;
 using PerLayer = std::array<float, layers>;
 
 enum class Stage : uint8_t { progenitor, retired, migrating, settled };
+
+struct Segment;
 
 /// A cell body.
 struct Soma {
@@ -31,10 +36,10 @@ struct Soma {
   float sensed_cue = 0;    ///< a running mean
   float settling_cue = 0;  ///< migration ends at this concentration
 
-  std::array<Id, 5> neurites{};  ///< their first segments: the apical one, then the basal ones
-  PerLayer receptors{};          ///< for each layer's signal; neurites inherit them
-  PerLayer vesicles{};           ///< a signal is released when its vesicle is full, at 1
-  float nourishment = 0;         ///< a running mean of the trophic factor that the neurites bring
+  std::array<Link<Segment>, 5> neurites{};  ///< their first segments: the apical one, then the basal ones
+  PerLayer receptors{};                     ///< for each layer's signal; neurites inherit them
+  PerLayer vesicles{};                      ///< a signal is released when its vesicle is full, at 1
+  float nourishment = 0;                    ///< a running mean of the trophic factor that the neurites bring
   uint32_t signals_released = 0;
 
   HALO_VISIBLE(diameter, supply)
@@ -56,8 +61,8 @@ struct Segment {
   bool is_cone = true;  ///< a growth cone: a tip that still advances
 
   NeuriteType type = NeuriteType::basal;
-  Id parent;
-  std::array<Id, 2> daughters{};
+  Link<Segment, Soma> parent;
+  std::array<Link<Segment>, 2> daughters{};
   uint16_t order = 0;  ///< of branching; 0 on the main apical shaft
 
   Vec3f heading;

@@ -36,6 +36,7 @@ struct Cortex {
     tissue.tuft_cue = tissue.undisturbed_cue(tuft_height);
     tissue.cue = world.grid(tissue.cue_settings());
     tissue.contact = add_contacts(world);
+    tissue.cones = world.subpopulation<Segment>([](const auto& segment) { return segment.is_cone; });
     world.message<Uptake>();
 
     tissue.neurons_born = world.count("neurons_born");
@@ -63,7 +64,7 @@ struct Cortex {
   }
 
   void step(Self<Soma> self) const { step_soma(self, tissue); }
-  void step(Self<Segment> self) const { step_segment(self, tissue); }
+  void step(Agents<Segment> auto& self) const { step_segment(self, tissue); }
   void step(Self<Signal> self) const { step_signal(self, tissue); }
 };
 

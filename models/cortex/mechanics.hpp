@@ -7,8 +7,7 @@
 
 namespace cortex {
 
-using halo::neurite::linked;
-using halo::neurite::Links;
+using halo::neurite::Springs;
 
 inline constexpr float largest_soma = 7.5;
 inline constexpr float thickest_segment = 1.5;
@@ -20,20 +19,28 @@ inline constexpr double link_stiffness = 0.2;
 inline constexpr double longest_link = 7.5;
 
 template <class Kind, class Other>
-constexpr auto contact_push = [](const halo::Pair<Kind, Other, float>& pair) {
-  return halo::neurite::push(pair, (pair.self.diameter + pair.other.diameter) / 2 + clearance,
-                             contact_stiffness);
-};
+void add_contact(halo::World& world, halo::PairSum sum, float farthest) {
+  const auto push = [](const auto& pair) {
+    return halo::neurite::push(pair, (pair.self.diameter + pair.other.diameter) / 2 + clearance,
+                               contact_stiffness);
+  };
+  world.add_term(sum, lanes::term<Kind, Other, float>(push), halo::in_contact_within(farthest + clearance));
+}
 
 inline halo::PairSum add_contacts(halo::World& world) {
+  const auto extent = [](const auto& agent) { return halo::neurite::extent(agent.diameter, clearance); };
+  world.extent<Soma>(extent);
+  world.extent<Segment>(extent);
   const halo::PairSum sum = world.pair_sum({.largest_term = 2, .antisymmetric = true});
-  world.add_term(sum, contact_push<Soma, Soma>, largest_soma + clearance);
-  world.add_term(sum, contact_push<Soma, Segment>, (largest_soma + thickest_segment) / 2 + clearance);
-  world.add_term(sum, contact_push<Segment, Segment>, thickest_segment + clearance);
+  add_contact<Soma, Soma>(world, sum, largest_soma);
+  add_contact<Soma, Segment>(world, sum, (largest_soma + thickest_segment) / 2);
+  add_contact<Segment, Segment>(world, sum, thickest_segment);
   return sum;
 }
 
 /// What is left of a move, so that no link can break.
-inline Vec3 allowed(const Links& links, Vec3 move) { return links.allowed(move, longest_link, longest_move); }
+auto allowed(const auto& springs, const auto& move) {
+  return springs.allowed(move, longest_link, longest_move);
+}
 
 }  // namespace cortex

@@ -9,10 +9,10 @@ namespace cortex {
 inline constexpr double signal_wander = 1.1;
 
 /// The nearest growth cone in range that is not of the neuron that released the signal.
-inline std::optional<halo::Neighbour<Segment>> nearest_cone(Self<Signal> self, double range) {
+inline std::optional<halo::Neighbour<Segment>> nearest_cone(Self<Signal> self, const Tissue& tissue) {
   std::optional<halo::Neighbour<Segment>> nearest;
-  for (const auto segment : self.neighbours<Segment>(range)) {
-    if (!segment->is_cone || segment->neuron == self->source) continue;
+  for (const auto segment : self.neighbours(tissue.cones, tissue.capture_range)) {
+    if (segment->neuron == self->source) continue;
     if (!nearest || segment.distance() < nearest->distance()) nearest = segment;
   }
   return nearest;
@@ -25,7 +25,7 @@ inline void step_signal(Self<Signal> self, const Tissue& tissue) {
   } else if (self.chance(tissue.signal_decay)) {
     self.observe(tissue.signals_decayed);
     self.die();
-  } else if (const auto cone = nearest_cone(self, tissue.capture_range)) {
+  } else if (const auto cone = nearest_cone(self, tissue)) {
     self.send(*cone, Uptake{narrow(unit(-cone->offset())), self->layer});
     self->caught = true;
   } else {

@@ -98,12 +98,13 @@ inline Vec3 migrate(Self<Soma> self, const Tissue& tissue) {
 }
 
 /// The better its neurites nourish a neuron, the more it supplies them, and the more it signals.
-inline void feed_neurites(Self<Soma> self, Links& links) {
+inline void feed_neurites(Self<Soma> self, Springs<double>& springs) {
   float trophic = 0;
-  for (const Id id : self->neurites) {
-    const auto root = linked<Segment>(self, id);
-    links.add(root.offset(), root->shaft);
-    trophic += root->trophic;
+  for (const Link<Segment>& neurite : self->neurites) {
+    self.follow(neurite, [&](const auto& root) {
+      springs.add(root.offset(), root->shaft);
+      trophic += root->trophic;
+    });
   }
   relax(self->nourishment, trophic, 0.05F);
   self->supply = 1 + 0.5F * self->nourishment / (self->nourishment + 5);
@@ -122,7 +123,7 @@ inline void release_signals(Self<Soma> self, const Tissue& tissue) {
 }
 
 inline void step_soma(Self<Soma> self, const Tissue& tissue) {
-  Links links;
+  Springs<double> springs;
   Vec3 crawl;
   switch (self->stage) {
     case Stage::progenitor:
@@ -132,15 +133,15 @@ inline void step_soma(Self<Soma> self, const Tissue& tissue) {
       crawl = migrate(self, tissue);
       break;
     case Stage::settled:
-      feed_neurites(self, links);
+      feed_neurites(self, springs);
       release_signals(self, tissue);
       break;
     case Stage::retired:
       break;
   }
   self.take_up(tissue.cue, tissue.cue_uptake);
-  self.move_by(
-      allowed(links, crawl + soma_mobility * (links.pull(link_stiffness) + self.sum(tissue.contact).vector)));
+  self.move_by(allowed(
+      springs, crawl + soma_mobility * (springs.pull(link_stiffness) + self.sum(tissue.contact).vector)));
 }
 
 }  // namespace cortex

@@ -23,6 +23,7 @@ struct Tissue : Biology {
   double tuft_cue = 0;  ///< apical shafts end where the cue is this strong
   halo::Grid cue;
   halo::PairSum contact;
+  halo::Subpopulation<Segment> cones;
   halo::Observable neurons_born, neurons_settled;
   halo::Observable signals_released, signals_taken_up, signals_decayed, signals_alive;
 
@@ -50,6 +51,6 @@ struct Tissue : Biology {
 };
 
 /// Moves `value` a fraction of the way to `target`.
-inline void relax(float& value, float target, float fraction) { value += fraction * (target - value); }
+void relax(auto& value, const auto& target, float fraction) { value += fraction * (target - value); }
 
 }  // namespace cortex

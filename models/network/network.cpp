@@ -80,14 +80,18 @@ struct Network {
     if (!self->upper) axon.start<Neurite>(self, self.random_direction());
   }
 
-  void step(halo::Self<Neurite> self) const {
-    mechanics.move(self, [&] {
-      self.observe(growth_cones);
-      if (self->segment.type != neurite::Type::axon) return dendrite.grow(self);
-      const halo::Vec3 guidance = attraction * unit(self.gradient(cue));
-      return (self.concentration(cue) > 1 ? arbor : axon).grow(self, guidance);
+  void step(halo::lanes::Agents<Neurite> auto& self) const {
+    mechanics.move(self, [&](halo::Self<Neurite> cone) { return grow(cone); });
+    self.rarely(synaptogenesis.is_due(self), [&](halo::Self<Neurite> one) {
+      if (const auto synapse = synaptogenesis.connect(one)) one.give_birth(*synapse);
     });
-    if (const auto synapse = synaptogenesis.connect(self)) self.give_birth(*synapse);
+  }
+
+  halo::Vec3 grow(halo::Self<Neurite> cone) const {
+    cone.observe(growth_cones);
+    if (cone->segment.type != neurite::Type::axon) return dendrite.grow(cone);
+    const halo::Vec3 guidance = attraction * unit(cone.gradient(cue));
+    return (cone.concentration(cue) > 1 ? arbor : axon).grow(cone, guidance);
   }
 
   void step(halo::Self<Synapse> self) const {

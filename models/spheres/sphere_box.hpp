@@ -1,8 +1,10 @@
 // What `spheres` and the models derived from it share: the agent, the periodic cube and the push.
 #pragma once
 
-#include <halo/halo.hpp>
+#include <halo/lanes.hpp>
 #include <stdexcept>
+
+namespace lanes = halo::lanes;
 
 using Words = std::array<uint32_t, 56>;
 
@@ -30,10 +32,10 @@ inline Words random_words(halo::Random& random) {
 }
 
 /// A tenth of the overlap, directly away from the other, for two agents that touch at `contact`.
-template <class Kind, class Real>
-halo::Vector<Real> push_apart(const halo::Pair<Kind, Kind, Real>& pair, std::type_identity_t<Real> contact) {
-  const Real strength = Real(0.1) * std::min(pair.distance - contact, Real(0)) / pair.distance;
-  return (pair.distance > 0 ? strength : 0) * pair.offset;
+auto push_apart(const auto& pair, const auto& contact) {
+  using Real = lanes::Plain<decltype(pair.distance)>;
+  const auto strength = Real(0.1) * lanes::min(pair.distance - contact, 0) / pair.distance;
+  return lanes::where(pair.distance > 0, strength, 0) * pair.offset;
 }
 
 /// The parts of a model whose agents are `Kind`: a struct with a diameter and words.
@@ -77,9 +79,9 @@ struct SphereBox {
   /// Adds a term that is computed in float for compact positions, and otherwise in double.
   void add_term(halo::World& world, halo::PairSum sum, auto term) const {
     if (precision == compact) {
-      world.add_term(sum, [term](const halo::Pair<Kind, Kind, float>& pair) { return term(pair); });
+      world.add_term(sum, lanes::term<Kind, Kind, float>(term));
     } else {
-      world.add_term(sum, [term](const halo::Pair<Kind, Kind, double>& pair) { return term(pair); });
+      world.add_term(sum, lanes::term<Kind, Kind, double>(term));
     }
   }
 
@@ -91,10 +93,10 @@ struct SphereBox {
   }
 
   /// Rewrites this step's word, and returns the move that the neighbours and the noise ask for.
-  halo::Vec3 jostle(halo::Self<Kind> self) const {
-    const halo::Sum pushed = self.sum(push);
-    uint32_t& word = self->words[self.step() % self->words.size()];
-    word = word * 2654435761U + static_cast<uint32_t>(pushed.count);
+  auto jostle(lanes::Agents<Kind> auto& self) const {
+    const auto pushed = self.sum(push);
+    auto& word = self->words[self.step() % self->words.size()];
+    word = word * 2654435761U + lanes::convert<uint32_t>(pushed.count);
     return pushed.vector + self.jitter(noise);
   }
 

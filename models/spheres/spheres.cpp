@@ -15,7 +15,7 @@ struct Spheres : SphereBox<Sphere> {
     });
   }
 
-  void step(halo::Self<Sphere> self) const {
+  void step(lanes::Agents<Sphere> auto& self) const {
     self.move_by(jostle(self));
     if (self.step() == 100 || self.step() == 200) self.observe(energy, self.sum(overlap_energy).number);
   }

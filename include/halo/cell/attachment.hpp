@@ -2,7 +2,7 @@
 // be held by any number. Only the holder keeps the link, so the two can never disagree about it.
 #pragma once
 
-#include "halo/halo.hpp"
+#include "halo/cell/mechanics.hpp"
 
 namespace halo::cell {
 
@@ -39,12 +39,14 @@ struct AttachmentModel {
 struct Spring {
   float stiffness = 0.01F;
 
-  Vec3f operator()(const auto& pair) const {
-    bool attached = pair.self.attachment.partner == pair.other_id;
+  auto operator()(const auto& pair) const {
+    auto attached = pair.self.attachment.partner == pair.other_id;
     if constexpr (requires { pair.other.attachment; })
       attached |= pair.other.attachment.partner == pair.self_id;
-    return (attached ? stiffness : 0) * pair.offset;
+    return lanes::where(attached, stiffness, 0) * pair.offset;
   }
 };
+template <>
+inline constexpr bool runs_on_lanes<Spring> = true;
 
 }  // namespace halo::cell

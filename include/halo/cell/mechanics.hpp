@@ -3,16 +3,16 @@
 
 #include <stdexcept>
 
-#include "halo/halo.hpp"
+#include "halo/lanes.hpp"
 
 namespace halo::cell {
 
 /// A kind shows its size as `body.radius`, or as `radius`.
-float radius_of(const auto& cell) {
+auto radius_of(const auto& cell) {
   if constexpr (requires { cell.body.radius; }) {
-    return cell.body.radius;
+    return lanes::convert<float>(cell.body.radius);
   } else {
-    return cell.radius;
+    return lanes::convert<float>(cell.radius);
   }
 }
 
@@ -24,15 +24,19 @@ struct Contact {
   float adhesion = 0.4F;
   float reach = 1.25F;
 
-  Vec3f operator()(const auto& pair) const {
-    const float touching = radius_of(pair.self) + radius_of(pair.other);
-    const float apart = pair.distance / touching;
-    const float squeeze = std::max(1 - apart, 0.0F);
-    const float hold = std::max(1 - apart * (1 / reach), 0.0F);
-    const float per_length = (adhesion * hold * hold - repulsion * squeeze * squeeze) / pair.distance;
-    return (pair.distance > 0 ? per_length : 0) * pair.offset;
+  auto operator()(const auto& pair) const {
+    const auto touching = radius_of(pair.self) + radius_of(pair.other);
+    const auto apart = pair.distance / touching;
+    const auto squeeze = lanes::max(1 - apart, 0);
+    const auto hold = lanes::max(1 - apart * (1 / reach), 0);
+    const auto per_length = (adhesion * hold * hold - repulsion * squeeze * squeeze) / pair.distance;
+    return lanes::where(pair.distance > 0, per_length, 0) * pair.offset;
   }
 };
+
+/// Specialise it for a force of your own that is written for lanes: see halo/lanes.hpp.
+template <class Force>
+inline constexpr bool runs_on_lanes = std::is_same_v<Force, Contact>;
 
 /// The velocity that other cells give to a cell.
 class Mechanics {
@@ -47,14 +51,19 @@ class Mechanics {
   void add(World& world, auto... forces) {
     if (sum_.index == detail::unlisted)
       sum_ = world.pair_sum({.largest_term = strongest, .antisymmetric = true});
-    world.add_term(sum_, [forces...](const Pair<Kind, Other, float>& pair) { return (forces(pair) + ...); });
+    if constexpr ((runs_on_lanes<decltype(forces)> && ...)) {
+      world.add_term(sum_, lanes::term<Kind, Other, float>(
+                               [forces...](const auto& pair) { return (forces(pair) + ...); }));
+    } else {
+      world.add_term(sum_,
+                     [forces...](const Pair<Kind, Other, float>& pair) { return (forces(pair) + ...); });
+    }
   }
 
-  template <class Kind>
-  Vec3 velocity(const Agent<Kind>& self) const {
-    const Vec3 velocity = self.sum_or_nan(sum_).vector;
-    if (std::isnan(velocity.x))
-      throw std::range_error("a force between two cells is NaN or above 256: weaken it");
+  auto velocity(const auto& self) const {
+    const auto velocity = self.sum_or_nan(sum_).vector;
+    self.when(velocity.x != velocity.x,
+              [] { throw std::range_error("a force between two cells is NaN or above 256: weaken it"); });
     return velocity;
   }
 

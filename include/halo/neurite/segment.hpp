@@ -98,36 +98,55 @@ struct Mechanics {
     self.move_by(allowed(links, crawl + soma_mobility * force(self, links)));
   }
 
-  /// Moves a segment by the forces on it and by what `grow()` returns. Call it in every step.
-  void move(Agent<SegmentKind>& self, auto grow) const {
-    Links links;
-    visit_parent<SomaKind>(
-        self, [&](auto parent) { follow_parent(self->segment, parent.offset(), path_of(parent), links); });
-    if constexpr (requires { self->cone.full_length; }) {
-      if (self->segment.is_cone) fit_link(self->segment, self->cone.full_length);
-    }
-    int tips = 0;
-    visit_children<SegmentKind>(self, self->segment.daughters, [&](auto daughter) {
-      links.add(daughter.offset(), daughter->segment.shaft);
-      tips += daughter->segment.tips;
-    });
-    self->segment.tips = static_cast<uint16_t>(std::clamp(tips, 1, UINT16_MAX));
+  /// Moves a segment by the forces on it, and a growth cone also by what `grow` returns. Call it in every
+  /// step. `grow` takes the cone's Self<SegmentKind>. In a plain rule it may take nothing.
+  void move(lanes::Agents<SegmentKind> auto& self, auto grow) const {
+    auto& segment = self->segment;
+    Springs<lanes::Each<decltype(self), double>> springs;
+    const auto has_parent = self.follow(lanes::link_to<SegmentKind, SomaKind>(segment.parent),
+                                        [&](const auto& parent) { follow_parent(self, parent, springs); });
+    self.when(!has_parent, [] { throw std::logic_error("a link has broken"); });
+
+    auto tips = self.each(0);
+    const auto follow_daughter = [&](const auto& id) {
+      return self.follow(lanes::link_to<SegmentKind>(id), [&](const auto& daughter) {
+        springs.add(daughter.offset(), daughter->segment.shaft);
+        tips += daughter->segment.tips;
+      });
+    };
+    self.when(follow_daughter(segment.daughters[0]), [&] { follow_daughter(segment.daughters[1]); });
+    segment.tips = lanes::convert<uint16_t>(lanes::clamp(tips, 1, UINT16_MAX));
     if (tapers) {
-      self->segment.diameter =
-          std::min(tip_diameter * sqrt(static_cast<float>(self->segment.tips)), thickest_segment);
-    } else if (self->segment.diameter > thickest_segment) {
-      throw std::range_error("a segment is too thick for the range of contact: raise thickest_segment");
+      segment.diameter =
+          lanes::min(tip_diameter * lanes::sqrt(lanes::convert<float>(segment.tips)), thickest_segment);
+    } else {
+      self.when(segment.diameter > thickest_segment, [] {
+        throw std::range_error("a segment is too thick for the range of contact: raise thickest_segment");
+      });
     }
-    const Vec3 growth = self->segment.is_cone ? grow() : Vec3{};
-    self.move_by(allowed(links, growth + force(self, links)));
+    const Vec3 growth =
+        self.rarely(segment.is_cone, [&](Agent<SegmentKind>& cone) { return growth_of(cone, grow); });
+    self.move_by(allowed(springs, growth + force(self, springs)));
   }
 
  private:
-  static float diameter_of(const Visible<SomaKind>& agent) { return agent.soma.diameter; }
-  static float diameter_of(const Visible<SegmentKind>& agent) { return agent.segment.diameter; }
+  template <class Kind>
+  static auto diameter_of(const auto& agent) {
+    if constexpr (std::is_same_v<Kind, SomaKind>) {
+      return agent.soma.diameter;
+    } else {
+      return agent.segment.diameter;
+    }
+  }
 
-  static float path_of(const Neighbour<SomaKind>&) { return 0; }
-  static float path_of(const Neighbour<SegmentKind>& parent) { return parent->segment.path; }
+  Vec3 growth_of(Agent<SegmentKind>& cone, auto& grow) const {
+    if constexpr (requires { cone->cone.full_length; }) fit_link(cone->segment, cone->cone.full_length);
+    if constexpr (requires { grow(); }) {
+      return grow();
+    } else {
+      return grow(cone);
+    }
+  }
 
   double longest_link() const { return (largest_soma + clearance) * 15 / 16; }
 
@@ -147,30 +166,37 @@ struct Mechanics {
 
   template <class Kind, class Other>
   void add_contact(World& world, float farthest) const {
-    const auto term = [gap = clearance, stiffness = contact_stiffness](const Pair<Kind, Other, float>& pair) {
-      return push(pair, (diameter_of(pair.self) + diameter_of(pair.other)) / 2 + gap, stiffness);
+    const auto term = [gap = clearance, stiffness = contact_stiffness](const auto& pair) {
+      return push(pair, (diameter_of<Kind>(pair.self) + diameter_of<Other>(pair.other)) / 2 + gap, stiffness);
     };
-    world.add_term(contact, term, farthest + clearance);
+    world.extent<Kind>(
+        [gap = clearance](const auto& agent) { return extent(diameter_of<Kind>(agent), gap); });
+    world.add_term(contact, lanes::term<Kind, Other, float>(term), in_contact_within(farthest + clearance));
   }
 
-  void follow_parent(Segment& segment, Vec3 offset, float parents_path, Links& links) const {
-    links.add(offset, -segment.shaft);
-    const auto distance = static_cast<float>(length(offset));
-    segment.path = parents_path + distance;
+  template <class Parent>
+  void follow_parent(auto& self, const Parent& parent, auto& springs) const {
+    auto& segment = self->segment;
+    springs.add(parent.offset(), -segment.shaft);
+    const auto distance = lanes::convert<float>(parent.distance());
+    segment.path = distance;
+    if constexpr (std::is_same_v<typename Parent::KindOfAgent, SegmentKind>)
+      segment.path += parent->segment.path;
     // A cone that was held back has grown only as far as it has got.
-    if (segment.is_cone && distance < segment.length) segment.shaft = -narrow(offset);
-    const Vec3f displacement = -narrow(offset) - segment.shaft;
-    segment.strain += 0.1F * (std::max(length(displacement), yield_strain / 2) - segment.strain);
-    if (segment.strain > yield_strain)
-      segment.shaft = at_most(segment.shaft + 0.05F * displacement, segment.length);
+    self.when(segment.is_cone & (distance < segment.length),
+              [&] { segment.shaft = -narrow(parent.offset()); });
+    const auto displacement = -narrow(parent.offset()) - segment.shaft;
+    segment.strain += 0.1F * (lanes::max(length(displacement), yield_strain / 2) - segment.strain);
+    self.when(segment.strain > yield_strain,
+              [&] { segment.shaft = at_most(segment.shaft + 0.05F * displacement, segment.length); });
   }
 
-  Vec3 force(const auto& self, const Links& links) const {
-    return links.pull(link_stiffness) + self.sum(contact).vector;
+  auto force(const auto& self, const auto& springs) const {
+    return springs.pull(link_stiffness) + self.sum(contact).vector;
   }
 
-  Vec3 allowed(const Links& links, Vec3 move) const {
-    return links.allowed(move, longest_link(), longest_move);
+  auto allowed(const auto& springs, const auto& move) const {
+    return springs.allowed(move, longest_link(), longest_move);
   }
 };
 
