@@ -135,6 +135,26 @@ std::string place_of_template_use(const Lines& errors) {
   return "";
 }
 
+/// For an error of halo/lanes.hpp on line `error`. The compilers name the model's line in their chain of
+/// templates: g++ before the error, and clang++ after it.
+std::optional<std::string> hint_for_lanes(const Lines& lines, size_t error) {
+  const Lines member = search(lines[error], R"(no member named '(\w+)')");
+  const Lines words = search(lines[error], R"(on lanes, [^"]*)");
+  if (words.empty() && (member.empty() || !holds(lines[error], "AgentsOnLanes<"))) return std::nullopt;
+  const std::string hint =
+      !words.empty() ? words[0]
+                     : fmt::format("on lanes, {} is only for one agent: call it in self.rarely", member[1]);
+  size_t line = error;
+  if (holds(lines[error], "static assertion failed: ")) {
+    while (line > 0 && !holds(lines[line], "In instantiation of")) --line;
+  }
+  for (; line < lines.size(); ++line) {
+    const Lines place = search(lines[line], R"(^(\S.*?:\d+):\d+: )");
+    if (!place.empty() && !holds(place[1], "/include/")) return fmt::format("{}: {}.", place[1], hint);
+  }
+  return hint + ".";
+}
+
 }  // namespace
 
 std::string with_hints(std::string_view errors, const std::filesystem::path& source) {
@@ -153,7 +173,9 @@ std::string with_hints(std::string_view errors, const std::filesystem::path& sou
     }
     if (!holds(line, " error: ")) continue;
     const bool is_first = ++error_count == 1;  // later errors about a term may only follow from earlier ones
-    if (holds(line, "no member named")) {
+    if (const std::optional<std::string> for_lanes = hint_for_lanes(lines, &line - lines.data())) {
+      add(*for_lanes);
+    } else if (holds(line, "no member named")) {
       if (const std::optional<std::string> hint = hint_for_member(line)) add(*hint);
     } else if (holds(line, "list every field once") && !record.empty()) {
       add(hint_for_list(record, source));
