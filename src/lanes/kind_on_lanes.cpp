@@ -42,6 +42,10 @@ std::unique_ptr<const KindOnLanes> KindOnLanes::make(const detail::Plugin& rules
   *rule->frame_source = current_frame;
   std::vector<detail::Field> fields;
   rule->list_fields(fields);
+  auto shown = world.kinds[kind].fields.begin();  // the visible ones come first there, in the same order
+  for (detail::Field& field : fields) {
+    if (field.visible) field.visible_offset = (shown++)->visible_offset;
+  }
   CellMap map(fields, detail::lanes::own::id, detail::lanes::own::fields);
   if (map.end != rule->cells || !map.is_aligned) return nullptr;
 

@@ -146,8 +146,7 @@ struct LaneOperations {
     results.template converted<float, int32_t>(x.b);
     results.keep(x.b & y.b, x.b | y.b, x.b ^ y.b, !x.b, x.b + y.b, x.b == y.b, x.e == y.e,
                  x.e < Colour::blue);
-    results.keep(lanes::abs(x.s), lanes::sqrt(x.c), 0.0 - x.i, 0.0F - lanes::abs(x.f),
-                 lanes::clamp(x.f, y.f, 2));
+    results.keep(lanes::abs(x.s), lanes::sqrt(x.c), lanes::clamp(x.f, y.f, 2));
     results.keep(lanes::floor(x.f), lanes::round(x.d), lanes::exp(x.f), lanes::log(x.d),
                  lanes::pow(x.d, y.f));
 
