@@ -24,7 +24,7 @@ endif()
 
 halo_add_layer(search halo_agents PkgConfig::hwy)
 
-halo_add_layer(step halo_solver PkgConfig::hwy)
+halo_add_layer(step halo_solver halo_search PkgConfig::hwy)
 
 halo_add_layer(reference halo_agents)
 

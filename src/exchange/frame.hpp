@@ -22,7 +22,7 @@ enum class Round : uint8_t {
 };
 
 struct FrameHeader {
-  static constexpr uint16_t current_version = 3;
+  static constexpr uint16_t current_version = 4;
 
   uint64_t checksum = 0;  ///< of all that follows it
   uint16_t version = current_version;
@@ -53,8 +53,7 @@ inline Bytes new_frame() { return Bytes(sizeof(FrameHeader)); }
 
 /// The body of a frame from a peer, or of a far one, is a list of sections, each aligned to eight bytes.
 enum class SectionType : uint16_t {
-  raw_ghosts,    ///< the Box of their block, and their rows; starts or replaces the table `key`
-  delta_ghosts,  ///< a ColumnSet, and a patch of the table `key`. One that a frame does not name is gone
+  ghosts,  ///< of the sender's block `key`: see ghost_sender.hpp
   loose_ghosts,
   migrants,
   agent_messages,
@@ -64,7 +63,7 @@ enum class SectionType : uint16_t {
 };
 
 struct Section {
-  SectionType type = SectionType::raw_ghosts;
+  SectionType type = SectionType::ghosts;
   uint32_t kind = 0, key = 0;
   ByteView bytes;
 };

@@ -1,14 +1,12 @@
 #include "exchange/ghost_sender.hpp"
 
 #include <algorithm>
+#include <set>
 
-#include "exchange/delta.hpp"
 #include "exchange/frame.hpp"
 
 namespace halo {
 namespace {
-
-constexpr size_t rows_read_ahead = 16;
 
 /// The parts of `block` within a radius of `other` or of its periodic images, faces included.
 std::vector<Box> parts_in_sight(const Domain& domain, const Box& block, const Box& other) {
@@ -30,111 +28,84 @@ std::vector<Box> parts_in_sight(const Domain& domain, const Box& block, const Bo
   return parts;
 }
 
-/// Marks the agents of a block that lie in `part` of its `box`. Most parts are cut on one axis only.
-void mark_inside(const AgentColumns agents, const Box& box, const Box part, uint8_t* __restrict marks) {
-  const auto is_cut = [&](size_t axis) {
-    return part.low[axis] > box.low[axis] || part.high[axis] < box.high[axis];
-  };
-  if (int{is_cut(0)} + int{is_cut(1)} + int{is_cut(2)} == 1) {
-    const size_t axis = is_cut(0) ? 0 : is_cut(1) ? 1 : 2;
-    const double* const at = std::array{agents.x, agents.y, agents.z}[axis];
-    const double low = part.low[axis], high = part.high[axis];
-    for (size_t i = 0; i < agents.count; ++i) marks[i] |= int{at[i] >= low} & int{at[i] <= high};
-    return;
-  }
-  for (size_t i = 0; i < agents.count; ++i) {
-    marks[i] |= int{agents.x[i] >= part.low.x} & int{agents.x[i] <= part.high.x} &
-                int{agents.y[i] >= part.low.y} & int{agents.y[i] <= part.high.y} &
-                int{agents.z[i] >= part.low.z} & int{agents.z[i] <= part.high.z};
-  }
-}
-
 }  // namespace
 
-void GhostSender::update_rows(const AgentTable& agents, const Box& box, std::span<const Box> in_sight,
-                              Block::SentGhosts& table) {
-  thread_local Array<uint8_t> scratch_marks;
-  thread_local Array<uint32_t> holes;
-  const AgentColumns columns = agents.columns(0, agents.size());
-  scratch_marks.assign(columns.count + 1, 0);
-  uint8_t* const marks = scratch_marks.data();
-  for (const Box& part : in_sight) detail::with_simd(simd_, [&] { mark_inside(columns, box, part, marks); });
-
-  const RowFormat format = agents.format;
-  Array<uint32_t>& owners = table.agents;
-  holes.clear();
-  for (uint32_t row = 0; row < owners.size(); ++row) {
-    const uint32_t agent = owners[row];
-    detail::prefetch(table.rows.data(), (row + 2 * rows_read_ahead) * format.ghost_bytes, 128);
-    detail::prefetch(columns.ids, owners[std::min(row + rows_read_ahead, owners.size() - 1)] * sizeof(Id));
-    if (agent < columns.count && marks[agent] != 0 &&
-        columns.ids[agent] == load<Id>(table.rows.data() + row * format.ghost_bytes)) {
-      marks[agent] = 0;
-    } else {
-      holes.push_back(row);
+GhostSection GhostSender::update_rows(const AgentTable& agents, const SlotColumns& columns,
+                                      std::span<const Box> in_sight, SentGhosts& table) {
+  table.members.resize(agents.pages().size(), {});
+  added_.clear();
+  uint64_t leavers = 0;
+  for (uint32_t page = 0; page < table.members.size(); ++page) {
+    PageBits seen{}, joiners{};
+    for (const Box& part : in_sight) {
+      const PageBits inside = rules_.kernels.inside(part, agents.pages()[page], columns);
+      std::ranges::transform(seen, inside, seen.begin(), std::bit_or());
     }
-  }
-
-  // Newcomers fill the holes, and the last rows fill those that are left.
-  size_t filled = 0;
-  for (uint8_t* mark = marks;
-       (mark = static_cast<uint8_t*>(std::memchr(mark, 1, marks + columns.count - mark))) != nullptr;
-       ++mark) {
-    (filled < holes.size() ? owners[holes[filled++]] : *owners.extend(1)) =
-        static_cast<uint32_t>(mark - marks);
-  }
-  for (size_t hole = holes.size(); hole > filled; --hole) {
-    owners[holes[hole - 1]] = owners.back();
-    owners.resize(owners.size() - 1);
-  }
-
-  rows_.resize(owners.size() * format.ghost_bytes);
-  std::byte* row = rows_.data();
-  visible_.resize(format.visible_bytes);
-  format.with_ghost_writer([&](auto write) {
-    for (size_t done = 0; done < owners.size(); ++done, row += format.ghost_bytes) {
-      agents.prefetch_ghost(owners[std::min(done + rows_read_ahead, owners.size() - 1)]);
-      write(row, columns, agents.visible(owners[done], 1, visible_.data()), owners[done]);
+    const PageBits before = std::exchange(table.members[page], seen);
+    for (size_t word = 0; word < seen.size(); ++word) {
+      joiners[word] = seen[word] & ~before[word];
+      leavers |= before[word] & ~seen[word];
     }
-  });
+    for_each_bit(joiners, [&](uint32_t at) { added_.push_back(page * page_slots + at); });
+  }
+
+  const auto rows_before = static_cast<uint32_t>(table.indices.size());
+  dropped_.clear();
+  for (uint32_t row = 0; leavers != 0 && row < rows_before; ++row) {
+    const uint32_t index = table.indices[row - dropped_.size()] = table.indices[row];
+    if ((table.members[index / page_slots][index % page_slots / 64] >> index % 64 & 1) == 0)
+      dropped_.push_back(row);
+  }
+  table.indices.resize(rows_before - dropped_.size());
+  table.indices.append(added_);
+  slots_.resize(table.indices.size());
+  std::ranges::transform(table.indices, slots_.begin(), [&](uint32_t index) { return agents.slot(index); });
+  return {rows_before, static_cast<uint32_t>(dropped_.size()), static_cast<uint32_t>(added_.size())};
 }
 
-uint64_t GhostSender::encode(Block& block, const Transition::Peer& peer, uint64_t state, DeltaTrial* trial,
-                             Bytes& out) {
+void GhostSender::audit(const AgentTable& agents, const SlotColumns& columns, const Box& region) const {
+  const std::set<Slot> sent(slots_.begin(), slots_.end());
+  size_t living = 0;
+  agents.for_each([&](uint32_t, Slot slot) {
+    const Vec3 at = columns.position(slot);
+    living += sent.count(slot);
+    HALO_CHECK(sent.contains(slot) || !domain_.near({at, at}, region, domain_.radius() - domain_.slack()));
+  });
+  HALO_CHECK(living == slots_.size());
+}
+
+uint64_t GhostSender::encode(const SlotStore::Access& access, Block& block, const Transition::Peer& peer,
+                             uint64_t state, const Output& out) {
   if (peer.region_after.empty() || !domain_.near(block.box, peer.region_after, domain_.radius())) return 0;
   const std::vector<Box> in_sight = parts_in_sight(domain_, block.box, peer.region_after);
   uint64_t ghosts = 0;
   for (uint32_t kind = 0; kind < block.kinds.size(); ++kind) {
     const AgentTable& agents = block.kinds[kind].agents;
-    if (agents.size() == 0 || !agents.format.has_ghosts) continue;
-    Block::SentGhosts& table = block.kinds[kind].sent[peer.node];
-    if (table.state + 1 != state) table = {};
-    update_rows(agents, block.box, in_sight, table);
-    if (!rows_.empty()) {
-      const size_t begin = begin_section(out);
-      bool delta = !table.rows.empty() && trial != nullptr;
-      if (delta) {
-        const ColumnSet columns = table.choice.update(agents.format.ghost_bytes, table.rows, rows_);
-        table.forecast.extrapolate(agents.format.ghost_bytes, columns, table.rows);
-        put(out, columns);
-        encode_delta(agents.format.ghost_bytes, table.rows, rows_, out);
-        *trial += {rows_.size(), out.size() - begin};
-        delta = out.size() - begin < sizeof(Box) + rows_.size();
-      }
-      if (!delta) {
-        table.forecast = {};
-        table.choice = {};
-        out.resize(begin);
-        put(out, block.box);
-        out.append(rows_);
-      }
-      end_section(out, begin, delta ? SectionType::delta_ghosts : SectionType::raw_ghosts, kind,
-                  block.serial);
+    if (agents.agents() == 0 || !agents.format.has_ghosts) continue;
+    SentGhosts& table = block.kinds[kind].sent[peer.node];
+    const SlotColumns columns = access.columns(kind, state);
+    const GhostSection section = update_rows(agents, columns, in_sight, table);
+    if (rules_.testing.audits) audit(agents, columns, peer.region_after);
+    if (slots_.empty()) continue;
+
+    const size_t begin = begin_section(out.sections);
+    put(out.sections, section);
+    if (section.rows_before == 0) {
+      put(out.sections, block.box);
+      table.history = std::make_shared<GhostHistory>();
     }
+    out.sections.append(std::as_bytes(std::span(dropped_)));
+    pad_to_word(out.sections);
+    const GhostRows rows{kind,   access.columns(kind, state - 1), columns, dropped_,
+                         slots_, slots_.size() - section.added};
+    out.codec.encode(rows, *table.history, out.trial, out.sections);
+    end_section(out.sections, begin, SectionType::ghosts, kind, block.serial);
+
     table.state = state;
-    table.rows.clear();
-    table.rows.append(rows_);
-    ghosts += table.agents.size();
+    table.memory_bytes =
+        round_up(slots_.size(), page_slots) * (rules_.store->slot_bytes(kind) + 3 * sizeof(Slot)) +
+        2 * table.history->memory_bytes();
+    ghosts += slots_.size();
   }
   return ghosts;
 }

@@ -1,33 +1,54 @@
 // Finds the agents that other nodes can see, and encodes them.
 //
-// There is one table for each block, peer and kind. A ghost keeps its row for as long as it stays in
-// sight, and the row remembers the agent's place in the block. Agents keep their places too, so last
-// step's border is matched to this step's by one comparison of ids each, with no search.
+// There is one table for each block, peer and kind. A ghost keeps its place in the order of the rows for as
+// long as it stays in sight, also through sorts. A table's section in a frame is:
+//
+//   GhostSection, the numbers of the dropped rows (u32, padded to eight bytes), and what GhostCodec makes
+//
+// A table that a frame does not name has lost all its rows.
 #pragma once
 
-#include "exchange/codec_choice.hpp"
+#include "exchange/ghost_codec.hpp"
 #include "step/transition.hpp"
 
 namespace halo {
 
+/// If the table had no rows, the Box of the sender's block follows.
+struct GhostSection {
+  uint32_t rows_before = 0, dropped = 0, added = 0;
+  uint32_t unused = 0;
+};
+
 /// Each thread has one. The tables are the blocks'.
 class GhostSender {
  public:
-  GhostSender(const Domain& domain, Simd simd) : domain_(domain), simd_(simd) {}
+  /// Rows are raw unless there is a `trial`, to which the deltas' bytes are added.
+  struct Output {
+    GhostCodec& codec;
+    DeltaTrial* trial;
+    Bytes& sections;
+  };
+
+  /// `rules` must outlive this.
+  explicit GhostSender(const StepRules& rules) : rules_(rules), domain_(rules.model->domain) {}
 
   /// Appends the sections for a block that has just been stepped to `state`, and returns how many ghosts they
-  /// stand for. They are raw unless there is a `trial`, to which the deltas' bytes are added.
-  uint64_t encode(Block& block, const Transition::Peer& peer, uint64_t state, DeltaTrial* trial, Bytes& out);
+  /// stand for.
+  uint64_t encode(const SlotStore::Access& access, Block& block, const Transition::Peer& peer, uint64_t state,
+                  const Output& out);
   /// Drops the block's tables that were not sent for `state`.
   static void forget_others(Block& block, uint64_t state);
 
  private:
-  void update_rows(const AgentTable& agents, const Box& box, std::span<const Box> in_sight,
-                   Block::SentGhosts& table);
+  /// Fills dropped_ and slots_.
+  GhostSection update_rows(const AgentTable& agents, const SlotColumns& columns,
+                           std::span<const Box> in_sight, SentGhosts& table);
+  void audit(const AgentTable& agents, const SlotColumns& columns, const Box& region) const;
 
+  const StepRules& rules_;
   const Domain& domain_;
-  Simd simd_;
-  Bytes rows_, visible_;
+  Array<uint32_t> dropped_, added_;
+  Array<Slot> slots_;
 };
 
 }  // namespace halo

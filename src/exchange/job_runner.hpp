@@ -8,7 +8,8 @@
 
 #include "exchange/ghost_sender.hpp"
 #include "exchange/packed_migrants.hpp"
-#include "exchange/stage.hpp"
+#include "exchange/stage_planner.hpp"
+#include "step/between_steps.hpp"
 #include "step/block_stepper.hpp"
 
 namespace halo {
@@ -16,7 +17,6 @@ namespace halo {
 class JobRunner {
  public:
   struct Settings {
-    Simd simd = Simd::avx512;
     std::function<double()> clock_seconds;  ///< called from any thread
     double modelled_seconds_per_agent = 0;  ///< if not 0, a block's cost is worked out and not measured
   };
@@ -30,18 +30,26 @@ class JobRunner {
  private:
   struct Thread {
     BlockStepper stepper;
+    Sorter sorter;
     GhostSender ghosts;
+    GhostCodec codec;
     Bytes sections;
   };
 
-  void dispatch(StepJob& job, Thread& thread, Tally& tally);
-  void prepare(StepJob& job);
-  void step(StepJob& job, Thread& thread, Tally& tally);
-  void ship_near(StepJob& job, Thread& thread, Tally& tally);
+  /// What a job works with.
+  struct Tools {
+    Thread& thread;
+    SlotStore::Access& access;
+    Tally& tally;
+  };
+
+  void dispatch(StepJob& job, const Tools& tools);
+  void step(StepJob& job, const Tools& tools);
+  void ship_near(StepJob& job, const Tools& tools);
   void ship_far(StepJob& job, Outbox& outbox);
-  void merge_arrivals(StepJob& job, Thread& thread, Tally& tally);
+  void merge_arrivals(StepJob& job, const Tools& tools);
   void send(StepJob& job);
-  void receive(StepJob& job, Router& router);
+  void receive(StepJob& job, const Tools& tools);
   void close_far(StepJob& job);
   void deliver(const Stage& stage, const std::vector<Section>& sections, Router& router) const;
   void solve(StepJob& job);
@@ -51,6 +59,7 @@ class JobRunner {
   Solver& solver_;
   Settings settings_;
   std::vector<std::unique_ptr<Thread>> threads_;
+  StagePlanner planner_{rules_, solver_};
   MigrantPacker migrant_packer_{*rules_.model};
   StripedDeposits solver_deposits_;
 };

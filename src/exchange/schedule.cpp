@@ -1,4 +1,4 @@
-// Handing jobs to threads. What makes a job ready is in schedule_stages.cpp.
+// Taking news, and handing jobs to threads. What follows when a job ends is in schedule_stages.cpp.
 #include "exchange/schedule.hpp"
 
 #include <algorithm>
@@ -7,12 +7,12 @@
 namespace halo {
 namespace {
 
-/// Waking a thread takes as long as a small block's step, so an idle one looks so many times before it
-/// sleeps.
-constexpr int looks_before_sleep = 4000;
-constexpr uint64_t steps_between_replans = 16;
 /// Of a step. A thread that has less to do costs the others more than it spares them.
 constexpr double least_seconds_for_a_thread = 150e-6;
+
+bool is_for_block(TaskType type) {
+  return type == TaskType::step || type == TaskType::merge_arrivals || type == TaskType::retire;
+}
 
 }  // namespace
 
@@ -20,13 +20,14 @@ Schedule::Schedule(const StepRules& rules, std::shared_ptr<const Layout> layout,
     : rules_(rules),
       settings_(settings),
       lock_step_(rules.is_lock_step()),
+      queues_(rules.threads),
+      times_(rules.threads),
       agenda_{LayoutPath(0, std::move(layout))} {}
 
 void Schedule::follow(const Plan& plan) {
   const std::scoped_lock lock(mutex_);
   agenda_.add(plan);
   open_next_stage();
-  wake();
 }
 
 void Schedule::receive(Bytes frame) {
@@ -42,7 +43,6 @@ void Schedule::receive(Bytes frame) {
   } else {
     early_frames_.emplace(header.step, std::move(frame));
   }
-  wake();
 }
 
 void Schedule::expect_far(uint64_t state, uint32_t senders) {
@@ -51,110 +51,83 @@ void Schedule::expect_far(uint64_t state, uint32_t senders) {
   stage.far->expected = senders;
   advance_far(stage);
   report_finished_stages();
-  wake();
 }
 
 void Schedule::free_snapshot_bytes(uint64_t bytes) {
   const std::scoped_lock lock(mutex_);
   snapshot_bytes_ -= bytes;
   if (snapshot_bytes_ >= settings_.snapshot_bytes) return;
-  for (const Ticket& ticket : std::exchange(parked_, {})) ready_.push(ticket);
-  wake();
+  for (const JobQueues::Ticket& ticket : std::exchange(parked_, {}))
+    queue(*ticket.stage, ticket.task, ticket.deadline);
 }
 
 void Schedule::stop() {
   const std::scoped_lock lock(mutex_);
   stopped_ = true;
-  wake();
-}
-
-void Schedule::wake() {
-  changes_.fetch_add(1, std::memory_order_relaxed);
-  if (sleepers_ == 0) return;
-  if (stopped_ || pausing_ || ready_.size() >= sleepers_) return changed_.notify_all();
-  for (size_t i = 0; i < ready_.size(); ++i) changed_.notify_one();
+  queues_.pause();
 }
 
 bool Schedule::begin_burst(uint64_t most_jobs) {
   const std::scoped_lock lock(mutex_);
-  if (bursting_ || stopped_ || (ready_.empty() && !solver_can_go())) return false;
-  jobs_left_ = most_jobs_ = most_jobs;
+  if (bursting_ || stopped_ || (queues_.empty() && !solver_can_go())) return false;
+  queues_.limit(most_jobs_ = most_jobs);
   return bursting_ = true;
 }
 
-size_t Schedule::useful_threads() const {
-  const std::scoped_lock lock(mutex_);
-  return useful_threads_;
-}
+size_t Schedule::useful_threads() const { return useful_threads_; }
 
 void Schedule::choose_threads(const Stage& stage) {
-  auto threads = static_cast<double>(std::min(rules_.threads, stage.merged.size() + stage.peers.size()));
+  auto threads =
+      static_cast<double>(std::min(rules_.threads, stage.transition->to->size() + stage.peers.size()));
   if (!stage.is_first) {
-    job_seconds_ = job_seconds_ == 0 ? stage.job_seconds : std::lerp(job_seconds_, stage.job_seconds, 0.25);
+    double seconds = 0;
+    for (const Tally& tally : stage.tallies) seconds += tally.compute_seconds + tally.codec_seconds;
+    job_seconds_ = job_seconds_ == 0 ? seconds : std::lerp(job_seconds_, seconds, 0.25);
     if (rules_.block_agents == 0) threads = std::min(threads, job_seconds_ / least_seconds_for_a_thread);
   }
   const size_t wanted = std::max<size_t>(static_cast<size_t>(threads), 1);
   if (wanted <= useful_threads_ && 2 * wanted > useful_threads_) return;
   useful_threads_ = wanted;
-  pausing_ = true;
+  if (bursting_) queues_.pause();
 }
 
-std::optional<StepJob> Schedule::take() {
-  std::unique_lock lock(mutex_);
-  while (!stopped_ && !pausing_) {
-    if (!ready_.empty() && jobs_left_ != 0) {
-      const Ticket ticket = ready_.top();
-      ready_.pop();
-      if (ticket.state >= failed_state_) continue;
-      StepJob job{ticket.type, find(ticket.state), ticket.index};
-      const bool may_capture =
-          job.type == StepJob::Type::merge_arrivals || job.type == StepJob::Type::capture_solved;
-      if (may_capture && job.stage->snapshots && snapshot_bytes_ >= settings_.snapshot_bytes) {
-        parked_.push_back(ticket);
-        continue;
-      }
-      --jobs_left_;
-      ++running_;
-      equip(job);
-      return job;
+bool Schedule::parks(const JobQueues::Ticket& ticket) {
+  const TaskType type = ticket.task.type;
+  const auto is_full = [&] { return snapshot_bytes_ >= settings_.snapshot_bytes; };
+  if ((type != TaskType::merge_arrivals && type != TaskType::capture_solved) || !ticket.stage->snapshots ||
+      !is_full())
+    return false;
+  const std::scoped_lock lock(mutex_);
+  if (is_full()) parked_.push_back(ticket);
+  return is_full();
+}
+
+std::optional<StepJob> Schedule::take(size_t thread) {
+  while (const std::optional<JobQueues::Ticket> ticket = queues_.take(thread)) {
+    if (ticket->state >= failed_state_ || parks(*ticket)) {
+      queues_.end_job(false);
+      continue;
     }
-    if (running_ == 0) {
-      pausing_ = true;
-      wake();
-      break;
-    }
-    const uint64_t seen = changes_.load(std::memory_order_relaxed);
-    lock.unlock();
-    for (int look = 0; look < looks_before_sleep && changes_.load(std::memory_order_relaxed) == seen; ++look)
-      __builtin_ia32_pause();
-    lock.lock();
-    if (changes_.load(std::memory_order_relaxed) != seen) continue;
-    ++sleepers_;
-    changed_.wait(lock);
-    --sleepers_;
+    StepJob job{ticket->task.type, ticket->stage, ticket->task.index};
+    if (!is_for_block(job.type)) equip(job);
+    return job;
   }
   return std::nullopt;
 }
 
 void Schedule::equip(StepJob& job) {
+  const std::scoped_lock lock(mutex_);
   Stage& stage = *job.stage;
-  if (job.type == StepJob::Type::step && stage.far) {
-    // Arrivals for this state take the place of those for two before, which a block reads as it steps.
-    job.all_blocks_are_open = find(stage.state - 1)->unstepped == 0;
-  } else if (job.type == StepJob::Type::receive) {
+  if (job.type == TaskType::receive) {
     job.received[0] = std::move(stage.peers[job.index].incoming);
-  } else if (job.type == StepJob::Type::receive_far) {
+  } else if (job.type == TaskType::receive_far) {
     job.received[0] = std::move(stage.far->incoming.front());
     stage.far->incoming.pop_front();
     ++stage.far->taken;
-  } else if (job.type == StepJob::Type::prepare) {
+  } else if (job.type == TaskType::prepare) {
     job.last = find(stage.state - 1)->transition;
-    const bool due = stage.state >= next_replan_;
-    job.replans = due || (std::exchange(overfull_, false) && may_hasten_replan_);
-    if (due) next_replan_ = stage.state + steps_between_replans;
-    if (!job.replans && stage.layout == job.last->after) return;
-    job.census.emplace();
-    for (const BlockSet::Entry& entry : *job.last->to) job.census->push_back(entry.block->census);
+    job.counted_state = next_report_ - 1;
+    job.counts = std::exchange(counts_, {});
   }
 }
 
@@ -166,19 +139,19 @@ bool Schedule::solver_can_go() const {
 std::optional<StepJob> Schedule::take_exclusive() {
   const std::scoped_lock lock(mutex_);
   if (stopped_ || !solver_can_go()) return std::nullopt;
-  StepJob job{StepJob::Type::solve, std::exchange(solving_, nullptr)};
+  StepJob job{TaskType::solve, std::exchange(solving_, nullptr)};
   for (const NodeIndex node : std::exchange(solver_awaits_, {}))
     job.received.insert(solver_frames_.extract(solver_frames_.lower_bound(node)));
-  ++running_;
   return job;
 }
 
 bool Schedule::goes_on() {
   const std::scoped_lock lock(mutex_);
-  pausing_ = false;
-  const bool is_stalled = jobs_left_ != 0 && !parked_.empty();
-  jobs_of_stalled_burst_ = is_stalled ? std::optional(most_jobs_ - jobs_left_) : std::nullopt;
-  return bursting_ = !stopped_ && jobs_left_ != 0 && (!ready_.empty() || solver_can_go());
+  if (!stopped_) queues_.resume();
+  const uint64_t jobs_left = queues_.jobs_left();
+  const bool is_stalled = jobs_left != 0 && !parked_.empty();
+  jobs_of_stalled_burst_ = is_stalled ? std::optional(most_jobs_ - jobs_left) : std::nullopt;
+  return bursting_ = !stopped_ && jobs_left != 0 && (!queues_.empty() || solver_can_go());
 }
 
 std::optional<uint64_t> Schedule::jobs_of_stalled_burst() const {
@@ -186,27 +159,47 @@ std::optional<uint64_t> Schedule::jobs_of_stalled_burst() const {
   return jobs_of_stalled_burst_;
 }
 
-bool Schedule::finish(StepJob job) {
-  const std::scoped_lock lock(mutex_);
-  --running_;
-  const bool had_events = !events_.empty();
+void Schedule::count_time(const StepJob& job, size_t thread) {
+  const double share = job.type == TaskType::solve ? 1 : 1.0 / static_cast<double>(rules_.threads);
+  if (job.type != TaskType::solve) {
+    job.stage->tallies[thread].compute_seconds += job.times.compute;
+    job.stage->tallies[thread].codec_seconds += job.times.codec;
+  }
+  const std::scoped_lock lock(times_[thread].mutex);
+  for (const auto part : StepTimes::of_jobs) times_[thread].times.*part += share * job.times.*part;
+}
+
+bool Schedule::finish(StepJob job, size_t thread) {
+  count_time(job, thread);
   try {
-    if (job.failure) {
-      fail(job.stage->state, std::move(*job.failure));
-    } else if (!stopped_) {
-      complete(job);
+    if (is_for_block(job.type) && !job.failure) {
+      complete_for_block(job);
+    } else {
+      const std::scoped_lock lock(mutex_);
+      if (job.failure) {
+        fail(job.stage->state, std::move(*job.failure));
+      } else if (!stopped_) {
+        complete(job);
+      }
     }
     report_finished_stages();
   } catch (...) {
+    const std::scoped_lock lock(mutex_);
     fail(0, StepFailure::current());
   }
-  wake();
-  return !had_events && !events_.empty();
+  if (job.type != TaskType::solve) queues_.end_job(true);
+  return has_new_events_ && has_new_events_.exchange(false);
+}
+
+void Schedule::add_event(Event event) {
+  if (events_.empty()) has_new_events_ = true;
+  events_.push_back(std::move(event));
 }
 
 void Schedule::fail(uint64_t state, StepFailure failure) {
   if (failure.cause != StepFailure::Cause::model || state <= next_report_) {
-    if (!std::exchange(stopped_, true)) events_.emplace_back(std::move(failure));
+    if (!stopped_) add_event(std::move(failure));
+    stop();
   } else if (state < failed_state_) {
     failed_state_ = state;
     failure_ = std::move(failure);
@@ -215,6 +208,7 @@ void Schedule::fail(uint64_t state, StepFailure failure) {
 
 std::vector<Schedule::Event> Schedule::take_events() {
   const std::scoped_lock lock(mutex_);
+  has_new_events_ = false;
   return std::exchange(events_, {});
 }
 
@@ -225,7 +219,8 @@ bool Schedule::is_busy() const {
 
 size_t Schedule::jobs_in_a_step() const {
   const std::scoped_lock lock(mutex_);
-  return stages_.empty() ? 0 : 1 + 2 * (stages_.front()->merged.size() + stages_.front()->peers.size());
+  return stages_.empty() ? 0
+                         : 1 + 2 * (stages_.front()->transition->to->size() + stages_.front()->peers.size());
 }
 
 std::vector<NodeIndex> Schedule::waiting_for() const {

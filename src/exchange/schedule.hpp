@@ -1,24 +1,19 @@
-// Decides which of a node's jobs may run, and which first. Any thread may call it.
+// Opens a node's stages, files its frames, and reports its states. Any thread may call it.
 //
 // A block steps once the blocks and frames within its reach have come to its state, so blocks that are far
 // apart may be many steps apart. Of the blocks that can step, the one goes first that the border will need
 // soonest. So a node that is slow for a moment still sends its frames on time, and lets its inside fall
 // behind; and a node whose peer is late steps its inside ahead.
 //
-// Why nothing is read too early or overwritten too soon:
-//   - A block merges the arrivals of a state only when all that can add to it has been stepped or taken in.
-//   - So no block is two steps ahead of one within reach, and two sets of boundary layers, arrivals and
-//     voxels are enough.
-//   - A peer's frame is taken in only after ours for the same state has gone, which is after every block that
-//     reads its ghosts has used the last ones.
+// A StageGraph says which jobs are ready, and the JobQueues who runs them. The schedule's own lock is taken a
+// few times for each stage and for each frame or chunk, but not for a block's jobs.
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
-#include <queue>
 #include <variant>
 
 #include "exchange/agenda.hpp"
+#include "exchange/job_queues.hpp"
 #include "exchange/stage.hpp"
 
 namespace halo {
@@ -67,9 +62,9 @@ class Schedule {
   /// How many threads should take() until the next goes_on(). A short step is over before more could help.
   size_t useful_threads() const;
   /// Waits while only other threads have work. Nothing once none has, or all are needed for take_exclusive().
-  std::optional<StepJob> take();
+  std::optional<StepJob> take(size_t thread);
   /// True if there are now events, and were none before.
-  bool finish(StepJob job);
+  bool finish(StepJob job, size_t thread);
   /// When all threads have been given nothing.
   std::optional<StepJob> take_exclusive();
   /// Likewise. If it returns false, the burst has ended.
@@ -85,46 +80,43 @@ class Schedule {
   size_t jobs_in_a_step() const;
 
  private:
-  /// The least goes first.
-  struct Ticket {
-    uint64_t deadline = 0;  ///< the first state of the border that needs it; 0 if it is urgent or trifling
-    uint32_t depth = 0, rank = 0;
-    StepJob::Type type = StepJob::Type::prepare;
-    uint32_t index = 0;
-    uint64_t state = 0;
-
-    auto operator<=>(const Ticket&) const = default;
+  /// Of one thread's jobs since the last report.
+  struct alignas(64) ThreadTimes {
+    std::mutex mutex;
+    StepTimes times;
   };
+
+  // These need no lock. They take it themselves where they must.
+  void queue(Stage& stage, StageTask task, uint64_t deadline = 0);
+  uint64_t deadline_of(uint64_t state, uint32_t depth, uint32_t rank) const;
+  void signal(Stage& stage, StageTask task);
+  void finish_task(Stage& stage, StageTask task);
+  void become_ready(Stage& stage, StageTask task);
+  void queue_step(Stage& stage, uint32_t index);
+  void reach_milestone(Stage& stage, TaskType type);
+  bool parks(const JobQueues::Ticket& ticket);
+  void equip(StepJob& job);
+  void count_time(const StepJob& job, size_t thread);
+  void complete_for_block(StepJob& job);
+  void report_finished_stages();
 
   Stage* find(uint64_t state) const;
   Stage* find_prepared(uint64_t state) const;
-  void add(Stage& stage, StepJob::Type type, uint32_t index = 0, uint64_t deadline = 0, uint32_t depth = 0,
-           uint32_t rank = 0);
-  void equip(StepJob& job);
-  void wake();
-
+  void add_event(Event event);
   Stage& add_stage(uint64_t state);
   void open_next_stage();
   void install(Stage& stage);
-  void add_step(Stage& stage, uint32_t index);
-  void feed(Stage& stage, uint32_t target);
-  void open_gate(Stage& stage);
   void file(Stage& stage, Bytes frame);
-  void try_receive(Stage& stage, uint32_t peer);
-  void count_far(Stage& stage);
   void advance_far(Stage& stage);
-
+  /// Returns the nodes that the job has sent to.
+  std::vector<NodeIndex> pass_on_output(StepJob& job);
   void complete(StepJob& job);
-  void stepped(Stage& stage, uint32_t index);
-  void inherited(Stage& stage, uint32_t index);
-  void merged(Stage& stage, uint32_t index, const Clump& census);
   void received(Stage& stage, uint32_t peer);
   void closed_far(Stage& stage, const std::vector<NodeIndex>& sent_to);
   void solved(StepJob& job);
   void capture_solved(Stage& stage);
   bool solver_can_go() const;
   void fail(uint64_t state, StepFailure failure);
-  void report_finished_stages();
   Reached report(Stage& stage);
   void choose_threads(const Stage& stage);
   std::vector<BlockLoad> finish_load_report(Stage& stage);
@@ -132,19 +124,21 @@ class Schedule {
   const StepRules& rules_;
   const Settings settings_;
   const bool lock_step_;
+  uint64_t first_state_ = 0;
 
-  mutable std::mutex mutex_;
-  std::condition_variable changed_;
-  std::atomic<uint64_t> changes_ = 0;
-  uint32_t sleepers_ = 0, running_ = 0;
-  bool bursting_ = false, pausing_ = false, stopped_ = false;
-  uint64_t most_jobs_ = 0, jobs_left_ = 0;  ///< of the burst
+  JobQueues queues_;
+  std::vector<ThreadTimes> times_;
+  std::atomic<bool> stopped_ = false, has_new_events_ = false, has_finished_stage_ = false;
+  std::atomic<size_t> useful_threads_ = 1;
+  std::atomic<uint64_t> snapshot_bytes_ = 0;
+
+  /// Recursive, since a signal may reach a milestone whether or not its sender holds it.
+  mutable std::recursive_mutex mutex_;
+  bool bursting_ = false;
+  uint64_t most_jobs_ = 0;  ///< of the burst
   std::optional<uint64_t> jobs_of_stalled_burst_;
-  size_t useful_threads_ = 1;
-  double job_seconds_ = 0;  ///< of a step, lately
-  std::priority_queue<Ticket, std::vector<Ticket>, std::greater<>> ready_;
-  std::vector<Ticket> parked_;  ///< until captured chunks are freed
-  uint64_t snapshot_bytes_ = 0;
+  double job_seconds_ = 0;                 ///< of a step, lately
+  std::vector<JobQueues::Ticket> parked_;  ///< until captured chunks are freed
   std::vector<Event> events_;
 
   Agenda agenda_;
@@ -152,8 +146,7 @@ class Schedule {
   uint64_t next_report_ = 0;
   std::multimap<uint64_t, Bytes> early_frames_;  ///< for stages that have not been prepared
   std::map<NodeIndex, std::shared_ptr<PeerLink>> links_;
-  uint64_t next_replan_ = 0;
-  bool overfull_ = false, may_hasten_replan_ = true;
+  std::vector<SlotCounts> counts_;  ///< of the last state that was reported, until a stage is prepared
 
   Stage* solving_ = nullptr;  ///< if its next round only waits for `solver_awaits_`
   std::vector<NodeIndex> solver_awaits_;
@@ -161,10 +154,9 @@ class Schedule {
   uint64_t solver_bytes_ = 0;
 
   /// A model's mistake in making this state is told once all earlier states have been reported.
-  uint64_t failed_state_ = UINT64_MAX;
+  std::atomic<uint64_t> failed_state_ = UINT64_MAX;
   std::optional<StepFailure> failure_;
 
-  StepTimes times_;  ///< since the last report
   uint64_t load_report_state_ = 0;
   double exchange_seconds_ = 0, solver_seconds_ = 0;  ///< since the last load report, of one thread
 };

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 
 #include "agents/observations.hpp"
@@ -19,6 +20,9 @@ struct StepTimes {
   double total = 0;      ///< since the last report
   /// The part of the first two in which the compute thread was off its core: with one core, the network's.
   double interrupted = 0;
+
+  static constexpr std::array of_jobs{&StepTimes::compute, &StepTimes::codec, &StepTimes::hand_over,
+                                      &StepTimes::capture};
 
   /// Sets the total, and counts as waiting what nothing else explains.
   void close(double elapsed_seconds) {

@@ -2,9 +2,8 @@
 //
 // Blocks step on their own, as schedule.hpp says. These frames lead to a state:
 //   step    One to each peer, even if empty, as soon as the blocks near that peer have stepped. It has
-//   ghosts,
-//           migrants, agent messages, deposits and voxels. If the layout changes, the agents in space that
-//           changes hands are just more migrants, and the peers are those of both layouts.
+//           ghosts, migrants, agent messages, deposits and voxels. If the layout changes, the agents in
+//           space that changes hands are just more migrants, and the peers are those of both layouts.
 //   far     Only in a step that allows long moves. Agents that go far travel straight to their new owners,
 //           and their agent messages after them. Every node within range gets a last frame.
 //   tally   If there is no such range, only nodes that get something do, and counts go up and down a tree to
@@ -43,6 +42,7 @@ struct StepperSettings {
   /// If not 0, compute times are worked out from this and not measured, so that a simulation replays.
   double modelled_seconds_per_agent = 0;
   double meter_reach = 0;  ///< see SolverTuning
+  StepTesting testing = StepTesting::from_environment();
 };
 
 class Stepper {

@@ -2,101 +2,115 @@
 
 #include <algorithm>
 
-#include "step/sorting.hpp"
+#include "step/audits.hpp"
 
 namespace halo {
 namespace {
 
-constexpr uint64_t steps_between_sorts = 32;
-/// Every buffer that such a chunk passes through is small enough for the allocator to recycle.
-constexpr size_t chunk_payload_bytes = size_t{7} << 19;
-
-/// A little more than the bytes of each of a block's chunks, if they are all alike.
-size_t even_share(const Block& block) {
-  size_t bytes = block.agent_messages.size();
-  for (const Block::Kind& kind : block.kinds) bytes += kind.agents.size() * kind.agents.format.migrant_bytes;
-  return bytes / (bytes / chunk_payload_bytes + 1) + 4096;
-}
-
-/// Packs the agents and agent messages, which lie in `box`, into chunks of bounded size.
-void pack_agents(const World& world, const Block& block, const Box& box,
-                 std::vector<CompressedChunk>& chunks) {
-  ChunkView chunk{box, std::vector<AgentColumns>(block.kinds.size())};
-  const size_t share = even_share(block);
-  size_t room = share;
-  std::vector<Bytes> records(block.kinds.size());
-  const auto flush = [&] {
-    if (room != share) chunks.push_back(compress_chunk(world, chunk));
-    chunk = {box, std::vector<AgentColumns>(block.kinds.size())};
-    room = share;
-  };
-  const auto fill = [&](size_t count, size_t row_bytes, const auto& add) {
-    for (size_t first = 0; first < count;) {
-      const size_t taken = std::min(count - first, std::max<size_t>(room / row_bytes, 1));
-      add(first, taken);
-      room -= std::min(room, taken * row_bytes);
-      first += taken;
-      if (first < count) flush();
-    }
-  };
-  for (size_t kind = 0; kind < block.kinds.size(); ++kind) {
-    const AgentTable& table = block.kinds[kind].agents;
-    fill(table.size(), table.format.migrant_bytes, [&](size_t first, size_t count) {
-      records[kind].clear();
-      records[kind].reserve(count * table.format.record_bytes);
-      table.records.copy_out(first, count, records[kind]);
-      chunk.kinds[kind] = table.columns(first, count);
-      chunk.kinds[kind].records = records[kind].data();
-    });
-  }
-  const size_t agent_message_bytes = world.agent_message_bytes();
-  fill(block.agent_messages.size() / agent_message_bytes, agent_message_bytes,
-       [&](size_t first, size_t count) {
-         chunk.agent_messages =
-             ByteView(block.agent_messages).subspan(first * agent_message_bytes, count * agent_message_bytes);
-       });
-  flush();
-}
-
 /// From a sample of the agents, of which there must be some.
-std::array<float, BlockLoad::slices> spread_along(const Block& block, const Box& box, size_t axis) {
+void find_spread(const SlotStore::Access& access, const Block& block, uint64_t state, BlockLoad& load) {
   constexpr size_t fewest_sampled = 512;
   const size_t stride = std::max<size_t>(block.agents() / fewest_sampled, 1);
-  const double low = box.low[axis];
-  const double scale = BlockLoad::slices * (1 - 1e-9) / box.size()[axis];
-  std::array<float, BlockLoad::slices> shares{};
+  Vec3 scale;
+  for (size_t axis = 0; axis < 3; ++axis)
+    scale[axis] = BlockLoad::slices * (1 - 1e-9) / load.box.size()[axis];
   float sampled = 0;
   for (const Block::Kind& kind : block.kinds) {
-    const Array<double>& places = axis == 0 ? kind.agents.x : axis == 1 ? kind.agents.y : kind.agents.z;
-    for (size_t i = 0; i < places.size(); i += stride, ++sampled)
-      ++shares[static_cast<int32_t>((places[i] - low) * scale)];
+    const SlotColumns columns = access.columns(kind.agents.kind(), state);
+    size_t skips = 0;
+    kind.agents.for_each([&](uint32_t, Slot slot) {
+      if (skips-- != 0) return;
+      skips = stride - 1;
+      ++sampled;
+      const Vec3 at = columns.position(slot) - load.box.low;
+      for (size_t axis = 0; axis < 3; ++axis)
+        ++load.spread[axis][static_cast<int32_t>(at[axis] * scale[axis])];
+    });
   }
-  for (float& share : shares) share /= sampled;
-  return shares;
+  for (auto& shares : load.spread) {
+    for (float& share : shares) share /= sampled;
+  }
+}
+
+/// The visitors get slots that are already vacant in the next state.
+void add_visitors(SlotStore::Access& access, Block& block, uint32_t kind, uint64_t state, ByteView rows) {
+  if (rows.empty()) return;
+  const RowFormat& format = block.kinds[kind].agents.format;
+  SlotTable& table = block.kinds[kind].visitors;
+  size_t index = table.extend(access, rows.size() / format.ghost_bytes);
+  const SlotColumns now = access.columns(kind, state), next = access.columns(kind, state + 1);
+  for_each_row(rows, format.ghost_bytes, [&](const std::byte* row) {
+    const Slot slot = table.slot(index++);
+    now.ids[slot] = load<Id>(row);
+    now.set_position(slot, format.ghost_position(row));
+    copy_small(now.visible_at(slot), row + format.visible_at, format.visible_bytes);
+    next.vacate(slot);
+    block.visitors.push_back({kind, slot});
+  });
+}
+
+void show_kind(const SlotStore::Access& access, Block& block, uint32_t kind, uint64_t state, bool is_sorted) {
+  if (is_sorted) block.shown.restart(kind);
+  const detail::Crowd now = access.columns(kind, state).crowd();
+  const void* const before = is_sorted ? nullptr : access.columns(kind, state - 1).positions;
+  for (const PageSlots& page : block.kinds[kind].agents.pages()) block.shown.add(kind, now, before, page);
+}
+
+/// Returns the bytes of the rows.
+size_t take_in_agents(const MergeTools& tools, Block& block, uint64_t state, const StepTraits& step,
+                      Tally& tally) {
+  Arrivals& arrived = block.arrivals[state % 2];
+  size_t bytes = 0;
+  if (step.shows_late) block.shown.begin(state, block.box);
+  for (uint32_t index = 0; index < block.kinds.size(); ++index) {
+    Block::Kind& kind = block.kinds[index];
+    AgentTable& table = kind.agents;
+    if (step.shows_late && !step.sorted[index]) show_kind(tools.access, block, index, state, false);
+    Bytes& migrants = arrived.kinds[index].migrants;
+    size_t next = table.size();
+    table.append_rows(tools.access, state, migrants);
+    for (; !step.sorted[index] && next < table.size(); ++next)
+      block.arrived.push_back({index, table.slot(next)});
+    bytes += migrants.size();
+    release(migrants);
+    tally.slots[index] += {.agents = table.agents(),
+                           .vacant = table.size() - table.agents() + kind.visitors.size() / 2,
+                           .unsorted = table.size() - kind.sorted,
+                           .tables = table.size() != 0 ? 1U : 0U};
+  }
+  tools.sorter.sort(tools.access, tools.search, block, state, step.sorted);
+  for (uint32_t index = 0; index < block.kinds.size(); ++index) {
+    if (step.shows_late && step.sorted[index]) show_kind(tools.access, block, index, state, true);
+    Bytes& ghosts = arrived.kinds[index].loose_ghosts;
+    add_visitors(tools.access, block, index, state, ghosts);
+    bytes += ghosts.size();
+    release(ghosts);
+  }
+  if (step.shows_late) block.shown.end();
+  return bytes;
+}
+
+/// A source that the block no longer reads may be changed at any time, so no link may lead there.
+void take_ghost_sources(Sorter& sorter, Block& block, std::vector<GhostSource>& sources) {
+  std::ranges::sort(sources, {}, &GhostSource::serial);
+  if (!std::ranges::includes(sources, block.ghost_sources, {}, &GhostSource::serial, &GhostSource::serial))
+    sorter.forget_outward_links(block);
+  block.ghost_sources.swap(sources);
+  sources.clear();
 }
 
 }  // namespace
 
-void merge_arrivals(const StepRules& rules, Block& block, uint64_t state, StepTraits step, BlockGrids& grids,
+void merge_arrivals(const MergeTools& tools, Block& block, uint64_t state, const StepTraits& step,
                     Tally& tally) {
-  const Model& model = *rules.model;
+  const Model& model = *tools.rules.model;
   Arrivals& arrived = block.arrivals[state % 2];
-  size_t moved_bytes = 0;
-  for (uint32_t index = 0; index < block.kinds.size(); ++index) {
-    Block::Kind& kind = block.kinds[index];
-    Bytes& migrants = arrived.kinds[index].migrants;
-    kind.agents.append_rows(migrants);
-    kind.agents.trim();
-    kind.unsorted += migrants.size() / kind.agents.format.migrant_bytes;
-    moved_bytes += migrants.size() + arrived.kinds[index].loose_ghosts.size();
-    release(migrants);
-    // Blocks take turns, so that no step is much slower than the rest.
-    if (block.serial % steps_between_sorts == state % steps_between_sorts &&
-        8 * kind.unsorted > kind.agents.size())
-      sort_by_place(kind);
-  }
+  for (uint32_t kind = 0; kind < block.kinds.size(); ++kind) tally.slots[kind].fast += block.shown.fast(kind);
+  take_ghost_sources(tools.sorter, block, arrived.ghost_sources);
+  const size_t moved_bytes = take_in_agents(tools, block, state, step, tally);
+  if (tools.rules.testing.audits) audit_slots(tools.access, block, state);
   tally.agent_messages_delivered +=
-      fill_mailboxes(block, arrived.agent_messages, model.world.agent_message_bytes());
+      fill_mailboxes(tools.access, block, state, arrived.agent_messages, model.world.agent_message_bytes());
   // A hand-over passes, and the balancer bounds it.
   block.moved_bytes = step.moved_cuts ? std::min(moved_bytes, block.moved_bytes) : moved_bytes;
   // So may a burst of moves, which has found room by now. It counts if it comes again, or begins the epoch.
@@ -109,29 +123,13 @@ void merge_arrivals(const StepRules& rules, Block& block, uint64_t state, StepTr
   block.transit_bytes =
       lasting + arrived.agent_messages.size() - (step.had_far_moves ? 0 : block.agent_messages.size());
   release(arrived.agent_messages);
-  grids.take_deposits(arrived.deposits, block.voxels);
+  tools.grids.take_deposits(arrived.deposits, block.voxels);
   arrived.deposits.clear();
   tally.agents += block.agents();
   tally.memory_bytes += block.memory_bytes();
 }
 
-void capture(const StepRules& rules, Block& block, const Box& region, const VoxelStore& voxels,
-             uint64_t state, BlockGrids& grids, std::vector<CompressedChunk>& chunks) {
-  const Box box = intersection(block.box, region);
-  if (box.empty()) return;
-  pack_agents(rules.model->world, block, box, chunks);
-  if (rules.grids.all().empty()) return;
-  grids.enter(box, block.voxels, voxels, state);
-  std::vector<Bytes> plain;
-  grids.capture(plain);
-  const World& world = rules.model->world;
-  for (Bytes& chunk : plain) {
-    chunks.push_back(compress_chunk(world, unpack(world, chunk)));
-    chunk = {};
-  }
-}
-
-BlockLoad report_load(Block& block, const Box& region) {
+BlockLoad report_load(const SlotStore::Access& access, Block& block, const Box& region, uint64_t state) {
   BlockLoad load{intersection(block.box, region), block.agents(), block.memory_bytes()};
   if (block.work_done > 0) {
     load.seconds = block.seconds / block.work_done * work_of(block);
@@ -140,9 +138,8 @@ BlockLoad report_load(Block& block, const Box& region) {
   block.seconds = block.work_done = block.pairs = 0;
   for (size_t kind = 0; kind < block.kinds.size(); ++kind)
     load.counts.of[std::min(kind, WorkCounts::kinds - 1)] +=
-        static_cast<float>(block.kinds[kind].agents.size());
-  for (size_t axis = 0; axis < 3 && load.agents != 0; ++axis)
-    load.spread[axis] = spread_along(block, load.box, axis);
+        static_cast<float>(block.kinds[kind].agents.agents());
+  if (load.agents != 0) find_spread(access, block, state, load);
   return load;
 }
 

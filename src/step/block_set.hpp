@@ -16,22 +16,12 @@ class BlockSet {
  public:
   static constexpr uint32_t none = BlockPlan::foreign;
 
-  struct BoundaryLayerZone {
-    Block* block = nullptr;
-    uint32_t zone = 0;
-  };
-  struct Reader {
-    uint32_t index = 0;
-    uint32_t zones = 0;  ///< a bit for each that it sees into
-  };
   struct Entry {
     std::shared_ptr<Block> block;
-    std::vector<uint32_t> near;  ///< the blocks within StepRules::reach, with this one
-    std::vector<BoundaryLayerZone> near_boundary_layers;  ///< of other blocks, within a radius
-    std::vector<Reader> readers;                          ///< the other blocks within a radius
-    uint32_t read_zones = 0;                              ///< a bit for each zone that some of them sees into
-    Zones::Counts zone_readers{};                         ///< how many of them do
-    std::vector<Extent> extents;                          ///< of the whole box, for each local grid
+    std::vector<uint32_t> near;      ///< the blocks within StepRules::reach, with this one
+    std::vector<uint32_t> in_sight;  ///< the other blocks within a radius
+    Box unseen;                      ///< the part of the box that none of those can see
+    std::vector<Extent> extents;     ///< of the whole box, for each local grid
   };
 
   /// `last` may be null. The voxels have room for `span`, which holds the region before and after the change.
@@ -41,6 +31,8 @@ class BlockSet {
   /// Whether `plan` has the same blocks.
   bool follows(const BlockPlan& plan) const;
   VoxelStore& voxels() const { return *voxels_; }
+  /// Set by whoever finds that a block should be cut before the next regular plan.
+  mutable std::atomic<bool> is_overfull = false;
 
   uint32_t size() const { return static_cast<uint32_t>(entries_.size()); }
   const Entry& operator[](uint32_t index) const { return entries_[index]; }
@@ -75,10 +67,7 @@ class BlockSet {
 };
 
 /// Where the block's agents are, as closely as the next plan needs to know.
-Clump census_of(const StepRules& rules, const BlockPlan& plan, const Block& block, const Box& region);
-
-/// Copies into a new block, which is then at their state, what lies in its box of the blocks that it
-/// replaces.
-void inherit(Block& heir, std::span<const Block* const> ancestors);
+Clump census_of(const StepRules& rules, const SlotStore::Access& access, const BlockPlan& plan,
+                const Block& block, const Box& region, uint64_t state);
 
 }  // namespace halo

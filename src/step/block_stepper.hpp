@@ -6,60 +6,52 @@
 
 #include "agents/exact_total.hpp"
 #include "agents/moves.hpp"
+#include "search/search.hpp"
 #include "solver/values.hpp"
-#include "step/neighbour_lists.hpp"
 #include "step/outbox.hpp"
-#include "step/pair_sums.hpp"
 
 namespace halo {
+
+/// What is the same for all blocks in one step.
+struct StepContext {
+  const Transition& transition;
+  const Moment& moment;
+  const Values& solved;
+  const SortedKinds& sorted;  ///< in the state that it makes
+  bool shows = true;          ///< that state as it goes; otherwise merge_arrivals does, after its sorts
+};
 
 class BlockStepper final : detail::Host {
  public:
   /// `shared` must outlive this.
-  BlockStepper(const StepRules& shared, const Kernels& kernels);
+  explicit BlockStepper(const StepRules& shared);
 
-  /// Takes the block at `index` of transition.from to the next state, but for the agents that will arrive.
-  /// What leaves it goes through outbox(). Throws ModelFailure.
-  void step(const Transition& transition, uint32_t index, const Moment& moment, const Values& solved,
-            Tally& tally);
-
-  /// Makes the boundary layer of a block that is at `state` without having been stepped to it.
-  void publish_all(const BlockSet::Entry& entry, uint64_t state);
+  /// Takes the block at `index` of Transition::from to the next state, but for the agents that will arrive.
+  /// What leaves it, or is born, goes through outbox(). Throws ModelFailure.
+  void step(const StepContext& step, uint32_t index, const SlotStore::Access& access, Tally& tally);
 
   Outbox& outbox() { return outbox_; }
   BlockGrids& grids() { return grids_; }
+  Search& search() { return search_; }
 
  private:
-  static constexpr size_t batch_agents = detail::batch_agents;
-  /// In place of a zone, for an agent that has died or left. It has all the bits that any zone has.
-  static constexpr uint8_t gone = 63;
-
-  /// What a kind's rule has been seen to do. No result depends on it.
-  struct Habits {
-    bool follows_links = false;  ///< it has called find
-    bool links_own_kind = false;
-    bool mostly_draws = false;  ///< in the last batch, enough to make drawing for all at once the cheaper
-  };
-
-  void step_agents(std::span<const BlockSet::BoundaryLayerZone> near_boundary_layers);
+  void step_agents(const BlockSet& blocks, uint32_t index, const SlotStore::Access& access);
   void step_kind();
-  const uint8_t* mark_agent_messages(size_t count);
-  std::byte* room_for_visible();
-  void run_rules(size_t count);
-  void move_inside_block(size_t count, uint8_t* zones);
-  uint8_t move_with_care(size_t agent);
-  void publish(BoundaryLayerWriter& boundary_layer, const Id* ids, const std::byte* visible, size_t count,
-               const uint8_t* zones);
-  void remove_gone(uint32_t kind);
-  Culprit culprit(size_t agent) const;
+  void set_states(const PageSlots& page, size_t first, size_t count);
+  void run_rules(const detail::Columns& columns, size_t count);
+  /// Ends a move that is not plain. The agent's slot is vacant unless it stays.
+  bool stays_after_move(const AgentTable& table, size_t index, size_t agent);
+  Slot slot_of(size_t agent) const { return first_slot_ + static_cast<Slot>(agent); }
+  Culprit culprit(size_t agent) const { return {kind_, now_.ids[slot_of(agent)], state_ + 1}; }
 
-  detail::NeighbourList neighbours(size_t agent, uint32_t kind, double range, detail::Order order) override;
-  double exact_total(std::span<const double> terms) override { return exact_sum(terms); }
-  bool find(size_t agent, uint32_t kind, Id id, detail::Sighting& found) override;
-  const detail::Crowd& crowd(uint32_t kind) override;
-  const detail::ExactSum* pair_sums(uint32_t sum) override;
+  std::span<const uint32_t> neighbours(size_t agent, detail::Sought sought, double range,
+                                       detail::Order order) override;
+  uint32_t find(size_t agent, uint32_t kind, Id id) override;
+  const detail::ExactSum* pair_sums(uint32_t sum) override { return search_.pair_sums(sum); }
   ByteView inbox(size_t agent) override;
-  void send(const AgentMessage& agent_message, ByteView fields) override;
+  double exact_total(std::span<const double> terms) override { return exact_sum(terms); }
+  void draw(std::span<const Id> ids, uint64_t key, detail::RandomWords* words) override;
+  void send(const AgentMessage& message, ByteView fields) override;
   void give_birth(size_t agent, uint32_t kind, Id child, Vec3 target, const void* record) override;
   double concentration(uint32_t grid, const Vec3& position) override;
   Vec3 gradient(uint32_t grid, const Vec3& position) override;
@@ -68,41 +60,31 @@ class BlockStepper final : detail::Host {
 
   const StepRules& shared_;
   const Model& model_;
-  Kernels kernels_;
-  Seed seed_;
   size_t agent_message_bytes_;
-  double plainly_near_;
-  Surroundings surroundings_;
-  PairSums pair_sums_;
-  NeighbourLists lists_;
+  Search search_;
   BlockGrids grids_;
   Outbox outbox_;
-  SpareTables spare_tables_;
-  GhostPlaces ghost_places_;
 
-  // What is being stepped. Agent 0 of the batch is agent first_ of the block's kind_.
+  // What is being stepped. Agent 0 of the batch has first_slot_.
   Block* block_ = nullptr;
-  const Moment* moment_ = nullptr;
-  const Values* solved_ = nullptr;
+  const StepContext* step_ = nullptr;
   Tally* tally_ = nullptr;
   uint64_t state_ = 0, key_ = 0;
-  uint32_t kind_ = 0;
-  size_t first_ = 0;
-  size_t next_mailbox_ = 0;
-  uint32_t read_zones_ = 0;
   Box home_;  ///< an agent that ends its move here stays in the block
-  Box plain_targets_;
+  uint32_t kind_ = 0;
+  SlotColumns now_, next_;
+  PlainMoves plain_;
   double longest_move_ = 0;  ///< as declared for the kind
+  Slot first_slot_ = 0;
+  size_t next_mailbox_ = 0;
 
-  std::vector<Array<uint8_t>> zones_;  ///< for each kind and agent, where it is after its move
-  std::vector<Bytes> batch_visible_;   ///< for each kind, with its padding zero
-  std::vector<uint32_t> kind_order_;
-  std::vector<Habits> habits_;  ///< for each kind
-  std::array<uint8_t, batch_agents> has_agent_messages_;
-  std::array<const Block::Mailbox*, batch_agents> mailboxes_;  ///< of those that have agent messages
-  alignas(64) std::array<detail::RandomWords, batch_agents> random_;
-  std::array<detail::Guesses, batch_agents> idle_guesses_{};  ///< until a kind is seen to follow links
-  detail::Outcomes outcomes_;
+  std::vector<detail::Crowd> crowds_;
+  std::vector<const SearchSource*> sources_;
+  std::vector<bool> mostly_draws_;  ///< for each kind
+  Bytes record_;
+  alignas(64) std::array<detail::SlotState, page_slots> states_{};
+  std::array<const Block::Mailbox*, page_slots> mailboxes_{};  ///< of those that have messages
+  detail::Outcomes outcomes_{};
 };
 
 }  // namespace halo

@@ -6,6 +6,7 @@
 
 #include "agents/model_call.hpp"
 #include "agents/thrown.hpp"
+#include "step/sorting.hpp"
 
 namespace halo {
 namespace {
@@ -44,11 +45,12 @@ class alignas(64) Founders final : public detail::Nursery {
   }
 
   /// Returns how many they were.
-  uint64_t move_to(const BlockSet& blocks) {
+  uint64_t move_to(const BlockSet& blocks, size_t thread) {
+    SlotStore::Access access(*rules_.store, thread);
     for (; !full_rows_.empty(); full_rows_.pop_back())
-      place(full_rows_.back().first, full_rows_.back().second, blocks);
+      place(access, full_rows_.back().first, full_rows_.back().second, blocks);
     for (uint32_t kind = 0; kind < rows_.size(); ++kind) {
-      place(kind, rows_[kind], blocks);
+      place(access, kind, rows_[kind], blocks);
       rows_[kind].clear();
     }
     return std::exchange(count, 0);
@@ -57,7 +59,7 @@ class alignas(64) Founders final : public detail::Nursery {
   uint64_t count = 0;
 
  private:
-  void place(uint32_t kind, const Bytes& rows, const BlockSet& blocks) {
+  void place(SlotStore::Access& access, uint32_t kind, const Bytes& rows, const BlockSet& blocks) {
     const size_t row_bytes = rules_.formats[kind].migrant_bytes;
     homes_.clear();
     for (size_t at = 0; at < rows.size(); at += row_bytes)
@@ -66,13 +68,13 @@ class alignas(64) Founders final : public detail::Nursery {
     for (auto home = homes_.begin(); home != homes_.end();) {
       const uint32_t index = home->first;
       Block& block = *blocks[index].block;
-      const std::scoped_lock lock(block.arrivals_mutex);
       const auto end = std::ranges::upper_bound(home, homes_.end(), std::pair(index, SIZE_MAX));
+      access.reserve_pages(kind, (end - home) / page_slots + 1);
+      const std::scoped_lock lock(block.mutex);
       AgentTable& table = block.kinds[kind].agents;
-      table.records.grow_to(table.size() + (end - home));
       for (; home != end; ++home) {
         const std::byte* row = &rows[home->second];
-        table.append(load<Id>(row), RowFormat::migrant_position(row), row + RowFormat::record_at);
+        table.append(access, 0, load<Id>(row), RowFormat::migrant_position(row), row + RowFormat::record_at);
       }
     }
   }
@@ -189,7 +191,7 @@ void FirstState::populate(uint64_t most_bytes) {
     std::atomic<uint64_t> batch = 0;  // shared, so that no thread waits for a slower one to do its part
     workers_.for_each(founders.size(), [&](size_t thread, size_t) {
       Founders& own = founders[thread];
-      for (size_t index = 0; (batch += own.move_to(all)) < lanes * batch_agents &&
+      for (size_t index = 0; (batch += own.move_to(all, thread)) < lanes * batch_agents &&
                              (index = take_plot(thread)) < plots.size();) {
         if (std::exchange(made[index], 1) == 0) make_plot(plots[index], own);
       }
@@ -230,12 +232,13 @@ void FirstState::load(const ChunkView& chunk, uint64_t most_bytes) {
   const BlockSet& all = blocks();
   for (uint32_t kind = 0; kind < chunk.kinds.size(); ++kind) {
     const AgentColumns& agents = chunk.kinds[kind];
+    SlotStore::Access access(*rules_.store, 0);
     Block* block = nullptr;
     for (size_t i = 0; i < agents.count; ++i) {
       const Vec3 position = agents.position(i);
       if (!region_.contains(position)) continue;
       if (block == nullptr || !block->box.contains(position)) block = all[all.at(position)].block.get();
-      block->kinds[kind].agents.append(agents.ids[i], position,
+      block->kinds[kind].agents.append(access, 0, agents.ids[i], position,
                                        agents.records + i * rules_.formats[kind].record_bytes);
     }
   }
@@ -260,15 +263,22 @@ void FirstState::cut_overfull_blocks() {
   while (std::ranges::any_of(*blocks_, is_overfull)) {
     std::vector<Clump> clumps;
     for (const BlockSet::Entry& entry : *blocks_)
-      clumps.push_back(census_of(rules_, blocks_->plan(), *entry.block, region_));
+      clumps.push_back(census_of(rules_, {*rules_.store, 0}, blocks_->plan(), *entry.block, region_, 0));
     BlockPlan plan = plan_blocks(rules_, region_, clumps, &blocks_->plan(), false);
     if (blocks_->follows(plan)) return;
     const auto last =
         std::exchange(blocks_, std::make_shared<BlockSet>(rules_, std::move(plan), region_, blocks_.get()));
-    workers_.for_each(blocks_->size(), [&](size_t index, size_t) {
+    std::vector<size_t> heirs(last->size());
+    for (const BlockSet::Entry& entry : *blocks_) ++heirs[last->at(entry.block->box.low)];
+    std::vector<std::atomic<size_t>> inherited(last->size());
+    workers_.for_each(blocks_->size(), [&](size_t index, size_t thread) {
       Block& heir = *(*blocks_)[index].block;
-      const Block* ancestor = (*last)[last->at(heir.box.low)].block.get();
-      if (ancestor != &heir) inherit(heir, {&ancestor, 1});
+      const uint32_t place = last->at(heir.box.low);
+      Block& ancestor = *(*last)[place].block;
+      if (&ancestor == &heir) return;
+      SlotStore::Access access(*rules_.store, thread);
+      Sorter(heir.kinds.size()).inherit(access, heir, ancestor, 0);
+      if (++inherited[place] == heirs[place]) ancestor.retire();
     });
   }
 }
@@ -276,9 +286,9 @@ void FirstState::cut_overfull_blocks() {
 std::shared_ptr<const BlockSet> FirstState::finish(uint64_t state) && {
   const BlockSet& all = blocks();
   all.voxels().renumber(state);
+  rules_.store->renumber(state);
   for (const BlockSet::Entry& entry : all) {
-    entry.block->census = census_of(rules_, all.plan(), *entry.block, region_);
-    for (Block::Kind& kind : entry.block->kinds) kind.unsorted = kind.agents.size();
+    entry.block->census = census_of(rules_, {*rules_.store, 0}, all.plan(), *entry.block, region_, state);
   }
   const size_t agent_message_bytes = rules_.model->world.agent_message_bytes();
   for_each_row(agent_messages_, agent_message_bytes, [&](const std::byte* row) {

@@ -35,8 +35,8 @@ class FirstState {
   /// more than `most_bytes`, and returns the share that it has done. Throws ModelFailure.
   double map_population(MemoryMap& map, uint64_t most_bytes);
 
-  /// Says which state it is. The agent messages are in the blocks' arrivals, and the boundary layers are yet
-  /// to be made.
+  /// Says which state it is. The agent messages are in the blocks' arrivals, and the blocks are yet to be
+  /// sorted.
   std::shared_ptr<const BlockSet> finish(uint64_t state) &&;
 
  private:

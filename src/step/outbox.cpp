@@ -11,11 +11,12 @@ Outbox::Outbox(const StepRules& rules)
       agent_message_bytes_(rules.model->world.agent_message_bytes()),
       router_(rules) {}
 
-void Outbox::begin(const Transition& transition, const Moment& moment, Tally& tally) {
+void Outbox::begin(const Transition& transition, const Moment& moment, const SortedKinds& sorted,
+                   Tally& tally) {
   transition_ = &transition;
   tally_ = &tally;
   has_far_moves_ = rules_.far_move(moment) != 0;
-  router_.aim(*transition.to, moment.step + 1);
+  router_.aim(*transition.to, moment.step + 1, sorted);
   const Box& region = transition.region_after;
   const double margin = std::max(domain_.radius(), rules_.near_move) + 2 * domain_.slack();
   unshared_ = region;

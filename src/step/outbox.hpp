@@ -15,12 +15,14 @@
 namespace halo {
 
 /// What one thread has counted of the making of one state.
-struct Tally {
+struct alignas(64) Tally {
   uint64_t agents = 0, births = 0, deaths = 0;
   uint64_t agent_messages_sent = 0, agent_messages_delivered = 0;
   uint64_t ghosts_sent = 0;
   uint64_t hand_over_bytes = 0;  ///< of agents that left only because the layout changed
   uint64_t memory_bytes = 0;
+  double compute_seconds = 0, codec_seconds = 0;
+  std::vector<SlotCounts> slots;  ///< for each kind
   SaveSample save_sample;
   Observations observations;
 };
@@ -47,7 +49,7 @@ class Outbox {
 
   StripedDeposits solver_deposits;
 
-  void begin(const Transition& transition, const Moment& moment, Tally& tally);
+  void begin(const Transition& transition, const Moment& moment, const SortedKinds& sorted, Tally& tally);
 
   /// Drops all that a step which has failed has left here.
   void discard();

@@ -6,8 +6,8 @@
 
 #include <span>
 
+#include "search/id_table.hpp"
 #include "step/block.hpp"
-#include "step/id_table.hpp"
 
 namespace halo {
 
@@ -31,6 +31,7 @@ class AddressBook {
 
 /// Replaces the block's agent messages by those of `arrived` that are for its agents, once each, sorted into
 /// mailboxes. Returns how many they are.
-uint64_t fill_mailboxes(Block& block, ByteView arrived, size_t agent_message_bytes);
+uint64_t fill_mailboxes(const SlotStore::Access& access, Block& block, uint64_t state, ByteView arrived,
+                        size_t agent_message_bytes);
 
 }  // namespace halo

@@ -15,7 +15,9 @@ Router::Router(const StepRules& rules)
       domain_(rules.model->domain),
       agent_message_bytes_(rules.model->world.agent_message_bytes()) {}
 
-void Router::aim(const BlockSet& blocks, uint64_t state, const std::vector<bool>* open) {
+void Router::aim(const BlockSet& blocks, uint64_t state, const SortedKinds& sorted,
+                 const std::vector<bool>* open) {
+  sorted_ = &sorted;
   blocks_ = &blocks;
   parity_ = state % 2;
   open_ = open;
@@ -25,7 +27,7 @@ void Router::aim(const BlockSet& blocks, uint64_t state, const std::vector<bool>
 void Router::with_arrivals(uint32_t index, const auto& add) {
   if (open_ != nullptr && !(*open_)[index]) return;
   Block& block = *(*blocks_)[index].block;
-  std::unique_lock lock(block.arrivals_mutex, std::defer_lock);
+  std::unique_lock lock(block.mutex, std::defer_lock);
   if (rules_.threads > 1) lock.lock();
   add(block.arrivals[parity_]);
 }
@@ -86,14 +88,10 @@ uint32_t Router::home_of(Vec3 position) const {
 
 void Router::for_each_reader(uint32_t home, Vec3 position, const auto& visit) const {
   const BlockSet::Entry& entry = (*blocks_)[home];
-  const uint32_t zone = 1U << entry.block->zones.at(position);
-  if ((entry.read_zones & zone) == 0) return;
-  for (const BlockSet::Reader& reader : entry.readers) {
-    // A block that sees only another part of the zone need not be waiting for the one that sent this.
-    if ((reader.zones & zone) != 0 &&
-        domain_.near((*blocks_)[reader.index].block->box, {position, position}, domain_.radius()))
-      visit(reader.index);
-  }
+  if (entry.unseen.contains(position)) return;
+  blocks_->for_each_near({position, position}, domain_.radius(), [&](uint32_t reader) {
+    if (reader != home) visit(reader);
+  });
 }
 
 void Router::add_migrant(uint32_t kind, Id id, Vec3 position, const void* record) {
@@ -102,7 +100,7 @@ void Router::add_migrant(uint32_t kind, Id id, Vec3 position, const void* record
   with_held_back(home, [&](Arrivals& arrived) {
     format.write_migrant(arrived.kinds[kind].migrants.extend(format.migrant_bytes), id, position, record);
   });
-  if (!format.has_ghosts) return;
+  if (!format.has_ghosts || (*sorted_)[kind]) return;
   ByteView ghost;
   for_each_reader(home, position, [&](uint32_t reader) {
     if (ghost.empty()) ghost = {ghost_of(kind, id, position, record), format.ghost_bytes};
@@ -120,7 +118,7 @@ void Router::add_migrants(uint32_t kind, ByteView rows) {
     const Vec3 position = RowFormat::migrant_position(row);
     const uint32_t home = home_of(position);
     to_homes_.push_back({home, static_cast<uint32_t>(to_homes_.size())});
-    if (!format.has_ghosts) return;
+    if (!format.has_ghosts || (*sorted_)[kind]) return;
     const size_t before = to_readers_.size();
     for_each_reader(home, position, [&](uint32_t reader) { to_readers_.push_back({reader, ghosts}); });
     if (to_readers_.size() == before) return;
@@ -165,9 +163,9 @@ void Router::add_ghost(uint32_t kind, const std::byte* row) {
   });
 }
 
-void Router::add_ghost_table(uint32_t kind, ByteView rows, std::span<const uint32_t> readers) {
+void Router::add_ghost_source(GhostSource source, std::span<const uint32_t> readers) {
   for (const uint32_t index : readers)
-    with_arrivals(index, [&](Arrivals& arrived) { arrived.kinds[kind].remote_ghosts.push_back(rows); });
+    with_arrivals(index, [&](Arrivals& arrived) { arrived.ghost_sources.push_back(source); });
 }
 
 void Router::add_agent_message(const std::byte* row) {

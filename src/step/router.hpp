@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "step/block_set.hpp"
+#include "step/sort_planner.hpp"
 
 namespace halo {
 
@@ -14,15 +15,17 @@ class Router {
 
   /// All that follows is for `state`, which `blocks` hold. If `open` is given, it marks the only blocks that
   /// are waiting for these rows. Others may be running, so they are left alone, whatever a peer claims.
-  void aim(const BlockSet& blocks, uint64_t state, const std::vector<bool>* open = nullptr);
+  void aim(const BlockSet& blocks, uint64_t state, const SortedKinds& sorted,
+           const std::vector<bool>* open = nullptr);
 
-  /// Also shows the agent to the other blocks that can see it. Throws Corrupt if no open block is there.
+  /// The other blocks that can see the agent get a loose ghost, unless its kind is sorted: its new block then
+  /// shows it. Throws Corrupt if no open block is there.
   void add_migrant(uint32_t kind, Id id, Vec3 position, const void* record);
   /// The same for rows of migrants, which locks each block once for many of them.
   void add_migrants(uint32_t kind, ByteView rows);
   void add_ghost(uint32_t kind, const std::byte* row);
-  /// The rows must stay where they are until their readers have stepped.
-  void add_ghost_table(uint32_t kind, ByteView rows, std::span<const uint32_t> readers);
+  /// The source must last until its readers have stepped.
+  void add_ghost_source(GhostSource source, std::span<const uint32_t> readers);
   void add_agent_message(const std::byte* row);
   /// `candidates` include all blocks that hold the voxel.
   void add_deposit(const VoxelDeposit& deposit, std::span<const uint32_t> candidates);
@@ -57,6 +60,7 @@ class Router {
   const Domain& domain_;
   size_t agent_message_bytes_;
   const BlockSet* blocks_ = nullptr;
+  const SortedKinds* sorted_ = nullptr;
   size_t parity_ = 0;
   const std::vector<bool>* open_ = nullptr;
   Bytes visible_, ghost_;

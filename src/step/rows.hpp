@@ -55,10 +55,6 @@ void for_each_row(ByteView rows, size_t row_bytes, const auto& visit) {
   for (size_t at = 0; at < rows.size(); at += row_bytes) visit(rows.data() + at);
 }
 
-/// A Point in registers. Move it with memcpy: compilers disagree on how to say that a vector is not aligned.
-using Lanes [[gnu::vector_size(32)]] = double;
-using Masks [[gnu::vector_size(32)]] = int64_t;  ///< of comparing them: -1 where it holds
-
 /// The sizes and places of one kind's fields.
 class RowFormat {
  public:
@@ -77,44 +73,15 @@ class RowFormat {
   bool has_ghosts;
 
   void write_ghost(std::byte* row, Id id, Vec3 at, const std::byte* visible) const {
-    with_ghost_writer([&](auto write) { write(row, {1, &id, &at.x, &at.y, &at.z}, visible, 0); });
-  }
-
-  /// Calls `work` with a function that writes the row of one agent of a table, and has no branch:
-  /// write(row, columns, the agent's visible fields, agent).
-  template <class Work>
-  void with_ghost_writer(const Work& work) const {
-    const auto with = [&](auto coordinate) {
-      with_copier(visible_bytes, [&](auto copy) {
-        work([=, last_word = ghost_bytes - 8](std::byte* row, const AgentColumns& agents,
-                                              const std::byte* visible, size_t agent) {
-          constexpr size_t each = sizeof coordinate(0.0);
-          store(row + last_word, uint64_t{0});
-          store(row, agents.ids[agent]);
-          store(row + sizeof(Id), coordinate(agents.x[agent]));
-          store(row + sizeof(Id) + each, coordinate(agents.y[agent]));
-          store(row + sizeof(Id) + 2 * each, coordinate(agents.z[agent]));
-          copy(row + sizeof(Id) + 3 * each, visible);
-        });
-      });
-    };
-    if (resolution_ == 0) return with([](double at) { return at; });
-    with([per_unit = per_unit_](double at) { return static_cast<uint32_t>(at * per_unit); });
-  }
-
-  /// The same as ghost_position. The fourth lane is 0.
-  void read_ghost_position(const std::byte* row, Lanes& at) const {
-    using Words [[gnu::vector_size(16)]] = int32_t;
-    if (resolution_ != 0) {
-      // Only signed words convert in one instruction. The row's padding covers the fourth.
-      const Words shifted = load<Words>(row + sizeof(Id)) ^ INT32_MIN;
-      const Lanes whole{static_cast<double>(shifted[0]), static_cast<double>(shifted[1]),
-                        static_cast<double>(shifted[2]), static_cast<double>(shifted[3])};
-      at = (whole + 0x1p31) * Lanes{resolution_, resolution_, resolution_, 0};
+    store(row + ghost_bytes - 8, uint64_t{0});
+    store(row, id);
+    const auto units = [&](double x) { return static_cast<uint32_t>(x * per_unit_); };
+    if (resolution_ == 0) {
+      store(row + sizeof(Id), at);
     } else {
-      const Vec3 exact = load<Vec3>(row + sizeof(Id));
-      at = Lanes{exact.x, exact.y, exact.z, 0};
+      store(row + sizeof(Id), Fixed{units(at.x), units(at.y), units(at.z)});
     }
+    copy_small(row + visible_at, visible, visible_bytes);
   }
 
   Vec3 ghost_position(const std::byte* row) const {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <utility>
 
 // Highway compiles this file, and so the kernels' headers, once for each instruction set.
@@ -15,25 +16,14 @@ HWY_BEFORE_NAMESPACE();
 
 // Each may use those before it.
 // clang-format off
-#include "step/kernels/vectors.hpp"
-#include "step/kernels/locate.hpp"
-#include "step/kernels/search_singly.hpp"
-#include "step/kernels/search.hpp"
-#include "step/kernels/pairs.hpp"
-#include "step/kernels/lists.hpp"
-#include "step/kernels/sort.hpp"
+#include "search/kernels/vectors.hpp"
 #include "step/kernels/draw.hpp"
-#include "step/kernels/tags.hpp"
-#include "step/kernels/choose.hpp"
+#include "step/kernels/positions.hpp"
 // clang-format on
 
 namespace halo::HWY_NAMESPACE {
 
-inline Kernels kernels(Simd simd) {
-  return {simd,        locate,          sum_before, search<true>, search<false>,
-          search_each, keep_neighbours, sort_lists, measure,      accumulate,
-          draw,        make_tags,       find_tag,   choose_from,  choose_by_bit};
-}
+inline StepKernels step_kernels(Simd simd) { return {simd, draw, move_page, page_inside}; }
 
 }  // namespace halo::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -41,13 +31,13 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace halo {
 
-Kernels kernels_for([[maybe_unused]] Simd most) {
+StepKernels step_kernels_for([[maybe_unused]] Simd most) {
 #if HWY_ARCH_X86_64
   const int64_t supported = hwy::SupportedTargets();
-  if (most >= Simd::avx512 && (supported & HWY_AVX3) != 0) return N_AVX3::kernels(Simd::avx512);
-  if (most >= Simd::avx2 && (supported & HWY_AVX2) != 0) return N_AVX2::kernels(Simd::avx2);
+  if (most >= Simd::avx512 && (supported & HWY_AVX3) != 0) return N_AVX3::step_kernels(Simd::avx512);
+  if (most >= Simd::avx2 && (supported & HWY_AVX2) != 0) return N_AVX2::step_kernels(Simd::avx2);
 #endif
-  return HWY_STATIC_DISPATCH(kernels)(Simd::scalar);
+  return HWY_STATIC_DISPATCH(step_kernels)(Simd::scalar);
 }
 
 }  // namespace halo

@@ -5,14 +5,26 @@
 
 #include "agents/feedback.hpp"
 #include "grid/voxel_store.hpp"
+#include "search/rules.hpp"
 #include "space/layout.hpp"
-#include "step/rows.hpp"
+#include "step/simd.hpp"
 
 namespace halo {
 
+/// What tests ask of a stepper. No result depends on it.
+struct StepTesting {
+  bool audits =
+      false;  ///< checks searches, links, slots and ghosts in each step, and stops the process if wrong
+  uint64_t sort_seed = 0;  ///< if not 0, kinds are sorted at random
+
+  /// From HALO_AUDIT and HALO_SORT_SEED, so that whole runs can be tested too.
+  static StepTesting from_environment();
+};
+
 struct StepRules {
   /// `block_agents` is about how many a block should hold; 0 for the default.
-  StepRules(ModelPtr model, Seed seed, NodeIndex self, size_t threads, size_t block_agents);
+  StepRules(ModelPtr model, Seed seed, NodeIndex self, size_t threads, size_t block_agents,
+            Simd simd = Simd::avx512, StepTesting testing = {});
 
   const ModelPtr model;
   const Seed seed;
@@ -20,6 +32,11 @@ struct StepRules {
   const size_t threads, block_agents;
   const std::vector<RowFormat> formats;
   const LocalGrids grids;
+  const StepTesting testing;
+  const StepKernels kernels;
+  const SearchRules search;
+  const detail::Space space;
+  const std::unique_ptr<SlotStore> store;
 
   /// A move up to this long is *near*, and concerns only the blocks round it. A longer one is *far*: in a
   /// step that allows those, no block can merge arrivals until every node within their range has sent its

@@ -48,7 +48,6 @@ void Transition::link_blocks(const StepRules& rules) {
       to->for_each_near(box, rules.reach, [&](uint32_t target) { source.feeds.push_back(target); });
     }
     for (const uint32_t target : source.feeds) {
-      ++targets[target].waits;
       if (successors.back() != BlockSet::none || !overlap(box, (*to)[target].block->box)) continue;
       source.heirs.push_back(target);
       targets[target].ancestors.push_back(index);
@@ -56,8 +55,6 @@ void Transition::link_blocks(const StepRules& rules) {
   }
   for (uint32_t index = 0; index < to->size(); ++index) {
     targets[index].is_new = from->with_box((*to)[index].block->box) == BlockSet::none;
-    if (!targets[index].is_new) continue;
-    for (const uint32_t near : (*to)[index].near) ++targets[near].waits;
   }
 }
 
@@ -87,13 +84,11 @@ void Transition::link_peers(const StepRules& rules) {
     Peer peer{node, later[node], extents_of(rules, was), extents_of(rules, later[node])};
     from->for_each_near(span, rules.reach, [&](uint32_t index) {
       sources[index].peers.push_back(static_cast<uint32_t>(peers.size()));
-      ++peer.senders;
     });
     peer.is_receiver.resize(to->size());
     to->for_each_near(span, rules.reach, [&](uint32_t index) {
       peer.receivers.push_back(index);
       peer.is_receiver[index] = true;
-      ++targets[index].waits;
     });
     peers.push_back(std::move(peer));
   }

@@ -18,7 +18,6 @@ struct Transition {
     NodeIndex node = 0;
     Box region_after;
     std::vector<Extent> extents_before, extents_after;  ///< of its region; none if that is empty
-    uint32_t senders = 0;                               ///< how many blocks of `from` can add to its frame
     std::vector<uint32_t> receivers;                    ///< the blocks of `to` that its frame can concern
     std::vector<bool> is_receiver;
   };
@@ -30,7 +29,6 @@ struct Transition {
   };
   /// A block of `to`.
   struct Target {
-    uint32_t waits = 0;  ///< for so many steps, new blocks and frames
     uint32_t depth = 0;  ///< how many blocks lie between it and the nearest that waits for a frame
     bool is_new = false;
     std::vector<uint32_t> ancestors;  ///< of a new one: the blocks of `from` that overlap it

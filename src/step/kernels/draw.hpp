@@ -1,4 +1,4 @@
-// Kernels::draw. See vectors.hpp.
+// StepKernels::draw. See search/kernels/vectors.hpp.
 namespace halo::HWY_NAMESPACE {
 
 #if HALO_VECTORS

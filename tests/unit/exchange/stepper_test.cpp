@@ -53,6 +53,7 @@ class Nodes {
       StepperSettings settings = shape.settings;
       settings.self = node;
       settings.seed = seed;
+      settings.testing.audits = true;
       settings.modelled_seconds_per_agent = 1e-7;
       steppers.push_back(&process.emplace<Stepper>(process.loop(), std::make_shared<Workers>(shape.threads),
                                                    model, layout_at(0), settings, hooks_for(process, node)));
@@ -208,6 +209,15 @@ TEST_P(AwkwardStates, EqualTheReferenceWhileRandomLayoutsChange) {
 TEST_P(AwkwardStates, EqualTheReferenceWhileFacesMoveALittle) {
   expect_same(model, expected,
               {.nodes = 4, .settings = {.block_agents = 40}, .steps_per_layout = 2, .unevenness = 0.3});
+}
+
+TEST_P(AwkwardStates, EqualTheReferenceWheneverKindsAreSorted) {
+  expect_same(model, expected, {.threads = 3, .settings = {.block_agents = 40, .testing = {.sort_seed = 9}}});
+  expect_same(model, expected,
+              {.nodes = 4,
+               .settings = {.block_agents = 60, .testing = {.sort_seed = 18}},
+               .steps_per_layout = 5,
+               .unevenness = 0.3});
 }
 
 TEST_P(AwkwardStates, GoOnFromASnapshotOnOtherNodes) {
@@ -409,14 +419,17 @@ TEST(Stepper, RefusesAForgedBool) {
   constexpr uint32_t tip = 1;
   const RowFormat format(*model, tip);
   const size_t attached = model->world.kinds[tip].fields.back().offset;
-  for (const auto& forgery : {std::pair(SectionType::raw_ghosts, sizeof(Box) + format.visible_at),
-                              std::pair(SectionType::loose_ghosts, format.visible_at),
-                              std::pair(SectionType::migrants, RowFormat::record_at)}) {
+  for (const auto& forgery :
+       {std::pair(SectionType::ghosts, size_t{0}), std::pair(SectionType::loose_ghosts, format.visible_at),
+        std::pair(SectionType::migrants, RowFormat::record_at)}) {
     Nodes nodes(model, {.nodes = 2, .settings = {.codec = HaloCodec::raw}});
     nodes.on_frame = [&](Bytes& frame) {
       for (const Section& section : sections_of(frame, model->world.kinds.size())) {
-        if (section.type == forgery.first && section.kind == tip)
-          frame[section.bytes.data() - frame.data() + forgery.second + attached] = std::byte{4};
+        if (section.type != forgery.first || section.kind != tip) continue;
+        // A raw table of ghosts ends with the visible fields of its last row.
+        const size_t row = section.type == SectionType::ghosts ? section.bytes.size() - format.visible_bytes
+                                                               : forgery.second;
+        frame[section.bytes.data() - frame.data() + row + attached] = std::byte{4};
       }
       seal_frame(peek_frame(frame), frame);
       return true;

@@ -1,0 +1,28 @@
+// Prepares one stage after another: chooses its blocks and its sorts, and works out what waits for what.
+#pragma once
+
+#include "exchange/stage.hpp"
+
+namespace halo {
+
+class StagePlanner {
+ public:
+  /// Both must outlive this.
+  StagePlanner(const StepRules& rules, const Solver& solver) : rules_(rules), solver_(solver) {}
+
+  /// For every stage but the first, in order.
+  void prepare(const StepJob& job);
+
+ private:
+  std::shared_ptr<const BlockSet> choose_blocks(const Stage& stage, const Transition& last);
+  void estimate_new_blocks(const Transition& transition) const;
+
+  const StepRules& rules_;
+  const Solver& solver_;
+  std::optional<SortPlanner> sorts_;
+  std::vector<Clump> census_;  ///< of the last blocks, if they have been planned anew
+  bool may_hasten_plan_ = true;
+  std::vector<std::shared_ptr<const StageGraph>> graphs_;  ///< of the last transition, one for each shape
+};
+
+}  // namespace halo

@@ -1,0 +1,142 @@
+#include "step/agent_table.hpp"
+
+#include <algorithm>
+
+namespace halo {
+namespace {
+
+using detail::group_slots;
+
+/// The first word of a slot in a grouped column. The others follow, group_slots apart.
+template <class Word, class Rows>
+Word* first_word(Rows& column, size_t index) {
+  return reinterpret_cast<Word*>(column.row(index - index % group_slots)) + index % group_slots;
+}
+
+/// Rules on lanes compute with the unused slots of a group too, so these get harmless values.
+void grow_groups(SlabRows& column, size_t count, uint32_t unused) {
+  size_t group = column.size();
+  column.grow_to(round_up(count, group_slots));
+  for (; group < column.size(); group += group_slots)
+    std::fill_n(first_word<uint32_t>(column, group), group_slots * column.row_bytes() / sizeof unused,
+                unused);
+}
+
+void gather_groups(SlabRows& column, size_t first, const SlabRows& from, std::span<const uint32_t> indices) {
+  const size_t words = column.row_bytes() / sizeof(uint32_t);
+  if (words == 0) return;
+  for (const uint32_t index : indices) {
+    auto* const to = first_word<uint32_t>(column, first++);
+    const auto* const source = first_word<const uint32_t>(from, index);
+    for (size_t word = 0; word < words; ++word) to[word * group_slots] = source[word * group_slots];
+  }
+}
+
+}  // namespace
+
+AgentTable::PrivateColumns::PrivateColumns(const detail::SlotLayout& layout)
+    : cold(layout.cold_bytes),
+      hot(layout.hot_words * sizeof(uint32_t)),
+      links(layout.links.size() * sizeof(uint32_t)) {}
+
+void AgentTable::PrivateColumns::grow_to(size_t count) {
+  cold.grow_to(count);
+  grow_groups(hot, count, 0);
+  grow_groups(links, count, detail::no_link);
+}
+
+void AgentTable::PrivateColumns::gather(size_t first, const PrivateColumns& from,
+                                        std::span<const uint32_t> indices) {
+  with_copier(cold.row_bytes(), [&](auto copy) {
+    for (size_t to = first; const uint32_t index : indices) copy(cold.row(to++), from.cold.row(index));
+  });
+  gather_groups(hot, first, from.hot, indices);
+  gather_groups(links, first, from.links, indices);
+}
+
+AgentTable::AgentTable(const StepRules& rules, uint32_t kind)
+    : SlotTable(*rules.store, kind),
+      format(rules.formats[kind]),
+      plugin_(*rules.model->rules),
+      layout_(rules.model->world.slot_layouts[kind]),
+      private_(layout_) {}
+
+detail::Columns AgentTable::page_columns(const SlotColumns& columns, size_t page) {
+  const size_t first = page * page_slots;
+  return {columns.visible_at(slot(first)), private_.cold.row(first),
+          first_word<uint32_t>(private_.hot, first), first_word<uint32_t>(private_.links, first)};
+}
+
+void AgentTable::read_records(const SlotColumns& columns, size_t index, size_t count,
+                              std::byte* records) const {
+  plugin_.to_records(kind(), const_cast<AgentTable*>(this)->page_columns(columns, index / page_slots),
+                     index % page_slots, count, records);
+}
+
+size_t AgentTable::extend(SlotStore::Access& access, size_t count) {
+  private_.grow_to(size() + count);
+  return SlotTable::extend(access, count);
+}
+
+void AgentTable::set(const SlotColumns& columns, size_t index, Id id, Vec3 position,
+                     const std::byte* record) {
+  columns.ids[slot(index)] = id;
+  columns.set_position(slot(index), position);
+  plugin_.to_slots(kind(), record, 1, page_columns(columns, index / page_slots), index % page_slots);
+}
+
+void AgentTable::append(SlotStore::Access& access, uint64_t state, Id id, Vec3 position,
+                        const std::byte* record) {
+  const size_t index = extend(access, 1);
+  set(access.columns(kind(), state), index, id, position, record);
+}
+
+void AgentTable::append_rows(SlotStore::Access& access, uint64_t state, ByteView rows) {
+  if (rows.empty()) return;
+  size_t index = extend(access, rows.size() / format.migrant_bytes);
+  const SlotColumns columns = access.columns(kind(), state);
+  for_each_row(rows, format.migrant_bytes, [&](const std::byte* row) {
+    set(columns, index++, load<Id>(row), RowFormat::migrant_position(row), row + RowFormat::record_at);
+  });
+}
+
+void AgentTable::append_from(SlotStore::Access& access, uint64_t state, const AgentTable& other,
+                             std::span<const uint32_t> indices) {
+  const size_t first = extend(access, indices.size());
+  const SlotColumns columns = access.columns(kind(), state);
+  for (size_t next = first; const uint32_t index : indices) {
+    const Slot from = other.slot(index), to = slot(next++);
+    columns.ids[to] = columns.ids[from];
+    copy_small(columns.position_at(to), columns.position_at(from), columns.position_bytes);
+    copy_small(columns.visible_at(to), columns.visible_at(from), columns.visible_bytes);
+  }
+  private_.gather(first, other.private_, indices);
+}
+
+void AgentTable::reorder(const SlotColumns& columns, std::span<const Slot> slots,
+                         std::span<const uint32_t> indices) {
+  PrivateColumns ordered(layout_);
+  ordered.grow_to(indices.size());
+  ordered.gather(0, private_, indices);
+  private_ = std::move(ordered);
+  SlotTable::reorder(columns, slots);
+}
+
+void AgentTable::free_private_columns() { private_ = PrivateColumns(layout_); }
+
+void AgentTable::clear() {
+  close_up(0);
+  free_private_columns();
+}
+
+bool AgentTable::links_to(uint32_t kind) const {
+  return std::ranges::any_of(
+      layout_.links, [&](const detail::LinkWord& word) { return std::ranges::count(word.kinds, kind) != 0; });
+}
+
+size_t AgentTable::memory_bytes() const {
+  return SlotTable::memory_bytes() + private_.cold.memory_bytes() + private_.hot.memory_bytes() +
+         private_.links.memory_bytes();
+}
+
+}  // namespace halo

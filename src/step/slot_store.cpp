@@ -1,0 +1,132 @@
+#include "step/slot_store.hpp"
+
+#include <algorithm>
+
+namespace halo {
+namespace {
+
+/// With several threads, each takes pages of about so many bytes at a time, and so seldom needs the lock.
+constexpr size_t reserved_page_bytes = size_t{256} << 10;
+/// Free pages keep their memory while they are less than this share of those in use.
+constexpr size_t idle_share = 16;
+constexpr size_t most_pages = (detail::unknown_link & detail::link_slot_mask) / page_slots;
+
+}  // namespace
+
+SlotStore::Access::Access(SlotStore& store, size_t thread) : store_(store), thread_(thread) {
+  // Mutexes are not fair, so a busy thread could otherwise keep the one that grows the columns waiting.
+  if (store.growing_.load(std::memory_order_relaxed)) const std::scoped_lock wait(store.growth_mutex_);
+  lock_ = std::unique_lock(store.threads_[thread].mutex);
+}
+
+SlotColumns SlotStore::Access::columns(uint32_t kind, uint64_t state) const {
+  const Kind& its = store_.kinds_[kind];
+  const size_t generation = (state - store_.first_state_) % 2;
+  return {reinterpret_cast<Id*>(its.columns[0].data()),
+          its.columns[1 + generation].data(),
+          its.columns[3 + generation].data(),
+          its.widths[1],
+          its.widths[3],
+          store_.resolution_};
+}
+
+Slot SlotStore::Access::take_page(uint32_t kind) {
+  reserve_pages(kind, 1);
+  std::vector<Slot>& pages = store_.threads_[thread_].pages[kind];
+  const Slot page = pages.back();
+  pages.pop_back();
+  return page;
+}
+
+void SlotStore::Access::reserve_pages(uint32_t kind, size_t count) {
+  std::vector<Slot>& pages = store_.threads_[thread_].pages[kind];
+  if (pages.size() >= count) return;
+  count -= pages.size();
+  if (store_.threads_.size() > 1)
+    count = std::max(count, reserved_page_bytes / (page_slots * store_.slot_bytes(kind)));
+  while (!store_.lend(kind, count, pages)) {
+    lock_.unlock();
+    store_.grow(kind, count);
+    lock_.lock();
+  }
+  std::ranges::sort(pages, std::greater());
+}
+
+SlotStore::SlotStore(const Model& model, size_t threads)
+    : resolution_(model.domain.resolution()), threads_(threads) {
+  const size_t position_bytes = detail::Space{resolution_}.position_bytes();
+  for (const Schema& schema : model.world.kinds) {
+    Kind& kind = kinds_.emplace_back();
+    kind.widths = {sizeof(Id), position_bytes, position_bytes, schema.visible_bytes, schema.visible_bytes};
+    for (Column& column : kind.columns) column.grow_to(detail::column_overrun);
+  }
+  for (Thread& thread : threads_) thread.pages.resize(kinds_.size());
+}
+
+size_t SlotStore::slot_bytes(uint32_t kind) const {
+  size_t bytes = 0;
+  for (const size_t width : kinds_[kind].widths) bytes += width;
+  return bytes;
+}
+
+bool SlotStore::lend(uint32_t index, size_t count, std::vector<Slot>& pages) {
+  const std::scoped_lock lock(pages_mutex_);
+  Kind& kind = kinds_[index];
+  if (kind.free.size() + kind.pages - kind.used_pages < count) return false;
+  kind.idle_pages -= std::min(kind.idle_pages, count);
+  for (; count != 0 && !kind.free.empty(); --count) {
+    std::ranges::pop_heap(kind.free, std::greater());
+    pages.push_back(kind.free.back());
+    kind.free.pop_back();
+  }
+  for (; count != 0; --count) pages.push_back(static_cast<Slot>(kind.used_pages++ * page_slots));
+  return true;
+}
+
+void SlotStore::grow(uint32_t index, size_t count) {
+  const std::scoped_lock growth(growth_mutex_);
+  Kind& kind = kinds_[index];
+  size_t needed = 0;
+  {
+    const std::scoped_lock lock(pages_mutex_);
+    needed = kind.used_pages - kind.free.size() + count;
+  }
+  if (needed <= kind.pages) return;  // another thread has just made room
+  if (needed > most_pages) throw OutOfMemory("a node cannot hold more than 2^30 agents of one kind");
+  const size_t pages = std::min(needed + needed / 4, most_pages);
+
+  growing_ = true;
+  std::vector<std::unique_lock<std::mutex>> locks;
+  for (Thread& thread : threads_) locks.emplace_back(thread.mutex);
+  growing_ = false;
+  const std::scoped_lock lock(pages_mutex_);
+  kind.free.reserve(pages);  // so that giving back cannot fail
+  for (size_t column = 0; column < kind.columns.size(); ++column)
+    kind.columns[column].grow_to(pages * page_slots * kind.widths[column] + detail::column_overrun);
+  kind.pages = pages;
+}
+
+void SlotStore::give_back(uint32_t index, std::span<const Slot> pages) {
+  const std::scoped_lock lock(pages_mutex_);
+  Kind& kind = kinds_[index];
+  for (const Slot page : pages) {
+    kind.free.push_back(page);
+    std::ranges::push_heap(kind.free, std::greater());
+  }
+  kind.idle_pages += pages.size();
+  if (kind.idle_pages > kind.used_pages / idle_share + 256) release_free_pages(kind);
+}
+
+void SlotStore::release_free_pages(Kind& kind) {
+  kind.idle_pages = 0;
+  std::ranges::sort(kind.free);  // which is still a heap
+  for (size_t first = 0, end = 0; first < kind.free.size(); first = end) {
+    for (end = first + 1; end < kind.free.size() && kind.free[end] == kind.free[end - 1] + page_slots;) ++end;
+    for (size_t column = 0; column < kind.columns.size(); ++column) {
+      const size_t width = kind.widths[column];
+      kind.columns[column].discard(kind.free[first] * width, (end - first) * page_slots * width);
+    }
+  }
+}
+
+}  // namespace halo

@@ -1,0 +1,69 @@
+#include "step/slot_table.hpp"
+
+#include <algorithm>
+
+namespace halo {
+
+void SlotTable::mark(size_t first, size_t end) {
+  while (first < end) {
+    const size_t count = std::min(end - first, 64 - first % 64);
+    pages_[first / page_slots].bits[first % page_slots / 64] |= ~uint64_t{0} >> (64 - count) << first % 64;
+    first += count;
+  }
+}
+
+size_t SlotTable::extend(SlotStore::Access& access, size_t count) {
+  const size_t first = size_, pages = (first + count + page_slots - 1) / page_slots;
+  access.reserve_pages(kind_, pages - pages_.size());
+  while (pages_.size() < pages) pages_.push_back({access.take_page(kind_), {}});
+  mark(first, first + count);
+  size_ += count;
+  agents_ += count;
+  return first;
+}
+
+void SlotTable::close_up(size_t count) {
+  const size_t pages = (count + page_slots - 1) / page_slots;
+  while (pages_.size() > pages) {
+    std::array<Slot, 64> spare{};
+    const size_t some = std::min(pages_.size() - pages, spare.size());
+    std::ranges::transform(std::span(pages_).last(some), spare.begin(), &PageSlots::first);
+    store_.give_back(kind_, std::span(spare).first(some));
+    pages_.resize(pages_.size() - some);
+  }
+  for (PageSlots& page : pages_) page.bits = {};
+  mark(0, size_ = agents_ = count);
+}
+
+void SlotTable::reorder(const SlotColumns& columns, std::span<const Slot> slots) {
+  thread_local Bytes ordered;
+  const auto reorder_column = [&](std::byte* column, size_t width) {
+    if (width == 0) return;
+    ordered.resize(slots.size() * width);
+    with_copier(width, [&](auto copy) {
+      std::byte* to = ordered.data();
+      for (const Slot slot : slots) copy(std::exchange(to, to + width), column + slot * width);
+    });
+    for (size_t first = 0; first < slots.size(); first += page_slots) {
+      std::memcpy(column + slot(first) * width, ordered.data() + first * width,
+                  std::min<size_t>(page_slots, slots.size() - first) * width);
+    }
+  };
+  reorder_column(reinterpret_cast<std::byte*>(columns.ids), sizeof(Id));
+  reorder_column(columns.visible, columns.visible_bytes);
+  reorder_column(columns.positions, columns.position_bytes);
+  close_up(slots.size());
+}
+
+void SlotIndices::learn(const SlotTable& table) {
+  for (const uint32_t page : pages_) firsts_[page] = absent;
+  pages_.clear();
+  for (const PageSlots& slots : table.pages()) {
+    const uint32_t page = slots.first / page_slots;
+    if (page >= firsts_.size()) firsts_.resize(page + 1, absent);
+    firsts_[page] = static_cast<uint32_t>(pages_.size()) * page_slots;
+    pages_.push_back(page);
+  }
+}
+
+}  // namespace halo

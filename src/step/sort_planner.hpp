@@ -1,0 +1,47 @@
+// Chooses the states in which each kind is sorted. No result depends on them.
+//
+// Between sorts, steps grow dearer: slots fall vacant, arrivals lie out of order, and agents leave the skins
+// of their kept pairs. If that waste grows by r of a sort's cost in each step, sorting every sqrt(2 / r)
+// steps costs least. The period is rounded to a power of two, and a kind is sorted in the states that it
+// divides. So nodes sort in the same steps without telling each other, and none waits for another's sort.
+#pragma once
+
+#include <vector>
+
+#include "step/step_rules.hpp"
+
+namespace halo {
+
+/// For each kind, whether it is sorted.
+using SortedKinds = std::vector<bool>;
+
+/// Of one kind in one state, before any sort.
+struct SlotCounts {
+  uint64_t agents = 0, vacant = 0, unsorted = 0, fast = 0;
+  uint64_t tables = 0;
+
+  SlotCounts& operator+=(const SlotCounts& other);
+};
+
+class SortPlanner {
+ public:
+  /// `rules` must outlive this. All kinds are sorted in the first state.
+  SortPlanner(const StepRules& rules, uint64_t first_state);
+
+  /// States must rise from call to call, in both. The counts may be some states behind the choices.
+  void learn(uint64_t state, std::span<const SlotCounts> counts);
+  /// For the state that the step at `moment` makes.
+  SortedKinds choose(const Moment& moment, bool sorts_all);
+
+ private:
+  struct Kind {
+    std::vector<uint64_t> sorts;  ///< from the last before the state that was counted
+    uint64_t period = 0;          ///< 0 while sorting would gain nothing
+    bool went_far = false;        ///< or could, in the last step
+  };
+
+  const StepRules& rules_;
+  std::vector<Kind> kinds_;
+};
+
+}  // namespace halo
