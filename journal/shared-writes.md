@@ -42,7 +42,7 @@ symbol of its own, and not `halo_outside_calls_change_no_result`: a model that w
 
 **What it misses.**
 
-- A static that is initialised from its first caller: `static const double size = self.uniform();`. A search of the source for `self` in initialisers would miss a derived local, and refuse `landscape(self.seed())`, which is right.
+- A static that is initialised from its first caller: `static const double size = self.uniform();`. A search of the source for `self` in initialisers would miss a derived local, and refuse `landscape(self.seed())`, which is right. [It is now found](initialisation.md).
 - A write by another thread while an initialiser runs, if no thread makes such a write at any other time.
 - Memory from `mmap`, or from a thread that `setup` started.
 - Everything, in a build of halo with a sanitizer, which needs its own heap.
@@ -58,7 +58,7 @@ Both builds get `-ftrivial-auto-var-init=zero`. clang++ 14 wants a second flag w
 | Has a constructor | A constructor begins by declaring the object undefined, so the zeros are dead stores | `-flifetime-dse=1` |
 | Is what its function returns | It becomes the caller's result slot, which is no variable | `-fno-elide-constructors` |
 
-Neither compiler zeroes a temporary, and g++ does not zero a variable that a function's result initialises. That matters only if a hand-written constructor leaves a member unset. No flag mends it, and docs/semantics.md lists it.
+Neither compiler zeroes a temporary, and g++ does not zero a variable that a function's result initialises. That matters only if a hand-written constructor leaves a member unset. No flag mends it, so [halo completes the constructor](initialisation.md).
 
 The two flags add 0.1% to the instructions of `cortex` (3,583 million against 3,578, in a run of 600 steps at scale 0.01, without SIMD).
 

@@ -15,6 +15,8 @@
 #include "base/checksum.hpp"
 #include "base/scratch_folder.hpp"
 #include "model/files.hpp"
+#include "model/included_data.hpp"
+#include "model/initialisation.hpp"
 #include "model/inspect_build.hpp"
 #include "model/installation.hpp"
 #include "model/isolation.hpp"
@@ -86,7 +88,7 @@ Bytes preprocess(const Compiler& compiler, const std::string& flags, const fs::p
   run_compiler(compiler.command,
                fmt::format("{} -isystem {} -E -x c++ {} -o {}", flags, for_shell(installation().headers),
                            for_shell(absolute_without_dots(source)), for_shell(text)));
-  Bytes whole = read_file(text);
+  Bytes whole = bytes_of(with_sound_initialisation(text_of(read_file(text))));
   whole.append(view_of(mark_for_waiting(text_of(whole))));
   write_file(text, view_of(without_optimiser_settings(text_of(whole))));
   return whole;
@@ -177,6 +179,7 @@ Bytes read_part(const Part& part, stored::Source& source) {
                                part.scratch / "plain.ii");
   Bytes identity = preprocess(compiler, compiler.fast_flags(), part.source, part.scratch / "model.ii");
   refuse_loose_arithmetic(text_of(identity));
+  refuse_misread_data(text_of(identity));
 
   // The stored files must be those that are compiled, even if one has just been saved.
   const stored::Source read = read_source(compiler.command, part.source, identity);

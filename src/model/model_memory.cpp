@@ -2,6 +2,7 @@
 
 #include <cxxabi.h>
 #include <dlfcn.h>
+#include <fmt/format.h>
 #include <link.h>
 #include <pthread.h>
 #include <sys/mman.h>
@@ -179,6 +180,29 @@ struct ModelMemory::Hooks {
     all.initialiser_ended.notify_all();
   }
 
+  /// `now` holds the addresses of the locals that a static's initialiser uses, and `first`, itself a static,
+  /// those of its first caller: see initialisation.cpp. Returns false during setup, which is the same on all
+  /// nodes. After it, throws unless they are the same addresses, of what no rule can change.
+  static bool check_static(const void* first, const void* const* now, size_t bytes, const char* place) {
+    const auto is_frozen = [](const void* address) {
+      const std::scoped_lock lock(registry().mutex);
+      return frozen_owner_of(address) != nullptr;
+    };
+    const auto is_constant = [&](const void* address) {
+      Dl_info library;
+      return is_frozen(address) || dladdr(address, &library) != 0;
+    };
+    if (!is_frozen(first)) return false;
+    if (std::memcmp(first, now, bytes) == 0 && std::all_of(now, now + bytes / sizeof *now, is_constant))
+      return true;
+    throw std::runtime_error(
+        fmt::format("the static or call_once at {} is initialised from an argument, a local variable or an "
+                    "object of its caller's. It would keep "
+                    "what its first caller gave it, and each node has another: remove `static`, or compute "
+                    "the value in setup",
+                    place));
+  }
+
   /// In place of pthread_once, whose flag starts as 0 too.
   static int once(uint8_t* has_run, void (*initialise)()) {
     if (std::atomic_ref(*has_run) != 0 || begin(has_run) == 0) return 0;
@@ -214,6 +238,7 @@ const void* ModelMemory::replacement_for(std::string_view symbol) {
       {"__cxa_guard_acquire", address(Hooks::begin)},
       {"__cxa_guard_release", address(&Hooks::end<true>)},
       {"__cxa_guard_abort", address(&Hooks::end<false>)},
+      {"halo_check_static", address(Hooks::check_static)},
       {"pthread_once", address(Hooks::once)}};
   const auto found = replacements->find(symbol);
   return found != replacements->end() ? found->second : nullptr;

@@ -29,7 +29,7 @@ class Tokens {
     return token == "<:" ? "[" : token == ":>" ? "]" : token;
   }
 
- private:
+  /// The same, but as it stands in the text, and with line markers.
   std::string_view take() {
     rest_.remove_prefix(std::min(rest_.find_first_not_of(" \t\r\n"), rest_.size()));
     const std::string_view token = rest_.substr(0, rest_.empty() ? 0 : length());
@@ -37,6 +37,7 @@ class Tokens {
     return token;
   }
 
+ private:
   size_t length() const {
     const char first = rest_[0];
     if (first == '#') return rest_.find('\n');

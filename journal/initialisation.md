@@ -1,0 +1,40 @@
+# Statics from the first caller, and unset members
+
+**The problem.** [Read-only memory and zeroed locals](shared-writes.md) left two ordinary ways to get other bits on each layout, with exit code 0: `static const double size = self.uniform();`,
+and a temporary whose constructor leaves a member unset. Lazy tables, and `static const auto land = landscape(self.seed())`, must go on working.
+
+## Statics
+
+| Option | |
+| --- | --- |
+| Fail every static that is initialised after `setup` | Refuses lazy tables |
+| Run the initialiser again, and compare | Two equal vectors have different bytes, and other threads are reading the first |
+| Follow the data in the compiler's dumps | One analysis for each compiler, of formats that nobody keeps stable |
+| Compare the values that each caller brings | Would allow an argument that is always the same. But misses a static that each node reaches once, and anything behind a pointer |
+| **Let the compiler list what the initialiser uses** | Chosen |
+
+Only the last was built. After the declaration halo inserts a lambda `[&] { the same declaration }`, which is never called. Its closure holds the address of each local that is used, and `this`. An empty one costs nothing.
+Otherwise the first caller asks the engine whether all of those lie in read-only memory, which tells the model's `this` from an agent's, and later callers compare their addresses with the first's.
+Earlier `const` declarations of the block are copied into the lambda, so `const double width = 2 * sigma` is no use of a local. `x.seed()` is taken out of the copy.
+
+It refuses one right program: a helper whose static uses an argument that is always the same. No node can know that of the others. Calling it once in `setup` settles it, and so does `halo_shared_writes_change_no_result`.
+
+A branch's trial of `add_agents` ran with the seed 0 on the very model that `halo reference` then stepped, so it could have been such a first caller. Trials now load their own copy.
+
+## Members
+
+| Option | |
+| --- | --- |
+| A compiler flag | g++ 12 and clang++ 14 zero no temporary |
+| `-Werror=maybe-uninitialized` | Misses arrays and calls, and refuses locals that are promised to be zero |
+| Clear the stack before each rule | Costs every agent of every model, and what a rule leaves there itself includes addresses |
+| Give each member a default `{}` | Changes whether a class is trivial, and does not compile for a member without a default constructor |
+| **Add `member()` to each constructor's list** | Chosen: it is valid wherever leaving the member out was |
+
+That takes reading a class from tokens. As a check, libstdc++, four parts of Boost, nlohmann/json, CLI11, spdlog, GoogleMock and protobuf were taken as the user's own files: up to 14 MB in a unit, with up to 436 constructors and 1,177 statics rewritten.
+Two forms broke the build at first: `result<Name(U)>` passed for a constructor, and a member alias hid a name in a base's spelling. Now all compile, with both compilers.
+
+## What is left
+
+Members stay unset in a union, in a declarator with parentheses, as a pointer to a function has, and if the list lends them to another member. So do those of a constructor with a `requires` clause, or one that is defined outside a class whose name is not unique.
+A base stays unset if the constructor is defined outside its class, lists another base, or could not spell it. System headers, linked libraries and plug-ins that are built by hand are not rewritten.

@@ -1,0 +1,83 @@
+#include "model/own_code.hpp"
+
+#include <charconv>
+
+#include "model/tokens.hpp"
+
+namespace halo {
+
+OwnCode::OwnCode(std::string_view text) : text_(text) {
+  // g++ also flags a user's file as the system's, for the length of a system macro's expansion.
+  std::set<std::string_view> own_files;
+  std::string_view file;
+  bool is_own = false;
+  size_t line = 0, counted = 0, open = none;
+  Tokens reader(text);
+  for (std::string_view token; !(token = reader.take()).empty();) {
+    const size_t begin = token.data() - text.data();
+    if (token.starts_with("# ")) {
+      const size_t name = token.find('"') + 1, flags = std::max(name, token.rfind('"'));
+      file = token.substr(name, flags - name);
+      if (begin == 0) main_file_ = file;
+      if (token.find('3', flags) == std::string_view::npos) own_files.insert(file);
+      is_own = own_files.contains(file);
+      std::from_chars(token.data() + 2, token.data() + token.size(), line);
+      counted = begin + token.size() + 1;
+    }
+    if (!is_own || token.starts_with('#')) continue;
+    line += std::count(text.begin() + counted, text.begin() + begin, '\n');
+    counted = begin;
+    const size_t at = size();
+    tokens_.push_back({token, file, line, begin, begin + token.size(), open, at});
+    if (is_any(at, {"(", "[", "{"})) open = at;
+    if (is_any(at, {")", "]", "}"}) && open != none) {
+      tokens_[open].last = at;
+      open = tokens_[open].parent;
+    }
+  }
+  for (size_t at = 0; at < size(); ++at) {
+    if (is_any(at, {"struct", "class", "union"}) && !is_any(at - 1, {"enum"})) read_class_head(at);
+    if (is_any(at, {"namespace"})) declaring_braces_.insert(find(at, {"{", ";"}));
+    if (is_any(at, {"extern"})) declaring_braces_.insert(at + 2);
+  }
+}
+
+/// The keyword may also begin a template's parameter, or the type in `struct tm now{};`.
+void OwnCode::read_class_head(size_t keyword) {
+  size_t at = keyword + 1, name = none;
+  while (is_any(at, {"alignas", "__attribute__", "(", "["})) at = after(at);
+  while (is_word(at) && (name == none || is_any(at - 1, {"::"}))) {
+    name = at++;
+    for (int angles = 0; (angles > 0 || is_any(at, {"<"})) && !is_any(at, {";", ""}); at = after(at))
+      angles += int{is_any(at, {"<"})} - int{is_any(at, {">"})};
+    if (is_any(at, {"::"})) ++at;
+  }
+  if (is_any(at, {"final"})) ++at;
+  if (is_any(at, {":"})) at = find(at, {"{", ";"});
+  if (!is_any(at, {"{"})) return;
+  declaring_braces_.insert(at);
+  if (name != none && !is_any(keyword, {"union"})) class_names_[at] = name;
+}
+
+bool OwnCode::is_any(size_t at, std::initializer_list<std::string_view> words) const {
+  return std::ranges::count(words, (*this)[at]) != 0;
+}
+
+bool OwnCode::is_word(size_t at) const {
+  return at < size() && in_word((*this)[at][0]) && !is_digit((*this)[at][0]);
+}
+
+size_t OwnCode::find(size_t at, std::initializer_list<std::string_view> words) const {
+  while (at < size() && !is_any(at, words) && !is_any(at, {")", "]", "}"})) at = after(at);
+  return at;
+}
+
+std::string_view OwnCode::between(size_t first, size_t last) const {
+  return text_.substr(tokens_[first].begin, tokens_[last].end - tokens_[first].begin);
+}
+
+std::string OwnCode::place(size_t at) const {
+  return fmt::format("{}:{}", tokens_[at].file, tokens_[at].line);
+}
+
+}  // namespace halo

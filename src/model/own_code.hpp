@@ -1,0 +1,59 @@
+// The tokens of a preprocessed model that come from the user's files, and not from halo's or the system's.
+#pragma once
+
+#include <initializer_list>
+#include <map>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace halo {
+
+class OwnCode {
+ public:
+  static constexpr size_t none = ~size_t{0};
+
+  struct Token {
+    std::string_view text;
+    std::string_view file;  ///< as a line marker spells it
+    size_t line = 0;
+    size_t begin = 0, end = 0;  ///< offsets in the whole text
+    size_t parent = none;       ///< the innermost bracket that is open here
+    size_t last = 0;            ///< the bracket that closes this one; for any other token, itself
+  };
+
+  /// `text` must outlive this.
+  explicit OwnCode(std::string_view text);
+
+  size_t size() const { return tokens_.size(); }
+  const Token& token(size_t at) const { return tokens_[at]; }
+  /// Empty outside the text, so a caller may look past either end.
+  std::string_view operator[](size_t at) const { return at < size() ? tokens_[at].text : ""; }
+  bool is_any(size_t at, std::initializer_list<std::string_view> words) const;
+  /// An identifier or a keyword.
+  bool is_word(size_t at) const;
+  /// The next token that is not inside a bracket which this one opens.
+  size_t after(size_t at) const { return at < size() ? tokens_[at].last + 1 : size(); }
+  /// The first of `words` from `at` on, outside inner brackets; or else the end of the enclosing bracket.
+  size_t find(size_t at, std::initializer_list<std::string_view> words) const;
+  /// The text from one token to another, with both.
+  std::string_view between(size_t first, size_t last) const;
+  bool is_included(size_t at) const { return tokens_[at].file != main_file_; }
+  /// "FILE:LINE"
+  std::string place(size_t at) const;
+  /// Whether the token is a brace that opens neither a class nor a namespace.
+  bool is_block(size_t at) const { return (*this)[at] == "{" && !declaring_braces_.contains(at); }
+  /// The name of each struct and class that has one, by the brace that opens it.
+  const std::map<size_t, size_t>& class_names() const { return class_names_; }
+
+ private:
+  void read_class_head(size_t keyword);
+
+  std::set<size_t> declaring_braces_;
+  std::map<size_t, size_t> class_names_;
+  std::string_view text_, main_file_;
+  std::vector<Token> tokens_;
+};
+
+}  // namespace halo

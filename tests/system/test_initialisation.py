@@ -1,0 +1,106 @@
+"""No result depends on who first reaches a static, or on a member that a constructor leaves unset."""
+
+import pytest
+
+from harness import Scenario, halo, run
+from small_model import MAY_WRITE, scattered, write_model
+
+COMPILERS = ["g++", "clang++"]
+
+# One model, so that it is compiled once. Each case is on a line of its own.
+FROM_THE_CALLER = [
+    "static const double x = self.uniform(); self->value = x;",
+    "const double y = self.position().x; const static double x{y}; self->value = x;",
+    "auto y = self.step(); static std::vector<double> x(3, double(y)); self->value = x[1];",
+    "if (static const double x = self.uniform(); x > 0) self->value = x;",
+    "static const double x = [&] { return self.uniform(); }(); self->value = x;",
+    "std::call_once(once, [&] { late = self.uniform(); }); self->value = late;",
+    "self->value = scaled(self.uniform());",
+    "self->value = self->first();",
+    "self->value = rates[self.pick(2)].first();",
+]
+THE_SAME_FOR_ALL = [
+    "static const double x = halo::exp(0) * 6; self->value = x;",
+    "static const double x = 2 * sigma; self->value = x;",
+    "const int n = 3; const double a = sigma; const double b = 2 * a;"
+    "static std::vector x(n, b); self->value = x[1];",
+    "static const double x = 6 + double(self.seed() - self.seed()); self->value = x;",
+    "if (sigma > 0) std::call_once(once, [&] { late = 2 * sigma; }); else return; self->value = late;",
+    "self->value = rates[1].first();",
+    "self->value = primed(self.uniform());",
+]
+CASES = FROM_THE_CALLER + THE_SAME_FOR_ALL
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_a_static_that_would_keep_its_first_callers_value_fails_the_run(compiler, run_dir, tmp_path):
+    first = "double first() const { static const double x = value; return x; }"
+    source = write_model(
+        tmp_path,
+        head=f"""#include <mutex>
+            static double scaled(double y) {{ static const double x = 2 * y; return x; }}
+            namespace own {{ static double primed(double y) {{ static const double x = y; return x; }} }}
+            using namespace own;
+            struct Rate {{ double value; {first} }};""",
+        fields=f"double value = 0; HALO_PRIVATE(value) {first}",
+        members="""int which = 0; double sigma = 3; Rate rates[2] = {{1}, {6}};
+            mutable std::once_flag once; mutable double late = 0; halo::Observable wrong;
+            void parameters(halo::Parameters& list) { list.add("which", which, {0, 99}, ""); }""",
+        setup='primed(6); wrong = world.count("wrong");',
+        rule="".join(f"\nif (which == {number}) {{ {code} }}" for number, code in enumerate(CASES))
+        + "\nif (self->value != 6) self.observe(wrong);",
+    )
+    plugin = tmp_path / "cells.so"
+    assert "warning" not in halo("compile", source, "--out", plugin, env={"HALO_CXX": compiler}).errors
+    lines = source.read_text().splitlines()
+    for number, code in enumerate(CASES):
+        words = Scenario(plugin, 1, f"which={number}").arguments()
+        ran = halo("reference", *words, "--json", code=int(code in FROM_THE_CALLER))
+        if code in THE_SAME_FOR_ALL:
+            assert ran.events("state")[-1]["observables"] == {"wrong": [0]}, code
+            continue
+        assert "first caller" in ran.errors, code
+        if "static" in code:
+            line = next(n for n, text in enumerate(lines, 1) if code in text)
+            assert f"cells.cpp:{line} is initialised" in ran.errors
+    assert "first caller" in run(Scenario(plugin, 2), run_dir, "--nodes", 2, "--threads", 2, code=1).errors
+
+
+def test_a_model_may_declare_that_all_callers_give_a_static_the_same(tmp_path):
+    head = MAY_WRITE + "double twice(double y) { static const double x = 2 * y; return x; }"
+    source = write_model(tmp_path, head=head, rule="self.move_by(self.jitter(twice(0.1)));")
+    halo("reference", *Scenario(source, 2).arguments())
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_members_that_a_constructor_leaves_unset_are_zero_in_a_temporary(compiler, tmp_path):
+    types = ["Empty", "Listed", "Outside<int>", "Derived", "Nested", "Delegating"]
+    source = write_model(
+        tmp_path,
+        head="""struct Plain { uint64_t at[16]; };
+            struct Empty { Empty() {} uint64_t count = 0, at[16]; };
+            class Listed final { public: uint64_t at[16]; Listed() noexcept : count{0} {} int count; };
+            template <class T> struct Outside { Outside(); std::array<uint64_t, 16> at; static T other; };
+            template <class U> Outside<U>::Outside() {}
+            struct Derived : Plain { Derived() {} };
+            struct Nested { Nested() {} struct Inner : Plain {} inner; uint64_t* at = inner.at; };
+            struct Delegating { Delegating() : Delegating(1) {} Delegating(int) {} uint64_t at[16]; };
+            struct LikeConstructor { std::function<LikeConstructor(int)> make{}; int unset; };
+            struct HidesBase : Plain { using Plain = int; HidesBase() {} };
+            template <class T> [[gnu::noinline]] uint64_t fill(T&& object, uint64_t count, uint64_t read) {
+              volatile uint64_t* const at = &object.at[0];
+              for (uint64_t i = 0; i < count; ++i) at[i] = 7;
+              return at[read];
+            }""",
+        members=f"halo::Observable wrong[{len(types)}];",
+        setup="".join(f'wrong[{n}] = world.count("{name}");' for n, name in enumerate(types)),
+        populate=scattered(500),
+        rule="const uint64_t count = self.pick(16), read = self.pick(16), right = read < count ? 7 : 0;"
+        + "".join(
+            f"\nif (fill({name}(), count, read) != right) self.observe(wrong[{n}]);"
+            for n, name in enumerate(types)
+        ),
+    )
+    ran = halo("reference", *Scenario(source, 1).arguments(), "--json", env={"HALO_CXX": compiler})
+    assert ran.events("state")[-1]["observables"] == {name: [0] for name in types}
+    assert "warning" not in ran.errors
