@@ -77,3 +77,12 @@ One run each, on a busy machine, with the files in the page cache.
 | `spheres`, 6.75 million agents | 1.38 s | 1.38 s | 1.38 s | 1.56 s |
 
 The migration's time is that of reading the last step once, for its digest. Reading in memory leaves that check out, and so costs nothing that can be measured. Only an unsalted import has all its ids read each time, until it is migrated.
+
+## Two limits
+
+**A forgotten run that returns** is no wrong answer. A node that has a run's entry and files, beside a record of 02fc94b or 1c83617 that does not list it, has the same bytes whether the run was forgotten more than 32 runs ago
+or was lost by `halo cluster recover`. To delete it would lose data in the second case. So it is kept, with its true steps; it does not step, and a command without `--run` asks which run is meant.
+`ARunThatReturnsWithItsFilesIsKeptButNeitherStepsNorPassesForTheLatest` requires all three.
+
+**Twin ids of which one has died** leave no mark: a save holds only the living, and the counts of births and deaths balance either way. Computing every step again from the import would find them, but that is the
+rerun which halo advises. One thing was wrong: that advice was dropped once the run had gone on, although its early steps were as doubtful as before. It now stays with the run.

@@ -24,3 +24,31 @@ A control that was branched from a treated run, with `if (treated) world.change_
 
 **What it misses.** A treatment in a rule. An arm that misses its first dose and gets later ones, which cannot be told from a change of dose. An edited function with an unchanged schedule,
 unless it acted in the step just before the branch. A start from `--import`.
+
+## First doses, and rules
+
+Two of those misses gave an arm less than its author meant, with exit code 0: daily doses from step 3, branched at step 6, and `if (self.fires(course)) self->drug += dose`.
+
+**A missed first dose cannot be told from a change of dose.** The two are the same command on the same run, and differ only in what the user intends. So both are now refused, and `--past-treatments` states the intent.
+A branch is refused if it would already have given something that its origin has not. To stop, extend or respace a course changes no past dose, and passes. So does a hold from step 0, such as a vessel's oxygen.
+
+**Rules.**
+
+| Option | |
+| --- | --- |
+| Register each trigger with the world | Changes the public headers, and sees neither `self.step() == 50` nor which parameter is the dose |
+| Watch which parameters the branch reads | A parameter is copied in `setup`, and a compiler may load it before the test of the step |
+| Replay the past with the new parameters | Costs what the branch saves. And nearly every right branch differs there too, as with a new `wander` |
+| **Run sampled agents' rules at each step number, with all else fixed** | Chosen |
+
+Each of up to 64 agents, with its real neighbours, voxels and messages, runs under both sets of parameters with the same random numbers throughout. What then varies with the step is the rule's schedule. A branch is refused
+if something begins or ends in its past for four agents (or half the sample), and for none under the origin's parameters; or if the two differ only in the past. Four, because with fixed draws a changed
+probability in `step % 10 == 0 && chance(p)` would look like a new treatment of one agent.
+
+No run has had these agents at those steps, and `self.step() - self->born` wraps round. So each agent is tried in a child process, and one that crashes or loops gives no verdict.
+
+Every numeric parameter of the nine shipped models was lowered by a fifth in a branch. Of the 51 branches that were otherwise valid, 50 passed. The other was `network`'s `dendrite_reach`, reported as acting in step 0.
+The checks added up to 0.5 s (`cortex`: 0.43 s against 0.11), and 0.9 s for `tumour`, in single runs on a busy machine.
+
+**What is left, and why.** Whether a rule would have done something in the past is a question about a program's behaviour on states that are no longer held, and whether that is a treatment is the user's intent. Neither can be decided.
+The trial misses a treatment that goes by an agent's own state, that few agents get, or that a rule repeats with another nonzero dose: that last is the same as an upkeep that is paid every fourth step.

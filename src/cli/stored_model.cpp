@@ -11,6 +11,7 @@
 #include "model/resolve.hpp"
 #include "model/schema.hpp"
 #include "model/sources.hpp"
+#include "model/unrecorded_options.hpp"
 #include "output/tables/table.hpp"
 
 namespace halo::cli {
@@ -58,8 +59,10 @@ std::vector<std::string> changed_defaults(const stored::Schema& then, const stor
 
 }  // namespace
 
-Bytes model_to_store(ByteView plugin, const stored::Source& source, const Model& model) {
+Bytes model_to_store(ByteView plugin, const stored::Source& source, const Model& model,
+                     const std::string& caution) {
   stored::Description description;
+  description.set_caution(caution);
   *description.mutable_schema() = schema_of(model);
   *description.mutable_source() = source;
   *description.mutable_release() = this_release();
@@ -82,8 +85,8 @@ void refuse_if_defective(const stored::Description& description) {
   if (description.is_defective()) throw BadInput("the run cannot go on: " + description.caution());
 }
 
-void tell_if_results_may_differ(const stored::Description& description, const BuiltModel& built,
-                                EventPrinter& printer) {
+void check_rebuilt_model(ByteView model, const BuiltModel& built, EventPrinter& printer) {
+  const stored::Description description = description_of_run(model);
   const stored::Source &then = description.source(), &now = built.source;
   std::vector<std::string> reasons;
   if (description.release().results() != results_version)
@@ -93,8 +96,10 @@ void tell_if_results_may_differ(const stored::Description& description, const Bu
   } else if (!differences_between(then, now).empty()) {
     reasons.emplace_back("the model's sources have changed");
   }
-  if (then.shipped().empty() && then.units().empty())
-    reasons.emplace_back("its options were not recorded: HALO_CXX must have any -D that it was built with");
+  if (then.shipped().empty() && then.units().empty()) {
+    require_stated_options(plugin_in(model), now);
+    reasons.emplace_back("its compiler's options were not recorded");
+  }
   // g++ begins the line with the name by which it was called.
   const auto version_in = [](const std::string& line) { return line.substr(line.find(' ') + 1); };
   if (!then.compiler().empty() && version_in(then.compiler()) != version_in(now.compiler()))
@@ -156,8 +161,8 @@ std::optional<Bytes> renewed_model(ByteView model, const RunDefinition& run, con
         why));
   }
   refuse_any(changed_defaults(description.schema(), schema));
-  tell_if_results_may_differ(description, *built, printer);
-  return model_to_store(plugin, built->source, *loaded);
+  check_rebuilt_model(model, *built, printer);
+  return model_to_store(plugin, built->source, *loaded, description.caution());
 }
 
 }  // namespace halo::cli

@@ -12,7 +12,9 @@
 namespace halo::cli {
 
 /// What a run stores: `plugin` with its description. `model` is that plug-in, loaded with the run's settings.
-Bytes model_to_store(ByteView plugin, const stored::Source& source, const Model& model);
+/// Every command that opens the run repeats `caution`.
+Bytes model_to_store(ByteView plugin, const stored::Source& source, const Model& model,
+                     const std::string& caution = "");
 
 /// How `named` differs from the run's model, as phrases such as "cell.hpp differs" or "-DRATE=2 is new".
 /// Parameters and the compiler do not count. Empty if it is the same, and also if the run, being of an old
@@ -26,8 +28,8 @@ void refuse_if_edited(const stored::Description& description, const std::string&
 void refuse_if_defective(const stored::Description& description);
 
 /// Warns if `built` may compute other bits than the stored model would have. For a run of another release.
-void tell_if_results_may_differ(const stored::Description& description, const BuiltModel& built,
-                                EventPrinter& printer);
+/// Throws BadInput if it may lack an option that the release did not metadata.
+void check_rebuilt_model(ByteView model, const BuiltModel& built, EventPrinter& printer);
 
 /// From the stored sources. If that fails, throws BadInput, which ends with `how_to_name`.
 BuiltModel rebuild(const stored::Description& description, const std::string& how_to_name,

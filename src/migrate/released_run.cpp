@@ -100,7 +100,7 @@ uint64_t examine_ids(SavedRun& run, stored::Description& description) {
   }
   if (salt.value() == 0 || description.is_defective()) return salt.value();
   description.set_caution(fmt::format(
-      "halo {} began this run with another run's agents, and with no salt. From here on it has one, and "
+      "halo {} began this run with another run's agents, and with no salt. It goes on with one, and "
       "draws "
       "other random numbers than that release would. No step that it holds has an id twice. But if it goes "
       "back "

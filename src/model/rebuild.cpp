@@ -69,16 +69,6 @@ stored::Source unpack(const stored::Source& source, const fs::path& root, const 
   return copy;
 }
 
-/// Another flag might load code into the compiler, or have it write files.
-bool is_safe(const std::string& flag) {
-  static const std::regex meaning(
-      "-f(no-)?((un)?signed-(char|bitfields)|short-(enums|wchar)|single-precision-constant|permissive|char8_"
-      "t|"
-      "cx-(limited-range|fortran-rules)|ms-extensions|pack-struct|rtti|elide-constructors|"
-      "(constexpr-[a-z-]+|template-depth|bracket-depth|pack-struct)=[0-9]+)");
-  return flag.size() < 100 && std::regex_match(flag, meaning);
-}
-
 std::string command_for(const stored::Source& source, const stored::Unit& unit, const fs::path& root) {
   static const std::regex macro_start("-[DU][A-Za-z_]");
   std::vector<std::string> words{compiler_for(source)};
@@ -86,7 +76,7 @@ std::string command_for(const stored::Source& source, const stored::Unit& unit, 
     if (!std::regex_match(macro.substr(0, 3), macro_start)) throw BadInput("a stored macro is damaged");
     words.push_back(for_shell(macro));
   }
-  std::ranges::copy_if(unit.flags(), std::back_inserter(words), is_safe);
+  std::ranges::copy_if(unit.flags(), std::back_inserter(words), is_language_flag);
   for (const std::string& folder : unit.search_folders())
     words.insert(words.end(), {"-I", for_shell(place_in(root, folder))});
   for (const std::string& file : unit.forced_includes())
@@ -102,7 +92,7 @@ BuiltModel build_in(const fs::path& root, const stored::Source& source, const Sc
   BuiltModel built = resolve_sources(files);
   std::set<std::string> left_out;
   for (stored::Unit& unit : *copy.mutable_units()) {
-    std::ranges::remove_copy_if(unit.flags(), std::inserter(left_out, left_out.end()), is_safe);
+    std::ranges::remove_copy_if(unit.flags(), std::inserter(left_out, left_out.end()), is_language_flag);
     unit.clear_flags();
   }
   for (stored::Unit& unit : *built.source.mutable_units()) unit.clear_flags();
@@ -122,6 +112,15 @@ BuiltModel build_in(const fs::path& root, const stored::Source& source, const Sc
 }
 
 }  // namespace
+
+bool is_language_flag(const std::string& flag) {
+  static const std::regex meaning(
+      "-f(no-)?((un)?signed-(char|bitfields)|short-(enums|wchar)|single-precision-constant|permissive|char8_"
+      "t|"
+      "cx-(limited-range|fortran-rules)|ms-extensions|pack-struct|rtti|elide-constructors|"
+      "(constexpr-[a-z-]+|template-depth|bracket-depth|pack-struct)=[0-9]+)");
+  return flag.size() < 100 && std::regex_match(flag, meaning);
+}
 
 std::string compiler_for(const stored::Source& source) {
   const std::string usual = usual_compiler();

@@ -5,6 +5,10 @@
 
 namespace halo {
 
+/// Whether a flag only chooses what a source means. No other stored flag is obeyed: it might load code into
+/// the compiler, or have it write files.
+bool is_language_flag(const std::string& flag);
+
 /// The usual compiler, unless only the other is of the family that built the model: they order the arguments
 /// of a call differently.
 std::string compiler_for(const stored::Source& source);

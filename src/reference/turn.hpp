@@ -17,6 +17,8 @@ class Reference::Turn final : public detail::Host {
 
   /// Changes the agent's fields in place, which no other agent can see, and keeps all else for finish().
   void run_rule(uint32_t kind, uint32_t agent);
+  /// Runs the rule and undoes it. Returns a hash of all that it did to the state.
+  uint64_t try_rule(uint32_t kind, uint32_t agent);
   /// Moves, removes and adds agents, and replaces the agent messages.
   void finish();
 
@@ -55,6 +57,7 @@ class Reference::Turn final : public detail::Host {
   uint64_t key_;
   std::vector<Kind> kinds_;
   Bytes sent_;
+  std::optional<Bytes> tried_deposits_;  ///< in a trial, takes them in place of the grids
 
   // Of the agent whose rule is running.
   Culprit self_;

@@ -120,6 +120,20 @@ def test_a_source_with_another_default_is_refused_though_the_run_has_no_checksum
     assert "pace is 0.2, and was 0.1" in halo("migrate", stored / "archives/two_draws", source, code=2).errors
 
 
+@only("ae355da-archives")
+def test_a_macro_that_the_source_tests_must_be_stated(stored):
+    """The archive has no checksums, so this may be the source that it was built from."""
+    name, source = "archives/two_draws", stored / "sources/two_draws.cpp"
+    (stored / "sources/own.h").write_text("#ifndef OWN_H\n#define OWN_H\n#define SETTLED 1\n#endif\n")
+    conditions = "#ifndef RATE\n#define RATE 1\n#endif\n#if SETTLED && defined(TREATED) // if so\n#endif\n"
+    source.write_text(f'#include "own.h"\n{conditions}{source.read_text()}')
+    words = ["reference", source, "--from", stored / name, *further(stored, name)]
+    assert "HALO_CXX='clang++ -URATE -UTREATED'" in halo(*words, code=2).errors
+    assert "tests RATE, TREATED:" in halo("migrate", stored / name, source, code=2).errors
+    stated = halo(*words, env={"HALO_CXX": "clang++ -DRATE=2 -UTREATED"})
+    assert stated.done["digest"] == stored.expected[name]["further"]
+
+
 @pytest.mark.sample
 def test_a_run_that_was_killed_goes_on_in_its_folder(stored):
     assert resume(stored, "runs/killed").done["digest"] == stored.expected["runs/killed"]["further"]
@@ -212,6 +226,7 @@ def test_an_import_with_no_salt_gets_one_and_repeats_no_id(stored):
         assert len({row["id"] for row in rows_of(stored / "new")}) == 40
     resumed = halo("resume", run, "--model", source, "--steps=6", "--threads=1", "--json")
     assert resumed.done["digest"] == branch.done["digest"]
+    assert "the steps between may have had" in halo("verify", run).errors
 
 
 @only(*UNSALTED)

@@ -63,22 +63,27 @@ def branch(origin, *settings, more=(), code=0):
 def test_a_branch_that_would_miss_its_treatment_is_refused(base, run_dir):
     """Each has had its last effect in step 5."""
     run(Scenario(DOSED, 6, f"{base} dose=0"), run_dir, "--keep", 3)
-    for settings in (["dose=10"], ["dose=10", "wander=0.5"], ["at=2"]):
+    for settings in (["dose=10"], ["dose=10", "wander=0.5"], ["at=2"], ["dose=10", "again=4"]):
         assert "would not get its treatment" in branch(run_dir, *settings, code=2).errors
     control = branch(run_dir).done["digest"]
     assert branch(run_dir, "dose=10", more=["--past-treatments"]).done["digest"] == control
     assert branch(run_dir, "wander=0.5").done["digest"] != control
     for treated in (
         branch(run_dir, "dose=10", more=["--from-step", 3]),
-        branch(run_dir, "dose=10", "again=4"),
+        branch(run_dir, "dose=10", "again=4", more=["--past-treatments"]),
         branch(run_dir, "dose=10", "at=6"),
     ):
         assert treated.done["digest"] != control
 
 
-def test_a_hold_that_is_still_in_force_is_given_to_a_branch(run_dir):
-    run(Scenario(DOSED, 6, "dose=0"), run_dir)
-    assert joined(branch(run_dir, "dose=10").events("state"), "observables")["in_vessel"][-1] == 10
+@pytest.mark.parametrize("at", [0, 5])
+def test_a_hold_that_is_still_in_force_is_given_to_a_branch(at, run_dir):
+    """One from step 0 is a setting. The beginning of another is missed, unless the user means that."""
+    run(Scenario(DOSED, 6, f"dose=0 at={at}"), run_dir)
+    if at != 0:
+        assert "self.step() is 5" in branch(run_dir, "dose=10", code=2).errors
+    given = branch(run_dir, "dose=10", more=["--past-treatments"] * (at != 0))
+    assert joined(given.events("state"), "observables")["in_vessel"][-1] == 10
 
 
 @pytest.mark.parametrize("route", ["pulse", "ramp", "everywhere"])
@@ -112,3 +117,57 @@ def test_an_edited_source_whose_treatment_is_just_over_is_refused(run_dir, tmp_p
         in branch(run_dir, more=[model(1)], code=2).errors
     )
     assert "self.step() is 2" in branch(run_dir, more=[model(0, "halo::at_step(2)")], code=2).errors
+
+
+@pytest.fixture(scope="module")
+def ruled(tmp_path_factory):
+    """Doses begin in step 3. `route` 0 and 1 give them in the rule, and 2 by world.change_grid."""
+    names = {"route": 0, "dose": 0, "at": 3, "times": 1, "period": 4, "wander": 0, "upkeep": 1, "ages": 0}
+    return write_model(
+        tmp_path_factory.mktemp("ruled"),
+        fields="double drug = 0, waste = 0; uint64_t seen = 0; HALO_PRIVATE(drug, waste, seen)",
+        members="".join(f"int {name} = {value};" for name, value in names.items())
+        + "halo::Trigger course; halo::Grid grid; void parameters(halo::Parameters& list) {"
+        + "".join(f'list.add("{name}", {name}, {{0, 99}}, "");' for name in names)
+        + "}",
+        setup="""course = halo::at_step(at).every(period, times);
+            grid = world.grid({.name = "drug"});
+            const auto add = [this](double value, halo::Vec3) { return value + dose; };
+            if (route == 2) world.change_grid(course, grid, {{}, world.size}, add);""",
+        rule="""if (route == 0 && self.fires(course) && self.position().x < 10) self->drug += dose;
+            if (route == 1 && self.step() == uint64_t(at)) self.secrete(grid, dose);
+            if (self.step() % 4 == 0) self->waste += upkeep;
+            if (ages == 1 && self.step() < self->seen) std::abort();
+            for (volatile uint64_t age = self.step() - self->seen; ages == 2 && age > 0;) age = age - 1;
+            if (ages != 0) self->seen = self.step();
+            self.move_by(self.jitter(0.1 * wander));""",
+    )
+
+
+@pytest.mark.parametrize(
+    "base", ["route=0", "route=1", "route=0 dose=5", "route=0 times=3", "route=2 times=3"]
+)
+def test_a_branch_that_would_miss_a_dose_of_a_rule_or_its_first_dose_is_refused(base, ruled, run_dir):
+    run(Scenario(ruled, 6, base), run_dir, "--keep", 3)
+    refused = branch(run_dir, "dose=10", code=2).errors
+    assert "would not get its treatment" in refused and "self.step() is 3" in refused
+    whole = reference(Scenario(ruled, 12, base.replace("dose=5", "") + " dose=10")).done["digest"]
+    assert branch(run_dir, "dose=10", more=["--from-step", 3]).done["digest"] == whole
+    assert branch(run_dir, "dose=10", more=["--past-treatments"]).done["digest"] != whole
+    for harmless in (["dose=10", "at=6"], ["wander=1"], ["upkeep=2"]):
+        branch(run_dir, *harmless)
+    if "dose" not in base:
+        assert "self.step() is 3" in branch(run_dir, "dose=10", "wander=1", code=2).errors
+
+
+@pytest.mark.parametrize("route", [0, 2])
+def test_a_branch_may_change_the_rest_of_a_course(route, ruled, run_dir):
+    run(Scenario(ruled, 6, f"route={route} dose=5 times=2"), run_dir)
+    for setting in ("times=1", "times=3", "period=5", "dose=0"):
+        branch(run_dir, setting)
+
+
+@pytest.mark.parametrize("ages", [1, 2])
+def test_a_rule_that_crashes_or_loops_in_a_step_before_its_agents_own_stops_no_branch(ages, ruled, run_dir):
+    run(Scenario(ruled, 6, f"ages={ages}"), run_dir)
+    branch(run_dir, "wander=1")

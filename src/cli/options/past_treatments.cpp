@@ -80,9 +80,12 @@ class Effect final : detail::Nursery {
   }
 
   bool operator==(const Effect& other) const { return results_ == other.results_; }
+  /// For an addition or a change: whether it leaves all as it is, like a dose of 0.
+  bool is_nothing() const { return is_nothing_; }
 
  private:
   void add(uint32_t kind, Id /*id*/, Vec3 position, const void* record) override {
+    is_nothing_ = false;
     const uint64_t fields = checksum({static_cast<const std::byte*>(record), world_.kinds[kind].bytes});
     results_.insert(results_.end(), {1.0 * kind, position.x, position.y, position.z, double(fields >> 11)});
   }
@@ -100,9 +103,11 @@ class Effect final : detail::Nursery {
   void try_change(const detail::GridChange& change) {
     const GridRule rule = grid_rule(world_, change.grid);
     for_each_sample(voxels_changed(world_, change), [&](Voxel voxel) {
-      for (const double value : {0.0, 1.0, 1e9})
+      for (const double value : {0.0, 1.0, 1e9}) {
         attempt(results_,
                 [&] { results_.push_back(changed_value(world_, change, 0, value, rule.centre(voxel))); });
+        is_nothing_ &= results_.back() == value;
+      }
     });
   }
 
@@ -120,6 +125,7 @@ class Effect final : detail::Nursery {
   const Model& model_;
   const World& world_;
   std::vector<double> results_;
+  bool is_nothing_ = true;
 };
 
 /// The values that a run gives some fixed voxels of a substance, in some advances from `moment` until `end`.
@@ -156,6 +162,23 @@ class Comparison {
     met_in_.resize(std::max(met_in_.size(), branch.origin.conditions.size()), Trigger::never);
   }
 
+  /// One by which the branch would already have given something that the origin has not given. A hold that
+  /// has been in force since step 0 is a setting of the world, and no dose.
+  const Treatment* missed_dose() {
+    for (const Treatment& ours : own_) {
+      const std::optional<uint64_t> fired = last_firing(ours.trigger, branch_.step);
+      if (!fired || !differs_before(ours, branch_.step)) continue;
+      const auto levels = [&](bool has_holds) {
+        return levels_of(branch_.model.world, ours.substance, {.step = *fired, .met_in = met_in_},
+                         branch_.step, has_holds);
+      };
+      if (ours.type == Treatment::Type::hold ? (fired != 0 || is_over(ours)) && levels(true) != levels(false)
+                                             : !Effect(branch_.model, ours).is_nothing())
+        return &ours;
+    }
+    return nullptr;
+  }
+
   /// One in which the branch's past would have differed from the origin's, or null.
   const Treatment* missed() {
     for (const Treatment& ours : own_) {
@@ -184,6 +207,11 @@ class Comparison {
     return since ? std::optional(before - 1 - *since) : std::nullopt;
   }
 
+  std::optional<uint64_t> first_firing(Trigger trigger) const {
+    trigger.times = std::min<uint64_t>(trigger.times, 1);
+    return last_firing(trigger, Trigger::never);
+  }
+
  private:
   bool fires_no_more(const Treatment& treatment) const {
     return last_firing(treatment.trigger, Trigger::never).value_or(Trigger::never) < branch_.step;
@@ -200,12 +228,17 @@ class Comparison {
   }
 
   bool is_new(const Treatment& treatment) {
-    const auto matches = [&](const Treatment& other) { return is_scheduled_alike(treatment, other); };
-    if (std::ranges::none_of(origins_, matches)) return true;
     // What an edited function gave is not known. To branch one step too late is the likely mistake.
     if (branch_.is_source_edited && is_over(treatment) &&
         last_firing(treatment.trigger, branch_.step) == branch_.step - 1)
       return true;
+    return differs_before(treatment, end_of_comparison(treatment));
+  }
+
+  /// In its effect, or in the steps before `end` in which it fires.
+  bool differs_before(const Treatment& treatment, uint64_t end) {
+    const auto matches = [&](const Treatment& other) { return is_scheduled_alike(treatment, other, end); };
+    if (std::ranges::none_of(origins_, matches)) return true;
     if (!branch_.load_control) return false;
     const Effect effect(branch_.model, treatment);
     return std::ranges::none_of(treatments_of(control().world), [&](const Treatment& other) {
@@ -216,7 +249,7 @@ class Comparison {
   /// Only by a parameter. Another source need not repeat what led to its first state.
   bool is_dropped(const Treatment& theirs) const {
     return !branch_.is_source_edited && std::ranges::none_of(own_, [&](const Treatment& ours) {
-      return is_scheduled_alike(ours, theirs);
+      return is_scheduled_alike(ours, theirs, end_of_comparison(ours));
     });
   }
 
@@ -231,15 +264,19 @@ class Comparison {
   }
 
   /// If ours fires no more, only the past counts: a branch may cut a course of doses short.
-  bool is_scheduled_alike(const Treatment& ours, const Treatment& other) const {
+  uint64_t end_of_comparison(const Treatment& ours) const {
+    return fires_no_more(ours) ? branch_.step : Trigger::never;
+  }
+
+  bool is_scheduled_alike(const Treatment& ours, const Treatment& other, uint64_t end) const {
     const Trigger &a = ours.trigger, &b = other.trigger;
-    if (ours.name != other.name || ours.box != other.box || a.delay != b.delay || a.period != b.period ||
+    if (ours.name != other.name || ours.box != other.box || a.delay != b.delay ||
         (a.condition == detail::unlisted) != (b.condition == detail::unlisted))
       return false;
-    Trigger theirs = a;  // another source may number its conditions differently
-    theirs.times = b.times;
-    const uint64_t before = fires_no_more(ours) ? branch_.step : Trigger::never;
-    return last_firing(a, before) == last_firing(theirs, before);
+    Trigger theirs = b;
+    theirs.condition = a.condition;  // another source may number its conditions differently
+    const std::optional<uint64_t> last = last_firing(a, end);
+    return last == last_firing(theirs, end) && (a.period == b.period || last <= first_firing(a));
   }
 
   const Model& control() {
@@ -257,14 +294,20 @@ class Comparison {
 
 void refuse_past_treatment(const BranchPoint& branch) {
   if (branch.step == 0) return;
+  const auto refuse = [&](const std::string& name, uint64_t step) {
+    throw BadInput(fmt::format(
+        "this branch would not get its treatment in full: {0} acts when self.step() is {1}, and the branch "
+        "starts at "
+        "step {2}. Branch from step {1} or earlier with --from-step, or give the treatment later. If the "
+        "branch is meant to differ only from its first step on, give --past-treatments",
+        name, step, branch.step));
+  };
   Comparison comparison(branch);
-  const Treatment* const missed = comparison.missed();
-  if (missed == nullptr || comparison.differs_from_now_on()) return;
-  throw BadInput(fmt::format(
-      "this branch would not get its treatment: {0} acts when self.step() is {1}, and the branch starts at "
-      "step {2}. Branch from step {1} or earlier with --from-step, or give the treatment later. If the "
-      "branch is meant to differ only in other ways, give --past-treatments",
-      missed->name, comparison.last_firing(missed->trigger, branch.step).value_or(0), branch.step));
+  const Treatment* const dose = comparison.missed_dose();
+  const Treatment* const missed = dose != nullptr ? dose : comparison.missed();
+  if (dose != nullptr || (missed != nullptr && !comparison.differs_from_now_on()))
+    refuse(missed->name, comparison.first_firing(missed->trigger).value_or(0));
+  if (const auto step = branch.try_rules ? branch.try_rules() : std::nullopt) refuse("a rule", *step);
 }
 
 }  // namespace halo::cli

@@ -8,11 +8,13 @@
 #include "base/utf8.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/opened_run.hpp"
+#include "cli/options/past_rules.hpp"
 #include "cli/options/past_treatments.hpp"
 #include "cli/stored_model.hpp"
 #include "cluster/history_size.hpp"
 #include "model/description.hpp"
 #include "model/files.hpp"
+#include "model/isolation.hpp"
 #include "model/load.hpp"
 #include "model/rebuild.hpp"
 #include "output/import/import.hpp"
@@ -42,7 +44,7 @@ std::optional<BuiltModel> build_model(const ScenarioOptions& options, SavedRun* 
     return is_named ? std::optional(options.model.build(printer)) : std::nullopt;
   BuiltModel built = is_named ? options.model.build(printer, compiler_for(description.source()))
                               : rebuild(description, "`halo run MODEL --from ...`", printer);
-  tell_if_results_may_differ(description, built, printer);
+  check_rebuilt_model(origin->stored_model(), built, printer);
   return built;
 }
 
@@ -118,17 +120,28 @@ void start_from(Import import, uint64_t step, const SavedRun* origin, Submission
 
 /// `built` is the model, unless that is the origin's own.
 void check_treatments(const Submission& branch, SavedRun& origin, const std::optional<BuiltModel>& built,
-                      uint64_t step, const Import& import) {
+                      const Manifest& state, const Import& import) {
   const Settings settings = settings_of(origin.definition());
-  BranchPoint point{.model = *branch.model,
+  const bool is_source_edited = built && !differences_in_model(origin, *built).empty();
+  if (!is_source_edited && settings == settings_of(branch.definition)) return;
+  // A copy, so that a trial is never the first caller of a static of the model that runs.
+  const ModelPtr model = load_model(branch.plugin, settings_of(branch.definition));
+  BranchPoint point{.model = *model,
                     .origin = origin.model()->world,
-                    .is_source_edited = built && !differences_in_model(origin, *built).empty(),
-                    .step = step,
+                    .is_source_edited = is_source_edited,
+                    .step = state.id.step,
                     .last_step = branch.definition.steps(),
                     .globals = import.globals};
   if (settings != settings_of(branch.definition))
     point.load_control = [&] { return load_model(branch.plugin, settings); };
-  if (point.is_source_edited || point.load_control) refuse_past_treatment(point);
+  // The rules of a model that calls outside might write to a file.
+  if (point.load_control && !point.is_source_edited && !declares_outside_calls(branch.plugin)) {
+    point.try_rules = [&] {
+      return step_missed_by_rules(model, point.load_control(), origin, state, import.globals,
+                                  point.last_step);
+    };
+  }
+  refuse_past_treatment(point);
 }
 
 std::string refuse_empty(const std::string& path) { return path.empty() ? "the path is empty" : ""; }
@@ -203,7 +216,7 @@ Submission ScenarioOptions::prepare(EventPrinter& printer, Purpose purpose) cons
   if (origin) {
     const Manifest& state = origin->state(from_step);
     Import import = import_state(submission.model, origin, state, definition.seed());
-    if (!past_treatments) check_treatments(submission, *origin, built, state.id.step, import);
+    if (!past_treatments) check_treatments(submission, *origin, built, state, import);
     start_from(std::move(import), state.id.step, origin.get(), submission, printer);
   } else if (!import_path.empty()) {
     const uint64_t step = from_step.value_or(0);

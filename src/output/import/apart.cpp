@@ -16,8 +16,6 @@
 namespace halo {
 namespace {
 
-constexpr time_t most_processor_seconds = 120;
-
 /// The first letter of a child's report. The rest is an error's text.
 enum Ending : char { done = 'd', bad_input = 'b', failed = 'f' };
 
@@ -65,7 +63,7 @@ void ApartOutput::expect_room_for(double bytes) const {
   }
 }
 
-void ApartOutput::show_progress() {
+void ApartOutput::show_progress(time_t most_processor_seconds) {
   const itimerval limit{.it_value = {.tv_sec = most_processor_seconds}};
   setitimer(ITIMER_PROF, &limit, nullptr);
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdio>
+#include <ctime>
 #include <functional>
 #include <memory>
 #include <string>
@@ -16,8 +17,8 @@ class ApartOutput {
   /// Both throw std::system_error if the temporary file has too little room.
   void write(const void* bytes, size_t count);
   void expect_room_for(double bytes) const;
-  /// The child is ended if it computes for minutes without calling this.
-  static void show_progress();
+  /// The child is ended if it computes for so long without calling this again.
+  static void show_progress(time_t most_processor_seconds = 120);
 
  private:
   std::FILE* file_;

@@ -1,0 +1,17 @@
+# Options that no release recorded
+
+**The problem.** A run that was built with `CXX='g++ -DRATE=2'` went on, after an upgrade, with the source's default rate. halo warned, as it did for every old run.
+
+| Option | |
+| --- | --- |
+| Recompute up to a stored digest | No proof: `-DDOSE=5` for step 500 agrees on every step before. And halo's own fixes give a mismatch with the right options |
+| Build with the old headers, and compare the plug-ins | Needs each release's headers and the very compiler, and cannot say which option is missing |
+| Have every user state the options | Stops the many whose models have none |
+| **Have the user state those that can matter** | Chosen |
+
+Recomputing was the first plan, until the late dose showed that it proves nothing about the steps to come. It remains as `verify --sample`, which can refute a choice.
+
+A source that builds both with and without a macro tests it in a condition, unless the macro replaces an ordinary word. So halo lists the macros that the user's files test, less include guards and those that the files define unconditionally,
+and refuses until the command has `-D` or `-U` for each. They are then stored with the run. g++ writes its `-f` options into debugging data, which `halo compile` has kept since 1c83617, so flags that change a source's meaning are read from there.
+
+**What cannot be known.** `-Dfloat=double`, `-include`, and flags in a plug-in with no such record leave nothing but machine code, and whether two programs compute the same is undecidable. The schema and the parameters' defaults catch some. The warning still says that the options were not recorded.
