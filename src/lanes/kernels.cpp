@@ -21,7 +21,7 @@ HWY_BEFORE_NAMESPACE();
 // clang-format on
 
 namespace halo::on_lanes::HWY_NAMESPACE {
-constexpr Kernels kernels{load, store, load_links, follow, gather, load_sums, load_random_words};
+constexpr Kernels kernels{load, store, load_links, prefetch_linked, follow, gather, load_sums, load_random_words};
 }
 HWY_AFTER_NAMESPACE();
 #endif

@@ -5,6 +5,9 @@
 
 namespace halo::on_lanes {
 
+/// A group's columns are asked for while the group this many before it is stepped.
+inline constexpr size_t groups_ahead = 2;
+
 /// The columns of one group of slots, from its first.
 struct GroupColumns {
   const Id* ids = nullptr;
@@ -35,6 +38,8 @@ struct Kernels {
                 detail::Outcomes& outcomes, size_t first) = nullptr;
   /// Returns the lanes whose words are unknown_link.
   Bits (*load_links)(const Cell& words, Cell& cell) = nullptr;
+  /// Asks for what is at the ends of the links of a group that is soon to be stepped, from slot `first`. They lead into `crowd`, its own.
+  void (*prefetch_linked)(const Cell& words, uint32_t first, const detail::Crowd& crowd, size_t position_bytes, size_t visible_bytes) = nullptr;
   /// Fills `cells` with what is at the ends of the links of the frame's active and live lanes.
   void (*follow)(const LinkTarget& target, const Cell& words, const detail::Space& space, Frame& frame,
                  Cell* cells) = nullptr;

@@ -5,7 +5,23 @@
 
 namespace halo::on_lanes {
 
+namespace {
+
 using Column = WordPlace::Column;
+
+/// Spans are short, and a call of memcpy would take several times as long.
+[[gnu::always_inline]] inline void copy_span(std::byte* to, const std::byte* from, size_t bytes) {
+  if (bytes >= 16) {
+    for (size_t at = 0; at + 16 < bytes; at += 16) std::memcpy(to + at, from + at, 16);
+    std::memcpy(to + bytes - 16, from + bytes - 16, 16);
+  } else if (bytes >= 4) {
+    for (const size_t at : {size_t{0}, bytes / 8 * 4, bytes - 4 - bytes / 8 * 4, bytes - 4}) std::memcpy(to + at, from + at, 4);
+  } else {
+    for (const size_t at : {size_t{0}, bytes / 2, bytes - 1}) to[at] = from[at];
+  }
+}
+
+}  // namespace
 
 SplitRecord::SplitRecord(const Schema& schema, const CellMap& map, std::span<const Use> uses)
     : record_bytes_(schema.bytes), visible_bytes_(schema.visible_bytes), places_((schema.bytes + 3) / 4) {
@@ -44,25 +60,25 @@ void SplitRecord::extend(std::vector<Span>& spans, Span next) {
 
 void SplitRecord::split(const std::byte* record, const detail::Columns& columns, size_t slot) const {
   for (const Span span : cold_)
-    std::memcpy(columns.cold + slot * cold_bytes_ + span.in_row, record + span.in_record, span.bytes);
+    copy_span(columns.cold + slot * cold_bytes_ + span.in_row, record + span.in_record, span.bytes);
   size_t at = detail::grouped_index(slot, 0, hot_.size());
   for (const uint32_t offset : hot_)
     std::memcpy(&columns.hot[std::exchange(at, at + width)], record + offset, 4);
   std::byte* const row = columns.visible + slot * visible_bytes_;
   std::fill_n(row, visible_bytes_, std::byte{});
-  for (const Span span : visible_) std::memcpy(row + span.in_row, record + span.in_record, span.bytes);
+  for (const Span span : visible_) copy_span(row + span.in_row, record + span.in_record, span.bytes);
 }
 
 void SplitRecord::join(const detail::Columns& columns, size_t slot, std::byte* record) const {
   std::memset(record, 0, record_bytes_);
   for (const Span span : cold_)
-    std::memcpy(record + span.in_record, columns.cold + slot * cold_bytes_ + span.in_row, span.bytes);
+    copy_span(record + span.in_record, columns.cold + slot * cold_bytes_ + span.in_row, span.bytes);
   size_t at = detail::grouped_index(slot, 0, hot_.size());
   for (const uint32_t offset : hot_)
     std::memcpy(record + offset, &columns.hot[std::exchange(at, at + width)], 4);
   // Last, since a private word may hold a stale copy of a visible field beside it.
   for (const Span span : visible_)
-    std::memcpy(record + span.in_record, columns.visible + slot * visible_bytes_ + span.in_row, span.bytes);
+    copy_span(record + span.in_record, columns.visible + slot * visible_bytes_ + span.in_row, span.bytes);
 }
 
 }  // namespace halo::on_lanes

@@ -106,14 +106,7 @@ class BatchStep {
     tools.kernels.load(tools.plan.own.in, group, batch_.space, cells);
     cells[detail::lanes::own::has_messages].words[0] =
         lanes_with(SlotState::has_messages, batch_.states + first);
-    for (const uint32_t link : tools.plan.links) {
-      const Cell& words = reinterpret_cast<const Cell*>(group.written.links)[link];
-      Cell& cell = cells[kind_.links[link].cell];
-      detail::prefetch(&words, 3 * kind_.links.size() * sizeof(Cell));
-      for (Bits unknown = tools.kernels.load_links(words, cell) & present; unknown != 0;
-           unknown &= unknown - 1)
-        cell.words[std::countr_zero(unknown)] = look_up(first + std::countr_zero(unknown), link);
-    }
+    for (const uint32_t link : tools.plan.links) load_link_words(first, link, tools);
 
     frame.entered = {all_lanes};
     room_.server.begin_group(first);
@@ -131,6 +124,20 @@ class BatchStep {
       check(first + std::countr_zero(left), verdict);
       left &= left - 1;
     }
+  }
+
+  void load_link_words(size_t first, size_t link, const Tools& tools) {
+    const size_t links = kind_.links.size(), soon = first + groups_ahead * width;
+    const Cell* const words = reinterpret_cast<const Cell*>(batch_.columns.links) + first / width * links + link;
+    detail::prefetch(words, 2 * groups_ahead * links * sizeof(Cell));
+    if (kind_.guesses[0].kinds[0] == batch_.kind) {
+      for (size_t agent = first == 0 ? 0 : soon; agent <= soon && agent < batch_.count; agent += width) {
+        tools.kernels.prefetch_linked(words[(agent - first) / width * links], static_cast<uint32_t>(batch_.first + agent), batch_.crowds[batch_.kind], batch_.space.position_bytes(), schema_.visible_bytes);
+      }
+    }
+    Cell& cell = tools.frame.cells()[kind_.links[link].cell];
+    for (Bits unknown = tools.kernels.load_links(*words, cell) & tools.frame.live; unknown != 0; unknown &= unknown - 1)
+      cell.words[std::countr_zero(unknown)] = look_up(first + std::countr_zero(unknown), link);
   }
 
   void leave_lanes(size_t first, Bits lanes) {

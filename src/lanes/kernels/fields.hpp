@@ -78,9 +78,6 @@ HWY_INLINE void copy_bytes(const void* source, size_t bytes, void* destination) 
   for (; at < bytes / 4; at += 4) hn::StoreU(hn::LoadU(quad_words, from + at), quad_words, to + at);
 }
 
-/// A group's columns are asked for while the group this many before it is stepped.
-constexpr size_t groups_ahead = 2;
-
 HWY_INLINE void load_fields(const Moves& moves, const GroupColumns& group, Cell* cells) {
   const size_t hot_ahead = groups_ahead * group.hot_words * sizeof(Cell);
   for (const Run run : moves.hot) {

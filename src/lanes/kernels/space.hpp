@@ -84,9 +84,12 @@ HWY_INLINE void load_positions(const std::byte* positions, const detail::Space& 
   }
 }
 
+/// Positions and visible fields are asked for earlier than other columns, since links lead there too. Those of the slots behind are taken to be in a cache still.
+constexpr uint32_t slots_seen_ahead = 1024, slots_seen_behind = 2048;
+
 inline void load(const Moves& moves, const GroupColumns& group, const detail::Space& space, Cell* cells) {
   const size_t position_bytes = width * space.position_bytes();
-  detail::prefetch(group.positions, groups_ahead * position_bytes, position_bytes);
+  detail::prefetch(group.positions, slots_seen_ahead / width * position_bytes, position_bytes);
   load_positions(group.positions, space, cells);
   load_fields(moves, group, cells);
   cells[own::dead].words[0] = 0;
@@ -95,7 +98,7 @@ inline void load(const Moves& moves, const GroupColumns& group, const detail::Sp
 inline void store(const Moves& moves, const GroupColumns& group, Bits present, Bits kept, Cell* cells,
                   detail::Outcomes& outcomes, size_t first) {
   const size_t visible_bytes = width * group.visible_bytes;
-  detail::prefetch(group.visible, groups_ahead * visible_bytes, visible_bytes);
+  detail::prefetch(group.visible, slots_seen_ahead / width * visible_bytes, visible_bytes);
   store_fields(moves, group, present, kept, cells);
   detail::prefetch(group.written.visible, groups_ahead * visible_bytes, visible_bytes);
   copy_bytes(cells + own::target, 2 * sizeof(Cell), &outcomes.x[first]);
@@ -116,6 +119,21 @@ inline Bits load_links(const Cell& link_words, Cell& cell) {
     unknown |= bits_of(words, word == hn::Set(words, detail::unknown_link)) << lane;
   }
   return unknown;
+}
+
+inline void prefetch_linked(const Cell& link_words, uint32_t first, const detail::Crowd& crowd, size_t position_bytes, size_t visible_bytes) {
+  Bits far = 0;
+  for (size_t lane = 0; lane < width; lane += part) {
+    const Words word = get(link_words, lane);
+    const auto is_far = word - hn::Set(words, first - slots_seen_behind) > hn::Set(words, slots_seen_behind + slots_seen_ahead - groups_ahead * width);
+    far |= bits_of(words, hn::And(is_far, word < hn::Set(words, detail::link_slot_mask))) << lane;
+  }
+  for (; far != 0; far &= far - 1) {
+    const size_t slot = link_words.words[std::countr_zero(far)];
+    detail::prefetch(crowd.positions, slot * position_bytes);
+    detail::prefetch(crowd.visible, slot * visible_bytes);
+    detail::prefetch(crowd.visible, (slot + 1) * visible_bytes - 1);
+  }
 }
 
 /// Takes the nearest image of each offset in `cells`. Returns the lanes whose links are not too long.
