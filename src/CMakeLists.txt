@@ -6,6 +6,7 @@ halo_add_layer(space halo_base)
 halo_add_layer(agents halo_space PkgConfig::lz4)
 
 halo_add_layer(lanes halo_agents PkgConfig::hwy)
+target_compile_options(halo_lanes PRIVATE -fno-strict-aliasing)  # a cell holds numbers of any type
 
 halo_add_layer(model halo_lanes PkgConfig::elf PkgConfig::dw PkgConfig::zstd ${CMAKE_DL_LIBS})
 set_source_files_properties(model/installation.cpp PROPERTIES COMPILE_DEFINITIONS HALO_VERSION="${PROJECT_VERSION}")

@@ -126,7 +126,8 @@ std::string build_objects(const Compiler& compiler, const fs::path& source, cons
   const fs::path text = scratch / "model.ii", copy = scratch / "copy.ii";
   const std::string compile = fmt::format("{} {}", compiler.command, compiler.flags());
   fs::copy_file(text, copy);
-  auto purity = std::async(std::launch::async, check_purity, compile, text, scratch / "probe.o");
+  auto purity =
+      std::async(std::launch::async, check_purity, compile, scratch / "plain.ii", scratch / "probe.o");
   auto rewritten = std::async(std::launch::async,
                               [&] { return !compiler.is_clang() && keep_zero_subtractions(compile, copy); });
   std::string warnings = build_both(compiler, source, scratch);

@@ -85,7 +85,7 @@ HWY_INLINE void load_positions(const std::byte* positions, const detail::Space& 
 }
 
 /// Positions and visible fields are asked for earlier than other columns, since links lead there too. Those of the slots behind are taken to be in a cache still.
-constexpr uint32_t slots_seen_ahead = 1024, slots_seen_behind = 2048;
+constexpr uint32_t slots_seen_ahead = 32, slots_seen_behind = 2048;
 
 inline void load(const Moves& moves, const GroupColumns& group, const detail::Space& space, Cell* cells) {
   const size_t position_bytes = width * space.position_bytes();

@@ -90,9 +90,9 @@ TEST(Cortex, GrowsTreesInLayersAndLosesNoSignal) {
 TEST(Cortex, BothEndsOfALinkCanPullAwayForeverWithoutBreakingIt) {
   double apart = cortex::segment_length;
   for (int step = 0; step < 100; ++step) {
-    cortex::Links links;
+    cortex::Springs<double> links;
     links.add({apart, 0, 0}, {});
-    apart -= 2 * cortex::allowed(links, {-1000, 0, 0}).x;
+    apart -= 2 * cortex::allowed(links, Vec3{-1000, 0, 0}).x;
     ASSERT_LE(apart, cortex::longest_link + 1e-9);
   }
   static_assert(cortex::longest_link < cortex::radius);
