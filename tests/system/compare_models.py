@@ -1,7 +1,9 @@
 #!/usr/bin/env python3
 """Writes random models, and compares `halo reference` with runs on random layouts, with both compilers.
 
-    tests/system/compare_models.py 1..500
+    tests/system/compare_models.py 1..500 1000001..1000200
+
+Seeds from a million on are tissues, whose agents mostly rest. Runs sort at random steps, with the engine's audits on.
 
 Exits with 1 if any differ. The source of such a model is kept, and the commands that show it are printed.
 """
@@ -18,7 +20,7 @@ from pathlib import Path
 
 from checks import joined
 from harness import Scenario, halo, run
-from random_models import RandomModel
+from random_models import random_model
 from random_models.dice import Dice
 
 COMPILERS = ("g++", "clang++")
@@ -54,6 +56,7 @@ class Comparison:
 
     def __init__(self, seed, folder):
         self.folder, self.dice, self.problems, self.runs = folder, Dice(f"layouts {seed}"), [], 0
+        self.sort_dice, self.testing = Dice(f"sorts {seed}"), {}
         folder.mkdir(parents=True, exist_ok=True)
         self.write_model(seed, wraps_operands=False)
         first = self.reference(COMPILERS[0])
@@ -69,7 +72,7 @@ class Comparison:
                 self.check(compiler, self.run(compiler, simd), "saved")
 
     def write_model(self, seed, wraps_operands):
-        model = RandomModel(seed, wraps_operands)
+        model = random_model(seed, wraps_operands)
         source = self.folder / f"model{seed}.cpp"
         source.write_text(model.source)
         self.scenario = Scenario(source, model.steps, model.settings, seed)
@@ -87,11 +90,14 @@ class Comparison:
         self.runs += 1
         dice, folder, last_step = self.dice, self.folder / f"run{self.runs}", self.states[-1]["step"]
         arguments = random_nodes(dice) + random_options(dice, simd)
+        self.testing = {"HALO_AUDIT": "1", "HALO_SORT_SEED": str(self.sort_dice.one_of(0, self.sort_dice.randrange(1, 1000)))}
+        options = self.options(compiler)
+        options["env"] |= self.testing
         if last_step < 2 or dice.chance(0.75):
-            return [run(self.scenario, folder, *arguments, **self.options(compiler))]
+            return [run(self.scenario, folder, *arguments, **options)]
         part = dataclasses.replace(self.scenario, steps=dice.randrange(1, last_step))
         resume = ["resume", folder, "--steps", self.scenario.steps, "--json", *random_nodes(dice)]
-        return [run(part, folder, *arguments, **self.options(compiler)), halo(*resume, code=None)]
+        return [run(part, folder, *arguments, **options), halo(*resume, code=None, env=self.testing)]
 
     def check(self, compiler, outcomes, kind):
         if failed := [outcome for outcome in outcomes if outcome.code != 0]:
@@ -101,7 +107,8 @@ class Comparison:
         else:
             problem = first_difference(self.states, [event for one in outcomes for event in one.events(kind)])
         if problem:
-            commands = (f"\n  HALO_CXX={compiler} {' '.join(outcome.command)}" for outcome in outcomes)
+            names = " ".join(f"{name}={value}" for name, value in {"HALO_CXX": compiler, **self.testing}.items())
+            commands = (f"\n  {names} {' '.join(outcome.command)}" for outcome in outcomes)
             self.problems.append(problem + "".join(commands))
         return not problem
 

@@ -5,5 +5,13 @@ mean nothing. They hash every value that they compute into the agent's state, so
 """
 
 from .model import RandomModel
+from .tissue import RandomTissue
 
-__all__ = ["RandomModel"]
+__all__ = ["FIRST_TISSUE", "random_model"]
+
+# Below this seed most agents move in every step. From it on, most rest, and have links.
+FIRST_TISSUE = 1_000_000
+
+
+def random_model(seed, wraps_operands=False):
+    return (RandomTissue if seed >= FIRST_TISSUE else RandomModel)(seed, wraps_operands)

@@ -10,7 +10,6 @@ from .records import Field, Value, random_record
 from .rules import Rule
 from .space import POINT, Space, random_signals
 
-PRELUDE = Path(__file__).with_name("prelude.hpp").read_text()
 MEMBERS = [
     "double gain = 0.25;",
     "int count = 3;",
@@ -41,18 +40,22 @@ class RandomModel:
     same model, but each operand passes through a function, which g++ does not fold.
     """
 
+    STEPS = (6, 10, 10, 20)
+    PRELUDE = Path(__file__).with_name("prelude.hpp").read_text()
+
     def __init__(self, seed, wraps_operands=False):
         self.dice = dice = Dice(seed)
-        self.steps = dice.one_of(6, 10, 10, 20)
+        self.steps = dice.choice(self.STEPS)
+        self.members = list(MEMBERS)
         self.settings = (
             f"gain={dice.uniform(-2, 2)} count={dice.randint(-9, 9)} flag={dice.one_of('true', 'false')}"
         )
         self.settings += f" phase={dice.one_of('first', 'third')}"
         self.scope = Scope(dice, CONSTANTS, wraps_operands=wraps_operands)
-        self.space = Space(dice)
+        self.space = self.draw_space()
         self.signals, reactions = random_signals(dice, self.space, self.scope)
         self.draw_records()
-        self.pair_sums = dice.several(lambda index: PairSum(dice, f"sum{index}"), 0, 1, 2, 3, 4)
+        self.pair_sums = self.draw_pair_sums()
 
         setup = self.space.setup() + [f"world.message<{message.name}>();" for message in self.messages]
         setup += [signal.setup() for signal in self.signals] + reactions
@@ -60,7 +63,13 @@ class RandomModel:
             setup += pair_sum.setup(self.kinds, self.space, self.scope)
         setup += self.draw_observables() + self.draw_triggers() + self.draw_events()
         setup += self.draw_places()
-        self.source = PRELUDE + "\n".join(["", *self.declarations(setup), ""])
+        self.source = self.PRELUDE + "\n".join(["", *self.declarations(setup), ""])
+
+    def draw_space(self):
+        return Space(self.dice)
+
+    def draw_pair_sums(self):
+        return self.dice.several(lambda index: PairSum(self.dice, f"sum{index}"), 0, 1, 2, 3, 4)
 
     def draw_records(self):
         dice = self.dice
@@ -199,11 +208,14 @@ class RandomModel:
         lines += block(f"if (plot.contains({braces(side / 2 for side in space.size)}))", founder)
         return lines
 
+    def step(self, kind):
+        return block(f"void step(halo::Self<{kind.name}> self) const", Rule(self, kind).lines())
+
     def declarations(self, setup):
         lines = [line for part in self.parts for line in part.declaration()]
         for record in (*self.messages, *self.kinds):
             lines += record.declaration() + record.factory()
-        members = [*MEMBERS, *(f"halo::{signal.type} {signal.name};" for signal in self.signals)]
+        members = [*self.members, *(f"halo::{signal.type} {signal.name};" for signal in self.signals)]
         members += [f"halo::PairSum {pair_sum.name};" for pair_sum in self.pair_sums]
         for type, names in (
             ("Observable", self.observables),
@@ -215,6 +227,6 @@ class RandomModel:
         members += block("void setup(halo::World& world)", setup)
         members += block("void populate(halo::Plot& plot) const", self.populate())
         for kind in self.kinds:
-            members += block(f"void step(halo::Self<{kind.name}> self) const", Rule(self, kind).lines())
+            members += self.step(kind)
         names = ", ".join(kind.name for kind in self.kinds)
         return [*lines, *block("struct RandomModel", members, "};"), f"HALO_MODEL(RandomModel, {names})"]
