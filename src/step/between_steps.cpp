@@ -68,6 +68,7 @@ size_t take_in_agents(const MergeTools& tools, Block& block, uint64_t state, con
     if (step.shows_late && !step.sorted[index]) show_kind(tools.access, block, index, state, false);
     Bytes& migrants = arrived.kinds[index].migrants;
     size_t next = table.size();
+    tools.sorter.note_linkable(table);
     table.append_rows(tools.access, state, migrants);
     for (; !step.sorted[index] && next < table.size(); ++next)
       block.arrived.push_back({index, table.slot(next)});

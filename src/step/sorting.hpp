@@ -15,6 +15,9 @@ class Sorter {
  public:
   explicit Sorter(size_t kinds) : renumberings_(kinds) {}
 
+  /// Call it before a table that is to be sorted takes its arrivals. They may get a page that another block's
+  /// sort has just given back, and links that still lead there are not to them.
+  void note_linkable(const AgentTable& table) { renumberings_[table.kind()].linkable = table.size(); }
   /// Closes up the vacant slots of these kinds, and puts their agents in order of place. The whole node must
   /// do that in this state, and nobody else may be reading the block.
   void sort(SlotStore::Access& access, Search& search, Block& block, uint64_t state,
@@ -30,6 +33,7 @@ class Sorter {
   struct Renumbering {
     SlotIndices old_indices;
     Array<uint32_t> new_indices;  ///< for each old one; SlotIndices::absent if the agent is gone
+    size_t linkable = 0;          ///< links lead only to the old indices below this
 
     /// The agents at these old indices get those from `first` on.
     void assign(size_t old_size, std::span<const uint32_t> indices, size_t first);

@@ -1,0 +1,45 @@
+#include <gtest/gtest.h>
+
+#include "model/load.hpp"
+#include "step/between_steps.hpp"
+
+namespace halo {
+namespace {
+
+// Another block may give a page back in its sort, before this one takes its arrivals.
+TEST(Sorting, ALinkIntoAPageThatArrivalsHaveJustTakenIsForgotten) {
+  constexpr uint32_t segment = 1;
+  const ModelPtr model = load_model(HALO_BUILD_DIR "/lib/halo/models/cortex.so", {{"scale", "0.01"}});
+  const StepRules rules(model, {}, 0, 1, 1000, Simd::avx512, {});
+  SlotStore::Access access(*rules.store, 0);
+  Block block(rules, model->domain.box(), 0);
+  AgentTable& table = block.kinds[segment].agents;
+  const Bytes record(table.format.record_bytes, std::byte{});
+  while (table.size() < page_slots) table.append(access, 1, {1, table.size()}, {1, 1, 1}, record.data());
+
+  const Slot outward = access.take_page(segment);
+  table.page_columns(access.columns(segment, 1), 0).links[0] =
+      outward | (std::ranges::find(model->world.slot_layouts[segment].links[0].kinds, segment) -
+                 model->world.slot_layouts[segment].links[0].kinds.begin())
+                    << detail::link_slot_bits;
+  rules.store->give_back(segment, std::array{outward});
+  table.format.write_migrant(block.arrivals[1].kinds[segment].migrants.extend(table.format.migrant_bytes),
+                             {2, 0}, {2, 2, 2}, record.data());
+
+  Search search(rules.search);
+  Sorter sorter(rules.formats.size());
+  BlockGrids grids(rules.grids, Simd::scalar);
+  Tally tally(model->world);
+  const SortedKinds sorted(rules.formats.size(), true);
+  merge_arrivals({rules, access, search, sorter, grids}, block, 1, {.sorted = sorted, .shows_late = true},
+                 tally);
+
+  ASSERT_EQ(table.slot(page_slots), outward);
+  table.change_links(0, [](size_t, size_t, uint32_t, Slot slot) {
+    ADD_FAILURE() << "a link leads to slot " << slot;
+    return slot;
+  });
+}
+
+}  // namespace
+}  // namespace halo
