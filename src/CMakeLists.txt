@@ -33,7 +33,7 @@ halo_add_layer(platform halo_base OpenSSL::SSL Threads::Threads nlohmann_json::n
 
 halo_add_layer(keeper halo_platform tomlplusplus::tomlplusplus)
 
-halo_add_layer(exchange halo_step halo_platform)
+halo_add_layer(exchange halo_step halo_platform PkgConfig::hwy)
 
 halo_add_layer(balance halo_space)
 

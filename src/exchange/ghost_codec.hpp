@@ -3,9 +3,16 @@
 // A table has a row for each agent of one kind that one block shows to one peer. Both ends list the rows in
 // the same order, each with its own slots. In a step, some rows are dropped, the rest close up, and new ones
 // are appended. The first `kept` rows were in the last state too, so both ends have their values in `before`.
+//
+//   a byte      0 if all rows are whole; 1 if the kept ones are coded; 2 if the degrees of their forecasts
+//   change too degrees     if so, a byte for each column: four for each strip strips      for each 512 kept
+//   rows, one for each 16 bytes of the position and the visible fields (codec/strip.hpp) whole rows  the new
+//   rows' ids; the positions, without marks, of the rows that are not coded; their visible fields
 #pragma once
 
-#include "exchange/codec_choice.hpp"
+#include "agents/bools.hpp"
+#include "exchange/codec/forecast.hpp"
+#include "exchange/halo_codec.hpp"
 #include "step/slot_store.hpp"
 
 namespace halo {
@@ -20,24 +27,39 @@ struct GhostRows {
 
 /// What one end remembers of a table from step to step. It starts anew with each table.
 struct GhostHistory {
-  size_t memory_bytes() const { return 0; }
+  codec::Forecast forecast;
+  codec::ForecastChoice choice;
+
+  size_t memory_bytes() const { return forecast.memory_bytes(); }
 };
 
 /// Each thread has one.
 class GhostCodec {
  public:
-  /// `model` must outlive this.
-  GhostCodec(const Model& model, Simd simd);
+  /// `sending` does not limit what it can decode.
+  GhostCodec(std::span<const Schema> kinds, Simd simd, HaloCodec sending);
 
-  /// Appends at least 16 bytes for each new row. They are raw unless there is a `trial`, to which the deltas'
-  /// bytes are added. A position's marks are not sent.
-  void encode(const GhostRows& rows, GhostHistory& history, DeltaTrial* trial, Bytes& out);
+  /// Appends at least 16 bytes for each new row.
+  void encode(const GhostRows& rows, GhostHistory& history, Bytes& out);
   /// Takes exactly what `encode` appended. Writes every row's position, with no marks, and visible fields to
   /// `rows.now`, and the new rows' ids. Throws Corrupt, also for a bool that is neither 0 nor 1.
   void decode(const GhostRows& rows, GhostHistory& history, ByteView bytes);
 
  private:
-  const Model& model_;
+  /// Fills strips_, but for their slots and trends.
+  void find_strips(const GhostRows& rows);
+  size_t columns() const { return strips_.size() * codec::strip_columns; }
+  /// Returns the new degrees, if they are to change.
+  codec::Degrees review_forecast(const GhostRows& rows, GhostHistory& history) const;
+  void for_each_strip(const GhostRows& rows, codec::Forecast& forecast, const auto& visit);
+  void decode_strips(const GhostRows& rows, codec::Forecast& forecast, Reader& in);
+
+  std::vector<Bools> bools_;  ///< for each kind
+  codec::StripCoder coder_;
+  bool sends_raw_;
+  std::vector<codec::Strip> strips_;
+  Array<codec::StripBits> bits_;
+  Bytes padded_;
 };
 
 }  // namespace halo

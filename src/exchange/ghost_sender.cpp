@@ -98,7 +98,7 @@ uint64_t GhostSender::encode(const SlotStore::Access& access, Block& block, cons
     pad_to_word(out.sections);
     const GhostRows rows{kind,   access.columns(kind, state - 1), columns, dropped_,
                          slots_, slots_.size() - section.added};
-    out.codec.encode(rows, *table.history, out.trial, out.sections);
+    out.codec.encode(rows, *table.history, out.sections);
     end_section(out.sections, begin, SectionType::ghosts, kind, block.serial);
 
     table.state = state;

@@ -22,10 +22,8 @@ struct GhostSection {
 /// Each thread has one. The tables are the blocks'.
 class GhostSender {
  public:
-  /// Rows are raw unless there is a `trial`, to which the deltas' bytes are added.
   struct Output {
     GhostCodec& codec;
-    DeltaTrial* trial;
     Bytes& sections;
   };
 

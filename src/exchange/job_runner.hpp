@@ -19,6 +19,7 @@ class JobRunner {
   struct Settings {
     std::function<double()> clock_seconds;  ///< called from any thread
     double modelled_seconds_per_agent = 0;  ///< if not 0, a block's cost is worked out and not measured
+    HaloCodec codec = HaloCodec::automatic;
   };
 
   /// `rules` and `solver` must outlive this.

@@ -21,7 +21,6 @@ namespace halo {
 class Schedule {
  public:
   struct Settings {
-    HaloCodec codec = HaloCodec::automatic;
     /// No more blocks are captured while so many bytes of chunks have not been freed.
     uint64_t snapshot_bytes = UINT64_MAX;
   };

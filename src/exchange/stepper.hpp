@@ -22,7 +22,7 @@
 #include "agents/compression/compressed_chunk.hpp"
 #include "base/workers.hpp"
 #include "exchange/agenda.hpp"
-#include "exchange/codec_choice.hpp"
+#include "exchange/halo_codec.hpp"
 #include "exchange/step_failure.hpp"
 #include "exchange/step_report.hpp"
 #include "platform/loop.hpp"

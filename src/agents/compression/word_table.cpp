@@ -264,7 +264,7 @@ void compress(const WordTable& table, std::optional<GroupColumn> group, Bytes& o
     });
     full = bits.next() - out.data();
   }
-  out.resize(full + (bits.has_partial_byte() ? 1 : 0));
+  if (table.rows() != 0) out.resize(bits.finish() - out.data());
   store(&out[start - sizeof(uint32_t)], static_cast<uint32_t>(out.size() - start));
 }
 

@@ -354,7 +354,7 @@ TEST(Stepper, DeltasShrinkTheHaloAndChangeNothing) {
   raw.run(10);
   delta.run(10);
   EXPECT_EQ(raw.states[10].text(), delta.states[10].text());
-  EXPECT_GT(raw.halo_bytes, 32 * raw.ghosts);
+  EXPECT_GT(raw.halo_bytes, 16 * raw.ghosts);
   EXPECT_LT(2 * delta.halo_bytes, raw.halo_bytes);
 }
 
