@@ -90,7 +90,10 @@ class Comparison:
         self.runs += 1
         dice, folder, last_step = self.dice, self.folder / f"run{self.runs}", self.states[-1]["step"]
         arguments = random_nodes(dice) + random_options(dice, simd)
-        self.testing = {"HALO_AUDIT": "1", "HALO_SORT_SEED": str(self.sort_dice.one_of(0, self.sort_dice.randrange(1, 1000)))}
+        self.testing = {
+            "HALO_AUDIT": "1",
+            "HALO_SORT_SEED": str(self.sort_dice.one_of(0, self.sort_dice.randrange(1, 1000))),
+        }
         options = self.options(compiler)
         options["env"] |= self.testing
         if last_step < 2 or dice.chance(0.75):
@@ -107,7 +110,9 @@ class Comparison:
         else:
             problem = first_difference(self.states, [event for one in outcomes for event in one.events(kind)])
         if problem:
-            names = " ".join(f"{name}={value}" for name, value in {"HALO_CXX": compiler, **self.testing}.items())
+            names = " ".join(
+                f"{name}={value}" for name, value in {"HALO_CXX": compiler, **self.testing}.items()
+            )
             commands = (f"\n  {names} {' '.join(outcome.command)}" for outcome in outcomes)
             self.problems.append(problem + "".join(commands))
         return not problem

@@ -26,7 +26,9 @@ def test_many_models(seed, run_dir):
 def test_the_models_use_every_call_in_the_guide():
     guide = (ROOT / "docs/api.md").read_text().partition("## Checking a model")[0]
     calls = set(re.findall(r"(\w+)(?:<\w+>)?\(", " ".join(re.findall(r"`([^`\n]+)`", guide))))
-    sources = "".join(random_model(seed).source for seed in [*range(300), *range(FIRST_TISSUE, FIRST_TISSUE + 30)])
+    sources = "".join(
+        random_model(seed).source for seed in [*range(300), *range(FIRST_TISSUE, FIRST_TISSUE + 30)]
+    )
     used = set(re.findall(r"(\w+)(?:<\w+>)?\(", sources))
     assert len(calls) > 50
     assert calls - used <= {"grow", "new_value"}  # those are the user's own

@@ -29,7 +29,10 @@ class LanesScope:
     def of(self, type, depth=2):
         if depth == 0 or self.dice.chance(0.15):
             path = self.dice.choice(self.values).at(self.dice.randrange)
-            leaves = {"bool": f"(lanes::convert<int>({path}) > 0)", "int": f"(lanes::convert<int>({path}) & 1023)"}
+            leaves = {
+                "bool": f"(lanes::convert<int>({path}) > 0)",
+                "int": f"(lanes::convert<int>({path}) & 1023)",
+            }
             return leaves.get(type, f"lanes::convert<{type}>({path})")
         operands = {"R": type, "D": "double", "F": "float", "I": "int", "B": "bool"}
         form = self.dice.choice(FORMS["real" if type in REALS else type]).replace("$T", type)
@@ -52,7 +55,9 @@ class LanesRule:
     def __init__(self, plain):
         self.plain, self.model, self.dice = plain, plain.model, plain.dice
         self.own = LanesScope(self.dice, plain.own).values
-        self.scope = LanesScope(self.dice, [*self.own, Value("self.position().z", "double"), Value("self->size", "float")])
+        self.scope = LanesScope(
+            self.dice, [*self.own, Value("self.position().z", "double"), Value("self->size", "float")]
+        )
 
     def keep(self, text):
         return [self.KEEP.replace("$", text)]
@@ -67,7 +72,9 @@ class LanesRule:
         for pair_sum in model.pair_sums:
             value = f"self.sum_or_nan({pair_sum.name})"
             part = f"{value}.vector.{dice.choice('xyz')}"
-            yield self.keep(f"lanes::convert<double>({value}.count) + lanes::where({part} == {part}, {part}, 1)")
+            yield self.keep(
+                f"lanes::convert<double>({value}.count) + lanes::where({part} == {part}, {part}, 1)"
+            )
         for signal in model.signals:
             act = "secrete" if signal.type == "Grid" else "produce"
             yield self.keep(f"self.concentration({signal.name}) + self.gradient({signal.name}).y")
@@ -76,7 +83,9 @@ class LanesRule:
             yield [f"self.observe({observable}, {scope.tamed('double')});"]
         for message in model.messages:
             yield self.rarely("self.chance(0.05)", lambda inner, message=message: plain.send(inner, message))
-            yield self.rarely("self.has_messages()", lambda inner, message=message: plain.read_letters(inner, message))
+            yield self.rarely(
+                "self.has_messages()", lambda inner, message=message: plain.read_letters(inner, message)
+            )
         for value in dice.sample(self.own, min(len(self.own), 3)):
             yield [scope.assignment(value)]
         yield self.keep(f"self.{dice.choice(DRAWS)}")

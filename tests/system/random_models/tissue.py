@@ -81,7 +81,10 @@ class TissueRule(Rule):
         ]
 
     def move(self, scope):
-        return [*block("if (self.chance(0.1))", self.rare_events(scope.inner())), *self.habits("hash.add($);")]
+        return [
+            *block("if (self.chance(0.1))", self.rare_events(scope.inner())),
+            *self.habits("hash.add($);"),
+        ]
 
     def habits(self, keep):
         """Statements that are the same for one agent and on lanes. `keep` is one that remembers a number, $."""

@@ -29,7 +29,8 @@ TEST(Sorting, ALinkIntoAPageThatArrivalsHaveJustTakenIsForgotten) {
   Search search(rules.search);
   Sorter sorter(rules.formats.size());
   BlockGrids grids(rules.grids, Simd::scalar);
-  Tally tally(model->world);
+  Tally tally{.slots = std::vector<SlotCounts>(rules.formats.size()),
+              .observations = Observations(model->world)};
   const SortedKinds sorted(rules.formats.size(), true);
   merge_arrivals({rules, access, search, sorter, grids}, block, 1, {.sorted = sorted, .shows_late = true},
                  tally);
