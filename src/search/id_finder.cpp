@@ -32,9 +32,12 @@ const MemberIndex* IdFinder::index_of(Surroundings::Group& group, const Table& t
 uint32_t IdFinder::find(Scene::KindSlot asker, uint32_t kind, Id id) {
   const double radius = rules_.domain.radius(), slack = rules_.domain.slack();
   const std::array groups{&surroundings_.fresh(kind), surroundings_.anchored(kind)};
-  // Most links are short, and a third of the radius holds few of the agents in all of it.
+  const bool asker_is_anchored =
+      (surroundings_.positions(asker.kind).marks(asker.slot) & mark::anchored) != 0;
+  // Most links join agents that move alike. Most are short, and a third of the radius holds few of the agents
+  // in all of it.
   for (const double range : {radius / 3, radius}) {
-    for (const bool anchored : {true, false}) {
+    for (const bool anchored : {asker_is_anchored, !asker_is_anchored}) {
       if (groups[anchored] == nullptr) continue;
       Surroundings::Group& group = *groups[anchored];
       Table& table = tables_[kind][anchored];

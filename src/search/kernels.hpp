@@ -83,6 +83,9 @@ struct PairGeometry {
   bool as_floats = false;
   /// A difference of two FixedPoints, modulo 2^32, is their offset if it is shorter than this. It may be 0.
   double direct = 0;
+  /// In the units of FixedPoints, for each axis on which pairs often cross a periodic wall. It is only a
+  /// hint.
+  std::array<int32_t, 3> near_periods{};
 };
 
 /// A batch of pairs, with all that is worked out for them.
@@ -97,6 +100,17 @@ struct PairColumns {
   std::array<Column<float>, 3> float_offsets;
   Column<int32_t> x, y, z;  ///< the term
 };
+
+/// What a bad term adds to ExactSum::terms: it counts, and makes the total negative.
+constexpr int32_t bad_count = INT32_MIN + 1;
+
+inline void add_term_to(detail::ExactSum& sum, Vector<int32_t> term, int64_t sign) {
+  const int64_t counts = term.x != detail::no_term ? 1 : 0;
+  sum.x += counts * sign * term.x;
+  sum.y += sign * term.y;
+  sum.z += sign * term.z;
+  sum.terms += term.x == detail::bad_term ? bad_count : counts;
+}
 
 /// Items for the slots of some pages. See SlotMap.
 template <class T>

@@ -11,6 +11,8 @@ constexpr size_t questions_remembered = 8;
 constexpr size_t enough = 2048;
 /// What an agent's search costs, alone and in a stretch, in units of what each of its entries costs.
 constexpr double cost_alone = 25, cost_in_stretch = 15;
+/// With so few entries each, it pays to search with an agent in each lane, and sort the entries by agent.
+constexpr double most_entries_to_search_together = 4;
 /// A stretch is sorted as a whole if agents ask for the order at least once in so many turns.
 constexpr double longest_gap_to_sort_all = 1.5;
 
@@ -138,7 +140,11 @@ void NeighbourLists::search(Answers& answers, size_t first) {
   }
 
   Candidates candidates{seeker_.data(), answers.unsorted.data()};
-  const size_t askers = kernels_.search_each(answers.searches, enough, candidates, answers.starts.data());
+  const bool are_sparse = stretch && answers.entries_each < most_entries_to_search_together;
+  const size_t askers =
+      are_sparse && search_together(answers, first, candidates)
+          ? wanted
+          : kernels_.search_each(answers.searches, enough, candidates, answers.starts.data());
   kernels_.keep_neighbours(selves, surroundings_.positions(question.sought.kind), question.range,
                            seeker_.data(), {askers, answers.starts.data(), answers.unsorted.data()});
   answers.entries_each = static_cast<double>(candidates.count) / static_cast<double>(askers);
@@ -146,6 +152,37 @@ void NeighbourLists::search(Answers& answers, size_t first) {
   answers.first_turn = turn;
   answers.end_turn = turn + askers;
   answers.sorted_end_turn = 0;
+}
+
+// Does what SearchKernels::search_each does for the whole stretch, or returns false if there is no room.
+bool NeighbourLists::search_together(Answers& answers, size_t first, Candidates& out) {
+  size_t count = 0;
+  for (size_t i = 0; i < answers.indices.size(); ++i) {
+    const ListSearch& search = answers.searches[i];
+    for (Array<uint32_t>* room : {&loose_seekers_, &loose_found_}) {
+      room->resize(count);
+      room->extend(answers.indices[i]->room_to_search(enough));
+    }
+    Candidates loose{loose_seekers_.data() + count, loose_found_.data() + count};
+    kernels_.search_across(search.cells, search.seekers, 0, enough, loose);
+    if ((count += loose.count) >= enough) return false;
+    for (uint32_t& slot : std::span(loose.found, search.required_marks != 0 ? loose.count : 0))
+      slot |= search.required_marks;
+  }
+  const std::span starts(answers.starts.data(), answers.searches[0].seekers.count + 1);
+  const auto next_of = [&](size_t entry) -> uint32_t& {
+    return starts[asker_of_slot_[loose_seekers_[entry] % page_slots] - first + 1];
+  };
+  std::ranges::fill(starts, 0);
+  for (size_t entry = 0; entry < count; ++entry) ++next_of(entry);
+  kernels_.sum_before(starts);
+  for (size_t entry = 0; entry < count; ++entry) {
+    const uint32_t place = next_of(entry)++;
+    out.seeker[place] = loose_seekers_[entry];
+    out.found[place] = loose_found_[entry];
+  }
+  out.count = count;
+  return true;
 }
 
 void NeighbourLists::rank(Answers& answers) {

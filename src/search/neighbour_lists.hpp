@@ -76,6 +76,7 @@ class NeighbourLists {
   Answers& answers_to(const Question& question, uint64_t turn);
   void enter_block(Answers& answers);
   void search(Answers& answers, size_t first);
+  bool search_together(Answers& answers, size_t first, Candidates& out);
   void sort(Answers& answers, uint64_t turn);
   void rank(Answers& answers);
 
@@ -90,7 +91,7 @@ class NeighbourLists {
   std::array<uint8_t, page_slots> asker_of_slot_{};
   uint64_t first_turn_ = 0, end_turn_ = 1;  ///< of the agents that are asking
   std::vector<Answers> answers_;
-  Array<uint32_t> seeker_, keys_;
+  Array<uint32_t> seeker_, keys_, loose_seekers_, loose_found_;
   size_t count_ = 0;
 };
 

@@ -7,8 +7,34 @@
 namespace halo {
 namespace {
 
+/// With fewer agents for each pair, a table of sums is faster than lists of terms.
+constexpr size_t agents_for_a_sparse_pair = 4;
+
+/// With more for each agent, measuring those that are out of range costs more than a fresh search.
+constexpr size_t most_kept_pairs_each = 8;
+
 bool is_anchored(const Surroundings::Group& group) {
   return group.part == Surroundings::Group::Part::anchored;
+}
+
+std::array<int32_t, 3> near_periods(const Domain& domain, const Box& box) {
+  std::array<int32_t, 3> periods{};
+  for (size_t axis = 0; axis < 3; ++axis) {
+    const double period = domain.period()[axis];
+    if (!(period < 0x1p31 * domain.resolution()) ||
+        std::min(box.low[axis], period - box.high[axis]) > domain.radius())
+      continue;
+    const double units = period / domain.resolution();
+    if (units == std::floor(units)) periods[axis] = static_cast<int32_t>(units);
+  }
+  return periods;
+}
+
+[[gnu::always_inline]] inline void prefetch_own_positions(const Scene& scene, uint32_t kind,
+                                                          const Positions& positions) {
+  const size_t bytes = detail::Space{positions.resolution}.position_bytes();
+  for (const PageSlots& page : scene.own->shown(scene.state, kind).pages)
+    detail::prefetch(positions.column, page.first * bytes, page_slots * bytes);
 }
 
 void in_batches(const uint32_t* self, const uint32_t* other, size_t count, const auto& take) {
@@ -24,40 +50,38 @@ PairSums::PairSums(const SearchRules& rules, Surroundings& surroundings, SearchA
     : rules_(rules), kernels_(rules.kernels), surroundings_(surroundings), audit_(audit) {
   for (size_t index = 0; index < rules.model.world.pair_sums.size(); ++index) {
     for (const detail::PairTerm& term : rules.model.world.pair_sums[index].terms) {
-      sums_[index].try_emplace(term.self_kind);
-      sums_[index].try_emplace(term.other_kind);
+      sums_[index].tables.try_emplace(term.self_kind);
+      sums_[index].tables.try_emplace(term.other_kind);
     }
   }
 }
 
 const detail::ExactSum* PairSums::of(uint32_t sum, uint32_t kind, uint32_t first_slot) {
   static constexpr std::array<detail::ExactSum, page_slots> zeros{};
-  const auto sums = sums_[sum].find(kind);
-  if (sums == sums_[sum].end()) return zeros.data();
-  if (!computed_[sum]) compute(sum);
-  return &sums->second.view()[first_slot];
+  const auto table = sums_[sum].tables.find(kind);
+  if (table == sums_[sum].tables.end()) return zeros.data();
+  if (!sums_[sum].is_computed) compute(sum);
+  return table->second.of_page(first_slot);
 }
 
 void PairSums::compute(uint32_t index) {
   const Scene& scene = surroundings_.scene();
-  for (auto& [kind, sums] : sums_[index]) {
-    sums.reset(surroundings_.end_slot(kind));
-    for (const PageSlots& page : scene.own->shown(scene.state, kind).pages) sums.cover(page.first);
-    for (const Scene::KindSlot& arrived : scene.arrived) {
-      if (arrived.kind == kind) sums.cover(arrived.slot);
-    }
-    sums.make_items();
+  Sum& totals = sums_[index];
+  totals.is_dense = std::exchange(totals.pairs, 0) > std::exchange(totals.most_sparse_pairs, 0);
+  for (auto& [kind, table] : totals.tables) {
+    table.reset(scene, kind, surroundings_.end_slot(kind), totals.is_dense);
+    totals.most_sparse_pairs += scene.own->shown(scene.state, kind).count / agents_for_a_sparse_pair;
   }
   // Terms within a kind go first, since those across kinds can make do with their indices.
   const detail::PairSumSpec& sum = rules_.model.world.pair_sums[index];
   for (const bool one_kind : {true, false}) {
     for (const detail::PairTerm& term : sum.terms) {
       if ((term.self_kind == term.other_kind) != one_kind) continue;
-      add_term({sum, term, term.range_or(rules_.domain.radius()), sums_[index].at(term.self_kind).view(),
-                sum.antisymmetric ? sums_[index].at(term.other_kind).view() : SlotView<detail::ExactSum>{}});
+      add_term({sum, term, term.range_or(rules_.domain.radius()), totals, totals.tables.at(term.self_kind),
+                totals.tables.at(term.other_kind)});
     }
   }
-  computed_[index] = true;
+  totals.is_computed = true;
 }
 
 void PairSums::add_term(const Job& job) {
@@ -83,7 +107,8 @@ PairGeometry PairSums::geometry_of(const Job& job, const Group& selves, const Gr
           .range = job.range,
           .oriented = job.sum.antisymmetric && selves.kind == others.kind,
           .as_floats = job.term.takes_floats,
-          .direct = rules_.direct};
+          .direct = rules_.direct,
+          .near_periods = near_periods(rules_.domain, surroundings_.scene().box)};
 }
 
 void PairSums::search(Group& selves, Group& others, double reach, const auto& take) {
@@ -144,7 +169,12 @@ void PairSums::add_kept_pairs(const Job& job, Group& selves, Group& others) {
       listed_.other.append({pairs_.other.data(), pairs_.count});
     });
     by_term.emplace(&job.term, listed_);
+    if (listed_.self.size() > most_kept_pairs_each * std::max(selves.members.own, others.members.own)) {
+      for (const uint32_t kind : {selves.kind, others.kind}) surroundings_.scene().own->give_up(kind);
+    }
   }
+  // Memory gives a block's positions faster in one stream than to the scattered loads of its pairs.
+  if (&selves == &others) prefetch_own_positions(surroundings_.scene(), selves.kind, geometry.self.positions);
   const KeptSearch::Pairs& kept = by_term.at(&job.term);
   in_batches(kept.self.data(), kept.other.data(), kept.self.size(),
              [&](auto... batch) { add_batch(job, geometry, batch...); });
@@ -175,7 +205,22 @@ void PairSums::evaluate(const Job& job) {
                      1 / job.sum.quantum, pairs_.x.data(), pairs_.y.data(), pairs_.z.data()},
                     kernels_.simd);
   check_float_mode();
-  kernels_.accumulate(pairs_, job.self_sums, job.other_sums);
+  accumulate(job);
+}
+
+void PairSums::accumulate(const Job& job) {
+  Sum& totals = job.totals;
+  totals.pairs += pairs_.count;
+  if (totals.pairs > totals.most_sparse_pairs && !std::exchange(totals.is_dense, true)) {
+    for (auto& [kind, table] : totals.tables) table.make_dense();
+  }
+  if (totals.is_dense) {
+    kernels_.accumulate(pairs_, job.self_sums.sums(),
+                        job.sum.antisymmetric ? job.other_sums.sums() : SlotView<detail::ExactSum>{});
+  } else {
+    job.self_sums.list(pairs_, pairs_.self.data(), 1);
+    if (job.sum.antisymmetric) job.other_sums.list(pairs_, pairs_.other.data(), -1);
+  }
 }
 
 void PairSums::turn_round(bool floats) {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "search/audit.hpp"
-#include "search/slot_map.hpp"
+#include "search/sum_table.hpp"
 #include "search/surroundings.hpp"
 
 namespace halo {
@@ -20,7 +20,9 @@ class PairSums {
   PairSums(const SearchRules& rules, Surroundings& surroundings, SearchAudit* audit);
 
   /// Forgets the sums of the last block.
-  void reset() { computed_.fill(false); }
+  void reset() {
+    for (Sum& sum : sums_) sum.is_computed = false;
+  }
 
   /// The sums of the slots of one of the block's pages.
   const detail::ExactSum* of(uint32_t sum, uint32_t kind, uint32_t first_slot);
@@ -31,12 +33,18 @@ class PairSums {
  private:
   using Group = Surroundings::Group;
 
+  struct Sum {
+    std::map<uint32_t, SumTable> tables;  ///< for each kind that has a term
+    bool is_computed = false, is_dense = false;
+    size_t pairs = 0, most_sparse_pairs = 0;  ///< in this block, or the last
+  };
   /// One term of one sum, as it is being computed.
   struct Job {
     const detail::PairSumSpec& sum;
     const detail::PairTerm& term;
     double range;
-    SlotView<detail::ExactSum> self_sums, other_sums;
+    Sum& totals;
+    SumTable &self_sums, &other_sums;
   };
 
   void compute(uint32_t sum);
@@ -50,6 +58,7 @@ class PairSums {
   void add_batch(const Job& job, const PairGeometry& geometry, const uint32_t* self, const uint32_t* other,
                  size_t count);
   void evaluate(const Job& job);
+  void accumulate(const Job& job);
   void orient_coincident(uint32_t kind);
   void turn_round(bool floats);
 
@@ -57,9 +66,7 @@ class PairSums {
   const SearchKernels& kernels_;
   Surroundings& surroundings_;
   SearchAudit* audit_;
-  std::array<bool, detail::max_pair_sums> computed_{};
-  /// For each kind that has a term.
-  std::array<std::map<uint32_t, SlotMap<detail::ExactSum>>, detail::max_pair_sums> sums_;
+  std::array<Sum, detail::max_pair_sums> sums_;
   Array<uint32_t> seeker_, found_, cells_, codes_;
   KeptSearch::Pairs listed_;
   PairColumns pairs_;

@@ -18,7 +18,7 @@ struct Scene {
   uint64_t state = 0;
   Box box;  ///< holds every agent that the block steps; nothing that is kept outlasts a change of it
   std::span<const detail::Crowd> crowds;        ///< for each kind
-  const SearchSource* own = nullptr;            ///< shows all that the block steps, but for `arrived`
+  SearchSource* own = nullptr;                  ///< shows all that the block steps, but for `arrived`
   std::span<const SearchSource* const> others;  ///< all that may show an agent within the radius of `box`
   // No source shows these. Their marks are 0, and their columns are filled.
   std::span<const KindSlot> arrived;   ///< the block steps them

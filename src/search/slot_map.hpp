@@ -23,9 +23,12 @@ class SlotMap {
     covered_.push_back(page);
     shifts_[page] += covered_.size() * page_slots;
   }
+  /// Covered pages are numbered from 1, in the order of their items. All others are page 0.
+  uint32_t page_of(uint32_t slot) const { return (slot + shifts_[slot / page_slots]) / page_slots; }
+  size_t pages() const { return covered_.size() + 1; }
   /// Call it once all pages are covered. The items' bytes are zeros.
   void make_items() {
-    items_.resize((covered_.size() + 1) * page_slots);
+    items_.resize(pages() * page_slots);
     std::memset(static_cast<void*>(items_.data()), 0, items_.size() * sizeof(T));
   }
   SlotView<T> view() { return {items_.data(), shifts_.data()}; }

@@ -45,6 +45,8 @@ class SearchSource {
   /// not marked as vacant there. A page may come several times.
   void add(uint32_t kind, const detail::Crowd& now, const void* before, const PageSlots& page);
   void end();
+  /// Its own block has found that keeping does not pay. The kind is all fast after the next `end`.
+  void give_up(uint32_t kind) { kinds_[kind].is_unwanted = true; }
 
   const Shown& shown(uint64_t state, uint32_t kind) const { return kinds_[kind].shown[state % 2]; }
   const SlotList& members(uint64_t state, uint32_t subpopulation) const {
@@ -61,6 +63,7 @@ class SearchSource {
     Marking::Anchors anchors = Marking::Anchors::none;
     bool has_marks = false;  ///< so that they must be written, or cleared
     bool gives_up = false;   ///< in the next state
+    bool is_unwanted = false;
     uint64_t pause = 0, paused_until = 0;
   };
 

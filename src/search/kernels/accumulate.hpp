@@ -1,9 +1,6 @@
 // SearchKernels::accumulate: the stage after a model's term. See vectors.hpp.
 namespace halo::HWY_NAMESPACE {
 
-/// What a bad term adds to ExactSum::terms: it counts, and makes the total negative.
-constexpr int32_t bad_count = INT32_MIN + 1;
-
 #if HALO_VECTORS
 
 template <bool both>
@@ -39,15 +36,9 @@ template <bool both>
 void accumulate_pairs(const PairColumns& pairs, SlotView<detail::ExactSum> self_sums,
                       SlotView<detail::ExactSum> other_sums) {
   for (size_t i = 0; i < pairs.count; ++i) {
-    if (pairs.x[i] == detail::no_term) continue;
-    const auto add = [&](detail::ExactSum& sum, int64_t sign) {
-      sum.x += sign * pairs.x[i];
-      sum.y += sign * pairs.y[i];
-      sum.z += sign * pairs.z[i];
-      sum.terms += pairs.x[i] == detail::bad_term ? bad_count : 1;
-    };
-    add(self_sums[pairs.self[i]], 1);
-    if (both) add(other_sums[pairs.other[i]], -1);
+    const Vector<int32_t> term{pairs.x[i], pairs.y[i], pairs.z[i]};
+    add_term_to(self_sums[pairs.self[i]], term, 1);
+    if (both) add_term_to(other_sums[pairs.other[i]], term, -1);
   }
 }
 

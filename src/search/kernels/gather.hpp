@@ -38,10 +38,27 @@ HWY_INLINE Quads transposed(hn::Vec<Words> a, hn::Vec<Words> b, hn::Vec<Words> c
           hn::BitCast(Words(), hn::InterleaveUpper(longs, first_rest, last_rest))};
 }
 
-/// The points of every fourth slot, side by side.
-HWY_INLINE hn::Vec<Words> load_row(const FixedPoint* points, const uint32_t* slots) {
-  const auto one = [&](size_t i)
-                       HWY_ATTR { return hn::Load(hn::FixedTag<uint32_t, 4>(), &points[slots[i]].x); };
+/// A column that is indexed by slots times `scale`. An instruction can multiply an index by 8 at most.
+template <class Position>
+struct ScaledColumn {
+  static constexpr uint32_t scale = sizeof(Position) / sizeof(uint64_t);
+  const uint64_t* words;
+
+  HWY_INLINE const Position& operator[](size_t scaled) const {
+    return *reinterpret_cast<const Position*>(words + scaled);
+  }
+};
+
+/// A pointer, or a ScaledColumn.
+template <class Column, class Position>
+concept ColumnOf = std::is_same_v<decltype(std::declval<Column>()[0]), const Position&>;
+
+/// The last four words of the points of every fourth slot, side by side.
+HWY_INLINE hn::Vec<Words> load_row(auto points, const uint32_t* slots) {
+  const auto one = [&](size_t i) HWY_ATTR {
+    return hn::Load(hn::FixedTag<uint32_t, 4>(),
+                    reinterpret_cast<const uint32_t*>(&points[slots[i]] + 1) - 4);
+  };
   const auto two = [&](size_t i)
                        HWY_ATTR { return hn::Combine(hn::FixedTag<uint32_t, 8>(), one(i + 4), one(i)); };
 #if HWY_TARGET == HWY_AVX3
@@ -51,7 +68,7 @@ HWY_INLINE hn::Vec<Words> load_row(const FixedPoint* points, const uint32_t* slo
 #endif
 }
 
-HWY_INLINE Quads gather_quads(const FixedPoint* points, const uint32_t* slots) {
+HWY_INLINE Quads gather_quads(auto points, const uint32_t* slots) {
   return transposed(load_row(points, slots), load_row(points, slots + 1), load_row(points, slots + 2),
                     load_row(points, slots + 3));
 }
@@ -67,12 +84,13 @@ HWY_INLINE hn::Vec<Words> joined(hn::Vec<HalfInts> low, hn::Vec<HalfInts> high) 
   return hn::BitCast(Words(), hn::Combine(Ints(), high, low));
 }
 
-HWY_INLINE WideCoordinates gather(const Point* points, double /*resolution*/, const uint32_t* slots) {
+HWY_INLINE WideCoordinates gather(ColumnOf<Point> auto points, double /*resolution*/, const uint32_t* slots) {
   return {transposed([&](size_t i) HWY_ATTR { return load_point(points[slots[i]]); }),
           transposed([&](size_t i) HWY_ATTR { return load_point(points[slots[double_lanes + i]]); })};
 }
 
-HWY_INLINE WideCoordinates gather(const FixedPoint* points, double resolution, const uint32_t* slots) {
+HWY_INLINE WideCoordinates gather(ColumnOf<FixedPoint> auto points, double resolution,
+                                  const uint32_t* slots) {
   const Quads quads = gather_quads(points, slots);
   // AVX2 converts only signed numbers. The product and the sum are exact.
   const auto centred = [](hn::Vec<Words> units)
@@ -88,14 +106,12 @@ HWY_INLINE WideCoordinates gather(const FixedPoint* points, double resolution, c
   return {{low(quads.x), low(quads.y), low(quads.z)}, {high(quads.x), high(quads.y), high(quads.z)}};
 }
 
-HWY_INLINE hn::Vec<Words> gather_marks(const FixedPoint* points, const uint32_t* slots) {
+HWY_INLINE hn::Vec<Words> gather_marks(ColumnOf<FixedPoint> auto points, const uint32_t* slots) {
   return gather_quads(points, slots).marks;
 }
 
-HWY_INLINE hn::Vec<Words> gather_marks(const Point* points, const uint32_t* slots) {
-  std::array<uint32_t, lanes> marks;
-  for (size_t i = 0; i < lanes; ++i) marks[i] = static_cast<uint32_t>(points[slots[i]].marks);
-  return load_words(marks.data());
+HWY_INLINE hn::Vec<Words> gather_marks(ColumnOf<Point> auto points, const uint32_t* slots) {
+  return gather_quads(points, slots).z;  // the double z fills the first two words
 }
 
 /// A bit for each lane that has all of the `required` bits.
@@ -113,14 +129,14 @@ HWY_INLINE hn::Vec<Doubles> nearest_images(hn::Vec<Doubles> differences, double 
                  hn::IfThenElseZero(beyond, hn::CopySignToAbs(every_double(period), differences)));
 }
 
-HWY_INLINE WideCoordinates differences(const Point* selves, const Point* others, double /*resolution*/,
+HWY_INLINE WideCoordinates differences(ColumnOf<Point> auto selves, auto others, double /*resolution*/,
                                        const uint32_t* self, const uint32_t* other) {
   const auto of = [&](size_t i)
                       HWY_ATTR { return hn::Sub(load_point(others[other[i]]), load_point(selves[self[i]])); };
   return {transposed(of), transposed([&](size_t i) HWY_ATTR { return of(double_lanes + i); })};
 }
 
-HWY_INLINE WideCoordinates differences(const FixedPoint* selves, const FixedPoint* others, double resolution,
+HWY_INLINE WideCoordinates differences(ColumnOf<FixedPoint> auto selves, auto others, double resolution,
                                        const uint32_t* self, const uint32_t* other) {
   const WideCoordinates from = gather(selves, resolution, self), to = gather(others, resolution, other);
   return {

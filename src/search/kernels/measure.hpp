@@ -4,6 +4,9 @@ namespace halo::HWY_NAMESPACE {
 /// Covers the rounding of a term's own test of two extents, which is the exact one.
 constexpr double extent_allowance = 1 + 0x1p-16;
 
+/// What of the marks of the two ends is tested.
+enum class Tested : uint8_t { nothing, required_marks, extents_too };
+
 #if HALO_VECTORS
 
 HWY_INLINE hn::Vec<Doubles> compressed(hn::Vec<Doubles> items, uint32_t kept) {
@@ -15,14 +18,14 @@ HWY_INLINE hn::Vec<Doubles> compressed(hn::Vec<Doubles> items, uint32_t kept) {
 #endif
 }
 
-/// Appends a vector of pairs at a time to some PairColumns. Unless `marked`, no marks are read.
-template <class Position, bool marked>
+/// Appends a vector of pairs at a time to some PairColumns. It takes scaled slots.
+template <class Position, Tested tested>
 class PairWriter {
  public:
   PairWriter(const PairGeometry& geometry, PairColumns& pairs)
       : geometry_(geometry),
-        selves_(static_cast<const Position*>(geometry.self.positions.column)),
-        others_(static_cast<const Position*>(geometry.other.positions.column)),
+        selves_({static_cast<const uint64_t*>(geometry.self.positions.column)}),
+        others_({static_cast<const uint64_t*>(geometry.other.positions.column)}),
         images_(geometry.self.positions.period),
         pairs_(pairs) {}
 
@@ -32,9 +35,11 @@ class PairWriter {
   HWY_INLINE void add(const uint32_t* self, const uint32_t* other, uint32_t kept) {
     auto [low, high] = differences(selves_, others_, geometry_.self.positions.resolution, self, other);
     auto low_limit = every_double(geometry_.range), high_limit = low_limit;
-    if constexpr (marked) {
-      const auto share = hn::Min(test_marks(gather_marks(selves_, self), gather_marks(others_, other), kept),
-                                 hn::Set(Floats(), 1));
+    if constexpr (tested != Tested::nothing)
+      kept &= have_required(gather_marks(selves_, self), gather_marks(others_, other));
+    if constexpr (tested == Tested::extents_too) {
+      const auto share =
+          hn::Min(reaches(gather_marks(selves_, self), gather_marks(others_, other)), hn::Set(Floats(), 1));
       const hn::Half<Floats> half;
       low_limit = hn::Mul(low_limit, hn::PromoteTo(Doubles(), hn::LowerHalf(half, share)));
       high_limit = hn::Mul(high_limit, hn::PromoteTo(Doubles(), hn::UpperHalf(half, share)));
@@ -59,16 +64,20 @@ class PairWriter {
     Quads units;
     const auto range = hn::Set(Floats(), range_in_units_);
     auto limit = range;
-    if constexpr (marked) {
+    if constexpr (tested != Tested::nothing) {
       const Quads from = gather_quads(selves_, self), to = gather_quads(others_, other);
       units = {hn::Sub(to.x, from.x), hn::Sub(to.y, from.y), hn::Sub(to.z, from.z), to.marks};
-      limit = hn::Mul(range, test_marks(from.marks, to.marks, kept));
+      kept &= have_required(from.marks, to.marks);
+      limit = hn::Mul(range, reaches(from.marks, to.marks));
     } else {
       const auto row = [&](size_t i) HWY_ATTR __attribute__((always_inline)) {
         return hn::Sub(load_row(others_, other + i), load_row(selves_, self + i));
       };
       units = transposed(row(0), row(1), row(2), row(3));
     }
+    choose_nearest(units.x, geometry_.near_periods[0]);
+    choose_nearest(units.y, geometry_.near_periods[1]);
+    choose_nearest(units.z, geometry_.near_periods[2]);
     auto turned = every_word(0);
     if (geometry_.oriented) {
       const auto flat = hn::IfThenElse(hn::Eq(units.y, turned), units.x, units.y);
@@ -88,7 +97,7 @@ class PairWriter {
     const uint32_t doubtful = (under(hn::Mul(range, hn::Set(Floats(), 1 + 0x1p-20F))) ^ within) |
                               ~under(hn::Set(Floats(), direct_in_units_));
     if (HWY_UNLIKELY((doubtful & kept) != 0)) return false;
-    kept &= marked ? within & under(limit) : within;
+    kept &= tested == Tested::extents_too ? within & under(limit) : within;
     const auto store = [&](size_t axis, hn::Vec<Floats> v) HWY_ATTR {
       const auto offsets = hn::BitCast(Words(), hn::Mul(v, hn::Set(Floats(), resolution_)));
       hn::StoreU(hn::BitCast(Floats(), compressed(offsets, kept)), Floats(),
@@ -100,10 +109,23 @@ class PairWriter {
   }
 
  private:
-  /// Drops those that lack the required marks. Returns how far apart each pair may be, in ranges.
-  HWY_INLINE hn::Vec<Floats> test_marks(hn::Vec<Words> self, hn::Vec<Words> other, uint32_t& kept) const {
-    kept &= have(self, every_word(geometry_.self.required_marks)) &
-            have(other, every_word(geometry_.other.required_marks));
+  HWY_INLINE uint32_t have_required(hn::Vec<Words> self, hn::Vec<Words> other) const {
+    return equal(hn::Or(hn::AndNot(self, every_word(geometry_.self.required_marks)),
+                        hn::AndNot(other, every_word(geometry_.other.required_marks))),
+                 every_word(0));
+  }
+
+  HWY_INLINE static void choose_nearest(hn::Vec<Words>& units, int32_t period) {
+    if (period == 0) return;
+    const auto direct = hn::BitCast(Ints(), units);
+    const auto lowered = hn::IfThenElse(hn::Gt(direct, hn::Set(Ints(), period / 2)),
+                                        hn::Sub(direct, hn::Set(Ints(), period)), direct);
+    units = hn::BitCast(Words(), hn::IfThenElse(hn::Lt(direct, hn::Set(Ints(), -period / 2)),
+                                                hn::Add(direct, hn::Set(Ints(), period)), lowered));
+  }
+
+  /// How far apart each pair may be, by its extents, in ranges.
+  HWY_INLINE hn::Vec<Floats> reaches(hn::Vec<Words> self, hn::Vec<Words> other) const {
     const auto extents = [](hn::Vec<Words> marks, float tick) HWY_ATTR {
       const auto ticks =
           hn::ConvertTo(Floats(), hn::BitCast(Ints(), hn::And(hn::ShiftRight<mark::extent_shift>(marks),
@@ -142,7 +164,9 @@ class PairWriter {
 
   HWY_INLINE void store_slots(const uint32_t* self, const uint32_t* other, hn::Vec<Words> turned,
                               uint32_t kept) {
-    const auto selves = load_words(self), others = load_words(other);
+    constexpr int scale_bits = std::countr_zero(ScaledColumn<Position>::scale);
+    const auto selves = hn::ShiftRight<scale_bits>(load_words(self)),
+               others = hn::ShiftRight<scale_bits>(load_words(other));
     const auto swap = hn::And(hn::Xor(selves, others), turned);
     store_words(compressed(hn::Xor(selves, swap), kept), &pairs_.self[count]);
     store_words(compressed(hn::Xor(others, swap), kept), &pairs_.other[count]);
@@ -158,7 +182,7 @@ class PairWriter {
   }
 
   const PairGeometry geometry_;  // a copy that no store can alias
-  const Position *const selves_, *const others_;
+  const ScaledColumn<Position> selves_, others_;
   const Images images_;
   PairColumns& pairs_;
   const float self_tick_ = in_ranges(geometry_.self.extent_tick),
@@ -169,21 +193,19 @@ class PairWriter {
               direct_in_units_ = in_units(0.999 * geometry_.direct);
 };
 
-template <class Position, bool marked, bool in_floats>
-HWY_NOINLINE bool measure_vectors(const PairGeometry& geometry, const uint32_t* self, const uint32_t* other,
-                                  size_t count, PairColumns& pairs) {
-  PairWriter<Position, marked> writer(geometry, pairs);
+/// Takes scaled slots, in whole vectors.
+template <class Position, Tested tested, bool in_floats>
+HWY_NOINLINE bool measure_scaled(const PairGeometry& geometry, const uint32_t* self, const uint32_t* other,
+                                 size_t count, PairColumns& pairs) {
+  PairWriter<Position, tested> writer(geometry, pairs);
   writer.count = pairs.count;
-  PaddedSlots padded_selves, padded_others;
   for (size_t at = 0; at < count; at += lanes) {
-    const uint32_t* const selves = padded_selves.from(self + at, count - at);
-    const uint32_t* const others = padded_others.from(other + at, count - at);
     if constexpr (!in_floats) {
-      writer.add(selves, others, filled_by(count - at));
-    } else if (HWY_UNLIKELY(!writer.add_in_floats(selves, others, filled_by(count - at)))) {
+      writer.add(self + at, other + at, filled_by(count - at));
+    } else if (HWY_UNLIKELY(!writer.add_in_floats(self + at, other + at, filled_by(count - at)))) {
       pairs.count = writer.count;
-      writer.coincident |=
-          measure_vectors<Position, true, false>(geometry, selves, others, HWY_MIN(count - at, lanes), pairs);
+      writer.coincident |= measure_scaled<Position, tested, false>(geometry, self + at, other + at,
+                                                                   HWY_MIN(count - at, lanes), pairs);
       writer.count = pairs.count;
     }
   }
@@ -191,26 +213,39 @@ HWY_NOINLINE bool measure_vectors(const PairGeometry& geometry, const uint32_t* 
   return writer.coincident != 0;
 }
 
-template <bool marked>
+template <class Position, Tested tested, bool in_floats>
+bool measure_vectors(const PairGeometry& geometry, const uint32_t* self, const uint32_t* other, size_t count,
+                     PairColumns& pairs) {
+  HWY_ALIGN std::array<uint32_t, PairColumns::capacity> selves, others;
+  constexpr int scale_bits = std::countr_zero(ScaledColumn<Position>::scale);
+  PaddedSlots padded;
+  for (size_t at = 0; at < count; at += lanes) {
+    store_words(hn::ShiftLeft<scale_bits>(load_words(padded.from(self + at, count - at))), &selves[at]);
+    store_words(hn::ShiftLeft<scale_bits>(load_words(padded.from(other + at, count - at))), &others[at]);
+  }
+  return measure_scaled<Position, tested, in_floats>(geometry, selves.data(), others.data(), count, pairs);
+}
+
+template <Tested tested>
 bool measure_pairs(const PairGeometry& geometry, const uint32_t* self, const uint32_t* other, size_t count,
                    PairColumns& pairs) {
   if (geometry.self.positions.resolution == 0)
-    return measure_vectors<Point, marked, false>(geometry, self, other, count, pairs);
+    return measure_vectors<Point, tested, false>(geometry, self, other, count, pairs);
   if (geometry.as_floats && geometry.direct > 2 * geometry.range)
-    return measure_vectors<FixedPoint, marked, true>(geometry, self, other, count, pairs);
-  return measure_vectors<FixedPoint, marked, false>(geometry, self, other, count, pairs);
+    return measure_vectors<FixedPoint, tested, true>(geometry, self, other, count, pairs);
+  return measure_vectors<FixedPoint, tested, false>(geometry, self, other, count, pairs);
 }
 
 #else
 
-template <bool marked>
+template <Tested tested>
 bool measure_pairs(const PairGeometry& geometry, const uint32_t* self, const uint32_t* other, size_t count,
                    PairColumns& pairs) {
   bool coincident = false;
   for (size_t i = 0; i < count; ++i) {
     bool kept = true;
     const auto extent = [&](const PairEnd& end, uint32_t slot) {
-      const uint32_t marks = marked ? end.positions.marks(slot) : 0;
+      const uint32_t marks = tested != Tested::nothing ? end.positions.marks(slot) : 0;
       kept &= (marks & end.required_marks) == end.required_marks;
       const double known = end.extent_tick * (marks >> mark::extent_shift & mark::largest_extent);
       return known > 0 ? known : geometry.range;
@@ -239,11 +274,12 @@ bool measure_pairs(const PairGeometry& geometry, const uint32_t* self, const uin
 
 inline bool measure(const PairGeometry& geometry, const uint32_t* self, const uint32_t* other, size_t count,
                     PairColumns& pairs) {
-  const bool marked =
-      (geometry.self.required_marks | geometry.other.required_marks) != 0 || geometry.self.extent_tick != 0;
+  const bool requires_marks = (geometry.self.required_marks | geometry.other.required_marks) != 0;
+  auto* const measure_all = geometry.self.extent_tick != 0 ? measure_pairs<Tested::extents_too>
+                            : requires_marks               ? measure_pairs<Tested::required_marks>
+                                                           : measure_pairs<Tested::nothing>;
   pairs.count = 0;
-  const bool coincident =
-      (marked ? measure_pairs<true> : measure_pairs<false>)(geometry, self, other, count, pairs);
+  const bool coincident = measure_all(geometry, self, other, count, pairs);
   if (pairs.count == 0) return false;
   const auto pad = [end = pairs.count](auto& column)
                        HWY_ATTR { std::fill_n(&column[end], detail::group_slots, +column[0]); };

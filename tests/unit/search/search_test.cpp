@@ -157,7 +157,8 @@ TEST_P(Searches, GiveWhatALoopOverAllAgentsDoes) {
       add_agent(parent + jitter(0.2 * birth));
     }
   }
-  const bool keeps_little = given.restless_share == 1 || given.size.x > 1e8;
+  // Too many pairs are not kept, and a vast world has no anchors.
+  const bool keeps_little = given.restless_share == 1 || given.filled < 1;
   EXPECT_TRUE(keeps_little ? steps_with_kept_pairs < 8 : steps_with_kept_pairs > 12) << steps_with_kept_pairs;
 }
 
