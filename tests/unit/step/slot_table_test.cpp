@@ -1,0 +1,91 @@
+#include "step/slot_table.hpp"
+
+#include <gtest/gtest.h>
+
+#include <set>
+#include <thread>
+
+#include "step/id_index.hpp"
+#include "support/medley_cases.hpp"
+
+namespace halo {
+namespace {
+
+class Slots : public testing::Test {
+ protected:
+  /// Each agent's id is {owner, a number that counts up}.
+  static void add(SlotStore::Access& access, SlotTable& table, uint64_t owner, size_t count) {
+    const size_t first = table.extend(access, count);
+    for (size_t index = first; index < table.size(); ++index)
+      access.columns(0, 0).ids[table.slot(index)] = {owner, index};
+  }
+
+  ModelPtr model = medley::Case{"", {}}.load();
+};
+
+TEST_F(Slots, AVacantSlotIsGivenToNobodyUntilTheTableIsReordered) {
+  SlotStore store(*model, 1);
+  SlotStore::Access access(store, 0);
+  SlotTable table(store, 0);
+  add(access, table, 1, 600);
+  for (size_t index = 0; index < 599; ++index) table.remove(index);
+  add(access, table, 1, 1);
+  EXPECT_EQ(table.size(), 601);
+  EXPECT_EQ(table.agents(), 2);
+
+  const Slot second_page = table.slot(page_slots);
+  table.reorder(access.columns(0, 0), std::array{table.slot(600), table.slot(599)});
+  EXPECT_EQ(table.size(), 2);
+  EXPECT_EQ(access.columns(0, 0).ids[table.slot(0)], (Id{1, 600}));
+  EXPECT_EQ(access.columns(0, 0).ids[table.slot(1)], (Id{1, 599}));
+  EXPECT_EQ(access.take_page(0), second_page);
+}
+
+TEST_F(Slots, KeepTheirBytesWhileOtherThreadsGrowTheColumnsAndFreePages) {
+  constexpr size_t threads = 4, agents = 100'000;
+  SlotStore store(*model, threads);
+  std::deque<SlotTable> tables;
+  for (size_t thread = 0; thread < threads; ++thread) tables.emplace_back(store, 0);
+  {
+    std::vector<std::jthread> workers;
+    for (size_t thread = 0; thread < threads; ++thread) {
+      workers.emplace_back([&, thread] {
+        SlotTable passing(store, 0);
+        while (tables[thread].size() < agents) {
+          SlotStore::Access access(store, thread);
+          add(access, tables[thread], thread, 1000);
+          add(access, passing, threads, 1000);
+        }
+      });
+    }
+  }
+  const SlotStore::Access access(store, 0);
+  for (size_t thread = 0; thread < threads; ++thread) {
+    for (size_t index = 0; index < agents; ++index)
+      ASSERT_EQ(access.columns(0, 0).ids[tables[thread].slot(index)], (Id{thread, index}));
+  }
+}
+
+TEST_F(Slots, AnAgentThatLeftAndCameBackIsFoundInItsNewSlot) {
+  SlotStore store(*model, 1);
+  SlotStore::Access access(store, 0);
+  SlotTable table(store, 0);
+  IdIndex index;
+  const auto find = [&](Id id) {
+    index.update(table, access.columns(0, 0).ids);
+    return index.find(table, access.columns(0, 0).ids, id);
+  };
+  add(access, table, 1, 10);
+  EXPECT_EQ(find({1, 3}), 3);
+  table.remove(3);
+  EXPECT_EQ(find({1, 3}), SlotIndices::absent);
+  add(access, table, 1, 1);
+  access.columns(0, 0).ids[table.slot(10)] = {1, 3};
+  EXPECT_EQ(find({1, 3}), 10);
+  add(access, table, 1, 1000);
+  for (uint32_t place = 11; place < table.size(); ++place) ASSERT_EQ(find({1, place}), place);
+  EXPECT_EQ(find({2, 5}), SlotIndices::absent);
+}
+
+}  // namespace
+}  // namespace halo

@@ -1,0 +1,48 @@
+#include "step/sort_planner.hpp"
+
+#include <gmock/gmock.h>
+
+#include "support/medley_cases.hpp"
+
+namespace halo {
+namespace {
+
+using testing::ElementsAre;
+
+/// The states up to `last` in which 100,000 agents are sorted, if each step adds `waste` to their counts.
+std::vector<uint64_t> sorts(uint64_t first, uint64_t last, const SlotCounts& waste) {
+  const StepRules rules(medley::Case{"", {}}.load(), Seed{1}, 0, 1, 0);
+  SortPlanner planner(rules, first);
+  std::vector<SlotCounts> counts(rules.formats.size());
+  std::vector<uint64_t> states;
+  counts[0] = {.agents = 100'000};
+  for (uint64_t state = first + 1; state <= last; ++state) {
+    const bool is_sorted = planner.choose({state - 1}, false)[0];
+    counts[0] += waste;
+    counts[0].fast = std::min(counts[0].fast, counts[0].agents);
+    planner.learn(state, counts);
+    if (!is_sorted) continue;
+    states.push_back(state);
+    counts[0] = {.agents = 100'000};
+  }
+  return states;
+}
+
+TEST(SortPlanner, AKindAtRestIsNeverSorted) { EXPECT_THAT(sorts(0, 3000, {}), ElementsAre()); }
+
+TEST(SortPlanner, NodesThatDifferALittleSortInTheSameStates) {
+  EXPECT_THAT(sorts(0, 100, {.fast = 120}), ElementsAre(32, 64, 96));
+  EXPECT_THAT(sorts(5, 100, {.fast = 170}), ElementsAre(32, 64, 96));
+}
+
+TEST(SortPlanner, AgentsThatAllMoveAreNotSortedForTheSakeOfTheirPairs) {
+  EXPECT_LE(sorts(0, 100, {.fast = 60'000}).size(), 4);
+}
+
+TEST(SortPlanner, VacantSlotsDoNotPileUp) {
+  EXPECT_THAT(sorts(0, 5, {.vacant = 90'000, .unsorted = 90'000}), ElementsAre(2, 3, 4, 5));
+  EXPECT_THAT(sorts(0, 12, {.vacant = 3000}), ElementsAre(4, 8, 12));
+}
+
+}  // namespace
+}  // namespace halo
