@@ -42,6 +42,7 @@ struct Shape {
   uint64_t steps_per_layout = 0;
   double unevenness =
       0;  ///< of the equal boxes, and different in each layout; the cuts then move incrementally
+  bool audits = false;  ///< which take several times as long as the steps
 };
 
 class Nodes {
@@ -53,7 +54,7 @@ class Nodes {
       StepperSettings settings = shape.settings;
       settings.self = node;
       settings.seed = seed;
-      settings.testing.audits = true;
+      settings.testing.audits = shape.audits;
       settings.modelled_seconds_per_agent = 1e-7;
       steppers.push_back(&process.emplace<Stepper>(process.loop(), std::make_shared<Workers>(shape.threads),
                                                    model, layout_at(0), settings, hooks_for(process, node)));
@@ -203,7 +204,11 @@ TEST_P(AwkwardStates, EqualTheReferenceOnEqualBoxes) {
 TEST_P(AwkwardStates, EqualTheReferenceWhileRandomLayoutsChange) {
   expect_same(model, expected, {.nodes = 3, .layout_seed = 100, .steps_per_layout = 1});
   expect_same(model, expected,
-              {.nodes = 13, .settings = {.block_agents = 30}, .layout_seed = 200, .steps_per_layout = 3});
+              {.nodes = 13,
+               .settings = {.block_agents = 30},
+               .layout_seed = 200,
+               .steps_per_layout = 3,
+               .audits = true});
 }
 
 TEST_P(AwkwardStates, EqualTheReferenceWhileFacesMoveALittle) {
@@ -212,12 +217,14 @@ TEST_P(AwkwardStates, EqualTheReferenceWhileFacesMoveALittle) {
 }
 
 TEST_P(AwkwardStates, EqualTheReferenceWheneverKindsAreSorted) {
-  expect_same(model, expected, {.threads = 3, .settings = {.block_agents = 40, .testing = {.sort_seed = 9}}});
+  expect_same(model, expected,
+              {.threads = 3, .settings = {.block_agents = 40, .testing = {.sort_seed = 9}}, .audits = true});
   expect_same(model, expected,
               {.nodes = 4,
                .settings = {.block_agents = 60, .testing = {.sort_seed = 18}},
                .steps_per_layout = 5,
-               .unevenness = 0.3});
+               .unevenness = 0.3,
+               .audits = true});
 }
 
 TEST_P(AwkwardStates, GoOnFromASnapshotOnOtherNodes) {
@@ -237,7 +244,8 @@ TEST(Stepper, RulesThatLookFartherThanUsualEqualTheReference) {
   const std::vector<State> expected = reference_states(model, 14);
   expect_same(model, expected, {});
   expect_same(model, expected, {.threads = 3, .settings = {.block_agents = 100, .simd = Simd::scalar}});
-  expect_same(model, expected, {.nodes = 5, .settings = {.simd = Simd::avx2}, .layout_seed = 500});
+  expect_same(model, expected,
+              {.nodes = 5, .settings = {.simd = Simd::avx2}, .layout_seed = 500, .audits = true});
 }
 
 TEST(Stepper, SubstancesEqualTheReference) {
@@ -330,7 +338,11 @@ TEST(Stepper, LongMovesOfOneKindInSomeStepsEqualTheReference) {
       const std::vector<State> expected = reference_states(model, 14);
       expect_same(model, expected, {.threads = 3, .settings = {.block_agents = 40}});
       expect_same(model, expected,
-                  {.nodes = 4, .settings = {.block_agents = 40}, .steps_per_layout = 3, .unevenness = 0.5});
+                  {.nodes = 4,
+                   .settings = {.block_agents = 40},
+                   .steps_per_layout = 3,
+                   .unevenness = 0.5,
+                   .audits = true});
       expect_same(model, expected, {.nodes = 40, .threads = 2, .layout_seed = 600, .steps_per_layout = 1});
     }
   }
