@@ -25,6 +25,9 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [deposits-in-sub-steps.md](deposits-in-sub-steps.md) | Each sub-step of a grid takes its share of secretion and uptake |
 | [holds.md](holds.md) | Fixed voxels that change in time, and doses that would vanish |
 | [past-treatments.md](past-treatments.md) | A branch that would be its own control is refused |
+| [included-data.md](included-data.md) | What C++ misreads in an included table, and why clean ones are still taken |
+| [initialisation.md](initialisation.md) | Statics that keep their first caller's value, and members that a constructor leaves unset |
+| [unrecorded-options.md](unrecorded-options.md) | Which of an old run's compiler options must be stated, and why recomputing proves nothing |
 | [neurite-paths.md](neurite-paths.md) | A neurite's path is measured, not counted |
 
 ## One node's step
@@ -42,6 +45,9 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [large-blocks.md](large-blocks.md) | Larger blocks, sorted by rows; why shells went; and cheaper ghosts |
 | [lean-step.md](lean-step.md) | A tenth off the step by hiding waits for memory; rims and wide visible fields held once; kinds that need no ghosts |
 | [in-place.md](in-place.md) | Prototypes of neighbours read in place, of swept blocks, and of pairs that are kept for some steps |
+| [padding-alone.md](padding-alone.md) | Zeroing only the padding, at offsets that the compiler finds |
+| [terms-on-lanes.md](terms-on-lanes.md) | Generic pair terms, and a term's reach: built, and held back for wrong answers |
+| [subpopulations.md](subpopulations.md) | An index for the few agents that rules search for: built, and held back with those |
 | [grids.md](grids.md) | Diffusion with margins, in place of an exchange for each sub-step |
 | [substances.md](substances.md) | Fast diffusion by multigrid in four rounds, against stabilised explicit steps |
 
@@ -141,6 +147,8 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [fuzzing.md](fuzzing.md) | A fuzzer for every reader of bytes, and what they found |
 | [sampled-verification.md](sampled-verification.md) | Checking a run that no one machine can hold |
 | [independent-check.md](independent-check.md) | What clients saw of 985 faults on real processes, checked from the documents alone |
+| [promise-checks.md](promise-checks.md) | Each independent check of 0.1.0, promise by promise |
+| [status-of-0.1.0.md](status-of-0.1.0.md) | Every bug of 0.1.0 with its test, and every bar with its figure |
 | [attack-on-entries.md](attack-on-entries.md) | The promises about confirmed data, and the defects that attacks with lost and stale records found |
 | [fault-test-review.md](fault-test-review.md) | Which fault tests had been made milder, and the three defects behind them |
 | [eased-tests.md](eased-tests.md) | A second review of the changed tests, and what was put back |
@@ -151,7 +159,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 
 ## One file for each bug
 
-How it showed, its cause, its fix with the attempts that failed, its test and its cost. [docs/status.md](../docs/status.md#the-bugs) says which are open.
+How it showed, its cause, its fix with the attempts that failed, its test and its cost. [docs/known-issues.md](../docs/known-issues.md) says which are open.
 
 | | |
 | --- | --- |
@@ -264,9 +272,6 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [f1-late-followers.md](f1-late-followers.md) | A new coordinator began without nodes that still trusted the old one |
 | [f2-false-advice.md](f2-false-advice.md) | Clients advised `recover` for sound machines |
 | [f3-padding.md](f3-padding.md) | Padding from a rule's stack |
-| [padding-alone.md](padding-alone.md) | Zeroing only the padding, at offsets that the compiler finds |
-| [terms-on-lanes.md](terms-on-lanes.md) | Generic pair terms, and a term's reach: built, and held back for wrong answers |
-| [subpopulations.md](subpopulations.md) | An index for the few agents that rules search for: built, and held back with those |
 | [f4-stolen-ports.md](f4-stolen-ports.md) | Local runs took each other's ports |
 | [f5-two-unsteady-tests.md](f5-two-unsteady-tests.md) | Two more tests that failed now and then |
 | [f6-a-schedule-over-its-processor-time.md](f6-a-schedule-over-its-processor-time.md) | A schedule passes its processor time under the sanitizers |

@@ -164,7 +164,7 @@ Saves, drains and the record had changed, so someone who wrote none of that chec
 | No guess at the latest run (P81) | Each `latest_runs`, and each `verify` without `--run`, is held against the confirmed submissions and resumes | On a falsified record |
 | A run that stands still says why (P81) | No 45 s of statuses with one step, and no reason or warning | On a falsified record |
 
-The first row below is `campaign.py`. The others are [the larger check](../docs/promises.md#the-independent-check), with five new kinds of episode from the third row on. The load was 45 to 215 on 32 cores.
+The first row below is `campaign.py`. The others are [the larger check](promise-checks.md), with five new kinds of episode from the third row on. The load was 45 to 215 on 32 cores.
 
 | Commit | Seed | Clusters | Faults | Requests | Digests compared | Reported as broken |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -1,9 +1,12 @@
 """The README's model and commands work as they are written, and no document has a dead link."""
 
+import os
 import re
 import shlex
+import subprocess
+import sys
 
-from harness import ROOT, halo
+from harness import HALO, ROOT, halo
 
 
 def test_the_readmes_model_runs_as_shown(tmp_path):
@@ -14,6 +17,12 @@ def test_the_readmes_model_runs_as_shown(tmp_path):
     digest = re.search(r"digest (\w+)", printed["reference"])[1]
     assert digest in printed["run"]
     assert "Done: step 400" in printed["resume"]
+
+    script = re.search(r"```python\n(.*?)```", text, re.DOTALL)[1]
+    environment = os.environ | {"HALO": str(HALO), "PYTHONPATH": str(ROOT / "python")}
+    shown = subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path, env=environment, text=True)
+    assert float(shown.split()[0]) > 20
+    assert "infected" in shown
 
 
 def test_links_between_documents_lead_somewhere():
