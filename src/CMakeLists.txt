@@ -32,7 +32,7 @@ halo_add_layer(exchange halo_step halo_platform)
 
 halo_add_layer(balance halo_space)
 
-halo_add_layer(checkpoint halo_agents halo_platform PkgConfig::zstd)
+halo_add_layer(checkpoint halo_model halo_platform PkgConfig::zstd)
 
 halo_add_layer(cluster halo_model halo_exchange halo_balance halo_checkpoint halo_keeper PkgConfig::zstd)
 

@@ -28,7 +28,7 @@ Calls::Calls(Loop& loop, Network& network, CheckpointSettings settings, Server s
 
 void Calls::call(const Replica& replica, checkpoint_wire::Request request, Bytes payload, Answer answer,
                  bool last_resort, std::shared_ptr<const bool> no_other_hope) {
-  request.set_serial(++serials_);
+  request.set_serial(new_serial());
   request.set_replica(replica.name);
   checkpoint_wire::Envelope envelope;
   *envelope.mutable_request() = std::move(request);

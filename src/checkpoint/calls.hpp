@@ -39,6 +39,9 @@ class Calls {
   uint64_t unanswered() const { return unanswered_; }
   const DamagedMessages& damaged() const { return damage_; }
 
+  /// A number that this store has not used before.
+  uint64_t new_serial() { return ++serials_; }
+
   Loop& loop() const { return loop_; }
   TaskJoiner& background() { return background_; }
   const CheckpointSettings& settings() const { return settings_; }

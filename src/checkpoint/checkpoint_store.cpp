@@ -7,6 +7,7 @@
 #include "checkpoint/check.hpp"
 #include "checkpoint/save.hpp"
 #include "checkpoint/server/checkpoint_server.hpp"
+#include "checkpoint/transfer/leader.hpp"
 
 namespace halo {
 
@@ -59,9 +60,20 @@ CheckpointStore::JobPtr CheckpointStore::restore(RestoreOrder order, Done<Restor
                                  Fetch::Order{.shards = std::move(order.shards),
                                               .replicas = std::move(order.replicas),
                                               .region = std::move(order.region),
+                                              .model = std::move(order.model),
                                               .deliver = deliver,
                                               .thinning = std::move(order.thinning)},
                                  std::move(done));
+}
+
+CheckpointStore::JobPtr CheckpointStore::read_entries(
+    const Shard& shard, ReplicasPtr replicas,
+    std::function<void(StoredEntry, std::function<void()> freed)> deliver, Done<RestoreResult> done) {
+  return read_from_replicas(parts_->calls, shard, std::move(replicas), {std::move(deliver), std::move(done)});
+}
+
+CheckpointStore::JobPtr CheckpointStore::transfer(TransferOrder order, Done<TransferResult> done) {
+  return std::make_unique<TransferLeader>(parts_->calls, std::move(order), std::move(done));
 }
 
 CheckpointStore::JobPtr CheckpointStore::store_blob(const SaveId& id, Bytes content, ReplicasPtr replicas,

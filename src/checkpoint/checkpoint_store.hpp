@@ -28,6 +28,7 @@
 #include "platform/disk.hpp"
 #include "platform/loop.hpp"
 #include "platform/network.hpp"
+#include "platform/shared_files.hpp"
 
 namespace halo {
 
@@ -51,6 +52,8 @@ struct CheckpointSettings {
   size_t slice_bytes = size_t{240} << 10;
   size_t window_slices = 16;  ///< on their way to one replica; reading has six times as many on their way
   uint64_t shard_bytes = uint64_t{32} << 20;  ///< a node's part is not cut into shards smaller than this
+  /// Without these, this node leaves archives to its clients. They must outlive the store.
+  SharedFiles* shared_files = nullptr;
 };
 
 /// Whether a disk has lately refused a shard. That is remembered for a minute, and for twice as long after
@@ -107,9 +110,10 @@ struct RestoreOrder {
   /// Gets, once, each chunk that touches the region. It may still hold things outside the region.
   /// Reading stops while a few are not yet `freed`. This fits Stepper::load.
   std::function<void(Bytes chunk, std::function<void()> freed)> deliver;
-  /// If given, replicas that have the model send only this of each chunk. It is asked for anew with each
-  /// request, so it may shrink as chunks arrive.
+  /// If given, replicas send only this of each chunk. It is asked for anew with each request, so it may
+  /// shrink as chunks arrive. A replica that has neither loaded the model nor been sent its schema sends all.
   std::function<Thinning()> thinning;
+  ModelPtr model;  ///< if given, replicas are sent its schema
 };
 
 struct RestoreResult {
@@ -121,6 +125,9 @@ struct RestoreResult {
   uint64_t own_bytes = 0;         ///< that came from this node's disk
   uint64_t fetched_bytes = 0;     ///< that came from other nodes
 };
+
+struct TransferOrder;
+struct TransferResult;
 
 struct RepairResult {
   std::string failure;        ///< empty if all shards now have the redundancy
@@ -185,6 +192,12 @@ class CheckpointStore {
   /// Saves the order's chunks. A client imports a first state with this, in as many parts as it likes.
   [[nodiscard]] JobPtr save(SaveOrder order, Done<SaveResult> done);
   [[nodiscard]] JobPtr restore(RestoreOrder order, Done<RestoreResult> done);
+  /// Gives one shard's entries in order, as they are stored. Reading stops while a few are not yet `freed`.
+  [[nodiscard]] JobPtr read_entries(const Shard& shard, ReplicasPtr replicas,
+                                    std::function<void(StoredEntry, std::function<void()> freed)> deliver,
+                                    Done<RestoreResult> done);
+  /// Has the nodes copy a saved step's shards as they are, to or from files: see transfer/order.hpp.
+  [[nodiscard]] JobPtr transfer(TransferOrder order, Done<TransferResult> done);
 
   /// Stores at most max_blob_bytes, unpaced. The result has one shard, named by the content.
   /// `id` tells only when the blob was made, for KeepOrder. A blob of epoch 0 is not compressed, so that

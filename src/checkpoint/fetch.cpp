@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "checkpoint/splice.hpp"
+#include "model/schema.hpp"
 
 namespace halo {
 namespace {
@@ -70,6 +71,7 @@ Fetch::Fetch(Calls& calls, Order order, CheckpointStore::Done<Result> done)
     : StoreOperationOf(calls),
       order_(std::move(order)),
       done_(std::move(done)),
+      schema_(order_.model ? schema_of(*order_.model).SerializeAsString() : ""),
       self_(find_replica(*order_.replicas, calls.settings().name)) {
   pump();
 }
@@ -84,7 +86,9 @@ uint64_t Fetch::breadth() const {
 
 void Fetch::pump() {
   // A replica may be copying several shards, each from one other.
-  const uint64_t open_windows = order_.want == Want::stored ? 1 : breadth() * windows;
+  // A client needs a window for each thread. A node has no memory to spare for that.
+  const size_t threads = calls_.settings().name.empty() ? calls_.loop().background_threads() : 1;
+  const uint64_t open_windows = order_.want == Want::stored ? 1 : std::max(breadth() * windows, threads);
   const uint64_t window_bytes =
       open_windows * calls_.settings().window_slices * calls_.settings().slice_bytes;
   for (open_shards(); done_ && held_bytes_ < window_bytes; open_shards()) {
@@ -146,6 +150,7 @@ void Fetch::ask(Batch batch) {
   auto answer = [this, batch, &standing, name = replica->name, strikes = standing.strikes](
                     Reply reply, Bytes payload) mutable {
     --standing.unanswered;
+    if (batch.count != 0) standing.has_schema = reply.status() == Reply::DONE;
     switch (reply.status()) {
       case Reply::DONE:
         awaiting_since_.reset();
@@ -203,6 +208,7 @@ checkpoint_wire::Request Fetch::request_for(const Batch& batch, const Replica& r
     return request;
   }
   checkpoint_wire::Read& read = *request.mutable_read();
+  if (!standing_.at(replica.name).has_schema) request.set_schema(schema_);
   read.set_offset(batch.offset);
   if (order_.want == Want::digest)
     read.set_want(order_.model ? checkpoint_wire::Read::DIGEST : checkpoint_wire::Read::NOTHING);

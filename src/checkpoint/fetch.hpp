@@ -29,7 +29,7 @@ class Fetch : public StoreOperation {
     ReplicasPtr replicas;
     Want want = Want::content;
     std::optional<std::vector<Box>> region;  ///< if not given, everything
-    ModelPtr model;                          ///< only for Want::digest
+    ModelPtr model;                          ///< for Want::digest and thinning; replicas are sent its schema
     std::function<void(Item item, std::function<void()> freed)> deliver;
     std::function<Thinning()> thinning;  ///< see RestoreOrder; needs a region
   };
@@ -67,6 +67,7 @@ class Fetch : public StoreOperation {
   struct Standing {
     int strikes = 0;  ///< times that it fell silent
     size_t unanswered = 0;
+    bool has_schema = false;
   };
 
   uint64_t breadth() const;
@@ -94,6 +95,7 @@ class Fetch : public StoreOperation {
   Order order_;
   CheckpointStore::Done<Result> done_;
   Relocate relocate_;
+  std::string schema_;
   const Replica* self_;  ///< null in a client
   Result result_;
   size_t next_shard_ = 0;

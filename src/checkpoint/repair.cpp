@@ -10,13 +10,6 @@ using checkpoint_wire::Reply;
 /// Each copy under way takes memory on its new replica, and they may all have the same one.
 size_t most_under_way(const Replicas& replicas) { return std::clamp<size_t>(replicas.size(), 4, 64); }
 
-void describe(const Replica& replica, checkpoint_wire::Copy::Source& source) {
-  source.set_name(replica.name);
-  source.set_address(replica.address);
-  source.set_machine(replica.machine);
-  source.set_rack(replica.rack);
-}
-
 }  // namespace
 
 Repair::Repair(Calls& calls, std::vector<Shard> shards, ReplicasPtr replicas, Redundancy redundancy,
@@ -78,9 +71,10 @@ void Repair::ask(const Work& work, const Replica& target, bool again) {
   copy.set_again(again);
   copy.set_hurry(hurried_);
   copy.set_bytes_per_second(bytes_per_second_);
-  describe(target, *copy.mutable_target());
+  *copy.mutable_target() = checkpoint_wire::to_wire(target);
   for (const std::string& name : work.damaged.empty() ? shard.replicas : work.damaged) {
-    if (const Replica* replica = find_replica(*replicas_, name)) describe(*replica, *copy.add_sources());
+    if (const Replica* replica = find_replica(*replicas_, name))
+      *copy.add_sources() = checkpoint_wire::to_wire(*replica);
   }
   calls_.call(
       target, request, {},

@@ -40,23 +40,24 @@ Save::Save(Calls& calls, OwnDisk& own_disk, SaveOrder order, bool is_whole,
   }
 }
 
+/// The chunks are compressed side by side, and keep their order, so that a repeat makes the same shards.
 void Save::prepare(std::vector<Bytes> chunks) {
-  size_t bytes = 0;
-  for (const Bytes& chunk : chunks) bytes += chunk.size();
-  auto work = [chunks = std::move(chunks), model = order_.model]() mutable {
-    std::vector<CompressedChunk> compressed;
-    for (Bytes& chunk : chunks) {
-      compressed.push_back(compress_chunk(model->world, unpack(model->world, chunk)));
-      chunk = {};
-    }
-    return compressed;
-  };
-  in_background(calls_, bytes, std::move(work),
-                lifetime_.guard([this](std::optional<std::vector<CompressedChunk>> compressed) {
-                  if (!compressed) return end("a chunk was damaged in memory");
-                  for (CompressedChunk& chunk : *compressed) add(std::move(chunk), {});
-                  finish();
-                }));
+  if (chunks.empty()) return finish();
+  const auto compressed = std::make_shared<std::map<size_t, CompressedChunk>>();
+  for (size_t index = 0; index < chunks.size(); ++index) {
+    const size_t bytes = chunks[index].size();
+    auto work = [chunk = std::move(chunks[index]), model = order_.model]() mutable {
+      return compress_chunk(model->world, unpack(model->world, std::exchange(chunk, {})));
+    };
+    auto done = [this, compressed, index, count = chunks.size()](std::optional<CompressedChunk> chunk) {
+      if (!chunk) return end("a chunk was damaged in memory");
+      (*compressed)[index] = std::move(*chunk);
+      if (compressed->size() < count) return;
+      for (auto& [number, one] : *compressed) add(std::move(one), {});
+      finish();
+    };
+    in_background(calls_, bytes, std::move(work), lifetime_.guard(std::move(done)));
+  }
 }
 
 void Save::prepare_blob(Bytes content) {

@@ -112,4 +112,15 @@ halo::Box from_wire(const Box& box) {
 
 halo::Digest from_wire(const Digest& digest) { return {digest.high(), digest.low()}; }
 
+Node to_wire(const Replica& replica) {
+  Node node;
+  node.set_name(replica.name);
+  node.set_address(replica.address);
+  node.set_machine(replica.machine);
+  node.set_rack(replica.rack);
+  return node;
+}
+
+Replica from_wire(const Node& node) { return {node.name(), node.address(), node.machine(), node.rack()}; }
+
 }  // namespace halo::checkpoint_wire

@@ -6,6 +6,7 @@
 #include "agents/thinning.hpp"
 #include "base/bytes.hpp"
 #include "checkpoint/checkpoint_store.pb.h"
+#include "checkpoint/placement.hpp"
 
 namespace halo::checkpoint_wire {
 
@@ -28,11 +29,13 @@ Reply reply_of(Reply::Status status, const std::string& reason = "");
 
 Box to_wire(const halo::Box& box);
 Digest to_wire(const halo::Digest& digest);
+Node to_wire(const Replica& replica);
 Thinning to_wire(const halo::Thinning& thinning);
 /// Leaves out samples that are malformed.
 halo::Thinning from_wire(const Thinning& thinning);
 /// Throws Corrupt.
 halo::Box from_wire(const Box& box);
 halo::Digest from_wire(const Digest& digest);
+Replica from_wire(const Node& node);
 
 }  // namespace halo::checkpoint_wire

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "cli/commands/commands.hpp"
+#include "cli/local/machine.hpp"
 #include "cli/local/run_folder.hpp"
 #include "cluster/latest_runs.hpp"
 
@@ -98,7 +99,9 @@ Connection::Connection(const ClusterFile& cluster, ClientOptions options, EventP
       network_(loop_, {.keys = keys_in(cluster.keys), .encrypt_bulk = cluster.encrypt_bulk}),
       client_(loop_, network_, completed(std::move(options), cluster, [this](const std::string& why) {
                 tell_if_it_lasts(why);
-              })) {}
+              })) {
+  loop_.widen_background(usable_cores());
+}
 
 RunStatus Connection::status_of_run(uint64_t number) {
   const auto cluster = ask<ClusterStatus>(&Client::status);

@@ -8,6 +8,7 @@
 
 #include "checkpoint/hold.hpp"
 #include "cli/commands/commands.hpp"
+#include "cli/local/machine.hpp"
 #include "cli/local/run_folder.hpp"
 #include "keeper/cluster_file.hpp"
 #include "migrate/folders.hpp"
@@ -101,7 +102,7 @@ std::shared_ptr<SavedRun> open_on_cluster(const SourceOptions& options, bool wit
       return std::make_shared<SavedRun>(
           SavedRun::Access{link, &connection.loop(), &connection.client().checkpoint_store(),
                            catalogue.replicas,
-                           /*reaches_new_replicas=*/true},
+                           /*is_on_cluster=*/true},
           catalogue.run);
     };
     const RunFiles files = RunFiles::of(catalogue.run);
@@ -147,7 +148,6 @@ OpenedRun::OpenedRun(const SourceOptions& options, bool with_history) {
     nodes_ = nodes_of(folder, *saved_);
     clues.folder = folder.path();
   } else {
-    on_cluster_ = true;
     saved_ = open_on_cluster(options, with_history);
     saved_->set_remedy(
         ". Try again. If a kept step has lost its copies, the cluster recomputes it, but only while no run "
@@ -158,6 +158,7 @@ OpenedRun::OpenedRun(const SourceOptions& options, bool with_history) {
   if (options.run != 0 && saved_->metadata().id() != options.run)
     throw BadInput(
         fmt::format("{} holds run {}, and not run {}", path, saved_->metadata().id(), options.run));
+  saved_->use_threads(usable_cores());
   warn_once(migrate::describe(*saved_, clues));
   SourceOptions same = options;
   same.run = saved_->metadata().id();
@@ -166,7 +167,7 @@ OpenedRun::OpenedRun(const SourceOptions& options, bool with_history) {
 
 uint32_t OpenedRun::copies() const {
   const size_t replicas = std::max(nodes_, saved_->replicas().size());
-  return on_cluster_ || replicas > 1 ? redundancy_of(saved_->definition(), replicas).copies : 1;
+  return on_cluster() || replicas > 1 ? redundancy_of(saved_->definition(), replicas).copies : 1;
 }
 
 void OpenedRun::report_faults() const {

@@ -27,7 +27,7 @@ class OpenedRun {
   explicit OpenedRun(const SourceOptions& options, bool with_history = false);
 
   const std::shared_ptr<SavedRun>& saved() const { return saved_; }
-  bool on_cluster() const { return on_cluster_; }
+  bool on_cluster() const { return saved_->is_on_cluster(); }
   /// How many there should be of each shard.
   uint32_t copies() const;
   /// Warns of the damaged copies that reading has met.
@@ -35,7 +35,6 @@ class OpenedRun {
 
  private:
   size_t nodes_ = 1;  ///< of a run in a folder, with those whose data is gone
-  bool on_cluster_ = false;
   std::shared_ptr<SavedRun> saved_;
 };
 

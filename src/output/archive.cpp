@@ -6,6 +6,7 @@
 #include "base/presence.hpp"
 #include "model/files.hpp"
 #include "output/output_file.hpp"
+#include "output/shard_files.hpp"
 #include "output/stamp.hpp"
 #include "platform/real/files.hpp"
 
@@ -15,8 +16,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* metadata_name = "archive.record";
-constexpr uint64_t shard_bytes = uint64_t{1} << 30;
-constexpr size_t shard_entries = 100'000;
 
 /// Removes what has been written unless it has become an archive, so that the command can be repeated.
 struct UnfinishedArchive {
@@ -26,31 +25,6 @@ struct UnfinishedArchive {
     if (!fs::exists(folder / metadata_name, error) && !error)
       fs::remove_all(folder / checkpoint_store_folder, error);
   }
-};
-
-class ShardWriter {
- public:
-  ShardWriter(const fs::path& folder, std::string name) : name_(std::move(name)), file_(folder / name_) {}
-
-  void add(const StoredEntry& stored) {
-    file_.write(text_of(stored.bytes));
-    index_.entries.push_back(stored.entry);
-    bytes_ += stored.bytes.size();
-  }
-
-  bool full() const { return bytes_ >= shard_bytes || index_.entries.size() >= shard_entries; }
-
-  Shard finish() {
-    file_.write(text_of(index_.serialise()));
-    file_.commit();
-    return {name_, index_.file_bytes(), index_.index_checksum(), index_.box()};
-  }
-
- private:
-  std::string name_;
-  OutputFile file_;
-  ShardIndex index_;
-  uint64_t bytes_ = 0;
 };
 
 /// A repair of the metadata can keep a step that this history has not announced. Its rows are then with the
@@ -108,14 +82,8 @@ void write_archive(SavedRun& run, const Manifest& state, const fs::path& folder)
   ArchiveWriter writer(folder, run.metadata().id());
   const UnfinishedArchive unfinished{folder};
   RunFiles files{.model = writer.add_blob(model)};
-  const World& world = run.model()->world;
-  ChunkStream chunks(run, state.shards);
-  const Manifest& copy =
-      files.saves.emplace_back(writer.add_state(world, state.id.step, [&] { return chunks.next(); }));
-  if (copy.digest != state.digest || copy.agents != state.agents) {
-    throw Corrupt(fmt::format("step {} was saved with digest {}, but reads as {}", state.id.step,
-                              state.digest.hex(), copy.digest.hex()));
-  }
+  files.saves = {state};
+  for (Shard& shard : files.saves[0].shards) shard.replicas.clear();
   RunMetadata metadata;
   metadata.set_id(run.metadata().id());
   metadata.set_phase(RUN_STOPPED);
@@ -125,6 +93,7 @@ void write_archive(SavedRun& run, const Manifest& state, const fs::path& folder)
   metadata.mutable_last_saved()->set_digest(state.digest.hex());
   files.write_to(metadata);
   copy_history(run, state, writer, *metadata.mutable_history());
+  writer.add_state(run, state);
   writer.finish(metadata);
 }
 
@@ -136,26 +105,31 @@ ArchiveWriter::ArchiveWriter(fs::path folder, uint64_t run) : folder_(fs::absolu
     throw BadInput(fmt::format("{} is not an empty folder; choose another for the archive", folder.string()));
 }
 
-Shard ArchiveWriter::add_blob(const Bytes& content) {
-  ShardWriter shard(folder_, blob_name({run_}, content));
-  shard.add(to_stored(content, everywhere));
-  return shard.finish();
+Shard ArchiveWriter::add_shard(const std::string& name, const std::vector<StoredEntry>& entries) {
+  OutputFile file(folder_ / name);
+  ShardIndex index;
+  for (const StoredEntry& stored : entries) {
+    file.write(text_of(stored.bytes));
+    index.entries.push_back(stored.entry);
+  }
+  file.write(text_of(index.serialise()));
+  file.commit();
+  return {name, index.file_bytes(), index.index_checksum(), index.box()};
 }
 
-Manifest ArchiveWriter::add_state(const World& world, uint64_t step,
-                                  const std::function<Bytes()>& next_chunk) {
-  Manifest manifest{{run_, step}};
-  for (Bytes bytes = next_chunk(); !bytes.empty();) {
-    ShardWriter shard(folder_, shard_name(manifest.id, 0, static_cast<uint32_t>(manifest.shards.size())));
-    for (; !bytes.empty() && !shard.full(); bytes = next_chunk()) {
-      CompressedChunk chunk = compress_chunk(world, unpack(world, bytes));
-      manifest.agents += chunk.agents;
-      manifest.digest += chunk.digest;
-      shard.add(to_stored(std::move(chunk)));
-    }
-    manifest.shards.push_back(shard.finish());
+Shard ArchiveWriter::add_blob(const Bytes& content) {
+  return add_shard(blob_name({run_}, content), {to_stored(content, everywhere)});
+}
+
+void ArchiveWriter::add_state(SavedRun& run, const Manifest& state) {
+  std::vector<fs::path> paths;
+  for (const Shard& shard : state.shards) paths.push_back(folder_ / shard.name);
+  ShardFiles(run, state, paths).publish();
+  // Opening a file makes a network file system tell what other machines have written.
+  for (const Shard& shard : state.shards) {
+    if (read_at(folder_ / shard.name, shard.bytes - 1, 2).size() != 1)
+      throw std::runtime_error((folder_ / shard.name).string() + " has another length than was written");
   }
-  return manifest;
 }
 
 void ArchiveWriter::finish(const RunMetadata& run) {

@@ -15,7 +15,8 @@ bool is_archive(const std::filesystem::path& folder);
 /// Throws Corrupt.
 SavedRun open_archive(const std::filesystem::path& folder);
 
-/// Copies one state of a run, checks its digest on the way, and syncs it.
+/// Has the shards of one state copied as they are, checked and synced: by the nodes if they see the folder,
+/// and otherwise by this process. A failure leaves no `archive.record`.
 /// Throws BadInput unless the folder is new or empty.
 void write_archive(SavedRun& run, const Manifest& state, const std::filesystem::path& folder);
 
@@ -23,9 +24,10 @@ class ArchiveWriter {
  public:
   ArchiveWriter(std::filesystem::path folder, uint64_t run);
 
+  Shard add_shard(const std::string& name, const std::vector<StoredEntry>& entries);
   Shard add_blob(const Bytes& content);
-  /// Takes chunks until `next_chunk` gives no bytes.
-  Manifest add_state(const World& world, uint64_t step, const std::function<Bytes()>& next_chunk);
+  /// The shards keep their names.
+  void add_state(SavedRun& run, const Manifest& state);
   /// Syncs all, and only then makes the folder an archive.
   void finish(const RunMetadata& run);
 

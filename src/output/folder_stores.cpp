@@ -1,9 +1,12 @@
 #include "output/folder_stores.hpp"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include <deque>
-#include <fstream>
 #include <map>
 
+#include "base/descriptor.hpp"
 #include "platform/real/files.hpp"
 
 namespace halo {
@@ -43,30 +46,25 @@ class ReadOnlyDisk final : public Disk {
 
   enum class Has : uint8_t { nothing, beginning, all };
   Has has(const Shard& shard, bool pin) {
-    std::ifstream file(folder_ / shard.name, std::ios::binary | std::ios::ate);
-    if (!file) return errno == ENOENT ? Has::nothing : Has::all;  // Reading tells what is wrong.
-    if (static_cast<uint64_t>(file.tellg()) < shard.bytes) return Has::beginning;
-    if (pin) pinned_[shard.name] = std::move(file);
+    Descriptor file = open_to_read(folder_ / shard.name);
+    struct stat status {};
+    if (!file.is_open() || fstat(file.number(), &status) != 0)
+      return errno == ENOENT ? Has::nothing : Has::all;  // Reading tells what is wrong.
+    if (S_ISREG(status.st_mode) && static_cast<uint64_t>(status.st_size) < shard.bytes) return Has::beginning;
+    if (pin) pinned_[shard.name] = std::make_shared<const Descriptor>(std::move(file));
     return Has::all;
   }
 
   void read(const std::string& path, uint64_t offset, uint64_t count,
             std::function<void(std::error_code, Bytes)> done) override {
-    loop_.after({}, [=, this] {
-      std::ifstream opened;
-      if (!pinned_.contains(path)) opened.open(folder_ / path, std::ios::binary);
-      std::ifstream& file = pinned_.contains(path) ? pinned_[path] : opened;
-      if (!file.is_open()) return done({errno, std::generic_category()}, {});
-      Bytes bytes(count);
-      file.clear();
-      // What lies beyond the end of a file that is cut short is missing, and not damaged.
-      if (file.seekg(0, std::ios::end).tellg() < static_cast<std::streamoff>(offset))
-        return done(make_error_code(file ? std::errc::no_such_file_or_directory : std::errc::io_error), {});
-      file.seekg(static_cast<std::streamoff>(offset));
-      file.read(reinterpret_cast<char*>(bytes.data()), static_cast<std::streamsize>(count));
-      bytes.resize(file.gcount());
-      done(file.bad() ? make_error_code(std::errc::io_error) : std::error_code(), std::move(bytes));
-    });
+    const auto result = std::make_shared<std::pair<std::error_code, Bytes>>();
+    const auto pinned = pinned_.contains(path) ? pinned_[path] : nullptr;
+    loop_.background(
+        [=, file = folder_ / path] {
+          result->first = pinned ? read_into(result->second, *pinned, offset, count)
+                                 : read_into(result->second, open_to_read(file), offset, count);
+        },
+        [result, done = std::move(done)] { done(result->first, std::move(result->second)); });
   }
 
   void drop_from_cache(const std::string& path) override {
@@ -89,13 +87,35 @@ class ReadOnlyDisk final : public Disk {
   uint64_t free_bytes() const override { return 0; }
 
  private:
+  static Descriptor open_to_read(const fs::path& path) {
+    return Descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  }
+
+  static std::error_code read_into(Bytes& bytes, const Descriptor& file, uint64_t offset, uint64_t count) {
+    struct stat status {};
+    if (!file.is_open() || fstat(file.number(), &status) != 0) return {errno, std::generic_category()};
+    if (!S_ISREG(status.st_mode)) return make_error_code(std::errc::io_error);
+    // What lies beyond the end of a file that is cut short is missing, and not damaged.
+    if (static_cast<uint64_t>(status.st_size) < offset)
+      return make_error_code(std::errc::no_such_file_or_directory);
+    bytes.resize(count);
+    for (size_t filled = 0; filled < bytes.size();) {
+      const ssize_t got = TEMP_FAILURE_RETRY(
+          pread(file.number(), &bytes[filled], bytes.size() - filled, static_cast<off_t>(offset + filled)));
+      if (got < 0) return {errno, std::generic_category()};
+      if (got == 0) bytes.resize(filled);
+      filled += static_cast<size_t>(got);
+    }
+    return {};
+  }
+
   void refuse(const Done& done) {
     loop_.after({}, [done] { done(make_error_code(std::errc::operation_not_supported)); });
   }
 
   Loop& loop_;
   fs::path folder_;
-  std::map<std::string, std::ifstream> pinned_;
+  std::map<std::string, std::shared_ptr<const Descriptor>> pinned_;
 };
 
 struct FolderStore {

@@ -11,6 +11,7 @@
 #include "model/files.hpp"
 #include "model/schema.hpp"
 #include "output/folder_stores.hpp"
+#include "platform/real/real_shared_files.hpp"
 
 namespace halo {
 namespace {
@@ -19,17 +20,21 @@ namespace {
   throw std::runtime_error("the run's history has been repaired while it was read: try again");
 }
 
-/// Adds to each of `shards` the replicas that `files` has for it.
-void add_replicas(const std::vector<Shard*>& shards, RunFiles& files) {
+/// Adds to each of `shards` the replicas that `files` has for it. Returns whether any was new.
+bool add_replicas(const std::vector<Shard*>& shards, RunFiles& files) {
   std::map<std::string_view, const Shard*> listed;
   for (const Shard* shard : files.shards()) listed[shard->name] = shard;
+  bool has_added = false;
   for (Shard* shard : shards) {
     const auto same = listed.find(shard->name);
     if (same == listed.end() || same->second->index_checksum != shard->index_checksum) continue;
     for (const std::string& replica : same->second->replicas) {
-      if (std::ranges::count(shard->replicas, replica) == 0) shard->replicas.push_back(replica);
+      if (std::ranges::count(shard->replicas, replica) != 0) continue;
+      shard->replicas.push_back(replica);
+      has_added = true;
     }
   }
+  return has_added;
 }
 
 }  // namespace
@@ -188,7 +193,7 @@ CheckResult SavedRun::verify(const std::vector<Shard>& shards) {
 }
 
 void SavedRun::follow_copies(CheckpointStore::Operation& fetch) {
-  if (!access_.reaches_new_replicas) return;
+  if (!access_.is_on_cluster) return;
   dynamic_cast<Fetch&>(fetch).set_relocate([this](std::span<Shard> shards, ReplicasPtr& replicas) {
     learn_replicas();
     std::vector<Shard*> wanted;
@@ -220,33 +225,72 @@ void SavedRun::take(const RestoreResult& result) {
   if (!result.failure.empty()) throw std::runtime_error(result.failure);
 }
 
-ChunkStream::ChunkStream(SavedRun& run, std::vector<Shard> shards, std::vector<Box> region,
-                         std::function<Thinning()> thinning)
-    : run_(run) {
-  const auto deliver = [this](Bytes chunk, std::function<void()> freed) {
-    arrived_.emplace_back(std::move(chunk), std::move(freed));
-    run_.access_.loop->stop();
+std::string SavedRun::remedy_for(std::span<const Shard> shards) const {
+  const auto has_them = [&](const Manifest& save) { return save.id == id_in_name(shards[0].name); };
+  return !shards.empty() && std::ranges::any_of(files_.saves, has_them) ? remedy_ : "";
+}
+
+void SavedRun::copy_to_drafts(const Manifest& state, const std::function<std::string(size_t)>& new_draft) {
+  RealSharedFiles files(*access_.loop);
+  TransferOrder order{.source = {.state = state, .model = model(), .is_on_nodes = true},
+                      .new_draft = new_draft,
+                      .own_files = &files};
+  std::vector<Shard*> shards;
+  for (Shard& shard : order.source.state.shards) shards.push_back(&shard);
+  while (true) {
+    order.nodes = access_.replicas;
+    std::optional<TransferResult> result;
+    CheckpointStore::JobPtr job = access_.checkpoint_store->transfer(order, [&](TransferResult given) {
+      result = std::move(given);
+      access_.loop->stop();
+    });
+    while (!result) access_.loop->run();
+    job.reset();
+    faults_.insert(faults_.end(), result->faults.begin(), result->faults.end());
+    if (result->failure.empty()) return;
+    if (!result->is_source_at_fault) throw std::runtime_error(result->failure);
+    // The copies may have moved.
+    if (access_.is_on_cluster) learn_replicas();
+    if (!add_replicas(shards, files_)) throw Corrupt(result->failure + remedy_for(state.shards));
+    order.copied = std::move(result->copied);
+  }
+}
+
+TransferSource SavedRun::source_of(const std::shared_ptr<SavedRun>& run, const Manifest& state) {
+  TransferSource source{.state = state, .model = run->model()};
+  for (const Shard& shard : state.shards) {
+    if (run->is_on_cluster()) break;
+    std::error_code unknown;
+    const std::string folder = shard.replicas.empty() ? "" : shard.replicas.front();
+    source.files.push_back(std::filesystem::canonical(folder, unknown) / shard.name);
+  }
+  source.open = [run](const Shard& shard) {
+    struct Reading {
+      Reading(std::shared_ptr<SavedRun> from, const Shard& shard)
+          : run(std::move(from)), entries(*run, shard) {}
+      std::shared_ptr<SavedRun> run;
+      EntryStream entries;
+    };
+    return [reading = std::make_shared<Reading>(run, shard)] { return reading->entries.next_item(); };
   };
-  const auto is_of_shards = [&](const Manifest& save) { return save.id == id_in_name(shards[0].name); };
-  const bool is_save = !shards.empty() && std::ranges::any_of(run.files_.saves, is_of_shards);
-  job_ = run.access_.checkpoint_store->restore(
-      {std::move(shards), std::move(region), run.access_.replicas, deliver, std::move(thinning)},
-      [this, is_save](RestoreResult result) {
-        if (is_save && !result.failure.empty()) result.failure += run_.remedy_;
-        run_.take(result);
-        ended_ = true;
-        run_.access_.loop->stop();
-      });
+  return source;
+}
+
+EntryStream::EntryStream(SavedRun& run, const Shard& shard) : Stream(run) {
+  job_ = run.access_.checkpoint_store->read_entries(shard, run.access_.replicas, deliverer(),
+                                                    ender({&shard, 1}));
   run.follow_copies(*job_);
 }
 
-Bytes ChunkStream::next() {
-  while (arrived_.empty() && !ended_) run_.access_.loop->run();
-  if (arrived_.empty()) return {};
-  auto [chunk, freed] = std::move(arrived_.front());
-  arrived_.pop_front();
-  freed();
-  return std::move(chunk);
+ChunkStream::ChunkStream(SavedRun& run, std::vector<Shard> shards, std::vector<Box> region,
+                         std::function<Thinning()> thinning)
+    : Stream(run) {
+  const auto done = ender(shards);
+  const ModelPtr model = thinning ? run.model() : nullptr;
+  job_ = run.access_.checkpoint_store->restore(
+      {std::move(shards), std::move(region), run.access_.replicas, deliverer(), std::move(thinning), model},
+      done);
+  run.follow_copies(*job_);
 }
 
 }  // namespace halo

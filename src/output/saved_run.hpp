@@ -8,7 +8,7 @@
 #include <memory>
 #include <optional>
 
-#include "checkpoint/checkpoint_store.hpp"
+#include "checkpoint/transfer/order.hpp"
 #include "cluster/metadata.hpp"
 #include "platform/real/real_loop.hpp"
 
@@ -22,8 +22,7 @@ class SavedRun {
     RealLoop* loop = nullptr;
     CheckpointStore* checkpoint_store = nullptr;
     ReplicasPtr replicas;
-    bool reaches_new_replicas =
-        false;  ///< a cluster's checkpoint store does, and that of some folders does not
+    bool is_on_cluster = false;  ///< otherwise each replica is a folder of this machine, named by its path
   };
 
   /// The metadata's shards must list their replicas.
@@ -67,14 +66,28 @@ class SavedRun {
   /// Has every copy read. The shards are of one state, or all blobs.
   CheckResult verify(const std::vector<Shard>& shards);
 
+  /// Has each shard of the state copied to a draft, by the nodes if they see it: see TransferOrder.
+  /// Throws Corrupt if the state cannot be read, or has another digest.
+  void copy_to_drafts(const Manifest& state, const std::function<std::string(size_t shard)>& new_draft);
+  /// The state, for a cluster to copy. It keeps `run` open.
+  static TransferSource source_of(const std::shared_ptr<SavedRun>& run, const Manifest& state);
+
+  /// So many threads check and decompress what is read. It is one at first.
+  void use_threads(size_t threads) const { access_.loop->widen_background(threads); }
+  bool is_on_cluster() const { return access_.is_on_cluster; }
+
   /// The copies that reading has had to pass over.
   const std::vector<CopyFault>& faults() const { return faults_; }
 
  private:
+  template <class Item>
+  friend class Stream;
   friend class ChunkStream;
+  friend class EntryStream;
   void follow_copies(CheckpointStore::Operation& fetch);
   void learn_replicas();
   void take(const RestoreResult& result);
+  std::string remedy_for(std::span<const Shard> shards) const;
   RunEvents read_log_segment(const Shard& shard);
 
   Access access_;
@@ -89,23 +102,67 @@ class SavedRun {
   std::vector<CopyFault> faults_;
 };
 
+/// Lets a caller wait for each item that an operation of the checkpoint store delivers.
+template <class Item>
+class Stream {
+ public:
+  Stream(const Stream&) = delete;
+
+  /// Nothing at the end.
+  std::optional<Item> next_item() {
+    while (arrived_.empty() && !result_) run_.access_.loop->run();
+    if (arrived_.empty()) {
+      run_.take(*result_);
+      result_->faults.clear();
+      return std::nullopt;
+    }
+    auto [item, freed] = std::move(arrived_.front());
+    arrived_.pop_front();
+    freed();
+    return std::move(item);
+  }
+
+ protected:
+  explicit Stream(SavedRun& run) : run_(run) {}
+
+  auto deliverer() {
+    return [this](Item item, std::function<void()> freed) {
+      arrived_.emplace_back(std::move(item), std::move(freed));
+      run_.access_.loop->stop();
+    };
+  }
+  auto ender(std::span<const Shard> shards) {
+    return [this, remedy = run_.remedy_for(shards)](RestoreResult result) {
+      if (!result.failure.empty()) result.failure += remedy;
+      result_ = std::move(result);
+      run_.access_.loop->stop();
+    };
+  }
+
+  CheckpointStore::JobPtr job_;
+
+ private:
+  SavedRun& run_;
+  std::deque<std::pair<Item, std::function<void()>>> arrived_;
+  std::optional<RestoreResult> result_;
+};
+
+/// One shard's entries, in order and as they are stored.
+class EntryStream : public Stream<StoredEntry> {
+ public:
+  EntryStream(SavedRun& run, const Shard& shard);
+};
+
 /// The chunks of some shards, in no set order. It reads only a little ahead.
-class ChunkStream {
+class ChunkStream : private Stream<Bytes> {
  public:
   /// Leaves out chunks that do not touch `region`. The others may hold things outside it.
   /// `thinning` is as in RestoreOrder.
   ChunkStream(SavedRun& run, std::vector<Shard> shards, std::vector<Box> region = {everywhere},
               std::function<Thinning()> thinning = {});
-  ChunkStream(const ChunkStream&) = delete;
 
   /// No bytes at the end.
-  Bytes next();
-
- private:
-  SavedRun& run_;
-  std::deque<std::pair<Bytes, std::function<void()>>> arrived_;
-  bool ended_ = false;
-  CheckpointStore::JobPtr job_;
+  Bytes next() { return next_item().value_or(Bytes()); }
 };
 
 }  // namespace halo

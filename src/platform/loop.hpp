@@ -41,8 +41,10 @@ class Loop {
     compute(std::move(work), std::move(done));
   }
 
-  /// As `compute`, on a second thread, for work that no step waits for, such as a save's digest.
+  /// As `compute`, for work that no step waits for, such as a save's digest. With several background threads,
+  /// tasks run side by side and end in any order, so `work` must own all that it uses.
   virtual void background(Task work, Task done) = 0;
+  virtual size_t background_threads() const { return 1; }
 };
 
 /// Keep one as a member, and wrap callbacks with it: they do nothing once their owner is gone.

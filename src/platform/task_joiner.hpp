@@ -15,8 +15,8 @@ class TaskJoiner {
 
   explicit TaskJoiner(Submit submit) : submit_(std::move(submit)) {}
 
-  /// `bytes` is about how much `work` reads, and `done` may be empty. Tasks run, and are answered, in the
-  /// order given.
+  /// `bytes` is about how much `work` reads, and `done` may be empty. Tasks keep their order if `submit`
+  /// does.
   void add(size_t bytes, Loop::Task work, Loop::Task done);
 
  private:

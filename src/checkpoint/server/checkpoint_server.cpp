@@ -1,10 +1,24 @@
 #include "checkpoint/server/checkpoint_server.hpp"
 
+#include "model/schema.hpp"
+
 namespace halo {
 namespace {
 
 using checkpoint_wire::Reply;
 using checkpoint_wire::Request;
+
+constexpr size_t most_readers_models = 16;
+
+/// Null for no bytes, or for any that are no schema.
+ModelPtr model_in(const std::string& bytes) {
+  stored::Schema schema;
+  try {
+    return !bytes.empty() && schema.ParseFromString(bytes) ? model_to_read(schema) : nullptr;
+  } catch (const Corrupt&) {
+    return nullptr;
+  }
+}
 
 bool still_needed(const KeepOrder& order, const std::string& name) {
   const std::optional<SaveId> id = id_in_name(name);
@@ -21,13 +35,23 @@ CheckpointServer::CheckpointServer(Calls& calls, Disk& disk)
       copier_(calls, local_store_),
       intake_(calls, disk, local_store_),
       scrubber_(calls, local_store_),
-      holds_(calls.loop()) {
+      holds_(calls.loop()),
+      transfers_(calls) {
   calls.on_broken([this](const Address& peer) { holds_.broken(peer); });
 }
 
 void CheckpointServer::set_model(uint64_t run, ModelPtr model) {
   model_run_ = run;
   model_ = std::move(model);
+}
+
+ModelPtr CheckpointServer::model_for_reader(uint64_t run, const std::string& schema) {
+  if (run == model_run_ && model_) return model_;
+  if (const auto known = readers_models_.find(run); known != readers_models_.end()) return known->second;
+  ModelPtr model = model_in(schema);
+  if (model && readers_models_.size() == most_readers_models) readers_models_.erase(readers_models_.begin());
+  if (model) readers_models_[run] = model;
+  return model;
 }
 
 void CheckpointServer::serve(const Address& from, Request request, Bytes payload, Calls::Answer answer) {
@@ -41,10 +65,12 @@ void CheckpointServer::serve(const Address& from, Request request, Bytes payload
     case Request::kReadIndex:
       return local_store_.read_index(name, request.read_index(), std::move(answer));
     case Request::kRead:
-      return local_store_.read(name, request.read(), id->run == model_run_ ? model_ : nullptr,
+      return local_store_.read(name, request.read(), model_for_reader(id->run, request.schema()),
                                std::move(answer));
     case Request::kCopy:
       return copier_.copy(name, request.copy(), std::move(answer));
+    case Request::kTransfer:  // The shard may be another cluster's, whose run ids say nothing here.
+      return transfers_.serve(from, name, request.transfer(), model_in(request.schema()), std::move(answer));
     case Request::kHold:
       holds_.add(from, *id);
       return answer(reply_of(Reply::DONE), {});

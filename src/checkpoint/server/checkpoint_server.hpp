@@ -1,10 +1,8 @@
 // The half of a checkpoint store that has the disk, and answers the requests of all stores, its own included.
 //
-//   Intake      takes shards in, and syncs them
-//   LocalStore  gives them out, and deletes them
-//   Copier      fetches a shard from another replica
-//   Scrubber    reads shards to find damage
-//   HoldList    knows what readers are reading
+//   Intake      takes shards in, and syncs them          LocalStore       gives them out, and deletes them
+//   Copier      fetches a shard from another replica     Scrubber         reads them to find damage
+//   HoldList    knows what readers are reading           TransferWorker   copies them to and from archives
 #pragma once
 
 #include "checkpoint/server/copier.hpp"
@@ -12,6 +10,7 @@
 #include "checkpoint/server/intake.hpp"
 #include "checkpoint/server/local_store.hpp"
 #include "checkpoint/server/scrubber.hpp"
+#include "checkpoint/server/transfer_worker.hpp"
 
 namespace halo {
 
@@ -31,13 +30,17 @@ class CheckpointServer {
   void forget(const std::function<bool(uint64_t run)>& unwanted, std::function<void()> done);
 
  private:
+  ModelPtr model_for_reader(uint64_t run, const std::string& schema);
+
   LocalStore local_store_;
   Copier copier_;
   Intake intake_;
   Scrubber scrubber_;
   HoldList holds_;
+  TransferWorker transfers_;
   uint64_t model_run_ = 0;
   ModelPtr model_;
+  std::map<uint64_t, ModelPtr> readers_models_;  ///< by run, from the schemas that readers have sent
 };
 
 }  // namespace halo

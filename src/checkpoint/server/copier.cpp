@@ -5,10 +5,6 @@ namespace {
 
 using checkpoint_wire::Reply;
 
-Replica replica_of(const checkpoint_wire::Copy::Source& source) {
-  return {source.name(), source.address(), source.machine(), source.rack()};
-}
-
 }  // namespace
 
 void Copier::copy(const std::string& name, const checkpoint_wire::Copy& order, Calls::Answer answer) {
@@ -39,35 +35,26 @@ void Copier::start(Copying& copying, const std::string& name, const checkpoint_w
 
   Shard shard{name, order.bytes(), order.index_checksum()};
   auto sources = std::make_shared<Replicas>();
-  for (const checkpoint_wire::Copy::Source& source : order.sources()) {
+  for (const checkpoint_wire::Node& source : order.sources()) {
     shard.replicas.push_back(source.name());
-    sources->push_back(replica_of(source));
+    sources->push_back(from_wire(source));
   }
-  sources->push_back(replica_of(order.target()));
-  const auto deliver = [&copying](Fetch::Item item, std::function<void()> freed) {
-    copying.early[item.number] = {StoredEntry{item.entry, std::move(item.bytes)}, std::move(freed)};
-    while (auto next = copying.early.extract(copying.next_entry)) {
-      copying.upload->add(std::move(next.mapped().first), std::move(next.mapped().second));
-      ++copying.next_entry;
-    }
+  sources->push_back(from_wire(order.target()));
+  const auto ended = [this, shard, &copying](const RestoreResult& result) {
+    if (result.failure.empty()) return copying.upload->finish();
+    if (!result.lost) return end(shard.name, reply_of(Reply::REFUSED, result.failure));
+    local_store_.copy_from_neighbour(shard, copying.lifetime.guard([this, shard, result](bool is_held) {
+      end(shard.name, is_held ? reply_of(Reply::DONE) : reply_of(Reply::MISSING, result.failure));
+    }));
   };
-  copying.fetch = std::make_unique<Fetch>(
-      calls_,
-      Fetch::Order{.shards = {shard}, .replicas = sources, .want = Fetch::Want::stored, .deliver = deliver},
-      [this, shard, &copying](const Fetch::Result& result) {
-        if (result.failure.empty()) return copying.upload->finish();
-        if (!result.lost) return end(shard.name, reply_of(Reply::REFUSED, result.failure));
-        local_store_.copy_from_neighbour(shard, copying.lifetime.guard([this, shard, result](bool is_held) {
-          end(shard.name, is_held ? reply_of(Reply::DONE) : reply_of(Reply::MISSING, result.failure));
-        }));
-      });
+  copying.fetch = read_from_replicas(calls_, shard, sources,
+                                     {std::bind_front(&Upload::add, copying.upload.get()), ended});
 }
 
 void Copier::end(const std::string& name, const Reply& outcome) {
   Copying& copying = copyings_.at(name);
   copying.outcome = outcome;
   for (const auto& [ask, answer] : std::exchange(copying.askers, {})) answer(outcome, {});
-  copying.early.clear();
   copying.fetch.reset();
   copying.upload.reset();
   calls_.loop().after(calls_.settings().patience,

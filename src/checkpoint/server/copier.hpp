@@ -3,8 +3,8 @@
 
 #include <map>
 
-#include "checkpoint/fetch.hpp"
 #include "checkpoint/server/local_store.hpp"
+#include "checkpoint/transfer/entry_sources.hpp"
 #include "checkpoint/upload.hpp"
 
 namespace halo {
@@ -18,10 +18,8 @@ class Copier {
 
  private:
   struct Copying {
-    std::unique_ptr<Fetch> fetch;
+    CheckpointStore::JobPtr fetch;
     std::unique_ptr<Upload> upload;
-    std::map<size_t, std::pair<StoredEntry, std::function<void()>>> early;  ///< by their number
-    size_t next_entry = 0;
     std::map<uint64_t, Calls::Answer> askers;
     std::optional<checkpoint_wire::Reply> outcome;  ///< kept a while, for an asker who is between two calls
     Lifetime lifetime;

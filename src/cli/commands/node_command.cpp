@@ -24,6 +24,7 @@
 #include "output/stamp.hpp"
 #include "platform/real/files.hpp"
 #include "platform/real/real_disk.hpp"
+#include "platform/real/real_shared_files.hpp"
 #include "platform/real/tcp_network.hpp"
 #include "platform/real/work_thread.hpp"
 
@@ -32,6 +33,8 @@ namespace {
 
 /// Of a node that ends because its folder has gone. halo-node.service does not start it again.
 constexpr int exit_without_folder = 3;
+/// A restore has about ten chunks under way, which keep so many threads busy.
+constexpr size_t most_background_threads = 4;
 
 struct NodeCommandOptions {
   std::string cluster_file, data_folder;
@@ -162,6 +165,9 @@ void require_utf8(const std::string& name, const char* option) {
 
   use_huge_pages();
   RealLoop loop;
+  loop.widen_background(std::min(node_options.threads, most_background_threads));
+  RealSharedFiles shared_files(loop);
+  node_options.checkpoint_store.shared_files = &shared_files;
   // Not the compute thread, where a rule of an earlier run may be stuck, nor the background thread, for which
   // other nodes' restores wait.
   WorkThread loader("halo-loader");

@@ -171,6 +171,20 @@ bool ArchiveSeries::conclude_at(uint64_t step) {
   return true;
 }
 
+std::optional<fs::path> ArchiveSeries::keep_latest() {
+  const std::scoped_lock lock(mutex_);
+  if (!latest_) return std::nullopt;
+  std::optional<fs::path> archive =
+      archives_.contains(*latest_) ? archives_[*latest_] : latest_archive_in(folder_);
+  if (archive) keep_for_good(*archive);
+  return archive;
+}
+
+std::optional<uint64_t> ArchiveSeries::latest_step() const {
+  const std::scoped_lock lock(mutex_);
+  return latest_;
+}
+
 void ArchiveSeries::delete_superseded() {
   std::vector<uint64_t> superseded;
   for (const auto& [step, archive] : archives_) {

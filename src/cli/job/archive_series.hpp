@@ -54,9 +54,13 @@ class ArchiveSeries {
                                            const std::function<void(const std::filesystem::path&)>& write);
   /// Moves `latest` as far as it may go.
   void advance();
+  std::optional<uint64_t> latest_step() const;
   /// If `latest` has reached this step, deletes the periodic archives before it, keeps that one for good, and
   /// returns true.
   bool conclude_at(uint64_t step);
+  /// The archive of `latest`, if there is one. It then stays for good, since a run that goes on from it
+  /// lacks its history.
+  std::optional<std::filesystem::path> keep_latest();
 
  private:
   bool lacks_unlocked(uint64_t step) const;

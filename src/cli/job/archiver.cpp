@@ -6,6 +6,7 @@
 
 #include "cli/commands/commands.hpp"
 #include "cli/opened_run.hpp"
+#include "cluster/coordinator/epochs/launch.hpp"
 #include "output/archive.hpp"
 
 namespace halo::cli {
@@ -25,6 +26,8 @@ constexpr Duration least_patience = 3min;
 constexpr Duration quick_stop = 2s;
 /// A cluster that is silent for this long has lost its quorum, or lacks a keeper that will never start.
 constexpr uint64_t silence_s = 30;
+/// For machines that only restart. A cluster waits as long before it recomputes a saved step.
+constexpr Duration time_for_machines_to_return = 30s;
 
 /// The one place where a job turns a saved step into an archive.
 void make_archive(const OpenedRun& run, const Manifest& state, const fs::path& folder) {
@@ -90,6 +93,24 @@ Duration Archiver::longest_archive() const {
   return longest_archive_;
 }
 
+bool Archiver::is_stranded(uint64_t run) const {
+  const std::scoped_lock lock(mutex_);
+  return lacks_state_since_.contains(run) &&
+         Clock::now() - lacks_state_since_.at(run) > time_for_machines_to_return;
+}
+
+std::optional<fs::path> Archiver::give_up(const RunStatus& run) {
+  std::optional<fs::path> archive = series_of(run).keep_latest();
+  const std::scoped_lock lock(mutex_);
+  given_up_.insert(run.run());
+  return archive;
+}
+
+bool Archiver::is_given_up(const RunStatus& run) const {
+  const std::scoped_lock lock(mutex_);
+  return given_up_.contains(run.run());
+}
+
 void Archiver::work(const std::stop_token& stop) {
   for (Duration wait = status_period; !stop.stop_requested(); pause(wait, stop)) {
     const std::optional<ClusterStatus> status = status_or_recovery(stop);
@@ -131,13 +152,17 @@ std::optional<ClusterStatus> Archiver::status_or_recovery(const std::stop_token&
 }
 
 void Archiver::keep_up_with(const RunStatus& run, const std::stop_token& stop) {
-  if (!run.has_saved_step()) return;
+  std::unique_lock lock(mutex_);
+  lacks_state_since_.try_emplace(run.run(), Clock::now());
+  if (run.reason() != awaiting_import) lacks_state_since_.erase(run.run());
+  lock.unlock();
+  if (!run.has_saved_step() || is_given_up(run)) return;
   ArchiveSeries& series = series_of(run);
   series.advance();
   for (const uint64_t step : series.due_steps()) {
     if (!stop.stop_requested()) archive(run.run(), series, step);
   }
-  std::unique_lock lock(mutex_);
+  lock.lock();
   const Clock::time_point began = Clock::now();
   const bool is_due = began >= next_periodic_[run.run()] || (hurry_from_ && began >= *hurry_from_) ||
                       run.phase() != RUN_ACTIVE;
@@ -194,7 +219,7 @@ void Archiver::tell_failure(const std::string& text) {
 /// False while the other thread is writing one of the run's archives. One failure does not hold up the
 /// others.
 bool Archiver::conclude(const RunStatus& run) {
-  if (!run.has_saved_step()) return true;
+  if (!run.has_saved_step() || is_given_up(run)) return true;
   ArchiveSeries& series = series_of(run);
   std::vector<uint64_t> steps = series.due_steps();
   steps.insert(steps.begin(), run.saved_step());

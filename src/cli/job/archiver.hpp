@@ -41,6 +41,13 @@ class Archiver {
   bool is_hopeless() const;
   Duration longest_archive() const;
 
+  /// The step from which the next job would go on with this run.
+  std::optional<uint64_t> archived_step(const RunStatus& run) { return series_of(run).latest_step(); }
+  /// Whether the run has long had no state left to start from, not even its first.
+  bool is_stranded(uint64_t run) const;
+  /// Archives no more of the run, which another is to replace. Returns the archive to go on from, if any.
+  std::optional<std::filesystem::path> give_up(const RunStatus& run);
+
   /// Stops whichever run is active, and archives all that is left, the last step first. Returns the runs as
   /// they have ended. It calls `after_failure` before it tries again, and throws when its patience is used
   /// up.
@@ -50,6 +57,7 @@ class Archiver {
   void work(const std::stop_token& stop);
   std::optional<ClusterStatus> status_or_recovery(const std::stop_token& stop);
   void keep_up_with(const RunStatus& run, const std::stop_token& stop);
+  bool is_given_up(const RunStatus& run) const;
   bool conclude(const RunStatus& run);
   void archive(uint64_t run, ArchiveSeries& series, std::optional<uint64_t> step);
   ArchiveSeries& series_of(const RunStatus& run);
@@ -62,6 +70,8 @@ class Archiver {
   mutable std::mutex mutex_;
   std::map<std::filesystem::path, ArchiveSeries> series_;  ///< by folder
   std::map<uint64_t, Clock::time_point> next_periodic_;
+  std::map<uint64_t, Clock::time_point> lacks_state_since_;
+  std::set<uint64_t> given_up_;
   std::optional<Clock::time_point> hurry_from_, failing_since_;
   Clock::time_point last_success_ = Clock::now();
   bool has_succeeded_ = false;

@@ -193,6 +193,15 @@ Submission begin_run(const ScenarioOptions& asked, EventPrinter& printer) {
   return submission;
 }
 
+ScenarioOptions going_on_from(const fs::path& archive, uint64_t steps) {
+  ScenarioOptions rest;
+  rest.from = archive;
+  rest.stored_model = true;
+  rest.past_treatments = true;  // This is no branch, even if the model is built again.
+  rest.steps = steps;
+  return rest;
+}
+
 /// What `named` names must be so of the archive. The rest is from `asked`.
 Submission continue_run(const ScenarioOptions& asked, const ScenarioOptions& named, const fs::path& latest,
                         EventPrinter& printer) {
@@ -201,12 +210,8 @@ Submission continue_run(const ScenarioOptions& asked, const ScenarioOptions& nam
   comparison.require_same_seed();
   comparison.require_same_settings();
 
-  ScenarioOptions rest;
-  rest.from = latest;
-  rest.stored_model = true;
-  rest.past_treatments = true;  // This is no branch, even if the model is built again.
+  ScenarioOptions rest = going_on_from(latest, asked.steps);
   if (!comparison.has_own_model()) rest.model.model = named.model.model;
-  rest.steps = asked.steps;
   rest.save_every = asked.save_every;
   Submission submission = rest.prepare(printer);
   comparison.require_same_first_state(submission.model);
@@ -230,6 +235,15 @@ Submission prepare_job(const ScenarioOptions& asked, const EngineOptions& engine
   engine.write_to(submission.definition);
   if (leaves_the_rest(asked)) inherit_options(earlier, submission.definition);
   note_model(submission.plugin, submission.definition);
+  return submission;
+}
+
+Submission continue_from(const fs::path& archive, const RunDefinition& run, EventPrinter& printer) {
+  Submission submission = going_on_from(archive, run.steps()).prepare(printer);
+  const RunDefinition start = std::exchange(submission.definition, run);
+  RunDefinition& rest = submission.definition;
+  rest.clear_meter_reach();
+  rest.MergeFrom(start);
   return submission;
 }
 

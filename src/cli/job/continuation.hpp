@@ -21,4 +21,8 @@ Submission prepare_job(const ScenarioOptions& asked, const EngineOptions& engine
                        const std::optional<std::filesystem::path>& latest,
                        const std::set<std::string>& own_runs, EventPrinter& printer);
 
+/// For a job whose nodes have lost `run`: the rest of that run from its `archive`, with the same options.
+Submission continue_from(const std::filesystem::path& archive, const RunDefinition& run,
+                         EventPrinter& printer);
+
 }  // namespace halo::cli

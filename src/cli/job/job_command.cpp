@@ -3,10 +3,8 @@
 
 #include "base/presence.hpp"
 #include "cli/commands/commands.hpp"
-#include "cli/job/archiver.hpp"
+#include "cli/job/batch_job.hpp"
 #include "cli/job/continuation.hpp"
-#include "cli/job/interruption.hpp"
-#include "cli/job/job_cluster.hpp"
 #include "cli/local/private_files.hpp"
 #include "cli/opened_run.hpp"
 #include "platform/real/files.hpp"
@@ -19,8 +17,6 @@ using namespace std::chrono_literals;
 
 /// A file server takes up to a minute and a half to free the lock of a machine that it has lost.
 constexpr uint64_t lock_patience_s = 120;
-/// The first may give up while the cluster waits for a keeper, and the next while it goes on without that.
-constexpr int most_submissions = 4;
 
 struct Options {
   std::string results;
@@ -34,20 +30,6 @@ struct Options {
   bool cluster_only = false, json = false;
   const CLI::Option* steps = nullptr;
 };
-
-/// Leaves a wait because the job is to end before its run has.
-struct Cut : std::exception {
-  explicit Cut(Interruption cause) : cause(cause) {}
-  Interruption cause;
-};
-
-/// The job's output may go to a disk that is full, or to a terminal that has gone. That must not end it.
-void tell(const std::function<void()>& report) {
-  try {
-    report();
-  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
-  }
-}
 
 void wait_for_other_job(const fs::path& results, const Options& options, EventPrinter& printer) {
   if (!FolderLock::is_held(results)) return;
@@ -81,106 +63,6 @@ std::set<std::string> runs_before_requeues(const fs::path& results, const Alloca
   return runs;
 }
 
-/// A cluster and its archiver, from the start of the nodes to the last archive.
-class BatchJob {
- public:
-  BatchJob(const Options& options, Allocation& allocation, const JobFolder& folder, const fs::path& results,
-           const FolderLock* owner, std::optional<uint64_t> start, EventPrinter& printer)
-      : allocation_(allocation),
-        owner_(owner),
-        printer_(printer),
-        place_{.cluster = folder.cluster_file(), .timeout_s = options.timeout_s},
-        cluster_(folder, allocation, options.machines),
-        archiver_({folder, cluster_.addresses(), results, owner, start, options.times}) {}
-
-  /// Nothing that the nodes hold is of any worth until this has returned. It may throw Cut.
-  RunStatus submit(Submission submission) {
-    // A job on one machine has only its archives to outlive that.
-    submission.definition.set_share_machines(cluster_.addresses().size() == 1);
-    for (int attempt = 1;; ++attempt) {
-      try {
-        replace_file(cluster_.folder().run_note(), view_of(identity_of(submission.definition)));
-        Connection connection(place_, printer_);
-        keep_checking(connection.loop(), [this] { check(); });
-        return connection.ask<RunStatus>([&](Client& client, auto done) { client.submit(submission, done); });
-      } catch (const std::exception& error) {
-        const bool may_pass = dynamic_cast<const Cut*>(&error) == nullptr &&
-                              dynamic_cast<const BadInput*>(&error) == nullptr && cluster_.has_nodes();
-        if (!may_pass || attempt == most_submissions) {
-          cluster_.give_up_data();
-          throw;
-        }
-        note(fmt::format("The run is submitted again, since {}. The nodes' logs are in {}", error.what(),
-                         cluster_.folder().path.string()));
-        if (submission.read_again) submission.next_chunk = submission.read_again();
-      }
-    }
-  }
-
-  /// Reports on the run until it ends, or with no run just waits. Returns why the job is to end first, if so.
-  Interruption follow(std::optional<uint64_t> run) {
-    try {
-      Connection connection({.cluster = place_.cluster}, printer_);
-      keep_checking(connection.loop(), [this] { check(); });
-      while (!run) connection.loop().run();
-      connection.ask<RunStatus>([&](Client& client, auto done) {
-        client.watch(
-            {.run = *run,
-             .saved = [this](const SavedStep& saved) { tell([&] { printer_.saved(saved); }); },
-             .recovery = [this](const Rollback& recovery) { tell([&] { printer_.recovery(recovery); }); },
-             .progress = [this](uint64_t step) { tell([&] { printer_.progress(step); }); },
-             .ended = done});
-      });
-    } catch (const Cut& cut) {
-      note("The job is ending. It saves and archives first.");
-      return cut.cause;
-    } catch (const std::exception& error) {
-      print_warning(error.what());
-    }
-    return Interruption::none;
-  }
-
-  /// The nodes' data goes only if this returns.
-  ClusterStatus finish() {
-    bool has_advised = false;
-    const auto after_failure = [&] {
-      cluster_.require_nodes();
-      if (std::exchange(has_advised, true)) return;
-      note(fmt::format(
-          "While the job tries, make room, or run `halo archive {} --out FOLDER`. Or later see {}",
-          place_.cluster, cluster_.folder().rescue_note().string()));
-    };
-    try {
-      cluster_.require_nodes();
-      ClusterStatus status = archiver_.finish(after_failure);
-      cluster_.give_up_data();
-      return status;
-    } catch (const std::exception& error) {
-      throw std::runtime_error(fmt::format("{}\n{}", error.what(), cluster_.rescue_advice()));
-    }
-  }
-
- private:
-  void note(const std::string& text) {
-    tell([&] { printer_.note(text); });
-  }
-
-  void check() {
-    if (interruption() != Interruption::none) throw Cut(interruption());
-    if (allocation_.is_time_to_end(archiver_.longest_archive())) throw Cut(Interruption::time_is_up);
-    cluster_.require_nodes();
-    if (owner_ != nullptr) owner_->expect_in_place();
-    if (archiver_.is_hopeless()) throw std::runtime_error("the job ends, since it cannot write any archive");
-  }
-
-  Allocation& allocation_;
-  const FolderLock* const owner_;
-  EventPrinter& printer_;
-  const ClusterOptions place_;
-  JobCluster cluster_;
-  Archiver archiver_;
-};
-
 /// `archived` is the step from which the next job goes on.
 void report_cut(Interruption cause, std::optional<uint64_t> archived, EventPrinter& printer) {
   const std::string what = cause == Interruption::time_is_up ? "Out of time" : "Interrupted";
@@ -197,10 +79,11 @@ void keep_cluster_up(const Options& options, Allocation& allocation, EventPrinte
   if (!paths_in(folder.path).empty())
     throw BadInput(fmt::format("{} is not empty: name a new folder", folder.path.string()));
   catch_interruptions();
-  BatchJob job(options, allocation, folder, folder.path, nullptr, std::nullopt, printer);
+  BatchJob job({folder, {}, folder.path, nullptr, std::nullopt, options.times}, allocation, options.machines,
+               options.timeout_s, printer);
   fmt::print("Give clients --cluster {}\n", folder.cluster_file().string());
   std::fflush(stdout);
-  const Interruption cut = job.follow(std::nullopt);
+  const Interruption cut = job.follow();
   job.finish();
   if (cut == Interruption::none)
     throw std::runtime_error("the cluster has ended, with all its runs archived");
@@ -230,24 +113,19 @@ void run_job(const Options& options) {
   if (start == definition.steps())
     return printer.done(status_of(OpenedRun({.place = {.cluster = *latest}}).saved()->metadata()));
 
-  BatchJob job(options, allocation, folder, results, &owner, start, printer);
+  BatchJob job({folder, {}, results, &owner, start, options.times}, allocation, options.machines,
+               options.timeout_s, printer);
   create_only_private_files();
-  RunStatus run;
   try {
-    run = job.submit(std::move(submission));
+    job.submit(std::move(submission));
   } catch (const Cut& cut) {
     return report_cut(cut.cause, std::nullopt, printer);
   }
-  tell([&] { printer.submitted(run); });
-  printer.expect(run.definition());
-  const Interruption cut = job.follow(run.run());
-  const ClusterStatus ended = job.finish();
+  const Interruption cut = job.follow();
+  const RunStatus run = job.finish();
   if (owner.is_displaced()) {
     throw std::runtime_error(fmt::format("the job has lost its hold on {}, so its last archives are in {}",
                                          results.string(), folder.path.string()));
-  }
-  for (const RunStatus& one : ended.runs()) {
-    if (one.run() == run.run()) run = one;
   }
   if (run.phase() != RUN_STOPPED) return tell([&] { printer.ended(run); });
   tell([&] { printer.stopped(run); });

@@ -113,6 +113,7 @@ void start_from(Import import, uint64_t step, const SavedRun* origin, Submission
     submission.definition.set_meter_reach(import.meter_reach);
   submission.next_chunk = std::move(import.next_chunk);
   submission.read_again = std::move(import.read_again);
+  submission.saved_state = std::move(import.saved_state);
   if (!import.summary.empty()) printer.note(import.summary);
   if (!import.warning.empty()) printer.warning(import.warning);
   heed_ending(submission, origin, import.globals, printer);
@@ -217,6 +218,7 @@ Submission ScenarioOptions::prepare(EventPrinter& printer, Purpose purpose) cons
     const Manifest& state = origin->state(from_step);
     Import import = import_state(submission.model, origin, state, definition.seed());
     if (!past_treatments) check_treatments(submission, *origin, built, state, import);
+    if (import.saved_state) import.saved_state->is_on_nodes = from_own_cluster;
     start_from(std::move(import), state.id.step, origin.get(), submission, printer);
   } else if (!import_path.empty()) {
     const uint64_t step = from_step.value_or(0);

@@ -11,7 +11,7 @@
 #include <string>
 #include <vector>
 
-#include "checkpoint/checkpoint_store.hpp"
+#include "checkpoint/transfer/order.hpp"
 #include "cluster/metadata.hpp"
 #include "keeper/known_cluster.hpp"
 
@@ -43,6 +43,11 @@ struct Submission {
   /// If the first state is that of whichever run of a cluster is the latest: that run, and see
   /// RunMetadata::command.
   uint64_t origin = 0, command = 0;
+  /// A saved step that is the first state just as it is. Its shards are then copied, and no chunk is asked
+  /// for.
+  std::optional<TransferSource> saved_state;
+  /// If not 0, the submission is no repeat of the one that made this run, even if they are the same.
+  uint64_t replaces = 0;
 };
 
 struct WatchOrder {

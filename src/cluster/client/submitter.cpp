@@ -26,7 +26,7 @@ Submitter::Submitter(Loop& loop, Caller& caller, CheckpointStore& checkpoint_sto
       done_(std::move(done)) {
   RunDefinition& definition = *run_.mutable_definition() = submission_.definition;
   note_model(submission_.plugin, definition);
-  run_.set_fingerprint(checksum(view_of(canonical_bytes(definition))));
+  run_.set_fingerprint(checksum(view_of(canonical_bytes(definition))) + submission_.replaces);
   run_.set_command(submission_.command);
   run_.set_origin(submission_.origin);
   loop_.after({}, lifetime_.guard([this] { prepare(); }));
@@ -96,6 +96,7 @@ void Submitter::start_again() {
   withdrawn_ = handed_in_ ? 0 : run_.id();
   run_.clear_id();
   files_ = {};
+  copied_.clear();
   chunks_.clear();
   source_ended_ = handed_in_ = awaits_renewal_ = false;
   try_again(cause);
@@ -134,13 +135,13 @@ void Submitter::store_import() {
   if (run_.definition().import_hash().empty()) return hand_in();
   const SaveId id{run_.id(), run_.definition().first_step(), 0};
   if (!files_.imported) files_.imported = Manifest{.id = id};
+  if (submission_.saved_state) return copy_saved_state();
   try {
     if (chunks_.empty()) chunks_ = next_chunks();
   } catch (const BadInput& error) {
     return end({Refusal{true, error.what()}});
   } catch (const std::runtime_error& error) {
-    // Another client may have submitted the same run meanwhile, and had the source forgotten.
-    return ask_for_places([this, text = std::string(error.what())] { end({Refusal{true, text}}); });
+    return refuse_for_source(error.what());
   }
   if (chunks_.empty()) return hand_in();
   job_ = checkpoint_store_.save({id, parts_, submission_.model, chunks_, replicas_, redundancy_},
@@ -152,6 +153,29 @@ void Submitter::store_import() {
                                   store_import();
                                 });
   job_->hurry();
+}
+
+void Submitter::copy_saved_state() {
+  TransferOrder order{.source = *submission_.saved_state,
+                      .nodes = replicas_,
+                      .copied = copied_,
+                      .id = files_.imported->id,
+                      .first_part = parts_,
+                      .redundancy = redundancy_};
+  job_ = checkpoint_store_.transfer(std::move(order), [this](const TransferResult& result) {
+    job_.reset();
+    copied_ = result.copied;
+    if (result.is_source_at_fault) return refuse_for_source(result.failure);
+    if (!result.failure.empty()) return try_again(result.failure);
+    files_.imported = Manifest{.id = files_.imported->id};
+    for (const std::optional<Manifest>& part : copied_) files_.imported->merge(*part);
+    hand_in();
+  });
+}
+
+/// Another client may have submitted the same run meanwhile, and had the source forgotten.
+void Submitter::refuse_for_source(const std::string& failure) {
+  ask_for_places([this, failure] { end({Refusal{true, failure}}); });
 }
 
 std::vector<Bytes> Submitter::next_chunks() {

@@ -21,6 +21,8 @@ class Submitter {
   void restore_model(const wire::Response& response);
   void store_model();
   void store_import();
+  void copy_saved_state();
+  void refuse_for_source(const std::string& failure);
   std::vector<Bytes> next_chunks();
   void try_again(const std::string& failure);
   void hand_in();
@@ -39,6 +41,7 @@ class Submitter {
   Redundancy redundancy_;
   std::vector<Bytes> chunks_;  ///< of the part that is being stored
   bool source_ended_ = false;
+  CopiedShards copied_;     ///< of Submission::saved_state
   bool handed_in_ = false;  ///< under the present id
   uint64_t withdrawn_ = 0;  ///< as in Request::Prepare
   uint32_t parts_ = 0;

@@ -108,25 +108,12 @@ std::function<Bytes()> with_globals(ModelPtr model, std::vector<GlobalValue> glo
   };
 }
 
-/// The same chunks. An agent with the id of an addition's plot is refused, since both would make the same
-/// ids.
+/// The same chunks, unless an agent has one of the PlotIds.
 std::function<Bytes()> without_ids_of_plots(const ModelPtr& model, uint64_t seed,
                                             std::function<Bytes()> next) {
-  return [model, seed, next = std::move(next)] {
-    const World& world = model->world;
-    const auto check = [&](Id id) {
-      const uint64_t addition = (id.low >> 40) - 1, plot = id.low % (uint64_t{1} << 40);
-      if (id.high != seed || addition >= world.additions.size()) return;
-      if (plot >= detail::Plots{world.additions[addition].box, world.plot_side}.count()) return;
-      throw BadInput(
-          fmt::format("with this seed, world.add_agents needs the id {}, which an agent has; give that agent "
-                      "another id, or the run another --seed",
-                      to_string(id)));
-    };
+  return [model, ids = PlotIds::of(model->world, seed), next = std::move(next)] {
     Bytes chunk = next();
-    if (chunk.empty() || world.additions.empty()) return chunk;
-    const ChunkView view = unpack(world, chunk);
-    for (const AgentColumns& agents : view.kinds) std::for_each_n(agents.ids, agents.count, check);
+    if (!chunk.empty() && !ids.plots.empty()) ids.refuse_in(unpack(model->world, chunk));
     return chunk;
   };
 }
@@ -154,16 +141,17 @@ std::function<Bytes()> chunks_of(const ModelPtr& model, const std::shared_ptr<co
 std::function<Bytes()> chunks_of(const ModelPtr& model, const Renumbering& numbers,
                                  std::shared_ptr<SavedRun> run, const Manifest& state) {
   struct Reading {
-    Reading(std::shared_ptr<SavedRun> from, const Manifest& state)
-        : run(std::move(from)), chunks(*run, state.shards) {}
     std::shared_ptr<SavedRun> run;
-    ChunkStream chunks;
+    std::optional<ChunkStream> chunks;  ///< from the first chunk that is asked for
     Digest digest;
   };
-  return [model, numbers, reading = std::make_shared<Reading>(std::move(run), state), digest = state.digest] {
+  const auto reading = std::make_shared<Reading>();
+  reading->run = std::move(run);
+  return [model, numbers, reading, state] {
+    if (!reading->chunks) reading->chunks.emplace(*reading->run, state.shards);
     const World& world = reading->run->model()->world;
-    const Bytes chunk = reading->chunks.next();
-    if (chunk.empty() && reading->digest != digest)
+    const Bytes chunk = reading->chunks->next();
+    if (chunk.empty() && reading->digest != state.digest)
       throw Corrupt("the saved step does not have its recorded digest");
     if (chunk.empty()) return Bytes();
     const ChunkView view = unpack(world, chunk);
@@ -237,6 +225,15 @@ Import import_state(const ModelPtr& model, std::shared_ptr<SavedRun> run, const 
                 .globals = origin.globals_in(model->world),
                 .salt = origin.salt,
                 .meter_reach = origin.meter_reach};
+
+  const auto digest_of_globals = [&](const std::vector<GlobalValue>& globals) {
+    return digest_of(saved, ChunkView{.globals = globals});
+  };
+  if (!state.shards.empty() && std::ranges::all_of(numbers, std::ranges::is_sorted) &&
+      digest_of_globals(import.globals) == digest_of_globals(globals_of(*run, state))) {
+    import.saved_state = SavedRun::source_of(run, state);
+    import.saved_state->refused_ids = PlotIds::of(model->world, seed);
+  }
 
   const auto read = [model, seed, numbers, run = std::move(run), state, globals = import.globals] {
     return with_globals(model, globals,

@@ -40,6 +40,8 @@ struct Import {
   std::string warning;               ///< if it seems meant to continue a run, and does not
   double meter_reach = 0;            ///< as in Provenance
   std::string summary;               ///< of what was read from files, for the user
+  /// The same state, if a saved step holds it just as it is. See Submission::saved_state.
+  std::optional<TransferSource> saved_state;
 };
 
 /// For a run with this seed that starts at this step. Reads HDF5 if the file is that, and otherwise CSV, once

@@ -92,6 +92,16 @@ std::optional<uint32_t> find_condition(const std::vector<Provenance::Condition>&
 
 }  // namespace
 
+std::vector<GlobalValue> globals_of(SavedRun& run, const Manifest& state) {
+  const World& world = run.model()->world;
+  std::vector<GlobalValue> globals;
+  if (world.readings.empty()) return globals;
+  ChunkStream chunks(run, state.shards, {origin_box});
+  for (Bytes chunk; !(chunk = chunks.next()).empty();)
+    std::ranges::copy(unpack(world, chunk).globals, std::back_inserter(globals));
+  return globals;
+}
+
 Provenance Provenance::of(SavedRun& run, const Manifest& state) {
   const World& world = run.model()->world;
   Provenance provenance{.seed = run.definition().seed(),
@@ -105,16 +115,11 @@ Provenance Provenance::of(SavedRun& run, const Manifest& state) {
     provenance.meter_reach = is_imported ? run.definition().meter_reach() : 0;
     provenance.meter_reach = std::max(run.model()->domain.longest_move(), provenance.meter_reach);
   }
-  if (world.readings.empty()) return provenance;
-  ChunkStream chunks(run, state.shards, {origin_box});
-  for (Bytes chunk; !(chunk = chunks.next()).empty();) {
-    const ChunkView view = unpack(world, chunk);
-    for (const GlobalValue& global : view.globals) {
-      if (global.type == GlobalValue::Type::met) {
-        provenance.conditions[global.index].met_in = global.step;
-      } else {
-        provenance.observed.push_back({world.observables[global.index].name, global.step, global.value});
-      }
+  for (const GlobalValue& global : globals_of(run, state)) {
+    if (global.type == GlobalValue::Type::met) {
+      provenance.conditions[global.index].met_in = global.step;
+    } else {
+      provenance.observed.push_back({world.observables[global.index].name, global.step, global.value});
     }
   }
   return provenance;

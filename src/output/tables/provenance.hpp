@@ -59,6 +59,9 @@ struct Provenance {
   std::vector<GlobalValue> globals_in(const World& world) const;
 };
 
+/// As the state holds them.
+std::vector<GlobalValue> globals_of(SavedRun& run, const Manifest& state);
+
 /// "cells.csv" gives "cells.provenance.json", and "cells.10" gives "cells.10.provenance". No two share one.
 std::filesystem::path provenance_beside(const std::filesystem::path& csv);
 

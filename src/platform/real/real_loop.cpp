@@ -24,6 +24,7 @@ struct RealLoop::State {
   std::list<asio::signal_set> signals;
   WorkThread compute{"halo-compute"};
   WorkThread background{"halo-background"};
+  size_t background_threads = 1;
 
   void hand_over(WorkThread& thread, Task work, Task done) {
     thread.push([this, work = std::move(work), done = std::move(done)]() mutable {
@@ -60,12 +61,19 @@ void RealLoop::background(Task work, Task done) {
   state_->hand_over(state_->background, std::move(work), std::move(done));
 }
 
+size_t RealLoop::background_threads() const { return state_->background_threads; }
+
+void RealLoop::widen_background(size_t threads) {
+  state_->background_threads = threads;
+  state_->background.widen(threads);
+}
+
 void RealLoop::run() {
   struct Running {
     State& state;
     ~Running() {
       state.compute.hold();
-      state.background.hold();
+      if (state.background_threads == 1) state.background.hold();
       state.context.restart();
     }
   } const running{*state_};

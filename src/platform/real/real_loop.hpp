@@ -22,6 +22,9 @@ class RealLoop final : public Loop {
   void after(Duration delay, Task task) override;
   void compute(Task work, Task done) override;
   void background(Task work, Task done) override;
+  size_t background_threads() const override;
+  /// Lets background work take up to so many threads. With more than one, it goes on after `run` returns.
+  void widen_background(size_t threads);
 
   /// Runs callbacks until stop(); an exception from one leaves through here. May be called again.
   /// No `work` is running once it has returned, so whatever work refers to may then be destroyed.

@@ -4,8 +4,15 @@
 
 namespace halo {
 
-WorkThread::WorkThread(const char* name) : thread_([this] { serve(); }) {
-  pthread_setname_np(thread_.native_handle(), name);
+WorkThread::WorkThread(const char* name) : name_(name) { add_thread(); }
+
+void WorkThread::add_thread() {
+  pthread_setname_np(threads_.emplace_back([this] { serve(); }).native_handle(), name_);
+}
+
+void WorkThread::widen(size_t most_threads) {
+  const std::lock_guard lock(mutex_);
+  most_threads_ = most_threads;
 }
 
 WorkThread::~WorkThread() {
@@ -13,14 +20,19 @@ WorkThread::~WorkThread() {
     const std::lock_guard lock(mutex_);
     ending_ = true;
   }
-  has_task_.notify_one();
-  thread_.join();
+  has_task_.notify_all();
+  for (std::thread& thread : threads_) thread.join();
 }
 
 void WorkThread::push(Loop::Task task) {
   {
     const std::lock_guard lock(mutex_);
     tasks_.push_back(std::move(task));
+    try {
+      if (threads_.size() < std::min(most_threads_, busy_ + tasks_.size())) add_thread();
+    } catch (const std::system_error&) {
+      most_threads_ = threads_.size();  // The system allows no more.
+    }
   }
   has_task_.notify_one();
 }
@@ -28,7 +40,7 @@ void WorkThread::push(Loop::Task task) {
 void WorkThread::hold() {
   std::unique_lock lock(mutex_);
   held_ = true;
-  is_idle_.wait(lock, [this] { return !busy_; });
+  is_idle_.wait(lock, [this] { return busy_ == 0; });
 }
 
 void WorkThread::release() {
@@ -44,11 +56,11 @@ void WorkThread::serve() {
     if (ending_) return;
     Loop::Task task = std::move(tasks_.front());
     tasks_.pop_front();
-    busy_ = true;
+    ++busy_;
     lock.unlock();
     std::exchange(task, nullptr)();
     lock.lock();
-    busy_ = false;
+    --busy_;
     is_idle_.notify_one();
   }
 }

@@ -22,19 +22,25 @@ class CheckpointStores {
   static constexpr size_t chunks_per_node = 12;
 
   /// Node i is called "ni", and has slab i of the state.
-  explicit CheckpointStores(size_t count, uint64_t seed = 1) : world(seed), stores_(count) {
+  /// `adjust` sees the settings of each store that starts.
+  explicit CheckpointStores(size_t count, uint64_t seed = 1,
+                            const std::function<void(sim::Process&, CheckpointSettings&)>& adjust = {})
+      : world(seed), stores_(count) {
+    const auto start = [adjust](sim::Process& process, const std::string& name) {
+      CheckpointSettings own = settings(name);
+      if (adjust) adjust(process, own);
+      return &process.emplace<CheckpointStore>(process.loop(), process.network(),
+                                               name.empty() ? nullptr : &process.disk(), own);
+    };
     for (size_t node = 0; node < count; ++node) {
       const std::string name = fmt::format("n{}", node);
       replicas.push_back({.name = name, .address = name + ":1", .machine = name});
-      world.add_machine(name + ":1").install([this, node, name](sim::Process& process) {
-        stores_[node] = &process.emplace<CheckpointStore>(process.loop(), process.network(), &process.disk(),
-                                                          settings(name));
+      world.add_machine(name + ":1").install([=, this](sim::Process& process) {
+        stores_[node] = start(process, name);
         stores_[node]->set_model(run, model);
       });
     }
-    world.add_client("client").install([this](sim::Process& process) {
-      client_ = &process.emplace<CheckpointStore>(process.loop(), process.network(), nullptr, settings(""));
-    });
+    world.add_client("client").install([=, this](sim::Process& process) { client_ = start(process, ""); });
   }
 
   static CheckpointSettings settings(const std::string& name) {

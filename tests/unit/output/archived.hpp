@@ -25,13 +25,16 @@ inline SavedRun archived(const std::filesystem::path& folder, const medley::Case
   *description.mutable_schema() = schema_of(*model);
   const Bytes plugin = read_file(HALO_BUILD_DIR "/lib/halo/test_models/medley.so");
   RunFiles files{.model = writer.add_blob(with_description(plugin, description))};
-  size_t slab = 0;
-  files.saves.push_back(writer.add_state(model->world, one.steps, [&] {
-    Bytes chunk;
-    while (chunk.empty() && slab < slabs)
-      chunk = clip(model->world, state, sample::slab(model->domain.box(), slab++, slabs));
-    return chunk;
-  }));
+  Manifest& save = files.saves.emplace_back(Manifest{{1, static_cast<uint64_t>(one.steps)}});
+  std::vector<StoredEntry> entries;
+  for (size_t slab = 0; slab < slabs; ++slab) {
+    const Bytes part = clip(model->world, state, sample::slab(model->domain.box(), slab, slabs));
+    if (part.empty()) continue;
+    CompressedChunk chunk = compress_chunk(model->world, unpack(model->world, part));
+    save.merge({.agents = chunk.agents, .digest = chunk.digest});
+    entries.push_back(to_stored(std::move(chunk)));
+  }
+  if (!entries.empty()) save.shards.push_back(writer.add_shard(shard_name(save.id, 0, 0), entries));
   RunMetadata metadata;
   *metadata.mutable_definition() = definition;
   metadata.mutable_definition()->mutable_settings()->insert(one.settings.begin(), one.settings.end());

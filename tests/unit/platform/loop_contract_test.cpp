@@ -1,5 +1,6 @@
 // One contract for the simulated loop and the real one.
 #include <csignal>
+#include <latch>
 #include <thread>
 
 #include "rigs.hpp"
@@ -45,6 +46,19 @@ TEST(RealLoop, RunReturnsOnlyOnceWorkHasStopped) {
       [] {});
   loop.run();
   EXPECT_TRUE(finished);
+}
+
+TEST(RealLoop, AWidenedBackgroundWorksSideBySide) {
+  constexpr int threads = 3;
+  std::latch all_are_running(threads);
+  RealLoop loop;
+  loop.widen_background(threads);
+  int done = 0;
+  for (int task = 0; task < threads; ++task)
+    loop.background([&] { all_are_running.arrive_and_wait(); },
+                    [&] { ++done == threads ? loop.stop() : void(); });
+  loop.run();
+  EXPECT_EQ(done, threads);
 }
 
 TEST(RealLoop, HandlesEachSignalOnTheLoop) {
