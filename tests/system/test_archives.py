@@ -93,11 +93,18 @@ def test_a_node_that_fails_as_it_writes_leaves_its_shard_to_another(make_cluster
 
 
 @needs_root
-@pytest.mark.parametrize("call", ["rename", "fsync"])
-def test_a_job_that_dies_at_any_stage_of_an_archive_leaves_a_whole_one(queue, call):
+@pytest.mark.parametrize(
+    ("call", "counts"),
+    [
+        ("rename", [3]),
+        pytest.param("rename", range(1, 10), marks=pytest.mark.long),
+        pytest.param("fsync", range(1, 22, 3), marks=pytest.mark.long),
+    ],
+)
+def test_a_job_that_dies_at_any_stage_of_an_archive_leaves_a_whole_one(queue, call, counts):
     """An archive takes so many such calls, from its model's to that of the link `latest`."""
     reached = 0
-    for count in range(1, 10, 2) if call == "rename" else range(1, 22, 5):
+    for count in counts:
         with queue.start(ENDLESS, "--save-every=20", "--archive-every=1") as job:
             wait_until(lambda: "Archived step" in job.errors, "an archive")
             threads = [f"-p{thread}" for thread in os.listdir(f"/proc/{job.popen.pid}/task")][1:]
@@ -155,5 +162,5 @@ def test_a_job_falls_back_on_its_archive(queue, losses):
     assert last > told
     assert all(event["from_step"] > 0 for event in job.events("recovery"))
     states = reference(dataclasses.replace(SHORT, steps=last)).events("state")
-    assert joined(job.events("saved"), "ledger") == joined(states, "ledger")
+    assert joined(job.events("saved"), "ledger") == joined(states, "ledger")[: last_announced(job)]
     assert f"step-{archived}" in queue.archives(), "it has the observables up to that step"

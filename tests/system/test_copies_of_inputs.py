@@ -81,14 +81,16 @@ def test_a_second_client_succeeds_although_the_first_had_their_source_forgotten(
 
 @contextlib.contextmanager
 def paused_after_its_first_part(cluster):
-    """A client that is to replace the cluster's run, its source, and has stored its first 128 MiB.
+    """A client that is to replace the cluster's run, its source, and has stored 128 MiB of its export.
 
     Gives the client, the source's number, and the files of that part.
     """
     start(cluster.nodes)
     source = cluster.submit(HUGE, "--watch")["run"]
     before = stored_files(cluster)
-    words = ["submit", "--from", cluster.file, "--steps", 3, "--forget-earlier", "--json"]
+    cluster.ask("export", "--format=hdf5", "--out", (state := cluster.folder / "state.h5"))
+    rest = Scenario(HUGE.model, 3, HUGE.settings)
+    words = ["submit", *rest.arguments(), "--import", state, "--from-step=1", "--forget-earlier", "--json"]
     with cluster.command(*words) as client:
         wait_until(lambda: any("1-0-1-" in file.name for file in stored_files(cluster) - before), "part 1")
         client.popen.send_signal(signal.SIGSTOP)
@@ -129,6 +131,25 @@ def test_an_import_whose_copies_were_lost_on_the_way_is_refused_and_its_source_i
         assert "submit again" in client.errors
     assert [int(listed["run"]) for listed in cluster.status()["runs"]] == [source]
     cluster.verify()
+
+
+@pytest.mark.long
+def test_a_shard_that_the_nodes_have_copied_and_lost_is_copied_again(make_cluster):
+    cluster = with_a_finished_run(make_cluster(3))
+    source = int(cluster.status()["runs"][0]["run"])
+    words = ["submit", "--from", cluster.file, "--steps", 3, "--forget-earlier", "--watch", "--json"]
+    with cluster.nodes[0].at_each_sync("delay_enter=1s", "rename"):
+        client = begin_import(cluster, words)
+    with client:
+        for node in cluster.nodes:
+            (copy,) = wait_until(lambda node=node: node.shards("1-0-0"), "the first shard")
+        for node in cluster.nodes:
+            (node.data / copy.relative_to(cluster.nodes[-1].data)).unlink()
+            await_a_scan(cluster, node, source)
+        client.popen.send_signal(signal.SIGCONT)
+        done = client.finish().done
+    assert done["digest"] == reference(Scenario(LARGE.model, 3, LARGE.settings)).done["digest"]
+    cluster.verify("--step", 1)
 
 
 def test_an_import_whose_copies_were_lost_in_a_power_cut_is_stored_again_in_full(make_cluster):

@@ -82,6 +82,10 @@ void recover(const RecoverOptions& options) {
   const KnownCluster& known = recovery.known();
   update_known_cluster(file.keys, file.identity,
                        {.bootstrapped = known.bootstrapped, .generation = known.generation});
+}
+
+void recover_and_tell(const RecoverOptions& options) {
+  recover(options);
   fmt::print("The cluster is working. A machine that was named may return as it is, and will catch up.\n");
 }
 
@@ -111,7 +115,7 @@ void add_init_command(CLI::App& cluster) {
 void add_recover_command(CLI::App& cluster) {
   auto [command, options] = add_command(
       cluster, "recover", "Go on without machines that are gone for good, or without the metadata",
-      "halo cluster recover --cluster cluster.toml --gone host1 host2", recover);
+      "halo cluster recover --cluster cluster.toml --gone host1 host2", recover_and_tell);
   options.cluster.add_to(command);
   command.add_option("--gone", options.gone, "What only they hold is missing until they return")
       ->type_name("HOST[:PORT]");

@@ -93,10 +93,16 @@ Duration Archiver::longest_archive() const {
   return longest_archive_;
 }
 
-bool Archiver::is_stranded(uint64_t run) const {
-  const std::scoped_lock lock(mutex_);
-  return lacks_state_since_.contains(run) &&
-         Clock::now() - lacks_state_since_.at(run) > time_for_machines_to_return;
+void Archiver::note_if_stranded(uint64_t run, const ClusterStatus& status) {
+  const auto listed = std::ranges::find(status.runs(), run, &RunStatus::run);
+  const bool is_lost = listed == status.runs().end();
+  if (is_lost || listed->reason() != awaiting_import) {
+    lacks_state_since_.reset();
+  } else if (!lacks_state_since_) {
+    lacks_state_since_ = Clock::now();
+  }
+  if (is_lost || (lacks_state_since_ && Clock::now() - *lacks_state_since_ > time_for_machines_to_return))
+    stranded_run_ = run;
 }
 
 std::optional<fs::path> Archiver::give_up(const RunStatus& run) {
@@ -113,8 +119,10 @@ bool Archiver::is_given_up(const RunStatus& run) const {
 
 void Archiver::work(const std::stop_token& stop) {
   for (Duration wait = status_period; !stop.stop_requested(); pause(wait, stop)) {
+    const uint64_t own_run = own_run_;  // first, so that the status is not older than the run
     const std::optional<ClusterStatus> status = status_or_recovery(stop);
     if (!status) continue;
+    note_if_stranded(own_run, *status);
     try {
       for (const RunStatus& run : status->runs()) keep_up_with(run, stop);
       wait = status_period;
@@ -152,17 +160,13 @@ std::optional<ClusterStatus> Archiver::status_or_recovery(const std::stop_token&
 }
 
 void Archiver::keep_up_with(const RunStatus& run, const std::stop_token& stop) {
-  std::unique_lock lock(mutex_);
-  lacks_state_since_.try_emplace(run.run(), Clock::now());
-  if (run.reason() != awaiting_import) lacks_state_since_.erase(run.run());
-  lock.unlock();
   if (!run.has_saved_step() || is_given_up(run)) return;
   ArchiveSeries& series = series_of(run);
   series.advance();
   for (const uint64_t step : series.due_steps()) {
     if (!stop.stop_requested()) archive(run.run(), series, step);
   }
-  lock.lock();
+  std::unique_lock lock(mutex_);
   const Clock::time_point began = Clock::now();
   const bool is_due = began >= next_periodic_[run.run()] || (hurry_from_ && began >= *hurry_from_) ||
                       run.phase() != RUN_ACTIVE;

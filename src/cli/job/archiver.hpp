@@ -4,6 +4,7 @@
 // operator, so it also recovers a cluster that has stopped answering.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <thread>
 
@@ -43,8 +44,10 @@ class Archiver {
 
   /// The step from which the next job would go on with this run.
   std::optional<uint64_t> archived_step(const RunStatus& run) { return series_of(run).latest_step(); }
-  /// Whether the run has long had no state left to start from, not even its first.
-  bool is_stranded(uint64_t run) const;
+  /// The cluster has admitted this as the job's own run.
+  void expect_run(uint64_t run) { own_run_ = run; }
+  /// Whether the cluster has lost that run, or has long had no state of it to start from, not even its first.
+  bool is_stranded() const { return own_run_ != 0 && stranded_run_ == own_run_; }
   /// Archives no more of the run, which another is to replace. Returns the archive to go on from, if any.
   std::optional<std::filesystem::path> give_up(const RunStatus& run);
 
@@ -57,6 +60,7 @@ class Archiver {
   void work(const std::stop_token& stop);
   std::optional<ClusterStatus> status_or_recovery(const std::stop_token& stop);
   void keep_up_with(const RunStatus& run, const std::stop_token& stop);
+  void note_if_stranded(uint64_t run, const ClusterStatus& status);
   bool is_given_up(const RunStatus& run) const;
   bool conclude(const RunStatus& run);
   void archive(uint64_t run, ArchiveSeries& series, std::optional<uint64_t> step);
@@ -65,12 +69,15 @@ class Archiver {
 
   const Plan plan_;
   const ClusterOptions cluster_;
-  bool has_answered_ = false;  ///< only the thread uses this
+  std::atomic<uint64_t> own_run_ = 0, stranded_run_ = 0;
+
+  // Only the thread uses these.
+  bool has_answered_ = false;
+  std::optional<Clock::time_point> lacks_state_since_;
 
   mutable std::mutex mutex_;
   std::map<std::filesystem::path, ArchiveSeries> series_;  ///< by folder
   std::map<uint64_t, Clock::time_point> next_periodic_;
-  std::map<uint64_t, Clock::time_point> lacks_state_since_;
   std::set<uint64_t> given_up_;
   std::optional<Clock::time_point> hurry_from_, failing_since_;
   Clock::time_point last_success_ = Clock::now();

@@ -95,10 +95,11 @@ Interruption BatchJob::follow() {
 }
 
 void BatchJob::watch() {
+  archiver_.expect_run(run_.run());
   Connection connection({.cluster = place_.cluster}, printer_);
   keep_checking(connection.loop(), [this] {
     check();
-    if (archiver_.is_stranded(run_.run())) throw Setback("the nodes have no whole state of the run left");
+    if (archiver_.is_stranded()) throw Setback("the nodes have no whole state of the run left");
   });
   while (run_.run() == 0) connection.loop().run();
   const auto recovery = [this](const Rollback& rollback) {

@@ -223,6 +223,10 @@ void Submitter::hand_in() {
 /// Some copies have been lost since they were stored. `found` lists those that are left.
 void Submitter::add_copies(RunFiles found) {
   if (found.model.replicas.empty()) files_.model = {};
+  for (size_t shard = 0; found.imported && shard < std::min(copied_.size(), found.imported->shards.size());
+       ++shard) {
+    if (found.imported->shards[shard].replicas.empty()) copied_[shard].reset();
+  }
   std::vector<Shard> shards;
   for (const Shard* shard : found.shards()) shards.push_back(*shard);
   job_ =
