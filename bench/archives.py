@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times taking a saved step of `cortex` out of a cluster on this machine, and bringing it back.
 
-The yardstick is `cp` and `sync` of the same bytes, from disk to disk, in as many processes as there are nodes.
+The yardstick is `cp` and `sync` of the same bytes, from disk to disk, in a process for each node.
 The nodes' data and the archive share one disk here, on which `--from` must write three copies.
 """
 

@@ -59,13 +59,19 @@ Bytes thin(const World& world, const ChunkView& chunk, const Thinning& thinning)
     const AgentColumns& agents = chunk.kinds[kind];
     const size_t record_bytes = world.kinds[kind].bytes;
     std::vector<bool> taken(agents.count);
+    const auto& fields = world.kinds[kind].fields;
+    Bytes record(record_bytes);
     for (const AgentSample& sample : thinning.agents) {
       if (sample.kind != kind) continue;
       sample.for_each(world, chunk, [&](size_t index, uint64_t) {
         if (taken[index]) return;
         taken[index] = true;
-        rows[kind].add(agents.ids[index], agents.position(index),
-                       {agents.records + index * record_bytes, record_bytes});
+        std::copy_n(agents.records + index * record_bytes, record_bytes, record.data());
+        for (const uint32_t blank : sample.blank_fields) {
+          if (blank < fields.size())
+            std::fill_n(&record[fields[blank].offset], fields[blank].bytes, std::byte{});
+        }
+        rows[kind].add(agents.ids[index], agents.position(index), record);
       });
     }
     kept.kinds.push_back(rows[kind].columns());
@@ -87,7 +93,10 @@ Bytes thin(const World& world, const ChunkView& chunk, const Thinning& thinning)
       kept.grids.push_back(voxel);
     }
   }
-  return kept.agents() == 0 && kept.grids.empty() ? Bytes() : pack(world, kept);
+  if (thinning.has_all_voxels) kept.grids = chunk.grids;
+  if (thinning.has_all_messages) kept.agent_messages = chunk.agent_messages;
+  return kept.agents() == 0 && kept.grids.empty() && kept.agent_messages.empty() ? Bytes()
+                                                                                 : pack(world, kept);
 }
 
 }  // namespace halo

@@ -20,6 +20,8 @@ struct AgentSample {
   Box box;
   uint64_t last_rank = UINT64_MAX;
   std::optional<uint32_t> root_offset;  ///< in a record, of the Id of the agent's root
+  /// Fields, by their index in the schema, that `thin` sets to zero, so that they compress to nothing.
+  std::vector<uint32_t> blank_fields;
 
   /// Calls `visit` with each of these agents' index in `chunk.kinds[kind]`, and its rank.
   void for_each(const World& world, const ChunkView& chunk,
@@ -40,9 +42,10 @@ struct VoxelSample {
 struct Thinning {
   std::vector<AgentSample> agents;
   std::vector<VoxelSample> voxels;
+  bool has_all_messages = false, has_all_voxels = false;
 };
 
-/// Packs what is in any of the samples, once, and no agent messages. Returns no bytes if that is nothing.
+/// Packs what is in any of the samples, once. Returns no bytes if that is nothing.
 Bytes thin(const World& world, const ChunkView& chunk, const Thinning& thinning);
 
 }  // namespace halo

@@ -25,6 +25,7 @@
 #include "checkpoint/manifest.hpp"
 #include "checkpoint/placement.hpp"
 #include "checkpoint/shard_format.hpp"
+#include "checkpoint/transfer/chunk_converter.hpp"
 #include "platform/disk.hpp"
 #include "platform/loop.hpp"
 #include "platform/network.hpp"
@@ -54,6 +55,7 @@ struct CheckpointSettings {
   uint64_t shard_bytes = uint64_t{32} << 20;  ///< a node's part is not cut into shards smaller than this
   /// Without these, this node leaves archives to its clients. They must outlive the store.
   SharedFiles* shared_files = nullptr;
+  MakeConverter make_converter;  ///< likewise for exports
 };
 
 /// Whether a disk has lately refused a shard. That is remembered for a minute, and for twice as long after

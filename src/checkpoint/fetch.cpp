@@ -93,7 +93,7 @@ void Fetch::pump() {
       open_windows * calls_.settings().window_slices * calls_.settings().slice_bytes;
   for (open_shards(); done_ && held_bytes_ < window_bytes; open_shards()) {
     const auto ready = std::ranges::find_if(open_, [](const auto& open) { return open->indexed; });
-    if (ready == open_.end()) break;
+    if (ready == open_.end() || (keeps_order() && ready != open_.begin())) break;
     if (std::optional<Batch> batch = next_batch(*ready)) {
       open_.splice(open_.end(), open_, ready);
       ask(std::move(*batch));
@@ -112,7 +112,7 @@ void Fetch::open_shards() {
 }
 
 std::optional<Fetch::Batch> Fetch::next_batch(const std::shared_ptr<Open>& open) {
-  Batch batch{.from = open};
+  Batch batch{.from = open, .first_serial = asked_entries_};
   uint64_t bytes = 0;
   for (; open->next < open->entries.size(); open->next_offset += open->entries[open->next++].stored_bytes) {
     const IndexEntry& entry = open->entries[open->next];
@@ -127,6 +127,7 @@ std::optional<Fetch::Batch> Fetch::next_batch(const std::shared_ptr<Open>& open)
     bytes += weight_of(entry);
   }
   held_bytes_ += bytes;
+  asked_entries_ += batch.count;
   return batch.count == 0 ? std::nullopt : std::optional(batch);
 }
 
@@ -252,10 +253,24 @@ void Fetch::take_entries(Batch batch, const std::string& replica, Reply reply, B
     result_.agents += opened->agents;
     result_.digest += opened->digest;
     for (size_t index = 0; index < batch.count; ++index) {
-      hand_over({batch.first + index, batch.entries()[index], std::move(opened->items[index])});
+      take_item(batch.first_serial + index, {batch.entries()[index], std::move(opened->items[index])});
     }
   };
   in_background(calls_, bytes, std::move(work), lifetime_.guard(std::move(done)));
+}
+
+bool Fetch::keeps_order() const {
+  return order_.deliver && !order_.thinning &&
+         (order_.want == Want::stored || calls_.settings().name.empty());
+}
+
+void Fetch::take_item(uint64_t serial, Item item) {
+  if (!keeps_order()) return hand_over(std::move(item));
+  early_[serial] = std::move(item);
+  while (auto next = early_.extract(next_serial_)) {
+    ++next_serial_;
+    hand_over(std::move(next.mapped()));
+  }
 }
 
 void Fetch::hand_over(Item item) {
@@ -284,6 +299,7 @@ void Fetch::retry_elsewhere(Batch batch, const std::string& replica, CopyFault::
   for (const IndexEntry& entry : batch.entries()) {
     ask(single);
     ++single.first;
+    ++single.first_serial;
     single.offset += entry.stored_bytes;
   }
 }

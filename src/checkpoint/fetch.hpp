@@ -1,6 +1,8 @@
 // Reads entries of shards from whichever replicas can give them, many at once and within a bound on memory.
 // Of the replicas that answer it asks the nearest, and among equals the one that has the least to do for it.
 // What is damaged in every copy is put together from them all, if it can be (splice.hpp).
+// Stored entries, and all that a client reads, are delivered in an order that depends on no timing, unless
+// they are thinned. So an export that is repeated has the same bytes.
 #pragma once
 
 #include <list>
@@ -19,11 +21,8 @@ class Fetch : public StoreOperation {
     digest,   ///< delivers nothing: checks every byte, and with a model counts and digests
 
   };
-  struct Item {
-    size_t number = 0;  ///< in its shard
-    IndexEntry entry;
-    Bytes bytes;
-  };
+  /// With Want::content, its bytes are the plain ones.
+  using Item = StoredEntry;
   struct Order {
     std::vector<Shard> shards;
     ReplicasPtr replicas;
@@ -58,6 +57,7 @@ class Fetch : public StoreOperation {
   struct Batch {
     std::shared_ptr<Open> from;
     size_t first = 0, count = 0;
+    uint64_t first_serial = 0;  ///< counts the entries of all shards, as they were first asked for
     uint64_t offset = 0;
     std::set<std::string> unfit;  ///< replicas whose copy of this is damaged or missing
     bool is_spliced = false;
@@ -83,6 +83,8 @@ class Fetch : public StoreOperation {
   checkpoint_wire::Request request_for(const Batch& batch, const Replica& replica) const;
   void take_index(Batch batch, const std::string& replica, ByteView tail);
   void take_entries(Batch batch, const std::string& replica, checkpoint_wire::Reply reply, Bytes payload);
+  bool keeps_order() const;
+  void take_item(uint64_t serial, Item item);
   void hand_over(Item item);
   void release(const IndexEntry& entry);
 
@@ -99,6 +101,8 @@ class Fetch : public StoreOperation {
   const Replica* self_;  ///< null in a client
   Result result_;
   size_t next_shard_ = 0;
+  uint64_t asked_entries_ = 0, next_serial_ = 0;
+  std::map<uint64_t, Item> early_;         ///< by serial
   std::list<std::shared_ptr<Open>> open_;  ///< takes turns
   std::map<std::string, Standing> standing_;
   std::optional<Duration> awaiting_since_;           ///< a silent replica, with nothing from any other since

@@ -67,12 +67,15 @@ Digest to_wire(const halo::Digest& digest) {
 
 Thinning to_wire(const halo::Thinning& thinning) {
   Thinning wire;
+  wire.set_has_all_messages(thinning.has_all_messages);
+  wire.set_has_all_voxels(thinning.has_all_voxels);
   for (const AgentSample& sample : thinning.agents) {
     Thinning::Agents& agents = *wire.add_agents();
     agents.set_kind(sample.kind);
     *agents.mutable_box() = to_wire(sample.box);
     agents.set_last_rank(sample.last_rank);
     if (sample.root_offset) agents.set_root_offset(*sample.root_offset);
+    agents.mutable_blank_fields()->Add(sample.blank_fields.begin(), sample.blank_fields.end());
   }
   for (const VoxelSample& sample : thinning.voxels) {
     Thinning::Voxels& voxels = *wire.add_voxels();
@@ -84,14 +87,16 @@ Thinning to_wire(const halo::Thinning& thinning) {
 }
 
 halo::Thinning from_wire(const Thinning& thinning) {
-  halo::Thinning samples;
+  halo::Thinning samples{.has_all_messages = thinning.has_all_messages(),
+                         .has_all_voxels = thinning.has_all_voxels()};
   for (const Thinning::Agents& agents : thinning.agents()) {
     const auto& at = agents.box().corners();
     if (at.size() != 6) continue;
     samples.agents.push_back({agents.kind(),
                               {{at[0], at[1], at[2]}, {at[3], at[4], at[5]}},
                               agents.last_rank(),
-                              agents.has_root_offset() ? std::optional(agents.root_offset()) : std::nullopt});
+                              agents.has_root_offset() ? std::optional(agents.root_offset()) : std::nullopt,
+                              {agents.blank_fields().begin(), agents.blank_fields().end()}});
   }
   for (const Thinning::Voxels& voxels : thinning.voxels()) {
     const auto &first = voxels.first(), &stride = voxels.stride();

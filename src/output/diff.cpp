@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cmath>
 
 #include "agents/moves.hpp"
@@ -73,11 +74,68 @@ struct Side {
   }
 };
 
-void mark(const Side& side, bool negated, Workers& workers, Spill<Mark>& marks) {
+Mark mark_of(const Table& table, const std::byte* row, bool negated) {
+  thread_local Bytes scratch;
+  const uint64_t hash = hash_of(table, row, scratch);
+  return {key_of(table, row), negated ? -hash : hash, table.group};
+}
+
+/// Deals the keys to buckets, by their hash. Where a bucket's marks add up to 0, the states are the same.
+class Sieve {
+ public:
+  explicit Sieve(size_t buckets) : buckets_(buckets) {}
+
+  void add(const Side& side, bool negated, Workers& workers) {
+    const auto look = [&](const Table& table, const std::byte* row, std::vector<Mark>&) {
+      const Mark mark = mark_of(table, row, negated);
+      Bucket& bucket = buckets_[index_of(mark.key)];
+      bucket.sum.fetch_add(mark.hash, std::memory_order_relaxed);
+      bucket.rows.fetch_add(1, std::memory_order_relaxed);
+    };
+    side.search<Mark>(workers, look, [](const Mark&) {});
+  }
+
+  /// Chooses buckets that differ, until they have `most_rows`. Returns their rows.
+  uint64_t choose(uint64_t most_rows) {
+    uint64_t rows = 0;
+    for (size_t index = 0; index < buckets_.size(); ++index) {
+      if (buckets_[index].sum == 0) continue;
+      ++differing_;
+      if (rows >= most_rows) continue;
+      rows += buckets_[index].rows;
+      ++chosen_;
+      end_of_chosen_ = index + 1;
+    }
+    return rows;
+  }
+
+  bool is_chosen(Id key) const {
+    const size_t index = index_of(key);
+    return index < end_of_chosen_ && buckets_[index].sum != 0;
+  }
+
+  void scale_up(Difference& difference) const {
+    difference.is_estimate = chosen_ != differing_;
+    if (!difference.is_estimate) return;
+    for (uint64_t& count : difference.counts) count = count * differing_ / chosen_;
+  }
+
+ private:
+  struct Bucket {
+    std::atomic<uint64_t> sum, rows;
+  };
+  size_t index_of(Id key) const {
+    return checksum(std::as_bytes(std::span(&key, 1))) / 65536 % buckets_.size();
+  }
+
+  std::vector<Bucket> buckets_;
+  size_t differing_ = 0, chosen_ = 0, end_of_chosen_ = 0;
+};
+
+void mark(const Side& side, bool negated, const std::optional<Sieve>& sieve, Workers& workers,
+          Spill<Mark>& marks) {
   const auto look = [&](const Table& table, const std::byte* row, std::vector<Mark>& found) {
-    thread_local Bytes scratch;
-    const uint64_t hash = hash_of(table, row, scratch);
-    found.push_back({key_of(table, row), negated ? -hash : hash, table.group});
+    if (!sieve || sieve->is_chosen(key_of(table, row))) found.push_back(mark_of(table, row, negated));
   };
   side.search<Mark>(workers, look, [&](const Mark& one) { marks.add(one); });
 }
@@ -124,20 +182,27 @@ void require_comparable(SavedRun& a, SavedRun& b) {
 }
 
 Difference compare(SavedRun& a, const Manifest& state_a, SavedRun& b, const Manifest& state_b,
-                   Workers& workers) {
+                   Workers& workers, uint64_t most_rows) {
   const World& world = a.model()->world;
   require_comparable(a, b);
   const Side first{a, state_a}, second{b, state_b};
   uint64_t rows = state_a.agents + state_b.agents;
   for (uint32_t grid = 0; grid < world.grids.size(); ++grid)
     rows += 2 * voxels_in(world, grid, everywhere).count();
+  std::optional<Sieve> sieve;
+  if (rows > most_rows) {
+    sieve.emplace(most_rows / 8 + 1);
+    sieve->add(first, false, workers);
+    sieve->add(second, true, workers);
+    rows = sieve->choose(most_rows);
+  }
   Spill<Mark> marks(rows);
-  mark(first, false, workers, marks);
-  mark(second, true, workers, marks);
+  mark(first, false, sieve, workers, marks);
+  mark(second, true, sieve, workers, marks);
 
   Difference difference;
   std::optional<Mark> least;
-  marks.for_each_key([&](std::span<const Mark> same_key) {
+  marks.for_each_key(workers, [&](std::span<const Mark> same_key) {
     for (const Group group : all_groups) {
       Mark sum{same_key[0].key, 0, group};
       for (const Mark& one : same_key) sum.hash += one.group == group ? one.hash : 0;
@@ -149,6 +214,7 @@ Difference compare(SavedRun& a, const Manifest& state_a, SavedRun& b, const Mani
   if (least)
     difference.first =
         describe(least->group, rows_with(first, *least, workers), rows_with(second, *least, workers));
+  if (sieve) sieve->scale_up(difference);
   return difference;
 }
 

@@ -115,12 +115,22 @@ PendingPath::~PendingPath() {
   if (temporary_ != path_) fs::remove(temporary_, ignored);
 }
 
-const fs::path& PendingPath::commit() {
+void PendingPath::sync() {
+  if (is_synced_) return;
+  if (!is_direct()) pass_on_mode(path_, temporary_);
   try {
-    if (!is_direct()) pass_on_mode(path_, temporary_);
     if (fs::is_regular_file(temporary_)) sync_path(temporary_);
+  } catch (const std::system_error& error) {
+    throw std::system_error(error.code(), "cannot write " + path_.string());
+  }
+  is_synced_ = true;
+}
+
+const fs::path& PendingPath::commit(bool syncs_folder) {
+  try {
+    sync();
     if (!is_direct()) fs::rename(temporary_, path_);
-    if (!is_direct()) sync_name(path_);
+    if (!is_direct() && syncs_folder) sync_name(path_);
   } catch (const std::system_error& error) {
     throw std::system_error(error.code(), "cannot write " + path_.string());
   }
@@ -129,11 +139,7 @@ const fs::path& PendingPath::commit() {
 
 void PendingPath::make_way(std::span<PendingPath* const> files, std::span<PendingPath* const> replaced) {
   try {
-    for (const PendingPath* file : files) {
-      if (file->is_direct()) continue;
-      pass_on_mode(file->path_, file->temporary_);
-      sync_path(file->temporary_);
-    }
+    for (PendingPath* file : files) file->sync();
     const PendingPath* removed = nullptr;
     for (const PendingPath* file : replaced) {
       if (!file->is_direct() && fs::remove(file->path_)) removed = file;

@@ -44,7 +44,10 @@ class PendingPath {
   const std::filesystem::path& temporary() const { return temporary_; }
   /// If not, `temporary` is free, and must be created exclusively, so that no link is followed.
   bool is_direct() const { return temporary_ == path_; }
-  const std::filesystem::path& commit();
+  /// Makes the content durable, once. Nothing may be written afterwards.
+  void sync();
+  /// Syncs and renames. Of many files in one folder, only the last need sync the folder.
+  const std::filesystem::path& commit(bool syncs_folder = true);
   /// Syncs all of `files`, and then removes those that `replaced` are to replace.
   static void make_way(std::span<PendingPath* const> files, std::span<PendingPath* const> replaced);
   /// For files that are read together, by the name of the first. That is missing while the others are
@@ -53,6 +56,7 @@ class PendingPath {
 
  private:
   std::filesystem::path path_, temporary_;
+  bool is_synced_ = false;
 };
 
 /// Throws BadInput if it cannot be made, and std::system_error if it cannot be written.

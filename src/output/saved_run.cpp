@@ -230,11 +230,14 @@ std::string SavedRun::remedy_for(std::span<const Shard> shards) const {
   return !shards.empty() && std::ranges::any_of(files_.saves, has_them) ? remedy_ : "";
 }
 
-void SavedRun::copy_to_drafts(const Manifest& state, const std::function<std::string(size_t)>& new_draft) {
+void SavedRun::copy_to_drafts(const Manifest& state, const std::function<std::string(size_t)>& new_draft,
+                              const Conversion& conversion) {
   RealSharedFiles files(*access_.loop);
   TransferOrder order{.source = {.state = state, .model = model(), .is_on_nodes = true},
+                      .are_nodes_folders = !is_on_cluster(),
                       .new_draft = new_draft,
-                      .own_files = &files};
+                      .own_files = &files,
+                      .conversion = conversion};
   std::vector<Shard*> shards;
   for (Shard& shard : order.source.state.shards) shards.push_back(&shard);
   while (true) {
@@ -276,7 +279,7 @@ TransferSource SavedRun::source_of(const std::shared_ptr<SavedRun>& run, const M
   return source;
 }
 
-EntryStream::EntryStream(SavedRun& run, const Shard& shard) : Stream(run) {
+EntryStream::EntryStream(SavedRun& run, const Shard& shard) : DeliveryStream(run) {
   job_ = run.access_.checkpoint_store->read_entries(shard, run.access_.replicas, deliverer(),
                                                     ender({&shard, 1}));
   run.follow_copies(*job_);
@@ -284,7 +287,7 @@ EntryStream::EntryStream(SavedRun& run, const Shard& shard) : Stream(run) {
 
 ChunkStream::ChunkStream(SavedRun& run, std::vector<Shard> shards, std::vector<Box> region,
                          std::function<Thinning()> thinning)
-    : Stream(run) {
+    : DeliveryStream(run) {
   const auto done = ender(shards);
   const ModelPtr model = thinning ? run.model() : nullptr;
   job_ = run.access_.checkpoint_store->restore(

@@ -68,7 +68,8 @@ class SavedRun {
 
   /// Has each shard of the state copied to a draft, by the nodes if they see it: see TransferOrder.
   /// Throws Corrupt if the state cannot be read, or has another digest.
-  void copy_to_drafts(const Manifest& state, const std::function<std::string(size_t shard)>& new_draft);
+  void copy_to_drafts(const Manifest& state, const std::function<std::string(size_t shard)>& new_draft,
+                      const Conversion& conversion);
   /// The state, for a cluster to copy. It keeps `run` open.
   static TransferSource source_of(const std::shared_ptr<SavedRun>& run, const Manifest& state);
 
@@ -81,7 +82,7 @@ class SavedRun {
 
  private:
   template <class Item>
-  friend class Stream;
+  friend class DeliveryStream;
   friend class ChunkStream;
   friend class EntryStream;
   void follow_copies(CheckpointStore::Operation& fetch);
@@ -104,9 +105,9 @@ class SavedRun {
 
 /// Lets a caller wait for each item that an operation of the checkpoint store delivers.
 template <class Item>
-class Stream {
+class DeliveryStream {
  public:
-  Stream(const Stream&) = delete;
+  DeliveryStream(const DeliveryStream&) = delete;
 
   /// Nothing at the end.
   std::optional<Item> next_item() {
@@ -123,7 +124,7 @@ class Stream {
   }
 
  protected:
-  explicit Stream(SavedRun& run) : run_(run) {}
+  explicit DeliveryStream(SavedRun& run) : run_(run) {}
 
   auto deliverer() {
     return [this](Item item, std::function<void()> freed) {
@@ -148,13 +149,13 @@ class Stream {
 };
 
 /// One shard's entries, in order and as they are stored.
-class EntryStream : public Stream<StoredEntry> {
+class EntryStream : public DeliveryStream<StoredEntry> {
  public:
   EntryStream(SavedRun& run, const Shard& shard);
 };
 
 /// The chunks of some shards, in no set order. It reads only a little ahead.
-class ChunkStream : private Stream<Bytes> {
+class ChunkStream : private DeliveryStream<Bytes> {
  public:
   /// Leaves out chunks that do not touch `region`. The others may hold things outside it.
   /// `thinning` is as in RestoreOrder.

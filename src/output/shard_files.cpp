@@ -7,9 +7,10 @@
 
 namespace halo {
 
-ShardFiles::ShardFiles(SavedRun& run, const Manifest& state, std::vector<std::filesystem::path> paths)
+ShardFiles::ShardFiles(SavedRun& run, const Manifest& state, std::vector<std::filesystem::path> paths,
+                       const Conversion& conversion)
     : paths_(std::move(paths)), drafts_(paths_.size()) {
-  run.copy_to_drafts(state, std::bind_front(&ShardFiles::new_draft, this));
+  run.copy_to_drafts(state, std::bind_front(&ShardFiles::new_draft, this), conversion);
 }
 
 std::string ShardFiles::new_draft(size_t shard) {

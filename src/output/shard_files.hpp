@@ -14,7 +14,10 @@ class ShardFiles {
   /// Returns once every draft is synced, and the shards have given the step's digest. `paths` has one for
   /// each shard, and all are in one folder. Throws Corrupt if the step cannot be read, and otherwise
   /// std::runtime_error.
-  ShardFiles(SavedRun& run, const Manifest& state, std::vector<std::filesystem::path> paths);
+  ShardFiles(SavedRun& run, const Manifest& state, std::vector<std::filesystem::path> paths,
+             const Conversion& conversion = {});
+
+  const std::filesystem::path& draft(size_t shard) const { return drafts_[shard]->temporary(); }
 
   /// Gives the drafts their names, durably.
   void publish();

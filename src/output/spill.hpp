@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/checksum.hpp"
+#include "base/workers.hpp"
 
 namespace halo {
 
@@ -26,33 +27,42 @@ class Spill {
   }
 
   void add(const Item& item) {
-    if (files_.empty()) return items_.push_back(item);
-    const uint64_t bucket = checksum(std::as_bytes(std::span(&item.key, 1))) % files_.size();
-    check(std::fwrite(&item, sizeof item, 1, files_[bucket].get()) == 1);
+    if (files_.empty()) return keep(item);
+    check(fwrite_unlocked(&item, sizeof item, 1,
+                          files_[hash_of(item) / piles_.size() % files_.size()].get()) == 1);
   }
 
-  /// Calls visit(items) once for each key, in no set order.
+  /// Calls visit(items), on this thread, once for each key, in no set order. That leaves no item.
   template <class Visit>
-  void for_each_key(Visit visit) {
-    if (files_.empty()) visit_items(visit);
-    for (const auto& file : files_) {
-      check(std::fflush(file.get()) == 0);
-      items_.resize(static_cast<size_t>(std::ftell(file.get())) / sizeof(Item));
-      std::rewind(file.get());
-      check(items_.empty() ||
-            std::fread(items_.data(), sizeof(Item), items_.size(), file.get()) == items_.size());
-      visit_items(visit);
+  void for_each_key(Workers& workers, Visit visit) {
+    visit_piles(workers, visit);
+    for (Array<Item> items(1024); !files_.empty(); files_.pop_back()) {
+      std::FILE* file = files_.back().get();
+      check(std::fflush(file) == 0 && std::fseek(file, 0, SEEK_SET) == 0);
+      while (const size_t count = std::fread(items.data(), sizeof(Item), items.size(), file)) {
+        for (const Item& item : std::span(items).first(count)) keep(item);
+      }
+      check(std::ferror(file) == 0);
+      visit_piles(workers, visit);
     }
+    piles_ = {};
   }
 
  private:
+  static uint64_t hash_of(const Item& item) { return checksum(std::as_bytes(std::span(&item.key, 1))); }
+  void keep(const Item& item) { piles_[hash_of(item) % piles_.size()].push_back(item); }
+
   template <class Visit>
-  void visit_items(Visit& visit) {
-    std::ranges::sort(items_, {}, &Item::key);
-    for (const Item* first = items_.begin(); first != items_.end();) {
-      const Item* end = first;
-      while (end != items_.end() && end->key == first->key) ++end;
-      visit(std::span(std::exchange(first, end), end));
+  void visit_piles(Workers& workers, Visit& visit) {
+    workers.for_each(piles_.size(),
+                     [&](size_t pile, size_t) { std::ranges::sort(piles_[pile], {}, &Item::key); });
+    for (Array<Item>& pile : piles_) {
+      for (const Item* first = pile.begin(); first != pile.end();) {
+        const Item* end = first;
+        while (end != pile.end() && end->key == first->key) ++end;
+        visit(std::span(std::exchange(first, end), end));
+      }
+      pile.clear();
     }
   }
 
@@ -61,7 +71,7 @@ class Spill {
       throw std::system_error(errno, std::generic_category(), "cannot use a temporary file; set TMPDIR");
   }
 
-  Array<Item> items_;
+  std::array<Array<Item>, 128> piles_;  ///< the items in memory, by their hash, to be sorted side by side
   std::vector<std::shared_ptr<std::FILE>> files_;
 };
 

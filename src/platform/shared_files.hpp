@@ -29,6 +29,10 @@ class SharedFiles {
                     std::function<void(std::error_code, Bytes)> done) = 0;
   /// Fails unless the draft is `offset` bytes long, so no byte is ever overwritten.
   virtual void append(const std::string& draft, uint64_t offset, Bytes bytes, Done done) = 0;
+  /// For a library that writes its files itself: calls `work` off the loop, with a path that leads to the
+  /// draft for as long as the call lasts. `done` gets the text of what that threw, or of an error, or "".
+  virtual void work_on(const std::string& draft, std::function<void(const std::string& path)> work,
+                       std::function<void(std::string failure)> done) = 0;
   /// Makes the draft's content durable. Its name is the client's concern.
   virtual void sync(const std::string& draft, Done done) = 0;
 };

@@ -38,6 +38,7 @@ constexpr double side = 16;
 inline ModelPtr model() {
   World world;
   world.size = {side, side, side};
+  world.plot_side = side;
   world.kinds = {detail::schema_of<Cell>("Cell"), detail::schema_of<Dust>("Dust")};
   world.message<Ping>();
   world.grid({.name = "cue", .voxels = {16, 7, 3}});

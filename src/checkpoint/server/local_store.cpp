@@ -72,10 +72,14 @@ Served serve(const Read& read, Bytes stored, const Model* model) {
     } else if (digesting || clipping(entry)) {
       const Bytes plain = to_plain(Bytes(bytes), entry.plain_bytes());
       const ChunkView chunk = unpack(model->world, plain);
-      const Bytes part = digesting ? Bytes() : wanted_part(model->world, chunk, read, entry);
+      Bytes part = digesting ? Bytes() : wanted_part(model->world, chunk, read, entry);
       if (digesting) digest += digest_of(model->world, chunk);
       if (digesting) served.reply.set_agents(served.reply.agents() + chunk.agents());
-      served.add_item(part.size(), part.size());
+      const size_t plain_bytes = part.size();
+      // Thinned chunks all go to one client, whose link is the limit. Clipped ones go from node to node.
+      if (read.has_thinning() && !part.empty())
+        part = compress_chunk(model->world, unpack(model->world, part)).bytes;
+      served.add_item(part.size(), plain_bytes);
       served.payload.append(part);
     } else {
       served.add_item(entry.stored_bytes(), entry.plain_bytes());

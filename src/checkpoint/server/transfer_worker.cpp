@@ -20,7 +20,8 @@ void TransferWorker::serve(const Address& client, const std::string& name,
   attempt.answer = std::move(answer);
   if (!order.again()) {
     attempt.copy = std::make_unique<ShardCopy>(
-        calls_, name, order, ShardCopy::Means{std::move(model), calls_.settings().shared_files},
+        calls_, name, order,
+        ShardCopy::Means{std::move(model), calls_.settings().shared_files, calls_.settings().make_converter},
         [&attempt, respond](Reply outcome) {
           attempt.outcome = std::move(outcome);
           attempt.copy.reset();

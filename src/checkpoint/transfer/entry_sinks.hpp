@@ -22,5 +22,7 @@ std::unique_ptr<EntrySink> write_to_nodes(Calls& calls, const Shard& copy, const
                                           EntrySink::Done done);
 std::unique_ptr<EntrySink> write_to_draft(Calls& calls, SharedFiles& files, std::string draft,
                                           EntrySink::Done done);
+std::unique_ptr<EntrySink> convert_to_draft(Calls& calls, SharedFiles& files, std::string draft,
+                                            std::shared_ptr<ChunkConverter> converter, EntrySink::Done done);
 
 }  // namespace halo

@@ -124,23 +124,11 @@ class FunctionSource final : public WindowedSource {
 
 CheckpointStore::JobPtr read_from_replicas(Calls& calls, const Shard& shard, ReplicasPtr replicas,
                                            EntryReceiver receiver) {
-  struct Early {
-    std::map<size_t, std::pair<StoredEntry, std::function<void()>>> by_number;
-    size_t next = 0;
-  };
-  auto in_order = [early = std::make_shared<Early>(), deliver = std::move(receiver.deliver)](
-                      Fetch::Item item, std::function<void()> freed) {
-    early->by_number[item.number] = {StoredEntry{item.entry, std::move(item.bytes)}, std::move(freed)};
-    while (auto next = early->by_number.extract(early->next)) {
-      ++early->next;
-      deliver(std::move(next.mapped().first), std::move(next.mapped().second));
-    }
-  };
   return std::make_unique<Fetch>(calls,
                                  Fetch::Order{.shards = {shard},
                                               .replicas = std::move(replicas),
                                               .want = Fetch::Want::stored,
-                                              .deliver = std::move(in_order)},
+                                              .deliver = std::move(receiver.deliver)},
                                  std::move(receiver.done));
 }
 

@@ -1,6 +1,7 @@
 #include "checkpoint/transfer/leader.hpp"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "model/schema.hpp"
 
@@ -71,8 +72,11 @@ void TransferLeader::assign(size_t shard) {
     Worker& worker = nodes_.at(node->name);
     if (task.tries_left.try_emplace(&worker, tries_of_a_silent_node).first->second == 0) continue;
     const bool may_reach_it = order_.source.is_on_nodes || !order_.source.files.empty();
-    if (may_reach_it && (best == &client_ || cost(worker) < cost(*best))) best = &worker;
+    if (!may_reach_it || order_.are_nodes_folders) break;
+    if (best == &client_ || cost(worker) < cost(*best)) best = &worker;
   }
+  if (best == &client_ && !last_failure_.empty() && !std::exchange(has_warned_, true))
+    spdlog::warn("shards pass through this machine, since {}", last_failure_);
   best->waiting.push_back(shard);
   pump(*best);
 }
@@ -99,6 +103,7 @@ checkpoint_wire::Transfer TransferLeader::order_for(size_t shard, const Worker& 
   for (const Replica* replica : replicas_of(shard)) *order.add_sources() = checkpoint_wire::to_wire(*replica);
   if (worker.node != nullptr && !source.files.empty()) order.set_file(source.files[shard]);
   if (order_.new_draft) order.set_draft(order_.new_draft(shard));
+  order.set_conversion(order_.conversion.bytes);
   order.set_new_name(new_name(shard));
   for (const Replica* target : tasks_[shard].targets)
     *order.add_targets() = checkpoint_wire::to_wire(*target);
@@ -117,10 +122,11 @@ void TransferLeader::begin(size_t shard, Worker& worker) {
     request.set_schema(schema_);
     return ask(shard, worker, std::move(request), 0, 0);
   }
-  tasks_[shard].own_copy = std::make_unique<ShardCopy>(
-      calls_, original.name, request.transfer(),
-      ShardCopy::Means{source.model, order_.own_files, source.open ? source.open(original) : nullptr},
-      [this, shard](const Reply& reply) { take(shard, client_, reply); });
+  tasks_[shard].own_copy =
+      std::make_unique<ShardCopy>(calls_, original.name, request.transfer(),
+                                  ShardCopy::Means{source.model, order_.own_files, order_.conversion.make_own,
+                                                   source.open ? source.open(original) : nullptr},
+                                  [this, shard](const Reply& reply) { take(shard, client_, reply); });
 }
 
 void TransferLeader::ask(size_t shard, Worker& worker, checkpoint_wire::Request request,
@@ -156,6 +162,9 @@ void TransferLeader::take(size_t shard, Worker& worker, const Reply& reply) {
     end(reply.reason(), reply.status() == Reply::MISSING);
   } else {
     ++worker.failures;
+    last_failure_ =
+        fmt::format("node {} {}", worker.node->name,
+                    reply.status() == Reply::BUSY ? "makes no progress" : "has failed: " + reply.reason());
     int& tries = task.tries_left[&worker];
     tries = reply.status() == Reply::SILENT ? tries - 1 : 0;
     worker.waiting.push_front(shard);

@@ -50,6 +50,8 @@ class TransferLeader : public StoreOperation {
   std::vector<Task> tasks_;
   size_t uncopied_ = 0;
   std::vector<CopyFault> faults_;
+  std::string last_failure_;  ///< of a node
+  bool has_warned_ = false;
 };
 
 }  // namespace halo

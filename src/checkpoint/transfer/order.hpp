@@ -32,12 +32,14 @@ using CopiedShards = std::vector<std::optional<Manifest>>;
 struct TransferOrder {
   TransferSource source;
   ReplicasPtr nodes;
-  CopiedShards copied;  ///< by an earlier attempt
+  bool are_nodes_folders = false;  ///< that this process reads, so that there is nobody to give the work to
+  CopiedShards copied;             ///< by an earlier attempt
 
   /// To copy to files: makes an empty draft for the shard with this index, and returns its path. It must
   /// remove that shard's earlier draft, which a node may still be writing. It may throw std::runtime_error.
   std::function<std::string(size_t shard)> new_draft;
   SharedFiles* own_files = nullptr;
+  Conversion conversion;
 
   /// Otherwise, to the nodes: shard i becomes part `first_part + i` of this save.
   SaveId id;

@@ -37,24 +37,32 @@ ShardCopy::ShardCopy(Calls& calls, const std::string& name, const checkpoint_wir
       done_(std::move(done)) {
   const bool uses_files = !order.file().empty() || !order.draft().empty();
   const bool names_other_file = !order.file().empty() && !order.file().ends_with('/' + name);
-  if (!model_ || (uses_files && means.files == nullptr) || names_other_file) {
+  const bool lacks_means =
+      (uses_files && means.files == nullptr) || (!order.conversion().empty() && !means.make_converter);
+  if (!model_ || lacks_means || names_other_file) {
     end(Reply::REFUSED, "does not take such requests");
     return;
   }
-  open_sink(order, means.files);
+  open_sink(order, means);
   open_source(order, std::move(means));
 }
 
-void ShardCopy::open_sink(const checkpoint_wire::Transfer& order, SharedFiles* files) {
+void ShardCopy::open_sink(const checkpoint_wire::Transfer& order, const Means& means) {
   const auto written = [this](const std::string& failure, const std::vector<std::string>& replicas) {
     reply_.mutable_replicas()->Add(replicas.begin(), replicas.end());
     *reply_.mutable_digest() = checkpoint_wire::to_wire(digest_);
     end(failure.empty() ? Reply::DONE : Reply::REFUSED, failure);
   };
-  Replicas targets;
-  for (const checkpoint_wire::Node& target : order.targets()) targets.push_back(from_wire(target));
-  sink_ = order.draft().empty() ? write_to_nodes(calls_, {order.new_name(), shard_.bytes}, targets, written)
-                                : write_to_draft(calls_, *files, order.draft(), written);
+  if (order.draft().empty()) {
+    Replicas targets;
+    for (const checkpoint_wire::Node& target : order.targets()) targets.push_back(from_wire(target));
+    sink_ = write_to_nodes(calls_, {order.new_name(), shard_.bytes}, targets, written);
+  } else if (order.conversion().empty()) {
+    sink_ = write_to_draft(calls_, *means.files, order.draft(), written);
+  } else {
+    sink_ = convert_to_draft(calls_, *means.files, order.draft(),
+                             means.make_converter(model_, order.conversion()), written);
+  }
 }
 
 void ShardCopy::open_source(const checkpoint_wire::Transfer& order, Means means) {

@@ -15,6 +15,7 @@ class ShardCopy : public StoreOperation {
   struct Means {
     ModelPtr model;
     SharedFiles* files = nullptr;
+    MakeConverter make_converter;
     NextEntry next_entry;  ///< if given, it is the source
   };
 
@@ -25,7 +26,7 @@ class ShardCopy : public StoreOperation {
   uint64_t copied_bytes() const { return copied_bytes_; }
 
  private:
-  void open_sink(const checkpoint_wire::Transfer& order, SharedFiles* files);
+  void open_sink(const checkpoint_wire::Transfer& order, const Means& means);
   void open_source(const checkpoint_wire::Transfer& order, Means means);
   void take(StoredEntry entry, std::function<void()> freed);
   void source_ended(const RestoreResult& result);

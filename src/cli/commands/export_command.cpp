@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "base/presence.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/machine.hpp"
 #include "cli/opened_run.hpp"
@@ -15,17 +16,14 @@ namespace {
 namespace fs = std::filesystem;
 
 const std::map<std::string, Written (*)(SavedRun&, const ExportOrder&, Workers&)> formats = {
-    {"csv", export_csv},
-    {"hdf5", export_hdf5},
-    {"vtkhdf", export_vtkhdf},
-    {"swc", export_swc},
-    {"observables", export_observables}};
+    {"csv", export_csv}, {"hdf5", export_hdf5},     {"vtkhdf", export_vtkhdf},
+    {"swc", export_swc}, {"stream", export_stream}, {"observables", export_observables}};
 
 struct ExportOptions {
   SourceOptions source;
   std::string format, out;
   std::vector<uint64_t> steps;
-  bool all_steps = false;
+  bool all_steps = false, split = false;
   Selection selection;
   std::vector<double> box;
   std::vector<uint32_t> part;
@@ -112,14 +110,29 @@ void refuse_links_into_other_exports(const ExportOptions& options) {
   }
 }
 
+/// The file by which a split export is opened. It is alone with its parts in their folder, since it is of no
+/// use without them.
+fs::path main_file_of_split(const ExportOptions& options) {
+  if (options.format != "hdf5" && options.format != "vtkhdf")
+    throw BadInput("--split needs --format hdf5 or vtkhdf");
+  const fs::path folder = options.out;
+  if (is_there(folder) && !(fs::is_directory(folder) && fs::is_empty(folder)))
+    throw BadInput(fmt::format("{} is not an empty folder; choose another for a split export", options.out));
+  return folder / (options.format == "hdf5" ? "all.h5" : "all.vtkhdf");
+}
+
 void export_run(const ExportOptions& options) {
   const Selection selection = selection_of(options);
   OpenedRun run(options.source, /*with_history=*/options.format == "observables");
   require_named_fields(options.links, *run.saved());
-  const ExportOrder order{options.out, states_of(options, *run.saved()), selection, options.links};
+  ExportOrder order{options.out, states_of(options, *run.saved()), selection, options.links, options.split};
   const OutputLock lock(options.out);
+  if (options.split) order.out = main_file_of_split(options);
+  // A state in which nothing is left has no parts to join.
+  for (const Manifest* state : order.states) order.is_split &= !state->shards.empty();
   if (options.format == "vtkhdf") refuse_links_into_other_exports(options);
   Workers workers(options.threads);
+  run.saved()->use_threads(options.threads);
   const Written written = formats.at(options.format)(*run.saved(), order, workers);
   const uint64_t step = order.states.back()->id.step;
   if (options.format == "swc") {
@@ -179,7 +192,7 @@ void add_export_command(CLI::App& app) {
   command.add_option("--format", options.format, "See docs/files.md")
       ->check(CLI::IsMember(formats))
       ->required();
-  command.add_option("--out", options.out, "The file to write; for swc, a folder")
+  command.add_option("--out", options.out, "The file to write; for swc and --split, a folder")
       ->type_name("PATH")
       ->required();
   CLI::Option* step =
@@ -189,6 +202,10 @@ void add_export_command(CLI::App& app) {
   // ParaView. See journal/export-formats.md.
   command.add_flag("--all-steps", options.all_steps, "Every step that is kept, as one time series")
       ->excludes(as_list(step, "N,..."));
+  // Off, since one file is easier to hand on, and only that can be imported. With it no agent passes through
+  // the client. Turn it on for more agents than one machine should write. See
+  // journal/exports-where-the-data-is.md.
+  command.add_flag("--split", options.split, "Have the nodes write a folder of files, which open as one");
   add_number(command, "--threads", options.threads, "To convert with (default: all cores)", 1, most_threads);
   add_selection(command, options);
   add_links(command, options.links);

@@ -21,6 +21,7 @@
 #include "cluster/node/node.hpp"
 #include "keeper/keepers.hpp"
 #include "migrate/folders.hpp"
+#include "output/export/part_files.hpp"
 #include "output/stamp.hpp"
 #include "platform/real/files.hpp"
 #include "platform/real/real_disk.hpp"
@@ -168,6 +169,7 @@ void require_utf8(const std::string& name, const char* option) {
   loop.widen_background(std::min(node_options.threads, most_background_threads));
   RealSharedFiles shared_files(loop);
   node_options.checkpoint_store.shared_files = &shared_files;
+  node_options.checkpoint_store.make_converter = make_part_converter;
   // Not the compute thread, where a rule of an earlier run may be stuck, nor the background thread, for which
   // other nodes' restores wait.
   WorkThread loader("halo-loader");

@@ -59,10 +59,11 @@ void diff(const DiffOptions& options) {
 
   Workers workers(usable_cores());
   const Difference difference = compare(a, here, b, there, workers);
-  fmt::print("{}\nIn all, {} agents differ, the messages waiting for {}, and {} voxels.\n",
+  fmt::print("{}\nIn all, {}{} agents differ, the messages waiting for {}, and {} voxels.\n",
              difference.first.empty() ? "Only the values still to be read, or the conditions met, differ"
                                       : difference.first,
-             difference.counts[0], difference.counts[1], difference.counts[2]);
+             difference.is_estimate ? "judged by a sample, about " : "", difference.counts[0],
+             difference.counts[1], difference.counts[2]);
   std::fflush(stdout);
   throw std::runtime_error(subject + " differ");
 }

@@ -25,6 +25,8 @@ struct ExportOrder {
   std::vector<const Manifest*> states;  ///< exactly one, but for VTKHDF
   Selection selection;
   LinkFields links;
+  /// For HDF5 and VTKHDF: the agents and messages go to part files beside `out`. See part_files.hpp.
+  bool is_split = false;
 };
 
 using Written = std::vector<std::filesystem::path>;
@@ -41,9 +43,10 @@ Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers);
 Written export_hdf5(SavedRun& run, const ExportOrder& order, Workers& workers);
 /// A time series of agents in `out`, with one of lines and one for each grid beside it.
 Written export_vtkhdf(SavedRun& run, const ExportOrder& order, Workers& workers);
-/// One file for each whole tree whose root is in the box, in the folder `out`. It holds 64 bytes for each
-/// agent of the chosen kinds.
+/// One file for each whole tree whose root is selected, in the folder `out`.
 Written export_swc(SavedRun& run, const ExportOrder& order, Workers& workers);
+/// The agents as batches of columns, for a reader at the other end of a pipe.
+Written export_stream(SavedRun& run, const ExportOrder& order, Workers& workers);
 /// The ledger and the observables of every step up to the state's, as CSV.
 Written export_observables(SavedRun& run, const ExportOrder& order, Workers& workers);
 

@@ -1,6 +1,8 @@
+#include <fmt/format.h>
+
 #include <map>
 
-#include "output/export/export.hpp"
+#include "output/export/part_files.hpp"
 #include "output/output_file.hpp"
 #include "output/tables/hdf5.hpp"
 #include "output/tables/provenance.hpp"
@@ -8,9 +10,11 @@
 namespace halo {
 namespace {
 
-class StateFile {
+class StateFile final : public RowWriter {
  public:
-  StateFile(const PendingPath& path, const World& world, std::vector<Table> tables)
+  /// With `parts`, the agents and messages are theirs.
+  StateFile(const PendingPath& path, const World& world, std::vector<Table> tables,
+            const PartFiles* parts = nullptr)
       : root_(hdf5::Group::create_file(path)), tables_(std::move(tables)), datasets_(tables_.size()) {
     std::map<Table::Group, hdf5::Group> groups;
     for (const Table::Group group : all_groups) groups.emplace(group, root_.create_group(name_of(group)));
@@ -23,9 +27,16 @@ class StateFile {
         continue;
       }
       hdf5::Group group = groups.at(table.group).create_group(table.name);
+      const std::string place = fmt::format("/{}/{}/", name_of(table.group), table.name);
+      std::vector<hdf5::Source> sources;
+      if (parts != nullptr) sources = parts->sources_of(place + table.fields[0].name);
       std::string ids, vectors;  // which a shape alone does not tell from arrays
       for (const Field& field : table.fields) {
-        datasets_[number].push_back(group.create_dataset(field.name, field));
+        if (parts == nullptr) {
+          datasets_[number].push_back(group.create_dataset(field.name, field));
+        } else {
+          group.create_joined(place + field.name, field, sources);
+        }
         if (field.scalar == Scalar::id) ids += field.name + ' ';
         if (field.vector) vectors += field.name + ' ';
       }
@@ -40,12 +51,14 @@ class StateFile {
 
   hdf5::Group& root() { return root_; }
 
-  std::function<void()> convert(const Rows& rows) {
+  void close() override { root_.close_file(); }
+
+  std::function<void()> convert(const Rows& rows) override {
     std::vector<Appendage> appendages;
     for (size_t number = 0; number < tables_.size(); ++number) {
       const Table& table = tables_[number];
-      const Bytes& bytes = rows.of_table[number];
       for (size_t field = 0; field < datasets_[number].size(); ++field) {
+        const Bytes& bytes = rows.of_table[number];
         appendages.push_back({&datasets_[number][field], bytes.size() / table.row_bytes,
                               hdf5::gather(bytes, table.row_bytes, table.fields[field])});
       }
@@ -86,18 +99,29 @@ void describe(const RunDefinition& definition, const World& world, const Manifes
 
 }  // namespace
 
+std::unique_ptr<RowWriter> hdf5_part_writer(const std::filesystem::path& file, const World& world,
+                                            std::vector<Table> tables) {
+  return std::make_unique<StateFile>(PendingPath(file), world, std::move(tables));
+}
+
 Written export_hdf5(SavedRun& run, const ExportOrder& order, Workers& workers) {
   const World& world = run.model()->world;
   PendingPath path(order.out);
+  std::optional<PartFiles> parts;
+  Selection own = order.selection;
+  if (order.is_split) {
+    parts.emplace(run, *order.states.at(0), order, PartFormat::hdf5);
+    own.groups = {Table::Group::grids};
+  }
   {
-    StateFile file(path, world, chosen_tables(world, order.selection));
+    StateFile file(path, world, chosen_tables(world, order.selection), parts ? &*parts : nullptr);
     describe(run.definition(), world, *order.states.at(0), file.root());
     const std::string provenance = Provenance::of(run, *order.states.at(0)).json();
     file.root().create_dataset("provenance", Scalar::u8).append(provenance.data(), provenance.size());
-    scan(run, *order.states.at(0), order.selection, workers,
-         [&](const Rows& rows) { return file.convert(rows); });
-    file.root().close_file();
+    scan(run, *order.states.at(0), own, workers, [&](const Rows& rows) { return file.convert(rows); });
+    file.close();
   }
+  if (parts) parts->publish();
   return {path.commit()};
 }
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "output/export/part_files.hpp"
 #include "output/export/skeleton.hpp"
 #include "output/export/vtk_series.hpp"
 #include "output/spill.hpp"
@@ -70,6 +71,22 @@ class AgentArrays {
   std::vector<std::vector<std::pair<size_t, Field>>> sources_;  ///< for each table: where its fields go
 };
 
+class VtkPart final : public RowWriter {
+ public:
+  VtkPart(const std::filesystem::path& path, std::vector<Table> tables)
+      : arrays_(std::move(tables)), file_(path, 1, VtkCells::Cell::vertex, arrays_.fields()) {}
+
+  std::function<void()> convert(const Rows& rows) override { return arrays_.convert(rows, file_); }
+  void close() override {
+    file_.end_step(0);
+    file_.close();
+  }
+
+ private:
+  AgentArrays arrays_;
+  VtkCells file_;
+};
+
 const std::vector<Field> line_fields = {{.name = "id", .scalar = Scalar::id},
                                         {.name = "diameter", .scalar = Scalar::f32},
                                         {.name = "type", .scalar = Scalar::i32}};
@@ -82,9 +99,13 @@ void add_lines(SavedRun& run, const Manifest& state, const ExportOrder& order, W
     Joint joint;
   };
   Spill<End> ends(2 * state.agents / order.selection.parts);
-  for_each_joint(run, state, order, workers, [&](const Joint& joint, const Table&) {
-    ends.add({joint.id, joint});
-    if (joint.parent && joint.parent != joint.id) ends.add({joint.parent, joint});
+  scan_joints(run, state, order, workers, [&](std::vector<Joint> joints) {
+    return [&ends, joints = std::move(joints)] {
+      for (const Joint& joint : joints) {
+        ends.add({joint.id, joint});
+        if (joint.parent && joint.parent != joint.id) ends.add({joint.parent, joint});
+      }
+    };
   });
 
   std::vector<Vec3> points;
@@ -93,7 +114,7 @@ void add_lines(SavedRun& run, const Manifest& state, const ExportOrder& order, W
     file.add(std::exchange(points, {}), std::exchange(values, std::vector<Bytes>(line_fields.size())));
   };
   const Domain& domain = run.model()->domain;
-  ends.for_each_key([&](std::span<const End> family) {
+  ends.for_each_key(workers, [&](std::span<const End> family) {
     const auto parent = std::ranges::find_if(family, [](const End& end) { return end.key == end.joint.id; });
     if (parent == family.end()) return;
     for (const auto& [key, child] : family) {
@@ -127,11 +148,27 @@ void refuse_other_grids(const std::filesystem::path& out, const World& world) {
 
 }  // namespace
 
+std::unique_ptr<RowWriter> vtkhdf_part_writer(const std::filesystem::path& file, std::vector<Table> tables) {
+  return std::make_unique<VtkPart>(file, std::move(tables));
+}
+
 Written export_vtkhdf(SavedRun& run, const ExportOrder& order, Workers& workers) {
   const World& world = run.model()->world;
   const size_t steps = order.states.size();
   const AgentArrays arrays(chosen_tables(world, order.selection));
-  VtkCells agents(order.out, steps, VtkCells::Cell::vertex, arrays.fields());
+  std::optional<VtkCells> agents;
+  std::deque<PartFiles> parts;
+  VtkJoinedPoints::Partitions partitions;
+  Selection own = order.selection;
+  own.groups = {Table::Group::grids};
+  if (order.is_split) {
+    for (const Manifest* state : order.states)
+      partitions[state->id.step] =
+          parts.emplace_back(run, *state, order, PartFormat::vtkhdf).sources_of("/VTKHDF/Points");
+  } else {
+    agents.emplace(order.out, steps, VtkCells::Cell::vertex, arrays.fields());
+    own.groups.insert(Table::Group::agents);
+  }
   std::optional<VtkCells> lines;
   if (has_links(world, order.links) && order.selection.sample >= 1) {
     lines.emplace(beside(order.out, "lines"), steps, VtkCells::Cell::line, line_fields);
@@ -147,19 +184,22 @@ Written export_vtkhdf(SavedRun& run, const ExportOrder& order, Workers& workers)
 
   for (const Manifest* state : order.states) {
     for (VtkImage& grid : grids) grid.begin_step(state->id.step);
-    scan(run, *state, order.selection, workers, [&](const Rows& rows) {
-      return [&, add_agents = arrays.convert(rows, agents)] {
-        add_agents();
+    scan(run, *state, own, workers, [&](const Rows& rows) {
+      return [&, add_agents = agents ? arrays.convert(rows, *agents) : nullptr] {
+        if (add_agents) add_agents();
         for (const GridPart& part : rows.chunk.grids) grids[part.grid].add(part);
       };
     });
-    agents.end_step(state->id.step);
+    if (agents) agents->end_step(state->id.step);
     if (lines) add_lines(run, *state, order, workers, *lines);
   }
 
-  std::vector<PendingPath*> files{&agents.close()};
+  std::optional<VtkJoinedPoints> joined;
+  if (!agents) joined.emplace(order.out, arrays.fields(), partitions);
+  std::vector<PendingPath*> files{agents ? &agents->close() : &joined->close()};
   if (lines) files.push_back(&lines->close());
   for (VtkImage& grid : grids) files.push_back(&grid.close());
+  for (PartFiles& of_step : parts) of_step.publish();
   return PendingPath::commit_together(files);
 }
 

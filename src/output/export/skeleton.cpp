@@ -57,23 +57,26 @@ bool has_links(const World& world, const LinkFields& fields) {
                              [&](const Table& table) { return parent_field(table, fields) != nullptr; });
 }
 
-void for_each_joint(SavedRun& run, const Manifest& state, const ExportOrder& order, Workers& workers,
-                    const std::function<void(const Joint&, const Table& kind)>& visit) {
+void scan_joints(SavedRun& run, const Manifest& state, const ExportOrder& order, Workers& workers,
+                 const std::function<std::function<void()>(std::vector<Joint>)>& convert) {
   Selection selection = order.selection;
   selection.fields.clear();
   selection.sample = 1;
-  const std::vector<Table> tables = chosen_tables(run.model()->world, selection);
-  scan(run, state, selection, workers, [&](const Rows& rows) {
-    std::vector<std::vector<Joint>> joints;  // of each kind
-    for (size_t number = 0; number < tables.size() && tables[number].group == Table::Group::agents;
-         ++number) {
-      add_joints(tables[number], rows.of_table[number], order.links, joints.emplace_back());
+  selection.groups = {Table::Group::agents};
+  const std::vector<Table> kinds = chosen_tables(run.model()->world, selection);
+  selection.fields = {"id"};
+  for (const Table& kind : kinds) {
+    std::vector<const Field*> needed = thickness_fields(kind, order.links);
+    needed.insert(needed.end(), {parent_field(kind, order.links), kind.find_in_parts(order.links.type)});
+    for (const Field* field : needed) {
+      if (field != nullptr) selection.fields.push_back(field->name);
     }
-    return [&, joints = std::move(joints)] {
-      for (size_t number = 0; number < joints.size(); ++number) {
-        for (const Joint& joint : joints[number]) visit(joint, tables[number]);
-      }
-    };
+  }
+  scan(run, state, selection, workers, [&](const Rows& rows) {
+    std::vector<Joint> joints;
+    for (size_t number = 0; number < kinds.size(); ++number)
+      add_joints(kinds[number], rows.of_table[number], order.links, joints);
+    return convert(std::move(joints));
   });
 }
 

@@ -19,8 +19,9 @@ bool has_links(const World& world, const LinkFields& fields);
 /// The fields of a kind that may give its thickness. It is known if there is exactly one.
 std::vector<const Field*> thickness_fields(const Table& table, const LinkFields& names);
 
-/// Calls `visit` for each agent of the order's kinds, box and part, on this thread. No sample is taken.
-void for_each_joint(SavedRun& run, const Manifest& state, const ExportOrder& order, Workers& workers,
-                    const std::function<void(const Joint&, const Table& kind)>& visit);
+/// Like `scan`, with the joints of each chunk that are of the order's kinds, box and part. No sample is
+/// taken.
+void scan_joints(SavedRun& run, const Manifest& state, const ExportOrder& order, Workers& workers,
+                 const std::function<std::function<void()>(std::vector<Joint>)>& convert);
 
 }  // namespace halo

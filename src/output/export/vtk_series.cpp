@@ -45,28 +45,50 @@ PendingPath& VtkSeries::close() {
   return path_;
 }
 
+VtkGrid::VtkGrid(const std::filesystem::path& path, size_t steps, Cell cell, const std::vector<Field>& fields)
+    : VtkSeries(path, "UnstructuredGrid", steps), cell_(cell), points_per_cell_(cell == Cell::line ? 2 : 1) {
+  for (const Field& field : fields)
+    offsets_of_arrays_.push_back(point_data_offsets_.create_dataset(field.name, Scalar::i64));
+}
+
+void VtkGrid::list_step(uint64_t step, const std::vector<int64_t>& points) {
+  const auto append = [this](const std::string& list, int64_t value) {
+    if (!lists_.contains(list)) lists_.emplace(list, root_.create_dataset(list, Scalar::i64));
+    lists_.at(list).append(value);
+  };
+  add_time(step);
+  for (hdf5::Dataset& offsets : offsets_of_arrays_) offsets.append(earlier_points_);
+  append("Steps/NumberOfParts", std::ssize(points));
+  append("Steps/PartOffsets", earlier_partitions_);
+  append("Steps/PointOffsets", earlier_points_);
+  append("Steps/CellOffsets", earlier_points_ / points_per_cell_);
+  append("Steps/ConnectivityIdOffsets", earlier_points_);
+  for (const int64_t count : points) {
+    append("NumberOfPoints", count);
+    append("NumberOfCells", count / points_per_cell_);
+    append("NumberOfConnectivityIds", count);
+    ++earlier_partitions_;
+    earlier_points_ += count;
+  }
+}
+
 VtkCells::VtkCells(const std::filesystem::path& path, size_t steps, Cell cell,
                    const std::vector<Field>& fields)
-    : VtkSeries(path, "UnstructuredGrid", steps),
-      cell_(cell),
-      points_per_cell_(cell == Cell::line ? 2 : 1),
+    : VtkGrid(path, steps, cell, fields),
       points_(root_.create_dataset("Points", Scalar::f64, {3})),
       types_(root_.create_dataset("Types", Scalar::u8)),
       connectivity_(root_.create_dataset("Connectivity", Scalar::i64)),
       offsets_(root_.create_dataset("Offsets", Scalar::i64)) {
-  for (const Field& field : fields) {
-    arrays_.push_back({point_data_.create_dataset(field.name, field),
-                       point_data_offsets_.create_dataset(field.name, Scalar::i64)});
-  }
+  for (const Field& field : fields) arrays_.push_back(point_data_.create_dataset(field.name, field));
 }
 
 void VtkCells::add(std::span<const Vec3> points, const std::vector<Bytes>& values) {
   points_.append(points.data(), points.size());
   for (size_t index = 0; index < arrays_.size(); ++index) {
     if (values[index].empty()) {
-      arrays_[index].values.grow(points.size());
+      arrays_[index].grow(points.size());
     } else {
-      arrays_[index].values.append(values[index].data(), points.size());
+      arrays_[index].append(values[index].data(), points.size());
     }
   }
   std::vector<int64_t> numbers(points.size()), starts(points.size() / points_per_cell_);
@@ -79,25 +101,26 @@ void VtkCells::add(std::span<const Vec3> points, const std::vector<Bytes>& value
 }
 
 void VtkCells::end_step(uint64_t step) {
-  add_time(step);
   offsets_.append(points_in_step_);
-  for (Values& array : arrays_) array.step_offsets.append(earlier_points_);
-  const std::map<std::string, int64_t> entries = {
-      {"NumberOfPoints", points_in_step_},
-      {"NumberOfCells", points_in_step_ / points_per_cell_},
-      {"NumberOfConnectivityIds", points_in_step_},
-      {"Steps/NumberOfParts", 1},
-      {"Steps/PartOffsets", steps_done_},
-      {"Steps/PointOffsets", earlier_points_},
-      {"Steps/CellOffsets", earlier_points_ / points_per_cell_},
-      {"Steps/ConnectivityIdOffsets", earlier_points_},
-  };
-  for (const auto& [name, value] : entries) {
-    if (steps_done_ == 0) per_step_.emplace(name, root_.create_dataset(name, Scalar::i64));
-    per_step_.at(name).append(value);
+  list_step(step, {std::exchange(points_in_step_, 0)});
+}
+
+VtkJoinedPoints::VtkJoinedPoints(const std::filesystem::path& path, const std::vector<Field>& fields,
+                                 const Partitions& partitions)
+    : VtkGrid(path, partitions.size(), Cell::vertex, fields) {
+  std::vector<hdf5::Source> all;
+  for (const auto& [step, files] : partitions) {
+    std::vector<int64_t> points;
+    for (const hdf5::Source& file : files)
+      points.push_back(static_cast<int64_t>(all.emplace_back(file).rows));
+    list_step(step, points);
   }
-  ++steps_done_;
-  earlier_points_ += std::exchange(points_in_step_, 0);
+  file_.create_joined("/VTKHDF/Points", {.scalar = Scalar::f64, .count = 3}, all);
+  file_.create_joined("/VTKHDF/Types", {.scalar = Scalar::u8}, all);
+  file_.create_joined("/VTKHDF/Connectivity", {.scalar = Scalar::i64}, all);
+  for (const Field& field : fields) file_.create_joined("/VTKHDF/PointData/" + field.name, field, all);
+  for (hdf5::Source& file : all) ++file.rows;  // The last offset is where the last cell ends.
+  file_.create_joined("/VTKHDF/Offsets", {.scalar = Scalar::i64}, all);
 }
 
 VtkImage::VtkImage(const std::filesystem::path& path, size_t steps, const World& world, uint32_t grid)

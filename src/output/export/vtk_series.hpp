@@ -23,11 +23,27 @@ class VtkSeries {
 };
 
 /// An unstructured grid whose cells are all single points, or all lines between two points of their own.
-class VtkCells : public VtkSeries {
+class VtkGrid : public VtkSeries {
  public:
   enum class Cell : uint8_t { vertex = 1, line = 3 };
 
+ protected:
   /// Each of `fields` becomes an array with a value for every point.
+  VtkGrid(const std::filesystem::path& path, size_t steps, Cell cell, const std::vector<Field>& fields);
+  /// Lists the next step, with the number of points in each of its partitions.
+  void list_step(uint64_t step, const std::vector<int64_t>& points);
+
+  const Cell cell_;
+  const int64_t points_per_cell_;
+
+ private:
+  int64_t earlier_partitions_ = 0, earlier_points_ = 0;
+  std::map<std::string, hdf5::Dataset> lists_;  ///< by path
+  std::vector<hdf5::Dataset> offsets_of_arrays_;
+};
+
+class VtkCells : public VtkGrid {
+ public:
   VtkCells(const std::filesystem::path& path, size_t steps, Cell cell, const std::vector<Field>& fields);
 
   /// `values` has those of each field. Where it has none, they are 0, or NaN.
@@ -36,16 +52,18 @@ class VtkCells : public VtkSeries {
   void end_step(uint64_t step);
 
  private:
-  struct Values {
-    hdf5::Dataset values, step_offsets;
-  };
-
-  Cell cell_;
-  int64_t points_per_cell_;
-  int64_t steps_done_ = 0, earlier_points_ = 0, points_in_step_ = 0;
+  int64_t points_in_step_ = 0;
   hdf5::Dataset points_, types_, connectivity_, offsets_;
-  std::map<std::string, hdf5::Dataset> per_step_;  ///< by path
-  std::vector<Values> arrays_;
+  std::vector<hdf5::Dataset> arrays_;
+};
+
+/// Single points, of which each partition is a file of its own: a VtkCells with one step and the same fields.
+class VtkJoinedPoints : public VtkGrid {
+ public:
+  /// By step: at least one file, each with its number of points.
+  using Partitions = std::map<uint64_t, std::vector<hdf5::Source>>;
+  VtkJoinedPoints(const std::filesystem::path& path, const std::vector<Field>& fields,
+                  const Partitions& partitions);
 };
 
 /// One grid, with a point at the centre of each voxel.

@@ -284,7 +284,8 @@ Group Group::create_file(const PendingPath& path) {
   set_up_library();
   const unsigned access = path.is_direct() ? H5F_ACC_TRUNC : H5F_ACC_EXCL;
   const Handle properties(H5Pcreate(H5P_FILE_ACCESS));
-  checked(H5Pset_libver_bounds(properties, H5F_LIBVER_V18, H5F_LIBVER_V18));  // for attributes over 64 KB
+  // 1.8 is for attributes over 64 KB. Only virtual datasets take the format of 1.10.
+  checked(H5Pset_libver_bounds(properties, H5F_LIBVER_V18, H5F_LIBVER_V110));
   checked(H5Pset_fclose_degree(properties, H5F_CLOSE_STRONG));
   checked(H5Pset_file_locking(properties, false, true));  // nobody else knows the temporary name
   return Group(Handle(H5Fcreate(path.temporary().c_str(), access, H5P_DEFAULT, properties)));
@@ -318,7 +319,28 @@ Dataset Group::create_dataset(const std::string& name, Scalar scalar, const Shap
 }
 
 Dataset Group::create_dataset(const std::string& name, const Field& field) {
-  return create_dataset(name, field.scalar, width_of(field) == 1 ? Shape{} : Shape{width_of(field)});
+  return create_dataset(name, field.scalar, row_shape_of(field));
+}
+
+void Group::create_joined(const std::string& path, const Field& field, std::span<const Source> sources) {
+  // In the names of a source, a percent sign begins a pattern unless it is doubled.
+  std::string source_path;
+  for (const char letter : path) source_path.append(letter == '%' ? 2 : 1, letter);
+  Shape all = row_shape_of(field);
+  all.insert(all.begin(), 0);
+  Shape part = all, start(all.size());
+  for (const Source& source : sources) all[0] += source.rows;
+  const Handle space = space_of(all), properties = fill_with_nan(field.scalar);
+  for (const Source& source : sources) {
+    if (source.rows == 0) continue;
+    part[0] = source.rows;
+    checked(H5Sselect_hyperslab(space, H5S_SELECT_SET, extent_of(start).data(), nullptr,
+                                extent_of(part).data(), nullptr));
+    checked(H5Pset_virtual(properties, space, source.file.c_str(), source_path.c_str(), space_of(part)));
+    start[0] += source.rows;
+  }
+  const Handle made(H5Dcreate2(handle_, path.c_str(), type_of(field.scalar), space_of(all), H5P_DEFAULT,
+                               properties, H5P_DEFAULT));
 }
 
 Dataset Group::create_array(const std::string& name, const Shape& shape) {

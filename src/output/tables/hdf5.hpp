@@ -24,6 +24,12 @@ struct Elsewhere : Error {
 
 using Shape = std::vector<uint64_t>;
 
+/// A file in the same folder, with no percent sign in its name, and how many rows it has of some dataset.
+struct Source {
+  std::string file;
+  uint64_t rows = 0;
+};
+
 /// Owns one of the library's identifiers.
 class Handle {
  public:
@@ -81,6 +87,8 @@ class Group {
   Dataset create_dataset(const std::string& name, Scalar scalar, const Shape& row_shape = {});
   /// Makes a dataset for the field, with one row for each agent.
   Dataset create_dataset(const std::string& name, const Field& field);
+  /// Makes a virtual dataset for the field: the rows of the dataset `path` of each source, one after another.
+  void create_joined(const std::string& path, const Field& field, std::span<const Source> sources);
   /// Its size is fixed.
   Dataset create_array(const std::string& name, const Shape& shape);
 
@@ -106,6 +114,9 @@ class Group {
 
 /// How many numbers a file has for one row of the field.
 inline uint64_t width_of(const Field& field) { return field.count * (field.scalar == Scalar::id ? 2 : 1); }
+inline Shape row_shape_of(const Field& field) {
+  return width_of(field) == 1 ? Shape{} : Shape{width_of(field)};
+}
 
 /// One field of each of the rows, side by side.
 Bytes gather(ByteView rows, size_t row_bytes, const Field& field);

@@ -61,6 +61,20 @@ void RealSharedFiles::append(const std::string& draft, uint64_t offset, Bytes by
       std::move(done));
 }
 
+void RealSharedFiles::work_on(const std::string& draft, std::function<void(const std::string&)> work,
+                              std::function<void(std::string)> done) {
+  const auto failure = std::make_shared<std::string>();
+  run(
+      [draft, failure, work = std::move(work)] {
+        try {
+          work(PinnedFile::draft(draft).path());
+        } catch (const std::exception& error) {
+          *failure = error.what();
+        }
+      },
+      [failure, done = std::move(done)](std::error_code) { done(*failure); });
+}
+
 void RealSharedFiles::sync(const std::string& draft, Done done) {
   run([draft] { sync_path(PinnedFile::draft(draft).path()); }, std::move(done));
 }

@@ -15,6 +15,8 @@ class RealSharedFiles final : public SharedFiles {
   void read(const std::string& path, uint64_t offset, uint64_t count,
             std::function<void(std::error_code, Bytes)> done) override;
   void append(const std::string& draft, uint64_t offset, Bytes bytes, Done done) override;
+  void work_on(const std::string& draft, std::function<void(const std::string& path)> work,
+               std::function<void(std::string failure)> done) override;
   void sync(const std::string& draft, Done done) override;
 
  private:

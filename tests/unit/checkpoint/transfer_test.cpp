@@ -37,6 +37,10 @@ class MountedFiles final : public SharedFiles {
       done(server_.drive.write(draft, offset, std::make_shared<const Bytes>(bytes)));
     });
   }
+  void work_on(const std::string&, std::function<void(const std::string&)>,
+               std::function<void(std::string)>) override {
+    ADD_FAILURE() << "only real files can be converted";
+  }
   void sync(const std::string& draft, Done done) override {
     with(draft,
          [=, this](const Bytes* file) { done(file == nullptr ? absent_ : server_.drive.sync(draft)); });
@@ -61,11 +65,7 @@ class Site {
       : stores(nodes, seed, [this](sim::Process& process, CheckpointSettings& settings) {
           settings.shared_files = &process.emplace<MountedFiles>(process, server);
           if (settings.name.empty()) own_files_ = settings.shared_files;
-        }) {
-    World world = stores.model->world;
-    world.radius = world.plot_side = 1;  // which a schema must have
-    stores.model = std::make_shared<const Model>(Model{.world = world, .domain = Domain(world)});
-  }
+        }) {}
 
   /// What the nodes have of these shards after a power cut.
   CheckResult check_durable(const Manifest& copy) {

@@ -15,32 +15,40 @@
 
 namespace halo {
 
-/// Saves a state of medley, cut into `slabs` chunks.
-inline SavedRun archived(const std::filesystem::path& folder, const medley::Case& one, const ChunkView& state,
-                         size_t slabs = 5, const RunDefinition& definition = {}) {
-  const ModelPtr model = one.load();
+/// Saves the chunks as one shard. The plug-in is always medley's, since readers go by the schema.
+inline SavedRun archived_chunks(const std::filesystem::path& folder, const Model& model, uint64_t step,
+                                const std::vector<Bytes>& chunks, const RunDefinition& definition = {}) {
   ArchiveWriter writer(folder, 1);
   stored::Description description;
   *description.mutable_release() = this_release();
-  *description.mutable_schema() = schema_of(*model);
+  *description.mutable_schema() = schema_of(model);
   const Bytes plugin = read_file(HALO_BUILD_DIR "/lib/halo/test_models/medley.so");
   RunFiles files{.model = writer.add_blob(with_description(plugin, description))};
-  Manifest& save = files.saves.emplace_back(Manifest{{1, static_cast<uint64_t>(one.steps)}});
+  Manifest& save = files.saves.emplace_back(Manifest{{1, step}});
   std::vector<StoredEntry> entries;
-  for (size_t slab = 0; slab < slabs; ++slab) {
-    const Bytes part = clip(model->world, state, sample::slab(model->domain.box(), slab, slabs));
-    if (part.empty()) continue;
-    CompressedChunk chunk = compress_chunk(model->world, unpack(model->world, part));
+  for (const Bytes& plain : chunks) {
+    CompressedChunk chunk = compress_chunk(model.world, unpack(model.world, plain));
     save.merge({.agents = chunk.agents, .digest = chunk.digest});
     entries.push_back(to_stored(std::move(chunk)));
   }
   if (!entries.empty()) save.shards.push_back(writer.add_shard(shard_name(save.id, 0, 0), entries));
   RunMetadata metadata;
   *metadata.mutable_definition() = definition;
-  metadata.mutable_definition()->mutable_settings()->insert(one.settings.begin(), one.settings.end());
   files.write_to(metadata);
   writer.finish(metadata);
   return open_archive(folder);
+}
+
+/// Saves a state of medley, cut into `slabs` chunks.
+inline SavedRun archived(const std::filesystem::path& folder, const medley::Case& one, const ChunkView& state,
+                         size_t slabs = 5, RunDefinition definition = {}) {
+  const ModelPtr model = one.load();
+  std::vector<Bytes> chunks;
+  for (size_t slab = 0; slab < slabs; ++slab)
+    chunks.push_back(clip(model->world, state, sample::slab(model->domain.box(), slab, slabs)));
+  std::erase(chunks, Bytes());
+  definition.mutable_settings()->insert(one.settings.begin(), one.settings.end());
+  return archived_chunks(folder, *model, one.steps, chunks, definition);
 }
 
 inline void run_case(Reference& reference, const medley::Case& one) {

@@ -25,10 +25,10 @@ class Diff : public testing::Test {
 
   void flip(const void* where) { bytes[static_cast<const std::byte*>(where) - bytes.data()] ^= std::byte{1}; }
 
-  Difference compared() {
+  Difference compared(uint64_t most_rows = UINT64_MAX) {
     SavedRun second = archived(scratch / "second", one, state, 2);
     Workers workers(2);
-    return compare(*first, first->state(), second, second.state(), workers);
+    return compare(*first, first->state(), second, second.state(), workers, most_rows);
   }
 
   ScratchFolder scratch;
@@ -49,6 +49,27 @@ TEST_F(Diff, NamesTheLeastIdAndItsField) {
   const Difference difference = compared();
   EXPECT_THAT(difference.counts, ElementsAre(2, 0, 1));
   EXPECT_THAT(difference.first, HasSubstr(to_string(std::min(agents.ids[3], agents.ids[8]))));
+  EXPECT_THAT(difference.first, HasSubstr(": " + schema.fields.back().name));
+}
+
+TEST_F(Diff, FewDifferencesAreExactInLittleSpace) {
+  const AgentColumns& agents = state.kinds[0];
+  const Schema& schema = model->world.kinds[0];
+  for (const size_t index : {3, 8}) flip(agents.records + index * schema.bytes + schema.fields.back().offset);
+  const Difference difference = compared(/*most_rows=*/state.agents());
+  EXPECT_FALSE(difference.is_estimate);
+  EXPECT_THAT(difference.counts, ElementsAre(2, 0, 0));
+  EXPECT_THAT(difference.first, HasSubstr(to_string(std::min(agents.ids[3], agents.ids[8]))));
+}
+
+TEST_F(Diff, ManyDifferencesAreEstimatedInLittleSpace) {
+  const AgentColumns& agents = state.kinds[0];
+  const Schema& schema = model->world.kinds[0];
+  for (size_t index = 0; index < agents.count; ++index)
+    flip(agents.records + index * schema.bytes + schema.fields.back().offset);
+  const Difference difference = compared(/*most_rows=*/agents.count);
+  EXPECT_TRUE(difference.is_estimate);
+  EXPECT_NEAR(difference.counts[0], agents.count, 0.3 * agents.count);
   EXPECT_THAT(difference.first, HasSubstr(": " + schema.fields.back().name));
 }
 
@@ -86,7 +107,8 @@ TEST(Spill, GroupsByKeyAcrossFiles) {
   Spill<Item> spill(3000, 4096);
   for (uint64_t index = 0; index < 3000; ++index) spill.add({{0, index % 1000}});
   std::vector<size_t> sizes;
-  spill.for_each_key([&](std::span<const Item> items) { sizes.push_back(items.size()); });
+  Workers workers(2);
+  spill.for_each_key(workers, [&](std::span<const Item> items) { sizes.push_back(items.size()); });
   EXPECT_EQ(sizes, std::vector<size_t>(1000, 3));
 }
 

@@ -1,0 +1,57 @@
+#include <nlohmann/json.hpp>
+
+#include "output/export/export.hpp"
+#include "output/output_file.hpp"
+#include "output/tables/hdf5.hpp"
+
+namespace halo {
+namespace {
+
+/// As NumPy names them, in the order of Scalar.
+constexpr std::array numpy_types = {"|b1", "|i1", "<i2", "<i4", "<i8", "|u1",
+                                    "<u2", "<u4", "<u8", "<f4", "<f8", "<u8"};
+
+std::string json_line(const nlohmann::ordered_json& json) {
+  return json.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace) + '\n';
+}
+
+nlohmann::ordered_json describe_columns(const Table& kind) {
+  auto fields = nlohmann::ordered_json::array();
+  for (const Field& field : kind.fields) {
+    fields.push_back({{"name", field.name},
+                      {"dtype", numpy_types[static_cast<size_t>(field.scalar)]},
+                      {"shape", hdf5::row_shape_of(field)},
+                      {"is_id", field.scalar == Scalar::id},
+                      {"is_vector", field.vector}});
+  }
+  return {{"name", kind.name}, {"fields", fields}};
+}
+
+}  // namespace
+
+Written export_stream(SavedRun& run, const ExportOrder& order, Workers& workers) {
+  Selection selection = order.selection;
+  selection.groups = {Table::Group::agents};
+  const std::vector<Table> kinds = chosen_tables(run.model()->world, selection);
+  const Manifest& state = *order.states.at(0);
+  auto described = nlohmann::ordered_json::array();
+  for (const Table& kind : kinds) described.push_back(describe_columns(kind));
+
+  OutputFile file(order.out);
+  file.write(json_line({{"step", state.id.step}, {"kinds", described}}));
+  scan(run, state, selection, workers, [&](const Rows& rows) {
+    Bytes batches;
+    for (size_t number = 0; number < kinds.size(); ++number) {
+      const Table& kind = kinds[number];
+      const Bytes& bytes = rows.of_table[number];
+      if (bytes.empty()) continue;
+      batches.append(view_of(json_line({{"kind", kind.name}, {"rows", bytes.size() / kind.row_bytes}})));
+      for (const Field& field : kind.fields) batches.append(hdf5::gather(bytes, kind.row_bytes, field));
+    }
+    return [&file, batches = std::move(batches)] { file.write(text_of(batches)); };
+  });
+  file.write(json_line({{"end", true}}));
+  return {file.commit()};
+}
+
+}  // namespace halo
