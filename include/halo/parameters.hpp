@@ -7,10 +7,13 @@
 #include <functional>
 #include <initializer_list>
 #include <limits>
+#include <memory>
 #include <string>
 #include <type_traits>
 #include <utility>
 #include <vector>
+
+#include "halo/image.hpp"
 
 namespace halo {
 
@@ -22,9 +25,9 @@ struct Range {
 
 namespace detail {
 
-/// Every value travels as a double: a flag as 0 or 1, and a choice as its place in `choices`.
+/// A single value travels as a double: a flag as 0 or 1, and a choice as its place in `choices`.
 struct Parameter {
-  enum class Type : uint8_t { real, integer, flag, choice };
+  enum class Type : uint8_t { real, integer, flag, choice, table, image };
   std::string name;
   std::string help;
   Type type = Type::real;
@@ -32,6 +35,12 @@ struct Parameter {
   std::vector<std::string> choices;
   double value = 0;
   std::function<void(double)> assign;
+
+  /// Of a table. Each row is made by assigning all of them, and then calling `add_row`.
+  std::vector<Parameter> columns;
+  std::function<void()> clear_rows, add_row;
+  Image* image = nullptr;
+  std::string dataset;  ///< the name of a table's or an image's contents; empty for the default
 };
 
 }  // namespace detail
@@ -63,6 +72,46 @@ class Parameters {
     list.back().choices.assign(choices.begin(), choices.end());
   }
 
+  /// One column of a table: its name, the member of `Row` that it fills, and a number's range or an enum's
+  /// choices.
+  template <class Row>
+  struct Column {
+    template <class T>
+    Column(const char* name, T Row::*member, Range range = {})
+        : add_to([=](Parameters& columns, Row& row) {
+            if constexpr (std::is_same_v<T, bool>) {
+              columns.add(name, row.*member, "");
+            } else {
+              columns.add(name, row.*member, range, "");
+            }
+          }) {}
+    template <class Enum>
+    requires std::is_enum_v<Enum> Column(const char* name, Enum Row::*member,
+                                         std::initializer_list<const char*> choices)
+        : add_to([=](Parameters& columns, Row& row) { columns.add(name, row.*member, choices, ""); }) {}
+
+    /// Only within the statement that made the column, since `choices` ends with that.
+    std::function<void(Parameters&, Row&)> add_to;
+  };
+
+  /// A table, which `--set NAME=@FILE.csv` gives.
+  template <class Row>
+  void add(std::string name, std::vector<Row>& rows,
+           std::initializer_list<Column<std::type_identity_t<Row>>> columns, std::string help) {
+    const auto row = std::make_shared<Row>();
+    Parameters bound;
+    for (const Column<Row>& column : columns) column.add_to(bound, *row);
+    detail::Parameter& table = declare(std::move(name), Type::table, std::move(help));
+    table.columns = std::move(bound.list);
+    table.clear_rows = [&rows] { rows.clear(); };
+    table.add_row = [&rows, row] { rows.push_back(*row); };
+  }
+
+  /// An image, which `--set NAME=@FILE.npy` gives.
+  void add(std::string name, Image& image, std::string help) {
+    declare(std::move(name), Type::image, std::move(help)).image = &image;
+  }
+
   std::vector<detail::Parameter> list;
 
  private:
@@ -77,16 +126,21 @@ class Parameters {
     return value;
   }
 
+  detail::Parameter& declare(std::string name, Type type, std::string help) {
+    detail::Parameter& added = list.emplace_back();
+    added.name = std::move(name);
+    added.help = std::move(help);
+    added.type = type;
+    return added;
+  }
+
   template <class T>
   void bind(std::string name, T& member, Type type, Range range, std::string help) {
     using Number = std::conditional_t<std::is_enum_v<T>, int64_t, T>;
-    list.push_back({std::move(name),
-                    std::move(help),
-                    type,
-                    range,
-                    {},
-                    as_written(static_cast<Number>(member)),
-                    [&member](double value) { member = static_cast<T>(static_cast<Number>(value)); }});
+    detail::Parameter& added = declare(std::move(name), type, std::move(help));
+    added.range = range;
+    added.value = as_written(static_cast<Number>(member));
+    added.assign = [&member](double value) { member = static_cast<T>(static_cast<Number>(value)); };
   }
 };
 

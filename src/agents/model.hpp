@@ -21,7 +21,13 @@ using detail::Simd;
 /// Parameter values by name, as a user writes them.
 using Settings = std::map<std::string, std::string>;
 
+/// Tables and images, compressed, by the names that settings give them. See model/dataset.hpp.
+using Datasets = std::map<std::string, std::shared_ptr<const std::string>>;
+
 struct Model {
+  Datasets datasets;  ///< those that its parameters have
+  std::map<std::string, std::shared_ptr<detail::ImageData>>
+      images;  ///< by parameter; the rules point to them
   std::unique_ptr<detail::Plugin> rules;
   std::vector<detail::Parameter> parameters;  ///< with the values in force
   World world;

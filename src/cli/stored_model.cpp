@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 #include <google/protobuf/util/message_differencer.h>
 
+#include "checkpoint/shard_format.hpp"
 #include "cli/options/model_options.hpp"
 #include "model/description.hpp"
 #include "model/load.hpp"
@@ -66,7 +67,19 @@ Bytes model_to_store(ByteView plugin, const stored::Source& source, const Model&
   *description.mutable_schema() = schema_of(model);
   *description.mutable_source() = source;
   *description.mutable_release() = this_release();
-  return with_description(plugin, description);
+  for (const auto& [name, frame] : model.datasets) {
+    stored::Dataset& dataset = *description.add_datasets();
+    dataset.set_name(name);
+    dataset.set_frame(*frame);
+  }
+  Bytes stored = with_description(plugin, description);
+  if (!model.datasets.empty() && stored.size() > max_blob_bytes) {
+    throw BadInput(fmt::format(
+        "the model with its tables and images compresses to {} MiB, and a run stores at most {}. Round an "
+        "image to fewer levels, or give it fewer voxels; a grid's first values can come from --import",
+        (stored.size() >> 20) + 1, max_blob_bytes >> 20));
+  }
+  return stored;
 }
 
 std::vector<std::string> differences_in_model(SavedRun& run, const BuiltModel& named) {

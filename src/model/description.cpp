@@ -69,6 +69,13 @@ stored::Description description_of_run(ByteView model) {
   return std::move(*description);
 }
 
+Datasets datasets_in(ByteView model, Datasets others) {
+  stored::Description description = description_in(model).value_or(stored::Description());
+  for (stored::Dataset& dataset : *description.mutable_datasets())
+    others.emplace(dataset.name(), std::make_shared<const std::string>(std::move(*dataset.mutable_frame())));
+  return others;
+}
+
 ByteView plugin_in(ByteView model) {
   const ByteView frame = frame_in(model);
   return frame.empty() ? model : ByteView(model.data(), frame.data());

@@ -5,6 +5,7 @@
 
 #include <optional>
 
+#include "agents/model.hpp"
 #include "base/bytes.hpp"
 #include "model/description.pb.h"
 
@@ -23,6 +24,9 @@ std::optional<stored::Description> description_in(ByteView model);
 
 /// For what a run has stored. Throws BadInput, which names `halo migrate`, if that is a bare plug-in.
 stored::Description description_of_run(ByteView model);
+
+/// The tables and images that are stored in `model`, together with `others`. Throws Corrupt.
+Datasets datasets_in(ByteView model, Datasets others = {});
 
 /// `model` without its description.
 ByteView plugin_in(ByteView model);

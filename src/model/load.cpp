@@ -56,15 +56,17 @@ std::set<uint32_t> unseen_kinds(const detail::Plugin& rules, const World& world)
   return unseen;
 }
 
-Model instantiate(void* library, const Settings& settings) {
+Model instantiate(void* library, const Settings& settings, const Datasets& datasets) {
+  BoundDatasets bound;
   std::unique_ptr<detail::Plugin> rules = make_plugin(library);
   Parameters parameters;
   World world;
   try {
     rules->parameters(parameters);
     validate_parameters(parameters.list);
-    apply_settings(settings, parameters.list);
+    bound = apply_settings(settings, parameters.list, datasets);
     rules->setup(world);
+    bound.place_images(world);
     check_float_mode();
     validate_world(world);
   } catch (const std::exception& error) {
@@ -72,7 +74,9 @@ Model instantiate(void* library, const Settings& settings) {
   }
   const Domain domain(world);
   const std::set<uint32_t> unseen = unseen_kinds(*rules, world);
-  return {.rules = std::move(rules),
+  return {.datasets = std::move(bound.datasets),
+          .images = std::move(bound.images),
+          .rules = std::move(rules),
           .parameters = std::move(parameters.list),
           .world = std::move(world),
           .domain = domain,
@@ -80,8 +84,8 @@ Model instantiate(void* library, const Settings& settings) {
 }
 
 struct LoadedModel {
-  LoadedModel(ByteView plugin, const Settings& settings)
-      : library(plugin), model(instantiate(library.handle(), settings)) {
+  LoadedModel(ByteView plugin, const Settings& settings, const Datasets& datasets)
+      : library(plugin), model(instantiate(library.handle(), settings, datasets)) {
     library.freeze();
   }
   LoadedModel(const LoadedModel&) = delete;
@@ -91,24 +95,24 @@ struct LoadedModel {
   Model model;
 };
 
-ModelPtr load(ByteView plugin, const Settings& settings) {
+ModelPtr load(ByteView plugin, const Settings& settings, const Datasets& datasets) {
   const ModelSetup setup;
   const FloatModeGuard float_mode;
   const auto destroy = [number = setup.number()](const LoadedModel* model) {
     const ModelTeardown teardown(number);
     delete model;
   };
-  const std::shared_ptr<const LoadedModel> loaded(new LoadedModel(plugin, settings), destroy);
+  const std::shared_ptr<const LoadedModel> loaded(new LoadedModel(plugin, settings, datasets), destroy);
   return {loaded, &loaded->model};
 }
 
 }  // namespace
 
-ModelPtr load_model(const std::filesystem::path& plugin, const Settings& settings) {
-  return load_model(ByteView(read_file(plugin)), settings);
+ModelPtr load_model(const std::filesystem::path& plugin, const Settings& settings, const Datasets& datasets) {
+  return load_model(ByteView(read_file(plugin)), settings, datasets);
 }
 
-ModelPtr load_model(ByteView plugin, const Settings& settings) {
+ModelPtr load_model(ByteView plugin, const Settings& settings, const Datasets& datasets) {
   if (const auto description = description_in(plugin); description && !is_for_this_release(*description)) {
     throw BadInput(fmt::format(
         "the plug-in was built for halo {}: build it again from its source, as `halo resume` does for a run",
@@ -120,7 +124,7 @@ ModelPtr load_model(ByteView plugin, const Settings& settings) {
   } catch (const BadInput& error) {
     throw BadInput(fmt::format("the model is refused, because {}", error.what()));
   }
-  return load(plugin, settings);
+  return load(plugin, settings, datasets_in(plugin, datasets));
 }
 
 }  // namespace halo

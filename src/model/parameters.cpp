@@ -3,18 +3,29 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 #include <charconv>
 #include <cmath>
 #include <numeric>
 #include <optional>
 
 #include "base/error.hpp"
+#include "base/utf8.hpp"
+#include "model/dataset.hpp"
 
 namespace halo {
 namespace {
 
 using detail::Parameter;
 using Type = Parameter::Type;
+
+/// As a setting, it leaves a table or an image as the model has it.
+constexpr const char* default_dataset = "default";
+
+bool takes_dataset(const Parameter& parameter) {
+  return parameter.type == Type::table || parameter.type == Type::image;
+}
 
 size_t edit_distance(std::string_view a, std::string_view b) {
   std::vector<size_t> row(b.size() + 1);
@@ -38,49 +49,164 @@ std::optional<double> parse_number(std::string_view text) {
   return number;
 }
 
-std::optional<double> parse_value(const Parameter& parameter, const std::string& text) {
+/// The place of `word` in `words`. Its case may differ if that leaves no doubt.
+std::optional<size_t> place_among(const std::vector<std::string>& words, std::string_view word) {
+  if (std::ranges::count(words, word) == 1) return std::ranges::find(words, word) - words.begin();
+  const auto is_alike = [&](const std::string& other) { return boost::iequals(other, word); };
+  if (std::ranges::count_if(words, is_alike) != 1) return std::nullopt;
+  return std::ranges::find_if(words, is_alike) - words.begin();
+}
+
+std::optional<double> parse_value(const Parameter& parameter, std::string_view text) {
   if (parameter.type == Type::flag) {
-    if (text == "true" || text == "on" || text == "1") return 1;
-    if (text == "false" || text == "off" || text == "0") return 0;
+    const std::string word = boost::to_lower_copy(std::string(text));
+    if (word == "true" || word == "on" || word == "1") return 1;
+    if (word == "false" || word == "off" || word == "0") return 0;
     return std::nullopt;
   }
-  if (parameter.type == Type::choice) {
-    const auto found = std::ranges::find(parameter.choices, text);
-    if (found == parameter.choices.end()) return std::nullopt;
-    return static_cast<double>(found - parameter.choices.begin());
-  }
+  if (parameter.type == Type::choice) return place_among(parameter.choices, text);
   const std::optional<double> number = parse_number(text);
   if (!number || !(*number >= parameter.range.lowest && *number <= parameter.range.highest)) return {};
   if (parameter.type == Type::integer && *number != std::floor(*number)) return std::nullopt;
   return number;
 }
 
-[[noreturn]] void refuse_key(const std::string& key, const std::vector<Parameter>& parameters) {
-  if (parameters.empty()) throw BadInput(fmt::format("unknown parameter '{}': the model has none", key));
+std::vector<std::string> names_of(const std::vector<Parameter>& parameters) {
   std::vector<std::string> names(parameters.size());
   std::ranges::transform(parameters, names.begin(), &Parameter::name);
+  return names;
+}
+
+[[noreturn]] void refuse_key(const std::string& key, const std::vector<Parameter>& parameters) {
+  if (parameters.empty()) throw BadInput(fmt::format("unknown parameter '{}': the model has none", key));
+  const std::vector<std::string> names = names_of(parameters);
   const std::string near = nearest_name(key, names);
   throw BadInput(fmt::format("unknown parameter '{}'{} The model has: {}", key,
                              near.empty() ? "." : fmt::format("; did you mean '{}'?", near),
                              fmt::join(names, ", ")));
 }
 
-}  // namespace
+/// The message of what this and the next four throw lacks its first word, "parameter" or "column".
+void assign_text(Parameter& parameter, std::string_view text) {
+  const std::optional<double> value = parse_value(parameter, text);
+  if (!value) {
+    throw BadInput(
+        fmt::format("'{}' must be {}, not '{}'", parameter.name, allowed_text(parameter), to_utf8(text)));
+  }
+  parameter.value = *value;
+  parameter.assign(*value);
+}
 
-void apply_settings(const Settings& settings, std::vector<Parameter>& parameters) {
-  for (const auto& [key, text] : settings) {
-    const auto parameter = std::ranges::find(parameters, key, &Parameter::name);
-    if (parameter == parameters.end()) refuse_key(key, parameters);
-    const std::optional<double> value = parse_value(*parameter, text);
-    if (!value) {
-      throw BadInput(fmt::format("parameter '{}' must be {}, not '{}'", key, allowed_text(*parameter), text));
+/// `cell` gives the text for each of the table's columns.
+void add_table_row(Parameter& table, int64_t row, const auto& cell) {
+  try {
+    for (size_t column = 0; column < table.columns.size(); ++column)
+      assign_text(table.columns[column], cell(column));
+  } catch (const BadInput& error) {
+    throw BadInput(fmt::format("'{}', row {}: column {}", table.name, row + 1, error.what()));
+  }
+  table.add_row();
+}
+
+void assign_rows(Parameter& table, const TextTable& given) {
+  std::vector<size_t> places;
+  for (const Parameter& column : table.columns) {
+    const std::optional<size_t> place = place_among(given.names, column.name);
+    if (!place) {
+      const std::string names = fmt::to_string(fmt::join(given.names, ", "));
+      throw BadInput(fmt::format("'{}' needs one column '{}', but the table's first line has: {}", table.name,
+                                 column.name, to_utf8(names.substr(0, 500))));
     }
-    parameter->value = *value;
-    parameter->assign(*value);
+    places.push_back(*place);
+  }
+  std::vector<std::string_view> cells(given.names.size());
+  int64_t row = 0;
+  for (std::string_view rest = given.cells; !rest.empty();) {
+    for (std::string_view& cell : cells) {
+      cell = rest.substr(0, rest.find('\0'));
+      rest.remove_prefix(cell.size() + 1);
+    }
+    add_table_row(table, row++, [&](size_t column) { return cells[places[column]]; });
   }
 }
 
+void assign_rows(Parameter& table, const NumberArray& given) {
+  const int64_t columns = std::ssize(table.columns);
+  if (given.shape[0] != 0 && (given.shape[1] != columns || given.shape[2] != 1)) {
+    throw BadInput(fmt::format("'{}' needs an array of the shape (rows, {}), with {} in this order",
+                               table.name, columns, fmt::join(names_of(table.columns), ", ")));
+  }
+  const detail::ImageData numbers = given.as_image();
+  for (int64_t row = 0; row < given.shape[0]; ++row) {
+    add_table_row(table, row, [&](size_t column) {
+      return fmt::to_string(Image(&numbers).voxel(row, static_cast<int64_t>(column)));
+    });
+  }
+}
+
+void assign_dataset(Parameter& parameter, const std::string& name, const Datasets& datasets,
+                    BoundDatasets& bound) {
+  if (name == default_dataset) return;
+  const auto stored = datasets.find(name);
+  if (stored == datasets.end())
+    throw BadInput(fmt::format("'{}' must be {}; not '{}'", parameter.name, allowed_text(parameter), name));
+  DatasetContents contents = unpack_dataset(name, *stored->second);
+  if (parameter.type == Type::table) {
+    parameter.clear_rows();
+    std::visit([&](const auto& given) { assign_rows(parameter, given); }, contents);
+  } else if (auto* array = std::get_if<NumberArray>(&contents); array && parameter.type == Type::image) {
+    if (array->values.empty()) throw BadInput(fmt::format("'{}' is given no voxels", parameter.name));
+    const auto owner = std::make_shared<std::pair<NumberArray, detail::ImageData>>();
+    owner->first = std::move(*array);
+    owner->second = owner->first.as_image();
+    *parameter.image = Image(&owner->second);
+    bound.images[parameter.name] = {owner, &owner->second};
+  } else {
+    throw BadInput(fmt::format("'{}' must be {}, not {}", parameter.name, allowed_text(parameter),
+                               array != nullptr ? "an array" : "a table"));
+  }
+  parameter.dataset = name;
+  bound.datasets.insert(*stored);
+}
+
+}  // namespace
+
+void BoundDatasets::place_images(const World& world) const {
+  for (const auto& [name, image] : images) {
+    for (size_t axis = 0; axis < 3; ++axis) {
+      if (world.size[axis] == 0 && image->voxels[axis] != 1) {
+        throw BadInput(
+            fmt::format("the image '{}' has {} voxels along {}, where the world is flat; index it [x, y, z]",
+                        name, image->voxels[axis], "xyz"[axis]));
+      }
+      image->periodic[axis] = world.walls[axis] == Wall::periodic;
+    }
+    image->world_size = world.size;
+    image->knows_world = true;
+  }
+}
+
+BoundDatasets apply_settings(const Settings& settings, std::vector<Parameter>& parameters,
+                             const Datasets& datasets) {
+  BoundDatasets bound;
+  for (const auto& [key, text] : settings) {
+    const auto parameter = std::ranges::find(parameters, key, &Parameter::name);
+    if (parameter == parameters.end()) refuse_key(key, parameters);
+    try {
+      if (takes_dataset(*parameter) || datasets.contains(text)) {
+        assign_dataset(*parameter, text, datasets, bound);
+      } else {
+        assign_text(*parameter, text);
+      }
+    } catch (const BadInput& error) {
+      throw BadInput(fmt::format("parameter {}", error.what()));
+    }
+  }
+  return bound;
+}
+
 std::string value_text(const Parameter& parameter) {
+  if (takes_dataset(parameter)) return parameter.dataset.empty() ? default_dataset : parameter.dataset;
   const double value = parameter.value;
   if (parameter.type == Type::flag) return value != 0 ? "true" : "false";
   if (parameter.type == Type::choice && value >= 0 && value < static_cast<double>(parameter.choices.size())) {
@@ -90,6 +216,9 @@ std::string value_text(const Parameter& parameter) {
 }
 
 std::string allowed_text(const Parameter& parameter) {
+  if (parameter.type == Type::image) return "an image, as @FILE.npy";
+  if (parameter.type == Type::table)
+    return fmt::format("a table, as @FILE.csv, with {}", fmt::join(names_of(parameter.columns), ", "));
   if (parameter.type == Type::flag) return "true or false";
   if (parameter.type == Type::choice) return fmt::format("one of {}", fmt::join(parameter.choices, ", "));
   const char* noun = parameter.type == Type::integer ? "a whole number" : "a number";

@@ -9,8 +9,18 @@
 
 namespace halo {
 
+/// The tables and images that parameters have been given. It must outlive the rules.
+struct BoundDatasets {
+  Datasets datasets;
+  std::map<std::string, std::shared_ptr<detail::ImageData>> images;  ///< by parameter
+
+  /// Makes each image fill the world. Throws BadInput if one has several layers along a flat axis.
+  void place_images(const World& world) const;
+};
+
 /// Throws BadInput, naming the key, for a setting that is unknown, malformed or out of range.
-void apply_settings(const Settings& settings, std::vector<detail::Parameter>& parameters);
+BoundDatasets apply_settings(const Settings& settings, std::vector<detail::Parameter>& parameters,
+                             const Datasets& datasets = {});
 
 /// The parameter's value, written so that apply_settings reads back the same bits.
 std::string value_text(const detail::Parameter& parameter);

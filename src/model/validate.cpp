@@ -193,6 +193,7 @@ void validate_world(const World& world) {
 
 void validate_parameters(const std::vector<detail::Parameter>& parameters) {
   require_unique_names(parameters, "parameter");
+  for (const detail::Parameter& parameter : parameters) require_unique_names(parameter.columns, "column");
 }
 
 }  // namespace halo

@@ -53,6 +53,18 @@ def test_another_run_does_not_go_on_from_the_latest_of_the_first(queue):
     assert queue.held_by("latest") == result_of(LONGER)
 
 
+def test_a_job_goes_on_only_with_the_same_table(queue):
+    doses = queue.folder / "doses.csv"
+    doses.write_text("step,level,route,given\n12,9,everywhere,1\n")
+    treated = Scenario(plugin_for_tests("biopsy"), 20, f"doses=@{doses}")
+    expected = result_of(treated)
+    queue.run(dataclasses.replace(treated, steps=10))
+    doses.write_text("step,level,route,given\n12,8,everywhere,1\n")
+    assert "it has doses=data:" in queue.run(treated, code=2).errors
+    queue.run(None, "--steps=20")
+    assert queue.held_by("latest") == expected
+
+
 def test_a_job_that_names_only_its_steps_keeps_what_the_last_one_kept(queue):
     queue.run(SHORT, "--keep=13", "--keep-every=8", "--save-every=5")
     saved = queue.run(None, "--steps=20", "--json").events("saved")

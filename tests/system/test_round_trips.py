@@ -171,7 +171,7 @@ def test_bare_ids_are_read_unless_pandas_has_taken_some_for_numbers(dish, model,
         ("kind,x,y,type\nCell,1,1,1.5\n", "must be a whole number"),
         (f"kind,id,x,y,radius\nCell,id_{'a' * 32},1,1,\n", "may stand for NaN"),
         (",kind,x,y,parent\n0,Cell,1,1,\n1,Cell,1,1,\n2,Cell,1,1,1\n", "call that 'id'"),
-        ("kind;x;y\nCell;1;1\n", "separated by commas"),
+        ("kind;x;y\nCell;1,5\n", "both semicolons and commas"),
     ],
 )
 def test_what_has_lost_its_meaning_is_refused(imported, tmp_path, text, words):
@@ -185,8 +185,10 @@ def test_what_has_lost_its_meaning_is_refused(imported, tmp_path, text, words):
         "KIND,X,Y,Type\nCell,1,2,4\n",
         '"",kind,x,y,type,radius\n1,Cell,+1,2e0,4.0,NA\n,,,,,\n',
         "kind,x,y,type\rCell,1,2,4\r",
+        ";kind;x;radius;y;type;\n0;Cell;1;;2;4;\n",
+        "kind\tx\ty\ttype\tradius\nCell\t1\t2\t4\t\n",
     ],
-    ids=["capitals", "from_r", "carriage_returns"],
+    ids=["capitals", "from_r", "carriage_returns", "semicolons", "tabs"],
 )
 def test_other_spellings_give_the_clean_files_state(imported, tmp_path, text):
     (tmp_path / "clean.csv").write_text("kind,x,y,type\nCell,1,2,4\n")

@@ -149,7 +149,7 @@ bool compilers_agree(const CheckOptions& options, Submission submission, const s
   const std::optional<std::string> compiler = named ? options.other_compiler : other_compiler();
   if (!compiler) return skip("install both g++ and clang++, or give --other-compiler");
   try {
-    submission.model = load_model(model.build(printer, *compiler).plugin, model.settings());
+    submission.model = model.load(model.build(printer, *compiler));
   } catch (const BadInput& error) {
     if (named) throw;
     printer.warning(fmt::format("with {}, {}", *compiler, error.what()));

@@ -96,7 +96,7 @@ void describe(const DescribeOptions& options) {
   EventPrinter printer(false);
   const BuiltModel built = options.model.build(printer);
   if (options.sources) return print_sources(built.source);
-  const ModelPtr model = load_model(built.plugin, options.model.settings());
+  const ModelPtr model = options.model.load(built);
   print_title(model->rules->name(), model->world);
   for (const detail::Parameter& parameter : model->parameters) {
     fmt::print("parameter {} = {}: {} ({})\n", parameter.name, value_text(parameter), parameter.help,

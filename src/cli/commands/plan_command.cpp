@@ -138,7 +138,7 @@ void print_sentences(const Plan& plan, const PlanOptions& options, uint64_t node
 
 void plan(const PlanOptions& options) {
   EventPrinter printer(false);
-  const ModelPtr model = load_model(options.model.build(printer).plugin, options.model.settings());
+  const ModelPtr model = options.model.load(options.model.build(printer));
   const uint64_t node_memory_bytes =
       options.memory_limit_bytes != 0 ? options.memory_limit_bytes : usable_memory_bytes();
   const Plan plan = make_plan(*model, options, node_memory_bytes);

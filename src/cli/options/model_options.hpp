@@ -2,12 +2,14 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "agents/model.hpp"
 #include "cli/event_printer.hpp"
 #include "model/compile.hpp"
+#include "output/import/csv_reader.hpp"
 
 namespace CLI {
 class App;
@@ -19,17 +21,30 @@ struct ModelOptions {
   std::string model;
   std::vector<std::string> assignments;
   std::string config;
+  CsvDialect dialect;  ///< of every CSV file that the command reads
+
+  struct Given {
+    Settings settings;
+    Datasets datasets;
+  };
+  /// So that each file is read once, and all parts of a command see the same.
+  mutable std::optional<Given> given;
 
   void add_to(CLI::App& command);
 
   /// Compiles the model if need be, and shows the compiler's warnings. Throws BadInput.
   BuiltModel build(EventPrinter& printer, const std::string& compiler = usual_compiler()) const;
 
-  /// Those of --config, overridden by those of --set. Throws BadInput.
-  Settings settings() const;
+  /// Those of --config, overridden by those of --set. Each @FILE is read, and replaced by the name of its
+  /// contents in `datasets`. Both throw BadInput.
+  const Settings& settings() const;
+  const Datasets& datasets() const;
+
+  ModelPtr load(const BuiltModel& built) const;
 };
 
 /// Loads the plug-in's plain build. If it has none, warns, and loads the plug-in itself.
-ModelPtr load_for_reference(ByteView plugin, const Settings& settings, EventPrinter& printer);
+ModelPtr load_for_reference(ByteView plugin, const Settings& settings, EventPrinter& printer,
+                            const Datasets& datasets = {});
 
 }  // namespace halo::cli

@@ -55,11 +55,13 @@ Submission with_model(const ScenarioOptions& options, SavedRun* origin,
   Settings settings = options.model.settings();
   if (origin != nullptr) settings.merge(settings_of(origin->definition()));
   const Bytes plugin = built ? read_file(built->plugin) : origin->stored_model();
+  const Datasets datasets = datasets_in(origin != nullptr ? ByteView(origin->stored_model()) : ByteView(),
+                                        options.model.datasets());
   Submission submission;
   if (purpose == ScenarioOptions::Purpose::reference) {
-    submission.model = load_for_reference(plugin, settings, printer);
+    submission.model = load_for_reference(plugin, settings, printer, datasets);
   } else {
-    submission.model = load_model(plugin, settings);
+    submission.model = load_model(plugin, settings, datasets);
     require_savable(submission.model->world);
   }
   submission.plugin =
@@ -134,7 +136,9 @@ void check_treatments(const Submission& branch, SavedRun& origin, const std::opt
                     .last_step = branch.definition.steps(),
                     .globals = import.globals};
   if (settings != settings_of(branch.definition))
-    point.load_control = [&] { return load_model(branch.plugin, settings); };
+    point.load_control = [&] {
+      return load_model(branch.plugin, settings, datasets_in(origin.stored_model()));
+    };
   // The rules of a model that calls outside might write to a file.
   if (point.load_control && !point.is_source_edited && !declares_outside_calls(branch.plugin)) {
     point.try_rules = [&] {

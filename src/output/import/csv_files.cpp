@@ -81,7 +81,7 @@ class Finder {
       : world_(world),
         files_(files),
         agents_(files.tables.at(Group::agents)),
-        head_(peek_at_csv({Group::agents, agents_.path, open_input(agents_.path)})) {}
+        head_(peek_at_csv({Group::agents, agents_.path, open_text(agents_.path)})) {}
 
   void find_all() {
     const std::optional<File> own = find_beside(agents_.path, provenance_beside);
@@ -211,8 +211,11 @@ CsvFiles::CsvFiles(const World& world, const fs::path& agents)
 std::vector<CsvInput> CsvFiles::open() const {
   std::vector<CsvInput> inputs;
   for (const Group group : reading_order) {
-    if (const auto file = tables.find(group); file != tables.end())
-      inputs.push_back({group, file->second.path, open_input(file->second.path), export_name});
+    if (!tables.contains(group)) continue;
+    const File& file = tables.at(group);
+    CsvInput& input = inputs.emplace_back(CsvInput{group, file.path, open_text(file.path), export_name});
+    // An export does not quote a name for a semicolon in it.
+    if (provenance && provenance->checksum_of(group) == file.checksum) input.dialect = {.separator = ','};
   }
   return inputs;
 }

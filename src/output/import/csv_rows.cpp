@@ -1,4 +1,3 @@
-#include <csv.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
@@ -11,85 +10,12 @@
 namespace halo {
 namespace {
 
-/// Cuts text into records with libcsv, and counts lines.
-class CsvReader {
- public:
-  explicit CsvReader(CsvInput input) : input_(std::move(input)) {
-    csv_init(&parser_, CSV_STRICT | CSV_STRICT_FINI);
-  }
-  CsvReader(const CsvReader&) = delete;
-  ~CsvReader() { csv_free(&parser_); }
-
-  /// Moves to the next record that is not all empty cells. False at the end.
-  bool next() {
-    while (next_record()) {
-      if (!std::ranges::all_of(cells(), &std::string::empty)) return true;
-    }
-    return false;
-  }
-
-  /// The place of a cell in this record, or else the number of cells.
-  size_t place_of(std::string_view name) const { return std::ranges::find(cells(), name) - cells().begin(); }
-
-  std::span<const std::string> cells() const { return std::span(cells_).first(count_); }
-  uint64_t line() const { return line_; }
-  const CsvInput& input() const { return input_; }
-
-  [[noreturn]] void fail(const std::string& what) const {
-    throw BadInput(fmt::format("{}, line {}: {}", input_.name, line_, what));
-  }
-
- private:
-  /// A line ends with LF, CR LF or CR. libcsv takes each for the end of a record, so it gets one at a time.
-  bool next_line() {
-    if (unread_ >= lines_.size()) {
-      if (!std::getline(*input_.text, lines_, '\n')) return false;
-      lines_ += '\n';
-      unread_ = 0;
-    }
-    size_t end = std::min(lines_.find('\r', unread_), lines_.size() - 1);
-    if (end + 2 == lines_.size()) ++end;
-    text_ = std::string_view(lines_).substr(unread_, end + 1 - unread_);
-    unread_ = end + 1;
-    return true;
-  }
-
-  bool next_record() {
-    count_ = 0;
-    for (complete_ = false; !complete_ && next_line();) {
-      if (++line_ == 1 && text_.starts_with("\xEF\xBB\xBF")) text_.remove_prefix(3);
-      if (csv_parse(&parser_, text_.data(), text_.size(), on_cell, on_record, this) != text_.size())
-        fail("a quote is out of place, or the file is not UTF-8 text with commas between its values");
-    }
-    if (input_.text->bad()) fail("the file cannot be read");
-    if (!complete_ && csv_fini(&parser_, nullptr, nullptr, nullptr) != 0) fail("a quote is never closed");
-    return complete_;
-  }
-
-  static void on_cell(void* text, size_t size, void* self) {
-    auto& reader = *static_cast<CsvReader*>(self);
-    if (reader.count_ == reader.cells_.size()) reader.cells_.emplace_back();
-    reader.cells_[reader.count_++] = std::string_view(static_cast<const char*>(text), size);
-  }
-  static void on_record(int, void* self) { static_cast<CsvReader*>(self)->complete_ = true; }
-
-  CsvInput input_;
-  csv_parser parser_{};
-  std::string lines_;  ///< up to the next LF
-  size_t unread_ = 0;
-  std::string_view text_;  ///< one of them
-  std::vector<std::string> cells_;
-  size_t count_ = 0;
-  uint64_t line_ = 0;
-  bool complete_ = false;
-};
-
 /// One file, whose header has been matched with the tables of its group.
 class Sheet {
  public:
-  Sheet(const ImportTables& tables, CsvInput input) : reader_(std::move(input)) {
-    if (!reader_.next()) reader_.fail("the file is empty; it must start with the names of its columns");
-    names_.assign(reader_.cells().begin(), reader_.cells().end());
+  Sheet(const ImportTables& tables, CsvInput input)
+      : input_(std::move(input)), reader_(input_.name, input_.text, input_.dialect), names_(reader_.names()) {
+    if (names_.empty()) reader_.fail("the file is empty; it must start with the names of its columns");
     try {
       match_header(tables);
     } catch (const BadInput& error) {
@@ -123,7 +49,7 @@ class Sheet {
 
   void match_header(const ImportTables& tables) {
     for (const Table& table : tables.tables) {
-      if (table.group != reader_.input().group) continue;
+      if (table.group != input_.group) continue;
       kinds_.push_back(
           {&table, defused(table.name), Columns(tables.model->world, table), tables.default_row(table)});
     }
@@ -173,8 +99,6 @@ class Sheet {
   }
 
   void fill(RowSource::Row& row, std::span<const std::string> cells) {
-    if (cells.size() != names_.size())
-      throw BadInput(fmt::format("it has {} values for {} columns", cells.size(), names_.size()));
     const Kind& kind = kind_of(cells);
     row_.clear();
     row_.append(kind.default_row);
@@ -190,7 +114,7 @@ class Sheet {
       } else if (roles_[index] == Role::field) {
         throw BadInput(fmt::format("column '{}' must be empty, since {} has no such field", names_[index],
                                    kind.table->name));
-      } else if (const std::string& expected = reader_.input().export_name;
+      } else if (const std::string& expected = input_.export_name;
                  roles_[index] == Role::export_name && !expected.empty() && text != expected) {
         throw BadInput(
             "this agent is of another export than the first. To mix exports, drop the column 'export'");
@@ -216,6 +140,7 @@ class Sheet {
     return fmt::format("{}", fmt::join(names, ", "));
   }
 
+  CsvInput input_;
   CsvReader reader_;
   std::vector<std::string> names_;
   std::vector<Role> roles_;
@@ -249,16 +174,17 @@ class CsvRows final : public RowSource {
 
 }  // namespace
 
-CsvHead peek_at_csv(CsvInput input) {
-  CsvReader reader(std::move(input));
+CsvHead peek_at_csv(const CsvInput& input) {
+  CsvReader reader(input.name, input.text, input.dialect);
+  const std::vector<std::string>& names = reader.names();
+  const size_t columns = names.size(), id = std::ranges::find(names, "id") - names.begin();
+  const size_t export_name = std::ranges::find(names, export_column) - names.begin();
   CsvHead head;
-  if (!reader.next()) return head;
-  const size_t columns = reader.cells().size(), id = reader.place_of("id");
-  const size_t export_name = reader.place_of(export_column);
+  if (id == columns && export_name == columns) return head;
   bool has_row = reader.next();
   head.is_empty_export = export_name < columns && !has_row;
   // Agents that a user has added have no export's name.
-  for (; has_row && reader.cells().size() == columns; has_row = reader.next()) {
+  for (; has_row; has_row = reader.next()) {
     if (id < columns && !head.first_id) head.first_id = spelling_of_id(reader.cells()[id]);
     if (export_name == columns) break;
     if (const std::string& text = reader.cells()[export_name]; !is_gap(text) && text != "nan") {

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "output/import/columns.hpp"
+#include "output/import/csv_reader.hpp"
 #include "output/tables/provenance.hpp"
 
 namespace halo {
@@ -49,6 +50,7 @@ struct CsvInput {
   std::string name;
   std::shared_ptr<std::istream> text;
   std::string export_name;  ///< unless it is empty, a row whose export_column has another is refused
+  CsvDialect dialect;
 };
 
 /// What the first rows of a file of agents tell of its origin.
@@ -57,7 +59,7 @@ struct CsvHead {
   std::string export_name;
   std::optional<IdSpelling> first_id;
 };
-CsvHead peek_at_csv(CsvInput input);
+CsvHead peek_at_csv(const CsvInput& input);
 
 /// `tables` must outlive these. The inputs are read in the order given.
 std::unique_ptr<RowSource> csv_rows(const ImportTables& tables, std::vector<CsvInput> inputs);

@@ -1,0 +1,175 @@
+#include "output/import/csv_reader.hpp"
+
+#include <csv.h>
+#include <fmt/format.h>
+#include <zlib.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
+
+#include "output/import/columns.hpp"
+
+namespace halo {
+namespace {
+
+/// zlib passes a file that is not compressed through as it is.
+class GzipStream final : private std::streambuf, public std::istream {
+ public:
+  explicit GzipStream(gzFile file) : std::istream(this), file_(file) {}
+  GzipStream(const GzipStream&) = delete;
+  ~GzipStream() override { gzclose(file_); }
+
+ private:
+  /// The stream turns an exception into its badbit.
+  int underflow() override {
+    const int count = gzread(file_, buffer_.data(), buffer_.size());
+    int status = Z_OK;
+    gzerror(file_, &status);
+    if (count < 0 || (count == 0 && status != Z_OK)) throw BadInput("the file is damaged");
+    setg(buffer_.data(), buffer_.data(), buffer_.data() + count);
+    return count == 0 ? EOF : static_cast<unsigned char>(buffer_[0]);
+  }
+
+  gzFile file_;
+  std::array<char, size_t{1} << 16> buffer_{};
+};
+
+constexpr std::string_view not_text =
+    "this is not UTF-8 text. Save UTF-16 text, a workbook or a Parquet file as CSV in UTF-8";
+
+std::string separator_name(char separator) {
+  return separator == '\t' ? "tabs" : separator == ';' ? "semicolons" : "commas";
+}
+
+bool is_number(std::string_view text) {
+  double number = 0;
+  return parse_scalar(text, Scalar::f64, reinterpret_cast<std::byte*>(&number));
+}
+
+}  // namespace
+
+std::shared_ptr<std::istream> open_text(const std::filesystem::path& path) {
+  std::error_code error;
+  gzFile file = std::filesystem::is_regular_file(path, error) ? gzopen(path.c_str(), "rbe") : nullptr;
+  if (file == nullptr) throw BadInput(fmt::format("cannot read the file {}", path.string()));
+  return std::make_shared<GzipStream>(file);
+}
+
+CsvReader::CsvReader(std::string name, std::shared_ptr<std::istream> text, CsvDialect dialect)
+    : name_(std::move(name)),
+      input_(std::move(text)),
+      dialect_(dialect),
+      parser_(new csv_parser{}, [](csv_parser* parser) {
+        csv_free(parser);
+        delete parser;
+      }) {
+  if (dialect_.separator == 0 && (boost::iends_with(name_, ".tsv") || boost::iends_with(name_, ".tsv.gz")))
+    dialect_.separator = '\t';
+  csv_init(parser_.get(), CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL);
+  if (dialect_.separator != 0) {
+    csv_set_delim(parser_.get(), dialect_.separator);
+  } else {
+    // libcsv has one delimiter. It reports the other separators as it does line ends, to `end_cells`.
+    csv_set_delim(parser_.get(), dialect_.decimal_comma ? ';' : ',');
+    csv_set_space_func(parser_.get(), [](unsigned char letter) { return int{letter == ' '}; });
+    csv_set_term_func(parser_.get(), [](unsigned char letter) {
+      return int{letter == '\n' || letter == '\r' || letter == ';' || letter == '\t'};
+    });
+  }
+  while (line_ < dialect_.skipped_lines && next_line()) continue;
+  if (next_filled_record()) names_.assign(cells().begin(), cells().end());
+  while (!names_.empty() && names_.back().empty()) names_.pop_back();
+}
+
+bool CsvReader::next() {
+  if (!next_filled_record()) return false;
+  while (count_ > names_.size() && cells_[count_ - 1].empty()) --count_;
+  if (count_ != names_.size()) {
+    fail(fmt::format("it has {} values for {} columns{}", count_, names_.size(),
+                     names_.size() == 1 ? ". If the file begins with a title, give --skip-lines" : ""));
+  }
+  if (dialect_.decimal_comma) use_decimal_points();
+  return true;
+}
+
+void CsvReader::fail(const std::string& what) const {
+  throw BadInput(fmt::format("{}, line {}: {}", name_, line_, what));
+}
+
+/// A line ends with LF, CR LF or CR. libcsv takes each for the end of a record, so it gets one at a time.
+bool CsvReader::next_line() {
+  if (unread_ >= lines_.size()) {
+    if (!std::getline(*input_, lines_, '\n')) return false;
+    lines_ += '\n';
+    unread_ = 0;
+  }
+  size_t end = std::min(lines_.find('\r', unread_), lines_.size() - 1);
+  if (end + 2 == lines_.size()) ++end;
+  text_ = std::string_view(lines_).substr(unread_, end + 1 - unread_);
+  unread_ = end + 1;
+  if (++line_ == 1 && text_.starts_with("\xEF\xBB\xBF")) text_.remove_prefix(3);
+  if (text_.find('\0') != std::string_view::npos) fail(std::string(not_text));
+  return true;
+}
+
+bool CsvReader::next_record() {
+  count_ = ended_cells_ = 0;
+  for (complete_ = false; !complete_ && next_line();) {
+    if (csv_parse(
+            parser_.get(), text_.data(), text_.size(),
+            [](void* text, size_t size, void* self) {
+              static_cast<CsvReader*>(self)->add_cell({static_cast<const char*>(text), size});
+            },
+            [](int letter, void* self) { static_cast<CsvReader*>(self)->end_cells(letter); },
+            this) != text_.size())
+      fail("a quote is out of place, or the file is not UTF-8 text");
+  }
+  if (input_->bad()) fail("the file cannot be read, or is cut short");
+  if (!complete_ && csv_fini(parser_.get(), nullptr, nullptr, nullptr) != 0) fail("a quote is never closed");
+  if (separators_.size() > 1) {
+    fail(fmt::format(
+        "the file has both {} and {} outside quotes. If its numbers are written 1,5, give --decimal-comma; "
+        "otherwise give --separator",
+        separator_name(separators_[0]), separator_name(separators_[1])));
+  }
+  return complete_;
+}
+
+bool CsvReader::next_filled_record() {
+  while (next_record()) {
+    if (!std::ranges::all_of(cells(), &std::string::empty)) return true;
+  }
+  return false;
+}
+
+void CsvReader::add_cell(std::string_view text) {
+  if (count_ == cells_.size()) cells_.emplace_back();
+  cells_[count_++] = text;
+}
+
+/// `letter` has ended a stretch of cells with libcsv's own delimiter between them.
+void CsvReader::end_cells(int letter) {
+  const auto note = [this](int separator) {
+    if (separators_.find(static_cast<char>(separator)) == std::string::npos)
+      separators_ += static_cast<char>(separator);
+  };
+  if (count_ == ended_cells_) add_cell({});
+  if (count_ > std::exchange(ended_cells_, count_) + 1) note(csv_get_delim(parser_.get()));
+  complete_ = letter == '\n' || letter == '\r';
+  if (!complete_) note(letter);
+}
+
+void CsvReader::use_decimal_points() {
+  for (std::string& cell : std::span(cells_).first(count_)) {
+    std::string swapped = cell;
+    for (char& letter : swapped) letter = letter == ',' ? '.' : letter == '.' ? ',' : letter;
+    if (is_number(swapped)) {
+      cell = std::move(swapped);
+    } else if (is_number(cell)) {
+      fail(fmt::format("'{}' has a point, which beside decimal commas may mark thousands; write it without",
+                       printable(cell)));
+    }
+  }
+}
+
+}  // namespace halo
