@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "checkpoint/splice.hpp"
+#include "model/schema.hpp"
 
 namespace halo {
 namespace {
@@ -70,6 +71,7 @@ Fetch::Fetch(Calls& calls, Order order, CheckpointStore::Done<Result> done)
     : StoreOperationOf(calls),
       order_(std::move(order)),
       done_(std::move(done)),
+      schema_(order_.model ? schema_of(*order_.model).SerializeAsString() : ""),
       self_(find_replica(*order_.replicas, calls.settings().name)) {
   pump();
 }
@@ -84,12 +86,14 @@ uint64_t Fetch::breadth() const {
 
 void Fetch::pump() {
   // A replica may be copying several shards, each from one other.
-  const uint64_t open_windows = order_.want == Want::stored ? 1 : breadth() * windows;
+  // A client needs a window for each thread. A node has no memory to spare for that.
+  const size_t threads = calls_.settings().name.empty() ? calls_.loop().background_threads() : 1;
+  const uint64_t open_windows = order_.want == Want::stored ? 1 : std::max(breadth() * windows, threads);
   const uint64_t window_bytes =
       open_windows * calls_.settings().window_slices * calls_.settings().slice_bytes;
   for (open_shards(); done_ && held_bytes_ < window_bytes; open_shards()) {
     const auto ready = std::ranges::find_if(open_, [](const auto& open) { return open->indexed; });
-    if (ready == open_.end()) break;
+    if (ready == open_.end() || (keeps_order() && ready != open_.begin())) break;
     if (std::optional<Batch> batch = next_batch(*ready)) {
       open_.splice(open_.end(), open_, ready);
       ask(std::move(*batch));
@@ -108,7 +112,7 @@ void Fetch::open_shards() {
 }
 
 std::optional<Fetch::Batch> Fetch::next_batch(const std::shared_ptr<Open>& open) {
-  Batch batch{.from = open};
+  Batch batch{.from = open, .first_serial = asked_entries_};
   uint64_t bytes = 0;
   for (; open->next < open->entries.size(); open->next_offset += open->entries[open->next++].stored_bytes) {
     const IndexEntry& entry = open->entries[open->next];
@@ -123,6 +127,7 @@ std::optional<Fetch::Batch> Fetch::next_batch(const std::shared_ptr<Open>& open)
     bytes += weight_of(entry);
   }
   held_bytes_ += bytes;
+  asked_entries_ += batch.count;
   return batch.count == 0 ? std::nullopt : std::optional(batch);
 }
 
@@ -146,6 +151,7 @@ void Fetch::ask(Batch batch) {
   auto answer = [this, batch, &standing, name = replica->name, strikes = standing.strikes](
                     Reply reply, Bytes payload) mutable {
     --standing.unanswered;
+    if (batch.count != 0) standing.has_schema = reply.status() == Reply::DONE;
     switch (reply.status()) {
       case Reply::DONE:
         awaiting_since_.reset();
@@ -203,6 +209,7 @@ checkpoint_wire::Request Fetch::request_for(const Batch& batch, const Replica& r
     return request;
   }
   checkpoint_wire::Read& read = *request.mutable_read();
+  if (!standing_.at(replica.name).has_schema) request.set_schema(schema_);
   read.set_offset(batch.offset);
   if (order_.want == Want::digest)
     read.set_want(order_.model ? checkpoint_wire::Read::DIGEST : checkpoint_wire::Read::NOTHING);
@@ -246,10 +253,24 @@ void Fetch::take_entries(Batch batch, const std::string& replica, Reply reply, B
     result_.agents += opened->agents;
     result_.digest += opened->digest;
     for (size_t index = 0; index < batch.count; ++index) {
-      hand_over({batch.first + index, batch.entries()[index], std::move(opened->items[index])});
+      take_item(batch.first_serial + index, {batch.entries()[index], std::move(opened->items[index])});
     }
   };
   in_background(calls_, bytes, std::move(work), lifetime_.guard(std::move(done)));
+}
+
+bool Fetch::keeps_order() const {
+  return order_.deliver && !order_.thinning &&
+         (order_.want == Want::stored || calls_.settings().name.empty());
+}
+
+void Fetch::take_item(uint64_t serial, Item item) {
+  if (!keeps_order()) return hand_over(std::move(item));
+  early_[serial] = std::move(item);
+  while (auto next = early_.extract(next_serial_)) {
+    ++next_serial_;
+    hand_over(std::move(next.mapped()));
+  }
 }
 
 void Fetch::hand_over(Item item) {
@@ -278,6 +299,7 @@ void Fetch::retry_elsewhere(Batch batch, const std::string& replica, CopyFault::
   for (const IndexEntry& entry : batch.entries()) {
     ask(single);
     ++single.first;
+    ++single.first_serial;
     single.offset += entry.stored_bytes;
   }
 }

@@ -55,11 +55,13 @@ Submission with_model(const ScenarioOptions& options, SavedRun* origin,
   Settings settings = options.model.settings();
   if (origin != nullptr) settings.merge(settings_of(origin->definition()));
   const Bytes plugin = built ? read_file(built->plugin) : origin->stored_model();
+  const Datasets datasets = datasets_in(origin != nullptr ? ByteView(origin->stored_model()) : ByteView(),
+                                        options.model.datasets());
   Submission submission;
   if (purpose == ScenarioOptions::Purpose::reference) {
-    submission.model = load_for_reference(plugin, settings, printer);
+    submission.model = load_for_reference(plugin, settings, printer, datasets);
   } else {
-    submission.model = load_model(plugin, settings);
+    submission.model = load_model(plugin, settings, datasets);
     require_savable(submission.model->world);
   }
   submission.plugin =
@@ -113,6 +115,7 @@ void start_from(Import import, uint64_t step, const SavedRun* origin, Submission
     submission.definition.set_meter_reach(import.meter_reach);
   submission.next_chunk = std::move(import.next_chunk);
   submission.read_again = std::move(import.read_again);
+  submission.saved_state = std::move(import.saved_state);
   if (!import.summary.empty()) printer.note(import.summary);
   if (!import.warning.empty()) printer.warning(import.warning);
   heed_ending(submission, origin, import.globals, printer);
@@ -133,7 +136,9 @@ void check_treatments(const Submission& branch, SavedRun& origin, const std::opt
                     .last_step = branch.definition.steps(),
                     .globals = import.globals};
   if (settings != settings_of(branch.definition))
-    point.load_control = [&] { return load_model(branch.plugin, settings); };
+    point.load_control = [&] {
+      return load_model(branch.plugin, settings, datasets_in(origin.stored_model()));
+    };
   // The rules of a model that calls outside might write to a file.
   if (point.load_control && !point.is_source_edited && !declares_outside_calls(branch.plugin)) {
     point.try_rules = [&] {
@@ -217,6 +222,7 @@ Submission ScenarioOptions::prepare(EventPrinter& printer, Purpose purpose) cons
     const Manifest& state = origin->state(from_step);
     Import import = import_state(submission.model, origin, state, definition.seed());
     if (!past_treatments) check_treatments(submission, *origin, built, state, import);
+    if (import.saved_state) import.saved_state->is_on_nodes = from_own_cluster;
     start_from(std::move(import), state.id.step, origin.get(), submission, printer);
   } else if (!import_path.empty()) {
     const uint64_t step = from_step.value_or(0);
