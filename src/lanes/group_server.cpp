@@ -26,26 +26,18 @@ void GroupServer::begin_batch(const World& world, const detail::Batch& batch, co
   constexpr double below_one_over_root_3 = 0.577;
   const double near = std::min({below_one_over_root_3 * std::min(world.radius, longest), 0.5 * space.period.x,
                                 0.5 * space.period.y, 0.5 * space.period.z});
-  const auto near_units =
-      static_cast<uint32_t>(space.resolution == 0 ? 0 : std::min<double>(near / space.resolution, INT32_MAX));
+  const double side = std::max({world.size.x, world.size.y, world.size.z});
+  const double near_units =
+      space.resolution == 0 ? 0 : std::min(near / space.resolution, UINT32_MAX - side / space.resolution);
   for (const Plan::Follow& follow : plan.follows) {
     const auto& choices = kind.guesses[0].kinds;
     const auto choice = static_cast<uint32_t>(std::ranges::find(choices, follow.kind) - choices.begin());
-    targets_.push_back({choice < choices.size() ? &follow.moves : nullptr, batch.crowds[follow.kind],
-                        world.kinds[follow.kind].visible_bytes, choice, world.radius * world.radius,
-                        longest * longest, near_units});
+    if (choice == choices.size()) continue;
+    targets_.push_back({follow.line, follow.kind, &follow.moves, batch.crowds[follow.kind], space,
+                        world.kinds[follow.kind].visible_bytes, choice << detail::link_slot_bits,
+                        world.radius * world.radius, longest * longest,
+                        static_cast<uint32_t>(std::clamp<double>(near_units, 0, INT32_MAX))});
   }
-}
-
-void GroupServer::begin_group(size_t first) {
-  first_ = first;
-  actions_.clear();
-  drawn_by_all_ = blocks_drawn_ = 0;
-  draws_differ_ = false;
-}
-
-void GroupServer::end_group() {
-  if (failure_) std::rethrow_exception(std::exchange(failure_, nullptr));
 }
 
 Vec3 GroupServer::position(size_t lane) const {
@@ -134,12 +126,11 @@ void GroupServer::carry_out_actions(Bits lanes) {
 
 const Cell* GroupServer::follow(const Cell& link_words, uint32_t kind, uint32_t line) noexcept {
   const size_t first_cell = plan_->own_cells + frame_->depth * plan_->linked_cells;
-  for (size_t i = 0; i < targets_.size() && first_cell < plan_->all_cells; ++i) {
-    if (plan_->follows[i].line != line || plan_->follows[i].kind != kind) continue;
-    kernels_->follow(targets_[i], link_words, batch_->space, *frame_, frame_->cells() + first_cell);
-    return frame_->cells() + first_cell;
+  for (const LinkTarget& target : targets_) {
+    if (target.line == line && target.kind == kind && first_cell < plan_->all_cells)
+      return kernels_->follow(target, link_words, *frame_, frame_->cells() + first_cell);
   }
-  frame_->live = 0;  // the trace never came here
+  answer_[detail::lanes::linked::is_there].words[0] = 0;  // no link word can lead to this kind
   return answer_.data();
 }
 

@@ -21,9 +21,16 @@ class GroupServer final : public detail::lanes::Group {
   void begin_batch(const World& world, const detail::Batch& batch, const KindOnLanes& kind, const Plan& plan,
                    const Kernels& kernels, Frame& frame);
   /// `first` is the agent of the batch that is in lane 0.
-  void begin_group(size_t first);
+  void begin_group(size_t first) {
+    first_ = first;
+    actions_.clear();
+    drawn_by_all_ = blocks_drawn_ = 0;
+    draws_differ_ = false;
+  }
   /// Throws what the host has thrown since then, if anything.
-  void end_group();
+  void end_group() {
+    if (failure_) std::rethrow_exception(std::exchange(failure_, nullptr));
+  }
 
   std::span<const HeldAction> actions() const { return actions_; }
   void carry_out_actions(Bits lanes);

@@ -18,10 +18,11 @@ HWY_BEFORE_NAMESPACE();
 #include "lanes/kernels/quads.hpp"
 #include "lanes/kernels/fields.hpp"
 #include "lanes/kernels/space.hpp"
+#include "lanes/kernels/groups.hpp"
 // clang-format on
 
 namespace halo::on_lanes::HWY_NAMESPACE {
-constexpr Kernels kernels{load, store, load_links, prefetch_linked, follow, gather, load_sums, load_random_words};
+constexpr Kernels kernels{load, store, follow, gather, load_sums, load_random_words};
 }
 HWY_AFTER_NAMESPACE();
 #endif

@@ -5,44 +5,50 @@
 
 namespace halo::on_lanes {
 
-/// A group's columns are asked for while the group this many before it is stepped.
-inline constexpr size_t groups_ahead = 2;
-
-/// The columns of one group of slots, from its first.
-struct GroupColumns {
-  const Id* ids = nullptr;
-  const std::byte* positions = nullptr;
-  const std::byte* visible = nullptr;  ///< the generation that is read
+/// The columns of some neighbouring slots, from the first.
+struct SlotRange {
+  uint32_t first = 0;
+  size_t count = 0;
+  detail::Crowd read;
   detail::Columns written;
-  uint32_t visible_bytes = 0, cold_bytes = 0, hot_words = 0;
+};
+
+/// All that it takes to load and store the groups of one batch.
+struct BatchTransfer {
+  const Transfer* moves = nullptr;
+  SlotRange now, next;
+  const detail::Crowd* linked = nullptr;  ///< the kind's own crowd, if its links may lead there
+  const detail::SlotState* states = nullptr;
+  detail::Outcomes* outcomes = nullptr;
+  detail::Space space;
+  size_t visible_bytes = 0, cold_bytes = 0, hot_words = 0, link_words = 0;
 };
 
 /// What it takes to follow links to one kind.
 struct LinkTarget {
+  uint32_t line = 0, kind = 0;
   const Moves* moves = nullptr;
   detail::Crowd crowd;
+  detail::Space space;
   uint32_t visible_bytes = 0;
-  uint32_t choice = 0;  ///< the top two bits of the words that lead there
+  uint32_t first_word = 0;  ///< that of slot 0
   /// A link is whole if its squared length is below the first, and no more than the second.
   double radius_squared = 0, longest_squared = 0;
-  /// In fixed point, a link is whole and crosses no wall if it is no longer than this along each axis.
+  /// In fixed point, a link is whole and crosses no wall if its ends differ by no more, modulo 2^32, on each
+  /// axis.
   uint32_t plainly_near = 0;
 };
 
 struct Kernels {
-  /// Fills the cells of a rule's own agents, except their link words and `has_messages`.
-  void (*load)(const Moves& moves, const GroupColumns& group, const detail::Space& space,
-               Cell* cells) = nullptr;
-  /// Stores the fields of the lanes in `kept`, and the targets of all.
-  void (*store)(const Moves& moves, const GroupColumns& group, Bits present, Bits kept, Cell* cells,
-                detail::Outcomes& outcomes, size_t first) = nullptr;
-  /// Returns the lanes whose words are unknown_link.
-  Bits (*load_links)(const Cell& words, Cell& cell) = nullptr;
-  /// Asks for what is at the ends of the links of a group that is soon to be stepped, from slot `first`. They lead into `crowd`, its own.
-  void (*prefetch_linked)(const Cell& words, uint32_t first, const detail::Crowd& crowd, size_t position_bytes, size_t visible_bytes) = nullptr;
-  /// Fills `cells` with what is at the ends of the links of the frame's active and live lanes.
-  void (*follow)(const LinkTarget& target, const Cell& words, const detail::Space& space, Frame& frame,
-                 Cell* cells) = nullptr;
+  /// Fills the cells and Frame::live for the group from agent `first`. Returns the lanes that have an unknown
+  /// link.
+  Bits (*load)(const BatchTransfer& batch, size_t first, Frame& frame) = nullptr;
+  /// Stores the fields of the lanes in `kept`, and the outcomes of all.
+  void (*store)(const BatchTransfer& batch, size_t first, Bits present, Bits kept, Cell* cells) = nullptr;
+  /// Fills `cells` with what is at the ends of the links of the frame's active and live lanes, and returns
+  /// them.
+  const Cell* (*follow)(const LinkTarget& target, const Cell& words, Frame& frame,
+                        Cell* cells) noexcept = nullptr;
   /// For `groups` times 16 slots, whose cells are `stride` apart.
   void (*gather)(const Moves& moves, const detail::Crowd& crowd, uint32_t visible_bytes,
                  const uint32_t* slots, size_t groups, Cell* cells, size_t stride) = nullptr;

@@ -94,7 +94,8 @@ Plan KindOnLanes::plan(const World& world, const Trace& trace) const {
     const Use use = trace.uses[field.cell];
     const auto link = std::ranges::find(links, field.cell, &LinkField::cell);
     const bool has_word = link != links.end();
-    if (has_word && use != Use::none) plan.links.push_back(static_cast<uint32_t>(link - links.begin()));
+    if (has_word && use != Use::none)
+      plan.own.in.links.push_back({static_cast<uint32_t>(link - links.begin()), field.cell, 1});
     plan.fits_lanes &= has_word ? use != Use::written : !trace.followed.contains(field.cell);
   }
   for (const Trace::Follow& follow : trace.follows) {

@@ -16,7 +16,6 @@ struct Plan {
   };
 
   Transfer own;
-  std::vector<uint32_t> links;  ///< those that are followed, as indices in KindOnLanes::links
   std::vector<Follow> follows;
   uint32_t own_cells = 0;
   uint32_t linked_cells = 0;  ///< for each depth of `when`s, after the own

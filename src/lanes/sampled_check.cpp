@@ -32,30 +32,29 @@ Sampler& Sampler::of_kind(uint64_t serial) {
   Sampler& sampler = samplers[serial % samplers.size()];
   if (std::exchange(sampler.serial_, serial) != serial) {
     sampler.due_.fill(checks_at_first);
-    sampler.wanted_.fill(all_lanes);
+    sampler.wanted_ = ~0U;
     sampler.batches_ = sampler.turn_ = 0;
   }
   return sampler;
 }
 
-void Sampler::begin_batch() {
-  if (++batches_ % batches_between_checks != 0) return;
-  for (uint32_t& due : due_) due = std::max(due, 1U);
-  wanted_.fill(all_lanes);
+void Sampler::begin_batch(Frame& frame) {
+  if (++batches_ % batches_between_checks == 0) {
+    for (uint32_t& due : due_) due = std::max(due, 1U);
+    wanted_ = ~0U;
+  }
+  frame.bodies_wanted = wanted_;
 }
 
-Bits Sampler::choose(const Frame& frame) {
-  using Packed = std::array<uint64_t, 8>;
-  const auto entered = std::bit_cast<Packed>(frame.entered), wanted = std::bit_cast<Packed>(wanted_);
-  uint64_t any = 0;
-  for (size_t i = 0; i < entered.size(); ++i) any |= entered[i] & wanted[i];
+Bits Sampler::choose(Frame& frame) {
   Bits chosen = 0;
-  for (size_t site = 0; any != 0 && site < due_.size(); ++site) {
-    const auto lanes = static_cast<uint16_t>(frame.entered[site] & wanted_[site] & frame.live);
+  for (uint32_t left = std::exchange(frame.bodies_entered, 0); left != 0; left &= left - 1) {
+    const int body = std::countr_zero(left);
+    const auto lanes = static_cast<uint16_t>(frame.entered_by[body] & frame.live);
     if (lanes == 0) continue;
     const int start = static_cast<int>(turn_++ % width);
     chosen |= Bits{1} << (std::countr_zero(std::rotr(lanes, start)) + start) % width;
-    if (--due_[site] == 0) wanted_[site] = 0;
+    if (--due_[body] == 0) frame.bodies_wanted = wanted_ &= ~(1U << body);
   }
   return chosen;
 }

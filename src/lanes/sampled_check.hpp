@@ -17,17 +17,18 @@ class Sampler {
  public:
   static Sampler& of_kind(uint64_t serial);
 
-  void begin_batch();
-  /// Those to check among the frame's live lanes.
-  Bits choose(const Frame& frame);
+  void begin_batch(Frame& frame);
+  /// Those to check among the frame's live lanes, after a group has entered some of the bodies that are
+  /// wanted.
+  Bits choose(Frame& frame);
 
  private:
   static constexpr uint32_t checks_at_first = 64, batches_between_checks = 64;
 
   uint64_t serial_ = 0, batches_ = 0;
   uint32_t turn_ = 0;
-  std::array<uint32_t, 32> due_{};     ///< for each of Frame::entered
-  std::array<uint16_t, 32> wanted_{};  ///< all lanes where some are due, or else none
+  std::array<uint32_t, 32> due_{};  ///< for each body
+  uint32_t wanted_ = 0;             ///< the bodies for which some are
 };
 
 /// What a rule did for one agent.

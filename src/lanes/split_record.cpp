@@ -1,7 +1,10 @@
 #include "lanes/split_record.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
+
+#include "base/bytes.hpp"
 
 namespace halo::on_lanes {
 
@@ -15,7 +18,8 @@ using Column = WordPlace::Column;
     for (size_t at = 0; at + 16 < bytes; at += 16) std::memcpy(to + at, from + at, 16);
     std::memcpy(to + bytes - 16, from + bytes - 16, 16);
   } else if (bytes >= 4) {
-    for (const size_t at : {size_t{0}, bytes / 8 * 4, bytes - 4 - bytes / 8 * 4, bytes - 4}) std::memcpy(to + at, from + at, 4);
+    for (const size_t at : {size_t{0}, bytes / 8 * 4, bytes - 4 - bytes / 8 * 4, bytes - 4})
+      std::memcpy(to + at, from + at, 4);
   } else {
     for (const size_t at : {size_t{0}, bytes / 2, bytes - 1}) to[at] = from[at];
   }
@@ -59,26 +63,41 @@ void SplitRecord::extend(std::vector<Span>& spans, Span next) {
 }
 
 void SplitRecord::split(const std::byte* record, const detail::Columns& columns, size_t slot) const {
-  for (const Span span : cold_)
-    copy_span(columns.cold + slot * cold_bytes_ + span.in_row, record + span.in_record, span.bytes);
+  std::byte *const cold = columns.cold + slot * cold_bytes_, *const visible =
+                                                                 columns.visible + slot * visible_bytes_;
+  for (const Span span : cold_) copy_span(cold + span.in_row, record + span.in_record, span.bytes);
+  uint32_t* const hot = columns.hot;
   size_t at = detail::grouped_index(slot, 0, hot_.size());
-  for (const uint32_t offset : hot_)
-    std::memcpy(&columns.hot[std::exchange(at, at + width)], record + offset, 4);
-  std::byte* const row = columns.visible + slot * visible_bytes_;
-  std::fill_n(row, visible_bytes_, std::byte{});
-  for (const Span span : visible_) copy_span(row + span.in_row, record + span.in_record, span.bytes);
+  for (const uint32_t offset : hot_) std::memcpy(&hot[std::exchange(at, at + width)], record + offset, 4);
+  std::fill_n(visible, visible_bytes_, std::byte{});
+  for (const Span span : visible_) copy_span(visible + span.in_row, record + span.in_record, span.bytes);
 }
 
 void SplitRecord::join(const detail::Columns& columns, size_t slot, std::byte* record) const {
+  const std::byte *const cold = columns.cold + slot * cold_bytes_, *const visible = columns.visible +
+                                                                                    slot * visible_bytes_;
   std::memset(record, 0, record_bytes_);
-  for (const Span span : cold_)
-    copy_span(record + span.in_record, columns.cold + slot * cold_bytes_ + span.in_row, span.bytes);
+  for (const Span span : cold_) copy_span(record + span.in_record, cold + span.in_row, span.bytes);
+  const uint32_t* const hot = columns.hot;
   size_t at = detail::grouped_index(slot, 0, hot_.size());
-  for (const uint32_t offset : hot_)
-    std::memcpy(record + offset, &columns.hot[std::exchange(at, at + width)], 4);
+  for (const uint32_t offset : hot_) std::memcpy(record + offset, &hot[std::exchange(at, at + width)], 4);
   // Last, since a private word may hold a stale copy of a visible field beside it.
-  for (const Span span : visible_)
-    copy_span(record + span.in_record, columns.visible + slot * visible_bytes_ + span.in_row, span.bytes);
+  for (const Span span : visible_) copy_span(record + span.in_record, visible + span.in_row, span.bytes);
+}
+
+Id SplitRecord::id_at(uint32_t offset, const detail::Columns& columns, size_t slot) const {
+  for (const Span span : visible_) {
+    if (offset - span.in_record < span.bytes)
+      return load<Id>(columns.visible + slot * visible_bytes_ + span.in_row + (offset - span.in_record));
+  }
+  std::array<uint32_t, 4> words{};
+  for (size_t i = 0; i < words.size(); ++i) {
+    const WordPlace place = places_[offset / 4 + i];
+    words[i] = place.column == Column::hot
+                   ? columns.hot[detail::grouped_index(slot, place.index, hot_.size())]
+                   : load<uint32_t>(columns.cold + slot * cold_bytes_ + size_t{4} * place.index);
+  }
+  return std::bit_cast<Id>(words);
 }
 
 }  // namespace halo::on_lanes

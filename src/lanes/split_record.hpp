@@ -23,6 +23,8 @@ class SplitRecord {
   // These leave the link words alone.
   void split(const std::byte* record, const detail::Columns& columns, size_t slot) const;
   void join(const detail::Columns& columns, size_t slot, std::byte* record) const;
+  /// The id that begins at `offset` in the record.
+  Id id_at(uint32_t offset, const detail::Columns& columns, size_t slot) const;
 
  private:
   /// Bytes that lie side by side both in the record and in a row of a column.

@@ -12,25 +12,13 @@
 namespace halo::on_lanes {
 namespace {
 
-using detail::SlotState;
-
-/// The lanes of a group whose state has this bit.
-Bits lanes_with(SlotState state, const SlotState* states) {
-  const auto eight = [&](size_t first) {
-    const uint64_t ones =
-        load<uint64_t>(reinterpret_cast<const std::byte*>(states + first)) / static_cast<uint8_t>(state) &
-        0x0101010101010101;
-    return static_cast<Bits>(ones * 0x0102040810204080 >> 56);
-  };
-  return eight(0) | eight(8) << 8;
-}
-
 /// What a thread keeps from one batch to the next, so as not to allocate it again.
 struct BatchRoom {
   GroupServer server;
   Bytes record;
   std::vector<Id> links_before;
   std::vector<uint32_t> guesses = std::vector<uint32_t>(detail::batch_agents * detail::most_guesses);
+  std::array<Verdict, width> verdicts;
   std::vector<Cell> trial_columns;
   detail::Outcomes trial_outcomes;
 };
@@ -52,92 +40,83 @@ class BatchStep {
 
   void run(Simd simd) {
     const Plan& plan = kind_.plan_for(world_, batch_);
-    if (const auto rule = kind_.rule.in(simd); rule != nullptr && plan.fits_lanes) {
-      const FrameInUse in_use(plan.all_cells);
-      const Kernels& kernels = kernels_for(simd);
-      Sampler& sampler = Sampler::of_kind(kind_.serial);
-      sampler.begin_batch();
-      room_.server.begin_batch(world_, batch_, kind_, plan, kernels, in_use.frame);
-      for (size_t first = 0; first < batch_.count; first += width)
-        step_group(first, {plan, kernels, rule, in_use.frame, sampler});
+    if (kind_.rule.in(simd) != nullptr && plan.fits_lanes) {
+      step_groups(plan, simd);
     } else {
-      for (size_t first = 0; first < batch_.count; first += width) leave_lanes(first, present_from(first));
+      for (size_t agent = 0; agent < batch_.count; ++agent)
+        leave_lanes(agent, batch_.states[agent] != detail::SlotState::skipped ? 1 : 0);
     }
     for (const uint8_t agent : std::span(singles_).first(single_count_)) step_singly(agent, *batch_.host);
   }
 
  private:
-  struct Tools {
-    const Plan& plan;
-    const Kernels& kernels;
-    void (*rule)(const void*) noexcept;
-    Frame& frame;
-    Sampler& sampler;
-  };
-
-  Bits present_from(size_t first) const {
-    return ~lanes_with(SlotState::skipped, batch_.states + first) &
-           all_lanes >> (width - std::min(width, batch_.count - first));
-  }
-
-  GroupColumns columns_from(size_t first) const {
+  SlotRange slots_from(uint32_t first, size_t count, const detail::Columns& columns) const {
     const detail::Crowd& crowd = batch_.crowds[batch_.kind];
-    const detail::Columns& all = batch_.columns;
-    const uint32_t visible = schema_.visible_bytes, cold = kind_.record.cold_bytes(),
-                   hot = kind_.record.hot_words();
-    const size_t slot = batch_.first + first;
-    return {crowd.ids + slot,
-            static_cast<const std::byte*>(crowd.positions) + slot * batch_.space.position_bytes(),
-            before_.visible + first * visible,
-            {all.visible + first * visible, all.cold + first * cold, all.hot + first * hot,
-             all.links + first * kind_.links.size()},
-            visible,
-            cold,
-            hot};
+    return {first,
+            count,
+            {crowd.ids + first,
+             static_cast<const std::byte*>(crowd.positions) + first * batch_.space.position_bytes(),
+             crowd.visible + size_t{first} * schema_.visible_bytes},
+            columns};
   }
 
-  void step_group(size_t first, const Tools& tools) {
-    Frame& frame = tools.frame;
-    const Bits present = frame.live = present_from(first);
-    if (present == 0) return;
-    batch_.cursor->agent = static_cast<uint32_t>(first + std::countr_zero(present));
-    const GroupColumns group = columns_from(first);
-    Cell* const cells = frame.cells();
-    tools.kernels.load(tools.plan.own.in, group, batch_.space, cells);
-    cells[detail::lanes::own::has_messages].words[0] =
-        lanes_with(SlotState::has_messages, batch_.states + first);
-    for (const uint32_t link : tools.plan.links) load_link_words(first, link, tools);
+  BatchTransfer transfer_by(const Plan& plan) const {
+    const bool links_own_kind = !kind_.guesses.empty() && kind_.guesses[0].kinds[0] == batch_.kind;
+    return {.moves = &plan.own,
+            .now = slots_from(batch_.first, batch_.count, batch_.columns),
+            .next = batch_.next_count != 0
+                        ? slots_from(batch_.next_first, batch_.next_count, batch_.next_columns)
+                        : slots_from(batch_.first, 0, batch_.columns),
+            .linked = links_own_kind ? &batch_.crowds[batch_.kind] : nullptr,
+            .states = batch_.states,
+            .outcomes = batch_.outcomes,
+            .space = batch_.space,
+            .visible_bytes = schema_.visible_bytes,
+            .cold_bytes = kind_.record.cold_bytes(),
+            .hot_words = kind_.record.hot_words(),
+            .link_words = kind_.links.size()};
+  }
 
-    frame.entered = {all_lanes};
-    room_.server.begin_group(first);
-    tools.rule(kind_.rule.subject);
-    room_.server.end_group();
+  void step_groups(const Plan& plan, Simd simd) {
+    const FrameInUse in_use(plan.all_cells);
+    Frame& frame = in_use.frame;
+    const Kernels& kernels = kernels_for(simd);
+    const auto rule = kind_.rule.in(simd);
+    const BatchTransfer transfer = transfer_by(plan);
+    GroupServer& server = room_.server;
+    server.begin_batch(world_, batch_, kind_, plan, kernels, frame);
+    Sampler& sampler = Sampler::of_kind(kind_.serial);
+    sampler.begin_batch(frame);
 
-    const Bits checked = tools.sampler.choose(frame), kept = frame.live & ~checked;
-    std::vector<Verdict> verdicts;
-    if (checked != 0) verdicts = verdicts_of(checked, group, tools);
-    tools.kernels.store(tools.plan.own.out, group, present, kept, cells, *batch_.outcomes, first);
-    room_.server.carry_out_actions(kept);
-    leave_lanes(first, present & ~frame.live);
-    Bits left = checked;
-    for (const Verdict& verdict : verdicts) {
-      check(first + std::countr_zero(left), verdict);
-      left &= left - 1;
+    for (size_t first = 0; first < transfer.now.count; first += width) {
+      if (const Bits unknown = kernels.load(transfer, first, frame))
+        look_up_links(first, unknown, plan, frame.cells());
+      const Bits present = frame.live;
+      if (present == 0) continue;
+      batch_.cursor->agent = static_cast<uint32_t>(first + std::countr_zero(present));
+      frame.note_entry(0, present);
+      server.begin_group(first);
+      rule(kind_.rule.subject);
+      server.end_group();
+
+      const Bits checked = frame.bodies_entered != 0 ? sampler.choose(frame) : 0,
+                 kept = frame.live & ~checked;
+      if (checked != 0) note_verdicts(first, checked, transfer, kernels, frame.cells());
+      kernels.store(transfer, first, present, kept, frame.cells());
+      if (!server.actions().empty()) server.carry_out_actions(kept);
+      leave_lanes(first, present & ~frame.live);
+      for (Bits left = checked; left != 0; left &= left - 1) check(first + std::countr_zero(left));
     }
   }
 
-  void load_link_words(size_t first, size_t link, const Tools& tools) {
-    const size_t links = kind_.links.size(), soon = first + groups_ahead * width;
-    const Cell* const words = reinterpret_cast<const Cell*>(batch_.columns.links) + first / width * links + link;
-    detail::prefetch(words, 2 * groups_ahead * links * sizeof(Cell));
-    if (kind_.guesses[0].kinds[0] == batch_.kind) {
-      for (size_t agent = first == 0 ? 0 : soon; agent <= soon && agent < batch_.count; agent += width) {
-        tools.kernels.prefetch_linked(words[(agent - first) / width * links], static_cast<uint32_t>(batch_.first + agent), batch_.crowds[batch_.kind], batch_.space.position_bytes(), schema_.visible_bytes);
+  void look_up_links(size_t first, Bits lanes, const Plan& plan, Cell* cells) {
+    for (; lanes != 0; lanes &= lanes - 1) {
+      const size_t lane = std::countr_zero(lanes);
+      for (const Run& link : plan.own.in.links) {
+        uint32_t& word = cells[link.cell].words[lane];
+        if (word == detail::unknown_link) word = look_up(first + lane, link.word);
       }
     }
-    Cell& cell = tools.frame.cells()[kind_.links[link].cell];
-    for (Bits unknown = tools.kernels.load_links(*words, cell) & tools.frame.live; unknown != 0; unknown &= unknown - 1)
-      cell.words[std::countr_zero(unknown)] = look_up(first + std::countr_zero(unknown), link);
   }
 
   void leave_lanes(size_t first, Bits lanes) {
@@ -152,8 +131,7 @@ class BatchStep {
   /// Finds the agent at the end of a link whose word is unknown, if it is near. Returns the new word.
   uint32_t look_up(size_t agent, size_t link) {
     const LinkField& field = kind_.links[link];
-    kind_.record.join(before_, agent, room_.record.data());
-    const auto id = load<Id>(room_.record.data() + field.offset);
+    const Id id = kind_.record.id_at(field.offset, before_, agent);
     uint32_t& word = kind_.link_word(batch_.columns, agent, link);
     if (!id) return word = detail::no_link;
     if (id == batch_.crowds[batch_.kind].ids[batch_.first + agent]) return word;
@@ -201,36 +179,36 @@ class BatchStep {
                                   word & detail::link_slot_mask);
   }
 
-  /// What the lanes have done for these agents. It is stored in a copy of the group's columns, and read from
-  /// there.
-  std::vector<Verdict> verdicts_of(Bits lanes, const GroupColumns& group, const Tools& tools) {
-    const size_t cold_cells = group.cold_bytes / 4;
-    room_.trial_columns.resize(group.hot_words + cold_cells + group.visible_bytes / 4 + 1);
+  /// Notes what the lanes have done for these agents. It is stored in a copy of the group's columns, and read
+  /// from there.
+  [[gnu::noinline]] void note_verdicts(size_t first, Bits lanes, BatchTransfer trial, const Kernels& kernels,
+                                       Cell* cells) {
+    const size_t cold_cells = trial.cold_bytes / 4;
+    room_.trial_columns.resize(trial.hot_words + cold_cells + trial.visible_bytes / 4 + 1);
     Cell* const hot = room_.trial_columns.data();
-    GroupColumns trial = group;
-    trial.written = {reinterpret_cast<std::byte*>(hot + group.hot_words + cold_cells),
-                     reinterpret_cast<std::byte*>(hot + group.hot_words), hot->words.data()};
-    std::copy_n(reinterpret_cast<const Cell*>(group.written.hot), group.hot_words, hot);
-    std::copy_n(group.written.cold, width * group.cold_bytes, trial.written.cold);
-    detail::Outcomes& outcomes = room_.trial_outcomes;
-    tools.kernels.store(tools.plan.own.out, trial, all_lanes, all_lanes, tools.frame.cells(), outcomes, 0);
+    const detail::Columns columns{reinterpret_cast<std::byte*>(hot + trial.hot_words + cold_cells),
+                                  reinterpret_cast<std::byte*>(hot + trial.hot_words),
+                                  reinterpret_cast<uint32_t*>(hot)};
+    std::copy_n(batch_.columns.hot + first * trial.hot_words, width * trial.hot_words, columns.hot);
+    std::copy_n(batch_.columns.cold + first * trial.cold_bytes, width * trial.cold_bytes, columns.cold);
+    trial.now = trial.next = slots_from(static_cast<uint32_t>(batch_.first + first), width, columns);
+    const detail::Outcomes& outcomes = *(trial.outcomes = &room_.trial_outcomes);
+    kernels.store(trial, 0, all_lanes, all_lanes, cells);
 
-    std::vector<Verdict> verdicts;
     for (; lanes != 0; lanes &= lanes - 1) {
       const size_t lane = std::countr_zero(lanes);
-      Verdict& verdict = verdicts.emplace_back(Verdict{Bytes(schema_.bytes),
-                                                       {outcomes.x[lane], outcomes.y[lane], outcomes.z[lane]},
-                                                       outcomes.dead[lane] != 0});
-      kind_.record.join(trial.written, lane, verdict.record.data());
+      Verdict& verdict = room_.verdicts[lane] = {Bytes(schema_.bytes),
+                                                 {outcomes.x[lane], outcomes.y[lane], outcomes.z[lane]},
+                                                 outcomes.dead[lane] != 0};
+      kind_.record.join(columns, lane, verdict.record.data());
       for (const GroupServer::HeldAction& held : room_.server.actions()) {
         if ((held.lanes >> lane & 1) != 0)
           verdict.add(held.action, held.index, held.first[lane], held.second[lane]);
       }
     }
-    return verdicts;
   }
 
-  void check(size_t agent, const Verdict& of_lanes) {
+  [[gnu::noinline]] void check(size_t agent) {
     Verdict alone;
     RecordingHost host(*batch_.host, alone);
     step_singly(agent, host);
@@ -238,7 +216,7 @@ class BatchStep {
     alone.record.append(room_.record);
     alone.target = {outcomes.x[agent], outcomes.y[agent], outcomes.z[agent]};
     alone.is_dead = outcomes.dead[agent] != 0;
-    const std::string difference = alone.difference_from(of_lanes, schema_);
+    const std::string difference = alone.difference_from(room_.verdicts[agent % width], schema_);
     if (difference.empty()) return;
     throw ModelFailure(
         fmt::format("step {}: agent {} ({}) gets another result on lanes than alone, in {}. Look for "

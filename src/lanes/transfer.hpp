@@ -61,7 +61,7 @@ struct Quad {
   std::array<uint32_t, 4> cells{};
 };
 
-/// Hot words that lie side by side, as their cells do.
+/// Hot words or link words that lie side by side, as their cells do.
 struct Run {
   uint32_t word = 0, cell = 0, count = 0;
 };
@@ -75,7 +75,7 @@ struct Packed {
 /// The moves in one direction.
 struct Moves {
   std::vector<Quad> ids, visible, cold;
-  std::vector<Run> hot;
+  std::vector<Run> hot, links;
   std::vector<Packed> packed;
 };
 

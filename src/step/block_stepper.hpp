@@ -38,7 +38,7 @@ class BlockStepper final : detail::Host {
   void step_agents(const BlockSet& blocks, uint32_t index, const SlotStore::Access& access);
   void step_kind();
   void set_states(const PageSlots& page, size_t first, size_t count);
-  void run_rules(const detail::Columns& columns, size_t count);
+  void run_rules(AgentTable& table, size_t page, size_t count);
   /// Ends a move that is not plain. The agent's slot is vacant unless it stays.
   bool stays_after_move(const AgentTable& table, size_t index, size_t agent);
   Slot slot_of(size_t agent) const { return first_slot_ + static_cast<Slot>(agent); }

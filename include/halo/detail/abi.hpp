@@ -268,6 +268,10 @@ struct Batch {
   Cursor* cursor = nullptr;
   /// A hint, which the plug-in reads and updates: hand it on to the kind's next batch.
   bool mostly_draws = false;
+  /// Of the batch that comes next, if that is known, so that its columns can be asked for in time.
+  uint32_t next_first = 0;
+  size_t next_count = 0;
+  Columns next_columns;
   /// The agents before this one are left out, and Columns::cold begins with this one.
   size_t first_agent = 0;
 };

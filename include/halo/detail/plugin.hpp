@@ -57,22 +57,21 @@ void show_one(const Kind& record, std::byte* visible, size_t slot) {
   }
 }
 
-/// A rule leaves time to wait for memory in. Unless this is inlined at once, g++ takes it for a function
-/// without effect, and drops the call.
-template <class Kind>
-[[gnu::always_inline]] inline void read_ahead(const Batch& batch, const Kind& record, size_t agent) {
-  constexpr size_t record_bytes_ahead = 3072, guesses_ahead = 8;
-  if constexpr (sizeof(Kind) <= 512) prefetch(std::addressof(record), record_bytes_ahead, sizeof(Kind));
-  if constexpr (visible_bytes<Kind> >= 16) prefetch(batch.columns.visible, agent * visible_bytes<Kind>);
-  if (link_base<Kind, Kind> != 0 || agent + guesses_ahead >= batch.count) return;
-  const Crowd& crowd = batch.crowds[batch.kind];
-  for (const size_t word : {0, 1}) {
-    const size_t slot = batch.columns.links[grouped_index(agent + guesses_ahead, word, guess_count<Kind>)];
-    if (slot > link_slot_mask) continue;
+/// Asks for the agents that an agent's guesses lead to. A rule leaves time to wait for memory in.
+[[gnu::noinline]] inline void prefetch_guessed(const World& world, const Batch& batch, size_t agent) {
+  const std::vector<LinkWord>& guesses = world.slot_layouts[batch.kind].links;
+  const uint32_t* word = batch.columns.links + grouped_index(agent, 0, guesses.size());
+  // Guesses are used in order, so the first that is unknown is mostly the first of those that are never used.
+  for (auto guess = guesses.begin(); guess != guesses.end() && *word < unknown_link;
+       ++guess, word += group_slots) {
+    const size_t kind = guess->kinds[*word >> link_slot_bits], slot = *word & link_slot_mask;
+    const size_t visible_bytes = world.kinds[kind].visible_bytes;
+    const Crowd& crowd = batch.crowds[kind];
     prefetch(crowd.positions, slot * batch.space.position_bytes());
     prefetch(crowd.ids, slot * sizeof(Id));
-    prefetch(crowd.visible, slot * visible_bytes<Kind> + visible_bytes<Kind> / 2);
+    prefetch(crowd.visible, slot * visible_bytes + visible_bytes / 2);
   }
+  asm volatile("");  // or g++ takes this for a function without effect, and drops the call
 }
 
 template <class Model, class Kind>
@@ -80,12 +79,16 @@ template <class Model, class Kind>
   const size_t first = batch.first_agent, count = batch.count;
   Kind* const records = reinterpret_cast<Kind*>(batch.columns.cold);
   Cursor& cursor = *batch.cursor;
-  size_t drawers = 0;
+  constexpr size_t record_bytes_ahead = 3072, guesses_ahead = 8;
+  size_t drawers = 0, prefetched = world.slot_layouts[batch.kind].links.empty() ? count : first + 1;
   for (size_t i = first; i < count; ++i) {
     if (batch.states[i] == SlotState::skipped) continue;
     cursor.agent = static_cast<uint32_t>(i);
     Kind& record = records[i - first];
-    read_ahead(batch, record, i);
+    if constexpr (sizeof(Kind) <= 512) prefetch(records + (i - first), record_bytes_ahead, sizeof(Kind));
+    for (; prefetched < std::min(count, i + guesses_ahead); ++prefetched) {
+      if (batch.states[prefetched] != SlotState::skipped) prefetch_guessed(world, batch, prefetched);
+    }
     Agent<Kind> self(world, batch, cache, i, record);
     model.step(self);
     zero_padding<Kind>(reinterpret_cast<std::byte*>(records + (i - first)));

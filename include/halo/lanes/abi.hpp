@@ -98,9 +98,15 @@ struct alignas(64) Frame {
   uint32_t depth = 0;       ///< of `when`s
   Group* group = nullptr;
   const Batch* batch = nullptr;
-  /// The lanes that have entered a body, by its line modulo 32. The sampled check visits them all.
-  alignas(64) std::array<uint16_t, 32> entered{};
+  // For the sampled check. A body is known by its line modulo 32, and has a bit in each of these two.
+  uint32_t bodies_wanted = 0, bodies_entered = 0;
+  std::array<Bits, 32> entered_by{};
 
+  void note_entry(uint32_t line, Bits lanes) {
+    if ((bodies_wanted >> line % 32 & 1) == 0) return;
+    bodies_entered |= uint32_t{1} << line % 32;
+    entered_by[line % 32] = lanes;
+  }
   Cell* cells() { return reinterpret_cast<Cell*>(this + 1); }
 };
 

@@ -66,7 +66,7 @@ class AgentsOnLanes : public Clock<AgentsOnLanes<Kind, Target>> {
       detail::lanes::Frame& frame = detail::lanes::frame();
       const detail::lanes::Bits outer = frame.active, inner = outer & condition.held.all & frame.live;
       if (inner == 0) return;
-      frame.entered[site.line % frame.entered.size()] |= inner;
+      frame.note_entry(site.line, inner);
       ++frame.depth;
       frame.active = inner;
       set_aside_if_it_throws(body);
@@ -84,11 +84,8 @@ class AgentsOnLanes : public Clock<AgentsOnLanes<Kind, Target>> {
 
   template <class... Kinds>
   Condition follow(const Links<Target, Kinds...>& link, const auto& body, Site site = Site::here()) {
-    const auto words = link.link_words;
-    const Condition is_set = words != detail::no_link;
-    Condition is_broken = is_set;
-    ((is_broken &= !follow_to<Kinds>(words, body, site)), ...);
-    detail::lanes::set_aside(is_broken);
+    const Condition is_set = link.link_words != detail::no_link;
+    follow_among<Kinds...>(link.link_words, is_set, body, site);
     return is_set;
   }
   /// An agent whose link is broken leaves the lanes.
@@ -200,14 +197,21 @@ class AgentsOnLanes : public Clock<AgentsOnLanes<Kind, Target>> {
       deposit(substance.index, mass_per_time, clearance);
   }
 
-  template <class Other>
-  Condition follow_to(const Lanes<uint32_t, Target>& words, const auto& body, Site site) {
+  /// Those of `pending` whose links lead to none of the kinds leave the lanes.
+  template <class Other, class... Rest>
+  void follow_among(const Lanes<uint32_t, Target>& words, const Condition& pending, const auto& body,
+                    Site site) {
+    if (!detail::lanes::holds_for_any(pending)) return;
     const detail::lanes::Cell* cells =
         EngineCall()->follow(*detail::lanes::cells_in(words), detail::index_of<Other>, site.line);
     const Condition is_there = in<bool>(cells + detail::lanes::linked::is_there);
     const auto visit = [&] { body(Linked<Other, Target>(cells)); };
     when(is_there, visit, site);
-    return is_there;
+    if constexpr (sizeof...(Rest) == 0) {
+      detail::lanes::set_aside(pending & !is_there);
+    } else {
+      follow_among<Rest...>(words, pending & !is_there, body, site);
+    }
   }
 
   static Real word() { return in<uint32_t>(ask(Question::random_word, 0)); }

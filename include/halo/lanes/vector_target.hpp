@@ -72,9 +72,24 @@ HWY_INLINE void blend(Numbers<T, count>& out, Bits which, const Numbers<T, count
     blend<first>(out.low, which, yes.low, no.low);
     blend<first + count / 2>(out.high, which, yes.high, no.high);
   } else {
+#if HWY_TARGET == HWY_AVX3
     const uint64_t bits = which >> first;
     out.vector = hn::IfThenElse(hn::LoadMaskBits(Tag<T>(), reinterpret_cast<const uint8_t*>(&bits)),
                                 yes.vector, no.vector);
+#else
+    // One shift brings each lane's bit to its sign. LoadMaskBits takes six instructions, and g++ repeats
+    // them.
+    static constexpr auto shifts = [] {
+      std::array<uint32_t, in_vector<uint32_t>> each{};
+      for (size_t word = 0; word < each.size(); ++word) each[word] = 31 - first - word * 4 / sizeof(T);
+      return each;
+    }();
+    constexpr hn::RebindToSigned<Tag<T>> with_sign;
+    const auto signs = hn::Set(Tag<uint32_t>(), which) << hn::LoadU(Tag<uint32_t>(), shifts.data());
+    out.vector = hn::BitCast(
+        Tag<T>(), hn::IfNegativeThenElse(hn::BitCast(with_sign, signs), hn::BitCast(with_sign, yes.vector),
+                                         hn::BitCast(with_sign, no.vector)));
+#endif
   }
 }
 
@@ -187,6 +202,7 @@ struct Vectors {
   static void assign(Held<T>& to, const Held<T>& from) noexcept {
     const Bits active = frame().active;
     __builtin_constant_p(active) && active == all_lanes ? copy(to, from) : select(to, {active}, from, to);
+    frame().active = active;  // so that it stays known, even if the compiler cannot tell where `to` is
   }
 
   template <class Work, class... Arguments>

@@ -29,6 +29,8 @@ HWY_INLINE auto mask_of(uint64_t bits) {
   return hn::LoadMaskBits(words, reinterpret_cast<const uint8_t*>(&bits));
 }
 
+HWY_INLINE Bits signs_of(Words numbers) { return bits_of(words, hn::MaskFromVec(numbers)); }
+
 struct FourVectors {
   Words a, b, c, d;
 };
@@ -45,20 +47,51 @@ HWY_INLINE FourVectors transposed(const FourVectors& in) {
           hn::BitCast(words, hn::InterleaveUpper(longs, high_ab, high_cd))};
 }
 
+/// Hides a value from the optimiser. g++ would otherwise work out the addresses of all 16 rows before a loop
+/// over quads, and keep them on the stack or in vector registers, which takes twice the instructions.
+template <class T>
+HWY_INLINE T opaque(T value) {
+  asm volatile("" : "+r"(value));
+  return value;
+}
+
 /// The rows of neighbouring slots.
 struct RowsInOrder {
   const std::byte* first;
   size_t bytes;
 
   HWY_INLINE const std::byte* operator[](size_t lane) const { return first + lane * bytes; }
+  HWY_INLINE RowsInOrder from(size_t offset) const { return {opaque(first + offset), bytes}; }
 };
 
-struct RowsBySlot {
-  const std::byte* column;
-  size_t bytes;
-  const uint32_t* slots;
+/// Where the rows of any 16 slots begin in their column.
+struct RowOffsets {
+  alignas(64) std::array<uint64_t, width> offsets;  ///< of the even lanes of each vector, and then of the odd
 
-  HWY_INLINE const std::byte* operator[](size_t lane) const { return column + slots[lane] * bytes; }
+  HWY_INLINE void set(size_t lane, Words slots, uint32_t bytes) {
+    hn::Store(hn::MulEven(slots, hn::Set(words, bytes)), longs, &offsets[lane]);
+    hn::Store(hn::MulEven(hn::DupOdd(slots), hn::Set(words, bytes)), longs, &offsets[lane + long_part]);
+  }
+};
+
+struct RowsByOffset {
+  const std::byte* column;
+  const RowOffsets* at;
+
+  HWY_INLINE const std::byte* operator[](size_t lane) const {
+    return column + at->offsets[lane / part * part + lane % 2 * long_part + lane % part / 2];
+  }
+  HWY_INLINE RowsByOffset from(size_t offset) const { return {opaque(column + offset), opaque(at)}; }
+};
+
+/// For rows of 16 bytes. An address can hold a factor of 8, so these need no arithmetic for each lane.
+struct RowsByEighth {
+  const void* column;
+  const uint32_t* eighths;
+
+  HWY_INLINE const std::byte* operator[](size_t lane) const {
+    return static_cast<const std::byte*>(column) + size_t{8} * eighths[lane];
+  }
 };
 
 HWY_INLINE auto load_quad(const std::byte* at) {
@@ -66,30 +99,29 @@ HWY_INLINE auto load_quad(const std::byte* at) {
 }
 
 /// The quads of every fourth lane. Plain loads are faster than a processor's gather.
-HWY_INLINE Words load_every_fourth(const auto& rows, size_t offset, size_t lane) {
-  const auto low = hn::Combine(two_quads, load_quad(rows[lane + 4] + offset), load_quad(rows[lane] + offset));
+HWY_INLINE Words load_every_fourth(const auto& rows, size_t lane) {
+  const auto low = hn::Combine(two_quads, load_quad(rows[lane + 4]), load_quad(rows[lane]));
 #if HWY_TARGET == HWY_AVX3
-  return hn::Combine(
-      words, hn::Combine(two_quads, load_quad(rows[lane + 12] + offset), load_quad(rows[lane + 8] + offset)),
-      low);
+  return hn::Combine(words, hn::Combine(two_quads, load_quad(rows[lane + 12]), load_quad(rows[lane + 8])),
+                     low);
 #else
   return low;
 #endif
 }
 
-HWY_INLINE FourVectors load_quads(const auto& rows, size_t offset, size_t lane) {
-  return transposed({load_every_fourth(rows, offset, lane), load_every_fourth(rows, offset, lane + 1),
-                     load_every_fourth(rows, offset, lane + 2), load_every_fourth(rows, offset, lane + 3)});
+HWY_INLINE FourVectors load_quads(const auto& rows, size_t lane) {
+  return transposed({load_every_fourth(rows, lane), load_every_fourth(rows, lane + 1),
+                     load_every_fourth(rows, lane + 2), load_every_fourth(rows, lane + 3)});
 }
 
-HWY_INLINE void load_quad_cells(const Quad quad, const auto& rows, Cell* cells) {
+HWY_INLINE void load_quad_cells(const Quad& quad, const auto& all_rows, Cell* cells) {
+  const auto rows = all_rows.from(quad.offset);
+  Cell &a = cells[quad.cells[0]], &b = cells[quad.cells[1]], &c = cells[quad.cells[2]],
+       &d = cells[quad.cells[3]];
   HWY_UNROLL(2)
   for (size_t lane = 0; lane < width; lane += part) {
-    const FourVectors loaded = load_quads(rows, quad.offset, lane);
-    put(loaded.a, cells[quad.cells[0]], lane);
-    put(loaded.b, cells[quad.cells[1]], lane);
-    put(loaded.c, cells[quad.cells[2]], lane);
-    put(loaded.d, cells[quad.cells[3]], lane);
+    const FourVectors loaded = load_quads(rows, lane);
+    put(loaded.a, a, lane), put(loaded.b, b, lane), put(loaded.c, c, lane), put(loaded.d, d, lane);
   }
 }
 
@@ -111,7 +143,7 @@ HWY_INLINE void store_quad_cells(const Quad quad, const Cell* cells, std::byte* 
   for (size_t lane = 0; lane < width; lane += part) {
     const FourVectors quads = transposed({get(cells[quad.cells[0]], lane), get(cells[quad.cells[1]], lane),
                                           get(cells[quad.cells[2]], lane), get(cells[quad.cells[3]], lane)});
-    std::byte* const first = rows + lane * row_bytes + quad.offset;
+    std::byte* const first = opaque(rows + lane * row_bytes + quad.offset);
     store_apart(words, quads.a, first, 4 * row_bytes);
     store_apart(words, quads.b, first + row_bytes, 4 * row_bytes);
     store_apart(words, quads.c, first + 2 * row_bytes, 4 * row_bytes);

@@ -47,14 +47,14 @@ inline Bits load_sums(const detail::ExactSum* sums, double quantum, Cell* cells)
   return bad;
 }
 
-/// What Space::held does for one axis of FixedPoints.
+/// What Space::held does for one axis of FixedPoints. The units become the low bits of 2^52 resolutions.
 HWY_INLINE Doubles held_along(const Cell& units, size_t lane, double resolution) {
-  constexpr hn::Half<decltype(ints)> half;
-  const auto centred =
-      hn::Load(half, reinterpret_cast<const int32_t*>(&units.words[lane])) ^ hn::Set(half, INT32_MIN);
-  return (hn::PromoteTo(doubles, centred) + hn::Set(doubles, 0x1p31)) * hn::Set(doubles, resolution);
+  const Doubles shift = hn::Set(doubles, 0x1p52 * resolution);
+  const Longs wide = hn::PromoteTo(longs, hn::Load(hn::Half<decltype(words)>(), &units.words[lane]));
+  return hn::Or(hn::BitCast(doubles, wide), shift) - shift;
 }
 
+/// Fills the positions and the targets.
 HWY_INLINE void load_positions(const std::byte* positions, const detail::Space& space, Cell* cells) {
   const auto place = [&](Doubles at, size_t axis, size_t lane) HWY_ATTR {
     hn::Store(at, doubles, doubles_in(cells + own::position + 2 * axis) + lane);
@@ -71,73 +71,22 @@ HWY_INLINE void load_positions(const std::byte* positions, const detail::Space& 
   constexpr Quad units{0, {own::units, own::units + 1, own::units + 2, own::units + 3}};
   load_quad_cells(units, RowsInOrder{positions, sizeof(detail::FixedPoint)}, cells);
   for (size_t axis = 0; axis < 3; ++axis) {
-    const double origin = space.origin[axis];
+    for (size_t lane = 0; lane < width; lane += long_part)
+      place(held_along(cells[own::units + axis], lane, resolution), axis, lane);
+  }
+  for (size_t axis = 0; space.origin.x + space.origin.y + space.origin.z > 0 && axis < 3; ++axis) {
+    const Doubles period = hn::Set(doubles, space.period[axis]);
     for (size_t lane = 0; lane < width; lane += long_part) {
-      Doubles at = held_along(cells[own::units + axis], lane, resolution);
-      if (origin != 0) [[unlikely]] {
-        const Doubles period = hn::Set(doubles, space.period[axis]);
-        at += hn::Set(doubles, origin);
-        at = hn::IfThenElse(at >= period, at - period, at);
-      }
-      place(at, axis, lane);
+      const Doubles at =
+          held_along(cells[own::units + axis], lane, resolution) + hn::Set(doubles, space.origin[axis]);
+      place(hn::IfThenElse(at >= period, at - period, at), axis, lane);
     }
   }
 }
 
-/// Positions and visible fields are asked for earlier than other columns, since links lead there too. Those of the slots behind are taken to be in a cache still.
-constexpr uint32_t slots_seen_ahead = 32, slots_seen_behind = 2048;
-
-inline void load(const Moves& moves, const GroupColumns& group, const detail::Space& space, Cell* cells) {
-  const size_t position_bytes = width * space.position_bytes();
-  detail::prefetch(group.positions, slots_seen_ahead / width * position_bytes, position_bytes);
-  load_positions(group.positions, space, cells);
-  load_fields(moves, group, cells);
-  cells[own::dead].words[0] = 0;
-}
-
-inline void store(const Moves& moves, const GroupColumns& group, Bits present, Bits kept, Cell* cells,
-                  detail::Outcomes& outcomes, size_t first) {
-  const size_t visible_bytes = width * group.visible_bytes;
-  detail::prefetch(group.visible, slots_seen_ahead / width * visible_bytes, visible_bytes);
-  store_fields(moves, group, present, kept, cells);
-  detail::prefetch(group.written.visible, groups_ahead * visible_bytes, visible_bytes);
-  copy_bytes(cells + own::target, 2 * sizeof(Cell), &outcomes.x[first]);
-  copy_bytes(cells + own::target + 2, 2 * sizeof(Cell), &outcomes.y[first]);
-  copy_bytes(cells + own::target + 4, 2 * sizeof(Cell), &outcomes.z[first]);
-  constexpr hn::FixedTag<uint8_t, width> bytes;
-  const uint64_t dead = cells[own::dead].words[0];
-  hn::Store(
-      hn::IfThenElseZero(hn::LoadMaskBits(bytes, reinterpret_cast<const uint8_t*>(&dead)), hn::Set(bytes, 1)),
-      bytes, &outcomes.dead[first]);
-}
-
-inline Bits load_links(const Cell& link_words, Cell& cell) {
-  Bits unknown = 0;
-  for (size_t lane = 0; lane < width; lane += part) {
-    const Words word = get(link_words, lane);
-    put(word, cell, lane);
-    unknown |= bits_of(words, word == hn::Set(words, detail::unknown_link)) << lane;
-  }
-  return unknown;
-}
-
-inline void prefetch_linked(const Cell& link_words, uint32_t first, const detail::Crowd& crowd, size_t position_bytes, size_t visible_bytes) {
-  Bits far = 0;
-  for (size_t lane = 0; lane < width; lane += part) {
-    const Words word = get(link_words, lane);
-    const auto is_far = word - hn::Set(words, first - slots_seen_behind) > hn::Set(words, slots_seen_behind + slots_seen_ahead - groups_ahead * width);
-    far |= bits_of(words, hn::And(is_far, word < hn::Set(words, detail::link_slot_mask))) << lane;
-  }
-  for (; far != 0; far &= far - 1) {
-    const size_t slot = link_words.words[std::countr_zero(far)];
-    detail::prefetch(crowd.positions, slot * position_bytes);
-    detail::prefetch(crowd.visible, slot * visible_bytes);
-    detail::prefetch(crowd.visible, (slot + 1) * visible_bytes - 1);
-  }
-}
-
 /// Takes the nearest image of each offset in `cells`. Returns the lanes whose links are not too long.
-inline Bits measure_links(const LinkTarget& target, const detail::Space& space, Cell* cells) {
+inline Bits measure_links(const LinkTarget& target, Cell* cells) {
+  const detail::Space& space = target.space;
   Bits whole = 0;
   for (size_t lane = 0; lane < width; lane += long_part) {
     Doubles squared = hn::Zero(doubles);
@@ -158,10 +107,14 @@ inline Bits measure_links(const LinkTarget& target, const detail::Space& space, 
   return whole;
 }
 
-/// Both of these fill the offsets, and return those of `lanes` whose links are whole.
-HWY_INLINE Bits follow_to_points(const LinkTarget& target, const uint32_t* slots, Bits lanes,
-                                 const detail::Space& space, Cell* own_cells, Cell* cells) {
-  const RowsBySlot rows{static_cast<const std::byte*>(target.crowd.positions), sizeof(detail::Point), slots};
+// These fill the offsets, and return those of `lanes` whose links are whole. `eighths` has twice each slot.
+
+HWY_NOINLINE inline Bits follow_to_points(const LinkTarget& target, const Cell& eighths, Bits lanes,
+                                          Cell* own_cells, Cell* cells) {
+  RowOffsets offsets;
+  for (size_t lane = 0; lane < width; lane += part)
+    offsets.set(lane, get(eighths, lane), sizeof(detail::Point) / 2);
+  const auto rows = RowsByOffset{static_cast<const std::byte*>(target.crowd.positions), &offsets}.from(0);
   for (size_t lane = 0; lane < width; lane += long_part) {
     const auto point = load_wide_rows(rows, lane);
     lanes &= ~(bits_of(longs, hn::TestBit(point[3], hn::Set(longs, detail::vacant_mark))) << lane);
@@ -171,37 +124,17 @@ HWY_INLINE Bits follow_to_points(const LinkTarget& target, const uint32_t* slots
                 doubles_in(cells + linked::offset + 2 * axis) + lane);
     }
   }
-  return lanes & measure_links(target, space, cells);
+  return lanes & measure_links(target, cells);
 }
 
-HWY_INLINE Bits follow_to_fixed_points(const LinkTarget& target, const uint32_t* slots, Bits lanes,
-                                       const detail::Space& space, const Cell* own_cells, Cell* cells) {
-  const RowsBySlot rows{static_cast<const std::byte*>(target.crowd.positions), sizeof(detail::FixedPoint),
-                        slots};
-  const double resolution = space.resolution;
+HWY_NOINLINE inline Bits follow_to_far_fixed_points(const LinkTarget& target, const Cell& eighths, Bits lanes,
+                                                    const Cell* own_cells, Cell* cells) {
   std::array<Cell, 3> units;
-  Bits far = 0;
-  HWY_UNROLL(2)
   for (size_t lane = 0; lane < width; lane += part) {
-    const FourVectors point = load_quads(rows, 0, lane);
-    lanes &= ~(bits_of(ints, hn::BitCast(ints, point.d) < hn::Zero(ints)) << lane);
-    const auto measure = [&](size_t axis, Words to) HWY_ATTR {
-      const Words from = get(own_cells[own::units + axis], lane);
-      const auto difference = hn::BitCast(ints, to - from);
-      double* const offsets = doubles_in(cells + linked::offset + 2 * axis) + lane;
-      const Doubles unit = hn::Set(doubles, resolution);
-      hn::Store(unit * hn::PromoteTo(doubles, hn::LowerHalf(difference)), doubles, offsets);
-      hn::Store(unit * hn::PromoteTo(doubles, hn::UpperHalf(hn::Half<decltype(ints)>(), difference)), doubles,
-                offsets + long_part);
-      put(to, units[axis], lane);
-      return hn::Max(to, from) - hn::Min(to, from);
-    };
-    const Words longest = hn::Max(hn::Max(measure(0, point.a), measure(1, point.b)), measure(2, point.c));
-    far |= bits_of(words, longest > hn::Set(words, target.plainly_near)) << lane;
+    const FourVectors point = load_quads(RowsByEighth{target.crowd.positions, eighths.words.data()}, lane);
+    put(point.a, units[0], lane), put(point.b, units[1], lane), put(point.c, units[2], lane);
   }
-  if ((far & lanes) == 0) [[likely]] {
-    return lanes;
-  }
+  const double resolution = target.space.resolution;
   for (size_t axis = 0; axis < 3; ++axis) {
     for (size_t lane = 0; lane < width; lane += long_part) {
       hn::Store(held_along(units[axis], lane, resolution) -
@@ -209,34 +142,63 @@ HWY_INLINE Bits follow_to_fixed_points(const LinkTarget& target, const uint32_t*
                 doubles, doubles_in(cells + linked::offset + 2 * axis) + lane);
     }
   }
-  return lanes & measure_links(target, space, cells);
+  return lanes & measure_links(target, cells);
 }
 
-inline void follow(const LinkTarget& target, const Cell& link_words, const detail::Space& space, Frame& frame,
-                   Cell* cells) {
+HWY_INLINE Bits follow_to_fixed_points(const LinkTarget& target, const Cell& eighths, Bits lanes,
+                                       const Cell* own_cells, Cell* cells) {
   static_assert(detail::vacant_mark == uint32_t{1} << 31);
-  const Words base = hn::Set(words, target.choice << detail::link_slot_bits);
-  Bits lanes = 0;
+  const RowsByEighth rows{target.crowd.positions, opaque(eighths.words.data())};
+  const Doubles unit = hn::Set(doubles, target.space.resolution);
+  const auto near = hn::Set(ints, static_cast<int32_t>(target.plainly_near));
+  Bits vacant = 0, far = 0;
+  HWY_UNROLL(2)
   for (size_t lane = 0; lane < width; lane += part) {
-    const Words word = get(link_words, lane);
-    lanes |= bits_of(words, word - base < hn::Set(words, detail::unknown_link & detail::link_slot_mask))
-             << lane;
+    const FourVectors point = load_quads(rows, lane);
+    vacant |= signs_of(point.d) << lane;
+    const auto measure = [&](size_t axis, Words to) HWY_ATTR {
+      const auto difference = hn::BitCast(ints, to - get(own_cells[own::units + axis], lane));
+      double* const offsets = doubles_in(cells + linked::offset + 2 * axis) + lane;
+      hn::Store(unit * hn::PromoteTo(doubles, hn::LowerHalf(difference)), doubles, offsets);
+      hn::Store(unit * hn::PromoteTo(doubles, hn::UpperHalf(hn::Half<decltype(ints)>(), difference)), doubles,
+                offsets + long_part);
+      return hn::BitCast(words, hn::Abs(difference));
+    };
+    const Words longest = hn::Max(hn::Max(measure(0, point.a), measure(1, point.b)), measure(2, point.c));
+    far |= signs_of(hn::BitCast(words, near) - longest) << lane;
   }
-  lanes &= target.moves != nullptr ? frame.active & frame.live : 0;
-  Bits whole = 0;
-  if (lanes != 0) {
-    // The other lanes read a slot that is known to be there.
-    const Words stand_in = hn::Set(words, link_words.words[std::countr_zero(lanes)]);
-    Cell slots;
-    for (size_t lane = 0; lane < width; lane += part)
-      put(hn::IfThenElse(mask_of(lanes >> lane), get(link_words, lane), stand_in) - base, slots, lane);
-    gather_group(*target.moves, target.crowd, target.visible_bytes, slots.words.data(), cells);
-    whole = space.resolution == 0
-                ? follow_to_points(target, slots.words.data(), lanes, space, frame.cells(), cells)
-                : follow_to_fixed_points(target, slots.words.data(), lanes, space, frame.cells(), cells);
+  lanes &= ~vacant;
+  return (far & lanes) == 0 ? lanes : follow_to_far_fixed_points(target, eighths, lanes, own_cells, cells);
+}
+
+inline const Cell* follow(const LinkTarget& target, const Cell& link_words, Frame& frame,
+                          Cell* cells) noexcept {
+  std::array<Words, width / part> slots;
+  Bits lanes = 0;
+  for (size_t i = 0; i < slots.size(); ++i) {
+    slots[i] = get(link_words, i * part) - hn::Set(words, target.first_word);
+    const auto leads_there =
+        hn::Min(slots[i], hn::Set(words, (detail::unknown_link & detail::link_slot_mask) - 1)) == slots[i];
+    lanes |= bits_of(words, leads_there) << i * part;
   }
+  cells[linked::is_there].words[0] = lanes &= frame.active & frame.live;
+  if (lanes == 0) return cells;
+
+  // The other lanes read a slot that is known to be there.
+  const Words stand_in = hn::Set(words, link_words.words[std::countr_zero(lanes)] - target.first_word);
+  Cell eighths;
+  for (size_t i = 0; i < slots.size(); ++i) {
+    slots[i] = hn::IfThenElse(mask_of(lanes >> i * part), slots[i], stand_in);
+    put(slots[i] + slots[i], eighths, i * part);
+  }
+  gather_group(
+      *target.moves, target.crowd, target.visible_bytes,
+      [&](size_t lane) HWY_ATTR { return slots[lane / part]; }, cells);
+  const Bits whole = target.space.resolution == 0
+                         ? follow_to_points(target, eighths, lanes, frame.cells(), cells)
+                         : follow_to_fixed_points(target, eighths, lanes, frame.cells(), cells);
   cells[linked::is_there].words[0] = whole;
-  frame.live &= ~(lanes & ~whole);
+  return cells;
 }
 
 }  // namespace halo::on_lanes::HWY_NAMESPACE
