@@ -94,7 +94,7 @@ def test_the_model_of_the_guide_runs(tmp_path, run_dir):
     outcome = run(scenario, run_dir)
     check_equals_reference(scenario, outcome)
     assert outcome.done["agents"] > 1000
-    assert outcome.errors == ""
+    assert outcome.events("warning") == []
 
 
 # Each has a type of its own, since a compiler complains of a template only once for each type.
