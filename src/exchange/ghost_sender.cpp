@@ -8,9 +8,9 @@
 namespace halo {
 namespace {
 
-/// The parts of `block` within a radius of `other` or of its periodic images, faces included.
-std::vector<Box> parts_in_sight(const Domain& domain, const Box& block, const Box& other) {
-  const double reach = domain.radius() + domain.slack();
+/// The parts of `block` within `sight` of `other` or of its periodic images, faces included.
+std::vector<Box> parts_in_sight(const Domain& domain, const Box& block, const Box& other, double sight) {
+  const double reach = sight + domain.slack();
   std::vector<Box> parts{block};
   for (size_t axis = 0; axis < 3; ++axis) {
     std::vector<Box> narrowed;
@@ -28,19 +28,64 @@ std::vector<Box> parts_in_sight(const Domain& domain, const Box& block, const Bo
   return parts;
 }
 
+double sight_of(const Model& model, uint32_t kind) {
+  double sight = model.rules->sight_of(model.world, kind);
+  for (const detail::PairSumSpec& sum : model.world.pair_sums) {
+    for (const detail::PairTerm& term : sum.terms) {
+      if (term.self_kind == kind || term.other_kind == kind)
+        sight = std::max(sight, term.range_or(model.world.radius));
+    }
+  }
+  return sight;
+}
+
 }  // namespace
 
-GhostSection GhostSender::update_rows(const AgentTable& agents, const SlotColumns& columns,
-                                      std::span<const Box> in_sight, SentGhosts& table) {
+GhostSender::GhostSender(const StepRules& rules) : rules_(rules), domain_(rules.model->domain) {
+  for (uint32_t kind = 0; kind < rules.formats.size(); ++kind) sights_.push_back(sight_of(*rules.model, kind));
+}
+
+void GhostSender::aim(const Transition& transition, uint32_t index) {
+  block_ = &*(*transition.from)[index].block;
+  views_.clear();
+  seen_.clear();
+  for (const uint32_t place : transition.sources[index].peers) {
+    const Transition::Peer& peer = transition.peers[place];
+    if (peer.region_after.empty() || !domain_.near(block_->box, peer.region_after, domain_.radius())) continue;
+    for (uint32_t kind = 0; kind < sights_.size(); ++kind) {
+      const AgentTable& agents = block_->kinds[kind].agents;
+      if (agents.agents() == 0 || !agents.format.has_ghosts) continue;
+      views_.push_back({&peer, kind, parts_in_sight(domain_, block_->box, peer.region_after, sights_[kind]), seen_.size()});
+      seen_.resize(seen_.size() + agents.pages().size(), {});
+    }
+  }
+}
+
+void GhostSender::look(uint32_t kind, size_t page, const SlotColumns& columns) {
+  for (const View& view : views_) {
+    if (view.kind != kind) continue;
+    PageBits& seen = seen_[view.first_page + page];
+    for (const Box& part : view.parts) {
+      const PageBits inside = rules_.kernels.inside(part, block_->kinds[kind].agents.pages()[page], columns);
+      std::ranges::transform(seen, inside, seen.begin(), std::bit_or());
+    }
+  }
+}
+
+void GhostSender::look_at_all(const SlotStore::Access& access, uint64_t state) {
+  for (uint32_t kind = 0; kind < sights_.size(); ++kind) {
+    for (size_t page = 0; page < block_->kinds[kind].agents.pages().size(); ++page)
+      look(kind, page, access.columns(kind, state));
+  }
+}
+
+GhostSection GhostSender::update_rows(const AgentTable& agents, const View& view, SentGhosts& table) {
   table.members.resize(agents.pages().size(), {});
   added_.clear();
   uint64_t leavers = 0;
   for (uint32_t page = 0; page < table.members.size(); ++page) {
-    PageBits seen{}, joiners{};
-    for (const Box& part : in_sight) {
-      const PageBits inside = rules_.kernels.inside(part, agents.pages()[page], columns);
-      std::ranges::transform(seen, inside, seen.begin(), std::bit_or());
-    }
+    const PageBits& seen = seen_[view.first_page + page];
+    PageBits joiners{};
     const PageBits before = std::exchange(table.members[page], seen);
     for (size_t word = 0; word < seen.size(); ++word) {
       joiners[word] = seen[word] & ~before[word];
@@ -69,37 +114,37 @@ void GhostSender::audit(const AgentTable& agents, const SlotColumns& columns, co
   agents.for_each([&](uint32_t, Slot slot) {
     const Vec3 at = columns.position(slot);
     living += sent.count(slot);
-    HALO_CHECK(sent.contains(slot) || !domain_.near({at, at}, region, domain_.radius() - domain_.slack()));
+    HALO_CHECK(sent.contains(slot) || !domain_.near({at, at}, region, sights_[agents.kind()] - domain_.slack()));
   });
   HALO_CHECK(living == slots_.size());
 }
 
-uint64_t GhostSender::encode(const SlotStore::Access& access, Block& block, const Transition::Peer& peer,
-                             uint64_t state, const Output& out) {
-  if (peer.region_after.empty() || !domain_.near(block.box, peer.region_after, domain_.radius())) return 0;
-  const std::vector<Box> in_sight = parts_in_sight(domain_, block.box, peer.region_after);
+uint64_t GhostSender::encode(const SlotStore::Access& access, const Transition::Peer& peer, uint64_t state,
+                             GhostCodec& codec, Bytes& sections) {
+  Block& block = *block_;
   uint64_t ghosts = 0;
-  for (uint32_t kind = 0; kind < block.kinds.size(); ++kind) {
+  for (const View& view : views_) {
+    if (view.peer != &peer) continue;
+    const uint32_t kind = view.kind;
     const AgentTable& agents = block.kinds[kind].agents;
-    if (agents.agents() == 0 || !agents.format.has_ghosts) continue;
     SentGhosts& table = block.kinds[kind].sent[peer.node];
     const SlotColumns columns = access.columns(kind, state);
-    const GhostSection section = update_rows(agents, columns, in_sight, table);
+    const GhostSection section = update_rows(agents, view, table);
     if (rules_.testing.audits) audit(agents, columns, peer.region_after);
     if (slots_.empty()) continue;
 
-    const size_t begin = begin_section(out.sections);
-    put(out.sections, section);
+    const size_t begin = begin_section(sections);
+    put(sections, section);
     if (section.rows_before == 0) {
-      put(out.sections, block.box);
+      put(sections, block.box);
       table.history = std::make_shared<GhostHistory>();
     }
-    out.sections.append(std::as_bytes(std::span(dropped_)));
-    pad_to_word(out.sections);
+    sections.append(std::as_bytes(std::span(dropped_)));
+    pad_to_word(sections);
     const GhostRows rows{kind,   access.columns(kind, state - 1), columns, dropped_,
                          slots_, slots_.size() - section.added};
-    out.codec.encode(rows, *table.history, out.sections);
-    end_section(out.sections, begin, SectionType::ghosts, kind, block.serial);
+    codec.encode(rows, *table.history, sections);
+    end_section(sections, begin, SectionType::ghosts, kind, block.serial);
 
     table.state = state;
     table.memory_bytes =

@@ -20,31 +20,43 @@ struct GhostSection {
 };
 
 /// Each thread has one. The tables are the blocks'.
+///
+/// For a block's step, call `aim`, then `look` with each page of its next state, and then `encode` for each peer.
 class GhostSender {
  public:
-  struct Output {
-    GhostCodec& codec;
-    Bytes& sections;
-  };
-
   /// `rules` must outlive this.
-  explicit GhostSender(const StepRules& rules) : rules_(rules), domain_(rules.model->domain) {}
+  explicit GhostSender(const StepRules& rules);
 
-  /// Appends the sections for a block that has just been stepped to `state`, and returns how many ghosts they
-  /// stand for.
-  uint64_t encode(const SlotStore::Access& access, Block& block, const Transition::Peer& peer, uint64_t state,
-                  const Output& out);
+  /// At the block at `index` of Transition::from.
+  void aim(const Transition& transition, uint32_t index);
+  /// Finds who of one page is in sight. That is cheap while the page is still in the cache.
+  void look(uint32_t kind, size_t page, const SlotColumns& columns);
+  void look_at_all(const SlotStore::Access& access, uint64_t state);
+  /// Appends the block's sections for `state`, and returns how many ghosts they stand for.
+  uint64_t encode(const SlotStore::Access& access, const Transition::Peer& peer, uint64_t state,
+                  GhostCodec& codec, Bytes& sections);
   /// Drops the block's tables that were not sent for `state`.
   static void forget_others(Block& block, uint64_t state);
 
  private:
+  /// What one peer can see of one kind in the block.
+  struct View {
+    const Transition::Peer* peer = nullptr;
+    uint32_t kind = 0;
+    std::vector<Box> parts;
+    size_t first_page = 0;  ///< in seen_
+  };
+
   /// Fills dropped_ and slots_.
-  GhostSection update_rows(const AgentTable& agents, const SlotColumns& columns,
-                           std::span<const Box> in_sight, SentGhosts& table);
+  GhostSection update_rows(const AgentTable& agents, const View& view, SentGhosts& table);
   void audit(const AgentTable& agents, const SlotColumns& columns, const Box& region) const;
 
   const StepRules& rules_;
   const Domain& domain_;
+  std::vector<double> sights_;  ///< for each kind: from how far any rule or pair term can see it
+  Block* block_ = nullptr;
+  std::vector<View> views_;
+  Array<PageBits> seen_;
   Array<uint32_t> dropped_, added_;
   Array<Slot> slots_;
 };

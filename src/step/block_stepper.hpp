@@ -19,6 +19,8 @@ struct StepContext {
   const Values& solved;
   const SortedKinds& sorted;  ///< in the state that it makes
   bool shows = true;          ///< that state as it goes; otherwise merge_arrivals does, after its sorts
+  /// Is called with each page of that state as soon as it has been made.
+  std::function<void(uint32_t kind, size_t page, const SlotColumns&)> on_page;
 };
 
 class BlockStepper final : detail::Host {

@@ -104,15 +104,11 @@ inline PageBits move_page(const PlainMoves& plain, const detail::Outcomes& outco
   return move_vectors<FixedPositions>(plain, outcomes, page.bits, count, now.resolution * 0x1p52, from, to);
 }
 
-template <class Positions>
-HWY_INLINE PageBits inside_vectors(const Box box, PageBits agents, double bias, const std::byte* column) {
-  const Positions positions{every_double(bias)};
+HWY_INLINE PageBits points_inside(const Box box, PageBits agents, const std::byte* column) {
   for (size_t word = 0; word < agents.size(); ++word) {
     uint64_t found = 0;
     for (size_t lane = 0, end = std::bit_width(agents[word]); lane < end; lane += double_lanes) {
-      const auto [x, y, z] = positions.load_biased(column + (64 * word + lane) * Positions::bytes);
-      const Coordinates at{hn::Sub(x, positions.bias), hn::Sub(y, positions.bias),
-                           hn::Sub(z, positions.bias)};
+      const Coordinates at = ExactPositions::load_biased(column + (64 * word + lane) * ExactPositions::bytes);
       found |= uint64_t{bits_of(lies_in(at, box))} << lane;
     }
     agents[word] &= found;
@@ -120,10 +116,50 @@ HWY_INLINE PageBits inside_vectors(const Box box, PageBits agents, double bias, 
   return agents;
 }
 
+/// A bit for each of `lanes` FixedPoints whose words, less `low`, are all at most `size` as signed numbers.
+HWY_INLINE uint32_t all_words_within(const uint32_t* points, hn::Vec<Ints> low, hn::Vec<Ints> size) {
+  const auto beyond = [&](size_t part) HWY_ATTR {
+    return hn::Gt(hn::Sub(hn::BitCast(Ints(), load_words(points + part * lanes)), low), size).raw;
+  };
+#if HWY_TARGET == HWY_AVX3
+  const __m512i bytes = _mm512_movm_epi8(
+      _mm512_kunpackd(_mm512_kunpackw(beyond(3), beyond(2)), _mm512_kunpackw(beyond(1), beyond(0))));
+#else
+  const __m256i bytes = _mm256_permutevar8x32_epi32(
+      _mm256_packs_epi16(_mm256_packs_epi32(beyond(0), beyond(1)), _mm256_packs_epi32(beyond(2), beyond(3))),
+      _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7));
+#endif
+  return equal({bytes}, every_word(0));
+}
+
+HWY_INLINE PageBits fixed_points_inside(const Box& box, PageBits agents, double resolution,
+                                        const uint32_t* points) {
+  // Both are offset by 2^31, since only signed numbers can be compared. Any marks pass.
+  constexpr uint32_t offset = uint32_t{1} << 31;
+  std::array<uint32_t, 4> lows{0, 0, 0, 0}, sizes{0, 0, 0, ~offset};
+  const double per_unit = 1 / resolution;
+  for (size_t axis = 0; axis < 3; ++axis) {
+    const double low = std::max(std::ceil(box.low[axis] * per_unit), 0.0);
+    const double high = std::min<double>(std::floor(box.high[axis] * per_unit), UINT32_MAX);
+    if (!(low <= high)) return {};
+    lows[axis] = static_cast<uint32_t>(low) + offset;
+    sizes[axis] = static_cast<uint32_t>(high - low) + offset;
+  }
+  const auto low = hn::BitCast(Ints(), hn::LoadDup128(Words(), lows.data()));
+  const auto size = hn::BitCast(Ints(), hn::LoadDup128(Words(), sizes.data()));
+  for (size_t word = 0; word < agents.size(); ++word) {
+    uint64_t found = 0;
+    for (size_t lane = 0, end = std::bit_width(agents[word]); lane < end; lane += lanes)
+      found |= uint64_t{all_words_within(points + 4 * (64 * word + lane), low, size)} << lane;
+    agents[word] &= found;
+  }
+  return agents;
+}
+
 inline PageBits page_inside(const Box& box, const PageSlots& page, const SlotColumns& columns) {
   const std::byte* const column = columns.position_at(page.first);
-  if (columns.resolution == 0) return inside_vectors<ExactPositions>(box, page.bits, 0, column);
-  return inside_vectors<FixedPositions>(box, page.bits, columns.resolution * 0x1p52, column);
+  if (columns.resolution == 0) return points_inside(box, page.bits, column);
+  return fixed_points_inside(box, page.bits, columns.resolution, reinterpret_cast<const uint32_t*>(column));
 }
 
 #else
