@@ -60,7 +60,7 @@ void GhostCodec::find_strips(const GhostRows& rows) {
   const auto cut = [&](const std::byte* before, std::byte* now, size_t slot_bytes, size_t sent_bytes) {
     for (size_t at = 0; at < sent_bytes; at += strip_bytes) {
       strips_.push_back({before + at, now + at, slot_bytes, std::min(strip_bytes, slot_bytes - at),
-                         std::min(strip_columns, (sent_bytes - at + 3) / sizeof(uint32_t))});
+                         std::min(strip_columns, (sent_bytes - at + 3) / sizeof(uint32_t)), at % 64 == 0});
     }
   };
   cut(rows.before.positions, rows.now.positions, rows.now.position_bytes, sent_position_bytes(rows.now));

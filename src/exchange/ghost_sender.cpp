@@ -42,7 +42,8 @@ double sight_of(const Model& model, uint32_t kind) {
 }  // namespace
 
 GhostSender::GhostSender(const StepRules& rules) : rules_(rules), domain_(rules.model->domain) {
-  for (uint32_t kind = 0; kind < rules.formats.size(); ++kind) sights_.push_back(sight_of(*rules.model, kind));
+  for (uint32_t kind = 0; kind < rules.formats.size(); ++kind)
+    sights_.push_back(sight_of(*rules.model, kind));
 }
 
 void GhostSender::aim(const Transition& transition, uint32_t index) {
@@ -51,11 +52,13 @@ void GhostSender::aim(const Transition& transition, uint32_t index) {
   seen_.clear();
   for (const uint32_t place : transition.sources[index].peers) {
     const Transition::Peer& peer = transition.peers[place];
-    if (peer.region_after.empty() || !domain_.near(block_->box, peer.region_after, domain_.radius())) continue;
+    if (peer.region_after.empty() || !domain_.near(block_->box, peer.region_after, domain_.radius()))
+      continue;
     for (uint32_t kind = 0; kind < sights_.size(); ++kind) {
       const AgentTable& agents = block_->kinds[kind].agents;
       if (agents.agents() == 0 || !agents.format.has_ghosts) continue;
-      views_.push_back({&peer, kind, parts_in_sight(domain_, block_->box, peer.region_after, sights_[kind]), seen_.size()});
+      views_.push_back({&peer, kind, parts_in_sight(domain_, block_->box, peer.region_after, sights_[kind]),
+                        seen_.size()});
       seen_.resize(seen_.size() + agents.pages().size(), {});
     }
   }
@@ -114,7 +117,8 @@ void GhostSender::audit(const AgentTable& agents, const SlotColumns& columns, co
   agents.for_each([&](uint32_t, Slot slot) {
     const Vec3 at = columns.position(slot);
     living += sent.count(slot);
-    HALO_CHECK(sent.contains(slot) || !domain_.near({at, at}, region, sights_[agents.kind()] - domain_.slack()));
+    HALO_CHECK(sent.contains(slot) ||
+               !domain_.near({at, at}, region, sights_[agents.kind()] - domain_.slack()));
   });
   HALO_CHECK(living == slots_.size());
 }

@@ -21,7 +21,8 @@ struct GhostSection {
 
 /// Each thread has one. The tables are the blocks'.
 ///
-/// For a block's step, call `aim`, then `look` with each page of its next state, and then `encode` for each peer.
+/// For a block's step, call `aim`, then `look` with each page of its next state, and then `encode` for each
+/// peer.
 class GhostSender {
  public:
   /// `rules` must outlive this.

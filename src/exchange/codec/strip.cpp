@@ -23,7 +23,15 @@ HWY_BEFORE_NAMESPACE();
 
 namespace halo::codec::HWY_NAMESPACE {
 
+HWY_INLINE void prefetch_trends(const Strip& strip) {
+  for (const Trend& trend : strip.trends) {
+    for (const uint32_t* part : {trend.change, trend.acceleration})
+      detail::prefetch(part, 0, part != nullptr ? strip.slots.size() * sizeof *part : 0);
+  }
+}
+
 inline std::byte* encode_strip(const Strip& strip, std::byte* out) {
+  prefetch_trends(strip);
   Changes changes;
   const StripBits changed = subtract_rows(strip, changes);
   std::byte* const forms = out++;
@@ -39,6 +47,7 @@ inline std::byte* encode_strip(const Strip& strip, std::byte* out) {
 
 inline StripBits decode_strip(const Strip& strip, const std::byte*& in) {
   static constexpr Numbers zeros{};
+  prefetch_trends(strip);
   Changes changes;
   std::array<const uint32_t*, strip_columns> columns{};
   columns.fill(zeros.data());

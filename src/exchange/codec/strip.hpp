@@ -42,6 +42,7 @@ struct Strip {
   size_t bytes = 0;  ///< that the strip covers in each slot
   /// Those that are sent. Decoding clears the words after them.
   size_t columns = 0;
+  bool is_cold = false;  ///< no earlier strip has brought its cache lines in
   std::span<const uint32_t> slots;
   std::array<Trend, strip_columns> trends{};
 };

@@ -21,12 +21,18 @@ HWY_INLINE uint32_t load_word(const std::byte* from, size_t bytes) {
 
 #if HALO_VECTORS
 
-/// Where a vector's rows are in either generation.
+/// Where a vector's rows are in either generation. It also asks the cache for later rows.
 class RowOffsets {
  public:
   HWY_INLINE RowOffsets(const Strip& strip, size_t row) {
     HWY_UNROLL(16)
     for (size_t lane = 0; lane < lanes; ++lane) offsets_[lane] = strip.slots[row + lane] * strip.slot_bytes;
+    constexpr size_t rows_ahead = 48;
+    if (!strip.is_cold || row + rows_ahead + lanes > strip.slots.size()) return;
+    for (const uint32_t slot : strip.slots.subspan(row + rows_ahead, lanes)) {
+      detail::prefetch(strip.before, slot * strip.slot_bytes);
+      detail::prefetch(strip.now, slot * strip.slot_bytes);
+    }
   }
   HWY_INLINE auto in(auto* column) const {
     return [this, column](size_t lane) { return column + offsets_[lane]; };
