@@ -3,7 +3,7 @@ halo_add_layer(base halo_api fmt::fmt spdlog::spdlog PkgConfig::xxhash TBB::tbb)
 
 halo_add_layer(space halo_base)
 
-halo_add_layer(agents halo_space PkgConfig::lz4)
+halo_add_layer(agents halo_space PkgConfig::lz4 PkgConfig::hwy)
 
 halo_add_layer(lanes halo_agents PkgConfig::hwy)
 target_compile_options(halo_lanes PRIVATE -fno-strict-aliasing)  # a cell holds numbers of any type

@@ -1,6 +1,7 @@
 // The ways of predicting a word of a table, and the form in which the error is stored.
 #pragma once
 
+#include <array>
 #include <bit>
 
 #include "agents/compression/word_table.hpp"
@@ -84,11 +85,31 @@ struct Residual {
             (folded ^ (1U << width >> 1)) & if_not_zero};
   }
 
-  uint32_t word(uint32_t predicted) const {
-    const uint32_t folded = bits | 1U << symbol % 32 >> 1;
-    const uint32_t low = (predicted + (folded >> 1 ^ (0 - (folded & 1)))) & 0x7fffffff;
-    return (low | ((predicted ^ symbol << 26) & 0x80000000)) & (symbol / zero_symbol - 1);
+  /// `more_bits` begins with its bits.
+  static Residual read(uint32_t symbol, uint32_t more_bits) {
+    return {symbol, more_bits & meanings[symbol].bits};
   }
+
+  uint32_t word(uint32_t predicted) const {
+    const Meaning& meaning = meanings[symbol];
+    const uint32_t folded = bits | meaning.highest;
+    const uint32_t low = (predicted + (folded >> 1 ^ (0 - (folded & 1)))) & 0x7fffffff;
+    return (low | ((predicted & 0x80000000) ^ meaning.flipped)) & meaning.kept;
+  }
+
+ private:
+  /// Masks that depend only on the symbol.
+  struct Meaning {
+    uint32_t bits, highest, flipped, kept;
+  };
+  static constexpr auto meanings = [] {
+    std::array<Meaning, zero_symbol + 1> all{};
+    for (uint32_t index = 0; index < zero_symbol; ++index) {
+      const uint32_t highest = 1U << index % 32 >> 1;
+      all[index] = {std::max(highest, 1U) - 1, highest, index / 32 << 31, UINT32_MAX};
+    }
+    return all;
+  }();
 };
 
 }  // namespace halo::compression

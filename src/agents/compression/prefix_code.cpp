@@ -5,6 +5,13 @@
 namespace halo::compression {
 namespace {
 
+constexpr auto reversed_codes = [] {
+  std::array<uint16_t, size_t{1} << longest_code> table{};
+  for (size_t code = 1; code < table.size(); ++code)
+    table[code] = table[code / 2] / 2 | code % 2 << (longest_code - 1);
+  return table;
+}();
+
 /// Huffman's method with two queues: the leaves by weight, and the inner nodes as they are made.
 std::array<uint8_t, symbols> huffman_lengths(const SymbolCounts& weights) {
   constexpr size_t nodes = 2 * symbols - 1;
@@ -67,13 +74,13 @@ void PrefixCode::write(Bytes& out) const {
 
 std::array<uint16_t, symbols> PrefixCode::codes() const {
   std::array<uint16_t, symbols> codes{};
-  uint32_t next = 0;
-  for (uint32_t length = 1; length <= longest_code; ++length, next *= 2) {
-    for (size_t symbol = 0; symbol < symbols; ++symbol) {
-      if (lengths[symbol] != length) continue;
-      for (uint32_t bit = 0; bit < length; ++bit) codes[symbol] |= (next >> bit & 1) << (length - 1 - bit);
-      ++next;
-    }
+  // Each length's next code, filled up to `longest_code` bits.
+  std::array<uint32_t, longest_code + 2> next{};
+  for (const uint8_t length : lengths) next[length + 1] += 1U << (longest_code - length);
+  std::partial_sum(next.begin(), next.end(), next.begin());
+  for (size_t symbol = 0; symbol < symbols; ++symbol) {
+    codes[symbol] = reversed_codes[next[lengths[symbol]]];
+    next[lengths[symbol]] += 1U << (longest_code - lengths[symbol]);
   }
   return codes;
 }

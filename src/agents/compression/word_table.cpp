@@ -8,24 +8,16 @@
 #include "agents/compression/bit_stream.hpp"
 #include "agents/compression/prediction.hpp"
 #include "agents/compression/prefix_code.hpp"
-#include "agents/compression/tile_residuals.hpp"
+#include "agents/compression/tile_writer.hpp"
 
 namespace halo::compression {
 namespace {
 
-constexpr size_t tile_rows = TileResiduals::most_rows;
 constexpr size_t rows_to_choose_predictor = 64;
 constexpr size_t rows_to_fit_code = 384;
 /// A column is coded only if that spares so many bits in each row.
 constexpr double least_gain_bits = 1;
 constexpr size_t most_bytes_of_word = 5;
-
-struct ColumnCode {
-  size_t index = 0;
-  Predictor predictor = Predictor::none;
-  uint32_t base = 0;
-  PrefixCode code;
-};
 
 /// Finds the rows' relatives, in order.
 class Relatives {
@@ -148,47 +140,6 @@ size_t column_at(size_t turn, std::optional<GroupColumn> group) {
   return turn == 0 ? group->index : turn - 1;
 }
 
-class ColumnWriter {
- public:
-  ColumnWriter(const ColumnCode& column, Bytes& out) : column_(column) {
-    put(out, column.predictor);
-    if (column.predictor == Predictor::none) return;
-    put(out, column.base);
-    column.code.write(out);
-    const std::array codes = column.code.codes();
-    for (uint32_t symbol = 0; symbol < symbols; ++symbol) {
-      const uint8_t length = column.code.lengths[symbol];
-      entries_[symbol] = {codes[symbol], length, static_cast<uint8_t>(length + Residual::bit_count(symbol))};
-    }
-  }
-
-  /// The writer is a copy, so that it stays in registers.
-  BitWriter write(const WordTable& table, const TileResiduals& residuals, Rows rows, BitWriter out) const {
-    if (column_.predictor == Predictor::none) {
-      const size_t columns = table.columns();
-      const uint32_t* words = table.row(rows.first) + column_.index;
-      for (size_t row = 0; row < rows.count(); ++row) out.put(words[row * columns], 32);
-      return out;
-    }
-    const uint32_t *const symbol = residuals.symbols_of(column_.index), *const bits =
-                                                                            residuals.bits_of(column_.index);
-    for (size_t at = 0, end = rows.count() * TileResiduals::lanes; at < end; at += TileResiduals::lanes) {
-      const Entry& entry = entries_[symbol[at]];
-      out.put(entry.code | uint64_t{bits[at]} << entry.code_length, entry.length);
-    }
-    return out;
-  }
-
- private:
-  struct Entry {
-    uint16_t code;
-    uint8_t code_length, length;
-  };
-
-  ColumnCode column_;
-  std::array<Entry, symbols> entries_{};
-};
-
 class ColumnReader {
  public:
   ColumnReader(Reader& in, size_t index, bool is_group_column) : column_{index, in.get<Predictor>()} {
@@ -208,6 +159,8 @@ class ColumnReader {
     }
   }
 
+  void prefetch() const { detail::prefetch(entries_.data(), 0, entries_.size() * sizeof(Entry)); }
+
   BitReader read(WordTable& table, const Relatives& relatives, Rows rows, BitReader in) const {
     if (column_.predictor == Predictor::none) {
       predict(table, relatives, {column_.index}, rows, [&](uint32_t& word, uint32_t) {
@@ -216,13 +169,18 @@ class ColumnReader {
       });
       return in;
     }
+    // A word takes at most 40 of the 56 bits in `next`. So the next code is there too, and finding its length
+    // need not wait for the stream.
+    uint64_t code = in.peek();
+    const uint8_t* const code_lengths = column_.code.lengths.data();
+    const Entry* const entries = entries_.data();
     predict(table, relatives, column_, rows, [&](uint32_t& word, uint32_t predicted) {
       const uint64_t next = in.peek();
-      const Entry entry = entries_[next % (1U << longest_code)];
+      const Entry& entry = entries[code % (1U << longest_code)];
+      code = next >> entry.length;
       in.skip(entry.length);
-      const uint32_t count = Residual::bit_count(entry.symbol);
-      const auto bits = static_cast<uint32_t>(next >> (entry.length - count)) & ((1U << count) - 1);
-      word = Residual{entry.symbol, bits}.word(predicted);
+      word = Residual::read(entry.symbol, static_cast<uint32_t>(next >> code_lengths[entry.symbol]))
+                 .word(predicted);
     });
     return in;
   }
@@ -241,14 +199,17 @@ class ColumnReader {
 void compress(const WordTable& table, std::optional<GroupColumn> group, Bytes& out) {
   Relatives relatives(table, group);
   relatives.find_up_to(table.rows());
-  std::vector<ColumnWriter> columns;
+  std::vector<ColumnCode> columns;
   columns.reserve(table.columns());
-  TileResiduals residuals(table.columns());
   for (size_t turn = 0; turn < table.columns(); ++turn) {
-    const ColumnCode column = choose_code(table, relatives, column_at(turn, group), group && turn == 0);
-    residuals.set_predictor(column.index, column.predictor, column.base);
-    columns.emplace_back(column, out);
+    const ColumnCode& column =
+        columns.emplace_back(choose_code(table, relatives, column_at(turn, group), group && turn == 0));
+    put(out, column.predictor);
+    if (column.predictor == Predictor::none) continue;
+    put(out, column.base);
+    column.code.write(out);
   }
+  TileWriter tiles(table, relatives.distances(), columns);
 
   put(out, uint32_t{0});
   const size_t start = out.size();
@@ -258,10 +219,7 @@ void compress(const WordTable& table, std::optional<GroupColumn> group, Bytes& o
     const Rows rows{first, std::min(first + tile_rows, table.rows())};
     out.resize(full + rows.count() * table.columns() * most_bytes_of_word + BitWriter::margin_bytes);
     bits.move_to(out.data() + full);
-    residuals.compute(table, relatives.distances(), rows.first, rows.end);
-    detail::with_simd(std::min(detail::widest_simd(), detail::Simd::avx2), [&] {
-      for (const ColumnWriter& column : columns) bits = column.write(table, residuals, rows, bits);
-    });
+    bits = tiles.write(first, bits);
     full = bits.next() - out.data();
   }
   if (table.rows() != 0) out.resize(bits.finish() - out.data());
@@ -277,10 +235,14 @@ void decompress(Reader& in, std::optional<GroupColumn> group, WordTable& table) 
   Relatives relatives(table, group);
   if (!group) relatives.find_up_to(table.rows());
   BitReader bits(stream);
+  const detail::Simd simd = std::min(detail::widest_simd(), detail::Simd::avx2);  // for its shifts
   for (size_t first = 0; first < table.rows() && bits.bytes_read() <= stream.size(); first += tile_rows) {
     const Rows rows{first, std::min(first + tile_rows, table.rows())};
-    for (const ColumnReader& column : columns) {
-      bits = column.read(table, relatives, rows, bits);
+    for (size_t turn = 0; turn < columns.size(); ++turn) {
+      constexpr size_t share = tile_rows * sizeof(uint32_t);
+      detail::prefetch(table.row(rows.end), turn * share, share);
+      columns[(turn + 1) % columns.size()].prefetch();
+      detail::with_simd(simd, [&] { bits = columns[turn].read(table, relatives, rows, bits); });
       relatives.find_up_to(rows.end);
     }
   }

@@ -2,7 +2,7 @@
 
 #include "agents/compression/compressed_chunk.hpp"
 #include "agents/compression/lz4.hpp"
-#include "agents/compression/tile_residuals.hpp"
+#include "agents/compression/tile_writer.hpp"
 #include "base/checksum.hpp"
 #include "support/family_state.hpp"
 
@@ -29,33 +29,63 @@ TEST(Compression, EveryWordComesBackFromEveryPrediction) {
   }
 }
 
-TEST(Compression, EightColumnsAtOnceGiveTheResidualsOfOne) {
-  constexpr size_t rows = TileResiduals::most_rows, columns = 15;
+/// The bits of a table, word by word as prediction.hpp defines them.
+Bytes bits_by_definition(const WordTable& table, std::span<const uint32_t> to_relatives,
+                         std::span<const ColumnCode> columns) {
+  Bytes bytes(5 * table.rows() * table.columns() + BitWriter::margin_bytes);
+  BitWriter out;
+  out.move_to(bytes.data());
+  for (uint32_t first = 0; first < table.rows(); first += tile_rows) {
+    for (const ColumnCode& column : columns) {
+      const std::array codes = column.code.codes();
+      with_predictor(column.predictor, column.base, [&](const auto& predict) {
+        for (uint32_t row = first; row < std::min(first + tile_rows, table.rows()); ++row) {
+          const uint32_t* word = table.row(row) + column.index;
+          const auto [symbol, bits] =
+              Residual::of(*word, predict(Place{word, row, table.columns(), to_relatives[row]}));
+          if (column.predictor == Predictor::none) {
+            out.put(*word, 32);
+          } else {
+            out.put(codes[symbol], column.code.lengths[symbol]);
+            out.put(bits, Residual::bit_count(symbol));
+          }
+        }
+      });
+    }
+  }
+  bytes.resize(out.finish() - bytes.data());
+  return bytes;
+}
+
+TEST(Compression, EveryInstructionSetWritesTheResidualsOfOneWordAtATime) {
+  constexpr size_t columns = 15;
   std::mt19937 random(1);
   for (size_t round = 0; round < 100; ++round) {
+    const size_t rows = 1 + random() % (3 * tile_rows);
     WordTable table(rows, columns);
     std::generate(table.row(0), table.row(rows), [&]() -> uint32_t {
+      if (round % 4 == 3) return random() >> (8 + round % 24);
       return random() % 2 == 0 ? awkward_words[random() % awkward_words.size()] : random() >> random() % 8;
     });
     std::vector<uint32_t> to_relatives;
     for (size_t row = 0; row < rows; ++row) to_relatives.push_back((1 + random() % (row + 1)) * columns);
-    const uint32_t base = awkward_words[round % awkward_words.size()];
-    const auto predictor_of = [&](size_t column) { return static_cast<Predictor>(1 + (column + round) % 6); };
-    TileResiduals tile(columns);
-    for (size_t column = 1; column < columns; ++column)
-      tile.set_predictor(column, predictor_of(column), base);
-    tile.compute(table, to_relatives.data(), 0, rows);
-
+    std::vector<ColumnCode> codes;
     for (size_t column = 1; column < columns; ++column) {
-      with_predictor(predictor_of(column), base, [&](const auto& predict) {
-        for (uint32_t row = 0; row < rows; ++row) {
-          const uint32_t* word = table.row(row) + column;
-          const Residual expected =
-              Residual::of(*word, predict(Place{word, row, columns, to_relatives[row]}));
-          ASSERT_EQ(tile.symbols_of(column)[row * TileResiduals::lanes], expected.symbol);
-          ASSERT_EQ(tile.bits_of(column)[row * TileResiduals::lanes], expected.bits);
-        }
-      });
+      SymbolCounts counts{};
+      std::ranges::generate(counts, [&] { return random() % 1024 >> random() % 16; });
+      codes.push_back({column, static_cast<Predictor>(random() % predictors),
+                       awkward_words[round % awkward_words.size()], PrefixCode::fitted_to(counts)});
+    }
+    const Bytes expected = bits_by_definition(table, to_relatives, codes);
+
+    for (const detail::Simd simd : {detail::Simd::scalar, detail::Simd::avx2, detail::Simd::avx512}) {
+      TileWriter tiles(table, to_relatives.data(), codes, simd);
+      Bytes bytes(5 * rows * columns + BitWriter::margin_bytes);
+      BitWriter out;
+      out.move_to(bytes.data());
+      for (size_t first = 0; first < rows; first += tile_rows) out = tiles.write(first, out);
+      bytes.resize(out.finish() - bytes.data());
+      ASSERT_TRUE(bytes == expected) << round;
     }
   }
 }

@@ -42,7 +42,29 @@ HWY_INLINE Words unfolded(Words values) {
 inline constexpr hn::ScalableTag<uint64_t> longs;
 using Longs = hn::Vec<decltype(longs)>;
 
-/// Joins each two fields into one, and returns whether all of those fit 64 bits.
+HWY_INLINE bool are_under_64(Longs lengths) {
+  return hn::AllTrue(longs, hn::Eq(hn::ShiftRight<6>(lengths), hn::Zero(longs)));
+}
+
+/// Joins fields whose lengths are the two halves of `lengths`, and returns the sums of those.
+template <size_t capacity>
+HWY_INLINE Longs store_pair(Longs first, Longs second, Longs lengths, LongFields<capacity>& pairs,
+                            size_t at) {
+  const Longs first_length = hn::And(lengths, hn::Set(longs, UINT32_MAX));
+  const Longs length = hn::Add(first_length, hn::ShiftRight<32>(lengths));
+  hn::Store(hn::Or(first, hn::Shl(second, first_length)), longs, &pairs.bits[at]);
+  hn::Store(length, longs, &pairs.lengths[at]);
+  return length;
+}
+
+/// Adds a vector of empty fields to those that `count` have been joined into.
+template <size_t capacity>
+HWY_INLINE void end_pairs(LongFields<capacity>& pairs, size_t count) {
+  hn::Store(hn::Zero(longs), longs, &pairs.bits[round_up(count, lanes) / 2]);
+  hn::Store(hn::Zero(longs), longs, &pairs.lengths[round_up(count, lanes) / 2]);
+}
+
+/// Joins each two fields into one, and returns whether all of those fit.
 template <size_t capacity>
 HWY_INLINE bool join_pairs(LongFields<capacity>& in, size_t count, LongFields<capacity>& out) {
   Longs excess = hn::Zero(longs);
@@ -60,9 +82,8 @@ HWY_INLINE bool join_pairs(LongFields<capacity>& in, size_t count, LongFields<ca
     hn::Store(length, longs, &out.lengths[at / 2]);
     excess = hn::Or(excess, length);
   }
-  for (uint64_t* column : {out.bits.data(), out.lengths.data()})
-    hn::Store(hn::Zero(longs), longs, column + round_up(count, lanes) / 2);
-  return hn::AllTrue(longs, hn::Eq(hn::ShiftRight<6>(excess), hn::Zero(longs)));
+  end_pairs(out, count);
+  return are_under_64(excess);
 }
 
 /// Writes `count` fields, after which empty ones fill up a multiple of `lanes`. It spoils them.
@@ -88,14 +109,10 @@ HWY_INLINE BitWriter put_fields(const uint32_t* bits, const uint32_t* lengths, s
   const Longs low = hn::Set(longs, UINT32_MAX);
   for (size_t at = 0; at < count; at += lanes) {
     const Longs two = hn::BitCast(longs, load_words(bits + at));
-    const Longs two_lengths = hn::BitCast(longs, load_words(lengths + at));
-    const Longs first_length = hn::And(two_lengths, low);
-    hn::Store(hn::OrAnd(hn::Shl(hn::ShiftRight<32>(two), first_length), two, low), longs,
-              &pairs.bits[at / 2]);
-    hn::Store(hn::Add(first_length, hn::ShiftRight<32>(two_lengths)), longs, &pairs.lengths[at / 2]);
+    store_pair(hn::And(two, low), hn::ShiftRight<32>(two), hn::BitCast(longs, load_words(lengths + at)),
+               pairs, at / 2);
   }
-  for (uint64_t* column : {pairs.bits.data(), pairs.lengths.data()})
-    hn::Store(hn::Zero(longs), longs, column + round_up(count, lanes) / 2);
+  end_pairs(pairs, count);
   return put_long_fields(pairs, (count + 1) / 2, out);
 #else
   for (size_t at = 0; at < count; ++at) out.put(bits[at], lengths[at]);
