@@ -81,17 +81,12 @@ struct Network {
   }
 
   void step(halo::lanes::Agents<Neurite> auto& self) const {
-    mechanics.move(self, [&](halo::Self<Neurite> cone) { return grow(cone); });
-    self.rarely(synaptogenesis.is_due(self), [&](halo::Self<Neurite> one) {
-      if (const auto synapse = synaptogenesis.connect(one)) one.give_birth(*synapse);
+    mechanics.move(self, [&](halo::Self<Neurite> cone) {
+      cone.observe(growth_cones);
+      if (cone->segment.type != neurite::Type::axon) return dendrite.grow(cone);
+      return (cone.concentration(cue) > 1 ? arbor : axon).grow(cone, attraction * unit(cone.gradient(cue)));
     });
-  }
-
-  halo::Vec3 grow(halo::Self<Neurite> cone) const {
-    cone.observe(growth_cones);
-    if (cone->segment.type != neurite::Type::axon) return dendrite.grow(cone);
-    const halo::Vec3 guidance = attraction * unit(cone.gradient(cue));
-    return (cone.concentration(cue) > 1 ? arbor : axon).grow(cone, guidance);
+    synaptogenesis.connect(self, [](halo::Self<Neurite> one, Synapse synapse) { one.give_birth(synapse); });
   }
 
   void step(halo::Self<Synapse> self) const {

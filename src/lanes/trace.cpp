@@ -83,6 +83,10 @@ class SymbolicRun final : public detail::lanes::Tracer {
     const size_t cell =
         (reinterpret_cast<uintptr_t>(&to) - reinterpret_cast<uintptr_t>(frame_.cells())) / sizeof(Cell);
     if (cell < cells_) uses_[1 + cell] = Use::written;
+    // The two halves of an id come just before its link word, which is wrong once either has changed.
+    for (const LinkField& link : links_) {
+      if (to.source != 0 && link.cell - to.source < 4) uses_[1 + link.cell] = Use::written;
+    }
   }
 
   bool enter(const Symbol& condition, Site site) noexcept override {

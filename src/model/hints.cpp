@@ -125,6 +125,27 @@ std::string hint_for_list(const std::string& record, const std::filesystem::path
                      remedy);
 }
 
+/// For a list such as HALO_PRIVATE(a, a) or HALO_PRIVATE(a, a.y).
+std::optional<std::string> hint_for_names(const std::filesystem::path& file) {
+  std::string source;
+  for (const std::string& line : lines_of(std::ifstream(file)))
+    source += line.substr(0, line.find('/')) + ' ';
+  static const std::regex list(R"(HALO_(?:VISIBLE|PRIVATE|FIELDS)\s*\(([^)]{0,2000})\))"),
+      entry(R"([^,\s]+)"), plain(R"(\w+)");
+  for (std::sregex_iterator each(source.begin(), source.end(), list); each != std::sregex_iterator();
+       ++each) {
+    const Lines names(std::sregex_token_iterator((*each)[1].first, (*each)[1].second, entry),
+                      std::sregex_token_iterator());
+    for (const std::string& name : names) {
+      if (std::ranges::count(names, name) > 1 || !std::regex_match(name, plain))
+        return fmt::format(
+            "the field '{}' is listed twice, or is a piece of another: list each member once, by its name.",
+            name);
+    }
+  }
+  return std::nullopt;
+}
+
 /// The first line of the user's own that the compiler names in its chain of templates.
 std::string place_of_template_use(const Lines& errors) {
   for (const std::string& line : errors) {
@@ -181,6 +202,8 @@ std::string with_hints(std::string_view errors, const std::filesystem::path& sou
       add(hint_for_list(record, source));
     } else if (!is_first) {
       continue;
+    } else if (const std::optional<std::string> for_names = hint_for_names(source)) {
+      add(*for_names);
     } else if (holds(line, "call to 'make_term") ||
                (holds(line, "/halo/world.hpp") && holds(line, "operator()"))) {
       add(place_of_template_use(lines) +

@@ -41,7 +41,8 @@ struct Tracing {
 
   template <Op op, class Out, class T>
   static void apply(Held<Out>& out, const Held<T>& a, const Held<T>& b, int count = 0) {
-    note(out.symbol, uint64_t(op) | uint64_t(count) << 8, &a.symbol, &b.symbol);
+    constexpr uint64_t type = 4 * sizeof(Out) + 2 * std::is_integral_v<Out> + std::is_signed_v<Out>;
+    note(out.symbol, uint64_t(op) | type << 8 | uint64_t(count) << 16, &a.symbol, &b.symbol);
   }
   template <class T>
   static void fill(Held<T>& out, T value) {

@@ -34,12 +34,6 @@ struct Synaptogenesis {
   double range = 2.5;  ///< between the segments' far ends; at most world.radius
   double chance = 1;   ///< that an axon's segment makes its offer
 
-  /// Whether `connect` has anything to do. A rule on lanes calls that in self.rarely, with this condition.
-  auto is_due(const auto& self) const {
-    return (!self->segment.is_cone) & (!self->site.used) &
-           ((self->segment.type == Type::axon) | self.has_messages());
-  }
-
   /// A segment calls it in every step. A dendrite's gets the synapse that it has just made, to give birth to.
   template <class Kind>
   std::optional<Synapse> connect(Agent<Kind>& self) const {
@@ -55,6 +49,14 @@ struct Synaptogenesis {
     const Received<Offer> taken = *offers.begin();
     self->site.used = true;
     return Synapse{taken->neuron, segment.neuron, taken.sender(), self.id(), taken->path, segment.path};
+  }
+
+  /// The same for a rule on lanes. It calls made(the dendrite's Self, synapse).
+  void connect(auto& self, auto made) const {
+    const auto is_free = (!self->segment.is_cone) & (!self->site.used);
+    self.rarely(is_free & ((self->segment.type == Type::axon) | self.has_messages()), [&](auto& one) {
+      if (const auto synapse = connect(one)) made(one, *synapse);
+    });
   }
 
  private:
