@@ -1,8 +1,10 @@
 // One node's frames in one epoch: numbers and seals those that go out, and checks those that come in.
+// Any thread may call it. Frames of different peers, and of the two directions, do not wait for each other.
 #pragma once
 
 #include <functional>
 #include <map>
+#include <mutex>
 #include <optional>
 
 #include "exchange/frame.hpp"
@@ -24,12 +26,21 @@ class Links {
   std::optional<Bytes> receive(Bytes frame);
 
  private:
-  size_t send_fragment(NodeIndex to, Round round, uint64_t step, Bytes frame, bool last);
+  struct Direction {
+    std::mutex mutex;
+    uint64_t fragments = 0;
+  };
+  struct Link {
+    Direction out, in;
+    std::optional<Bytes> partial;  ///< the fragments so far of a frame that is coming in
+  };
+
+  Link& link_to(NodeIndex peer);
 
   FrameHeader own_;
   Send send_;
-  std::map<NodeIndex, uint64_t> sent_, received_;
-  std::map<NodeIndex, Bytes> partial_;
+  std::mutex mutex_;
+  std::map<NodeIndex, Link> links_;
 };
 
 }  // namespace halo

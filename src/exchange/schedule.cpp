@@ -30,7 +30,7 @@ void Schedule::follow(const Plan& plan) {
   open_next_stage();
 }
 
-void Schedule::receive(Bytes frame) {
+bool Schedule::receive(Bytes frame) {
   const FrameHeader header = peek_frame(frame);
   const std::scoped_lock lock(mutex_);
   if (header.round == Round::solve) {
@@ -43,6 +43,7 @@ void Schedule::receive(Bytes frame) {
   } else {
     early_frames_.emplace(header.step, std::move(frame));
   }
+  return !events_.empty();
 }
 
 void Schedule::expect_far(uint64_t state, uint32_t senders) {

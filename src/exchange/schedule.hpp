@@ -39,7 +39,7 @@ class Schedule {
     bool captured = false;
     std::optional<std::vector<BlockLoad>> loads;
   };
-  using Event = std::variant<OutgoingFrame, FarClosed, SnapshotChunk, Reached, StepFailure>;
+  using Event = std::variant<FarClosed, SnapshotChunk, Reached, StepFailure>;
 
   /// `rules` must outlive this.
   Schedule(const StepRules& rules, std::shared_ptr<const Layout> layout, Settings settings);
@@ -47,8 +47,8 @@ class Schedule {
   // These take news. They throw Corrupt for a frame that no node would have sent.
   void start(uint64_t state, std::shared_ptr<const Transition> first);
   void follow(const Plan& plan);
-  /// A whole frame that is not of a tally.
-  void receive(Bytes frame);
+  /// A whole frame that is not of a tally. True if there are now events.
+  bool receive(Bytes frame);
   /// For a step with moves of any length: how many nodes have sent far frames.
   void expect_far(uint64_t state, uint32_t senders);
   void free_snapshot_bytes(uint64_t bytes);

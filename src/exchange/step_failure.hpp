@@ -19,6 +19,7 @@ struct StepFailure {
   };
   Cause cause = Cause::model;
   std::string text;
+  std::string sender;  ///< of a frame that was found wrong as it came
 
   /// Call it in a catch block.
   static StepFailure current() {

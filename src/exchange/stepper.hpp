@@ -49,8 +49,9 @@ class Stepper {
  public:
   using Failure = StepFailure;
 
-  /// All are called on the loop. They may call the stepper, or destroy it.
+  /// All but `send` are called on the loop. Those may call the stepper, or destroy it.
   struct Hooks {
+    /// Called by the thread that has made the frame, perhaps after the stepper has been destroyed.
     std::function<void(NodeIndex to, Bytes frame)> send;
     std::function<void(StepReport)> stepped;
     /// Each chunk of this node's part of a state that is to be saved, as its block comes to that state.
@@ -86,8 +87,9 @@ class Stepper {
   /// Throws Corrupt.
   void follow(const Plan& plan);
 
-  /// Takes a frame from the halo lane, at any time. One of another run or epoch is ignored.
-  void receive(Bytes frame);
+  /// Takes a frame from the halo lane, at any time and on any thread. One of another run or epoch is ignored.
+  /// `sender` only goes into a Failure.
+  void receive(Bytes frame, const std::string& sender = {});
 
   /// Whether it has work, and is not only waiting.
   bool is_busy() const;

@@ -33,8 +33,12 @@ class Loop {
   virtual void post(Task task) = 0;
 
   /// Runs `work` on the compute thread, one at a time and in order, then `done` on the loop.
-  /// `work` must not throw.
+  /// `work` must not throw. A listener of the network may call this on whichever thread it runs.
   virtual void compute(Task work, Task done) = 0;
+
+  /// Long work on the compute thread calls this often, since that thread may have sockets of its own to
+  /// serve.
+  virtual void serve_sockets() {}
 
   /// Like `compute`. A simulated processor takes only `share` of a task's usual time for it.
   virtual void compute_share(double /*share*/, Task work, Task done) {

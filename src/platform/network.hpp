@@ -48,10 +48,16 @@ class Network {
   virtual const Address& address() const = 0;
 
   /// Replaces the lane's listener. What arrives on a lane that has none is dropped.
+  /// All is called on the loop, but for the halo lane's `received`, which a node has other threads call: on
+  /// several at once for different peers, and perhaps once more after it has been replaced.
   virtual void listen(Lane lane, Listener listener) = 0;
 
   /// Never blocks. The protocols bound what they queue. A node may send to itself.
   virtual void send(const Address& to, Lane lane, Bytes message) = 0;
+
+  /// Any thread may call this. If the halo lane has an open connection to the peer, the calling thread sends
+  /// the message. Otherwise it returns false, and leaves the message for `send`.
+  virtual bool try_send_halo(const Address& /*to*/, Bytes& /*message*/) { return false; }
 
   /// Bytes given to `send` that the operating system has not yet taken.
   virtual size_t queued_bytes(const Address& to, Lane lane) const = 0;

@@ -48,6 +48,13 @@ struct NodeCommandOptions {
   bool ends_with_folder = false;
 };
 
+/// They read and decrypt frames, which is a few percent of a step's work, and all comes at once. On one core
+/// the compute thread does that.
+size_t halo_threads(const NodeOptions& options) {
+  const size_t threads = options.threads != 0 ? options.threads : usable_cores();
+  return threads == 1 ? 1 : std::clamp<size_t>(threads / 4, 2, 32);
+}
+
 /// A node sends a save to four others, and takes one from four.
 size_t bulk_threads(const NodeOptions& options) {
   const size_t threads = options.threads != 0 ? options.threads : usable_cores();
@@ -184,7 +191,8 @@ void require_utf8(const std::string& name, const char* option) {
                             .listen = host + port,
                             .advertise = port == ":0" ? "" : address,
                             .encrypt_bulk = cluster.encrypt_bulk,
-                            .bulk_threads = bulk_threads(options.node)});
+                            .bulk_threads = bulk_threads(options.node),
+                            .halo_threads = halo_threads(options.node)});
   RealDisk disk(loop, lock.pinned(), storage);
   const std::unique_ptr<Keeper> keeper =
       options.solo ? make_solo_keeper(loop, disk)

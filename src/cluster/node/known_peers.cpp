@@ -14,15 +14,8 @@ void KnownPeers::set_members(const Replicas& members) {
   }
 }
 
-void KnownPeers::close_halos_except(const std::set<Address>& kept) {
-  std::erase_if(halo_peers_, [&](const Address& peer) {
-    if (!kept.contains(peer)) network_.disconnect(peer, Lane::halo);
-    return !kept.contains(peer);
-  });
-}
-
 void KnownPeers::hang_up_on(const Address& peer) {
-  if (halo_peers_.erase(peer) != 0) network_.disconnect(peer, Lane::halo);
+  frames_.disconnect_if([&](const Address& other) { return other == peer; });
   close_control(peer);
 }
 

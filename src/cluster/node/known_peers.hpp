@@ -9,6 +9,7 @@
 #include <set>
 
 #include "checkpoint/placement.hpp"
+#include "cluster/node/frame_router.hpp"
 #include "platform/network.hpp"
 
 namespace halo {
@@ -16,8 +17,8 @@ namespace halo {
 class KnownPeers {
  public:
   /// A control connection stays open if it `carries_heartbeats`.
-  KnownPeers(Network& network, std::function<bool(const Address&)> carries_heartbeats)
-      : network_(network), carries_heartbeats_(std::move(carries_heartbeats)) {}
+  KnownPeers(Network& network, FrameRouter& frames, std::function<bool(const Address&)> carries_heartbeats)
+      : network_(network), frames_(frames), carries_heartbeats_(std::move(carries_heartbeats)) {}
 
   /// The latest members, and those noted since. If this node becomes the coordinator, it invites them.
   const std::set<Address>& known() const { return known_; }
@@ -25,8 +26,6 @@ class KnownPeers {
   /// Takes the cluster's members whenever an epoch begins, or its nodes change.
   void set_members(const Replicas& members);
 
-  void note_halo(const Address& peer) { halo_peers_.insert(peer); }
-  void close_halos_except(const std::set<Address>& kept);
   /// For a node that has left the epoch. Its copies may still be read, so the bulk connection stays.
   void hang_up_on(const Address& peer);
 
@@ -34,8 +33,9 @@ class KnownPeers {
   void close_control(const Address& peer);
 
   Network& network_;
+  FrameRouter& frames_;
   std::function<bool(const Address&)> carries_heartbeats_;
-  std::set<Address> members_, known_, halo_peers_;
+  std::set<Address> members_, known_;
 };
 
 }  // namespace halo

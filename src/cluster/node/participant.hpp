@@ -26,7 +26,8 @@ class Participant {
  public:
   /// Passes `begin` on down the tree. `changed` asks for a heartbeat, and is never called from inside a call.
   Participant(const Services& services, const NodeOptions& options, std::shared_ptr<Workers> workers,
-              KnownPeers& peers, const wire::Begin& begin, std::function<void()> changed);
+              KnownPeers& peers, FrameRouter& frames, const wire::Begin& begin,
+              std::function<void()> changed);
   ~Participant();
 
   uint64_t epoch() const { return save_id_.epoch; }
@@ -39,7 +40,6 @@ class Participant {
 
   void follow(const wire::Plan& plan);
   void relay(const wire::Report& report);
-  void receive_frame(const Address& from, Bytes frame);
   void probe_answered(const Address& peer) { link_watch_.answered(peer); }
   void broken(const Address& peer, Lane lane);
   void tick();
@@ -66,7 +66,6 @@ class Participant {
   void adopt(const wire::Plan& plan);
   void change_topology(TopologyPtr next);
   std::shared_ptr<const Layout> parse_next_layout(const std::string& bytes) const;
-  void use_link(const Address& peer);
   void stop_tracing();
   void stepped(StepReport report);
   uint64_t save_memory_bytes() const;
@@ -85,6 +84,7 @@ class Participant {
   const NodeOptions& options_;
   std::shared_ptr<Workers> workers_;
   KnownPeers& peers_;
+  FrameRouter& frames_;
   std::function<void()> changed_;
   std::optional<wire::FaultReport> fault_;
   std::optional<wire::FaultReport> mistake_;  ///< ends the stepping, but not the saving of earlier steps
@@ -101,7 +101,6 @@ class Participant {
   TopologyPtr topology_;
   std::map<NodeIndex, Address> addresses_;  ///< of all who have been in one
   std::vector<wire::Plan> early_plans_;     ///< from a parent in a tree that is not known yet
-  std::set<Address> halo_peers_;
 
   ModelPtr model_;
   std::vector<Loop::Task> after_load_;  ///< handles what arrived while the model was being loaded

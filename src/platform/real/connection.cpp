@@ -53,12 +53,6 @@ auto Connection::then(Next next) {
   };
 }
 
-template <class Task>
-void Connection::on_stream(Task task) {
-  auto bound = [stream = stream_, task = std::move(task)]() mutable { task(*stream); };
-  thread_ != nullptr ? asio::post(*thread_, std::move(bound)) : bound();
-}
-
 template <class... Arguments, class Task>
 std::function<void(Arguments...)> Connection::on_loop(Task task) {
   const auto run = [alive = weak_from_this(), task](Arguments... arguments) {
@@ -89,7 +83,7 @@ void Connection::close() {
   socket_.close(ignored);
   deadline_.cancel();
   redial_.cancel();
-  if (stream_) on_stream([](MessageStream& stream) { stream.close(); });
+  if (stream_) stream_->close();
   stream_.reset();
 }
 
@@ -191,17 +185,18 @@ void Connection::open(bool in_clear) {
   if (!socket) return fail("");
   MessageStream::Listener listener{
       on_loop<Bytes>([this](Bytes message) { owner_.received(*this, std::move(message)); }),
-      on_loop<size_t>([this](size_t bytes) { owner_.wrote(lane_, bytes); }),
+      [&owner = owner_, lane = lane_](size_t bytes) { owner.wrote(lane, bytes); },
       on_loop<std::string>([this](const std::string& misdeed) { fail(misdeed); })};
+  if (auto receiver = owner_.receiver_off_loop(*this)) listener.received = std::move(receiver);
   stream_ = std::make_shared<MessageStream>(std::move(*socket), lane_, std::move(records),
                                             std::exchange(outbox_, {}), std::move(listener));
-  on_stream([](MessageStream& stream) { stream.start(); });
+  stream_->start();
+  owner_.opened(*this, stream_);
 }
 
 void Connection::send(Bytes message) {
   if (!stream_) return outbox_.push(std::move(message), lane_);
-  on_stream(
-      [message = std::move(message)](MessageStream& stream) mutable { stream.send(std::move(message)); });
+  thread_ != nullptr ? stream_->queue(std::move(message)) : stream_->send(std::move(message));
 }
 
 }  // namespace halo

@@ -6,7 +6,7 @@
 //   3. One bare byte from the caller. Until it comes the other end is silent, so that neither end's TLS
 //      stream can have read ahead into the messages.
 //   4. Messages, both ways: in the clear if both agreed to that, and otherwise encrypted. They may be handled
-//      on a thread other than the loop's, which the owner never notices.
+//      on a thread other than the loop's.
 #pragma once
 
 #include "platform/real/message_stream.hpp"
@@ -15,13 +15,16 @@ namespace halo {
 
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  /// Never called once the connection is closed.
+  /// Never called once the connection is closed. Only `wrote` may be called off the loop.
   struct Owner {
     virtual Greeting greet(Lane lane) = 0;
     /// A caller has greeted; returns whether this connection is to be used.
     virtual bool admit(Connection& connection, const Greeting& greeting) = 0;
     /// Where the messages of a new connection are to be handled; null for the loop.
     virtual asio::io_context* thread_for(Lane lane) = 0;
+    /// What takes the messages on that thread. If it is empty, they go to `received`.
+    virtual std::function<void(Bytes)> receiver_off_loop(const Connection& connection) = 0;
+    virtual void opened(const Connection& connection, const std::shared_ptr<MessageStream>& stream) = 0;
     virtual void received(Connection& connection, Bytes message) = 0;
     virtual void wrote(Lane lane, size_t bytes) = 0;
     /// `misdeed` is empty unless the peer did something that the operator should hear of.
@@ -62,9 +65,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// A handler that goes on to `next` unless the operation failed or the connection has been closed.
   template <class Next>
   auto then(Next next);
-  /// Calls task(stream) on the stream's thread.
-  template <class Task>
-  void on_stream(Task task);
   /// A callback for the stream, which goes on to `task` on the loop unless the connection has been closed.
   template <class... Arguments, class Task>
   std::function<void(Arguments...)> on_loop(Task task);

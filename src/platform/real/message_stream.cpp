@@ -14,20 +14,26 @@ MessageStream::MessageStream(Tcp::socket socket, Lane lane, std::unique_ptr<TlsR
       records_(std::move(records)),
       outbox_(std::move(outbox)),
       listener_(std::move(listener)),
-      queued_bytes_(outbox_.bytes()) {}
+      queued_bytes_(outbox_.bytes()) {
+  SocketError ignored;
+  socket_.non_blocking(true, ignored);
+}
 
 void MessageStream::start() {
+  const std::scoped_lock lock(mutex_);
   read();
   write();
 }
 
 void MessageStream::close() {
+  const std::scoped_lock lock(mutex_);
   closed_ = true;
   SocketError ignored;
   socket_.close(ignored);
 }
 
 void MessageStream::fail(const std::string& misdeed) {
+  if (closed_.exchange(true)) return;
   close();
   listener_.failed(misdeed);
 }
@@ -37,24 +43,29 @@ void MessageStream::count_queued() {
 }
 
 void MessageStream::read() {
+  if (closed_) return;
   const auto [first, second] =
       records_ ? std::array{records_->space(), std::span<std::byte>()} : inbox_.space();
   const std::array buffers{asio::buffer(first.data(), first.size()),
                            asio::buffer(second.data(), second.size())};
   socket_.async_read_some(buffers, [this, self = shared_from_this()](SocketError error, size_t count) {
-    if (closed_) return;
-    if (error) return fail("");
+    if (error || closed_) return fail("");
     std::vector<Bytes> messages;
+    std::unique_lock lock(mutex_);
     try {
       messages = messages_in(count);
-    } catch (const Corrupt& damage) {
+    } catch (const std::exception& damage) {  // Corrupt, or no memory for the message
+      is_damaged_ = true;
+      lock.unlock();
       return fail(damage.what());
     }
+    lock.unlock();
     arriving_bytes_ = messages.empty() ? arriving_bytes_ + count : 0;
     for (Bytes& message : messages) {
-      listener_.received(std::move(message));
       if (closed_) return;
+      listener_.received(std::move(message));
     }
+    lock.lock();
     read();
   });
 }
@@ -72,14 +83,20 @@ std::vector<Bytes> MessageStream::messages_in(size_t count) {
 }
 
 void MessageStream::send(Bytes message) {
+  const std::scoped_lock lock(mutex_);
   outbox_.push(std::move(message), lane_);
   write();
 }
 
-void MessageStream::write() {
+void MessageStream::queue(Bytes message) {
+  const std::scoped_lock lock(mutex_);
+  outbox_.push(std::move(message), lane_);
   count_queued();
-  if (closed_ || writing_ || queued_bytes() == 0) return;
-  writing_ = true;
+  if (closed_ || std::exchange(writing_, true)) return;
+  asio::post(socket_.get_executor(), [self = shared_from_this()] { self->write_on(0); });
+}
+
+std::vector<asio::const_buffer> MessageStream::next_batch() {
   std::vector<ByteView> views = outbox_.front(max_gathered_buffers);
   if (records_) {
     if (records_->output().empty()) outbox_.taken(records_->seal(views));
@@ -87,14 +104,34 @@ void MessageStream::write() {
   }
   std::vector<asio::const_buffer> buffers;
   for (const ByteView view : views) buffers.emplace_back(view.data(), view.size());
-  socket_.async_write_some(buffers, [this, self = shared_from_this()](SocketError error, size_t count) {
-    if (closed_) return;
-    if (error) return fail("");
-    records_ ? records_->taken(count) : outbox_.taken(count);
-    listener_.wrote(count);
-    writing_ = false;
-    write();
+  return buffers;
+}
+
+void MessageStream::written(size_t count) {
+  records_ ? records_->taken(count) : outbox_.taken(count);
+  listener_.wrote(count);
+  count_queued();
+}
+
+// A message that the socket takes whole wakes no thread. An error is found again by the second write.
+void MessageStream::write() {
+  count_queued();
+  if (closed_ || is_damaged_ || writing_ || queued_bytes() == 0) return;
+  SocketError ignored;
+  written(socket_.write_some(next_batch(), ignored));
+  if (queued_bytes() == 0) return;
+  writing_ = true;
+  socket_.async_write_some(next_batch(), [self = shared_from_this()](SocketError error, size_t count) {
+    error ? self->fail("") : self->write_on(count);
   });
+}
+
+void MessageStream::write_on(size_t count) {
+  const std::scoped_lock lock(mutex_);
+  if (closed_) return;
+  written(count);
+  writing_ = false;
+  write();
 }
 
 }  // namespace halo

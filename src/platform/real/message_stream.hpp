@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 
 #include "platform/real/asio.hpp"
 #include "platform/real/tls_records.hpp"
@@ -9,10 +10,11 @@
 
 namespace halo {
 
-/// It belongs to the thread of its socket, and calls back on that thread.
+/// Any thread may call it. It reads on the thread that serves its socket.
 class MessageStream : public std::enable_shared_from_this<MessageStream> {
  public:
-  /// Never called once the stream is closed.
+  /// `received` and `failed` are called on that thread, and may be under way when another closes the stream.
+  /// `wrote` is called by whichever thread wrote, and never once the stream is closed.
   struct Listener {
     std::function<void(Bytes message)> received;
     std::function<void(size_t bytes)> wrote;
@@ -25,20 +27,28 @@ class MessageStream : public std::enable_shared_from_this<MessageStream> {
                 Listener listener);
 
   void start();
+  /// The calling thread encrypts and writes the first few hundred kB, and the socket's thread the rest.
   void send(Bytes message);
+  /// Leaves all of that to the socket's thread.
+  void queue(Bytes message);
   void close();
 
-  /// Any thread may ask.
   size_t queued_bytes() const { return queued_bytes_; }
   size_t arriving_bytes() const { return arriving_bytes_; }
 
  private:
   void fail(const std::string& misdeed);
+  void write_on(size_t count);
+
+  // These need the mutex.
   void read();
   std::vector<Bytes> messages_in(size_t count);
+  std::vector<asio::const_buffer> next_batch();
+  void written(size_t count);
   void write();
   void count_queued();
 
+  std::mutex mutex_;
   Tcp::socket socket_;
   Lane lane_;
   std::unique_ptr<TlsRecords> records_;
@@ -47,7 +57,9 @@ class MessageStream : public std::enable_shared_from_this<MessageStream> {
   Listener listener_;
   std::atomic<size_t> queued_bytes_;
   std::atomic<size_t> arriving_bytes_ = 0;  ///< since the last read that ended a message
-  bool writing_ = false, closed_ = false;
+  std::atomic<bool> closed_ = false;
+  bool writing_ = false;     ///< the socket's thread will call `write_on`
+  bool is_damaged_ = false;  ///< a TLS session that has failed must not be written to
 };
 
 }  // namespace halo

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "platform/real/asio.hpp"
+#include "platform/real/idle_sockets.hpp"
 #include "platform/real/work_thread.hpp"
 
 namespace halo {
@@ -16,12 +17,21 @@ void await_signal(asio::signal_set& signals, Loop::Task handler) {
   });
 }
 
+/// A rule may compute for minutes. A peer whose data was not read for so long would take the link for broken.
+void stand_in_now_and_then(Loop& loop) {
+  loop.after(std::chrono::milliseconds(500), [&loop] {
+    stand_in_now_and_then(loop);
+    loop.serve_sockets();
+  });
+}
+
 }  // namespace
 
 struct RealLoop::State {
   asio::io_context context{1};
   std::chrono::steady_clock::time_point origin = std::chrono::steady_clock::now();
   std::list<asio::signal_set> signals;
+  std::optional<IdleSockets> compute_sockets;
   WorkThread compute{"halo-compute"};
   WorkThread background{"halo-background"};
   size_t background_threads = 1;
@@ -55,6 +65,11 @@ void RealLoop::after(Duration delay, Task task) {
 
 void RealLoop::compute(Task work, Task done) {
   state_->hand_over(state_->compute, std::move(work), std::move(done));
+  if (state_->compute_sockets) state_->compute_sockets->wait_after_tasks(state_->compute);
+}
+
+void RealLoop::serve_sockets() {
+  if (state_->compute_sockets) state_->compute_sockets->poll();
 }
 
 void RealLoop::background(Task work, Task done) {
@@ -72,11 +87,13 @@ void RealLoop::run() {
   struct Running {
     State& state;
     ~Running() {
+      if (state.compute_sockets) state.compute_sockets->pause();
       state.compute.hold();
       if (state.background_threads == 1) state.background.hold();
       state.context.restart();
     }
   } const running{*state_};
+  if (state_->compute_sockets) state_->compute_sockets->resume(state_->compute);
   state_->compute.release();
   state_->background.release();
   const auto even_when_idle = asio::make_work_guard(state_->context);
@@ -91,5 +108,13 @@ void RealLoop::on_signal(int signal, Task handler) {
 }
 
 asio::io_context& RealLoop::context() { return state_->context; }
+
+asio::io_context& RealLoop::compute_context() {
+  if (!state_->compute_sockets) {
+    state_->compute_sockets.emplace().wait_after_tasks(state_->compute);
+    stand_in_now_and_then(*this);
+  }
+  return state_->compute_sockets->context();
+}
 
 }  // namespace halo

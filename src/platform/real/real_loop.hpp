@@ -19,6 +19,7 @@ class RealLoop final : public Loop {
 
   Duration now() const override;
   Duration thread_time() const override;
+  void serve_sockets() override;
   void after(Duration delay, Task task) override;
   void compute(Task work, Task done) override;
   void background(Task work, Task done) override;
@@ -38,6 +39,8 @@ class RealLoop final : public Loop {
   void on_signal(int signal, Task handler);
 
   boost::asio::io_context& context();
+  /// For sockets that the compute thread is to serve. Ask for it before there is any work.
+  boost::asio::io_context& compute_context();
 
  private:
   struct State;

@@ -1,5 +1,5 @@
-// Threads that serve sockets beside the loop. Sending and encrypting a large machine's save is work for
-// several.
+// Threads that serve sockets beside the loop. Sending and encrypting a large machine's save, or its halos,
+// is work for several.
 #pragma once
 
 #include <list>

@@ -7,6 +7,7 @@
 
 #include <functional>
 #include <map>
+#include <mutex>
 #include <random>
 
 #include "platform/real/connection.hpp"
@@ -25,6 +26,13 @@ uint64_t draw_process_id() {
   return uint64_t{device()} << 32 | device();
 }
 
+/// What other threads than the loop's need of the halo lane.
+struct SharedHaloLane {
+  std::mutex mutex;
+  decltype(Network::Listener::received) received;
+  std::map<Address, std::weak_ptr<MessageStream>> streams;  ///< of the connections that are open
+};
+
 }  // namespace
 
 class TcpNetwork::Links final : Connection::Owner {
@@ -33,7 +41,9 @@ class TcpNetwork::Links final : Connection::Owner {
       : loop_(loop),
         options_(std::move(options)),
         tls_(make_tls_context(options_.keys)),
-        bulk_threads_(options_.bulk_threads) {
+        bulk_threads_(options_.bulk_threads),
+        halo_threads_(options_.halo_threads),
+        compute_sockets_(options_.halo_threads == 1 ? &loop.compute_context() : nullptr) {
     allow_many_sockets();
     address = options_.listen.empty() ? fmt::format("client-{:016x}", process_) : bind();
     if (!options_.advertise.empty()) address = options_.advertise;
@@ -65,14 +75,34 @@ class TcpNetwork::Links final : Connection::Owner {
   }
 
   void disconnect(const Address& peer, Lane lane) {
-    if (const auto link = links_.extract({lane, peer})) link.mapped()->close();
+    if (const auto link = links_.extract({lane, peer})) close(*link.mapped());
+  }
+
+  void listen(Lane lane, Listener listener) {
+    const std::scoped_lock lock(halo_->mutex);
+    if (lane == Lane::halo) halo_->received = listener.received;
+    listeners_[static_cast<size_t>(lane)] = std::move(listener);
+  }
+
+  bool try_send_halo(const Address& to, Bytes& message) {
+    std::unique_lock lock(halo_->mutex);
+    const auto found = halo_->streams.find(to);
+    const auto stream = found != halo_->streams.end() ? found->second.lock() : nullptr;
+    lock.unlock();
+    if (stream) stream->send(std::move(message));
+    return stream != nullptr;
   }
 
   Address address;
-  std::array<Listener, lane_count> listeners;
-  std::array<uint64_t, lane_count> sent_bytes{};
+  std::array<std::atomic<uint64_t>, lane_count> sent_bytes{};
 
  private:
+  void close(Connection& link) {
+    link.close();
+    const std::scoped_lock lock(halo_->mutex);
+    if (link.lane() == Lane::halo) halo_->streams.erase(link.peer());
+  }
+
   Address bind() {
     const std::optional<HostAndPort> parts = split_address(options_.listen);
     if (!parts) throw BadInput("cannot listen on '" + options_.listen + "': write it as HOST:PORT");
@@ -131,7 +161,7 @@ class TcpNetwork::Links final : Connection::Owner {
     const ConnectionPtr old = std::exchange(link, connection.shared_from_this());
     strangers_.erase(link);
     if (!old) return true;
-    old->close();
+    close(*old);
     if (old->agreed()) {
       report_broken(*old);
     } else {
@@ -141,7 +171,23 @@ class TcpNetwork::Links final : Connection::Owner {
   }
 
   asio::io_context* thread_for(Lane lane) override {
+    if (lane == Lane::halo) return compute_sockets_ != nullptr ? compute_sockets_ : halo_threads_.next();
     return lane == Lane::bulk ? bulk_threads_.next() : nullptr;
+  }
+
+  std::function<void(Bytes)> receiver_off_loop(const Connection& connection) override {
+    if (connection.lane() != Lane::halo) return {};
+    return [halo = halo_, from = connection.peer()](Bytes message) {
+      std::unique_lock lock(halo->mutex);
+      const auto received = halo->received;
+      lock.unlock();
+      if (received) received(from, std::move(message));
+    };
+  }
+
+  void opened(const Connection& connection, const std::shared_ptr<MessageStream>& stream) override {
+    const std::scoped_lock lock(halo_->mutex);
+    if (connection.lane() == Lane::halo) halo_->streams[connection.peer()] = stream;
   }
 
   void received(Connection& connection, Bytes message) override {
@@ -157,17 +203,17 @@ class TcpNetwork::Links final : Connection::Owner {
     }
     if (const auto stranger = strangers_.extract(connection.shared_from_this()); stranger && port_)
       return port_->release(stranger.mapped());
-    links_.erase({connection.lane(), connection.peer()});
+    disconnect(connection.peer(), connection.lane());
     report_broken(connection);
   }
 
   // Both call a copy, since a listener may replace itself.
   void deliver(const Address& from, Lane lane, Bytes message) {
-    if (const auto received = listeners[static_cast<size_t>(lane)].received)
+    if (const auto received = listeners_[static_cast<size_t>(lane)].received)
       received(from, std::move(message));
   }
   void report_broken(const Connection& connection) {
-    if (const auto broken = listeners[static_cast<size_t>(connection.lane())].broken)
+    if (const auto broken = listeners_[static_cast<size_t>(connection.lane())].broken)
       broken(connection.peer());
   }
 
@@ -175,7 +221,10 @@ class TcpNetwork::Links final : Connection::Owner {
   Options options_;
   asio::ssl::context tls_;
   std::optional<GuardedPort> port_;  ///< a client has none
-  SocketThreads bulk_threads_;
+  SocketThreads bulk_threads_, halo_threads_;
+  asio::io_context* compute_sockets_;  ///< null unless the compute thread serves the halo lane
+  std::array<Listener, lane_count> listeners_;
+  std::shared_ptr<SharedHaloLane> halo_ = std::make_shared<SharedHaloLane>();
   uint64_t process_ = draw_process_id();
   uint64_t greetings_ = 0;
   uint64_t refusals_ = 0;
@@ -190,8 +239,10 @@ TcpNetwork::~TcpNetwork() = default;
 
 const Address& TcpNetwork::address() const { return links_->address; }
 
-void TcpNetwork::listen(Lane lane, Listener listener) {
-  links_->listeners[static_cast<size_t>(lane)] = std::move(listener);
+void TcpNetwork::listen(Lane lane, Listener listener) { links_->listen(lane, std::move(listener)); }
+
+bool TcpNetwork::try_send_halo(const Address& to, Bytes& message) {
+  return links_->try_send_halo(to, message);
 }
 
 void TcpNetwork::send(const Address& to, Lane lane, Bytes message) {

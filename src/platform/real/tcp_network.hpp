@@ -24,6 +24,8 @@ class TcpNetwork final : public Network {
     Duration link_timeout = std::chrono::seconds(15);
     /// So many threads share the connections of the bulk lane. With none, the loop serves them.
     size_t bulk_threads = 0;
+    /// Likewise for the halo lane, whose listener they also call. If it is 1, that is the compute thread.
+    size_t halo_threads = 0;
   };
 
   /// Throws BadInput if the keys cannot be read or the address cannot be bound.
@@ -33,6 +35,7 @@ class TcpNetwork final : public Network {
   const Address& address() const override;
   void listen(Lane lane, Listener listener) override;
   void send(const Address& to, Lane lane, Bytes message) override;
+  bool try_send_halo(const Address& to, Bytes& message) override;
   size_t queued_bytes(const Address& to, Lane lane) const override;
   size_t arriving_bytes(const Address& from, Lane lane) const override;
   void disconnect(const Address& peer, Lane lane) override;

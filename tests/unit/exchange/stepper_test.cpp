@@ -117,8 +117,10 @@ class Nodes {
   Stepper::Hooks hooks_for(sim::Process& process, NodeIndex node) {
     return {.send =
                 [&](NodeIndex to, Bytes frame) {
-                  if (on_frame(frame))
-                    process.network().send(std::to_string(to), Lane::halo, std::move(frame));
+                  process.loop().post([this, &process, to, frame = std::move(frame)]() mutable {
+                    if (on_frame(frame))
+                      process.network().send(std::to_string(to), Lane::halo, std::move(frame));
+                  });
                 },
             .stepped =
                 [this, node](const StepReport& report) {
