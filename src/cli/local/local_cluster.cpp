@@ -48,6 +48,11 @@ LocalCluster::LocalCluster(RunFolder folder, const FolderLock& lock, LocalResour
   }
   if (resources.memory_bytes_per_node == 0)
     resources_.memory_bytes_per_node = usable_memory_bytes() / seats_.size();
+  // Only there was it measured to gain. A node's threads share their work, and fewer nodes need not share
+  // cores.
+  if (resources_.threads_per_node == 1 && seats_.size() > std::max<size_t>(usable_cores() / 2, 1) &&
+      seats_.size() <= usable_cores())
+    rotation_.emplace("halo-compute");
   prctl(PR_SET_CHILD_SUBREAPER, 1);  // etcd dies with its node, and this process can then wait for it
   folder_.change(lock_, [this](const RunFolder& locked) { found(locked); });
   for (size_t node = 0; node < seats_.size(); ++node) {
@@ -58,6 +63,7 @@ LocalCluster::LocalCluster(RunFolder folder, const FolderLock& lock, LocalResour
 }
 
 LocalCluster::~LocalCluster() {
+  rotation_.reset();
   for (const Seat& seat : seats_) {
     if (seat.process) seat.process->kill();
   }
@@ -108,6 +114,7 @@ void LocalCluster::start(size_t node) {
   std::filesystem::create_directories(log.parent_path());
   const ChildProcess& process =
       seats_[node].process.emplace(command, log, ChildProcess::Environment::inherited);
+  if (rotation_) rotation_->set_process(node, process.pid());
   printer_.node(node, process.pid(), folder_.data_folder(node));
 }
 
@@ -133,6 +140,7 @@ void LocalCluster::check(Loop& loop, size_t node) {
   }
   printer_.note(fmt::format("Node {} {}, and will be started again.", node, *ending));
   seat.process.reset();
+  if (rotation_) rotation_->set_process(node, 0);
   loop.after(restart_delay, [this, node] { start(node); });
 }
 

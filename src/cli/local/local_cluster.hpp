@@ -14,6 +14,7 @@
 #include "keeper/cluster_file.hpp"
 #include "platform/loop.hpp"
 #include "platform/real/child_process.hpp"
+#include "platform/real/core_rotation.hpp"
 #include "platform/real/reserved_port.hpp"
 
 namespace halo::cli {
@@ -57,6 +58,7 @@ class LocalCluster {
   LocalResources resources_;
   EventPrinter& printer_;
   std::deque<Seat> seats_;
+  std::optional<CoreRotation> rotation_;
   ClusterFile file_;
   uint64_t step_ = 0;
   Duration stalled_for_{};
