@@ -3,6 +3,7 @@
 // Between two processes, the messages of one lane arrive whole, in order and at most once. Messages
 // are lost only when a connection fails or cannot be made, and then the sender hears `broken`, sooner
 // or later. The next send makes a new connection, so a receiver can see a gap, but never disorder.
+// (If a halo connection fails just as it is closed for being idle, it may be the receiver that hears.)
 //
 // On the control and keeper lanes, a message that is damaged on its way fails the connection. On the others
 // it may arrive, so their protocols have checksums.

@@ -59,11 +59,20 @@ void Transition::link_blocks(const StepRules& rules) {
 }
 
 std::vector<NodeIndex> Transition::nodes_within(const Domain& domain, NodeIndex self, double reach) const {
-  const std::vector<Box> spans = spans_of(*before, *after);
+  std::vector<Box> earlier = before->regions();
+  const std::vector<Box> later = after->regions();
+  earlier.resize(later.size());
+  // Not by the hull of a node's two regions: where new cuts send nodes far, that would make peers of nearly
+  // all.
+  const auto is_near = [&](const Box& region) {
+    return !region.empty() &&
+           std::ranges::any_of(std::array{earlier[self], later[self]}, [&](const Box& own) {
+             return !own.empty() && domain.near(region, own, reach);
+           });
+  };
   std::vector<NodeIndex> nodes;
-  for (NodeIndex node = 0; node < spans.size() && !spans[self].empty(); ++node) {
-    if (node != self && !spans[node].empty() && domain.near(spans[node], spans[self], reach))
-      nodes.push_back(node);
+  for (NodeIndex node = 0; node < later.size(); ++node) {
+    if (node != self && (is_near(earlier[node]) || is_near(later[node]))) nodes.push_back(node);
   }
   return nodes;
 }

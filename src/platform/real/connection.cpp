@@ -186,7 +186,8 @@ void Connection::open(bool in_clear) {
   MessageStream::Listener listener{
       on_loop<Bytes>([this](Bytes message) { owner_.received(*this, std::move(message)); }),
       [&owner = owner_, lane = lane_](size_t bytes) { owner.wrote(lane, bytes); },
-      on_loop<std::string>([this](const std::string& misdeed) { fail(misdeed); })};
+      on_loop<std::string>([this](const std::string& misdeed) { fail(misdeed); }),
+      on_loop<>([this] { owner_.parted(*this); })};
   if (auto receiver = owner_.receiver_off_loop(*this)) listener.received = std::move(receiver);
   stream_ = std::make_shared<MessageStream>(std::move(*socket), lane_, std::move(records),
                                             std::exchange(outbox_, {}), std::move(listener));
@@ -195,8 +196,8 @@ void Connection::open(bool in_clear) {
 }
 
 void Connection::send(Bytes message) {
-  if (!stream_) return outbox_.push(std::move(message), lane_);
-  thread_ != nullptr ? stream_->queue(std::move(message)) : stream_->send(std::move(message));
+  if (stream_ && (thread_ != nullptr ? stream_->queue(message) : stream_->send(message))) return;
+  outbox_.push(std::move(message), lane_);
 }
 
 }  // namespace halo

@@ -29,6 +29,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     virtual void wrote(Lane lane, size_t bytes) = 0;
     /// `misdeed` is empty unless the peer did something that the operator should hear of.
     virtual void failed(Connection& connection, const std::string& misdeed) = 0;
+    /// Both ends have closed an idle connection. What was sent meanwhile is in its queue.
+    virtual void parted(Connection& connection) = 0;
 
    protected:
     ~Owner() = default;
@@ -45,11 +47,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void answer();
   void close();
 
-  /// Queues the message until stage 4.
+  /// Queues the message until stage 4, or for the next connection after this end's goodbye.
   void send(Bytes message);
-  size_t queued_bytes() const { return stream_ ? stream_->queued_bytes() : outbox_.bytes(); }
+  /// Null before stage 4.
+  MessageStream* stream() const { return stream_.get(); }
+  size_t queued_bytes() const { return outbox_.bytes() + (stream_ ? stream_->queued_bytes() : 0); }
   size_t arriving_bytes() const { return stream_ ? stream_->arriving_bytes() : 0; }
-  /// Takes over the queue of a call that has not been answered.
+  /// Takes over the queue of a call that has not been answered, or of a connection that has parted.
   void inherit_queue(Connection& call) { outbox_ = std::exchange(call.outbox_, {}); }
 
   /// Until a caller has greeted, its socket's address.

@@ -38,6 +38,23 @@ void MessageStream::fail(const std::string& misdeed) {
   listener_.failed(misdeed);
 }
 
+void MessageStream::part() {
+  if (closed_.exchange(true)) return;
+  close();
+  listener_.parted();
+}
+
+void MessageStream::part_if_idle() {
+  const std::scoped_lock lock(mutex_);
+  if (!std::exchange(was_used_, false) && queued_bytes() == 0 && !has_said_goodbye_) say_goodbye();
+}
+
+void MessageStream::say_goodbye() {
+  has_said_goodbye_ = true;
+  outbox_.push_goodbye();
+  write();
+}
+
 void MessageStream::count_queued() {
   queued_bytes_ = outbox_.bytes() + (records_ ? records_->output().size() : 0);
 }
@@ -48,26 +65,37 @@ void MessageStream::read() {
       records_ ? std::array{records_->space(), std::span<std::byte>()} : inbox_.space();
   const std::array buffers{asio::buffer(first.data(), first.size()),
                            asio::buffer(second.data(), second.size())};
-  socket_.async_read_some(buffers, [this, self = shared_from_this()](SocketError error, size_t count) {
-    if (error || closed_) return fail("");
-    std::vector<Bytes> messages;
-    std::unique_lock lock(mutex_);
-    try {
-      messages = messages_in(count);
-    } catch (const std::exception& damage) {  // Corrupt, or no memory for the message
-      is_damaged_ = true;
-      lock.unlock();
-      return fail(damage.what());
-    }
+  socket_.async_read_some(buffers, std::bind_front(&MessageStream::on_read, shared_from_this()));
+}
+
+void MessageStream::on_read(SocketError error, size_t count) {
+  if (error == asio::error::eof && has_heard_goodbye_) return part();
+  if (error || closed_) return fail("");
+  std::vector<Bytes> messages;
+  std::unique_lock lock(mutex_);
+  was_used_ = true;
+  try {
+    messages = messages_in(count);
+  } catch (const std::exception& damage) {  // Corrupt, or no memory for the message
+    is_damaged_ = true;
     lock.unlock();
-    arriving_bytes_ = messages.empty() ? arriving_bytes_ + count : 0;
-    for (Bytes& message : messages) {
-      if (closed_) return;
-      listener_.received(std::move(message));
+    return fail(damage.what());
+  }
+  lock.unlock();
+  arriving_bytes_ = messages.empty() ? arriving_bytes_ + count : 0;
+  for (Bytes& message : messages) {
+    if (closed_) return;
+    listener_.received(std::move(message));
+  }
+  lock.lock();
+  if (inbox_.has_heard_goodbye() && !has_heard_goodbye_.exchange(true)) {
+    if (has_said_goodbye_) {
+      lock.unlock();
+      return part();
     }
-    lock.lock();
-    read();
-  });
+    say_goodbye();
+  }
+  read();
 }
 
 std::vector<Bytes> MessageStream::messages_in(size_t count) {
@@ -82,18 +110,27 @@ std::vector<Bytes> MessageStream::messages_in(size_t count) {
   }
 }
 
-void MessageStream::send(Bytes message) {
-  const std::scoped_lock lock(mutex_);
-  outbox_.push(std::move(message), lane_);
-  write();
-}
-
-void MessageStream::queue(Bytes message) {
-  const std::scoped_lock lock(mutex_);
+bool MessageStream::push(Bytes& message) {
+  if (has_said_goodbye_) return false;
+  was_used_ = true;
   outbox_.push(std::move(message), lane_);
   count_queued();
-  if (closed_ || std::exchange(writing_, true)) return;
-  asio::post(socket_.get_executor(), [self = shared_from_this()] { self->write_on(0); });
+  return true;
+}
+
+bool MessageStream::send(Bytes& message) {
+  const std::scoped_lock lock(mutex_);
+  if (!push(message)) return false;
+  write();
+  return true;
+}
+
+bool MessageStream::queue(Bytes& message) {
+  const std::scoped_lock lock(mutex_);
+  if (!push(message)) return false;
+  if (!closed_ && !std::exchange(writing_, true))
+    asio::post(socket_.get_executor(), [self = shared_from_this()] { self->write_on(0); });
+  return true;
 }
 
 std::vector<asio::const_buffer> MessageStream::next_batch() {

@@ -48,6 +48,7 @@ class TcpNetwork::Links final : Connection::Owner {
     address = options_.listen.empty() ? fmt::format("client-{:016x}", process_) : bind();
     if (!options_.advertise.empty()) address = options_.advertise;
     if (address.size() > max_address_bytes) throw BadInput("the address " + address + " is too long");
+    part_from_idle_peers();
   }
 
   ~Links() {
@@ -61,12 +62,7 @@ class TcpNetwork::Links final : Connection::Owner {
         deliver(address, lane, std::move(message));
       }));
     }
-    ConnectionPtr& connection = links_[{lane, to}];
-    if (!connection) {
-      connection = make_connection(Tcp::socket(loop_.context()));
-      connection->call(to, lane);
-    }
-    connection->send(std::move(message));
+    link_to(to, lane).send(std::move(message));
   }
 
   Connection* find(const Address& peer, Lane lane) const {
@@ -89,14 +85,36 @@ class TcpNetwork::Links final : Connection::Owner {
     const auto found = halo_->streams.find(to);
     const auto stream = found != halo_->streams.end() ? found->second.lock() : nullptr;
     lock.unlock();
-    if (stream) stream->send(std::move(message));
-    return stream != nullptr;
+    return stream != nullptr && stream->send(message);
   }
 
   Address address;
   std::array<std::atomic<uint64_t>, lane_count> sent_bytes{};
 
  private:
+  Connection& link_to(const Address& peer, Lane lane) {
+    ConnectionPtr& connection = links_[{lane, peer}];
+    if (!connection) {
+      connection = make_connection(Tcp::socket(loop_.context()));
+      connection->call(peer, lane);
+    }
+    return *connection;
+  }
+
+  void part_from_idle_peers() {
+    for (const auto& [key, link] : links_) {
+      if (link->lane() == Lane::halo && address < link->peer() && link->stream() != nullptr)
+        link->stream()->part_if_idle();
+    }
+    loop_.after(options_.halo_idle_time, lifetime_.guard([this] { part_from_idle_peers(); }));
+  }
+
+  void parted(Connection& connection) override {
+    disconnect(connection.peer(), connection.lane());
+    if (connection.queued_bytes() != 0)
+      link_to(connection.peer(), connection.lane()).inherit_queue(connection);
+  }
+
   void close(Connection& link) {
     link.close();
     const std::scoped_lock lock(halo_->mutex);
@@ -161,8 +179,9 @@ class TcpNetwork::Links final : Connection::Owner {
     const ConnectionPtr old = std::exchange(link, connection.shared_from_this());
     strangers_.erase(link);
     if (!old) return true;
+    const bool has_parted = old->stream() != nullptr && old->stream()->has_heard_goodbye();
     close(*old);
-    if (old->agreed()) {
+    if (old->agreed() && !has_parted) {
       report_broken(*old);
     } else {
       connection.inherit_queue(*old);

@@ -22,6 +22,9 @@ class TcpNetwork final : public Network {
     Duration connect_timeout = std::chrono::seconds(10);
     /// A connection breaks when the peer's kernel has acknowledged nothing for this long.
     Duration link_timeout = std::chrono::seconds(15);
+    /// A halo connection is closed, unnoticed, after one to two such times without a message. Neighbours
+    /// change as cuts move, so a node would otherwise end up connected to all.
+    Duration halo_idle_time = std::chrono::seconds(15);
     /// So many threads share the connections of the bulk lane. With none, the loop serves them.
     size_t bulk_threads = 0;
     /// Likewise for the halo lane, whose listener they also call. If it is 1, that is the compute thread.

@@ -8,6 +8,8 @@ namespace halo {
 namespace {
 
 constexpr std::string_view magic = "halo";
+constexpr uint32_t goodbye = 0x600d'b1e0;
+static_assert(goodbye > max_message_bytes);
 
 }  // namespace
 
@@ -52,6 +54,11 @@ void SendQueue::push(Bytes message, Lane lane) {
   items_.push_back({length, std::move(message)});
 }
 
+void SendQueue::push_goodbye() {
+  bytes_ += sizeof(Item::length);
+  items_.push_back({goodbye, {}});
+}
+
 std::vector<ByteView> SendQueue::front(size_t max_views) const {
   std::vector<ByteView> views;
   size_t to_skip = front_taken_;
@@ -93,6 +100,9 @@ std::vector<Bytes> Reassembler::filled(size_t count) {
     }
     if (staged.left() < sizeof(uint32_t)) break;
     size_t length = staged.get<uint32_t>();
+    if (has_heard_goodbye_) throw Corrupt("it sent a message after its goodbye");
+    has_heard_goodbye_ = length == goodbye && lane_ == Lane::halo;
+    if (has_heard_goodbye_) continue;
     if (length > max_message_bytes) throw Corrupt("it announced a message that is too long");
     if (has_checksums(lane_)) length += sizeof(uint64_t);
     message_filled_ = std::min(length, staged.left());

@@ -1,5 +1,6 @@
 // What travels on a connection, with no I/O: one greeting each way, then messages, each after its length.
 // On some lanes a message is followed by its checksum, which the length does not count.
+// A *goodbye* is a length that no message has. Its sender will write nothing more on this connection.
 #pragma once
 
 #include <array>
@@ -12,7 +13,7 @@
 namespace halo {
 
 /// Raise it whenever processes of two builds could misunderstand each other, on any lane.
-constexpr uint32_t wire_version = 8;
+constexpr uint32_t wire_version = 9;
 constexpr size_t greeting_bytes = 280;  ///< in every version, so that a mismatch can be named
 constexpr size_t max_address_bytes = 252;
 
@@ -37,6 +38,7 @@ constexpr bool has_checksums(Lane lane) { return lane == Lane::control || lane =
 class SendQueue {
  public:
   void push(Bytes message, Lane lane);
+  void push_goodbye();
   size_t bytes() const { return bytes_; }
 
   /// What to write next. The views stay valid until `taken`, whatever is pushed meanwhile.
@@ -63,6 +65,7 @@ class Reassembler {
 
   /// Says how much of space() was filled. Returns the messages now whole. Throws Corrupt.
   std::vector<Bytes> filled(size_t count);
+  bool has_heard_goodbye() const { return has_heard_goodbye_; }
 
  private:
   Bytes take_message();
@@ -70,6 +73,7 @@ class Reassembler {
   Lane lane_;
   std::optional<Bytes> message_;  ///< with its checksum
   size_t message_filled_ = 0;
+  bool has_heard_goodbye_ = false;
   std::array<std::byte, 4096> staging_;
   size_t staged_ = 0;  ///< between calls, only part of a length
 };

@@ -58,6 +58,26 @@ class Blocks : public testing::Test {
   std::optional<StepRules> rules{std::in_place, model_with(0.8), 1, 0, 1, 0};
 };
 
+TEST_F(Blocks, ANodeThatNewCutsSendFarAwayHasPeersOnlyAtBothPlaces) {
+  const Domain& domain = rules->model->domain;
+  constexpr NodeIndex nodes = 12;
+  const auto slabs = [&](NodeIndex first) {
+    Layout layout{BoxTree(domain.box()), nodes};
+    BoxTree::Index rest = BoxTree::root;
+    for (NodeIndex slab = 1; slab < nodes; ++slab) {
+      rest = layout.tree.split(rest, 0, domain.size().x * slab / nodes) + 1;
+      layout.tree.set(rest - 1, (first + slab - 1) % nodes);
+      layout.tree.set(rest, (first + slab) % nodes);
+    }
+    return std::make_shared<const Layout>(layout);
+  };
+  const auto before = slabs(0), after = slabs(nodes / 2);
+  const Transition transition(*rules, plan(before->region(0)), plan(after->region(0)), before, after);
+  std::vector<NodeIndex> peers;
+  for (const Transition::Peer& peer : transition.peers) peers.push_back(peer.node);
+  EXPECT_EQ(peers, (std::vector<NodeIndex>{1, 5, 6, 7, 11}));
+}
+
 TEST_F(Blocks, CoverTheRegionAndAreNearlyCubes) {
   const auto blocks = plan(cube);
   EXPECT_TRUE(blocks->plan().covers(cube));
