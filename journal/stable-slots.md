@@ -1,0 +1,60 @@
+# Stable slots, read in place
+
+**The problem.** Two thirds of the main job was the step, at ten times the cost of the bytes that it must touch. In each step a block copied
+its own agents and its neighbours' boundary layers, indexed them, searched all pairs afresh, and looked again for every link across a face,
+since a ghost had a new place each time. Two stand-alone steppers, laid out by hand for `cortex`, were 4.4 times as fast on one core. They
+rested on one thing: an agent keeps its slot, so that pairs and links can be kept too. The engine had to do that for any model, on any number
+of threads and nodes.
+
+## Whose slots
+
+| Option | |
+| --- | --- |
+| One part for each core, with copied ghosts | The stand-alone stepper lost 4 to 8% to its faces at 1.6 million agents a part, 11 to 20% at 200,000, and 40 to 55% at 25,000. A part is in one state, so threads would wait as nodes do. Replayed on traced speeds, that takes 1.44 times the mean work, and free blocks 1.18 |
+| Blocks with their own arrays, which pull the ghosts that they need | Everything is local, and sorts need no agreement. But at 25,000 agents 27% are ghosts, which we put at a quarter more memory traffic. Not built |
+| A slot is a page number and an offset, looked up in a table | Nothing ever moves, but each lane of each link needs one more dependent load. Not built |
+| **One slot space for each kind on a node, lent to blocks in pages of 256** | Tiles in place cost the stand-alone stepper 14 to 21% at 25,000 a thread. The blocks' dataflow stays |
+
+Only what others read is in that space: ids, and two generations of positions and visible fields. Private columns stay with the block, so a
+ghost has none, and a block of eight wide agents does not take a page of them.
+
+The columns grow by `mremap`. Reserving addresses for the worst case would take the node's memory once for each kind, which `ulimit -v` refuses.
+Each job holds its own thread's lock, and the thread that must grow a column takes them all. That happens once for each quarter of growth.
+
+## Who shows an agent that has moved
+
+The first plan left a migrant visible in its old slot for one state. But far moves and jumps of a cut land where the old block is not read, so
+they need copies anyway, and the new block would have to hide the old slot from its own agents. So there is one mechanism: whoever is born or
+leaves travels as a row, and each other block that can see it gets a *visitor* for one state. A step then never takes a slot.
+
+## When a slot is given again
+
+Filling holes at once would spare the sorts of kinds that churn. But a neighbour may follow a stale link into the slot while its owner writes it,
+and an agent that returns to its own old slot would pass the check of its id with half of its fields written. So a slot holds at most one
+agent between two sorts, and kinds that churn are sorted more often.
+
+## Sorts
+
+- **In place.** Sorting into new pages needs no waiting, but where all blocks wait for the solver, all would hold both copies at once. Instead, in a
+  state with a sort, a block steps on only when its neighbours have sorted too.
+- **Links out of the block are forgotten.** Remapping them needs each neighbour's table of new slots, for as long as any reader lags. About 2.5% of
+  `cortex`'s links cross a face, by the geometry, and they are found again by id.
+- **Each kind has its own period,** a power of two that is worked out from counts of vacant slots, arrivals and fast agents. No clock has a say, so a
+  simulation replays. The plan does not name the steps: nodes sort in the states that the period divides, and so agree without a message. Sorting in
+  different steps had cost the stand-alone parts 29 to 46% of wall time.
+
+**A wrong guess.** We had argued that a page which a sort frees can be lent again at once, since whoever has links into it forgets them in its own
+sort. But a neighbour first takes pages for its arrivals, and could get just that one. Its links into the page then passed for links within the block.
+`cortex` at scale 0.25 kept its digest, and at 0.6 crashed in step 801.
+
+## Messages
+
+Delivery read every id of the block in each step that had a message: 16 bytes an agent, of about 200. A block now keeps a table from id to index
+between sorts, of 8 bytes an agent, and makes it only if messages come.
+
+## The schedule
+
+One lock was taken twice for each job. Now `StageGraph` says what waits for what, as atomic counters, and `JobQueues` who runs it: a queue for
+each thread, whose first deadline the others can read without its lock. Plain work stealing was rejected, since a thread with only inner blocks
+would run ahead while the border waits in another's queue. Some locks are still shared: a peer's frame among the blocks near it, the far frames in
+steps with far moves to other nodes, and the schedule's own while a save's chunks are handed over.
