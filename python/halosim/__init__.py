@@ -9,15 +9,17 @@ Everything is done by the `halo` command, so a run is the same whether Python or
 """
 
 from halosim.arrays import Agents, FirstState, rows_of
+from halosim.clusters import Cluster
 from halosim.display import ipython
 from halosim.errors import BadInput, HaloError, HaloWarning, RunFailed
 from halosim.frames import Frame
-from halosim.launch import open_run, reference, run, start, submit
+from halosim.launch import build, check, describe, observe, open_run, reference, run, start, submit
 from halosim.models import Model
 from halosim.notebook import load_ipython_extension
 from halosim.options import Options
 from halosim.pictures import Animation, animation, picture
 from halosim.runs import Run, SavedStep, Status
+from halosim.scenario import Origin
 from halosim.shapes import Style
 from halosim.sweeps import sweep
 from halosim.tables import AgentFrame
@@ -27,19 +29,25 @@ __all__ = [
     "Agents",
     "Animation",
     "BadInput",
+    "Cluster",
     "FirstState",
     "Frame",
     "HaloError",
     "HaloWarning",
     "Model",
     "Options",
+    "Origin",
     "Run",
     "RunFailed",
     "SavedStep",
     "Status",
     "Style",
     "animation",
+    "build",
+    "check",
+    "describe",
     "load_ipython_extension",
+    "observe",
     "open_run",
     "picture",
     "reference",

@@ -117,12 +117,11 @@ def write_first_state(state: FirstState, path: Path) -> None:
             )
 
 
-def only_or_named(group: h5py.Group, name: str | None, what: str) -> h5py.Group | h5py.Dataset:
-    names = list(group)
+def only_name(names: list[str], name: str | None, what: str) -> str:
     if name is None and len(names) == 1:
-        return group[names[0]]
+        return names[0]
     if name is not None and escaped(name) in names:
-        return group[escaped(name)]
+        return escaped(name)
     problem = f"say which {what}" if name is None else f"there is no {what} {name!r}"
     raise BadInput(f"{problem}; the model has {', '.join(names) or 'none'}")
 
@@ -132,8 +131,8 @@ def names_in(kind: h5py.Group, attribute: str) -> list[str]:
     return str(text.decode() if isinstance(text, bytes) else text).split()
 
 
-def read_rows(kind: h5py.Group, rows: slice) -> Agents:
-    return {name: kind[name][rows] for name in names_in(kind, "fields")}
+def read_rows(kind: h5py.Group) -> Agents:
+    return {name: kind[name][:] for name in names_in(kind, "fields")}
 
 
 def id_keys(ids: NDArray[np.uint64]) -> NDArray[np.bytes_]:

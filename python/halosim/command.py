@@ -8,6 +8,7 @@ import json
 import os
 import re
 import shutil
+import signal
 import stat
 import subprocess
 import tempfile
@@ -15,7 +16,7 @@ import threading
 import warnings
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
 from halosim.display import say
 from halosim.errors import BadInput, HaloError, HaloWarning, RunFailed
@@ -60,8 +61,13 @@ def advice_in(errors: str) -> str:
     complaint = re.split(r"^halo: ", errors, maxsplit=1, flags=re.MULTILINE)[-1]
     complaint = complaint.removesuffix("Run with --help for more information.").rstrip()
     complaint = complaint.replace("another --dir, or give --overwrite", "another dir, or give overwrite=True")
+    complaint = complaint.replace("unless --from gives it", "unless the first state is a run")
     complaint = complaint.replace("give --as-is", "give as_is=True")
-    complaint = complaint.replace("Give --stored-model", "Give stored_model=True")
+    complaint = re.sub(
+        "([gG]ive) --(stored-model|past-treatments)",
+        lambda hint: f"{hint[1]} {hint[2].replace('-', '_')}=True",
+        complaint,
+    )
     return re.sub(r"^--([a-z-]+)", lambda option: option[1].replace("-", "_"), complaint)
 
 
@@ -77,6 +83,8 @@ def with_short_paths(text: str) -> str:
 
 
 def failure(code: int, errors: str) -> HaloError:
+    if code == -signal.SIGKILL:
+        errors += "halo: it was ended by SIGKILL, as when the machine runs out of memory"
     errors = with_short_paths(errors).strip() or f"halo ended with code {code}"
     return BadInput(advice_in(errors)) if code == BAD_INPUT_CODE else RunFailed(errors)
 
@@ -97,13 +105,33 @@ def show_print(event: Event) -> None:
     say(f"[step {event['step']}, {event['source']}] {event['text']}")
 
 
-def call(*arguments: str) -> str:
-    """Runs a command to its end, and returns what it printed."""
-    done = subprocess.run(
+def pass_on(errors: str, show_prints: bool = True) -> None:
+    """Issues the warnings, and shows the model's prints, of a command that ran without --json."""
+    for text in warnings_in(errors):
+        warn(text)
+    for line in re.findall(r"^\[step \d+, .*", errors, flags=re.MULTILINE) if show_prints else []:
+        say(line)
+
+
+def completed(*arguments: str) -> subprocess.CompletedProcess[str]:
+    return subprocess.run(
         [find_halo(), *arguments], stdin=subprocess.DEVNULL, capture_output=True, text=True, errors="replace"
     )
-    for text in warnings_in(done.stderr):
-        warn(text)
+
+
+def verdict(*arguments: str) -> str:
+    """Like `call`, for a command that prints its findings. If it fails, the error has those too."""
+    done = completed(*arguments)
+    pass_on(done.stderr, show_prints=False)
+    if done.returncode != 0:
+        raise failure(done.returncode, done.stdout + done.stderr)
+    return done.stdout.rstrip()
+
+
+def call(*arguments: str) -> str:
+    """Runs a command to its end, and returns what it printed."""
+    done = completed(*arguments)
+    pass_on(done.stderr, show_prints=arguments[0] == "observe")
     if "--json" in arguments:
         for line in done.stdout.split("\n"):
             if line.startswith('{"event":"print"'):
@@ -111,6 +139,28 @@ def call(*arguments: str) -> str:
     if done.returncode != 0:
         raise failure(done.returncode, done.stderr)
     return done.stdout
+
+
+@contextlib.contextmanager
+def output_of(*arguments: str) -> Iterator[IO[bytes]]:
+    """A command's output as it comes. Raise EOFError if that ends too soon. To leave ends the command."""
+    with (
+        tempfile.TemporaryFile("w+", errors="replace") as errors,
+        subprocess.Popen(
+            [find_halo(), *arguments], stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=errors
+        ) as process,
+    ):
+        assert process.stdout
+        try:
+            yield process.stdout
+        except EOFError:
+            code = process.wait()
+            errors.seek(0)
+            raise failure(code, errors.read()) from None
+        finally:
+            process.kill()
+        errors.seek(0)
+        pass_on(errors.read())
 
 
 def event_in(line: str) -> Event | None:

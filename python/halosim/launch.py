@@ -1,27 +1,28 @@
 """The ways to get a run.
 
 `model` is a shipped model's name, a .cpp file, a built plug-in, or C++ source as a string or a Model.
-`parameters` are the model's own, which `halo describe MODEL` lists. `first_state` takes the place of its
-`populate`: DataFrames or arrays, or a CSV or HDF5 file. With `as_is`, that may be a part of an export whose
-other files are missing or have been edited.
+`parameters` are the model's own, which `describe` lists; a table is a DataFrame, an image is an array, and
+either may be a file's Path. `first_state` takes the place of its `populate`: DataFrames or arrays, or a CSV
+or HDF5 file. With `as_is`, that may be a part of an export whose other files are missing or have been edited.
+It may also be a Run or Run.origin, which then gives the model, the seed and the parameters that are left out.
 """
 
 from __future__ import annotations
 
-import contextlib
 import itertools
 import os
-import tempfile
 from pathlib import Path
 
+import pandas as pd
 from typing_extensions import Unpack
 
-from halosim.arrays import FirstState, write_first_state
-from halosim.command import events_of
+from halosim.command import call, events_of, verdict
 from halosim.display import is_watched, say
-from halosim.errors import BadInput, RunFailed
-from halosim.options import Options, Parameters, PathLike, flags, option_flags, scenario_flags
+from halosim.errors import BadInput
+from halosim.options import Options, PathLike, flags, model_argument, option_flags, switches
 from halosim.runs import BEFORE_THE_RUN, Run, SavedStep, saved_step_of, start_local
+from halosim.scenario import Parameters, Scratch, Start, scenario_flags, setting_flags
+from halosim.series import Series
 
 RUNS_FOLDER = "runs"
 
@@ -32,35 +33,22 @@ class StartOptions(Options, total=False):
     dir: PathLike | None
     overwrite: bool
     parameters: Parameters | None
-    first_state: FirstState | PathLike | None
+    first_state: Start | None
     as_is: bool
     show_prints: bool
 
 
-def import_flags(
-    first_state: FirstState | PathLike | None, as_is: bool, keep: contextlib.ExitStack
-) -> list[str]:
-    """Arrays go into a file, which lasts until `keep` is closed."""
-    if isinstance(first_state, FirstState):
-        path = Path(keep.enter_context(tempfile.TemporaryDirectory(prefix="halosim-")), "first_state")
-        write_first_state(first_state, path)
-        return [f"--import={path}"]
-    if first_state is not None and not isinstance(first_state, (str, Path)):
-        raise BadInput("first_state must be halosim.FirstState(agents, grids), or the path of a file")
-    return [] if first_state is None else [f"--import={first_state}", *(["--as-is"] if as_is else [])]
-
-
 def start(
-    model: PathLike,
+    model: PathLike | None = None,
     *,
-    seed: int,
+    seed: int | None = None,
     steps: int,
     dir: PathLike | None = None,
     # Off, since it deletes runs. It only spares clearing a folder by hand; nothing was measured. Turn it on
     # when the run there is not wanted. See journal/notebooks.md.
     overwrite: bool = False,
     parameters: Parameters | None = None,
-    first_state: FirstState | PathLike | None = None,
+    first_state: Start | None = None,
     # Off, since the result is then not that of the exported run. It changes no speed. Turn it on to start
     # from a part of an export. See journal/exports-as-one-whole.md.
     as_is: bool = False,
@@ -77,10 +65,9 @@ def start(
     show_prints: whether to show what the model prints.
     """
     where = flags(dir_in=RUNS_FOLDER) if dir is None else [*flags(dir=dir), "--reuse"]
-    arguments = [*scenario_flags(model, seed, steps, parameters), *where, *option_flags(options)]
-    arguments += ["--overwrite"] if overwrite else []
-    with contextlib.ExitStack() as keep:
-        arguments += import_flags(first_state, as_is, keep)
+    arguments = [*where, *option_flags(options), *switches(overwrite=overwrite)]
+    with Scratch() as keep:
+        arguments += scenario_flags(model, seed, steps, parameters, first_state, as_is, keep)
         process = start_local("run", *arguments, keep=keep.pop_all(), show_prints=show_prints)
     folder = next(event for event in process.events() if event["event"] == "folder")
     found_id = folder.get("run")
@@ -100,7 +87,12 @@ def start(
 
 
 def run(
-    model: PathLike, *, seed: int, steps: int, progress: bool | None = None, **others: Unpack[StartOptions]
+    model: PathLike | None = None,
+    *,
+    seed: int | None = None,
+    steps: int,
+    progress: bool | None = None,
+    **others: Unpack[StartOptions],
 ) -> Run:
     """Runs a model on this machine, to its end, or raises RunFailed. It takes all that `start` does.
 
@@ -108,22 +100,20 @@ def run(
     """
     with start(model, seed=seed, steps=steps, **others) as going:
         if not going.reused:
-            if going.wait(progress).status().phase != "done":
-                raise RunFailed("the run was stopped before its last step; the same call goes on with it")
-            return going
+            return going.finish(progress)
     if is_watched(progress):
         say(f"Reusing the finished run in {os.path.relpath(going.path)}; overwrite=True computes it again.")
     return going
 
 
 def submit(
-    model: PathLike,
+    model: PathLike | None = None,
     *,
-    seed: int,
+    seed: int | None = None,
     steps: int,
     cluster: PathLike,
     parameters: Parameters | None = None,
-    first_state: FirstState | PathLike | None = None,
+    first_state: Start | None = None,
     as_is: bool = False,
     name: str | None = None,
     **options: Unpack[Options],
@@ -132,14 +122,14 @@ def submit(
 
     Submitting the same again gives the same run, unless `name` differs.
     """
-    arguments = [*scenario_flags(model, seed, steps, parameters), *option_flags(options)]
-    with contextlib.ExitStack() as keep:
-        arguments += [*flags(cluster=cluster, name=name), *import_flags(first_state, as_is, keep)]
+    arguments = [*flags(cluster=cluster, name=name), *option_flags(options)]
+    with Scratch() as keep:
+        arguments += scenario_flags(model, seed, steps, parameters, first_state, as_is, keep)
         return Run(cluster, events_of("submit", *arguments)[-1]["run"], submitted_steps=int(steps))
 
 
 def open_run(path: PathLike, number: int | None = None) -> Run:
-    """A run that exists, going on or not: by its folder, or by a cluster file and its number (the latest)."""
+    """A run that exists, by its folder, an archive, or a cluster file and its number (the latest)."""
     if not Path(path).exists():
         raise BadInput(f"there is no {path}; give a run's folder, or a cluster file")
     if Path(path).is_file() and number is None:
@@ -153,15 +143,49 @@ def open_run(path: PathLike, number: int | None = None) -> Run:
 
 
 def reference(
-    model: PathLike,
+    model: PathLike | None = None,
     *,
-    seed: int,
+    seed: int | None = None,
     steps: int,
     parameters: Parameters | None = None,
-    first_state: FirstState | PathLike | None = None,
+    first_state: Start | None = None,
     as_is: bool = False,
 ) -> SavedStep:
     """The last state, as the plain single-threaded reference computes it. Every run must give the same."""
-    with contextlib.ExitStack() as keep:
-        arguments = [*scenario_flags(model, seed, steps, parameters), *import_flags(first_state, as_is, keep)]
+    with Scratch() as keep:
+        arguments = scenario_flags(model, seed, steps, parameters, first_state, as_is, keep)
         return saved_step_of(events_of("reference", *arguments)[-1])
+
+
+def observe(
+    model: PathLike | None = None,
+    *,
+    seed: int | None = None,
+    steps: int,
+    parameters: Parameters | None = None,
+    first_state: Start | None = None,
+    as_is: bool = False,
+    threads: int | None = None,
+) -> pd.DataFrame:
+    """What `run(...).observables()` gives, but sooner for a small run, since nothing is saved."""
+    with Scratch() as keep:
+        arguments = scenario_flags(model, seed, steps, parameters, first_state, as_is, keep)
+        return Series.parse(call("observe", *arguments, *flags(threads=threads))).to_frame()
+
+
+def build(model: PathLike, out: PathLike) -> Path:
+    """Compiles a model to the plug-in `out`, a .so file. Runs of that start sooner, and need no compiler."""
+    call("compile", model_argument(model), *flags(out=out))
+    return Path(out).absolute()
+
+
+def describe(model: PathLike, parameters: Parameters | None = None) -> str:
+    """Lists its parameters, kinds, grids and observables."""
+    with Scratch() as keep:
+        return call("describe", model_argument(model), *setting_flags(parameters, keep)).rstrip()
+
+
+def check(model: PathLike, *, steps: int | None = None, parameters: Parameters | None = None) -> str:
+    """Compares a small case on several layouts with the reference. Raises RunFailed if they differ."""
+    with Scratch() as keep:
+        return verdict("check", model_argument(model), *flags(steps=steps), *setting_flags(parameters, keep))

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import difflib
 import os
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any, Literal, TypedDict, Union
 
 import numpy as np
@@ -13,8 +13,6 @@ from halosim.errors import BadInput
 from halosim.models import Model
 
 PathLike = Union[str, "os.PathLike[str]"]
-Value = Union[bool, int, float, str]
-Parameters = Mapping[str, Value]
 
 
 class Options(TypedDict, total=False):
@@ -30,6 +28,7 @@ class Options(TypedDict, total=False):
     keep: Sequence[int]  #: steps to save, and to keep when later ones are saved
     keep_every: int
     copies: int
+    rule_timeout: int  #: seconds
     balance: bool
     halo_codec: Literal["auto", "raw", "delta"]
 
@@ -56,6 +55,11 @@ def flags(**values: Any) -> list[str]:
     return words
 
 
+def switches(**values: bool) -> list[str]:
+    """--name for each that is true."""
+    return [f"--{name.replace('_', '-')}" for name, value in values.items() if value]
+
+
 def option_flags(options: Options) -> list[str]:
     known = list(Options.__annotations__)
     for name in options:
@@ -74,17 +78,3 @@ def model_argument(model: PathLike) -> str:
         raise BadInput(f"model must be a shipped model's name, a file's path or C++ source, not {model!r}")
     is_source = isinstance(model, str) and ("\n" in model or "HALO_MODEL" in model)
     return os.fspath(Model(str(model)) if is_source else model)
-
-
-def setting_flags(parameters: Parameters | None) -> list[str]:
-    if parameters is not None and not isinstance(parameters, Mapping):
-        raise BadInput(f"parameters must be a dict, such as {{'scale': 2}}, not {parameters!r}")
-    return [
-        f"--set={key}={text_of(value, f'parameter {key!r}')}" for key, value in (parameters or {}).items()
-    ]
-
-
-def scenario_flags(model: PathLike, seed: int, steps: int, parameters: Parameters | None) -> list[str]:
-    """All that decides a result, but for a first state."""
-    settings = setting_flags(parameters)
-    return [model_argument(model), *flags(seed=seed, steps=steps), *settings]

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import json
+import operator
 import tempfile
 from collections.abc import Generator, Iterable, Iterator, Sequence
 from dataclasses import dataclass
@@ -18,14 +19,17 @@ from numpy.typing import ArrayLike
 from typing_extensions import Self, Unpack
 
 from halosim import pictures
-from halosim.arrays import Agents, names_in, only_or_named, read_rows, sorted_by_id
-from halosim.command import Background, Event, call
+from halosim.arrays import Agents, names_in, only_name, read_rows, sorted_by_id
+from halosim.command import Background, Event, call, completed, failure, pass_on, verdict
 from halosim.display import is_watched, progress_bar
 from halosim.errors import BadInput, HaloError, HaloWarning, RunFailed
 from halosim.frames import Frame
-from halosim.options import PathLike, flags, model_argument
+from halosim.options import PathLike, flags, model_argument, switches
+from halosim.scenario import Origin, Parameters
+from halosim.series import Series
 from halosim.shapes import Style, check_style, fields_to_draw, slice_to_read
-from halosim.tables import AXES, AgentFrame, frame_of, plain_name
+from halosim.stream import AgentStream, agent_stream, in_chunks, joined
+from halosim.tables import AXES, AgentFrame, frame_of
 
 if TYPE_CHECKING:
     from matplotlib.axes import Axes
@@ -67,6 +71,17 @@ def box_numbers(box: ArrayLike | None) -> list[float] | None:
         f"box must be a low and a high corner, such as ((0, 0, 0), (10, 10, 10)), not {box!r}; "
         "the second must be higher on all three axes, even in a flat world"
     )
+
+
+def part_text(part: tuple[int, int] | None) -> str | None:
+    """Python counts parts from 0, and the command from 1."""
+    if part is None:
+        return None
+    with contextlib.suppress(TypeError, ValueError):
+        index, count = map(operator.index, part)
+        if 0 <= index < count:
+            return f"{index + 1}/{count}"
+    raise BadInput(f"part must be (i, n), with i from 0 to n - 1, not {part!r}")
 
 
 class Run:
@@ -190,6 +205,13 @@ class Run:
                 raise RunFailed(f"run {name} was given another last step meanwhile: {now['steps']}")
         return self
 
+    def finish(self, progress: bool | None = None) -> Self:
+        """Like `wait`, but raises RunFailed also if the run is stopped."""
+        if self.wait(progress).status().phase != "done":
+            remedy = "the same call" if self.number is None else "resume()"
+            raise RunFailed(f"the run was stopped before its last step; {remedy} goes on with it")
+        return self
+
     def stop(self) -> None:
         """Saves the step that the run has reached, and stops it."""
         if self._process:
@@ -217,7 +239,7 @@ class Run:
         model: the run's model, if it must be built again and the run holds no sources.
         """
         options = flags(steps=steps, model=model and model_argument(model))
-        options += ["--stored-model"] if stored_model else []
+        options += switches(stored_model=stored_model)
         definition = self._record()["definition"]
         self._submitted_steps = None
         self._last_step = steps or int(definition["steps"])
@@ -229,18 +251,84 @@ class Run:
             raise BadInput("leave out nodes: a run on a cluster uses all that are there")
         return self
 
+    def origin(
+        self, step: int | None = None, *, past_treatments: bool = False, stored_model: bool = False
+    ) -> Origin:
+        """A saved step, as the `first_state` of another run or the `start` of a sweep.
+
+        past_treatments: lets a branch differ in treatments that are over by then, which it does not give.
+        stored_model: as for `resume`.
+        """
+        run = self._record()
+        if step is None and "saved_step" not in run:
+            raise BadInput("the run has saved no step yet")
+        step = int(run["saved_step"]) if step is None else step
+        return Origin(
+            self.path, self._id, step, int(run["definition"]["seed"]), past_treatments, stored_model
+        )
+
+    def branch(
+        self,
+        *,
+        steps: int,
+        parameters: Parameters | None = None,
+        step: int | None = None,
+        past_treatments: bool = False,
+        stored_model: bool = False,
+        progress: bool | None = None,
+        **others: Any,
+    ) -> Run:
+        """Runs from a saved step to `steps` in all, with these parameters changed, and returns that run.
+
+        others: those of halosim.run, such as `model`, `seed` and `dir`; or `cluster`, and those of submit.
+            A branch of a cluster's run is on that cluster, unless it has a `dir`.
+        """
+        from halosim import launch  # which imports this module
+
+        origin = self.origin(step, past_treatments=past_treatments, stored_model=stored_model)
+        others |= {"steps": steps, "parameters": parameters, "first_state": origin}
+        if self.number is not None and "dir" not in others:
+            others.setdefault("cluster", self.path)
+        if "cluster" not in others:
+            return launch.run(progress=progress, **others)
+        return launch.submit(**others).finish(progress)
+
+    def archive(self, out: PathLike, *, step: int | None = None) -> Run:
+        """Copies a saved step, with the model and the observables, to a new folder, and opens that."""
+        call("archive", *self._where(), *flags(out=out, step=step))
+        return Run(out)
+
+    def verify(self, *, sample: bool = False) -> str:
+        """Reads every copy, and raises RunFailed if one is damaged. Returns the report.
+
+        sample: has the reference recompute windows of the last step instead.
+        """
+        return verdict("verify", *self._where(), *switches(sample=sample))
+
+    def diff(self, other: Run, *, step: int | None = None, other_step: int | None = None) -> str:
+        """Names the first agent and field in which two saved steps differ. It is empty if they are equal."""
+        options = flags(run=self._id, other_run=other._id, step=step, other_step=other_step)
+        done = completed("diff", str(self.path), str(other.path), *options)
+        pass_on(done.stderr)
+        if done.returncode != 0 and not done.stdout:
+            raise failure(done.returncode, done.stderr)
+        return done.stdout.rstrip() if done.returncode != 0 else ""
+
+    def forget(self) -> None:
+        """Deletes a cluster's run that has ended, with its saved steps."""
+        if self.number is None:
+            raise BadInput("only a cluster forgets runs; delete this one's folder")
+        call("forget", *flags(cluster=self.path, run=self.number))
+
     def observables(self) -> pd.DataFrame:
         """A row for each step up to the latest saved one: agents, births, deaths and the model's observables.
 
         Row t has the count in state t, and what was observed by the rules that read state t - 1.
         A histogram has a column for each bin: name.0, name.1 and so on.
+        A branch begins with the rows of the run that it came from.
         """
-        with self._exported("observables") as path:
-            text = pd.read_csv(path, dtype=str)  # since pandas's own parser may get the last bit wrong
-        types = dict.fromkeys(text.columns, float) | dict.fromkeys(
-            ("step", "agents", "births", "deaths"), int
-        )
-        return text.astype(types).rename(columns=plain_name).set_index("step")
+        with self._exported("observables", with_past=True) as path:
+            return Series.parse(path.read_bytes().decode()).to_frame()
 
     def agents(
         self,
@@ -250,16 +338,17 @@ class Run:
         fields: Sequence[str] | None = None,
         box: ArrayLike | None = None,
         sample: float | None = None,
+        part: tuple[int, int] | None = None,
     ) -> AgentFrame:
         """A DataFrame of the agents of one kind, in order of id. `kind` may be left out if there is only one.
 
         fields: which to read, beside "id" and "position"; all by default.
         box: only those with low <= position < high, given as (low, high).
         sample: only about this fraction, and the same agents in every step.
+        part: (i, n) reads the ith of n slabs of the world, from 0, so that n processes can share the work.
         """
-        with self._kind(kind, step, fields, box, sample) as group:
-            arrays = sorted_by_id(read_rows(group, slice(None)))
-            return frame_of(arrays, names_in(group, "ids"), names_in(group, "vectors"))
+        with self._kind(kind, step, fields, box, sample, part) as stream:
+            return frame_of(sorted_by_id(joined(stream)), stream.ids, stream.vectors)
 
     def arrays(
         self,
@@ -269,10 +358,11 @@ class Run:
         fields: Sequence[str] | None = None,
         box: ArrayLike | None = None,
         sample: float | None = None,
+        part: tuple[int, int] | None = None,
     ) -> Agents:
         """Like `agents`, as a dict of NumPy arrays. An id is two numbers there, which takes less memory."""
-        with self._kind(kind, step, fields, box, sample) as group:
-            return sorted_by_id(read_rows(group, slice(None)))
+        with self._kind(kind, step, fields, box, sample, part) as stream:
+            return sorted_by_id(joined(stream))
 
     def agent_chunks(
         self,
@@ -283,16 +373,13 @@ class Run:
         fields: Sequence[str] | None = None,
         box: ArrayLike | None = None,
         sample: float | None = None,
+        part: tuple[int, int] | None = None,
     ) -> Iterator[Agents]:
-        """Like `arrays`, for more than fits in memory: `rows` at a time, in no particular order.
-
-        They pass through a file, for which $TMPDIR must have room.
-        """
+        """Like `arrays`, for more than fits in memory: `rows` at a time, in no particular order."""
         if not isinstance(rows, (int, np.integer)) or rows < 1:
             raise BadInput(f"rows must be a whole number of at least 1, not {rows!r}")
-        with self._kind(kind, step, fields, box, sample) as group:
-            for first in range(0, len(group["id"]), rows):
-                yield read_rows(group, slice(first, first + rows))
+        with self._kind(kind, step, fields, box, sample, part) as stream:
+            yield from in_chunks(stream, rows)
 
     def grid(self, name: str | None = None, *, step: int | None = None) -> xr.DataArray:
         """The concentration in each voxel, indexed [x, y, z], with the voxels' centres as coordinates.
@@ -303,7 +390,7 @@ class Run:
             self._exported("hdf5", step=step, sample=NO_AGENTS) as path,
             h5py.File(path, locking=False) as file,
         ):
-            grid = only_or_named(file["grids"], name, "grid")
+            grid = file["grids"][only_name(list(file["grids"]), name, "grid")]
             values = np.transpose(grid[...])
             centres = {
                 axis: (np.arange(count) + 0.5) * side / count
@@ -331,10 +418,7 @@ class Run:
                 self._exported("hdf5", step=step, fields=fields, box=box) as path,
                 h5py.File(path, locking=False) as file,
             ):
-                agents = {
-                    kind: sorted_by_id(read_rows(group, slice(None)))
-                    for kind, group in file["agents"].items()
-                }
+                agents = {kind: sorted_by_id(read_rows(group)) for kind, group in file["agents"].items()}
             grids = {style["grid"]: self.grid(style["grid"], step=step).values} if "grid" in style else {}
             yield Frame(step, size, agents, grids, periodic, note)
 
@@ -372,9 +456,10 @@ class Run:
         options: that command's others, such as kinds=["Soma"], radius_field="size" or box=(low, high).
         """
         options["box"] = box_numbers(options.get("box"))
+        if not isinstance(options.get("part"), str):
+            options["part"] = part_text(options.get("part"))
         call("export", *self._where(), *flags(out=out, format=format, step=step, **options))
 
-    @contextlib.contextmanager
     def _kind(
         self,
         kind: str | None,
@@ -382,11 +467,11 @@ class Run:
         fields: Sequence[str] | None,
         box: ArrayLike | None,
         sample: float | None,
-    ) -> Iterator[h5py.Group]:
+        part: tuple[int, int] | None,
+    ) -> contextlib.AbstractContextManager[AgentStream]:
         fields = None if fields is None else fields or ["id"]
         selection = {"kinds": kind, "step": step, "fields": fields, "box": box_numbers(box), "sample": sample}
-        with self._exported("hdf5", **selection) as path, h5py.File(path, locking=False) as file:
-            yield only_or_named(file["agents"], kind, "kind")
+        return agent_stream(*self._where(), *flags(**selection, part=part_text(part)))
 
     @contextlib.contextmanager
     def _exported(self, format: str, **selection: Any) -> Iterator[Path]:

@@ -3,101 +3,153 @@
 from __future__ import annotations
 
 import contextlib
+import hashlib
 import itertools
 import os
-import re
-import tempfile
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+import uuid
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from concurrent.futures import CancelledError, ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
+from typing import Any, Protocol, Union
 
 import numpy as np
 import pandas as pd
 import xarray as xr
 from typing_extensions import Unpack
 
-from halosim.command import advice_in, call, warn
+from halosim.command import pass_on, warn
 from halosim.display import progress_bar
 from halosim.errors import BadInput, HaloError, RunFailed
-from halosim.launch import run, submit
-from halosim.options import Options, PathLike, Value, model_argument, option_flags, setting_flags
-from halosim.runs import Run
+from halosim.launch import build
+from halosim.options import Options, PathLike, model_argument, option_flags
+from halosim.scenario import Origin, Parameters, Scratch, Start, Value, setting_of, stored
+from halosim.series import Series
+from halosim.sweep_cases import Case, Outcome, Shared, check, compute
+from halosim.sweep_results import dataset_of
+
+Values = Union[Value, Iterable[Value], Mapping[Any, Value]]
+LONGEST_LABEL = 240  # bytes, since it may name a folder
 
 
-def values_of(given: Value | Iterable[Value], name: str) -> list[Value]:
-    values = [given] if isinstance(given, str) or not isinstance(given, Iterable) else list(given)
+class Executor(Protocol):
+    """As in concurrent.futures. What `submit` returns needs only `result` and `cancel`."""
+
+    def submit(self, function: Callable[..., Any], /, *arguments: Any) -> Any: ...
+
+
+class Settings:
+    """Turns values into the text of --set. Each table or image is written once, as it is now."""
+
+    def __init__(self, scratch: Scratch) -> None:
+        self._scratch = scratch
+        self._known: dict[int, tuple[Value, str]] = {}
+        self._hashes: dict[str, str] = {}
+
+    def text(self, name: str, value: Value) -> str:
+        if id(value) not in self._known:
+            text = setting_of(name, value, self._scratch, copy_files=True)
+            self._known[id(value)] = value, text
+            if text.startswith("@"):
+                self._hashes[text] = hashlib.sha256(Path(text[1:]).read_bytes()).hexdigest()[:16]
+        return self._known[id(value)][1]
+
+    def axis(self, name: str, given: Values) -> dict[Any, str]:
+        """The text of each value, by its coordinate."""
+        if isinstance(given, Mapping) and given:
+            return {label: self.text(name, value) for label, value in given.items()}
+        values = values_in(given)
+        texts = [self.text(name, value) for value in values]
+        labels = list(range(len(values))) if any(text in self._hashes for text in texts) else values
+        return dict(zip(distinct(labels, f"parameter {name!r}"), texts))
+
+    def label(self, settings: Mapping[str, str], seed: int) -> str:
+        """It differs between any two runs that differ."""
+        words = [f"{name}={self._hashes.get(text, text)}" for name, text in settings.items()]
+        label = ",".join([*words, f"seed={seed}"]).encode()
+        if len(label) > LONGEST_LABEL:
+            label = label[: LONGEST_LABEL - 20] + b"..." + hashlib.sha256(label).hexdigest()[:16].encode()
+        return label.decode(errors="ignore")
+
+
+def values_in(given: Any) -> list[Any]:
+    is_table = isinstance(given, np.ndarray) and given.dtype.names is not None
+    if (
+        is_table
+        or isinstance(given, str)
+        or not isinstance(given, Iterable)
+        or getattr(given, "ndim", 1) != 1
+    ):
+        return [given]
+    return list(given.values if isinstance(given, xr.DataArray) else given)
+
+
+def distinct(values: list[Any], name: str) -> list[Any]:
     if not values or len(set(values)) != len(values):
         raise BadInput(f"{name} needs at least one value, and none twice, not {values}")
     return values
 
 
-@contextlib.contextmanager
-def frozen(model: PathLike) -> Iterator[str]:
+def points_in(points: pd.DataFrame | Iterable[Parameters]) -> tuple[list[Any], list[Parameters]]:
+    """Their labels, and their parameters."""
+    rows = points.to_dict("records") if isinstance(points, pd.DataFrame) else list(points)
+    if not rows or not all(isinstance(row, Mapping) for row in rows):
+        raise BadInput("points must be a DataFrame with a row for each, or a list of dicts, and not empty")
+    index = points.index if isinstance(points, pd.DataFrame) else pd.RangeIndex(len(rows))
+    return list(index if index.nlevels == 1 else range(len(rows))), rows
+
+
+def plain_columns(rows: Sequence[Parameters]) -> dict[str, Any]:
+    """Each parameter's value at each point, but for tables and images. NaN stands for the default."""
+    names = dict.fromkeys(name for row in rows for name in row)
+    columns = {name: [row.get(name, np.nan) for row in rows] for name in names}
+    return {
+        name: pd.Series(values).to_numpy()
+        for name, values in columns.items()
+        if all(map(np.isscalar, values))
+    }
+
+
+def frozen(model: PathLike, scratch: Scratch) -> str:
     """The model as it is now, whatever becomes of its files. A shipped one keeps its name."""
     source = model_argument(model)
     if not source.endswith(".cpp") and not os.path.isfile(source):
-        yield source
-        return
-    with tempfile.TemporaryDirectory(prefix="halosim-") as folder:
-        plugin = f"{folder}/{Path(source).stem}.so"
-        call("compile", source, f"--out={plugin}")
-        yield plugin
+        return source
+    return str(build(source, scratch.path(f"{Path(source).stem}.so")))
 
 
-def whole_series(ended: Run) -> pd.DataFrame:
-    series = ended.observables()
-    if ended.status().phase != "done":
-        raise RunFailed(f"the run was stopped at step {len(series)}")
-    return series
+def absolute(path: PathLike | None) -> Path | None:
+    return None if path is None else Path(path).absolute()
 
 
-def variables_in(columns: Iterable[str]) -> dict[str, list[str]]:
-    """The columns of each variable. Only NAME.0, NAME.1 and so on, without a gap, are a histogram's bins."""
-    groups: dict[str, list[str]] = {}
-    for column in columns:
-        groups.setdefault(re.sub(r"\.\d+$", "", column), []).append(column)
-    variables: dict[str, list[str]] = {}
-    for name, group in groups.items():
-        numbered = set(group) - {name}
-        bins = [f"{name}.{number}" for number in range(len(numbered))]
-        is_histogram = len(bins) > 1 and numbered == set(bins)
-        variables |= {name: bins} if is_histogram else {column: [column] for column in group}
-    return variables
+def results_of(cases: Sequence[Case], executor: Executor, progress: bool | None) -> list[Series | HaloError]:
+    """A run that the executor loses has failed. Equal cases are computed once."""
+    unique = {case.label: case for case in reversed(cases)}
+    futures: dict[str, Any] = {}
+    results: dict[str, Series | HaloError] = {}
+    try:
+        for label in dict.fromkeys(case.label for case in cases):
+            try:
+                futures[label] = executor.submit(compute, unique[label])
+            except Exception as error:
+                results[label] = unique[label].blamed(RunFailed(f"the executor did not take it: {error!r}"))
+        with progress_bar(progress, len(futures), "run") as bar:
+            for label, future in futures.items():
+                try:
+                    outcome: Outcome = future.result()
+                except (Exception, CancelledError) as error:
+                    if isinstance(error, Warning):  # which the user has made an error
+                        raise
+                    outcome = Outcome(unique[label].blamed(RunFailed(f"the executor lost it: {error!r}")))
+                results[label] = outcome.result
+                pass_on(outcome.remarks, unique[label].show_prints)
+                bar.update()
+    finally:
+        for label in futures.keys() - results.keys():
+            futures[label].cancel()
+    return [results[case.label] for case in cases]
 
 
-def dataset_of(
-    outcomes: list[pd.DataFrame | HaloError], axes: Mapping[str, Sequence[Value]], seeds: list[int]
-) -> xr.Dataset:
-    """There is an outcome for each combination, with the seed changing fastest."""
-    series = [pd.DataFrame() if isinstance(outcome, HaloError) else outcome for outcome in outcomes]
-    bins = variables_in(dict.fromkeys(column for frame in series for column in frame.columns))
-    # The column of a histogram with one bin has no number.
-    series = [frame.rename(columns={name: parts[0] for name, parts in bins.items()}) for frame in series]
-    taken = {*bins, "seed", "step"}
-    coordinates: dict[str, Any] = {
-        f"{name}_parameter" if name in taken else name: list(values) for name, values in axes.items()
-    }
-    steps = max(series, key=len).index
-    coordinates |= {"seed": seeds, "step": steps.to_numpy()}
-    shape = [len(values) for values in coordinates.values()]
-    variables = {}
-    for name, parts in bins.items():
-        values = np.array([frame.reindex(index=steps, columns=parts).to_numpy() for frame in series])
-        if parts == [name]:
-            variables[name] = (list(coordinates), values.reshape(shape))
-        else:
-            variables[name] = ([*coordinates, f"{name}_bin"], values.reshape(*shape, len(parts)))
-    failures = [str(outcome) if isinstance(outcome, HaloError) else "" for outcome in outcomes]
-    if any(failures):
-        name = "failure"
-        while name in variables or name in coordinates:
-            name += "_"
-        coordinates[name] = (list(coordinates)[:-1], np.array(failures, object).reshape(shape[:-1]))
-    return xr.Dataset(variables, coordinates)
-
-
-def report_failures(outcomes: list[pd.DataFrame | HaloError]) -> None:
+def report_failures(outcomes: Sequence[Series | HaloError]) -> None:
     """Raises only if there is no result to lose."""
     failures = [outcome for outcome in outcomes if isinstance(outcome, HaloError)]
     if len(failures) == len(outcomes):
@@ -109,18 +161,25 @@ def report_failures(outcomes: list[pd.DataFrame | HaloError]) -> None:
         )
 
 
-def label_of(names: Iterable[str], values: Iterable[Value]) -> str:
-    return ",".join(f"{name}={value}" for name, value in zip(names, values))
+def seeds_in(seeds: Iterable[int] | None, start: Origin | Path | None) -> list[int]:
+    if seeds is None and isinstance(start, Origin):
+        return [start.seed]
+    if not isinstance(seeds, Iterable):
+        raise BadInput(f"seeds must be a list or a range, such as range(20), not {seeds!r}")
+    return [int(seed) for seed in distinct(values_in(seeds), "seeds")]
 
 
 def sweep(
-    model: PathLike,
+    model: PathLike | None = None,
     *,
-    seeds: Iterable[int],
     steps: int,
-    parameters: Mapping[str, Value | Iterable[Value]] | None = None,
+    seeds: Iterable[int] | None = None,
+    parameters: Mapping[str, Values] | None = None,
+    points: pd.DataFrame | Iterable[Parameters] | None = None,
+    start: Start | None = None,
     dir: PathLike | None = None,
     cluster: PathLike | None = None,
+    executor: Executor | None = None,
     at_once: int | None = None,
     # Off, since it deletes runs. It only spares clearing a folder by hand; nothing was measured. Turn it on
     # when the run there is not wanted. See journal/notebooks.md.
@@ -128,66 +187,69 @@ def sweep(
     progress: bool | None = None,
     **options: Unpack[Options],
 ) -> xr.Dataset:
-    """Runs every combination of the parameters' values with every seed, and returns their observables.
+    """Runs every combination of the points, the parameters and the seeds, and returns their observables.
 
-    The dimensions are the parameters, "seed" and "step", and for a histogram NAME_bin. A parameter that has
-    the name of an observable is called NAME_parameter. After a run has ended early, its values are NaN.
-    `to_dataframe()` gives a DataFrame. What the model prints is shown for the first run only.
+    The dimensions are "point" if there are points, the parameters, "seed" and "step", and for a histogram
+    NAME_bin. A parameter that has the name of an observable is called NAME_parameter. After a run has ended
+    early, its values are NaN. `to_dataframe()` gives a DataFrame. What the model prints is shown for the
+    first run only.
 
     A run that fails does not end the others. Its values are NaN, a HaloWarning names it, and the result has
     a coordinate "failure", with the reason for each such run and "" for the rest. If all fail, the first
-    one's error is raised. A parameter that the model refuses raises BadInput before any run begins.
+    one's error is raised. Without `points`, a value that `model` refuses raises BadInput before any run.
 
-    parameters: for each, one value or a list of them.
-    dir: keeps each run in a folder of its own there, such as "infection=0.1,seed=3". By default none is kept.
+    parameters: for each, one value, a list of them, or a dict that labels them, as tables need.
+    points: a DataFrame with a column for each of some other parameters, or a list of dicts.
+    start: the first state of each run, as for `start`. A Run also gives the model, the seed and the other
+        parameters, and the result begins with its observables.
+    dir: keeps each run in a folder of its own there, such as "infection=0.1,seed=3". Else none is saved.
         Runs that are there already are reused, as `start` says, unless `overwrite` is true.
     cluster: runs them there, one after another, and not on this machine.
+    executor: is given the runs, such as Dask's or submitit's. Its workers need halosim, and must share `dir`,
+        or else the working folder, in which the model and the tables lie meanwhile.
     at_once: how many run side by side on this machine; by default, one for each core.
     """
-    if not isinstance(seeds, Iterable):
-        raise BadInput(f"seeds must be a list or a range, such as range(20), not {seeds!r}")
-    if cluster is not None and (dir, at_once) != (None, None):
-        raise BadInput("leave out dir and at_once: a cluster keeps its runs itself, and does one at a time")
-    axes = {name: values_of(given, f"parameter {name!r}") for name, given in (parameters or {}).items()}
-    seed_list = [int(seed) for seed in values_of(seeds, "seeds")]
-    cases = list(itertools.product(*axes.values(), seed_list))
-    levels = [*axes, "seed"]
-    if cluster is None:
-        options.setdefault("threads", 1)
-        at_once = at_once or len(os.sched_getaffinity(0)) // (options["threads"] * options.get("nodes", 1))
-
-    def check(plugin: str, values: tuple[Value, ...]) -> None:
-        try:
-            call("describe", plugin, *setting_flags(dict(zip(axes, values))))
-        except BadInput as error:
-            raise BadInput(f"with {label_of(levels, (*values, seed_list[0]))}: {error}") from None
-        except RunFailed:
-            return  # its runs will say why
-
-    def observe(plugin: str, case: tuple[Value, ...]) -> pd.DataFrame | HaloError:
-        chosen = dict(zip(axes, case))
-        job: dict[str, Any] = {"seed": case[-1], "steps": steps, "parameters": chosen, **options}
-        label = label_of(levels, case)
-        try:
-            if cluster is not None:
-                return whole_series(submit(plugin, cluster=cluster, **job).wait(progress=False))
-            with tempfile.TemporaryDirectory(prefix="halosim-") as scratch:
-                job |= {"dir": Path(dir or scratch, label), "overwrite": overwrite, "progress": False}
-                return whole_series(run(plugin, show_prints=case == cases[0], **job))
-        except HaloError as error:
-            return type(error)(f"with {label}: {advice_in(str(error))}")
-
+    if cluster is not None and (dir, at_once, executor) != (None, None, None):
+        raise BadInput(
+            "leave out dir, at_once and executor: a cluster keeps its runs, and does one at a time"
+        )
+    if executor is not None and at_once is not None:
+        raise BadInput("leave out at_once: the executor decides how many run side by side")
     option_flags(options)  # A misspelt one is raised at once.
-    # Leaving map's iterator early, as an interrupt does, cancels the runs that have not begun.
-    with (
-        frozen(model) as plugin,
-        ThreadPoolExecutor(max(at_once or 1, 1)) as pool,
-        progress_bar(progress, len(cases), "run") as bar,
-    ):
-        list(pool.map(check, itertools.repeat(plugin), itertools.product(*axes.values())))
-        outcomes = []
-        for outcome in pool.map(observe, itertools.repeat(plugin), cases):
-            outcomes.append(outcome)
-            bar.update()
+    if cluster is None:
+        cores = options.setdefault("threads", 1) * options.get("nodes", 1)
+        at_once = at_once or len(os.sched_getaffinity(0)) // cores
+        if dir is None:
+            options["threads"] = cores  # since a run that is not saved is one process
+    labels, rows = ([], [{}]) if points is None else points_in(points)
+    if twice := {name for row in rows for name in row} & set(parameters or {}):
+        raise BadInput(f"{', '.join(sorted(twice))} must be in either points or parameters, not in both")
+    if executor is not None and dir is not None:
+        os.makedirs(dir, exist_ok=True)
+
+    with contextlib.ExitStack() as stack:
+        scratch = stack.enter_context(Scratch(None if executor is None else dir or os.curdir))
+        settings = Settings(scratch)
+        axes = {name: settings.axis(name, given) for name, given in (parameters or {}).items()}
+        first = stored(start, scratch)
+        seed_list = seeds_in(seeds, first)
+        plugin = None if model is None else frozen(model, scratch)
+        first = first.absolute() if isinstance(first, Path) else first
+        shared = Shared(
+            uuid.uuid4().hex, plugin, steps, first, absolute(dir), absolute(cluster), overwrite, options
+        )
+        cases: list[Case] = []
+        for row in rows:
+            for texts in itertools.product(*(axis.values() for axis in axes.values())):
+                chosen = {name: settings.text(name, row[name]) for name in row} | dict(zip(axes, texts))
+                for seed in seed_list:
+                    cases.append(Case(shared, settings.label(chosen, seed), chosen, seed, not cases))
+        pool = stack.enter_context(ThreadPoolExecutor(max(at_once or 1, 1)))
+        if points is None and plugin is not None and len(cases) > len(seed_list):
+            list(pool.map(check, cases[:: len(seed_list)]))
+        outcomes = results_of(cases, executor or pool, progress)
     report_failures(outcomes)
-    return dataset_of(outcomes, axes, seed_list)
+    coordinates = {name: list(axis) for name, axis in axes.items()}
+    return dataset_of(
+        outcomes, coordinates, seed_list, None if points is None else (labels, plain_columns(rows))
+    )

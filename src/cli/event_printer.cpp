@@ -253,6 +253,8 @@ std::string copies_text(uint32_t copies, uint32_t machines, Storage storage) {
   return some + (machines == 1 ? " on one shared file system" : " on a shared file system and in memory");
 }
 
+void print_text(std::string_view text) { write_all(standard_output(), text); }
+
 void print_warning(const std::string& text) {
   std::string lines;
   for (const char letter : text) lines += letter == '\n' ? "\n  " : std::string(1, letter);

@@ -67,6 +67,9 @@ class ReportedPrinting {
   ~ReportedPrinting() { show_model_output(); }
 };
 
+/// Writes all of it to standard output, with no buffer.
+void print_text(std::string_view text);
+
 /// Writes "Warning: " and the text to standard error. Lines after the first are indented.
 void print_warning(const std::string& text);
 

@@ -11,6 +11,7 @@
 #include "base/error.hpp"
 #include "base/stack_size.hpp"
 #include "cli/commands/commands.hpp"
+#include "cli/local/command_server.hpp"
 #include "cli/local/crash_report.hpp"
 #include "cli/local/load_trial.hpp"
 #include "model/parameters.hpp"
@@ -59,6 +60,7 @@ int run_command(int count, char** arguments) {
   app.require_subcommand(0, 1);
   add_run_commands(app);
   add_reference_command(app);
+  add_observe_command(app);
   add_model_commands(app);
   add_check_command(app);
   add_node_command(app);
@@ -75,7 +77,12 @@ int run_command(int count, char** arguments) {
   add_migrate_command(app);
   app.footer("Example:\n  halo run epidemic --seed 1 --steps 1000 --dir runs/measles");
   try {
-    app.parse(count, arguments);
+    if (count == 2 && arguments[1] == command_server_option) {
+      const std::vector<std::string> words = serve_commands();
+      app.parse(std::vector(words.rbegin(), words.rend()));
+    } else {
+      app.parse(count, arguments);
+    }
   } catch (const CLI::ExtrasError&) {
     throw BadInput(complaint_about_extra(app));
   } catch (const CLI::ParseError& error) {

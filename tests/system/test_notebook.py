@@ -198,14 +198,15 @@ def test_a_run_whose_source_was_edited_is_resumed_only_if_asked(run_dir):
 def test_a_sweep_is_of_one_model_although_its_file_is_edited_meanwhile(run_dir, monkeypatch):
     source = run_dir / "dots.cpp"
     source.write_text(f"#include <halo/halo.hpp>\n{MODEL}")
-    observables = halosim.Run.observables
+    parse = halosim.series.Series.parse
 
-    def edit_and_read(run):
+    def edit_and_read(text):
         source.write_text(source.read_text().replace("int agents = 50;", "int agents = 70;"))
-        return observables(run)
+        return parse(text)
 
-    monkeypatch.setattr(halosim.Run, "observables", edit_and_read)
+    monkeypatch.setattr(halosim.series.Series, "parse", edit_and_read)
     runs = halosim.sweep(source, seeds=[1, 2], steps=1, at_once=1)
+    assert "int agents = 70;" in source.read_text()
     assert runs.agents.values.ravel().tolist() == [50, 50]
 
 
@@ -328,3 +329,14 @@ def test_a_run_that_was_overwritten_does_not_answer_with_the_new_ones_results(or
         with pytest.raises(halosim.BadInput, match="not run|no such run"):
             ask()
     assert second.status().saved == halosim.reference("epidemic", seed=2, steps=5)
+
+
+def test_the_tumour_study():
+    notebook = nbformat.read(ROOT / "python" / "tumour_study.ipynb", as_version=4)
+    outputs = execute(*(cell.source for cell in notebook.cells if cell.cell_type == "code"))
+    text = "".join(map(text_of, outputs))
+    assert not any(output.output_type == "error" for cell in outputs for output in cell), text
+    assert 0.03 < float(re.search(r"The best rate is ([\d.]+)", text)[1]) < 0.07
+    cells = {arm: float(count) for arm, count in re.findall(r"^(none|steady|pulses) +([\d.]+)", text, re.M)}
+    assert cells["none"] > 2 * max(cells["steady"], cells["pulses"])
+    assert all(shown(cell, "image/png") for cell in outputs[-2:])

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import subprocess
 import warnings
 
@@ -343,3 +344,38 @@ def test_a_sweep_has_every_combination(cluster, run_dir):
 
     with pytest.raises(halosim.BadInput, match="with infection=7,seed=1: .*from 0 to 1"):
         halosim.sweep("epidemic", seeds=[1], steps=1, parameters={"infection": [0.5, 7]})
+
+
+def test_parts_and_chunks_hold_each_agent_once(cortex):
+    whole = cortex.arrays("Segment")
+    chunks = [chunk for i in range(3) for chunk in cortex.agent_chunks("Segment", rows=100, part=(i, 3))]
+    rows = np.concatenate([halosim.rows_of(chunk["id"], whole) for chunk in chunks])
+    assert sorted(rows) == list(range(len(whole["id"])))
+    np.testing.assert_array_equal(
+        np.concatenate([chunk["position"] for chunk in chunks]), whole["position"][rows]
+    )
+    assert 0 < len(cortex.agents("Segment", part=(0, 3))) < len(rows)
+    with pytest.raises(halosim.BadInput, match="from 0 to n - 1"):
+        cortex.arrays("Segment", part=(3, 3))
+
+
+def test_an_archive_reads_and_branches_like_its_run(cortex, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    cortex.archive("step40", step=40)
+    archive = halosim.open_run("step40")
+    assert archive.status().kept_steps == [40]
+    assert "intact" in archive.verify()
+    assert archive.diff(cortex) == "" and "differ" in archive.diff(cortex, other_step=120)
+    pd.testing.assert_frame_equal(archive.agents("Soma"), cortex.agents("Soma", step=40))
+
+    where = {"threads": 1} if cortex.number is None else {"cluster": cortex.path}
+    halfway = archive.branch(steps=80, **where)
+    shutil.rmtree("step40")
+    end = halfway.branch(steps=120)
+    assert end.status().saved == cortex.status().saved
+    pd.testing.assert_frame_equal(end.observables(), cortex.observables(), check_exact=True)
+    if cortex.number is not None:
+        halfway.forget()
+        held = halosim.Cluster(cortex.path)
+        assert {run.number for run in held.runs()} & {halfway.number, end.number} == {end.number}
+        assert len(held.nodes().machine.unique()) == 3

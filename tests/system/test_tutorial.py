@@ -54,3 +54,4 @@ def test_the_python_readme(environment, run_dir):
     run_dir.mkdir()
     output = follow(ROOT / "python" / "README.md", run_dir, environment)
     assert f"300 2010 {reference(Scenario('epidemic', 300)).done['digest']}" in output
+    assert 0.3 < float(re.search(r"The best rate is ([\d.]+)", output)[1]) < 0.5

@@ -15,6 +15,7 @@ struct ClusterOptions;
 
 void add_run_commands(CLI::App& app);
 void add_reference_command(CLI::App& app);
+void add_observe_command(CLI::App& app);
 void add_check_command(CLI::App& app);
 void add_model_commands(CLI::App& app);
 void add_node_command(CLI::App& app);

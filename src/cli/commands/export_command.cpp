@@ -23,7 +23,7 @@ struct ExportOptions {
   SourceOptions source;
   std::string format, out;
   std::vector<uint64_t> steps;
-  bool all_steps = false, split = false;
+  bool all_steps = false, split = false, with_past = false;
   Selection selection;
   std::vector<double> box;
   std::vector<uint32_t> part;
@@ -127,6 +127,7 @@ void export_run(const ExportOptions& options) {
   require_named_fields(options.links, *run.saved());
   ExportOrder order{options.out, states_of(options, *run.saved()), selection, options.links, options.split};
   const OutputLock lock(options.out);
+  order.with_past = options.with_past;
   if (options.split) order.out = main_file_of_split(options);
   // A state in which nothing is left has no parts to join.
   for (const Manifest* state : order.states) order.is_split &= !state->shards.empty();
@@ -202,6 +203,10 @@ void add_export_command(CLI::App& app) {
   // ParaView. See journal/export-formats.md.
   command.add_flag("--all-steps", options.all_steps, "Every step that is kept, as one time series")
       ->excludes(as_list(step, "N,..."));
+  // Off, so that the exports of a chain of jobs can be joined with no row twice. It changes no speed. Turn it
+  // on for a branch's whole series. See journal/pasts-of-branches.md.
+  command.add_flag("--with-past", options.with_past,
+                   "For observables: also those of the runs that this one came --from");
   // Off, since one file is easier to hand on, and only that can be imported. With it no agent passes through
   // the client. Turn it on for more agents than one machine should write. See
   // journal/exports-where-the-data-is.md.

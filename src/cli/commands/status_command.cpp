@@ -1,4 +1,4 @@
-// halo status: the runs and nodes of a cluster, or what a run's folder holds.
+// halo status: the runs and nodes of a cluster, or what a run's folder or an archive holds.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -6,6 +6,8 @@
 #include "cli/commands/commands.hpp"
 #include "cli/connection.hpp"
 #include "cli/local/run_folder.hpp"
+#include "cli/opened_run.hpp"
+#include "output/archive.hpp"
 
 namespace halo::cli {
 namespace {
@@ -49,7 +51,17 @@ void print_nodes(const ClusterStatus& cluster) {
   }
 }
 
+ClusterStatus status_of_archive(const ClusterOptions& options) {
+  const std::shared_ptr<SavedRun> archive = OpenedRun({.place = options}).saved();
+  ClusterStatus status;
+  RunStatus& run = *status.add_runs() = status_of(archive->metadata());
+  run.set_phase(run.saved_step() == run.definition().steps() ? RUN_DONE : RUN_STOPPED);
+  run.clear_reason();
+  return status;
+}
+
 ClusterStatus find_status(ClusterOptions options) {
+  if (is_archive(options.cluster)) return status_of_archive(options);
   options.timeout_s = options.patience().count();  // Whoever asks this wants to know why it waits.
   try {
     EventPrinter printer(false);

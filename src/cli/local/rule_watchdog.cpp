@@ -178,6 +178,23 @@ RuleWatchdog::RuleWatchdog(const std::filesystem::path& data_folder, const NodeO
   spdlog::error("a model is refused: {}", failed_load_.text());
 }
 
+void RuleWatchdog::guard_command(const NodeOptions& limits, const ModelWork& work) {
+  static auto* const watchdog = new RuleWatchdog(limits);
+  watchdog->note(work);
+  std::signal(stop_signal, stop_in_model);  // crash_report.hpp has the other signals
+  std::thread([] { watchdog->watch(); }).detach();
+}
+
+RuleWatchdog::RuleWatchdog(const NodeOptions& limits)
+    : memory_limit_bytes_(limits.memory_limit_bytes), is_in_command_(true), trace_("/", limits.threads) {}
+
+void RuleWatchdog::end_if_command(const std::string& reason) const {
+  if (!is_in_command_) return;
+  const std::string text = fmt::format("halo: the run has failed: {}\n", reason);
+  std::ignore = write(STDERR_FILENO, text.data(), text.size());
+  _exit(EXIT_FAILURE);
+}
+
 void RuleWatchdog::start(std::function<void(const Death&)> dying) {
   dying_ = std::move(dying);
   struct sigaction action {};
@@ -261,6 +278,7 @@ void RuleWatchdog::watch_teardown(Duration interval) {
 }
 
 void RuleWatchdog::end_model(bool is_latest, const std::string& what) {
+  end_if_command("the model's " + what);
   if (is_latest) setenv(load_variable, refusal(latest_load_.run, what).ShortDebugString().c_str(), 1);
   trace_.end();
   trace_.end_setup();
@@ -346,6 +364,7 @@ void RuleWatchdog::end_process(const ThreadCalls* culprit, Death::Cause cause, c
   std::string text = fmt::format("{} {}", named ? culprit->site().describe() : "a thread", what);
   if (const std::string lines = named ? source_lines_of(culprit->stack()) : ""; !lines.empty())
     text += (cause == Death::CRASHED ? " at " : "; it was at ") + lines;
+  end_if_command(text);
   death.set_text(fit_for_metadata(text));
   {
     const std::scoped_lock lock(mutex_);

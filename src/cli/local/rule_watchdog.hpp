@@ -26,6 +26,10 @@ class RuleWatchdog {
   /// Make it before any other thread, on the one that will run the loop.
   RuleWatchdog(const std::filesystem::path& data_folder, const NodeOptions& node);
 
+  /// Watches `work` in a command that is no node. It then starts nothing again: it writes the message, and
+  /// exits with 1.
+  static void guard_command(const NodeOptions& limits, const ModelWork& work);
+
   /// What the last process on this folder died of, if the model was running then.
   const std::optional<Death>& last_death() const { return last_death_; }
 
@@ -59,6 +63,8 @@ class RuleWatchdog {
     Duration overstay{};
   };
 
+  explicit RuleWatchdog(const NodeOptions& limits);
+
   [[noreturn]] void watch();
   void watch_load(Duration interval);
   void watch_teardown(Duration interval);
@@ -70,7 +76,10 @@ class RuleWatchdog {
   [[noreturn]] void end_model(bool is_latest, const std::string& what);
   [[noreturn]] void end_process(const ThreadCalls* culprit, Death::Cause cause, const std::string& what);
 
+  void end_if_command(const std::string& reason) const;
+
   const uint64_t memory_limit_bytes_;
+  bool is_in_command_ = false;
   int signal_at_parents_death_ = 0;
   CallTrace trace_;
   std::optional<Death> last_death_;

@@ -6,6 +6,7 @@
 
 #include "agents/feedback.hpp"
 #include "base/utf8.hpp"
+#include "checkpoint/shard_format.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/opened_run.hpp"
 #include "cli/options/past_rules.hpp"
@@ -18,6 +19,7 @@
 #include "model/load.hpp"
 #include "model/rebuild.hpp"
 #include "output/import/import.hpp"
+#include "output/observables.hpp"
 
 namespace halo::cli {
 namespace {
@@ -149,6 +151,22 @@ void check_treatments(const Submission& branch, SavedRun& origin, const std::opt
   refuse_past_treatment(point);
 }
 
+/// Stores the origin's observables with the branch. A branch is worth more than they are, so it goes without
+/// them if need be.
+void keep_past(Submission& branch, SavedRun& origin, uint64_t step, EventPrinter& printer) {
+  constexpr size_t most_bytes = size_t{16} << 20;
+  const size_t room = max_blob_bytes - std::min(max_blob_bytes, branch.plugin.size());
+  try {
+    const SavedStep past = past_for(branch.model->world, origin, step, std::min(most_bytes, room / 2));
+    stored::Description description = description_of_run(branch.plugin);
+    description.set_past(past.SerializeAsString());
+    branch.plugin = with_description(branch.plugin, description);
+  } catch (const std::exception& error) {
+    printer.note(fmt::format("Note: the observables up to step {} stay only with the earlier run: {}.", step,
+                             error.what()));
+  }
+}
+
 std::string refuse_empty(const std::string& path) { return path.empty() ? "the path is empty" : ""; }
 
 }  // namespace
@@ -224,6 +242,7 @@ Submission ScenarioOptions::prepare(EventPrinter& printer, Purpose purpose) cons
     if (!past_treatments) check_treatments(submission, *origin, built, state, import);
     if (import.saved_state) import.saved_state->is_on_nodes = from_own_cluster;
     start_from(std::move(import), state.id.step, origin.get(), submission, printer);
+    if (purpose == Purpose::run) keep_past(submission, *origin, definition.first_step(), printer);
   } else if (!import_path.empty()) {
     const uint64_t step = from_step.value_or(0);
     start_from(import_file(submission.model, import_path, definition.seed(), step,

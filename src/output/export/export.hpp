@@ -27,6 +27,7 @@ struct ExportOrder {
   LinkFields links;
   /// For HDF5 and VTKHDF: the agents and messages go to part files beside `out`. See part_files.hpp.
   bool is_split = false;
+  bool with_past = false;  ///< for observables: those from before a branch's first step too
 };
 
 using Written = std::vector<std::filesystem::path>;

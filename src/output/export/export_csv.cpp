@@ -5,6 +5,7 @@
 #include <set>
 
 #include "output/export/export.hpp"
+#include "output/observables.hpp"
 #include "output/output_file.hpp"
 #include "output/tables/csv_text.hpp"
 #include "output/tables/file_checksum.hpp"
@@ -114,25 +115,6 @@ void refuse_files_beside_stream(const std::filesystem::path& out, const std::fil
   }
 }
 
-/// An observable whose name is taken, or could be taken for a histogram's bin, gets underscores after it.
-std::string header_of(const SavedStep& saved) {
-  const std::set<std::string> reserved{"step", "agents", "births", "deaths", "seed"};
-  std::set<std::string> taken = reserved;
-  for (const SavedStep::Observable& observable : saved.observables()) taken.insert(observable.name());
-  std::string text = "step,agents,births,deaths";
-  for (const SavedStep::Observable& observable : saved.observables()) {
-    std::string name = observable.name();
-    const size_t stem = name.find_last_not_of("0123456789");
-    if (reserved.contains(name) ||
-        (stem < name.size() - 1 && name[stem] == '.' && taken.contains(name.substr(0, stem)))) {
-      while (!taken.insert(name).second) name += '_';
-    }
-    for (uint32_t bin = 0; bin < observable.numbers(); ++bin)
-      (text += ',') += csv_cell(observable.numbers() == 1 ? name : fmt::format("{}.{}", name, bin));
-  }
-  return text + '\n';
-}
-
 }  // namespace
 
 Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers) {
@@ -193,19 +175,10 @@ Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers) {
 
 Written export_observables(SavedRun& run, const ExportOrder& order, Workers&) {
   OutputFile file(order.out);
-  bool begun = false;
-  run.for_each_saved_step([&](const SavedStep& saved) {
-    for (const LedgerRow& row : saved.ledger()) {
-      if (row.step() > order.states.at(0)->id.step) return;
-      if (!std::exchange(begun, true)) file.write(header_of(saved));
-      std::string line = fmt::format("{},{},{},{}", row.step(), row.agents(), row.births(), row.deaths());
-      for (const double& number : row.observed()) {
-        append_scalar(line += ',', Scalar::f64, reinterpret_cast<const std::byte*>(&number));
-      }
-      file.write(line += '\n');
-    }
-  });
-  if (!begun) file.write(header_of({}));
+  ObservablesCsv csv([&](std::string_view text) { file.write(text); });
+  if (order.with_past) csv.add(past_in(run.stored_model()));
+  run.for_each_saved_step([&](const SavedStep& saved) { csv.add(saved, order.states.at(0)->id.step); });
+  csv.finish();
   return {file.commit()};
 }
 

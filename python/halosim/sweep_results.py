@@ -1,0 +1,77 @@
+"""The observables of many runs as one Dataset."""
+
+from __future__ import annotations
+
+import re
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+import xarray as xr
+
+from halosim.errors import HaloError
+from halosim.series import Series
+
+
+def variables_in(columns: Iterable[str]) -> dict[str, list[str]]:
+    """The columns of each variable. Only NAME.0, NAME.1 and so on, without a gap, are a histogram's bins."""
+    groups: dict[str, list[str]] = {}
+    for column in columns:
+        groups.setdefault(re.sub(r"\.\d+$", "", column), []).append(column)
+    variables: dict[str, list[str]] = {}
+    for name, group in groups.items():
+        numbered = set(group) - {name}
+        bins = [f"{name}.{number}" for number in range(len(numbered))]
+        is_histogram = len(bins) > 1 and numbered == set(bins)
+        variables |= {name: bins} if is_histogram else {column: [column] for column in group}
+    return variables
+
+
+def dataset_of(
+    outcomes: Sequence[Series | HaloError],
+    axes: Mapping[str, Sequence[Any]],
+    seeds: Sequence[int],
+    points: tuple[Sequence[Any], Mapping[str, Sequence[Any]]] | None,
+) -> xr.Dataset:
+    """There is an outcome for each point, each combination of `axes` and each seed, which changes fastest.
+
+    `points` has their labels, and each parameter's value at each of them.
+    """
+    series = {place: outcome for place, outcome in enumerate(outcomes) if isinstance(outcome, Series)}
+    bins = variables_in(dict.fromkeys(name for one in series.values() for name in one.names))
+    columns = {part: place for place, part in enumerate(part for parts in bins.values() for part in parts)}
+    steps = np.unique(np.concatenate([one.steps for one in series.values()]))
+    table = np.full((len(outcomes), len(steps), len(columns)), np.nan)
+    # The column of a histogram with one bin has no number.
+    columns |= {name: columns[parts[0]] for name, parts in bins.items()}
+    for place, one in series.items():
+        table[place, np.searchsorted(steps, one.steps)[:, None], [columns[name] for name in one.names]] = (
+            one.values
+        )
+
+    def coordinate(parameter: str) -> str:
+        is_taken = parameter in (*bins, "seed", "step") or (parameter == "point" and points is not None)
+        return f"{parameter}_parameter" if is_taken else parameter
+
+    def unused(name: str) -> str:
+        return unused(name + "_") if name in bins or name in coordinates else name
+
+    coordinates: dict[str, Any] = {}
+    if points is not None:
+        coordinates[unused("point")] = list(points[0])
+    coordinates |= {coordinate(name): list(values) for name, values in axes.items()}
+    coordinates |= {"seed": list(seeds), "step": steps}
+    dimensions, shape = list(coordinates), [len(values) for values in coordinates.values()]
+    if points is not None:
+        coordinates |= {coordinate(name): (dimensions[0], values) for name, values in points[1].items()}
+    variables = {}
+    for name, parts in bins.items():
+        values = table[:, :, columns[parts[0]] : columns[parts[-1]] + 1]
+        if parts == [name]:
+            variables[name] = (dimensions, values.reshape(shape))
+        else:
+            variables[name] = ([*dimensions, f"{name}_bin"], values.reshape(*shape, len(parts)))
+    failures = [str(outcome) if isinstance(outcome, HaloError) else "" for outcome in outcomes]
+    if any(failures):
+        coordinates[unused("failure")] = (dimensions[:-1], np.array(failures, object).reshape(shape[:-1]))
+    return xr.Dataset(variables, coordinates)

@@ -1,0 +1,55 @@
+// halo observe: a run that saves nothing, and prints its observables.
+#include "cli/commands/commands.hpp"
+#include "cli/local/machine.hpp"
+#include "cli/local/rule_watchdog.hpp"
+#include "cli/local/unsaved_run.hpp"
+#include "cli/options/run_options.hpp"
+#include "output/observables.hpp"
+
+namespace halo::cli {
+namespace {
+
+struct ObserveOptions {
+  ScenarioOptions scenario;
+  size_t threads = 0;
+  uint64_t memory_limit_bytes = 0;
+  uint32_t rule_timeout_seconds = 0;
+};
+
+void observe(const ObserveOptions& options) {
+  reserve_standard_output();
+  EventPrinter printer(/*json=*/false);
+  const ReportedPrinting printing(printer);
+  Submission scenario = options.scenario.prepare(printer);
+  scenario.definition.set_rule_timeout_seconds(options.rule_timeout_seconds);
+  NodeOptions node;
+  node.threads = options.threads != 0 ? options.threads : usable_cores();
+  node.memory_limit_bytes =
+      options.memory_limit_bytes != 0 ? options.memory_limit_bytes : usable_memory_bytes();
+  RuleWatchdog::guard_command(
+      node, {.model = scenario.model, .rule_timeout = rule_timeout_of(scenario.definition)});
+
+  printer.expect(scenario.definition);
+  ObservablesCsv csv(print_text);
+  csv.add(past_in(scenario.plugin));
+  run_unsaved(scenario, node, [&](const SavedStep& rows) {
+    if (!rows.ledger().empty()) printer.warn_of_result(rows);
+    csv.add(rows);
+  });
+  csv.finish();
+}
+
+}  // namespace
+
+void add_observe_command(CLI::App& app) {
+  auto [command, options] =
+      add_command(app, "observe", "Run a model without saving it, and print its observables as CSV",
+                  "halo observe epidemic --seed 1 --steps 1000 > measles.csv", observe);
+  options.scenario.add_to(command);
+  command.remove_option(command.get_option("--save-every"));
+  add_number(command, "--threads", options.threads, "Default: all cores", 1, most_threads);
+  add_bytes(command, "--memory-limit", options.memory_limit_bytes, "Such as 3GiB (default: the machine's)");
+  add_number(command, "--rule-timeout", options.rule_timeout_seconds, "As for `halo run`", 1, 10'000'000);
+}
+
+}  // namespace halo::cli
