@@ -15,6 +15,7 @@ from halosim.errors import BadInput, HaloError, HaloWarning, RunFailed
 from halosim.frames import Frame
 from halosim.launch import build, check, describe, observe, open_run, reference, run, start, submit
 from halosim.models import Model
+from halosim.morphologies import read_swc
 from halosim.notebook import load_ipython_extension
 from halosim.options import Options
 from halosim.pictures import Animation, animation, picture
@@ -50,6 +51,7 @@ __all__ = [
     "observe",
     "open_run",
     "picture",
+    "read_swc",
     "reference",
     "rows_of",
     "run",

@@ -49,14 +49,6 @@ std::optional<double> parse_number(std::string_view text) {
   return number;
 }
 
-/// The place of `word` in `words`. Its case may differ if that leaves no doubt.
-std::optional<size_t> place_among(const std::vector<std::string>& words, std::string_view word) {
-  if (std::ranges::count(words, word) == 1) return std::ranges::find(words, word) - words.begin();
-  const auto is_alike = [&](const std::string& other) { return boost::iequals(other, word); };
-  if (std::ranges::count_if(words, is_alike) != 1) return std::nullopt;
-  return std::ranges::find_if(words, is_alike) - words.begin();
-}
-
 std::optional<double> parse_value(const Parameter& parameter, std::string_view text) {
   if (parameter.type == Type::flag) {
     const std::string word = boost::to_lower_copy(std::string(text));
@@ -225,6 +217,13 @@ std::string allowed_text(const Parameter& parameter) {
   const auto [lowest, highest] = parameter.range;
   if (highest != Range{}.highest) return fmt::format("{} from {} to {}", noun, lowest, highest);
   return lowest == Range{}.lowest ? noun : fmt::format("{} of at least {}", noun, lowest);
+}
+
+std::optional<size_t> place_among(const std::vector<std::string>& words, std::string_view word) {
+  if (std::ranges::count(words, word) == 1) return std::ranges::find(words, word) - words.begin();
+  const auto is_alike = [&](const std::string& other) { return boost::iequals(other, word); };
+  if (std::ranges::count_if(words, is_alike) != 1) return std::nullopt;
+  return std::ranges::find_if(words, is_alike) - words.begin();
 }
 
 std::string nearest_name(std::string_view word, const std::vector<std::string>& known) {

@@ -1,6 +1,7 @@
 // Gives a model's parameters the values that a user wrote.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -27,6 +28,9 @@ std::string value_text(const detail::Parameter& parameter);
 
 /// What the parameter accepts, such as "a whole number from 6 to 4092".
 std::string allowed_text(const detail::Parameter& parameter);
+
+/// The place of `word` in `words`. Its case may differ if that leaves no doubt.
+std::optional<size_t> place_among(const std::vector<std::string>& words, std::string_view word);
 
 /// The name in `known` that `word` is probably a slip for. Empty if none is near.
 std::string nearest_name(std::string_view word, const std::vector<std::string>& known);

@@ -1,14 +1,17 @@
 """The tutorial, and the Python package's README, work as they are written."""
 
+import gzip
 import os
 import re
 import shutil
 import subprocess
 import sys
 
+import pandas as pd
 import pytest
 
-from harness import HALO, ROOT, Scenario, reference
+from harness import HALO, ROOT, Scenario, halo, reference
+from test_foreign_files import SWC
 
 
 @pytest.fixture(scope="module")
@@ -55,3 +58,26 @@ def test_the_python_readme(environment, run_dir):
     output = follow(ROOT / "python" / "README.md", run_dir, environment)
     assert f"300 2010 {reference(Scenario('epidemic', 300)).done['digest']}" in output
     assert 0.3 < float(re.search(r"The best rate is ([\d.]+)", output)[1]) < 0.5
+
+
+def test_the_recipes_for_other_programs_files(environment, run_dir):
+    run_dir.mkdir()
+    (run_dir / "cells.csv").write_text("x,y,z,type\n-40,25,0,cancer\n60,-10,5,CD8 T cell\n")
+    centres = range(-90, 100, 20)
+    rows = [f"{x},{y},{z},{x + 100},0\n" for z in centres for y in centres for x in centres]
+    (run_dir / "substrates.csv").write_text("x,y,z,oxygen,debris\n" + "".join(rows))
+    xenium = '"cell_id","x_centroid","y_centroid","total_counts"\n"aaab-1",847.25,326.5,28\n'
+    (run_dir / "cells.csv.gz").write_bytes(gzip.compress(xenium.encode()))
+    (run_dir / "neuron.swc").write_text(SWC)
+    follow(ROOT / "docs" / "files.md", run_dir, environment)
+
+    def exported(run, ending="csv"):
+        halo("export", run_dir / "runs" / run, "--format=csv", "--out", run_dir / f"{run}-out.csv")
+        return pd.read_csv(run_dir / f"{run}-out.{ending}")
+
+    assert sorted(exported("physicell").kind) == ["Immune", "Tumour"]
+    assert exported("substrates").set_index("kind").loc["Immune", ["x", "y", "z"]].tolist() == [160, 90, 105]
+    oxygen = exported("substrates", "grids.csv").query("kind == 'oxygen'")
+    assert len(oxygen) == 1000 and (oxygen.value == 20 * oxygen["voxel.0"] + 10).all()
+    assert exported("xenium")[["x", "y"]].values.tolist() == [[847.25, 326.5]]
+    assert exported("swc").kind.value_counts()["Neurite"] > 2 * 20

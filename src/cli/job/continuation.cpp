@@ -167,7 +167,8 @@ class Comparison {
       return state.id.step == origin_.step() && state.digest.hex() == origin_.hash();
     }
     return asked_.from_step.value_or(0) == origin_.step() &&
-           InputFiles(model, asked_.import_path, Incomplete::take_as_is).hash() == origin_.hash();
+           InputFiles(model, asked_.import_path, Incomplete::take_as_is, asked_.import_options()).hash() ==
+               origin_.hash();
   }
 
   [[noreturn]] void refuse(const std::string& what, const std::string& detail) const {

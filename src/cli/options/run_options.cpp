@@ -9,6 +9,7 @@
 #include "checkpoint/shard_format.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/opened_run.hpp"
+#include "cli/options/import_flags.hpp"
 #include "cli/options/past_rules.hpp"
 #include "cli/options/past_treatments.hpp"
 #include "cli/stored_model.hpp"
@@ -216,6 +217,14 @@ void ScenarioOptions::add_to(CLI::App& command) {
   add_number(command, "--from-step", from_step, "Which step that is (default: the last saved; 0 for a file)",
              0, most_steps)
       ->group(start);
+  add_import_flags(command, import_flags);
+}
+
+ImportOptions ScenarioOptions::import_options() const {
+  ImportOptions options = import_flags;
+  options.dialect = model.dialect;
+  options.dialect.names = import_flags.dialect.names;
+  return options;
 }
 
 Submission ScenarioOptions::prepare(EventPrinter& printer, Purpose purpose) const {
@@ -246,7 +255,7 @@ Submission ScenarioOptions::prepare(EventPrinter& printer, Purpose purpose) cons
   } else if (!import_path.empty()) {
     const uint64_t step = from_step.value_or(0);
     start_from(import_file(submission.model, import_path, definition.seed(), step,
-                           as_is ? Incomplete::take_as_is : Incomplete::refuse),
+                           as_is ? Incomplete::take_as_is : Incomplete::refuse, import_options()),
                step, nullptr, submission, printer);
   }
   return submission;

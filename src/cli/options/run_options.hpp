@@ -7,6 +7,7 @@
 
 #include "cli/options/model_options.hpp"
 #include "cluster/client/client.hpp"
+#include "output/import/import_options.hpp"
 
 namespace halo::cli {
 
@@ -27,8 +28,12 @@ struct ScenarioOptions {
   bool from_own_cluster = false;
   std::vector<Address> from_via;  ///< this and the next: as in ClusterOptions, if `from` is a cluster
   std::optional<uint64_t> from_timeout_s;
+  ImportOptions import_flags;
 
   void add_to(CLI::App& command);
+
+  /// `import_flags`, with the dialect that the import shares with tables.
+  ImportOptions import_options() const;
 
   enum class Purpose { run, reference };
 

@@ -16,6 +16,9 @@ constexpr size_t batch_bytes = size_t{128} << 20;
 constexpr size_t chunk_bytes = size_t{1} << 20;
 /// Agent messages beyond this go into chunks of their own, so that none is too large to be stored.
 constexpr size_t most_agent_message_bytes = size_t{32} << 20;
+/// Programs wrap positions only now and then, so this share of the world beyond a periodic wall is wrapped.
+/// Farther out, another origin or unit is more likely.
+constexpr double periodic_margin = 0.01;
 
 Box box_around(Vec3 point) {
   Box box{point, point};
@@ -76,9 +79,12 @@ void ChunkMaker::take_agent(const RowSource::Row& row) {
   const Origin origin{row.table, row.number};
   const Vec3 position = load<AgentHead>(row.bytes.data()).position;
   for (size_t axis = 0; axis < 3; ++axis) {
-    if (position[axis] >= 0 && position[axis] <= model_.world.size[axis]) continue;
-    fail(origin, fmt::format("{} is {}, which is not from 0 to {}", "xyz"[axis], position[axis],
-                             model_.world.size[axis]));
+    const double size = model_.world.size[axis];
+    const double margin = model_.domain.periodic(axis) ? periodic_margin * size : 0;
+    if (position[axis] >= -margin && position[axis] <= size + margin) continue;
+    fail(origin, fmt::format("{} is {}, which is not from 0 to {}. {}", "xyz"[axis], position[axis], size,
+                             size > 0 ? "If the file's world begins elsewhere, give --origin"
+                                      : "The world is flat, so --ignore that column"));
   }
   held_.push_back({model_.domain.place(position).value(), row.table, rows_.size()});
   rows_.append(row.bytes);

@@ -13,6 +13,8 @@ namespace {
 
 std::string advice_on(std::string_view text, Scalar scalar) {
   double number = 0;
+  if (text.find(',') != std::string_view::npos)
+    return ". If that comma is a decimal mark, give --decimal-comma; thousands must have no mark";
   if (scalar == Scalar::f32 || !parse_scalar(text, Scalar::f64, reinterpret_cast<std::byte*>(&number)))
     return "";
   if (std::isnan(number)) return ". A value that is left out is an empty cell, or pandas's NA";
@@ -116,6 +118,12 @@ std::string printable(std::string_view text) {
 
 bool is_gap(std::string_view text) { return text.empty() || text == "NA"; }
 
-bool is_index_column(std::string_view name) { return name.empty() || name.starts_with("Unnamed: "); }
+bool is_index_column(std::string_view name) {
+  return name.empty() || name.starts_with("Unnamed: ") || name == "...1";
+}
+
+bool may_be_index_column(std::string_view name) {
+  return is_index_column(name) || boost::iequals(name, "index") || name == "level_0";
+}
 
 }  // namespace halo

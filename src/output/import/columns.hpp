@@ -54,6 +54,8 @@ class Columns {
 bool is_gap(std::string_view text);
 /// Whether a column holds only the row numbers that pandas and R write.
 bool is_index_column(std::string_view name);
+/// The same for a column that the model lacks, which may also have a name from pandas's `reset_index`.
+bool may_be_index_column(std::string_view name);
 
 /// The start of a file's text for a message, without what a terminal would not show.
 std::string printable(std::string_view text);

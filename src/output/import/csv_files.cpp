@@ -26,9 +26,14 @@ std::vector<fs::path> names_of(const fs::path& path) {
   return {path, fs::canonical(path)};
 }
 
-/// `path` itself first. A table's text may be called .csv, .tsv or .txt, in any case.
+/// `path` itself first. A table's text may be called .csv, .tsv or .txt, in any case, and then .gz.
 std::vector<fs::path> with_any_suffix(const fs::path& path) {
   const std::string own = boost::to_lower_copy(path.extension().string());
+  if (own == ".gz") {
+    std::vector<fs::path> spellings = with_any_suffix(fs::path(path).replace_extension());
+    spellings.insert(spellings.begin(), path);
+    return spellings;
+  }
   if (own != ".csv" && own != ".tsv" && own != ".txt") return {path};
   const auto with = [&](const std::string& suffix) { return fs::path(path).replace_extension(suffix); };
   return {path, with(own), with(boost::to_upper_copy(own)), with(".csv"), with(".CSV")};
@@ -39,10 +44,12 @@ std::optional<File> find_beside(const fs::path& agents,
                                 const std::function<fs::path(const fs::path&)>& named_after) {
   std::optional<File> found;
   for (const fs::path& name : names_of(agents)) {
-    const std::vector<fs::path> spellings = with_any_suffix(name);
-    const auto spelling = std::ranges::find_if(spellings, is_there, named_after);
+    std::vector<fs::path> spellings;
+    for (const fs::path& spelt : with_any_suffix(name))
+      spellings.insert(spellings.end(), {named_after(spelt), named_after(spelt) += ".gz"});
+    const auto spelling = std::ranges::find_if(spellings, is_there);
     if (spelling == spellings.end()) continue;
-    const File file{named_after(*spelling), checksum_of_file(named_after(*spelling))};
+    const File file{*spelling, checksum_of_file(*spelling)};
     if (found && found->checksum != file.checksum) {
       throw BadInput(fmt::format("{} and {} differ; remove the one that does not belong to {}",
                                  found->path.string(), file.path.string(), agents.string()));
@@ -81,7 +88,7 @@ class Finder {
       : world_(world),
         files_(files),
         agents_(files.tables.at(Group::agents)),
-        head_(peek_at_csv({Group::agents, agents_.path, open_text(agents_.path)})) {}
+        head_(peek_at_csv({Group::agents, agents_.path, open_text(agents_.path), "", files.options})) {}
 
   void find_all() {
     const std::optional<File> own = find_beside(agents_.path, provenance_beside);
@@ -203,8 +210,8 @@ class Finder {
 
 }  // namespace
 
-CsvFiles::CsvFiles(const World& world, const fs::path& agents)
-    : tables{{Group::agents, {agents, checksum_of_file(agents)}}} {
+CsvFiles::CsvFiles(const World& world, const fs::path& agents, ImportOptions given)
+    : options(std::move(given)), tables{{Group::agents, {agents, checksum_of_file(agents)}}} {
   Finder(world, *this).find_all();
 }
 
@@ -214,8 +221,11 @@ std::vector<CsvInput> CsvFiles::open() const {
     if (!tables.contains(group)) continue;
     const File& file = tables.at(group);
     CsvInput& input = inputs.emplace_back(CsvInput{group, file.path, open_text(file.path), export_name});
+    input.options.dialect = {options.dialect.separator, options.dialect.decimal_comma};
+    if (group == Group::agents) input.options = options;
     // An export does not quote a name for a semicolon in it.
-    if (provenance && provenance->checksum_of(group) == file.checksum) input.dialect = {.separator = ','};
+    if (provenance && provenance->checksum_of(group) == file.checksum)
+      input.options.dialect = {.separator = ','};
   }
   return inputs;
 }

@@ -19,11 +19,12 @@ struct CsvFiles {
   };
 
   /// Looks only for the groups that `world` has. Throws BadInput.
-  CsvFiles(const World& world, const std::filesystem::path& agents);
+  CsvFiles(const World& world, const std::filesystem::path& agents, ImportOptions given);
 
   /// In the order of RowSource.
   std::vector<CsvInput> open() const;
 
+  ImportOptions options;  ///< for the agents; the other files share only its separator and decimal mark
   std::map<Table::Group, File> tables;
   std::optional<File> provenance_file;
   std::optional<Provenance> provenance;

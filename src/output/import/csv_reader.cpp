@@ -58,7 +58,7 @@ std::shared_ptr<std::istream> open_text(const std::filesystem::path& path) {
 CsvReader::CsvReader(std::string name, std::shared_ptr<std::istream> text, CsvDialect dialect)
     : name_(std::move(name)),
       input_(std::move(text)),
-      dialect_(dialect),
+      dialect_(std::move(dialect)),
       parser_(new csv_parser{}, [](csv_parser* parser) {
         csv_free(parser);
         delete parser;
@@ -77,7 +77,8 @@ CsvReader::CsvReader(std::string name, std::shared_ptr<std::istream> text, CsvDi
     });
   }
   while (line_ < dialect_.skipped_lines && next_line()) continue;
-  if (next_filled_record()) names_.assign(cells().begin(), cells().end());
+  names_ = dialect_.names;
+  if (names_.empty() && next_filled_record()) names_.assign(cells().begin(), cells().end());
   while (!names_.empty() && names_.back().empty()) names_.pop_back();
 }
 

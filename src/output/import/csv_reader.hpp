@@ -19,7 +19,8 @@ namespace halo {
 struct CsvDialect {
   char separator = 0;  ///< 0 if any of the three may be
   bool decimal_comma = false;
-  uint64_t skipped_lines = 0;  ///< above the names of the columns
+  uint64_t skipped_lines = 0;      ///< above the names of the columns
+  std::vector<std::string> names;  ///< if the file has no line with them
 
   bool operator==(const CsvDialect&) const = default;
 };

@@ -1,9 +1,11 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/predicate.hpp>
 #include <set>
 
+#include "model/parameters.hpp"
 #include "output/import/row_source.hpp"
 #include "output/tables/csv_text.hpp"
 
@@ -14,8 +16,10 @@ namespace {
 class Sheet {
  public:
   Sheet(const ImportTables& tables, CsvInput input)
-      : input_(std::move(input)), reader_(input_.name, input_.text, input_.dialect), names_(reader_.names()) {
-    if (names_.empty()) reader_.fail("the file is empty; it must start with the names of its columns");
+      : input_(std::move(input)), reader_(input_.name, input_.text, input_.options.dialect) {
+    if (reader_.names().empty())
+      reader_.fail("the file is empty; it must start with the names of its columns");
+    columns_ = input_.options.apply_to(reader_);
     try {
       match_header(tables);
     } catch (const BadInput& error) {
@@ -28,7 +32,7 @@ class Sheet {
     if (!reader_.next()) return false;
     RowSource::Row row{.number = reader_.line()};
     try {
-      fill(row, reader_.cells());
+      fill(row);
     } catch (const BadInput& error) {
       reader_.fail(error.what());
     }
@@ -37,7 +41,7 @@ class Sheet {
   }
 
  private:
-  enum class Role : uint8_t { field, kind, export_name, ignored };
+  enum class Role : uint8_t { field, kind, export_name, row_number, ignored };
   struct Kind {
     const Table* table;
     std::string name;  ///< as an export writes it
@@ -50,10 +54,14 @@ class Sheet {
   void match_header(const ImportTables& tables) {
     for (const Table& table : tables.tables) {
       if (table.group != input_.group) continue;
+      kind_names_.push_back(table.name);
       kinds_.push_back(
           {&table, defused(table.name), Columns(tables.model->world, table), tables.default_row(table)});
     }
-    for (const std::string& name : names_) roles_.push_back(match_column(name));
+    for (const ImportOptions::FileColumn& column : columns_) {
+      roles_.push_back(column.name ? match_column(*column.name, column.may_be_unknown) : Role::ignored);
+      for (Kind& kind : kinds_) kind.targets.resize(roles_.size());
+    }
     if (std::ranges::count(roles_, Role::kind) > 1) throw BadInput("column 'kind' is there twice");
     kind_column_ = std::ranges::find(roles_, Role::kind) - roles_.begin();
     for (Kind& kind : kinds_) {
@@ -65,12 +73,12 @@ class Sheet {
       kind.is_numbered =
           kind.table->group == Table::Group::agents && std::ranges::none_of(given, &Target::is_own_id);
     }
-    if (kind_column_ == names_.size() && kinds_.size() != 1)
-      throw BadInput("add a column 'kind', with one of " + kind_names());
+    if (kind_column_ == columns_.size() && kinds_.size() != 1)
+      throw BadInput("add a column 'kind', with one of " + kind_names() + "; or name one with --kind-column");
   }
 
   /// A name that is spelt as any kind's column, or as the file's own, is no other name in another case.
-  Role match_column(const std::string& name) {
+  Role match_column(const std::string& name, bool may_be_unknown) {
     bool is_exact = name == "kind" || name == export_column, is_known = false;
     for (Kind& kind : kinds_) {
       const std::optional<Target>& target = kind.targets.emplace_back(kind.columns.column(name));
@@ -84,36 +92,38 @@ class Sheet {
     if (is_known) return Role::field;
     if (boost::iequals(name, "kind")) return Role::kind;
     if (name == export_column) return Role::export_name;
-    if (is_index_column(name)) return Role::ignored;
+    if (may_be_index_column(name)) return Role::row_number;
+    if (may_be_unknown) return Role::ignored;
     std::set<std::string> known{"kind"};
     for (const Kind& kind : kinds_) {
       for (const Target& target : kind.columns.all()) known.insert(target.field.name);
     }
-    const bool is_any_known =
-        std::ranges::any_of(names_, [&](const auto& one) { return known.contains(one); });
-    throw BadInput(fmt::format("{}the model has no column '{}'; it has {}",
-                               is_any_known ? ""
-                                            : "the file must be UTF-8 text that begins with the names of its "
-                                              "columns, separated by commas, but ",
-                               printable(name), fmt::join(known, ", ")));
+    const bool is_any_known = std::ranges::any_of(reader_.names(), [&](const std::string& one) {
+      return known.contains(one) || known.contains(boost::to_lower_copy(one));
+    });
+    throw BadInput(fmt::format(
+        "the model has no column '{}'; it has {}. {}", printable(name), fmt::join(known, ", "),
+        is_any_known ? "Give --rename, --kind-column or --ignore"
+                     : "If this line is not the names of the columns, give --skip-lines or --columns. If no "
+                       "comma, semicolon or tab parts them, give --separator. Otherwise give --rename"));
   }
 
-  void fill(RowSource::Row& row, std::span<const std::string> cells) {
-    const Kind& kind = kind_of(cells);
+  void fill(RowSource::Row& row) {
+    const Kind& kind = kind_of_row();
     row_.clear();
     row_.append(kind.default_row);
     if (kind.is_numbered) store(row_.data(), Id{0, ++rows_});
     row.spelling.has_numbered_id = kind.is_numbered;
-    row.spelling.has_row_number = kind.is_numbered && std::ranges::count(roles_, Role::ignored) != 0;
-    for (size_t index = 0; index < cells.size(); ++index) {
-      const std::string& text = cells[index];
+    row.spelling.has_row_number = kind.is_numbered && std::ranges::count(roles_, Role::row_number) != 0;
+    for (size_t index = 0; index < columns_.size(); ++index) {
+      const std::string& text = cell(index);
       if (const std::optional<Target>& target = kind.targets[index]) {
         target->read(text, 0, row_.data(), row.spelling);
       } else if (is_gap(text) || text == "nan") {  // pandas writes NaN and gaps alike
         continue;
       } else if (roles_[index] == Role::field) {
-        throw BadInput(fmt::format("column '{}' must be empty, since {} has no such field", names_[index],
-                                   kind.table->name));
+        throw BadInput(fmt::format("column '{}' must be empty, since {} has no such field",
+                                   *columns_[index].name, kind.table->name));
       } else if (const std::string& expected = input_.export_name;
                  roles_[index] == Role::export_name && !expected.empty() && text != expected) {
         throw BadInput(
@@ -124,29 +134,31 @@ class Sheet {
     row.bytes = row_;
   }
 
-  const Kind& kind_of(std::span<const std::string> cells) const {
-    if (kind_column_ == names_.size()) return kinds_[0];
-    const std::string& text = cells[kind_column_];
-    if (const auto kind = std::ranges::find(kinds_, text, &Kind::name); kind != kinds_.end()) return *kind;
-    for (const Kind& kind : kinds_) {
-      if (kind.table->name == text) return kind;
-    }
-    throw BadInput(fmt::format("the model has no kind '{}'; it has {}", printable(text), kind_names()));
+  const std::string& cell(size_t index) const {
+    const std::string& text = reader_.cells()[index];
+    const auto* values = columns_[index].new_values;
+    return values != nullptr && values->contains(text) ? values->at(text) : text;
   }
 
-  std::string kind_names() const {
-    std::vector<std::string> names;
-    for (const Kind& kind : kinds_) names.push_back(kind.table->name);
-    return fmt::format("{}", fmt::join(names, ", "));
+  const Kind& kind_of_row() const {
+    if (kind_column_ == columns_.size()) return kinds_[0];
+    const std::string& text = cell(kind_column_);
+    if (const auto kind = std::ranges::find(kinds_, text, &Kind::name); kind != kinds_.end()) return *kind;
+    if (const std::optional<size_t> place = place_among(kind_names_, text)) return kinds_[*place];
+    throw BadInput(fmt::format("the model has no kind '{}'; it has {}. --recode gives a value another name",
+                               printable(text), kind_names()));
   }
+
+  std::string kind_names() const { return fmt::format("{}", fmt::join(kind_names_, ", ")); }
 
   CsvInput input_;
   CsvReader reader_;
-  std::vector<std::string> names_;
+  std::vector<ImportOptions::FileColumn> columns_;
   std::vector<Role> roles_;
   size_t kind_column_ = 0;
   uint64_t rows_ = 0;
   std::vector<Kind> kinds_;
+  std::vector<std::string> kind_names_;
   Bytes row_;
 };
 
@@ -175,10 +187,12 @@ class CsvRows final : public RowSource {
 }  // namespace
 
 CsvHead peek_at_csv(const CsvInput& input) {
-  CsvReader reader(input.name, input.text, input.dialect);
-  const std::vector<std::string>& names = reader.names();
-  const size_t columns = names.size(), id = std::ranges::find(names, "id") - names.begin();
-  const size_t export_name = std::ranges::find(names, export_column) - names.begin();
+  CsvReader reader(input.name, input.text, input.options.dialect);
+  const std::vector<ImportOptions::FileColumn> all = input.options.apply_to(reader);
+  const auto place_of = [&](std::string_view name) -> size_t {
+    return std::ranges::find_if(all, [&](const auto& column) { return column.name == name; }) - all.begin();
+  };
+  const size_t columns = all.size(), id = place_of("id"), export_name = place_of(export_column);
   CsvHead head;
   if (id == columns && export_name == columns) return head;
   bool has_row = reader.next();

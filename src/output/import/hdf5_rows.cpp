@@ -132,11 +132,14 @@ class Hdf5Reader {
     Input input{&table};
     std::vector<Target> given;
     for (const std::string& name : group.names()) {
-      input.has_index |= is_index_column(name);
-      if (name == export_column || is_index_column(name)) continue;
+      if (name == export_column) continue;
       place_ = fmt::format("{}/{}", path_of(table), name);
       std::optional<Target> target = columns.whole_field(name);
       if (!target) target = columns.column(name);
+      if (!target && may_be_index_column(name)) {
+        input.has_index = true;
+        continue;
+      }
       if (!target) {
         std::set<std::string> known;
         for (const Target& column : columns.all()) known.insert(column.field.name);

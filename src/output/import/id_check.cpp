@@ -28,7 +28,8 @@ void IdCheck::add(const RowSource::Row& row) {
   const Id id = load<AgentHead>(row.bytes.data()).id;
   if (!id) {
     throw BadInput(where(here) +
-                   ": the id is 0 or missing; every agent needs one of its own, and numbers begin at 1");
+                   ": the id is 0 or missing; every agent needs one of its own, and numbers begin at 1. If "
+                   "no link needs them, --ignore that column");
   }
   ids_.add({id, row.number, row.table});
   has_id_in_full_ |= !spelling.has_numbered_id;

@@ -181,9 +181,9 @@ bool hold_exported_state(const ModelPtr& model, const std::shared_ptr<const Inpu
 }  // namespace
 
 Import import_file(const ModelPtr& model, const fs::path& path, uint64_t seed, uint64_t step,
-                   Incomplete incomplete) {
+                   Incomplete incomplete, const ImportOptions& options) {
   const World& world = model->world;
-  const auto files = std::make_shared<const InputFiles>(model, path, incomplete);
+  const auto files = std::make_shared<const InputFiles>(model, path, incomplete, options);
   if (!files->doubt().empty() && incomplete == Incomplete::refuse && !hold_exported_state(model, files))
     refuse_unless_as_is(incomplete, files->doubt());
   const std::optional<Provenance>& origin = files->provenance();

@@ -22,15 +22,44 @@ uint64_t voxels_in(const World& world) {
   return voxels;
 }
 
+/// The same rows, with `origin` subtracted from each agent's position.
+class ShiftedRows final : public RowSource {
+ public:
+  ShiftedRows(std::unique_ptr<RowSource> rows, Vec3 origin) : rows_(std::move(rows)), origin_(origin) {}
+
+  bool read(const Take& take) override {
+    return rows_->read([&](Row row) {
+      if (row.table->group == Table::Group::agents) {
+        shifted_.clear();
+        shifted_.append(row.bytes);
+        store(&shifted_[offsetof(AgentHead, position)], load<AgentHead>(shifted_.data()).position - origin_);
+        row.bytes = shifted_;
+      }
+      take(row);
+    });
+  }
+  std::string where(const Table& table, uint64_t number) const override {
+    return rows_->where(table, number);
+  }
+
+ private:
+  std::unique_ptr<RowSource> rows_;
+  Vec3 origin_;
+  Bytes shifted_;
+};
+
 }  // namespace
 
-InputFiles::InputFiles(const ModelPtr& model, const std::filesystem::path& path, Incomplete incomplete)
-    : tables_(model) {
+InputFiles::InputFiles(const ModelPtr& model, const std::filesystem::path& path, Incomplete incomplete,
+                       const ImportOptions& options)
+    : tables_(model), hash_(options.hash()), origin_(options.origin) {
   if (is_hdf5(path)) {
+    if (options.concern_csv())
+      throw BadInput(path.string() + " is HDF5, and the options for columns are only for CSV");
     files_.push_back({path, checksum_of_file(path)});
     provenance_ = hdf5_provenance(path);
   } else {
-    csv_.emplace(model->world, path);
+    csv_.emplace(model->world, path, options);
     if (incomplete == Incomplete::take_as_is) csv_->export_name.clear();
     for (const Group group : reading_order) {
       if (csv_->tables.contains(group)) files_.push_back(csv_->tables.at(group));
@@ -44,7 +73,9 @@ InputFiles::InputFiles(const ModelPtr& model, const std::filesystem::path& path,
 }
 
 std::unique_ptr<RowSource> InputFiles::rows() const {
-  return csv_ ? csv_rows(tables_, csv_->open()) : hdf5_rows_();
+  std::unique_ptr<RowSource> rows = csv_ ? csv_rows(tables_, csv_->open()) : hdf5_rows_();
+  if (origin_ == Vec3()) return rows;
+  return std::make_unique<ShiftedRows>(std::move(rows), origin_);
 }
 
 void InputFiles::check_unchanged() const {

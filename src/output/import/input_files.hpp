@@ -11,7 +11,8 @@ enum class Incomplete : uint8_t { refuse, take_as_is };
 class InputFiles {
  public:
   /// Throws BadInput.
-  InputFiles(const ModelPtr& model, const std::filesystem::path& path, Incomplete incomplete);
+  InputFiles(const ModelPtr& model, const std::filesystem::path& path, Incomplete incomplete,
+             const ImportOptions& options);
   InputFiles(const InputFiles&) = delete;
 
   const std::optional<Provenance>& provenance() const { return provenance_; }
@@ -22,7 +23,7 @@ class InputFiles {
   /// As in CsvFiles.
   std::string doubt() const { return csv_ ? csv_->doubt : ""; }
   bool are_agents_edited() const { return csv_ && csv_->are_agents_edited; }
-  /// Of the contents of all files.
+  /// Of the contents of all files, and of the options.
   const std::string& hash() const { return hash_; }
 
   /// From the start. It must not outlive this, nor be used after the next call.
@@ -47,6 +48,7 @@ class InputFiles {
   std::function<std::unique_ptr<RowSource>()> hdf5_rows_;
   std::optional<Provenance> provenance_;
   std::string hash_;
+  Vec3 origin_;
 };
 
 }  // namespace halo

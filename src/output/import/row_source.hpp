@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "output/import/columns.hpp"
-#include "output/import/csv_reader.hpp"
+#include "output/import/import_options.hpp"
 #include "output/tables/provenance.hpp"
 
 namespace halo {
@@ -50,7 +50,7 @@ struct CsvInput {
   std::string name;
   std::shared_ptr<std::istream> text;
   std::string export_name;  ///< unless it is empty, a row whose export_column has another is refused
-  CsvDialect dialect;
+  ImportOptions options;
 };
 
 /// What the first rows of a file of agents tell of its origin.

@@ -1,0 +1,55 @@
+#include "output/import/import_options.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <fnmatch.h>
+
+#include "base/checksum.hpp"
+#include "base/utf8.hpp"
+#include "model/parameters.hpp"
+
+namespace halo {
+
+std::vector<ImportOptions::FileColumn> ImportOptions::apply_to(const CsvReader& file) const {
+  const std::vector<std::string>& names = file.names();
+  const auto place_of = [&](const std::string& name) {
+    const std::optional<size_t> place = place_among(names, name);
+    if (!place) {
+      file.fail(fmt::format("an option needs one column '{}', but the file has: {}", name,
+                            to_utf8(fmt::to_string(fmt::join(names, ", ")).substr(0, 1000))));
+    }
+    return *place;
+  };
+  std::vector<FileColumn> columns(names.size());
+  for (size_t place = 0; place < names.size(); ++place)
+    columns[place] = {.name = names[place], .may_be_unknown = ignores_unknown};
+  for (const std::string& pattern : ignored) {
+    bool has_matched = false;
+    for (size_t place = 0; place < names.size(); ++place) {
+      if (names[place] != pattern && fnmatch(pattern.c_str(), names[place].c_str(), 0) != 0) continue;
+      columns[place].name.reset();
+      has_matched = true;
+    }
+    if (!has_matched) columns[place_of(pattern)].name.reset();
+  }
+  for (const auto& [name, new_name] : new_names) columns[place_of(name)] = {new_name};
+  for (const auto& [name, values] : new_values) {
+    if (std::exchange(columns[place_of(name)].new_values, &values) != nullptr)
+      file.fail(fmt::format("--recode spells the column '{}' in two ways", name));
+  }
+  return columns;
+}
+
+bool ImportOptions::concern_csv() const {
+  return *this != ImportOptions{.dialect = dialect, .origin = origin};
+}
+
+std::string ImportOptions::hash() const {
+  if (*this == ImportOptions()) return "";
+  const std::string all = fmt::format("{} {} {} {} {} {} {} {} {} {} {}", dialect.separator,
+                                      dialect.decimal_comma, dialect.skipped_lines, dialect.names, new_names,
+                                      new_values, ignored, ignores_unknown, origin.x, origin.y, origin.z);
+  return fmt::format("{:016x}", checksum(view_of(all)));
+}
+
+}  // namespace halo
