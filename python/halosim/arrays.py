@@ -140,9 +140,18 @@ def id_keys(ids: NDArray[np.uint64]) -> NDArray[np.bytes_]:
     return np.ascontiguousarray(ids, dtype=">u8").view("S16")[..., 0]
 
 
+def order_of_ids(ids: NDArray[np.uint64]) -> NDArray[np.intp]:
+    """One half nearly always decides it, and numbers sort several times as fast as id_keys."""
+    high, low = ids.T
+    if not high.any():
+        return np.argsort(low)
+    order = np.argsort(high)
+    return order if np.diff(high[order]).all() else np.argsort(id_keys(ids))
+
+
 def sorted_by_id(agents: Agents) -> Agents:
-    order = np.argsort(id_keys(agents["id"]))
-    return {name: values[order] for name, values in agents.items()}
+    order = order_of_ids(agents["id"])
+    return {name: values.take(order, axis=0) for name, values in agents.items()}
 
 
 def rows_of(ids: ArrayLike, agents: Agents | pd.DataFrame) -> NDArray[np.intp]:

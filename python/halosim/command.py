@@ -23,6 +23,7 @@ from halosim.errors import BadInput, HaloError, HaloWarning, RunFailed
 
 Event = dict[str, Any]
 BAD_INPUT_CODE = 2
+WITH_PANDAS = "\nIn Python, do that with pandas, and give the DataFrame."
 
 
 def is_own_build(program: Path) -> bool:
@@ -68,6 +69,8 @@ def advice_in(errors: str) -> str:
         lambda hint: f"{hint[1]} {hint[2].replace('-', '_')}=True",
         complaint,
     )
+    if re.search(r" --(decimal-comma|skip-lines|rename|recode|kind-column|ignore|origin)\b", complaint):
+        complaint = complaint.removesuffix(WITH_PANDAS) + WITH_PANDAS
     return re.sub(r"^--([a-z-]+)", lambda option: option[1].replace("-", "_"), complaint)
 
 

@@ -1,5 +1,7 @@
 #include "base/utf8.hpp"
 
+#include <algorithm>
+
 #include <array>
 #include <bit>
 #include <cstdint>
@@ -36,6 +38,13 @@ std::string to_utf8(std::string_view text) {
     text.remove_prefix(length == 0 ? 1 : length);
   }
   return valid;
+}
+
+std::string printable(std::string_view text, size_t most_bytes) {
+  std::string shown = to_utf8(text.substr(0, most_bytes));
+  std::ranges::replace_if(
+      shown, [](unsigned char letter) { return letter < ' ' && letter != '\t'; }, '?');
+  return shown;
 }
 
 }  // namespace halo

@@ -83,7 +83,7 @@ void assign_text(Parameter& parameter, std::string_view text) {
   const std::optional<double> value = parse_value(parameter, text);
   if (!value) {
     throw BadInput(
-        fmt::format("'{}' must be {}, not '{}'", parameter.name, allowed_text(parameter), to_utf8(text)));
+        fmt::format("'{}' must be {}, not '{}'", parameter.name, allowed_text(parameter), printable(text)));
   }
   parameter.value = *value;
   parameter.assign(*value);
@@ -107,7 +107,7 @@ void assign_rows(Parameter& table, const TextTable& given) {
     if (!place) {
       const std::string names = fmt::to_string(fmt::join(given.names, ", "));
       throw BadInput(fmt::format("'{}' needs one column '{}', but the table's first line has: {}", table.name,
-                                 column.name, to_utf8(names.substr(0, 500))));
+                                 column.name, printable(names, 1000)));
     }
     places.push_back(*place);
   }

@@ -379,3 +379,9 @@ def test_an_archive_reads_and_branches_like_its_run(cortex, tmp_path, monkeypatc
         held = halosim.Cluster(cortex.path)
         assert {run.number for run in held.runs()} & {halfway.number, end.number} == {end.number}
         assert len(held.nodes().machine.unique()) == 3
+
+
+@pytest.mark.parametrize("high", [[0, 0, 0], [2**63, 7, 5], [7, 0, 0]])
+def test_agents_are_ordered_by_both_halves_of_their_ids(high):
+    ids = [list(id) for id in zip(high, [1, 3, 2], strict=True)]
+    assert halosim.arrays.sorted_by_id({"id": np.array(ids, np.uint64)})["id"].tolist() == sorted(ids)

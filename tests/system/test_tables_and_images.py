@@ -130,6 +130,7 @@ def test_an_image_is_the_same_in_any_type_and_order(files):
             DOSES.replace(",", ";").replace(".", ","),
             "line 2: the file has both semicolons and commas",
         ),
+        ("doses", DOSES.replace("vein", "\x1b[2J"), "not '?[2J'"),
         ("doses", "", "must start with the names"),
         ("doses", np.zeros((4, 2)), "shape (rows, 4)"),
         ("tissue", DOSES, "must be an image"),

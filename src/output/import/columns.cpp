@@ -6,8 +6,6 @@
 #include <cmath>
 #include <map>
 
-#include "base/utf8.hpp"
-
 namespace halo {
 namespace {
 
@@ -107,13 +105,6 @@ void Columns::check(std::span<const Target> given) const {
     if (target.needed && !giver.contains(target.field.offset))
       throw BadInput(fmt::format("column '{}' is missing", target.field.name));
   }
-}
-
-std::string printable(std::string_view text) {
-  std::string shown = to_utf8(text.substr(0, 60));
-  std::ranges::replace_if(
-      shown, [](unsigned char letter) { return letter < ' ' && letter != '\t'; }, '?');
-  return shown;
 }
 
 bool is_gap(std::string_view text) { return text.empty() || text == "NA"; }

@@ -3,6 +3,7 @@
 // What these throw is BadInput that names no place; the caller adds the file and the row.
 #pragma once
 
+#include "base/utf8.hpp"
 #include "output/tables/scalars.hpp"
 #include "output/tables/table.hpp"
 
@@ -56,9 +57,6 @@ bool is_gap(std::string_view text);
 bool is_index_column(std::string_view name);
 /// The same for a column that the model lacks, which may also have a name from pandas's `reset_index`.
 bool may_be_index_column(std::string_view name);
-
-/// The start of a file's text for a message, without what a terminal would not show.
-std::string printable(std::string_view text);
 
 inline constexpr std::string_view advice_on_bare_ids =
     "Earlier releases wrote ids as 32 bare digits, which pandas, R and spreadsheets take for decimal "

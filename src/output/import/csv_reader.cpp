@@ -87,7 +87,9 @@ bool CsvReader::next() {
   while (count_ > names_.size() && cells_[count_ - 1].empty()) --count_;
   if (count_ != names_.size()) {
     fail(fmt::format("it has {} values for {} columns{}", count_, names_.size(),
-                     names_.size() == 1 ? ". If the file begins with a title, give --skip-lines" : ""));
+                     names_.size() == 1 ? ". If the file begins with a title, give --skip-lines; if its "
+                                          "numbers are written 1,5, --decimal-comma"
+                                        : ""));
   }
   if (dialect_.decimal_comma) use_decimal_points();
   return true;

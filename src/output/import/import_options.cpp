@@ -16,7 +16,7 @@ std::vector<ImportOptions::FileColumn> ImportOptions::apply_to(const CsvReader& 
     const std::optional<size_t> place = place_among(names, name);
     if (!place) {
       file.fail(fmt::format("an option needs one column '{}', but the file has: {}", name,
-                            to_utf8(fmt::to_string(fmt::join(names, ", ")).substr(0, 1000))));
+                            printable(fmt::to_string(fmt::join(names, ", ")), 1000)));
     }
     return *place;
   };
