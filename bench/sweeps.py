@@ -5,9 +5,11 @@ import argparse
 import json
 import os
 import resource
+import statistics
 import subprocess
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import halosim
 from halosim.command import find_halo
@@ -36,20 +38,24 @@ def main() -> None:
     )
     wall, used = time.monotonic() - began, processor_seconds() - used
 
-    in_steps = 0.0
-    for seed in (sample := range(min(5, options.runs))):
+    def seconds_in_steps(seed: int) -> float:
+        """As a run that saves reports them. It must also observe the same."""
+        words = f"run epidemic --seed={seed} --steps={options.steps} --set=scale={options.scale} --threads=1"
         with tempfile.TemporaryDirectory() as folder:
-            words = (
-                f"run epidemic --seed={seed} --steps={options.steps} --set=scale={options.scale} --threads=1"
+            command = [find_halo(), *words.split(), "--save-every=0", "--json", "--dir", folder]
+            saved, done = (
+                event
+                for event in map(json.loads, subprocess.run(command, capture_output=True).stdout.splitlines())
+                if event["event"] in ("saved", "done")
             )
-            told = subprocess.run(
-                [find_halo(), *words.split(), "--json", "--dir", folder], capture_output=True
-            )
-            step = json.loads(told.stdout.splitlines()[-1])["mean_step_s"]
-            in_steps += (step["compute"] - step["interrupted"]) * options.steps * options.runs / len(sample)
-            saved = halosim.open_run(folder).observables().infected.to_numpy()
-            if (saved != runs.infected.sel(seed=seed).values).any():
-                raise SystemExit(f"seed {seed} differs from the run that saves")
+        if saved["observables"]["infected"] != runs.infected.sel(seed=seed).values.ravel().tolist():
+            raise SystemExit(f"seed {seed} differs from the run that saves")
+        return float(done["mean_step_s"]["compute"] - done["mean_step_s"]["interrupted"]) * int(options.steps)
+
+    with ThreadPoolExecutor(options.at_once) as pool:
+        in_steps = options.runs * statistics.mean(
+            pool.map(seconds_in_steps, range(min(options.at_once, options.runs)))
+        )
     print(f"{wall:.2f} s; {used:.1f} core-seconds, {in_steps:.1f} in steps: {used / in_steps:.2f} times")
     print(f"{wall * options.at_once / in_steps:.2f} times the time in steps, on {options.at_once} cores")
 
