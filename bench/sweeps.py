@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times a sweep of many small runs against the time that their steps take. It needs halosim."""
+"""Times a sweep of many small runs against the time that their steps take. It needs idle cores."""
 
 import argparse
 import json
@@ -50,7 +50,7 @@ def main() -> None:
             )
         if saved["observables"]["infected"] != runs.infected.sel(seed=seed).values.ravel().tolist():
             raise SystemExit(f"seed {seed} differs from the run that saves")
-        return float(done["mean_step_s"]["compute"] - done["mean_step_s"]["interrupted"]) * int(options.steps)
+        return float(done["mean_step_s"]["compute"] * options.steps)
 
     with ThreadPoolExecutor(options.at_once) as pool:
         in_steps = options.runs * statistics.mean(

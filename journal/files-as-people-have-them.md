@@ -21,7 +21,7 @@ A decimal comma needs `--decimal-comma`, since `1,100` may be either. With that 
 Unknown columns are still refused by default, since a misspelt one would leave a field at its default. `--ignore-unknown` does not cover the target of a `--rename`, for the same reason.
 The options enter the import's hash. Otherwise `--reuse` and a batch job would take a file with another `--origin` for the same run.
 
-A position beyond a periodic wall is wrapped only within 1% of the world. To wrap all would hide a wrong unit.
+A position beyond a periodic wall is wrapped only within 0.1% of the world. To wrap all would hide a wrong unit.
 
 ## SWC
 

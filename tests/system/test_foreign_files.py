@@ -120,7 +120,7 @@ def test_only_a_position_near_a_periodic_wall_is_wrapped(tmp_path):
             code=code,
         )
 
-    assert first_state(-0.25).done["digest"] == first_state(99.75).done["digest"]
+    assert first_state(-0.0625).done["digest"] == first_state(99.9375).done["digest"]
     assert "--origin" in first_state(-2, code=2).errors
 
 

@@ -18,7 +18,7 @@ constexpr size_t chunk_bytes = size_t{1} << 20;
 constexpr size_t most_agent_message_bytes = size_t{32} << 20;
 /// Programs wrap positions only now and then, so this share of the world beyond a periodic wall is wrapped.
 /// Farther out, another origin or unit is more likely.
-constexpr double periodic_margin = 0.01;
+constexpr double periodic_margin = 0.001;
 
 Box box_around(Vec3 point) {
   Box box{point, point};
