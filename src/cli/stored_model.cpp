@@ -61,9 +61,10 @@ std::vector<std::string> changed_defaults(const stored::Schema& then, const stor
 }  // namespace
 
 Bytes model_to_store(ByteView plugin, const stored::Source& source, const Model& model,
-                     const std::string& caution) {
+                     const stored::Description& replaced) {
   stored::Description description;
-  description.set_caution(caution);
+  description.set_caution(replaced.caution());
+  description.set_past(replaced.past());
   *description.mutable_schema() = schema_of(model);
   *description.mutable_source() = source;
   *description.mutable_release() = this_release();
@@ -175,7 +176,7 @@ std::optional<Bytes> renewed_model(ByteView model, const RunDefinition& run, con
   }
   refuse_any(changed_defaults(description.schema(), schema));
   check_rebuilt_model(model, *built, printer);
-  return model_to_store(plugin, built->source, *loaded, description.caution());
+  return model_to_store(plugin, built->source, *loaded, description);
 }
 
 }  // namespace halo::cli

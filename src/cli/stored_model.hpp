@@ -12,9 +12,9 @@
 namespace halo::cli {
 
 /// What a run stores: `plugin` with its description. `model` is that plug-in, loaded with the run's settings.
-/// Every command that opens the run repeats `caution`.
+/// It keeps the caution and the past of the description that it replaces.
 Bytes model_to_store(ByteView plugin, const stored::Source& source, const Model& model,
-                     const std::string& caution = "");
+                     const stored::Description& replaced = {});
 
 /// How `named` differs from the run's model, as phrases such as "cell.hpp differs" or "-DRATE=2 is new".
 /// Parameters and the compiler do not count. Empty if it is the same, and also if the run, being of an old
