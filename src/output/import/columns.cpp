@@ -6,13 +6,13 @@
 #include <cmath>
 #include <map>
 
-#include "base/utf8.hpp"
-
 namespace halo {
 namespace {
 
 std::string advice_on(std::string_view text, Scalar scalar) {
   double number = 0;
+  if (text.find(',') != std::string_view::npos)
+    return ". If that comma is a decimal mark, give --decimal-comma; thousands must have no mark";
   if (scalar == Scalar::f32 || !parse_scalar(text, Scalar::f64, reinterpret_cast<std::byte*>(&number)))
     return "";
   if (std::isnan(number)) return ". A value that is left out is an empty cell, or pandas's NA";
@@ -107,15 +107,14 @@ void Columns::check(std::span<const Target> given) const {
   }
 }
 
-std::string printable(std::string_view text) {
-  std::string shown = to_utf8(text.substr(0, 60));
-  std::ranges::replace_if(
-      shown, [](unsigned char letter) { return letter < ' ' && letter != '\t'; }, '?');
-  return shown;
-}
-
 bool is_gap(std::string_view text) { return text.empty() || text == "NA"; }
 
-bool is_index_column(std::string_view name) { return name.empty() || name.starts_with("Unnamed: "); }
+bool is_index_column(std::string_view name) {
+  return name.empty() || name.starts_with("Unnamed: ") || name == "...1";
+}
+
+bool may_be_index_column(std::string_view name) {
+  return is_index_column(name) || boost::iequals(name, "index") || name == "level_0";
+}
 
 }  // namespace halo

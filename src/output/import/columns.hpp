@@ -3,6 +3,7 @@
 // What these throw is BadInput that names no place; the caller adds the file and the row.
 #pragma once
 
+#include "base/utf8.hpp"
 #include "output/tables/scalars.hpp"
 #include "output/tables/table.hpp"
 
@@ -54,9 +55,8 @@ class Columns {
 bool is_gap(std::string_view text);
 /// Whether a column holds only the row numbers that pandas and R write.
 bool is_index_column(std::string_view name);
-
-/// The start of a file's text for a message, without what a terminal would not show.
-std::string printable(std::string_view text);
+/// The same for a column that the model lacks, which may also have a name from pandas's `reset_index`.
+bool may_be_index_column(std::string_view name);
 
 inline constexpr std::string_view advice_on_bare_ids =
     "Earlier releases wrote ids as 32 bare digits, which pandas, R and spreadsheets take for decimal "

@@ -58,7 +58,7 @@ std::shared_ptr<std::istream> open_text(const std::filesystem::path& path) {
 CsvReader::CsvReader(std::string name, std::shared_ptr<std::istream> text, CsvDialect dialect)
     : name_(std::move(name)),
       input_(std::move(text)),
-      dialect_(dialect),
+      dialect_(std::move(dialect)),
       parser_(new csv_parser{}, [](csv_parser* parser) {
         csv_free(parser);
         delete parser;
@@ -77,7 +77,8 @@ CsvReader::CsvReader(std::string name, std::shared_ptr<std::istream> text, CsvDi
     });
   }
   while (line_ < dialect_.skipped_lines && next_line()) continue;
-  if (next_filled_record()) names_.assign(cells().begin(), cells().end());
+  names_ = dialect_.names;
+  if (names_.empty() && next_filled_record()) names_.assign(cells().begin(), cells().end());
   while (!names_.empty() && names_.back().empty()) names_.pop_back();
 }
 
@@ -86,7 +87,9 @@ bool CsvReader::next() {
   while (count_ > names_.size() && cells_[count_ - 1].empty()) --count_;
   if (count_ != names_.size()) {
     fail(fmt::format("it has {} values for {} columns{}", count_, names_.size(),
-                     names_.size() == 1 ? ". If the file begins with a title, give --skip-lines" : ""));
+                     names_.size() == 1 ? ". If the file begins with a title, give --skip-lines; if its "
+                                          "numbers are written 1,5, --decimal-comma"
+                                        : ""));
   }
   if (dialect_.decimal_comma) use_decimal_points();
   return true;
