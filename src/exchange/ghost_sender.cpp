@@ -151,9 +151,8 @@ uint64_t GhostSender::encode(const SlotStore::Access& access, const Transition::
     end_section(sections, begin, SectionType::ghosts, kind, block.serial);
 
     table.state = state;
-    table.memory_bytes =
-        round_up(slots_.size(), page_slots) * (rules_.store->slot_bytes(kind) + 3 * sizeof(Slot)) +
-        2 * table.history->memory_bytes();
+    table.memory_bytes = slots_.size() * (rules_.store->slot_bytes(kind) + 3 * sizeof(Slot)) +
+                         2 * table.history->memory_bytes();
     ghosts += slots_.size();
   }
   return ghosts;

@@ -23,6 +23,7 @@ class Schedule {
   struct Settings {
     /// No more blocks are captured while so many bytes of chunks have not been freed.
     uint64_t snapshot_bytes = UINT64_MAX;
+    uint64_t memory_budget = UINT64_MAX;
   };
 
   // What the loop is to hear of, in order.

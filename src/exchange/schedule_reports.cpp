@@ -25,10 +25,12 @@ Schedule::Reached Schedule::report(Stage& stage) {
   StepReport made{.step = stage.state, .observations = Observations(rules_.model->world)};
   made.memory_bytes = stage.transition->to->voxels().memory_bytes() + solver_bytes_;
   made.compute_seconds = stage.solver_seconds;
+  uint64_t kept_bytes = 0;
   counts_.assign(rules_.formats.size(), {});
   for (const Tally& tally : std::exchange(stage.tallies, {})) {
     for (size_t kind = 0; kind < counts_.size(); ++kind) counts_[kind] += tally.slots[kind];
     made.compute_seconds += tally.compute_seconds / static_cast<double>(rules_.threads);
+    kept_bytes += tally.kept_bytes;
     made.agents += tally.agents;
     made.memory_bytes += tally.memory_bytes;
     if (stage.is_first) continue;
@@ -41,6 +43,9 @@ Schedule::Reached Schedule::report(Stage& stage) {
     made.hand_over_bytes_sent += tally.hand_over_bytes;
     made.observations.merge(tally.observations);
   }
+  // Once nothing is kept, its size is not known, so keeping begins again only when there is ample room.
+  std::atomic<bool>& may_keep = rules_.search.may_keep;
+  may_keep = made.memory_bytes + (may_keep ? kept_bytes : made.memory_bytes / 2) <= settings_.memory_budget;
   for (ThreadTimes& thread : times_) {
     const std::scoped_lock lock(thread.mutex);
     for (const auto part : StepTimes::of_jobs) made.times.*part += std::exchange(thread.times.*part, 0);

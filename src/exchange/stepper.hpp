@@ -41,7 +41,8 @@ struct StepperSettings {
   uint64_t snapshot_bytes = UINT64_MAX;  ///< blocks wait to be captured while so many are not yet freed
   /// If not 0, compute times are worked out from this and not measured, so that a simulation replays.
   double modelled_seconds_per_agent = 0;
-  double meter_reach = 0;  ///< see SolverTuning
+  double meter_reach = 0;               ///< see SolverTuning
+  uint64_t memory_budget = UINT64_MAX;  ///< pairs are kept only while they fit in it beside the state
   StepTesting testing = StepTesting::from_environment();
 };
 

@@ -38,7 +38,9 @@ struct SearchRules {
   const bool audits;
   std::vector<Kind> kinds;
   double widest_skin = 0;
-  double direct = 0;                             ///< as in PairGeometry
+  double direct = 0;  ///< as in PairGeometry
+  /// False while the node has no memory to spare. Sources then give up their anchors, and nothing is kept.
+  mutable std::atomic<bool> may_keep = true;
   mutable std::atomic<uint64_t> anchorings = 0;  ///< gives each setting of anchors a number of its own
 };
 

@@ -158,7 +158,7 @@ void SearchSource::add(uint32_t k, const detail::Crowd& now, const void* before,
 void SearchSource::end() {
   for (uint32_t k = 0; k < kinds_.size(); ++k)
     kinds_[k].gives_up =
-        std::exchange(kinds_[k].is_unwanted, false) ||
+        std::exchange(kinds_[k].is_unwanted, false) || !rules_.may_keep.load(std::memory_order_relaxed) ||
         static_cast<double>(fast(k)) > largest_fast_share * static_cast<double>(current(k).count);
 }
 

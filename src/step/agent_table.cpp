@@ -122,11 +122,9 @@ void AgentTable::reorder(const SlotColumns& columns, std::span<const Slot> slots
   SlotTable::reorder(columns, slots);
 }
 
-void AgentTable::free_private_columns() { private_ = PrivateColumns(layout_); }
-
 void AgentTable::clear() {
   close_up(0);
-  free_private_columns();
+  private_ = PrivateColumns(layout_);
 }
 
 bool AgentTable::links_to(uint32_t kind) const {

@@ -29,8 +29,6 @@ class AgentTable : public SlotTable {
   void reorder(const SlotColumns& columns, std::span<const Slot> slots, std::span<const uint32_t> indices);
   /// Removes all agents, and frees their memory. Nobody else may be reading the table.
   void clear();
-  /// Frees the private columns of a table that has no agents, and that is to be cleared before it gets any.
-  void free_private_columns();
 
   /// Replaces the slot of each link of the agents from `first` on by change(index, word, kind, slot). For
   /// no_slot the link is forgotten, and the rule that next follows it searches by the id.

@@ -40,15 +40,22 @@ size_t Block::agents() const {
 }
 
 size_t Block::memory_bytes() const {
-  size_t bytes =
-      sizeof(Block) + agent_messages.capacity() + voxels.memory_bytes() + shown.bytes() + kept.bytes();
+  size_t bytes = sizeof(Block) + agent_messages.capacity() + voxels.memory_bytes();
+  size_t buffer_bytes = transit_bytes + shown.bytes();
   for (const Kind& kind : kinds) {
-    bytes +=
-        sizeof(Kind) + kind.agents.memory_bytes() + kind.visitors.memory_bytes() + kind.ids.memory_bytes();
+    const AgentTable& table = kind.agents;
+    // More vacant slots than this are left by a burst of moves or deaths, and bring on a sort at once.
+    const size_t lasting_slots = std::min(table.size(), table.agents() + table.agents() / 4);
+    bytes += sizeof(Kind) + table.memory_bytes() * (lasting_slots + 1) / (table.size() + 1) +
+             kind.ids.memory_bytes();
     for (const auto& [node, sent] : kind.sent) bytes += sent.memory_bytes;
+    // The last page of each table is half empty.
+    const size_t tables =
+        kind.sent.size() + (table.size() != 0 ? 1 : 0) + (kind.visitors.size() != 0 ? 1 : 0);
+    buffer_bytes += kind.visitors.memory_bytes() + tables * table.page_bytes() / 2;
   }
   // A quarter is within the margin that memory_budget() leaves for buffers.
-  return bytes + transit_bytes - std::min(transit_bytes, bytes / 4);
+  return bytes + buffer_bytes - std::min(buffer_bytes, bytes / 4);
 }
 
 Box Block::occupied(const SlotStore::Access& access, uint64_t state) const {

@@ -101,6 +101,7 @@ struct Block {
   void retire();
 
   size_t agents() const;
+  /// Without `kept`, which is given up when memory is short.
   size_t memory_bytes() const;
   /// The smallest box, faces included, that holds the agents. There must be some.
   Box occupied(const SlotStore::Access& access, uint64_t state) const;

@@ -21,6 +21,7 @@ struct alignas(64) Tally {
   uint64_t ghosts_sent = 0;
   uint64_t hand_over_bytes = 0;  ///< of agents that left only because the layout changed
   uint64_t memory_bytes = 0;
+  uint64_t kept_bytes = 0;  ///< of the blocks' kept searches
   double compute_seconds = 0, codec_seconds = 0;
   std::vector<SlotCounts> slots;  ///< for each kind
   SaveSample save_sample;

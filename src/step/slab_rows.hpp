@@ -37,7 +37,7 @@ class SlabRows {
       Array<Line>& slab = slabs_[index];
       const size_t rows = std::min(count - (index << shift_), slab_rows());
       if (lines_of(rows) > slab.capacity())
-        slab.reserve(lines_of(std::min(rows + rows / 2 + 4, slab_rows())));
+        slab.reserve(lines_of(std::min(rows + rows / 16 + 1, slab_rows())));
       slab.resize(lines_of(rows));
     }
     rows_ = count;

@@ -55,7 +55,9 @@ class SlotTable {
   /// Moves all agents to the first slots, in the order of `slots`. Nobody else may be reading the table.
   void reorder(const SlotColumns& columns, std::span<const Slot> slots);
 
-  size_t memory_bytes() const { return pages_.size() * page_slots * store_.slot_bytes(kind_); }
+  /// Without the unused part of the last page.
+  size_t memory_bytes() const { return size_ * store_.slot_bytes(kind_); }
+  size_t page_bytes() const { return page_slots * store_.slot_bytes(kind_); }
 
  protected:
   /// Says that the agents are now in the first `count` slots, and gives the spare pages back.
