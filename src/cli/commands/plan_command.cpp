@@ -19,10 +19,10 @@ namespace {
 constexpr uint64_t most_plots_counted = 4096;
 constexpr uint64_t enough_agents_counted = 4'000'000;
 constexpr double head_bytes = sizeof(Id) + sizeof(Vec3);
-/// For spare room in columns. journal/streamed-saves.md compares this and the next with real runs.
-constexpr double memory_allowance = 1.1;
-/// Agents near a block's faces are also held as ghosts, for each of two states.
-constexpr double ghosts_per_agent = 1.2, ghost_head_bytes = 32;
+/// For the slots that fall vacant between two sorts, and spare room in columns.
+constexpr double memory_allowance = 1.2;
+/// Agents near a region's faces also have ghosts on other nodes.
+constexpr double ghosts_per_agent = 0.2;
 /// Regions are cut for equal time, so some have more to save than the mean.
 constexpr double fullest_region = 1.2;
 /// The last saved step stays until the next is whole.
@@ -34,30 +34,32 @@ struct PlanOptions {
   bool json = false;
 };
 
-class Census final : public detail::Nursery {
- public:
-  explicit Census(const World& world) : world_(world) {}
-  void add(uint32_t kind, Id, Vec3, const void*) override {
-    ++agents;
-    record_bytes += world_.kinds[kind].bytes;
-    visible_bytes += world_.kinds[kind].visible_bytes;
-  }
-
-  double agents = 0, record_bytes = 0, visible_bytes = 0;
-
- private:
-  const World& world_;
-};
-
 struct State {
   double agents = 0, memory_bytes = 0, save_bytes = 0;
 
-  void add_agents(double count, double record_bytes, double visible_bytes) {
+  void add_agents(const Model& model, size_t kind, double count) {
+    const Schema& schema = model.world.kinds[kind];
+    const detail::SlotLayout& layout = model.world.slot_layouts[kind];
+    const size_t position_bytes = detail::Space{model.domain.resolution()}.position_bytes();
+    const auto ghost_bytes = static_cast<double>(sizeof(Id) + 2 * (position_bytes + schema.visible_bytes));
+    const auto private_bytes =
+        static_cast<double>(layout.cold_bytes + sizeof(uint32_t) * (layout.hot_words + layout.links.size()));
     agents += count;
-    memory_bytes += memory_allowance * (count * head_bytes + record_bytes + visible_bytes) +
-                    ghosts_per_agent * (count * ghost_head_bytes + visible_bytes);
-    save_bytes += count * head_bytes + record_bytes;
+    memory_bytes +=
+        count * (memory_allowance * (ghost_bytes + private_bytes) + ghosts_per_agent * ghost_bytes);
+    save_bytes += count * (head_bytes + schema.bytes);
   }
+};
+
+struct Census final : detail::Nursery {
+  explicit Census(const World& world) : of_kinds(world.kinds.size()) {}
+  void add(uint32_t kind, Id, Vec3, const void*) override {
+    ++agents;
+    ++of_kinds[kind];
+  }
+
+  double agents = 0;
+  std::vector<double> of_kinds;
 };
 
 /// Populates every plot if there are few, and otherwise some that are drawn at random.
@@ -75,7 +77,8 @@ State first_state(const Model& model, uint64_t seed) {
 
   State state;
   const double scale = static_cast<double>(plots) / static_cast<double>(counted);
-  state.add_agents(scale * census.agents, scale * census.record_bytes, scale * census.visible_bytes);
+  for (size_t kind = 0; kind < world.kinds.size(); ++kind)
+    state.add_agents(model, kind, scale * census.of_kinds[kind]);
   state.memory_bytes += grid_memory_bytes(world);
   for (const GridSettings& grid : world.grids)
     state.save_bytes += 1.0 * sizeof(double) * grid.voxels[0] * grid.voxels[1] * grid.voxels[2];
@@ -83,10 +86,10 @@ State first_state(const Model& model, uint64_t seed) {
 }
 
 /// Those who are yet to be born are taken to be of the largest kind.
-State grown_to(State state, double agents, const World& world) {
-  const Schema& largest = *std::ranges::max_element(world.kinds, {}, &Schema::bytes);
-  const double born = std::max(0.0, agents - state.agents);
-  state.add_agents(born, born * largest.bytes, born * largest.visible_bytes);
+State grown_to(State state, double agents, const Model& model) {
+  const std::vector<Schema>& kinds = model.world.kinds;
+  const size_t largest = std::ranges::max_element(kinds, {}, &Schema::bytes) - kinds.begin();
+  state.add_agents(model, largest, std::max(0.0, agents - state.agents));
   return state;
 }
 
@@ -98,7 +101,7 @@ struct Plan {
 
 Plan make_plan(const Model& model, const PlanOptions& options, uint64_t node_memory_bytes) {
   const State first = first_state(model, options.seed);
-  Plan plan{first.agents, grown_to(first, static_cast<double>(options.agents), model.world)};
+  Plan plan{first.agents, grown_to(first, static_cast<double>(options.agents), model)};
   const auto copies = static_cast<double>(options.copies);
   const auto budget_bytes = static_cast<double>(std::max<uint64_t>(memory_budget(node_memory_bytes), 1));
   plan.fewest_machines =
