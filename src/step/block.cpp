@@ -44,8 +44,8 @@ size_t Block::memory_bytes() const {
   size_t buffer_bytes = transit_bytes + shown.bytes();
   for (const Kind& kind : kinds) {
     const AgentTable& table = kind.agents;
-    // More vacant slots than this are left by a burst of moves or deaths, and bring on a sort at once.
-    const size_t lasting_slots = std::min(table.size(), table.agents() + table.agents() / 4);
+    // So many vacant slots are left only by a burst of moves or deaths, and bring on a sort at once.
+    const size_t lasting_slots = 4 * table.size() > 5 * table.agents() ? table.agents() : table.size();
     bytes += sizeof(Kind) + table.memory_bytes() * (lasting_slots + 1) / (table.size() + 1) +
              kind.ids.memory_bytes();
     for (const auto& [node, sent] : kind.sent) bytes += sent.memory_bytes;
