@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Shows that the checks can fail: builds the last commit once with each patch of this folder, in a scratch
-folder, and runs the unit tests, the simulation and a campaign on real processes against each build.
+folder, and runs the unit tests, the simulation, a campaign on real processes and some random tissues against
+each build.
 
 A build with no patch must pass them all. Exits with 1 if it does not, or if a planted bug escapes.
 """
@@ -15,7 +16,9 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
-UNIT_TESTS = [f"{layer}_test" for layer in ("platform", "exchange", "checkpoint", "keeper", "cluster")]
+UNIT_TESTS = [
+    f"{layer}_test" for layer in ("search", "step", "platform", "exchange", "checkpoint", "keeper", "cluster")
+]
 TARGETS = ["halo", "halo_simulate", "test_models", "model_cortex", "model_jumpers", *UNIT_TESTS]
 CONTROL = "0-no-bug"
 LONGEST_CHECK_S = 1200
@@ -78,10 +81,18 @@ def check(folder):
         folder / "campaign",
     ]
     campaign += ["--faults", "24", "--clusters", "2", "--size", "0.2", "--patience", "75"]
+    tissues = [
+        "env",
+        f"HALO_BUILD={folder}",
+        ROOT / "build/venv/bin/python",
+        ROOT / "tests/system/compare_models.py",
+    ]
+    tissues += ["1000001..1000006", "--jobs", "1", "--out", folder / "tissues"]
     cells = [
         ", ".join(filter(None, units)),
         complaint(folder / "simulation.log", simulate, r"^\d+ schedules, (.*)"),
         complaint(folder / "campaign.log", campaign, r"broken: (.*)"),
+        complaint(folder / "tissues.log", tissues, r"(\d+ models failed)"),
     ]
     print(f"| {folder.name} | {' | '.join(cell or 'passes' for cell in cells)} |", flush=True)
     return any(cells)
@@ -96,7 +107,7 @@ def main():
     options = parser.parse_args()
 
     configure(options.scratch)
-    print("| Bug | Unit tests | Simulation | Real processes |\n| --- | --- | --- | --- |", flush=True)
+    print("| Bug | Unit tests | Simulation | Real processes | Random tissues |\n|" + " --- |" * 5, flush=True)
     with ThreadPoolExecutor(options.jobs) as pool:
         failed = {}
         for bug in options.only:
