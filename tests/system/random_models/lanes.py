@@ -39,7 +39,8 @@ class LanesScope:
         return re.sub(r"\$(.)", lambda mark: self.of(operands[mark[1]], depth - 1), form)
 
     def tamed(self, type):
-        return f"[](const auto& x) {{ return lanes::where(lanes::abs(x) < 100, x, {type}(-0.75)); }}({self.of(type)})"
+        tame = f"[](const auto& x) {{ return lanes::where(lanes::abs(x) < 100, x, {type}(-0.75)); }}"
+        return f"{tame}({self.of(type)})"
 
     def assignment(self, value):
         text = self.tamed(self.dice.choice(REALS)) if value.type in REALS else self.of("int")

@@ -1,4 +1,4 @@
-"""Random models of agents that mostly rest, so that the engine keeps their pairs and the slots of their links.
+"""Random models of agents that mostly rest, so that the engine keeps their pairs and their links' slots.
 
 Most agents creep along a line of their own, and use up their skins at different times. A few wander, hop or
 swell. Links are made, changed, left unused for some steps, and broken by distance and by deaths.
@@ -87,7 +87,7 @@ class TissueRule(Rule):
         ]
 
     def habits(self, keep):
-        """Statements that are the same for one agent and on lanes. `keep` is one that remembers a number, $."""
+        """Statements that are the same for one agent and on lanes. `keep` remembers a number, $."""
         dice, radius = self.dice, self.model.space.radius
         visit = [
             'self.when(other.id() != tie, [] { throw std::logic_error("a link leads to a stranger"); });',
@@ -146,7 +146,7 @@ class RandomTissue(RandomModel):
             self.members.append(f"halo::Subpopulation<{name}> marked_{name};")
             lines += [
                 f"world.extent<{name}>([](const auto& agent) {{ return agent.size; }});",
-                f"marked_{name} = world.subpopulation<{name}>([](const auto& one) {{ return one.is_marked; }});",
+                f"marked_{name} = world.subpopulation<{name}>([](auto& one) {{ return one.is_marked; }});",
             ]
             if self.dice.chance(0.4):
                 lines.append(f"world.longest_link<{name}>({self.dice.one_of(0.6, 0.9) * self.space.radius});")
