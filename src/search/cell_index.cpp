@@ -40,12 +40,18 @@ Window colony_window(Window bulk, Vec3 middle, double cubes, double side) {
 }  // namespace
 
 void Members::find_bulk(double margin) {
-  const size_t samples = std::min(slots.size(), 16 + slots.size() / 64);
+  const size_t samples = std::min(slots.size(), 32 + slots.size() / 128);
   Box bounds{window.half, -window.half};
   const double stride =
       (static_cast<double>(slots.size()) - 0.5) / std::max(static_cast<double>(samples) - 1, 1.0);
+  const auto slot_of = [&](size_t sample) {
+    return slots[static_cast<size_t>(stride * static_cast<double>(sample))];
+  };
+  const size_t bytes = detail::Space{positions.resolution}.position_bytes();
+  for (size_t sample = 0; sample < samples; ++sample)
+    detail::prefetch(positions.column, slot_of(sample) * bytes);
   for (size_t sample = 0; sample < samples; ++sample) {
-    const Vec3 at = from_centre(*this, slots[static_cast<size_t>(stride * static_cast<double>(sample))]);
+    const Vec3 at = from_centre(*this, slot_of(sample));
     bounds = {{std::min(bounds.low.x, at.x), std::min(bounds.low.y, at.y), std::min(bounds.low.z, at.z)},
               {std::max(bounds.high.x, at.x), std::max(bounds.high.y, at.y), std::max(bounds.high.z, at.z)}};
   }

@@ -32,9 +32,9 @@ HWY_BEFORE_NAMESPACE();
 namespace halo::HWY_NAMESPACE {
 
 inline SearchKernels search_kernels(Simd simd) {
-  return {simd,          set_marks,       list_slots, choose_outside, choose_by_faces,
-          choose_inside, locate,          sum_before, search<true>,   search<false>,
-          search_each,   keep_neighbours, sort_lists, measure,        accumulate};
+  return {simd,       set_marks,  list_slots,   choose_outside, choose_by_faces, choose_inside,
+          locate,     sum_before, search<true>, search<false>,  search_each,     keep_neighbours,
+          sort_lists, measure,    turn_round,   accumulate};
 }
 
 }  // namespace halo::HWY_NAMESPACE

@@ -199,6 +199,8 @@ struct SearchKernels {
   /// True if two that are to be oriented may be at one point.
   bool (*measure)(const PairGeometry& geometry, const uint32_t* self, const uint32_t* other, size_t count,
                   PairColumns& pairs) = nullptr;
+  /// Lets the two agents of each pair change places.
+  void (*turn_round)(PairColumns& pairs, bool has_floats) = nullptr;
   /// Adds each term to the sum of `self`, and its negative to that of `other` if those have items.
   void (*accumulate)(const PairColumns& pairs, SlotView<detail::ExactSum> self_sums,
                      SlotView<detail::ExactSum> other_sums) = nullptr;

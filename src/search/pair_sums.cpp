@@ -189,7 +189,7 @@ void PairSums::add_batch(const Job& job, const PairGeometry& geometry, const uin
   if (pairs_.count == 0) return;
   evaluate(job);
   if (job.term.self_kind != job.term.other_kind || job.sum.antisymmetric) return;
-  detail::with_simd(kernels_.simd, [&] { turn_round(job.term.takes_floats); });
+  kernels_.turn_round(pairs_, job.term.takes_floats);
   evaluate(job);
 }
 
@@ -221,17 +221,6 @@ void PairSums::accumulate(const Job& job) {
     job.self_sums.list(pairs_, pairs_.self.data(), 1);
     if (job.sum.antisymmetric) job.other_sums.list(pairs_, pairs_.other.data(), -1);
   }
-}
-
-void PairSums::turn_round(bool floats) {
-  const size_t padded = (pairs_.count + detail::group_slots - 1) / detail::group_slots * detail::group_slots;
-  std::swap_ranges(pairs_.self.begin(), pairs_.self.begin() + padded, pairs_.other.begin());
-  const auto negate = [padded](auto& columns) {
-    for (auto& column : columns) {
-      for (size_t i = 0; i < padded; ++i) column[i] = 0 - column[i];
-    }
-  };
-  floats ? negate(pairs_.float_offsets) : negate(pairs_.offsets);
 }
 
 void PairSums::orient_coincident(uint32_t kind) {

@@ -60,7 +60,6 @@ class PairSums {
   void evaluate(const Job& job);
   void accumulate(const Job& job);
   void orient_coincident(uint32_t kind);
-  void turn_round(bool floats);
 
   const SearchRules& rules_;
   const SearchKernels& kernels_;

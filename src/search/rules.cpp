@@ -7,7 +7,7 @@ namespace halo {
 namespace {
 
 /// Of the shortest range of a kind's terms. See journal/kept-pairs.md.
-constexpr double skin_share = 1.0 / 16;
+constexpr double skin_share = 0.1;
 /// In a wider world, ticks would not fit in 32 bits.
 constexpr double most_skins_across = 0x1p25;
 /// Below this, the square of a distance may underflow in a term that takes floats.

@@ -9,7 +9,7 @@ using Part = Surroundings::Group::Part;
 
 /// Each fast agent searches the kept index of every kind that it has a term with. If they outnumber such a
 /// kind by more than this, it is cheaper that that kind searches for them.
-constexpr size_t most_seekers_for_each_kept = 8;
+constexpr size_t most_seekers_for_each_kept = 32;
 
 }  // namespace
 

@@ -82,7 +82,9 @@ inline size_t choose_inside(const Positions& positions, std::span<const uint32_t
     return bits_of(hn::And(hn::And(along(0, at.x), along(1, at.y)), along(2, at.z)));
   };
   return positions.visit([&](const auto* points) HWY_ATTR {
+    size_t done = 0;
     return choose_slots(slots, out, [&](const uint32_t* some, size_t /*count*/) HWY_ATTR {
+      prefetch_ahead(points, slots, std::exchange(done, done + lanes));
       const WideCoordinates at = gather(points, positions.resolution, some);
       const uint32_t chosen = inside(at.low) | inside(at.high) << double_lanes;
       return required_marks == 0 ? chosen

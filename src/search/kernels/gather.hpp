@@ -20,6 +20,14 @@ class PaddedSlots {
   std::array<uint32_t, lanes> room_;
 };
 
+/// For the first pass over some slots, which finds few of their positions in the cache.
+HWY_INLINE void prefetch_ahead(const auto* points, std::span<const uint32_t> slots, size_t done) {
+  constexpr size_t ahead = 96;
+  if (done + ahead + lanes > slots.size()) return;
+  HWY_UNROLL(16)
+  for (size_t i = 0; i < lanes; ++i) __builtin_prefetch(points + slots[done + ahead + i]);
+}
+
 /// Four words of one agent in each lane.
 struct Quads {
   hn::Vec<Words> x, y, z, marks;

@@ -21,6 +21,7 @@ inline void locate(const Lattice& given, const Positions& positions, std::span<c
     const double resolution = positions.resolution;
     PaddedSlots padded;
     for (size_t done = 0; done < slots.size(); done += lanes) {
+      prefetch_ahead(points, slots, done);
       const auto [low, high] =
           gather(points, resolution, padded.from(slots.data() + done, slots.size() - done));
       const auto x = joined(ticks(lattice.axes[0], low.x), ticks(lattice.axes[0], high.x));

@@ -272,6 +272,24 @@ bool measure_pairs(const PairGeometry& geometry, const uint32_t* self, const uin
 
 #endif
 
+inline void turn_round(PairColumns& pairs, bool has_floats) {
+  namespace hn = hwy::HWY_NAMESPACE;
+  const size_t count = pairs.count;
+  const hn::ScalableTag<uint32_t> words;
+  for (size_t at = 0; at < count; at += hn::Lanes(words)) {
+    const auto selves = hn::Load(words, &pairs.self[at]);
+    hn::Store(hn::Load(words, &pairs.other[at]), words, &pairs.self[at]);
+    hn::Store(selves, words, &pairs.other[at]);
+  }
+  const auto negate = [count]<class Real>(Real* column) HWY_ATTR {
+    const hn::ScalableTag<Real> reals;
+    for (size_t at = 0; at < count; at += hn::Lanes(reals))
+      hn::Store(hn::Sub(hn::Zero(reals), hn::Load(reals, column + at)), reals, column + at);
+  };
+  for (size_t axis = 0; axis < 3; ++axis)
+    has_floats ? negate(pairs.float_offsets[axis].data()) : negate(pairs.offsets[axis].data());
+}
+
 inline bool measure(const PairGeometry& geometry, const uint32_t* self, const uint32_t* other, size_t count,
                     PairColumns& pairs) {
   const bool requires_marks = (geometry.self.required_marks | geometry.other.required_marks) != 0;
