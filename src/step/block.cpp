@@ -40,8 +40,8 @@ size_t Block::agents() const {
 }
 
 size_t Block::memory_bytes() const {
-  size_t bytes = sizeof(Block) + agent_messages.capacity() + voxels.memory_bytes();
-  size_t buffer_bytes = transit_bytes + shown.bytes();
+  size_t bytes = sizeof(Block) + agent_messages.capacity() + voxels.memory_bytes() + shown.bytes();
+  size_t buffer_bytes = transit_bytes;
   for (const Kind& kind : kinds) {
     const AgentTable& table = kind.agents;
     // So many vacant slots are left only by a burst of moves or deaths, and bring on a sort at once.
