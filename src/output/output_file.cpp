@@ -102,7 +102,7 @@ PendingPath::PendingPath(fs::path path, bool is_behind_link) : path_(std::move(p
                                  is_behind_link ? "--out" : path_.string(), std::strerror(errno)));
     }
     temporary_ = path_ = target;
-    std::random_device random;
+    thread_local std::random_device random;
     temporary_.replace_filename(fmt::format("{}.{:08x}{:08x}{}", path_.filename().string().substr(0, 200),
                                             random(), random(), is_linked ? linked_ending : ".partial"));
   } else {

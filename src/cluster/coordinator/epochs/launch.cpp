@@ -39,16 +39,27 @@ double least_memory_bytes(const World& world, const Manifest& state) {
   return static_cast<double>(std::max(state.bytes(), state.agents * agent_bytes));
 }
 
+/// For a state that no node has held yet. If it has several shards, their boxes and lengths tell where it
+/// lies.
+Layout unmeasured_layout(const Model& model, const Launch& launch) {
+  if (launch.source && launch.source->shards.size() > 1) {
+    Loads loads;
+    for (const Shard& shard : launch.source->shards)
+      loads.push_back({.box = shard.box, .bytes = static_cast<double>(shard.bytes)});
+    return evenly_filled(model.domain, std::move(loads), launch.capacities);
+  }
+  const Box populated =
+      launch.source ? bounds_of(*launch.source, model.world.populated) : model.world.populated;
+  return first_layout(model.domain, intersection(populated, model.domain.box()), launch.capacities);
+}
+
 void lay_out(Launch& launch, const Model& model, const RunDefinition& definition, const Ownership& old,
              const WorkerSet& worker_set) {
   const auto nodes = static_cast<uint32_t>(worker_set.nodes.size());
   double budget = 0, needed = 0;
   for (const Capacity& node : launch.capacities) budget += static_cast<double>(node.memory_bytes);
   if (old.layout().empty()) {
-    const Box populated =
-        launch.source ? bounds_of(*launch.source, model.world.populated) : model.world.populated;
-    launch.layout =
-        first_layout(model.domain, intersection(populated, model.domain.box()), launch.capacities);
+    launch.layout = unmeasured_layout(model, launch);
     if (launch.source) needed = least_memory_bytes(model.world, *launch.source);
     if (needed <= budget) needed = 0;
   } else {
