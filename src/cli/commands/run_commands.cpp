@@ -428,8 +428,12 @@ void run(const RunOptions& options) {
   const ReportedPrinting printing(printer);
   const bool is_named = options.parent.empty();
   if (is_named) RunFolder::settle(options.folder);
-  if (is_named && !RunFolder::holds_run(options.folder))
-    RunFolder::unused(options.folder);  // before the model is built, which takes seconds
+  try {
+    if (is_named) RunFolder::unused(options.folder);  // before the model is built, which takes seconds
+  } catch (const BadInput&) {
+    if (!RunFolder::holds_run(options.folder))
+      throw;  // asked last, since an equal command may just be making it
+  }
   if (options.resources.nodes > 1) keeping::find_etcd();
   Submission submission = options.scenario.prepare(printer);
   options.engine.write_to(submission.definition);
