@@ -1,5 +1,6 @@
 """A cluster sends only what an export asks for, and its nodes write the parts of a split export."""
 
+import contextlib
 import io
 import json
 import shutil
@@ -10,7 +11,8 @@ import numpy as np
 from vtkmodules.util.numpy_support import vtk_to_numpy
 from vtkmodules.vtkIOHDF import vtkHDFReader
 
-from harness import HALO, Scenario, halo, plugin_for_tests, run
+from harness import HALO, Scenario, halo, plugin_for_tests, run, start_run, wait_until
+from networks import Namespace, needs_root
 from traffic import bytes_received
 
 CORTEX = Scenario("cortex", steps=700, settings="scale=0.05")
@@ -77,6 +79,24 @@ def test_nodes_that_have_loaded_no_model_filter_and_convert(make_cluster, tmp_pa
             tmp_path / "plain.h5"
         )
         assert is_same, choice
+
+
+@needs_root
+def test_a_full_folder_costs_the_nodes_nothing_and_gets_its_room_back(tmp_path):
+    (small := tmp_path / "small").mkdir()
+    with contextlib.closing(Namespace()) as machine:
+        machine.run(f"mount -t tmpfs -o size=600k none {small}")
+        words = ["--nodes=2", "--save-every=0", "--keep=1"]
+        with start_run(Scenario("spheres", 10**9, "side=24"), tmp_path / "run", *words, prefix=machine.prefix) as process:
+            process.wait_for("saved")
+            for command in (["export", "--format=hdf5", "--split"], ["export", "--format=vtkhdf", "--split"], ["archive"]):
+                words = [*command, tmp_path / "run/cluster.toml", "--out"]
+                assert "No space left" in halo(*words, small / "out", prefix=machine.prefix, code=1).errors
+                room = ["--file-system", "--format=%b %f", small]
+                wait_until(lambda room=room: len(set(halo(*room, program="stat", prefix=machine.prefix).output.split())) == 1, "the room")
+                assert "pass through" not in halo(*words, tmp_path / "out", prefix=machine.prefix).errors
+                shutil.rmtree(tmp_path / "out")
+            assert len(process.events("node")) == 2
 
 
 def test_a_split_export_opens_as_one_wherever_its_folder_is_moved(run_dir, tmp_path):

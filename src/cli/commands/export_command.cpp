@@ -208,8 +208,8 @@ void add_export_command(CLI::App& app) {
   command.add_flag("--with-past", options.with_past,
                    "For observables: also those of the runs that this one came --from");
   // Off, since one file is easier to hand on, and only that can be imported. With it no agent passes through
-  // the client. Turn it on for more agents than one machine should write. See
-  // journal/exports-where-the-data-is.md.
+  // the client: 10 million took 3.7 s for 5.5, on eight nodes with one disk. Turn it on for more agents than
+  // one machine should write. See journal/exports-where-the-data-is.md.
   command.add_flag("--split", options.split, "Have the nodes write a folder of files, which open as one");
   add_number(command, "--threads", options.threads, "To convert with (default: all cores)", 1, most_threads);
   add_selection(command, options);

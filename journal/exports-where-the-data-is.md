@@ -1,0 +1,58 @@
+# Filters and exports where the data is
+
+**The problem.** Every export sent the whole state to the client, and decompressed it there on one thread, even for a sample of a thousandth. SWC held every agent in memory, and `diff` wrote 64 bytes for each to temporary files.
+
+## Filters
+
+The live page already had nodes thin chunks. Exports now use that, with three additions.
+
+- Fields that are not wanted are set to zero, and the chunk is compressed again. A format for columns would send a little less, but every reader would need it.
+- A request carries the schema. Before, a node could thin and digest only the run that it had last stepped, so after a restart it sent everything.
+- Thinning can keep all messages and voxels.
+
+With 48 million agents on 32 nodes (`bench/archives.py`; [the runs](archives-by-the-nodes.md#figures)), a sample of a thousandth takes 6.0, 5.5 and 5.2 s for 31.0 and 30.0, and 0.64% of the bytes reach the client, for 100%.
+About a third of that is the grid. Decompressing needs only 0.75 s, and an archive takes half the time. The likely cause is that under two chunks are asked of a node at once; it was not traced.
+
+One run each, with 10 million agents on 8 nodes of a busy machine, in seconds:
+
+| HDF5 | `--split` | `--fields diameter` | `--kinds Soma` | `--sample 0.001`, as CSV | `stream` | VTKHDF, `--split` | SWC |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 5.5 | 3.7 | 2.4 | 0.8 | 0.8 | 5.2 | 11.6 | 15.5 |
+
+## Split exports
+
+A part is a transfer whose sink converts, so it has the transfer's retries, its fencing and its check of the digest. With 48 million agents it took 18.0, 18.8 and 17.4 s. That is some 12 GB, for which `cp`
+would need 6 s. The parts go through the page cache, and each chunk is decompressed twice.
+
+| Option | |
+| --- | --- |
+| **Parts in HDF5, joined by virtual datasets** | Chosen. h5py and ParaView need nothing new, and the layout is that of the single file. But HDF5 gives fill values for a part that it cannot open, so the parts and their main file get a folder of their own |
+| One file, into which nodes write at known offsets | Needs a pass to count first, and a node that was passed over cannot be fenced off |
+| VTK's `.pvtu` | Python would need VTK |
+| Raw columns, as HDF5's external storage | A file for each shard, kind and field: half a million |
+| Nodes start `halo export --part` | A node would run a client's command line |
+
+It is off by default, since programs expect one file, and an import refuses virtual datasets. Lines still go through the client, since a parent may be in another shard; they are most of VTKHDF's time.
+
+## SWC
+
+| Option | |
+| --- | --- |
+| Tiles with a margin, as `--box` did | A link may have any length, so each tile needs two readings of everything to know that it is whole |
+| Pointer jumping over all joints | Eleven sorts of everything, for an axon of 1,400 segments |
+| A field that names the root | Only some models have one |
+| **Contract each chunk to fragments, and jump over those** | Chosen: three sorts of everything |
+
+With 2 million agents it writes the same files in 7.8 s for 16.5, on a busy machine and into memory. With 10 million the process takes 580 MB, of which a plain stream on 32 threads takes 550.
+The price is paid by `--box`, which now needs temporary files for all agents, where it read them several times. Each file was also synced twice, and its folder once more; now once, and the folder at the end.
+
+**Wrong guess.** The first version carried a climbing fragment into the next round both as itself and as its answer, so the fragments doubled in each round. The test now has long chains, rings and dead parents in tiny buckets.
+
+## Diff
+
+Exact counts in bounded space need 2,000 readings at 40 billion, if all agents differ. Comparing region by region fails when two runs have other ids. So a first reading adds the rows' hashes in four million buckets,
+and only buckets that differ are compared, up to 2^25 rows. That is exact for any state if a thousand agents differ, and for any difference up to 16 million agents. Beyond that the counts are estimates, and say so.
+
+## Not done
+
+A file for `--import` is still parsed by one client. Only its compression now uses all cores.
