@@ -32,6 +32,9 @@ would need 6 s. The parts go through the page cache, and each chunk is decompres
 | Raw columns, as HDF5's external storage | A file for each shard, kind and field: half a million |
 | Nodes start `halo export --part` | A node would run a client's command line |
 
+**Wrong guess.** At first the node itself called the HDF5 library, under a lock, and the figures above are of that. A test with a full folder then crashed both of its nodes: after a close that fails, the library
+keeps a dangling file. Each part is now written by a child process, which also lets a node write four at once.
+
 It is off by default, since programs expect one file, and an import refuses virtual datasets. Lines still go through the client, since a parent may be in another shard; they are most of VTKHDF's time.
 
 ## SWC
@@ -52,6 +55,7 @@ The price is paid by `--box`, which now needs temporary files for all agents, wh
 
 Exact counts in bounded space need 2,000 readings at 40 billion, if all agents differ. Comparing region by region fails when two runs have other ids. So a first reading adds the rows' hashes in four million buckets,
 and only buckets that differ are compared, up to 2^25 rows. That is exact for any state if a thousand agents differ, and for any difference up to 16 million agents. Beyond that the counts are estimates, and say so.
+Two steps of 10 million agents, which all differ, gave the same answer in 24 s for 39, and 35 s of processor time in both. That machine had twice as much work as cores, so the gain of a quiet one is not known.
 
 ## Not done
 

@@ -15,6 +15,7 @@
 #include "cli/local/crash_report.hpp"
 #include "cli/local/load_trial.hpp"
 #include "model/parameters.hpp"
+#include "output/export/part_writer.hpp"
 
 namespace halo::cli {
 namespace {
@@ -97,6 +98,7 @@ int run_program(int count, char** arguments) {
     std::signal(SIGPIPE, [](int) {});  // Unlike SIG_IGN, this is not passed on to the compiler.
     log_to_standard_error();
     if (count > 1 && arguments[1] == trial_option) be_load_trial({arguments + 2, arguments + count});
+    if (count > 1 && arguments[1] == part_writer_option) be_part_writer();
     capture_model_output();
     report_crashes_in_models();
     allow_many_open_files();

@@ -87,13 +87,25 @@ def test_a_full_folder_costs_the_nodes_nothing_and_gets_its_room_back(tmp_path):
     with contextlib.closing(Namespace()) as machine:
         machine.run(f"mount -t tmpfs -o size=600k none {small}")
         words = ["--nodes=2", "--save-every=0", "--keep=1"]
-        with start_run(Scenario("spheres", 10**9, "side=24"), tmp_path / "run", *words, prefix=machine.prefix) as process:
+        with start_run(
+            Scenario("spheres", 10**9, "side=24"), tmp_path / "run", *words, prefix=machine.prefix
+        ) as process:
             process.wait_for("saved")
-            for command in (["export", "--format=hdf5", "--split"], ["export", "--format=vtkhdf", "--split"], ["archive"]):
+            for command in (
+                ["export", "--format=hdf5", "--split"],
+                ["export", "--format=vtkhdf", "--split"],
+                ["archive"],
+            ):
                 words = [*command, tmp_path / "run/cluster.toml", "--out"]
                 assert "No space left" in halo(*words, small / "out", prefix=machine.prefix, code=1).errors
                 room = ["--file-system", "--format=%b %f", small]
-                wait_until(lambda room=room: len(set(halo(*room, program="stat", prefix=machine.prefix).output.split())) == 1, "the room")
+                wait_until(
+                    lambda room=room: len(
+                        set(halo(*room, program="stat", prefix=machine.prefix).output.split())
+                    )
+                    == 1,
+                    "the room",
+                )
                 assert "pass through" not in halo(*words, tmp_path / "out", prefix=machine.prefix).errors
                 shutil.rmtree(tmp_path / "out")
             assert len(process.events("node")) == 2

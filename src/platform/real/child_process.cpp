@@ -9,17 +9,25 @@
 #include <csignal>
 #include <system_error>
 
+#include "base/descriptor.hpp"
+
 namespace halo {
 namespace {
 
 constexpr int cannot_execute = 127;
 
+struct StandardFiles {
+  int input, output, errors;
+};
+
 /// Runs between vfork and exec, so it makes system calls and nothing else.
-[[noreturn]] void become(char* const* arguments, char* const* environment, int log, const char* folder,
-                         pid_t parent) {
+[[noreturn]] void become(char* const* arguments, char* const* environment, StandardFiles files,
+                         const char* folder, pid_t parent) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (getppid() == parent && setpgid(0, 0) == 0 && dup2(log, STDOUT_FILENO) >= 0 &&
-      dup2(log, STDERR_FILENO) >= 0 && (*folder == '\0' || chdir(folder) == 0)) {
+  const auto put = [](int file, int place) { return file == place || dup2(file, place) >= 0; };
+  if (getppid() == parent && setpgid(0, 0) == 0 && put(files.input, STDIN_FILENO) &&
+      put(files.output, STDOUT_FILENO) && put(files.errors, STDERR_FILENO) &&
+      (*folder == '\0' || chdir(folder) == 0)) {
     closefrom(STDERR_FILENO + 1);
     execve(arguments[0], arguments, environment);
   }
@@ -27,10 +35,22 @@ constexpr int cannot_execute = 127;
 }
 
 /// fork would make every page of a node's gigabytes copy-on-write, and may be refused for their size.
-[[gnu::noinline]] pid_t spawn(char* const* arguments, char* const* environment, int log, const char* folder) {
+[[gnu::noinline]] pid_t spawn(char* const* arguments, char* const* environment, StandardFiles files,
+                              const char* folder) {
   const pid_t parent = getpid();
   const pid_t pid = vfork();  // NOLINT(clang-analyzer-security.insecureAPI.vfork)
-  if (pid == 0) become(arguments, environment, log, folder, parent);  // NOLINT(clang-analyzer-unix.Vfork)
+  if (pid == 0) become(arguments, environment, files, folder, parent);  // NOLINT(clang-analyzer-unix.Vfork)
+  return pid;
+}
+
+pid_t start_child(std::vector<std::string> command, char* const* environment, StandardFiles files,
+                  const char* folder) {
+  std::vector<char*> arguments;
+  arguments.reserve(command.size() + 1);
+  for (std::string& word : command) arguments.push_back(word.data());
+  arguments.push_back(nullptr);
+  const pid_t pid = spawn(arguments.data(), environment, files, folder);
+  if (pid < 0) throw std::system_error(errno, std::generic_category(), command[0]);
   return pid;
 }
 
@@ -38,20 +58,15 @@ constexpr int cannot_execute = 127;
 
 ChildProcess::ChildProcess(std::vector<std::string> command, const std::filesystem::path& log,
                            Environment environment, const std::filesystem::path& working_folder) {
-  std::vector<char*> arguments;
-  arguments.reserve(command.size() + 1);
-  for (std::string& word : command) arguments.push_back(word.data());
-  arguments.push_back(nullptr);
-
-  const int output = open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
-  if (output < 0) throw std::system_error(errno, std::generic_category(), log.string());
+  const Descriptor output(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+  if (!output.is_open()) throw std::system_error(errno, std::generic_category(), log.string());
   char* const no_variables[] = {nullptr};
-  pid_ = spawn(arguments.data(), environment == Environment::empty ? no_variables : environ, output,
-               working_folder.c_str());
-  const int error = errno;
-  close(output);
-  if (pid_ < 0) throw std::system_error(error, std::generic_category(), command[0]);
+  pid_ = start_child(std::move(command), environment == Environment::empty ? no_variables : environ,
+                     {STDIN_FILENO, output.number(), output.number()}, working_folder.c_str());
 }
+
+ChildProcess::ChildProcess(std::vector<std::string> command, int input, int output)
+    : pid_(start_child(std::move(command), environ, {input, output, STDERR_FILENO}, "")) {}
 
 ChildProcess::~ChildProcess() {
   if (status_) return;

@@ -20,6 +20,8 @@ class ChildProcess {
   ChildProcess(std::vector<std::string> command, const std::filesystem::path& log,
                Environment environment = Environment::empty,
                const std::filesystem::path& working_folder = {});
+  /// The same with these descriptors as its standard input and output, and this process's environment.
+  ChildProcess(std::vector<std::string> command, int input, int output);
   ChildProcess(const ChildProcess&) = delete;
   ChildProcess& operator=(const ChildProcess&) = delete;
   /// Kills it, and waits until it has let go of its ports.
