@@ -1,6 +1,6 @@
 # Searching among some agents of a kind
 
-**Not in the engine.** The code is in [the patch](experiments/terms_on_lanes_and_subpopulations.patch) of [terms on lanes](terms-on-lanes.md), on which it is built. No fault was found in this part.
+This is how the interface was chosen. The index and the figures are those of [a patch](experiments/terms_on_lanes_and_subpopulations.patch) for the stepper before slots. [rules-on-lanes.md](rules-on-lanes.md) has what it gains now.
 
 ## The problem
 

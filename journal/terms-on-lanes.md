@@ -1,6 +1,7 @@
 # Pair terms on lanes, and their reach
 
-**Not in the engine.** The code is [a patch](experiments/terms_on_lanes_and_subpopulations.patch), since [a second reader found wrong answers](#what-a-second-reader-found) in it.
+**This attempt is not in the engine:** see [rules-on-lanes.md](rules-on-lanes.md) for what is. Its code is [a patch](experiments/terms_on_lanes_and_subpopulations.patch), and [a second reader found wrong answers](#what-a-second-reader-found) in it.
+The reach has since become an extent for each agent, since a stepper that keeps pairs cannot tell when a function of both agents has changed.
 
 ## The problem
 

@@ -10,6 +10,11 @@
 // What such a rule means is what it does for one agent, as plain C++: the reference runs only that.
 #pragma once
 
+// Conditions on lanes are joined with & and |.
+#ifdef __clang__
+#pragma clang diagnostic ignored "-Wbitwise-instead-of-logical"
+#endif
+
 #include "halo/halo.hpp"
 #include "halo/lanes/agents.hpp"
 #include "halo/lanes/functions.hpp"

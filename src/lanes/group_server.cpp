@@ -85,6 +85,8 @@ const Cell& GroupServer::random_words(uint32_t number) {
     detail::RandomWords* const drawn = batch_->outcomes->first_words.data();
     batch_->host->draw({batch_->crowds[batch_->kind].ids + batch_->first + first_, width},
                        batch_->key + blocks_drawn_, drawn);
+    detail::prefetch(batch_->crowds[batch_->kind].ids, (batch_->next_first + first_) * sizeof(Id),
+                     width * sizeof(Id));
     kernels_->load_random_words(drawn, random_[blocks_drawn_].data());
   }
   return random_[number / 4][number % 4];

@@ -78,6 +78,7 @@ template <class Model, class Kind>
 [[gnu::flatten]] void step_batch(const Model& model, const World& world, Batch& batch, BatchCache cache) {
   const size_t first = batch.first_agent, count = batch.count;
   Kind* const records = reinterpret_cast<Kind*>(batch.columns.cold);
+  const Id* const next_ids = batch.crowds[batch.kind].ids + batch.next_first;
   Cursor& cursor = *batch.cursor;
   constexpr size_t record_bytes_ahead = 3072, guesses_ahead = 8;
   size_t drawers = 0, prefetched = world.slot_layouts[batch.kind].links.empty() ? count : first + 1;
@@ -86,10 +87,12 @@ template <class Model, class Kind>
     cursor.agent = static_cast<uint32_t>(i);
     Kind& record = records[i - first];
     if constexpr (sizeof(Kind) <= 512) prefetch(records + (i - first), record_bytes_ahead, sizeof(Kind));
+    if (cache.first_words != nullptr) prefetch(next_ids, i * sizeof(Id));
     for (; prefetched < std::min(count, i + guesses_ahead); ++prefetched) {
       if (batch.states[prefetched] != SlotState::skipped) prefetch_guessed(world, batch, prefetched);
     }
-    Agent<Kind> self(world, batch, cache, i, record);
+    // Its constructor sets every member. g++ 12 would also clear a copy that nothing reads, for 10 ns.
+    __attribute__((uninitialized)) Agent<Kind> self(world, batch, cache, i, record);
     model.step(self);
     zero_padding<Kind>(reinterpret_cast<std::byte*>(records + (i - first)));
     const Vec3 target = self.target();

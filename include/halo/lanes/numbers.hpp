@@ -158,6 +158,7 @@ template <class Function, class Target, class... T>
     for (Bits left = frame().active & frame().live; left != 0; left &= left - 1) {
       const int lane = std::countr_zero(left);
       try {
+        // NOLINTNEXTLINE(bugprone-signed-char-misuse): an int8_t is a number
         results[lane] = static_cast<Widened<Result>>(function(lane_of(arguments, lane)...));
       } catch (...) {
         frame().live &= ~(Bits{1} << lane);
