@@ -98,7 +98,7 @@ Processor ns an update, of the whole engine on one thread, seed 811, in three tr
 | `clustering`: the term | 312, 384, 406 | 351, 425, 430 | 261, 294, 320 |
 | `spheroid`: the library's term | 244, 272, 248 | | 165, 170, 163 |
 
-So unchanged sources were slower on slots. One cause was found after these runs: with `-ftrivial-auto-var-init`, g++ 12 cleared 152 bytes for each agent's `Self` although it kept all of them in registers. That was a tenth of a step of `spheres`.
+So unchanged sources were slower on slots. One cause was found after these runs: with `-ftrivial-auto-var-init`, g++ 12 cleared 152 bytes for each agent's `Self` although it kept all of them in registers. Without that, the earlier sources take 0.89 to 0.94 (`spheres`), 1.02 to 1.07 (`network`) and 1.08 to 1.14 (`clustering`) of their time before slots.
 
 ## Compile time
 
