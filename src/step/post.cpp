@@ -39,7 +39,8 @@ uint64_t fill_mailboxes(const SlotStore::Access& access, Block& block, uint64_t 
     });
     // A message that has followed a far move may have come directly too.
     std::ranges::sort(deliveries, {}, &Delivery::name);
-    deliveries.resize(deliveries.size() - std::ranges::unique(deliveries, {}, &Delivery::name).size());
+    const auto same = [](const Delivery& a, const Delivery& b) { return a.name() == b.name(); };
+    deliveries.resize(std::unique(deliveries.begin(), deliveries.end(), same) - deliveries.begin());
     for (uint32_t last = SlotIndices::absent; const auto [index, message] : deliveries) {
       if (std::exchange(last, index) != index) block.mailboxes.push_back({table.kind(), index, delivered});
       ++block.mailboxes.back().count;
