@@ -68,7 +68,10 @@ void StagePlanner::prepare(const StepJob& job) {
 
   if (!sorts_) sorts_.emplace(rules_, stage.state - 1);
   sorts_->learn(job.counted_state, job.counts);
-  stage.sorted = sorts_->choose(stage.moment, changes_blocks);
+  if (!job.counts.empty()) agents_ = 0;
+  for (const SlotCounts& counts : job.counts) agents_ += counts.agents;
+  const bool follows_burst = 2 * lost_in_bursts_.exchange(0) > agents_;
+  stage.sorted = sorts_->choose(stage.moment, changes_blocks || follows_burst);
   StageGraph::Shape shape{changes_blocks, stage.solves, stage.far.has_value(),
                           !rules_.model->world.messages.empty()};
   for (size_t kind = 0; kind < stage.sorted.size(); ++kind)

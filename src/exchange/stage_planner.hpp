@@ -12,6 +12,9 @@ class StagePlanner {
 
   /// For every stage but the first, in order.
   void prepare(const StepJob& job);
+  /// From any thread: a block has lost so many agents, and most of those it had, in one step. If many blocks
+  /// do, the next stage sorts, without waiting for this one's counts.
+  void note_burst(uint64_t agents) { lost_in_bursts_ += agents; }
 
  private:
   std::shared_ptr<const BlockSet> choose_blocks(const Stage& stage, const Transition& last);
@@ -21,6 +24,8 @@ class StagePlanner {
   const Solver& solver_;
   std::optional<SortPlanner> sorts_;
   std::vector<Clump> census_;  ///< of the last blocks, if they have been planned anew
+  std::atomic<uint64_t> lost_in_bursts_ = 0;
+  uint64_t agents_ = 0;  ///< by the last counts
   bool may_hasten_plan_ = true;
   std::vector<std::shared_ptr<const StageGraph>> graphs_;  ///< of the last transition, one for each shape
 };
