@@ -178,6 +178,9 @@ def test_the_wheel_in_a_root_that_has_only_python(dist, run_dir):
     )
     check_runs(root, "env/bin/halo")
     root.run("env/bin/halo export runs/starter --format vtkhdf --out cells.vtkhdf")
+    on_lanes = "env/lib/*/site-packages/halosim_engine/lib/halo/model_sources/spheres/spheres.cpp"
+    events = root.run(f"env/bin/halo run {on_lanes} --seed 1 --steps 5 --set side=12 --dir runs/lanes --json")
+    assert digest_in(events) == reference(Scenario("spheres", 5, "side=12")).done["digest"]
 
     (site,) = root.home.glob("env/lib/*/site-packages")
     find = [sys.executable, "-c", "import halosim.command; print(halosim.command.find_halo())"]
