@@ -37,6 +37,25 @@ keeps a dangling file. Each part is now written by a child process, which also l
 
 It is off by default, since programs expect one file, and an import refuses virtual datasets. Lines still go through the client, since a parent may be in another shard; they are most of VTKHDF's time.
 
+### A missing part
+
+A reader got NaN and ids of 0 for a part that was missing, and also for every part beyond `ulimit -n`. VTK drew such a file with no complaint. Forty parts were joined in four ways, and read with four versions of the library.
+
+| Joined by | Whole | A part is gone | A part is cut short | Too few descriptors |
+| --- | --- | --- | --- | --- |
+| Virtual datasets that name the files | Right | Silent | An error from 1.14.6 on | Silent |
+| External storage, with relative names | An error, since they are taken from the reader's working folder | | | |
+| External storage, with absolute names | Right until the folder moves | An error | **Silent zeros** | Right |
+| **Virtual datasets, through external links in their own file** | Right | An error in 2.0.0 | An error in 2.0.0 | An error in 2.0.0 |
+
+The versions were 1.10.8, 1.14.2, 1.14.6 and 2.0.0. The last way was chosen. Its price is that 1.14.6 no longer notices a part that is cut short.
+External storage would also read another export's numbers, if that took the old path. A file cannot ask for names relative to itself: only its reader can.
+
+VTK 9.7 has HDF5 1.14.6. So `NumberOfPoints` is joined too, with -1 as its fill value, and VTK fails at a part that it cannot open.
+
+No way was found to make h5py fail with an HDF5 before 2.0. That library takes any source that it cannot open for one that is not yet written, and nothing in a file turns this off.
+Plain links to the parts would fail everywhere, but would not open as one table.
+
 ## SWC
 
 | Option | |

@@ -8,6 +8,7 @@ import subprocess
 
 import h5py
 import numpy as np
+import pytest
 from vtkmodules.util.numpy_support import vtk_to_numpy
 from vtkmodules.vtkIOHDF import vtkHDFReader
 
@@ -127,6 +128,22 @@ def test_a_split_export_opens_as_one_wherever_its_folder_is_moved(run_dir, tmp_p
             assert "not an empty" in halo("export", run_dir, *words, "--split", "--out", moved, code=2).errors
             shutil.rmtree(moved)
     assert "hdf5" in halo("export", run_dir, "--format=csv", "--split", "--out", moved, code=2).errors
+    halo("export", run_dir, "--format=hdf5", "--split", "--kinds=Misspelt", "--out", moved, code=2)
+
+
+def test_a_missing_part_is_an_error(run_dir, tmp_path):
+    run(MEDLEY, run_dir, "--nodes=2")
+    for format in ("hdf5", "vtkhdf"):
+        halo("export", run_dir, f"--format={format}", "--split", "--out", tmp_path / format)
+        next(tmp_path.glob(f"{format}/*.part-00001.*")).unlink()
+    reader = vtkHDFReader()
+    reader.SetFileName(str(tmp_path / "vtkhdf/all.vtkhdf"))
+    assert not reader.GetExecutive().Update()
+    with h5py.File(tmp_path / "hdf5/all.h5") as file:
+        assert [name for name, part in file["parts"].items() if not part] == ["step-10.part-00001.h5"]
+        if h5py.version.hdf5_version_tuple >= (2,):
+            with pytest.raises(OSError):
+                contents_of(file.filename)
 
 
 def test_a_stream_has_the_columns_of_hdf5(run_dir, tmp_path):

@@ -106,6 +106,7 @@ std::unique_ptr<RowWriter> hdf5_part_writer(const std::filesystem::path& file, c
 
 Written export_hdf5(SavedRun& run, const ExportOrder& order, Workers& workers) {
   const World& world = run.model()->world;
+  std::vector<Table> tables = chosen_tables(world, order.selection);
   PendingPath path(order.out);
   std::optional<PartFiles> parts;
   Selection own = order.selection;
@@ -114,7 +115,7 @@ Written export_hdf5(SavedRun& run, const ExportOrder& order, Workers& workers) {
     own.groups = {Table::Group::grids};
   }
   {
-    StateFile file(path, world, chosen_tables(world, order.selection), parts ? &*parts : nullptr);
+    StateFile file(path, world, std::move(tables), parts ? &*parts : nullptr);
     describe(run.definition(), world, *order.states.at(0), file.root());
     const std::string provenance = Provenance::of(run, *order.states.at(0)).json();
     file.root().create_dataset("provenance", Scalar::u8).append(provenance.data(), provenance.size());

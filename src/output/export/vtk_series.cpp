@@ -51,11 +51,12 @@ VtkGrid::VtkGrid(const std::filesystem::path& path, size_t steps, Cell cell, con
     offsets_of_arrays_.push_back(point_data_offsets_.create_dataset(field.name, Scalar::i64));
 }
 
+void VtkGrid::append(const std::string& list, int64_t value) {
+  if (!lists_.contains(list)) lists_.emplace(list, root_.create_dataset(list, Scalar::i64));
+  lists_.at(list).append(value);
+}
+
 void VtkGrid::list_step(uint64_t step, const std::vector<int64_t>& points) {
-  const auto append = [this](const std::string& list, int64_t value) {
-    if (!lists_.contains(list)) lists_.emplace(list, root_.create_dataset(list, Scalar::i64));
-    lists_.at(list).append(value);
-  };
   add_time(step);
   for (hdf5::Dataset& offsets : offsets_of_arrays_) offsets.append(earlier_points_);
   append("Steps/NumberOfParts", std::ssize(points));
@@ -64,7 +65,6 @@ void VtkGrid::list_step(uint64_t step, const std::vector<int64_t>& points) {
   append("Steps/CellOffsets", earlier_points_ / points_per_cell_);
   append("Steps/ConnectivityIdOffsets", earlier_points_);
   for (const int64_t count : points) {
-    append("NumberOfPoints", count);
     append("NumberOfCells", count / points_per_cell_);
     append("NumberOfConnectivityIds", count);
     ++earlier_partitions_;
@@ -102,6 +102,7 @@ void VtkCells::add(std::span<const Vec3> points, const std::vector<Bytes>& value
 
 void VtkCells::end_step(uint64_t step) {
   offsets_.append(points_in_step_);
+  append("NumberOfPoints", points_in_step_);
   list_step(step, {std::exchange(points_in_step_, 0)});
 }
 
@@ -121,6 +122,9 @@ VtkJoinedPoints::VtkJoinedPoints(const std::filesystem::path& path, const std::v
   for (const Field& field : fields) file_.create_joined("/VTKHDF/PointData/" + field.name, field, all);
   for (hdf5::Source& file : all) ++file.rows;  // The last offset is where the last cell ends.
   file_.create_joined("/VTKHDF/Offsets", {.scalar = Scalar::i64}, all);
+  // A missing file so has -1 points, at which VTK fails.
+  for (hdf5::Source& file : all) file.rows = 1;
+  file_.create_joined("/VTKHDF/NumberOfPoints", {.scalar = Scalar::i64}, all);
 }
 
 VtkImage::VtkImage(const std::filesystem::path& path, size_t steps, const World& world, uint32_t grid)

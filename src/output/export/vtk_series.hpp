@@ -30,8 +30,10 @@ class VtkGrid : public VtkSeries {
  protected:
   /// Each of `fields` becomes an array with a value for every point.
   VtkGrid(const std::filesystem::path& path, size_t steps, Cell cell, const std::vector<Field>& fields);
-  /// Lists the next step, with the number of points in each of its partitions.
+  /// Lists the next step, with the number of points in each of its partitions. The caller writes
+  /// NumberOfPoints.
   void list_step(uint64_t step, const std::vector<int64_t>& points);
+  void append(const std::string& list, int64_t value);
 
   const Cell cell_;
   const int64_t points_per_cell_;

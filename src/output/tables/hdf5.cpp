@@ -331,12 +331,19 @@ void Group::create_joined(const std::string& path, const Field& field, std::span
   Shape part = all, start(all.size());
   for (const Source& source : sources) all[0] += source.rows;
   const Handle space = space_of(all), properties = fill_with_nan(field.scalar);
+  const int64_t missing = -1;
+  if (field.scalar == Scalar::i64) checked(H5Pset_fill_value(properties, H5T_NATIVE_INT64, &missing));
+  if (checked(H5Lexists(handle_, "/parts", H5P_DEFAULT)) == 0) create_group("/parts");
   for (const Source& source : sources) {
+    // Every HDF5 passes over a source file that it cannot open, but from 2.0 on it fails at a broken link.
+    const std::string link = "/parts/" + source.file;
+    if (checked(H5Lexists(handle_, link.c_str(), H5P_DEFAULT)) == 0)
+      checked(H5Lcreate_external(source.file.c_str(), "/", handle_, link.c_str(), H5P_DEFAULT, H5P_DEFAULT));
     if (source.rows == 0) continue;
     part[0] = source.rows;
     checked(H5Sselect_hyperslab(space, H5S_SELECT_SET, extent_of(start).data(), nullptr,
                                 extent_of(part).data(), nullptr));
-    checked(H5Pset_virtual(properties, space, source.file.c_str(), source_path.c_str(), space_of(part)));
+    checked(H5Pset_virtual(properties, space, ".", (link + source_path).c_str(), space_of(part)));
     start[0] += source.rows;
   }
   const Handle made(H5Dcreate2(handle_, path.c_str(), type_of(field.scalar), space_of(all), H5P_DEFAULT,

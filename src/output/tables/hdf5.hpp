@@ -88,6 +88,8 @@ class Group {
   /// Makes a dataset for the field, with one row for each agent.
   Dataset create_dataset(const std::string& name, const Field& field);
   /// Makes a virtual dataset for the field: the rows of the dataset `path` of each source, one after another.
+  /// `/parts` gets a link to each source. If one is missing, HDF5 before 2.0 reads NaN, -1 for i64, or else
+  /// 0.
   void create_joined(const std::string& path, const Field& field, std::span<const Source> sources);
   /// Its size is fixed.
   Dataset create_array(const std::string& name, const Shape& shape);
