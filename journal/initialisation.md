@@ -17,6 +17,9 @@ Only the last was built. After the declaration halo inserts a lambda `[&] { the 
 Otherwise the first caller asks the engine whether all of those lie in read-only memory, which tells the model's `this` from an agent's, and later callers compare their addresses with the first's.
 Earlier `const` declarations of the block are copied into the lambda, so `const double width = 2 * sigma` is no use of a local. `x.seed()` is taken out of the copy.
 
+At first only the first name of a declaration was seen, and only in the static's own block, so right programs were refused. Now each name counts alone, and so do the enclosing blocks of the function.
+An outer constant is not copied if its name may have been declared again on the way in, since the copy would then hide a real use.
+
 It refuses one right program: a helper whose static uses an argument that is always the same. No node can know that of the others. Calling it once in `setup` settles it, and so does `halo_shared_writes_change_no_result`.
 
 A branch's trial of `add_agents` ran with the seed 0 on the very model that `halo reference` then stepped, so it could have been such a first caller. Trials now load their own copy.
@@ -33,6 +36,7 @@ A branch's trial of `add_agents` ran with the seed 0 on the very model that `hal
 
 That takes reading a class from tokens. As a check, libstdc++, four parts of Boost, nlohmann/json, CLI11, spdlog, GoogleMock and protobuf were taken as the user's own files: up to 14 MB in a unit, with up to 436 constructors and 1,177 statics rewritten.
 Two forms broke the build at first: `result<Name(U)>` passed for a constructor, and a member alias hid a name in a base's spelling. Now all compile, with both compilers.
+A third was found later: the type of an unnamed bit-field passed for a member.
 
 ## What is left
 

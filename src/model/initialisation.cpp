@@ -58,23 +58,73 @@ class StaticChecks {
         without_seed(first, last), code_.place(first));
   }
 
-  /// The earlier `const` declarations of the block that the statement needs. Inside the lambda they hide the
-  /// real ones, so that `const double width = 2 * sigma` counts as a use of `sigma`.
+  /// The earlier `const` declarations of the function that the statement needs. Inside the lambda they hide
+  /// the real ones, so that `const double width = 2 * sigma` counts as a use of `sigma`.
   std::string constants_for(size_t first, size_t last) const {
-    std::set<std::string_view> used;
+    std::set<std::string_view> used, hidden;
     for (size_t at = first; at <= last; ++at) used.insert(code_[at]);
     std::string constants;
-    const size_t block = code_.token(first).parent;
-    for (size_t start = first - 1; code_[block] == "{" && start > block; --start) {
-      if (code_.token(start).parent != block || !code_.is_any(start, {"const", "constexpr"}) ||
-          !code_.is_any(start - 1, {";", "{", "}"}))
-        continue;
-      const size_t name = code_.find(start, {"=", "{", "(", "[", ";"}) - 1, end = code_.find(start, {";"});
-      if (!code_.is_word(name) || !used.contains(code_[name]) || name < start + 2) continue;
-      for (size_t at = name; at < end; ++at) used.insert(code_[at]);
-      constants.insert(0, without_seed(start, end));
+    for (size_t start = first - 1, block = code_.token(first).parent; code_[block] == "{"; --start) {
+      if (start == block) {
+        start = head_of_statement(block);
+        if (start == OwnCode::none) break;
+        block = code_.token(start).parent;
+        while (start > block + 1 && (code_.token(start).parent != block || code_[start] == "else" ||
+                                     !code_.is_any(start - 1, {";", "}"})))
+          --start;
+        // Any name that may be declared from here on could hide an outer constant, or what that uses.
+        for (size_t at = start; at < first; ++at) {
+          if (code_.is_word(at) &&
+              (code_.is_word(at - 1) || code_.is_any(at - 1, {">", "&", "*", ",", "[", ")", "}"})))
+            hidden.insert(code_[at]);
+        }
+      }
+      if (code_.token(start).parent != block) continue;
+      for (const auto& [name, end, text] : constants_declared_at(start)) {
+        bool is_copied = used.contains(code_[name]);
+        for (size_t at = name; at < end; ++at) is_copied &= !hidden.contains(code_[at]);
+        if (!is_copied) continue;
+        for (size_t at = name; at < end; ++at) used.insert(code_[at]);
+        constants.insert(0, text);
+      }
     }
     return constants;
+  }
+
+  /// A token of the statement whose block this is. `none` for the body of a function or a lambda.
+  size_t head_of_statement(size_t block) const {
+    if (code_.is_any(block - 1, {"else", "do", ";"})) return block;
+    const size_t keyword = code_.token(block - 1).parent - 1;
+    return code_[block - 1] == ")" && code_.is_any(keyword, {"if", "for", "while", "switch"}) ? keyword
+                                                                                              : OwnCode::none;
+  }
+
+  struct Constant {
+    size_t name, end;
+    std::string declaration;
+  };
+
+  /// The last comes first. `const int a = 1, b = 2;` gives a declaration for each.
+  std::vector<Constant> constants_declared_at(size_t start) const {
+    if (!code_.is_any(start - 1, {";", "{", "}"})) return {};
+    std::vector<Constant> found;
+    const size_t type_end = code_.find(start, {"=", "{", "(", "[", ";"}) - 2;
+    if (!code_.is_word(type_end + 1) || type_end <= start ||
+        !(code_.is_any(start, {"const", "constexpr"}) ||
+          (code_.is_word(start) && code_[start + 1] == "const")))
+      return found;
+    const auto begins_another = [&](size_t comma) {
+      return !code_.is_any(type_end, {"*", "&"}) && code_.is_word(comma + 1) && code_[comma + 2] == "=";
+    };
+    for (size_t name = type_end + 1, end = name; code_[end] != ";"; name = end + 1) {
+      do end = code_.find(end + 1, {",", ";"});
+      while (code_[end] == "," && !begins_another(end));
+      if (!code_.is_any(end, {",", ";"})) return {};
+      found.insert(
+          found.begin(),
+          {name, end, fmt::format("{} {};", code_.between(start, type_end), without_seed(name, end - 1))});
+    }
+    return found;
   }
 
   /// All callers have the same `self.seed()`, so that does not count as a use of `self`.

@@ -33,11 +33,17 @@ size_t body_of_function(const OwnCode& code, size_t from) {
 
 /// Reads the declarators of `double a, b[3], c = 1;`.
 void read_members(const OwnCode& code, size_t first, size_t semicolon, ClassParts& parts) {
+  const size_t start = first;
   for (size_t end = first; first < semicolon; first = end + 1) {
     end = end_of_item(code, first, semicolon);
     while (code[first] == "[") first = code.after(first);
     const size_t name = std::min(end, code.find(first, {"=", "{", "[", ":", ";"})) - 1;
     if (!code.is_word(name) || code.is_any(name - 1, {"struct", "class", "union", "enum"})) continue;
+    // The last word of an unnamed bit-field, such as `unsigned int : 4`, is its type.
+    if (code[name + 1] == ":" &&
+        (name == start || code[name - 1] == "::" ||
+         code.is_any(name, {"bool", "char", "short", "int", "long", "signed", "unsigned"})))
+      continue;
     parts.members.insert(code[name]);
     if (code.find(name, {"=", "{", ";"}) >= end) parts.without_default.push_back(code[name]);
   }

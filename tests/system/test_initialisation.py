@@ -15,6 +15,9 @@ FROM_THE_CALLER = [
     "if (static const double x = self.uniform(); x > 0) self->value = x;",
     "static const double x = [&] { return self.uniform(); }(); self->value = x;",
     "std::call_once(once, [&] { late = self.uniform(); }); self->value = late;",
+    "const double a = 1, y = self.uniform(); static const double x = y; self->value = a * x;",
+    "const double y = 1; if (y > 0) { double y = self.uniform(); static double x = y; self->value = x; }",
+    "const double y = 1; for (auto& y : {y * self.uniform()}) { static double x = y; self->value = x; }",
     "self->value = scaled(self.uniform());",
     "self->value = self->first();",
     "self->value = rates[self.pick(2)].first();",
@@ -26,6 +29,9 @@ THE_SAME_FOR_ALL = [
     "static std::vector x(n, b); self->value = x[1];",
     "static const double x = 6 + double(self.seed() - self.seed()); self->value = x;",
     "if (sigma > 0) std::call_once(once, [&] { late = 2 * sigma; }); else return; self->value = late;",
+    "const double y = self.uniform(), b = 6; static const double x = b; self->value = x + (y - y);",
+    "const double b = 6, y = self.uniform(); static const double x = b; self->value = x + (y - y);",
+    "double const b = 6; if (sigma > 0) { static const double x = b; self->value = x; }",
     "self->value = rates[1].first();",
     "self->value = primed(self.uniform());",
 ]
@@ -86,6 +92,7 @@ def test_members_that_a_constructor_leaves_unset_are_zero_in_a_temporary(compile
             struct Nested { Nested() {} struct Inner : Plain {} inner; uint64_t* at = inner.at; };
             struct Delegating { Delegating() : Delegating(1) {} Delegating(int) {} uint64_t at[16]; };
             struct LikeConstructor { std::function<LikeConstructor(int)> make{}; int unset; };
+            struct Bits { Bits() {} uint32_t : 1, a : 2, : 3; unsigned int : 4; std::uint8_t : 0; };
             struct HidesBase : Plain { using Plain = int; HidesBase() {} };
             template <class T> [[gnu::noinline]] uint64_t fill(T&& object, uint64_t count, uint64_t read) {
               volatile uint64_t* const at = &object.at[0];
