@@ -96,7 +96,8 @@ def test_a_node_that_fails_as_it_writes_leaves_its_shard_to_another(make_cluster
 @pytest.mark.parametrize(
     ("call", "counts"),
     [
-        ("rename", [3]),
+        ("rename", range(1, 10, 2)),
+        ("fsync", range(1, 22, 5)),
         pytest.param("rename", range(1, 10), marks=pytest.mark.long),
         pytest.param("fsync", range(1, 22, 3), marks=pytest.mark.long),
     ],

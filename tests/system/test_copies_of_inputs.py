@@ -133,8 +133,8 @@ def test_an_import_whose_copies_were_lost_on_the_way_is_refused_and_its_source_i
     cluster.verify()
 
 
-@pytest.mark.long
-def test_a_shard_that_the_nodes_have_copied_and_lost_is_copied_again(make_cluster):
+@pytest.mark.parametrize("power_cut", [False, True])
+def test_a_shard_that_the_nodes_have_copied_and_lost_is_copied_again(make_cluster, power_cut):
     cluster = with_a_finished_run(make_cluster(3))
     source = int(cluster.status()["runs"][0]["run"])
     words = ["submit", "--from", cluster.file, "--steps", 3, "--forget-earlier", "--watch", "--json"]
@@ -143,11 +143,16 @@ def test_a_shard_that_the_nodes_have_copied_and_lost_is_copied_again(make_cluste
     with client:
         for node in cluster.nodes:
             (copy,) = wait_until(lambda node=node: node.shards("1-0-0"), "the first shard")
+        assert [int(listed["run"]) for listed in cluster.status()["runs"]] == [source]
+        if power_cut:
+            cluster.cut_all_power()
         for node in cluster.nodes:
             (node.data / copy.relative_to(cluster.nodes[-1].data)).unlink()
-            await_a_scan(cluster, node, source)
+            node.start() if power_cut else await_a_scan(cluster, node, source)
         client.popen.send_signal(signal.SIGCONT)
         done = client.finish().done
+    (listed,) = cluster.status()["runs"]
+    assert int(listed["run"]) != source
     assert done["digest"] == reference(Scenario(LARGE.model, 3, LARGE.settings)).done["digest"]
     cluster.verify("--step", 1)
 
