@@ -12,6 +12,7 @@
 | **Comma, semicolon and tab each end a cell, and a file may use only one** | Chosen |
 
 The rule is a fixed grammar, so nothing is guessed. Its second half matters: without it, `1,5` under `x;y` would be two values. Its price is that a file of commas whose notes hold an unquoted semicolon needs `--separator`.
+So does one that has tabs beside its commas, which 0.1.0 took for spaces.
 libcsv has one delimiter, but lets its caller say which bytes end a record, and tells which one did. So it still does all the parsing. zlib reads plain and compressed files with one call.
 
 A decimal comma needs `--decimal-comma`, since `1,100` may be either. With that option a number with a point is refused, for the same reason.

@@ -11,6 +11,7 @@ For 200 steps of `epidemic`, which compute for about 35 ms, that cost 340 ms of 
 | Many runs in one process | Would save the fork, about 6 of the 15 ms below. But a model that damages memory could then spoil a later run's result. Not built |
 
 A sweep with `dir` or `cluster` still saves each run, since it is then meant to outlive a fault.
+At first any other sweep gave NaN for a run whose process was killed, which a supervised node would have outlived. Such a run now begins again, twice at most. Only SIGKILL counts, so that an interrupt still ends a sweep.
 
 ## What each change gains
 

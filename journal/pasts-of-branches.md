@@ -13,3 +13,5 @@ A branch that cannot read them, or has too many, says so and goes on: they are s
 
 A first plan had a flag on `halo run` that Python would always give. But then the archives of a batch job, which is where the past is missed most, would have had none.
 So every run stores it, and the flag is on `halo export`. That is off, because scripts join the exports of a chain of jobs, and would get rows twice. Python always asks for it.
+
+At first a missing past was told in a note. Python passes on only warnings, so there the series began late with no word, and a sum over it was wrong. It is now a warning.

@@ -46,3 +46,8 @@ To build the same model took 4.7 s. To find it in the cache takes 0.36 s, with o
 Five nodes with the blob of 25 MB lost their coordinator, made one recovery, and ended with the reference's digests.
 
 The header of a `.npy` file is read with three regular expressions. Debian has no library for only that format.
+
+## A gap in a table of one column
+
+The reader passes over blank lines, and with one column an empty cell is such a line. So the values 1, NaN, 3 reached the model as 1, 3, with exit code 0, and every later step got the next one's value.
+A blank line above a value is now refused in such a table. Python writes NaN as `NA`, so that no row of a DataFrame is blank, however many columns it has. Blank lines at a file's end are still passed over.

@@ -92,7 +92,9 @@ def setting_of(key: str, value: Any, scratch: Scratch, *, copy_files: bool = Fal
     if isinstance(value, pd.DataFrame):
         levels = [level for level in value.index.names if level is not None and level not in value.columns]
         path = scratch.path("table.csv")
-        (value.reset_index(levels) if levels else value).to_csv(path, index=False, quoting=csv.QUOTE_ALL)
+        table = value.reset_index(levels) if levels else value
+        # Without na_rep, a row of NaN would be blank, and be passed over.
+        table.to_csv(path, index=False, quoting=csv.QUOTE_ALL, na_rep="NA")
     elif isinstance(value, (np.ndarray, xr.DataArray)):
         np.save(path := scratch.path("array.npy"), numbers_of(value, name))
     elif given := file_named_by(value):

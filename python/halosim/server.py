@@ -9,7 +9,7 @@ import threading
 import weakref
 
 from halosim.command import find_halo
-from halosim.errors import BadInput, RunFailed
+from halosim.errors import BadInput
 
 OWN = threading.local()
 
@@ -31,6 +31,10 @@ class Server:
         self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         weakref.finalize(self, close, self._process)
 
+    @property
+    def is_alive(self) -> bool:
+        return self._process.poll() is None
+
     def call(self, *words: str) -> subprocess.CompletedProcess[str]:
         requests, answers = self._process.stdin, self._process.stdout
         assert requests and answers
@@ -42,7 +46,8 @@ class Server:
             if len(sizes) != 2 or list(map(len, texts)) != sizes:
                 raise EOFError
         except (OSError, ValueError, EOFError):
-            raise RunFailed("its halo process was killed") from None
+            self._process.kill()
+            return subprocess.CompletedProcess(words, self._process.wait() or 1, "", "")
         return subprocess.CompletedProcess(words, code, *(text.decode(errors="replace") for text in texts))
 
 
@@ -55,5 +60,5 @@ def call_in_fork(owner: str, *words: str) -> subprocess.CompletedProcess[str]:
     if server is None or server.owner != owner:
         server = Server(owner)
     done = server.call(*words)
-    OWN.server = server
+    OWN.server = server if server.is_alive else None
     return done

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import signal
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -14,6 +15,8 @@ from halosim.runs import Run
 from halosim.scenario import Origin, Scratch, scenario_flags, setting_flags
 from halosim.series import Series
 from halosim.server import call_in_fork
+
+MOST_TRIES = 3  # of a run that saves nothing and is killed, as when its machine runs out of memory
 
 
 @dataclass(frozen=True)
@@ -70,7 +73,10 @@ def run_unsaved(case: Case) -> Outcome:
         shared.model, case.seed, shared.steps, case.settings, shared.start, False, Scratch()
     )
     words += flags(**{name: shared.options.get(name) for name in ("threads", "memory_limit", "rule_timeout")})
-    done = call_in_fork(shared.sweep, "observe", *words)
+    for _ in range(MOST_TRIES):
+        done = call_in_fork(shared.sweep, "observe", *words)
+        if done.returncode != -signal.SIGKILL:
+            break
     if done.returncode != 0:
         return Outcome(case.blamed(failure(done.returncode, done.stderr)), done.stderr)
     return Outcome(Series.parse(done.stdout), done.stderr)

@@ -65,6 +65,8 @@ def test_frames_and_arrays_are_the_same_parameters_as_files():
         assert halosim.describe(BIOPSY, {"doses": table, "tissue": image}) == files
     with pytest.raises(halosim.BadInput, match="none masked"):
         halosim.describe(BIOPSY, {"tissue": np.ma.masked_equal(labels, 1)})
+    with pytest.raises(halosim.BadInput, match="row 2: column 'step'"):
+        halosim.describe(BIOPSY, {"doses": doses(2, 0.1).reindex([0, 1])})
 
 
 def test_arms_begin_with_the_run_that_they_start_from():
@@ -80,6 +82,18 @@ def test_arms_begin_with_the_run_that_they_start_from():
             assert runs.exposure.sel(doses=arm, seed=3).values.tolist() == whole.exposure.tolist()
     late = base.branch(steps=10, parameters={"doses": arms["late"]}, past_treatments=True, threads=1)
     assert late.observables().exposure.tolist() == [0] * 10
+
+
+def test_a_branch_warns_if_it_must_go_without_its_past():
+    base = halosim.run("epidemic", steps=5000, save_every=100, parameters={"scale": 0.1}, **QUICK)
+    log_segments = [file for file in base.path.rglob("*.blob") if file.name.split("-")[1] != "0"]
+    assert log_segments
+    for file in log_segments:
+        file.unlink()
+    with pytest.warns(halosim.HaloWarning, match="observables up to step 5000"):
+        assert base.branch(steps=5001, threads=1).observables().index.tolist() == [5001]
+    with pytest.warns(halosim.HaloWarning, match="observables up to step 5000"):
+        halosim.sweep(start=base, steps=5001)
 
 
 def test_points_go_to_other_processes_and_one_may_be_refused():
@@ -114,10 +128,12 @@ def test_a_sweep_outlives_lost_workers_and_a_killed_process():
                 future.set_result(function(case))
             return future
 
-    with pytest.warns(halosim.HaloWarning, match="3 of the sweep's 6 runs failed"):
+    with pytest.warns(halosim.HaloWarning, match="2 of the sweep's 6 runs failed"):
         runs = halosim.sweep("epidemic", seeds=range(6), steps=3, executor=Unlucky())
-    assert runs.agents.notnull().all("step").values.tolist() == [True, False, True, False, False, True]
-    for seed, reason in [(1, "was killed"), (3, "the queue is full"), (4, "the worker is gone")]:
+    assert runs.agents.notnull().all("step").values.tolist() == [True, True, True, False, False, True]
+    undisturbed = halosim.observe("epidemic", seed=1, steps=3, threads=1)
+    assert runs.infected.sel(seed=1).values.tolist() == undisturbed.infected.tolist()
+    for seed, reason in [(3, "the queue is full"), (4, "the worker is gone")]:
         assert reason in runs.failure.sel(seed=seed).item()
 
 

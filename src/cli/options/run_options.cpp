@@ -163,8 +163,8 @@ void keep_past(Submission& branch, SavedRun& origin, uint64_t step, EventPrinter
     description.set_past(past.SerializeAsString());
     branch.plugin = with_description(branch.plugin, description);
   } catch (const std::exception& error) {
-    printer.note(fmt::format("Note: the observables up to step {} stay only with the earlier run: {}.", step,
-                             error.what()));
+    printer.warning(
+        fmt::format("this run goes without the observables up to step {}: {}.", step, error.what()));
   }
 }
 

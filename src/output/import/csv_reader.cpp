@@ -139,7 +139,7 @@ bool CsvReader::next_record() {
 }
 
 bool CsvReader::next_filled_record() {
-  while (next_record()) {
+  for (follows_blank_ = false; next_record(); follows_blank_ = true) {
     if (!std::ranges::all_of(cells(), &std::string::empty)) return true;
   }
   return false;

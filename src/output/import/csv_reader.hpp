@@ -42,6 +42,8 @@ class CsvReader {
   /// One for each name. A number has a decimal point, whatever the file has.
   std::span<const std::string> cells() const { return std::span(cells_).first(count_); }
   uint64_t line() const { return line_; }
+  /// Whether `next` has passed over a blank record on its way to this one.
+  bool follows_blank() const { return follows_blank_; }
 
   [[noreturn]] void fail(const std::string& what) const;
 
@@ -65,7 +67,7 @@ class CsvReader {
   size_t ended_cells_ = 0;  ///< of this record, up to its last semicolon or tab
   std::string separators_;  ///< each that the file has used
   uint64_t line_ = 0;
-  bool complete_ = false;
+  bool complete_ = false, follows_blank_ = false;
 };
 
 }  // namespace halo

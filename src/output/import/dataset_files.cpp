@@ -115,6 +115,9 @@ TextTable read_text_table(const std::filesystem::path& path, const CsvDialect& d
   std::ranges::remove_copy_if(reader.names(), std::back_inserter(table.names), is_index_column);
   if (table.names.empty()) reader.fail("the file must start with the names of its columns");
   while (reader.next()) {
+    // With one column, an empty cell is a blank line. To pass over it would move every later row up.
+    if (reader.names().size() == 1 && reader.follows_blank())
+      reader.fail("the value above this one is empty; fill it in, or remove its line");
     for (size_t column = 0; const std::string& cell : reader.cells()) {
       if (is_index_column(reader.names()[column++])) continue;
       if (std::array<std::byte, sizeof(double)> number{}; parse_scalar(cell, Scalar::f64, number.data())) {
