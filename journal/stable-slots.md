@@ -58,3 +58,15 @@ One lock was taken twice for each job. Now `StageGraph` says what waits for what
 each thread, whose first deadline the others can read without its lock. Plain work stealing was rejected, since a thread with only inner blocks
 would run ahead while the border waits in another's queue. Some locks are still shared: a peer's frame among the blocks near it, the far frames in
 steps with far moves to other nodes, and the schedule's own while a save's chunks are handed over.
+
+## Memory
+
+Three things that the first version got wrong, all found by tests of nodes with little memory:
+
+| Fault | Figures | Now |
+| --- | --- | --- |
+| Kept pairs counted as state | `tumour` on small nodes: 60 bytes an agent of 410, and runs that had fitted failed | They are a cache. They do not count, and are given up when they do not fit beside the state |
+| Each small table took a page | 105 bytes an agent for the ghosts of blocks of 500 | Half-empty pages share the margin for buffers. They still take the memory |
+| After a burst of jumps, all old slots stayed for two or three steps | 357 MiB of state in place of 223; a second burst peaked at 727 MiB, with a limit of 600 | Blocks that lose most of their agents bring on a sort in the next state |
+
+A model with positions in binary64 holds 64 bytes of them an agent, where it held 24. Kinds that no rule looks at would need only one generation; that is not built.
