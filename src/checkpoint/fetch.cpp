@@ -86,8 +86,9 @@ uint64_t Fetch::breadth() const {
 
 void Fetch::pump() {
   // A replica may be copying several shards, each from one other.
-  // A client needs a window for each thread. A node has no memory to spare for that.
-  const size_t threads = calls_.settings().name.empty() ? calls_.loop().background_threads() : 1;
+  // Each thread needs a window. A node can spare the memory for that only while it restores its region.
+  const size_t threads =
+      calls_.settings().name.empty() || order_.region ? calls_.loop().background_threads() : 1;
   const uint64_t open_windows = order_.want == Want::stored ? 1 : std::max(breadth() * windows, threads);
   const uint64_t window_bytes =
       open_windows * calls_.settings().window_slices * calls_.settings().slice_bytes;

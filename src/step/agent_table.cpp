@@ -91,6 +91,14 @@ void AgentTable::append(SlotStore::Access& access, uint64_t state, Id id, Vec3 p
   set(access.columns(kind(), state), index, id, position, record);
 }
 
+void AgentTable::append(SlotStore::Access& access, uint64_t state, const AgentColumns& agents, size_t first,
+                        size_t end) {
+  size_t index = extend(access, end - first);
+  const SlotColumns columns = access.columns(kind(), state);
+  for (size_t at = first; at < end; ++at)
+    set(columns, index++, agents.ids[at], agents.position(at), agents.records + at * format.record_bytes);
+}
+
 void AgentTable::append_rows(SlotStore::Access& access, uint64_t state, ByteView rows) {
   if (rows.empty()) return;
   size_t index = extend(access, rows.size() / format.migrant_bytes);

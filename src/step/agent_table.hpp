@@ -20,6 +20,8 @@ class AgentTable : public SlotTable {
   void read_records(const SlotColumns& columns, size_t index, size_t count, std::byte* records) const;
 
   void append(SlotStore::Access& access, uint64_t state, Id id, Vec3 position, const std::byte* record);
+  void append(SlotStore::Access& access, uint64_t state, const AgentColumns& agents, size_t first,
+              size_t end);
   /// Appends rows of migrants.
   void append_rows(SlotStore::Access& access, uint64_t state, ByteView rows);
   /// Appends copies of the agents of another table. Their links still lead where they did.

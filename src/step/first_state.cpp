@@ -20,6 +20,8 @@ constexpr uint64_t batch_agents = 65536;
 constexpr uint64_t batch_bytes = 65536;
 /// Rows wait in arrays of about this size at most, since one that grows takes its memory twice or more.
 constexpr size_t most_rows_bytes = size_t{4} << 20;
+/// More threads than this would only wait for the disk.
+constexpr size_t most_waiting_chunks = 16;
 
 /// Keeps the agents that fall in the region, until they are put in their blocks. One plot may make more
 /// than a node can hold, so once all threads' `made_bytes` pass `most_bytes`, they are only counted.
@@ -227,21 +229,38 @@ uint64_t FirstState::memory_bytes() {
   return bytes;
 }
 
-void FirstState::load(const ChunkView& chunk, uint64_t most_bytes) {
-  if (region_.empty()) return;
-  const BlockSet& all = blocks();
+void FirstState::add_agents(const ChunkView& chunk, size_t thread) {
+  const BlockSet& all = *blocks_;
+  SlotStore::Access access(*rules_.store, thread);
   for (uint32_t kind = 0; kind < chunk.kinds.size(); ++kind) {
     const AgentColumns& agents = chunk.kinds[kind];
-    SlotStore::Access access(*rules_.store, 0);
-    Block* block = nullptr;
-    for (size_t i = 0; i < agents.count; ++i) {
-      const Vec3 position = agents.position(i);
-      if (!region_.contains(position)) continue;
-      if (block == nullptr || !block->box.contains(position)) block = all[all.at(position)].block.get();
-      block->kinds[kind].agents.append(access, 0, agents.ids[i], position,
-                                       agents.records + i * rules_.formats[kind].record_bytes);
+    for (size_t first = 0, end = 1; first < agents.count; first = end++) {
+      if (!region_.contains(agents.position(first))) continue;
+      Block& block = *all[all.at(agents.position(first))].block;
+      const Box home = intersection(block.box, region_);
+      while (end < agents.count && home.contains(agents.position(end))) ++end;
+      access.reserve_pages(kind, (end - first) / page_slots + 1);
+      const std::scoped_lock lock(block.mutex);
+      block.kinds[kind].agents.append(access, 0, agents, first, end);
     }
   }
+}
+
+void FirstState::add_waiting_agents() {
+  if (waiting_.empty()) return;
+  workers_.for_each(waiting_.size(), [&](size_t index, size_t thread) {
+    add_agents(waiting_[index].view, thread);
+    waiting_[index] = {};
+  });
+  waiting_.clear();
+  cut_overfull_blocks();
+  if (memory_bytes() > most_loaded_bytes_)
+    throw DoesNotFit("the saved state does not fit: one region needs more than the memory of its node");
+}
+
+void FirstState::load(Bytes bytes, const ChunkView& chunk, uint64_t most_bytes) {
+  if (region_.empty()) return;
+  const BlockSet& all = blocks();
   const size_t agent_message_bytes = rules_.model->world.agent_message_bytes();
   for_each_row(chunk.agent_messages, agent_message_bytes, [&](const std::byte* row) {
     if (region_.contains(halo::load<AgentMessage>(row).place))
@@ -251,9 +270,9 @@ void FirstState::load(const ChunkView& chunk, uint64_t most_bytes) {
     if (const uint32_t slot = rules_.grids.slot_of(part.grid); slot != LocalGrids::no_slot)
       all.voxels().write(slot, 0, part.range, part.values, VoxelLayout(part.range));
   }
-  cut_overfull_blocks();
-  if (memory_bytes() > most_bytes)
-    throw DoesNotFit("the saved state does not fit: one region needs more than the memory of its node");
+  most_loaded_bytes_ = most_bytes;
+  waiting_.push_back({std::move(bytes), chunk});
+  if (waiting_.size() >= std::min(workers_.threads(), most_waiting_chunks)) add_waiting_agents();
 }
 
 void FirstState::cut_overfull_blocks() {
@@ -284,12 +303,14 @@ void FirstState::cut_overfull_blocks() {
 }
 
 std::shared_ptr<const BlockSet> FirstState::finish(uint64_t state) && {
+  add_waiting_agents();
   const BlockSet& all = blocks();
   all.voxels().renumber(state);
   rules_.store->renumber(state);
-  for (const BlockSet::Entry& entry : all) {
-    entry.block->census = census_of(rules_, {*rules_.store, 0}, all.plan(), *entry.block, region_, state);
-  }
+  workers_.for_each(all.size(), [&](size_t index, size_t thread) {
+    Block& block = *all[index].block;
+    block.census = census_of(rules_, {*rules_.store, thread}, all.plan(), block, region_, state);
+  });
   const size_t agent_message_bytes = rules_.model->world.agent_message_bytes();
   for_each_row(agent_messages_, agent_message_bytes, [&](const std::byte* row) {
     all[all.at(halo::load<AgentMessage>(row).place)].block->arrivals[state % 2].agent_messages.append(

@@ -29,8 +29,9 @@ class FirstState {
   /// takes more than `most_bytes`.
   void populate(uint64_t most_bytes);
   /// Adds whatever of the chunk's agents, agent messages and local grids lies in the region. Throws
-  /// DoesNotFit if all together then take more than `most_bytes`.
-  void load(const ChunkView& chunk, uint64_t most_bytes = UINT64_MAX);
+  /// DoesNotFit if all together then take more than `most_bytes`. The agents wait until each thread has a
+  /// chunk, so a later call may throw that instead, or `finish`. `chunk` points into `bytes`.
+  void load(Bytes bytes, const ChunkView& chunk, uint64_t most_bytes);
   /// Adds the region's part of the model's population to `map`, and not to the blocks. Stops when the map has
   /// more than `most_bytes`, and returns the share that it has done. Throws ModelFailure.
   double map_population(MemoryMap& map, uint64_t most_bytes);
@@ -40,6 +41,13 @@ class FirstState {
   std::shared_ptr<const BlockSet> finish(uint64_t state) &&;
 
  private:
+  struct WaitingChunk {
+    Bytes bytes;
+    ChunkView view;
+  };
+
+  void add_agents(const ChunkView& chunk, size_t thread);
+  void add_waiting_agents();
   const BlockSet& blocks();
   void plan_for(const std::vector<Clump>& clumps);
   void cut_overfull_blocks();
@@ -52,6 +60,8 @@ class FirstState {
   const std::atomic<bool>& abandoned_;
   std::shared_ptr<const BlockSet> blocks_;
   Bytes agent_messages_;
+  std::vector<WaitingChunk> waiting_;
+  uint64_t most_loaded_bytes_ = UINT64_MAX;
 };
 
 }  // namespace halo

@@ -34,8 +34,8 @@ namespace {
 
 /// Of a node that ends because its folder has gone. halo-node.service does not start it again.
 constexpr int exit_without_folder = 3;
-/// A restore has about ten chunks under way, which keep so many threads busy.
-constexpr size_t most_background_threads = 4;
+/// They decompress the chunks of a restore. More would only wait for the disk.
+constexpr size_t most_background_threads = 16;
 
 struct NodeCommandOptions {
   std::string cluster_file, data_folder;
