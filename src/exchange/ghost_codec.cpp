@@ -36,7 +36,7 @@ void put_whole_rows(const GhostRows& rows, Coding coding, Bytes& out) {
 /// Returns the visible fields.
 ByteView take_whole_rows(const GhostRows& rows, Coding coding, Reader& in) {
   for (const Slot slot : rows.slots.subspan(coding == Coding::whole ? 0 : rows.kept))
-    rows.now.set_position(slot, {});  // for its marks
+    store(rows.now.position_at(slot + 1) - sizeof(uint64_t), uint64_t{0});  // its marks
   ByteView part;
   for_each_whole_part(rows, coding, [&](std::byte* column, size_t slot_bytes, size_t bytes, auto slots) {
     part = in.take(slots.size(), bytes);
