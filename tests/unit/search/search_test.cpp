@@ -162,6 +162,43 @@ TEST_P(Searches, GiveWhatALoopOverAllAgentsDoes) {
   EXPECT_TRUE(keeps_little ? steps_with_kept_pairs < 8 : steps_with_kept_pairs > 12) << steps_with_kept_pairs;
 }
 
+// One stands at a face. The other begins out of its block's sight, and uses most of its skin to come in
+// range.
+TEST(AnchoredAgents, ThatCreepIntoRangeAcrossAFaceArePaired) {
+  const Model model = toy_model({8, 8, 8}, Wall::closed, 0);
+  const SearchRules rules(model, Simd::avx512, true);
+  const double skin = rules.kinds[1].skin;
+  ToyWorld world(rules, {2, 1, 1});
+  world.agents = {{1, {1, 1}, {4 - skin / 100, 4, 4}}, {1, {2, 2}, {5 + 0.8 * skin, 4, 4}}};
+  for (int64_t pairs = 0; pairs < 2; ++pairs) {
+    world.show({pairs == 0, pairs == 0});
+    ASSERT_EQ(world.blocks[1].source.fast(1), 0);
+    world.step(world.blocks[0], [&](uint32_t, const PageSlots& page) {
+      EXPECT_EQ(world.search.pair_sums(0)->terms, pairs);
+      EXPECT_EQ(world.search.neighbours(page.first, {1}, 1, Order::any).size(), pairs);
+    });
+    world.agents[1].position.x -= 0.85 * skin;
+  }
+}
+
+// They begin just too far apart to be listed, so one must be fast by the time that they are in range.
+TEST(AnchoredAgents, ThatCreepStraightAtEachOtherArePaired) {
+  for (const int fixed_point_bits : {0, 20}) {
+    const Model model = toy_model({8, 8, 8}, Wall::closed, fixed_point_bits);
+    const SearchRules rules(model, Simd::avx512, true);
+    const double skin = rules.kinds[1].skin;
+    ToyWorld world(rules, {1, 1, 1});
+    world.agents = {{1, {1, 1}, {4, 4, 4}}, {1, {2, 2}, {5 + 2.01 * skin, 4, 4}}};
+    for (int step = 0; step <= 51; ++step) {
+      world.show({step == 0, step == 0});
+      world.step(world.blocks[0],
+                 [&](uint32_t, const PageSlots&) { EXPECT_EQ(world.search.pair_sums(0)->terms, step / 51); });
+      world.agents[0].position.x += skin / 50;
+      world.agents[1].position.x -= skin / 50;
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(In, Searches,
                          testing::Combine(testing::ValuesIn(cases),
                                           testing::Values(Simd::scalar, Simd::avx2, Simd::avx512)),
