@@ -111,6 +111,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [node-table.md](node-table.md) | One table of the nodes' states, in place of eight places that knew of a drain |
 | [copies-of-imports.md](copies-of-imports.md) | Three copies of an import from the start |
 | [holding-still.md](holding-still.md) | A run that held still for good, to see whether its model kills nodes |
+| [archives-by-the-nodes.md](archives-by-the-nodes.md) | Nodes copy shards as they are; a job falls back by submitting again |
 | [locks.md](locks.md) | `fcntl` locks for folders and outputs, and the mounts on which none holds |
 | [shared-storage.md](shared-storage.md) | Nodes on a shared file system, or in memory |
 
@@ -134,6 +135,11 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [ids-as-text.md](ids-as-text.md) | `id_` before an id; which links are checked; names that are no formulas |
 | [exports-as-one-whole.md](exports-as-one-whole.md) | A column names the export, whose provenance lists its files |
 | [one-importer.md](one-importer.md) | Python's frames follow the importer's rules |
+| [exports-where-the-data-is.md](exports-where-the-data-is.md) | Thinning on the nodes, split exports, trees by fragments, and a sieve for `diff` |
+| [tables-as-parameters.md](tables-as-parameters.md) | Why tables are stored with the model, and named by a hash of their values |
+| [pasts-of-branches.md](pasts-of-branches.md) | A branch stores its origin's observables |
+| [many-small-runs.md](many-small-runs.md) | Sweeps without a cluster, and what each change gained |
+| [files-as-people-have-them.md](files-as-people-have-them.md) | Separators without detection, and options for columns |
 | [whole-trees.md](whole-trees.md) | SWC's radii, and `--box` by roots |
 | [failed-runs-in-a-sweep.md](failed-runs-in-a-sweep.md) | NaN, a warning and the reason |
 | [always-a-token.md](always-a-token.md) | `halo serve` on a shared machine |
