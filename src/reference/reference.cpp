@@ -30,7 +30,7 @@ class Reference::Founders final : public detail::Nursery {
   Reference& reference_;
 };
 
-Reference::Reference(ModelPtr model, Seed seed, Search search)
+Reference::Reference(ModelPtr model, Seed seed, PlainSearch search)
     : Reference(model, seed, std::vector{model->domain.box()}) {
   search_ = search;
 }

@@ -26,7 +26,7 @@ class Reference {
   };
 
   /// Starts at step 0, with no agents and with grids of zeros.
-  Reference(ModelPtr model, Seed seed, Search search = Search::cells);
+  Reference(ModelPtr model, Seed seed, PlainSearch search = PlainSearch::cells);
   /// Holds only what starts in `part`, which are boxes that do not overlap. What happens within reach of
   /// their edges is then wrong, and it is for the caller to look no farther out than is right.
   Reference(ModelPtr model, Seed seed, std::vector<Box> part);
@@ -65,7 +65,7 @@ class Reference {
 
   ModelPtr model_;
   Seed seed_;
-  Search search_ = Search::cells;
+  PlainSearch search_ = PlainSearch::cells;
   std::vector<Box> part_;
   std::vector<Population> kinds_;
   Bytes agent_messages_;

@@ -6,13 +6,13 @@
 
 namespace halo {
 
-CellList::CellList(const Domain& domain, const Population& agents, Search search)
+CellList::CellList(const Domain& domain, const Population& agents, PlainSearch search)
     : domain_(domain),
       agents_(agents),
       starts_(std::bit_ceil(agents.size() + 3) + 1),
       entries_(agents.size()) {
   // With one cell for the whole world, every agent is looked at.
-  for (size_t axis = 0; axis < 3 && search == Search::cells; ++axis) {
+  for (size_t axis = 0; axis < 3 && search == PlainSearch::cells; ++axis) {
     const double fit = domain.size()[axis] / (domain.radius() + domain.slack());
     // Odd, or a column of cells could fall in a single bucket.
     cells_[axis] = (static_cast<uint64_t>(std::clamp(fit, 1.0, 1e6)) - 1) | 1;

@@ -9,7 +9,7 @@
 
 namespace halo {
 
-enum class Search : uint8_t { cells, all_pairs };
+enum class PlainSearch : uint8_t { cells, all_pairs };
 
 class CellList {
  public:
@@ -19,7 +19,7 @@ class CellList {
   };
 
   /// `domain` and `agents` must outlive this, and the agents must not move.
-  CellList(const Domain& domain, const Population& agents, Search search);
+  CellList(const Domain& domain, const Population& agents, PlainSearch search);
 
   /// Replaces `found` by the agents nearer to `position` than the radius, except `self`, in order of id.
   void neighbours(Id self, Vec3 position, std::vector<Sighting>& found) const;

@@ -58,7 +58,7 @@ SlotStore::SlotStore(const Model& model, size_t threads)
   for (const Schema& schema : model.world.kinds) {
     Kind& kind = kinds_.emplace_back();
     kind.widths = {sizeof(Id), position_bytes, position_bytes, schema.visible_bytes, schema.visible_bytes};
-    for (Column& column : kind.columns) column.grow_to(detail::column_overrun);
+    for (MappedColumn& column : kind.columns) column.grow_to(detail::column_overrun);
   }
   for (Thread& thread : threads_) thread.pages.resize(kinds_.size());
 }

@@ -11,7 +11,7 @@
 #include <mutex>
 #include <vector>
 
-#include "base/column.hpp"
+#include "base/mapped_column.hpp"
 #include "search/positions.hpp"
 #include "step/rows.hpp"
 
@@ -87,7 +87,7 @@ class SlotStore {
  private:
   struct Kind {
     /// The ids, then each generation's positions, then each generation's visible fields.
-    std::array<Column, 5> columns;
+    std::array<MappedColumn, 5> columns;
     std::array<size_t, 5> widths{};
     size_t pages = 0;        ///< that the columns have room for
     size_t used_pages = 0;   ///< the rest have never been lent

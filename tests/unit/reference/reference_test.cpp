@@ -22,7 +22,7 @@ class EveryMedley : public testing::TestWithParam<medley::Case> {};
 
 TEST_P(EveryMedley, CellListAgreesWithAllPairs) {
   const ModelPtr model = GetParam().load();
-  Reference cells(model, 1), all_pairs(model, 1, Search::all_pairs);
+  Reference cells(model, 1), all_pairs(model, 1, PlainSearch::all_pairs);
   cells.generate();
   all_pairs.generate();
   for (int step = 1; step <= GetParam().steps; ++step) {

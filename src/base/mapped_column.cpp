@@ -1,4 +1,4 @@
-#include "base/column.hpp"
+#include "base/mapped_column.hpp"
 
 #include <sys/mman.h>
 
@@ -35,7 +35,7 @@ std::byte* map_aligned(size_t bytes) {
 
 }  // namespace
 
-Column::~Column() {
+MappedColumn::~MappedColumn() {
   if (mapping_ != nullptr) {
     munmap(mapping_, mapped_bytes_);
   } else {
@@ -43,7 +43,7 @@ Column::~Column() {
   }
 }
 
-void Column::grow_to(size_t bytes) {
+void MappedColumn::grow_to(size_t bytes) {
   bytes = round_up(bytes, column_alignment);
   if (bytes <= bytes_) return;
   if (bytes < least_mapped_bytes) {
@@ -69,7 +69,7 @@ void Column::grow_to(size_t bytes) {
   bytes_ = bytes;
 }
 
-void Column::discard(size_t first, size_t count) {
+void MappedColumn::discard(size_t first, size_t count) {
   if (mapping_ == nullptr) return;
   const size_t offset = data_ - mapping_ + first;
   const size_t begin = round_up(offset, small_page_bytes);

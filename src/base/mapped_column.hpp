@@ -6,12 +6,12 @@
 namespace halo {
 
 /// A large column is mapped by itself, on huge pages. Its bytes take memory only once they are used.
-class Column {
+class MappedColumn {
  public:
-  Column() = default;
-  Column(const Column&) = delete;
-  Column& operator=(const Column&) = delete;
-  ~Column();
+  MappedColumn() = default;
+  MappedColumn(const MappedColumn&) = delete;
+  MappedColumn& operator=(const MappedColumn&) = delete;
+  ~MappedColumn();
 
   std::byte* data() const { return data_; }
   /// Keeps the bytes, which may move. Throws std::bad_alloc.
