@@ -15,6 +15,7 @@
 #include <array>
 #include <optional>
 
+#include "halo/detail/gcc_padding.hpp"
 #include "halo/detail/plugin.hpp"
 #include "halo/fields.hpp"
 #include "halo/geometry.hpp"

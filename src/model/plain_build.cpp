@@ -75,6 +75,8 @@ std::string compile_plainly(std::vector<std::string> command, const std::string&
   for (const std::string& word : command) compile += for_shell(word) + " ";
   const std::string as_given = compile;
   compile += last_flags;
+  // A model's other files need not include halo.hpp.
+  if (!is_c && !is_clang(compile)) compile += " -include halo/detail/gcc_padding.hpp";
 
   run_compiler(compile, fmt::format("-w -E {} -o {}", for_shell(source), for_shell(text)));
   const std::string written(text_of(read_file(text)));

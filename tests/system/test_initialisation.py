@@ -111,3 +111,21 @@ def test_members_that_a_constructor_leaves_unset_are_zero_in_a_temporary(compile
     ran = halo("reference", *Scenario(source, 1).arguments(), "--json", env={"HALO_CXX": compiler})
     assert ran.events("state")[-1]["observables"] == {name: [0] for name in types}
     assert "warning" not in ran.errors
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_a_temporary_with_padding_after_a_long_array_keeps_its_data(compiler, run_dir, tmp_path):
+    source = write_model(
+        tmp_path,
+        head="""using Axes = std::array<halo::Vec3, 3>;
+            struct Frame { Axes axes; bool is_turned; double mass; };
+            [[gnu::noinline]] Frame frame_of(const Axes& axes) { return {axes, true, 2}; }""",
+        members="halo::Observable seen;",
+        setup='seen = world.min("seen");',
+        populate=scattered(5),
+        rule="self.observe(seen, frame_of({halo::Vec3{1.1, self.uniform(), 0}}).axes[0].x);",
+    )
+    scenario, env = Scenario(source, 1), {"HALO_CXX": compiler}
+    plain = halo("reference", *scenario.arguments(), "--json", env=env).events("state")[-1]
+    assert plain["observables"] == {"seen": [1.1]}
+    assert run(scenario, run_dir, env=env).events("saved")[-1]["observables"] == {"seen": [1.1]}
