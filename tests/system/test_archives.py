@@ -141,6 +141,7 @@ def lose(queue, pattern):
     [
         pytest.param(["*/vault/*/*.piece"], id="saves"),
         pytest.param(["*/vault/*/*.piece"] * 2, id="saves_and_then_the_import_too", marks=pytest.mark.long),
+        pytest.param(["*/vault/*/*"], id="saves_and_the_model"),
         pytest.param(["*"], id="every_disk"),
     ],
 )

@@ -7,6 +7,7 @@
 #include "cli/commands/commands.hpp"
 #include "cli/opened_run.hpp"
 #include "cluster/coordinator/epochs/launch.hpp"
+#include "cluster/coordinator/epochs/model_supply.hpp"
 #include "output/archive.hpp"
 
 namespace halo::cli {
@@ -41,6 +42,11 @@ std::vector<uint64_t> kept_steps_of(const RunStatus& run) {
   std::ranges::copy_if(run.kept_steps(), std::back_inserter(steps),
                        [&](uint64_t step) { return keeps(run.definition(), step); });
   return steps;
+}
+
+/// Whether the run lacks what cannot be recomputed, which only a client can store again.
+bool awaits_submission(const RunStatus& run) {
+  return run.reason() == awaiting_import || run.reason() == awaiting_model;
 }
 
 /// A new cluster waits for all its keepers, since a silent one might hold earlier runs. In a job none does.
@@ -96,7 +102,7 @@ Duration Archiver::longest_archive() const {
 void Archiver::note_if_stranded(uint64_t run, const ClusterStatus& status) {
   const auto listed = std::ranges::find(status.runs(), run, &RunStatus::run);
   const bool is_lost = listed == status.runs().end();
-  if (is_lost || listed->reason() != awaiting_import) {
+  if (is_lost || !awaits_submission(*listed)) {
     lacks_state_since_.reset();
   } else if (!lacks_state_since_) {
     lacks_state_since_ = Clock::now();

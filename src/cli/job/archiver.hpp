@@ -46,7 +46,7 @@ class Archiver {
   std::optional<uint64_t> archived_step(const RunStatus& run) { return series_of(run).latest_step(); }
   /// The cluster has admitted this as the job's own run.
   void expect_run(uint64_t run) { own_run_ = run; }
-  /// Whether the cluster has lost that run, or has long had no state of it to start from, not even its first.
+  /// Whether the cluster has lost that run, or has long lacked its model, or any state to start from.
   bool is_stranded() const { return own_run_ != 0 && stranded_run_ == own_run_; }
   /// Archives no more of the run, which another is to replace. Returns the archive to go on from, if any.
   std::optional<std::filesystem::path> give_up(const RunStatus& run);
