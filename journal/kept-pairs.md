@@ -60,8 +60,31 @@ Processor seconds on one thread. The variants of a row shared one core at the sa
 Terms in one linked list for each page lost in cache misses what they saved.
 
 **Wrong guesses.**
-- We expected `spheres` to give up its anchors at once. Two thirds of its steps keep them. But its 2.7 pairs an agent cost the same either way, and the search that is saved is a fifth of the step.
+- We expected `spheres` to give up its anchors at once. Two thirds of its steps keep them. But its 2.7 pairs an agent cost the same either way, and keeping measures half as many again.
 - We took the share of fast agents for the only thing that decides whether keeping pays. In `clustering` it lost 23% with few fast agents, since half as many pairs again are measured.
+
+## Models whose agents all move
+
+The whole engine against 7a7df4e3, timed as above, one trial each. The aim for `spheres` and `clustering` was 1.8 times, and is **missed**.
+
+| | 7a7df4e3 | Now | Times as fast |
+| --- | ---: | ---: | ---: |
+| `spheres`, side 60 | 8.28 | 5.87 | 1.41 |
+| `clustering` | 6.34 | 5.15 | 1.23 |
+| `jumpers` | 3.01 | 2.76 | 1.09 |
+| `tumour`* | 35.08 | 30.36 | 1.16 |
+| `spheres` in double* | 2.25 | 2.15 | 1.05 |
+| **`epidemic`**, scale 100; scale 1 | 2.60; 2.64 | 3.59; 3.00 | **0.72; 0.88** |
+
+\* Before the wider skin and the last prefetches. The first three rows had the patch that is named below. Four small plain models (a clump, a colony among strays, `any` over 50 neighbours, and agents that
+do nothing) had 0.84 to 1.02 before those changes, but those times may include compiling, and were not taken again.
+
+In `spheres`, the search and its pairs are half of the step. In `clustering` they are under a third, and the grid's gradients and deposits as much.
+
+**`epidemic` is slower.** Its agents move two radii in a step, so many change blocks, and their slots stay vacant until a sort. It therefore sorts very often, and writes two generations of
+32-byte positions for a rule that costs little. We guessed that the order by place was the waste. [Only closing up the slots](experiments/closing_up_without_ordering.patch) took 3.53 and 2.79 s, so it
+was left out: copying the columns costs the same in any order. A kind to which no link leads could give a vacant slot to the next arrival, and seldom sort. Kept pairs allow that,
+since an arrival is never anchored. Not built.
 
 ## What remains
 

@@ -10,6 +10,8 @@ from random_models import FIRST_TISSUE, random_model
 
 # Each showed a bug of 1c83617 (journal/random-models.md). A change to the generator changes their models.
 SEEDS = [12, 17, 31, 38]
+# It catches five of the planted faults (journal/random-tissues.md).
+SEEDS += [FIRST_TISSUE + 17]
 
 
 @pytest.mark.parametrize("seed", SEEDS)
