@@ -424,3 +424,27 @@ pieces and seats are still judged. The model is excused in every case, though it
 | `tsan` at -O3 | We suspected it: clang 14 checks no access of a loop that it has vectorised for AVX-512 (0 checks in a small example). But the engine is built without the vectoriser. If that changes, this build must keep `-fno-vectorize` |
 
 The reviewer's own changes have had no reviewer.
+
+## A review of the changes after e8815fc
+
+The reviewer wrote none of them, and read every changed line of `tests/`.
+
+### Milder, and put back
+
+| Change | Now |
+| --- | --- |
+| Two tests of `test_copies_of_inputs.py` pause an `--import`, where they paused a `--from`. One successor ran only in the long mode, and the power cut had none | The successor always runs, with and without a power cut. It also requires that the source was still listed at the fault, and is gone at the end. Both passed at once |
+| `test_a_job_that_dies_at_any_stage_of_an_archive…` kept one of its ten kills outside the long mode | All ten always run. They passed at once, in 88 s of a loaded machine |
+
+### As strict, or stricter
+
+| Change | Verdict |
+| --- | --- |
+| Two tests of `test_treatments.py` give `--past-treatments` | Stricter. Each old assertion stays, and the same branch must be refused without the flag |
+| `test_round_trips.py` no longer wants semicolons refused | They must give the clean file's state, and a mix with commas is refused |
+| The hook of `test_notebook.py` is `Series.parse` | It still edits the source between the two runs, and now proves that it did |
+| A job's ledger is compared only up to its last announced step | The step at which it is stopped is checked by its archive's digest. Rows are still required once each, with no gap |
+| A position beyond a periodic wall is -0.0625, for -0.25 | The margin was narrowed |
+| `abi_stamp`, `archived.hpp`, `checkpoint_stores.hpp`, `sample_state.hpp`, `diff_test.cpp` | Set-up, or a change on purpose |
+
+The reviewer changed one more, which has had no reviewer: `test_a_sweep_outlives_lost_workers_and_a_killed_process` wants the killed run's right values, where it wanted NaN.
