@@ -61,6 +61,8 @@ steps with far moves to other nodes, and the schedule's own while a save's chunk
 
 ## Memory
 
+On one thread, with 2 million agents and default saves, a node's resident memory peaked at 396 bytes an agent for `cortex`, and at 391 for `spheres`. One run each.
+
 Three things that the first version got wrong, all found by tests of nodes with little memory:
 
 | Fault | Figures | Now |
@@ -70,3 +72,14 @@ Three things that the first version got wrong, all found by tests of nodes with 
 | After a burst of jumps, all old slots stayed for two or three steps | 357 MiB of state in place of 223; a second burst peaked at 727 MiB, with a limit of 600 | Blocks that lose most of their agents bring on a sort in the next state |
 
 A model with positions in binary64 holds 64 bytes of them an agent, where it held 24. Kinds that no rule looks at would need only one generation; that is not built.
+
+## Speed
+
+The stepper, the search and the lanes were built together, so the stepper's own gain was not measured apart. The main job, at scale 19.2 on 32 local nodes of
+a quiet machine, took 65.8, 68.4 and 70.0 s with all three, with the digest of ae355da, which had taken 128 to 135 s on another day. In one profile of a
+core on a busy machine, ending moves took 3.2% of the time, sorting at least 3.6%, and the table of ids 0.7%.
+
+The released source of `cortex` was **slower** at first on that busy machine: 150 ns an update against 112. The copies had also been the prefetch, as
+[in-place.md](in-place.md) warned: a pair term's scattered reads are now the first touch of a block's visible column.
+
+Not tried: blocks of other sizes, a thin outer ring of blocks, cuts that jump in the states with sorts, and stepping a block twice while it is in the cache.
