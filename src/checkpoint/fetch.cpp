@@ -149,9 +149,10 @@ void Fetch::ask(Batch batch) {
   }
   Standing& standing = standing_[replica->name];
   ++standing.unanswered;
-  auto answer = [this, batch, &standing, name = replica->name, strikes = standing.strikes](
-                    Reply reply, Bytes payload) mutable {
+  auto answer = [this, batch, &standing, name = replica->name, strikes = standing.strikes,
+                 asked_at = calls_.loop().now()](Reply reply, Bytes payload) mutable {
     --standing.unanswered;
+    last_silence_ = {};
     if (batch.count != 0) standing.has_schema = reply.status() == Reply::DONE;
     switch (reply.status()) {
       case Reply::DONE:
@@ -164,6 +165,7 @@ void Fetch::ask(Batch batch) {
         return retry_elsewhere(std::move(batch), name, CopyFault::Kind::damaged);
       default:
         standing.strikes = std::max(standing.strikes, strikes + 1);
+        last_silence_ = std::min(calls_.loop().now() - asked_at, calls_.settings().patience);
         return ask(std::move(batch));
     }
   };
@@ -191,7 +193,7 @@ bool Fetch::awaits_replica(const Batch& batch) {
     if (standing_.contains(name) && !batch.unfit.contains(name)) awaited.push_back(&standing_[name]);
   }
   if (awaited.empty()) return false;
-  if (!awaiting_since_) awaiting_since_ = calls_.loop().now();
+  if (!awaiting_since_) awaiting_since_ = calls_.loop().now() - last_silence_;
   if (calls_.loop().now() - *awaiting_since_ >= calls_.settings().time_to_return) return false;
   calls_.loop().after(pause_for_return, lifetime_.guard([this, batch, awaited] {
     for (Standing* standing : awaited) standing->strikes = std::min(standing->strikes, most_strikes - 1);

@@ -105,6 +105,7 @@ class Fetch : public StoreOperation {
   std::map<uint64_t, Item> early_;         ///< by serial
   std::list<std::shared_ptr<Open>> open_;  ///< takes turns
   std::map<std::string, Standing> standing_;
+  Duration last_silence_{};  ///< if the last call timed out: that counts towards the time to return
   std::optional<Duration> awaiting_since_;           ///< a silent replica, with nothing from any other since
   uint64_t held_bytes_ = 0;                          ///< of entries that are asked for and not yet freed
   uint64_t answered_bytes_ = 0, arrived_bytes_ = 0;  ///< of the entries so far: whole, and as they came
