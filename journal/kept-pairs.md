@@ -47,6 +47,8 @@ Processor seconds on one thread. The variants of a row shared one core at the sa
 | Change | Model | Without | With | |
 | --- | --- | ---: | ---: | --- |
 | A block with over 8 kept pairs an agent gives up | `clustering` | 7.04 | 5.95 | Never keeping: 5.96 |
+| The same with over 6 | A clump | 6.56 | 5.66 | With other changes to the engine, which gave `spheres` 2% |
+| So does one whose lists have over 12 entries for each indexed agent | `any` over 50 resting neighbours | 3.61 | 2.79 | Likewise |
 | Keeping at all, with a skin of 1/16 of the range | `spheres` | 5.26 | 5.34 | **A loss** |
 | A skin of 0.1, not 1/16 | `spheres`; `cortex` | 5.22; 17.90 | 5.03; 17.61 | 0.16 took 18.04 |
 | A block's positions are prefetched in one stream | `spheres`; `cortex` | 5.34; 17.86 | 5.22; 17.65 | |
@@ -74,10 +76,12 @@ The whole engine against 7a7df4e3, timed as above, one trial each. The aim for `
 | `jumpers` | 3.01 | 2.76 | 1.09 |
 | `tumour`* | 35.08 | 30.36 | 1.16 |
 | `spheres` in double* | 2.25 | 2.15 | 1.05 |
+| A clump of 1.7 million; a colony among strays | 6.14; 0.47 | 5.66; 0.45 | 1.08; 1.04 |
+| `any` over 50 neighbours; the same as a pair sum | 2.96; 2.17 | 2.79; 2.05 | 1.06; 1.06 |
+| **Agents that do nothing**, with 224 visible bytes; with as many private | 5.14; 3.73 | 10.03; 4.14 | **0.51; 0.90** |
 | **`epidemic`**, scale 100; scale 1 | 2.60; 2.64 | 3.59; 3.00 | **0.72; 0.88** |
 
-\* Before the wider skin and the last prefetches. The first three rows had the patch that is named below. Four small plain models (a clump, a colony among strays, `any` over 50 neighbours, and agents that
-do nothing) had 0.84 to 1.02 before those changes, but those times may include compiling, and were not taken again.
+\* Before the wider skin and the last prefetches. The first three rows had the patch that is named below.
 
 In `spheres`, the search and its pairs are half of the step. In `clustering` they are under a third, and the grid's gradients and deposits as much.
 
@@ -85,6 +89,8 @@ In `spheres`, the search and its pairs are half of the step. In `clustering` the
 32-byte positions for a rule that costs little. We guessed that the order by place was the waste. [Only closing up the slots](experiments/closing_up_without_ordering.patch) took 3.53 and 2.79 s, so it
 was left out: copying the columns costs the same in any order. A kind to which no link leads could give a vacant slot to the next arrival, and seldom sort. Kept pairs allow that,
 since an arrival is never anchored. Not built.
+
+**Agents that do nothing are slower too,** though nothing searches for them. We take the cause to be the copy of their visible fields into the next generation, which nobody reads. It was not profiled.
 
 ## What remains
 

@@ -13,6 +13,8 @@ constexpr size_t enough = 2048;
 constexpr double cost_alone = 25, cost_in_stretch = 15;
 /// With so few entries each, it pays to search with an agent in each lane, and sort the entries by agent.
 constexpr double most_entries_to_search_together = 4;
+/// With more for each indexed agent, the strangers that a skin lets in cost more than a fresh index.
+constexpr size_t most_entries_for_each_kept = 12;
 /// A stretch is sorted as a whole if agents ask for the order at least once in so many turns.
 constexpr double longest_gap_to_sort_all = 1.5;
 
@@ -95,7 +97,7 @@ NeighbourLists::Answers& NeighbourLists::answers_to(const Question& question, ui
 void NeighbourLists::enter_block(Answers& answers) {
   const Question& question = answers.question;
   answers.block = block_;
-  answers.tie_work = 0;
+  answers.tie_work = answers.entries = 0;
   answers.is_ranked = false;
   answers.indices.clear();
   answers.searches.clear();
@@ -149,6 +151,10 @@ void NeighbourLists::search(Answers& answers, size_t first) {
                            seeker_.data(), {askers, answers.starts.data(), answers.unsorted.data()});
   answers.entries_each = static_cast<double>(candidates.count) / static_cast<double>(askers);
   count_ += candidates.count;
+  answers.entries += candidates.count;
+  if (answers.searches[0].required_marks != 0 &&
+      answers.entries > most_entries_for_each_kept * answers.indexed())
+    surroundings_.scene().own->give_up(question.sought.kind);
   answers.first_turn = turn;
   answers.end_turn = turn + askers;
   answers.sorted_end_turn = 0;

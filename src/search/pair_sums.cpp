@@ -11,7 +11,7 @@ namespace {
 constexpr size_t agents_for_a_sparse_pair = 4;
 
 /// With more for each agent, measuring those that are out of range costs more than a fresh search.
-constexpr size_t most_kept_pairs_each = 8;
+constexpr size_t most_kept_pairs_each = 6;
 
 bool is_anchored(const Surroundings::Group& group) {
   return group.part == Surroundings::Group::Part::anchored;
