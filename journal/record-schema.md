@@ -21,7 +21,7 @@ To drop a field, reserve its number, add it to the frozen message if its content
 
 ### When the last two rows leave the record
 
-They are to become blobs that are named by their hash, which is what chapters of history are already. This is the design, and it is not built.
+They are to become blobs that are named by their hash, which is what chapters of history are already. This was the plan. [What was built](manifests-as-blobs.md) has no index blob, and its first byte is 3.
 
 | Today | Then |
 | --- | --- |

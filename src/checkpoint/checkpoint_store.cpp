@@ -28,6 +28,13 @@ struct CheckpointStore::Parts {
     server->serve(from, std::move(request), std::move(payload), std::move(answer));
   }
 
+  JobPtr store(SaveOrder order, Bytes blob, Done<SaveResult> done) {
+    order.chunks.push_back(std::move(blob));
+    auto job = std::make_unique<Save>(calls, own_disk, std::move(order), true, std::move(done));
+    job->hurry();
+    return job;
+  }
+
   Calls calls;
   OwnDisk own_disk;
   std::optional<CheckpointServer> server;
@@ -78,11 +85,16 @@ CheckpointStore::JobPtr CheckpointStore::transfer(TransferOrder order, Done<Tran
 
 CheckpointStore::JobPtr CheckpointStore::store_blob(const SaveId& id, Bytes content, ReplicasPtr replicas,
                                                     Redundancy redundancy, Done<SaveResult> done) {
-  SaveOrder order{.id = id, .replicas = std::move(replicas), .redundancy = redundancy};
-  order.chunks.push_back(std::move(content));
-  auto job = std::make_unique<Save>(parts_->calls, parts_->own_disk, std::move(order), true, std::move(done));
-  job->hurry();
-  return job;
+  return parts_->store({.id = id, .replicas = std::move(replicas), .redundancy = redundancy},
+                       std::move(content), std::move(done));
+}
+
+CheckpointStore::JobPtr CheckpointStore::store_manifest(const SaveId& id, Bytes content,
+                                                        std::vector<std::string> beside, ReplicasPtr replicas,
+                                                        Redundancy redundancy, Done<SaveResult> done) {
+  return parts_->store(
+      {.id = id, .replicas = std::move(replicas), .redundancy = redundancy, .beside = std::move(beside)},
+      std::move(content), std::move(done));
 }
 
 CheckpointStore::JobPtr CheckpointStore::fetch_blob(Shard blob, ReplicasPtr replicas,
@@ -93,7 +105,8 @@ CheckpointStore::JobPtr CheckpointStore::fetch_blob(Shard blob, ReplicasPtr repl
     freed();
   };
   const auto check = [content, name = blob.name, done = std::move(done)](RestoreResult result) {
-    if (result.failure.empty() && blob_name(id_in_name(name).value_or(SaveId{}), *content) != name) {
+    const auto name_of = is_manifest(name) ? manifest_name : blob_name;
+    if (result.failure.empty() && name_of(id_in_name(name).value_or(SaveId{}), *content) != name) {
       result.failure = name + " does not hold what its name says";
     }
     Bytes bytes = result.failure.empty() ? std::move(*content) : Bytes();
@@ -110,13 +123,13 @@ CheckpointStore::JobPtr CheckpointStore::repair(std::vector<Shard> shards, Repli
                                   std::vector<std::string>(), 0, std::move(done));
 }
 
-CheckpointStore::JobPtr CheckpointStore::salvage(std::vector<Shard> shards, ReplicasPtr replicas,
-                                                 Done<RepairResult> done) {
-  auto job =
-      std::make_unique<Repair>(parts_->calls, std::move(shards), std::move(replicas), Redundancy{.copies = 1},
-                               std::vector<std::string>(), 0, std::move(done), Repair::Sources::damaged);
-  job->hurry();
-  return job;
+CheckpointStore::JobPtr CheckpointStore::copy(const Shard& shard, const Replicas& sources,
+                                              const Replica& target, bool hurried, Done<std::string> done) {
+  const auto ended = [done = std::move(done)](checkpoint_wire::Reply::Status, std::string reason) {
+    done(std::move(reason));
+  };
+  return std::make_unique<CopyOrder>(parts_->calls, shard, sources, target, 0,
+                                     std::make_shared<bool>(hurried), ended);
 }
 
 CheckpointStore::JobPtr CheckpointStore::verify(std::vector<Shard> shards, ModelPtr model,

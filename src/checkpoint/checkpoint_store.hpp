@@ -43,7 +43,7 @@ struct CheckpointSettings {
   /// A save or a repair that is not hurried is paced, so that steps go on beside it. It goes at the gentle
   /// pace, or faster if a save is due sooner, but never beyond the limit. A limit of 0 turns pacing off.
   double gentle_bytes_per_second = 10e6;
-  double bytes_per_second = 200e6;
+  double bytes_per_second = std::numeric_limits<double>::infinity();
   /// Idle copies are read at this pace, to find damage, with a rest after each pass over them all.
   double scrub_bytes_per_second = 4e6;
   Duration scrub_rest = std::chrono::seconds(20);
@@ -93,6 +93,10 @@ struct SaveOrder {
   double seconds = 0;  ///< that it may take; 0 for as little as the limit on the pace allows
   size_t threads = 1;  ///< of this node
   uint32_t most_shards = most_shards_of_part;
+  /// For an import: how many shards its earlier parts have. Its shards then go round the nodes.
+  std::optional<size_t> first_shard;
+  /// The replicas to take first, in place of this node. A blob that has them is a manifest.
+  std::optional<std::vector<std::string>> beside;
 
   // Only for CheckpointStore::begin_save.
   uint64_t plain_bytes = 0;            ///< about what all chunks will come to, uncompressed
@@ -206,6 +210,10 @@ class CheckpointStore {
   /// whoever has the content can make the very same file, with any version of the compressor.
   [[nodiscard]] JobPtr store_blob(const SaveId& id, Bytes content, ReplicasPtr replicas,
                                   Redundancy redundancy, Done<SaveResult> done);
+  /// The same for the manifest of the state `id`. It goes `beside` the state's first shard, to those
+  /// replicas.
+  [[nodiscard]] JobPtr store_manifest(const SaveId& id, Bytes content, std::vector<std::string> beside,
+                                      ReplicasPtr replicas, Redundancy redundancy, Done<SaveResult> done);
   /// The content is there unless the result has a failure.
   [[nodiscard]] JobPtr fetch_blob(Shard blob, ReplicasPtr replicas,
                                   std::function<void(RestoreResult, Bytes content)> done);
@@ -216,9 +224,10 @@ class CheckpointStore {
   [[nodiscard]] JobPtr repair(std::vector<Shard> shards, ReplicasPtr replicas, Redundancy redundancy,
                               Done<RepairResult> done);
 
-  /// The same for shards whose replicas all have damaged copies: has one sound copy made of each, from what
-  /// is left of those. The result lists only the new replicas.
-  [[nodiscard]] JobPtr salvage(std::vector<Shard> shards, ReplicasPtr replicas, Done<RepairResult> done);
+  /// Has `target` fetch a copy from `sources`, or put one together if all of theirs are damaged. Gives the
+  /// reason why it has not, or an empty text.
+  [[nodiscard]] JobPtr copy(const Shard& shard, const Replicas& sources, const Replica& target, bool hurried,
+                            Done<std::string> done);
 
   /// Has every byte of every copy read, and the digest recomputed. `model` is null for blobs.
   [[nodiscard]] JobPtr verify(std::vector<Shard> shards, ModelPtr model, ReplicasPtr replicas,

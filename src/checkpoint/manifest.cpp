@@ -17,7 +17,7 @@ namespace halo {
 namespace {
 
 constexpr size_t max_manifest_bytes = size_t{64} << 20;
-constexpr int zstd_level = 9;
+constexpr int zstd_level = 1;
 
 checkpoint_wire::Shard to_wire(const Shard& shard) {
   checkpoint_wire::Shard wire;
@@ -114,8 +114,12 @@ Shard parse_shard(ByteView bytes) {
 
 std::string run_folder(uint64_t run) { return fmt::format("{}/{:016x}", checkpoint_store_folder, run); }
 
+std::string name_prefix(const SaveId& id) {
+  return fmt::format("{}/{}-{}-", run_folder(id.run), id.step, id.epoch);
+}
+
 std::string shard_name(const SaveId& id, uint32_t part, uint32_t index) {
-  return fmt::format("{}/{}-{}-{}-{}.piece", run_folder(id.run), id.step, id.epoch, part, index);
+  return fmt::format("{}{}-{}.piece", name_prefix(id), part, index);
 }
 
 std::string sha256_hex(ByteView content) {
@@ -125,10 +129,12 @@ std::string sha256_hex(ByteView content) {
 }
 
 std::string blob_name(const SaveId& id, ByteView content) {
-  return fmt::format("{}/{}-{}-{}.blob", run_folder(id.run), id.step, id.epoch, sha256_hex(content));
+  return name_prefix(id) + sha256_hex(content) + ".blob";
 }
 
-bool is_blob(std::string_view name) { return name.ends_with(".blob"); }
+std::string manifest_name(const SaveId& id, ByteView content) {
+  return name_prefix(id) + sha256_hex(content) + ".manifest";
+}
 
 std::optional<SaveId> id_in_name(std::string_view name) {
   if (!name.starts_with(std::string(checkpoint_store_folder) + '/') || name.size() > 200) return std::nullopt;
@@ -140,7 +146,7 @@ std::optional<SaveId> id_in_name(std::string_view name) {
   }
   const std::string_view ending =
       name.substr(std::min(name.size(), name.find_first_not_of("0123456789abcdef-")));
-  if (ending != ".piece" && ending != ".blob") return std::nullopt;
+  if (ending != ".piece" && ending != ".blob" && ending != ".manifest") return std::nullopt;
   return id;
 }
 

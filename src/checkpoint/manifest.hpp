@@ -62,11 +62,16 @@ Shard parse_shard(ByteView bytes);
 inline constexpr std::string_view checkpoint_store_folder = "vault";
 
 std::string run_folder(uint64_t run);
+/// With which the name of every file of that id begins.
+std::string name_prefix(const SaveId& id);
 std::string shard_name(const SaveId& id, uint32_t part, uint32_t index);
 std::string sha256_hex(ByteView content);
 /// Has the SHA-256 of `content`.
 std::string blob_name(const SaveId& id, ByteView content);
-bool is_blob(std::string_view name);
+/// The same for the blob that holds the manifest of the state `id`. It is kept and deleted with the state.
+std::string manifest_name(const SaveId& id, ByteView content);
+inline bool is_manifest(std::string_view name) { return name.ends_with(".manifest"); }
+inline bool is_blob(std::string_view name) { return name.ends_with(".blob") || is_manifest(name); }
 
 /// The id that a shard or blob was named with. Nothing for any other text, so a name that passes is a
 /// safe path.

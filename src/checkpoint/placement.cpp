@@ -1,6 +1,7 @@
 #include "checkpoint/placement.hpp"
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 #include <string_view>
 #include <unordered_map>
@@ -8,21 +9,8 @@
 namespace halo {
 namespace {
 
-/// What one more copy would be safe from, that the others are not.
-enum class Gain : uint8_t { none, node, machine, rack };
-
 bool has(const std::vector<std::string>& names, const std::string& name) {
   return std::ranges::find(names, name) != names.end();
-}
-
-Gain gain_of(const Replica& replica, const std::vector<const Replica*>& present) {
-  Gain gain = replica.rack.empty() ? Gain::machine : Gain::rack;
-  for (const Replica* other : present) {
-    if (other == &replica) return Gain::none;
-    if (other->machine == replica.machine) gain = std::min(gain, Gain::node);
-    if (other->rack == replica.rack) gain = std::min(gain, Gain::machine);
-  }
-  return gain;
 }
 
 /// Chooses among the first few of `places` that share no shard of the other save with `first`.
@@ -44,6 +32,16 @@ const Replica* place_apart(const Replica& first, std::vector<const Replica*> pla
 }
 
 }  // namespace
+
+Gain gain_of(const Replica& replica, const std::vector<const Replica*>& present) {
+  Gain gain = replica.rack.empty() ? Gain::machine : Gain::rack;
+  for (const Replica* other : present) {
+    if (other == &replica) return Gain::none;
+    if (other->machine == replica.machine) gain = std::min(gain, Gain::node);
+    if (other->rack == replica.rack) gain = std::min(gain, Gain::machine);
+  }
+  return gain;
+}
 
 Redundancy irreplaceable(Redundancy usual, uint32_t machines) {
   if (!usual.share_machines) usual.copies = std::max(usual.copies, std::min(machines, 3U));
@@ -73,8 +71,10 @@ const Replica* find_replica(const Replicas& replicas, const std::string& name) {
 ReplicasPtr with_last_resorts(ReplicasPtr replicas, const std::vector<uint32_t>& places) {
   if (places == last_resorts_in(*replicas)) return replicas;
   auto marked = std::make_shared<Replicas>(*replicas);
-  for (uint32_t place = 0; Replica & replica : *marked)
-    replica.last_resort = std::ranges::count(places, place++) > 0;
+  for (Replica& replica : *marked) replica.last_resort = false;
+  for (const uint32_t place : places) {
+    if (place < marked->size()) (*marked)[place].last_resort = true;
+  }
   return marked;
 }
 
@@ -93,18 +93,22 @@ CopyCount least_of(const CopyCount& one, const CopyCount& other) {
 }
 
 void CopyCounter::add(std::string_view machine, Medium medium) {
-  ++copies_;
-  machines_.insert(machine);
-  if (medium != Medium::shared) unshared_machines_.insert(machine);
+  machines_.emplace_back(machine, medium == Medium::shared);
   has_disk_ |= medium == Medium::disk;
   has_shared_ |= medium == Medium::shared;
 }
 
-CopyCount CopyCounter::count() const {
+CopyCount CopyCounter::count() {
   const Medium without_disk = has_shared_ ? Medium::shared : Medium::memory;
-  return {copies_, static_cast<uint32_t>(machines_.size()),
-          static_cast<uint32_t>(unshared_machines_.size()) + (has_shared_ ? 1 : 0),
-          has_disk_ || copies_ == 0 ? Medium::disk : without_disk};
+  CopyCount count{static_cast<uint32_t>(machines_.size()), 0, has_shared_ ? 1U : 0U,
+                  has_disk_ || machines_.empty() ? Medium::disk : without_disk};
+  std::sort(machines_.begin(), machines_.end());
+  for (size_t copy = 0; copy < machines_.size(); ++copy) {
+    if (copy != 0 && machines_[copy].first == machines_[copy - 1].first) continue;
+    ++count.machines;
+    if (!machines_[copy].second) ++count.most_places;
+  }
+  return count;
 }
 
 CopyCount count_copies(const std::vector<Shard>& shards, const Replicas& replicas) {
@@ -123,6 +127,35 @@ CopyCount count_copies(const std::vector<Shard>& shards, const Replicas& replica
     least = least_of(least, counter.count());
   }
   return least;
+}
+
+/// The largest parts go first, each to the disks with the most room left.
+std::vector<uint32_t> place_by_room(const std::vector<uint64_t>& part_bytes, const Replicas& replicas,
+                                    const Redundancy& wanted) {
+  std::set<std::pair<int64_t, uint32_t>, std::greater<>> disks;
+  for (uint32_t place = 0; place < replicas.size(); ++place) {
+    if (!replicas[place].leaving)
+      disks.emplace(std::min<uint64_t>(replicas[place].free_bytes, INT64_MAX), place);
+  }
+  std::vector<uint32_t> parts(part_bytes.size()), places(parts.size() * wanted.copies);
+  std::iota(parts.begin(), parts.end(), 0);
+  std::ranges::stable_sort(parts, std::greater(), [&](uint32_t part) { return part_bytes[part]; });
+  for (const uint32_t part : parts) {
+    std::vector<const Replica*> chosen;
+    const auto adds_safety = [&](const auto& disk) {
+      return gain_of(replicas[disk.second], chosen) >= (wanted.share_machines ? Gain::node : Gain::machine);
+    };
+    while (chosen.size() < wanted.copies) {
+      const auto disk = std::ranges::find_if(disks, adds_safety);
+      if (disk == disks.end()) return {};
+      const auto [room, place] = *disk;
+      disks.erase(disk);
+      disks.emplace(room - static_cast<int64_t>(part_bytes[part]), place);
+      places[size_t{part} * wanted.copies + chosen.size()] = place;
+      chosen.push_back(&replicas[place]);
+    }
+  }
+  return places;
 }
 
 const Replica* place_copy(const Shard& shard, const Replicas& replicas, const Redundancy& wanted,

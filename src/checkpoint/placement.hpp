@@ -1,6 +1,8 @@
 // Where copies go: to different machines, to different racks if there are any, and evenly.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+
 #include <cstdint>
 #include <limits>
 #include <memory>
@@ -78,15 +80,24 @@ class CopyCounter {
  public:
   /// `machine` must outlive the counter.
   void add(std::string_view machine, Medium medium);
-  CopyCount count() const;
+  CopyCount count();
 
  private:
-  uint32_t copies_ = 0;
-  std::set<std::string_view> machines_, unshared_machines_;
+  /// Of each copy, with whether it is on shared storage.
+  boost::container::small_vector<std::pair<std::string_view, bool>, 4> machines_;
   bool has_disk_ = false, has_shared_ = false;
 };
 
 CopyCount count_copies(const std::vector<Shard>& shards, const Replicas& replicas);
+
+/// For disks that can barely take a save, where any choice of one node may leave no room for another's.
+/// Gives `wanted.copies` places in `replicas` for each part, or nothing if there are too few machines.
+std::vector<uint32_t> place_by_room(const std::vector<uint64_t>& part_bytes, const Replicas& replicas,
+                                    const Redundancy& wanted);
+
+/// What one more copy would be safe from, that those on `present` are not.
+enum class Gain : uint8_t { none, node, machine, rack };
+Gain gain_of(const Replica& replica, const std::vector<const Replica*>& present);
 
 /// The best place for one more copy of `shard`, or null if none would add to its safety.
 /// Shards with the same replicas and consecutive `turn`s go to different places.

@@ -61,7 +61,7 @@ void Save::prepare(std::vector<Bytes> chunks) {
 }
 
 void Save::prepare_blob(Bytes content) {
-  blob_name_ = blob_name(order_.id, content);
+  blob_name_ = order_.beside ? manifest_name(order_.id, content) : blob_name(order_.id, content);
   const size_t bytes = content.size();
   auto work = [content = std::move(content), epoch = order_.id.epoch]() mutable {
     return epoch == 0 ? to_stored_plain(std::move(content), everywhere) : to_stored(content, everywhere);
@@ -133,7 +133,8 @@ uint64_t Save::expected_bytes() const {
 
 /// The disk must have room for other nodes' shards too, and for an estimate that is too low.
 bool Save::goes_by_disk(uint64_t bytes) const {
-  if (finished_ || hurried_ || own_disk_.disk == nullptr || own_disk_.has_failed) return false;
+  if (finished_ || hurried_ || order_.beside || own_disk_.disk == nullptr || own_disk_.has_failed)
+    return false;
   const Replica* self = find_replica(*order_.replicas, calls_.settings().name);
   const uint64_t room = bytes * (order_.redundancy.copies + 1) + calls_.settings().reserve_bytes;
   return self != nullptr && !self->leaving && !self->last_resort && own_disk_.disk->free_bytes() >= room;
@@ -146,15 +147,26 @@ double Save::bytes_per_second(uint64_t bytes) const {
 
 Replicas Save::choose_targets(Shard shard, uint32_t index) const {
   Replicas targets;
-  const Replica* next = find_replica(*order_.replicas, calls_.settings().name);
-  if (next != nullptr && (next->leaving || next->last_resort || next->free_bytes < shard.bytes))
-    next = nullptr;
-  while (targets.size() < order_.redundancy.copies) {
-    const uint32_t turn = targets.empty() ? order_.part * most_shards_of_part + index : index;
-    if (next == nullptr) next = place_copy(shard, *order_.replicas, order_.redundancy, turn);
+  const auto add = [&](const Replica& target) {
+    shard.replicas.push_back(target.name);
+    targets.push_back(target);
+  };
+  for (const std::string& name : order_.beside.value_or(std::vector{calls_.settings().name})) {
+    const Replica* near = find_replica(*order_.replicas, name);
+    if (near != nullptr && !near->leaving && (!near->last_resort || order_.beside) &&
+        near->free_bytes >= shard.bytes)
+      add(*near);
+  }
+  // Each further copy is placed from the first, so first copies that go round the nodes spread all evenly.
+  const auto number =
+      static_cast<uint32_t>(order_.first_shard.value_or(order_.part * part_.shards.size()) + index);
+  while (!count_copies({shard}, targets).meets(order_.redundancy)) {
+    const Replica* next = place_copy(shard, *order_.replicas, order_.redundancy,
+                                     targets.empty()      ? number
+                                     : order_.first_shard ? 0
+                                                          : index);
     if (next == nullptr) break;
-    shard.replicas.push_back(next->name);
-    targets.push_back(*std::exchange(next, nullptr));
+    add(*next);
   }
   return targets;
 }

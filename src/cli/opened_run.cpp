@@ -20,6 +20,16 @@ namespace {
 
 constexpr std::chrono::seconds time_for_news_of_a_loss{1};
 
+bool has_all_copies(SavedRun& run) try {
+  const uint32_t copies = redundancy_of(run.definition(), run.replicas().size()).copies;
+  const SavedRun::State& last = run.listing(run.state_id());
+  return least_of(count_copies(last.manifest.shards, run.replicas()),
+                  count_copies(last.blobs, run.replicas()))
+             .copies >= copies;
+} catch (const LostManifest&) {
+  return false;
+}
+
 /// A run that goes on may delete its last save between the reading of its metadata and that of its files.
 SavedRun open_folder(const RunFolder& folder) {
   for (int attempts_left = 100;; --attempts_left) {
@@ -27,9 +37,7 @@ SavedRun open_folder(const RunFolder& folder) {
     if (!metadata) throw BadInput(fmt::format("the run in {} has saved nothing", folder.path().string()));
     SavedRun run = SavedRun::in_folders(folder.data_folders(), *metadata);
     run.set_spare_model(folder.plugin());
-    if (run.states().empty() || attempts_left == 0) return run;
-    const uint32_t copies = redundancy_of(run.definition(), run.replicas().size()).copies;
-    if (count_copies(run.state().shards, run.replicas()).copies >= copies) return run;
+    if (run.state_ids().empty() || attempts_left == 0 || has_all_copies(run)) return run;
     if (status_of(folder.metadata().value_or(*metadata)).saved_step() == status_of(*metadata).saved_step())
       return run;
   }
@@ -71,6 +79,17 @@ struct Link {
   std::optional<HoldingThread> hold;
 };
 
+std::optional<StoredManifest> ask_for_manifest(Link& link, const std::string& cluster_file, SavedRun& run,
+                                               const SaveId& state) {
+  const auto catalogue = link.connection.ask<RunCatalogue>(
+      [&](Client& client, auto done) { client.catalogue(state.run, done, /*with_history=*/false, state); });
+  run.add_nodes(*catalogue.replicas);
+  if (catalogue.run.manifests().empty()) return std::nullopt;
+  if (state.epoch != 0 && !std::ranges::binary_search(run.state_ids(), state))
+    link.hold.emplace(read_cluster_file(cluster_file), catalogue.replicas, state);
+  return catalogue.run.manifests(0);
+}
+
 /// Reads the log segments that are not known to be `sound`, and adds those that are. Reading all of them each
 /// time could take so long that the run has always merged some meanwhile.
 bool can_read_history(SavedRun& run, std::set<std::string>& sound) {
@@ -102,13 +121,13 @@ std::shared_ptr<SavedRun> open_on_cluster(const SourceOptions& options, bool wit
       return std::make_shared<SavedRun>(
           SavedRun::Access{link, &connection.loop(), &connection.client().checkpoint_store(),
                            catalogue.replicas,
-                           /*is_on_cluster=*/true},
+                           /*is_on_cluster=*/true,
+                           std::bind_front(ask_for_manifest, std::ref(*link), options.place.cluster)},
           catalogue.run);
     };
-    const RunFiles files = RunFiles::of(catalogue.run);
     // The saves before the last are kept anyway, unless they have lost a shard.
-    if (!files.saves.empty())
-      link->hold.emplace(read_cluster_file(options.place.cluster), catalogue.replicas, files.saves.back().id);
+    if (const std::optional<SaveId> last = last_save_of(catalogue.run))
+      link->hold.emplace(read_cluster_file(options.place.cluster), catalogue.replicas, *last);
     if (!with_history || can_read_history(*open(), sound)) return open();
   }
 }
@@ -150,10 +169,8 @@ OpenedRun::OpenedRun(const SourceOptions& options, bool with_history) {
   } else {
     saved_ = open_on_cluster(options, with_history);
     saved_->set_remedy(
-        ". Try again. If a kept step has lost its copies, the cluster recomputes it, but only while no run "
-        "is active: `halo stop` the one that is, wait until `halo status` shows copies of the step's run "
-        "again, "
-        "and `halo resume`");
+        ". Try again. If a kept step has lost its copies, the cluster now recomputes it, after 30 s in which "
+        "machines may return: `halo status` then shows copies of its run again");
   }
   if (options.run != 0 && saved_->metadata().id() != options.run)
     throw BadInput(

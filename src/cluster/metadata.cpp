@@ -8,12 +8,13 @@
 #include <memory>
 
 #include "base/utf8.hpp"
+#include "checkpoint/checkpoint_store.hpp"
 #include "cluster/costs.hpp"
 
 namespace halo {
 namespace {
 
-constexpr char format_version = 2;
+constexpr char format_version = 3;
 constexpr size_t most_text_bytes = 1000;
 
 }  // namespace
@@ -82,52 +83,6 @@ const RunMetadata* find_run(const Metadata& metadata, uint64_t id) {
   return found == runs.rend() ? nullptr : &*found;
 }
 
-RunFiles RunFiles::of(const RunMetadata& run) {
-  RunFiles files = blobs_of(run);
-  if (!run.imported().empty()) files.imported = Manifest::parse(view_of(run.imported()));
-  if (!run.previous_save().empty()) files.previous = Manifest::parse(view_of(run.previous_save()));
-  for (const std::string& save : run.saves()) files.saves.push_back(Manifest::parse(view_of(save)));
-  return files;
-}
-
-RunFiles RunFiles::blobs_of(const RunMetadata& run) {
-  RunFiles files;
-  files.model = parse_shard(view_of(run.model()));
-  for (const auto& log_segment : run.history().log_segments()) {
-    files.log_segments.push_back(parse_shard(view_of(log_segment.blob())));
-  }
-  return files;
-}
-
-void RunFiles::write_to(RunMetadata& run) const {
-  run.set_model(string_of(serialise(model)));
-  if (imported) run.set_imported(string_of(imported->serialise()));
-  run.clear_saves();
-  for (const Manifest& save : saves) run.add_saves(string_of(save.serialise()));
-  int index = 0;
-  for (const Shard& log_segment : log_segments) {
-    run.mutable_history()->mutable_log_segments(index++)->set_blob(string_of(serialise(log_segment)));
-  }
-}
-
-std::vector<Shard*> RunFiles::shards() {
-  std::vector<Shard*> all{&model};
-  const auto add = [&](std::vector<Shard>& shards) {
-    for (Shard& shard : shards) all.push_back(&shard);
-  };
-  if (imported) add(imported->shards);
-  add(log_segments);
-  for (Manifest& save : saves) add(save.shards);
-  if (needs_previous) add(previous->shards);
-  return all;
-}
-
-void drop_previous_saves(Metadata& metadata, const std::set<uint64_t>& runs) {
-  for (RunMetadata& run : *metadata.mutable_runs()) {
-    if (runs.contains(run.id())) run.clear_previous_save();
-  }
-}
-
 Seed seed_of(const RunDefinition& definition) { return {definition.seed(), definition.salt()}; }
 
 Settings settings_of(const RunDefinition& definition) {
@@ -143,6 +98,15 @@ Redundancy redundancy_of(const RunDefinition& definition, size_t nodes) {
 bool keeps(const RunDefinition& definition, uint64_t step) {
   return (definition.keep_every() != 0 && step % definition.keep_every() == 0) ||
          std::ranges::find(definition.keep_steps(), step) != definition.keep_steps().end();
+}
+
+uint32_t most_shards_of(const RunDefinition& definition, uint64_t step, size_t nodes) {
+  constexpr uint64_t most_split_parts = 100'000;
+  const uint64_t multiples = definition.keep_every() == 0
+                                 ? 0
+                                 : (definition.steps() - definition.first_step()) / definition.keep_every();
+  const bool keeps_many = multiples + definition.keep_steps_size() > most_split_parts / nodes;
+  return keeps_many && keeps(definition, step) ? 1 : most_shards_of_part;
 }
 
 void end_at(RunDefinition& definition, uint64_t step) {
@@ -183,7 +147,7 @@ RunStatus status_of(const RunMetadata& run) {
     status.set_machines(run.last_saved().machines());
     status.set_storage(run.last_saved().storage());
   }
-  for (const std::string& save : run.saves()) status.add_kept_steps(Manifest::parse(view_of(save)).id.step);
+  for (const SaveId& save : saves_of(run)) status.add_kept_steps(save.step);
   *status.mutable_figures() = figures_of(run.costs());
   status.set_announcements(events_in(run.history()));
   return status;

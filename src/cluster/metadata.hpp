@@ -10,12 +10,15 @@
 #include "agents/seed.hpp"
 #include "checkpoint/placement.hpp"
 #include "cluster/metadata.pb.h"
+#include "cluster/run_files.hpp"
 
 namespace halo {
 
-/// Runs and saves are added to the metadata only up to these sizes, compressed and plain.
+/// Runs are added to the metadata only up to these sizes, compressed and plain.
 constexpr size_t max_metadata_bytes = 1000 * 1000;
 constexpr size_t max_grown_plain_metadata_bytes = size_t{48} << 20;
+/// The history of a run that has been admitted may take so much more.
+constexpr size_t active_run_bytes = 300 * 1000;
 /// No larger one can be stored, or read. The difference is room to end, resume and forget the runs.
 constexpr size_t max_stored_metadata_bytes = 1500 * 1000;
 constexpr size_t max_plain_metadata_bytes = size_t{64} << 20;
@@ -43,34 +46,15 @@ std::string decompress_metadata(const std::string& value);
 /// The run with this id, or the metadata's last if `id` is 0. Null if there is none.
 const RunMetadata* find_run(const Metadata& metadata, uint64_t id = 0);
 
-/// All that a run has in the checkpoint store.
-struct RunFiles {
-  Shard model;
-  std::optional<Manifest> imported;
-  std::vector<Manifest> saves;  ///< by rising step
-  /// To fall back on. It is among `shards`, and so repaired, only if `needs_previous`.
-  std::optional<Manifest> previous;
-  bool needs_previous = false;
-  std::vector<Shard> log_segments;  ///< each holds RunEvents; History::recent follows the last
-
-  /// Throws Corrupt.
-  static RunFiles of(const RunMetadata& run);
-  /// The model and the log segments only.
-  static RunFiles blobs_of(const RunMetadata& run);
-  void write_to(RunMetadata& run) const;
-
-  /// Every shard that must keep its copies.
-  std::vector<Shard*> shards();
-};
-
-/// An edit of the metadata: the runs give up the save before their last.
-void drop_previous_saves(Metadata& metadata, const std::set<uint64_t>& runs);
-
 Seed seed_of(const RunDefinition& definition);
 Settings settings_of(const RunDefinition& definition);
 /// What the run asks for when `nodes` nodes can hold copies.
 Redundancy redundancy_of(const RunDefinition& definition, size_t nodes);
 bool keeps(const RunDefinition& definition, uint64_t step);
+/// Into which a node may cut its part of a step. Several restore faster, but the coordinator has every kept
+/// shard in its memory.
+uint32_t most_shards_of(const RunDefinition& definition, uint64_t step, size_t nodes);
+
 /// Notes that the model ends the run at `step`.
 void end_at(RunDefinition& definition, uint64_t step);
 /// The last step that a user has asked for, whether or not the model has ended the run before it.

@@ -37,6 +37,7 @@ MetadataFile metadata_file_of_run(const Metadata& metadata, const RunMetadata& r
 
 void put_nodes(MetadataFile& list, const NodeTable& nodes) {
   *list.mutable_nodes() = nodes;
+  list.mutable_head()->set_node_rows(nodes.rows_size());
   *list.mutable_head()->mutable_versions()->mutable_changes() = nodes.changes();
 }
 
@@ -55,12 +56,16 @@ RunMetadata run_in(const MetadataFile& metadata_file) {
       !covers(run.versions(), metadata_file.head().versions()))
     throw Corrupt("a run's metadata file is damaged");
   RunFiles::of(run);
-  for (const std::string& spare : run.spare_saves()) Manifest::parse(view_of(spare));
+  all_saves_of(run);
+  for (const std::string& blob : {run.imported().manifest(), run.last_manifest()}) {
+    if (!blob.empty()) parse_shard(view_of(blob));
+  }
   return run;
 }
 
 bool covers(const MetadataFileHead& head, const MetadataFileHead& other) {
-  return covers(head.versions(), other.versions()) && contains(head.forgotten(), other.forgotten());
+  return covers(head.versions(), other.versions()) && contains(head.forgotten(), other.forgotten()) &&
+         head.node_rows() >= other.node_rows();
 }
 
 Bytes encode_metadata_file(const MetadataFile& metadata_file) {

@@ -1,4 +1,4 @@
-// An *metadata file* is one run's part of persisted metadata: its definition, phase, manifests and history.
+// An *metadata file* is one run's part of persisted metadata: its definition, phase, saves and history.
 //
 // Every node keeps the metadata files of all runs on its disk, and one more that lists the forgotten runs and
 // the states of the nodes (node_table.hpp). They are the second defence: metadata that is lost or stale is

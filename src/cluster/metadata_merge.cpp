@@ -24,63 +24,55 @@ auto rank_of(const RunMetadata& run) {
 /// A step at which a user had the run end is a result, which the other history may have passed unsaved.
 bool ended_as_asked(const RunMetadata& run) { return run.phase() != RUN_ACTIVE && run.reason().empty(); }
 
-/// Of several saves of one step, any may be the one whose replicas return. See spare_saves.hpp.
-void keep_spares(RunMetadata& winner, const std::vector<Manifest>& offered, const IsReadable& is_readable) {
-  const RunFiles files = RunFiles::of(winner);
-  winner.clear_spare_saves();
-  if (!files.imported) return;
-  std::set<SaveId> kept;
-  for (const Manifest& spare : offered) {
-    const auto is_alike = [&](const Manifest& save) {
-      return save.id.step == spare.id.step && save.digest == spare.digest;
-    };
-    const auto save = std::ranges::find_if(files.saves, is_alike);
-    if (save != files.saves.end() && save->id != spare.id && !is_readable(*save) &&
-        kept.insert(spare.id).second)
-      winner.add_spare_saves(string_of(spare.serialise()));
-  }
+/// Two histories differ at a step only if the model is impure.
+bool may_be_alike(const SaveId& one, const SaveId& other, const FindState& find) {
+  const std::string first = find(one).digest, second = find(other).digest;
+  return one.step == other.step && (first == second || first.empty() || second.empty());
 }
 
-std::vector<Manifest> all_saves_of(const RunMetadata& one, const RunMetadata& other) {
-  std::vector<Manifest> all;
-  for (const RunMetadata* run : {&one, &other}) {
-    for (const std::string& save : run->saves()) all.push_back(Manifest::parse(view_of(save)));
-    for (const std::string& save : run->spare_saves()) all.push_back(Manifest::parse(view_of(save)));
-    if (!run->previous_save().empty()) all.push_back(Manifest::parse(view_of(run->previous_save())));
+/// Of several saves of one step, any may be the one whose replicas return. See spare_saves.hpp.
+void keep_spares(RunMetadata& winner, const std::vector<SaveId>& offered, const FindState& find) {
+  const std::vector<SaveId> saves = saves_of(winner);
+  std::set<SaveId> spares;
+  for (const SaveId& spare : offered) {
+    const auto save = std::ranges::lower_bound(saves, spare.step, {}, &SaveId::step);
+    if (winner.has_imported() && save != saves.end() && *save != spare && may_be_alike(*save, spare, find) &&
+        !find(*save).is_whole)
+      spares.insert(spare);
   }
-  return all;
+  set_spares(winner, {spares.begin(), spares.end()});
 }
 
 /// Gives `winner` the saves of `loser` that it would otherwise have to recompute, or would lack.
-void take_saves(RunMetadata& winner, const RunMetadata& loser, const IsReadable& is_readable) {
-  RunFiles files = RunFiles::of(winner);
-  const RunFiles others = RunFiles::of(loser);
-  std::vector<Manifest> offered = others.saves;
+void take_saves(RunMetadata& winner, const RunMetadata& loser, const FindState& find) {
+  const auto is_whole = [&](const std::optional<SaveId>& state) { return state && find(*state).is_whole; };
+  std::vector<SaveId> saves = saves_of(winner), offered = saves_of(loser);
   // Then any save may prove to be the only state that is left, also one whose replicas have yet to join.
-  const bool is_stranded = files.imported && !is_readable(*files.imported) && !files.saves.empty() &&
-                           !is_readable(files.saves.back());
-  if (is_stranded && others.previous && !offered.empty()) offered.insert(offered.end() - 1, *others.previous);
-  for (const Manifest& save : offered) {
-    const auto own = std::ranges::lower_bound(files.saves, save.id.step, {},
-                                              [](const Manifest& one) { return one.id.step; });
-    if (own == files.saves.end()) break;
-    if (own->id.step != save.id.step) {
+  const bool is_stranded =
+      winner.has_imported() && !is_whole(import_of(winner)) && !saves.empty() && !is_whole(saves.back());
+  if (is_stranded && loser.has_previous_save() && !offered.empty())
+    offered.insert(offered.end() - 1, *previous_save_of(loser));
+  for (const SaveId& save : offered) {
+    const auto own = std::ranges::lower_bound(saves, save.step, {}, &SaveId::step);
+    if (own == saves.end()) break;
+    if (own->step != save.step) {
       // Any but the last was kept by an earlier merge.
       if (is_stranded || &save != &offered.back() || ended_as_asked(loser) ||
-          keeps(loser.definition(), save.id.step))
-        files.saves.insert(own, save);
-    } else if (own->digest == save.digest && !is_readable(*own) &&
-               (is_readable(save) || save.id.epoch > own->id.epoch)) {
+          keeps(loser.definition(), save.step))
+        saves.insert(own, save);
+    } else if (may_be_alike(*own, save, find) && !is_whole(*own) &&
+               (is_whole(save) || save.epoch > own->epoch)) {
       // A save that was recomputed has superseded the earlier one, and its replicas may yet have to join.
       *own = save;
     }
   }
-  files.write_to(winner);
+  set_saves(winner, saves);
+  if (last_save_of(winner) == last_save_of(loser)) winner.set_last_manifest(loser.last_manifest());
+
   // The winner's last save may have been on disks that were lost with the metadata.
-  if (offered.empty() || files.saves.empty() || offered.back().id.step >= files.saves.back().id.step) return;
-  if (!is_readable(files.saves.back()) && is_readable(offered.back()) &&
-      !(files.previous && is_readable(*files.previous)))
-    winner.set_previous_save(*loser.saves().rbegin());
+  if (offered.empty() || saves.empty() || offered.back().step >= saves.back().step) return;
+  if (!is_whole(saves.back()) && is_whole(offered.back()) && !is_whole(previous_save_of(winner)))
+    set_previous_save(winner, offered.back());
 }
 
 /// Whether the last command that `run` was given counts as later than that of `other`. Of two that did not
@@ -130,15 +122,24 @@ void take_activation(RunMetadata& winner, const RunMetadata& loser, uint64_t pre
 /// What a merge needs to know beside the metadata and the metadata files.
 struct Circumstances {
   uint64_t present_timeline = 0;  ///< the metadata's, before the merge
-  const IsReadable& is_readable;
+  const FindState& find;
 };
 
 void join_histories(const Metadata& metadata, RunMetadata& own, RunMetadata other,
                     const Circumstances& known) {
   if (rank_of(other) > rank_of(own)) own.Swap(&other);
-  const std::vector<Manifest> saves = all_saves_of(own, other);
-  take_saves(own, other, known.is_readable);
-  keep_spares(own, saves, known.is_readable);
+  std::vector<SaveId> saves = all_saves_of(own);
+  std::ranges::copy(all_saves_of(other), std::back_inserter(saves));
+  const std::map<std::optional<SaveId>, std::string> announced{
+      {last_save_of(own), own.last_saved().digest()}, {last_save_of(other), other.last_saved().digest()}};
+  const auto find = [&](const SaveId& state) {
+    StateOnNodes found = known.find(state);
+    if (found.digest.empty() && announced.contains(state)) found.digest = announced.at(state);
+    return found;
+  };
+  own.mutable_manifests()->MergeFrom(other.manifests());
+  take_saves(own, other, find);
+  keep_spares(own, saves, find);
   take_command(own, other, known.present_timeline);
   take_activation(own, other, known.present_timeline);
   join_latest_marks(own, other);
@@ -221,7 +222,7 @@ void merge_list(Metadata& metadata, const MetadataFile& list) {
 }  // namespace
 
 void merge_metadata_files(Metadata& metadata, std::span<const MetadataFile> metadata_files,
-                          const IsReadable& is_readable, std::mt19937_64& random) {
+                          const FindState& find, std::mt19937_64& random) {
   const uint64_t present_timeline = metadata.timeline();
   const RunMetadata* latest = find_run(metadata);
   const uint64_t at_work = latest != nullptr && latest->phase() == RUN_ACTIVE ? latest->id() : 0;
@@ -233,7 +234,7 @@ void merge_metadata_files(Metadata& metadata, std::span<const MetadataFile> meta
   for (const MetadataFile& metadata_file : metadata_files) {
     metadata_file.head().run() == forgotten_list
         ? merge_list(metadata, metadata_file)
-        : merge_run(metadata, run_in(metadata_file), {present_timeline, is_readable});
+        : merge_run(metadata, run_in(metadata_file), {present_timeline, find});
   }
   auto& runs = *metadata.mutable_runs();
   const auto is_forgotten = [&](const RunMetadata& run) { return contains(metadata.forgotten(), run.id()); };

@@ -14,12 +14,16 @@
 
 namespace halo {
 
-/// Whether every shard of a save has a copy on some node.
-using IsReadable = std::function<bool(Manifest save)>;
+/// What the nodes have of a save or an import.
+struct StateOnNodes {
+  bool is_whole = false;
+  std::string digest;  ///< empty if no node has its manifest
+};
+using FindState = std::function<StateOnNodes(const SaveId&)>;
 
 /// Afterwards the metadata covers every metadata file whose run is not forgotten, and is on a new
 /// timeline. Throws Corrupt if a metadata file is damaged.
 void merge_metadata_files(Metadata& metadata, std::span<const MetadataFile> metadata_files,
-                          const IsReadable& is_readable, std::mt19937_64& random);
+                          const FindState& find, std::mt19937_64& random);
 
 }  // namespace halo

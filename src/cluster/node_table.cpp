@@ -79,8 +79,14 @@ void merge(NodeTable& table, const NodeTable& other) {
   });
   const auto of_one_folder = [](const Row& a, const Row& b) { return a.folder() == b.folder(); };
   rows.erase(std::unique(rows.begin(), rows.end(), of_one_folder), rows.end());
+  table.mutable_rows()->Assign(rows.begin(), rows.end());
+  keep_latest_rows(table, most_node_rows);
+}
+
+void keep_latest_rows(NodeTable& table, int count) {
+  std::vector<Row> rows(table.rows().begin(), table.rows().end());
   std::ranges::stable_sort(rows, std::greater(), &Row::serial);
-  rows.resize(std::min<size_t>(rows.size(), most_node_rows));
+  rows.resize(std::min(table.rows_size(), count));
   std::ranges::sort(rows, {}, &Row::folder);
   table.mutable_rows()->Assign(rows.begin(), rows.end());
 }

@@ -1,4 +1,5 @@
-// The table of the nodes' states, which is in the metadata and in the metadata file of the forgotten runs.
+// The table of the nodes' states. Every node has it in the metadata file of the forgotten runs. A change is
+// committed in the metadata, which keeps only the latest rows.
 //
 // A row is of a data folder (node/folder_id.hpp), whatever its node's name or address. States only rise, so
 // tables are merged row by row, and neither stale metadata nor an old disk undoes a drain. A node returns to
@@ -14,6 +15,7 @@ namespace halo {
 
 /// The oldest rows make way. Their folders then stay retired only by their file `drained`.
 inline constexpr int most_node_rows = 4096;
+inline constexpr int node_rows_in_metadata = 128;
 
 constexpr uint64_t new_folder_id(uint64_t random_bits) { return random_bits | uint64_t{1} << 63; }
 /// By which the table knows a folder: its id, or a hash of its node's name if the id is 0.
@@ -33,5 +35,6 @@ std::vector<uint64_t> leaving_keys(const NodeTable& table);
 void raise_state(NodeTable& table, uint64_t timeline, uint64_t key, std::string_view name,
                  NodeTable::State state);
 void merge(NodeTable& table, const NodeTable& other);
+void keep_latest_rows(NodeTable& table, int count);
 
 }  // namespace halo

@@ -43,12 +43,15 @@ bool is_own_upload(const Metadata& metadata, uint64_t id) {
 
 void abandon_upload(Metadata& metadata, uint64_t id) {
   remove_id(metadata, id);
-  if (!contains(metadata.inherited_uploads(), id)) insert(*metadata.mutable_abandoned_uploads(), id);
+  insert(contains(metadata.inherited_uploads(), id) ? *metadata.mutable_interrupted_uploads()
+                                                    : *metadata.mutable_abandoned_uploads(),
+         id);
 }
 
 void withdraw_upload(Metadata& metadata, uint64_t id) {
   if (find_run(metadata, id) != nullptr) return;
   erase(*metadata.mutable_inherited_uploads(), id);
+  erase(*metadata.mutable_interrupted_uploads(), id);
   abandon_upload(metadata, id);
 }
 

@@ -22,11 +22,10 @@ uint64_t reserve_run_id(Metadata& metadata, uint64_t random);
 bool is_own_upload(const Metadata& metadata, uint64_t id);
 
 /// `id` must be one of the metadata's uploads. One that an earlier timeline began may have become a run on a
-/// timeline that is not known here. It is only dropped from the list, so its files stay until an operator
-/// names them.
+/// timeline that is not known here. It is only listed as *interrupted*, and its files stay.
 void abandon_upload(Metadata& metadata, uint64_t id);
 
-/// Abandons an upload of any timeline, on its client's word that it has not handed it in, and never will.
+/// Abandons an upload of any timeline, which is known never to have been handed in.
 void withdraw_upload(Metadata& metadata, uint64_t id);
 
 /// Makes `run` the only latest run, in place of any upload or run with its id. `generation` is the store's.

@@ -39,6 +39,19 @@ std::string value_of_archive(const fs::path& folder) {
   return string_of(*value);
 }
 
+/// Every folder gets every manifest, before any folder's metadata depends on those.
+void store_manifests(const std::vector<fs::path>& folders) {
+  std::map<std::string, Bytes> manifests;
+  for (const fs::path& folder : folders) {
+    for (auto& [path, content] : convert_node_metadata(read_node_metadata(folder))) {
+      if (is_manifest(path)) manifests[path] = std::move(*content);
+    }
+  }
+  for (const fs::path& folder : folders) {
+    for (const auto& [path, content] : manifests) replace_if_other(folder / path, content, folder / path);
+  }
+}
+
 /// Puts the model of `run` in each of `folders`. Returns the change to the metadata that makes it the run's.
 AmendRun store_model(SavedRun& run, const std::vector<fs::path>& folders) {
   const Bytes& model = run.stored_model();
@@ -72,7 +85,7 @@ ConvertedMetadata::ConvertedMetadata(const std::vector<fs::path>& data_folders) 
   for (const fs::path& folder : data_folders) {
     refuse_later_format(folder);
     NodeMetadata metadata = read_node_metadata(folder);
-    for (auto& [path, content] : convert_node_metadata(metadata))
+    for (auto& [path, content] : convert_node_metadata(metadata, leave_run, Manifests::attached))
       content ? void(metadata.files[path] = std::move(*content)) : void(metadata.files.erase(path));
     const fs::path& copy = folders_.emplace_back(scratch_ / std::to_string(folders_.size()));
     for (const auto& [path, content] : metadata.files) {
@@ -99,6 +112,7 @@ void migrate_run_folder(const fs::path& folder, const std::vector<fs::path>& dat
   std::vector<fs::path> nodes = data_folders;
   std::erase_if(nodes, [](const fs::path& node) { return !is_data_folder(node); });
   const AmendRun amend = run != nullptr ? store_model(*run, nodes) : [](RunMetadata&) {};
+  store_manifests(nodes);
   for (const fs::path& node : nodes) {
     convert_node_metadata(node, amend);
     stamp(node);

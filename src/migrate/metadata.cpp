@@ -1,7 +1,10 @@
 #include "migrate/metadata.hpp"
 
+#include <numeric>
+
 #include "base/checksum.hpp"
 #include "base/presence.hpp"
+#include "checkpoint/shard_format.hpp"
 #include "cluster/id_set.hpp"
 #include "cluster/metadata_file.hpp"
 #include "cluster/node_table.hpp"
@@ -61,6 +64,23 @@ bool gives_each_node_one_box(const Ownership& ownership) {
   }
 }
 
+/// Releases had every manifest in the metadata.
+void attach_manifests(RunMetadata& run, const released::RunMetadata& old) {
+  const auto attach = [&](const std::string& manifest) {
+    run.add_manifests()->set_manifest(manifest);
+    return Manifest::parse(view_of(manifest));
+  };
+  if (!old.imported().empty()) set_import(run, attach(old.imported()), {});
+  if (!old.previous_save().empty()) set_previous_save(run, attach(old.previous_save()).id);
+  for (const std::string& spare : old.spare_saves()) append(*run.mutable_spare_saves(), attach(spare).id);
+  for (const std::string& save : old.saves()) append(*run.mutable_saves(), attach(save).id);
+  // 02fc94b could give a node several. The next epoch is then laid out afresh.
+  if (old.saves().empty() || !gives_each_node_one_box(old.ownership())) return;
+  *run.mutable_manifests()->rbegin()->mutable_ownership() = old.ownership();
+  const auto& memory_bytes = old.ownership().memory_bytes();
+  run.set_saved_memory_bytes(std::reduce(memory_bytes.begin(), memory_bytes.end()));
+}
+
 /// A run alone cannot tell whether it is the latest, so it is marked as one that may be.
 void convert_run(RunMetadata& run, const AmendRun& amend) {
   *run.mutable_latest_at() = run.versions();
@@ -70,8 +90,7 @@ void convert_run(RunMetadata& run, const AmendRun& amend) {
     run.set_reason("halo was upgraded; `halo resume` builds the model again and goes on");
     run.set_stepping(false);
   }
-  // 02fc94b could give a node several. The next epoch is then laid out afresh.
-  if (!gives_each_node_one_box(run.ownership())) run.clear_ownership();
+  attach_manifests(run, parse<released::RunMetadata>(run.SerializeAsString()));
   amend(run);
   run.DiscardUnknownFields();
 }
@@ -145,7 +164,11 @@ bool was_ignored(const MetadataFileHead& head, const released::MetadataFileHead&
 
 class NodeConversion {
  public:
-  NodeConversion(const NodeMetadata& node, const AmendRun& amend) : node_(node), amend_(amend) {}
+  NodeConversion(const NodeMetadata& node, const AmendRun& amend, Manifests manifests)
+      : node_(node), amend_([this, &amend, manifests](RunMetadata& run) {
+          amend(run);
+          if (manifests == Manifests::stored) store_manifests(run);
+        }) {}
 
   /// The lists of forgotten runs come after the runs' metadata files, which depend on them, and the keeper's
   /// state comes last, since metadata files are made from it.
@@ -170,6 +193,24 @@ class NodeConversion {
   void replace(const std::string& path, Bytes content) {
     if (!node_.files.contains(path) || !std::ranges::equal(node_.files.at(path), content))
       changes_.push_back({path, std::move(content)});
+  }
+
+  /// Every node makes the same blobs, before the files that list their states.
+  void store_manifests(RunMetadata& run) {
+    for (const StoredManifest& attached : run.manifests()) {
+      const SaveId id = Manifest::parse(view_of(attached.manifest())).id;
+      Bytes content = bytes_of(canonical_bytes(attached));
+      const std::string name = manifest_name(id, content);
+      auto [entry, file] = to_stored_plain(std::move(content), everywhere);
+      const ShardIndex index{{entry}};
+      file.append(index.serialise());
+      const std::string blob =
+          string_of(serialise(Shard{name, index.file_bytes(), index.index_checksum(), everywhere}));
+      if (id == import_of(run)) run.mutable_imported()->set_manifest(blob);
+      if (id == last_save_of(run)) run.set_last_manifest(blob);
+      if (stored_manifests_.insert(name).second) replace(name, std::move(file));
+    }
+    run.clear_manifests();
   }
 
   /// The bytes of the message in a file with a checksum. Nothing if it is missing or damaged.
@@ -242,7 +283,8 @@ class NodeConversion {
   }
 
   const NodeMetadata& node_;
-  const AmendRun& amend_;
+  const AmendRun amend_;
+  std::set<std::string> stored_manifests_;
   std::vector<MetadataFile> made_metadata_files_;
   std::vector<FileChange> changes_;
 };
@@ -264,7 +306,8 @@ NodeMetadata read_node_metadata(const std::filesystem::path& data_folder) {
   for (const std::filesystem::path& run : paths_in(data_folder / checkpoint_store_folder)) {
     if (!std::filesystem::is_directory(run)) continue;
     for (const std::filesystem::path& file : paths_in(run)) {
-      if (const std::optional<SaveId> id = id_in_name(inside(file))) node.stored_runs.insert(id->run);
+      const std::optional<SaveId> id = id_in_name(inside(file));
+      if (id && !is_manifest(inside(file))) node.stored_runs.insert(id->run);
     }
   }
   return node;
@@ -278,8 +321,9 @@ std::string convert_metadata(const std::string& value, const AmendRun& amend) {
   return encode_metadata(metadata);
 }
 
-std::vector<FileChange> convert_node_metadata(const NodeMetadata& node, const AmendRun& amend) {
-  return NodeConversion(node, amend).changes();
+std::vector<FileChange> convert_node_metadata(const NodeMetadata& node, const AmendRun& amend,
+                                              Manifests manifests) {
+  return NodeConversion(node, amend, manifests).changes();
 }
 
 void convert_node_metadata(const std::filesystem::path& data_folder, const AmendRun& amend) {

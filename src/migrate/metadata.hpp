@@ -29,7 +29,7 @@ std::string convert_metadata(const std::string& value, const AmendRun& amend = l
 /// What a stopped node's data folder holds of the metadata.
 struct NodeMetadata {
   std::map<std::string, Bytes> files;  ///< keeper/state, keeper/witnesses and entries/*, by those paths
-  std::set<uint64_t> stored_runs;      ///< of which the checkpoint store has any file
+  std::set<uint64_t> stored_runs;      ///< of which the checkpoint store has any file that a release made
 };
 
 /// Throws BadInput if a file cannot be read.
@@ -40,9 +40,14 @@ struct FileChange {
   std::optional<Bytes> content;  ///< nothing: the file is removed
 };
 
+/// A node needs a release's manifests as blobs. A reader, which writes nothing, has them attached to the
+/// runs.
+enum class Manifests : uint8_t { stored, attached };
+
 /// In the order in which to make them: after any part of them, a second conversion gives the rest.
 /// A damaged file is left to the node, which knows how to do without it.
-std::vector<FileChange> convert_node_metadata(const NodeMetadata& node, const AmendRun& amend = leave_run);
+std::vector<FileChange> convert_node_metadata(const NodeMetadata& node, const AmendRun& amend = leave_run,
+                                              Manifests manifests = Manifests::stored);
 
 /// Reads the folder of a node that is not running, and makes those changes durably.
 /// Throws BadInput if a file cannot be read, and std::system_error if one cannot be written.

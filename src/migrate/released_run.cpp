@@ -76,9 +76,10 @@ bool for_each_id(SavedRun& run, const Manifest& state, const std::function<void(
 
 /// No run makes such ids, so a run that began with them needs no salt.
 bool began_with_plain_numbers(SavedRun& run) {
-  const std::optional<Manifest>& first = run.files().imported;
+  const std::optional<SaveId> import = import_of(run.metadata());
   FreshSalt salt;
-  return first && for_each_id(run, *first, [&](Id id) { salt.add(id); }) && salt.value() == 0;
+  return import && for_each_id(run, run.listing(*import).manifest, [&](Id id) { salt.add(id); }) &&
+         salt.value() == 0;
 }
 
 /// For a run that began with an import and no salt. Returns the salt with which it makes no id again.

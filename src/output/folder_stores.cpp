@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/descriptor.hpp"
+#include "checkpoint/shard_format.hpp"
 #include "platform/real/files.hpp"
 
 namespace halo {
@@ -137,6 +138,7 @@ struct FolderStores::Parts {
   InProcessNetwork network{loop, listeners, ""};
   CheckpointStore client{loop, network, nullptr, {}};
   std::deque<FolderStore> folders;
+  std::map<uint64_t, std::multimap<SaveId, fs::path>> manifests;  ///< of each run that has been asked for
 };
 
 FolderStores::FolderStores(const std::vector<fs::path>& folders) : parts_(std::make_unique<Parts>()) {
@@ -156,6 +158,36 @@ ReplicasPtr FolderStores::replicas() const {
     replicas->push_back({.name = folder.network.address(), .address = folder.network.address()});
   }
   return replicas;
+}
+
+std::vector<Shard> FolderStores::manifests_of(const SaveId& state) {
+  const auto name_of = [&](const fs::path& file) {
+    return (run_folder(state.run) / file.filename()).string();
+  };
+  const auto [listed, is_new] = parts_->manifests.try_emplace(state.run);
+  for (size_t index = 0; is_new && index < parts_->folders.size(); ++index) {
+    std::error_code unreadable;
+    const fs::path folder = fs::path(parts_->folders[index].network.address()) / run_folder(state.run);
+    for (const fs::directory_entry& file : fs::directory_iterator(folder, unreadable)) {
+      if (const std::optional<SaveId> id = id_in_name(name_of(file)); id && is_manifest(name_of(file)))
+        listed->second.emplace(*id, file);
+    }
+  }
+  std::vector<Shard> blobs;
+  for (auto [file, last] = listed->second.equal_range(state); file != last; ++file) {
+    try {
+      const Bytes bytes = read_at(file->second, 0, fs::file_size(file->second));
+      const ByteView trailer = ByteView(bytes).last(std::min(bytes.size(), ShardIndex::trailer_bytes));
+      const ShardIndex index =
+          ShardIndex::parse(ByteView(bytes).last(ShardIndex::tail_bytes(trailer, bytes.size())));
+      Shard blob{name_of(file->second), index.file_bytes(), index.index_checksum(), index.box()};
+      locate(blob, /*pin=*/false);
+      if (std::ranges::count(blobs, blob) == 0) blobs.push_back(std::move(blob));
+    } catch (const std::runtime_error&) {
+      continue;  // Another copy may be sound.
+    }
+  }
+  return blobs;
 }
 
 void FolderStores::locate(Shard& shard, bool pin) {

@@ -21,10 +21,10 @@ constexpr uint64_t overhead_bytes = 200;
 /// The boxes of the regions at one saved step.
 class Regions {
  public:
-  /// Only the last layout is recorded. For an earlier step, the box round what each node saved stands in.
-  Regions(const SavedRun& run, const Manifest& state, const Domain& domain) : domain_(domain) {
-    const std::string& layout = run.metadata().ownership().layout();
-    if (&state == &run.state() && !layout.empty()) {
+  /// Where no layout is recorded, the box round what each node saved stands in.
+  Regions(SavedRun& run, const Manifest& state, const Domain& domain) : domain_(domain) {
+    const std::string& layout = run.listing(state.id).ownership.layout();
+    if (!layout.empty()) {
       const Layout last = Layout::parse(view_of(layout));
       for (const BoxTree::Branch& branch : last.tree.branches()) {
         if (branch.leaf()) parts_.push_back({branch.box, branch.value});
@@ -129,12 +129,12 @@ std::vector<Vec3> draw_centres(SavedRun& run, const Manifest& state, const Regio
 }
 
 /// Null for the model's own first state.
-const Manifest* earlier_state(const SavedRun& run, std::optional<uint64_t> step, uint64_t before) {
+const Manifest* earlier_state(SavedRun& run, std::optional<uint64_t> step, uint64_t before) {
   if (step.value_or(run.definition().first_step()) >= before) {
     throw BadInput(fmt::format("a sample of step {} must be recomputed from an earlier step", before));
   }
   const bool has_own_start = run.definition().import_hash().empty();
-  if (!has_own_start && run.states().front()->id.step >= before) {
+  if (!has_own_start && run.state_ids().front().step >= before) {
     throw BadInput(
         fmt::format("step {} cannot be recomputed: its run began with --import or --from, and no earlier "
                     "step is held here; "
@@ -142,11 +142,11 @@ const Manifest* earlier_state(const SavedRun& run, std::optional<uint64_t> step,
                     before));
   }
   if (step) return *step == 0 && has_own_start ? nullptr : &run.state(step);
-  const Manifest* latest = nullptr;
-  for (const Manifest* state : run.states()) {
-    if (state->id.step < before) latest = state;
+  std::optional<uint64_t> latest;
+  for (const SaveId& state : run.state_ids()) {
+    if (state.step < before) latest = state.step;
   }
-  return latest;
+  return latest ? &run.state(latest) : nullptr;
 }
 
 uint64_t agents_that_fit(const World& world, uint64_t memory_bytes) {

@@ -20,47 +20,89 @@ namespace {
   throw std::runtime_error("the run's history has been repaired while it was read: try again");
 }
 
-/// Adds to each of `shards` the replicas that `files` has for it. Returns whether any was new.
-bool add_replicas(const std::vector<Shard*>& shards, RunFiles& files) {
+/// Adds to each of `shards` the replicas that `located` has for it.
+void add_replicas(std::span<Shard> shards, std::span<const Shard> located) {
   std::map<std::string_view, const Shard*> listed;
-  for (const Shard* shard : files.shards()) listed[shard->name] = shard;
-  bool has_added = false;
-  for (Shard* shard : shards) {
-    const auto same = listed.find(shard->name);
-    if (same == listed.end() || same->second->index_checksum != shard->index_checksum) continue;
+  for (const Shard& shard : located) listed[shard.name] = &shard;
+  for (Shard& shard : shards) {
+    const auto same = listed.find(shard.name);
+    if (same == listed.end() || same->second->index_checksum != shard.index_checksum) continue;
     for (const std::string& replica : same->second->replicas) {
-      if (std::ranges::count(shard->replicas, replica) != 0) continue;
-      shard->replicas.push_back(replica);
-      has_added = true;
+      if (std::ranges::count(shard.replicas, replica) == 0) shard.replicas.push_back(replica);
     }
   }
-  return has_added;
+}
+
+bool has_all_shards(const Manifest& state) {
+  return std::ranges::none_of(state.shards, [](const Shard& shard) { return shard.replicas.empty(); });
+}
+
+void locate_in(FolderStores& stores, const RunMetadata& run, StoredManifest& stored) {
+  Manifest state = Manifest::parse(view_of(stored.manifest()));
+  for (Shard& shard : state.shards) stores.locate(shard, /*pin=*/state.id.step == last_saved_step(run));
+  stored.set_manifest(string_of(state.serialise()));
+}
+
+std::optional<StoredManifest> read_manifest(FolderStores& stores, SavedRun& run, const SaveId& state) {
+  // Several imports may have one id. And what the metadata names can be read although no index is sound.
+  std::vector<Shard> blobs = state.epoch == 0 ? std::vector<Shard>() : stores.manifests_of(state);
+  for (const std::string& named : {run.metadata().imported().manifest(), run.metadata().last_manifest()}) {
+    if (named.empty() || id_in_name(parse_shard(view_of(named)).name) != state) continue;
+    blobs.insert(blobs.begin(), parse_shard(view_of(named)));
+  }
+  for (Shard& blob : blobs) {
+    StoredManifest stored;
+    stores.locate(blob, /*pin=*/state.step == last_saved_step(run.metadata()));
+    try {
+      if (!stored.ParseFromString(string_of(run.blob(blob)))) continue;
+    } catch (const std::runtime_error&) {
+      continue;
+    }
+    stored.set_blob(string_of(serialise(blob)));
+    locate_in(stores, run.metadata(), stored);
+    return stored;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
 
 SavedRun::SavedRun(Access access, RunMetadata metadata)
-    : access_(std::move(access)), metadata_(std::move(metadata)), files_(RunFiles::of(metadata_)) {}
+    : access_(std::move(access)), metadata_(std::move(metadata)) {
+  for (const StoredManifest& attached : metadata_.manifests()) {
+    // A cluster is asked again for such a state when it is needed, and then recomputes it.
+    if (const Manifest& state = add_state(attached).manifest; access_.is_on_cluster && !has_all_shards(state))
+      states_.erase(SaveId(state.id));
+  }
+  RunFiles files = RunFiles::of(metadata_);
+  files_ = {.model = std::move(files.model), .log_segments = std::move(files.log_segments)};
+}
 
 SavedRun SavedRun::in_folders(const std::vector<std::filesystem::path>& folders, RunMetadata metadata) {
   const auto stores = std::make_shared<FolderStores>(folders);
-  SavedRun run({stores, &stores->loop(), &stores->client(), stores->replicas()}, std::move(metadata));
-  for (Shard* shard : run.files_.shards()) {
-    const bool latest = !run.files_.saves.empty() && id_in_name(shard->name) == run.files_.saves.back().id;
-    stores->locate(*shard, latest);
-  }
-  // No coordinator is there to put a spare in the place of a save that is not whole.
-  const auto is_whole = [](const Manifest& save) {
-    return std::ranges::none_of(save.shards, [](const Shard& shard) { return shard.replicas.empty(); });
+  for (StoredManifest& attached : *metadata.mutable_manifests()) locate_in(*stores, metadata, attached);
+  const auto find = [&stores = *stores](SavedRun& run, const SaveId& state) {
+    return read_manifest(stores, run, state);
   };
-  for (const std::string& listing : run.metadata_.spare_saves()) {
-    Manifest spare = Manifest::parse(view_of(listing));
-    for (Manifest& save : run.files_.saves) {
-      if (save.id.step != spare.id.step || is_whole(save)) continue;
-      for (Shard& shard : spare.shards) stores->locate(shard, /*pin=*/&save == &run.files_.saves.back());
-      if (is_whole(spare)) save = spare;
+  SavedRun run(
+      {stores, &stores->loop(), &stores->client(), stores->replicas(), /*is_on_cluster=*/false, find},
+      std::move(metadata));
+  for (Shard* blob : run.files_.shards()) stores->locate(*blob, /*pin=*/false);
+  const auto is_whole = [&](const SaveId& save) {
+    try {
+      return has_all_shards(run.listing(save).manifest);
+    } catch (const LostManifest&) {
+      return false;
     }
+  };
+  std::vector<SaveId> saves = saves_of(run.metadata_);
+  if (!saves.empty()) is_whole(saves.back());  // Opens its files, before the run can delete them.
+  // No coordinator is there to put a spare in the place of a save that is not whole.
+  for (const SaveId& spare : spares_of(run.metadata_)) {
+    const auto save = std::ranges::find(saves, spare.step, &SaveId::step);
+    if (save != saves.end() && !is_whole(*save) && is_whole(spare)) *save = spare;
   }
+  set_saves(run.metadata_, saves);
   return run;
 }
 
@@ -82,24 +124,43 @@ const ModelPtr& SavedRun::model() {
   return model_;
 }
 
-std::vector<const Manifest*> SavedRun::states() const {
-  std::vector<const Manifest*> states;
-  if (files_.imported) states.push_back(&*files_.imported);
-  for (const Manifest& save : files_.saves) {
-    if (!states.empty() && states.back()->id.step == save.id.step) states.pop_back();
-    states.push_back(&save);
+SavedRun::State& SavedRun::add_state(const StoredManifest& stored) {
+  State state{Manifest::parse(view_of(stored.manifest())), stored.ownership()};
+  if (!stored.blob().empty()) state.blobs.push_back(parse_shard(view_of(stored.blob())));
+  const SaveId id = state.manifest.id;
+  return states_.try_emplace(id, std::move(state)).first->second;
+}
+
+const SavedRun::State& SavedRun::listing(const SaveId& state) {
+  if (!states_.contains(state) && access_.find_manifest) {
+    if (const std::optional<StoredManifest> stored = access_.find_manifest(*this, state)) add_state(*stored);
   }
+  if (states_.contains(state)) return states_.at(state);
+  throw LostManifest(fmt::format("no copy of the manifest of step {} ({}*.manifest) can be read{}",
+                                 state.step, name_prefix(state), state.epoch == 0 ? "" : remedy_));
+}
+
+std::vector<SaveId> SavedRun::state_ids() const {
+  std::vector<SaveId> ids = saves_of(metadata_);
+  const std::optional<SaveId> import = import_of(metadata_);
+  if (import && (ids.empty() || ids.front().step != import->step)) ids.insert(ids.begin(), *import);
+  return ids;
+}
+
+std::vector<const Manifest*> SavedRun::states() {
+  std::vector<const Manifest*> states;
+  for (const SaveId& id : state_ids()) states.push_back(&listing(id).manifest);
   return states;
 }
 
-const Manifest& SavedRun::state(std::optional<uint64_t> step) const {
-  const std::vector<const Manifest*> held = states();
+SaveId SavedRun::state_id(std::optional<uint64_t> step) const {
+  const std::vector<SaveId> held = state_ids();
   if (held.empty()) throw BadInput("the run has saved no step yet");
-  if (!step) return *held.back();
+  if (!step) return held.back();
   std::vector<uint64_t> steps;
-  for (const Manifest* state : held) {
-    if (state->id.step == *step) return *state;
-    steps.push_back(state->id.step);
+  for (const SaveId& state : held) {
+    if (state.step == *step) return state;
+    steps.push_back(state.step);
   }
   throw BadInput(fmt::format("step {} is not held; choose from {}, or run with --keep {}", *step,
                              fmt::join(steps, ", "), *step));
@@ -195,29 +256,38 @@ CheckResult SavedRun::verify(const std::vector<Shard>& shards) {
 void SavedRun::follow_copies(CheckpointStore::Operation& fetch) {
   if (!access_.is_on_cluster) return;
   dynamic_cast<Fetch&>(fetch).set_relocate([this](std::span<Shard> shards, ReplicasPtr& replicas) {
-    learn_replicas();
-    std::vector<Shard*> wanted;
-    for (Shard& shard : shards) wanted.push_back(&shard);
-    add_replicas(wanted, files_);
+    learn_replicas(shards);
     replicas = access_.replicas;
   });
 }
 
 /// Forgets no replica, since one that is away may return.
-void SavedRun::learn_replicas() {
-  std::shared_ptr<SavedRun> later;
-  try {
-    if (reopen_) later = reopen_();
-  } catch (const std::runtime_error&) {
-    return;  // The reader's own failure says more.
+void SavedRun::add_nodes(Replicas nodes) {
+  std::set<std::string> names;
+  for (const Replica& node : nodes) names.insert(node.name);
+  std::ranges::copy_if(replicas(), std::back_inserter(nodes),
+                       [&](const Replica& node) { return !names.contains(node.name); });
+  access_.replicas = std::make_shared<const Replicas>(std::move(nodes));
+}
+
+/// `shards` are of one state, or are blobs.
+void SavedRun::learn_replicas(std::span<Shard> shards) try {
+  if (!reopen_ || shards.empty()) return;
+  const std::shared_ptr<SavedRun> later = reopen_();
+  const auto learn = [&](std::span<Shard> own, std::span<const Shard> located) {
+    add_replicas(own, located);
+    add_replicas(shards, located);
+  };
+  learn({&files_.model, 1}, {&later->files_.model, 1});
+  learn(files_.log_segments, later->files_.log_segments);
+  if (const SaveId id = id_in_name(shards[0].name).value();
+      !is_blob(shards[0].name) && states_.contains(id)) {
+    learn(states_.at(id).manifest.shards, later->listing(id).manifest.shards);
+    if (!std::ranges::binary_search(later->state_ids(), id)) holder_ = later;
   }
-  if (!later) return;
-  Replicas all = later->replicas();
-  for (const Replica& replica : replicas()) {
-    if (find_replica(all, replica.name) == nullptr) all.push_back(replica);
-  }
-  access_.replicas = std::make_shared<const Replicas>(std::move(all));
-  add_replicas(files_.shards(), later->files_);
+  add_nodes(later->replicas());
+} catch (const std::runtime_error&) {
+  return;  // The reader's own failure says more.
 }
 
 void SavedRun::take(const RestoreResult& result) {
@@ -226,8 +296,7 @@ void SavedRun::take(const RestoreResult& result) {
 }
 
 std::string SavedRun::remedy_for(std::span<const Shard> shards) const {
-  const auto has_them = [&](const Manifest& save) { return save.id == id_in_name(shards[0].name); };
-  return !shards.empty() && std::ranges::any_of(files_.saves, has_them) ? remedy_ : "";
+  return !shards.empty() && id_in_name(shards[0].name) != import_of(metadata_) ? remedy_ : "";
 }
 
 void SavedRun::copy_to_drafts(const Manifest& state, const std::function<std::string(size_t)>& new_draft,
@@ -238,8 +307,6 @@ void SavedRun::copy_to_drafts(const Manifest& state, const std::function<std::st
                       .new_draft = new_draft,
                       .own_files = &files,
                       .conversion = conversion};
-  std::vector<Shard*> shards;
-  for (Shard& shard : order.source.state.shards) shards.push_back(&shard);
   while (true) {
     order.nodes = access_.replicas;
     std::optional<TransferResult> result;
@@ -253,8 +320,9 @@ void SavedRun::copy_to_drafts(const Manifest& state, const std::function<std::st
     if (result->failure.empty()) return;
     if (!result->is_source_at_fault) throw std::runtime_error(result->failure);
     // The copies may have moved.
-    if (access_.is_on_cluster) learn_replicas();
-    if (!add_replicas(shards, files_)) throw Corrupt(result->failure + remedy_for(state.shards));
+    const std::vector<Shard> before = order.source.state.shards;
+    if (access_.is_on_cluster) learn_replicas(order.source.state.shards);
+    if (order.source.state.shards == before) throw Corrupt(result->failure + remedy_for(state.shards));
     order.copied = std::move(result->copied);
   }
 }

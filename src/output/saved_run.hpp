@@ -14,6 +14,11 @@
 
 namespace halo {
 
+/// No copy of a state's manifest can be read, and so nothing of that state can.
+struct LostManifest : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 class SavedRun {
  public:
   /// How the shards are reached.
@@ -23,6 +28,8 @@ class SavedRun {
     CheckpointStore* checkpoint_store = nullptr;
     ReplicasPtr replicas;
     bool is_on_cluster = false;  ///< otherwise each replica is a folder of this machine, named by its path
+    /// Gives a manifest that is not attached to the metadata, with its replicas. Nothing if it is lost.
+    std::function<std::optional<StoredManifest>(SavedRun&, const SaveId&)> find_manifest;
   };
 
   /// The metadata's shards must list their replicas.
@@ -32,6 +39,7 @@ class SavedRun {
 
   const RunMetadata& metadata() const { return metadata_; }
   const RunDefinition& definition() const { return metadata_.definition(); }
+  /// The model and the history.
   const RunFiles& files() const { return files_; }
   const Replicas& replicas() const { return *access_.replicas; }
 
@@ -54,9 +62,22 @@ class SavedRun {
   /// From the stored schema, so no code is loaded: see model_to_read.
   const ModelPtr& model();
   /// The states that are held, by rising step: an imported one, and the saves.
-  std::vector<const Manifest*> states() const;
+  std::vector<SaveId> state_ids() const;
+  /// Reads the manifests of them all.
+  std::vector<const Manifest*> states();
   /// The last one unless a step is given. Throws BadInput, listing those that are held.
-  const Manifest& state(std::optional<uint64_t> step = {}) const;
+  SaveId state_id(std::optional<uint64_t> step = {}) const;
+  const Manifest& state(std::optional<uint64_t> step = {}) { return listing(state_id(step)).manifest; }
+
+  struct State {
+    Manifest manifest;
+    Ownership ownership;
+    std::vector<Shard> blobs;  ///< the one that holds those two, unless the metadata does
+  };
+  /// Is read at the first call, and then stays where it is. Throws LostManifest.
+  const State& listing(const SaveId& state);
+  /// Adds nodes from which shards can be read.
+  void add_nodes(Replicas nodes);
 
   Bytes blob(const Shard& shard);
   /// The whole history, in order.
@@ -86,7 +107,8 @@ class SavedRun {
   friend class ChunkStream;
   friend class EntryStream;
   void follow_copies(CheckpointStore::Operation& fetch);
-  void learn_replicas();
+  void learn_replicas(std::span<Shard> shards);
+  State& add_state(const StoredManifest& stored);
   void take(const RestoreResult& result);
   std::string remedy_for(std::span<const Shard> shards) const;
   RunEvents read_log_segment(const Shard& shard);
@@ -94,6 +116,8 @@ class SavedRun {
   Access access_;
   RunMetadata metadata_;
   RunFiles files_;
+  std::map<SaveId, State> states_;
+  std::shared_ptr<SavedRun> holder_;  ///< holds a save that the run has passed, on the nodes that it has now
   Bytes stored_model_;
   bool is_amended_ = false;
   ModelPtr model_;

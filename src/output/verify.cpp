@@ -49,6 +49,9 @@ Verdict verify_state(SavedRun& run, const Manifest& state, uint32_t copies) {
   const CheckResult check = run.verify(state.shards);
   Verdict verdict = judge(run, state.shards, check, copies);
   verdict.state = &state;
+  if (const std::vector<Shard>& blobs = run.listing(state.id).blobs; !blobs.empty())
+    std::ranges::copy(judge(run, blobs, run.verify(blobs), copies).problems,
+                      std::back_inserter(verdict.problems));
   if (verdict.intact && (check.digest != state.digest || check.agents != state.agents)) {
     verdict.intact = false;
     verdict.problems.push_back(

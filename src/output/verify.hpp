@@ -15,6 +15,7 @@ struct Verdict {
 
 /// `copies` is how many there should be of each shard.
 Verdict verify_blobs(SavedRun& run, uint32_t copies);
+/// Also reads the blob that holds the manifest.
 Verdict verify_state(SavedRun& run, const Manifest& state, uint32_t copies);
 
 }  // namespace halo

@@ -92,8 +92,8 @@ PointCloud CloudCache::read_frame(SavedRun& run, const Manifest& frame) {
   cloud.run = run.metadata().id();
   cloud.step = frame.id.step;
   cloud.agents = frame.agents;
-  const Ownership& ownership = run.metadata().ownership();
-  if (&frame == &run.state() && !ownership.layout().empty()) {
+  const Ownership& ownership = run.listing(frame.id).ownership;
+  if (frame.id == run.state_id() && !ownership.layout().empty()) {
     cloud.layout = Layout::parse(view_of(ownership.layout()));
     cloud.owners.assign(ownership.nodes().begin(), ownership.nodes().end());
   }

@@ -3,6 +3,7 @@
 #include "cluster/id_set.hpp"
 #include "cluster/metadata_file.hpp"
 #include "metadata_loss.hpp"
+#include "support/stored_manifests.hpp"
 #include "watcher.hpp"
 
 namespace halo::simulation {
@@ -224,11 +225,19 @@ class ManyRuns {
   void expect_files_on_disk(uint64_t id) {
     const auto catalogue = ask<RunCatalogue>([&](auto done) { client_->catalogue(id, done); });
     if (!catalogue) return;
-    RunFiles files = RunFiles::of(catalogue->run);
+    RunFiles files = files_on_disks(cluster_.world, catalogue->run);
     // One side of a split may have stopped at a step that the other has superseded, and so deleted. The first
     // side's replicas must have kept their shards, and finish_and_read needs the rest to be recomputed.
-    std::erase_if(files.saves,
-                  [&](const Manifest& save) { return loss_.has_split() && is_passed(save, catalogue->run); });
+    const auto is_excused = [&](const Manifest& save) {
+      return loss_.has_split() && is_passed(save, catalogue->run);
+    };
+    for (const SaveId& save : saves_of(catalogue->run)) {
+      findings_.expect(is_excused({save}) || std::ranges::count(files.saves, save, &Manifest::id) == 1,
+                       "the manifest of step {} was deleted", save.step);
+    }
+    findings_.expect(files.imported || !catalogue->run.has_imported(),
+                     "the manifest of the import was deleted");
+    std::erase_if(files.saves, is_excused);
     for (const Shard* shard : files.shards()) {
       const auto has_it = [&](sim::Machine* machine) {
         return machine->drive().durable(shard->name) != nullptr;
@@ -245,12 +254,13 @@ class ManyRuns {
     RunFiles needed = RunFiles::of(catalogue->run);
     for (const auto& [machine, image] : loss_.survivals()) {
       if (!image.contains(metadata_file_path(id))) continue;
-      const RunMetadata known = run_in(decode_metadata_file(*image.at(metadata_file_path(id))));
-      RunFiles listed = RunFiles::of(known);
+      RunMetadata known = run_in(decode_metadata_file(*image.at(metadata_file_path(id))));
+      std::vector<SaveId> saves = saves_of(known);
       // This machine could not know that the run had been stopped at that step.
-      if (known.phase() == RUN_ACTIVE && !listed.saves.empty() &&
-          is_passed(listed.saves.back(), catalogue->run))
-        listed.saves.pop_back();
+      if (known.phase() == RUN_ACTIVE && !saves.empty() && is_passed({saves.back()}, catalogue->run))
+        saves.pop_back();
+      set_saves(known, saves);
+      RunFiles listed = files_on_disks(cluster_.world, known);
       for (const Shard* shard : listed.shards()) {
         const bool is_needed = std::ranges::count(needed.shards(), shard->name, &Shard::name) > 0;
         findings_.expect(!is_needed || !image.contains(shard->name) || machine->drive().durable(shard->name),
@@ -291,7 +301,7 @@ class ManyRuns {
 
   bool reads_back(uint64_t id) {
     const auto catalogue = ask<RunCatalogue>([&](auto done) { client_->catalogue(id, done); });
-    if (!catalogue) return false;
+    if (!catalogue || !has_all_manifests(catalogue->run)) return false;
     RunFiles files = RunFiles::of(catalogue->run);
     if (files.imported) files.saves.push_back(*files.imported);
     return std::ranges::all_of(files.saves, [&](const Manifest& save) {

@@ -46,6 +46,7 @@ class Users {
   void steer();
   void supply_model_if_asked(const RunStatus& status);
   void try_to_verify(std::function<void()> done);
+  void verify_with_all_manifests(Client& client, const RunCatalogue& catalogue, std::function<void()> done);
   void verify_each(Client& client, const ReplicasPtr& replicas, std::vector<Check> checks,
                    std::function<void()> done);
 

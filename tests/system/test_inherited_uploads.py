@@ -11,7 +11,6 @@ import pytest
 import test_metadata_files_under_faults
 from confirmed_data import eventually
 from harness import processes_using, wait_until
-from known_bugs import expect, known_bug
 from metadata_attack import MetadataAttack
 from networks import needs_root
 from test_abandoned_uploads import TIME_FOR_COPIES_S, copies_on, metadata_files_on
@@ -35,12 +34,17 @@ def files_of(nodes, run_id):
     return [file for file in files if f"{run_id:016x}" in str(file) and file.is_file()]
 
 
-def cut_power_during_an_upload(begin):
+def cut_power_during_an_upload(begin, one_stays_away=False):
     """Returns the attack, its nodes, which are running again, and the upload's id."""
     attack, clients, nodes = begin(2)
     first = finish_a_run(clients)
     with ThreadPoolExecutor() as pool:
         _, client = pause_client_after_upload(attack, pool, nodes)
+        away = grow(attack, 1) if one_stays_away else []
+        if away:
+            attack.await_voters(nodes + away)
+            attack.kill(away)
+            attack.await_voters(nodes)
         attack.kill(nodes)
         os.kill(client, signal.SIGKILL)
     (upload,) = {int(folder.name, 16) for folder in nodes[0].data.glob("vault/" + "?" * 16)} - {first.id}
@@ -49,16 +53,16 @@ def cut_power_during_an_upload(begin):
     return attack, nodes, upload
 
 
-@known_bug("N1")
 def test_an_upload_that_a_power_cut_interrupted_is_deleted_unasked(begin):
     attack, nodes, upload = cut_power_during_an_upload(begin)
     finish_a_run(attack.clients)
-    expect(eventually(lambda: not files_of(nodes, upload), 2 * TIME_FOR_DELETIONS_S), "its files stay")
+    assert eventually(lambda: not files_of(nodes, upload), 2 * TIME_FOR_DELETIONS_S), "its files stay"
 
 
 @pytest.mark.parametrize("then", ["another run", "nothing"])
 def test_forget_frees_an_upload_that_a_power_cut_interrupted(begin, then):
-    attack, nodes, upload = cut_power_during_an_upload(begin)
+    """Its files stay while a machine is away, since that might have the run."""
+    attack, nodes, upload = cut_power_during_an_upload(begin, one_stays_away=True)
     clients = attack.clients
     if then == "another run":
         finish_a_run(clients)

@@ -96,10 +96,8 @@ def test_a_command_whose_reader_has_gone_dies_of_no_signal(run_dir):
     assert ended.returncode == 1 and b"Broken pipe" in ended.stderr
 
 
-def test_a_resume_is_refused_if_it_would_keep_more_steps_than_a_new_run_may(run_dir):
+def test_a_run_may_keep_any_number_of_steps(run_dir):
     run(SMALL, run_dir, "--keep-every=1")
     with Process("resume", run_dir, "--steps=100000", "--threads=1", "--json") as resume:
         wait_until(lambda: resume.popen.poll() is not None or resume.events("saved"), "an answer")
-        assert not resume.events("saved")
-        assert "saved steps can be kept" in resume.finish(code=2).errors
-    halo("resume", run_dir, "--steps=4", "--threads=1")
+        assert resume.events("saved")

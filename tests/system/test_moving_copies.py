@@ -8,7 +8,6 @@ import pytest
 
 from cluster import ENDLESS
 from harness import Scenario, halo, run, wait_until
-from known_bugs import expect, known_bug
 
 LARGE = "side=72"  # more than a reader asks for at once
 
@@ -60,7 +59,6 @@ def test_a_reader_follows_the_copies_of_machines_that_are_replaced(command, make
 
 
 @pytest.mark.long
-@known_bug("H32")
 def test_so_does_one_whose_step_the_run_has_passed(make_cluster, tmp_path):
     cluster = start(make_cluster(3))
     cluster.submit(Scenario("spheres", 1, LARGE), "--watch")
@@ -69,7 +67,7 @@ def test_so_does_one_whose_step_the_run_has_passed(make_cluster, tmp_path):
         cluster.ask("resume", "--steps=2", "--watch")
         replace_all_machines(cluster)
         reader.popen.send_signal(signal.SIGCONT)
-        expect(reader.finish(code=None).code == 0, reader.errors)
+        reader.finish()
 
 
 def test_an_archive_that_failed_can_be_repeated(run_dir, tmp_path):
@@ -108,18 +106,17 @@ def test_a_reader_of_a_lost_step_is_told_what_brings_it_back(busy_without_step_5
     for words in (export, ["verify", "--step=5"]):
         outcome = attempt(cluster, *words)
         assert outcome.code == 1
-        assert "`halo stop`" in outcome.errors
+        assert "recomputes it" in outcome.errors
     cluster.ask("stop")
     wait_until(lambda: cluster.status()["runs"][-1].get("copies", 0) > 0, "the step to be recomputed")
     cluster.ask(*export)
 
 
 @pytest.mark.long
-@known_bug("H33")
 def test_a_lost_step_is_recomputed_for_a_reader_while_a_run_is_active(busy_without_step_5, tmp_path):
     """The cluster may wait 30 s for absent machines. This gives it twice that."""
     export = ["export", "--step=5", "--format=csv", "--out", tmp_path / "out.csv"]
     deadline = time.monotonic() + 60
     while (outcome := attempt(busy_without_step_5, *export)).code != 0 and time.monotonic() < deadline:
         time.sleep(2)
-    expect(outcome.code == 0, outcome.errors)
+    assert outcome.code == 0, outcome.errors

@@ -25,7 +25,7 @@ bool still_needed(const KeepOrder& order, const std::string& name) {
   if (!id || id->run != order.moment.run || id->epoch == 0) return true;
   if (std::tie(id->epoch, id->step) > std::tie(order.moment.epoch, order.moment.step)) return true;
   if (!order.is_obsolete(*id)) return true;
-  return is_blob(name) ? order.blobs.contains(name) : order.saves.contains(*id);
+  return is_blob(name) && !is_manifest(name) ? order.blobs.contains(name) : order.saves.contains(*id);
 }
 
 }  // namespace

@@ -66,7 +66,7 @@ void require_named_fields(const LinkFields& links, SavedRun& run) {
   }
 }
 
-std::vector<const Manifest*> states_of(const ExportOptions& options, const SavedRun& run) {
+std::vector<const Manifest*> states_of(const ExportOptions& options, SavedRun& run) {
   if ((options.all_steps || options.steps.size() > 1) && options.format != "vtkhdf") {
     throw BadInput("only --format vtkhdf holds several steps; give one --step");
   }

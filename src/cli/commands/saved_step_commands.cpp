@@ -21,10 +21,9 @@ struct DiffOptions {
 /// The latest step that both hold, or else the last of each.
 std::optional<uint64_t> common_step(const SavedRun& a, const SavedRun& b) {
   std::optional<uint64_t> step;
-  for (const Manifest* here : a.states()) {
-    for (const Manifest* there : b.states()) {
-      if (here->id.step == there->id.step) step = here->id.step;
-    }
+  const std::vector<SaveId> others = b.state_ids();
+  for (const SaveId& here : a.state_ids()) {
+    if (std::ranges::binary_search(others, here.step, {}, &SaveId::step)) step = here.step;
   }
   return step;
 }

@@ -45,8 +45,7 @@ void verify(const VerifyOptions& options) {
   OpenedRun opened(options.source);
   SavedRun& run = *opened.saved();
   if (options.sample.wanted) return options.sample.check(run, options.step, options.json);
-  const std::vector<const Manifest*> states =
-      options.step ? std::vector{&run.state(options.step)} : run.states();
+  const std::vector<SaveId> states = options.step ? std::vector{run.state_id(options.step)} : run.state_ids();
   bool intact = true, sound = true;
   const auto take = [&](const Verdict& verdict) {
     print(verdict, options.json);
@@ -54,15 +53,20 @@ void verify(const VerifyOptions& options) {
     sound &= verdict.problems.empty();
   };
   take(verify_blobs(run, opened.copies()));
-  for (const Manifest* state : states) take(verify_state(run, *state, opened.copies()));
-  // A save of the import's step stands for it only until the run goes on.
-  const std::optional<Manifest>& imported = run.files().imported;
-  const auto hides_import = [&](const Manifest* state) {
-    return imported && state != &*imported && state->id.step == imported->id.step;
+  Manifest lost;
+  const auto verdict_on = [&](const SaveId& state) {
+    try {
+      return verify_state(run, run.listing(state).manifest, opened.copies());
+    } catch (const LostManifest& error) {
+      lost.id = state;
+      return Verdict{.state = &lost, .problems = {error.what()}};
+    }
   };
-  if (std::ranges::any_of(states, hides_import)) {
-    if (const Verdict verdict = verify_state(run, *imported, opened.copies()); !verdict.problems.empty())
-      take(verdict);
+  for (const SaveId& state : states) take(verdict_on(state));
+  // A save of the import's step stands for it only until the run goes on.
+  const std::optional<SaveId> import = import_of(run.metadata());
+  if (import && states.front() != import && states.front().step == import->step) {
+    if (const Verdict verdict = verdict_on(*import); !verdict.problems.empty()) take(verdict);
   }
   if (states.empty()) fmt::print(stderr, "No step has been saved yet.\n");
 

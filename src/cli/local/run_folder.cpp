@@ -22,6 +22,7 @@
 #include "model/description.hpp"
 #include "model/files.hpp"
 #include "output/archive.hpp"
+#include "output/saved_run.hpp"
 #include "output/stamp.hpp"
 #include "platform/real/files.hpp"
 
@@ -114,6 +115,24 @@ void mend(const Shard& shard, std::span<const fs::path> folders) {
   for (size_t copy = 0; sound && copy < copies.size(); ++copy) {
     if (!std::ranges::equal(copies[copy], *sound)) replace_file(paths[copy], *sound, only_owner);
   }
+}
+
+/// The model, the history, the import and these saves, as far as their manifests can be read.
+std::vector<Shard> files_of(const RunMetadata& metadata, std::vector<SaveId> states,
+                            const std::vector<fs::path>& folders) {
+  SavedRun run = SavedRun::in_folders(folders, metadata);
+  std::vector<Shard> files = run.files().log_segments;
+  files.push_back(run.files().model);
+  if (metadata.has_imported()) states.push_back(*import_of(metadata));
+  for (const SaveId& state : states) {
+    try {
+      std::ranges::copy(run.listing(state).blobs, std::back_inserter(files));
+      std::ranges::copy(run.listing(state).manifest.shards, std::back_inserter(files));
+    } catch (const LostManifest&) {
+      continue;  // The nodes recompute that state.
+    }
+  }
+  return files;
 }
 
 /// Those that are not damaged.
@@ -213,7 +232,8 @@ std::optional<RunMetadata> RunFolder::metadata() const {
   Metadata agreed = decode_metadata(committed_value ? committed_value->value : "");
   std::mt19937_64 names_of_timelines(agreed.version());  // This metadata is never committed.
   merge_metadata_files(
-      agreed, metadata_files, [](const Manifest&) { return true; }, names_of_timelines);
+      agreed, metadata_files, [](const SaveId&) { return StateOnNodes{.is_whole = true}; },
+      names_of_timelines);
   const RunMetadata* run = find_run(agreed);
   if (run == nullptr) return std::nullopt;
   require_one_run(agreed);
@@ -371,9 +391,7 @@ void RunFolder::restore_model() const {
 void RunFolder::shrink_to(size_t nodes) const {
   const std::vector<fs::path> folders = data_folders(nodes);
   if (const std::optional<RunMetadata> run = folders.size() > nodes ? metadata() : std::nullopt) {
-    RunFiles files = RunFiles::of(*run);
-    for (const Shard* shard : files.shards()) mend(*shard, folders);
-    for (const Shard& shard : files.previous.value_or(Manifest()).shards) mend(shard, folders);
+    for (const Shard& file : files_of(*run, all_saves_of(*run), folders)) mend(file, folders);
   }
   for (size_t node = nodes; node < folders.size(); ++node) {
     bool all_moved = true;
@@ -396,14 +414,13 @@ void RunFolder::complete_copies(size_t nodes) const {
   if (!run) return;
   const size_t wanted = redundancy_of(run->definition(), nodes).copies;
   std::vector<fs::path> folders = data_folders(nodes);
-  RunFiles files = RunFiles::of(*run);
-  for (const Shard* shard : files.shards()) {
+  for (const Shard& shard : files_of(*run, saves_of(*run), folders)) {
     std::rotate(folders.begin(), folders.begin() + 1, folders.end());  // so that the copies spread
     try {
       std::vector<fs::path> held, lacking;
       for (const fs::path& folder : folders)
-        (is_there(folder / shard->name) ? held : lacking).push_back(folder / shard->name);
-      if (held.size() > 1 && held.size() < wanted) mend(*shard, folders);  // or a damaged copy might spread
+        (is_there(folder / shard.name) ? held : lacking).push_back(folder / shard.name);
+      if (held.size() > 1 && held.size() < wanted) mend(shard, folders);  // or a damaged copy might spread
       for (size_t made = 0; !held.empty() && made < lacking.size() && held.size() + made < wanted; ++made)
         replace_file(lacking[made], read_file(held.front()), only_owner);
     } catch (const std::runtime_error&) {

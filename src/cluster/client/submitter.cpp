@@ -144,14 +144,15 @@ void Submitter::store_import() {
     return refuse_for_source(error.what());
   }
   if (chunks_.empty()) return hand_in();
-  job_ = checkpoint_store_.save({id, parts_, submission_.model, chunks_, replicas_, redundancy_},
-                                [this](const SaveResult& result) {
-                                  if (!result.failure.empty()) return try_again(result.failure);
-                                  files_.imported->merge(result.part);
-                                  chunks_.clear();
-                                  ++parts_;
-                                  store_import();
-                                });
+  SaveOrder order{id, parts_, submission_.model, chunks_, replicas_, redundancy_};
+  order.first_shard = files_.imported->shards.size();
+  job_ = checkpoint_store_.save(std::move(order), [this](const SaveResult& result) {
+    if (!result.failure.empty()) return try_again(result.failure);
+    files_.imported->merge(result.part);
+    chunks_.clear();
+    ++parts_;
+    store_import();
+  });
   job_->hurry();
 }
 
@@ -205,9 +206,26 @@ void Submitter::try_again(const std::string& failure) {
   caller_.tell_waiting(text);
 }
 
+void Submitter::store_manifest() {
+  const Manifest& import = *files_.imported;
+  const Shard first = import.shards.empty() ? Shard() : import.shards.front();
+  job_ = checkpoint_store_.store_manifest(import.id, manifest_blob(import), first.replicas, replicas_,
+                                          redundancy_, [this](const SaveResult& result) {
+                                            // Those nodes have just taken a shard. If they fail all the same,
+                                            // the reconciler gives them one later.
+                                            if (!result.failure.empty() && !files_.imported->shards.empty())
+                                              files_.imported->shards.front().replicas.clear();
+                                            if (!result.failure.empty()) return try_again(result.failure);
+                                            files_.manifests = result.part.shards;
+                                            hand_in();
+                                          });
+}
+
 void Submitter::hand_in() {
+  if (files_.imported && files_.manifests.empty()) return store_manifest();
   handed_in_ = true;
-  files_.write_to(run_);
+  run_.set_model(string_of(serialise(files_.model)));
+  if (files_.imported) set_import(run_, *files_.imported, files_.manifests.front());
   wire::Request request;
   *request.mutable_submit()->mutable_run() = run_;
   request.mutable_submit()->set_forget_earlier_runs(submission_.forget_earlier_runs);
@@ -225,8 +243,12 @@ void Submitter::add_copies(RunFiles found) {
   if (found.model.replicas.empty()) files_.model = {};
   for (size_t shard = 0; found.imported && shard < std::min(copied_.size(), found.imported->shards.size());
        ++shard) {
-    if (found.imported->shards[shard].replicas.empty()) copied_[shard].reset();
+    if (found.imported->shards[shard].replicas.empty()) {
+      copied_[shard].reset();
+      files_.manifests.clear();
+    }
   }
+  if (found.manifests.empty() || found.manifests.front().replicas.empty()) files_.manifests.clear();
   std::vector<Shard> shards;
   for (const Shard* shard : found.shards()) shards.push_back(*shard);
   job_ =

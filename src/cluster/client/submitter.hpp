@@ -25,6 +25,7 @@ class Submitter {
   void refuse_for_source(const std::string& failure);
   std::vector<Bytes> next_chunks();
   void try_again(const std::string& failure);
+  void store_manifest();
   void hand_in();
   void add_copies(RunFiles found);
   void end(Answer<RunStatus> answer);

@@ -2,7 +2,6 @@
 
 #include "cluster/coordinator/epochs/launch.hpp"
 #include "cluster/id_set.hpp"
-#include "cluster/metadata_room.hpp"
 #include "cluster/run_ids.hpp"
 
 namespace halo {
@@ -14,6 +13,7 @@ using wire::Response;
 /// A client says nothing while it reads its input, or is paused.
 constexpr Duration longest_silence_of_client = 5min;
 constexpr Duration time_to_connect_again = 15s;
+constexpr Duration interrupted_uploads_period = 5s;
 
 /// For an id of which this timeline makes no run.
 Response::Outcome turn_away(const Metadata& metadata, uint64_t id, Response& response) {
@@ -53,11 +53,10 @@ Response::Outcome refuse_repeat(const RunMetadata& made, Response& response) {
 }
 
 /// With the redundancy that the run's model and import must have before it is admitted.
-WorkerSet places_for_files(const Membership& membership, const ReplicaIndex& replica_index,
-                           const RunDefinition& run) {
+WorkerSet places_for_files(const Membership& membership, const RunDefinition& run) {
   WorkerSet worker_set = choose_worker_set(membership, run);
   if (!run.import_hash().empty())
-    worker_set.redundancy = irreplaceable(worker_set.redundancy, replica_index.room().machines);
+    worker_set.redundancy = irreplaceable(worker_set.redundancy, membership.room().machines);
   return worker_set;
 }
 
@@ -75,20 +74,10 @@ Response::Outcome say(Response& response, Response::Outcome outcome, std::string
   return outcome;
 }
 
-Response::Outcome activate_if_it_fits(Registry& registry, ReplicaIndex& replica_index, size_t nodes,
-                                      const Registry::Edit& activate, Response& response) {
-  for (const bool makes_room : {false, true}) {
-    const auto edit = [&](Metadata& metadata) {
-      if (makes_room) drop_previous_saves(metadata, replica_index.runs_with_spare_saves());
-      activate(metadata);
-      latest_run(metadata).set_most_nodes(most_nodes_for_last_run(metadata));
-    };
-    Metadata trial = registry.metadata();
-    edit(trial);
-    if (latest_run(trial).most_nodes() >= nodes && registry.grow(edit)) return Response::NOT_YET;
-  }
+Response::Outcome commit_if_it_fits(Registry& registry, const Registry::Edit& edit, Response& response) {
+  if (registry.grow(edit)) return Response::NOT_YET;
   return say(response, Response::REFUSED,
-             "the cluster's metadata has no room for the run: forget earlier runs, or keep fewer steps");
+             "the cluster's metadata has no room for the run: forget earlier runs");
 }
 
 Response::Outcome refuse_for(const RunMetadata& active, Response& response) {
@@ -148,11 +137,8 @@ Response::Outcome Admission::prepare(const Address& client, uint64_t id, const R
     response.set_is_at_work(true);  // The gathering of the nodes ends by itself, within a minute.
     return Response::NOT_YET;
   }
-  const WorkerSet worker_set = places_for_files(membership_, replica_index_, request.definition());
+  const WorkerSet worker_set = places_for_files(membership_, request.definition());
   if (!worker_set.lack.empty()) return say(response, Response::NOT_YET, worker_set.lack);
-  if (std::string excess = excess_of_kept_saves(request.definition(), worker_set.nodes.size());
-      !excess.empty())
-    return say(response, Response::BAD_INPUT, std::move(excess));
   const std::optional<uint64_t> own_id = id != 0 ? id : reserve(client, request.withdrawn());
   return own_id ? offer_places(worker_set, *own_id, response) : Response::NOT_YET;
 }
@@ -191,24 +177,32 @@ std::optional<Response::Outcome> Admission::check_files(RunMetadata& run, const 
   if (!membership_.roll_answered() || !registry_.idle()) return Response::NOT_YET;
   if (!worker_set.lack.empty()) return say(response, Response::NOT_YET, worker_set.lack);
 
-  RunFiles files = replica_index_.files_of(run);
-  std::vector<Shard> shards;
-  for (const Shard* shard : files.shards()) shards.push_back(*shard);
-  const bool has_copies = count_copies(shards, *worker_set.replicas).meets(worker_set.redundancy);
+  Shard model = parse_shard(view_of(run.model()));
+  const auto has_enough = [&](const Shard& file) {
+    return count_of(replica_index_.holders_of(file)).meets(worker_set.redundancy);
+  };
+  bool has_copies = has_enough(model);
+  ListingPtr import;
+  if (run.has_imported()) {
+    const Shard blob = parse_shard(view_of(run.imported().manifest()));
+    if (id_in_name(blob.name) != import_of(run)) throw Corrupt("the import's manifest is of another run");
+    if (replica_index_.awaits_listing(blob)) return Response::NOT_YET;
+    import = replica_index_.listing(blob);
+    has_copies &= import && has_enough(blob) && std::ranges::all_of(import->manifest.shards, has_enough);
+  }
   if (!has_copies && !membership_.settled()) return Response::NOT_YET;
   rolls_called_.erase(run.id());
-  if (!has_copies) {
-    files.write_to(*response.mutable_run_metadata() = run);
-    return offer_places(worker_set, run.id(), response);
-  }
-  for (Shard* shard : files.shards()) shard->replicas.clear();
-  files.write_to(run);
-  return std::nullopt;
+  has_copies ? model.replicas.clear() : void(replica_index_.locate(model));
+  run.set_model(string_of(serialise(model)));
+  run.clear_manifests();
+  if (has_copies) return std::nullopt;
+  if (import) *run.add_manifests() = replica_index_.for_reader(*import);
+  *response.mutable_run_metadata() = run;
+  return offer_places(worker_set, run.id(), response);
 }
 
 bool Admission::has_lost_import(const RunMetadata& run) {
-  std::optional<Manifest> imported = RunFiles::of(run).imported;
-  return imported && !replica_index_.locate(*imported);
+  return run.has_imported() && !replica_index_.is_whole(*import_of(run));
 }
 
 std::optional<Response::Outcome> Admission::ask_for_import(const RunMetadata& run, uint64_t id,
@@ -216,8 +210,9 @@ std::optional<Response::Outcome> Admission::ask_for_import(const RunMetadata& ru
                                                            Response& response) {
   if (run.fingerprint() != request.fingerprint() || (id != 0 && id != run.id()) || !has_lost_import(run))
     return std::nullopt;
-  if (id == 0 && !(membership_.settled() && membership_.roll_answered())) return Response::NOT_YET;
-  const WorkerSet worker_set = places_for_files(membership_, replica_index_, run.definition());
+  if (id == 0 && !(membership_.settled() && membership_.roll_answered() && replica_index_.is_complete()))
+    return Response::NOT_YET;
+  const WorkerSet worker_set = places_for_files(membership_, run.definition());
   if (!worker_set.lack.empty()) return std::nullopt;
   // The source may give its chunks in another order now, so the new shards take none of the old names.
   constexpr uint32_t least_part = 1 << 30;
@@ -227,24 +222,22 @@ std::optional<Response::Outcome> Admission::ask_for_import(const RunMetadata& ru
 
 std::optional<Response::Outcome> Admission::replace_import(const RunMetadata& run, RunMetadata offered,
                                                            Response& response) {
-  if (offered.id() != run.id() || offered.imported().empty() || !has_lost_import(run)) return std::nullopt;
-  const Manifest lost = *RunFiles::of(run).imported, anew = *RunFiles::of(offered).imported;
-  if (std::ranges::equal(lost.shards, anew.shards, {}, &Shard::name, &Shard::name)) return std::nullopt;
-  if (anew.id != lost.id || anew.agents != lost.agents || anew.digest != lost.digest) {
+  const ListedImport &lost = run.imported(), &anew = offered.imported();
+  if (offered.id() != run.id() || !offered.has_imported() || anew.manifest() == lost.manifest() ||
+      !has_lost_import(run))
+    return std::nullopt;
+  if (anew.step() != lost.step() || anew.agents() != lost.agents() || anew.digest() != lost.digest()) {
     return say(response, Response::BAD_INPUT,
                fmt::format("run {} has lost its imported state, and this one differs from it: give another "
                            "--name for a new run",
                            run.id()));
   }
-  const WorkerSet worker_set = places_for_files(membership_, replica_index_, run.definition());
+  const WorkerSet worker_set = places_for_files(membership_, run.definition());
   if (const std::optional<Outcome> outcome = check_files(offered, worker_set, response)) return outcome;
   const auto replace = [&](Metadata& metadata) {
-    std::ranges::find(*metadata.mutable_runs(), offered.id(), &RunMetadata::id)
-        ->set_imported(offered.imported());
+    *std::ranges::find(*metadata.mutable_runs(), offered.id(), &RunMetadata::id)->mutable_imported() = anew;
   };
-  if (registry_.grow(replace)) return Response::NOT_YET;
-  return say(response, Response::REFUSED,
-             "the cluster's metadata has no room for the import: forget other runs");
+  return commit_if_it_fits(registry_, replace, response);
 }
 
 Response::Outcome Admission::submit(const Address& client, const Request::Submit& request,
@@ -254,7 +247,7 @@ Response::Outcome Admission::submit(const Address& client, const Request::Submit
   if (!renew(client, run.id())) return turn_away(registry_.metadata(), run.id(), response);
   if (const RunMetadata* made = made_by(registry_.metadata(), run.command()))
     return refuse_repeat(*made, response);
-  const WorkerSet worker_set = places_for_files(membership_, replica_index_, run.definition());
+  const WorkerSet worker_set = places_for_files(membership_, run.definition());
   if (const std::optional<Outcome> outcome = check_files(run, worker_set, response)) return *outcome;
   const auto admit = [&](Metadata& metadata) {
     while (request.forget_earlier_runs() && !metadata.runs().empty())
@@ -262,14 +255,37 @@ Response::Outcome Admission::submit(const Address& client, const Request::Submit
     activate_run(metadata, run, registry_.generation());
     while (!metadata.uploads().empty()) abandon_upload(metadata, metadata.uploads(0));
   };
-  return activate_if_it_fits(registry_, replica_index_, worker_set.nodes.size(), admit, response);
+  return commit_if_it_fits(registry_, admit, response);
 }
 
 void Admission::broken(const Address& peer) {
   for (auto& [id, upload] : uploads_) upload.hung_up |= upload.client == peer;
 }
 
-void Admission::advance() {
+/// A client stores the manifest of an import last, and then hands the run in. So if every machine that the
+/// cluster has had is here, and none has that manifest or the run's metadata file, no timeline has the run.
+/// See journal/n1-interrupted-uploads-stay.md.
+void Admission::free_interrupted_uploads(RunSearch& run_search) {
+  const Metadata& known = registry_.metadata();
+  const bool has_every_node = std::exchange(has_every_node_, false);
+  const Duration now = services_.loop.now();
+  if (known.interrupted_uploads().ranges().empty() || (!has_every_node && now < next_look_at_uploads_))
+    return;
+  next_look_at_uploads_ = now + interrupted_uploads_period;
+  const auto may_hide_files = [](const Site* site) { return site->hides_copies || site->last_resort; };
+  if (!membership_.settled() || std::ranges::any_of(membership_.sites(), may_hide_files)) return;
+  for (const auto& [id, has_ended] : replica_index_.stored_runs()) {
+    if (has_ended || !contains(known.interrupted_uploads(), id) || is_known(known, id) ||
+        run_search.seeks(id) || contains(known.lost_runs(), id))
+      continue;
+    if (!has_every_node)
+      return run_search.ask_if_whole([this](bool is_whole) { has_every_node_ = is_whole; });
+    services_.log("the upload of run {} was cut short, and its files are deleted", id);
+    return registry_.change([id = id](Metadata& metadata) { withdraw_upload(metadata, id); });
+  }
+}
+
+void Admission::advance(RunSearch& run_search) {
   if (!registry_.idle()) return;
   const Duration now = services_.loop.now();
   const auto& listed = registry_.metadata().uploads();
@@ -280,6 +296,7 @@ void Admission::advance() {
     services_.log("the client that was storing the files of run {} has gone", id);
     return registry_.change([&](Metadata& metadata) { abandon_upload(metadata, id); });
   }
+  free_interrupted_uploads(run_search);
 }
 
 }  // namespace halo

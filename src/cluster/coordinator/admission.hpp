@@ -18,6 +18,7 @@
 #include <map>
 
 #include "cluster/coordinator/facts/replica_index.hpp"
+#include "cluster/coordinator/upkeep/run_search.hpp"
 
 namespace halo {
 
@@ -26,10 +27,9 @@ struct WorkerSet;
 /// Sets the response's text, and returns `outcome`.
 wire::Response::Outcome say(wire::Response& response, wire::Response::Outcome outcome, std::string text);
 wire::Response::Outcome refuse_for(const RunMetadata& active, wire::Response& response);
-/// Commits `activate`, which makes some run the latest and active, if the metadata has room for all that the
-/// run will add on so many nodes. Otherwise refuses. Only while the registry is idle.
-wire::Response::Outcome activate_if_it_fits(Registry& registry, ReplicaIndex& replica_index, size_t nodes,
-                                            const Registry::Edit& activate, wire::Response& response);
+/// Commits `edit`, or refuses if the metadata is full. Only while the registry is idle.
+wire::Response::Outcome commit_if_it_fits(Registry& registry, const Registry::Edit& edit,
+                                          wire::Response& response);
 
 class Admission {
  public:
@@ -57,7 +57,7 @@ class Admission {
 
   void broken(const Address& peer);
   /// Gives up the uploads whose clients have gone.
-  void advance();
+  void advance(RunSearch& run_search);
 
  private:
   struct Upload {
@@ -70,6 +70,7 @@ class Admission {
   /// Nothing once the nodes, asked anew, list enough copies of the run's files; their replicas are then taken
   /// off.
   std::optional<Outcome> check_files(RunMetadata& run, const WorkerSet& worker_set, wire::Response& response);
+  void free_interrupted_uploads(RunSearch& run_search);
   bool has_lost_import(const RunMetadata& run);
   /// Null unless this timeline may make a run of the upload.
   Upload* renew(const Address& client, uint64_t id);
@@ -81,6 +82,8 @@ class Admission {
   ReplicaIndex& replica_index_;
   std::map<uint64_t, Upload> uploads_;  ///< by run id
   std::set<uint64_t> rolls_called_;     ///< the runs whose files are being checked
+  Duration next_look_at_uploads_{};
+  bool has_every_node_ = false;  ///< that the keepers have ever listed, as they have just said
 };
 
 }  // namespace halo

@@ -4,7 +4,6 @@
 #include "cluster/coordinator/facts/spare_saves.hpp"
 #include "cluster/id_set.hpp"
 #include "cluster/latest_runs.hpp"
-#include "cluster/metadata_room.hpp"
 #include "cluster/orders.hpp"
 #include "cluster/run_ids.hpp"
 #include "cluster/timeline.hpp"
@@ -18,6 +17,14 @@ using wire::Response;
 constexpr Duration progress_period = 200ms;
 constexpr Duration time_to_prove_leadership = 3s;
 constexpr int most_named_runs = 4;
+/// A catalogue has the manifests of as many earlier states as so many shards allow.
+constexpr size_t most_unasked_shards = 256;
+
+/// A new coordinator reads every manifest before it knows what is whole.
+Response::Outcome await_manifests(Response& response) {
+  response.set_is_at_work(true);
+  return Response::NOT_YET;
+}
 
 Response::Outcome hold_out(const ReplayJob::Prospect& prospect, Response& response) {
   response.set_is_at_work(prospect.is_under_way);
@@ -88,7 +95,7 @@ void ClientService::advance() {
     services_.answer(held.client, std::move(response));
     return true;
   });
-  if (metadata_repairer_.is_metadata_current()) admission_.advance();
+  if (metadata_repairer_.is_metadata_current()) admission_.advance(run_search_);
 }
 
 /// A watch that goes on from an earlier answer needs no read-index check: old metadata only makes it late. If
@@ -269,7 +276,7 @@ Response::Outcome ClientService::attempt_on_run(Held& held, const RunMetadata& r
         if (const auto prospect = replay_job_.ask_for_all(run, /*with_saves=*/false))
           return hold_out(*prospect, response);
       }
-      return catalogue(held.client, replicator_.without_undurable_step(run), response);
+      return catalogue(held, replicator_.without_undurable_step(run), response);
     default:
       return say(response, Response::BAD_INPUT, "the request is of a kind that this version does not know");
   }
@@ -358,13 +365,6 @@ Response::Outcome ClientService::resume(Held& held, const RunMetadata& run, Resp
         response, Response::BAD_INPUT,
         fmt::format("the run is already at step {}: give a total of at least that many steps", reached));
   }
-  if (steps > run.definition().steps()) {
-    RunDefinition longer = run.definition();
-    longer.set_steps(steps);
-    if (const std::string excess = excess_of_kept_saves(longer, membership_.members().size());
-        !excess.empty())
-      return say(response, Response::BAD_INPUT, excess + ". Give fewer steps, or branch with --from");
-  }
   const auto activate = [&](Metadata& metadata) {
     const bool is_extended = steps != run.definition().steps();
     activate_run(metadata, run, registry_.generation());
@@ -374,9 +374,7 @@ Response::Outcome ClientService::resume(Held& held, const RunMetadata& run, Resp
     if (is_extended) definition.clear_asked_steps();
     definition.set_steps(steps);
   };
-  // A run that only makes lost files again adds nothing.
-  const size_t least_nodes = steps == reached ? 0 : redundancy_of(run.definition(), 1).copies;
-  return activate_if_it_fits(registry_, replica_index_, least_nodes, activate, response);
+  return commit_if_it_fits(registry_, activate, response);
 }
 
 /// Commits even if the run is the latest already, since the other side of a split may have taken a run.
@@ -430,22 +428,47 @@ Response::Outcome ClientService::forget(const RunMetadata& run, Response& respon
   return Response::NOT_YET;
 }
 
-Response::Outcome ClientService::catalogue(const Address& client, const RunMetadata& run,
-                                           Response& response) {
-  RunMetadata settled = run;
-  settle_spares(settled, replica_index_);  // The repairer may have yet to commit that.
-  RunFiles files = replica_index_.files_of(settled);
-  const bool whole =
-      std::ranges::none_of(files.shards(), [](const Shard* shard) { return shard->replicas.empty(); });
-  if (!whole && !(membership_.settled() && membership_.roll_answered())) return Response::NOT_YET;
-  for (const Manifest& save : files.saves) collector_.pin(client, save.id);
-  // A drained node may have been switched off, and then stays a member for some seconds.
-  for (const auto& [name, member] : membership_.members()) {
-    if (!drains_.has_stand_ins(member)) continue;
-    for (Shard* shard : files.shards()) std::erase(shard->replicas, name);
+Response::Outcome ClientService::catalogue(const Held& held, const RunMetadata& run, Response& response) {
+  if (!replica_index_.is_complete()) return await_manifests(response);
+  RunMetadata listed = run;
+  settle_spares(listed, replica_index_, membership_.room());  // The reconciler may have yet to commit that.
+  if (least_copies(listed).copies == 0 && !(membership_.settled() && membership_.roll_answered()))
+    return Response::NOT_YET;
+
+  std::vector<SaveId> states = saves_of(listed);
+  if (listed.has_imported()) states.insert(states.begin(), *import_of(listed));
+  if (held.request.catalogue().has_state()) {
+    states = {wire::decode(held.request.catalogue().state())};
+    if (!replica_index_.is_whole(states[0])) replay_job_.ask_for(states[0]);
   }
-  files.write_to(*response.mutable_run_metadata() = settled);
-  *response.mutable_replicas() = wire::encode(*replica_index_.replicas());
+  std::vector<ListingPtr> listings;
+  for (size_t shards = 0; !states.empty(); states.pop_back()) {
+    const bool is_first = shards == 0;
+    shards += 1 + replica_index_.shards_of(states.back());
+    if (!is_first && shards > most_unasked_shards) break;
+    if (replica_index_.awaits_listing(states.back())) return await_manifests(response);
+    if (ListingPtr listing = replica_index_.listing(states.back())) listings.push_back(std::move(listing));
+  }
+
+  // A drained node may have been switched off, and then stays a member for some seconds.
+  std::set<std::string> drained;
+  for (const auto& [name, member] : membership_.members()) {
+    if (drains_.has_stand_ins(member)) drained.insert(name);
+  }
+  for (const ListingPtr& listing : listings) {
+    collector_.pin(held.client, listing->manifest.id);
+    *listed.add_manifests() = replica_index_.for_reader(*listing, drained);
+  }
+  const auto fill_in = [&](std::string& listing) {
+    Shard blob = parse_shard(view_of(listing));
+    replica_index_.locate(blob, drained);
+    listing = string_of(serialise(blob));
+  };
+  fill_in(*listed.mutable_model());
+  for (auto& log_segment : *listed.mutable_history()->mutable_log_segments())
+    fill_in(*log_segment.mutable_blob());
+  *response.mutable_run_metadata() = std::move(listed);
+  *response.mutable_replicas() = wire::encode(*membership_.replicas());
   // To a reader, a copy on a node that is being drained is as good as any.
   for (wire::Replica& replica : *response.mutable_replicas()) replica.clear_leaving();
   return Response::GRANTED;
@@ -453,20 +476,54 @@ Response::Outcome ClientService::catalogue(const Address& client, const RunMetad
 
 Response::Outcome ClientService::tell(const RunMetadata& run, Response& response) {
   if (!replicator_.may_tell_of(run)) return await_metadata_file(run, response);
+  if (!replica_index_.is_complete()) return await_manifests(response);
   *response.mutable_run_status() = live_status(run);
   if (const RunMetadata* latest = find_run(registry_.metadata()); latest != &run)
     response.mutable_run_status()->set_latest_run(latest->id());
   return Response::GRANTED;
 }
 
+/// The copies that a draining member already had count, since it is not retired until they have been moved.
+CopyCount ClientService::least_copies(const RunMetadata& run) {
+  RunFiles files = RunFiles::of(run);
+  CopyCount least{UINT32_MAX, UINT32_MAX};
+  for (const Shard* blob : files.shards())
+    least = least_of(least, count_of(replica_index_.holders_of(*blob), /*with_draining=*/true));
+  if (run.has_imported()) least = least_of(least, replica_index_.count(*import_of(run)));
+  for (const SaveId& save : saves_of(run)) least = least_of(least, replica_index_.count(save));
+  return least;
+}
+
+/// Words for the operator if no member has the run's model, or some file of its imported state.
+std::string ClientService::irreplaceable_loss(const RunMetadata& run) {
+  if (!membership_.settled()) return "";
+  if (replica_index_.holders_of(parse_shard(view_of(run.model()))).empty()) {
+    return "no machine that is here has the run's model, without which it cannot be restored or read: bring "
+           "one back, or give `halo submit` the same model again";
+  }
+  const auto is_whole = std::bind_front(&ReplicaIndex::is_whole, &replica_index_);
+  if (!run.has_imported() || is_whole(*import_of(run))) return "";
+  if (needs_previous_save(run, is_whole) && is_whole(*previous_save_of(run))) {
+    return "parts of the imported state and of the last saved step are on no machine that is here: that step "
+           "is recomputed from the one before it, once no other run is active";
+  }
+  const std::string advice =
+      "part of the imported state is on no machine that is here, so nothing can be recomputed from it: "
+      "bring a machine back, or give the same `halo submit` again, which stores it anew";
+  // The run began from this cluster's latest, which is no longer its origin.
+  if (run.origin() == 0 || find_run(registry_.metadata(), run.origin()) == nullptr) return advice;
+  return fmt::format("{} if you add --from-run {} --from-step {}", advice, run.origin(),
+                     run.definition().first_step());
+}
+
 RunStatus ClientService::live_status(const RunMetadata& committed) {
   const RunMetadata run = replicator_.without_undurable_step(committed);
   RunStatus status = status_of(run);
-  const CopyCount count = replica_index_.count(run);
+  const CopyCount count = least_copies(run);
   status.set_copies(count.copies);
   status.set_machines(count.places());
   status.set_storage(static_cast<Storage>(count.medium));
-  if (count.copies == 0) status.set_warning(replica_index_.irreplaceable_loss(run));
+  if (count.copies == 0) status.set_warning(irreplaceable_loss(run));
   if (status.warning().empty() && membership_.settled() && !replicator_.is_durable(committed))
     status.set_warning(awaiting_metadata_file);
   // To clients, the latest run is not done or stopped until its last step is durable.
@@ -486,6 +543,7 @@ Response::Outcome ClientService::tell_of_cluster(Response& response) {
     if (!membership_.settled()) return Response::NOT_YET;
     return say(response, Response::NOT_YET, fmt::format("run {}: {}", run.id(), awaiting_metadata_file));
   }
+  if (!replica_index_.is_complete()) return await_manifests(response);
   ClusterStatus& cluster = *response.mutable_cluster_status();
   cluster.set_coordinator(services_.name);
   for (const RunMetadata& run : registry_.metadata().runs()) *cluster.add_runs() = live_status(run);
@@ -495,7 +553,7 @@ Response::Outcome ClientService::tell_of_cluster(Response& response) {
     node.set_reason(run_job_.why_left_out(name));
     if (!node.reason().empty() && node.state() == NodeStatus::IDLE) node.set_state(NodeStatus::SET_ASIDE);
     if (member.leaving)
-      node.set_state(drains_.is_drained(member) ? NodeStatus::DRAINED : NodeStatus::DRAINING);
+      node.set_state(drains_.shows_as_drained(member) ? NodeStatus::DRAINED : NodeStatus::DRAINING);
   }
   return Response::GRANTED;
 }

@@ -55,7 +55,7 @@ class ClientService {
   Outcome replace_model(const wire::Request::ReplaceModel& request, const RunMetadata& run,
                         wire::Response& response);
   Outcome forget(const RunMetadata& run, wire::Response& response);
-  Outcome catalogue(const Address& client, const RunMetadata& run, wire::Response& response);
+  Outcome catalogue(const Held& held, const RunMetadata& run, wire::Response& response);
 
   Outcome confirm_phase(const RunMetadata& run, wire::Response& response);
   bool are_voters_full() const;
@@ -63,6 +63,8 @@ class ClientService {
   Outcome await_metadata_file(const RunMetadata& run, wire::Response& response);
   Outcome tell(const RunMetadata& run, wire::Response& response);
   Outcome tell_of_cluster(wire::Response& response);
+  CopyCount least_copies(const RunMetadata& run);
+  std::string irreplaceable_loss(const RunMetadata& run);
   RunStatus live_status(const RunMetadata& committed);
 
   const Services& services_;

@@ -11,17 +11,18 @@ Coordinator::Coordinator(const Services& services, const Leadership& leadership,
       membership_(services, leadership.term, expected_nodes,
                   {.changed = [this] { wake(); },
                    .faulty = [this](const Member& member) { run_scheduler_.faulty(member); },
-                   .listed_metadata_files = [this](const Member& member) { note_metadata_files(member); }}),
-      replica_index_(services, registry_, membership_),
+                   .listed_metadata_files = [this](const Member& member) { note_metadata_files(member); },
+                   .listed_copies = [this](const Member& member) { replica_index_.note(member); }}),
+      replica_index_(services, registry_, membership_, [this] { wake(); }),
       replicator_(services, membership_, replica_index_, leadership.term.cluster_id(), [this] { wake(); }),
       metadata_repairer_(services, registry_, membership_, replica_index_, replicator_),
       run_search_(services, registry_, membership_, leadership.keeper, [this] { wake(); }),
-      repairer_(services, registry_, membership_, replica_index_),
-      collector_(services, registry_, membership_, replicator_),
-      run_scheduler_(services, registry_, membership_, replica_index_, replicator_, repairer_, collector_,
+      collector_(services, registry_, membership_, replica_index_, replicator_),
+      reconciler_(services, registry_, membership_, replica_index_, collector_, [this] { wake(); }),
+      run_scheduler_(services, registry_, membership_, replica_index_, replicator_, reconciler_, collector_,
                      [this] { wake(); }),
-      drains_(services, registry_, membership_, replica_index_, replicator_, repairer_,
-              run_scheduler_.replay_job(), run_scheduler_.run_job()),
+      drains_(services, registry_, membership_, replicator_, reconciler_, run_scheduler_.replay_job(),
+              run_scheduler_.run_job()),
       client_service_(services, registry_, membership_, replica_index_, replicator_, metadata_repairer_,
                       run_search_, collector_, run_scheduler_.replay_job(), run_scheduler_.run_job(), drains_,
                       [this] { wake(); }),
@@ -107,6 +108,8 @@ void Coordinator::note_metadata_files(const Member& member) {
 
 void Coordinator::advance() {
   if (registry_.ready()) membership_.open(registry_.metadata().epoch());
+  replica_index_.advance();
+  reconciler_.survey();
   replicator_.advance();
   if (registry_.ready()) metadata_repairer_.advance([this] { run_scheduler_.start_afresh(); });
   if (metadata_repairer_.is_metadata_current()) drains_.advance();
@@ -115,7 +118,7 @@ void Coordinator::advance() {
   run_search_.advance();
   run_scheduler_.advance();
   collector_.keep_house();
-  repairer_.advance(run_scheduler_.run_job().pace_of_repairs());
+  reconciler_.advance(run_scheduler_.run_job().pace_of_repairs());
 }
 
 }  // namespace halo

@@ -22,20 +22,19 @@ bool can_keep_metadata_without(const Membership& membership, const Member& drain
 }  // namespace
 
 Drains::Drains(const Services& services, Registry& registry, Membership& membership,
-               ReplicaIndex& replica_index, const MetadataFileReplicator& replicator, Repairer& repairer,
-               ReplayJob& replay_job, RunJob& run_job)
+               const MetadataFileReplicator& replicator, Reconciler& reconciler, ReplayJob& replay_job,
+               RunJob& run_job)
     : services_(services),
       registry_(registry),
       membership_(membership),
-      replica_index_(replica_index),
       replicator_(replicator),
-      repairer_(repairer),
+      reconciler_(reconciler),
       replay_job_(replay_job),
       run_job_(run_job) {}
 
 void Drains::advance() {
   for (const auto& [name, member] : membership_.members()) {
-    const NodeTable& table = registry_.metadata().nodes();
+    const NodeTable& table = replicator_.nodes();
     if (table.rows().empty()) break;
     const NodeTable::State state =
         std::max({state_of(table, member.folder_key()), state_left_by_blank_folder(table, name),
@@ -43,15 +42,25 @@ void Drains::advance() {
     if (state != NodeTable::ACTIVE) membership_.ask_to_leave(name, state);
   }
   issue_folder_ids();
-  check_.advance([this](const Member& member) { return is_spare(member); });
-  if (!registry_.idle()) return;
-  std::vector<const Member*> due;
   for (const auto& [name, member] : membership_.members()) {
-    if (member.leaving && awaits_retirement(member) &&
-        (member.is_retired() || (check_.passed(member) && is_spare(member))))
-      due.push_back(&member);
+    if (is_spare(member)) reconciler_.read_stand_ins(member);
   }
-  if (!due.empty()) set_states(registry_, due, NodeTable::RETIRED);
+  if (!registry_.idle()) return;
+  std::vector<const Member*> drained, retired;
+  for (const auto& [name, member] : membership_.members()) {
+    if (!member.leaving) continue;
+    const bool awaits = awaits_retirement(member);
+    if ((awaits || state_of(replicator_.nodes(), member.folder_key()) == NodeTable::RETIRED) &&
+        has_stand_ins(member) && is_spare(member))
+      drained.push_back(&member);
+    if (awaits && member.is_retired()) retired.push_back(&member);
+  }
+  if (!drained.empty()) return set_states(registry_, drained, NodeTable::DRAINED);
+  if (!retired.empty()) return set_states(registry_, retired, NodeTable::RETIRED);
+  if (registry_.metadata().nodes().rows_size() > 2 * node_rows_in_metadata &&
+      replicator_.is_synced(forgotten_list, /*counts_draining_nodes=*/false))
+    registry_.change(
+        [](Metadata& metadata) { keep_latest_rows(*metadata.mutable_nodes(), node_rows_in_metadata); });
 }
 
 /// Folders with one id are copies of an image, and nobody keeps that id, so further copies are in service
@@ -116,11 +125,12 @@ void Drains::begin(const Member& member) {
 /// What the operator must mend before the drain can end, or nothing.
 std::string Drains::obstacle(const Member& member) {
   const std::string& node = member.name();
-  if (const std::string shard = replica_index_.unreadable_last_copy(member); !shard.empty()) {
+  const Reconciler::Ties ties = reconciler_.ties_of(member);
+  if (!ties.unreadable.empty()) {
     return fmt::format(
         "node {} cannot read its copy of {}, which cannot be recomputed and is on no "
         "other node: make that file readable, or forget its run",
-        node, shard);
+        node, ties.unreadable);
   }
   if (!member.inventory.doubt().empty()) {
     return fmt::format(
@@ -135,26 +145,20 @@ std::string Drains::obstacle(const Member& member) {
   if (member.is_retired() && member.latest.released() && !is_listed_safely(member))
     return "a node's disk has not taken the file `drained`, so the disks of two other machines must note its "
            "drain";
-  if (const std::string failure = repairer_.failure_for(member); !failure.empty()) {
+  if (!ties.failure.empty()) {
     return fmt::format(
         "the copies of node {} cannot be moved ({}): mend that, add a machine, or forget a run", node,
-        failure);
+        ties.failure);
   }
   if (const std::string awaited = node_in_setup(); !awaited.empty()) {
     return fmt::format(
         "node {} is still in the model's setup; if it is stuck there, drain it or stop the run", awaited);
   }
-  if (member.status().free_disk_bytes() != 0) return "";
-  for (const RunMetadata& run : registry_.metadata().runs()) {
-    RunFiles files = replica_index_.files_of(run);
-    if (std::ranges::none_of(files.shards(), [](const Shard* shard) { return shard->replicas.empty(); }))
-      continue;
-    return fmt::format(
-        "the disk of node {} does not answer, and may hold a shard of run {} that is on no "
-        "other node: mend the disk, or forget that run",
-        node, run.id());
-  }
-  return "";
+  if (member.status().free_disk_bytes() != 0 || ties.run_with_lost_file == 0) return "";
+  return fmt::format(
+      "the disk of node {} does not answer, and may hold a shard of run {} that is on no "
+      "other node: mend the disk, or forget that run",
+      node, ties.run_with_lost_file);
 }
 
 /// One for which an epoch is waiting, or nothing.
@@ -168,10 +172,10 @@ std::string Drains::node_in_setup() {
 
 /// Until a roll call is answered, the inventories may lack the copies of the last save.
 bool Drains::is_spare(const Member& member) {
-  return membership_.roll_answered() && member.leaving && member.latest.released() &&
-         member.name() != services_.name && !run_job_.needs(member) && !replay_job_.has_work() &&
-         replica_index_.can_spare(member.name()) && replicator_.can_spare(member) &&
-         !repairer_.moves_previous_save_of(member);
+  if (!membership_.roll_answered() || !member.leaving || !member.latest.released()) return false;
+  const Reconciler::Ties ties = reconciler_.ties_of(member);
+  return member.name() != services_.name && !run_job_.needs(member) && !replay_job_.has_work() &&
+         ties.is_known && !ties.needs_copies && replicator_.can_spare(member);
 }
 
 /// A folder that has the file `drained` and no row gets one, unless that would found the cluster, or take
@@ -179,11 +183,11 @@ bool Drains::is_spare(const Member& member) {
 bool Drains::awaits_retirement(const Member& member) const {
   const Metadata& metadata = registry_.metadata();
   if (!member.latest.folder_is_blank() &&
-      state_left_by_blank_folder(metadata.nodes(), member.name()) != NodeTable::ACTIVE)
+      state_left_by_blank_folder(replicator_.nodes(), member.name()) != NodeTable::ACTIVE)
     return true;
-  const NodeTable::State state = state_of(metadata.nodes(), member.folder_key());
+  const NodeTable::State state = state_of(replicator_.nodes(), member.folder_key());
   if (state != NodeTable::ACTIVE) return state == NodeTable::DRAINING;
-  return (metadata.version() != 0 && metadata.nodes().rows_size() < most_node_rows) ||
+  return (metadata.version() != 0 && replicator_.nodes().rows_size() < most_node_rows) ||
          (member.latest.released() && member.latest.lacks_drain_mark());
 }
 
@@ -194,11 +198,20 @@ bool Drains::is_listed_safely(const Member& member) const {
 }
 
 bool Drains::is_drained(const Member& member) {
-  return is_spare(member) && !awaits_retirement(member) && is_listed_safely(member) && check_.passed(member);
+  return is_spare(member) && !awaits_retirement(member) && is_listed_safely(member) && has_stand_ins(member);
+}
+
+bool Drains::shows_as_drained(const Member& member) {
+  const bool was_drained = state_of(replicator_.nodes(), member.folder_key()) == NodeTable::DRAINED &&
+                           member.latest.released() && is_listed_safely(member);
+  return was_drained ? !membership_.settled() || !reconciler_.ties_of(member).has_last_copy
+                     : is_drained(member);
 }
 
 bool Drains::has_stand_ins(const Member& member) {
-  return member.leaving && replica_index_.can_spare(member.name()) && check_.passed(member);
+  if (!member.leaving) return false;
+  const Reconciler::Ties ties = reconciler_.ties_of(member);
+  return ties.is_known && !ties.needs_copies && !ties.needs_reading;
 }
 
 }  // namespace halo

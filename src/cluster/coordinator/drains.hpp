@@ -1,19 +1,18 @@
 // Keeps the table of nodes (cluster/node_table.hpp), and answers `halo drain`.
 //
 // A drain is a row in the metadata, so it outlives restarts, faults and coordinators. The other parts only
-// read it from the Membership: the balancer empties the node's region, and the Repairer moves its copies.
+// read it from the Membership: the balancer empties the node's region, and the Reconciler moves its copies.
 // When nothing depends on the node any more, its row is retired, and only then does the command return.
 #pragma once
 
 #include "cluster/coordinator/jobs/run_job.hpp"
-#include "cluster/coordinator/upkeep/drain_check.hpp"
 
 namespace halo {
 
 class Drains {
  public:
-  Drains(const Services& services, Registry& registry, Membership& membership, ReplicaIndex& replica_index,
-         const MetadataFileReplicator& replicator, Repairer& repairer, ReplayJob& replay_job,
+  Drains(const Services& services, Registry& registry, Membership& membership,
+         const MetadataFileReplicator& replicator, Reconciler& reconciler, ReplayJob& replay_job,
          RunJob& run_job);
 
   /// Call it after every change, before members are given anything, and only while the metadata is current.
@@ -21,8 +20,8 @@ class Drains {
   /// `node` is a name or an address. Grants the request once the node may be wiped.
   wire::Response::Outcome drain(const std::string& node, wire::Response& response);
 
-  /// Whether the member may be wiped.
-  bool is_drained(const Member& member);
+  /// Whether the member may be wiped. Once that is so, only its having the last copy of a file undoes it.
+  bool shows_as_drained(const Member& member);
   /// Whether the copies of a leaving member have stand-ins that have been read.
   bool has_stand_ins(const Member& member);
 
@@ -33,18 +32,17 @@ class Drains {
   std::string obstacle(const Member& member);
   std::string node_in_setup();
   bool is_spare(const Member& member);
+  bool is_drained(const Member& member);
   bool awaits_retirement(const Member& member) const;
   bool is_listed_safely(const Member& member) const;
 
   const Services& services_;
   Registry& registry_;
   Membership& membership_;
-  ReplicaIndex& replica_index_;
   const MetadataFileReplicator& replicator_;
-  Repairer& repairer_;
+  Reconciler& reconciler_;
   ReplayJob& replay_job_;
   RunJob& run_job_;
-  DrainCheck check_{services_, registry_, membership_, replica_index_};
   Duration next_look_at_ids_{};
 };
 

@@ -6,9 +6,9 @@ namespace halo {
 
 RunScheduler::RunScheduler(const Services& services, Registry& registry, Membership& membership,
                            ReplicaIndex& replica_index, const MetadataFileReplicator& replicator,
-                           Repairer& repairer, GarbageCollector& collector, std::function<void()> changed)
+                           Reconciler& reconciler, GarbageCollector& collector, std::function<void()> changed)
     : links_(services, membership),
-      context_{services,  registry,    membership, replica_index, replicator,        repairer,
+      context_{services,  registry,    membership, replica_index, replicator,        reconciler,
                collector, quarantine_, links_,     *this,         std::move(changed)},
       replay_job_(context_),
       run_job_(context_, replay_job_) {}
@@ -143,6 +143,9 @@ void RunScheduler::fault(const std::string& reporter, const wire::FaultReport& r
 
 void RunScheduler::end_epoch() {
   std::exchange(job_, nullptr)->epoch_ends(*epoch_);
+  EpochNodes ended{epoch_->number()};
+  for (const auto& [name, session] : nodes_) ended.names.push_back(name);
+  context_.membership.note_epoch(std::move(ended));
   context_.membership.end_epoch(epoch_->number());
   epoch_->note_speeds(context_.membership.speeds());
   epoch_.reset();

@@ -17,7 +17,7 @@ namespace halo {
 class RunScheduler final : EpochControl {
  public:
   RunScheduler(const Services& services, Registry& registry, Membership& membership,
-               ReplicaIndex& replica_index, const MetadataFileReplicator& replicator, Repairer& repairer,
+               ReplicaIndex& replica_index, const MetadataFileReplicator& replicator, Reconciler& reconciler,
                GarbageCollector& collector, std::function<void()> changed);
 
   RunJob& run_job() { return run_job_; }

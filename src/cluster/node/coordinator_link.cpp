@@ -12,7 +12,7 @@ constexpr Duration scan_period = 10s;
 
 KeepOrder decode(const wire::Housekeeping::Keep& keep) {
   KeepOrder order{.moment = wire::decode(keep.moment()), .blobs = {keep.blobs().begin(), keep.blobs().end()}};
-  for (const wire::SaveId& save : keep.saves()) order.saves.insert(wire::decode(save));
+  for (const SaveId& save : saves_in(keep.saves(), order.moment.run)) order.saves.insert(save);
   std::set<SaveId> passed;
   for (const wire::SaveId& unannounced_checkpoint : keep.passed_unannounced_checkpoints())
     passed.insert(wire::decode(unannounced_checkpoint));
@@ -100,22 +100,49 @@ void CoordinatorLink::scan_disk() {
 }
 
 void CoordinatorLink::take_inventory() {
-  std::vector<Shard> held = services_.checkpoint_store.held();
+  const uint64_t next = inventory_.version() + 1;
+  const std::vector<Shard> held = services_.checkpoint_store.held();
+  for (auto& [name, change] : changes_) {
+    if (!change.held || std::ranges::binary_search(held, name, {}, &Shard::name)) continue;
+    change = {next};
+    inventory_.set_version(next);
+  }
+  for (const Shard& shard : held) {
+    if (changes_[shard.name].held == shard) continue;
+    changes_[shard.name] = {next, shard};
+    inventory_.set_version(next);
+    latest_epoch_held_ = std::max(latest_epoch_held_, id_in_name(shard.name).value_or(SaveId{}).epoch);
+  }
   const std::vector<std::string> unreadable = services_.checkpoint_store.unreadable();
   const std::string doubt = services_.checkpoint_store.doubt();
-  if (inventory_.version() != 0 && held == held_ && std::ranges::equal(unreadable, inventory_.unreadable()) &&
-      doubt == inventory_.doubt())
+  if (next != 1 && std::ranges::equal(unreadable, inventory_.unreadable()) && doubt == inventory_.doubt())
     return;
   inventory_.set_doubt(doubt);
   inventory_.mutable_unreadable()->Assign(unreadable.begin(), unreadable.end());
-  held_ = std::move(held);
-  inventory_.set_version(inventory_.version() + 1);
-  inventory_.clear_copies();
-  for (const Shard& shard : held_) {
-    wire::Heartbeat::Copy& copy = *inventory_.add_copies();
-    copy.set_name(shard.name);
-    copy.set_index_checksum(shard.index_checksum);
-    latest_epoch_held_ = std::max(latest_epoch_held_, id_in_name(shard.name).value_or(SaveId{}).epoch);
+  inventory_.set_version(next);
+}
+
+/// Each heartbeat has all changes that the coordinator has not confirmed, so losing one loses nothing.
+void CoordinatorLink::add_inventory(wire::Heartbeat& heartbeat) {
+  // A reply to this node's last process may have named any version.
+  const bool is_known = tie_->inventory >= unlisted_through_ && tie_->inventory <= inventory_.version();
+  const uint64_t since = is_known ? tie_->inventory : 0;
+  unlisted_through_ = std::max(unlisted_through_, since);
+  std::erase_if(changes_,
+                [&](const auto& file) { return !file.second.held && file.second.version <= since; });
+  if (since == inventory_.version()) return;
+  wire::Heartbeat::Inventory& inventory = *heartbeat.mutable_inventory() = inventory_;
+  inventory.set_since(since);
+  for (const auto& [name, change] : changes_) {
+    if (change.version <= since) continue;
+    if (!change.held) {
+      if (since != 0) inventory.add_removed(name);
+      continue;
+    }
+    wire::Heartbeat::Copy& copy = *inventory.add_copies();
+    copy.set_name(name);
+    copy.set_bytes(change.held->bytes);
+    copy.set_index_checksum(change.held->index_checksum);
   }
 }
 
@@ -127,7 +154,7 @@ void CoordinatorLink::beat() {
   *heartbeat.mutable_term() = tie_->term;
   heartbeat.set_roll_call(tie_->roll_call);
   heartbeat.set_housekeeping(tie_->housekeeping);
-  if (tie_->inventory != inventory_.version()) *heartbeat.mutable_inventory() = inventory_;
+  add_inventory(heartbeat);
   if (tie_->metadata_files != metadata_files_.version())
     *heartbeat.mutable_metadata_files() = metadata_files_.list(tie_->term.cluster_id());
   // Padding confirms that large heartbeat replies arrive, so one from long ago must not be confirmed again.

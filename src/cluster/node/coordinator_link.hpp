@@ -41,10 +41,12 @@ class CoordinatorLink {
   void beat();
   void receive(const wire::HeartbeatReply& heartbeat_reply);
   void broken(const Address& peer);
+  void stop_storing_models() { model_copy_.stop(); }
 
  private:
   void tick();
   void take_inventory();
+  void add_inventory(wire::Heartbeat& heartbeat);
   void scan_disk();
   void tidy(const wire::Housekeeping& housekeeping);
   bool knows_better(const wire::Housekeeping::Keep& keep, uint64_t timeline) const;
@@ -70,8 +72,13 @@ class CoordinatorLink {
   std::optional<wire::Term> last_term_;  ///< that this process has followed
   Duration sent_{};
 
-  wire::Heartbeat::Inventory inventory_;
-  std::vector<Shard> held_;  ///< what it was made from
+  struct Change {
+    uint64_t version = 0;  ///< of the inventory
+    std::optional<Shard> held;
+  };
+  wire::Heartbeat::Inventory inventory_;   ///< without the copies
+  std::map<std::string, Change> changes_;  ///< the last of each file
+  uint64_t unlisted_through_ = 0;          ///< removals up to this version are no longer among those
   uint64_t latest_epoch_held_ = 0;
   bool disk_hung_ = false;
   bool scanned_ = false;

@@ -44,6 +44,7 @@ wire::MetadataFileList MetadataFileStore::list(uint64_t cluster_id) const {
   wire::MetadataFileList list;
   list.set_version(version_);
   list.set_disk_fails(disk_fails_ || !listed_);
+  list.set_write_seconds(seconds_of(std::ranges::min(write_times_)));
   for (const auto& [run, held] : metadata_files_) {
     if (held.metadata_file.cluster_id() != cluster_id) continue;
     wire::MetadataFileList::Item& item = *list.add_items();
@@ -100,8 +101,9 @@ void MetadataFileStore::write_next() {
   const uint64_t run = last_written_ = next->first;
   std::string path = metadata_file_path(run);
   while (protected_.contains(path)) path += beside_suffix;
-  const auto written = [this, path, serial = next->second.serial,
+  const auto written = [this, path, began = loop_.now(), serial = next->second.serial,
                         head = next->second.metadata_file.head()](std::error_code error) {
+    write_times_ = {write_times_[1], loop_.now() - began};
     const bool failed_before = std::exchange(disk_fails_, static_cast<bool>(error));
     loop_.after(error ? pause_after_failure : 0s, lifetime_.guard([this] {
       writing_ = false;

@@ -6,6 +6,7 @@
 // is written beside it. Once it can be read, the coordinator is offered whatever it has that is news.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <optional>
@@ -70,6 +71,7 @@ class MetadataFileStore {
   bool listed_ = false;   ///< the folder, without an error
   bool writing_ = false;  ///< or waiting to try again
   bool disk_fails_ = false;
+  std::array<Duration, 2> write_times_{};  ///< of the last two
   Lifetime lifetime_;
 };
 

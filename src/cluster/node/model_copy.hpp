@@ -16,6 +16,11 @@ class ModelCopy {
   void tick();
   /// The model of a forgotten run is not written again.
   void note(const IdSet& forgotten);
+  /// For a node that is leaving, which gets no new copies.
+  void stop() {
+    not_before_ = Duration::max();
+    storing_.reset();
+  }
 
  private:
   const Services& services_;

@@ -52,6 +52,7 @@ class Participant {
 
   void describe(wire::Heartbeat& heartbeat) const;
   wire::Heartbeat::Part part() const;
+  std::vector<std::string> node_names() const;
 
  private:
   void join_tree(const wire::Begin& begin);
@@ -65,6 +66,7 @@ class Participant {
   void pass_on_and_adopt(const wire::Plan& plan);
   void adopt(const wire::Plan& plan);
   void change_topology(TopologyPtr next);
+  void take_places(const wire::Plan& plan);
   std::shared_ptr<const Layout> parse_next_layout(const std::string& bytes) const;
   void use_link(const Address& peer);
   void stop_tracing();
@@ -95,7 +97,8 @@ class Participant {
   Redundancy redundancy_;  ///< of the latest save, as are the next three
   ReplicasPtr replicas_;
   bool saves_globals_ = false;
-  std::vector<uint32_t> last_resorts_;  ///< places among those replicas
+  std::optional<std::vector<std::string>> places_;  ///< of the next save, if the plan names them
+  std::vector<uint32_t> last_resorts_;              ///< places among those replicas
   Address coordinator_;
   NodeIndex self_ = 0;
   TopologyPtr topology_;

@@ -1,6 +1,7 @@
 // What a checkpoint store does when nothing goes wrong.
 #include <set>
 
+#include "checkpoint/upload.hpp"
 #include "unit/checkpoint/checkpoint_stores.hpp"
 
 namespace halo {
@@ -126,6 +127,27 @@ TEST(CheckpointStore, KeepsItsPaceUnlessHurried) {
     });
     EXPECT_NEAR(seconds_of(stores.world.now()) / paced_s, hurried ? 0.2 : 1, 0.2);
   }
+}
+
+TEST(CheckpointStore, ByDefaultASaveMayGoAtAnyPaceThatItsTimeRequires) { EXPECT_EQ(paced({}, 5e9), 5e9); }
+
+TEST(CheckpointStore, AnImportIsSpreadEvenly) {
+  constexpr size_t nodes = 8;
+  CheckpointStores stores(nodes);
+  std::map<std::string, size_t> copies;
+  size_t shards = 0;
+  for (uint32_t part = 0; part < 2 * nodes; ++part) {
+    SaveOrder order = stores.save_order(0, {CheckpointStores::run, 0, 0});
+    order.part = part;
+    order.most_shards = 1;
+    order.first_shard = shards++;
+    order.redundancy.copies = 3;
+    const SaveResult saved =
+        stores.wait<SaveResult>([&](auto done) { return stores.client().save(order, done); });
+    for (const std::string& replica : saved.part.shards.at(0).replicas) ++copies[replica];
+  }
+  EXPECT_EQ(copies.size(), nodes);
+  for (const auto& [replica, count] : copies) EXPECT_EQ(count, 6) << replica;
 }
 
 TEST(CheckpointStore, SavesNothingAndSavesFromAClient) {

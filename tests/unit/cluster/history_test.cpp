@@ -144,7 +144,8 @@ TEST(History, KeptStepsAndTheLastThatLoseEveryCopyAreRecomputedAndNotAnnouncedAg
   cluster.world.run_for(10min);
 
   const std::vector<Manifest> after = RunFiles::of(catalogue(cluster).run).saves;
-  const size_t pinned_by_this_client = 3 * (nodes - 1) * 2;  // what is left of the three old saves
+  const size_t pinned_by_this_client =
+      3 * ((nodes - 1) * 2 + 3);  // the three old saves' other shards and manifests
   EXPECT_EQ(files_on_disks(cluster), files + pinned_by_this_client);
   ASSERT_EQ(after.size(), before.size());
   for (size_t save = 0; save < after.size(); ++save) {

@@ -8,6 +8,7 @@
 #include "platform/sim/store_service.hpp"
 #include "reference/reference.hpp"
 #include "small_cluster.hpp"
+#include "support/stored_manifests.hpp"
 
 namespace halo {
 namespace {
@@ -35,7 +36,7 @@ Metadata stored_metadata(SmallCluster& cluster) {
 
 /// Of the run's last save, as the store lists it.
 std::vector<Shard> last_shards(SmallCluster& cluster) {
-  return RunFiles::of(*find_run(stored_metadata(cluster))).saves.back().shards;
+  return files_on_disks(cluster.world, *find_run(stored_metadata(cluster))).saves.back().shards;
 }
 
 /// Cuts the power, and has the store hold `metadata`. Nodes here have no keepers, so this begins no timeline.

@@ -1,6 +1,5 @@
 // Whatever is committed can be read back, and a run that is accepted has room in the metadata.
 #include "cluster/coordinator/facts/registry.hpp"
-#include "cluster/metadata_room.hpp"
 #include "platform/sim/store_service.hpp"
 #include "small_cluster.hpp"
 
@@ -45,12 +44,12 @@ TEST(MetadataLimits, NoEditIsCommittedThatCannotBeReadBack) {
     Registry registry(services, {process.store(), keeper, term, ""}, [] {});
     ASSERT_TRUE(world.run_until([&] { return registry.idle(); }, 10s));
 
-    const auto edit = [&](Metadata& metadata) { metadata.add_members(member); };
+    const auto edit = [&](Metadata& metadata) { metadata.add_runs()->set_reason(member); };
     ASSERT_FALSE(registry.grow(edit));
     registry.change(edit);
     world.run_for(10s);
     EXPECT_TRUE(registry.superseded());
-    EXPECT_EQ(stored_metadata(world).members_size(), 0);
+    EXPECT_EQ(stored_metadata(world).runs_size(), 0);
   }
 }
 
@@ -95,7 +94,7 @@ TEST(MetadataLimits, TheHistoriesOfFinishedRunsLeaveTheMetadataAndAreStillTold) 
 TEST(MetadataLimits, ASweepThatFillsTheMetadataIsRefusedAndNoRunOfItFails) {
   SmallCluster cluster(2);
   RunDefinition large = gossips(0);
-  large.set_name(random_text(cluster.world, 1'100'000));
+  large.set_name(random_text(cluster.world, 1'300'000));
   cluster.expect_right_ending(cluster.run_until_saved(large, 0));
   for (uint64_t seed = 0; seed < 100; ++seed) {
     RunDefinition definition = gossips(100);
@@ -112,110 +111,45 @@ TEST(MetadataLimits, ASweepThatFillsTheMetadataIsRefusedAndNoRunOfItFails) {
   FAIL() << "the metadata never filled";
 }
 
-/// Fills the metadata, but for some 140 kB by default, with a run that has ended.
-void fill_most_of_the_metadata(SmallCluster& cluster, size_t letters = 1'150'000) {
-  RunDefinition large = gossips(0);
-  large.set_name(random_text(cluster.world, letters));
-  cluster.expect_right_ending(cluster.run_until_saved(large, 0));
-}
-
-/// Every node's part is then large enough for several shards, as a real one of some hundred megabytes is.
-NodeOptions with_tiny_shards() {
+/// What a run with `steps` kept steps leaves in the metadata, apart from its history and costs.
+size_t bytes_of_listing(size_t nodes, uint64_t steps) {
   NodeOptions options;
-  options.checkpoint_store.shard_bytes = 1;
-  return options;
+  options.checkpoint_store.shard_bytes = 1;  // so each node has several shards, as a large run has
+  SmallCluster cluster(nodes, options);
+  RunDefinition definition = gossips(steps);
+  definition.set_keep_every(1);
+  definition.set_block_agents(8);
+  cluster.expect_right_ending(cluster.run_until_saved(definition, steps));
+  EXPECT_EQ(cluster.status().runs(0).kept_steps_size(), steps);
+  Metadata metadata = stored_metadata(cluster.world);
+  latest_run(metadata).clear_history();
+  latest_run(metadata).clear_costs();
+  return metadata.ByteSizeLong();
 }
 
-/// Tries ever fewer kept steps, and returns how many are admitted.
-uint64_t submit_as_many_kept_steps_as_fit(SmallCluster& cluster, uint64_t steps) {
-  for (;; steps -= steps / 20 + 1) {
-    RunDefinition definition = gossips(steps);
-    definition.set_keep_every(1);
-    definition.set_block_agents(8);
-    if (!cluster.submit(definition).refusal) return steps;
-  }
+TEST(MetadataLimits, TheMetadataGrowsWithNeitherNodesNorKeptSteps) {
+  EXPECT_LE(bytes_of_listing(12, 60), bytes_of_listing(2, 3) + 8);
 }
 
-TEST(MetadataLimits, ARunThatIsAdmittedHasRoomForItsKeptStepsHoweverLargeTheyAre) {
-  SmallCluster cluster(24, with_tiny_shards());
-  fill_most_of_the_metadata(cluster, 950'000);
-  EXPECT_GT(submit_as_many_kept_steps_as_fit(cluster, 240), 60);
-  cluster.expect_right_ending(cluster.watch());
-}
-
-TEST(MetadataLimits, AndAlsoIfManyNodesJoin) {
-  SmallCluster cluster(2, with_tiny_shards());
-  fill_most_of_the_metadata(cluster);
-  EXPECT_GT(submit_as_many_kept_steps_as_fit(cluster, 260), 80);
+TEST(MetadataLimits, ARunThatIsAdmittedToNearlyFullMetadataKeepsAllItsStepsOnAllNodesThatJoin) {
+  SmallCluster cluster(2);
+  RunDefinition large = gossips(0);
+  large.set_name(random_text(cluster.world, 1'320'000));
+  cluster.expect_right_ending(cluster.run_until_saved(large, 0));
+  RunDefinition definition = gossips(260);
+  definition.set_keep_every(1);
+  ASSERT_FALSE(cluster.submit(definition).refusal);
   for (int node = 0; node < 10; ++node) cluster.add_node();
   cluster.expect_right_ending(cluster.watch());
+  EXPECT_EQ(stored_metadata(cluster.world).epoch_nodes(), 12);
 }
 
-TEST(MetadataLimits, ARunIsNotResumedOnceOthersHaveTakenItsRoom) {
-  SmallCluster cluster(2);
-  RunDefinition definition = gossips(1);
-  definition.set_keep_every(1);
-  cluster.expect_right_ending(cluster.run_until_saved(definition, 1));
-  const uint64_t run = cluster.status().runs(0).run();
-  fill_most_of_the_metadata(cluster);
-  const auto resume = [&](uint64_t steps) {
-    return cluster.ask<RunStatus>([&](Client& client, auto done) { client.resume(run, steps, done); })
-        .refusal;
-  };
-  EXPECT_THAT(resume(3000).value().text, HasSubstr("forget earlier runs"));
-  EXPECT_FALSE(resume(20));
-  cluster.expect_right_ending(cluster.watch());
-}
-
-TEST(MetadataLimits, KeptStepsHaveOneShardOnEachNodeOnlyIfTheyWouldCrowdTheMetadata) {
-  RunDefinition definition = gossips(1000);
+TEST(MetadataLimits, KeptStepsHaveOneShardOnEachNodeOnlyIfTheyAreVeryMany) {
+  RunDefinition definition = gossips(100'000);
   definition.set_keep_every(100);
   EXPECT_EQ(most_shards_of(definition, 100, 32), most_shards_of_part);
   EXPECT_EQ(most_shards_of(definition, 100, 1000), 1);
   EXPECT_EQ(most_shards_of(definition, 150, 1000), most_shards_of_part);
-  EXPECT_EQ(excess_of_kept_saves(definition, 1000), "");
-  EXPECT_THAT(excess_of_kept_saves(definition, 2000), HasSubstr("saved steps can be kept"));
-}
-
-/// As a large run leaves it: parts of gigabytes in uneven boxes, with copies on random nodes of long names.
-Manifest large_manifest(uint64_t step, size_t nodes, uint32_t shards, uint32_t copies) {
-  std::mt19937_64 random(step);
-  const auto name_of = [](uint64_t node) {
-    return fmt::format("cn{:04}-r{:02}.ib.cluster.example.org:{}", node, node / 40, 7400 + node % 4);
-  };
-  Manifest manifest{{876'543'210'987, step, 1'234'567'890'123}, random() >> 28, {random(), random()}};
-  for (uint32_t node = 0; node < nodes; ++node) {
-    Box box;
-    for (size_t axis = 0; axis < 3; ++axis) {
-      box.low[axis] = 0.25 * static_cast<double>(random() % 8192);
-      box.high[axis] = box.low[axis] + 0.25 * static_cast<double>(256 + random() % 256);
-    }
-    for (uint32_t index = 0; index < shards; ++index) {
-      Shard shard{shard_name(manifest.id, node, index),
-                  random() >> 33,
-                  static_cast<uint32_t>(random()),
-                  box,
-                  {name_of(node)}};
-      while (shard.replicas.size() < copies) shard.replicas.push_back(name_of(random() % nodes));
-      manifest.shards.push_back(std::move(shard));
-    }
-  }
-  return manifest;
-}
-
-TEST(MetadataLimits, NoManifestIsLargerThanTheRoomThatIsKeptForIt) {
-  for (const size_t nodes : {1, 2, 4, 8, 32, 200, 2000}) {
-    for (const uint32_t shards : {uint32_t{1}, most_shards_of_part}) {
-      for (uint32_t copies = 1; copies <= std::min<size_t>(nodes, 3); ++copies) {
-        Metadata metadata;
-        RunMetadata& run = *metadata.add_runs();
-        for (uint64_t save = 1; save <= std::max<uint64_t>(2, 100 / nodes); ++save)
-          run.add_saves(string_of(large_manifest(save * 1000, nodes, shards, copies).serialise()));
-        EXPECT_LE(encode_metadata(metadata).size() / run.saves_size(), manifest_bytes(nodes, shards, copies))
-            << nodes << " nodes, " << shards << " shards, " << copies << " copies";
-      }
-    }
-  }
 }
 
 }  // namespace

@@ -52,8 +52,7 @@ struct Line {
   void save(uint64_t step) {
     begin_epoch(metadata, {});
     commit([&](RunMetadata& run) {
-      run.clear_saves();
-      run.add_saves(string_of(Manifest{{run.id(), step, metadata.epoch()}}.serialise()));
+      set_saves(run, {{run.id(), step, metadata.epoch()}});
       run.mutable_last_saved()->set_step(step);
     });
   }
@@ -73,12 +72,14 @@ struct Line {
   }
 
   void repair_from(
-      const Line& other, const IsReadable& is_readable = [](const Manifest&) { return true; }) {
+      const Line& other,
+      const std::function<bool(const Manifest&)>& is_readable = [](const Manifest&) { return true; }) {
     std::vector<MetadataFile> metadata_files{metadata_file_of_forgotten(other.metadata, 1)};
     for (const RunMetadata& run : other.metadata.runs())
       metadata_files.push_back(
           decode_metadata_file(encode_metadata_file(metadata_file_of_run(other.metadata, run, 1))));
-    merge_metadata_files(metadata, metadata_files, is_readable, chance());
+    const auto find = [&](const SaveId& state) { return StateOnNodes{is_readable({state})}; };
+    merge_metadata_files(metadata, metadata_files, find, chance());
     for (const RunMetadata& run : other.metadata.runs()) {
       const RunMetadata* merged = find_run(metadata, run.id());
       EXPECT_TRUE(merged ? covers(merged->versions(), run.versions())
@@ -365,11 +366,11 @@ TEST(MetadataMerge, ASaveThatCanBeReadIsNotGivenUpForOneThatCannot) {
     line.save(50);
     line.end(RUN_DONE);
     stale.save(own_step);
-    const SaveId own = RunFiles::of(latest_run(stale.metadata)).saves.back().id;
+    const SaveId own = saves_of(latest_run(stale.metadata)).back();
     stale.repair_from(line, [&](const Manifest& save) { return save.id == own; });
-    const RunFiles files = RunFiles::of(latest_run(stale.metadata));
-    EXPECT_EQ(files.saves.back().id.step, 50);
-    EXPECT_EQ(files.previous.value_or(files.saves.back()).id, own);
+    const RunMetadata& run = latest_run(stale.metadata);
+    EXPECT_EQ(saves_of(run).back().step, 50);
+    EXPECT_EQ(previous_save_of(run).value_or(saves_of(run).back()), own);
   }
 }
 
@@ -381,17 +382,17 @@ TEST(MetadataMerge, ARecomputedSaveIsTakenBeforeItsReplicasHaveJoined) {
     Line recomputed = line.fork();
     line.end(RUN_DONE);
     recomputed.save(50);
-    const SaveId later = RunFiles::of(latest_run(recomputed.metadata)).saves.back().id;
+    const SaveId later = saves_of(latest_run(recomputed.metadata)).back();
     Line& own = is_own ? recomputed : line;
     own.repair_from(is_own ? line : recomputed, [](const Manifest&) { return false; });
-    EXPECT_EQ(RunFiles::of(latest_run(own.metadata)).saves.back().id, later);
+    EXPECT_EQ(saves_of(latest_run(own.metadata)).back(), later);
   }
 }
 
 Line line_with_import() {
   Line line;
   line.submit();
-  line.commit([](RunMetadata& run) { run.set_imported(string_of(Manifest{{run.id()}}.serialise())); });
+  line.commit([](RunMetadata& run) { set_import(run, Manifest{{run.id()}}, {}); });
   return line;
 }
 
@@ -402,12 +403,12 @@ TEST(MetadataMerge, AShorterHistorysSavesAreKeptWhileTheRunCouldNotBeRecomputed)
     Line shorter = line.fork();
     line.save(50);
     shorter.save(30);
-    const std::string previous = latest_run(shorter.metadata).saves(0);
+    const SaveId previous = saves_of(latest_run(shorter.metadata)).at(0);
     shorter.save(40);
-    shorter.commit([&](RunMetadata& run) { run.set_previous_save(previous); });
+    shorter.commit([&](RunMetadata& run) { set_previous_save(run, previous); });
     line.repair_from(shorter, [&](const Manifest& state) { return has_import && state.id.step == 0; });
     std::vector<uint64_t> steps;
-    for (const Manifest& save : RunFiles::of(latest_run(line.metadata)).saves) steps.push_back(save.id.step);
+    for (const SaveId& save : saves_of(latest_run(line.metadata))) steps.push_back(save.step);
     const std::vector<uint64_t> all{30, 40, 50}, last{50};
     EXPECT_EQ(steps, has_import ? last : all);
   }
@@ -418,28 +419,25 @@ TEST(MetadataMerge, SoAreBothSavesOfOneStep) {
   Line other = line.fork();
   line.save(50);
   other.save(50);
-  const std::set both{latest_run(line.metadata).saves(0), latest_run(other.metadata).saves(0)};
+  const std::set both{saves_of(latest_run(line.metadata)).at(0), saves_of(latest_run(other.metadata)).at(0)};
   line.repair_from(other, [](const Manifest&) { return false; });
   const RunMetadata& run = latest_run(line.metadata);
-  std::set listed{run.previous_save()};
-  listed.insert(run.saves().begin(), run.saves().end());
-  listed.insert(run.spare_saves().begin(), run.spare_saves().end());
-  EXPECT_THAT(listed, testing::IsSupersetOf(both));
+  EXPECT_THAT(all_saves_of(run), testing::IsSupersetOf(both));
 }
 
 TEST(MetadataMerge, AndThoseOfAThirdHistory) {
   const Line common = line_with_import();
   std::vector<Line> lines;
-  std::set<std::string> all;
+  std::set<SaveId> all;
   for (int history = 0; history < 3; ++history) {
     lines.emplace_back(common.fork()).save(50);
-    all.insert(latest_run(lines.back().metadata).saves(0));
+    all.insert(saves_of(latest_run(lines.back().metadata)).at(0));
   }
   lines[1].repair_from(lines[2], [](const Manifest&) { return false; });
   lines[0].repair_from(lines[1], [](const Manifest&) { return false; });
   const RunMetadata& run = latest_run(lines[0].metadata);
-  std::vector listed{run.saves(0)};
-  listed.insert(listed.end(), run.spare_saves().begin(), run.spare_saves().end());
+  std::vector listed = spares_of(run);
+  listed.push_back(saves_of(run).at(0));
   EXPECT_THAT(listed, testing::UnorderedElementsAreArray(all));
 }
 

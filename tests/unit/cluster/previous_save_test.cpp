@@ -90,7 +90,6 @@ TEST(PreviousSave, OutlivesTheReplacementOfMachines) {
   }
 }
 
-/// Expected to fail: see N2 in the README's known issues.
 TEST(PreviousSave, IsOnOtherPairsAgainOnceADrainedMachineOfFourIsReplaced) {
   SmallCluster cluster(4);
   std::vector all{&cluster.machine(0), &cluster.machine(1), &cluster.machine(2), &cluster.machine(3)};
@@ -114,13 +113,11 @@ TEST(PreviousSave, IsOnOtherPairsAgainOnceADrainedMachineOfFourIsReplaced) {
   for (size_t one = 0; one < all.size(); ++one) {
     for (size_t other = 0; other < one; ++other) {
       const std::vector left{all[one], all[other]};
-      if (!is_whole(30, left) && !is_whole(20, left)) GTEST_SKIP() << "N2: both saves need one pair";
+      EXPECT_TRUE(is_whole(30, left) || is_whole(20, left)) << "with only " << one << " and " << other;
     }
   }
-  ADD_FAILURE() << "this part of N2 no longer shows: take the skip off";
 }
 
-/// Expected to fail: see N2 in the README's known issues.
 TEST(PreviousSave, GetsBackTheCopiesThatWereLostWithADisk) {
   constexpr size_t nodes = 6;
   SmallCluster cluster(nodes);
@@ -155,8 +152,8 @@ TEST(PreviousSave, GetsBackTheCopiesThatWereLostWithADisk) {
     ASSERT_TRUE(is_whole_without(30, {node}));
     lacks_copies |= !is_whole_without(20, {node});
   }
-  if (lacks_copies && !outlives_any_two()) GTEST_SKIP() << "N2: two machines would take both saves";
-  ADD_FAILURE() << "this part of N2 no longer shows: take the skip off";
+  EXPECT_FALSE(lacks_copies);
+  EXPECT_TRUE(outlives_any_two());
 }
 
 TEST(PreviousSave, HoldsUpNoDrainIfItCannotBeMoved) {
@@ -176,16 +173,18 @@ TEST(PreviousSave, HoldsUpNoDrainIfItCannotBeMoved) {
 }
 
 /// Returns the rollbacks of a run whose first save needs the room of an earlier run's previous one.
-std::vector<Rollback> rollbacks_of_a_larger_run(const std::string& agents) {
+/// Each disk holds so many `eighths` of what it has after the earlier run.
+std::vector<Rollback> rollbacks_of_a_larger_run(const std::string& agents,
+                                                std::array<uint64_t, 4> eighths = {14, 14, 14, 14}) {
   SmallCluster cluster(4);
   const std::vector all{&cluster.machine(0), &cluster.machine(1), &cluster.machine(2), &cluster.machine(3)};
   RunDefinition definition = gossips(30);
   (*definition.mutable_settings())["agents"] = "3000";
   cluster.expect_right_ending(cluster.run_until_saved(definition, 30));
   cluster.world.run_for(5s);
-  for (sim::Machine* machine : all) {
-    sim::Drive& drive = machine->drive();
-    drive.capacity_bytes = CheckpointSettings().reserve_bytes + drive.used_bytes() * 7 / 4;
+  for (size_t node = 0; node < all.size(); ++node) {
+    sim::Drive& drive = all[node]->drive();
+    drive.capacity_bytes = CheckpointSettings().reserve_bytes + drive.used_bytes() * eighths[node] / 8;
   }
   cluster.world.run_for(5s);
   (*definition.mutable_settings())["agents"] = agents;
@@ -205,14 +204,18 @@ TEST(PreviousSave, AndTheFirstSaveWaitsUntilItIsGone) {
 }
 
 /// Two of its shards are more than one of the disks has room for, even after the deletion. That may cost one
-/// try, and the others have the room. Expected to fail: see N5 in the README's known issues.
+/// try, and the others have the room.
 TEST(PreviousSave, AFirstSaveThatDoesNotFitOneDiskCostsOneTry) {
-  // At which of these sizes it shows depends on the timing of the commits.
-  for (const char* agents : {"5000", "5220", "5280", "5400", "5490"}) {
-    const size_t rollbacks = rollbacks_of_a_larger_run(agents).size();
-    if (rollbacks > 1) GTEST_SKIP() << "N5: it took " << rollbacks << " rollbacks";
+  EXPECT_LE(rollbacks_of_a_larger_run("5000").size(), 1);
+  // The disks then have room for one, two, three and three of the save's eight copies.
+  std::array<uint64_t, 4> eighths{11, 16, 21, 21};
+  for (size_t turn = 0; turn < eighths.size(); ++turn) {
+    EXPECT_LE(rollbacks_of_a_larger_run("5000", eighths).size(), 1) << turn;
+    std::ranges::rotate(eighths, eighths.begin() + 1);
   }
-  ADD_FAILURE() << "this part of N5 no longer shows: take the skip off";
+  for (const auto& full :
+       {std::array<uint64_t, 4>{8, 8, 27, 27}, {8, 27, 8, 27}, {11, 11, 16, 27}, {27, 11, 11, 16}})
+    EXPECT_LE(rollbacks_of_a_larger_run("5000", full).size(), 1) << full[0] << ' ' << full[1];
 }
 
 TEST(PreviousSave, ThoseOfEarlierRunsTakeNoMoreRoomThanIsLeft) {

@@ -193,7 +193,7 @@ TEST(MetadataLog, LargeMetadataChangesBySmallWritesAndIsReadBackAtAnyTime) {
     metadata.set_version(version);
     Bytes save;
     while (save.size() < 200) put(save, world.random().bits());
-    run.add_saves(string_of(save));
+    run.mutable_history()->add_log_segments()->set_blob(string_of(save));
     const std::string plain = canonical_bytes(metadata), snapshot = compress_metadata(plain);
     const Store::Transaction change = log.change_to(plain, snapshot);
     ASSERT_LE(change.conditions.size() + change.puts.size() + change.removals.size(), 127);

@@ -6,6 +6,7 @@
 #include "platform/sim/store_service.hpp"
 #include "reference/reference.hpp"
 #include "small_cluster.hpp"
+#include "support/stored_manifests.hpp"
 
 namespace halo {
 namespace {
@@ -105,7 +106,7 @@ class TwoSavesOfOneStep : public testing::TestWithParam<size_t> {
     store.commit(change);
   }
 
-  RunFiles files() { return RunFiles::of(*find_run(stored_metadata())); }
+  RunFiles files() { return files_on_disks(cluster.world, *find_run(stored_metadata())); }
 
   size_t copies_of(const Shard& shard) {
     size_t copies = 0;

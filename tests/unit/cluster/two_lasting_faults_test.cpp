@@ -57,15 +57,11 @@ TEST(FaultyDisks, OneThatKeepsHangingHoldsUpFewSaves) {
   EXPECT_LE(time_of_saves(/*one_disk_keeps_hanging=*/true, /*another_is_slow=*/false), time_for_saves);
 }
 
-/// Expected to fail: see H2 in the README's known issues.
 TEST(FaultyDisks, SoDoesASlowOneWithOrWithoutThat) {
   const Duration alone = time_of_saves(/*one_disk_keeps_hanging=*/false, /*another_is_slow=*/true);
   const Duration with_hangs = time_of_saves(/*one_disk_keeps_hanging=*/true, /*another_is_slow=*/true);
-  if (std::max(alone, with_hangs) > time_for_saves) {
-    GTEST_SKIP() << fmt::format("H2: ten saves take {:.0f} s, and {:.0f} s beside a disk that keeps hanging",
-                                seconds_of(alone), seconds_of(with_hangs));
-  }
-  ADD_FAILURE() << "this part of H2 no longer shows: take the skip off";
+  EXPECT_LE(alone, time_for_saves);
+  EXPECT_LE(with_hangs, time_for_saves);
 }
 
 }  // namespace

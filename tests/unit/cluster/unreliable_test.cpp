@@ -99,7 +99,7 @@ int nodes_at_recovery(SmallCluster& cluster, const sim::Machine& successor) {
   cluster.await([&] { return cluster.node(successor).is_coordinator(); });
   const uint64_t epoch = metadata().epoch();
   cluster.await([&] { return metadata().epoch() != epoch; });
-  return metadata().members_size();
+  return metadata().epoch_nodes();
 }
 
 TEST(Leadership, ASuccessorBeginsWithTheNodesThatTrustedADeposedCoordinator) {

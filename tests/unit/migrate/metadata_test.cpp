@@ -110,7 +110,7 @@ Metadata repaired(Metadata metadata, const NodeMetadata& node) {
   }
   std::mt19937_64 random(1);
   merge_metadata_files(
-      metadata, metadata_files, [](const Manifest&) { return true; }, random);
+      metadata, metadata_files, [](const SaveId&) { return StateOnNodes{.is_whole = true}; }, random);
   return metadata;
 }
 
@@ -216,8 +216,12 @@ TEST(ReleasedMetadata, DropsALayoutThatGivesANodeSeveralBoxes) {
     Layout layout{BoxTree({{0, 0, 0}, {8, 8, 8}}), nodes};
     layout.tree.set(layout.tree.split(0, 0, 4), nodes - 1);
     Metadata old = without_timeline(1, 1);
-    add_run(old, first).mutable_ownership()->set_layout(string_of(layout.serialise()));
-    EXPECT_EQ(decode_metadata(convert_metadata(as_released(old))).runs(0).has_ownership(), nodes == 2);
+    released::RunMetadata dropped;
+    dropped.add_saves(string_of(Manifest{{first, 10, 1}}.serialise()));
+    dropped.mutable_ownership()->set_layout(string_of(layout.serialise()));
+    add_fields(add_run(old, first), dropped);
+    EXPECT_EQ(decode_metadata(convert_metadata(as_released(old))).runs(0).manifests(0).has_ownership(),
+              nodes == 2);
   }
 }
 

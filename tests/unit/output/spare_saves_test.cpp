@@ -9,17 +9,19 @@ TEST(SpareAtRest, IsReadOnlyIfTheListedSaveIsNotWhole) {
   const medley::Case one{.steps = 3};
   Reference reference(one.load(), 1);
   run_case(reference, one);
-  const RunMetadata sound = archived(scratch.path() / "run", one, reference.state()).metadata();
-  const Manifest whole = RunFiles::of(sound).saves.back();
+  SavedRun sound = archived(scratch.path() / "run", one, reference.state());
+  const Manifest whole = sound.state();
   Manifest lost = whole;
   ++lost.id.epoch;
   for (size_t index = 0; index < lost.shards.size(); ++index)
     lost.shards[index].name = shard_name(lost.id, 0, index);
 
   for (const bool lists_lost : {true, false}) {
-    RunMetadata metadata = sound;
-    metadata.set_saves(0, string_of((lists_lost ? lost : whole).serialise()));
-    metadata.add_spare_saves(string_of((lists_lost ? whole : lost).serialise()));
+    RunMetadata metadata = sound.metadata();
+    set_saves(metadata, {(lists_lost ? lost : whole).id});
+    set_spares(metadata, {(lists_lost ? whole : lost).id});
+    for (const Manifest& save : {lost, whole})
+      metadata.add_manifests()->set_manifest(string_of(save.serialise()));
     SavedRun run = SavedRun::in_folders({scratch.path() / "run"}, metadata);
     ASSERT_EQ(run.state().id, whole.id);
     const std::filesystem::path archive = scratch.path() / std::to_string(lists_lost ? 1 : 0);

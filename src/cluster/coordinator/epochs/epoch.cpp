@@ -76,7 +76,8 @@ Epoch::Epoch(const Services& services, const RunMetadata& run, uint64_t number, 
       first_step_(launch.opening.step),
       last_progress_(services.loop.now()),
       pause_step_(launch.pause_step.value_or(UINT64_MAX)),
-      awaits_room_(launch.awaits_room) {
+      awaits_room_(launch.awaits_room),
+      follows_failed_save_(launch.follows_failed_save) {
   if (launch.only_maps) unmapped_nodes_ = topology_->size();
   for (const Capacity& node : launch.capacities) memory_budget_ += static_cast<double>(node.memory_bytes);
   if (!launch.source || model_->world.readings.empty())
@@ -247,19 +248,15 @@ std::optional<StoredState> Epoch::take_stored() {
 }
 
 void Epoch::release(const Membership& membership) {
-  std::vector<uint32_t> last_resorts;
-  for (uint32_t place = 0; place < replicas_->size(); ++place) {
-    const Member* member = membership.find((*replicas_)[place].name);
-    if (member != nullptr && member->as_replica().last_resort) last_resorts.push_back(place);
-  }
-  replicas_ = with_last_resorts(replicas_, last_resorts);
+  look_at_disks(membership);
   last_progress_ = services_.loop.now();
   if (save_) stored_step_ = save_->step;
   save_.reset();
   extend();
 }
 
-void Epoch::has_room() {
+void Epoch::has_room(const Membership& membership) {
+  look_at_disks(membership);
   awaits_room_ = false;
   last_progress_ = services_.loop.now();
   extend();
@@ -338,6 +335,7 @@ wire::Plan Epoch::next_plan() {
 
 void Epoch::plan_save(wire::Plan& plan, uint64_t step) {
   plan.add_snapshots(step);
+  plan.mutable_places()->Assign(places_.begin(), places_.end());
   for (const uint32_t place : last_resorts_in(*replicas_)) plan.add_last_resorts(place);
   wire::encode(pairs_in(last_shards_, *replicas_), *plan.mutable_used_pairs());
   plan.set_save_seconds(schedule_.begin(time_of_planned_step(), step, run_ahead_window_.step_seconds()));

@@ -62,7 +62,7 @@ class Epoch {
   void release(const Membership& membership);
   /// Until `has_room` it plans no save, but for one of its first state.
   bool awaits_room() const { return awaits_room_; }
-  void has_room();
+  void has_room(const Membership& membership);
 
   /// Saves as soon as it can, and goes no further.
   void halt();
@@ -117,6 +117,7 @@ class Epoch {
   wire::Plan plan_of_no_steps() const;
   void plan_save(wire::Plan& plan, uint64_t step);
   std::vector<uint32_t> places_without_copies() const;
+  void look_at_disks(const Membership& membership);
   void extend();
   void send_down(wire::Plan plan, const Topology& tree, const Topology* next = nullptr);
   bool can_change_nodes() const;
@@ -173,6 +174,8 @@ class Epoch {
   bool halting_ = false;
   const uint64_t pause_step_;
   bool awaits_room_;
+  const bool follows_failed_save_;
+  std::vector<uint32_t> places_;  ///< for the next save: see wire::Plan
   std::optional<Shortage> shortage_;
   std::optional<uint32_t> unmapped_nodes_;  ///< if it only maps
   Loads map_;

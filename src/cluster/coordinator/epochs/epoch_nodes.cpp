@@ -61,6 +61,35 @@ std::vector<uint32_t> Epoch::places_without_copies() const {
   return places;
 }
 
+void Epoch::look_at_disks(const Membership& membership) {
+  auto replicas = std::make_shared<Replicas>(*replicas_);
+  uint64_t room = 0;
+  for (Replica& replica : *replicas) {
+    const Member* member = membership.find(replica.name);
+    const Site* site = member ? membership.site(member->site) : nullptr;
+    replica.last_resort = site && site->last_resort;
+    replica.free_bytes = site && !site->is_over_quota ? site->free_bytes : 0;
+    if (!replica.leaving)
+      room += replica.free_bytes - std::min(replica.free_bytes, CheckpointSettings().reserve_bytes);
+  }
+  replicas_ = replicas;
+
+  // With more room the save before the last is kept, and it matters more that the two share no pair.
+  places_.clear();
+  if (!follows_failed_save_ || room >= 4 * save_bytes()) return;
+  // The forecast may be far off, so the disks are loaded in proportion to their room.
+  const double bytes = static_cast<double>(std::min(room, 2 * save_bytes())) / topology_->copies();
+  std::vector<uint64_t> part_bytes;
+  for (const std::string& name : node_names()) {
+    const Member* member = membership.find(name);
+    const auto reported = static_cast<double>(member ? member->status().memory_bytes() : 0);
+    part_bytes.push_back(
+        whole_bytes(bytes * (reported > 0 ? reported / memory_bytes_ : 1.0 / topology_->size())));
+  }
+  places_ = place_by_room(part_bytes, *with_draining_nodes(replicas_, places_without_copies()),
+                          {topology_->copies(), shares_machines_});
+}
+
 /// A removed node gets no more plans. So it must have no save that may need hurrying, or the global values.
 std::vector<std::string> Epoch::vacated_nodes() const {
   if (balance_control_.leaving().empty() || !can_change_nodes() ||
@@ -89,6 +118,7 @@ void Epoch::change_nodes(Team team) {
   topology_ = std::make_shared<const Topology>(
       earlier_->followed_by(planned_step_ + 1, nodes, team.replicas, team.redundancy.copies));
   replicas_ = topology_->replicas();
+  places_.clear();
   merger_.change_sources(topology_->first_step(), topology_->children_of(std::nullopt));
   save_cost_.set_nodes(team.capacities, topology_->copies(), topology_->is_on_one_machine());
   memory_budget_ = memory_of(team.capacities);

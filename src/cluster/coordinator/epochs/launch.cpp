@@ -138,21 +138,33 @@ Source choose_source(ReplicaIndex& replica_index, const RunMetadata& run,
   const auto can_be_had = [&](Manifest& state) {
     return replica_index.locate(state) && (!is_usable || is_usable(state));
   };
-  RunFiles files = RunFiles::of(run);
   Source source{.step = run.definition().first_step()};
-  if (files.previous && !files.saves.empty()) files.saves.insert(files.saves.end() - 1, *files.previous);
-  for (auto save = files.saves.rbegin(); save != files.saves.rend() && !source.manifest; ++save) {
-    if (can_be_had(*save)) source = {save->id.step, std::move(*save)};
+  const auto consider = [&](const SaveId& state) {
+    const ListingPtr listing = replica_index.listing(state);
+    source.is_pending = replica_index.awaits_listing(state);
+    if (!listing) return;
+    if (!source.measured) source.measured = listing;
+    if (Manifest manifest = listing->manifest; replica_index.is_whole(state) && can_be_had(manifest)) {
+      source.step = state.step;
+      source.manifest = std::move(manifest);
+    }
+  };
+  std::vector<SaveId> saves = saves_of(run);
+  if (run.has_previous_save() && !saves.empty()) saves.insert(saves.end() - 1, *previous_save_of(run));
+  for (auto save = saves.rbegin(); save != saves.rend() && !source.manifest; ++save) {
+    if (save != saves.rbegin() && !replica_index.is_complete()) return {.is_pending = true};
+    if (save == saves.rbegin() || replica_index.is_whole(*save)) consider(*save);
+    if (source.is_pending) return source;
   }
   if (source.manifest) source.last_saved = source.manifest->shards;
   if (unannounced_checkpoint && unannounced_checkpoint->manifest.id.step > source.step) {
     Manifest manifest = unannounced_checkpoint->manifest;
     if (can_be_had(manifest))
-      source = {manifest.id.step, std::move(manifest), true, std::move(source.last_saved)};
+      return {manifest.id.step, std::move(manifest), true, std::move(source.last_saved)};
   }
-  if (!files.imported || source.manifest) return source;
-  if (!can_be_had(*files.imported)) source.lack = awaiting_import;
-  source.manifest = std::move(files.imported);
+  if (!run.has_imported() || source.manifest) return source;
+  consider(*import_of(run));
+  if (!source.manifest) source.lack = awaiting_import;
   return source;
 }
 
@@ -198,14 +210,14 @@ Launch prepare_launch(const Model& model, const RunMetadata& run, const WorkerSe
   if (launch.source) launch.opening.agents = launch.source->agents;
   if (source.is_unannounced_checkpoint) launch.opening.pages = unannounced_checkpoint->pages;
   const Ownership& old =
-      source.is_unannounced_checkpoint ? unannounced_checkpoint->ownership : run.ownership();
+      source.is_unannounced_checkpoint ? unannounced_checkpoint->ownership : source.ownership();
   lay_out(launch, model, run.definition(), old, worker_set);
   if (!is_balanced(run.definition())) return launch;
   launch.pause_step = shortages.pause_after(source.step);
   if (!launch.lack.empty() || !shortages.wants_map(source.step)) return launch;
   const Loads* map = shortages.map_of(source.step);
-  const bool is_measured =
-      !old.layout().empty() && (source.is_unannounced_checkpoint || source.step == last_saved_step(run));
+  const bool is_measured = !old.layout().empty() && (source.is_unannounced_checkpoint ||
+                                                     source.step == source.measured->manifest.id.step);
   if (map)
     lay_out_by_map(launch, model, *map, is_measured && shortages.trusts_measurements() ? &old : nullptr);
   launch.only_maps = map == nullptr;

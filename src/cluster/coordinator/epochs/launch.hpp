@@ -49,6 +49,12 @@ struct Source {
   bool is_unannounced_checkpoint = false;
   std::vector<Shard> last_saved;  ///< of the newest save in the metadata that can be had
   std::string lack;               ///< why there is none at all, if that is so
+  bool is_pending = false;        ///< a manifest is being read, so nothing is chosen yet
+  ListingPtr measured;            ///< that of the last save, or else that of the source; may be null
+
+  const Ownership& ownership() const {
+    return measured ? measured->ownership : Ownership::default_instance();
+  }
 };
 
 /// `unannounced_checkpoint` is a state that is not in the metadata, or null. `is_usable` may refuse a state
@@ -92,7 +98,8 @@ struct Launch {
   bool only_maps = false;  ///< this and the next: see shortages.hpp
   std::optional<uint64_t> pause_step;
   bool awaits_room = false;  ///< see Epoch::awaits_room
-  std::string lack;          ///< why the state does not fit, if it does not
+  bool follows_failed_save = false;
+  std::string lack;  ///< why the state does not fit, if it does not
 };
 
 Launch prepare_launch(const Model& model, const RunMetadata& run, const WorkerSet& worker_set, Source source,

@@ -44,11 +44,6 @@ std::vector<std::string> lost_of(const Sessions& nodes, const Membership& member
   return lost;
 }
 
-void list_members(Metadata& metadata, const Sessions& nodes) {
-  metadata.clear_members();
-  for (const auto& [name, session] : nodes) metadata.add_members(name);
-}
-
 void set_states(Registry& registry, const std::vector<const Member*>& members, NodeTable::State state) {
   registry.change([&](Metadata& metadata) {
     for (const Member* member : members) {
@@ -62,7 +57,7 @@ void set_states(Registry& registry, const std::vector<const Member*>& members, N
 
 void begin_epoch(Metadata& metadata, const Sessions& nodes) {
   metadata.set_epoch(std::max(metadata.epoch() + 1, metadata.first_epoch()));
-  list_members(metadata, nodes);
+  metadata.set_epoch_nodes(nodes.size());
 }
 
 wire::FaultReport passing_fault(const std::string& text) {
@@ -172,9 +167,9 @@ void Launcher::note_memory(double bytes) {
 
 /// A new coordinator knows nothing of the size of a run that has yet to save.
 bool Launcher::needs_draining_nodes(const RunMetadata& run) const {
-  const auto& saved = run.ownership().memory_bytes();
-  if (has_lacked_memory_ || (!state_bytes_ && saved.empty())) return has_lacked_memory_ || run.stepping();
-  const double bytes = state_bytes_.value_or(std::accumulate(saved.begin(), saved.end(), 0.0));
+  if (has_lacked_memory_ || (!state_bytes_ && !run.has_saved_memory_bytes()))
+    return has_lacked_memory_ || run.stepping();
+  const double bytes = state_bytes_.value_or(run.saved_memory_bytes());
   return bytes > comfortable_fill * room_bytes_of(membership_);
 }
 
@@ -227,11 +222,12 @@ Launcher::Verdict Launcher::consider(const RunMetadata& run, const StoredState* 
   verdict.waiting = finding.waiting;
   if (!verdict.fatal.empty() || !verdict.waiting.empty()) return verdict;
   Source source = choose_source(replica_index_, run, unannounced_checkpoint);
+  if (source.is_pending) return verdict;
   verdict.done = last_saved_step(run) == run.definition().steps() &&
                  source.step == run.definition().steps() && source.manifest && source.manifest->id.epoch != 0;
   if (run.definition().balance_off())
     chooser_.expect_equal_boxes(source.is_unannounced_checkpoint ? unannounced_checkpoint->ownership
-                                                                 : run.ownership());
+                                                                 : source.ownership());
   models_.retry_members(run);
   const WorkerSet chosen = chooser_.choose(run, needs_draining_nodes(run));
   tell_of_left_out(std::exchange(may_be_left_out_, {}));
@@ -449,6 +445,13 @@ void Launcher::set_aside(const std::optional<Quarantine::Sentence>& sentence, bo
   if (tell_clients) cause_ += ", so " + text;
 }
 
+/// Of the latest epoch. A node that was not in it knows only their number.
+size_t Launcher::absent_nodes() const {
+  const Metadata& metadata = registry_.metadata();
+  const size_t present = std::min<size_t>(membership_.members().size(), metadata.epoch_nodes());
+  return std::max(metadata.epoch_nodes() - present, membership_.absent_from(metadata.epoch()).size());
+}
+
 bool Launcher::gathered(const RunMetadata& run, Verdict& verdict) {
   if (services_.loop.now() < not_before_) {
     verdict.waiting = "about to try again: " + cause_;
@@ -463,13 +466,12 @@ bool Launcher::gathered(const RunMetadata& run, Verdict& verdict) {
   if (!run.stepping()) return membership_.settled();
   if (has_launched_) return true;
   // This coordinator is new. If just one node is absent, it is most likely the old one.
-  const auto absent = std::ranges::count_if(registry_.metadata().members(),
-                                            [&](const auto& name) { return !membership_.find(name); });
+  const size_t absent = absent_nodes();
   if (absent == 0 || (absent == 1 && membership_.since_last_arrival() > time_for_old_coordinator))
     return true;
   // The others may still trust the old one, so they get as long to be heard as any member does.
   return membership_.settled() &&
-         membership_.since_opening() > longest_silence(registry_.metadata().members().size());
+         membership_.since_opening() > longest_silence(registry_.metadata().epoch_nodes());
 }
 
 bool Launcher::has_room(const WorkerSet& chosen, Verdict& verdict) const {
@@ -494,7 +496,7 @@ bool Launcher::bring_within_reach(const RunMetadata& run, const StoredState* una
   relay_.copy_some(newest, worker_set);
   if (relay_.is_hopeless()) {
     source = choose_source(replica_index_, run, unannounced_checkpoint, is_within_reach);
-    if (source.lack.empty()) return true;
+    if (source.lack.empty() && !source.is_pending) return true;
     note_lack_of_nodes(true);
   }
   verdict.waiting =
@@ -510,20 +512,22 @@ bool Launcher::may_fall_back(const RunMetadata& run, const Source& source, Verdi
   }
   const Duration now = services_.loop.now();
   if (!missing_since_) missing_since_ = now;
+  const ListingPtr last = replica_index_.listing(last_save_of(run).value());
+  const auto is_here = [this](const std::string& name) { return membership_.find(name) != nullptr; };
   const bool all_writers_here =
-      std::ranges::all_of(run.ownership().nodes(), [&](const auto& name) { return membership_.find(name); });
+      last ? std::ranges::all_of(last->ownership.nodes(), is_here) : absent_nodes() == 0;
   const std::string loss = fmt::format("part of saved step {} is on no machine that is here", *saved_step);
   if (!all_writers_here && now - *missing_since_ < time_for_replicas) {
     verdict.waiting =
         fmt::format("{}: waiting up to {:.0f} s before recomputing it", loss, seconds_of(time_for_replicas));
     return false;
   }
-  const RunFiles files = replica_index_.files_of(run);
-  const auto may_be_salvaged = [this](const Shard& shard) {
-    return !replica_index_.salvage_sources(shard).empty();
-  };
-  if (!files.saves.empty() && std::ranges::any_of(files.saves.back().shards, may_be_salvaged) &&
-      now - *missing_since_ < time_for_disks) {
+  bool may_be_salvaged = false;
+  replica_index_.for_each_file(*last_save_of(run), [&](const LocatedFile& file) {
+    may_be_salvaged |= file.holders.empty() && !membership_.salvage_sources(file.name()).empty() &&
+                       !replica_index_.failed_salvages.contains(file.name());
+  });
+  if (may_be_salvaged && now - *missing_since_ < time_for_disks) {
     verdict.waiting = fmt::format("putting saved step {} together from damaged copies", *saved_step);
     return false;
   }

@@ -29,7 +29,6 @@ using Sessions = std::map<std::string, uint64_t>;
 /// Those of `nodes` that have left the membership, or have begun a new session.
 std::vector<std::string> lost_of(const Sessions& nodes, const Membership& membership);
 /// An edit of the metadata, which tells a new coordinator whom to wait for.
-void list_members(Metadata& metadata, const Sessions& nodes);
 /// Begins a change of the table of nodes. Only when the registry is idle.
 void set_states(Registry& registry, const std::vector<const Member*>& members, NodeTable::State state);
 /// An edit of the metadata, which fences every earlier epoch.
@@ -123,6 +122,7 @@ class Launcher {
   bool bring_within_reach(const RunMetadata& run, const StoredState* unannounced_checkpoint,
                           const WorkerSet& worker_set, Source& source, Verdict& verdict);
   void set_aside(const std::optional<Quarantine::Sentence>& sentence, bool tell_clients);
+  size_t absent_nodes() const;
   bool gathered(const RunMetadata& run, Verdict& verdict);
   bool has_room(const WorkerSet& chosen, Verdict& verdict) const;
   void wait_or_fail_for_memory(const RunMetadata& run, const std::string& lack, Verdict& verdict) const;

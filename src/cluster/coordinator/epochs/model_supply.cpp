@@ -76,7 +76,7 @@ void ModelSupply::fetch(const RunMetadata& run, std::string& waiting) {
     return;
   }
   fetching_ = services_.checkpoint_store.fetch_blob(
-      std::move(blob), replica_index_.replicas(),
+      blob, replica_index_.replicas_of(blob),
       [this, id = run.id(), listing = run.model()](const RestoreResult& result, const Bytes& plugin) {
         fetch_failure_ = result.failure;
         if (!failing_since_) failing_since_ = services_.loop.now();

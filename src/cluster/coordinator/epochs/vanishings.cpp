@@ -45,9 +45,9 @@ std::string names_in(const Vanishings& vanishings) {
 VanishingWatch::Finding VanishingWatch::consider(const Metadata& metadata, const RunMetadata& run,
                                                  const Membership& membership, Duration now) {
   const auto is_absent = [&](const std::string& name) { return membership.find(name) == nullptr; };
-  const auto lost = std::ranges::find_if(metadata.members(), is_absent);
+  const std::vector<std::string> lost = membership.absent_from(metadata.epoch());
   const auto part = part_in(metadata.epoch(), run.id(), membership);
-  const bool is_new = run.stepping() && lost != metadata.members().end();
+  const bool is_new = run.stepping() && !lost.empty();
   if (is_new && (!part || has_completed(run, part->step()))) return {};
 
   Finding finding;
@@ -59,7 +59,7 @@ VanishingWatch::Finding VanishingWatch::consider(const Metadata& metadata, const
   }
   if (is_new) {
     Vanishing& latest = *vanishings.Add();
-    latest.set_node(*lost);
+    latest.set_node(lost.front());
     latest.set_step(part->step());
     latest.set_is_exact(part->is_exact());
   }

@@ -49,7 +49,7 @@ Worth worth_of(const MemberSet& set, const std::vector<const Member*>& members, 
 
 WorkerSet WorkerSetChooser::choose(const RunMetadata& run, bool with_draining) {
   with_draining_ = with_draining;
-  return within_metadata(run, choose_fit(run));
+  return choose_fit(run);
 }
 
 WorkerSet WorkerSetChooser::choose_fit(const RunMetadata& run) {
@@ -123,24 +123,6 @@ WorkerSet WorkerSetChooser::choose_among_linked(const WorkerSet& linked, Reasons
   if (!worker_set.lack.empty()) return linked;
   left_out_ = std::move(unfit);
   return worker_set;
-}
-
-/// Of the nodes that are staying, those that last saved a step come first, so that the choice does not change
-/// with each coordinator.
-WorkerSet WorkerSetChooser::within_metadata(const RunMetadata& run, WorkerSet worker_set) {
-  if (run.most_nodes() == 0 || worker_set.nodes.size() <= run.most_nodes()) return worker_set;
-  const std::set<std::string_view> owners(run.ownership().nodes().begin(), run.ownership().nodes().end());
-  std::vector<const Member*> nodes = worker_set.nodes;
-  std::ranges::sort(nodes, {}, [&](const Member* node) {
-    return std::tuple(!node->counts(/*with_draining=*/false), !owners.contains(node->name()), node->session);
-  });
-  Reasons left_out = left_out_;
-  for (const Member* node : std::span(nodes).subspan(run.most_nodes()))
-    left_out[node->name()] = "the metadata of runs has no room to list this run's saved steps on more nodes";
-  WorkerSet fewer = without(left_out, run.definition());
-  if (!fewer.lack.empty()) return worker_set;
-  left_out_ = std::move(left_out);
-  return fewer;
 }
 
 WorkerSet WorkerSetChooser::without(const Reasons& left_out, const RunDefinition& definition) const {

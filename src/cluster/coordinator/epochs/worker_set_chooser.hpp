@@ -46,7 +46,6 @@ class WorkerSetChooser {
   using Reasons = std::map<std::string, std::string>;
 
   WorkerSet choose_fit(const RunMetadata& run);
-  WorkerSet within_metadata(const RunMetadata& run, WorkerSet worker_set);
   WorkerSet without(const Reasons& left_out, const RunDefinition& definition) const;
   Reasons with_unlinked(Reasons left_out, const RunDefinition& definition);
   Reasons with_quarantined(Reasons unfit) const;

@@ -1,5 +1,7 @@
 #include "cluster/coordinator/facts/membership.hpp"
 
+#include "base/checksum.hpp"
+
 namespace halo {
 namespace {
 
@@ -13,6 +15,8 @@ constexpr size_t most_absentees_remembered = 4096, most_absentees_called = 64;
 /// So many may come and go before the next worker set is chosen, when their failures are passed on.
 constexpr size_t most_predecessors = 16;
 constexpr Duration invitation_period = 2s;
+/// A disk is slow if a small file takes it this long, and so many times as long as the median disk.
+constexpr double slow_write_seconds = 0.5, slow_write_ratio = 10;
 
 /// The coordinator pads at most 25 heartbeat replies a second.
 Duration padding_period(size_t nodes) { return std::max<Duration>(2s, static_cast<int64_t>(nodes) * 40ms); }
@@ -61,7 +65,8 @@ void Membership::receive(wire::Heartbeat heartbeat) {
   const Member* known = at(address);
   if (!known) return consider(std::move(heartbeat));
   // An answer to the latest roll call is on its way, unless the node cannot hear us.
-  if (heartbeat.roll_call() != roll_call_) return call(*known);
+  if (heartbeat.roll_call() != roll_call_ || heartbeat.inventory().since() > known->inventory.version())
+    return call(*known);
   update(members_.at(known->name()), std::move(heartbeat));
 }
 
@@ -72,7 +77,7 @@ void Membership::consider(wire::Heartbeat heartbeat) {
   forgive(heartbeat);
   const Member* namesake = find(status.name());
   if (namesake || heartbeat.roll_call() != roll_call_ || !heartbeat.has_inventory() ||
-      !heartbeat.has_metadata_files() || heartbeat.padding().empty()) {
+      heartbeat.inventory().since() != 0 || !heartbeat.has_metadata_files() || heartbeat.padding().empty()) {
     wire::HeartbeatReply heartbeat_reply = heartbeat_reply_for(nullptr);
     heartbeat_reply.set_answer_now(!namesake);
     if (!namesake) wire::pad(heartbeat_reply);
@@ -137,12 +142,11 @@ void Membership::note_arrival(const std::string& name) {
 
 void Membership::update(Member& member, wire::Heartbeat heartbeat) {
   bool news = member.latest.roll_call() != roll_call_ && --unanswered_ == 0;
-  if (heartbeat.has_inventory()) {
-    member.inventory.Swap(heartbeat.mutable_inventory());
-    heartbeat.clear_inventory();
-    ++inventories_;
-    news = true;
-  }
+  const bool lists_copies =
+      heartbeat.has_inventory() && heartbeat.inventory().version() != member.inventory.version();
+  if (lists_copies) take_inventory(member, std::move(*heartbeat.mutable_inventory()));
+  heartbeat.clear_inventory();
+  news |= lists_copies;
   if (!std::ranges::equal(heartbeat.unreached(), member.latest.unreached())) ++link_reports_;
   news |= heartbeat.link_test() != member.latest.link_test();
   const bool lists_metadata_files = heartbeat.has_metadata_files();
@@ -158,6 +162,8 @@ void Membership::update(Member& member, wire::Heartbeat heartbeat) {
     member.stepped_at = services_.loop.now() - duration_cast<Duration>(idle_seconds * 1s);
   member.latest = std::move(heartbeat);
   member.link_broken = false;
+  describe_site(member);
+  if (lists_copies) hooks_.listed_copies(member);
   wire::HeartbeatReply heartbeat_reply = heartbeat_reply_for(&member);
   const bool padding_is_due = member.heard - member.passed_padding >= padding_period(members_.size());
   if (padding_is_due) wire::pad(heartbeat_reply);
@@ -165,9 +171,96 @@ void Membership::update(Member& member, wire::Heartbeat heartbeat) {
   if (padding_is_due && !member.owes_padding_since) member.owes_padding_since = member.heard;
   wire::send(services_.network, member.address(), std::move(heartbeat_reply));
   if (lists_metadata_files) hooks_.listed_metadata_files(member);
+  google::protobuf::RepeatedPtrField<wire::Heartbeat::Copy>().Swap(member.inventory.mutable_copies());
+  member.inventory.clear_removed();
   if (member.latest.has_fault() || member.latest.has_death()) hooks_.faulty(member);
   if (member.latest.fault().kind() == wire::FaultReport::CRASH) return drop(member.name(), "it has crashed");
   if (news) hooks_.changed();
+}
+
+void Membership::take_inventory(Member& member, wire::Heartbeat::Inventory inventory) {
+  if (!std::ranges::equal(inventory.unreadable(), member.inventory.unreadable())) ++sites_version_;
+  member.inventory = std::move(inventory);
+  if (member.inventory.since() != 0) return;
+  if (std::exchange(sites_[member.site], nullptr)) ++sites_version_;
+  member.site = static_cast<uint32_t>(sites_.size());
+  sites_.push_back(std::make_unique<Site>());
+}
+
+void Membership::describe_site(const Member& member) {
+  const auto standing = [](const Site& site) {
+    return std::tuple(site.leaving, site.is_draining, site.lacks_metadata, site.hides_copies);
+  };
+  Site& site = *sites_[member.site];
+  const Site before =
+      std::exchange(site, {member.as_replica(), checksum(view_of(member.name())),
+                           checksum(view_of(member.status().machine())), member.is_draining,
+                           member.metadata_files.disk_fails(), member.latest.disk_over_quota(),
+                           member.status().free_disk_bytes() == 0 || !member.inventory.doubt().empty()});
+  if (standing(before) != standing(site)) ++sites_version_;
+  member.inventory.unreadable().empty() ? void(with_unreadable_.erase(site.name))
+                                        : void(with_unreadable_.insert(site.name));
+  if (site.medium == Medium::shared && on_shared_storage_.insert(site.name).second &&
+      on_shared_storage_.size() == 1)
+    ++sites_version_;
+}
+
+std::vector<const Site*> Membership::sites() const {
+  std::vector<const Site*> sites;
+  sites.reserve(members_.size());
+  for (const auto& [name, member] : members_) sites.push_back(site(member.site));
+  return sites;
+}
+
+ReplicasPtr Membership::replicas() const {
+  auto replicas = std::make_shared<Replicas>();
+  replicas->reserve(members_.size());
+  for (const Site* site : sites()) replicas->push_back(*site);
+  return replicas;
+}
+
+CopyCount Membership::room() const {
+  if (std::exchange(room_.first, version_) == version_) return room_.second;
+  CopyCounter counter;
+  for (const Site* site : sites()) {
+    if (!site->leaving) counter.add(site->machine, site->medium);
+  }
+  return room_.second = counter.count();
+}
+
+std::vector<std::string> Membership::salvage_sources(const std::string& file) const {
+  std::vector<std::string> sources;
+  for (const std::string& name : with_unreadable_) {
+    if (std::ranges::count(find(name)->inventory.unreadable(), file) > 0) sources.push_back(name);
+  }
+  if (sources.size() >= 2) return sources;
+  // When that node fails to give the file, the new replica looks in the folders of nodes that have gone.
+  if (on_shared_storage_.empty() || file.empty()) return {};
+  return {*on_shared_storage_.begin()};
+}
+
+std::vector<std::string> Membership::absent_from(uint64_t epoch) const {
+  std::vector<std::string> absent;
+  if (epoch == epoch_nodes_.epoch)
+    std::ranges::copy_if(epoch_nodes_.names, std::back_inserter(absent),
+                         [this](const std::string& name) { return !find(name); });
+  return absent;
+}
+
+void Membership::judge_disks() {
+  std::vector<double> seconds;
+  for (const auto& [name, member] : members_) seconds.push_back(member.metadata_files.write_seconds());
+  if (seconds.empty()) return;
+  const auto median = seconds.begin() + (std::ssize(seconds) - 1) / 2;
+  std::ranges::nth_element(seconds, median);
+  for (auto& [name, member] : members_) {
+    const bool is_slow =
+        member.metadata_files.write_seconds() > std::max(slow_write_seconds, slow_write_ratio * *median);
+    if (std::exchange(member.has_slow_disk, is_slow) == is_slow) continue;
+    services_.log("the disk of node {} is {}", name,
+                  is_slow ? "slow, so copies go elsewhere" : "no longer slow");
+    describe_site(member);
+  }
 }
 
 void Membership::broken(const Address& peer) {
@@ -179,6 +272,7 @@ void Membership::broken(const Address& peer) {
 }
 
 void Membership::tick() {
+  judge_disks();
   const Duration now = clock_.now();
   std::erase_if(silent_, [&](const auto& entry) { return now - entry.second.heard > most_lateness; });
   const Duration limit = now - patience();
@@ -219,6 +313,10 @@ void Membership::drop(const std::string& name, std::string_view why) {
     note_vacancy(found->second);
   }
   names_.erase(found->second.address());
+  with_unreadable_.erase(name);
+  on_shared_storage_.erase(name);
+  sites_[found->second.site].reset();
+  ++sites_version_;
   members_.erase(found);
   ++version_;
   hooks_.changed();
@@ -290,7 +388,9 @@ void Membership::end_epoch(uint64_t epoch) {
 void Membership::ask_to_leave(const std::string& name, NodeTable::State state) {
   Member& member = members_.at(name);
   member.is_draining = state == NodeTable::DRAINING;
-  if (std::exchange(member.leaving, true)) return;
+  const bool was_leaving = std::exchange(member.leaving, true);
+  describe_site(member);
+  if (was_leaving) return;
   ++version_;
   call(member);
   hooks_.changed();

@@ -27,7 +27,9 @@ namespace halo {
 struct Member {
   wire::Heartbeat latest;  ///< without the inventory and the metadata files
   wire::MetadataFileList metadata_files;
-  wire::Heartbeat::Inventory inventory;
+  wire::Heartbeat::Inventory inventory;  ///< has its copies only while the hooks are called
+  uint32_t site = 0;                     ///< see Membership::site; differs for each whole inventory
+  bool has_slow_disk = false;
   uint64_t session = 0;      ///< differs each time that a node is taken on
   bool leaving = false;      ///< by the table of nodes, or by its own word
   bool is_draining = false;  ///< it is leaving, and the table has not retired it yet
@@ -54,15 +56,29 @@ struct Member {
   const NodeStatus& status() const { return latest.status(); }
   const std::string& name() const { return status().name(); }
   const Address& address() const { return status().address(); }
-  /// A copy on a disk that takes no metadata files would not outlive the metadata. One that has spoilt or
-  /// refused a copy may do so with the next.
   Medium medium() const { return static_cast<Medium>(status().storage()); }
+  /// A copy on a disk that takes no metadata files would not outlive the metadata. A disk that has spoilt or
+  /// refused a copy may do so with the next, and a slow one would hold up every save.
   Replica as_replica() const {
-    const bool last_resort =
-        metadata_files.disk_fails() || latest.disk_refuses() || !inventory.unreadable().empty();
+    const bool last_resort = metadata_files.disk_fails() || latest.disk_refuses() ||
+                             !inventory.unreadable().empty() || has_slow_disk;
     return {name(),      address(), status().machine(), status().rack(), status().free_disk_bytes(), leaving,
             last_resort, medium()};
   }
+};
+
+/// A member as a place for copies.
+struct Site : Replica {
+  uint64_t name_key = 0, machine_key = 0;  ///< hashes
+  bool is_draining = false;
+  bool lacks_metadata = false;  ///< its disk takes no metadata files
+  bool is_over_quota = false;
+  bool hides_copies = false;  ///< its disk hangs, or cannot be listed, so it may have any
+};
+
+struct EpochNodes {
+  uint64_t epoch = 0;
+  std::vector<std::string> names;
 };
 
 class Membership {
@@ -73,6 +89,7 @@ class Membership {
     std::function<void(const Member&)> faulty;
     /// The member is new, or its list of metadata files is.
     std::function<void(const Member&)> listed_metadata_files;
+    std::function<void(const Member&)> listed_copies = [](const Member&) {};
   };
   using Members = std::map<std::string, Member>;
 
@@ -89,8 +106,23 @@ class Membership {
   const Member* at(const Address& address) const;
   /// Rises when a member comes, goes or starts to leave.
   uint64_t version() const { return version_; }
-  /// Rises with that, and when an inventory changes.
-  uint64_t copies_version() const { return version_ + inventories_; }
+  /// Rises when the copies that members have may count for less, or more.
+  uint64_t sites_version() const { return sites_version_; }
+  /// Null once that member has gone, or has listed all its copies anew.
+  const Site* site(uint32_t number) const { return sites_[number].get(); }
+  /// Those of all members, by name.
+  std::vector<const Site*> sites() const;
+  ReplicasPtr replicas() const;
+  /// The most copies that a shard could have.
+  CopyCount room() const;
+  /// For a file that has no sound copy: the members whose damaged copies may together give one. Failing that,
+  /// a member on shared storage, where the folder of a node that has gone may have the file.
+  std::vector<std::string> salvage_sources(const std::string& file) const;
+  /// Of an epoch that this node has begun, or has been in.
+  void note_epoch(EpochNodes nodes) { epoch_nodes_ = std::move(nodes); }
+  /// Those that are no members. None unless that epoch is the last that was noted.
+  std::vector<std::string> absent_from(uint64_t epoch) const;
+
   /// Rises with `version`, and when the peers change that a member cannot reach.
   uint64_t links_version() const { return version_ + link_reports_; }
   /// The latest that any member has known of.
@@ -146,6 +178,9 @@ class Membership {
   void note_vacancy(const Member& dropped);
   void update(Member& member, wire::Heartbeat heartbeat);
   void forgive(const wire::Heartbeat& heartbeat);
+  void take_inventory(Member& member, wire::Heartbeat::Inventory inventory);
+  void describe_site(const Member& member);
+  void judge_disks();
   Duration patience() const;
   void drop(const std::string& name, std::string_view why);
   wire::HeartbeatReply heartbeat_reply_for(const Member* member) const;
@@ -163,7 +198,10 @@ class Membership {
   SpeedMemory speeds_;
   std::map<Address, std::string> names_;
   uint64_t version_ = 0;
-  uint64_t inventories_ = 0;
+  std::vector<std::unique_ptr<Site>> sites_{1};
+  uint64_t sites_version_ = 0;
+  std::set<std::string> with_unreadable_, on_shared_storage_;  ///< members
+  mutable std::pair<uint64_t, CopyCount> room_;                ///< as of a version
   uint64_t link_reports_ = 0;
   Duration opened_{};
   bool awaits_expected_ = false;  ///< no epoch has ever begun, and some expected nodes have yet to come
@@ -183,6 +221,7 @@ class Membership {
 
   uint64_t roll_call_ = 1;
   size_t unanswered_ = 0;
+  EpochNodes epoch_nodes_;
   uint64_t ended_epoch_ = 0;
   uint64_t latest_epoch_ = 0;
   wire::Housekeeping housekeeping_;

@@ -1,5 +1,7 @@
 #include "cluster/coordinator/facts/metadata_file_replicator.hpp"
 
+#include <unordered_set>
+
 #include "cluster/id_set.hpp"
 #include "cluster/timeline.hpp"
 
@@ -8,6 +10,8 @@ namespace {
 
 /// A member that has been behind for this long holds up no commit until it has caught up.
 constexpr Duration patience = 5s;
+/// Nor does one whose disk takes this long for each metadata file, where the others do not.
+constexpr double longest_write_seconds = 1.5;
 constexpr Duration resend_period = 2s;
 /// A node that restarts again and again keeps the membership from settling.
 constexpr Duration longest_wait_for_metadata_files = 10s;
@@ -24,13 +28,18 @@ bool has_synced(const Member& member, uint64_t run, uint64_t progress) {
   return item != nullptr && item->has_synced_progress() && item->synced_progress() >= progress;
 }
 
-/// What clients are told of next: the last save, or else the model and any imported state.
-std::vector<Manifest> files_to_confirm(const RunMetadata& run) {
-  RunFiles files = RunFiles::of(run);
-  if (!files.saves.empty()) return {std::move(files.saves.back())};
-  std::vector<Manifest> submitted{{.shards = {std::move(files.model)}}};
-  if (files.imported) submitted.push_back(std::move(*files.imported));
-  return submitted;
+/// Whether `is_so` of the model or of any imported state or, once there is one, of the last save: of the
+/// files that clients are told of next. It is given the holders of each file. A manifest that is being read
+/// counts as if it were so.
+bool holds_for_next_files(const RunMetadata& run, ReplicaIndex& index,
+                          const std::function<bool(const std::vector<Holders>&)>& is_so) {
+  if (run.saves().empty() && is_so({index.holders_of(parse_shard(view_of(run.model())))})) return true;
+  const std::optional<SaveId> state = run.saves().empty() ? import_of(run) : last_save_of(run);
+  if (!state) return false;
+  if (index.digest_of(*state).empty() && index.awaits_listing(*state)) return true;
+  std::vector<Holders> files;
+  index.for_each_file(*state, [&](const LocatedFile& file) { files.push_back(file.holders); });
+  return is_so(files);
 }
 
 }  // namespace
@@ -63,6 +72,8 @@ void MetadataFileReplicator::replicate(const Metadata& metadata, std::function<v
   }
   if (!metadata.forgotten().ranges().empty() || metadata.has_nodes())
     targets_[forgotten_list] = {metadata_file_of_forgotten(metadata, cluster_id_), Redundancy{.copies = 1}};
+  merge(nodes_, metadata.nodes());
+  if (metadata.has_nodes()) put_nodes(targets_.at(forgotten_list).metadata_file, nodes_);
   for (auto& [name, lag] : lagging_) lag.send_at = {};
   for (const auto& [name, member] : membership_.members()) note(member);
   has_waited_ |= !membership_.members().empty();
@@ -92,7 +103,9 @@ void MetadataFileReplicator::note(const Member& member) {
     awaited_.insert(member.name());
     chase_at_ = {};
   }
-  if (!lags || member.metadata_files.disk_fails()) awaited_.erase(member.name());
+  const bool is_far_slower =
+      member.has_slow_disk && member.metadata_files.write_seconds() > longest_write_seconds;
+  if (!lags || member.metadata_files.disk_fails() || is_far_slower) awaited_.erase(member.name());
   if (awaited_.empty()) changed_();
 }
 
@@ -138,6 +151,16 @@ void MetadataFileReplicator::chase_laggards() {
     wire::broadcast(services_.network, targets_.at(run).metadata_file, nodes);
 }
 
+bool MetadataFileReplicator::take_old_rows(const MetadataFile& list) {
+  MetadataFileHead head = list.head();
+  head.clear_node_rows();
+  if (is_news(head)) return false;
+  merge(nodes_, list.nodes());
+  put_nodes(targets_.at(forgotten_list).metadata_file, nodes_);
+  for (const auto& [name, member] : membership_.members()) note(member);
+  return true;
+}
+
 bool MetadataFileReplicator::is_news(const MetadataFileHead& head) const {
   if (const auto target = targets_.find(head.run()); target != targets_.end())
     return !covers(target->second.metadata_file.head(), head);
@@ -165,25 +188,24 @@ bool MetadataFileReplicator::has_enough_copies(const Target& target, bool counts
 /// The wait ends, since a disk that hangs soon lists no copies.
 bool MetadataFileReplicator::awaits_replicas(const Target& target) const {
   const MetadataFileHead& head = target.metadata_file.head();
-  std::set<std::string_view> lacking, slow;
+  std::unordered_set<const Site*> lacking, slow;
   for (const auto& [name, member] : membership_.members()) {
     if (has_synced(member, head.run(), head.progress())) continue;
-    lacking.insert(name);
+    lacking.insert(membership_.site(member.site));
     const wire::MetadataFileList::Item* item = item_of(member, head.run());
     if (!member.metadata_files.disk_fails() && (item == nullptr || covers(head, item->head())))
-      slow.insert(name);
+      slow.insert(membership_.site(member.site));
   }
   if (slow.empty()) return false;
-  const auto is_on = [](const std::set<std::string_view>& nodes) {
-    return [&nodes](const Shard& shard) {
-      return std::ranges::any_of(shard.replicas,
-                                 [&](const std::string& name) { return nodes.contains(name); });
+  const auto is_on = [](const std::unordered_set<const Site*>& sites) {
+    return [&sites](const Holders& file) {
+      return std::any_of(file.begin(), file.end(), [&](const Site* site) { return sites.contains(site); });
     };
   };
-  return std::ranges::any_of(files_to_confirm(run_in(target.metadata_file)), [&](Manifest files) {
-    return replica_index_.locate(files) && std::ranges::all_of(files.shards, is_on(lacking)) &&
-           std::ranges::any_of(files.shards, is_on(slow));
-  });
+  return holds_for_next_files(
+      run_in(target.metadata_file), replica_index_, [&](const std::vector<Holders>& files) {
+        return std::ranges::all_of(files, is_on(lacking)) && std::ranges::any_of(files, is_on(slow));
+      });
 }
 
 /// Whether all voters are on one machine, as when an operator has declared all others gone. A released
@@ -243,16 +265,18 @@ bool MetadataFileReplicator::is_synced(uint64_t run, bool counts_draining_nodes)
 
 bool MetadataFileReplicator::guards_submitted_files(const RunMetadata& run, bool absent_too) const {
   if (run.has_last_saved()) return true;
-  const auto has_metadata_file = [&](const std::string& name) {
-    return has_synced(*membership_.find(name), run.id(), 0);
-  };
-  for (Manifest& files : files_to_confirm(run)) {
-    for (Shard& shard : files.shards) {
-      if (replica_index_.locate(shard) ? std::ranges::none_of(shard.replicas, has_metadata_file) : absent_too)
-        return false;
-    }
+  std::unordered_set<const Site*> guards;
+  for (const auto& [name, member] : membership_.members()) {
+    if (has_synced(member, run.id(), 0)) guards.insert(membership_.site(member.site));
   }
-  return true;
+  const auto is_unguarded = [&](const Holders& file) {
+    return file.empty() ? absent_too : std::none_of(file.begin(), file.end(), [&](const Site* site) {
+      return guards.contains(site);
+    });
+  };
+  return !holds_for_next_files(run, replica_index_, [&](const std::vector<Holders>& files) {
+    return std::ranges::any_of(files, is_unguarded);
+  });
 }
 
 bool MetadataFileReplicator::can_spare(const Member& draining_node) const {

@@ -35,6 +35,11 @@ class MetadataFileReplicator {
   /// Call it after every change, and at every tick.
   void advance();
 
+  /// The whole table, as far as the metadata and the members have told of it.
+  const NodeTable& nodes() const { return nodes_; }
+  /// If the list has no news but rows that the metadata has dropped, takes those in. Returns whether.
+  bool take_old_rows(const MetadataFile& list);
+
   /// Whether a metadata file with `head` has anything that the latest persisted metadata lacks.
   bool is_news(const MetadataFileHead& head) const;
 
@@ -90,6 +95,7 @@ class MetadataFileReplicator {
   std::map<std::string, Lag> lagging_;  ///< the members that have not synced them all
   std::set<std::string> awaited_;       ///< those of them that a commit waits for
   uint64_t timeline_ = 0;               ///< of the latest persisted metadata
+  NodeTable nodes_;
   Duration chase_at_{};
   std::function<void()> done_;
   bool has_waited_ = false;  ///< for the members, in some commit

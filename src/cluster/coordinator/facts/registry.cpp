@@ -134,10 +134,11 @@ void Registry::begin(Change change) {
   give_up(Corrupt("a change is not committed, since it could not be read back: " + why));
 }
 
-bool Registry::grow(const Edit& edit, std::function<void()> done) {
+bool Registry::grow(const Edit& edit, std::function<void()> done, size_t spare_bytes) {
   HALO_CHECK(idle());
   Change change = prepare(edit, std::move(done));
-  if (change.value.size() > max_metadata_bytes || change.plain.size() > max_grown_plain_metadata_bytes ||
+  if (change.value.size() > max_metadata_bytes + spare_bytes ||
+      change.plain.size() > max_grown_plain_metadata_bytes + spare_bytes ||
       !why_unreadable(change.value).empty())
     return false;
   change_ = std::move(change);

@@ -71,9 +71,9 @@ class Registry {
   /// Only when idle. Tries until it succeeds or is deposed. No metadata is committed that could not be read
   /// back: the registry counts as superseded instead.
   void change(const Edit& edit, std::function<void()> done = {});
-  /// The same, but does nothing and returns false if the metadata could not be read back, or would be too
-  /// large.
-  bool grow(const Edit& edit, std::function<void()> done = {});
+  /// The same, but does nothing and returns false if the metadata could not be read back, or would be larger
+  /// than max_metadata_bytes and `spare_bytes` together.
+  bool grow(const Edit& edit, std::function<void()> done = {}, size_t spare_bytes = 0);
 
  private:
   struct Change {

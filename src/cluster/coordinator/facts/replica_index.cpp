@@ -1,331 +1,386 @@
 #include "cluster/coordinator/facts/replica_index.hpp"
 
-#include "cluster/coordinator/facts/spare_saves.hpp"
-
 namespace halo {
 namespace {
 
 constexpr Duration credit_time = 8s;
-constexpr Duration pause_after_failed_salvage = 60s;
+constexpr Duration pause_after_failed_reading = 2s;
+/// Manifests stay in memory, beside the index, up to so many shards in all.
+constexpr size_t most_cached_shards = 300'000;
 
-std::string key_for(const std::string& name, uint32_t index_checksum) {
-  return fmt::format("{} {}", name, index_checksum);
+std::string_view tail_of(std::string_view name) {
+  return name.substr(name.find('-', name.find('-') + 1) + 1);
 }
 
-/// A node whose disk hangs says that it has no room and no copy, and may have any. So may one in doubt.
-bool hides_its_copies(const Member& member) {
-  return member.status().free_disk_bytes() == 0 || !member.inventory.doubt().empty();
+/// Null if there is no such file.
+auto* find_file(auto& files, const Shard& shard) {
+  const auto [first, last] = files.equal_range(std::string(tail_of(shard.name)));
+  const auto found = std::find_if(
+      first, last, [&](const auto& file) { return file.second.index_checksum == shard.index_checksum; });
+  return found == last ? nullptr : &found->second;
 }
 
-bool cannot_read(const Member& member, const Shard& shard) {
-  return std::ranges::count(member.inventory.unreadable(), shard.name) > 0;
-}
-
-bool lists_a_shard(const Membership& membership, const std::function<bool(const SaveId&)>& is_of_interest) {
-  const auto matches = [&](const wire::Heartbeat::Copy& copy) {
-    const std::optional<SaveId> id = id_in_name(copy.name());
-    return id && !is_blob(copy.name()) && is_of_interest(*id);
-  };
-  return std::ranges::any_of(membership.members(), [&](const auto& entry) {
-    return std::ranges::any_of(entry.second.inventory.copies(), matches);
-  });
+/// Null if the content is not a manifest of the state that the blob is named for.
+ListingPtr parse_listing(Shard blob, const Bytes& content) try {
+  StoredManifest stored;
+  if (!stored.ParseFromArray(content.data(), static_cast<int>(content.size()))) return nullptr;
+  Listing listing{Manifest::parse(view_of(stored.manifest())), stored.ownership(), std::move(blob)};
+  if (listing.manifest.id != id_in_name(listing.blob.name)) return nullptr;
+  return std::make_shared<const Listing>(std::move(listing));
+} catch (const Corrupt&) {
+  return nullptr;
 }
 
 }  // namespace
 
-ReplicaIndex::ReplicaIndex(const Services& services, const Registry& registry, const Membership& membership)
-    : services_(services), registry_(registry), membership_(membership) {}
-
-std::string ReplicaIndex::key_of(const Shard& shard) { return key_for(shard.name, shard.index_checksum); }
-
-bool ReplicaIndex::has_copy(const std::string& key) {
-  index_copies();
-  if (copies_.contains(key)) return true;
-  const auto credit = credits_.find(key);
-  return credit != credits_.end() && !credit->second.replicas.empty();
+Shard LocatedFile::shard() const {
+  Shard shard{name(), bytes, index_checksum, everywhere};
+  for (const Site* holder : holders) shard.replicas.push_back(holder->name);
+  return shard;
 }
 
-ReplicasPtr ReplicaIndex::replicas() const {
+CopyCount count_of(const Holders& holders, bool with_draining) {
+  CopyCounter counter;
+  for (const Site* site : holders) {
+    if (!site->leaving || (with_draining && site->is_draining)) counter.add(site->machine, site->medium);
+  }
+  return counter.count();
+}
+
+ReplicaIndex::ReplicaIndex(const Services& services, const Registry& registry, const Membership& membership,
+                           std::function<void()> changed)
+    : services_(services), registry_(registry), membership_(membership), changed_(std::move(changed)) {}
+
+ReplicaIndex::File& ReplicaIndex::file_of(const SaveId& id, const Shard& shard) {
+  Files& files = is_blob(shard.name) ? groups_[id].blobs : groups_[id].shards;
+  if (File* known = find_file(files, shard)) return *known;
+  File& file = files.emplace(std::piecewise_construct, std::tuple(tail_of(shard.name)), std::tuple())->second;
+  file.bytes = shard.bytes;
+  file.index_checksum = shard.index_checksum;
+  return file;
+}
+
+void ReplicaIndex::mark_changed(const SaveId& id, std::string_view name) {
+  groups_[id].changed = ++changes_;
+  if (is_blob(name) && !is_manifest(name)) blobs_changed_ = changes_;
+}
+
+void ReplicaIndex::note(const Member& member) {
+  const auto remove = [&](const std::string& name) {
+    const std::optional<SaveId> id = id_in_name(name);
+    if (!id) return id;
+    mark_changed(*id, name);
+    Files& files = is_blob(name) ? groups_[*id].blobs : groups_[*id].shards;
+    for (auto [file, last] = files.equal_range(std::string(tail_of(name))); file != last; ++file) {
+      auto& copies = file->second.copies;
+      const auto own =
+          std::find_if(copies.begin(), copies.end(), [&](Copy copy) { return copy.site == member.site; });
+      if (own != copies.end()) copies.erase(own);
+    }
+    return id;
+  };
+  std::ranges::for_each(member.inventory.removed(), remove);
+  for (const wire::Heartbeat::Copy& copy : member.inventory.copies()) {
+    if (const std::optional<SaveId> id = remove(copy.name()))
+      file_of(*id, {copy.name(), copy.bytes(), copy.index_checksum()}).copies.push_back({member.site, false});
+  }
+}
+
+void ReplicaIndex::credit(std::span<Shard> shards, Duration ordered) {
+  for (Shard& shard : shards) {
+    const SaveId id = id_in_name(shard.name).value();
+    mark_changed(id, shard.name);
+    credited_until_[id] = services_.loop.now() + credit_time;
+    auto& copies = file_of(id, shard).copies;
+    for (const std::string& name : std::exchange(shard.replicas, {})) {
+      const Member* member = membership_.find(name);
+      if (member && member->joined <= ordered &&
+          std::none_of(copies.begin(), copies.end(), [&](Copy copy) { return copy.site == member->site; }))
+        copies.push_back({member->site, true});
+    }
+  }
+}
+
+void ReplicaIndex::forget_credits() { end_credits(Duration::max()); }
+
+void ReplicaIndex::end_credits(Duration until) {
+  std::erase_if(credited_until_, [&](const auto& credit) {
+    if (credit.second > until) return false;
+    for (Files* files : {&groups_[credit.first].shards, &groups_[credit.first].blobs}) {
+      for (auto& [tail, file] : *files) {
+        const auto end = std::remove_if(file.copies.begin(), file.copies.end(),
+                                        [](Copy copy) { return copy.is_credited; });
+        if (end != file.copies.end()) mark_changed(credit.first, tail);
+        file.copies.erase(end, file.copies.end());
+      }
+    }
+    return true;
+  });
+}
+
+void ReplicaIndex::advance() {
+  const Duration now = services_.loop.now();
+  end_credits(now);
+  const auto moment = [&] {
+    return std::tuple(version(), registry_.metadata().version(), now / pause_after_failed_reading);
+  };
+  if (is_complete_ && completed_at_ == moment()) return;
+  constexpr size_t most_readings = 16;
+  size_t files = 0, awaited = 0;
+  auto group = groups_.end();
+  while (group != groups_.begin() && files < files_in_a_turn && awaited < most_readings) {
+    const SaveId id = (--group)->first;
+    if (group->second.counted != group->second.changed + membership_.sites_version())
+      files += group->second.shards.size();
+    // A run's import may be replaced, which no inventory shows.
+    if (!summary_of(id).is_whole || id.epoch == 0) {
+      const std::optional<Shard> blob = manifest_of(id);
+      if (blob && blob->name != group->second.manifest.name && read(*blob)) ++awaited;
+    }
+    if (!group->second.summary.has_shards && group->second.blobs.empty()) group = groups_.erase(group);
+  }
+  is_complete_ = group == groups_.begin() && awaited == 0;
+  completed_at_ = moment();
+  if (group != groups_.begin() && awaited < most_readings) changed_();
+}
+
+uint64_t ReplicaIndex::version_of(const SaveId& state) const {
+  const auto group = groups_.find(state);
+  return group == groups_.end() ? version() : group->second.changed + membership_.sites_version();
+}
+
+/// No two saves have one id, so any manifest that is named for a save will do.
+std::optional<Shard> ReplicaIndex::manifest_of(const SaveId& state) const {
+  const auto group = groups_.find(state);
+  if (state.epoch != 0 && group != groups_.end()) {
+    if (!holders_of(group->second.manifest).empty()) return group->second.manifest;
+    for (const auto& [tail, file] : group->second.blobs) {
+      if (is_manifest(tail) && !holders_of(file).empty())
+        return Shard{name_prefix(state) + tail, file.bytes, file.index_checksum, everywhere};
+    }
+    if (!group->second.manifest.name.empty()) return group->second.manifest;
+  }
+  const RunMetadata* run = find_run(registry_.metadata(), state.run);
+  if (run == nullptr) return std::nullopt;
+  const std::string& named = state.epoch == 0 ? run->imported().manifest() : run->last_manifest();
+  const Shard blob = named.empty() ? Shard() : parse_shard(view_of(named));
+  return id_in_name(blob.name) == state ? std::optional(blob) : std::nullopt;
+}
+
+/// Begins to read the blob, unless it is in memory. Returns whether a first attempt is under way.
+bool ReplicaIndex::read(const Shard& blob) {
+  Shard located = blob;
+  if (!locate(located)) return false;
+  Reading& reading = readings_[blob.name];
+  const Duration now = services_.loop.now();
+  if (reading.listing || reading.failed_at > now - pause_after_failed_reading) return false;
+  if (reading.fetch) return !reading.failed_at;
+
+  const auto parsed = std::make_shared<ListingPtr>();
+  const auto ended = lifetime_.guard([this, parsed, name = blob.name] {
+    trim_readings();
+    readings_[name] = {.listing = *parsed, .used = readings_[name].used};
+    if (!*parsed) readings_[name].failed_at = services_.loop.now();
+    mark_changed(*id_in_name(name), name);
+    summary_of(*id_in_name(name));
+    changed_();
+  });
+  const auto fetched = [this, blob, parsed, ended](const RestoreResult& result, Bytes content) {
+    if (!result.failure.empty()) services_.log("cannot read a manifest: {}", result.failure);
+    services_.loop.background([=, content = std::move(content)] { *parsed = parse_listing(blob, content); },
+                              ended);
+  };
+  reading.fetch = services_.checkpoint_store.fetch_blob(std::move(located), replicas_of(blob), fetched);
+  return !reading.failed_at;
+}
+
+/// Those that nobody has asked for go first.
+void ReplicaIndex::trim_readings() {
+  std::erase_if(readings_, [this](const auto& entry) {
+    return !entry.second.fetch && !groups_.contains(*id_in_name(entry.first));
+  });
+  std::vector<decltype(readings_)::iterator> cached;
+  for (auto entry = readings_.begin(); entry != readings_.end(); ++entry) {
+    if (entry->second.listing) cached.push_back(entry);
+  }
+  std::ranges::stable_sort(cached, std::greater(), [](const auto& entry) { return entry->second.used; });
+  for (size_t shards = 0; const auto& entry : cached) {
+    const bool is_surplus =
+        shards > most_cached_shards && entry->second.used + credit_time < services_.loop.now();
+    shards += entry->second.listing->manifest.shards.size() + 1000;
+    if (is_surplus) readings_.erase(entry);
+  }
+}
+
+void ReplicaIndex::remember(Listing listing) {
+  trim_readings();
+  const auto shared = std::make_shared<const Listing>(std::move(listing));
+  readings_[shared->blob.name] = {.listing = shared, .used = services_.loop.now()};
+  mark_changed(shared->manifest.id, shared->blob.name);
+}
+
+ListingPtr ReplicaIndex::listing(const Shard& blob) {
+  read(blob);
+  const auto reading = readings_.find(blob.name);
+  if (reading == readings_.end()) return nullptr;
+  reading->second.used = services_.loop.now();
+  return reading->second.listing;
+}
+
+ListingPtr ReplicaIndex::listing(const SaveId& state) {
+  const std::optional<Shard> blob = manifest_of(state);
+  return blob ? listing(*blob) : nullptr;
+}
+
+bool ReplicaIndex::awaits_listing(const Shard& blob) { return !listing(blob) && read(blob); }
+
+bool ReplicaIndex::awaits_listing(const SaveId& state) {
+  const std::optional<Shard> blob = manifest_of(state);
+  return blob && awaits_listing(*blob);
+}
+
+std::string ReplicaIndex::digest_of(const SaveId& state) const {
+  return groups_.contains(state) ? groups_.at(state).digest : "";
+}
+
+const ReplicaIndex::Summary& ReplicaIndex::summary_of(const SaveId& state) {
+  static const Summary of_nothing;
+  const auto found = groups_.find(state);
+  if (found == groups_.end()) return of_nothing;
+  Group& group = found->second;
+  if (group.counted == version_of(state) && state.epoch != 0) return group.summary;
+  if (const std::optional<Shard> blob = manifest_of(state); blob && blob->name != group.manifest.name) {
+    const auto reading = readings_.find(blob->name);
+    if (reading != readings_.end() && reading->second.listing) {
+      apply(group, *reading->second.listing);
+    } else if (state.epoch == 0 && !group.manifest.name.empty()) {
+      apply(group, {});
+    }
+  }
+  if (std::exchange(group.counted, version_of(state)) != version_of(state)) recount(group);
+  return group.summary;
+}
+
+void ReplicaIndex::apply(Group& group, const Listing& listing) {
+  const Manifest& manifest = listing.manifest;
+  for (auto& [tail, file] : group.shards) file.is_listed = false;
+  for (const Shard& shard : manifest.shards) file_of(manifest.id, shard).is_listed = true;
+  group.manifest = listing.blob;
+  group.first_shard = manifest.shards.empty() ? Shard() : manifest.shards.front();
+  group.digest = manifest.digest.hex();
+  group.changed = ++changes_;
+}
+
+/// Also forgets the copies of members that have gone, and the unlisted files that then have none.
+void ReplicaIndex::recount(Group& group) const {
+  const Holders of_manifest = holders_of(group.manifest);
+  Summary& summary = group.summary = {count_of(of_manifest, /*with_draining=*/true), 0, !of_manifest.empty()};
+  for (Files* files : {&group.shards, &group.blobs}) {
+    for (auto entry = files->begin(); entry != files->end();) {
+      File& file = entry->second;
+      const auto has_gone = [this](Copy copy) { return membership_.site(copy.site) == nullptr; };
+      file.copies.erase(std::remove_if(file.copies.begin(), file.copies.end(), has_gone), file.copies.end());
+      summary.has_shards |= files == &group.shards && !file.copies.empty();
+      if (file.is_listed) {
+        summary.least = least_of(summary.least, count_of(holders_of(file), /*with_draining=*/true));
+        summary.bytes += file.bytes;
+        summary.is_whole &= !file.copies.empty();
+      }
+      entry = file.is_listed || !file.copies.empty() ? std::next(entry) : files->erase(entry);
+    }
+  }
+}
+
+std::vector<SaveId> ReplicaIndex::stored_states(uint64_t run) const {
+  std::vector<SaveId> states;
+  for (auto group = groups_.lower_bound({run}); group != groups_.end() && group->first.run == run; ++group) {
+    if (group->second.summary.has_shards) states.push_back(group->first);
+  }
+  return states;
+}
+
+std::map<uint64_t, bool> ReplicaIndex::stored_runs() const {
+  std::map<uint64_t, bool> runs;
+  for (const auto& [id, group] : groups_)
+    runs[id.run] |= id.epoch != 0 || std::ranges::any_of(group.blobs, [](const auto& file) {
+                      return is_manifest(file.first);
+                    });
+  return runs;
+}
+
+void ReplicaIndex::for_each_file(const SaveId& state, const std::function<void(const LocatedFile&)>& visit) {
+  summary_of(state);
+  const auto group = groups_.find(state);
+  const bool is_listed = group != groups_.end() && !group->second.manifest.name.empty();
+  if (const std::optional<Shard> blob = manifest_of(state))
+    visit({"", blob->name, blob->bytes, blob->index_checksum, holders_of(*blob)});
+  if (!is_listed) visit({});
+  if (group == groups_.end()) return;
+  const std::string prefix = name_prefix(state);
+  for (const auto& [tail, file] : group->second.shards) {
+    if (file.is_listed || !is_listed)
+      visit({prefix, tail, file.bytes, file.index_checksum, holders_of(file)});
+  }
+}
+
+Holders ReplicaIndex::holders_of(const File& file) const {
+  Holders holders;
+  for (const Copy copy : file.copies) {
+    if (const Site* site = membership_.site(copy.site)) holders.push_back(site);
+  }
+  return holders;
+}
+
+Holders ReplicaIndex::holders_of(const Shard& shard) const {
+  const std::optional<SaveId> id = id_in_name(shard.name);
+  const auto group = id ? groups_.find(*id) : groups_.end();
+  if (group == groups_.end()) return {};
+  const File* file = find_file(is_blob(shard.name) ? group->second.blobs : group->second.shards, shard);
+  return file == nullptr ? Holders() : holders_of(*file);
+}
+
+ReplicasPtr ReplicaIndex::replicas_of(const Shard& shard) const {
   auto replicas = std::make_shared<Replicas>();
-  for (const auto& [name, member] : membership_.members()) replicas->push_back(member.as_replica());
+  for (const Site* holder : holders_of(shard)) replicas->push_back(*holder);
   return replicas;
 }
 
-void ReplicaIndex::index_copies() {
-  if (std::exchange(indexed_version_, membership_.copies_version()) == membership_.copies_version()) return;
-  copies_.clear();
-  for (const auto& [name, member] : membership_.members()) {
-    for (const auto& copy : member.inventory.copies())
-      copies_[key_for(copy.name(), copy.index_checksum())].push_back(name);
+bool ReplicaIndex::locate(Shard& shard, const std::set<std::string>& left_out) const {
+  shard.replicas.clear();
+  for (const Site* holder : holders_of(shard)) {
+    if (!left_out.contains(holder->name)) shard.replicas.push_back(holder->name);
   }
-  for (auto& [key, credit] : credits_) {
-    const auto listed = copies_.find(key);
-    std::erase_if(credit.replicas, [&](const auto& replica) {
-      const Member* member = membership_.find(replica.first);
-      return !member || member->session != replica.second ||
-             (listed != copies_.end() && std::ranges::count(listed->second, replica.first) > 0);
-    });
-  }
-}
-
-bool ReplicaIndex::locate(Shard& shard) {
-  index_copies();
-  const std::string key = key_of(shard);
-  const auto listed = copies_.find(key);
-  shard.replicas = listed == copies_.end() ? std::vector<std::string>() : listed->second;
-  const auto credit = credits_.find(key);
-  if (credit != credits_.end() && services_.loop.now() < credit->second.until) {
-    for (const auto& [name, session] : credit->second.replicas) shard.replicas.push_back(name);
-  }
+  std::ranges::sort(shard.replicas);
   return !shard.replicas.empty();
 }
 
-bool ReplicaIndex::locate(Manifest& manifest) {
+bool ReplicaIndex::locate(Manifest& manifest) const {
   bool whole = true;
   for (Shard& shard : manifest.shards) whole &= locate(shard);
   return whole;
 }
 
-bool ReplicaIndex::needs_previous_save(const RunMetadata& run) {
-  if (run.previous_save().empty() || run.imported().empty() || run.saves().empty()) return false;
-  const auto is_whole = [this](const std::string& listing) {
-    Manifest manifest = Manifest::parse(view_of(listing));
-    return locate(manifest);
-  };
-  return !is_whole(*run.saves().rbegin()) && !is_whole(run.imported());
+StoredManifest ReplicaIndex::for_reader(const Listing& listing, const std::set<std::string>& left_out) const {
+  Manifest manifest = listing.manifest;
+  Shard blob = listing.blob;
+  for (Shard& shard : manifest.shards) locate(shard, left_out);
+  locate(blob, left_out);
+  StoredManifest stored;
+  stored.set_manifest(string_of(manifest.serialise()));
+  stored.set_blob(string_of(serialise(blob)));
+  *stored.mutable_ownership() = listing.ownership;
+  return stored;
 }
 
-RunFiles ReplicaIndex::files_of(const RunMetadata& run) {
-  RunFiles files = RunFiles::of(run);
-  files.needs_previous = needs_previous_save(run);
-  for (Shard* shard : files.shards()) locate(*shard);
-  return files;
-}
-
-std::set<uint64_t> ReplicaIndex::runs_with_spare_saves(uint64_t except_run) {
-  std::set<uint64_t> runs;
-  for (const RunMetadata& run : registry_.metadata().runs()) {
-    if (run.id() != except_run && !run.previous_save().empty() && !needs_previous_save(run))
-      runs.insert(run.id());
-  }
-  return runs;
-}
-
-CopyCount ReplicaIndex::count(const Shard& shard, bool with_draining) const {
-  CopyCounter counter;
-  for (const std::string& name : shard.replicas) {
-    const Member& member = *membership_.find(name);
-    if (member.counts(with_draining)) counter.add(member.status().machine(), member.medium());
-  }
-  return counter.count();
-}
-
-CopyCount ReplicaIndex::count(const RunMetadata& run) {
-  RunFiles files = files_of(run);
-  CopyCount least = count(files.model, /*with_draining=*/true);
-  for (const Shard* shard : files.shards()) least = least_of(least, count(*shard, /*with_draining=*/true));
-  return least;
-}
-
-CopyCount ReplicaIndex::room() const {
-  Shard everywhere;
-  for (const auto& [name, member] : membership_.members()) everywhere.replicas.push_back(name);
-  return count(everywhere);
-}
-
-bool ReplicaIndex::may_have(const Member& member, const Shard& shard) {
-  return hides_its_copies(member) || std::ranges::count(shard.replicas, member.name()) > 0 ||
-         cannot_read(member, shard);
-}
-
-Redundancy ReplicaIndex::needed_for(const Shard& shard, const RunMetadata& run, const CopyCount& room) {
-  const Redundancy usual = redundancy_of(run.definition(), room.copies);
-  const bool is_imported = !is_blob(shard.name) && id_in_name(shard.name).value_or(SaveId{}).epoch == 0;
-  return is_imported ? irreplaceable(usual, room.machines) : usual;
-}
-
-bool ReplicaIndex::can_spare(const std::string& node) {
-  const CopyCount most = room();
-  const Member& member = *membership_.find(node);
-  for (const RunMetadata& run : registry_.metadata().runs()) {
-    RunFiles files = files_and_spares_of(run, *this);
-    for (const Shard* shard : files.shards()) {
-      if (shard->replicas.empty() && !hides_its_copies(member) && salvage_sources(*shard).empty()) continue;
-      const bool enough = count(*shard).meets(needed_for(*shard, run, most));
-      if (!enough && may_have(member, *shard)) return false;
+std::map<const Site*, uint64_t> ReplicaIndex::credited_bytes(const SaveId& state) const {
+  std::map<const Site*, uint64_t> bytes;
+  if (!groups_.contains(state)) return bytes;
+  for (const auto& [tail, file] : groups_.at(state).shards) {
+    for (const Copy copy : file.copies) {
+      if (copy.is_credited) bytes[membership_.site(copy.site)] += file.bytes;
     }
   }
-  return unreadable_last_copy(member).empty();
-}
-
-std::string ReplicaIndex::unreadable_last_copy(const Member& member) {
-  if (member.inventory.unreadable().empty()) return "";
-  for (const RunMetadata& run : registry_.metadata().runs()) {
-    RunFiles files = files_and_spares_of(run, *this);
-    if (files.model.replicas.empty() && cannot_read(member, files.model)) return files.model.name;
-    // All else can be recomputed, unless part of the import is missing.
-    if (!files.imported || locate(*files.imported)) continue;
-    for (const Shard* shard : files.shards()) {
-      if (shard->replicas.empty() && cannot_read(member, *shard)) return shard->name;
-    }
-  }
-  return "";
-}
-
-std::vector<std::string> ReplicaIndex::salvage_sources(const Shard& shard) const {
-  std::vector<std::string> sources;
-  if (!shard.replicas.empty() || unsalvageable_until_.contains(key_of(shard))) return sources;
-  for (const auto& [name, member] : membership_.members()) {
-    if (cannot_read(member, shard)) sources.push_back(name);
-  }
-  if (sources.size() >= 2) return sources;
-  // When that node fails to give the shard, the new replica looks in the folders of nodes that have gone.
-  for (const auto& [name, member] : membership_.members()) {
-    if (member.medium() == Medium::shared) return {name};
-  }
-  return {};
-}
-
-void ReplicaIndex::note_failed_salvage(const Shard& shard) {
-  unsalvageable_until_[key_of(shard)] = services_.loop.now() + pause_after_failed_salvage;
-}
-
-/// The nodes of one machine may share a disk, and those on shared storage all report the same room.
-bool ReplicaIndex::has_room_for(uint64_t bytes, const Redundancy& redundancy,
-                                std::span<const Shard> just_written) {
-  std::map<std::string, uint64_t> unreported;
-  for (Shard shard : just_written) {
-    locate(shard);
-    const auto listed = copies_.find(key_of(shard));
-    for (const std::string& replica : shard.replicas) {
-      if (listed == copies_.end() || std::ranges::count(listed->second, replica) == 0)
-        unreported[replica] += shard.bytes;
-    }
-  }
-  std::map<std::string_view, uint64_t> machines;
-  uint64_t shared_bytes = 0, shared_unreported = 0;
-  for (const auto& [name, member] : membership_.members()) {
-    if (member.leaving) continue;
-    const uint64_t reported = member.latest.disk_over_quota() ? 0 : member.status().free_disk_bytes();
-    if (member.medium() == Medium::shared) {
-      shared_bytes = std::max(shared_bytes, reported);
-      shared_unreported += unreported[name];
-    } else {
-      uint64_t& free_bytes = machines[member.status().machine()];
-      free_bytes = std::max(free_bytes, reported - std::min(reported, unreported[name]));
-    }
-  }
-  uint64_t room =
-      shared_bytes - std::min(shared_bytes, shared_unreported + CheckpointSettings().reserve_bytes);
-  for (const auto& [machine, free_bytes] : machines) {
-    const uint64_t usable = free_bytes - std::min(free_bytes, CheckpointSettings().reserve_bytes);
-    room += redundancy.share_machines ? usable : std::min(usable, bytes);
-  }
-  return room >= bytes * redundancy.copies;
-}
-
-bool ReplicaIndex::lacks_room_for_copy(const Shard& shard, const Redundancy& redundancy) const {
-  bool is_any_full = false;
-  for (const auto& [name, member] : membership_.members()) {
-    const auto is_as_good = [&, &place = member](const std::string& replica) {
-      const Member& other = *membership_.find(replica);
-      if (redundancy.share_machines) return &other == &place;
-      return !other.leaving && other.status().machine() == place.status().machine();
-    };
-    if (member.leaving || std::ranges::any_of(shard.replicas, is_as_good)) continue;
-    const bool is_full = member.latest.disk_over_quota() ||
-                         member.status().free_disk_bytes() < CheckpointSettings().reserve_bytes + shard.bytes;
-    if (!is_full && !member.latest.disk_refuses()) return false;
-    is_any_full |= is_full;
-  }
-  return is_any_full;
-}
-
-bool ReplicaIndex::previous_saves_are_in_the_way(const RunMetadata& active) {
-  if (!membership_.settled() || !membership_.roll_answered() || runs_with_spare_saves().empty()) return false;
-  const Redundancy redundancy = redundancy_of(active.definition(), room().copies);
-  if (!room().meets(redundancy)) return false;
-  if (active.saves().empty()) return earlier_runs_are_in_the_way(0, redundancy);
-  Manifest last = Manifest::parse(view_of(*active.saves().rbegin()));
-  return locate(last) && !has_room_for(last.bytes() * 3 / 2, redundancy);
-}
-
-/// The margin is for what comes with no forecast, such as an import: those saves take at most half of the
-/// room that it would have without them.
-bool ReplicaIndex::earlier_runs_are_in_the_way(uint64_t save_bytes, const Redundancy& redundancy) {
-  uint64_t margin_bytes = 0;
-  bool has_any = false;
-  for (const RunMetadata& run : registry_.metadata().runs()) {
-    if (run.previous_save().empty() || &run == registry_.active_run() || needs_previous_save(run)) continue;
-    has_any = true;
-    margin_bytes += Manifest::parse(view_of(run.previous_save())).bytes();
-  }
-  return has_any && !has_room_for(2 * save_bytes + margin_bytes, redundancy);
-}
-
-bool ReplicaIndex::awaits_deletions(const RunMetadata& run) const {
-  const RunFiles files = RunFiles::of(run);
-  std::set<SaveId> kept;
-  for (const Manifest& save : files.saves) kept.insert(save.id);
-  if (files.previous) kept.insert(files.previous->id);
-  for (const std::string& spare : run.spare_saves()) kept.insert(Manifest::parse(view_of(spare)).id);
-  return lists_a_shard(membership_, [&](const SaveId& id) {
-    return id.run == run.id() && id.epoch != 0 && id.step < run.last_saved().step() && !kept.contains(id);
-  });
-}
-
-bool ReplicaIndex::awaits_deletions(const std::set<SaveId>& saves) const {
-  return lists_a_shard(membership_, [&](const SaveId& id) { return saves.contains(id); });
-}
-
-std::string ReplicaIndex::irreplaceable_loss(const RunMetadata& run) {
-  if (!membership_.settled()) return "";
-  RunFiles files = RunFiles::of(run);
-  if (!locate(files.model)) {
-    return "no machine that is here has the run's model, without which it cannot be restored or read: bring "
-           "one back, or give `halo submit` the same model again";
-  }
-  if (!files.imported || locate(*files.imported)) return "";
-  if (needs_previous_save(run) && locate(*files.previous)) {
-    return "parts of the imported state and of the last saved step are on no machine that is here: that step "
-           "is recomputed from the one before it, once no other run is active";
-  }
-  const std::string advice =
-      "part of the imported state is on no machine that is here, so nothing can be recomputed from it: "
-      "bring a machine back, or give the same `halo submit` again, which stores it anew";
-  // The run began from this cluster's latest, which is no longer its origin.
-  if (run.origin() == 0 || find_run(registry_.metadata(), run.origin()) == nullptr) return advice;
-  return fmt::format("{} if you add --from-run {} --from-step {}", advice, run.origin(),
-                     run.definition().first_step());
-}
-
-void ReplicaIndex::credit(Shard& shard, Duration ordered) {
-  index_copies();
-  ++changes_;
-  const std::string key = key_of(shard);
-  const auto listed = copies_.find(key);
-  Credit& credit = credits_[key] = {.until = services_.loop.now() + credit_time};
-  for (const std::string& name : std::exchange(shard.replicas, {})) {
-    const Member* member = membership_.find(name);
-    const bool is_listed = listed != copies_.end() && std::ranges::count(listed->second, name) > 0;
-    if (member && member->joined <= ordered && !is_listed) credit.replicas[name] = member->session;
-  }
-}
-
-void ReplicaIndex::credit(std::vector<Shard>& shards, Duration ordered) {
-  for (Shard& shard : shards) credit(shard, ordered);
-}
-
-void ReplicaIndex::forget_credits() {
-  changes_ += credits_.size();
-  credits_.clear();
-}
-
-uint64_t ReplicaIndex::version() {
-  const Duration now = services_.loop.now();
-  changes_ += std::erase_if(credits_, [&](const auto& entry) { return entry.second.until < now; });
-  changes_ += std::erase_if(unsalvageable_until_, [&](const auto& entry) { return entry.second < now; });
-  return membership_.copies_version() + changes_;
+  return bytes;
 }
 
 }  // namespace halo

@@ -1,9 +1,14 @@
-// Knows where the copies are. Repair and garbage collection are in ../upkeep.
+// Knows where the copies are. ../upkeep decides where they should be, and which may go.
 //
-// The metadata names shards but no replicas. Those come from the inventories of the nodes that are there, so
-// an old or empty disk is believed about nothing, and a copy that comes back is used again.
+// The metadata names no replicas. Those come from the inventories of the nodes that are there, so an old or
+// empty disk is believed about nothing, and a copy that comes back is used again.
+//
+// A *state* is a save or an import. There may be thousands, of thousands of shards each, so the index follows
+// the inventories by their differences, reads each state's manifest once, and counts a state's copies again
+// only after a change. A call costs at most the shards of one state, or one look at each state.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <map>
 #include <set>
 #include <unordered_map>
@@ -13,96 +18,157 @@
 
 namespace halo {
 
+/// Work on all states is spread over turns of the loop, in each of which it looks at about so many files.
+constexpr size_t files_in_a_turn = 20'000;
+
+/// What a manifest's blob holds.
+struct Listing {
+  Manifest manifest;
+  Ownership ownership;
+  Shard blob;
+};
+using ListingPtr = std::shared_ptr<const Listing>;
+
+using Holders = boost::container::small_vector<const Site*, 4>;
+
+/// One of a state's files. It is valid during the call that is given it.
+struct LocatedFile {
+  std::string_view prefix, tail;  ///< of its name
+  uint64_t bytes = 0;
+  uint32_t index_checksum = 0;
+  Holders holders;
+
+  std::string name() const { return std::string(prefix).append(tail); }
+  Shard shard() const;
+};
+
+/// Counts the holders that are staying and, `with_draining`, those that are not yet retired.
+CopyCount count_of(const Holders& holders, bool with_draining = false);
+
 class ReplicaIndex {
  public:
-  ReplicaIndex(const Services& services, const Registry& registry, const Membership& membership);
+  ReplicaIndex(const Services& services, const Registry& registry, const Membership& membership,
+               std::function<void()> changed);
 
-  /// Every member, as a place for copies.
-  ReplicasPtr replicas() const;
-  /// Fills in the shard's replicas. Returns whether it has any.
-  bool locate(Shard& shard);
-  bool locate(Manifest& manifest);
-  /// The run's files, with their replicas.
-  RunFiles files_of(const RunMetadata& run);
-  /// The runs that have a save before their last, and could do without it.
-  std::set<uint64_t> runs_with_spare_saves(uint64_t except_run = 0);
-  /// The fewest that any of the run's shards has. The copies that a draining member already had count, since
-  /// it is not retired until they have been moved.
-  CopyCount count(const RunMetadata& run);
-  /// On members that are staying.
-  CopyCount count(const Shard& shard, bool with_draining = false) const;
-  /// The most copies that a shard could have.
-  CopyCount room() const;
-  /// What a shard of the run must have, given that `room`.
-  static Redundancy needed_for(const Shard& shard, const RunMetadata& run, const CopyCount& room);
-  /// Whether the member has a copy of the located shard, readable or not, or cannot tell.
-  static bool may_have(const Member& member, const Shard& shard);
-  /// Whether every shard that the node may have has enough copies elsewhere, by the inventories. A shard that
-  /// has no readable copy anywhere is given up, if it can be recomputed.
-  bool can_spare(const std::string& node);
-  /// The name of a shard that cannot be recomputed, and has no copy but one which the member cannot read, or
-  /// "".
-  std::string unreadable_last_copy(const Member& member);
-
-  /// If the located shard has no replica, the members whose damaged copies may together give a sound one.
-  /// Failing that, one on shared storage, where the folder of a node that has gone may have the shard.
-  std::vector<std::string> salvage_sources(const Shard& shard) const;
-  /// The shard then has no such sources for a while.
-  void note_failed_salvage(const Shard& shard);
-
-  /// Whether the disks could take a save of which one copy is so large.
-  /// The replicas of `just_written` may not have told of the room that it takes.
-  bool has_room_for(uint64_t bytes, const Redundancy& redundancy, std::span<const Shard> just_written = {});
-  /// Whether no disk would take a further copy of the located shard, and some only for lack of room.
-  bool lacks_room_for_copy(const Shard& shard, const Redundancy& redundancy) const;
-  /// Whether the active run's next save may not fit, and some run's previous save could make way for it.
-  /// Not while the run might have to fall back.
-  bool previous_saves_are_in_the_way(const RunMetadata& active);
-  /// Whether runs that are not active have previous saves, and the disks could not take as much again beside
-  /// two saves of which one copy is so large.
-  bool earlier_runs_are_in_the_way(uint64_t save_bytes, const Redundancy& redundancy);
-  /// Whether some member still lists a shard of an older save that the run no longer keeps.
-  bool awaits_deletions(const RunMetadata& run) const;
-  /// The same for these saves.
-  bool awaits_deletions(const std::set<SaveId>& saves) const;
-
-  /// Words for the operator if no member has the run's model, or some shard of its imported state.
-  std::string irreplaceable_loss(const RunMetadata& run);
-
-  /// Believes for a moment in copies that have just been synced, until the inventories show them. Then takes
-  /// their replicas off the shards, as the metadata wants them. A replica that has joined since the copies
-  /// were `ordered`, or joins again, may have another disk, and is believed only by its inventory.
-  void credit(Shard& shard, Duration ordered);
-  void credit(std::vector<Shard>& shards, Duration ordered);
+  /// Takes in the differences in the member's inventory.
+  void note(const Member& member);
+  /// Believes for a moment in copies that have just been synced, until the inventories show them, and takes
+  /// the replicas off the shards. A node that has joined since the copies were `ordered` may have another
+  /// disk, and is believed only by its inventory.
+  void credit(std::span<Shard> shards, Duration ordered);
   /// For when a roll call has made the inventories fresh.
   void forget_credits();
+  /// Spares the index the reading of a manifest that has just been stored.
+  void remember(Listing listing);
 
-  /// Rises whenever the replicas of any shard may have changed.
-  uint64_t version();
-  /// For those who ask about the same shards again and again. `has_copy` is as of the last `version`.
-  static std::string key_of(const Shard& shard);
-  bool has_copy(const std::string& key);
+  /// Call it first in each turn. Reads manifests, and counts copies.
+  void advance();
+  /// Whether that has been done for every state. Until then, ask about few states at a time.
+  bool is_complete() const { return is_complete_; }
+  /// These rise whenever the replicas may have changed: of any file, of a state, and of any blob.
+  uint64_t version() const { return changes_ + membership_.sites_version(); }
+  uint64_t version_of(const SaveId& state) const;
+  uint64_t version_of_blobs() const { return blobs_changed_ + membership_.sites_version(); }
+
+  /// Null if the manifest is not in memory. It is then read, if any member has it.
+  ListingPtr listing(const SaveId& state);
+  ListingPtr listing(const Shard& blob);
+  /// Whether `listing` is null, and worth waiting for. It is not once a reading has failed.
+  bool awaits_listing(const SaveId& state);
+  bool awaits_listing(const Shard& blob);
+  /// Empty unless the state's manifest has been read.
+  std::string digest_of(const SaveId& state) const;
+  /// Of one copy of the state's shards.
+  uint64_t bytes_of(const SaveId& state) { return summary_of(state).bytes; }
+  size_t shards_of(const SaveId& state) const {
+    return groups_.contains(state) ? groups_.at(state).shards.size() : 0;
+  }
+  /// Whether the manifest and all its shards have a copy.
+  bool is_whole(const SaveId& state) { return summary_of(state).is_whole; }
+  /// The fewest that any of the state's files has, draining members included.
+  CopyCount count(const SaveId& state) { return summary_of(state).least; }
+  /// The run's states of which members have shards.
+  std::vector<SaveId> stored_states(uint64_t run) const;
+  /// The runs of which members have files, each with whether those show that its upload had ended.
+  std::map<uint64_t, bool> stored_runs() const;
+
+  /// Visits the manifest, and then its shards. If it could not be read, visits a nameless file with no
+  /// holder, and then whatever members have of the state.
+  void for_each_file(const SaveId& state, const std::function<void(const LocatedFile&)>& visit);
+  Holders holders_of(const Shard& shard) const;
+  ReplicasPtr replicas_of(const Shard& shard) const;
+  /// In the state's manifest; nameless if there is none.
+  Shard first_shard_of(const SaveId& state) const {
+    return groups_.contains(state) ? groups_.at(state).first_shard : Shard();
+  }
+  /// Fills in the replicas. Returns whether every shard has any.
+  bool locate(Shard& shard, const std::set<std::string>& left_out = {}) const;
+  bool locate(Manifest& manifest) const;
+  /// With the replicas of every file, but for the nodes that are `left_out`.
+  StoredManifest for_reader(const Listing& listing, const std::set<std::string>& left_out = {}) const;
+  /// The bytes of the state that each member has been credited with, and has not listed yet.
+  std::map<const Site*, uint64_t> credited_bytes(const SaveId& state) const;
+
+  /// The files that could not be put together from damaged copies, at the last try.
+  std::set<std::string> failed_salvages;
 
  private:
-  struct Credit {
-    std::map<std::string, uint64_t> replicas;  ///< each with its Member::session
-    Duration until{};
+  struct Copy {
+    uint32_t site : 31;  ///< see Membership::site
+    uint32_t is_credited : 1;
+  };
+  struct File {
+    uint64_t bytes = 0;
+    uint32_t index_checksum = 0;
+    bool is_listed = false;  ///< by the state's manifest
+    boost::container::small_vector<Copy, 2> copies;
+  };
+  /// By what follows the id in the name. Files of one name differ in their checksums.
+  using Files = std::unordered_multimap<std::string, File>;
+  struct Summary {
+    CopyCount least;
+    uint64_t bytes = 0;
+    bool is_whole = false, has_shards = false;
+  };
+  /// All files that are named with one id.
+  struct Group {
+    Files shards, blobs;
+    Shard manifest, first_shard;  ///< nameless until a manifest has been read
+    std::string digest;
+    uint64_t changed = 0;
+    std::optional<uint64_t> counted;  ///< the version of the summary
+    Summary summary;
+  };
+  struct Reading {
+    ListingPtr listing;
+    CheckpointStore::JobPtr fetch;
+    std::optional<Duration> failed_at;
+    Duration used{};
   };
 
-  void index_copies();
-  /// Whether neither the last save nor the start is whole, so that the run's end hangs on its previous save.
-  bool needs_previous_save(const RunMetadata& run);
+  File& file_of(const SaveId& id, const Shard& shard);
+  void mark_changed(const SaveId& id, std::string_view name);
+  Holders holders_of(const File& file) const;
+  std::optional<Shard> manifest_of(const SaveId& state) const;
+  const Summary& summary_of(const SaveId& state);
+  void apply(Group& group, const Listing& listing);
+  void recount(Group& group) const;
+  bool read(const Shard& blob);
+  void end_credits(Duration until);
+  void trim_readings();
 
   const Services& services_;
   const Registry& registry_;
   const Membership& membership_;
+  std::function<void()> changed_;
 
-  std::unordered_map<std::string, std::vector<std::string>>
-      copies_;  ///< replicas, by name and index checksum
-  uint64_t indexed_version_ = 0;
-  std::map<std::string, Credit> credits_;
-  std::map<std::string, Duration> unsalvageable_until_;  ///< by name and index checksum
-  uint64_t changes_ = 0;                                 ///< of those two
+  std::map<SaveId, Group> groups_;
+  std::map<SaveId, Duration> credited_until_;
+  std::map<std::string, Reading> readings_;  ///< by the blob's name
+  uint64_t changes_ = 0, blobs_changed_ = 0;
+  bool is_complete_ = false;
+  std::tuple<uint64_t, uint64_t, int64_t> completed_at_;  ///< two versions, and a time
+  Lifetime lifetime_;
 };
 
 }  // namespace halo

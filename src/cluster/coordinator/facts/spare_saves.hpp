@@ -9,10 +9,6 @@ namespace halo {
 
 /// A spare that is whole changes places with a save that is not. A spare is given up once the save of its
 /// step has all its copies, or that step is no longer kept. Returns whether the run has changed.
-bool settle_spares(RunMetadata& run, ReplicaIndex& replica_index);
-
-/// All that must keep its copies, with the replicas. `saves` ends with the spares of saves that are not
-/// whole.
-RunFiles files_and_spares_of(const RunMetadata& run, ReplicaIndex& replica_index);
+bool settle_spares(RunMetadata& run, ReplicaIndex& index, const CopyCount& room);
 
 }  // namespace halo

@@ -1,5 +1,7 @@
 #include "cluster/coordinator/history/announcer.hpp"
 
+#include <numeric>
+
 #include "cluster/coordinator/epochs/deaths.hpp"
 #include "cluster/coordinator/history/outline.hpp"
 #include "cluster/costs.hpp"
@@ -46,10 +48,16 @@ void list_log_segment(RunMetadata& run, const LogSegmentWriter::Result& written,
 Announcer::Announcer(const Services& services, ReplicaIndex& replica_index, const Metadata& metadata,
                      StoredState state, bool is_last, ReplicasPtr replicas, Redundancy redundancy,
                      std::function<void()> changed)
-    : state_(std::move(state)) {
+    : state_(std::move(state)),
+      manifest_writer_(services, replica_index, state_.manifest, state_.ownership, replicas, redundancy,
+                       changed) {
   // A state with nothing in it has no shards, and is as safe as the metadata.
   CopyCount of_nothing{redundancy.copies, redundancy.share_machines ? 1 : redundancy.copies};
-  of_nothing.medium = replica_index.room().medium;
+  CopyCounter everywhere;
+  for (const Replica& replica : *replicas) {
+    if (!replica.leaving) everywhere.add({}, replica.medium);
+  }
+  of_nothing.medium = everywhere.count().medium;
   if (of_nothing.medium == Medium::shared) of_nothing.most_places = 1;
   const CopyCount copies = state_.manifest.shards.empty() ? of_nothing : state_.copies;
   SavedStep& saved = *event_.mutable_saved() = std::move(state_.pages.told);
@@ -61,7 +69,6 @@ Announcer::Announcer(const Services& services, ReplicaIndex& replica_index, cons
   saved.set_storage(static_cast<Storage>(copies.medium));
 
   const RunMetadata& run = *find_run(metadata);
-  move_off_draining_nodes(services, replica_index, run, redundancy, changed);
   RunEvents log_segment;
   *log_segment.mutable_events() = run.history().recent();
   *log_segment.add_events() = event_;
@@ -76,43 +83,30 @@ Announcer::Announcer(const Services& services, ReplicaIndex& replica_index, cons
                   std::move(changed));
 }
 
-/// A drain may have begun since the save was planned. If no other machine takes those copies, they count as
-/// the node's older ones do, and its drain waits.
-void Announcer::move_off_draining_nodes(const Services& services, ReplicaIndex& replica_index,
-                                        const RunMetadata& run, Redundancy redundancy,
-                                        std::function<void()> changed) {
-  const ReplicasPtr replicas = replica_index.replicas();
-  if (std::ranges::none_of(*replicas, &Replica::leaving) || !replica_index.room().meets(redundancy) ||
-      state_.manifest.shards.empty())
-    return;
-  std::vector<Shard> shards = state_.manifest.shards;
-  for (Shard& shard : shards) replica_index.locate(shard);
-  if (count_copies(shards, *replicas).meets(redundancy)) return;
-  const RunFiles files = replica_index.files_of(run);
-  if (!files.saves.empty())
-    redundancy.used_pairs = std::make_shared<ReplicaPairs>(pairs_in(files.saves.back().shards, *replicas));
-  const auto moved = [this, &replica_index, changed = std::move(changed),
-                      ordered = services.loop.now()](RepairResult result) {
-    replica_index.credit(result.shards, ordered);
-    changed();
-    moving_.reset();
-  };
-  moving_ = services.checkpoint_store.repair(std::move(shards), replicas, redundancy, moved);
+std::string Announcer::failure() const {
+  if (const std::string& failure = manifest_writer_.failure().value(); !failure.empty())
+    return "the manifest was not stored: " + failure;
+  const std::string failure = writer_ ? writer_->result().value().failure : "";
+  return failure.empty() ? "" : "the history was not stored: " + failure;
 }
 
 void Announcer::apply(RunMetadata& run, bool keeps_previous) const {
   run.clear_previous_save();
-  if (run.has_last_saved() && !keeps(run.definition(), run.last_saved().step())) {
-    if (keeps_previous) run.set_previous_save(*run.saves().rbegin());
-    run.mutable_saves()->RemoveLast();
+  std::vector<SaveId> saves = saves_of(run);
+  if (!saves.empty() && !keeps(run.definition(), saves.back().step)) {
+    if (keeps_previous) set_previous_save(run, saves.back());
+    saves.pop_back();
   }
-  run.add_saves(string_of(state_.manifest.serialise()));
+  saves.push_back(state_.manifest.id);
+  set_saves(run, saves);
+  run.set_last_manifest(manifest_writer_.blob());
 
   *run.mutable_history()->add_recent() = event_;
   if (writer_) list_log_segment(run, writer_->result().value(), step());
   *run.mutable_last_saved() = event_.saved();
   run.mutable_last_saved()->clear_ledger();
-  *run.mutable_ownership() = state_.ownership;
+  const auto& memory_bytes = state_.ownership.memory_bytes();
+  run.set_saved_memory_bytes(std::reduce(memory_bytes.begin(), memory_bytes.end()));
   add_costs(*run.mutable_costs(), state_.pages.costs);
   run.clear_unexplained_faults();
   excuse_deaths(run, state_.manifest.id.epoch - 1, step());

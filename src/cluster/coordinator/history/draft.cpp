@@ -26,14 +26,12 @@ RunMetadata Draft::as_run(const RunMetadata& run) const {
   RunMetadata replay;
   replay.set_id(run.id());
   replay.set_model(run.model());
-  replay.set_imported(run.imported());
-  *replay.mutable_ownership() = run.ownership();
-  for (const std::string& save : run.saves()) {
-    if (can_follow(Manifest::parse(view_of(save)).id.step)) replay.add_saves(save);
-  }
+  if (run.has_imported()) *replay.mutable_imported() = run.imported();
+  std::vector<SaveId> saves = saves_of(run);
   // It is later than any other save that a replay can start from.
-  if (!run.previous_save().empty() && can_follow(Manifest::parse(view_of(run.previous_save())).id.step))
-    replay.add_saves(run.previous_save());
+  if (run.has_previous_save()) saves.push_back(*previous_save_of(run));
+  std::erase_if(saves, [this](const SaveId& save) { return !can_follow(save.step); });
+  set_saves(replay, saves);
   RunDefinition& definition = *replay.mutable_definition() = run.definition();
   definition.set_steps(gap_.step);
   definition.set_save_every(0);

@@ -7,7 +7,7 @@ namespace halo {
 
 /// Something that a run lists, and that lacks every copy of some shard.
 struct Gap {
-  std::string listing;             ///< the log segment's blob or the save's manifest, as the metadata has it
+  std::string listing;  ///< the log segment's blob as the metadata has it, or the save's name_prefix
   std::optional<int> log_segment;  ///< nothing for a save
   uint64_t step = 0;               ///< the save's, or the log segment's last
   /// Whether no member has a state to recompute it from: neither an earlier save, nor the run's import.

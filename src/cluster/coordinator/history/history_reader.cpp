@@ -101,13 +101,24 @@ HistoryReader::Reading HistoryReader::read_from(const RunMetadata& run, const wi
   return {.done = true};
 }
 
+std::optional<std::string> HistoryReader::digest_of(const RunMetadata& run, const SaveId& save) {
+  if (save.step == last_saved_step(run)) return run.last_saved().digest();
+  if (std::string digest = replica_index_.digest_of(save); !digest.empty()) return digest;
+  wire::Request::Watch watch;
+  watch.set_from_step(save.step);
+  wire::Response response;
+  if (!read_from(run, watch, response).done) return std::nullopt;
+  const auto saved = std::ranges::find_if(response.events(), &RunEvent::has_saved);
+  return saved != response.events().end() && step_of(*saved) == save.step ? saved->saved().digest() : "";
+}
+
 const HistoryReader::LogSegment& HistoryReader::open(const History::LogSegment& listed) {
   Shard blob = parse_shard(view_of(listed.blob()));
   LogSegment& log_segment = log_segments_[blob.name];
   log_segment.used = services_.loop.now();
   if (log_segment.content || log_segment.fetching || !replica_index_.locate(blob)) return log_segment;
   log_segment.fetching = services_.checkpoint_store.fetch_blob(
-      std::move(blob), replica_index_.replicas(),
+      blob, replica_index_.replicas_of(blob),
       [this, &log_segment](const RestoreResult& result, const Bytes& bytes) {
         RunEvents content;
         if (result.failure.empty() && content.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {

@@ -24,6 +24,10 @@ class HistoryReader {
   /// Adds the next few events to `response`, and where to go on from.
   Reading read(const RunMetadata& run, const wire::Request::Watch& watch, wire::Response& response);
 
+  /// With which the save was announced. Nothing while that part of the history is being fetched, or is lost.
+  /// Empty for a step that a merge has taken from another history, if its manifest is lost.
+  std::optional<std::string> digest_of(const RunMetadata& run, const SaveId& save);
+
  private:
   struct LogSegment {
     CheckpointStore::JobPtr fetching;

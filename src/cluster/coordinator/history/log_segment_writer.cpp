@@ -21,14 +21,14 @@ LogSegmentWriter::LogSegmentWriter(const Services& services, ReplicaIndex& repli
     return;
   }
   earlier_.resize(awaited_ = log_segments.size());
-  const ReplicasPtr replicas = replica_index_.replicas();
   for (size_t index = 0; index < log_segments.size(); ++index) {
     const auto fetched = [this, index](const RestoreResult& result, Bytes bytes) {
       earlier_[index] = std::move(bytes);
       if (!result.failure.empty()) earlier_.clear();
       if (earlier_.empty() || --awaited_ == 0) store();
     };
-    jobs_.push_back(services_.checkpoint_store.fetch_blob(log_segments[index], replicas, fetched));
+    jobs_.push_back(services_.checkpoint_store.fetch_blob(
+        log_segments[index], replica_index_.replicas_of(log_segments[index]), fetched));
   }
 }
 

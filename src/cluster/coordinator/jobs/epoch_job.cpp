@@ -14,7 +14,7 @@ EpochJob::EpochJob(const JobContext& context)
       registry_(context.registry),
       membership_(context.membership),
       replica_index_(context.replica_index),
-      repairer_(context.repairer),
+      reconciler_(context.reconciler),
       collector_(context.collector),
       control_(context.control),
       changed_(context.changed),

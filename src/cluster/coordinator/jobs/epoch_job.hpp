@@ -6,8 +6,11 @@
 
 #include "cluster/coordinator/epochs/epoch.hpp"
 #include "cluster/coordinator/epochs/launcher.hpp"
+#include "cluster/coordinator/facts/disk_room.hpp"
+#include "cluster/coordinator/history/history_reader.hpp"
+#include "cluster/coordinator/history/manifest_writer.hpp"
 #include "cluster/coordinator/upkeep/garbage_collector.hpp"
-#include "cluster/coordinator/upkeep/repairer.hpp"
+#include "cluster/coordinator/upkeep/reconciler.hpp"
 
 namespace halo {
 
@@ -37,7 +40,7 @@ struct JobContext {
   Membership& membership;
   ReplicaIndex& replica_index;
   const MetadataFileReplicator& replicator;
-  Repairer& repairer;
+  Reconciler& reconciler;
   GarbageCollector& collector;
   Quarantine& quarantine;
   LinkGraph& links;
@@ -99,12 +102,15 @@ class EpochJob {
   Registry& registry_;
   Membership& membership_;
   ReplicaIndex& replica_index_;
-  Repairer& repairer_;
+  Reconciler& reconciler_;
   GarbageCollector& collector_;
   EpochControl& control_;
   const std::function<void()>& changed_;
 
   Launcher launcher_;
+  const DiskRoom disks_{registry_, membership_, replica_index_};
+  HistoryReader history_{services_, replica_index_, changed_};
+  std::optional<ManifestWriter> manifest_writer_;  ///< of a save that has been recomputed
   std::optional<StoredState>
       unannounced_checkpoint_;  ///< a stored state that the metadata does not list, to go on from
   std::string fatal_;           ///< why another epoch would be of no use

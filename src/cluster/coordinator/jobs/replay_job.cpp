@@ -37,7 +37,7 @@ void forget_faults(RunMetadata& run) {
 
 }  // namespace
 
-ReplayJob::ReplayJob(const JobContext& context) : EpochJob(context), gap_finder_(registry_, replica_index_) {}
+ReplayJob::ReplayJob(const JobContext& context) : EpochJob(context) {}
 
 ReplayJob::Prospect ReplayJob::ask_for(const RunMetadata& run, int log_segment) {
   return ask_for(run, log_segment_gap(run, log_segment));
@@ -59,14 +59,15 @@ ReplayJob::Prospect ReplayJob::ask_for(const RunMetadata& run, const Gap& gap) {
 }
 
 std::optional<ReplayJob::Prospect> ReplayJob::ask_for_all(const RunMetadata& run, bool with_saves) {
-  const std::vector<Gap>& gaps = gap_finder_.gaps_in(run);
+  const std::vector<Gap> gaps = gaps_in(run, replica_index_);
+  if (with_saves && !replica_index_.is_complete()) return Prospect{.is_under_way = true};
   if (gaps.empty() || !(gaps.front().log_segment || with_saves)) return std::nullopt;
   return ask_for(run, gaps.front());
 }
 
-bool ReplayJob::may_work_on(uint64_t run) const {
+bool ReplayJob::may_work_on(uint64_t run, const Gap& gap) const {
   const auto asked = asked_.find(run);
-  return !registry_.active_run() ||
+  return !registry_.active_run() || asked_saves_.contains(gap.listing) ||
          (asked != asked_.end() && services_.loop.now() - asked->second < time_of_urgency);
 }
 
@@ -76,10 +77,10 @@ bool ReplayJob::would_interrupt() const {
   return active && last_saved_step(*active) != active->definition().steps();
 }
 
-/// Clients wait only for log segments. A node that has joined since a failure may have what was missing, so
+/// A node that has joined since a failure may have what was missing, so
 /// then the pause is the shortest.
 bool ReplayJob::may_interrupt_for(uint64_t run, const Gap& gap) const {
-  if (!gap.log_segment) return false;
+  if (!gap.log_segment && !asked_saves_.contains(gap.listing)) return false;
   const auto failure = failures_.find(run);
   if (failure == failures_.end()) return true;
   const Duration since = services_.loop.now() - failure->second.time;
@@ -102,9 +103,11 @@ bool ReplayJob::follows_unannounced_checkpoint(const Draft& draft) const {
 void ReplayJob::review() {
   if (draft_) {
     const RunMetadata* run = find_run(registry_.metadata(), draft_->run());
-    if (!run || !may_work_on(run->id()) || has_moved(draft_->gap(), *run)) drop_draft();
+    if (!run || !may_work_on(run->id(), draft_->gap()) || has_moved(draft_->gap(), *run)) drop_draft();
   }
-  if (services_.loop.now() < next_look_ || !membership_.settled() || !membership_.roll_answered()) return;
+  if (services_.loop.now() < next_look_ || !membership_.settled() || !membership_.roll_answered() ||
+      !replica_index_.is_complete())
+    return;
   next_look_ = services_.loop.now() + look_period;
   look_for_losses();
   if (draft_ && !losses_.contains(draft_->gap().listing)) drop_draft();
@@ -122,7 +125,7 @@ void ReplayJob::look_for_losses() {
   const Duration now = services_.loop.now();
   auto known = std::exchange(losses_, {});
   for (const RunMetadata& run : registry_.metadata().runs()) {
-    const std::vector<Gap>& gaps = gap_finder_.gaps_in(run);
+    const std::vector<Gap> gaps = gaps_in(run, replica_index_);
     const std::string lack = gaps.empty() ? "" : lack_of(run);
     for (const Gap& gap : gaps) {
       const Duration due =
@@ -134,11 +137,12 @@ void ReplayJob::look_for_losses() {
       const std::string before =
           std::exchange(loss.lack, lack.empty() && lacks_source ? awaiting_import : lack);
       if (!loss.lack.empty() && loss.lack != before) log_obstacle(run.id(), gap, loss.lack);
-      if (draft_ || !loss.lack.empty() || !may_work_on(run.id())) continue;
+      if (draft_ || !loss.lack.empty() || !may_work_on(run.id(), gap)) continue;
       if (would_interrupt() && !may_interrupt_for(run.id(), gap)) continue;
       if (!next || loss.due < next->due) next = {&run, gap, loss.due};
     }
   }
+  std::erase_if(asked_saves_, [this](const std::string& listing) { return !losses_.contains(listing); });
   if (!next) return;
   draft_.emplace(*next->run, next->gap);
   unhindered_ = now;
@@ -222,7 +226,7 @@ void ReplayJob::store_log_segment(const RunMetadata& run) {
   }
   if (!stored_->failure.empty()) return put_off(std::string(stored_->failure), false);
   Shard& blob = stored_->part.shards.front();
-  replica_index_.credit(blob, storing_since_);
+  replica_index_.credit({&blob, 1}, storing_since_);
   commit([&](RunMetadata& mended) {
     mended.mutable_history()
         ->mutable_log_segments(*draft_->gap().log_segment)
@@ -231,11 +235,25 @@ void ReplayJob::store_log_segment(const RunMetadata& run) {
 }
 
 void ReplayJob::replace_save(const RunMetadata& run) {
-  const std::string& listing = draft_->gap().listing;
-  const auto index = static_cast<int>(std::ranges::find(run.saves(), listing) - run.saves().begin());
-  if (index == run.saves_size()) return drop_draft();
-  if (Manifest::parse(view_of(listing)).digest != ending_->manifest.digest) return put_off(impure, true);
-  commit([&](RunMetadata& mended) { mended.set_saves(index, string_of(ending_->manifest.serialise())); });
+  const std::vector<SaveId> saves = saves_of(run);
+  const auto lost = std::ranges::find(saves, draft_->gap().step, &SaveId::step);
+  if (lost == saves.end() || name_prefix(*lost) != draft_->gap().listing) return drop_draft();
+  const std::optional<std::string> digest = history_.digest_of(run, *lost);
+  if (!digest && services_.loop.now() - unhindered_ > longest_wait)
+    return put_off("the history, which has its digest, cannot be read", false);
+  if (!digest) return;
+  if (!digest->empty() && *digest != ending_->manifest.digest.hex()) return put_off(impure, true);
+  if (!manifest_writer_) {
+    const WorkerSet worker_set = launcher_.worker_set(run);
+    manifest_writer_.emplace(services_, replica_index_, ending_->manifest, ending_->ownership,
+                             worker_set.replicas, worker_set.redundancy, changed_);
+  }
+  const std::optional<std::string> failure = manifest_writer_->failure();
+  if (!failure) return;
+  if (!failure->empty()) return put_off(*failure, false);
+  commit([&](RunMetadata& mended) {
+    halo::replace_save(mended, ending_->manifest.id, manifest_writer_->blob());
+  });
 }
 
 void ReplayJob::commit(const std::function<void(RunMetadata&)>& mend) {
@@ -266,8 +284,8 @@ void ReplayJob::note_fault(const Epoch& epoch, const std::string& reporter, cons
   // The state that it goes on from takes room too.
   const Redundancy redundancy = epoch.redundancy();
   if (report.kind() == wire::FaultReport::NOT_SAVED &&
-      !replica_index_.has_room_for(2 * epoch.save_bytes() / redundancy.copies, redundancy))
-    repairer_.make_room();
+      !disks_.takes(2 * epoch.save_bytes() / redundancy.copies, redundancy))
+    reconciler_.make_room();
 }
 
 void ReplayJob::epoch_ends(const Epoch& /*epoch*/) { unhindered_ = services_.loop.now(); }
@@ -286,6 +304,7 @@ void ReplayJob::log_obstacle(uint64_t run, const Gap& gap, const std::string& ob
 /// The active run, if there is one, has the nodes meanwhile.
 void ReplayJob::put_off(const std::string& obstacle, bool hopeless) {
   log_obstacle(draft_->run(), draft_->gap(), obstacle);
+  asked_saves_.erase(draft_->gap().listing);
   const Duration now = services_.loop.now();
   if (would_interrupt()) {
     Failure& failure = failures_[draft_->run()];
@@ -296,7 +315,7 @@ void ReplayJob::put_off(const std::string& obstacle, bool hopeless) {
   const RunMetadata* run = find_run(registry_.metadata(), draft_->run());
   if (run) {
     std::vector<Duration*> dues;
-    for (const Gap& gap : gap_finder_.gaps_in(*run)) {
+    for (const Gap& gap : gaps_in(*run, replica_index_)) {
       const auto loss = losses_.find(gap.listing);
       if (loss != losses_.end()) dues.push_back(&loss->second.due);
     }
@@ -317,6 +336,7 @@ void ReplayJob::drop_draft() {
   ending_.reset();
   storing_.reset();
   stored_.reset();
+  manifest_writer_.reset();
   fatal_.clear();
   changed_();
 }

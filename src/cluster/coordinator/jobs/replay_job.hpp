@@ -31,6 +31,8 @@ class ReplayJob final : public EpochJob {
   };
   /// Makes the run's gaps urgent, for as long as this is called now and then.
   Prospect ask_for(const RunMetadata& run, int log_segment);
+  /// A reader has asked for the save, so if it is lost it is recomputed even while a run is active.
+  void ask_for(const SaveId& save) { asked_saves_.insert(name_prefix(save)); }
   /// The same for the first lost log segment, or else, `with_saves`, the first lost save, if there is one.
   std::optional<Prospect> ask_for_all(const RunMetadata& run, bool with_saves);
 
@@ -61,7 +63,7 @@ class ReplayJob final : public EpochJob {
   void start_afresh() override;
 
   Prospect ask_for(const RunMetadata& run, const Gap& gap);
-  bool may_work_on(uint64_t run) const;
+  bool may_work_on(uint64_t run, const Gap& gap) const;
   bool would_interrupt() const;
   bool may_interrupt_for(uint64_t run, const Gap& gap) const;
   std::string lack_of(const RunMetadata& run);
@@ -76,7 +78,7 @@ class ReplayJob final : public EpochJob {
   void put_off(const std::string& obstacle, bool hopeless);
   void drop_draft();
 
-  GapFinder gap_finder_;
+  std::set<std::string> asked_saves_;     ///< by listing, until an attempt has ended
   std::map<std::string, Loss> losses_;    ///< by listing
   std::map<uint64_t, Duration> asked_;    ///< when, by run
   std::map<uint64_t, Failure> failures_;  ///< by run, until one of its gaps is recomputed

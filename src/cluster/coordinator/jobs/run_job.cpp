@@ -2,6 +2,7 @@
 
 #include "cluster/coordinator/epochs/deaths.hpp"
 #include "cluster/costs.hpp"
+#include "cluster/id_set.hpp"
 #include "cluster/orders.hpp"
 #include "cluster/timeline.hpp"
 
@@ -42,7 +43,7 @@ bool RunJob::prepare() {
 
 /// Returns whether it has begun a change of the metadata.
 bool RunJob::makes_room() {
-  if (!replica_index_.previous_saves_are_in_the_way(run())) return false;
+  if (!disks_.previous_saves_are_in_the_way(run())) return false;
   services_.log("the save before the last is deleted, to make room for the next");
   give_up_previous_saves();
   return true;
@@ -55,20 +56,30 @@ bool RunJob::makes_room(Epoch& epoch) {
   if (now < next_look_at_room_ || !epoch.reached_step()) return false;
   next_look_at_room_ = now + (epoch.awaits_room() ? tick_period / 2 : room_period);
   const Redundancy redundancy = epoch.redundancy();
-  if (replica_index_.earlier_runs_are_in_the_way(epoch.save_bytes() / redundancy.copies, redundancy)) {
+  if (disks_.earlier_runs_are_in_the_way(epoch.save_bytes() / redundancy.copies, redundancy)) {
     services_.log("earlier runs give up the save before their last, to make room");
     give_up_previous_saves(/*except_run=*/run().id());
     return true;
   }
-  if (now >= making_way_until_ || !replica_index_.awaits_deletions(making_way_)) making_way_.clear();
-  if (epoch.awaits_room() && making_way_.empty()) epoch.has_room();
+  std::erase_if(making_way_, [&](const SaveId& save) {
+    return now >= making_way_until_ ||
+           !std::ranges::binary_search(replica_index_.stored_states(save.run), save);
+  });
+  if (!epoch.awaits_room() || !making_way_.empty()) return false;
+  // The shards of a save that has failed take the room that this try needs.
+  const auto has_failed = [&](const SaveId& save) {
+    return save.step > epoch.first_step() && save.step >= progress_of(run()) &&
+           contains(run().closed_epochs(), save.epoch);
+  };
+  if (now >= making_way_until_ || std::ranges::none_of(replica_index_.stored_states(run().id()), has_failed))
+    epoch.has_room(membership_);
   return false;
 }
 
 void RunJob::give_up_previous_saves(uint64_t except_run) {
-  const std::set<uint64_t> runs = replica_index_.runs_with_spare_saves(except_run);
+  const std::set<uint64_t> runs = disks_.runs_with_previous_saves(except_run);
   for (const RunMetadata& run : registry_.metadata().runs()) {
-    if (runs.contains(run.id())) making_way_.insert(Manifest::parse(view_of(run.previous_save())).id);
+    if (runs.contains(run.id())) making_way_.insert(*previous_save_of(run));
   }
   making_way_until_ = services_.loop.now() + time_for_deletions;
   registry_.change([&](Metadata& metadata) { drop_previous_saves(metadata, runs); });
@@ -96,8 +107,10 @@ Launcher::Verdict RunJob::consider_launch() {
 
   if (unannounced_checkpoint_ && unannounced_checkpoint_->manifest.id.step != verdict.launch->opening.step)
     set_unannounced_checkpoint(std::nullopt);
-  verdict.launch->awaits_room =
-      !making_way_.empty() || !replica_index_.runs_with_spare_saves(/*except_run=*/run.id()).empty();
+  if (save_failed_) making_way_until_ = services_.loop.now() + time_for_deletions;
+  verdict.launch->follows_failed_save = save_failed_;
+  verdict.launch->awaits_room = save_failed_ || !making_way_.empty() ||
+                                !disks_.runs_with_previous_saves(/*except_run=*/run.id()).empty();
   verdict.launch->may_end_after = verdict.launch->opening.announced_step;
   if (!verdict.rollback.empty()) {
     recovering_ = true;
@@ -119,7 +132,7 @@ void RunJob::metadata_launch(Metadata& metadata, uint64_t step, const std::strin
   run.set_unexplained_faults(suspicions_.unexplained_faults);
   *run.mutable_vanishings() = suspicions_.vanishings;
   // Until a state has been measured, nothing shows that the run can do without a machine that it once had.
-  if (!run.ownership().nodes().empty() || room_bytes() > run.most_room_bytes()) note_room(run);
+  if (run.has_saved_memory_bytes() || room_bytes() > run.most_room_bytes()) note_room(run);
   if (rollback.empty()) return;
   // Clients know of no unannounced checkpoint, so they are told the step that is safe.
   const uint64_t safe_step = last_saved_step(run).value_or(run.definition().first_step());
@@ -192,7 +205,7 @@ void RunJob::steer(Epoch& epoch) {
   }
   if (makes_room(epoch) || !std::exchange(members_changed_, false)) return;
   registry_.change([this](Metadata& metadata) {
-    list_members(metadata, control_.nodes());
+    metadata.set_epoch_nodes(control_.nodes().size());
     note_room(latest_run(metadata));
   });
 }
@@ -202,7 +215,8 @@ void RunJob::take(Epoch& epoch, StoredState state) {
   const uint64_t step = state.manifest.id.step;
   const RunDefinition& definition = run.definition();
   const bool recomputed = run.has_last_saved() && step <= run.last_saved().step();
-  if (recomputed && (step == run.last_saved().step() || keeps(definition, step))) return replace_save(state);
+  if (recomputed && (step == run.last_saved().step() || keeps(definition, step)))
+    return take_recomputed(epoch, std::move(state));
   if (recomputed || state.is_unannounced_checkpoint) {
     if (!recomputed) services_.log("step {} is stored, in case a node fails", step);
     set_unannounced_checkpoint(std::move(state));
@@ -214,58 +228,72 @@ void RunJob::take(Epoch& epoch, StoredState state) {
                      epoch.replicas(), epoch.redundancy(), changed_);
 }
 
-void RunJob::replace_save(const StoredState& state) {
-  const RunMetadata& run = this->run();
+void RunJob::take_recomputed(Epoch& epoch, StoredState state) {
   const uint64_t step = state.manifest.id.step;
-  RunFiles files = RunFiles::of(run);
-  const auto old = std::ranges::find(files.saves, step, [](const Manifest& save) { return save.id.step; });
-  if (old == files.saves.end()) return after_save(step);
-  if (old->digest != state.manifest.digest) {
+  const std::vector<SaveId> saves = saves_of(run());
+  const auto old = std::ranges::find(saves, step, &SaveId::step);
+  if (old == saves.end()) return after_save(step);
+  const std::optional<std::string> digest = history_.digest_of(run(), *old);
+  if (!digest) {  // The run does not wait for that, and the ReplayJob makes the step later.
+    set_unannounced_checkpoint(std::move(state));
+    return after_save(step);
+  }
+  if (!digest->empty() && *digest != state.manifest.digest.hex()) {
     return finish(RUN_FAILED,
                   fmt::format("step {} was saved with digest {}, but recomputing it gave {}: the model "
                               "depends on something other than its state and its random numbers, or another "
                               "version of halo saved that step",
-                              step, old->digest.hex(), state.manifest.digest.hex()));
+                              step, *digest, state.manifest.digest.hex()));
   }
-  *old = state.manifest;
-  const bool caught_up = step == run.last_saved().step();
+  recomputed_ = state.manifest.id;
+  manifest_writer_.emplace(services_, replica_index_, std::move(state.manifest), std::move(state.ownership),
+                           epoch.replicas(), epoch.redundancy(), changed_);
+}
+
+void RunJob::commit_recomputed() {
+  const std::optional<std::string> failure = manifest_writer_->failure();
+  if (!failure) return;
+  if (!failure->empty()) return control_.fault("the manifest was not stored: " + *failure);
   registry_.change(
       [&](Metadata& metadata) {
-        files.write_to(latest_run(metadata));
+        replace_save(latest_run(metadata), recomputed_, manifest_writer_->blob());
         latest_run(metadata).clear_unexplained_faults();
-        if (caught_up) *latest_run(metadata).mutable_ownership() = state.ownership;
       },
-      [this, step, caught_up] {
+      [this, step = recomputed_.step, caught_up = recomputed_.step == last_saved_step(run())] {
         if (caught_up) launcher_.note_progress(control_.nodes());
         set_unannounced_checkpoint(std::nullopt);
         after_save(step);
       });
+  manifest_writer_.reset();
 }
 
 bool RunJob::commit_taken(Epoch& epoch) {
+  if (manifest_writer_) {
+    commit_recomputed();
+    return true;
+  }
   if (!announcer_ || !announcer_->ready()) return announcer_.has_value();
-  if (!repairer_.insist_on_blobs(run())) {
+  if (!reconciler_.insist_on_blobs(run())) {
     waiting_ = "copying the model and the history to another disk, before a step counts as saved";
   } else if (!replicator_.is_durable(run())) {
     // Until then nothing is deleted, so further saves would fill the disks.
     waiting_ = awaiting_metadata_file;
   } else {
     waiting_.clear();
-    commit_event(epoch);
+    if (reconciler_.insist_on_save(announcer_->manifest().id)) commit_event(epoch);
   }
   return true;
 }
 
 void RunJob::commit_event(Epoch& epoch) {
-  if (!announcer_->failure().empty())
-    return control_.fault("the history was not stored: " + announcer_->failure());
+  if (!announcer_->failure().empty()) return control_.fault(announcer_->failure());
   const uint64_t step = announcer_->step();
   const bool halted = epoch.halts_at(step);
   // The next save must fit too, even if the state has doubled by then.
   const Manifest& save = announcer_->manifest();
-  bool has_room = replica_index_.has_room_for(2 * save.bytes(), epoch.redundancy(), save.shards);
+  const bool has_room = disks_.takes(2 * save.bytes(), epoch.redundancy(), save.id);
   const auto edit = [&](Metadata& metadata) {
-    if (!has_room) drop_previous_saves(metadata, replica_index_.runs_with_spare_saves());
+    if (!has_room) drop_previous_saves(metadata, disks_.runs_with_previous_saves());
     RunMetadata& run = latest_run(metadata);
     announcer_->apply(run, has_room);
     if (announcer_->ends_run()) end_at(*run.mutable_definition(), step);
@@ -278,12 +306,10 @@ void RunJob::commit_event(Epoch& epoch) {
     set_unannounced_checkpoint(std::nullopt);
     registry_.active_run() ? after_save(step, is_cramped) : forget_run();
   };
-  bool fits = registry_.grow(edit, saved);
-  if (!fits && std::exchange(has_room, false)) fits = registry_.grow(edit, saved);
+  const bool fits = registry_.grow(edit, saved, active_run_bytes);
   announcer_.reset();
   delays_.Clear();
-  if (!fits)
-    finish(RUN_FAILED, "too many saves are kept to be listed: forget earlier runs, or keep fewer steps");
+  if (!fits) finish(RUN_FAILED, "the cluster's metadata is full: forget earlier runs");
 }
 
 void RunJob::after_save(uint64_t step, bool is_cramped) {
@@ -298,12 +324,21 @@ void RunJob::after_save(uint64_t step, bool is_cramped) {
   deletion_wait_ = {.until = services_.loop.now() + time_for_deletions};
 }
 
+/// Whether some member still lists a shard of an older save that the run no longer keeps.
+bool RunJob::awaits_deletions() {
+  std::vector<SaveId> kept = all_saves_of(run());
+  std::ranges::sort(kept);
+  return std::ranges::any_of(replica_index_.stored_states(run().id()), [&](const SaveId& id) {
+    return id.epoch != 0 && id.step < run().last_saved().step() && !std::ranges::binary_search(kept, id);
+  });
+}
+
 /// On disks that hold only two saves, the next must not begin until the one before the last is gone.
 void RunJob::release_after_deletions(Epoch& epoch) {
   const Duration now = services_.loop.now();
   if (!deletion_wait_ || now < deletion_wait_->next_look) return;
   deletion_wait_->next_look = now + tick_period / 2;
-  if (now < deletion_wait_->until && replica_index_.awaits_deletions(run())) return;
+  if (now < deletion_wait_->until && awaits_deletions()) return;
   deletion_wait_.reset();
   epoch.release(membership_);
 }
@@ -359,6 +394,7 @@ void RunJob::epoch_ends(const Epoch& epoch) {
   orderly_ |= epoch.map() != nullptr;
   announcer_.reset();
   resizer_.reset();
+  manifest_writer_.reset();
   members_changed_ = false;
   next_look_at_room_ = {};
   deletion_wait_.reset();
@@ -380,8 +416,7 @@ void RunJob::end_latest_run(Metadata& metadata, RunPhase phase, const std::strin
   run.clear_most_room_bytes();
   for (const uint64_t order : stop_orders_) note_order(run, order);
   if (phase == RUN_STOPPED) note_command(metadata, run);
-  if (phase == RUN_DONE && replica_index_.room().machines < machines_for_other_pairs)
-    run.clear_previous_save();
+  if (phase == RUN_DONE && membership_.room().machines < machines_for_other_pairs) run.clear_previous_save();
 }
 
 void RunJob::finish(RunPhase phase, const std::string& reason) {
@@ -436,10 +471,10 @@ bool RunJob::needs_memory_of(const Member& draining_node) const {
   return !waiting_.empty() && launcher_.needs_draining_nodes(*run);
 }
 
-Repairer::Pace RunJob::pace_of_repairs() const {
-  if (step()) return Repairer::Pace::gentle;
+Reconciler::Pace RunJob::pace_of_repairs() const {
+  if (step()) return Reconciler::Pace::gentle;
   const bool starting = registry_.active_run() && (epoch() || waiting_.empty());
-  return starting ? Repairer::Pace::paused : Repairer::Pace::hurried;
+  return starting ? Reconciler::Pace::paused : Reconciler::Pace::hurried;
 }
 
 bool RunJob::is_in_own_setup() const {

@@ -36,7 +36,7 @@ class RunJob final : public EpochJob {
   /// Whether a leaving node keeps its region, because the others lack the memory.
   bool needs_memory_of(const Member& draining_node) const;
   bool waits_for_machines() const { return !epoch() && launcher_.waits_for_nodes(); }
-  Repairer::Pace pace_of_repairs() const;
+  Reconciler::Pace pace_of_repairs() const;
   /// Whether the run waits for the coordinator to load its model.
   bool is_in_own_setup() const;
   /// Whether another coordinator could take over with no work lost.
@@ -67,7 +67,9 @@ class RunJob final : public EpochJob {
   bool makes_room(Epoch& epoch);
   void give_up_previous_saves(uint64_t except_run = 0);
   bool gives_way_to_history();
-  void replace_save(const StoredState& state);
+  void take_recomputed(Epoch& epoch, StoredState state);
+  void commit_recomputed();
+  bool awaits_deletions();
   void commit_event(Epoch& epoch);
   void after_save(uint64_t step, bool is_cramped = false);
   void release_after_deletions(Epoch& epoch);
@@ -84,10 +86,11 @@ class RunJob final : public EpochJob {
   LinkGraph& links_;
 
   std::optional<Resizer> resizer_;  ///< of the running epoch
-  bool members_changed_ = false;    ///< since the metadata listed them
+  bool members_changed_ = false;    ///< since the metadata counted them
   Duration next_look_at_role_{};
   Duration next_look_at_room_{};
   std::optional<Announcer> announcer_;
+  SaveId recomputed_;  ///< whose manifest is being written
   std::optional<DeletionWait> deletion_wait_;
   std::set<SaveId> making_way_;  ///< previous saves that were given up, and may still be on the disks
   Duration making_way_until_{};

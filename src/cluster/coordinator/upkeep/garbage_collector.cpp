@@ -12,8 +12,12 @@ constexpr uint64_t every_step = std::numeric_limits<uint64_t>::max();
 }  // namespace
 
 GarbageCollector::GarbageCollector(const Services& services, const Registry& registry, Membership& membership,
-                                   const MetadataFileReplicator& replicator)
-    : services_(services), registry_(registry), membership_(membership), replicator_(replicator) {}
+                                   const ReplicaIndex& index, const MetadataFileReplicator& replicator)
+    : services_(services),
+      registry_(registry),
+      membership_(membership),
+      index_(index),
+      replicator_(replicator) {}
 
 void GarbageCollector::hold(std::optional<SaveId> save) {
   if (held_ && save && held_->step < save->step) passed_.insert(*held_);
@@ -28,13 +32,9 @@ void GarbageCollector::hold_for_replay(uint64_t run, std::optional<SaveId> save)
 
 std::set<uint64_t> GarbageCollector::unknown_runs() const {
   std::set<uint64_t> runs;
-  for (const auto& [name, member] : membership_.members()) {
-    for (const auto& copy : member.inventory.copies()) {
-      if (const std::optional<SaveId> id = id_in_name(copy.name())) runs.insert(id->run);
-    }
+  for (const auto& [run, has_manifest] : index_.stored_runs()) {
+    if (!is_known(registry_.metadata(), run)) runs.insert(run);
   }
-  const Metadata& metadata = registry_.metadata();
-  std::erase_if(runs, [&](uint64_t run) { return is_known(metadata, run); });
   return runs;
 }
 
@@ -51,11 +51,19 @@ void GarbageCollector::report_unknown_runs() {
   }
 }
 
-std::set<SaveId> GarbageCollector::saves_being_read() const {
+/// A hold outlasts the last member that had it, so that its reader has time to find the others.
+std::set<SaveId> GarbageCollector::saves_being_read() {
+  for (const auto& [save, node] : std::exchange(held_on_, {})) {
+    if (membership_.at(node) != nullptr) continue;
+    pins_.add(node, save);
+    pins_.broken(node);
+  }
   std::set<SaveId> saves = pins_.saves();
   for (const auto& [name, member] : membership_.members()) {
-    for (const wire::SaveId& save : member.latest.held_saves()) saves.insert(wire::decode(save));
+    for (const wire::SaveId& save : member.latest.held_saves())
+      held_on_.try_emplace(wire::decode(save), member.address());
   }
+  for (const auto& [save, node] : held_on_) saves.insert(save);
   return saves;
 }
 
@@ -67,6 +75,7 @@ void GarbageCollector::keep_house() {
   has_heard_members_ |= membership_.settled();
   if (!has_heard_members_ || now < tidied_at_ + tick_period) return;
   const std::set<SaveId> read_before = std::exchange(being_read_, saves_being_read());
+  if (being_read_ != read_before) ++readers_version_;
   const bool unpinned = !std::ranges::includes(being_read_, read_before);
   const bool changed = std::exchange(tidied_version_, metadata.version()) != metadata.version();
   if (!changed && !unpinned && now < tidied_at_ + tidying_period) return;
@@ -85,12 +94,10 @@ void GarbageCollector::keep_house() {
       tidied_version_.reset();
       continue;
     }
-    const RunFiles files = RunFiles::of(run);
     SaveId moment{run.id(), every_step, metadata.epoch()};
     if (run.phase() == RUN_ACTIVE || run.id() == replayed_run_) {
       moment.epoch = metadata.epoch() - 1;
-      if (!files.saves.empty() && files.saves.back().id.epoch == metadata.epoch())
-        moment = files.saves.back().id;
+      if (const auto last = last_save_of(run); last && last->epoch == metadata.epoch()) moment = *last;
       for (const std::optional<SaveId>& held : {held_, replayed_}) {
         if (held && held->run == run.id() && held->epoch == metadata.epoch()) moment = *held;
       }
@@ -100,18 +107,16 @@ void GarbageCollector::keep_house() {
     keep.set_progress(progress_of(run));
     *keep.mutable_closed_epochs() = run.closed_epochs();
     *keep.mutable_moment() = wire::encode(moment);
-    for (const Manifest& save : files.saves) *keep.add_saves() = wire::encode(save.id);
-    if (files.previous) *keep.add_saves() = wire::encode(files.previous->id);
-    for (const std::string& spare : run.spare_saves())
-      *keep.add_saves() = wire::encode(Manifest::parse(view_of(spare)).id);
-    for (const SaveId& save : being_read_) *keep.add_saves() = wire::encode(save);
-    for (const std::optional<SaveId>& held : {held_, replayed_}) {
-      if (held) *keep.add_saves() = wire::encode(*held);
+    for (const SaveId& save : all_saves_of(run)) append(*keep.mutable_saves(), save);
+    std::vector<std::optional<SaveId>> in_use{held_, replayed_};
+    in_use.insert(in_use.end(), being_read_.begin(), being_read_.end());
+    for (const std::optional<SaveId>& save : in_use) {
+      if (save && save->run == run.id()) append(*keep.mutable_saves(), *save);
     }
     for (const SaveId& save : passed_) {
       if (save.run == run.id()) *keep.add_passed_unannounced_checkpoints() = wire::encode(save);
     }
-    for (const Shard& log_segment : files.log_segments) keep.add_blobs(log_segment.name);
+    for (const Shard& log_segment : RunFiles::of(run).log_segments) keep.add_blobs(log_segment.name);
   }
   membership_.publish(std::move(housekeeping));
 }

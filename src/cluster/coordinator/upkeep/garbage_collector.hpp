@@ -21,7 +21,7 @@ namespace halo {
 class GarbageCollector {
  public:
   GarbageCollector(const Services& services, const Registry& registry, Membership& membership,
-                   const MetadataFileReplicator& replicator);
+                   const ReplicaIndex& index, const MetadataFileReplicator& replicator);
 
   /// Keeps a save that a client is being told of, until it can place its own Hold, however slow its link is:
   /// for as long as its connection lasts, and a little longer.
@@ -35,20 +35,27 @@ class GarbageCollector {
   /// The runs of which members have files, and of which the metadata says nothing. Their files stay.
   std::set<uint64_t> unknown_runs() const;
 
+  /// The saves that readers hold, as of the last `keep_house`.
+  const std::set<SaveId>& being_read() const { return being_read_; }
+  uint64_t readers_version() const { return readers_version_; }
+
   /// Gives the membership new orders for the nodes, if that is due.
   void keep_house();
 
  private:
   void report_unknown_runs();
-  std::set<SaveId> saves_being_read() const;
+  std::set<SaveId> saves_being_read();
 
   const Services& services_;
   const Registry& registry_;
   Membership& membership_;
+  const ReplicaIndex& index_;
   const MetadataFileReplicator& replicator_;
 
   HoldList pins_{services_.loop};
   std::set<SaveId> being_read_;  ///< at the last look
+  uint64_t readers_version_ = 0;
+  std::map<SaveId, Address> held_on_;  ///< one member for each of those
   bool has_heard_members_ = false;
   std::optional<SaveId> held_;
   std::set<SaveId> passed_;  ///< were held before it, and are beyond the last saved step

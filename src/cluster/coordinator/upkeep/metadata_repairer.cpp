@@ -25,7 +25,7 @@ uint64_t changes_in(const MetadataFileHead& head) {
 }  // namespace
 
 MetadataRepairer::MetadataRepairer(const Services& services, Registry& registry, const Membership& membership,
-                                   ReplicaIndex& replica_index, const MetadataFileReplicator& replicator)
+                                   ReplicaIndex& replica_index, MetadataFileReplicator& replicator)
     : services_(services),
       registry_(registry),
       membership_(membership),
@@ -48,7 +48,8 @@ bool MetadataRepairer::note(const Member& member) {
 
 void MetadataRepairer::receive(MetadataFile metadata_file) {
   const uint64_t run = metadata_file.head().run();
-  if (asked_at_.erase(run) == 0) return;
+  if (asked_at_.erase(run) == 0 || (run == forgotten_list && replicator_.take_old_rows(metadata_file)))
+    return;
   try {
     if (run != forgotten_list) run_in(metadata_file);
     fetched_[run] = std::move(metadata_file);
@@ -73,7 +74,7 @@ void MetadataRepairer::advance(const std::function<void()>& before_commit) {
     for (const auto& [name, member] : membership_.members()) note(member);
   }
   const std::map<uint64_t, Offer> offers = best_offers();
-  if (offers.empty() || !fetch(offers)) return;
+  if (offers.empty() || !fetch(offers) || !replica_index_.is_complete()) return;
   std::vector<MetadataFile> metadata_files;
   metadata_files.reserve(offers.size());
   for (const auto& [run, offer] : offers) metadata_files.push_back(std::move(fetched_.at(run)));
@@ -116,10 +117,11 @@ bool MetadataRepairer::fetch(const std::map<uint64_t, Offer>& offers) {
 }
 
 void MetadataRepairer::commit(std::vector<MetadataFile> metadata_files) {
+  const auto find = [this](const SaveId& state) {
+    return StateOnNodes{replica_index_.is_whole(state), replica_index_.digest_of(state)};
+  };
   const auto merge = [&](Metadata& metadata) {
-    merge_metadata_files(
-        metadata, metadata_files, [this](Manifest save) { return replica_index_.locate(save); },
-        services_.random);
+    merge_metadata_files(metadata, metadata_files, find, services_.random);
   };
   while (!metadata_files.empty() && !registry_.grow(merge, [this] { committing_ = false; })) {
     const auto largest = std::ranges::max_element(metadata_files, {},

@@ -16,7 +16,7 @@ namespace halo {
 class MetadataRepairer {
  public:
   MetadataRepairer(const Services& services, Registry& registry, const Membership& membership,
-                   ReplicaIndex& replica_index, const MetadataFileReplicator& replicator);
+                   ReplicaIndex& replica_index, MetadataFileReplicator& replicator);
 
   /// The member is new, or its list of metadata files is. Returns whether it has any that the metadata lacks.
   bool note(const Member& member);
@@ -45,7 +45,7 @@ class MetadataRepairer {
   Registry& registry_;
   const Membership& membership_;
   ReplicaIndex& replica_index_;
-  const MetadataFileReplicator& replicator_;
+  MetadataFileReplicator& replicator_;
 
   std::optional<Duration> first_look_;
   bool gathered_ = false;

@@ -1,0 +1,31 @@
+#include "cluster/coordinator/history/manifest_writer.hpp"
+
+namespace halo {
+
+ManifestWriter::ManifestWriter(const Services& services, ReplicaIndex& index, Manifest manifest,
+                               Ownership ownership, ReplicasPtr replicas, Redundancy redundancy,
+                               std::function<void()> changed) {
+  const auto listing = std::make_shared<Listing>(Listing{std::move(manifest), std::move(ownership)});
+  const auto stored = [this, &index, listing, changed = std::move(changed),
+                       ordered = services.loop.now()](SaveResult result) {
+    if (result.failure.empty()) {
+      index.credit(result.part.shards, ordered);
+      listing->blob = result.part.shards.front();
+      blob_ = string_of(serialise(listing->blob));
+      index.remember(std::move(*listing));
+    }
+    failure_ = std::move(result.failure);
+    changed();
+  };
+  const auto content = std::make_shared<Bytes>();
+  const auto store = [=, this, &services, &index] {
+    Shard first = listing->manifest.shards.empty() ? Shard() : listing->manifest.shards.front();
+    index.locate(first);
+    storing_ = services.checkpoint_store.store_manifest(listing->manifest.id, std::move(*content),
+                                                        first.replicas, replicas, redundancy, stored);
+  };
+  services.loop.background([=] { *content = manifest_blob(listing->manifest, listing->ownership); },
+                           lifetime_.guard(store));
+}
+
+}  // namespace halo

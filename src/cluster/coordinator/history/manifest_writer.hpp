@@ -1,0 +1,25 @@
+// Stores the manifest of a save, which must be done before the metadata lists the save.
+#pragma once
+
+#include "cluster/coordinator/epochs/launch.hpp"
+
+namespace halo {
+
+class ManifestWriter {
+ public:
+  ManifestWriter(const Services& services, ReplicaIndex& index, Manifest manifest, Ownership ownership,
+                 ReplicasPtr replicas, Redundancy redundancy, std::function<void()> changed);
+
+  /// Nothing until it has ended. Empty if the manifest is stored.
+  const std::optional<std::string>& failure() const { return failure_; }
+  /// The blob, as the metadata names it.
+  const std::string& blob() const { return blob_; }
+
+ private:
+  std::optional<std::string> failure_;
+  std::string blob_;
+  CheckpointStore::JobPtr storing_;
+  Lifetime lifetime_;
+};
+
+}  // namespace halo

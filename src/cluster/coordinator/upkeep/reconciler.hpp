@@ -1,0 +1,124 @@
+// Works towards the copies that copy_policy.hpp asks for. The nodes do the copying.
+//
+// It *surveys* each Want whose replicas have changed, and then has the most urgent files copied, put together
+// from damaged copies, or read. It deletes nothing: see garbage_collector.hpp.
+//
+// A node lists a copy until it fails to read it, so an inventory may hide damage for a long time. A drained
+// node may be wiped at once. So only copies that have been read in full during a drain stand in for its own.
+#pragma once
+
+#include "cluster/coordinator/upkeep/copy_policy.hpp"
+#include "cluster/coordinator/upkeep/garbage_collector.hpp"
+
+namespace halo {
+
+class Reconciler {
+ public:
+  Reconciler(const Services& services, Registry& registry, const Membership& membership, ReplicaIndex& index,
+             const GarbageCollector& collector, std::function<void()> changed);
+
+  /// Call it in each turn, after ReplicaIndex::advance.
+  void survey();
+
+  /// Copies wait while nodes are restoring, and are paced while they step. Those of last copies are never
+  /// paced, and that of an import's last copy does not wait.
+  enum class Pace : uint8_t { paused, gentle, hurried };
+  void advance(Pace pace);
+
+  /// For a save that is about to be committed. Returns whether the run's model and history have as many
+  /// copies as it. If not, they are copied without the usual delay.
+  bool insist_on_blobs(const RunMetadata& run);
+  /// A drain may have begun since that save was planned. Returns whether its copies have been moved, or
+  /// cannot be.
+  bool insist_on_save(const SaveId& save);
+
+  /// Something that must be kept has found no room, so runs are to give up the save before their last: the
+  /// active run only if no other can, and none that might have to fall back on it.
+  void make_room() { lacks_room_ = true; }
+
+  /// What ties a leaving member to the cluster's files.
+  struct Ties {
+    bool is_known = false;            ///< if not, the rest may be out of date
+    bool needs_copies = false;        ///< a file that it may have lacks copies elsewhere
+    bool needs_reading = false;       ///< those copies have yet to be read
+    std::string unreadable;           ///< its copy of this file cannot be read, and nothing can replace it
+    std::string failure;              ///< why a file of it could not be copied
+    uint64_t run_with_lost_file = 0;  ///< which only this member may have
+    bool has_last_copy = false;
+  };
+  Ties ties_of(const Member& member) const;
+  /// Begins that reading, for the files that there are now. Further calls do nothing.
+  void read_stand_ins(const Member& member);
+
+ private:
+  struct Task {
+    enum class Kind : uint8_t { copy, salvage, read };
+    Kind kind;
+    Lack lack;
+    Shard shard;  ///< its replicas are the nodes to copy from, or to read
+  };
+  /// What has been tried for one file.
+  struct Attempts {
+    std::set<std::string> refused, given;  ///< nodes
+    std::string reason;                    ///< of the last refusal
+    std::string failure;                   ///< set once no node would take it
+    Duration not_before{};                 ///< unless its lack becomes more urgent than the next
+    Lack lack = Lack::none;
+    Duration not_read_before{};
+  };
+  struct Survey {
+    Want want;
+    std::optional<std::array<uint64_t, 3>> versions;
+    Duration stale_at = Duration::max();
+    std::vector<Task> tasks;                   ///< the most urgent few
+    std::map<std::string, Ties> ties;          ///< by member
+    std::map<std::string, Attempts> attempts;  ///< by file
+  };
+  struct Reading {
+    std::set<SaveId> wants;
+    std::map<std::string, std::set<std::string>> read_on;  ///< nodes, by file
+  };
+  struct UnderWay {
+    SaveId want;
+    Lack lack;
+    CheckpointStore::JobPtr job;
+  };
+
+  std::array<uint64_t, 4> versions() const;
+  void note_members();
+  void list_wants();
+  Surroundings surroundings_of(const Want& want);
+  size_t examine(Survey& survey);
+  void examine(Survey& survey, const LocatedFile& file, const Surroundings& around);
+  void add(Survey& survey, Task task) const;
+  void tie(Survey& survey, const LocatedFile& file, const Member& member, bool is_being_tried);
+  void settle_metadata();
+  void start(Survey& survey, const Task& task, const Surroundings& around, bool hurries);
+  void read(Survey& survey, const Task& task);
+  void fail(Survey& survey, const Task& task);
+  void end(const std::string& name, Survey& survey);
+
+  const Services& services_;
+  Registry& registry_;
+  const Membership& membership_;
+  ReplicaIndex& index_;
+  const GarbageCollector& collector_;
+  std::function<void()> changed_;
+
+  std::map<SaveId, Survey> surveys_;
+  std::vector<SaveId> order_;  ///< as `wanted` gave them
+  std::map<std::string, Ties> ties_;
+  std::optional<std::array<uint64_t, 4>> surveyed_;  ///< the versions of which all surveys are
+  uint64_t circumstances_ = 0;                       ///< rises when all surveys are stale
+  uint64_t members_version_ = 0;
+  Surroundings cluster_;
+  std::vector<const Member*> leaving_;
+  std::map<uint64_t, Reading> readings_;       ///< by Member::session
+  std::map<std::string, UnderWay> under_way_;  ///< by file
+  std::optional<SaveId> uncommitted_;
+  Duration next_look_{};
+  bool is_looking_ = false;  ///< from a look until no task is left
+  bool is_urgent_ = false, lacks_room_ = false;
+};
+
+}  // namespace halo
