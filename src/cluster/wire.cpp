@@ -33,6 +33,7 @@ Bytes seal(Request message) { return seal_in(&Envelope::mutable_request, message
 Bytes seal(Response message) { return seal_in(&Envelope::mutable_response, message); }
 Bytes seal(StoreMetadataFile message) { return seal_in(&Envelope::mutable_store_metadata_file, message); }
 Bytes seal(FetchMetadataFile message) { return seal_in(&Envelope::mutable_fetch_metadata_file, message); }
+Bytes seal(FetchManifest message) { return seal_in(&Envelope::mutable_fetch_manifest, message); }
 Bytes seal(MetadataFile message) { return seal_in(&Envelope::mutable_metadata_file, message); }
 
 void broadcast(Network& network, const MetadataFile& metadata_file, std::span<const Address> nodes) {

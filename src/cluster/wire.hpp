@@ -22,6 +22,7 @@ Bytes seal(Request message);
 Bytes seal(Response message);
 Bytes seal(StoreMetadataFile message);
 Bytes seal(FetchMetadataFile message);
+Bytes seal(FetchManifest message);
 Bytes seal(MetadataFile message);
 
 template <class Message>

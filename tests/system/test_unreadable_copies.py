@@ -69,15 +69,15 @@ def test_a_node_is_not_drained_while_it_may_have_the_last_copy_of_an_import(clus
 
 
 def test_a_node_is_not_drained_while_it_cannot_list_the_folder_of_a_last_copy(cluster):
-    replicas = copies(cluster)
-    (draining_node, last), *others = replicas.items()
+    (draining_node, last), *_ = copies(cluster).items()
     content = last.read_bytes()
-    for node in replicas:
+    for node in cluster.nodes:
         node.kill()
-    last.parent.chmod(0)
-    for _, lost in others:
+    # The nodes that were killed last may have made a fourth copy.
+    for lost in set(copies(cluster).values()) - {last}:
         lost.unlink()
-    for node in replicas:
+    last.parent.chmod(0)
+    for node in cluster.nodes:
         node.start()
     wait_until(lambda: len(cluster.status()["nodes"]) == 4, "their return")
     with cluster.command("drain", draining_node.name) as drain:

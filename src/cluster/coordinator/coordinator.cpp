@@ -34,6 +34,7 @@ Coordinator::Coordinator(const Services& services, const Leadership& leadership,
 
 void Coordinator::receive(const Address& from, wire::Envelope message) {
   if (message.has_heartbeat()) membership_.receive(std::move(*message.mutable_heartbeat()));
+  if (message.has_fetch_manifest()) replica_index_.receive(message.fetch_manifest());
   if (message.has_report()) run_scheduler_.receive(message.report());
   if (message.has_metadata_file()) {
     metadata_repairer_.receive(std::move(*message.mutable_metadata_file()));

@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration credit_time = 8s;
 constexpr Duration pause_after_failed_reading = 2s;
+constexpr Duration time_to_send_manifest = 4s;
 /// Manifests stay in memory, beside the index, up to so many shards in all.
 constexpr size_t most_cached_shards = 300'000;
 
@@ -21,7 +22,8 @@ auto* find_file(auto& files, const Shard& shard) {
 }
 
 /// Null if the content is not a manifest of the state that the blob is named for.
-ListingPtr parse_listing(Shard blob, const Bytes& content) try {
+ListingPtr parse_listing(Shard blob, ByteView content) try {
+  if (manifest_name(*id_in_name(blob.name), content) != blob.name) return nullptr;
   StoredManifest stored;
   if (!stored.ParseFromArray(content.data(), static_cast<int>(content.size()))) return nullptr;
   Listing listing{Manifest::parse(view_of(stored.manifest())), stored.ownership(), std::move(blob)};
@@ -167,38 +169,46 @@ std::optional<Shard> ReplicaIndex::manifest_of(const SaveId& state) const {
   return id_in_name(blob.name) == state ? std::optional(blob) : std::nullopt;
 }
 
-/// Begins to read the blob, unless it is in memory. Returns whether a first attempt is under way.
+/// Begins to read the blob, unless it is in memory. Returns whether it is worth waiting for.
 bool ReplicaIndex::read(const Shard& blob) {
-  Shard located = blob;
-  if (!locate(located)) return false;
+  const Holders holders = holders_of(blob);
+  if (holders.empty()) return false;
   Reading& reading = readings_[blob.name];
+  if (reading.listing) return false;
   const Duration now = services_.loop.now();
-  if (reading.listing || reading.failed_at > now - pause_after_failed_reading) return false;
-  if (reading.fetch) return !reading.failed_at;
+  if (reading.asked && membership_.at(*reading.asked) == nullptr) reading = {.used = reading.used};
+  if (now >= reading.next_request) {
+    if (reading.asked) ++reading.failures;
+    reading.asked = holders[reading.failures % holders.size()]->address;
+    reading.next_request = now + time_to_send_manifest;
+    wire::FetchManifest request;
+    request.set_blob(string_of(serialise(blob)));
+    wire::send(services_.network, *reading.asked, std::move(request));
+  }
+  return reading.failures < 2 * holders.size();
+}
 
+void ReplicaIndex::receive(const wire::FetchManifest& answer) {
+  const Shard blob = parse_shard(view_of(answer.blob()));
   const auto parsed = std::make_shared<ListingPtr>();
-  const auto ended = lifetime_.guard([this, parsed, name = blob.name] {
+  const auto ended = [this, parsed, name = blob.name] {
     trim_readings();
-    readings_[name] = {.listing = *parsed, .used = readings_[name].used};
-    if (!*parsed) readings_[name].failed_at = services_.loop.now();
+    Reading& reading = readings_[name];
+    if (*parsed) reading.listing = *parsed;
+    reading.asked.reset();
+    reading.next_request = services_.loop.now() + (++reading.failures > 3 ? pause_after_failed_reading : 0s);
     mark_changed(*id_in_name(name), name);
     summary_of(*id_in_name(name));
     changed_();
-  });
-  const auto fetched = [this, blob, parsed, ended](const RestoreResult& result, Bytes content) {
-    if (!result.failure.empty()) services_.log("cannot read a manifest: {}", result.failure);
-    services_.loop.background([=, content = std::move(content)] { *parsed = parse_listing(blob, content); },
-                              ended);
   };
-  reading.fetch = services_.checkpoint_store.fetch_blob(std::move(located), replicas_of(blob), fetched);
-  return !reading.failed_at;
+  services_.loop.background(
+      [=, content = answer.content()] { *parsed = parse_listing(blob, view_of(content)); },
+      lifetime_.guard(ended));
 }
 
 /// Those that nobody has asked for go first.
 void ReplicaIndex::trim_readings() {
-  std::erase_if(readings_, [this](const auto& entry) {
-    return !entry.second.fetch && !groups_.contains(*id_in_name(entry.first));
-  });
+  std::erase_if(readings_, [this](const auto& entry) { return !groups_.contains(*id_in_name(entry.first)); });
   std::vector<decltype(readings_)::iterator> cached;
   for (auto entry = readings_.begin(); entry != readings_.end(); ++entry) {
     if (entry->second.listing) cached.push_back(entry);

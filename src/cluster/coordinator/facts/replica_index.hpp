@@ -61,6 +61,8 @@ class ReplicaIndex {
   /// Spares the index the reading of a manifest that has just been stored.
   void remember(Listing listing);
 
+  void receive(const wire::FetchManifest& answer);
+
   /// Call it first in each turn. Reads manifests, and counts copies.
   void advance();
   /// Whether that has been done for every state. Until then, ask about few states at a time.
@@ -73,7 +75,7 @@ class ReplicaIndex {
   /// Null if the manifest is not in memory. It is then read, if any member has it.
   ListingPtr listing(const SaveId& state);
   ListingPtr listing(const Shard& blob);
-  /// Whether `listing` is null, and worth waiting for. It is not once a reading has failed.
+  /// Whether `listing` is null, and worth waiting for. It is not once every holder has failed.
   bool awaits_listing(const SaveId& state);
   bool awaits_listing(const Shard& blob);
   /// Empty unless the state's manifest has been read.
@@ -141,8 +143,9 @@ class ReplicaIndex {
   };
   struct Reading {
     ListingPtr listing;
-    CheckpointStore::JobPtr fetch;
-    std::optional<Duration> failed_at;
+    size_t failures = 0;  ///< the holders are asked in turn
+    std::optional<Address> asked;
+    Duration next_request{};
     Duration used{};
   };
 
