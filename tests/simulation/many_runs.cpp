@@ -251,7 +251,11 @@ class ManyRuns {
   void expect_replicas_to_have_kept(uint64_t id) {
     const auto catalogue = ask<RunCatalogue>([&](auto done) { client_->catalogue(id, done); });
     if (!catalogue) return;
-    RunFiles needed = RunFiles::of(catalogue->run);
+    // Also from the disks as they were, in case a manifest has been deleted together with its shards.
+    StoredManifests manifests;
+    manifests.read(cluster_.world);
+    for (const auto& [machine, image] : loss_.survivals()) manifests.read_image(image);
+    RunFiles needed = manifests.files_of(catalogue->run);
     for (const auto& [machine, image] : loss_.survivals()) {
       if (!image.contains(metadata_file_path(id))) continue;
       RunMetadata known = run_in(decode_metadata_file(*image.at(metadata_file_path(id))));
@@ -260,7 +264,7 @@ class ManyRuns {
       if (known.phase() == RUN_ACTIVE && !saves.empty() && is_passed({saves.back()}, catalogue->run))
         saves.pop_back();
       set_saves(known, saves);
-      RunFiles listed = files_on_disks(cluster_.world, known);
+      RunFiles listed = manifests.files_of(known);
       for (const Shard* shard : listed.shards()) {
         const bool is_needed = std::ranges::count(needed.shards(), shard->name, &Shard::name) > 0;
         findings_.expect(!is_needed || !image.contains(shard->name) || machine->drive().durable(shard->name),

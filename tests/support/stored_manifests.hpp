@@ -18,16 +18,19 @@ class StoredManifests {
   };
 
   void read(sim::SimWorld& world) {
-    for (sim::Machine& machine : world.machines()) {
-      for (const auto& [path, bytes] : machine.drive().durable()) {
-        if (is_manifest(path) && !states_.contains(path)) take(path, *bytes);
-      }
+    for (sim::Machine& machine : world.machines()) read_image(machine.drive().durable());
+  }
+
+  void read_image(const auto& files) {
+    for (const auto& [path, bytes] : files) {
+      if (is_manifest(path) && !states_.contains(path)) take(path, *bytes);
     }
   }
 
   /// Null if no disk has had it.
   const State* find(const RunMetadata& run, const SaveId& id) const {
-    const std::string name = id == import_of(run) ? parse_shard(view_of(run.imported().manifest())).name : name_prefix(id);
+    const std::string name =
+        id == import_of(run) ? parse_shard(view_of(run.imported().manifest())).name : name_prefix(id);
     const auto found = states_.lower_bound(name);
     return found != states_.end() && found->first.starts_with(name) ? &found->second : nullptr;
   }
@@ -51,13 +54,17 @@ class StoredManifests {
  private:
   void take(const std::string& path, ByteView file) try {
     if (file.size() < ShardIndex::trailer_bytes) return;
-    const ShardIndex index = ShardIndex::parse(file.last(ShardIndex::tail_bytes(file.last(ShardIndex::trailer_bytes), file.size())));
+    const ShardIndex index = ShardIndex::parse(
+        file.last(ShardIndex::tail_bytes(file.last(ShardIndex::trailer_bytes), file.size())));
     if (index.file_bytes() != file.size()) return;
     const IndexEntry& entry = index.entries.at(0);
     const Bytes content = to_plain(Bytes(file.first(entry.stored_bytes)), entry.plain_bytes);
     StoredManifest stored;
-    if (manifest_name(id_in_name(path).value(), content) != path || !stored.ParseFromString(string_of(content))) return;
-    states_[path] = {Manifest::parse(view_of(stored.manifest())), {path, file.size(), index.index_checksum(), index.box()}};
+    if (manifest_name(id_in_name(path).value(), content) != path ||
+        !stored.ParseFromString(string_of(content)))
+      return;
+    states_[path] = {Manifest::parse(view_of(stored.manifest())),
+                     {path, file.size(), index.index_checksum(), index.box()}};
   } catch (const Corrupt&) {
     return;
   }

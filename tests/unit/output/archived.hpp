@@ -33,7 +33,7 @@ inline SavedRun archived_chunks(const std::filesystem::path& folder, const Model
   }
   if (!entries.empty()) save.shards.push_back(writer.add_shard(shard_name(save.id, 0, 0), entries));
   RunMetadata metadata;
-metadata.set_id(1);
+  metadata.set_id(1);
   *metadata.mutable_definition() = definition;
   files.write_to(metadata);
   writer.finish(metadata);
