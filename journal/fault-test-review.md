@@ -448,3 +448,19 @@ The reviewer wrote none of them, and read every changed line of `tests/`.
 | `abi_stamp`, `archived.hpp`, `checkpoint_stores.hpp`, `sample_state.hpp`, `diff_test.cpp` | Set-up, or a change on purpose |
 
 The reviewer changed one more, which has had no reviewer: `test_a_sweep_outlives_lost_workers_and_a_killed_process` wants the killed run's right values, where it wanted NaN.
+
+### Manifests as blobs, and the reconciler
+
+These were read, and their C++ tests were not run by the reviewer.
+
+| Change | Verdict |
+| --- | --- |
+| N5's test has lost the sizes from 5,220 to 5,490 | Accepted, on [its author's figures](n5-first-save-and-room.md#the-rest): two copies of those exceed all four disks' room. 5,000 stays, with the same limit, and eight uneven sets of disks are new |
+| Four tests of `MetadataLimits`, and the refusal of too many kept steps | They went with the limit. Their successors require that the metadata grow with neither nodes nor kept steps |
+| The sweep that fills the metadata has a longer name | It must still fill it, be refused, and fail no run |
+| `…cannot_list_the_folder_of_a_last_copy` kills all four nodes, and removes every other copy | Stricter: the copy is now sure to be the last |
+| `test_forget_frees_an_upload…` keeps a machine away | Otherwise the upload now goes by itself, which N1's test requires |
+| The expected failures of N1, N2, H2, H32 and H33 | Now plain assertions, with the same limits |
+| The history test counts three more files for each pinned save | They are its manifests. The count is still exact |
+| The disk auditor and the simulated users | They also require each manifest |
+| `expect_replicas_to_have_kept` read only the manifests that were left | Milder: it passed over a save that was deleted with its manifest. It now also reads the disks as they were |
