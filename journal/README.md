@@ -25,6 +25,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [deposits-in-sub-steps.md](deposits-in-sub-steps.md) | Each sub-step of a grid takes its share of secretion and uptake |
 | [holds.md](holds.md) | Fixed voxels that change in time, and doses that would vanish |
 | [past-treatments.md](past-treatments.md) | A branch that would be its own control is refused |
+| [cleared-padding.md](cleared-padding.md) | Told to zero locals, g++ 12 zeroed data in place of padding |
 | [included-data.md](included-data.md) | What C++ misreads in an included table, and why clean ones are still taken |
 | [initialisation.md](initialisation.md) | Statics that keep their first caller's value, and members that a constructor leaves unset |
 | [unrecorded-options.md](unrecorded-options.md) | Which of an old run's compiler options must be stated, and why recomputing proves nothing |
@@ -112,6 +113,8 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [copies-of-imports.md](copies-of-imports.md) | Three copies of an import from the start |
 | [holding-still.md](holding-still.md) | A run that held still for good, to see whether its model kills nodes |
 | [archives-by-the-nodes.md](archives-by-the-nodes.md) | Nodes copy shards as they are; a job falls back by submitting again |
+| [manifests-as-blobs.md](manifests-as-blobs.md) | Manifests leave the metadata, and are named by their hash |
+| [one-reconciler.md](one-reconciler.md) | One policy and one loop for all copies, in place of nine rules |
 | [locks.md](locks.md) | `fcntl` locks for folders and outputs, and the mounts on which none holds |
 | [shared-storage.md](shared-storage.md) | Nodes on a shared file system, or in memory |
 
