@@ -4,7 +4,7 @@
 So 2,000 nodes could keep 4 steps, no run could use more than about 3,400 nodes, and the manifest of a large import did not fit at all.
 
 **The choice.** A manifest is a blob, `<step>-<epoch>-<SHA-256>.manifest`. The metadata lists saves by id alone, as ranges of equal intervals within an epoch.
-No two saves have one id, so the id finds the blob in the nodes' inventories. [The figures](coordinator-thread.md) are with those of the coordinator's loop.
+No two saves have one id, so the id finds the blob in the nodes' inventories. The figures are with those of the coordinator's loop.
 
 | Was in the metadata | Is now |
 | --- | --- |

@@ -21,7 +21,7 @@ class CopyPolicy : public testing::Test {
   std::array<Site, 6> sites;
   std::vector<const Site*> all;
   Want want{.id = {1, 10, 1}, .copies = 2, .places = 3};
-  Surroundings around;
+  SiteChoices around;
 };
 
 TEST_F(CopyPolicy, TheLastCopyOfAnImportIsTheMostUrgent) {

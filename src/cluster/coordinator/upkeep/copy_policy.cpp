@@ -15,7 +15,7 @@ bool is_among(const Holders& holders, const Site* site) {
   return std::find(holders.begin(), holders.end(), site) != holders.end();
 }
 
-bool is_fatal_pair(const Holders& holders, const Surroundings& around) {
+bool is_fatal_pair(const Holders& holders, const SiteChoices& around) {
   return holders.size() == 2 &&
          std::ranges::binary_search(around.fatal_pairs,
                                     std::pair(holders[0]->machine_key, holders[1]->machine_key));
@@ -23,7 +23,7 @@ bool is_fatal_pair(const Holders& holders, const Surroundings& around) {
 
 /// How many further copies Lack::spread could ask for. All `holders` are staying.
 size_t weaknesses(const Want& want, std::string_view name, const Holders& holders,
-                  const Surroundings& around) {
+                  const SiteChoices& around) {
   const auto missing = [&](uint32_t copies, const Holders& counted) {
     return std::max(std::min(copies, want.places), want.copies_among(counted)) - want.copies_among(counted);
   };
@@ -88,14 +88,14 @@ std::vector<Want> wanted(const Metadata& metadata, const std::set<SaveId>& in_us
   return wants;
 }
 
-void Surroundings::add_fatal_pair(const Holders& holders) {
+void SiteChoices::add_fatal_pair(const Holders& holders) {
   const Holders pair = staying(holders);
   if (pair.size() != 2) return;
   fatal_pairs.emplace_back(pair[0]->machine_key, pair[1]->machine_key);
   fatal_pairs.emplace_back(pair[1]->machine_key, pair[0]->machine_key);
 }
 
-Lack lack_of(const Want& want, const LocatedFile& file, const Surroundings& around) {
+Lack lack_of(const Want& want, const LocatedFile& file, const SiteChoices& around) {
   if (want.copies_among(file.holders) >= std::min(want.copies, want.places))
     return weaknesses(want, file.tail, staying(file.holders), around) == 0 ? Lack::none : Lack::spread;
   if (want.worth == Want::Worth::optional) return Lack::spread;
@@ -103,7 +103,7 @@ Lack lack_of(const Want& want, const LocatedFile& file, const Surroundings& arou
   return want.worth == Want::Worth::irreplaceable ? Lack::last_irreplaceable_copy : Lack::last_copy;
 }
 
-const Site* place(const Want& want, const LocatedFile& file, const Surroundings& around,
+const Site* place(const Want& want, const LocatedFile& file, const SiteChoices& around,
                   std::span<const Site* const> sites, const std::set<std::string>& refused,
                   const std::set<std::string>& lost) {
   Holders holders = staying(file.holders);

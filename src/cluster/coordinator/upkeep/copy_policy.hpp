@@ -37,7 +37,7 @@ std::vector<Want> wanted(const Metadata& metadata, const std::set<SaveId>& in_us
                          const std::function<bool(const SaveId&)>& is_whole);
 
 /// What the place of a copy depends on, beside its file and the members.
-struct Surroundings {
+struct SiteChoices {
   /// That a disk must have free to take a copy which nothing requires, so that the next saves fit.
   uint64_t ample_bytes = 0;
   std::set<std::string> racks;  ///< up to two that have such a disk
@@ -58,11 +58,11 @@ enum class Lack : uint8_t { last_irreplaceable_copy, last_copy, copies, spread, 
 /// - it was submitted, and too few of its disks take the run's metadata file;
 /// - its copies share a rack, and there is another; or
 /// - it is of a previous save, and its two machines would take the last save with them too.
-Lack lack_of(const Want& want, const LocatedFile& file, const Surroundings& around);
+Lack lack_of(const Want& want, const LocatedFile& file, const SiteChoices& around);
 
 /// Where the file's next copy should be, or null if none would lessen its lack. Sites that have `refused` it
 /// are left out, and those that have `lost` it come last.
-const Site* place(const Want& want, const LocatedFile& file, const Surroundings& around,
+const Site* place(const Want& want, const LocatedFile& file, const SiteChoices& around,
                   std::span<const Site* const> sites, const std::set<std::string>& refused,
                   const std::set<std::string>& lost);
 

@@ -102,8 +102,8 @@ void Reconciler::note_members() {
   // A disk is to keep room for twice its share of two saves.
   const RunMetadata* latest = find_run(registry_.metadata());
   const uint64_t save_bytes = latest && last_save_of(*latest) ? index_.bytes_of(*last_save_of(*latest)) : 0;
-  Surroundings cluster{CheckpointSettings().reserve_bytes +
-                       8 * save_bytes / std::max<size_t>(membership_.members().size(), 4)};
+  SiteChoices cluster{CheckpointSettings().reserve_bytes +
+                      8 * save_bytes / std::max<size_t>(membership_.members().size(), 4)};
   for (const Site* site : membership_.sites()) {
     if (cluster.racks.size() < 2 && !site->rack.empty() && !site->leaving && !site->last_resort &&
         site->free_bytes > cluster.ample_bytes)
@@ -135,8 +135,8 @@ void Reconciler::list_wants() {
   std::erase_if(under_way_, [this](const auto& entry) { return !surveys_.contains(entry.second.want); });
 }
 
-Surroundings Reconciler::surroundings_of(const Want& want) {
-  Surroundings around = cluster_;
+SiteChoices Reconciler::choices_for(const Want& want) {
+  SiteChoices around = cluster_;
   around.first_shard = index_.first_shard_of(want.id);
   around.of_first_shard = index_.holders_of(around.first_shard);
   if (want.apart_from)
@@ -151,7 +151,7 @@ size_t Reconciler::examine(Survey& survey) {
   survey.tasks.clear();
   survey.ties.clear();
   survey.stale_at = Duration::max();
-  const Surroundings around = surroundings_of(survey.want);
+  const SiteChoices around = choices_for(survey.want);
   size_t files = around.fatal_pairs.size() / 2;
   const auto visit = [&](const LocatedFile& file) {
     files += 1 + file.holders.size() / 4;
@@ -163,7 +163,7 @@ size_t Reconciler::examine(Survey& survey) {
   return files;
 }
 
-void Reconciler::examine(Survey& survey, const LocatedFile& file, const Surroundings& around) {
+void Reconciler::examine(Survey& survey, const LocatedFile& file, const SiteChoices& around) {
   std::optional<Task> task;
   if (!file.holders.empty()) {
     if (const Lack lack = lack_of(survey.want, file, around); lack != Lack::none)
@@ -304,10 +304,10 @@ void Reconciler::advance(Pace pace) {
              running[lack] < (is_insisted ? 2 : 1) * std::clamp<size_t>(nodes, 4, most_tasks) &&
              (is_insisted || (lack == most_urgent && membership_.settled()));
     };
-    std::optional<Surroundings> around;
+    std::optional<SiteChoices> around;
     while (!survey.tasks.empty() && is_due(survey.tasks.front().lack)) {
       if ((effort += nodes) > 2 * files_in_a_turn + nodes) return changed_();
-      if (!around) around = surroundings_of(survey.want);
+      if (!around) around = choices_for(survey.want);
       const Task task = std::move(survey.tasks.front());
       survey.tasks.erase(survey.tasks.begin());
       start(survey, task, *around, pace == Pace::hurried || task.lack <= Lack::last_copy);
@@ -338,7 +338,7 @@ void Reconciler::settle_metadata() {
   });
 }
 
-void Reconciler::start(Survey& survey, const Task& task, const Surroundings& around, bool hurries) {
+void Reconciler::start(Survey& survey, const Task& task, const SiteChoices& around, bool hurries) {
   const std::string& name = task.shard.name;
   if (under_way_.contains(name)) return;
   if (task.kind == Task::Kind::read) return read(survey, task);

@@ -87,13 +87,13 @@ class Reconciler {
   std::array<uint64_t, 4> versions() const;
   void note_members();
   void list_wants();
-  Surroundings surroundings_of(const Want& want);
+  SiteChoices choices_for(const Want& want);
   size_t examine(Survey& survey);
-  void examine(Survey& survey, const LocatedFile& file, const Surroundings& around);
+  void examine(Survey& survey, const LocatedFile& file, const SiteChoices& around);
   void add(Survey& survey, Task task) const;
   void tie(Survey& survey, const LocatedFile& file, const Member& member, bool is_being_tried);
   void settle_metadata();
-  void start(Survey& survey, const Task& task, const Surroundings& around, bool hurries);
+  void start(Survey& survey, const Task& task, const SiteChoices& around, bool hurries);
   void read(Survey& survey, const Task& task);
   void fail(Survey& survey, const Task& task);
   void end(const std::string& name, Survey& survey);
@@ -111,7 +111,7 @@ class Reconciler {
   std::optional<std::array<uint64_t, 4>> surveyed_;  ///< the versions of which all surveys are
   uint64_t circumstances_ = 0;                       ///< rises when all surveys are stale
   uint64_t members_version_ = 0;
-  Surroundings cluster_;
+  SiteChoices cluster_;
   std::vector<const Member*> leaving_;
   std::map<uint64_t, Reading> readings_;       ///< by Member::session
   std::map<std::string, UnderWay> under_way_;  ///< by file
