@@ -211,7 +211,7 @@ TEST(PreviousSave, AFirstSaveThatDoesNotFitOneDiskCostsOneTry) {
   std::array<uint64_t, 4> eighths{11, 16, 21, 21};
   for (size_t turn = 0; turn < eighths.size(); ++turn) {
     EXPECT_LE(rollbacks_of_a_larger_run("5000", eighths).size(), 1) << turn;
-    std::ranges::rotate(eighths, eighths.begin() + 1);
+    std::rotate(eighths.begin(), eighths.begin() + 1, eighths.end());
   }
   for (const auto& full :
        {std::array<uint64_t, 4>{8, 8, 27, 27}, {8, 27, 8, 27}, {11, 11, 16, 27}, {27, 11, 11, 16}})

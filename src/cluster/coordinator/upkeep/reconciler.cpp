@@ -375,9 +375,8 @@ void Reconciler::start(Survey& survey, const Task& task, const SiteChoices& arou
     attempts.refused.insert(target);
     attempts.refused.size() % refusals_before_a_pause == 0 ? fail(survey, task) : end(name, survey);
   };
-  under_way_[name] = {
-      survey.want.id, task.lack,
-      services_.checkpoint_store.copy(task.shard, std::move(sources), *target, hurries, ended)};
+  under_way_[name] = {survey.want.id, task.lack,
+                      services_.checkpoint_store.copy(task.shard, sources, *target, hurries, ended)};
 }
 
 /// A replica that fails to read its copy stops listing it, and another is then made.
