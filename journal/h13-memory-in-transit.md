@@ -31,3 +31,21 @@ Ending a step halfway has not been tried.
 
 A further tester showed that a burst which fits still fails the run if it is the first step after a restore, or comes twice. To let the first pass is the attempt that failed above, and to count no migrants
 brings back a node at twice its limit, which is worse. A second test is expected to fail for this.
+
+## Ending a step halfway: tried, and not merged
+
+On the branch `memory-guard` a node reads its resident memory between the jobs of a step, more often as less is spare, and gives the step up near its limit.
+So migrants need not be guessed at: a step that fitted has fitted, and the counts of bursts are deleted. 650,000 agents that all move far in each step were refused 600 MiB, and there finish with a peak of 550 to 580.
+
+The margin for the jobs under way took four tries. With a limit of 600 MiB, runs that fit peak at 543 to 578, and a block's messages can add 30 at once.
+
+| Margin | Peak of the run with far too many messages | |
+| --- | --- | --- |
+| 7% of the limit | 582 | Would refuse runs that fit |
+| Four times the growth since the last look | 562, 591 | |
+| Twice the recent growth | 598, 568, 587 | Too near |
+| Twice the most growth in a job | 569, 558, 580 | Came within 1 MiB of refusing a run |
+
+The last was 3% of the limit, or room for the messages of the jobs under way. That run then peaked at 537 to 543 in four runs, and both tests that are expected to fail passed.
+But 1.25 million migrants peaked at 891 to 902 of 900 MiB, and 520,000 that fit came to 583 of 600, where a step is given up. So migrants need a margin of their own, or less room in transit.
+Credit for bytes in transit would not have helped: all of a step's messages must exist at its end.

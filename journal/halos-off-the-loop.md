@@ -13,6 +13,8 @@ So nodes with several cores have reading threads, one for every four cores. On o
 A rule may compute for minutes, and a peer whose data is not read takes the link for broken after 15 s, so the loop stands in twice a second.
 The loop still makes connections, counts far frames, and carries a frame for which no connection is open. The simulator has only that last path; `halo_lane_test` and the system tests have the others.
 
+**Its own gain is not established.** The comparison that was to show it took the wrong commit as its base. With it the main job on 32 nodes took 65.1 to 65.7 s, and without it 65.8 to 70.0, but on another machine.
+
 **Not built.** A peer still has one halo connection, so about one core's rate of encryption. Far frames are not sent on credit. On one core, saves' messages still share the loop with heartbeats.
 
 ## Connections grew with the cluster

@@ -60,4 +60,14 @@ a waiting node had probably left its physical core to another. Spinning gains as
 
 **Chosen:** turns. The trial pinned each thread from a timer's signal. The product does it from `halo run`, with no signal in a model's thread, permutes only the cores that the nodes are on,
 and pins nothing, so it needs no machine to itself ([core_rotation.hpp](../src/platform/real/core_rotation.hpp)). It is on where one-thread nodes take more than half of the cores.
+
+With the stepper of stable slots, at scale 19.2, in turns:
+
+| | Wall | Waiting | Off its core |
+| --- | --- | --- | --- |
+| The earlier stepper and transport | 133.4, 138.9, 128.0 | 37.2, 41.7, 33.4 | 1.4, 1.6, 1.3 |
+| The new ones | 65.7, 65.1, 65.7 | 11.2, 12.0, 12.1 | 1.1, 0.8, 0.8 |
+| **And turns, as in the product** | **62.1, 57.9, 55.7** | 6.7, 6.0, 5.3 | 2.6, 2.9, 2.4 |
+
+The runs with turns saved four times, and those without five or six. Only `cortex` on this virtual machine was timed.
 **It does nothing for separate machines,** for which local nodes are therefore now a kinder stand-in than they were.
