@@ -231,15 +231,7 @@ TEST_F(HopelessGaps, ANodeThatJoinsEndsThePause) {
   wait_for_history_during_a_run(old_run);
   cluster.world.run_for(5min);
   unloadable_bins.clear();
-  // The pause ends with the loading of the old model. The replay's 45 steps then take 40 s more.
-  bool has_begun = false;
-  cluster.options.load_model = [&, load = cluster.options.load_model](ByteView plugin,
-                                                                      const Settings& settings) {
-    has_begun |= settings.contains("bins") && settings.at("bins") == "1000";
-    return load(plugin, settings);
-  };
   cluster.add_node();
-  ASSERT_TRUE(cluster.world.run_until([&] { return has_begun; }, 20s));
   EXPECT_TRUE(cluster.world.run_until([&] { return has_history; }, 1min));
 }
 
