@@ -83,3 +83,35 @@ The released source of `cortex` was **slower** at first on that busy machine: 15
 [in-place.md](in-place.md) warned: a pair term's scattered reads are now the first touch of a block's visible column.
 
 Not tried: blocks of other sizes, a thin outer ring of blocks, cuts that jump in the states with sorts, and stepping a block twice while it is in the cache.
+
+## Found by an independent test
+
+| Fault | Now |
+| --- | --- |
+| A kind had one extent, and the last declaration won. A second `neurite::Mechanics` took the first one's contacts away, in the reference too | A term keeps the extents that it was added with. The search uses the widest |
+| In a rule on lanes, a bare `sqrt` of a `float` was computed in `double` for one agent and in `float` on lanes, so the digest depended on `--simd` | Argument-dependent lookup finds neither it nor `abs` and the others, so that does not compile |
+| Extents and subpopulations' tests ran outside any `ModelCall`, so an endless loop there hung the run | They are named, by step and kind, but not by agent |
+
+## What remains
+
+**Unchanged models that are slower** than before the slots. These are speeds on one core of a busy machine, one trial each.
+
+| Model | Speed | Lead |
+| --- | ---: | --- |
+| A model with visible fields and an empty rule; with private ones | 0.51; 0.90 | Not profiled. Kinds that nobody sees still write a second generation of visible fields and positions |
+| `epidemic`, large; small | 0.71; 0.88 | It sorts in nearly every step. A kind that no link leads to could give vacant slots to arrivals |
+| The released `cortex` | 0.75 | Cache misses in the pair term. Measured before a fix that gave other plain rules a tenth |
+| The released `clustering`; `network` | 0.88; 0.96 | Likewise before that fix |
+
+**Speed.**
+- The segments' rule takes about 270 instructions with AVX2, where the hand-made one takes 130 ([rules-on-lanes.md](rules-on-lanes.md)). Moving fields between columns and lanes is a third of the main job.
+- `spheres` has gained 1.4 and `clustering` 1.2, of an aim of 1.8. Grids are read lane by lane, and the rules of `clustering`, of the cell library, of cell bodies and of signals are plain.
+- Newborns that rest stay fast until the next sort ([kept-pairs.md](kept-pairs.md)). See also what was not tried, above.
+- A restore on 32 threads takes 220 ns an agent, and its serial part has not been found. The ghosts' codec has not run on a real network, and without AVX2 it is three times slower than the last. Margins of grids, migrants and visitors go raw.
+
+**Limits.** Fixed-point worlds longer than 2^32 units are still refused, so `Space::origin` is unused: use it or delete it. Worlds of over 3 million radii keep no pairs. Ghosts reach as far for every field of a kind.
+
+**Not tested.**
+- The whole suite has never run on one commit. Nor have the fuzzers' build, `cortex` under the address sanitizer, the long random tissues, or all planted bugs: the fifth is rewritten, and not shown to be caught.
+- Nothing was compiled for aarch64. No test has an extent that throws, or a frame that forecasts a column that does not exist.
+- `HopelessGaps.ANodeThatJoinsEndsThePause` passes or fails by the phase of the saves, since a replay waits for the active run's next regular save. Halting the run for it is two lines, which no test covers yet.

@@ -197,14 +197,20 @@ struct World {
   /// A sum has at most one term for each two kinds; if antisymmetric, in either order.
   template <class Term>
   HALO_DETAIL_ONLY_IN_SETUP void add_term(PairSum sum, Term term, TermRange range = {}) {
-    pair_sums.at(sum.index).terms.push_back(detail::make_term(term, range, &Term::operator()));
+    detail::PairTerm& added =
+        pair_sums.at(sum.index).terms.emplace_back(detail::make_term(term, range, &Term::operator()));
+    added.self_extents = extents[added.self_kind];
+    added.other_extents = extents[added.other_kind];
   }
 
   /// Says how far from its position an agent can touch others, for terms that are in_contact_within.
   /// `function` takes a `const Visible<Kind>&`, returns a number, and does nothing else.
+  /// A second one for the kind holds only for the terms that are added after it.
   template <class Kind>
   HALO_DETAIL_ONLY_IN_SETUP void extent(auto function) {
-    extents[detail::listed_index<Kind>()] = detail::make_extents<Kind>(function);
+    const uint32_t kind = detail::listed_index<Kind>();
+    extents[kind] = detail::make_extents<Kind>(function);
+    extents[kind].serial = ++extents_declared;
   }
 
   /// The agents for which `test` is true as a step begins. They get an index of their own, so a search for
@@ -279,7 +285,8 @@ struct World {
   std::vector<detail::Schema> kinds;
   std::vector<detail::SlotLayout> slot_layouts;  ///< for each kind
   std::vector<detail::Extents> extents;          ///< for each kind
-  std::vector<double> longest_links;             ///< for each kind; infinite unless declared
+  uint32_t extents_declared = 0;
+  std::vector<double> longest_links;  ///< for each kind; infinite unless declared
   std::vector<detail::SubpopulationSpec> subpopulations;
   std::vector<detail::Schema> messages;
   std::vector<GridSettings> grids;  ///< also one or two for each substance, which hold its values

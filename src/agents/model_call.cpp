@@ -27,6 +27,8 @@ std::string CallSite::describe() const {
   const std::string_view named(name.data(), strnlen(name.data(), name.size()));
   if (code == Code::populate)
     return fmt::format("step {}: {}, in plot {},", step, step == 0 ? "populate" : "adding agents", plot);
+  if (code == Code::showing)
+    return fmt::format("step {}: an extent or a subpopulation's test of {}", step, named);
   if (code == Code::grid) {
     return fmt::format("{}a function of grid '{}' at ({:g}, {:g}, {:g})",
                        has_step() ? fmt::format("step {}: ", step) : "", named, voxel_centre.x,
@@ -103,6 +105,7 @@ std::string ThreadCalls::describe_crash(int signal) const {
 std::string ThreadCalls::caller() const {
   const CallSite& at = site();
   if (at.code == CallSite::Code::populate) return fmt::format("plot {}", at.plot);
+  if (at.code == CallSite::Code::showing) return fmt::format("kind {}", *name_);
   if (at.code == CallSite::Code::grid) return fmt::format("grid {}", *name_);
   return fmt::format("agent {} ({})", to_string(ids_[at.cursor.agent]), *name_);
 }
@@ -122,6 +125,11 @@ ModelCall::ModelCall(const Model& model, detail::Batch& batch) : thread_(own_thr
 ModelCall::ModelCall(const Model& model, uint64_t step, uint64_t plot) : thread_(own_thread()) {
   prepare(step, nullptr, nullptr).plot = plot;
   enter(&model, CallSite::Code::populate);
+}
+
+ModelCall::ModelCall(const Model& model, const Schema& kind, uint64_t state) : thread_(own_thread()) {
+  prepare(state, &kind.name, nullptr);
+  enter(&model, CallSite::Code::showing);
 }
 
 ModelCall::ModelCall(const GridSettings& grid, uint64_t step, Vec3 voxel_centre) : thread_(own_thread()) {

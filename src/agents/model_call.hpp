@@ -21,7 +21,7 @@ namespace halo {
 
 /// Holds no pointers, so that it can lie in memory that outlives the process.
 struct CallSite {
-  enum class Code : uint8_t { none, rule, populate, grid };
+  enum class Code : uint8_t { none, rule, populate, grid, showing };
   Code code = Code::none;
   uint64_t step = 0;  ///< the state that is being made; 0 too for a grid's function that is the same in all
   uint64_t plot = 0;
@@ -112,6 +112,8 @@ class ModelCall {
   ModelCall(const Model& model, detail::Batch& batch);
   /// For making the agents of a plot.
   ModelCall(const Model& model, uint64_t step, uint64_t plot);
+  /// For the extents and the subpopulations' tests of agents of one kind, as `state` is shown to the search.
+  ModelCall(const Model& model, const Schema& kind, uint64_t state);
   /// For a function that gives the value of one of the grid's voxels.
   ModelCall(const GridSettings& grid, uint64_t step, Vec3 voxel_centre);
   ModelCall(const ModelCall&) = delete;

@@ -157,7 +157,8 @@ void validate_pair_sum(const World& world, size_t index) {
             "pair sum {}: a term gives integers, which are exact only if largest_term is at most 2^30",
             index);
     for (const uint32_t kind : {term.self_kind, term.other_kind}) {
-      require(!term.in_contact || world.extents[kind],
+      const detail::Extents& own = kind == term.self_kind ? term.self_extents : term.other_extents;
+      require(!term.in_contact || own || world.extents[kind],
               "pair sum {0}: a term is for agents in contact, so {1} needs a world.extent<{1}>(...)", index,
               world.kinds[kind].name);
     }

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <numbers>
 
-#include "agents/float_mode.hpp"
+#include "agents/model_call.hpp"
 
 namespace halo {
 namespace {
@@ -130,6 +130,9 @@ void SearchSource::add(uint32_t k, const detail::Crowd& now, const void* before,
   const Positions positions = rules_.positions(now);
   const size_t bytes = world.kinds[k].visible_bytes;
   const std::byte* const visible = now.visible + page.first * bytes;
+  std::optional<ModelCall> call;
+  if (facts.extent_tick != 0 || !facts.subpopulations.empty())
+    call.emplace(rules_.model, world.kinds[k], state_);
   PageSlots fast = page;
   if (kind.has_marks) {
     std::array<float, page_slots> extents;
@@ -152,7 +155,7 @@ void SearchSource::add(uint32_t k, const detail::Crowd& now, const void* before,
   for (const uint32_t i : facts.subpopulations)
     members_[i][state_ % 2].add(rules_.kernels, positions,
                                 members_in(world.subpopulations[i], page, visible, bytes));
-  if (facts.extent_tick != 0 || !facts.subpopulations.empty()) check_float_mode();
+  if (call) check_float_mode();
 }
 
 void SearchSource::end() {

@@ -130,3 +130,12 @@ def test_what_has_no_meaning_on_lanes_does_not_compile(lines, compiler, tmp_path
     hints = errors.partition("The compiler says")[0]
     for number, line in enumerate(lines, 6):
         assert re.search(rf"dots.cpp:{number}: on lanes, .*{re.escape(MISTAKES[line])}", hints), line
+
+
+@pytest.mark.parametrize("compiler", ["g++", "clang++"])
+def test_a_bare_function_that_is_another_for_one_agent_does_not_compile(compiler, tmp_path):
+    """There sqrt(a_float) is computed in double, and abs takes an int."""
+    source = tmp_path / "dots.cpp"
+    source.write_text(DOTS.format("self->b = sqrt(self->f) >= 1.2F;\nself->b = abs(self->d) > 4.2;"))
+    errors = halo("describe", source, code=2, env={"HALO_CXX": compiler}).errors
+    assert "dots.cpp:6" in errors and "dots.cpp:7" in errors

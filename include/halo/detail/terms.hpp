@@ -25,6 +25,19 @@ namespace lanes {
 struct Term;
 }
 
+/// Gives the extents of agents of one kind. None is negative, and one is infinite if the model's function
+/// throws or gives NaN.
+struct Extents {
+  /// For the agents in `slots`, or if that is null for the first `count`.
+  std::function<void(const std::byte* visible, const uint32_t* slots, size_t count, float* extents)> of_slots;
+  uint32_t serial = 0;  ///< of its declaration
+
+  explicit operator bool() const { return of_slots != nullptr; }
+  void operator()(const std::byte* visible, size_t count, float* extents) const {
+    of_slots(visible, nullptr, count, extents);
+  }
+};
+
 struct PairTerm {
   uint32_t self_kind = 0, other_kind = 0;
   double range = 0;  ///< 0 for the radius
@@ -32,6 +45,7 @@ struct PairTerm {
   bool takes_floats = false;
   /// A pair counts only if its distance, as the term sees it, is less than the two extents added as floats.
   bool in_contact = false;
+  Extents self_extents, other_extents;  ///< as they were when it was added; if empty, World::extents holds
   /// As the plug-in makes it, this ignores `in_contact` and takes one pair at a time. The loader adds the
   /// rest.
   std::function<void(const PairBatch&, Simd)> evaluate;
@@ -44,18 +58,6 @@ struct PairSumSpec {
   double quantum = 0;
   bool antisymmetric = false;
   std::vector<PairTerm> terms;
-};
-
-/// Gives the extents of agents of one kind. None is negative, and one is infinite if the model's function
-/// throws or gives NaN.
-struct Extents {
-  /// For the agents in `slots`, or if that is null for the first `count`.
-  std::function<void(const std::byte* visible, const uint32_t* slots, size_t count, float* extents)> of_slots;
-
-  explicit operator bool() const { return of_slots != nullptr; }
-  void operator()(const std::byte* visible, size_t count, float* extents) const {
-    of_slots(visible, nullptr, count, extents);
-  }
 };
 
 struct SubpopulationSpec {

@@ -63,7 +63,11 @@ auto clamp(const detail::lanes::Number auto& value, const detail::lanes::Number 
   return lanes::min(lanes::max(value, low), high);
 }
 
-using std::abs, std::sqrt;
+// Argument-dependent lookup must not find these. For one agent a bare sqrt(a_float) is C's, in double, and a
+// bare abs is C's, for integers.
+namespace only_by_name {
+
+using std::abs;
 
 template <class T, class Target>
 auto abs(const Lanes<T, Target>& a) {
@@ -72,6 +76,7 @@ auto abs(const Lanes<T, Target>& a) {
   return detail::lanes::applied<detail::lanes::Op::magnitude, Result>(x, x);
 }
 
+using std::sqrt;
 template <class T, class Target>
 auto sqrt(const Lanes<T, Target>& a) {
   using Result = decltype(std::sqrt(T()));
@@ -107,5 +112,8 @@ auto pow(const A& a, const B& b) {
   using Real = Lanes<double, detail::lanes::TargetOf<A, B>>;
   return detail::lanes::lane_by_lane([](double x, double y) { return halo::pow(x, y); }, Real(a), Real(b));
 }
+
+}  // namespace only_by_name
+using namespace only_by_name;  // NOLINT(google-build-using-namespace)
 
 }  // namespace halo::lanes

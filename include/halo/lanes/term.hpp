@@ -89,8 +89,8 @@ struct GenericTerm {
       scaled = term;
     }
     scaled *= static_cast<Precision>(batch.quanta_per_unit);
-    set_aside(
-        !((abs(scaled.x) <= most_quanta) & (abs(scaled.y) <= most_quanta) & (abs(scaled.z) <= most_quanta)));
+    set_aside(!((halo::lanes::abs(scaled.x) <= most_quanta) & (halo::lanes::abs(scaled.y) <= most_quanta) &
+                (halo::lanes::abs(scaled.z) <= most_quanta)));
     if constexpr (!is_traced<Target>) {
       const auto store = [&](const Numbers& numbers, int32_t* to) {
         const Numbers half = applied<Op::with_sign_of, Precision>(Numbers(0.5F), numbers);

@@ -85,9 +85,13 @@ struct Mechanics {
     world.radius = largest_soma + clearance;
     world.longest_move = longest_move;
     contact = world.pair_sum({.largest_term = world.radius * contact_stiffness, .antisymmetric = true});
+    const auto models_own = world.extents;  // ours are for these three terms alone
+    declare_extent<SomaKind>(world);
+    declare_extent<SegmentKind>(world);
     add_contact<SomaKind, SomaKind>(world, largest_soma);
     add_contact<SomaKind, SegmentKind>(world, (largest_soma + thickest_segment) / 2);
     add_contact<SegmentKind, SegmentKind>(world, thickest_segment);
+    world.extents = models_own;
   }
 
   /// Moves a cell body by the forces on it and by `crawl`. Call it in every step.
@@ -164,13 +168,17 @@ struct Mechanics {
     full_length = static_cast<float>(longest_link());
   }
 
+  template <class Kind>
+  void declare_extent(World& world) const {
+    world.extent<Kind>(
+        [gap = clearance](const auto& agent) { return extent(diameter_of<Kind>(agent), gap); });
+  }
+
   template <class Kind, class Other>
   void add_contact(World& world, float farthest) const {
     const auto term = [gap = clearance, stiffness = contact_stiffness](const auto& pair) {
       return push(pair, (diameter_of<Kind>(pair.self) + diameter_of<Other>(pair.other)) / 2 + gap, stiffness);
     };
-    world.extent<Kind>(
-        [gap = clearance](const auto& agent) { return extent(diameter_of<Kind>(agent), gap); });
     world.add_term(contact, lanes::term<Kind, Other, float>(term), in_contact_within(farthest + clearance));
   }
 
