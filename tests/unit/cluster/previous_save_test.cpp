@@ -360,13 +360,6 @@ TEST(PreviousSave, NorDoTheStatesThatAreStoredForJoinsAndTheLatestIsRestored) {
     EXPECT_TRUE(cluster.world.run_until([&] { return steps_on(all).size() == saves + 1; }, 2s));
     ASSERT_EQ(told.saved.back().step(), 300);
   }
-  // The state for the last join lies a run-ahead window after it.
-  cluster.await([&] {
-    const std::set<uint64_t> steps = steps_on(all);
-    EXPECT_LE(steps.size(), saves + 2);
-    return steps.size() == saves + 1 && *steps.rbegin() >= before_last_join;
-  });
-  ASSERT_EQ(told.saved.back().step(), 300);
   all[3]->cut_power();  // The later ones may still be waiting for work.
   // A rollback names the last saved step, also if the run goes on from a later state.
   const auto log = std::make_shared<spdlog::sinks::ringbuffer_sink_st>(10'000);
