@@ -190,7 +190,8 @@ class BatchStep {
                                   reinterpret_cast<std::byte*>(hot + trial.hot_words),
                                   reinterpret_cast<uint32_t*>(hot)};
     std::copy_n(batch_.columns.hot + first * trial.hot_words, width * trial.hot_words, columns.hot);
-    std::copy_n(batch_.columns.cold + first * trial.cold_bytes, width * trial.cold_bytes, columns.cold);
+    const size_t cold_rows = std::min<size_t>(width, batch_.count - first);  // only `hot` holds whole groups
+    std::copy_n(batch_.columns.cold + first * trial.cold_bytes, cold_rows * trial.cold_bytes, columns.cold);
     trial.now = trial.next = slots_from(static_cast<uint32_t>(batch_.first + first), width, columns);
     const detail::Outcomes& outcomes = *(trial.outcomes = &room_.trial_outcomes);
     kernels.store(trial, 0, all_lanes, all_lanes, cells);
