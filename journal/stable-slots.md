@@ -75,8 +75,19 @@ A model with positions in binary64 holds 64 bytes of them an agent, where it hel
 
 ## Speed
 
-The stepper, the search and the lanes were built together, so the stepper's own gain was not measured apart. The main job, at scale 19.2 on 32 local nodes of
-a quiet machine, took 65.8, 68.4 and 70.0 s with all three, with the digest of ae355da, which had taken 128 to 135 s on another day. In one profile of a
+The stepper, the search and the lanes were built together, so the stepper's own gain was not measured apart. All three, against ae355da in turn on a quiet machine:
+
+| Seconds | ae355da | Slots | Speed, by medians | Aim |
+| --- | --- | --- | ---: | ---: |
+| `cortex`, one core | 17.3, 17.2, 17.0 | 10.2, 9.9, 9.7 | 1.74 | 3.5 |
+| Scale 19.2, 32 threads | 100.1, 91.9, 85.7 | 53.5, 46.2, 48.4 | 1.90 | 2.8 |
+| Scale 19.2, 32 nodes, which also take turns on the cores | 136.6, 134.4, 114.1 | 58.4, 57.6, 54.8 | 2.33 | 2.2 |
+| The released `cortex`, one core | 17.5, 17.1, 16.9 | 16.6, 16.0, 16.1 | 1.06 | 1.5 |
+| `spheres` | 12.5, 12.3, 12.0 | 8.7, 8.5, 8.6 | 1.43 | 1.8 |
+| `clustering` | 17.9, 17.6, 17.5 | 15.5, 15.1, 15.3 | 1.15 | 1.8 |
+| `epidemic` | 6.3, 6.5, 6.2 | 8.8, 8.7, 8.6 | **0.72** | 1 |
+
+In one profile of a
 core on a busy machine, ending moves took 3.2% of the time, sorting at least 3.6%, and the table of ids 0.7%.
 
 The released source of `cortex` was **slower** at first on that busy machine: 150 ns an update against 112. The copies had also been the prefetch, as
@@ -100,7 +111,7 @@ Not tried: blocks of other sizes, a thin outer ring of blocks, cuts that jump in
 | --- | ---: | --- |
 | A model with visible fields and an empty rule; with private ones | 0.51; 0.90 | Not profiled. Kinds that nobody sees still write a second generation of visible fields and positions |
 | `epidemic`, large; small | 0.71; 0.88 | It sorts in nearly every step. A kind that no link leads to could give vacant slots to arrivals |
-| The released `cortex` | 0.75 | Cache misses in the pair term. Measured before a fix that gave other plain rules a tenth |
+| The released `cortex` | 0.75 | 1.06 on a quiet machine. Cache misses in the pair term. Measured before a fix that gave other plain rules a tenth |
 | The released `clustering`; `network` | 0.88; 0.96 | Likewise before that fix |
 
 **Speed.**
