@@ -196,6 +196,51 @@ Commands without `--run` meant the resumed run after every record was lost, and 
 
 **Not covered.** Real machines, more than nine nodes, shared storage, drains that wait for memory, upgraded clusters, both sides of a split taking runs, and a model that kills its nodes.
 
+## Archives by the nodes, manifests as blobs, and slots
+
+Nodes now write and read archives and filter exports, a job falls back on its archive, tables are parameters, manifests have left the metadata, and one reconciler makes all copies.
+A new stepper was on the branch `slots`. Someone who wrote none of that listed P84 to P92, and gave [the larger check](promise-checks.md) nine more kinds of episode. Its programs' additions are on the branch `check-additions`.
+
+| Episode | Does | Is judged by |
+| --- | --- | --- |
+| `archive_stages` | Freezes `halo archive` of 40,000 agents when its folder shows one of six stages. Then it kills the client or cuts the power, or kills, wipes, pauses or cuts off a node | With an index the folder has the reference's digest, and without one it does not open. After one node's fault the command succeeds. No byte of a finished archive changes |
+| `from_stages` | The same for `submit --from`, by what the nodes' disks show. The archive is deleted as `submit` returns, and two holders of a shard are wiped in a power cut | The run ends with the reference's digests |
+| `filtered_exports` | The same for CSV, HDF5, split HDF5 and streams, with a random field, box and sample | The check filters a whole export itself, which has the reference's digest. Only a sample's ids come from halo, from a calm archive |
+| `table_outlives_losses` | Changes a table's file and deletes an image's after `submit`, wipes three holders of the model in turn, and cuts the power | The run, its extension and a run from its archive have the reference's digests |
+| `all_manifests_but_one`, `every_manifest`, `manifest_of_an_import` | Deletes, shortens or flips a bit of manifests, with kept steps and imports | The disks are counted, and `verify` must come to pass |
+| `drain_the_holders` | Drains up to four holders of a manifest at once while the coordinator restarts, and wipes them in a power cut | The disks that stay are counted as the drains return |
+| `faults_during_moves` | Restarts, pauses and replaces nodes in the second half of `cortex` at scales 0.05 and 0.07, which reach 49,000 and 68,000 agents. Four runs of five had a random layout every 13 or 45 steps | The reference of cb59948b, which has none of the new stepper or its lanes |
+
+The load was 90 to 140 on 32 cores.
+
+| Commit | Seed | Clusters | Episodes | Faults | Requests | Digests compared | Reported as broken |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| cb59948b, before the reconciler | 8101 | 6 | 26 | 159 | 8,294 | 21,126 | P20 once |
+| cb59948b | 8102 | 4 | 7 | 67 | 3,862 | 7,603 | |
+| 42514d28, a draft of 7f6f7296, the reconciler | 8103 | 4 | 10 | 57 | 4,811 | 5,355 | P13 twice, P19 once |
+| 18594a8b, a draft of 02d236b0 | 8105 | 8 | 36 | 239 | 11,962 | 27,804 | |
+| A merge with the `src`, `include` and `models` of 6613a5e3 | 8106 | 7 | 22 | 149 | 8,312 | 16,408 | P20 once |
+| 80e07a01 of `slots`, with audits, and random sorts in two clusters | 8104 | 5 | 8 | 87 | 9,136 | 11,008 | |
+
+No answer was wrong, and nothing that had been confirmed was lost. The reports:
+
+- **P20.** The files of a submission that was never confirmed stayed, after `recover` or a power cut, and the log named them. That is X15.
+- **P13 and P19** were the check's mistake. An import had lost every manifest, and the same `submit` stored it again under new names. The check added up the agents of both sets of shards, and found no whole save.
+  The new set was on three machines in each count. *The check was changed:* the shards of one upload may also be the whole. The same record then passes. Nobody else has read that change.
+  It did show that the first set [stays on the disks](../docs/limits.md).
+
+**One bug was found, and mended in 8ef70529.** Four batch jobs ran a model with a table, an image, readings and an ending, whose files were changed once it had begun. All nodes lost their manifests, their shards,
+their whole checkpoint store, or their disks. Three jobs went on from their archives. The one that had lost the store, and so the model, but not the metadata, still waited after eight minutes at 18594a8b:
+a job fell back when its run waited for an import, and not when it waited for the model. With the mend, all four end with the reference's digests, rows and observables, and have an archive of each kept step.
+
+**Not covered.**
+
+- `slots` together with the reconciler, and any commit of `slots` after 80e07a01. That commit does have the halos off the control loop.
+- The new checks were not shown to fail on a falsified record or a planted bug. Only that of the jobs has failed, on the bug above.
+- The client was frozen in mid-command 59 times of 60, but the nodes were not, and a shard is copied in milliseconds. So few faults can have struck a node within a copy; `test_archives.py` does that with strace.
+  Nor can a sort be seen from outside, so no fault was aimed at one.
+- Real machines, a network file system, nodes that do not see the folder, VTKHDF and SWC under faults, P88, and all of P92 but the return of lost steps.
+
 ## What it does not show
 
 - The seed decides the faults, not the scheduling, so a campaign does not replay. The simulation does.
