@@ -113,7 +113,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [copies-of-imports.md](copies-of-imports.md) | Three copies of an import from the start |
 | [holding-still.md](holding-still.md) | A run that held still for good, to see whether its model kills nodes |
 | [archives-by-the-nodes.md](archives-by-the-nodes.md) | Nodes copy shards as they are; a job falls back by submitting again |
-| [manifests-as-blobs.md](manifests-as-blobs.md) | Manifests leave the metadata, and are named by their hash |
+| [manifests-as-blobs.md](manifests-as-blobs.md) | Manifests and the table of nodes leave the metadata |
 | [one-reconciler.md](one-reconciler.md) | One policy and one loop for all copies, in place of nine rules |
 | [locks.md](locks.md) | `fcntl` locks for folders and outputs, and the mounts on which none holds |
 | [shared-storage.md](shared-storage.md) | Nodes on a shared file system, or in memory |
