@@ -36,7 +36,11 @@ void read_as_metadata_file(ByteView input) {
     Metadata metadata;
     std::mt19937_64 random(input.size());
     merge_metadata_files(
-        metadata, {&metadata_file, 1}, [](const Manifest&) { return true; }, random);
+        metadata, {&metadata_file, 1},
+        [](const SaveId&) {
+          return StateOnNodes{true, ""};
+        },
+        random);
   } catch (const Corrupt&) {
   }
 }

@@ -9,7 +9,7 @@ import pytest
 
 from harness import wait_until
 
-METADATA_HEAD = b"\x02\x28\xb5\x2f\xfd"  # its version, and the mark of zstd
+METADATA_HEAD = b"\x03\x28\xb5\x2f\xfd"  # its version, and the mark of zstd
 
 
 def begin(make_cluster):
