@@ -52,6 +52,8 @@ class Cluster {
   std::vector<sim::Machine*> machines;        ///< in service
   std::vector<sim::Machine*> spare_machines;  ///< off, until an operator sets them up
   KnownCluster clients_know;
+  KnownCluster clients_heard;                               ///< also what they carry only in memory
+  std::set<const sim::Machine*> clients_awaiting_an_order;  ///< told that the metadata lacks a stop or resume
   std::map<const sim::Machine*, KnownCluster> nodes_know;
   std::set<const sim::Machine*> cannot_load;  ///< any model
   bool may_form_anew = false;                 ///< every keeper has lost every trace of the bootstrap

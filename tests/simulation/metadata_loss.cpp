@@ -114,8 +114,8 @@ std::set<uint64_t> MetadataLoss::known_orders_on_disks() const {
   std::set<uint64_t> orders;
   for (Machine* machine : cluster_.machines) {
     for (const auto& [path, bytes] : machine->drive().durable()) {
-      const auto known = cluster_.clients_know.states.find(run_of_metadata_file_path(path).value_or(0));
-      if (known == cluster_.clients_know.states.end()) continue;
+      const auto known = cluster_.clients_heard.states.find(run_of_metadata_file_path(path).value_or(0));
+      if (known == cluster_.clients_heard.states.end()) continue;
       const RunMetadata run = run_in(decode_metadata_file(*bytes));
       if (std::ranges::count(run.orders(), known->second.order) > 0) orders.insert(known->second.order);
     }
@@ -210,7 +210,9 @@ void MetadataLoss::call_operator() {
   if (waiting == cluster_.machines.end()) {
     // The cluster must not answer as if such an order had never been given. Only an operator can give it up.
     const auto is_lost = [this](const auto& state) { return lost_orders_.contains(state.second.order); };
-    if (is_over() && std::ranges::any_of(cluster_.clients_know.states, is_lost)) {
+    const KnownCluster& known =
+        cluster_.clients_awaiting_an_order.empty() ? cluster_.clients_know : cluster_.clients_heard;
+    if (is_over() && std::ranges::any_of(known.states, is_lost)) {
       findings_.count("an operator gives up an order that no disk has");
       recover(cluster_.addresses(), {});
     }

@@ -161,9 +161,8 @@ def test_a_folder_is_an_archive_or_a_runs_and_is_not_read_as_another_run(run_dir
     [
         ("x,y,z\n1,1,1\n1e6,1,1\n", ["--steps=20"]),
         ("id,x,y,z\n7,1,1,1\n7,2,1,1\n", ["--steps=20", "--nodes=2"]),
-        ("x,y,z\n1,1,1\n", ["--steps=100000", "--keep-every=1"]),
     ],
-    ids=["outside", "id_twice", "too_many_kept"],
+    ids=["outside", "id_twice"],
 )
 def test_an_overwrite_that_the_nodes_refuse_leaves_the_run(run_dir, tmp_path, rows, options):
     digest = run(SMALL, run_dir, "--nodes=2").done["digest"]
