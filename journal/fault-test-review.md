@@ -465,11 +465,14 @@ These were read, and their C++ tests were not run by the reviewer.
 | The disk auditor and the simulated users | They also require each manifest |
 | `expect_replicas_to_have_kept` read only the manifests that were left | Milder: it passed over a save that was deleted with its manifest. It now also reads the disks as they were |
 
-## Four more changes
+## More changes
 
 | Change | Verdict |
 | --- | --- |
 | The test of a last copy in a folder that cannot be listed now kills all four nodes, and removes any fourth copy | As strict. It had failed once, at a load of 120, with the node drained, and its logs were gone. A pause of 12 s after the first kill gives a fourth copy and that very failure; pauses of 0 and 1 s give neither. So a fourth copy explains it, and the drain was then right, but we did not see one in the run that failed |
 | A sweep's killed run must now have the right values, where it was a failure | Stricter |
 | The independent check counts each upload of an import apart | As strict: one of them must still be whole |
-| The test of the documented way to a table reads the same file, with `060` and `-08`, as a parameter | It ran the recipe for a header, which is gone. It asks for the same four numbers. Only its author has read it |
+| The test of the documented way to a table reads the same file, with `060` and `-08`, as a parameter | It ran the recipe for a header, which is gone. It asks for the same four numbers, but no longer runs the document's own text |
+| The simulated operator gives `recover` for a lost resume that a client only remembers (seed 800000036) | The test was wrong: on even seeds the operator read only the clients' file, which has no orders. A debugger showed that resume on no disk. The operator needs both a waiting client and an order that a strike took from every disk |
+| The overwrite that is refused for too many kept steps is gone with that refusal | Slightly weaker: the two other cases are refused by the importer, and none by the coordinator. They share the rollback. 176,000 kept steps did not fill the metadata; a long string parameter might |
+| The damaged coordinator aims at the metadata's format 3 | As strict |
