@@ -115,6 +115,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [archives-by-the-nodes.md](archives-by-the-nodes.md) | Nodes copy shards as they are; a job falls back by submitting again |
 | [manifests-as-blobs.md](manifests-as-blobs.md) | Manifests and the table of nodes leave the metadata |
 | [one-reconciler.md](one-reconciler.md) | One policy and one loop for all copies, in place of nine rules |
+| [coordinator-thread.md](coordinator-thread.md) | What the coordinator's turns cost on 2,000 nodes, and a thread for them: built, and held back |
 | [locks.md](locks.md) | `fcntl` locks for folders and outputs, and the mounts on which none holds |
 | [shared-storage.md](shared-storage.md) | Nodes on a shared file system, or in memory |
 

@@ -4,7 +4,7 @@
 So 2,000 nodes could keep 4 steps, no run could use more than about 3,400 nodes, and the manifest of a large import did not fit at all.
 
 **The choice.** A manifest is a blob, `<step>-<epoch>-<SHA-256>.manifest`. The metadata lists saves by id alone, as ranges of equal intervals within an epoch.
-No two saves have one id, so the id finds the blob in the nodes' inventories. The figures are with those of the coordinator's loop.
+No two saves have one id, so the id finds the blob in the nodes' inventories. The figures are with those of [the coordinator's loop](coordinator-thread.md).
 
 | Was in the metadata | Is now |
 | --- | --- |
@@ -14,7 +14,7 @@ No two saves have one id, so the id finds the blob in the nodes' inventories. Th
 | The names of the epoch's nodes | Their number. A new coordinator was nearly always in that epoch, and remembers them |
 | The table of drained nodes, up to 4,096 rows | The latest 128 to 256 rows. The whole table was already on every node, in the metadata file of run 0, and a new coordinator fetches it from there |
 
-## As safe as before
+## How safe it is
 
 A manifest used to be on every node. Now it is on **every node that holds the save's first shard**, before the commit, and the reconciler keeps it so and adds a spare copy.
 Any loss of machines that takes the manifest has taken that shard too. It also brings no new fatal pair, so two saves in a row still share none.
