@@ -25,6 +25,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [deposits-in-sub-steps.md](deposits-in-sub-steps.md) | Each sub-step of a grid takes its share of secretion and uptake |
 | [holds.md](holds.md) | Fixed voxels that change in time, and doses that would vanish |
 | [past-treatments.md](past-treatments.md) | A branch that would be its own control is refused |
+| [cleared-padding.md](cleared-padding.md) | Told to zero locals, g++ 12 zeroed data in place of padding |
 | [included-data.md](included-data.md) | What C++ misreads in an included table, and why clean ones are still taken |
 | [initialisation.md](initialisation.md) | Statics that keep their first caller's value, and members that a constructor leaves unset |
 | [unrecorded-options.md](unrecorded-options.md) | Which of an old run's compiler options must be stated, and why recomputing proves nothing |

@@ -357,14 +357,19 @@ def test_a_model_that_fails_as_it_is_destroyed_costs_its_nodes_only_a_restart(fa
     assert cluster.logged("an earlier model's destructor")
 
 
-def test_the_documented_way_to_a_table_keeps_its_numbers(tmp_path, monkeypatch):
+def test_the_documented_way_to_a_table_keeps_its_numbers(tmp_path):
     documents = {path.name: path.read_text() for path in (ROOT / "docs").glob("*.md")}
     assert [name for name, text in documents.items() if re.search(r'#include "\w+\.csv"', text)] == []
-    (recipe,) = re.findall(r"### Tables\n.*?```python\n(.*?)```", documents["semantics.md"], re.DOTALL)
-    monkeypatch.chdir(tmp_path)
-    (tmp_path / "doses.csv").write_text("hour,dose\n060,0.1\n-08,1e-3\n")
-    exec(recipe, {})
-    check = (
-        "static_assert(doses[0][0] == 60 && doses[0][1] == 0.1 && doses[1][0] == -8 && doses[1][1] == 1e-3);"
+    table = tmp_path / "doses.csv"
+    table.write_text("hour,dose\n060,0.1\n-08,1e-3\n")
+    source = write_model(
+        tmp_path,
+        members="""struct Dose { int hour; double dose; };
+            std::vector<Dose> doses;
+            void parameters(halo::Parameters& list) {
+              list.add("doses", doses, {{"hour", &Dose::hour}, {"dose", &Dose::dose}}, "the course");
+            }""",
+        rule="""if (doses.size() != 2 || doses[0].hour != 60 || doses[0].dose != 0.1 || doses[1].hour != -8 ||
+                    doses[1].dose != 1e-3) throw std::logic_error("misread");""",
     )
-    halo("describe", write_model(tmp_path, head=f'#include "doses.hpp"\n{check}'))
+    halo("reference", source, "--set", f"doses=@{table}", "--seed=1", "--steps=1")
