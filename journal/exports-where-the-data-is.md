@@ -56,6 +56,10 @@ VTK 9.7 has HDF5 1.14.6. So `NumberOfPoints` is joined too, with -1 as its fill 
 No way was found to make h5py fail with an HDF5 before 2.0. That library takes any source that it cannot open for one that is not yet written, and nothing in a file turns this off.
 Plain links to the parts would fail everywhere, but would not open as one table.
 
+We first left that as a known issue, with a check for readers to make. But Debian's own h5py then gave wrong numbers with no error, so `all.h5` now has no virtual datasets. It lists each part's rows, and
+`halosim.open_export` joins them. That opens one part at a time, so `ulimit -n` no longer matters, and it notices a part with the wrong number of rows. The price is that readers in other languages loop over the parts.
+`all.vtkhdf` keeps its virtual datasets, since VTK fails as it should.
+
 ## SWC
 
 | Option | |

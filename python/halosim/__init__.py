@@ -12,6 +12,7 @@ from halosim.arrays import Agents, FirstState, rows_of
 from halosim.clusters import Cluster
 from halosim.display import ipython
 from halosim.errors import BadInput, HaloError, HaloWarning, RunFailed
+from halosim.exports import Column, open_export
 from halosim.frames import Frame
 from halosim.launch import build, check, describe, observe, open_run, reference, run, start, submit
 from halosim.models import Model
@@ -31,6 +32,7 @@ __all__ = [
     "Animation",
     "BadInput",
     "Cluster",
+    "Column",
     "FirstState",
     "Frame",
     "HaloError",
@@ -49,6 +51,7 @@ __all__ = [
     "describe",
     "load_ipython_extension",
     "observe",
+    "open_export",
     "open_run",
     "picture",
     "read_swc",

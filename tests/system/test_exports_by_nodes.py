@@ -12,6 +12,7 @@ import pytest
 from vtkmodules.util.numpy_support import vtk_to_numpy
 from vtkmodules.vtkIOHDF import vtkHDFReader
 
+import halosim
 from harness import HALO, Scenario, halo, plugin_for_tests, run, start_run, wait_until
 from networks import Namespace, needs_root
 from traffic import bytes_received
@@ -25,8 +26,12 @@ def contents_of(path):
     with h5py.File(path) as file:
         found = {name: grid[:].tobytes() for name, grid in file["grids"].items()}
         found["provenance"] = file["provenance"][:].tobytes()
+        has_parts = "parts" in file
+    export = halosim.open_export(path)
+    with h5py.File(min(path.parent.glob("*.part-*")) if has_parts else path) as file:
         for table in (*file["agents"].values(), *file["messages"].values()):
-            columns = [[row.tobytes() for row in column[:]] for column in table.values()]
+            datasets = [export[f"{table.name[1:]}/{name}"] for name in table] if has_parts else table.values()
+            columns = [[row.tobytes() for row in column[:]] for column in datasets]
             found[table.name] = (list(table), dict(table.attrs), sorted(zip(*columns, strict=True)))
     return found
 
@@ -139,11 +144,31 @@ def test_a_missing_part_is_an_error(run_dir, tmp_path):
     reader = vtkHDFReader()
     reader.SetFileName(str(tmp_path / "vtkhdf/all.vtkhdf"))
     assert not reader.GetExecutive().Update()
-    with h5py.File(tmp_path / "hdf5/all.h5") as file:
-        assert [name for name, part in file["parts"].items() if not part] == ["step-10.part-00001.h5"]
-        if h5py.version.hdf5_version_tuple >= (2,):
-            with pytest.raises(OSError):
-                contents_of(file.filename)
+    with pytest.raises(halosim.BadInput, match="step-10.part-00001.h5"):
+        contents_of(tmp_path / "hdf5/all.h5")
+    whole = (tmp_path / "hdf5/step-10.part-00000.h5").read_bytes()
+    for wrong in (whole[: len(whole) // 2], whole):
+        (tmp_path / "hdf5/step-10.part-00001.h5").write_bytes(wrong)
+        with pytest.raises(halosim.BadInput, match="step-10.part-00001.h5"):
+            contents_of(tmp_path / "hdf5/all.h5")
+
+
+def test_a_split_export_is_sliced_like_an_array_and_is_not_imported(run_dir, tmp_path):
+    run(MEDLEY, run_dir, "--nodes=3")
+    halo("export", run_dir, "--format=hdf5", "--split", "--out", tmp_path / "split")
+    export = halosim.open_export(tmp_path / "split")
+    assert any(name.startswith("grids/") for name in export)
+    for column in export.values():
+        rows = np.asarray(column)
+        assert (rows.shape, rows.dtype) == (column.shape, column.dtype)
+        for key in (np.s_[3:-2], np.s_[1::7], np.s_[-2::-3], np.s_[5:2], np.s_[2:, ...]):
+            np.testing.assert_array_equal(column[key], rows[key], strict=True)
+        if len(rows):
+            np.testing.assert_array_equal(column[-1], rows[-1], strict=True)
+        with pytest.raises(IndexError):
+            column[len(rows)]
+    words = ["--import", tmp_path / "split/all.h5", "--seed=1", "--steps=11", "--dir", tmp_path / "again"]
+    assert "split export" in halo("run", MEDLEY.model, *words, code=2).errors
 
 
 def test_a_stream_has_the_columns_of_hdf5(run_dir, tmp_path):

@@ -12,12 +12,18 @@ namespace {
 
 class StateFile final : public RowWriter {
  public:
-  /// With `parts`, the agents and messages are theirs.
+  /// With `parts`, the agents and messages are theirs, and `/parts/agents/KIND` has each one's count of rows.
+  /// Virtual datasets could join them, but HDF5 before 2.0 reads a missing part of one as NaN.
   StateFile(const PendingPath& path, const World& world, std::vector<Table> tables,
             const PartFiles* parts = nullptr)
       : root_(hdf5::Group::create_file(path)), tables_(std::move(tables)), datasets_(tables_.size()) {
     std::map<Table::Group, hdf5::Group> groups;
-    for (const Table::Group group : all_groups) groups.emplace(group, root_.create_group(name_of(group)));
+    if (parts != nullptr) root_.create_group("parts");
+    for (const Table::Group group : all_groups) {
+      const bool is_in_parts = parts != nullptr && group != Table::Group::grids;
+      groups.emplace(group,
+                     root_.create_group(fmt::format("{}{}", is_in_parts ? "parts/" : "", name_of(group))));
+    }
     for (size_t number = 0; number < tables_.size(); ++number) {
       const Table& table = tables_[number];
       if (table.group == Table::Group::grids) {
@@ -27,16 +33,16 @@ class StateFile final : public RowWriter {
         continue;
       }
       hdf5::Group group = groups.at(table.group).create_group(table.name);
-      const std::string place = fmt::format("/{}/{}/", name_of(table.group), table.name);
-      std::vector<hdf5::Source> sources;
-      if (parts != nullptr) sources = parts->sources_of(place + table.fields[0].name);
+      if (parts != nullptr) {
+        const std::string first =
+            fmt::format("/{}/{}/{}", name_of(table.group), table.name, table.fields[0].name);
+        for (const hdf5::Source& part : parts->sources_of(first))
+          group.set(part.file, std::vector{static_cast<int64_t>(part.rows)});
+        continue;
+      }
       std::string ids, vectors;  // which a shape alone does not tell from arrays
       for (const Field& field : table.fields) {
-        if (parts == nullptr) {
-          datasets_[number].push_back(group.create_dataset(field.name, field));
-        } else {
-          group.create_joined(place + field.name, field, sources);
-        }
+        datasets_[number].push_back(group.create_dataset(field.name, field));
         if (field.scalar == Scalar::id) ids += field.name + ' ';
         if (field.vector) vectors += field.name + ' ';
       }

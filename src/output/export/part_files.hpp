@@ -1,5 +1,5 @@
 // A split export has one *part file* for each shard of the step, which the node that holds the shard writes.
-// The client then writes a file whose datasets are the parts' datasets, joined (hdf5::Group::create_joined).
+// The client then writes the file that lists the parts, or for VTK joins them (hdf5::Group::create_joined).
 #pragma once
 
 #include "output/export/export.hpp"

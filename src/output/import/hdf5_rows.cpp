@@ -37,7 +37,11 @@ class Hdf5Reader {
     explaining([&] {
       const hdf5::Group root = hdf5::Group::open_file(path);
       const std::vector<std::string> present = root.names();
-      if (std::ranges::count(present, "agents") == 0) fail("it has no group 'agents'");
+      if (std::ranges::count(present, "agents") == 0) {
+        fail(std::ranges::count(present, "parts") == 0
+                 ? "it has no group 'agents'"
+                 : "a split export cannot be imported; go on from an archive");
+      }
       for (const Table::Group group : reading_order) {
         if (std::ranges::count(present, name_of(group)) != 0) open(group, root.open_group(name_of(group)));
       }
