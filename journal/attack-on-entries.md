@@ -268,4 +268,4 @@ Nor had it abandoned anything before the holders returned. The attacks now play 
 - A client whose inherited upload was dropped is told that its files "are deleted". They stay.
 - The log advises `halo forget` for an upload that another side may have confirmed. That forgets the run there too when the sides meet, and the advice does not say so.
 
-The first remedy has since been built, and the last two of these are mended: see [L4](l4-recover-beside-living-machines.md).
+The first remedy has since been built, and the last two of these are mended: see [L4](bugs/l4-recover-beside-living-machines.md).

@@ -1,7 +1,7 @@
 # Batch jobs: one process in place of a script
 
-**The problem.** `job.sbatch` had grown to 273 lines of bash through ten bugs ([l7](l7-job-discards-results.md), [l10](l10-job-without-quorum.md), [l13](l13-kept-steps-at-the-time-limit.md),
-[l21](l21-upgrade-under-a-job.md), [h35](h35-job-from-a-wheel.md), [h36](h36-job-with-a-late-keeper.md), [w41](w41-headers-of-the-include-path.md)). With a real Slurm it still failed in five ways:
+**The problem.** `job.sbatch` had grown to 273 lines of bash through ten bugs ([l7](bugs/l7-job-discards-results.md), [l10](bugs/l10-job-without-quorum.md), [l13](bugs/l13-kept-steps-at-the-time-limit.md),
+[l21](bugs/l21-upgrade-under-a-job.md), [h35](bugs/h35-job-from-a-wheel.md), [h36](bugs/h36-job-with-a-late-keeper.md), [w41](bugs/w41-headers-of-the-include-path.md)). With a real Slurm it still failed in five ways:
 
 | Seen | Root |
 | --- | --- |

@@ -68,7 +68,7 @@ while it hears no coordinator, and only from one that is later than the last tha
 An absentee that answers probes may still be unable to join, so it counts for a successor only if it does not answer the coordinator's own. Our first form also moved the role when
 a node returned and answered a follower first. The difference must now last 5 s.
 
-A node that *restarts* while it reaches no etcd member has followed nobody, and accepts no invitation. It now [asks the witnesses](h5-nodes-that-cannot-rejoin.md).
+A node that *restarts* while it reaches no etcd member has followed nobody, and accepts no invitation. It now [asks the witnesses](bugs/h5-nodes-that-cannot-rejoin.md).
 
 ## Broken links that no step needs
 

@@ -17,7 +17,7 @@ asked of a lead of 16. Now the tests run with both, and pass. The one limit that
 ## The growth that stopped for memory
 
 [sizing.md](sizing.md#boxed-in) mended it. Of 1,000 new random growths, each with a lead of 4 and of 16, none stopped and none overfilled a node.
-If the cuts do fall behind, the run is now [laid out again](h1-uneven-states.md), and does not end.
+If the cuts do fall behind, the run is now [laid out again](bugs/h1-uneven-states.md), and does not end.
 
 ## Slow nodes
 

@@ -1,7 +1,7 @@
 # An import has three copies from the start
 
 **The problem.** An imported first state is the one thing that no node can recompute. It had two copies, like a save, and rules round that to make two losses
-survivable ([l20-import-on-the-same-pair](l20-import-on-the-same-pair.md)): saves avoided the import's pairs of machines, the save before the last was repaired too,
+survivable ([l20-import-on-the-same-pair](bugs/l20-import-on-the-same-pair.md)): saves avoided the import's pairs of machines, the save before the last was repaired too,
 and `on_fatal_pairs` gave a third copy to a piece whose pair also held the last two saves. Three things were wrong with that.
 
 - Before the first save there is nothing to fall back on. Two losses 7.8 s apart destroyed a `--from` run. The copies that the first loss took were not made again in time:

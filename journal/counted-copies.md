@@ -41,4 +41,4 @@ disk hangs. A new coordinator reads them again.
 ## What remains
 
 - Between two readings a copy that has rotted is counted. No design avoids that.
-- A later review found more: [L3](l3-copies-that-are-not-there.md).
+- A later review found more: [L3](bugs/l3-copies-that-are-not-there.md).

@@ -21,7 +21,7 @@ added in between. The tests of the balancer and of the stepper are left out here
 | --- | --- |
 | After a loss each survivor had to keep 40% of its space, and then nothing bounded that | **The engine fails the old limit.** The least is 60%, 37%, 28% and 12% on 8, 27, 64 and 1,000 nodes. That slows one restore and loses nothing. Those figures are now the limits |
 | A region's slack must be 0.3 steps, and not 2 | Shells are gone. It is a matter of speed |
-| The simulation's operator forgets the uploads that outlive their branch | That is [N1](n1-interrupted-uploads-stay.md), which is open. Without it seeds 46 and 82 of the first 100 leave files |
+| The simulation's operator forgets the uploads that outlive their branch | That is [N1](bugs/n1-interrupted-uploads-stay.md), which is open. Without it seeds 46 and 82 of the first 100 leave files |
 | An import into a model that declares things in another order need not continue its source | Its ids are salted, with a warning, as [files.md](../docs/files.md) says. The fix of W3 made it so |
 | `simulation_with_bounded_saves` runs under the address sanitizer only with `--long` | It is newer than 1c83617, always runs without the sanitizer, and takes over five minutes with it. The sanitizer still sees 60 schedules with streamed saves, and 13 bounded ones twice |
 
@@ -53,4 +53,4 @@ One thing is less covered: the clients of the attacks on the record now forget w
 Clients that remember are left to `TwoSides`, `test_two_sides.py` and the simulation's odd seeds.
 
 One later change is milder. `test_one_entry_among_damaged_ones…` pauses its watcher while its run is missing. A watcher that is awake now tells the cluster that it is behind, and
-the cluster then waits, although `recover` has named the machine that has the run. That is the cost of [L4's fix](l4-recover-beside-living-machines.md); this test no longer shows the old behaviour with a live watcher.
+the cluster then waits, although `recover` has named the machine that has the run. That is the cost of [L4's fix](bugs/l4-recover-beside-living-machines.md); this test no longer shows the old behaviour with a live watcher.

@@ -97,7 +97,7 @@ test restored, the streams had to fail sooner. etcd 3.4 has no flag for that. Bu
 accepted, and the node is its parent. So the node borrows the listening socket with `pidfd_getfd` and sets `TCP_USER_TIMEOUT` to 3 s,
 which every accepted connection inherits. Each member reports whether that worked. If all the running ones say so, a silent
 member goes 5 s after its node is counted as down. Otherwise the 90 s remain: before Linux 5.6, or where tracing a child is forbidden.
-Since [S2](s2-floods.md) the node accepts those connections itself, so it borrows nothing, and the timeout holds on every kernel.
+Since [S2](bugs/s2-floods.md) the node accepts those connections itself, so it borrows nothing, and the timeout holds on every kernel.
 
 `experiments/silent_member.py`, on four nodes that save every fifth step, at loads of up to 120 on 32 cores:
 

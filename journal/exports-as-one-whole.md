@@ -2,7 +2,7 @@
 
 **The problem.** A CSV export is up to four files, and an import took whichever lay beside the agents. A file that was copied alone went on with
 fresh grids, and one that was copied over an older export went on with that export's grids, both with exit code 0.
-[L17](l17-export-through-a-link.md) was the same fault by way of links, and four rounds of special cases for links had not ended it.
+[L17](bugs/l17-export-through-a-link.md) was the same fault by way of links, and four rounds of special cases for links had not ended it.
 
 **What must be told apart.** These two look alike to any checksum: the agents differ from what the provenance lists, and the grids do not.
 
@@ -43,7 +43,7 @@ An HDF5 export of 1c83617 lacks the conditions that were met, so a trigger fired
 Now a later first step is refused unless the files are known to be of one export of that step, or are a user's own. `--as-is` asks for a run that is no continuation.
 
 A first version let a whole HDF5 export without a salt go on with a salt of 0 and a warning, since `epidemic` then gets its old bits. But if its run had
-imported agents with the same seed, ids come twice ([W2](w2-ids-after-an-import.md)), and the file cannot say. A warning is no fix, so it is refused like the rest.
+imported agents with the same seed, ids come twice ([W2](bugs/w2-ids-after-an-import.md)), and the file cannot say. A warning is no fix, so it is refused like the rest.
 
 Checked with real exports of `cortex` and `clustering` at step 50, as CSV and HDF5: all 12 of the three releases import. The four of ae355da go on to their runs' digests at step 60, and the other eight are refused there.
 

@@ -342,7 +342,7 @@ By someone who had written none of them. **Two replacements each let a defect pa
 
 | Change | Was the old test wrong, and is the new one as strict? | Now |
 | --- | --- | --- |
-| 5c62e17: a first save of 5,000 agents became 4,400 and 4,900 | It was wrong to allow no rollback at 5,000, where one disk is too small. Both new sizes fail with the wait taken out. But the test that kept 5,000 allowed any number of rollbacks, and there are three: **milder, and it hid [the rest of N5](n5-first-save-and-room.md)** | It allows one, and is expected to fail |
+| 5c62e17: a first save of 5,000 agents became 4,400 and 4,900 | It was wrong to allow no rollback at 5,000, where one disk is too small. Both new sizes fail with the wait taken out. But the test that kept 5,000 allowed any number of rollbacks, and there are three: **milder, and it hid [the rest of N5](bugs/n5-first-save-and-room.md)** | It allows one, and is expected to fail |
 | 7bf9295: `PassTest` is rewritten for tickets | Stricter on restarts, other hosts and forgotten passes. But `CountsOnlyAtTheAddressCalled` went, and with it the property: a stranger at another address can have fresh passes made. **Milder, and it hid a part of S2**, which an attack found | c12818e shows it |
 | 7bf9295: the 300 callers of `CrowdTest.NoneWithAFreshPass…` get a ticket | Milder, and it has to be: a first call cannot be told from a recording. The three tests of 300 real callers are unchanged. Nothing tests such a crowd at etcd's port | Kept |
 | c671b6a: the test of equal bits takes halo's own `tgamma` and `lgamma` where SLEEF loses digits | The old one demanded W22. The new one was a little milder: it excused every `tgamma` below -170, NaN too, and digits were checked only down to -210 | Each replaced result is checked against `long double`, with its sign |
@@ -455,7 +455,7 @@ These were read, and their C++ tests were not run by the reviewer.
 
 | Change | Verdict |
 | --- | --- |
-| N5's test has lost the sizes from 5,220 to 5,490 | Accepted, on [its author's figures](n5-first-save-and-room.md#the-rest): two copies of those exceed all four disks' room. 5,000 stays, with the same limit, and eight uneven sets of disks are new |
+| N5's test has lost the sizes from 5,220 to 5,490 | Accepted, on [its author's figures](bugs/n5-first-save-and-room.md#the-rest): two copies of those exceed all four disks' room. 5,000 stays, with the same limit, and eight uneven sets of disks are new |
 | Four tests of `MetadataLimits`, and the refusal of too many kept steps | They went with the limit. Their successors require that the metadata grow with neither nodes nor kept steps |
 | The sweep that fills the metadata has a longer name | It must still fill it, be refused, and fail no run |
 | `…cannot_list_the_folder_of_a_last_copy` kills all four nodes, and removes every other copy | Stricter: the copy is now sure to be the last |

@@ -1,6 +1,6 @@
 # A run that held still for good
 
-[A rule that kills its node](a3-rule-takes-every-node.md) is told from machines that die by a *hold*: after a loss in a known step, the next epoch
+[A rule that kills its node](bugs/a3-rule-takes-every-node.md) is told from machines that die by a *hold*: after a loss in a known step, the next epoch
 stands still just before that step. Under churn a sound run could then stand for ever, while `status` said that its nodes were stepping.
 
 **How we knew.** Eight nodes of `cortex`, and a node killed 1, 1, 1, 4, 15, 60 and 60 s after each recovery: in two of three runs no step was saved again.

@@ -1,7 +1,7 @@
 # Which run a command means if it names none
 
 **The problem.** `submit`, and then `watch`, `export` or `stop` with no `--run`, must mean the run that was submitted. Two mechanisms guarded that: a *rival* for a submission that was repeated beside an active run, and
-[*turns*](w36-latest-run-after-a-repair.md) for the two sides of a split. They took five fields of the record, three of a status, and 170 lines, and still guessed wrong in two cases (W36):
+[*turns*](bugs/w36-latest-run-after-a-repair.md) for the two sides of a split. They took five fields of the record, three of a status, and 170 lines, and still guessed wrong in two cases (W36):
 for runs that had no turn, and when one disk with under 1.5 MB free kept a repeated submission from taking one.
 
 **The rule.** Submitting or resuming a run marks it, and takes the marks off the others. A command with no `--run` is answered only if there is exactly one candidate. The candidates are the marked runs and the record's last, or all runs if none is marked.
@@ -32,7 +32,7 @@ and every node that the keepers have ever listed is a member, so that there is n
 
 ## What is left of L4
 
-A side on which `recover` was given, falsely, answers without the other's work until the two meet or a client carries word across. [Nothing can tell](l4-recover-beside-living-machines.md) that from the machines' death.
+A side on which `recover` was given, falsely, answers without the other's work until the two meet or a client carries word across. [Nothing can tell](bugs/l4-recover-beside-living-machines.md) that from the machines' death.
 The other open case, a run whose entry and saved steps are all on absent nodes that this side never listed, is the same partition, not yet ended for those nodes. We looked at it again and found nothing to add to the proof there.
 Both are one limit. What could be mended was the guess afterwards: once the sides have met, no command is given the wrong run.
 

@@ -63,4 +63,4 @@ The timer cannot run `monolayer` and `spheroid`. Three pairs of `halo run` on on
 - The layers `grid`, `solver`, `step` and `exchange` keep `-fno-trapping-math`, and the solver keeps `HALO_INDEPENDENT`. None of a model's code is compiled into
   them, their object code has no `trunc` instruction, and the reference that they are compared with has neither the flag nor the pragma.
 
-Since [W1](w1-no-vectoriser.md) nothing is vectorised by a compiler, and no layer has `-fno-trapping-math`.
+Since [W1](bugs/w1-no-vectoriser.md) nothing is vectorised by a compiler, and no layer has `-fno-trapping-math`.

@@ -40,7 +40,7 @@ The run with the table drained its coordinator three times, and each successor w
 
 | | |
 | --- | --- |
-| The cluster issues every id, in sequence | Ranges of ids are compact only while nodes leave in order; with nodes that are lost in between they need a bound too. And seats are given before there is a coordinator, and a cluster has no record before its first run. A folder would have data and no id until a write through the disk's queue, which [has held up entries before](l3-copies-that-are-not-there.md#an-id-for-each-folder). So an empty folder draws its id, and the cluster issues one only for a lost or shared id |
+| The cluster issues every id, in sequence | Ranges of ids are compact only while nodes leave in order; with nodes that are lost in between they need a bound too. And seats are given before there is a coordinator, and a cluster has no record before its first run. A folder would have data and no id until a write through the disk's queue, which [has held up entries before](bugs/l3-copies-that-are-not-there.md#an-id-for-each-folder). So an empty folder draws its id, and the cluster issues one only for a lost or shared id |
 | A row for every active node | 2,000 rows, a commit for each join, and no way to tell a lost node's row from one that may return |
 | No file `drained`, and a command that puts a node back | A state could then fall, which needs versions for each row. The documented way back would break, and a drain before the first run would have to found the cluster. The file stays as the operator's handle, and as all that is left of a drain whose row has made way |
 | The table in the entry's head, as the list was | Heads travel in each node's heartbeat at each save: 4,096 rows from 2,000 nodes are 190 MB. The head now has only the table's version vector |

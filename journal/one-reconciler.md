@@ -20,8 +20,8 @@ Nodes now send the changes in their inventories, and not the whole. Each heartbe
 | H32 | A held save is wanted. The hold outlasts its last node by 30 s, and the reader asks for that save by its id |
 | H33 | A reader that asks for a lost step makes its recomputation urgent |
 | H2, the slow disk | Every node times the write of its metadata file. Ten times the median, and over 0.5 s, makes it a last resort. Over 1.5 s, commits stop waiting for it |
-| N5 | [Placement by room](n5-first-save-and-room.md#the-rest) |
-| N1 | Not by the reconciler, and [only in part](n1-interrupted-uploads-stay.md#what-the-manifest-tells) |
+| N5 | [Placement by room](bugs/n5-first-save-and-room.md#the-rest) |
+| N1 | Not by the reconciler, and [only in part](bugs/n1-interrupted-uploads-stay.md#what-the-manifest-tells) |
 | Uneven imports | A part's first copy went to node 4 × part + index, so parts of one shard used every fourth node. Shards now go round the nodes |
 | `DRAINING` again | A third state in the table, which is committed before the drain returns |
 

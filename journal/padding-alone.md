@@ -2,7 +2,7 @@
 
 ## The problem
 
-[The first cure for dirty padding](f3-padding.md) copied a record's fields into zeroed bytes after each rule, and copied those back. A segment of `cortex`
+[The first cure for dirty padding](bugs/f3-padding.md) copied a record's fields into zeroed bytes after each rule, and copied those back. A segment of `cortex`
 has 6 bytes of padding in 208. Counting instructions showed 108 for that, of about 560 for the whole rule.
 
 ## The options

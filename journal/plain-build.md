@@ -75,4 +75,4 @@ So a first build is slower on a machine with fewer than three cores.
 hints for those gained nothing. The same program was quick with the old plug-in. Debian's xxHash leaves the upper halves of the vector registers in use, as `xgetbv` showed,
 which slows all scalar arithmetic after it. The old plug-in's probes had happened to clear them, and the plain build has no such instruction. `checksum` now clears them.
 
-Since [W1](w1-no-vectoriser.md) the fast build too has no vectoriser, no further instructions and none of the source's settings.
+Since [W1](bugs/w1-no-vectoriser.md) the fast build too has no vectoriser, no further instructions and none of the source's settings.

@@ -83,7 +83,7 @@ All 19 apply, compile and are caught: a and 5 by the simulation (4 of 4 schedule
 
 ## Fixes taken out again
 
-Some unit tests of [S2](s2-floods.md#tickets), [H2](h2-lasting-troubles.md) and [L18](l18-damaged-record-at-the-witnesses.md) came with their fixes, and had never run without them. At 3edceea we took out one part at a time.
+Some unit tests of [S2](bugs/s2-floods.md#tickets), [H2](bugs/h2-lasting-troubles.md) and [L18](bugs/l18-damaged-record-at-the-witnesses.md) came with their fixes, and had never run without them. At 3edceea we took out one part at a time.
 
 | Without | What failed |
 | --- | --- |

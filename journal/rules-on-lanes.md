@@ -2,7 +2,7 @@
 
 ## The problem
 
-The segments' rule was 44% of a step of `cortex`, at about 560 instructions an agent, and [no compiler may vectorise it](w1-no-vectoriser.md). A stand-alone stepper ran it on 16 lanes in 16 to 22 ns,
+The segments' rule was 44% of a step of `cortex`, at about 560 instructions an agent, and [no compiler may vectorise it](bugs/w1-no-vectoriser.md). A stand-alone stepper ran it on 16 lanes in 16 to 22 ns,
 but its columns were laid out by hand, it was for AVX-512 only, and a plain variable that changed under a mask gave a wrong answer in silence. So had [an earlier attempt at terms](terms-on-lanes.md).
 Compiling a model was not to take more than 1.5 times as long.
 

@@ -61,4 +61,4 @@ long: a plot in `populate`, and the first agent of a block, in whose call the pa
 some epoch has got past its step. Calls are pure, and that one has returned. The coordinator keeps that step only in its memory.
 
 **Not tested with the real kernel:** the `oom_kill` count. The tests' rule kills its own process, and the judgement has a unit test.
-If the kernel kills a node before the watchdog acts, and nothing restarts it, nobody reads its trace. [The coordinator counts those](a3-rule-takes-every-node.md).
+If the kernel kills a node before the watchdog acts, and nothing restarts it, nobody reads its trace. [The coordinator counts those](bugs/a3-rule-takes-every-node.md).

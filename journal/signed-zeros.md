@@ -58,6 +58,6 @@ Functions that set the rounding mode or read the processor's flags are refused t
 
 We cannot see `std::bit_cast` or `memcpy` of a NaN. [semantics.md](../docs/semantics.md#what-a-model-must-not-do) forbids those.
 
-Since [W1](w1-no-vectoriser.md), halo keeps a subtraction from zero instead of refusing it, also under CMake, and gives every clang++ `-frounding-math`.
+Since [W1](bugs/w1-no-vectoriser.md), halo keeps a subtraction from zero instead of refusing it, also under CMake, and gives every clang++ `-frounding-math`.
 
 **Tests.** `test_a_zero_has_the_sign_that_ieee_754_gives_it` and those that follow it in `test_compilers.py`.

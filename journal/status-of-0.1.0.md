@@ -16,125 +16,125 @@ Each row is one cause, or one kind of them. [known-issues.md](../docs/known-issu
 | | Bug | State | Test | Journal |
 | --- | --- | --- | --- | --- |
 | | ***Confirmed data is lost*** | | | |
-| L1 | Metadata is committed that cannot be read back | fixed | `MetadataLimits`, `test_odd_names` | [l1-unreadable-record](l1-unreadable-record.md) |
-| L2 | An error in reading is taken for absence | fixed | `test_unreadable_files`, `FailingReads` | [l2-errors-taken-for-absence](l2-errors-taken-for-absence.md) |
-| L3 | A copy is counted that is not there | fixed; two damaged copies are put together only up to [a limit](../docs/limits.md) | `test_counted_copies`, `test_lasting_drains`, `BadDisk`, `DamagedCopies`, `LastingDrain`, `UnmarkedDrain`, `DrainWithoutMark` | [l3-copies-that-are-not-there](l3-copies-that-are-not-there.md) |
-| L4 | `recover` is not safe beside machines that live, or during an import's upload | fixed; a partition that nothing crosses is [a limit](../docs/limits.md) | `LivingMachines`, `TwoSides`, `InheritedUpload`, `test_two_sides` | [l4-recover-beside-living-machines](l4-recover-beside-living-machines.md) |
-| L5 | A folder is locked by its inode and written by its path | fixed | `test_locked_folders` | [l5-folder-locked-and-written](l5-folder-locked-and-written.md) |
-| L6 | Repeating `submit --from CLUSTER --forget-earlier` deletes the run that it made | fixed | `test_repeated_submit` | [l6-repeated-submit](l6-repeated-submit.md) |
-| L7 | `job.sbatch` discards results | fixed | `test_slurm_job` | [l7-job-discards-results](l7-job-discards-results.md) |
-| L8 | A user's own files are deleted | fixed | `test_users_files` | [l8-users-files](l8-users-files.md) |
-| L17 | A failed export through a link destroys the earlier file | fixed | `test_planted_links` | [l17-export-through-a-link](l17-export-through-a-link.md) |
-| L19 | The only state from which a result can be had is deleted for room, drained or left on one disk | fixed | `OnlySource` | [l19-only-source](l19-only-source.md) |
-| L20 | Two lost machines take every state of an imported run | fixed | `ImportedRun`, `ImportOnFourMachines` | [l20-import-on-the-same-pair](l20-import-on-the-same-pair.md) |
-| L21 | A Slurm job archives nothing if halo is upgraded under it | fixed | `test_slurm_job` | [l21-upgrade-under-a-job](l21-upgrade-under-a-job.md) |
-| L22 | Copies that were made in one rack stay there | fixed | `Racks` | [l22-copies-in-one-rack](l22-copies-in-one-rack.md) |
-| L9 | Success is reported for what was not written | fixed | `test_durable_writes` | [l9-written-and-synced](l9-written-and-synced.md) |
-| L18 | The voters sync metadata that was damaged before it was encrypted | fixed | `test_damaging_coordinator`, `MetadataLog`, `TcpNetworkTest` | [l18-damaged-record-at-the-witnesses](l18-damaged-record-at-the-witnesses.md) |
-| L16 | A repair of the metadata gives up a save whose replicas have yet to join | fixed | `MetadataMerge`, `TwoSavesOfOneStep`, `SpareAtRest` | [l16-saves-of-late-holders](l16-saves-of-late-holders.md) |
-| U1 | `recover` during an upgrade from 1c83617 loses a run | fixed | `test_upgraded_clusters`, `ReleasedMetadata` | [u1-u2-upgrades](u1-u2-upgrades.md) |
-| U2 | An upgrade that is undone and made again gives stale answers | fixed | `MetadataMerge` | [u1-u2-upgrades](u1-u2-upgrades.md) |
-| U3 | After an upgrade from 1c83617, the files of a run that was forgotten long ago make the cluster wait for an operator | fixed | `test_upgraded_clusters`, `ReleasedMetadata` | [u3-u4-forgotten-before-an-upgrade](u3-u4-forgotten-before-an-upgrade.md) |
-| U4 | At an upgrade from 1c83617, a run that was forgotten long ago returns and stops the latest | fixed | `ReleasedMetadata` | [u3-u4-forgotten-before-an-upgrade](u3-u4-forgotten-before-an-upgrade.md) |
-| L10 | A Slurm job that has lost half its voters archives nothing | fixed | `test_slurm_job` | [l10-job-without-quorum](l10-job-without-quorum.md) |
-| L11 | A refused `--overwrite` deletes the run | fixed | `test_reuse` | [l11-refused-overwrite](l11-refused-overwrite.md) |
-| L12 | A job's node loses its data if a later start is refused | fixed | `test_slurm_job` | [l12-refused-restart](l12-refused-restart.md) |
-| L13 | A Slurm job loses kept steps at its time limit | fixed | `test_slurm_job` | [l13-kept-steps-at-the-time-limit](l13-kept-steps-at-the-time-limit.md) |
+| L1 | Metadata is committed that cannot be read back | fixed | `MetadataLimits`, `test_odd_names` | [l1-unreadable-record](bugs/l1-unreadable-record.md) |
+| L2 | An error in reading is taken for absence | fixed | `test_unreadable_files`, `FailingReads` | [l2-errors-taken-for-absence](bugs/l2-errors-taken-for-absence.md) |
+| L3 | A copy is counted that is not there | fixed; two damaged copies are put together only up to [a limit](../docs/limits.md) | `test_counted_copies`, `test_lasting_drains`, `BadDisk`, `DamagedCopies`, `LastingDrain`, `UnmarkedDrain`, `DrainWithoutMark` | [l3-copies-that-are-not-there](bugs/l3-copies-that-are-not-there.md) |
+| L4 | `recover` is not safe beside machines that live, or during an import's upload | fixed; a partition that nothing crosses is [a limit](../docs/limits.md) | `LivingMachines`, `TwoSides`, `InheritedUpload`, `test_two_sides` | [l4-recover-beside-living-machines](bugs/l4-recover-beside-living-machines.md) |
+| L5 | A folder is locked by its inode and written by its path | fixed | `test_locked_folders` | [l5-folder-locked-and-written](bugs/l5-folder-locked-and-written.md) |
+| L6 | Repeating `submit --from CLUSTER --forget-earlier` deletes the run that it made | fixed | `test_repeated_submit` | [l6-repeated-submit](bugs/l6-repeated-submit.md) |
+| L7 | `job.sbatch` discards results | fixed | `test_slurm_job` | [l7-job-discards-results](bugs/l7-job-discards-results.md) |
+| L8 | A user's own files are deleted | fixed | `test_users_files` | [l8-users-files](bugs/l8-users-files.md) |
+| L17 | A failed export through a link destroys the earlier file | fixed | `test_planted_links` | [l17-export-through-a-link](bugs/l17-export-through-a-link.md) |
+| L19 | The only state from which a result can be had is deleted for room, drained or left on one disk | fixed | `OnlySource` | [l19-only-source](bugs/l19-only-source.md) |
+| L20 | Two lost machines take every state of an imported run | fixed | `ImportedRun`, `ImportOnFourMachines` | [l20-import-on-the-same-pair](bugs/l20-import-on-the-same-pair.md) |
+| L21 | A Slurm job archives nothing if halo is upgraded under it | fixed | `test_slurm_job` | [l21-upgrade-under-a-job](bugs/l21-upgrade-under-a-job.md) |
+| L22 | Copies that were made in one rack stay there | fixed | `Racks` | [l22-copies-in-one-rack](bugs/l22-copies-in-one-rack.md) |
+| L9 | Success is reported for what was not written | fixed | `test_durable_writes` | [l9-written-and-synced](bugs/l9-written-and-synced.md) |
+| L18 | The voters sync metadata that was damaged before it was encrypted | fixed | `test_damaging_coordinator`, `MetadataLog`, `TcpNetworkTest` | [l18-damaged-record-at-the-witnesses](bugs/l18-damaged-record-at-the-witnesses.md) |
+| L16 | A repair of the metadata gives up a save whose replicas have yet to join | fixed | `MetadataMerge`, `TwoSavesOfOneStep`, `SpareAtRest` | [l16-saves-of-late-holders](bugs/l16-saves-of-late-holders.md) |
+| U1 | `recover` during an upgrade from 1c83617 loses a run | fixed | `test_upgraded_clusters`, `ReleasedMetadata` | [u1-u2-upgrades](bugs/u1-u2-upgrades.md) |
+| U2 | An upgrade that is undone and made again gives stale answers | fixed | `MetadataMerge` | [u1-u2-upgrades](bugs/u1-u2-upgrades.md) |
+| U3 | After an upgrade from 1c83617, the files of a run that was forgotten long ago make the cluster wait for an operator | fixed | `test_upgraded_clusters`, `ReleasedMetadata` | [u3-u4-forgotten-before-an-upgrade](bugs/u3-u4-forgotten-before-an-upgrade.md) |
+| U4 | At an upgrade from 1c83617, a run that was forgotten long ago returns and stops the latest | fixed | `ReleasedMetadata` | [u3-u4-forgotten-before-an-upgrade](bugs/u3-u4-forgotten-before-an-upgrade.md) |
+| L10 | A Slurm job that has lost half its voters archives nothing | fixed | `test_slurm_job` | [l10-job-without-quorum](bugs/l10-job-without-quorum.md) |
+| L11 | A refused `--overwrite` deletes the run | fixed | `test_reuse` | [l11-refused-overwrite](bugs/l11-refused-overwrite.md) |
+| L12 | A job's node loses its data if a later start is refused | fixed | `test_slurm_job` | [l12-refused-restart](bugs/l12-refused-restart.md) |
+| L13 | A Slurm job loses kept steps at its time limit | fixed | `test_slurm_job` | [l13-kept-steps-at-the-time-limit](bugs/l13-kept-steps-at-the-time-limit.md) |
 | | ***Wrong answers*** | | | |
-| W1 | g++ 12's loop vectoriser miscompiles plain C++, and other arithmetic differs | fixed | `test_compilers`, `test_plain_build` | [w1-no-vectoriser](w1-no-vectoriser.md) |
-| W2 | Importing an export with its own seed duplicates agents | fixed | `test_continuing` | [w2-ids-after-an-import](w2-ids-after-an-import.md) |
-| W3 | A continued run loses or swaps state | fixed | `test_continuing` | [w3-whole-exports](w3-whole-exports.md) |
-| W4 | Substances pass through impermeable walls | fixed; a large grid with rates 10^12 apart fails, which is [a limit](../docs/limits.md) | `Walls`, `ExtremeDishes`, `test_extreme_models` | [w4-substances-and-walls](w4-substances-and-walls.md) |
-| W5 | `plot.share` puts a sparse population into one slab | fixed | [plot_test.cpp](../tests/unit/api/plot_test.cpp) | [w5-even-shares](w5-even-shares.md) |
-| W6 | `setup` is not the same everywhere | fixed | `test_impure_setup` | [w6-impure-setup](w6-impure-setup.md) |
-| W7 | Another run's result is returned, with exit code 0 | fixed | `test_repeated_submit`, `test_reuse`, `test_notebook` | [w7-another-runs-result](w7-another-runs-result.md) |
-| W8 | A command whose answer is lost acts twice | fixed | `LostAnswer` | [w8-lost-answers](w8-lost-answers.md) |
-| W9 | Types are accepted that the engine misreads | fixed | `test_struct_layouts` | [w9-misread-structs](w9-misread-structs.md) |
-| W10 | A large stack frame overwrites the heap | fixed | `test_stacks` | [w10-stacks](w10-stacks.md) |
-| W11 | Checks pass what is wrong, and exports mislead | fixed; that a sum is 0 between its observations is refuted as a bug | `test_diff_verify_and_check` | [w11-checks-that-passed](w11-checks-that-passed.md) |
-| W12 | `chance` is never true for a tiny probability, and an eater that is eaten loses its meal | fixed | [random_test.cpp](../tests/unit/api/random_test.cpp), `test_cell_library` | [w12-libraries](w12-libraries.md) |
-| W13 | The Slurm job knows an import by one of its files | fixed | `test_slurm_job` | [w13-import-of-several-files](w13-import-of-several-files.md) |
-| W14 | The parts of an export overlap if the step is recomputed between them | fixed | `test_consistent_answers` | [w14-parts-that-overlap](w14-parts-that-overlap.md) |
-| W15 | Python ignores the labels of a first state's grid | fixed | `test_python` | [w15-labelled-grids](w15-labelled-grids.md) |
-| W16 | A run at rest tells no recoveries | fixed | `test_consistent_answers` | [w16-recoveries-at-rest](w16-recoveries-at-rest.md) |
-| W17 | `--reuse` reports a run that is given another end meanwhile | fixed | `test_consistent_answers` | [w17-reuse-and-another-end](w17-reuse-and-another-end.md) |
-| W18 | `verify` does not read an import if a save has its step | fixed | `test_consistent_answers` | [w18-hidden-import](w18-hidden-import.md) |
-| W19 | Two nested fields get one name in VTKHDF | fixed | `test_parts` | [w19-fields-of-one-name](w19-fields-of-one-name.md) |
-| W20 | An export that is killed leaves files of two steps | fixed | `test_diff_verify_and_check` | [w20-export-killed-among-files](w20-export-killed-among-files.md) |
-| W21 | The metrics give an observable the wrong step | fixed | `test_live_page` | [w21-lagging-observables](w21-lagging-observables.md) |
-| W22 | `log1p`, `sinh`, `cosh` and four more give infinity just short of the end of their range, and `tgamma` and `lgamma` lose digits at some negative arguments | fixed | `Math` | [w22-early-overflow](w22-early-overflow.md) |
-| W23 | A branch from an ending counts as done if it is continued from its first step | fixed | `test_slurm_job`, `test_feedback` | [w23-branch-at-its-first-step](w23-branch-at-its-first-step.md) |
-| W24 | `verify --sample` calls a sound archive wrong | fixed | `test_sample` | [w24-sampled-archives](w24-sampled-archives.md) |
-| W25 | An SWC export leaves out the branches of a dead parent | fixed | `test_exports_of_any_model` | [w25-branches-of-the-dead](w25-branches-of-the-dead.md) |
-| W26 | A sweep renumbers observables, and a first state drops the ids of an index | fixed | `test_notebook` | [w26-names-and-indexes-in-python](w26-names-and-indexes-in-python.md) |
-| W27 | The archive of a step that a repair has kept lacks its last observables | fixed | `ArchivedHistory` | [w27-ledger-of-a-repaired-step](w27-ledger-of-a-repaired-step.md) |
-| W28 | `epidemic` and `cortex` use an imported number as an unchecked index | fixed | `test_import` | [w28-imported-indexes](w28-imported-indexes.md) |
-| W29 | A `Run` answers with the results of the run that has overwritten it | fixed | `test_notebook` | [w29-overwritten-runs-in-python](w29-overwritten-runs-in-python.md) |
-| W39 | A watcher misses the recovery of a resumed run | fixed | `test_consistent_answers` | [w39-recovery-between-two-clusters](w39-recovery-between-two-clusters.md) |
-| W40 | An export ignores options that it cannot follow | fixed | `test_export` | [w40-ignored-export-options](w40-ignored-export-options.md) |
-| W37 | `--reuse` reports a run that overwrites the one that it found | fixed | `test_reuse` | [w37-reuse-reports-another-run](w37-reuse-reports-another-run.md) |
-| W38 | Python's `stop` and `wait` return at once on a run that another has resumed | fixed | `test_reuse` | [w38-python-and-a-resumed-run](w38-python-and-a-resumed-run.md) |
-| W35 | A repair of the metadata drops a confirmed resume if the stale side has finished the run | fixed | `MetadataMerge` | [w35-dropped-resume](w35-dropped-resume.md) |
-| W36 | An earlier run that returns stops the one that was submitted after `recover` | fixed: where the latest run is in doubt, commands must name theirs | `TwoSides`, `MetadataMerge` | [w36-latest-run-after-a-repair](w36-latest-run-after-a-repair.md) |
-| W41 | The Slurm job does not see an edited header of `$CPLUS_INCLUDE_PATH` | fixed | `test_job_continuation` | [w41-headers-of-the-include-path](w41-headers-of-the-include-path.md) |
+| W1 | g++ 12's loop vectoriser miscompiles plain C++, and other arithmetic differs | fixed | `test_compilers`, `test_plain_build` | [w1-no-vectoriser](bugs/w1-no-vectoriser.md) |
+| W2 | Importing an export with its own seed duplicates agents | fixed | `test_continuing` | [w2-ids-after-an-import](bugs/w2-ids-after-an-import.md) |
+| W3 | A continued run loses or swaps state | fixed | `test_continuing` | [w3-whole-exports](bugs/w3-whole-exports.md) |
+| W4 | Substances pass through impermeable walls | fixed; a large grid with rates 10^12 apart fails, which is [a limit](../docs/limits.md) | `Walls`, `ExtremeDishes`, `test_extreme_models` | [w4-substances-and-walls](bugs/w4-substances-and-walls.md) |
+| W5 | `plot.share` puts a sparse population into one slab | fixed | [plot_test.cpp](../tests/unit/api/plot_test.cpp) | [w5-even-shares](bugs/w5-even-shares.md) |
+| W6 | `setup` is not the same everywhere | fixed | `test_impure_setup` | [w6-impure-setup](bugs/w6-impure-setup.md) |
+| W7 | Another run's result is returned, with exit code 0 | fixed | `test_repeated_submit`, `test_reuse`, `test_notebook` | [w7-another-runs-result](bugs/w7-another-runs-result.md) |
+| W8 | A command whose answer is lost acts twice | fixed | `LostAnswer` | [w8-lost-answers](bugs/w8-lost-answers.md) |
+| W9 | Types are accepted that the engine misreads | fixed | `test_struct_layouts` | [w9-misread-structs](bugs/w9-misread-structs.md) |
+| W10 | A large stack frame overwrites the heap | fixed | `test_stacks` | [w10-stacks](bugs/w10-stacks.md) |
+| W11 | Checks pass what is wrong, and exports mislead | fixed; that a sum is 0 between its observations is refuted as a bug | `test_diff_verify_and_check` | [w11-checks-that-passed](bugs/w11-checks-that-passed.md) |
+| W12 | `chance` is never true for a tiny probability, and an eater that is eaten loses its meal | fixed | [random_test.cpp](../tests/unit/api/random_test.cpp), `test_cell_library` | [w12-libraries](bugs/w12-libraries.md) |
+| W13 | The Slurm job knows an import by one of its files | fixed | `test_slurm_job` | [w13-import-of-several-files](bugs/w13-import-of-several-files.md) |
+| W14 | The parts of an export overlap if the step is recomputed between them | fixed | `test_consistent_answers` | [w14-parts-that-overlap](bugs/w14-parts-that-overlap.md) |
+| W15 | Python ignores the labels of a first state's grid | fixed | `test_python` | [w15-labelled-grids](bugs/w15-labelled-grids.md) |
+| W16 | A run at rest tells no recoveries | fixed | `test_consistent_answers` | [w16-recoveries-at-rest](bugs/w16-recoveries-at-rest.md) |
+| W17 | `--reuse` reports a run that is given another end meanwhile | fixed | `test_consistent_answers` | [w17-reuse-and-another-end](bugs/w17-reuse-and-another-end.md) |
+| W18 | `verify` does not read an import if a save has its step | fixed | `test_consistent_answers` | [w18-hidden-import](bugs/w18-hidden-import.md) |
+| W19 | Two nested fields get one name in VTKHDF | fixed | `test_parts` | [w19-fields-of-one-name](bugs/w19-fields-of-one-name.md) |
+| W20 | An export that is killed leaves files of two steps | fixed | `test_diff_verify_and_check` | [w20-export-killed-among-files](bugs/w20-export-killed-among-files.md) |
+| W21 | The metrics give an observable the wrong step | fixed | `test_live_page` | [w21-lagging-observables](bugs/w21-lagging-observables.md) |
+| W22 | `log1p`, `sinh`, `cosh` and four more give infinity just short of the end of their range, and `tgamma` and `lgamma` lose digits at some negative arguments | fixed | `Math` | [w22-early-overflow](bugs/w22-early-overflow.md) |
+| W23 | A branch from an ending counts as done if it is continued from its first step | fixed | `test_slurm_job`, `test_feedback` | [w23-branch-at-its-first-step](bugs/w23-branch-at-its-first-step.md) |
+| W24 | `verify --sample` calls a sound archive wrong | fixed | `test_sample` | [w24-sampled-archives](bugs/w24-sampled-archives.md) |
+| W25 | An SWC export leaves out the branches of a dead parent | fixed | `test_exports_of_any_model` | [w25-branches-of-the-dead](bugs/w25-branches-of-the-dead.md) |
+| W26 | A sweep renumbers observables, and a first state drops the ids of an index | fixed | `test_notebook` | [w26-names-and-indexes-in-python](bugs/w26-names-and-indexes-in-python.md) |
+| W27 | The archive of a step that a repair has kept lacks its last observables | fixed | `ArchivedHistory` | [w27-ledger-of-a-repaired-step](bugs/w27-ledger-of-a-repaired-step.md) |
+| W28 | `epidemic` and `cortex` use an imported number as an unchecked index | fixed | `test_import` | [w28-imported-indexes](bugs/w28-imported-indexes.md) |
+| W29 | A `Run` answers with the results of the run that has overwritten it | fixed | `test_notebook` | [w29-overwritten-runs-in-python](bugs/w29-overwritten-runs-in-python.md) |
+| W39 | A watcher misses the recovery of a resumed run | fixed | `test_consistent_answers` | [w39-recovery-between-two-clusters](bugs/w39-recovery-between-two-clusters.md) |
+| W40 | An export ignores options that it cannot follow | fixed | `test_export` | [w40-ignored-export-options](bugs/w40-ignored-export-options.md) |
+| W37 | `--reuse` reports a run that overwrites the one that it found | fixed | `test_reuse` | [w37-reuse-reports-another-run](bugs/w37-reuse-reports-another-run.md) |
+| W38 | Python's `stop` and `wait` return at once on a run that another has resumed | fixed | `test_reuse` | [w38-python-and-a-resumed-run](bugs/w38-python-and-a-resumed-run.md) |
+| W35 | A repair of the metadata drops a confirmed resume if the stale side has finished the run | fixed | `MetadataMerge` | [w35-dropped-resume](bugs/w35-dropped-resume.md) |
+| W36 | An earlier run that returns stops the one that was submitted after `recover` | fixed: where the latest run is in doubt, commands must name theirs | `TwoSides`, `MetadataMerge` | [w36-latest-run-after-a-repair](bugs/w36-latest-run-after-a-repair.md) |
+| W41 | The Slurm job does not see an edited header of `$CPLUS_INCLUDE_PATH` | fixed | `test_job_continuation` | [w41-headers-of-the-include-path](bugs/w41-headers-of-the-include-path.md) |
 | | ***Security*** | | | |
-| S1 | Code is run from the working folder, or from another user's cache | fixed | `test_foreign_code` | [s1-foreign-code](s1-foreign-code.md) |
-| S2 | A caller without the key takes the descriptors and memory of a node or its etcd, and keeps peers out | fixed; **open** for a stranger at a stopped node's address | `test_floods`, `PassTest`, `EtcdProxyTest` | [s2-floods](s2-floods.md) |
-| S3 | An HDF5 import can bring the command's memory into agents, or kill the command | fixed | `test_hostile_hdf5` | [s3-hdf5-is-only-data](s3-hdf5-is-only-data.md) |
+| S1 | Code is run from the working folder, or from another user's cache | fixed | `test_foreign_code` | [s1-foreign-code](bugs/s1-foreign-code.md) |
+| S2 | A caller without the key takes the descriptors and memory of a node or its etcd, and keeps peers out | fixed; **open** for a stranger at a stopped node's address | `test_floods`, `PassTest`, `EtcdProxyTest` | [s2-floods](bugs/s2-floods.md) |
+| S3 | An HDF5 import can bring the command's memory into agents, or kill the command | fixed | `test_hostile_hdf5` | [s3-hdf5-is-only-data](bugs/s3-hdf5-is-only-data.md) |
 | | ***Sound runs that fail, hang or crash*** | | | |
-| H1 | An uneven state fails on nodes that have room for it | fixed; **open** if one step gathers most agents | `UnevenMemory`, `test_uneven_memory` | [h1-uneven-states](h1-uneven-states.md) |
-| H2 | The same fault comes back for ever, and nobody is blamed | fixed; **open:** one very slow disk holds up every save, and a coordinator with a very slow link keeps its role | `LastingFaults`, `FaultyKeepers`, `FaultyDisks`, `History`, `test_lasting_faults`, `test_damaging_coordinator` | [h2-lasting-troubles](h2-lasting-troubles.md) |
-| H3 | Ordinary use reaches the limits of the metadata, of a history's file and of descriptors | fixed | `test_long_sweeps`, `test_wide_histories` | [h3-wide-histories](h3-wide-histories.md) |
-| H4 | A `setup` that loops or crashes only on the nodes takes the cluster down | fixed | `test_impure_setup` | [h4-failing-setup](h4-failing-setup.md) |
-| H5 | Voters are known by the spelling of their addresses | fixed | `test_absent_voters`, `MovedVoter` | [h5-nodes-that-cannot-rejoin](h5-nodes-that-cannot-rejoin.md) |
-| H6 | A sound model fails at the edges of the solver, of pair sums and of geometry | fixed | `test_extreme_models` | [h6-sound-models](h6-sound-models.md) |
-| H7 | Readers lose their step, or never end | fixed | `test_slow_readers` | [h7-slow-readers](h7-slow-readers.md) |
-| H8 | Some results cannot be exported or read | fixed | `test_exports_of_any_model` | [h8-unreadable-exports](h8-unreadable-exports.md) |
-| H9 | Local commands crash or refuse after small mishaps | fixed | `test_local_errors` | [h9-local-mishaps](h9-local-mishaps.md) |
-| H10 | A voter keeps its seat after its node has found that the disk hangs | fixed | `HungDisk`, `test_lost_disks` | [h10-hung-witness](h10-hung-witness.md) |
-| H11 | Nodes that all call each other at once break their own links | fixed; **open:** with far too few cores, nodes are taken for dead | `CrowdTest`, `SlowCallTest`, `test_crowded_cores` | [h11-crowds-of-true-callers](h11-crowds-of-true-callers.md) |
-| H12 | A slow `setup` freezes each node in turn, with false recoveries and false advice | fixed | `SlowLoad`, `BlockedLoad`, `test_slow_setup` | [h12-slow-setup](h12-slow-setup.md) |
-| H14 | A node with no `--address` does not find itself in the cluster file | fixed | `test_own_addresses` | [h14-own-address](h14-own-address.md) |
-| H15 | One wrong bit in a local run's metadata makes it unreadable | fixed | `test_consistent_answers` | [h15-damaged-local-record](h15-damaged-local-record.md) |
-| H16 | `submit --from CLUSTER` ignores `--via` and `--timeout` | fixed | `test_own_addresses` | [h16-origin-and-via](h16-origin-and-via.md) |
-| H18 | Some failures of a model name no step or place, and `exit` in a rule is blamed on memory | fixed | `test_named_failures` | [h18-unnamed-failures](h18-unnamed-failures.md) |
-| H17 | A local run that is resumed on more nodes lacks copies | fixed | `test_consistent_answers` | [h17-copies-after-growing](h17-copies-after-growing.md) |
-| H19 | `resume --steps` passes the limit on kept steps | fixed | `test_local_errors` | [h19-resume-keeps-too-much](h19-resume-keeps-too-much.md) |
-| H21 | A node that runs etcd hangs with its disk | fixed | `test_lost_disks` | [h21-etcd-on-a-hung-disk](h21-etcd-on-a-hung-disk.md) |
-| H22 | One user's command locks another out of keys that they share | fixed | `test_shared_keys` | [h22-keys-shared-by-a-group](h22-keys-shared-by-a-group.md) |
-| H32 | A reader fails if its replicas are drained and switched off | fixed; **open** for a step that the run has passed | `test_moving_copies` | [h32-readers-and-drains](h32-readers-and-drains.md) |
-| H33 | A kept step that has lost every copy is not recomputed while a run is active | **open**; the reader now says what to do | `test_moving_copies` | [h33-lost-step-on-a-busy-cluster](h33-lost-step-on-a-busy-cluster.md) |
-| H29 | An export with many agent messages cannot be imported | fixed | `test_continuing` | [h29-imports-with-many-letters](h29-imports-with-many-letters.md) |
-| H30 | Draining the coordinator fails the run, or never ends | fixed | `Resizing` | [h30-draining-the-coordinator](h30-draining-the-coordinator.md) |
-| H31 | Saving very wide agents takes a node past its memory | fixed | `test_memory_in_transit` | [h31-very-wide-agents](h31-very-wide-agents.md) |
-| H34 | Between two epochs a drain does not look at memory | fixed | `DrainThatWaitsForMemory` | [h34-drains-between-epochs](h34-drains-between-epochs.md) |
-| H35 | The Slurm job starts no node with a wheel's `halo` | fixed | `test_package` | [h35-job-from-a-wheel](h35-job-from-a-wheel.md) |
-| H38 | The drain of a full disk never ends while a run lacks a shard | fixed | `DrainAfterLostImport` | [h38-draining-a-full-disk](h38-draining-a-full-disk.md) |
-| H39 | A node whose clock is ahead deletes other nodes' call traces | fixed | `test_lost_nodes` | [h39-traces-and-a-clock-ahead](h39-traces-and-a-clock-ahead.md) |
-| H36 | A Slurm job gives up beside a cluster that has just started | fixed | `test_slurm_job` | [h36-job-with-a-late-keeper](h36-job-with-a-late-keeper.md) |
-| H37 | A drain calls its node bad input if that restarts | fixed | `DrainOfANodeThatGoes` | [h37-node-that-goes-during-its-drain](h37-node-that-goes-during-its-drain.md) |
-| H23 | An IPv6 host without a port loses its brackets | fixed | `test_own_addresses` | [h23-ipv6-hosts-without-a-port](h23-ipv6-hosts-without-a-port.md) |
-| H24 | `--reuse` refuses the same run, or drops options in silence | fixed | `test_reuse` | [h24-reuse-refuses-its-own-run](h24-reuse-refuses-its-own-run.md) |
-| H20 | A metered substance in a periodic world takes thousands of times its memory | fixed | `Solver.LongMovesAdd...` | [h20-margins-for-meters](h20-margins-for-meters.md) |
-| A1 | Two machines of three need an operator, if the one that is lost was one of two voters | [a limit](../docs/limits.md) | `test_absent_voters` | [a1-two-of-three](a1-two-of-three.md) |
-| A2 | A first start waits for all keepers | fixed for batch jobs; otherwise [a limit](../docs/limits.md) | `test_absent_voters`, `test_slurm_job` | [a2-first-start](a2-first-start.md) |
-| A3 | A rule that gets nodes killed takes them all, if nothing restarts them | fixed, on six machines or more | `test_lasting_faults` | [a3-rule-takes-every-node](a3-rule-takes-every-node.md) |
-| A4 | A node that takes a new name at each start escapes quarantine | fixed | `test_lasting_faults` | [a4-new-names](a4-new-names.md) |
-| P30 | A model's crash kills a command by a signal | fixed | `test_stacks`, `test_slow_readers`, `test_model_debugging` | [p30-crashes-in-commands](p30-crashes-in-commands.md) |
-| P30, P39 | `--timeout` does not end a command that is put off, and ends a `recover` before it can act | fixed | `HeldUp`, `LivingMachines`, `test_timeouts` | [p30-p39-timeouts](p30-p39-timeouts.md) |
-| P33 | A cluster that is behind waits again for a node that it has heard | fixed | `TwoSides` | [l4-recover-beside-living-machines](l4-recover-beside-living-machines.md#which-nodes-are-waited-for) |
-| N1 | The files of an interrupted upload stay | **open** | `test_inherited_uploads` | [n1-interrupted-uploads-stay](n1-interrupted-uploads-stay.md) |
-| N5 | A first save does not wait for the room that is being made for it | fixed; **open:** a try that fails for lack of room can spoil the next ones | `PreviousSave` | [n5-first-save-and-room](n5-first-save-and-room.md) |
-| N2 | A finished run has no save to fall back on | fixed; **open** where drains leave both saves on one pair of machines, and for copies of the earlier save that are lost with a disk | `PreviousSave`, `test_fallback` | [n2-no-fallback-after-the-end](n2-no-fallback-after-the-end.md) |
-| H13 | Agent messages and migrants on their way take a node to three times its memory limit | fixed; **open** for the one step that outgrows it | `test_memory_in_transit` | [h13-memory-in-transit](h13-memory-in-transit.md) |
-| P41 | While a lost saved step is recomputed, every state on the way stays on the disks | fixed | `PreviousSave` | [p41-states-that-piled-up](p41-states-that-piled-up.md) |
+| H1 | An uneven state fails on nodes that have room for it | fixed; **open** if one step gathers most agents | `UnevenMemory`, `test_uneven_memory` | [h1-uneven-states](bugs/h1-uneven-states.md) |
+| H2 | The same fault comes back for ever, and nobody is blamed | fixed; **open:** one very slow disk holds up every save, and a coordinator with a very slow link keeps its role | `LastingFaults`, `FaultyKeepers`, `FaultyDisks`, `History`, `test_lasting_faults`, `test_damaging_coordinator` | [h2-lasting-troubles](bugs/h2-lasting-troubles.md) |
+| H3 | Ordinary use reaches the limits of the metadata, of a history's file and of descriptors | fixed | `test_long_sweeps`, `test_wide_histories` | [h3-wide-histories](bugs/h3-wide-histories.md) |
+| H4 | A `setup` that loops or crashes only on the nodes takes the cluster down | fixed | `test_impure_setup` | [h4-failing-setup](bugs/h4-failing-setup.md) |
+| H5 | Voters are known by the spelling of their addresses | fixed | `test_absent_voters`, `MovedVoter` | [h5-nodes-that-cannot-rejoin](bugs/h5-nodes-that-cannot-rejoin.md) |
+| H6 | A sound model fails at the edges of the solver, of pair sums and of geometry | fixed | `test_extreme_models` | [h6-sound-models](bugs/h6-sound-models.md) |
+| H7 | Readers lose their step, or never end | fixed | `test_slow_readers` | [h7-slow-readers](bugs/h7-slow-readers.md) |
+| H8 | Some results cannot be exported or read | fixed | `test_exports_of_any_model` | [h8-unreadable-exports](bugs/h8-unreadable-exports.md) |
+| H9 | Local commands crash or refuse after small mishaps | fixed | `test_local_errors` | [h9-local-mishaps](bugs/h9-local-mishaps.md) |
+| H10 | A voter keeps its seat after its node has found that the disk hangs | fixed | `HungDisk`, `test_lost_disks` | [h10-hung-witness](bugs/h10-hung-witness.md) |
+| H11 | Nodes that all call each other at once break their own links | fixed; **open:** with far too few cores, nodes are taken for dead | `CrowdTest`, `SlowCallTest`, `test_crowded_cores` | [h11-crowds-of-true-callers](bugs/h11-crowds-of-true-callers.md) |
+| H12 | A slow `setup` freezes each node in turn, with false recoveries and false advice | fixed | `SlowLoad`, `BlockedLoad`, `test_slow_setup` | [h12-slow-setup](bugs/h12-slow-setup.md) |
+| H14 | A node with no `--address` does not find itself in the cluster file | fixed | `test_own_addresses` | [h14-own-address](bugs/h14-own-address.md) |
+| H15 | One wrong bit in a local run's metadata makes it unreadable | fixed | `test_consistent_answers` | [h15-damaged-local-record](bugs/h15-damaged-local-record.md) |
+| H16 | `submit --from CLUSTER` ignores `--via` and `--timeout` | fixed | `test_own_addresses` | [h16-origin-and-via](bugs/h16-origin-and-via.md) |
+| H18 | Some failures of a model name no step or place, and `exit` in a rule is blamed on memory | fixed | `test_named_failures` | [h18-unnamed-failures](bugs/h18-unnamed-failures.md) |
+| H17 | A local run that is resumed on more nodes lacks copies | fixed | `test_consistent_answers` | [h17-copies-after-growing](bugs/h17-copies-after-growing.md) |
+| H19 | `resume --steps` passes the limit on kept steps | fixed | `test_local_errors` | [h19-resume-keeps-too-much](bugs/h19-resume-keeps-too-much.md) |
+| H21 | A node that runs etcd hangs with its disk | fixed | `test_lost_disks` | [h21-etcd-on-a-hung-disk](bugs/h21-etcd-on-a-hung-disk.md) |
+| H22 | One user's command locks another out of keys that they share | fixed | `test_shared_keys` | [h22-keys-shared-by-a-group](bugs/h22-keys-shared-by-a-group.md) |
+| H32 | A reader fails if its replicas are drained and switched off | fixed; **open** for a step that the run has passed | `test_moving_copies` | [h32-readers-and-drains](bugs/h32-readers-and-drains.md) |
+| H33 | A kept step that has lost every copy is not recomputed while a run is active | **open**; the reader now says what to do | `test_moving_copies` | [h33-lost-step-on-a-busy-cluster](bugs/h33-lost-step-on-a-busy-cluster.md) |
+| H29 | An export with many agent messages cannot be imported | fixed | `test_continuing` | [h29-imports-with-many-letters](bugs/h29-imports-with-many-letters.md) |
+| H30 | Draining the coordinator fails the run, or never ends | fixed | `Resizing` | [h30-draining-the-coordinator](bugs/h30-draining-the-coordinator.md) |
+| H31 | Saving very wide agents takes a node past its memory | fixed | `test_memory_in_transit` | [h31-very-wide-agents](bugs/h31-very-wide-agents.md) |
+| H34 | Between two epochs a drain does not look at memory | fixed | `DrainThatWaitsForMemory` | [h34-drains-between-epochs](bugs/h34-drains-between-epochs.md) |
+| H35 | The Slurm job starts no node with a wheel's `halo` | fixed | `test_package` | [h35-job-from-a-wheel](bugs/h35-job-from-a-wheel.md) |
+| H38 | The drain of a full disk never ends while a run lacks a shard | fixed | `DrainAfterLostImport` | [h38-draining-a-full-disk](bugs/h38-draining-a-full-disk.md) |
+| H39 | A node whose clock is ahead deletes other nodes' call traces | fixed | `test_lost_nodes` | [h39-traces-and-a-clock-ahead](bugs/h39-traces-and-a-clock-ahead.md) |
+| H36 | A Slurm job gives up beside a cluster that has just started | fixed | `test_slurm_job` | [h36-job-with-a-late-keeper](bugs/h36-job-with-a-late-keeper.md) |
+| H37 | A drain calls its node bad input if that restarts | fixed | `DrainOfANodeThatGoes` | [h37-node-that-goes-during-its-drain](bugs/h37-node-that-goes-during-its-drain.md) |
+| H23 | An IPv6 host without a port loses its brackets | fixed | `test_own_addresses` | [h23-ipv6-hosts-without-a-port](bugs/h23-ipv6-hosts-without-a-port.md) |
+| H24 | `--reuse` refuses the same run, or drops options in silence | fixed | `test_reuse` | [h24-reuse-refuses-its-own-run](bugs/h24-reuse-refuses-its-own-run.md) |
+| H20 | A metered substance in a periodic world takes thousands of times its memory | fixed | `Solver.LongMovesAdd...` | [h20-margins-for-meters](bugs/h20-margins-for-meters.md) |
+| A1 | Two machines of three need an operator, if the one that is lost was one of two voters | [a limit](../docs/limits.md) | `test_absent_voters` | [a1-two-of-three](bugs/a1-two-of-three.md) |
+| A2 | A first start waits for all keepers | fixed for batch jobs; otherwise [a limit](../docs/limits.md) | `test_absent_voters`, `test_slurm_job` | [a2-first-start](bugs/a2-first-start.md) |
+| A3 | A rule that gets nodes killed takes them all, if nothing restarts them | fixed, on six machines or more | `test_lasting_faults` | [a3-rule-takes-every-node](bugs/a3-rule-takes-every-node.md) |
+| A4 | A node that takes a new name at each start escapes quarantine | fixed | `test_lasting_faults` | [a4-new-names](bugs/a4-new-names.md) |
+| P30 | A model's crash kills a command by a signal | fixed | `test_stacks`, `test_slow_readers`, `test_model_debugging` | [p30-crashes-in-commands](bugs/p30-crashes-in-commands.md) |
+| P30, P39 | `--timeout` does not end a command that is put off, and ends a `recover` before it can act | fixed | `HeldUp`, `LivingMachines`, `test_timeouts` | [p30-p39-timeouts](bugs/p30-p39-timeouts.md) |
+| P33 | A cluster that is behind waits again for a node that it has heard | fixed | `TwoSides` | [l4-recover-beside-living-machines](bugs/l4-recover-beside-living-machines.md#which-nodes-are-waited-for) |
+| N1 | The files of an interrupted upload stay | **open** | `test_inherited_uploads` | [n1-interrupted-uploads-stay](bugs/n1-interrupted-uploads-stay.md) |
+| N5 | A first save does not wait for the room that is being made for it | fixed; **open:** a try that fails for lack of room can spoil the next ones | `PreviousSave` | [n5-first-save-and-room](bugs/n5-first-save-and-room.md) |
+| N2 | A finished run has no save to fall back on | fixed; **open** where drains leave both saves on one pair of machines, and for copies of the earlier save that are lost with a disk | `PreviousSave`, `test_fallback` | [n2-no-fallback-after-the-end](bugs/n2-no-fallback-after-the-end.md) |
+| H13 | Agent messages and migrants on their way take a node to three times its memory limit | fixed; **open** for the one step that outgrows it | `test_memory_in_transit` | [h13-memory-in-transit](bugs/h13-memory-in-transit.md) |
+| P41 | While a lost saved step is recomputed, every state on the way stays on the disks | fixed | `PreviousSave` | [p41-states-that-piled-up](bugs/p41-states-that-piled-up.md) |
 | | ***Why tests failed now and then*** | | | |
-| F1 | A deposed coordinator says nothing, so its successor begins without some nodes | fixed | `Leadership` | [f1-late-followers](f1-late-followers.md) |
-| F2 | A coordinator that is cut off has clients advise `recover` for sound machines | fixed | `Clients` | [f2-false-advice](f2-false-advice.md) |
-| F3 | Padding from a rule's stack is copied into agents and agent messages | fixed | `Padding` | [f3-padding](f3-padding.md) |
-| F4 | Local runs take each other's ports | fixed | `RealKeepers` | [f4-stolen-ports](f4-stolen-ports.md) |
-| F5 | A busy node is taken for dead on an overloaded machine, and a test finds no worker | the second fixed; the first not seen again |  | [f5-two-unsteady-tests](f5-two-unsteady-tests.md) |
-| F6 | A schedule passes its processor time under the sanitizers | fixed | `simulation` | [f6-a-schedule-over-its-processor-time](f6-a-schedule-over-its-processor-time.md) |
+| F1 | A deposed coordinator says nothing, so its successor begins without some nodes | fixed | `Leadership` | [f1-late-followers](bugs/f1-late-followers.md) |
+| F2 | A coordinator that is cut off has clients advise `recover` for sound machines | fixed | `Clients` | [f2-false-advice](bugs/f2-false-advice.md) |
+| F3 | Padding from a rule's stack is copied into agents and agent messages | fixed | `Padding` | [f3-padding](bugs/f3-padding.md) |
+| F4 | Local runs take each other's ports | fixed | `RealKeepers` | [f4-stolen-ports](bugs/f4-stolen-ports.md) |
+| F5 | A busy node is taken for dead on an overloaded machine, and a test finds no worker | the second fixed; the first not seen again |  | [f5-two-unsteady-tests](bugs/f5-two-unsteady-tests.md) |
+| F6 | A schedule passes its processor time under the sanitizers | fixed | `simulation` | [f6-a-schedule-over-its-processor-time](bugs/f6-a-schedule-over-its-processor-time.md) |
 | | ***Found at 1c83617, and mended first*** | | | |
 | K1 | A pair term with a local array gave wrong results | fixed in 3a68d03 | `test_compilers` | [no-promises](no-promises.md) |
 | K2 | A zero had the wrong sign | fixed in 3a68d03 | `test_compilers` | [signed-zeros](signed-zeros.md) |

@@ -2,7 +2,7 @@
 
 *The figures were recorded in 6705fc0, dd3347c, 3a68d03 and 95c7100, and none is of later code.*
 
-When to stop, and what to do at walls, have since changed: see [W4](w4-substances-and-walls.md).
+When to stop, and what to do at walls, have since changed: see [W4](bugs/w4-substances-and-walls.md).
 
 ## The problem
 

@@ -5,7 +5,7 @@ The reach has since become an extent for each agent, since a stepper that keeps 
 
 ## The problem
 
-Since [no compiler vectorises a model](w1-no-vectoriser.md), a pair term is computed for one pair at a time, with a root, a division and several branches. That was 8% of a step
+Since [no compiler vectorises a model](bugs/w1-no-vectoriser.md), a pair term is computed for one pair at a time, with a root, a division and several branches. That was 8% of a step
 of `cortex`, 24% of `spheres` and 38% of `clustering`. And a term's range must allow for the largest agents: of 1.54 pairs that `cortex` lists for an agent, 0.11 push at all.
 
 ## How a term comes to run on lanes

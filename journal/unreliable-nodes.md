@@ -19,7 +19,7 @@ once a minute, since it forgave by the clock. Both now share one `Probation`, wh
 | Lengthen the term at every failure | A node that was needed all along, or a whole rack behind a bad switch, would be out for hours after the repair. So the term doubles only after it has been served |
 | Keep the failures in the record | Not needed, once a restarted coordinator no longer takes its own key back. It revokes the lease, and lets the others stand first, so a steady node soon has the role and the memory |
 
-A node that takes a new name at each start was [recognised later](a4-new-names.md), and so was [a coordinator that fails](h2-lasting-troubles.md).
+A node that takes a new name at each start was [recognised later](bugs/a4-new-names.md), and so was [a coordinator that fails](bugs/h2-lasting-troubles.md).
 
 ## A link that drops only large packets
 

@@ -23,7 +23,7 @@ using Names = std::initializer_list<std::string_view>;
 
 // Off unless a model defines this symbol, since what it reads may differ between nodes: one such run had
 // 2,686 agents of 3,000. It gains only that the model is accepted; nothing was measured. Turn it on if the
-// outside calls change no result, as in writing a log. See journal/w6-impure-setup.md.
+// outside calls change no result, as in writing a log. See journal/bugs/w6-impure-setup.md.
 constexpr std::string_view exemption = "halo_outside_calls_change_no_result";
 // Off unless a model defines this symbol, since a counter in a static gives other bits on each layout. It
 // gains no speed. Turn it on if what rules write there changes no result, as with a log, a mutex or a cache.

@@ -1,5 +1,5 @@
 // Finds out, as a plug-in is loaded, whether it was built with one of g++'s two vectorisers. Both get plain
-// C++ wrong: see journal/skipped-rounding.md and journal/w1-no-vectoriser.md.
+// C++ wrong: see journal/skipped-rounding.md and journal/bugs/w1-no-vectoriser.md.
 #pragma once
 
 namespace halo::detail {

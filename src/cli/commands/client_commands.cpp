@@ -203,11 +203,11 @@ void add_submit(CLI::App& app) {
              1000000);
   // Off, since it deletes results. It frees their room on the disks and in the metadata; how much was not
   // measured. Turn it on once the earlier runs are archived, or not wanted. See
-  // journal/l6-repeated-submit.md.
+  // journal/bugs/l6-repeated-submit.md.
   command.add_flag("--forget-earlier", options.forget_earlier, "Delete earlier runs and their saved steps");
   // Off, since a run needs no client, and a batch script must get on. It spares a second command, and the
   // exit code becomes the run's; nothing was measured. Turn it on to wait for the result. See
-  // journal/l7-job-discards-results.md.
+  // journal/bugs/l7-job-discards-results.md.
   command.add_flag("--watch", options.watch, "Then follow the run, as `halo watch` does");
   options.engine.add_to(command);
   add_json_flag(command, options.json);

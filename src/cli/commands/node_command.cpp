@@ -254,7 +254,7 @@ void add_node_command(CLI::App& app) {
   // What comes to have the name of a local run's folder is another run's.
   // So `halo run` turns this on, and its nodes end when their folder goes. It is off for a cluster's node,
   // which must start again in a disk that was mounted late. The gain is safety; no time was measured. See
-  // journal/l5-folder-locked-and-written.md.
+  // journal/bugs/l5-folder-locked-and-written.md.
   command.add_flag("--end-with-folder", options.ends_with_folder)->group("");
 }
 

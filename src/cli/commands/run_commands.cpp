@@ -503,7 +503,7 @@ void add_run_commands(CLI::App& app) {
   runner.add_flag("--reuse", started.reuse,
                   "If the folder holds the same run, finish that one, or only report it");
   // Off, since it deletes a run. It only spares clearing the folder by hand; nothing was measured. Turn it on
-  // when that run is not wanted. See journal/l8-users-files.md.
+  // when that run is not wanted. See journal/bugs/l8-users-files.md.
   runner.add_flag("--overwrite", started.overwrite, "Delete the run that the folder holds, and start anew");
   add_resources(runner, started.resources, "1");
   started.engine.add_to(runner);
@@ -528,8 +528,8 @@ void add_run_commands(CLI::App& app) {
   resumer.get_option("--cluster")->required(false);
   add_number(resumer, "--run", resumed.run, "Which of a cluster's runs (default: the latest)", 1);
   // Off, since a run needs no client. It spares a second command, and the exit code becomes the run's;
-  // nothing was measured. Turn it on to wait for the result. See journal/w7-another-runs-result.md, on the
-  // same flag of `submit`.
+  // nothing was measured. Turn it on to wait for the result. See journal/bugs/w7-another-runs-result.md, on
+  // the same flag of `submit`.
   resumer.add_flag("--watch", resumed.watch, "On a cluster: then follow the run from where it had stopped");
   add_json_flag(resumer, resumed.json);
 }

@@ -264,7 +264,7 @@ void Admission::broken(const Address& peer) {
 
 /// A client stores the manifest of an import last, and then hands the run in. So if every machine that the
 /// cluster has had is here, and none has that manifest or the run's metadata file, no timeline has the run.
-/// See journal/n1-interrupted-uploads-stay.md.
+/// See journal/bugs/n1-interrupted-uploads-stay.md.
 void Admission::free_interrupted_uploads(RunSearch& run_search) {
   const Metadata& known = registry_.metadata();
   const bool has_every_node = std::exchange(has_every_node_, false);

@@ -16,8 +16,8 @@ With no fault, and with exit code 0:
 
 ## The cause
 
-The first two are mistakes of g++ 12's loop vectoriser, after that of [its other one](skipped-rounding.md). The third came from compiling each rule for three
-instruction sets. The fourth is [a mistake of the front end](signed-zeros.md). The last got past a list of refused names.
+The first two are mistakes of g++ 12's loop vectoriser, after that of [its other one](../skipped-rounding.md). The third came from compiling each rule for three
+instruction sets. The fourth is [a mistake of the front end](../signed-zeros.md). The last got past a list of refused names.
 
 ## The fix
 

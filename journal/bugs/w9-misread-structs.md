@@ -29,7 +29,7 @@ goes into such structs, and no two fields may share any byte.
 
 ## What it costs
 
-Such models must use a [part](../docs/api.md#parts) or whole integers. A saved run whose plug-in has a bit-field does not go on, since that plug-in does not know where the field is, and its digest
+Such models must use a [part](../../docs/api.md#parts) or whole integers. A saved run whose plug-in has a bit-field does not go on, since that plug-in does not know where the field is, and its digest
 left it out. At first such a run could not even be read. Now it is read without those fields, which gives its recorded digest. Exports and archives say what they leave out,
 and `diff` does not call two such states the same (`test_old_mistakes.py`).
 One whose plug-in has a base still loads, with the same gap in its digest.

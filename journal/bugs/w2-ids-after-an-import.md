@@ -8,7 +8,7 @@ bits, and `verify` said intact. So did a `--from-step` below the export's, also 
 **Cause.** A child's id is a function of its parent's id, the seed and the step. An import starts at step 0, so parents, and the plots of
 additions, made the ids that they had made before.
 
-**Fix.** A run has a *salt*, which is added to the step wherever a key is made from it ([semantics](../docs/semantics.md#random-numbers-and-ids)).
+**Fix.** A run has a *salt*, which is added to the step wherever a key is made from it ([semantics](../../docs/semantics.md#random-numbers-and-ids)).
 The rule is in `src/output/import/import.hpp`: a salt is kept only by a run that starts from a state of a run with that salt, at that
 state's step. Every other import takes a hash of its ids, and no id can have been made with a hash of itself. The hash is of the ids and not of the file,
 so that the format and the order of the rows, which depends on the layout, change nothing. Plain numbers need no salt, since no run makes such ids.

@@ -6,7 +6,7 @@ The documents of 1c83617 admitted it, and the review of that commit listed it as
 
 **Why the nodes cannot go on by themselves.** Two keepers with empty folders and unused files, beside a silent third, are one of two things: a new cluster with a dead machine,
 or a used one in which two machines were set up afresh, while the third holds every run and is slow to boot. They get the same messages in both, and further empty nodes add nothing.
-Going on would tell a client that there are no runs, and its next submission would [found a second cluster](founding.md#what-is-left) that never joins the first. Today that takes the loss of every keeper's disk, and it would then
+Going on would tell a client that there are no runs, and its next submission would [found a second cluster](../founding.md#what-is-left) that never joins the first. Today that takes the loss of every keeper's disk, and it would then
 take two of three. `UnusedKeepersWaitForASilentOneWhetherItIsDeadOrHoldsTheCluster` plays both cases. A mark in the files does not help, since every fresh copy has it.
 
 **The fix, where somebody knows.** Whoever has just made the files knows that they are unused, and `halo cluster recover --gone` says so. `job.sbatch` makes its own, so when its first `halo submit`

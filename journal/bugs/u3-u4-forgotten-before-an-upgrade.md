@@ -4,7 +4,7 @@
 
 ## U3: its files made the cluster wait for an operator
 
-**How it showed.** The [independent review of the tests](fault-test-review.md#a-later-review-from-b7b70b9-on-and-295ba6b) found it. A node returned after the upgrade with such a run's saved steps, and no client was answered until `halo cluster recover`.
+**How it showed.** The [independent review of the tests](../fault-test-review.md#a-later-review-from-b7b70b9-on-and-295ba6b) found it. A node returned after the upgrade with such a run's saved steps, and no client was answered until `halo cluster recover`.
 
 **The cause.** Since 01f7ca0 the file of a saved step proves that a run was confirmed, and so that a record without it is behind. That holds only if the record lists every forgotten run.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** `halo::log1p(1e308)` was infinite, and so were `sinh` and `cosh` of 710. An independent tester of the core found it.
 
-**The cause.** [SLEEF](portable-maths.md) 3.5.1 overflows on the way to some answers that a `double` can hold. We then compared all 23 functions with libm's `long double`, at 600,000 arguments each, most
+**The cause.** [SLEEF](../portable-maths.md) 3.5.1 overflows on the way to some answers that a `double` can hold. We then compared all 23 functions with libm's `long double`, at 600,000 arguments each, most
 of them at the ends of the range. There are no versions for `float`, which is widened first.
 
 | | Was infinite |
@@ -34,4 +34,4 @@ and at the 400 numbers around each zero, no result is off by more than one unit 
 
 **What it cost.** Results change for `tgamma` below -170, and for `lgamma` below -2 where it is within 1/16 of 0. A call there takes some hundred operations in software.
 
-`erf`, `atan2` and `hypot` are off by up to 1.6 units where the answer is below 1e-307, which is within what [the API](../docs/api.md) promises.
+`erf`, `atan2` and `hypot` are off by up to 1.6 units where the answer is below 1e-307, which is within what [the API](../../docs/api.md) promises.

@@ -14,7 +14,7 @@ The review of 1c83617 found the first cases.
 ## What it costs
 
 A group can no longer share one cache, and Python does not find a colleague's clone unless `$HALO` names it. A relative `-L` in `HALO_CXX` no longer works.
-The folders above the cache are not checked, as [SECURITY.md](../SECURITY.md) says.
+The folders above the cache are not checked, as [SECURITY.md](../../SECURITY.md) says.
 
 **An attack on the fix** found that only the cache's folder is checked: a plug-in that another user left there was run once the folder was made private. Such a file is now built again.
 The code that the tests plant now declares its outside calls, since the refusal of its `fopen` ([W6](w6-impure-setup.md)) hid whether the cache was checked.

@@ -24,4 +24,4 @@ an earlier plug-in may have fields that it does not list, and zeroing those woul
 
 ## What it costs
 
-At first, two copies of each agent in each step, for the kinds that have padding; [now only the gaps are written](padding-alone.md). No format changes.
+At first, two copies of each agent in each step, for the kinds that have padding; [now only the gaps are written](../padding-alone.md). No format changes.

@@ -4,7 +4,7 @@ The documents of 1c83617 admitted it, and the review of that commit listed it as
 
 **How it showed.** With nothing to restart the nodes, each recovery gave the guilty agent to another node, until the witnesses had no quorum.
 
-**The cause.** Only a node's next process reads [the trace of its calls](runaway-rules.md). Without one, the death looked like any lost machine.
+**The cause.** Only a node's next process reads [the trace of its calls](../runaway-rules.md). Without one, the death looked like any lost machine.
 
 **The fix** (`epochs/vanishings.hpp`). The record lists the epochs that have lost a node which stays away, with the last step that their plans allowed.
 The survivors tell that step, so it is known even if the coordinator was the victim. After two such epochs, the next is allowed one step at a time.

@@ -32,7 +32,7 @@ So could an earlier run that returned as active, if the cluster had restarted si
 **The cause.** A generation is no clock, and no choice can be right. Let each side of a partition take one run. Nothing passes between them, so the two records are the same whichever submission came first.
 
 **The fix.** The repair still chooses which run goes on, but no longer passes that choice off as the user's. Each submission or resume takes a *turn*, and notes the turns that its record knew of (`cluster/run_order.hpp`).
-If another run than the last has a turn that none has noted, the repair names it as the last run's rival. Commands without `--run` are then refused, as after [a repeated submission](../docs/commands.md#repeating-a-command),
+If another run than the last has a turn that none has noted, the repair names it as the last run's rival. Commands without `--run` are then refused, as after [a repeated submission](../../docs/commands.md#repeating-a-command),
 until a run is submitted, also again, or one at rest is resumed, or forgetting runs leaves no doubt. Only a repair raises such a doubt, and a record that was merely lost or stale has none. Nor has the folder of a local run, which holds one run.
 
 **Tests.** `TwoSides.IfBothHaveTakenRunsCommandsMustNameTheirRunUntilTheNextIsBegun`, `RecordMerge.OfTwoSidesThatBothTakeRunsNeitherRunPassesForTheLatest` and the two after it.

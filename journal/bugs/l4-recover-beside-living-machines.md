@@ -2,12 +2,12 @@
 
 The review of 1c83617 found the first cases, but for the deleted import, which an attack on the entries found.
 
-An operator cannot tell a cut from a death, so the rule that named machines must not return has gone. [Entries](entries.md) had already made a stale record
+An operator cannot tell a cut from a death, so the rule that named machines must not return has gone. [Entries](../entries.md) had already made a stale record
 harmless to confirmed runs, and the command already waited until a loss could have been noticed. Four faults were left.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
-| [A confirmed import was deleted](attack-on-entries.md#a-fifth-review-at-515ecaa), and with it the run | One side of a split made a run of an upload, and the side where it began abandoned it | Only the branch that gave an id out decides. On any other, the client reads its input again and stores it under a new id. Nor does a coordinator carry such a decision, unsecured, into a new store |
+| [A confirmed import was deleted](../attack-on-entries.md#a-fifth-review-at-515ecaa), and with it the run | One side of a split made a run of an upload, and the side where it began abandoned it | Only the branch that gave an id out decides. On any other, the client reads its input again and stores it under a new id. Nor does a coordinator carry such a decision, unsecured, into a new store |
 | Machines that returned wrote their old record over the newer one | Their steward heard of the higher ballot in a refusal, but not of its record. It stood again, higher still, and its own witnesses were a quorum | A witness that refuses an older steward sends it the record first |
 | The command said "The cluster is working" to an operator whose nodes waited | It had heard that from the very machines that it named | It holds its word back, says who is still at work, and goes on when they fall silent or are reached |
 | A second cluster was made by nodes that could reach the first | The search for a newer record never asked the named nodes | It asks them, without waiting for them, and does not go on while one follows a steward |
@@ -34,7 +34,7 @@ That costs up to two writes a second for each such node, while the command runs.
 
 ## Answers that lacked the other side's runs
 
-The [independent check](independent-check.md) then found that each side answered without the other's new runs. One went on doing so for 25 s after the partition had ended: the
+The [independent check](../independent-check.md) then found that each side answered without the other's new runs. One went on doing so for 25 s after the partition had ended: the
 holders of a run were back with its files, and the only node with its entry was not. The coordinator had logged those files, and told clients that there was no such run.
 
 | What a side can know | How | What it does now |

@@ -9,10 +9,10 @@ without a restore. With a hundred stray cells elsewhere, or a first state in a c
 **Cause.** Every first layout was a guess, which took each old region or the whole populated box as evenly filled. One node that overflowed ended the run, however empty the others were.
 A restoring node did not look at its memory until it held its whole region.
 
-**Fix.** The guess stays, since it is free and keeps survivors near their disks. What is new is what follows when it is wrong ([shortages.hpp](../src/cluster/coordinator/epochs/shortages.hpp)).
+**Fix.** The guess stays, since it is free and keeps survivors near their disks. What is new is what follows when it is wrong ([shortages.hpp](../../src/cluster/coordinator/epochs/shortages.hpp)).
 
 - A restore stops as soon as its region is too large, as making a first state already did.
-- After any shortage a *mapping* epoch has each node read its region, or populate it, and keep only a sample of places ([memory_map.hpp](../src/step/memory_map.hpp)). The next epoch is cut afresh from those maps, with every node equally full.
+- After any shortage a *mapping* epoch has each node read its region, or populate it, and keep only a sample of places ([memory_map.hpp](../../src/step/memory_map.hpp)). The next epoch is cut afresh from those maps, with every node equally full.
 - A node that overflows between two saves ends the epoch. The next saves at the step before, and is laid out again there.
 - The recomputing of lost saves and history does all this too.
 - The run ends if all nodes are nearly full, or after three tries that get no farther. If the members have less memory than they once had for this run, which the record remembers, it waits for machines instead.

@@ -58,7 +58,7 @@ long, behind a wall of 2 · 10^-12, and was off by 3.7%. Of 5,000 random dishes 
 
 **Cause.** A residual below 2^-48 of the diagonal passed for rounding error. The error that it stands for is that share times the *amplification*, the number of jumps that a molecule makes before it is removed. Nothing bounded that.
 
-**Fix.** [semantics.md](../docs/semantics.md#substances) has the details.
+**Fix.** [semantics.md](../../docs/semantics.md#substances) has the details.
 
 - *The amplification is bounded first.* Mostly the settings or the survey do that. Otherwise a probe solves the equations roughly with the diagonals as gains. The inverse has no negative entry, so any such approximate answer is a proof.
 - *The stopping test adds up* the residual's share, the amplified rounding error and the scaling for mass. A place with no way out must also be level, and its mass may have drifted only so far.

@@ -17,7 +17,7 @@ many there, then those of a host that has never proved the key. Only 128 of them
 **etcd listens only on two sockets in its private folder.** `EtcdProxy`, on a thread of the node, has its TCP ports. It does the TLS, and passes on the bytes of
 those who have proved the key. etcd cannot show a pass, so it calls its peers at further sockets there, and the proxy puts the pass before its bytes.
 
-The proxy sets the [timeout of the peers' streams](etcd-old-disks.md#replacing-a-silent-member-in-seconds) itself. So the borrowing of etcd's sockets with `pidfd_getfd` has gone, and with it the wait
+The proxy sets the [timeout of the peers' streams](../etcd-old-disks.md#replacing-a-silent-member-in-seconds) itself. So the borrowing of etcd's sockets with `pidfd_getfd` has gone, and with it the wait
 of 90 s on kernels that refuse that.
 
 **Tests.** `tests/system/test_floods.py`, `EtcdProxyTest`, and the tests of floods in `TcpNetworkTest`.
@@ -86,7 +86,7 @@ A first call has no ticket, and is stale too. Stale passes get a quarter of the 
 It holds nobody for that round trip, which was the objection to a challenge. Nodes and clients call again at once. A member of etcd sees one call fail, and the proxy has the ticket for its next.
 
 **Tests.** `test_calls_that_were_overheard_before_a_node_started_keep_no_client_out` failed before. `PassTest`, `TcpNetworkTest.ACallIsServedThoughManyHostsRepeatItBeforeItArrives` and
-`EtcdProxyTest.OverheardCallsKeepOutNeitherClientsNorPeers` need tickets, so they could not be run before. They [fail if parts of the fix are taken out](planted-bugs.md#fixes-taken-out-again). The test that no caller with a pass is closed to make room now gives its 300 callers a ticket: without one they are just what a recording is.
+`EtcdProxyTest.OverheardCallsKeepOutNeitherClientsNorPeers` need tickets, so they could not be run before. They [fail if parts of the fix are taken out](../planted-bugs.md#fixes-taken-out-again). The test that no caller with a pass is closed to make room now gives its 300 callers a ticket: without one they are just what a recording is.
 
 **Cost.** When over 32 call a port at once, or over 128 in a second, the others need a second connection. Callers through NAT are now protected from their first call, unless each connection comes from another address.
 

@@ -9,7 +9,7 @@ none that could be read. A developer found it, by aiming at the record a fault w
 [H2](h2-lasting-troubles.md#messages-without-a-checksum) tells how the cluster then gets past such a coordinator.
 
 **Tests.** `test_the_witnesses_keep_no_record_that_was_damaged_on_its_way` failed before. `TcpNetworkTest.RefusesWhatWasDamagedBeforeItWasEncrypted` and `RecordLog.NoDamagedBitGivesAnotherRecord` test the two
-checksums, and each [fails without its own](planted-bugs.md#fixes-taken-out-again).
+checksums, and each [fails without its own](../planted-bugs.md#fixes-taken-out-again).
 
 **Cost.** Eight bytes and a hash for each such message, four bytes for a record, and version 7 of the protocol. Earlier versions can still read the record.
 

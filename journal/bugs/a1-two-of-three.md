@@ -12,7 +12,7 @@ A majority of three fixed seats would go on. `test_absent_witnesses.py` shows it
 3. A loses its power, and comes back with the copy. B is cut off, and C's link is mended.
 
 C has run without a break, and has seen B fall silent. A has the disk with which it left. That is, message for message, the case above, so they go on without the step that was confirmed.
-It took one old disk and no lost machine. Spin finds such a loss if a witness that has restarted counts beside one that has not: `TRUST_A_RETURNER_BESIDE_A_SURVIVOR` in [tests/spin](../tests/spin).
+It took one old disk and no lost machine. Spin finds such a loss if a witness that has restarted counts beside one that has not: `TRUST_A_RETURNER_BESIDE_A_SURVIVOR` in [tests/spin](../../tests/spin).
 
 | Option | Why not |
 | --- | --- |

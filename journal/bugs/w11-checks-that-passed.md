@@ -12,7 +12,7 @@ The review of 1c83617 found the first cases.
 | An observable called `deaths` became a histogram | Two columns had one name | It is `deaths_`. Refusing the model would have made its saves unreadable |
 | An infinite observable was `null` | JSON has no infinity | It is `"inf"` or `"-inf"` |
 
-A sum that is observed every *n* steps is 0 in between. That is no bug: [semantics](../docs/semantics.md#observables) defines the sum of nothing, and readings depend on it.
+A sum that is observed every *n* steps is 0 in between. That is no bug: [semantics](../../docs/semantics.md#observables) defines the sum of nothing, and readings depend on it.
 
 **Tests.** `tests/system/test_diff_verify_and_check.py`.
 
