@@ -35,6 +35,9 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 
 | | |
 | --- | --- |
+| [stable-slots.md](stable-slots.md) | One slot space for each kind, read in place; sorts; the schedule's graph and queues |
+| [kept-pairs.md](kept-pairs.md) | The search on stable slots: anchors, kept pairs, and when keeping loses |
+| [rules-on-lanes.md](rules-on-lanes.md) | One template for one agent, for 16 and for symbols; what stops silent differences |
 | [data-layout.md](data-layout.md) | Records that stay put, and blocks that only their node knows of |
 | [memory.md](memory.md) | What a cache line costs, huge pages, and prefetching that did not pay |
 | [search.md](search.md) | A search cheap enough to do anew in every step |
@@ -48,7 +51,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [in-place.md](in-place.md) | Prototypes of neighbours read in place, of swept blocks, and of pairs that are kept for some steps |
 | [padding-alone.md](padding-alone.md) | Zeroing only the padding, at offsets that the compiler finds |
 | [terms-on-lanes.md](terms-on-lanes.md) | Generic pair terms, and a term's reach: built, and held back for wrong answers |
-| [subpopulations.md](subpopulations.md) | An index for the few agents that rules search for: built, and held back with those |
+| [subpopulations.md](subpopulations.md) | An index for the few agents that rules search for |
 | [grids.md](grids.md) | Diffusion with margins, in place of an exchange for each sub-step |
 | [substances.md](substances.md) | Fast diffusion by multigrid in four rounds, against stabilised explicit steps |
 
@@ -56,6 +59,9 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 
 | | |
 | --- | --- |
+| [where-nodes-wait.md](where-nodes-wait.md) | The waiting comes from the cores' speed; turns on the cores |
+| [halos-off-the-loop.md](halos-off-the-loop.md) | Frames on threads of their own, and connections that grew with the cluster |
+| [ghost-columns.md](ghost-columns.md) | A ghost in three bytes, coded in its slot |
 | [arrivals.md](arrivals.md) | Knowing, with no barrier, that every migrant, ghost and letter is in |
 | [halo-codec.md](halo-codec.md) | Ghosts as bit-packed differences from the last step |
 | [transport.md](transport.md) | Asio over TCP against UCX |
@@ -88,6 +94,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [save-interval.md](save-interval.md) | How often to save, and how fast |
 | [save-cost.md](save-cost.md) | What a save costs, stage by stage, and what made it cheaper |
 | [parcel-compression.md](parcel-compression.md) | A saved agent in 67 bytes, for any model |
+| [saves-on-lanes.md](saves-on-lanes.md) | Saves and restores: the same bytes in half the time |
 | [streamed-saves.md](streamed-saves.md) | Saving without a second copy, on all cores, and knowing the cost early |
 | [streamed-restores.md](streamed-restores.md) | Restores, imports and exports in fixed memory, and disks that hold only two saves |
 | [cheaper-faults.md](cheaper-faults.md) | Where a recovery's time goes, and why the replica is not on the heir |
@@ -154,6 +161,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | --- | --- |
 | [simulation.md](simulation.md) | The real protocols in one thread, under seeded faults that can be replayed |
 | [random-models.md](random-models.md) | Random models over the whole API, against the reference and with both compilers |
+| [random-tissues.md](random-tissues.md) | Random models that rest, and nine faults planted in the stepper |
 | [fuzzing.md](fuzzing.md) | A fuzzer for every reader of bytes, and what they found |
 | [sampled-verification.md](sampled-verification.md) | Checking a run that no one machine can hold |
 | [independent-check.md](independent-check.md) | What clients saw of 985 faults on real processes, checked from the documents alone |
