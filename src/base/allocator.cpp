@@ -13,6 +13,7 @@
 
 #include "base/arenas.hpp"
 #include "base/bytes.hpp"
+#include "base/size_classes.hpp"
 
 namespace halo {
 namespace {
@@ -27,7 +28,7 @@ constexpr bool sanitized = false;
 
 constexpr size_t line_bytes = 64;
 constexpr size_t page_bytes = Arenas::page_bytes;
-constexpr size_t least_bytes = 1024;
+constexpr size_t least_bytes = SizeClasses::least_bytes;
 /// Larger arrays would leave holes that nothing fits. Mapped alone, they also grow without a copy.
 constexpr size_t most_bytes = size_t{4} << 20;
 /// Frames come and go in each step, so malloc is not to return their pages each time.
@@ -37,7 +38,44 @@ constexpr size_t most_arenas = 64, least_arena_bytes = size_t{256} << 20;
 Arenas* huge_pages = nullptr;  // never destroyed: arrays in static and thread storage may outlive it
 thread_local size_t own_arena = 0;
 
-size_t in_lines(size_t bytes) { return round_up(bytes, line_bytes); }
+constinit thread_local SizeClasses own_parts;
+/// Arrays in static and thread storage may still be freed after that.
+constinit thread_local bool has_thread_ended = false;
+
+void give_back_own_parts() {
+  own_parts.empty_into([](void* start, size_t bytes) { huge_pages->give_back(start, bytes); });
+}
+
+struct ThreadEnd {
+  ~ThreadEnd() {
+    has_thread_ended = true;
+    give_back_own_parts();
+  }
+};
+
+/// Of the part of an arena that holds an array of `bytes`.
+size_t part_bytes(size_t bytes) {
+  return bytes <= SizeClasses::most_bytes ? SizeClasses::round_up(bytes) : round_up(bytes, line_bytes);
+}
+
+void* take_part(size_t bytes) {
+  void* const kept = bytes <= SizeClasses::most_bytes ? own_parts.take(bytes) : nullptr;
+  return kept != nullptr ? kept : huge_pages->take(own_arena, bytes);
+}
+
+void give_back_part(void* start, size_t bytes) {
+  if (bytes <= SizeClasses::most_bytes && !has_thread_ended) {
+    thread_local const ThreadEnd thread_end;
+    if (own_parts.keep(start, bytes)) return;
+  }
+  huge_pages->give_back(start, bytes);
+}
+
+/// A small part is sooner copied than a heap is searched.
+bool resize_part(void* start, size_t bytes, size_t new_bytes) {
+  return new_bytes == bytes ||
+         (new_bytes > SizeClasses::most_bytes && huge_pages->resize(start, bytes, new_bytes));
+}
 
 bool is_huge(const void* start) { return huge_pages != nullptr && huge_pages->holds(start); }
 
@@ -62,9 +100,9 @@ void use_arena(size_t index) { own_arena = index; }
 
 void* reallocate_array(void* start, size_t bytes, size_t kept_bytes, size_t new_bytes, size_t alignment) {
   const bool middling = huge_pages != nullptr && new_bytes >= least_bytes && new_bytes <= most_bytes;
-  if (middling && is_huge(start) && huge_pages->resize(start, in_lines(bytes), in_lines(new_bytes)))
+  if (middling && is_huge(start) && resize_part(start, part_bytes(bytes), part_bytes(new_bytes)))
     return start;
-  void* moved = middling ? huge_pages->take(own_arena, in_lines(new_bytes)) : nullptr;
+  void* moved = middling ? take_part(part_bytes(new_bytes)) : nullptr;
   if (moved == nullptr && !is_huge(start) && alignment <= alignof(std::max_align_t)) {
     moved = std::realloc(start, new_bytes);
     if (moved == nullptr) throw std::bad_alloc();
@@ -88,7 +126,7 @@ void clear_for_sweeps(void* start, size_t bytes) {
 }
 
 void free_array(void* start, size_t bytes) noexcept {
-  is_huge(start) ? huge_pages->give_back(start, in_lines(bytes)) : std::free(start);
+  is_huge(start) ? give_back_part(start, part_bytes(bytes)) : std::free(start);
 }
 
 }  // namespace halo

@@ -9,6 +9,7 @@
 #include "base/arenas.hpp"
 #include "base/array.hpp"
 #include "base/bytes.hpp"
+#include "base/size_classes.hpp"
 
 namespace halo {
 namespace {
@@ -58,6 +59,25 @@ TEST(Arenas, AThreadKeepsToItsOwnUnlessThatIsFullOrAnotherHasManyGaps) {
   arenas.give_back(large, 6 * page);
   EXPECT_EQ(arenas.take(1, page), large);
   EXPECT_EQ(arenas.take(1, 7 * page), nullptr);
+}
+
+TEST(SizeClasses, GiveEachPartOnlyForItsOwnSizeAndHoldFewBytes) {
+  SizeClasses classes;
+  std::vector<size_t> sizes(2000);
+  size_t parts = 0, held_bytes = 0;
+  for (size_t bytes = SizeClasses::least_bytes; bytes <= SizeClasses::most_bytes; bytes += 64) {
+    const size_t rounded = SizeClasses::round_up(bytes);
+    ASSERT_GE(rounded, bytes);
+    ASSERT_LT(rounded, bytes + bytes / 4);
+    for (; classes.keep(&(sizes.at(parts) = rounded), rounded); ++parts) held_bytes += rounded;
+  }
+  EXPECT_LT(held_bytes, size_t{3} << 20);
+  classes.empty_into([&](void* start, size_t bytes) {
+    EXPECT_EQ(std::exchange(*static_cast<size_t*>(start), 0), bytes);
+    held_bytes -= bytes;
+  });
+  EXPECT_EQ(held_bytes, 0U);
+  EXPECT_EQ(classes.take(SizeClasses::least_bytes), nullptr);
 }
 
 TEST(HugePages, ClearingAnArrayLeavesZerosInItAndNowhereElse) {
