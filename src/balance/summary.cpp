@@ -88,12 +88,13 @@ void choose_cut(Draft& draft, const Marginals& below, double share) {
   }
 }
 
-void add_to(Marginals& below, const Box& box, const Spread& spread, double share) {
+/// `edges` has each bin_edge of the box.
+void add_to(Marginals& below, const Box& box, const Marginals& edges, const Spread& spread, double share) {
   for (size_t axis = 0; axis < 3 && share > 0; ++axis) {
     const double before = spread.share_below(axis, box.low[axis]);
     const double scale = share / spread.share_along(axis, box);
     for (size_t bin = 1; bin < bins; ++bin) {
-      below[axis][bin] += scale * (spread.share_below(axis, bin_edge(box, axis, bin)) - before);
+      below[axis][bin] += scale * (spread.share_below(axis, edges[axis][bin]) - before);
     }
   }
 }
@@ -103,7 +104,10 @@ Draft draft_of(const Box& box, std::span<const Source* const> sources, const Loa
   const double per_second = whole.work > 0 ? 0.75 / whole.work : 0;
   const double per_byte = whole.bytes > 0 ? 0.25 / whole.bytes : 0;
   Draft draft{.patch = {{box}}};
-  Marginals below{};
+  Marginals below{}, edges{};
+  for (size_t axis = 0; axis < 3; ++axis) {
+    for (size_t bin = 0; bin < bins; ++bin) edges[axis][bin] = bin_edge(box, axis, bin);
+  }
   for (const Source* source : sources) {
     if (intersection(box, source->block->box).empty()) continue;
     const double inside = source->agents.share_in(box);
@@ -115,8 +119,8 @@ Draft draft_of(const Box& box, std::span<const Source* const> sources, const Loa
     draft.patch.agents += inside * static_cast<double>(source->block->agents);
     for (size_t count = 0; count < WorkCounts::size; ++count)
       draft.patch.counts.of[count] += static_cast<float>(work_share * source->block->counts.of[count]);
-    add_to(below, box, source->seconds, per_second * seconds);
-    add_to(below, box, source->agents, per_byte * bytes);
+    add_to(below, box, edges, source->seconds, per_second * seconds);
+    add_to(below, box, edges, source->agents, per_byte * bytes);
   }
   choose_cut(draft, below, per_second * draft.patch.work + per_byte * draft.patch.bytes);
   return draft;

@@ -15,17 +15,23 @@ void find_spread(const SlotStore::Access& access, const Block& block, uint64_t s
   for (size_t axis = 0; axis < 3; ++axis)
     scale[axis] = BlockLoad::slices * (1 - 1e-9) / load.box.size()[axis];
   float sampled = 0;
+  Array<Slot> sample;
   for (const Block::Kind& kind : block.kinds) {
     const SlotColumns columns = access.columns(kind.agents.kind(), state);
     size_t skips = 0;
+    sample.clear();
     kind.agents.for_each([&](uint32_t, Slot slot) {
       if (skips-- != 0) return;
       skips = stride - 1;
+      sample.push_back(slot);
+      detail::prefetch(columns.position_at(slot), 0);
+    });
+    for (const Slot slot : sample) {
       ++sampled;
       const Vec3 at = columns.position(slot) - load.box.low;
       for (size_t axis = 0; axis < 3; ++axis)
         ++load.spread[axis][static_cast<int32_t>(at[axis] * scale[axis])];
-    });
+    }
   }
   for (auto& shares : load.spread) {
     for (float& share : shares) share /= sampled;
