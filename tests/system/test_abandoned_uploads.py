@@ -13,6 +13,7 @@ from harness import wait_until
 from networks import needs_root
 from test_lost_replicas import (
     TIME_FOR_DELETIONS_S,
+    confirmed_by_the_third_copy,
     pause_client_after_upload,
     refuse_metadata_files,
     take_metadata_files,
@@ -91,8 +92,8 @@ def test_replicas_that_return_for_the_metadata_file_keep_the_import_from_a_side_
     attack, side = upload.attack, upload.others[:2]
     snapshots = attack.snapshot(side)
     upload.hand_in_and_kill_before_the_metadata_file(upload.replicas)
+    confirmed_by_the_third_copy(upload.submission, upload.others)
     time.sleep(TIME_FOR_COPIES_S)
-    assert not upload.submission.done()
     attack.start(upload.replicas)
     run = upload.confirmed_run()
     attack.kill(upload.nodes)

@@ -5,7 +5,7 @@ import os
 import signal
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -19,7 +19,6 @@ from test_metadata_files_under_faults import finish_a_run, grow, reach
 pytestmark = [needs_root, pytest.mark.long]
 begin = test_metadata_files_under_faults.begin
 
-TIME_TO_CONFIRM_S = 20
 TIME_FOR_DELETIONS_S = 10
 
 
@@ -66,14 +65,15 @@ def pause_client_after_upload(attack, pool, replicas):
     return submission, client
 
 
-def end_unconfirmed(submission, client, replica):
-    """The import's replicas are dead and lack the metadata file, so the client must wait. Returns its run."""
-    wait([submission], TIME_TO_CONFIRM_S)
-    assert not submission.done(), "the client has not waited for a replica with the metadata file"
-    os.kill(client, signal.SIGKILL)
+def confirmed_by_the_third_copy(submission, others):
+    """The import's first two replicas are dead, and lack the metadata file. Returns its run."""
     run = submission.result()
-    (shard,) = replica.data.glob("vault/*/0-0-*.piece")
-    run.id = int(shard.parent.name, 16)
+    assert run.confirmed
+    assert any(
+        list(node.data.glob(f"vault/{run.id:016x}/0-0-*.piece"))
+        and (node.data / f"entries/{run.id:016x}").exists()
+        for node in others
+    ), "the client has not waited for a replica with the metadata file"
     return run
 
 
@@ -98,7 +98,7 @@ def test_replicas_that_miss_the_metadata_file_do_not_delete_a_confirmed_import(b
                 lambda: len(list(others[0].data.glob("entries/" + "?" * 16))) == 2, "the metadata file"
             )
             attack.kill(replicas)
-            run = end_unconfirmed(submission, client, replicas[0])
+            run = confirmed_by_the_third_copy(submission, others)
         else:
             run = submission.result()
             assert run.confirmed
@@ -122,7 +122,7 @@ def test_replicas_that_miss_the_metadata_file_do_not_delete_a_confirmed_import(b
     attack.start(others)
     assert attack.gather(replicas + others)
     shown = clients.status()["runs"][run.name]
-    left = {file.name for node in replicas + others for file in node.data.glob(f"vault/{run.id:016x}/*")}
+    left = {file.name for node in replicas for file in node.data.glob(f"vault/{run.id:016x}/*")}
     assert imported <= left, f"the nodes have deleted the imported state of {shown}"
     attack.finish()
 
@@ -208,11 +208,13 @@ def test_status_does_not_show_a_run_as_stopped_at_the_step_before_its_last(begin
 def test_hopeless_gaps_are_recomputed_when_the_import_returns_though_the_metadata_goes_back(begin):
     attack, clients, nodes = begin(5)
     finish_a_run(clients, 700, imported=True)
-    replicas = [node for node in nodes if node.shards(0)]
+    *replicas, third = [node for node in nodes if node.shards(0)]
     others = attack.cluster.without(*replicas)
     assert len(replicas) == 2
-    attack.kill(replicas)
     with attack.confirmed.excusing_destroyed_files():
+        for file in third.shards(0):
+            file.unlink()
+        attack.kill(replicas)
         for node in nodes:
             for file in set(node.shards()) - set(node.shards(0)):
                 file.unlink()
@@ -243,7 +245,7 @@ def test_recover_on_the_side_of_an_imports_replicas_does_not_delete_it(begin):
                 lambda: len(list(others[0].data.glob("entries/" + "?" * 16))) == 2, "the metadata file"
             )
             attack.kill(replicas)
-        run = end_unconfirmed(submission, client, replicas[0])
+        run = confirmed_by_the_third_copy(submission, others)
     attack.cluster.partition(replicas)
     attack.start(replicas)
     assert attack.recover(others, at=replicas[0], timeout_s=120)
@@ -251,8 +253,6 @@ def test_recover_on_the_side_of_an_imports_replicas_does_not_delete_it(begin):
     time.sleep(TIME_FOR_DELETIONS_S)
     attack.cluster.network.heal()
     assert attack.gather(replicas + others)
-    copies = [
-        file for node in replicas + others for file in node.data.glob(f"vault/{run.id:016x}/0-0-*.piece")
-    ]
+    copies = [file for node in replicas for file in node.data.glob(f"vault/{run.id:016x}/0-0-*.piece")]
     assert copies, f"the nodes have deleted the imported state of {clients.status()['runs'][run.name]}"
     attack.finish()
