@@ -166,6 +166,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [sampled-verification.md](sampled-verification.md) | Checking a run that no one machine can hold |
 | [independent-check.md](independent-check.md) | What clients saw of 985 faults on real processes, checked from the documents alone |
 | [promise-checks.md](promise-checks.md) | Each independent check of 0.1.0, promise by promise |
+| [changes-of-0.1.0.md](changes-of-0.1.0.md) | Every change from the first release to ae355da |
 | [status-of-0.1.0.md](status-of-0.1.0.md) | Every bug of 0.1.0 with its test, and every bar with its figure |
 | [attack-on-entries.md](attack-on-entries.md) | The promises about confirmed data, and the defects that attacks with lost and stale records found |
 | [fault-test-review.md](fault-test-review.md) | Which fault tests had been made milder, and the three defects behind them |
