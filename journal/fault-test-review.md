@@ -132,7 +132,7 @@ Planted bugs were switched on one at a time.
 
 | Change | Evidence | Now |
 | --- | --- | --- |
-| c9f8ed1 raised a save's bound on memory to one chunk, after seed 600001090 had failed | Only tests set that bound, and a real node's is 8 MiB or more. So the change is in the engine, but all that it alters is the tests' workload. Blocks wait for the disks in 23 of seeds 1 to 150, and did in 62. Without it, that seed is the only failure in 1,501, and only by its pace | Add 6,000,000 to a seed for chunks and a bound of 512 bytes. Blocks then wait in 43 schedules of 60. Of 790, [two fail](#open) |
+| c9f8ed1 raised a save's bound on memory to one chunk, after seed 600001090 had failed | Only tests set that bound, and a real node's is 8 MiB or more. So the change is in the engine, but all that it alters is the tests' workload. Blocks wait for the disks in 23 of seeds 1 to 150, and did in 62. Without it, that seed is the only failure in 1,501, and only by its pace | Add 6,000,000 to a seed for chunks and a bound of 512 bytes. Blocks then wait in 43 schedules of 60. Of 790, [two fail](#open-at-the-time) |
 | `ALostRegionIsSpreadOverManySurvivors` lets the balancer move first | **The form of 02fc94b fails, and must while a node has one box.** The heir has 2,000 units of space, where the limit was 1,070, and a move is advised only after 64 steps. The move then leaves a survivor as little as 0.51 of its space. Of 60 nodes that were lost in turn, 24 wait 112 steps for the move, where the test allows 100, and a survivor may keep a tenth | Twice a share, and under six regions moved, are now limits too. It is still milder |
 | cef3a2d removed the tests of shells | Rightly: a region's slack is 0.31 steps, and was over 2. But nothing else checked the depths of blocks, by which the stepper still orders its work. With all depths 0, the stepper's tests and 40 schedules of `foragers` passed | Both checks of slack are back, with a limit of 0.3. They catch that bug |
 | `AHurriedSaveOnManyThreads…` was removed | Its option is gone. But a save still depends on the number of threads, and no other test of the vault set that | Back, for streamed saves. It alone catches pieces that depend on the threads. Its first form was flaky, since the sample's letters have unset padding; both sides now save the same parcels |

@@ -185,7 +185,7 @@ No answer was wrong, and nothing that had been confirmed was lost. The reports:
 
 [A review](fault-test-review.md#milder-and-open) found the second change sound, and the first milder.
 
-**Found by hand,** both mended: [`--from` could not name a run](latest-run.md#--from-had-no-way-to-name-a-run), and [a drained node kept the last machine from answering](node-table.md#what-went-wrong-on-the-way).
+**Found by hand,** both mended: [`--from` could not name a run](latest-run.md), and [a drained node kept the last machine from answering](node-table.md#what-went-wrong-on-the-way).
 
 **Held by hand.** Two million agents were imported on three, four and five machines, once with a machine killed during the upload. Two holders were destroyed as `submit` returned, and each run ended with the digest of a calm one.
 The kills of [holding-still](holding-still.md) ended with the run done, twice, but the run was over before the last kill. Thirteen drains in 51 s each took under 9 s, with no rollback.

@@ -12,7 +12,7 @@ from scheduler import CORES, Job
 TOOLS = "build/venv/bin"
 ALL = ("format", "unit", "system", "clang", "tidy", "asan", "fuzz", "tsan")
 QUICK = ("format", "unit", "sample")
-TYPED = ("python/halosim", "scripts/ci")
+TYPED = ("python/halosim", "scripts/ci", "scripts/site")
 LONGEST_TEST_S = 1800
 # The unit tests that would end last if they began with the others, and their seconds in a release build.
 SLOW_SUITES = {"keeper.Schedules": 120, "solver.Solver/RandomWorlds": 15}
@@ -101,6 +101,7 @@ class Stages:
             "ruff format": [f"{TOOLS}/ruff", "format", "--check", "--quiet", "."],
             "ruff check": [f"{TOOLS}/ruff", "check", "--quiet", "."],
             "shellcheck": ["shellcheck", *scripts],
+            "site": [f"{TOOLS}/python", "scripts/site"],
         }
         commands |= {f"mypy {path}": [*mypy, f"--cache-dir=build/mypy/{path}", path] for path in TYPED}
         # They are early since they are the likeliest to fail.

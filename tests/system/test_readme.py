@@ -25,6 +25,17 @@ def test_the_readmes_model_runs_as_shown(tmp_path):
     assert "infected" in shown
 
 
+def test_the_recipes_run_as_shown(tmp_path):
+    script = "\n".join(re.findall(r"```python\n(.*?)```", (ROOT / "docs/recipes.md").read_text(), re.DOTALL))
+    script += "print(*arms.infected.sel(step=80).values.flat)"
+    environment = os.environ | {"HALO": str(HALO), "PYTHONPATH": str(ROOT / "python")}
+    shown = subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path, env=environment, text=True)
+    assert "The best rate is 0.4\n" in shown
+    control, masks = map(float, shown.splitlines()[-1].split())
+    assert control > 2 * masks
+    assert (tmp_path / "people.vtkhdf").exists()
+
+
 def test_links_between_documents_lead_somewhere():
     folders = ("bench", "docs", "journal", "models", "python")
     documents = [*ROOT.glob("*.md"), *(file for folder in folders for file in (ROOT / folder).rglob("*.md"))]

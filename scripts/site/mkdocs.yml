@@ -1,0 +1,63 @@
+site_name: halo
+docs_dir: ../../build/site-pages
+site_dir: ../../build/site
+strict: true
+validation:
+  anchors: warn
+  unrecognized_links: warn
+  omitted_files: warn
+not_in_nav: |
+  *
+  !/docs/*.md
+  README.md
+theme:
+  name: readthedocs
+  highlightjs: false # it would come from another site
+markdown_extensions:
+  - codehilite:
+      guess_lang: false
+      noclasses: true
+  - toc:
+      permalink: true
+nav:
+  - README.md
+  - Begin:
+      - docs/install.md
+      - docs/tutorial.md
+      - models/README.md
+      - docs/recipes.md
+      - Python: python/README.md
+      - python/tumour_study.md
+      - docs/from-biodynamo.md
+      - docs/from-physicell.md
+  - Models:
+      - docs/api.md
+      - docs/cells.md
+      - docs/neurites.md
+      - docs/substances.md
+      - docs/lanes.md
+      - docs/semantics.md
+      - docs/validation.md
+  - Running:
+      - docs/commands.md
+      - docs/files.md
+      - docs/cluster.md
+      - docs/live-page.md
+      - docs/sampling.md
+      - docs/faults.md
+      - docs/upgrading.md
+      - SECURITY.md
+  - Reference:
+      - docs/performance.md
+      - docs/scaling.md
+      - docs/promises.md
+      - docs/limits.md
+      - docs/known-issues.md
+      - docs/checkpoint-format.md
+      - docs/chunk-compression.md
+      - CHANGELOG.md
+  - The code:
+      - ARCHITECTURE.md
+      - CONTRIBUTING.md
+      - bench/README.md
+      - journal/README.md
