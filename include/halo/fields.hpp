@@ -60,15 +60,18 @@
 
 // A struct with the same names, in which each T is a HaloEach<T>: see halo/lanes/mirror.hpp. It is inside a
 // function, since a list may come before the fields that it names.
-#define HALO_DETAIL_MIRROR(name, ...)                   \
-  template <template <class> class HaloEach>            \
-  auto name() {                                         \
-    HALO_DETAIL_EACH(HALO_DETAIL_MIRRORED, __VA_ARGS__) \
-    struct FieldsOnLanes {                              \
-      HALO_DETAIL_EACH(HALO_DETAIL_MEMBER, __VA_ARGS__) \
-    };                                                  \
-    return ::std::type_identity<FieldsOnLanes>();       \
+#define HALO_DETAIL_MIRROR(name, ...)                                                         \
+  template <template <class> class HaloEach>                                                  \
+  auto name() {                                                                               \
+    HALO_DETAIL_EACH(HALO_DETAIL_MIRRORED, __VA_ARGS__)                                       \
+    struct FieldsOnLanes {                                                                    \
+      HALO_DETAIL_EACH(HALO_DETAIL_MEMBER, __VA_ARGS__)                                       \
+    };                                                                                        \
+    return ::halo::detail::mirrored_by<FieldsOnLanes>(                                        \
+        []([[maybe_unused]] auto& mirror, [[maybe_unused]] const auto& record,                \
+           [[maybe_unused]] auto visit) { HALO_DETAIL_EACH(HALO_DETAIL_BOTH, __VA_ARGS__) }); \
   }
+#define HALO_DETAIL_BOTH(field) visit(mirror.field, record.field);
 #define HALO_DETAIL_MIRRORED(field) using halo_type_of_##field = HaloEach<decltype(this->field)>;
 
 // Applies a macro to each of up to 64 arguments.
@@ -164,6 +167,17 @@ void describe_type(Field& field, const std::array<T, count>& items) {
   static_assert(count != 0, "a field that is a std::array needs at least one item");
   field.count *= count;
   describe_type(field, items[0]);
+}
+
+/// ForEach()(mirror, record, visit) calls visit(mirror.field, record.field) for each field.
+template <class Mirror, class Function>
+struct Mirrored {
+  using type = Mirror;
+  using ForEach = Function;
+};
+template <class Mirror, class Function>
+Mirrored<Mirror, Function> mirrored_by(Function) {
+  return {};
 }
 
 struct Nothing {};

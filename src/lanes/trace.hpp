@@ -24,7 +24,8 @@ struct Trace {
   std::set<uint32_t> followed;  ///< the cells of link words
   uint32_t deepest = 0;         ///< nesting of bodies
   bool uses_clock = false;      ///< if not, this holds for every step of every run
-  /// False if it follows another agent's link, for which there is no link word.
+  /// False if it follows another agent's link, for which there is no link word, or if it may draw on
+  /// both sides of an operator.
   bool fits_lanes = true;
 };
 

@@ -44,7 +44,9 @@ enum class Mistake : uint8_t {
   rare_by_type,
   term_by_type,
   throws,
-  long_link
+  long_link,
+  two_draws,
+  two_draws_in_a_helper
 };
 
 struct Vines {
@@ -61,7 +63,7 @@ struct Vines {
     parameters.add("bits", bits, {0, 26}, "of fixed point");
     parameters.add("mistake", mistake,
                    {"none", "plain_variable", "plain_flag", "late_plain_variable", "by_type", "rare_by_type",
-                    "term_by_type", "throws", "long_link"},
+                    "term_by_type", "throws", "long_link", "two_draws", "two_draws_in_a_helper"},
                    "that the rule makes");
   }
 
@@ -111,6 +113,7 @@ struct Vines {
       self.when(self->tissue.store > 3, [&] { self.observe(stored, self->tissue.store); });
     });
     self->tissue.is_ripe = (self->tissue.store > 2) & (self->mood != 3);
+    self.when(self->mood == 5, [&] { self->tissue = {}; });
     self->size = lanes::min(self->size + 0.004F, 0.7F);
 
     const auto crowd = self.sum(crowding);
@@ -171,6 +174,14 @@ struct Vines {
     if (mistake == Mistake::throws)
       self.when(self->tissue.store > 9, [] { throw std::range_error("overripe"); });
     if (mistake == Mistake::long_link) self.follow(self->stem, [](const auto&) {});
+
+    // Each holds so seldom that the sampled check would miss it.
+    if (mistake == Mistake::two_draws) self->mood += self.uniform() < 1e-4 * self.exponential();
+    const auto noise = [&] {
+      const auto drawn = self.uniform();
+      return 2 * drawn;
+    };
+    if (mistake == Mistake::two_draws_in_a_helper) self->mood += noise() - noise() > 1.97;
   }
 };
 

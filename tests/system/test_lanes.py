@@ -48,6 +48,12 @@ def test_links_draws_and_effects_under_masks(bits, options, run_dir):
     assert last["broken"][-1] > 5
 
 
+@pytest.mark.parametrize("mistake", ["two_draws", "two_draws_in_a_helper"])
+def test_draws_on_both_sides_of_an_operator_come_in_the_order_of_one_agent(mistake, run_dir):
+    scenario = vines(60, f"mistake={mistake}")
+    check_equals_reference(scenario, run(scenario, run_dir))
+
+
 @pytest.mark.parametrize(("mistake", "place"), [("plain_variable", r"vines.cpp:\d+: "), ("plain_flag", "")])
 def test_a_plain_variable_under_a_mask_is_refused_though_no_agent_would_get_there(mistake, place, run_dir):
     errors = run(vines(1, f"mistake={mistake}"), run_dir, code=2).errors

@@ -93,16 +93,30 @@ struct Listed {
     } else if constexpr (!visible && requires { record.halo_private(IgnoreField{}); }) {
       return record.template halo_private_mirror<Each>();
     } else {
-      return std::type_identity<Listed>();
+      return mirrored_by<Listed>([](auto&&...) {});
     }
   }
 };
 template <class Record, class Target, bool visible>
-using ListedFields =
-    typename decltype(Listed<Record, Target, visible>::identity(std::declval<Record&>()))::type;
+using ListedFields = decltype(Listed<Record, Target, visible>::identity(std::declval<Record&>()));
+
+/// Gives each lane the plain value.
+struct Spread {
+  void operator()(auto& mirror, const auto& value) const { mirror = value; }
+  template <class T, size_t count>
+  void operator()(auto& mirror, const std::array<T, count>& values) const {
+    for (size_t i = 0; i < count; ++i) (*this)(mirror[i], values[i]);
+  }
+};
 
 template <class Record, class Target>
-struct alignas(Cell) Fields : ListedFields<Record, Target, true>, ListedFields<Record, Target, false> {};
+struct alignas(Cell) Fields : ListedFields<Record, Target, true>::type,
+                              ListedFields<Record, Target, false>::type {
+  Fields(const Record& all = {}) {  // NOLINT(google-explicit-constructor): as for a number
+    typename ListedFields<Record, Target, true>::ForEach()(*this, all, Spread());
+    typename ListedFields<Record, Target, false>::ForEach()(*this, all, Spread());
+  }
+};
 
 template <class Record, class Target>
 requires(std::is_class_v<Record> && !requires { std::tuple_size<Record>::value; } &&

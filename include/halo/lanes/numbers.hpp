@@ -331,6 +331,17 @@ auto operator/(const A& a, const B& b) {
   }
 }
 
+// Where both operands are temporaries, the tracer checks that they did not both draw.
+#define HALO_DETAIL_OPERATOR(sign)                                                   \
+  template <class A, class B>                                                        \
+  auto operator sign(const Lanes<A, detail::lanes::Tracing>&& a,                     \
+                     const Lanes<B, detail::lanes::Tracing>&& b) {                   \
+    detail::lanes::Tracing::tracer().note_unsequenced(a.held.symbol, b.held.symbol); \
+    return a sign b;                                                                 \
+  }
+HALO_DETAIL_EACH(HALO_DETAIL_OPERATOR, +, -, *, /, %, &, |, ^, <, >, <=, >=, ==, !=)
+#undef HALO_DETAIL_OPERATOR
+
 auto operator<<(const detail::lanes::OnLanes auto& a, std::integral auto count) {
   return detail::lanes::shifted<detail::lanes::Op::shift_left>(a, count);
 }
