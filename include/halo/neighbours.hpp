@@ -98,7 +98,7 @@ class Neighbours {
   struct Viewpoint {
     const detail::Space* space;
     const detail::Crowd* crowd;
-    Vec3 held;
+    Vec3 position;
     bool is_near_wall;  ///< a periodic one
   };
 
@@ -111,7 +111,7 @@ class Neighbours {
     Neighbour<Kind> operator*() const {
       if (at >= slots.size()) detail::throw_no_such_neighbour(at, slots.size());
       const uint32_t slot = slots[at];
-      const Vec3 offset = from.space->held(*from.crowd, slot) - from.held;
+      const Vec3 offset = from.space->position(*from.crowd, slot) - from.position;
       return {*from.space, *from.crowd, slot,
               from.is_near_wall ? nearest_image(offset, from.space->period) : offset};
     }
@@ -201,14 +201,14 @@ class Neighbours {
 
   Viewpoint viewpoint() const {
     const detail::Space& space = batch_->space;
-    const Vec3 held = space.held(batch_->crowds[batch_->kind], batch_->first + agent_);
+    const Vec3 position = space.position(batch_->crowds[batch_->kind], batch_->first + agent_);
     // The margin covers rounding. If the axis does not repeat, both sides of the comparison are infinite.
     const auto is_near = [&](double at, double period) {
       return std::abs(at - 0.5 * period) > (0.5 - 0x1p-40) * period - range_;
     };
-    return {&space, &batch_->crowds[sought_.kind], held,
-            is_near(held.x, space.period.x) || is_near(held.y, space.period.y) ||
-                is_near(held.z, space.period.z)};
+    return {&space, &batch_->crowds[sought_.kind], position,
+            is_near(position.x, space.period.x) || is_near(position.y, space.period.y) ||
+                is_near(position.z, space.period.z)};
   }
 
   std::span<const uint32_t> slots_in(detail::Order order) const {

@@ -314,7 +314,7 @@ class Agent : public Random, public Clock<Agent<Kind>> {
     const detail::Space& space = batch_.space;
     const detail::Crowd& crowd = batch_.crowds[found.kind];
     Vec3 offset =
-        space.held(crowd, found.slot) - space.held(batch_.crowds[batch_.kind], batch_.first + index_);
+        space.position(crowd, found.slot) - space.position(batch_.crowds[batch_.kind], batch_.first + index_);
     if (!(dot(offset, offset) < cache_.plainly_near)) [[unlikely]] {
       offset = nearest_image(offset, space.period);
       if (!(dot(offset, offset) < world_.radius * world_.radius)) return {};

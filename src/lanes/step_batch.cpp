@@ -82,7 +82,9 @@ class BatchStep {
     Frame& frame = in_use.frame;
     const Kernels& kernels = kernels_for(simd);
     const auto rule = kind_.rule.in(simd);
-    const BatchTransfer transfer = transfer_by(plan);
+    BatchTransfer transfer = transfer_by(plan);
+    if (batch_.ahead_first != detail::no_slot)
+      transfer.next.read = slots_from(batch_.ahead_first, 0, {}).read;
     GroupServer& server = room_.server;
     server.begin_batch(world_, batch_, kind_, plan, kernels, frame);
     Sampler& sampler = Sampler::of_kind(kind_.serial);
@@ -162,6 +164,7 @@ class BatchStep {
     one.count = agent + 1;
     one.columns = {.visible = batch_.columns.visible, .cold = record, .links = room_.guesses.data()};
     one.mostly_draws = false;
+    one.ahead_first = detail::no_slot;
     kind_.singly.step(world_, one, Simd::scalar);
 
     kind_.record.split(record, batch_.columns, agent);

@@ -6,10 +6,10 @@
 //   column     bytes a slot              generations  written by
 //   ids        16                        1            the engine
 //   positions  16 or 32: see Space       2            the engine
-//   visible    Schema::visible_bytes     2            the plug-in; it is a Visible<Kind>, with zeros for
-//   padding cold       SlotLayout::cold_bytes    1            the plug-in hot        4 *
-//   SlotLayout::hot_words 1, grouped   the plug-in links      4 * links.size()          1, grouped   the
-//   plug-in; a sort remaps them
+//   visible    Schema::visible_bytes     2            the plug-in: a Visible<Kind>, with zeros for padding
+//   cold       SlotLayout::cold_bytes    1            the plug-in
+//   hot        4 * hot_words             1, grouped   the plug-in
+//   links      4 * links.size()          1, grouped   the plug-in; a sort remaps them
 //
 // A ghost has only the first three. To move an agent to another slot, copy its bytes in each column. The
 // generation that is not being read holds nothing of value: a step writes all of it.
@@ -68,27 +68,16 @@ struct Crowd {
 /// How positions are held, which is the same for all kinds.
 struct Space {
   double resolution = 0;  ///< 0 if positions are Points. Otherwise they are FixedPoints, with this unit.
-  /// A FixedPoint counts up from here, round the wall if the axis is periodic. It is on the lattice, and zero
-  /// unless the world is longer than 2^32 units.
-  Vec3 origin;
-  Vec3 period;  ///< infinite on an axis that does not repeat
+  Vec3 period;            ///< infinite on an axis that does not repeat
 
   size_t position_bytes() const { return resolution == 0 ? sizeof(Point) : sizeof(FixedPoint); }
   bool is_vacant(const Crowd& crowd, size_t slot) const {
     return (resolution == 0 ? point(crowd, slot).marks : fixed_point(crowd, slot).marks) & vacant_mark;
   }
-  /// From `origin`. The nearest image of the difference of two is that of their positions.
-  Vec3 held(const Crowd& crowd, size_t slot) const {
+  Vec3 position(const Crowd& crowd, size_t slot) const {
     if (resolution == 0) return point(crowd, slot).vector();
     const FixedPoint& units = fixed_point(crowd, slot);
     return {resolution * units.x, resolution * units.y, resolution * units.z};
-  }
-  Vec3 position(const Crowd& crowd, size_t slot) const {
-    const Vec3 at = held(crowd, slot);
-    if (resolution == 0) return at;
-    const auto wrapped = [](double sum, double side) { return sum >= side ? sum - side : sum; };
-    return {wrapped(at.x + origin.x, period.x), wrapped(at.y + origin.y, period.y),
-            wrapped(at.z + origin.z, period.z)};
   }
 
   static const Point& point(const Crowd& crowd, size_t slot) {
@@ -137,7 +126,7 @@ struct SlotLayout {
 /// The columns that the plug-in writes, from some slot on that begins a group. `hot` and `links` are aligned
 /// to 64 bytes, and the others to 8. All hold whole groups.
 struct Columns {
-  std::byte* visible = nullptr;
+  std::byte* visible = nullptr;  ///< may be null for a kind with a plain rule that nobody looks at
   std::byte* cold = nullptr;
   uint32_t* hot = nullptr;
   uint32_t* links = nullptr;
@@ -272,6 +261,8 @@ struct Batch {
   uint32_t next_first = 0;
   size_t next_count = 0;
   Columns next_columns;
+  /// A later batch, whose positions and visible fields are to be asked for during this one.
+  uint32_t ahead_first = no_slot;
   /// The agents before this one are left out, and Columns::cold begins with this one.
   size_t first_agent = 0;
 };

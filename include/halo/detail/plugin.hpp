@@ -74,6 +74,16 @@ void show_one(const Kind& record, std::byte* visible, size_t slot) {
   asm volatile("");  // or g++ takes this for a function without effect, and drops the call
 }
 
+/// Asks for one group of the batch at Batch::ahead_first.
+[[gnu::noinline]] inline void prefetch_ahead(const Batch& batch, size_t agent, size_t visible_bytes) {
+  const Crowd& crowd = batch.crowds[batch.kind];
+  const size_t slot = batch.ahead_first + agent, position_bytes = batch.space.position_bytes();
+  prefetch(crowd.positions, slot * position_bytes, group_slots * position_bytes);
+  if (batch.columns.visible != nullptr)
+    prefetch(crowd.visible, slot * visible_bytes, group_slots * visible_bytes);
+  asm volatile("");
+}
+
 template <class Model, class Kind>
 [[gnu::flatten]] void step_batch(const Model& model, const World& world, Batch& batch, BatchCache cache) {
   const size_t first = batch.first_agent, count = batch.count;
@@ -83,6 +93,7 @@ template <class Model, class Kind>
   constexpr size_t record_bytes_ahead = 3072, guesses_ahead = 8;
   size_t drawers = 0, prefetched = world.slot_layouts[batch.kind].links.empty() ? count : first + 1;
   for (size_t i = first; i < count; ++i) {
+    if (i % group_slots == 0 && batch.ahead_first != no_slot) prefetch_ahead(batch, i, visible_bytes<Kind>);
     if (batch.states[i] == SlotState::skipped) continue;
     cursor.agent = static_cast<uint32_t>(i);
     Kind& record = records[i - first];
@@ -107,7 +118,7 @@ template <class Model, class Kind>
   // Apart from the rules, since a wide load of what narrow stores have just written would stall.
   const SlotState* const states = batch.states;
   std::byte* const visible = batch.columns.visible;
-  for (size_t i = first; i < count; ++i) {
+  for (size_t i = first; visible != nullptr && i < count; ++i) {
     if (states[i] != SlotState::skipped) show_one(records[i - first], visible, i);
   }
 }
@@ -202,7 +213,7 @@ class PluginOf final : public Plugin {
     with_kind(kind, [&]<class Kind>() {
       std::byte* const kept = columns.cold + first * sizeof(Kind);
       std::copy_n(records, count * sizeof(Kind), kept);
-      show(kind, kept, count, columns.visible + first * visible_bytes<Kind>);
+      if (columns.visible != nullptr) show(kind, kept, count, columns.visible + first * visible_bytes<Kind>);
       if (!(is_noted<LooksUp<Kind, Kinds>> || ...)) return;
       for (size_t slot = first; slot < first + count; ++slot) {
         for (size_t word = 0; word < guess_count<Kind>; ++word)

@@ -47,7 +47,7 @@ inline Bits load_sums(const detail::ExactSum* sums, double quantum, Cell* cells)
   return bad;
 }
 
-/// What Space::held does for one axis of FixedPoints. The units become the low bits of 2^52 resolutions.
+/// What Space::position does for one axis of FixedPoints. The units become the low bits of 2^52 resolutions.
 HWY_INLINE Doubles held_along(const Cell& units, size_t lane, double resolution) {
   const Doubles shift = hn::Set(doubles, 0x1p52 * resolution);
   const Longs wide = hn::PromoteTo(longs, hn::Load(hn::Half<decltype(words)>(), &units.words[lane]));
@@ -73,14 +73,6 @@ HWY_INLINE void load_positions(const std::byte* positions, const detail::Space& 
   for (size_t axis = 0; axis < 3; ++axis) {
     for (size_t lane = 0; lane < width; lane += long_part)
       place(held_along(cells[own::units + axis], lane, resolution), axis, lane);
-  }
-  for (size_t axis = 0; space.origin.x + space.origin.y + space.origin.z > 0 && axis < 3; ++axis) {
-    const Doubles period = hn::Set(doubles, space.period[axis]);
-    for (size_t lane = 0; lane < width; lane += long_part) {
-      const Doubles at =
-          held_along(cells[own::units + axis], lane, resolution) + hn::Set(doubles, space.origin[axis]);
-      place(hn::IfThenElse(at >= period, at - period, at), axis, lane);
-    }
   }
 }
 
