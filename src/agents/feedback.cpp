@@ -9,6 +9,7 @@
 #include "agents/substance_rule.hpp"
 #include "agents/thrown.hpp"
 #include "base/error.hpp"
+#include "base/memory_credit.hpp"
 
 namespace halo {
 
@@ -148,6 +149,7 @@ void add_agents(const Model& model, Seed seed, const Moment& moment, const std::
     if (!moment.fires(world.additions[index].trigger)) continue;
     for (const uint64_t plot :
          plots_touching(model.domain, {world.additions[index].box, world.plot_side}, boxes)) {
+      MemoryCredit::claim(0);
       try {
         const ModelCall call(model, moment.step + 1, plot);
         model.rules->add_agents(world, index, seed.value, seed.salted(moment.step), plot, nursery);

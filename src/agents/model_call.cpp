@@ -11,6 +11,7 @@
 
 #include "agents/model_output.hpp"
 #include "agents/moves.hpp"
+#include "base/memory_credit.hpp"
 
 namespace halo {
 namespace {
@@ -158,6 +159,7 @@ CallSite& ModelCall::prepare(uint64_t step, const std::string* name, const detai
 }
 
 void ModelCall::enter(const void* subject, CallSite::Code code) {
+  MemoryCredit::allow_overdraft(true);
   std::atomic_signal_fence(std::memory_order_release);
   thread_.site_.load(std::memory_order_relaxed)->code = code;
   thread_.count();
@@ -165,6 +167,7 @@ void ModelCall::enter(const void* subject, CallSite::Code code) {
 }
 
 ModelCall::~ModelCall() {
+  MemoryCredit::allow_overdraft(false);
   end_printed_line();
   thread_.subject_.store(nullptr, std::memory_order_release);
   thread_.site_.load(std::memory_order_relaxed)->code = CallSite::Code::none;

@@ -13,6 +13,7 @@
 
 #include "base/arenas.hpp"
 #include "base/bytes.hpp"
+#include "base/memory_credit.hpp"
 #include "base/size_classes.hpp"
 
 namespace halo {
@@ -60,7 +61,9 @@ size_t part_bytes(size_t bytes) {
 
 void* take_part(size_t bytes) {
   void* const kept = bytes <= SizeClasses::most_bytes ? own_parts.take(bytes) : nullptr;
-  return kept != nullptr ? kept : huge_pages->take(own_arena, bytes);
+  if (kept != nullptr) return kept;
+  MemoryCredit::claim(bytes);
+  return huge_pages->take(own_arena, bytes);
 }
 
 void give_back_part(void* start, size_t bytes) {
@@ -73,8 +76,9 @@ void give_back_part(void* start, size_t bytes) {
 
 /// A small part is sooner copied than a heap is searched.
 bool resize_part(void* start, size_t bytes, size_t new_bytes) {
-  return new_bytes == bytes ||
-         (new_bytes > SizeClasses::most_bytes && huge_pages->resize(start, bytes, new_bytes));
+  if (new_bytes == bytes || new_bytes <= SizeClasses::most_bytes) return new_bytes == bytes;
+  MemoryCredit::claim(new_bytes - std::min(bytes, new_bytes));
+  return huge_pages->resize(start, bytes, new_bytes);
 }
 
 bool is_huge(const void* start) { return huge_pages != nullptr && huge_pages->holds(start); }
@@ -104,15 +108,26 @@ void* reallocate_array(void* start, size_t bytes, size_t kept_bytes, size_t new_
     return start;
   void* moved = middling ? take_part(part_bytes(new_bytes)) : nullptr;
   if (moved == nullptr && !is_huge(start) && alignment <= alignof(std::max_align_t)) {
+    MemoryCredit::claim(new_bytes - std::min(bytes, new_bytes));
     moved = std::realloc(start, new_bytes);
     if (moved == nullptr) throw std::bad_alloc();
     return moved;
   }
-  if (moved == nullptr) moved = std::aligned_alloc(alignment, new_bytes);
+  if (moved == nullptr) {
+    MemoryCredit::claim(new_bytes);
+    moved = std::aligned_alloc(alignment, new_bytes);
+  }
   if (moved == nullptr) throw std::bad_alloc();
   if (kept_bytes != 0) std::memcpy(moved, start, kept_bytes);
   free_array(start, bytes);
   return moved;
+}
+
+void return_unused_memory() {
+  malloc_trim(0);
+  if (huge_pages == nullptr) return;
+  give_back_own_parts();
+  huge_pages->return_gaps();
 }
 
 void clear_for_sweeps(void* start, size_t bytes) {

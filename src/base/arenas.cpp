@@ -10,6 +10,7 @@ namespace {
 
 /// Frames come and go in each step, so their pages are not returned each time.
 constexpr size_t most_idle_arena_bytes = size_t{16} << 20;
+constexpr size_t narrowest_returned_bytes = size_t{64} << 10;
 
 }  // namespace
 
@@ -20,13 +21,12 @@ auto Arenas::Arena::with_heap(const auto& change) {
   return result;
 }
 
-void Arenas::Arena::return_idle_pages() {
-  if (most_taken - heap.taken_bytes() <= std::max(most_idle_arena_bytes, most_taken / 16)) return;
+void Arenas::Arena::return_pages(size_t unit_bytes) {
   most_taken = 0;
   for (const auto& [start, bytes] : heap.holes()) {
-    const size_t skipped = -reinterpret_cast<uintptr_t>(start) % page_bytes;
-    if (bytes >= skipped + page_bytes)
-      madvise(start + skipped, (bytes - skipped) / page_bytes * page_bytes, MADV_DONTNEED);
+    const size_t skipped = -reinterpret_cast<uintptr_t>(start) % unit_bytes;
+    if (bytes >= skipped + unit_bytes)
+      madvise(start + skipped, (bytes - skipped) / unit_bytes * unit_bytes, MADV_DONTNEED);
   }
 }
 
@@ -65,9 +65,17 @@ void Arenas::give_back(void* start, size_t bytes) {
   arena.with_heap([&](Heap& heap) {
     arena.most_taken = std::max(arena.most_taken, heap.taken_bytes());
     heap.give_back(static_cast<std::byte*>(start), bytes);
-    arena.return_idle_pages();
+    if (arena.most_taken - heap.taken_bytes() > std::max(most_idle_arena_bytes, arena.most_taken / 16))
+      arena.return_pages(page_bytes);
     return true;
   });
+}
+
+void Arenas::return_gaps() {
+  for (Arena& arena : arenas_) {
+    const std::scoped_lock lock(arena.mutex);
+    arena.return_pages(narrowest_returned_bytes);
+  }
 }
 
 }  // namespace halo

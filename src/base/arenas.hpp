@@ -34,6 +34,8 @@ class Arenas {
   /// False if the part cannot grow where it is.
   bool resize(void* start, size_t bytes, size_t new_bytes);
   void give_back(void* start, size_t bytes);
+  /// Gives the system the small pages of all but the narrowest holes.
+  void return_gaps();
 
  private:
   struct alignas(64) Arena {
@@ -41,7 +43,8 @@ class Arenas {
 
     /// Calls change(heap) under the lock, and returns what it does.
     auto with_heap(const auto& change);
-    void return_idle_pages();
+    /// Those of its holes, in aligned runs of `unit_bytes`.
+    void return_pages(size_t unit_bytes);
 
     std::mutex mutex;
     Heap heap;

@@ -9,11 +9,14 @@
 
 namespace halo {
 
+/// What the program itself may take. A limit below this is one on the state alone.
+constexpr uint64_t program_bytes = uint64_t{256} << 20;
+
 /// The part of `limit_bytes` that the state may take, as Block::memory_bytes counts it. The rest is for the
-/// program and its buffers, for holes between arrays, and for growth before a run can be stopped.
+/// program, for migrants and messages in transit (base/memory_credit.hpp), for holes between arrays, and for
+/// growth before a run can be stopped.
 constexpr uint64_t memory_budget(uint64_t limit_bytes) {
   if (limit_bytes == 0) return std::numeric_limits<uint64_t>::max();
-  constexpr uint64_t program_bytes = uint64_t{256} << 20;
   // A small node has small buffers too.
   return std::max((limit_bytes - std::min(limit_bytes, program_bytes)) / 3 * 2, limit_bytes / 16 * 5);
 }

@@ -25,6 +25,9 @@ class JobRunner {
   /// `rules` and `solver` must outlive this.
   JobRunner(const StepRules& rules, Solver& solver, Settings settings);
 
+  /// Before any job: see Outbox::dry_map.
+  void divert_to(MemoryMap& map);
+
   /// No two calls at once may have the same `thread`. Whatever is thrown ends up in job.failure.
   void run(StepJob& job, size_t thread);
 

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/error.hpp"
+#include "base/memory_credit.hpp"
 #include "step/first_state.hpp"
 
 namespace halo {
@@ -16,6 +17,7 @@ struct StepFailure {
     frame,   ///< a peer's frame was damaged or missing: a new epoch will do
     memory,  ///< an allocation failed
     room,    ///< the first state takes more memory than it was allowed
+    credit,  ///< a step would take the process past its memory limit; there is no text
   };
   Cause cause = Cause::model;
   std::string text;
@@ -31,6 +33,8 @@ struct StepFailure {
       return {Cause::room, error.what()};
     } catch (const OutOfMemory& error) {
       return {Cause::memory, error.what()};
+    } catch (const OverMemoryLimit&) {
+      return {Cause::credit};
     } catch (const std::bad_alloc&) {
       return {Cause::memory, "a node ran out of memory"};
     } catch (const std::exception& error) {

@@ -73,6 +73,9 @@ class Stepper {
   /// Before anything else: it is to hold no state and take no step. What is generated or loaded goes on a
   /// MemoryMap with this grain, whose boxes `start` gives to Hooks::loads_reported.
   void map_only(uint64_t grain_bytes);
+  /// Or: it is to take only the step that makes `state`, and that dry (Outbox::dry_map). It captures nothing,
+  /// and tells nothing of that state but where its memory would lie, by Hooks::loads_reported.
+  void map_next_state(uint64_t state, uint64_t grain_bytes);
   /// Before anything is loaded: about how many agents the region will have.
   void expect(uint64_t agents);
   /// Makes the region's part of the first state: the grids, and with `agents` the model's own population.

@@ -62,11 +62,9 @@ void show_kind(const SlotStore::Access& access, Block& block, uint32_t kind, uin
   for (const PageSlots& page : block.kinds[kind].agents.pages()) block.shown.add(kind, now, before, page);
 }
 
-/// Returns the bytes of the rows.
-size_t take_in_agents(const MergeTools& tools, Block& block, uint64_t state, const StepTraits& step,
-                      Tally& tally) {
+void take_in_agents(const MergeTools& tools, Block& block, uint64_t state, const StepTraits& step,
+                    Tally& tally) {
   Arrivals& arrived = block.arrivals[state % 2];
-  size_t bytes = 0;
   if (step.shows_late) block.shown.begin(state, block.box);
   for (uint32_t index = 0; index < block.kinds.size(); ++index) {
     Block::Kind& kind = block.kinds[index];
@@ -78,7 +76,6 @@ size_t take_in_agents(const MergeTools& tools, Block& block, uint64_t state, con
     table.append_rows(tools.access, state, migrants);
     for (; !step.sorted[index] && next < table.size(); ++next)
       block.arrived.push_back({index, table.slot(next)});
-    bytes += migrants.size();
     release(migrants);
     tally.slots[index] += {.agents = table.agents(),
                            .vacant = table.size() - table.agents() + kind.visitors.size() / 2,
@@ -90,11 +87,9 @@ size_t take_in_agents(const MergeTools& tools, Block& block, uint64_t state, con
     if (step.shows_late && step.sorted[index]) show_kind(tools.access, block, index, state, true);
     Bytes& ghosts = arrived.kinds[index].loose_ghosts;
     add_visitors(tools.access, block, index, state, ghosts);
-    bytes += ghosts.size();
     release(ghosts);
   }
   if (step.shows_late) block.shown.end();
-  return bytes;
 }
 
 /// A source that the block no longer reads may be changed at any time, so no link may lead there.
@@ -114,21 +109,10 @@ void merge_arrivals(const MergeTools& tools, Block& block, uint64_t state, const
   Arrivals& arrived = block.arrivals[state % 2];
   for (uint32_t kind = 0; kind < block.kinds.size(); ++kind) tally.slots[kind].fast += block.shown.fast(kind);
   take_ghost_sources(tools.sorter, block, arrived.ghost_sources);
-  const size_t moved_bytes = take_in_agents(tools, block, state, step, tally);
+  take_in_agents(tools, block, state, step, tally);
   if (tools.rules.testing.audits) audit_slots(tools.access, block, state);
   tally.agent_messages_delivered +=
       fill_mailboxes(tools.access, block, state, arrived.agent_messages, model.world.agent_message_bytes());
-  // A hand-over passes, and the balancer bounds it.
-  block.moved_bytes = step.moved_cuts ? std::min(moved_bytes, block.moved_bytes) : moved_bytes;
-  // So may a burst of moves, which has found room by now. It counts if it comes again, or begins the epoch.
-  const size_t lasting =
-      block.has_stepped ? std::min(block.moved_bytes, block.most_moved_bytes) : block.moved_bytes;
-  block.most_moved_bytes = std::max(block.most_moved_bytes, block.moved_bytes);
-  block.has_stepped = !step.only_loaded;
-  // The agent messages that came have taken the room of the last state's. With far moves the node held copies
-  // too.
-  block.transit_bytes =
-      lasting + arrived.agent_messages.size() - (step.had_far_moves ? 0 : block.agent_messages.size());
   release(arrived.agent_messages);
   tools.grids.take_deposits(arrived.deposits, block.voxels);
   arrived.deposits.clear();

@@ -11,10 +11,7 @@ namespace halo {
 /// Of the step that made a state.
 struct StepTraits {
   const SortedKinds& sorted;
-  bool shows_late = false;     ///< blocks show the state only now, and not as they step
-  bool had_far_moves = false;  ///< or could have had
-  bool moved_cuts = false;
-  bool only_loaded = false;  ///< it is the first state of an epoch, and no step made it
+  bool shows_late = false;  ///< blocks show the state only now, and not as they step
 };
 
 /// The node's rules, and the rest one thread's.

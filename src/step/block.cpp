@@ -17,11 +17,6 @@ void Block::inherit_costs(const Block& ancestor, size_t taken) {
   for (double& one : step_seconds) one += share * std::ranges::min(ancestor.step_seconds);
   pairs += share * ancestor.pairs;
   work_done += share * ancestor.work_done;
-  // By space, since most of the agents may just have left.
-  const double of_space = Clump{ancestor.box}.share_in(box);
-  moved_bytes += static_cast<size_t>(of_space * static_cast<double>(ancestor.moved_bytes));
-  most_moved_bytes += static_cast<size_t>(of_space * static_cast<double>(ancestor.most_moved_bytes));
-  has_stepped |= ancestor.has_stepped;
   link_targets.insert(ancestor.link_targets.begin(), ancestor.link_targets.end());
 }
 
@@ -41,7 +36,7 @@ size_t Block::agents() const {
 
 size_t Block::memory_bytes() const {
   size_t bytes = sizeof(Block) + agent_messages.capacity() + voxels.memory_bytes() + shown.bytes();
-  size_t buffer_bytes = transit_bytes;
+  size_t buffer_bytes = 0;
   for (const Kind& kind : kinds) {
     const AgentTable& table = kind.agents;
     // So many vacant slots are left only by a burst of moves or deaths, and bring on a sort at once.

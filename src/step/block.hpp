@@ -82,11 +82,7 @@ struct Block {
 
   /// For even states and odd. No block that feeds this one can be two steps ahead of it.
   std::array<Arrivals, 2> arrivals;
-  std::mutex mutex;             ///< held to add to them, and to use `census`
-  size_t moved_bytes = 0;       ///< of the migrants and loose ghosts that came for its last state
-  size_t most_moved_bytes = 0;  ///< for any one state of this epoch
-  bool has_stepped = false;     ///< in this epoch
-  size_t transit_bytes = 0;     ///< that a step needs for what comes here, beyond the room of the state
+  std::mutex mutex;  ///< held to add to them, and to use `census`
 
   double seconds = 0, work_done = 0, pairs = 0;  ///< since the last load report
   std::array<double, 2> step_seconds{};  ///< of its last two steps; an interruption seldom spoils both

@@ -35,10 +35,12 @@ void MemoryMap::add(const ChunkView& chunk) {
     for (size_t agent = 0; agent < agents.count; ++agent)
       add_agent(kind, agents.ids[agent], agents.position(agent));
   }
-  const size_t agent_message_bytes = model_.world.agent_message_bytes();
-  for_each_row(chunk.agent_messages, agent_message_bytes, [&](const std::byte* row) {
-    add({row, sizeof(AgentMessage)}, load<AgentMessage>(row).place, agent_message_bytes);
-  });
+  for_each_row(chunk.agent_messages, model_.world.agent_message_bytes(),
+               [&](const std::byte* row) { add_agent_message(load<AgentMessage>(row)); });
+}
+
+void MemoryMap::add_agent_message(const AgentMessage& message) {
+  add(std::as_bytes(std::span(&message, 1)), message.place, model_.world.agent_message_bytes());
 }
 
 bool MemoryMap::is_kept(const Point& point) const {

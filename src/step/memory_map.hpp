@@ -20,6 +20,7 @@ class MemoryMap {
 
   /// These ignore what is outside the region.
   void add_agent(uint32_t kind, Id id, Vec3 position);
+  void add_agent_message(const AgentMessage& message);
   void add(const ChunkView& chunk);
 
   /// About the sum of all that was added.

@@ -42,6 +42,7 @@ Shipment& Outbox::shipment_for(std::map<NodeIndex, Shipment>& shipments, NodeInd
 }
 
 void Outbox::add_migrant(uint32_t kind, Id id, Vec3 from, Vec3 to, const void* record) {
+  if (dry_map != nullptr) return dry_map->add_agent(kind, id, to);
   const bool is_far = goes_far(from, to);
   if (!is_far && unshared_.contains(to)) return router_.add_migrant(kind, id, to, record);
 
@@ -71,6 +72,7 @@ void Outbox::add_migrant(uint32_t kind, Id id, Vec3 from, Vec3 to, const void* r
 }
 
 void Outbox::add_agent_message(const AgentMessage& agent_message, ByteView fields) {
+  if (dry_map != nullptr) return dry_map->add_agent_message(agent_message);
   agent_message_.clear();
   put(agent_message_, agent_message);
   agent_message_.append(fields);

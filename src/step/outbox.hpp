@@ -8,6 +8,7 @@
 #include "agents/observations.hpp"
 #include "agents/save_sample.hpp"
 #include "solver/striped_deposits.hpp"
+#include "step/memory_map.hpp"
 #include "step/post.hpp"
 #include "step/router.hpp"
 #include "step/transition.hpp"
@@ -49,6 +50,8 @@ class Outbox {
   Bytes agent_messages_to_own;  ///< copies of those whose recipients were in this node's region
 
   StripedDeposits solver_deposits;
+  /// If set, steps are *dry*: migrants and agent messages only go on this map, so the state lacks them.
+  MemoryMap* dry_map = nullptr;
 
   void begin(const Transition& transition, const Moment& moment, const SortedKinds& sorted, Tally& tally);
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/memory_credit.hpp"
+
 namespace halo {
 namespace {
 
@@ -44,6 +46,7 @@ void SlotStore::Access::reserve_pages(uint32_t kind, size_t count) {
   count -= pages.size();
   if (store_.threads_.size() > 1)
     count = std::max(count, reserved_page_bytes / (page_slots * store_.slot_bytes(kind)));
+  MemoryCredit::claim(count * page_slots * store_.slot_bytes(kind));
   while (!store_.lend(kind, count, pages)) {
     lock_.unlock();
     store_.grow(kind, count);

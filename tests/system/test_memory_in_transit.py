@@ -7,7 +7,6 @@ from pathlib import Path
 import pytest
 
 from harness import Scenario, halo, run, start_run, wait_until
-from known_bugs import expect, known_bug
 from small_model import scattered, write_model
 
 LIMIT_MIB = 600
@@ -28,14 +27,15 @@ def talkers(folder, cells, moves):
     )
 
 
-def jumpers(folder, cells, when="true"):
-    """Each takes 300 bytes, and leaves its block in every step, or `when` that holds."""
+def jumpers(folder, cells, when="true", children=0):
+    """Each takes 300 bytes, and leaves its block in every step, or `when` that holds. So do its children."""
     return write_model(
         folder,
         fields="std::array<double, 32> genes{}; HALO_PRIVATE(genes)",
         setup=f"world.size = {{90, 90, 90}}; world.walls = halo::Wall::periodic; {FAR}",
         populate=scattered(cells),
-        rule=f"if ({when}) self.move_by(40 * self.random_direction());",
+        rule=f"""if ({when}) self.move_by(40 * self.random_direction());
+            for (int n = 0; n < {children}; ++n) self.give_birth(Cell{{}}, 40 * self.random_direction());""",
     )
 
 
@@ -64,12 +64,26 @@ def test_a_node_whose_agent_messages_fit_keeps_within_its_limit(run_dir, tmp_pat
     assert peak_mib <= LIMIT_MIB
 
 
+@pytest.mark.parametrize("kind", ["agent_messages", "migrants", "migrants_again_after_a_pause"])
+def test_far_moves_that_just_fit_fail_no_run(run_dir, tmp_path, kind):
+    when = "true" if kind == "migrants" else "self.step() % 2 == 1"
+    source = talkers(tmp_path, 180_000, FAR) if kind == "agent_messages" else jumpers(tmp_path, 580_000, when)
+    process, peak_mib = run_and_measure(source, run_dir)
+    assert process.code == 0, process.errors
+    assert peak_mib <= LIMIT_MIB
+
+
 @pytest.mark.parametrize("kind", ["agent_messages", "migrants"])
 def test_a_run_that_lacks_the_room_for_its_far_moves_says_so(run_dir, tmp_path, kind):
-    source = talkers(tmp_path, 180_000, FAR) if kind == "agent_messages" else jumpers(tmp_path, 650_000)
+    source = (
+        talkers(tmp_path, 260_000, FAR)
+        if kind == "agent_messages"
+        else jumpers(tmp_path, 650_000, children=3)
+    )
     process, peak_mib = run_and_measure(source, run_dir)
     assert peak_mib <= LIMIT_MIB
     assert process.code == 1 and "add machines or memory" in process.errors, process.errors
+    assert "in step 1 node node0 needs more" in process.errors
 
 
 def test_far_moves_that_come_once_and_fitted_fail_no_run(run_dir, tmp_path):
@@ -78,26 +92,17 @@ def test_far_moves_that_come_once_and_fitted_fail_no_run(run_dir, tmp_path):
     assert peak_mib <= LIMIT_MIB
 
 
-@known_bug("H13")
 def test_far_moves_that_fit_do_so_also_in_the_first_step_after_a_resume(run_dir, tmp_path):
     limit = f"--memory-limit={LIMIT_MIB}MiB"
     run(Scenario(jumpers(tmp_path, 680_000, "self.step() == 3"), 3), run_dir, limit)
     resumed = halo("resume", run_dir, "--steps=6", "--threads=2", limit, code=None)
-    assert resumed.code == 0 or "add machines or memory" in resumed.errors, resumed.errors
-    expect(resumed.code == 0, resumed.errors)
+    assert resumed.code == 0, resumed.errors
 
 
-def test_far_moves_that_come_again_after_a_pause_count(run_dir, tmp_path):
-    process, peak_mib = run_and_measure(jumpers(tmp_path, 650_000, "self.step() % 2 == 1"), run_dir)
-    assert peak_mib <= LIMIT_MIB
-    assert process.code == 1 and "add machines or memory" in process.errors, process.errors
-
-
-@known_bug("H13")
 def test_a_node_keeps_within_its_limit_in_a_step_that_sends_far_too_many_agent_messages(run_dir, tmp_path):
     process, peak_mib = run_and_measure(talkers(tmp_path, 700_000, NEAR), run_dir)
     assert process.code == 1 and "memory" in process.errors, process.errors
-    expect(peak_mib <= LIMIT_MIB, f"the node took {peak_mib:.0f} MiB")
+    assert peak_mib <= LIMIT_MIB
 
 
 def test_saving_a_few_very_wide_agents_takes_little_memory(run_dir, tmp_path):

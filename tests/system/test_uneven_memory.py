@@ -8,7 +8,6 @@ import pytest
 
 from cluster import ENDLESS
 from harness import Scenario, halo, plugin_for_tests, run
-from known_bugs import expect, known_bug
 from small_model import scattered, write_model
 
 
@@ -129,10 +128,17 @@ def test_a_huddle_outlives_a_loss_and_takes_a_newcomer(make_cluster):
     cluster.finish()
 
 
-@known_bug("H1")
 def test_one_step_may_take_most_agents_to_one_corner(run_dir):
     """Before the step and after it, some layout would leave each node half full."""
     scenario = Scenario(plugin_for_tests("huddles"), 5, "cells=16000 pull=0.9 pulled_steps=1")
     outcome = run(scenario, run_dir, "--nodes=4", "--memory-limit=16MiB", code=None)
-    expect("has memory for" not in outcome.errors, outcome.errors)
     assert outcome.code == 0, outcome.errors
+    assert outcome.done["digest"] == halo("reference", *scenario.arguments(), "--json").done["digest"]
+
+
+def test_so_it_may_if_they_would_take_that_node_past_its_limit(run_dir):
+    """Here the limit is on the whole process, so the step is given up halfway."""
+    scenario = Scenario(plugin_for_tests("huddles"), 3, "cells=400000 pull=0.9 pulled_steps=1 rest_steps=1")
+    outcome = run(scenario, run_dir, "--nodes=4", "--memory-limit=450MiB")
+    assert "needs more than its 450.0 MiB" in str(outcome.events("recovery"))
+    assert outcome.done["agents"] > 399_000

@@ -8,6 +8,7 @@
 
 #include "agents/model_output.hpp"
 #include "base/allocator.hpp"
+#include "base/memory_credit.hpp"
 #include "base/presence.hpp"
 #include "base/signal_stack.hpp"
 #include "base/utf8.hpp"
@@ -17,6 +18,7 @@
 #include "cli/local/machine.hpp"
 #include "cli/local/private_files.hpp"
 #include "cli/local/rule_watchdog.hpp"
+#include "cluster/memory.hpp"
 #include "cluster/metadata_file.hpp"
 #include "cluster/node/node.hpp"
 #include "keeper/keepers.hpp"
@@ -36,6 +38,15 @@ namespace {
 constexpr int exit_without_folder = 3;
 /// They decompress the chunks of a restore. More would only wait for the disk.
 constexpr size_t most_background_threads = 16;
+
+// A sanitizer takes several times the memory of the program, which no limit allows for.
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+constexpr bool has_shadow_memory = true;
+#elif defined(__has_feature)
+constexpr bool has_shadow_memory = __has_feature(address_sanitizer) || __has_feature(thread_sanitizer);
+#else
+constexpr bool has_shadow_memory = false;
+#endif
 
 struct NodeCommandOptions {
   std::string cluster_file, data_folder;
@@ -172,6 +183,8 @@ void require_utf8(const std::string& name, const char* option) {
   node_options.unwanted_load = [&watchdog](uint64_t run) { watchdog.note_unwanted_load(run); };
 
   use_huge_pages();
+  if (node_options.memory_limit_bytes > program_bytes && !has_shadow_memory)
+    MemoryCredit::set_limit(node_options.memory_limit_bytes);
   RealLoop loop;
   loop.widen_background(std::min(node_options.threads, most_background_threads));
   RealSharedFiles shared_files(loop);

@@ -9,6 +9,7 @@
 
 #include "base/descriptor.hpp"
 #include "base/error.hpp"
+#include "base/memory_credit.hpp"
 #include "base/signal_stack.hpp"
 #include "cli/local/machine.hpp"
 #include "model/files.hpp"

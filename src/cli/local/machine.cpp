@@ -137,11 +137,4 @@ bool is_ip_address(const std::string& host) {
   return host.find(':') != std::string::npos || inet_pton(AF_INET, host.c_str(), &ignored) == 1;
 }
 
-uint64_t resident_bytes(int process) {
-  uint64_t mapped_pages = 0, resident_pages = 0;
-  std::ifstream("/proc/" + (process == 0 ? "self" : std::to_string(process)) + "/statm") >> mapped_pages >>
-      resident_pages;
-  return resident_pages * sysconf(_SC_PAGESIZE);
-}
-
 }  // namespace halo::cli

@@ -25,7 +25,4 @@ Address own_address(const ClusterFile& cluster);
 
 bool is_ip_address(const std::string& host);
 
-/// The memory that a process is using; by default, this one.
-uint64_t resident_bytes(int process = 0);
-
 }  // namespace halo::cli

@@ -10,6 +10,7 @@
 #include <future>
 #include <thread>
 
+#include "base/memory_credit.hpp"
 #include "cli/local/crash_report.hpp"
 #include "cli/local/load_trial.hpp"
 #include "cli/local/machine.hpp"

@@ -70,6 +70,7 @@ class Participant {
   std::shared_ptr<const Layout> parse_next_layout(const std::string& bytes) const;
   void stop_tracing();
   void stepped(StepReport report);
+  void lack_room(uint64_t step, const std::string& text);
   uint64_t save_memory_bytes() const;
   CheckpointStore::Saving& saving(uint64_t step);
   void snapshot_ended(uint64_t step);

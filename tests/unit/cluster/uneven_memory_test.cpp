@@ -80,6 +80,30 @@ TEST(UnevenMemory, SuchARunCanBeRecomputed) {
   EXPECT_EQ(last_save().digest, lost.digest);
 }
 
+/// Before the step and after it, some layout leaves each node half full. No one layout holds both states.
+RunDefinition leap_to_corner(const char* rest_steps) {
+  return huddles(12, {{"pull", "0.9"}, {"pulled_steps", "1"}, {"rest_steps", rest_steps}});
+}
+
+TEST(UnevenMemory, OneStepMayTakeMostCellsToOneCorner) {
+  for (const char* rest_steps : {"0", "1", "6", "11"}) {
+    SmallCluster cluster(4, filled(4, 0.5));
+    cluster.expect_right_ending(cluster.run_until_saved(leap_to_corner(rest_steps), 12));
+  }
+}
+
+TEST(UnevenMemory, AMachineMayRestartWhileSuchAStepIsMapped) {
+  for (const bool coordinator : {false, true}) {
+    SmallCluster cluster(4, filled(4, 0.5));
+    const Transcript& told = cluster.run_until_saved(leap_to_corner("6"), 6);
+    cluster.await([&] { return told.ending || told.rollbacks.size() > 1; });
+    sim::Machine& victim = coordinator ? cluster.coordinator() : *cluster.followers()[0];
+    victim.crash();
+    victim.start();
+    cluster.expect_right_ending(told);
+  }
+}
+
 /// The saved layout knows nothing of the huddle, since its nodes had memory to spare.
 TEST(UnevenMemory, ARunIsResumedOnNodesThatJustHoldIt) {
   for (const size_t added : {0, 1, 5}) {

@@ -31,6 +31,8 @@ class BalanceControl {
   /// Takes every step in turn, with its wall time. Returns how many changes of layout began in it.
   uint64_t note(uint64_t step, double seconds);
 
+  /// It goes out with the next plan.
+  void change(LayoutChange change);
   /// While held, it plans no further change of layout.
   void hold(bool held) { held_ = held; }
   /// Where the changes that have been planned lead, and the step in which they end.
@@ -65,7 +67,6 @@ class BalanceControl {
     size_t missing_parts = 0;
   };
 
-  void change(LayoutChange change);
   void add_random_layouts(uint64_t from_step, uint64_t through_step);
   bool is_resizing() const { return resize_ || !leaving_.empty(); }
   void review_resize(const LoadReport& load_report);

@@ -33,6 +33,7 @@ wire::Begin begin_message(wire::Begin begin, const Services& services, const Lau
     const uint64_t smallest = std::ranges::min(launch.capacities, {}, &Capacity::memory_bytes).memory_bytes;
     begin.set_map_grain_bytes(whole_bytes(static_cast<double>(smallest) / grains_in_a_node + 1));
     begin.set_map_most_bytes(whole_bytes(memory_of(launch.capacities)));
+    begin.set_maps_next_state(launch.maps_next_state);
   }
   return begin;
 }
@@ -82,6 +83,7 @@ Epoch::Epoch(const Services& services, const RunMetadata& run, uint64_t number, 
   for (const Capacity& node : launch.capacities) memory_budget_ += static_cast<double>(node.memory_bytes);
   if (!launch.source || model_->world.readings.empty())
     feedback_.emplace(model_->world, first_step_, std::span<const GlobalValue>());
+  if (launch.next_layout) balance_control_.change({first_step_ + 1, 1, launch.next_layout});
   vacate(launch.draining);
   wire::Begin begin = begin_message(begin_, services, launch);
   wire::Plan first;

@@ -85,13 +85,12 @@ Loads as_measured(const Loads& loads, const Ownership& old) {
   return scaled;
 }
 
-/// `measured` is of the map's step, or null.
-void lay_out_by_map(Launch& launch, const Model& model, Loads map, const Ownership* measured) {
+/// `measured` is of the map's step, or null. Sets the launch's lack, if there is any.
+Layout layout_by_map(Launch& launch, const Model& model, Loads map, const Ownership* measured) {
   const double needed = total(map, &Load::bytes), budget = memory_of(launch.capacities);
   if (needed > budget) launch.lack = memory_shortfall(needed, budget);
   map.push_back({.box = model.domain.box(), .bytes = grid_memory_bytes(model.world)});
-  launch.layout =
-      evenly_filled(model.domain, measured ? as_measured(map, *measured) : map, launch.capacities);
+  return evenly_filled(model.domain, measured ? as_measured(map, *measured) : map, launch.capacities);
 }
 
 Capacity capacity_of(const Member& member) {
@@ -219,7 +218,13 @@ Launch prepare_launch(const Model& model, const RunMetadata& run, const WorkerSe
   const bool is_measured = !old.layout().empty() && (source.is_unannounced_checkpoint ||
                                                      source.step == source.measured->manifest.id.step);
   if (map)
-    lay_out_by_map(launch, model, *map, is_measured && shortages.trusts_measurements() ? &old : nullptr);
+    launch.layout =
+        layout_by_map(launch, model, *map, is_measured && shortages.trusts_measurements() ? &old : nullptr);
+  if (map && launch.lack.empty() && shortages.wants_next_map(source.step)) {
+    map = shortages.next_map();
+    if (map) launch.next_layout = std::make_shared<const Layout>(layout_by_map(launch, model, *map, nullptr));
+    launch.maps_next_state = map == nullptr;
+  }
   launch.only_maps = map == nullptr;
   return launch;
 }

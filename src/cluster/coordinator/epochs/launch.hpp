@@ -95,7 +95,8 @@ struct Launch {
   uint64_t may_end_after = UINT64_MAX;  ///< the run has gone on from any ending up to this step
   std::optional<SingleSteps> single_steps;
   Layout layout;
-  bool only_maps = false;  ///< this and the next: see shortages.hpp
+  bool only_maps = false, maps_next_state = false;  ///< these and the next two: see shortages.hpp
+  std::shared_ptr<const Layout> next_layout;        ///< of the second state, or null
   std::optional<uint64_t> pause_step;
   bool awaits_room = false;  ///< see Epoch::awaits_room
   bool follows_failed_save = false;

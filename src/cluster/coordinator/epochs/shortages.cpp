@@ -12,6 +12,7 @@ constexpr uint32_t most_stuck_tries = 3;
 
 void Shortages::note(const Shortage& shortage) {
   wants_map_ = true;
+  if (shortage.crowded_step) crowded_step_ = shortage.crowded_step;
   if (shortage.pause_step) {
     pause_step_ = shortage.pause_step;
     return;
@@ -24,6 +25,15 @@ void Shortages::note_fit() {
   wants_map_ = false;
   stuck_tries_ = 0;
   map_.reset();
+}
+
+void Shortages::note_map(uint64_t step, Loads map) {
+  if (map_of(step) != nullptr) {
+    next_map_ = std::move(map);
+  } else {
+    map_ = {step, std::move(map)};
+    next_map_.reset();
+  }
 }
 
 void Shortages::note_launch(double room_bytes) {

@@ -26,6 +26,7 @@ void EpochJob::note_fault(const Epoch& epoch, const std::string& reporter, const
   if (report.kind() == wire::FaultReport::TOO_SMALL) {
     Shortage shortage{.text = report.text()};
     if (report.step() > epoch.first_step() + 1) shortage.pause_step = report.step() - 1;
+    if (report.step() == epoch.first_step() + 1) shortage.crowded_step = report.step();
     launcher_.note_shortage(run(), shortage, epoch.has_resized());
   }
   if (report.kind() == wire::FaultReport::NOT_SAVED) launcher_.note_failed_save(epoch.save_bytes());

@@ -153,7 +153,9 @@ double RunJob::room_bytes() const {
 }
 
 std::string RunJob::describe_launch(const Launch& launch) {
-  if (launch.only_maps) return fmt::format("maps where the memory of step {} lies", launch.opening.step);
+  if (launch.only_maps)
+    return fmt::format("maps where the memory of step {} lies",
+                       launch.opening.step + (launch.maps_next_state ? 1 : 0));
   return fmt::format("begins at step {} on {} nodes", launch.opening.step, control_.nodes().size());
 }
 
