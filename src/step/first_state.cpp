@@ -20,8 +20,10 @@ constexpr uint64_t batch_agents = 65536;
 constexpr uint64_t batch_bytes = 65536;
 /// Rows wait in arrays of about this size at most, since one that grows takes its memory twice or more.
 constexpr size_t most_rows_bytes = size_t{4} << 20;
-/// More threads than this would only wait for the disk.
-constexpr size_t most_waiting_chunks = 16;
+/// Chunks differ in size, so each thread gets several before all wait for the slowest.
+constexpr size_t waiting_bytes_of_thread = size_t{2} << 20, most_loading_threads = 32;
+/// Positions and visible fields are held twice, and tables have spare room.
+constexpr uint64_t most_bytes_for_chunk_byte = 3;
 
 /// Keeps the agents that fall in the region, until they are put in their blocks. One plot may make more
 /// than a node can hold, so once all threads' `made_bytes` pass `most_bytes`, they are only counted.
@@ -246,21 +248,9 @@ void FirstState::add_agents(const ChunkView& chunk, size_t thread) {
   }
 }
 
-void FirstState::add_waiting_agents() {
-  if (waiting_.empty()) return;
-  workers_.for_each(waiting_.size(), [&](size_t index, size_t thread) {
-    add_agents(waiting_[index].view, thread);
-    waiting_[index] = {};
-  });
-  waiting_.clear();
-  cut_overfull_blocks();
-  if (memory_bytes() > most_loaded_bytes_)
-    throw DoesNotFit("the saved state does not fit: one region needs more than the memory of its node");
-}
-
-void FirstState::load(Bytes bytes, const ChunkView& chunk, uint64_t most_bytes) {
+void FirstState::add_rest(const ChunkView& chunk) {
+  if (take_rest) take_rest(chunk);
   if (region_.empty()) return;
-  const BlockSet& all = blocks();
   const size_t agent_message_bytes = rules_.model->world.agent_message_bytes();
   for_each_row(chunk.agent_messages, agent_message_bytes, [&](const std::byte* row) {
     if (region_.contains(halo::load<AgentMessage>(row).place))
@@ -268,11 +258,37 @@ void FirstState::load(Bytes bytes, const ChunkView& chunk, uint64_t most_bytes) 
   });
   for (const GridPart& part : chunk.grids) {
     if (const uint32_t slot = rules_.grids.slot_of(part.grid); slot != LocalGrids::no_slot)
-      all.voxels().write(slot, 0, part.range, part.values, VoxelLayout(part.range));
+      blocks_->voxels().write(slot, 0, part.range, part.values, VoxelLayout(part.range));
   }
+}
+
+void FirstState::add_waiting_chunks(bool is_last) {
+  if (loaded_bytes_bound_ == 0) return;
+  std::mutex rest_mutex;
+  workers_.for_each(waiting_.size(), [&](size_t index, size_t thread) {
+    const Bytes bytes = std::move(waiting_[index]);
+    const ChunkView chunk = unpack(rules_.model->world, bytes);
+    add_agents(chunk, thread);
+    const std::scoped_lock lock(rest_mutex);
+    add_rest(chunk);
+  });
+  waiting_.clear();
+  cut_overfull_blocks();
+  if (!is_last && loaded_bytes_bound_ <= most_loaded_bytes_) return;
+  loaded_bytes_bound_ = memory_bytes();
+  if (loaded_bytes_bound_ > most_loaded_bytes_)
+    throw DoesNotFit("the saved state does not fit: one region needs more than the memory of its node");
+}
+
+void FirstState::load(Bytes chunk, uint64_t most_bytes) {
+  if (loaded_bytes_bound_ == 0) loaded_bytes_bound_ = memory_bytes();
+  loaded_bytes_bound_ += most_bytes_for_chunk_byte * chunk.size() + 1;
   most_loaded_bytes_ = most_bytes;
-  waiting_.push_back({std::move(bytes), chunk});
-  if (waiting_.size() >= std::min(workers_.threads(), most_waiting_chunks)) add_waiting_agents();
+  waiting_bytes_ += waiting_.emplace_back(std::move(chunk)).size();
+  if (waiting_bytes_ < std::min(workers_.threads() - 1, most_loading_threads) * waiting_bytes_of_thread)
+    return;
+  waiting_bytes_ = 0;
+  add_waiting_chunks(false);
 }
 
 void FirstState::cut_overfull_blocks() {
@@ -303,7 +319,7 @@ void FirstState::cut_overfull_blocks() {
 }
 
 std::shared_ptr<const BlockSet> FirstState::finish(uint64_t state) && {
-  add_waiting_agents();
+  add_waiting_chunks(true);
   const BlockSet& all = blocks();
   all.voxels().renumber(state);
   rules_.store->renumber(state);

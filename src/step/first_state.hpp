@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <stdexcept>
 
@@ -28,10 +29,12 @@ class FirstState {
   /// Adds the region's part of the model's population. Throws ModelFailure, or DoesNotFit as soon as that
   /// takes more than `most_bytes`.
   void populate(uint64_t most_bytes);
-  /// Adds whatever of the chunk's agents, agent messages and local grids lies in the region. Throws
-  /// DoesNotFit if all together then take more than `most_bytes`. The agents wait until each thread has a
-  /// chunk, so a later call may throw that instead, or `finish`. `chunk` points into `bytes`.
-  void load(Bytes bytes, const ChunkView& chunk, uint64_t most_bytes);
+  /// Adds whatever of the chunk's agents, agent messages and local grids lies in the region. Throws Corrupt,
+  /// or DoesNotFit if all together then take more than `most_bytes`. Chunks wait until each thread has some,
+  /// so a later call may throw that instead, or `finish`.
+  void load(Bytes chunk, uint64_t most_bytes);
+  /// Is shown each chunk as it is loaded, one at a time, to take what no block holds.
+  std::function<void(const ChunkView&)> take_rest;
   /// Adds the region's part of the model's population to `map`, and not to the blocks. Stops when the map has
   /// more than `most_bytes`, and returns the share that it has done. Throws ModelFailure.
   double map_population(MemoryMap& map, uint64_t most_bytes);
@@ -41,13 +44,9 @@ class FirstState {
   std::shared_ptr<const BlockSet> finish(uint64_t state) &&;
 
  private:
-  struct WaitingChunk {
-    Bytes bytes;
-    ChunkView view;
-  };
-
   void add_agents(const ChunkView& chunk, size_t thread);
-  void add_waiting_agents();
+  void add_rest(const ChunkView& chunk);
+  void add_waiting_chunks(bool is_last);
   const BlockSet& blocks();
   void plan_for(const std::vector<Clump>& clumps);
   void cut_overfull_blocks();
@@ -60,8 +59,10 @@ class FirstState {
   const std::atomic<bool>& abandoned_;
   std::shared_ptr<const BlockSet> blocks_;
   Bytes agent_messages_;
-  std::vector<WaitingChunk> waiting_;
+  std::vector<Bytes> waiting_;
+  size_t waiting_bytes_ = 0;
   uint64_t most_loaded_bytes_ = UINT64_MAX;
+  uint64_t loaded_bytes_bound_ = 0;  ///< above memory_bytes(), which takes a look at every block
 };
 
 }  // namespace halo

@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <atomic>
+#include <future>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <set>
 
 #include "platform/real/files.hpp"
@@ -15,6 +17,9 @@ namespace halo {
 namespace {
 
 namespace fs = std::filesystem;
+
+/// A disk gives a fraction of its speed to one read at a time. Short reads are not worth another thread.
+constexpr size_t most_reads_at_once = 8, least_overlapping_bytes = size_t{32} << 10;
 
 std::error_code error_of(const Loop::Task& operation) {
   try {
@@ -86,6 +91,9 @@ struct RealDisk::State {
   /// The last streak of each file, since the last operation that was not a write. Belongs to the loop.
   std::map<std::string, std::shared_ptr<Streak>> streaks{};
   Lifetime lifetime{};
+  /// Ready once all reads that `thread` has passed on have ended. Belongs to that thread.
+  std::shared_future<void> reads_ended{};
+  std::optional<WorkThread> readers{};
   WorkThread thread{"halo-disk"};
 
   /// No later write overtakes the operation.
@@ -96,17 +104,26 @@ struct RealDisk::State {
 
   void enqueue(Loop::Task operation, Done done) {
     thread.push([this, operation = std::move(operation), done = lifetime.guard(std::move(done))]() mutable {
-      const std::error_code error = error_of(operation);
-      operation = nullptr;
+      if (reads_ended.valid()) reads_ended.wait();
+      const std::error_code error = error_of(std::exchange(operation, nullptr));
       loop.post([error, done = std::move(done)]() mutable { done(error); });
     });
   }
 
-  template <class Result>
-  void fetch(std::function<Result()> operation, std::function<void(std::error_code, Result)> done) {
-    const auto result = std::make_shared<Result>();
-    run([result, operation = std::move(operation)] { *result = operation(); },
-        [result, done = std::move(done)](std::error_code error) { done(error, std::move(*result)); });
+  /// As `run`, but several in a row run at once. They still call back in order.
+  void run_overlapping(Loop::Task read, Done done) {
+    streaks.clear();
+    thread.push([this, read = std::move(read), done = lifetime.guard(std::move(done))]() mutable {
+      if (!readers) readers.emplace("halo-disk").widen(most_reads_at_once);
+      const auto ended = std::make_shared<std::promise<void>>();
+      readers->push([this, read = std::move(read), done = std::move(done), ended,
+                     earlier = std::exchange(reads_ended, ended->get_future())]() mutable {
+        const std::error_code error = error_of(std::exchange(read, nullptr));
+        if (earlier.valid()) earlier.wait();
+        loop.post([error, done = std::move(done)]() mutable { done(error); });
+        ended->set_value();
+      });
+    });
   }
 
   fs::path locate(const fs::path& path) const {
@@ -234,8 +251,11 @@ void RealDisk::rename(const std::string& from, const std::string& to, Done done)
 
 void RealDisk::read(const std::string& path, uint64_t offset, uint64_t count,
                     std::function<void(std::error_code, Bytes)> done) {
-  state_->fetch<Bytes>([=, &disk = *state_] { return read_at(disk.locate(path), offset, count); },
-                       std::move(done));
+  const auto bytes = std::make_shared<Bytes>();
+  std::invoke(
+      count < least_overlapping_bytes ? &State::run : &State::run_overlapping, *state_,
+      [=, &disk = *state_] { *bytes = read_at(disk.locate(path), offset, count); },
+      [bytes, done = std::move(done)](std::error_code error) { done(error, std::move(*bytes)); });
 }
 
 void RealDisk::drop_from_cache(const std::string& path) {
