@@ -58,6 +58,22 @@ TYPED_TEST(DiskContract, LargeWritesOfAnyLengthMixWithSmallOnes) {
   EXPECT_TRUE(this->read("file") == std::string(4096, 'h') + large + large);
 }
 
+TYPED_TEST(DiskContract, ReadsThatQueueUpAnswerInOrderAndSeeNoLaterWrite) {
+  EXPECT_FALSE(this->write("file", 0, std::string(2 << 20, '-')));
+  std::string expected, seen;
+  for (char letter = 'a'; letter < 'k'; ++letter) {
+    this->disk.write("file", (2 << 20) - 1, std::make_shared<Bytes>(1, std::byte(letter)), [](auto) {});
+    for (const uint64_t count : {2 << 20, 40 << 10, 1 << 20, 50 << 10}) {
+      expected += letter + std::to_string(count);
+      this->disk.read("file", (2 << 20) - count, count, [&](std::error_code, const Bytes& bytes) {
+        seen += text_of(bytes).back() + std::to_string(bytes.size());
+      });
+    }
+  }
+  this->read("file", 0, 1);
+  EXPECT_EQ(seen, expected);
+}
+
 TYPED_TEST(DiskContract, WritesThatQueueUpEndAsIfMadeOneByOne) {
   std::map<std::string, std::string> expected;
   sim::Random random(4);
