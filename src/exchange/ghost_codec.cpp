@@ -118,7 +118,8 @@ void GhostCodec::decode_strips(const GhostRows& rows, codec::Forecast& forecast,
       (rows.slots.size() - rows.kept) * (sizeof(Id) + sent_position_bytes(rows.now) + rows.now.visible_bytes);
   const ByteView bytes = in.take(in.left() - std::min(added_bytes, in.left()));
   padded_.resize(std::max(padded_.size(), bytes.size() + codec::most_coded_strip_bytes), std::byte{});
-  const std::byte *next = padded_.data(), *const end = std::ranges::copy(bytes, padded_.data()).out;
+  const std::byte *next = padded_.data(), *const end =
+                                              std::copy_n(bytes.data(), bytes.size(), padded_.data());
 
   bits_.assign(strips_.size(), {});
   for_each_strip(rows, forecast, [&](const Strip& strip, size_t index) {

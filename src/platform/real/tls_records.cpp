@@ -58,7 +58,7 @@ size_t TlsRecords::seal(std::span<const ByteView> plain) {
       if (part.size() == record_bytes) {
         seal_record(part);
       } else {
-        std::ranges::copy(part, joined.begin() + joined_bytes);
+        std::copy_n(part.data(), part.size(), &joined[joined_bytes]);
         joined_bytes = (joined_bytes + part.size()) % record_bytes;
         if (joined_bytes == 0) seal_record(joined);
       }

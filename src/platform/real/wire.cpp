@@ -106,7 +106,7 @@ std::vector<Bytes> Reassembler::filled(size_t count) {
     if (length > max_message_bytes) throw Corrupt("it announced a message that is too long");
     if (has_checksums(lane_)) length += sizeof(uint64_t);
     message_filled_ = std::min(length, staged.left());
-    std::ranges::copy(staged.take(message_filled_), message_.emplace(length).begin());
+    std::copy_n(staged.take(message_filled_).data(), message_filled_, message_.emplace(length).data());
   }
   staged_ = staged.left();
   std::memmove(staging_.data(), staged.take(staged_).data(), staged_);

@@ -52,7 +52,7 @@ inline std::byte* put_numbers(Numbers& numbers, size_t count, Widths widths, std
   if (2 * count * widths.largest <= 2 * size_t{widths.sum} + 3 * count + 8) {
     *out++ = static_cast<std::byte>(fixed_width + widths.largest);
     if (widths.largest == 32)
-      return std::ranges::copy(std::as_bytes(std::span(numbers.data(), count)), out).out;
+      return std::copy_n(reinterpret_cast<const std::byte*>(numbers.data()), count * sizeof(uint32_t), out);
     for (size_t at = 0; at < count; at += lanes) store_words(every(widths.largest), &lengths[at]);
     return put_part(numbers, lengths, count, out);
   }
