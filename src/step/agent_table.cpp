@@ -1,6 +1,7 @@
 #include "step/agent_table.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 namespace halo {
 namespace {
@@ -99,12 +100,19 @@ void AgentTable::append(SlotStore::Access& access, uint64_t state, const AgentCo
     set(columns, index++, agents.ids[at], agents.position(at), agents.records + at * format.record_bytes);
 }
 
-void AgentTable::append_rows(SlotStore::Access& access, uint64_t state, ByteView rows) {
+void AgentTable::add_rows(SlotStore::Access& access, uint64_t state, ByteView rows, bool refills,
+                          Array<uint32_t>& indices) {
+  indices.clear();
   if (rows.empty()) return;
-  size_t index = extend(access, rows.size() / format.migrant_bytes);
+  const size_t count = rows.size() / format.migrant_bytes;
+  if (refills) refill(count, indices);
+  const size_t appended = count - indices.size();
+  uint32_t* const first = indices.extend(appended);
+  std::iota(first, first + appended, extend(access, appended));
   const SlotColumns columns = access.columns(kind(), state);
+  const uint32_t* index = indices.data();
   for_each_row(rows, format.migrant_bytes, [&](const std::byte* row) {
-    set(columns, index++, load<Id>(row), RowFormat::migrant_position(row), row + RowFormat::record_at);
+    set(columns, *index++, load<Id>(row), RowFormat::migrant_position(row), row + RowFormat::record_at);
   });
 }
 
@@ -133,11 +141,6 @@ void AgentTable::reorder(const SlotColumns& columns, std::span<const Slot> slots
 void AgentTable::clear() {
   close_up(0);
   private_ = PrivateColumns(layout_);
-}
-
-bool AgentTable::links_to(uint32_t kind) const {
-  return std::ranges::any_of(
-      layout_.links, [&](const detail::LinkWord& word) { return std::ranges::count(word.kinds, kind) != 0; });
 }
 
 size_t AgentTable::memory_bytes() const {

@@ -22,8 +22,9 @@ class AgentTable : public SlotTable {
   void append(SlotStore::Access& access, uint64_t state, Id id, Vec3 position, const std::byte* record);
   void append(SlotStore::Access& access, uint64_t state, const AgentColumns& agents, size_t first,
               size_t end);
-  /// Appends rows of migrants.
-  void append_rows(SlotStore::Access& access, uint64_t state, ByteView rows);
+  /// Adds rows of migrants, first in the vacant slots if it `refills`. Sets `indices` to where they went.
+  void add_rows(SlotStore::Access& access, uint64_t state, ByteView rows, bool refills,
+                Array<uint32_t>& indices);
   /// Appends copies of the agents of another table. Their links still lead where they did.
   void append_from(SlotStore::Access& access, uint64_t state, const AgentTable& other,
                    std::span<const uint32_t> indices);
@@ -52,7 +53,7 @@ class AgentTable : public SlotTable {
     }
   }
   /// Whether a link can lead to an agent of that kind.
-  bool links_to(uint32_t kind) const;
+  bool links_to(uint32_t kind) const { return halo::links_to(layout_, kind); }
 
   size_t memory_bytes() const;
 

@@ -40,9 +40,10 @@ void find_spread(const SlotStore::Access& access, const Block& block, uint64_t s
 
 /// The visitors get slots that are already vacant in the next state.
 void add_visitors(SlotStore::Access& access, Block& block, uint32_t kind, uint64_t state, ByteView rows) {
-  if (rows.empty()) return;
   const RowFormat& format = block.kinds[kind].agents.format;
   SlotTable& table = block.kinds[kind].visitors;
+  if (!format.is_link_target) table.rewind();
+  if (rows.empty()) return;
   size_t index = table.extend(access, rows.size() / format.ghost_bytes);
   const SlotColumns now = access.columns(kind, state), next = access.columns(kind, state + 1);
   for_each_row(rows, format.ghost_bytes, [&](const std::byte* row) {
@@ -65,21 +66,28 @@ void show_kind(const SlotStore::Access& access, Block& block, uint32_t kind, uin
 void take_in_agents(const MergeTools& tools, Block& block, uint64_t state, const StepTraits& step,
                     Tally& tally) {
   Arrivals& arrived = block.arrivals[state % 2];
+  thread_local Array<uint32_t> filled;
   if (step.shows_late) block.shown.begin(state, block.box);
   for (uint32_t index = 0; index < block.kinds.size(); ++index) {
     Block::Kind& kind = block.kinds[index];
     AgentTable& table = kind.agents;
     if (step.shows_late && !step.sorted[index]) show_kind(tools.access, block, index, state, false);
     Bytes& migrants = arrived.kinds[index].migrants;
-    size_t next = table.size();
     tools.sorter.note_linkable(table);
-    table.append_rows(tools.access, state, migrants);
-    for (; !step.sorted[index] && next < table.size(); ++next)
-      block.arrived.push_back({index, table.slot(next)});
+    // Only links and kept pairs remember a slot, and pairs are kept only where anchors have been set.
+    const bool refills = !table.format.is_link_target && !step.sorted[index] &&
+                         block.shown.shown(state, index).anchoring == 0;
+    table.add_rows(tools.access, state, migrants, refills, filled);
+    kind.unsorted += filled.size();
+    if (!step.sorted[index]) {
+      for (const uint32_t one : filled) block.arrived.push_back({index, table.slot(one)});
+      if (refills) kind.ids.note_refilled(table, tools.access.columns(index, state).ids, filled);
+    }
     release(migrants);
+    const size_t spent_visitors = table.format.is_link_target ? kind.visitors.size() : 0;
     tally.slots[index] += {.agents = table.agents(),
-                           .vacant = table.size() - table.agents() + kind.visitors.size() / 2,
-                           .unsorted = table.size() - kind.sorted,
+                           .vacant = table.size() - table.agents() + spent_visitors / 2,
+                           .unsorted = kind.unsorted,
                            .tables = table.size() != 0 ? 1U : 0U};
   }
   tools.sorter.sort(tools.access, tools.search, block, state, step.sorted);

@@ -6,6 +6,7 @@
 // Rows are padded with zeros to a multiple of eight bytes.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "agents/chunk.hpp"
@@ -55,6 +56,12 @@ void for_each_row(ByteView rows, size_t row_bytes, const auto& visit) {
   for (size_t at = 0; at < rows.size(); at += row_bytes) visit(rows.data() + at);
 }
 
+/// Whether a link word of that layout can lead to an agent of `kind`.
+inline bool links_to(const detail::SlotLayout& layout, uint32_t kind) {
+  return std::ranges::any_of(
+      layout.links, [&](const detail::LinkWord& word) { return std::ranges::count(word.kinds, kind) != 0; });
+}
+
 /// The sizes and places of one kind's fields.
 class RowFormat {
  public:
@@ -65,12 +72,14 @@ class RowFormat {
         visible_at(sizeof(Id) + (model.domain.resolution() != 0 ? sizeof(Fixed) : sizeof(Vec3))),
         ghost_bytes(round_up(visible_at + visible_bytes, 8)),
         has_ghosts(!model.unseen_kinds.contains(kind)),
+        is_link_target(std::ranges::any_of(model.world.slot_layouts,
+                                           [&](const auto& layout) { return links_to(layout, kind); })),
         resolution_(model.domain.resolution()),
         per_unit_(resolution_ != 0 ? 1 / resolution_ : 0) {}
 
   static constexpr size_t record_at = sizeof(Id) + sizeof(Vec3);
   size_t record_bytes, visible_bytes, migrant_bytes, visible_at, ghost_bytes;
-  bool has_ghosts;
+  bool has_ghosts, is_link_target;
 
   void write_ghost(std::byte* row, Id id, Vec3 at, const std::byte* visible) const {
     store(row + ghost_bytes - 8, uint64_t{0});

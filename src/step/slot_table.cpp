@@ -14,12 +14,28 @@ void SlotTable::mark(size_t first, size_t end) {
 
 size_t SlotTable::extend(SlotStore::Access& access, size_t count) {
   const size_t first = size_, pages = (first + count + page_slots - 1) / page_slots;
-  access.reserve_pages(kind_, pages - pages_.size());
+  access.reserve_pages(kind_, pages - std::min(pages, pages_.size()));
   while (pages_.size() < pages) pages_.push_back({access.take_page(kind_), {}});
   mark(first, first + count);
   size_ += count;
   agents_ += count;
   return first;
+}
+
+void SlotTable::refill(size_t most, Array<uint32_t>& indices) {
+  size_t left = std::min(most, size_ - agents_);
+  agents_ += left;
+  uint32_t* next = indices.extend(left);
+  for (uint32_t first = 0; left != 0; first += 64) {
+    uint64_t& bits = pages_[first / page_slots].bits[first % page_slots / 64];
+    for (; left != 0 && ~bits != 0; --left, bits |= bits + 1) *next++ = first + std::countr_one(bits);
+  }
+}
+
+void SlotTable::rewind() {
+  close_up(std::min(2 * size_ + 1, pages_.size() * page_slots));
+  for (PageSlots& page : pages_) page.bits = {};
+  size_ = agents_ = 0;
 }
 
 void SlotTable::close_up(size_t count) {

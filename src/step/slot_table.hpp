@@ -1,7 +1,7 @@
 // The slots of one kind that belong to one owner: a block's agents, its visitors, or a table of ghosts.
 //
-// A table fills its slots in order, and an *index* is a place in that order. Between two sorts a slot holds
-// at most one agent. So whoever remembers a slot finds there either the same agent or a vacancy.
+// A table takes its slots in order, and an *index* is a place in that order. A slot that a link or a kept pair
+// may remember holds at most one agent between two sorts, so they find either the same agent or a vacancy.
 #pragma once
 
 #include <bit>
@@ -47,6 +47,10 @@ class SlotTable {
 
   /// Takes slots for more agents, whose columns the caller fills. Returns the first one's index.
   size_t extend(SlotStore::Access& access, size_t count);
+  /// Takes up to `most` vacant slots, lowest first, and appends their indices. Nobody may remember them.
+  void refill(size_t most, Array<uint32_t>& indices);
+  /// Removes all agents, and keeps the pages for the next. Nobody may remember the slots.
+  void rewind();
   /// The caller marks the slot's positions as vacant.
   void remove(size_t index) {
     pages_[index / page_slots].bits[index % page_slots / 64] &= ~(uint64_t{1} << index % 64);
