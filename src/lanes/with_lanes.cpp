@@ -20,6 +20,11 @@ class RulesWithLanes final : public ForwardingRules {
     }
   }
 
+  /// Unlike the plug-in's own, it may be called at any time.
+  const detail::lanes::Rule* rule_on_lanes(uint32_t kind) const override {
+    return kinds_[kind] ? &kinds_[kind]->rule : nullptr;
+  }
+
   void step(const World& world, detail::Batch& batch, Simd simd) const override {
     if (!kinds_[batch.kind]) return rules_->step(world, batch, simd);
     on_lanes::step_batch(*kinds_[batch.kind], world, batch, simd);

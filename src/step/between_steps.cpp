@@ -75,8 +75,8 @@ void take_in_agents(const MergeTools& tools, Block& block, uint64_t state, const
     Bytes& migrants = arrived.kinds[index].migrants;
     tools.sorter.note_linkable(table);
     // Only links and kept pairs remember a slot, and pairs are kept only where anchors have been set.
-    const bool refills = !table.format.is_link_target && !step.sorted[index] &&
-                         block.shown.shown(state, index).anchoring == 0;
+    const bool refills =
+        !table.format.is_link_target && !step.sorted[index] && block.shown.shown(state, index).anchoring == 0;
     table.add_rows(tools.access, state, migrants, refills, filled);
     kind.unsorted += filled.size();
     if (!step.sorted[index]) {

@@ -41,8 +41,9 @@ class BlockStepper final : detail::Host {
   void step_kind();
   void set_states(const PageSlots& page, size_t first, size_t count);
   void run_rules(AgentTable& table, size_t page, size_t count);
+  void end_moves(AgentTable& table, size_t first, size_t count);
   /// Ends a move that is not plain. The agent's slot is vacant unless it stays.
-  bool stays_after_move(const AgentTable& table, size_t index, size_t agent);
+  bool stays_after_move(const AgentTable& table, size_t index, Vec3 from);
   Slot slot_of(size_t agent) const { return first_slot_ + static_cast<Slot>(agent); }
   Culprit culprit(size_t agent) const { return {kind_, now_.ids[slot_of(agent)], state_ + 1}; }
 
@@ -84,6 +85,8 @@ class BlockStepper final : detail::Host {
   std::vector<const SearchSource*> sources_;
   std::vector<bool> mostly_draws_;  ///< for each kind
   Bytes record_;
+  /// A page's positions before its moves, if the kind has only one generation of them.
+  alignas(64) std::array<std::byte, page_slots * sizeof(Point)> origins_{};
   alignas(64) std::array<detail::SlotState, page_slots> states_{};
   std::array<const Block::Mailbox*, page_slots> mailboxes_{};  ///< of those that have messages
   detail::Outcomes outcomes_{};

@@ -16,7 +16,8 @@ void IdIndex::update(const SlotTable& table, const Id* ids) {
     index_mask_ = static_cast<uint32_t>(std::bit_ceil(entries_.size()) - 1);
     entered_ = used_ = 0;
   }
-  for (; entered_ < table.size(); ++entered_) enter(ids[table.slot(entered_)], static_cast<uint32_t>(entered_));
+  for (; entered_ < table.size(); ++entered_)
+    enter(ids[table.slot(entered_)], static_cast<uint32_t>(entered_));
 }
 
 void IdIndex::note_refilled(const SlotTable& table, const Id* ids, std::span<const uint32_t> indices) {

@@ -35,7 +35,7 @@ class IdIndex {
   Array<uint32_t> entries_;
   uint32_t index_mask_ = 0;
   size_t entered_ = 0;  ///< of the first slots
-  size_t used_ = 0;  ///< of the entries
+  size_t used_ = 0;     ///< of the entries
 };
 
 }  // namespace halo

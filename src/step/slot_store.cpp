@@ -25,8 +25,8 @@ SlotColumns SlotStore::Access::columns(uint32_t kind, uint64_t state) const {
   const Kind& its = store_.kinds_[kind];
   const size_t generation = (state - store_.first_state_) % 2;
   return {reinterpret_cast<Id*>(its.columns[0].data()),
-          its.columns[1 + generation].data(),
-          its.columns[3 + generation].data(),
+          its.columns[its.is_seen ? 1 + generation : 1].data(),
+          its.has_visible ? its.columns[3 + generation].data() : nullptr,
           its.widths[1],
           its.widths[3],
           store_.resolution_};
@@ -58,9 +58,13 @@ void SlotStore::Access::reserve_pages(uint32_t kind, size_t count) {
 SlotStore::SlotStore(const Model& model, size_t threads)
     : resolution_(model.domain.resolution()), threads_(threads) {
   const size_t position_bytes = detail::Space{resolution_}.position_bytes();
-  for (const Schema& schema : model.world.kinds) {
+  for (uint32_t index = 0; index < model.world.kinds.size(); ++index) {
     Kind& kind = kinds_.emplace_back();
-    kind.widths = {sizeof(Id), position_bytes, position_bytes, schema.visible_bytes, schema.visible_bytes};
+    kind.is_seen = !model.unseen_kinds.contains(index);
+    kind.has_visible = kind.is_seen || model.rules->rule_on_lanes(index) != nullptr;
+    const size_t visible_bytes = kind.has_visible ? model.world.kinds[index].visible_bytes : 0;
+    kind.widths = {sizeof(Id), position_bytes, kind.is_seen ? position_bytes : 0, visible_bytes,
+                   visible_bytes};
     for (MappedColumn& column : kind.columns) column.grow_to(detail::column_overrun);
   }
   for (Thread& thread : threads_) thread.pages.resize(kinds_.size());

@@ -3,6 +3,8 @@
 //
 // Slots are lent in pages. Positions and visible fields have two generations, so that a block can write the
 // next state while its neighbours read this one. Private fields stay with their block (agent_table.hpp).
+//
+// A kind that nobody sees has one generation of positions. If its rule is plain, it has no visible columns.
 #pragma once
 
 #include <array>
@@ -26,7 +28,7 @@ static_assert(page_slots == detail::batch_agents);
 struct SlotColumns {
   Id* ids = nullptr;
   std::byte* positions = nullptr;  ///< FixedPoints, or Points if `resolution` is 0
-  std::byte* visible = nullptr;
+  std::byte* visible = nullptr;    ///< null if the kind has no such column
   size_t position_bytes = 0, visible_bytes = 0;
   double resolution = 0;
 
@@ -88,7 +90,8 @@ class SlotStore {
   struct Kind {
     /// The ids, then each generation's positions, then each generation's visible fields.
     std::array<MappedColumn, 5> columns;
-    std::array<size_t, 5> widths{};
+    std::array<size_t, 5> widths{};  ///< 0 for a column that it does without
+    bool is_seen = true, has_visible = true;
     size_t pages = 0;        ///< that the columns have room for
     size_t used_pages = 0;   ///< the rest have never been lent
     std::vector<Slot> free;  ///< a heap with the lowest on top

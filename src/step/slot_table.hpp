@@ -1,7 +1,8 @@
 // The slots of one kind that belong to one owner: a block's agents, its visitors, or a table of ghosts.
 //
-// A table takes its slots in order, and an *index* is a place in that order. A slot that a link or a kept pair
-// may remember holds at most one agent between two sorts, so they find either the same agent or a vacancy.
+// A table takes its slots in order, and an *index* is a place in that order. A slot that a link or a kept
+// pair may remember holds at most one agent between two sorts, so they find either the same agent or a
+// vacancy.
 #pragma once
 
 #include <bit>

@@ -12,6 +12,7 @@
 #include "cli/options/model_options.hpp"
 #include "cluster/memory.hpp"
 #include "model/load.hpp"
+#include "step/slot_store.hpp"
 
 namespace halo::cli {
 namespace {
@@ -40,8 +41,7 @@ struct State {
   void add_agents(const Model& model, size_t kind, double count) {
     const Schema& schema = model.world.kinds[kind];
     const detail::SlotLayout& layout = model.world.slot_layouts[kind];
-    const size_t position_bytes = detail::Space{model.domain.resolution()}.position_bytes();
-    const auto ghost_bytes = static_cast<double>(sizeof(Id) + 2 * (position_bytes + schema.visible_bytes));
+    const auto ghost_bytes = static_cast<double>(SlotStore(model, 1).slot_bytes(kind));
     const auto private_bytes =
         static_cast<double>(layout.cold_bytes + sizeof(uint32_t) * (layout.hot_words + layout.links.size()));
     agents += count;
