@@ -54,6 +54,10 @@ Observations::Entry& Observations::entry(uint32_t observable) {
 
 void Observations::record(uint32_t observable, double value) {
   const Spec& spec = world_->observables[observable];
+  if (spec.type == Type::count && !entries_.empty()) {
+    ++entries_[observable].count;
+    return;
+  }
   Entry& mine = entry(observable);
   if (spec.type == Type::sum) mine.total.add(value);
   if (spec.type == Type::histogram && !std::isnan(value)) ++mine.bins[bin_of(spec, value)];

@@ -8,6 +8,8 @@ namespace {
 
 using detail::group_slots;
 
+constexpr ptrdiff_t slots_ahead = 6;
+
 /// The first word of a slot in a grouped column. The others follow, group_slots apart.
 template <class Word, class Rows>
 Word* first_word(Rows& column, size_t index) {
@@ -110,8 +112,15 @@ void AgentTable::add_rows(SlotStore::Access& access, uint64_t state, ByteView ro
   uint32_t* const first = indices.extend(appended);
   std::iota(first, first + appended, extend(access, appended));
   const SlotColumns columns = access.columns(kind(), state);
-  const uint32_t* index = indices.data();
+  const uint32_t *index = indices.data(), *ahead = index;
   for_each_row(rows, format.migrant_bytes, [&](const std::byte* row) {
+    // Refilled slots are scattered, and have left the cache since the block's step.
+    for (; ahead != first && ahead - index < slots_ahead; ++ahead) {
+      detail::prefetch(columns.ids + slot(*ahead), 0);
+      detail::prefetch(columns.position_at(slot(*ahead)), 0);
+      detail::prefetch(columns.visible_at(slot(*ahead)), 0);
+      detail::prefetch(private_.cold.row(*ahead), 0);
+    }
     set(columns, *index++, load<Id>(row), RowFormat::migrant_position(row), row + RowFormat::record_at);
   });
 }

@@ -14,6 +14,17 @@ Box with_room_to_spare(const Domain& domain, const Box& box) {
                       domain.box());
 }
 
+uint16_t bands_seen_from(const Domain& domain, const Box& reader, const BlockSet::Entry& seen) {
+  const std::array<Vec3, 4> ends{seen.block->box.low, seen.unseen.low, seen.unseen.high,
+                                 seen.block->box.high};
+  uint16_t bands = 0;
+  for (size_t bit = 0; bit < 9; ++bit) {
+    if (domain.near_along(bit / 3, {ends[bit % 3], ends[bit % 3 + 1]}, reader, domain.radius()))
+      bands |= 1U << bit;
+  }
+  return bands;
+}
+
 }  // namespace
 
 BlockSet::BlockSet(const StepRules& rules, BlockPlan plan, const Box& span, const BlockSet* last)
@@ -64,8 +75,10 @@ void BlockSet::link(const StepRules& rules) {
     }
     for_each_near(box, rules.reach, [&](uint32_t other) {
       entry.near.push_back(other);
-      if (other != index && domain_.near(box, entries_[other].block->box, domain_.radius()))
-        entry.in_sight.push_back(other);
+      const Box& reader = entries_[other].block->box;
+      if (other == index || !domain_.near(box, reader, domain_.radius())) return;
+      entry.in_sight.push_back(other);
+      entry.seen_bands.push_back(bands_seen_from(domain_, reader, entry));
     });
   }
 }

@@ -89,9 +89,17 @@ uint32_t Router::home_of(Vec3 position) const {
 void Router::for_each_reader(uint32_t home, Vec3 position, const auto& visit) const {
   const BlockSet::Entry& entry = (*blocks_)[home];
   if (entry.unseen.contains(position)) return;
-  blocks_->for_each_near({position, position}, domain_.radius(), [&](uint32_t reader) {
-    if (reader != home) visit(reader);
-  });
+  const uint32_t bands = entry.bands_at(position);
+  // The candidates are collected first, since a branch for each would often be mispredicted.
+  for (size_t first = 0; first < entry.in_sight.size(); first += 64) {
+    uint64_t candidates = 0;
+    for (size_t place = std::min(first + 64, entry.in_sight.size()); place-- > first;)
+      candidates = 2 * candidates + uint64_t{(bands & ~entry.seen_bands[place]) == 0};
+    for (; candidates != 0; candidates &= candidates - 1) {
+      const uint32_t reader = entry.in_sight[first + std::countr_zero(candidates)];
+      if (domain_.near((*blocks_)[reader].block->box, {position, position}, domain_.radius())) visit(reader);
+    }
+  }
 }
 
 void Router::add_migrant(uint32_t kind, Id id, Vec3 position, const void* record) {
