@@ -5,7 +5,7 @@
 namespace halo {
 namespace {
 
-/// Other blocks take a sort of all kinds, so this is a period at which many are sorted anyway.
+/// The blocks round a new one list their pairs afresh, so this is a period at which many do that anyway.
 constexpr uint64_t steps_between_plans = 32;
 
 }  // namespace
@@ -71,7 +71,7 @@ void StagePlanner::prepare(const StepJob& job) {
   if (!job.counts.empty()) agents_ = 0;
   for (const SlotCounts& counts : job.counts) agents_ += counts.agents;
   const bool follows_burst = 2 * lost_in_bursts_.exchange(0) > agents_;
-  stage.sorted = sorts_->choose(stage.moment, changes_blocks || follows_burst);
+  stage.sorted = sorts_->choose(stage.moment, follows_burst);
   StageGraph::Shape shape{changes_blocks, stage.solves, stage.far.has_value(),
                           !rules_.model->world.messages.empty()};
   for (size_t kind = 0; kind < stage.sorted.size(); ++kind)

@@ -56,10 +56,11 @@ void add_visitors(SlotStore::Access& access, Block& block, uint32_t kind, uint64
   });
 }
 
-void show_kind(const SlotStore::Access& access, Block& block, uint32_t kind, uint64_t state, bool is_sorted) {
-  if (is_sorted) block.shown.restart(kind);
+void show_kind(const SlotStore::Access& access, Block& block, uint32_t kind, uint64_t state,
+               bool has_new_slots) {
+  if (has_new_slots) block.shown.restart(kind);
   const detail::Crowd now = access.columns(kind, state).crowd();
-  const void* const before = is_sorted ? nullptr : access.columns(kind, state - 1).positions;
+  const void* const before = has_new_slots ? nullptr : access.columns(kind, state - 1).positions;
   for (const PageSlots& page : block.kinds[kind].agents.pages()) block.shown.add(kind, now, before, page);
 }
 
@@ -71,7 +72,7 @@ void take_in_agents(const MergeTools& tools, Block& block, uint64_t state, const
   for (uint32_t index = 0; index < block.kinds.size(); ++index) {
     Block::Kind& kind = block.kinds[index];
     AgentTable& table = kind.agents;
-    if (step.shows_late && !step.sorted[index]) show_kind(tools.access, block, index, state, false);
+    if (step.shows_late && !step.sorted[index]) show_kind(tools.access, block, index, state, step.made_block);
     Bytes& migrants = arrived.kinds[index].migrants;
     tools.sorter.note_linkable(table);
     // Only links and kept pairs remember a slot, and pairs are kept only where anchors have been set.
@@ -116,6 +117,7 @@ void merge_arrivals(const MergeTools& tools, Block& block, uint64_t state, const
   const Model& model = *tools.rules.model;
   Arrivals& arrived = block.arrivals[state % 2];
   for (uint32_t kind = 0; kind < block.kinds.size(); ++kind) tally.slots[kind].fast += block.shown.fast(kind);
+  if (step.replaced_neighbour) tools.sorter.forget_outward_links(block);
   take_ghost_sources(tools.sorter, block, arrived.ghost_sources);
   take_in_agents(tools, block, state, step, tally);
   if (tools.rules.testing.audits) audit_slots(tools.access, block, state);

@@ -12,6 +12,8 @@ namespace halo {
 struct StepTraits {
   const SortedKinds& sorted;
   bool shows_late = false;  ///< blocks show the state only now, and not as they step
+  bool made_block = false;
+  bool replaced_neighbour = false;  ///< whose pages any block may be given from now on
 };
 
 /// The node's rules, and the rest one thread's.

@@ -22,8 +22,8 @@ class Sorter {
   /// do that in this state, and nobody else may be reading the block.
   void sort(SlotStore::Access& access, Search& search, Block& block, uint64_t state,
             const SortedKinds& kinds);
-  /// Copies into a new block the agents in its box of one that it replaces, and their share of its costs. It
-  /// must then be sorted.
+  /// Copies into a new block the agents in its box of one that it replaces, in their order, and their share
+  /// of its costs.
   void inherit(SlotStore::Access& access, Block& heir, const Block& ancestor, uint64_t state);
   /// For when the block may no longer read some slots that it could.
   void forget_outward_links(Block& block);

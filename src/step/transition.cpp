@@ -47,8 +47,10 @@ void Transition::link_blocks(const StepRules& rules) {
     } else {
       to->for_each_near(box, rules.reach, [&](uint32_t target) { source.feeds.push_back(target); });
     }
+    if (successors.back() != BlockSet::none) continue;
     for (const uint32_t target : source.feeds) {
-      if (successors.back() != BlockSet::none || !overlap(box, (*to)[target].block->box)) continue;
+      targets[target].loses_neighbour = true;
+      if (!overlap(box, (*to)[target].block->box)) continue;
       source.heirs.push_back(target);
       targets[target].ancestors.push_back(index);
     }

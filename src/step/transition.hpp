@@ -31,6 +31,7 @@ struct Transition {
   struct Target {
     uint32_t depth = 0;  ///< how many blocks lie between it and the nearest that waits for a frame
     bool is_new = false;
+    bool loses_neighbour = false;     ///< a block of `from` within its reach is replaced or dropped
     std::vector<uint32_t> ancestors;  ///< of a new one: the blocks of `from` that overlap it
   };
 
