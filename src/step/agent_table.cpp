@@ -25,14 +25,44 @@ void grow_groups(SlabRows& column, size_t count, uint32_t unused) {
                 unused);
 }
 
-void gather_groups(SlabRows& column, size_t first, const SlabRows& from, std::span<const uint32_t> indices) {
+void shrink_groups(SlabRows& column, size_t count, uint32_t unused) {
+  column.shrink_to(round_up(count, group_slots));
+  for (size_t index = count; index < column.size(); ++index) {
+    for (size_t word = 0; word < column.row_bytes() / sizeof unused; ++word)
+      first_word<uint32_t>(column, index)[word * group_slots] = unused;
+  }
+}
+
+// Both of these read and write their columns in order, and scatter only within `staged`, which is in the
+// cache. Gathering one agent straight from a grouped column would touch a cache line for each of its words.
+
+void move_groups(SlabRows& column, const SlabRows& from, const Placement& placement) {
   const size_t words = column.row_bytes() / sizeof(uint32_t);
   if (words == 0) return;
-  for (const uint32_t index : indices) {
-    auto* const to = first_word<uint32_t>(column, first++);
+  Array<uint32_t> staged(placement.count * words);
+  placement.for_each([&](size_t index, size_t place) {
     const auto* const source = first_word<const uint32_t>(from, index);
-    for (size_t word = 0; word < words; ++word) to[word * group_slots] = source[word * group_slots];
+    uint32_t* const row = &staged[place * words];
+#pragma GCC unroll 4
+    for (size_t word = 0; word < words; ++word) row[word] = source[word * group_slots];
+  });
+  for (size_t place = 0; place < placement.count; ++place) {
+    auto* const to = first_word<uint32_t>(column, placement.first + place);
+    const uint32_t* const row = &staged[place * words];
+#pragma GCC unroll 4
+    for (size_t word = 0; word < words; ++word) to[word * group_slots] = row[word];
   }
+}
+
+void move_rows(SlabRows& column, const SlabRows& from, const Placement& placement) {
+  const size_t bytes = column.row_bytes();
+  Bytes staged(placement.count * bytes);
+  with_copier(bytes, [&](auto copy) {
+    placement.for_each(
+        [&](size_t index, size_t place) { copy(staged.data() + place * bytes, from.row(index)); });
+    for (size_t place = 0; place < placement.count; ++place)
+      copy(column.row(placement.first + place), staged.data() + place * bytes);
+  });
 }
 
 }  // namespace
@@ -48,13 +78,16 @@ void AgentTable::PrivateColumns::grow_to(size_t count) {
   grow_groups(links, count, detail::no_link);
 }
 
-void AgentTable::PrivateColumns::gather(size_t first, const PrivateColumns& from,
-                                        std::span<const uint32_t> indices) {
-  with_copier(cold.row_bytes(), [&](auto copy) {
-    for (size_t to = first; const uint32_t index : indices) copy(cold.row(to++), from.cold.row(index));
-  });
-  gather_groups(hot, first, from.hot, indices);
-  gather_groups(links, first, from.links, indices);
+void AgentTable::PrivateColumns::shrink_to(size_t count) {
+  cold.shrink_to(count);
+  shrink_groups(hot, count, 0);
+  shrink_groups(links, count, detail::no_link);
+}
+
+void AgentTable::PrivateColumns::take(const PrivateColumns& from, const Placement& placement) {
+  move_rows(cold, from.cold, placement);
+  move_groups(hot, from.hot, placement);
+  move_groups(links, from.links, placement);
 }
 
 AgentTable::AgentTable(const StepRules& rules, uint32_t kind)
@@ -126,25 +159,17 @@ void AgentTable::add_rows(SlotStore::Access& access, uint64_t state, ByteView ro
 }
 
 void AgentTable::append_from(SlotStore::Access& access, uint64_t state, const AgentTable& other,
-                             std::span<const uint32_t> indices) {
-  const size_t first = extend(access, indices.size());
-  const SlotColumns columns = access.columns(kind(), state);
-  for (size_t next = first; const uint32_t index : indices) {
-    const Slot from = other.slot(index), to = slot(next++);
-    columns.ids[to] = columns.ids[from];
-    copy_small(columns.position_at(to), columns.position_at(from), columns.position_bytes);
-    copy_small(columns.visible_at(to), columns.visible_at(from), columns.visible_bytes);
-  }
-  private_.gather(first, other.private_, indices);
+                             const Placement& placement) {
+  HALO_CHECK(placement.first == size());
+  extend(access, placement.count);
+  take(access.columns(kind(), state), other, placement);
+  private_.take(other.private_, placement);
 }
 
-void AgentTable::reorder(const SlotColumns& columns, std::span<const Slot> slots,
-                         std::span<const uint32_t> indices) {
-  PrivateColumns ordered(layout_);
-  ordered.grow_to(indices.size());
-  ordered.gather(0, private_, indices);
-  private_ = std::move(ordered);
-  SlotTable::reorder(columns, slots);
+void AgentTable::reorder(const SlotColumns& columns, const Placement& placement) {
+  private_.take(private_, placement);
+  private_.shrink_to(placement.count);
+  SlotTable::reorder(columns, placement);
 }
 
 void AgentTable::clear() {

@@ -27,9 +27,9 @@ class AgentTable : public SlotTable {
                 Array<uint32_t>& indices);
   /// Appends copies of the agents of another table. Their links still lead where they did.
   void append_from(SlotStore::Access& access, uint64_t state, const AgentTable& other,
-                   std::span<const uint32_t> indices);
-  /// As SlotTable::reorder. `indices` are those of the `slots`.
-  void reorder(const SlotColumns& columns, std::span<const Slot> slots, std::span<const uint32_t> indices);
+                   const Placement& placement);
+  /// As SlotTable::reorder.
+  void reorder(const SlotColumns& columns, const Placement& placement);
   /// Removes all agents, and frees their memory. Nobody else may be reading the table.
   void clear();
 
@@ -63,8 +63,9 @@ class AgentTable : public SlotTable {
     explicit PrivateColumns(const detail::SlotLayout& layout);
 
     void grow_to(size_t count);
-    /// Copies `from`'s rows at `indices` to those from `first` on.
-    void gather(size_t first, const PrivateColumns& from, std::span<const uint32_t> indices);
+    void shrink_to(size_t count);
+    /// Copies the rows of `from`, which may be this.
+    void take(const PrivateColumns& from, const Placement& placement);
 
     SlabRows cold, hot, links;
   };

@@ -43,6 +43,16 @@ class SlabRows {
     rows_ = count;
   }
 
+  /// Frees the slabs that fall empty, and most of the last one's spare room.
+  void shrink_to(size_t count) {
+    if (count >= rows_) return;
+    slabs_.resize((count + slab_rows() - 1) >> shift_);
+    rows_ = count;
+    if (slabs_.empty()) return;
+    slabs_.back().resize(lines_of(count - ((slabs_.size() - 1) << shift_)));
+    slabs_.back().trim();
+  }
+
   size_t memory_bytes() const {
     if (slabs_.empty()) return 0;
     return ((slabs_.size() - 1) * lines_of(slab_rows()) + slabs_.back().capacity()) * sizeof(Line);

@@ -51,24 +51,36 @@ void SlotTable::close_up(size_t count) {
   mark(0, size_ = agents_ = count);
 }
 
-void SlotTable::reorder(const SlotColumns& columns, std::span<const Slot> slots) {
-  thread_local Bytes ordered;
-  const auto reorder_column = [&](std::byte* column, size_t width) {
+void SlotTable::take(const SlotColumns& columns, const SlotTable& from, const Placement& placement) {
+  Bytes staged(placement.count * std::max({sizeof(Id), columns.visible_bytes, columns.position_bytes}));
+  const auto take_column = [&](std::byte* column, size_t width) {
     if (width == 0) return;
-    ordered.resize(slots.size() * width);
     with_copier(width, [&](auto copy) {
-      std::byte* to = ordered.data();
-      for (const Slot slot : slots) copy(std::exchange(to, to + width), column + slot * width);
+      placement.for_each([=, rows = staged.data(), pages = from.pages_.data()](size_t index, size_t place) {
+        copy(rows + place * width, column + (pages[index / page_slots].first + index % page_slots) * width);
+      });
     });
-    for (size_t first = 0; first < slots.size(); first += page_slots) {
-      std::memcpy(column + slot(first) * width, ordered.data() + first * width,
-                  std::min<size_t>(page_slots, slots.size() - first) * width);
+    for (size_t done = 0, run = 0; done < placement.count; done += run) {
+      const size_t index = placement.first + done;
+      run = std::min(page_slots - index % page_slots, placement.count - done);
+      std::memcpy(column + slot(index) * width, staged.data() + done * width, run * width);
     }
   };
-  reorder_column(reinterpret_cast<std::byte*>(columns.ids), sizeof(Id));
-  reorder_column(columns.visible, columns.visible_bytes);
-  reorder_column(columns.positions, columns.position_bytes);
-  close_up(slots.size());
+  take_column(reinterpret_cast<std::byte*>(columns.ids), sizeof(Id));
+  take_column(columns.visible, columns.visible_bytes);
+  take_column(columns.positions, columns.position_bytes);
+}
+
+void SlotTable::reorder(const SlotColumns& columns, const Placement& placement) {
+  take(columns, *this, placement);
+  close_up(placement.count);
+}
+
+void SlotTable::compact(const SlotColumns& columns) {
+  Array<uint32_t> new_indices(size_, Placement::nowhere);
+  uint32_t next = 0;
+  for_each([&](uint32_t index, Slot) { new_indices[index] = next++; });
+  reorder(columns, {new_indices, 0, agents_});
 }
 
 void SlotIndices::learn(const SlotTable& table) {

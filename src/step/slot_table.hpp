@@ -21,6 +21,22 @@ void for_each_bit(const PageBits& bits, const auto& visit) {
   }
 }
 
+/// Where the agents of a table go: to all of the `count` indices from `first` on, of that table or another.
+struct Placement {
+  static constexpr uint32_t nowhere = ~uint32_t{0};
+
+  std::span<const uint32_t> new_indices;  ///< for each old one
+  size_t first = 0, count = 0;
+
+  /// Calls visit(old index, new index - first), by rising old index.
+  void for_each(const auto& visit) const {
+    const auto [indices, base, ignored] = *this;
+    for (size_t index = 0; index < indices.size(); ++index) {
+      if (indices[index] != nowhere) visit(index, indices[index] - base);
+    }
+  }
+};
+
 class SlotTable {
  public:
   SlotTable(SlotStore& store, uint32_t kind) : store_(store), kind_(kind) {}
@@ -57,14 +73,18 @@ class SlotTable {
     pages_[index / page_slots].bits[index % page_slots / 64] &= ~(uint64_t{1} << index % 64);
     --agents_;
   }
-  /// Moves all agents to the first slots, in the order of `slots`. Nobody else may be reading the table.
-  void reorder(const SlotColumns& columns, std::span<const Slot> slots);
+  /// Moves agents to the first slots, and removes the rest. Nobody else may be reading the table.
+  void reorder(const SlotColumns& columns, const Placement& placement);
+  /// The same for all agents, in their order.
+  void compact(const SlotColumns& columns);
 
   /// Without the unused part of the last page.
   size_t memory_bytes() const { return size_ * store_.slot_bytes(kind_); }
   size_t page_bytes() const { return page_slots * store_.slot_bytes(kind_); }
 
  protected:
+  /// Copies the columns of the agents of `from`, which may be this.
+  void take(const SlotColumns& columns, const SlotTable& from, const Placement& placement);
   /// Says that the agents are now in the first `count` slots, and gives the spare pages back.
   void close_up(size_t count);
 
@@ -80,7 +100,7 @@ class SlotTable {
 /// Finds the index of a slot in one table.
 class SlotIndices {
  public:
-  static constexpr uint32_t absent = ~uint32_t{0};
+  static constexpr uint32_t absent = Placement::nowhere;
 
   /// The answers stay the same when the table changes.
   void learn(const SlotTable& table);

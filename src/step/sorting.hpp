@@ -36,7 +36,7 @@ class Sorter {
     size_t linkable = 0;          ///< links lead only to the old indices below this
 
     /// The agents at these old indices get those from `first` on.
-    void assign(size_t old_size, std::span<const uint32_t> indices, size_t first);
+    Placement assign(size_t old_size, std::span<const uint32_t> indices, size_t first);
     Slot new_slot(const SlotTable& table, Slot old) const;
   };
 

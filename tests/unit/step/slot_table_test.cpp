@@ -34,7 +34,9 @@ TEST_F(Slots, AVacantSlotIsGivenToNobodyUntilTheTableIsReordered) {
   EXPECT_EQ(table.agents(), 2);
 
   const Slot second_page = table.slot(page_slots);
-  table.reorder(access.columns(0, 0), std::array{table.slot(600), table.slot(599)});
+  std::vector<uint32_t> new_indices(599, Placement::nowhere);
+  new_indices.insert(new_indices.end(), {1, 0});
+  table.reorder(access.columns(0, 0), {new_indices, 0, 2});
   EXPECT_EQ(table.size(), 2);
   EXPECT_EQ(access.columns(0, 0).ids[table.slot(0)], (Id{1, 600}));
   EXPECT_EQ(access.columns(0, 0).ids[table.slot(1)], (Id{1, 599}));
