@@ -265,6 +265,13 @@ TEST(Stepper, SubstancesEqualTheReference) {
   }
 }
 
+TEST(Stepper, AgentsThatTakeEachOthersSlotsEqualTheReference) {
+  const ModelPtr model = load_model(HALO_BUILD_DIR "/lib/halo/models/epidemic.so", {});
+  const std::vector<State> expected = reference_states(model, 60);
+  expect_same(model, expected, {.threads = 3, .settings = {.block_agents = 300}, .audits = true});
+  expect_same(model, expected, {.nodes = 3, .steps_per_layout = 7, .unevenness = 0.3, .audits = true});
+}
+
 ModelPtr small_spheres() {
   return load_model(HALO_BUILD_DIR "/lib/halo/models/spheres.so", {{"side", "48"}});
 }

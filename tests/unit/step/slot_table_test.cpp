@@ -89,5 +89,31 @@ TEST_F(Slots, AnAgentThatLeftAndCameBackIsFoundInItsNewSlot) {
   EXPECT_EQ(find({2, 5}), SlotIndices::absent);
 }
 
+TEST_F(Slots, ARefillTakesTheLowestVacantSlotsAndTheirNewAgentsAreFound) {
+  SlotStore store(*model, 1);
+  SlotStore::Access access(store, 0);
+  SlotTable table(store, 0);
+  add(access, table, 1, 600);
+  Id* const ids = access.columns(0, 0).ids;
+  IdIndex index;
+  table.remove(599);
+  // Often enough for the entries of those that have gone to fill the index.
+  for (uint64_t owner = 2; owner < 1000; ++owner) {
+    for (const size_t leaver : {63, 300}) table.remove(leaver);
+    Array<uint32_t> filled;
+    table.refill(2, filled);
+    ASSERT_TRUE(std::ranges::equal(filled, std::array{63U, 300U}));
+    for (const uint32_t one : filled) ids[table.slot(one)] = {owner << 32, one};
+    index.note_refilled(table, ids, filled);
+    index.update(table, ids);
+    ASSERT_EQ(index.find(table, ids, {owner << 32, 300}), 300);
+    ASSERT_EQ(index.find(table, ids, {(owner - 1) << 32, 300}), SlotIndices::absent);
+  }
+  Array<uint32_t> filled;
+  table.refill(5, filled);
+  EXPECT_TRUE(std::ranges::equal(filled, std::array{599U}));
+  EXPECT_EQ(table.agents(), 600);
+}
+
 }  // namespace
 }  // namespace halo
