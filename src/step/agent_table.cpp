@@ -114,7 +114,7 @@ size_t AgentTable::extend(SlotStore::Access& access, size_t count) {
   return SlotTable::extend(access, count);
 }
 
-void AgentTable::set(const SlotColumns& columns, size_t index, Id id, Vec3 position,
+void AgentTable::set(const SlotColumns& columns, size_t index, Id id, const Vec3& position,
                      const std::byte* record) {
   columns.ids[slot(index)] = id;
   columns.set_position(slot(index), position);

@@ -71,7 +71,7 @@ class AgentTable : public SlotTable {
   };
 
   size_t extend(SlotStore::Access& access, size_t count);
-  void set(const SlotColumns& columns, size_t index, Id id, Vec3 position, const std::byte* record);
+  void set(const SlotColumns& columns, size_t index, Id id, const Vec3& position, const std::byte* record);
 
   const detail::Plugin& plugin_;
   const detail::SlotLayout& layout_;

@@ -7,6 +7,10 @@
 namespace halo {
 namespace {
 
+/// Against 1 for an agent that is appended. A kind that refills has no links or kept pairs, so order gains it
+/// less.
+constexpr double disorder_of_a_refill = 1.0 / 16;
+
 /// From a sample of the agents, of which there must be some.
 void find_spread(const SlotStore::Access& access, const Block& block, uint64_t state, BlockLoad& load) {
   constexpr size_t fewest_sampled = 512;
@@ -75,11 +79,14 @@ void take_in_agents(const MergeTools& tools, Block& block, uint64_t state, const
     if (step.shows_late && !step.sorted[index]) show_kind(tools.access, block, index, state, step.made_block);
     Bytes& migrants = arrived.kinds[index].migrants;
     tools.sorter.note_linkable(table);
-    // Only links and kept pairs remember a slot, and pairs are kept only where anchors have been set.
-    const bool refills =
-        !table.format.is_link_target && !step.sorted[index] && block.shown.shown(state, index).anchoring == 0;
+    // Only links and kept pairs remember a slot. Pairs are kept only where anchors were set, and until a
+    // sort.
+    const bool refills = !table.format.is_link_target &&
+                         (step.sorted[index] || block.shown.shown(state, index).anchoring == 0);
+    const size_t size_before = table.size();
     table.add_rows(tools.access, state, migrants, refills, filled);
-    kind.unsorted += filled.size();
+    kind.unsorted += std::lerp(static_cast<double>(table.size() - size_before),
+                               static_cast<double>(filled.size()), disorder_of_a_refill);
     if (!step.sorted[index]) {
       for (const uint32_t one : filled) block.arrived.push_back({index, table.slot(one)});
       if (refills) kind.ids.note_refilled(table, tools.access.columns(index, state).ids, filled);
@@ -88,7 +95,7 @@ void take_in_agents(const MergeTools& tools, Block& block, uint64_t state, const
     const size_t spent_visitors = table.format.is_link_target ? kind.visitors.size() : 0;
     tally.slots[index] += {.agents = table.agents(),
                            .vacant = table.size() - table.agents() + spent_visitors / 2,
-                           .unsorted = kind.unsorted,
+                           .unsorted = static_cast<uint64_t>(kind.unsorted),
                            .tables = table.size() != 0 ? 1U : 0U};
   }
   tools.sorter.sort(tools.access, tools.search, block, state, step.sorted);

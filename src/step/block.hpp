@@ -64,7 +64,7 @@ struct Block {
     SlotTable visitors;
     IdIndex ids;
     std::map<NodeIndex, SentGhosts> sent;
-    size_t unsorted = 0;  ///< how many agents have arrived since the last sort
+    double unsorted = 0;  ///< about how many agents have arrived out of order since the last sort
   };
 
   Block(const StepRules& rules, const Box& box, uint32_t serial);

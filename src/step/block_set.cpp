@@ -14,15 +14,17 @@ Box with_room_to_spare(const Domain& domain, const Box& box) {
                       domain.box());
 }
 
-uint16_t bands_seen_from(const Domain& domain, const Box& reader, const BlockSet::Entry& seen) {
-  const std::array<Vec3, 4> ends{seen.block->box.low, seen.unseen.low, seen.unseen.high,
-                                 seen.block->box.high};
-  uint16_t bands = 0;
-  for (size_t bit = 0; bit < 9; ++bit) {
-    if (domain.near_along(bit / 3, {ends[bit % 3], ends[bit % 3 + 1]}, reader, domain.radius()))
-      bands |= 1U << bit;
+void add_reader(const Domain& domain, BlockSet::Entry& seen, uint32_t reader, const Box& its_box) {
+  const size_t place = seen.in_sight.size() % 64;
+  seen.in_sight.push_back(reader);
+  if (place == 0) seen.band_readers.emplace_back();
+  const std::array ends{seen.block->box.low, seen.unseen.low, seen.unseen.high, seen.block->box.high};
+  for (size_t axis = 0; axis < 3; ++axis) {
+    for (size_t band = 0; band < 3; ++band) {
+      if (domain.near_along(axis, {ends[band], ends[band + 1]}, its_box, domain.radius()))
+        seen.band_readers.back()[axis][band] |= uint64_t{1} << place;
+    }
   }
-  return bands;
 }
 
 }  // namespace
@@ -76,9 +78,8 @@ void BlockSet::link(const StepRules& rules) {
     for_each_near(box, rules.reach, [&](uint32_t other) {
       entry.near.push_back(other);
       const Box& reader = entries_[other].block->box;
-      if (other == index || !domain_.near(box, reader, domain_.radius())) return;
-      entry.in_sight.push_back(other);
-      entry.seen_bands.push_back(bands_seen_from(domain_, reader, entry));
+      if (other != index && domain_.near(box, reader, domain_.radius()))
+        add_reader(domain_, entry, other, reader);
     });
   }
 }

@@ -18,21 +18,13 @@ class BlockSet {
 
   struct Entry {
     std::shared_ptr<Block> block;
-    std::vector<uint32_t> near;        ///< the blocks within StepRules::reach, with this one
-    std::vector<uint32_t> in_sight;    ///< the other blocks within a radius
-    Box unseen;                        ///< the part of the box that none of those can see
-    std::vector<uint16_t> seen_bands;  ///< for each of those, the bands that it can see: see bands_at()
-    std::vector<Extent> extents;       ///< of the whole box, for each local grid
-
-    /// On each axis the box has three bands: below `unseen`, within it and above it. Each has a bit.
-    uint32_t bands_at(Vec3 place) const {
-      uint32_t bands = 0;
-      for (size_t axis = 0; axis < 3; ++axis) {
-        const bool is_low = place[axis] < unseen.low[axis], is_high = place[axis] >= unseen.high[axis];
-        bands |= (is_low ? 1U : 2U << uint32_t{is_high}) << 3 * axis;
-      }
-      return bands;
-    }
+    std::vector<uint32_t> near;      ///< the blocks within StepRules::reach, with this one
+    std::vector<uint32_t> in_sight;  ///< the other blocks within a radius
+    Box unseen;                      ///< the part of the box that none of those can see
+    std::vector<Extent> extents;     ///< of the whole box, for each local grid
+    /// On each axis the box has three *bands*: below `unseen`, within it and above it. For each 64 of
+    /// `in_sight`, each axis and each band, this has the bits of those that can see the band.
+    std::vector<std::array<std::array<uint64_t, 3>, 3>> band_readers;
   };
 
   /// `last` may be null. The voxels have room for `span`, which holds the region before and after the change.

@@ -64,6 +64,7 @@ class BlockStepper final : detail::Host {
   const StepRules& shared_;
   const Model& model_;
   size_t agent_message_bytes_;
+  Box within_walls_;  ///< targets in it meet no wall
   Search search_;
   BlockGrids grids_;
   Outbox outbox_;

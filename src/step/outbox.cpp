@@ -41,7 +41,7 @@ Shipment& Outbox::shipment_for(std::map<NodeIndex, Shipment>& shipments, NodeInd
   return shipment;
 }
 
-void Outbox::add_migrant(uint32_t kind, Id id, Vec3 from, Vec3 to, const void* record) {
+void Outbox::add_migrant(uint32_t kind, Id id, const Vec3& from, const Vec3& to, const void* record) {
   if (dry_map != nullptr) return dry_map->add_agent(kind, id, to);
   const bool is_far = goes_far(from, to);
   if (!is_far && unshared_.contains(to)) return router_.add_migrant(kind, id, to, record);

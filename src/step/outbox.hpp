@@ -58,10 +58,10 @@ class Outbox {
   /// Drops all that a step which has failed has left here.
   void discard();
 
-  bool goes_far(Vec3 from, Vec3 to) const {
+  bool goes_far(const Vec3& from, const Vec3& to) const {
     return has_far_moves_ && !domain_.within(from, to, rules_.near_move);
   }
-  void add_migrant(uint32_t kind, Id id, Vec3 from, Vec3 to, const void* record);
+  void add_migrant(uint32_t kind, Id id, const Vec3& from, const Vec3& to, const void* record);
   void add_agent_message(const AgentMessage& agent_message, ByteView fields);
   /// Of the block at `index` of Transition::from.
   void add_deposits(uint32_t index, std::span<const VoxelDeposit> deposits);

@@ -70,7 +70,7 @@ void Router::discard() {
   held_.clear();
 }
 
-const std::byte* Router::ghost_of(uint32_t kind, Id id, Vec3 position, const void* record) {
+const std::byte* Router::ghost_of(uint32_t kind, Id id, const Vec3& position, const void* record) {
   const RowFormat& format = rules_.formats[kind];
   visible_.resize(format.visible_bytes);
   ghost_.resize(format.ghost_bytes);
@@ -79,22 +79,23 @@ const std::byte* Router::ghost_of(uint32_t kind, Id id, Vec3 position, const voi
   return ghost_.data();
 }
 
-uint32_t Router::home_of(Vec3 position) const {
+uint32_t Router::home_of(const Vec3& position) const {
   const uint32_t home = blocks_->at(position);
   if (home == BlockSet::none || (open_ != nullptr && !(*open_)[home]))
     throw Corrupt("a migrant came to the wrong node");
   return home;
 }
 
-void Router::for_each_reader(uint32_t home, Vec3 position, const auto& visit) const {
+void Router::for_each_reader(uint32_t home, const Vec3& position, const auto& visit) const {
   const BlockSet::Entry& entry = (*blocks_)[home];
   if (entry.unseen.contains(position)) return;
-  const uint32_t bands = entry.bands_at(position);
-  // The candidates are collected first, since a branch for each would often be mispredicted.
+  const auto band = [&](size_t axis) {
+    return size_t{position[axis] >= entry.unseen.low[axis]}
+           << size_t{position[axis] >= entry.unseen.high[axis]};
+  };
   for (size_t first = 0; first < entry.in_sight.size(); first += 64) {
-    uint64_t candidates = 0;
-    for (size_t place = std::min(first + 64, entry.in_sight.size()); place-- > first;)
-      candidates = 2 * candidates + uint64_t{(bands & ~entry.seen_bands[place]) == 0};
+    const auto& readers = entry.band_readers[first / 64];
+    uint64_t candidates = readers[0][band(0)] & readers[1][band(1)] & readers[2][band(2)];
     for (; candidates != 0; candidates &= candidates - 1) {
       const uint32_t reader = entry.in_sight[first + std::countr_zero(candidates)];
       if (domain_.near((*blocks_)[reader].block->box, {position, position}, domain_.radius())) visit(reader);
@@ -102,7 +103,7 @@ void Router::for_each_reader(uint32_t home, Vec3 position, const auto& visit) co
   }
 }
 
-void Router::add_migrant(uint32_t kind, Id id, Vec3 position, const void* record) {
+void Router::add_migrant(uint32_t kind, Id id, const Vec3& position, const void* record) {
   const RowFormat& format = rules_.formats[kind];
   const uint32_t home = home_of(position);
   with_held_back(home, [&](Arrivals& arrived) {

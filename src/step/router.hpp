@@ -20,7 +20,7 @@ class Router {
 
   /// The other blocks that can see the agent get a loose ghost, unless its kind is sorted: its new block then
   /// shows it. Throws Corrupt if no open block is there.
-  void add_migrant(uint32_t kind, Id id, Vec3 position, const void* record);
+  void add_migrant(uint32_t kind, Id id, const Vec3& position, const void* record);
   /// The same for rows of migrants, which locks each block once for many of them.
   void add_migrants(uint32_t kind, ByteView rows);
   void add_ghost(uint32_t kind, const std::byte* row);
@@ -37,7 +37,7 @@ class Router {
   void discard();
 
   /// A ghost's row, valid until the next call.
-  const std::byte* ghost_of(uint32_t kind, Id id, Vec3 position, const void* record);
+  const std::byte* ghost_of(uint32_t kind, Id id, const Vec3& position, const void* record);
 
  private:
   /// A row, and the block that it is for.
@@ -45,9 +45,9 @@ class Router {
     uint32_t block = 0, row = 0;
   };
 
-  uint32_t home_of(Vec3 position) const;
+  uint32_t home_of(const Vec3& position) const;
   /// Calls visit(index) for each other block that can see a place in block `home`.
-  void for_each_reader(uint32_t home, Vec3 position, const auto& visit) const;
+  void for_each_reader(uint32_t home, const Vec3& position, const auto& visit) const;
   /// Appends each addressed row to that table of its block's arrivals.
   void hand_out(std::span<const Addressed> addressed, const std::byte* rows, size_t row_bytes, uint32_t kind,
                 Bytes Arrivals::Kind::*table);

@@ -26,7 +26,12 @@ void with_copier(size_t bytes, const Work& work) {
     });
   };
   if (bytes == 0) return work([](std::byte*, const std::byte*) {});
-  if (bytes < 4 || bytes > 64)
+  if (bytes < 4) {
+    return work([middle = bytes / 2, last = bytes - 1](std::byte* to, const std::byte* from) {
+      to[0] = from[0], to[middle] = from[middle], to[last] = from[last];
+    });
+  }
+  if (bytes > 64)
     return work([bytes](std::byte* to, const std::byte* from) { std::memcpy(to, from, bytes); });
   if (bytes <= 8) return by_ends.template operator()<4>();
   if (bytes <= 16) return by_ends.template operator()<8>();
@@ -36,6 +41,12 @@ void with_copier(size_t bytes, const Work& work) {
 
 inline void copy_small(std::byte* to, const std::byte* from, size_t bytes) {
   with_copier(bytes, [&](auto copy) { copy(to, from); });
+}
+
+/// Stores a struct's fields one by one. If it were put together on the stack first, copying it would wait for
+/// all earlier stores, and so for their cache misses.
+void store_fields(std::byte* to, const auto&... fields) {
+  (store(std::exchange(to, to + sizeof fields), fields), ...);
 }
 
 /// Keeps the room that this step needed, but not what some earlier burst did.
@@ -81,14 +92,14 @@ class RowFormat {
   size_t record_bytes, visible_bytes, migrant_bytes, visible_at, ghost_bytes;
   bool has_ghosts, is_link_target;
 
-  void write_ghost(std::byte* row, Id id, Vec3 at, const std::byte* visible) const {
+  void write_ghost(std::byte* row, Id id, const Vec3& at, const std::byte* visible) const {
     store(row + ghost_bytes - 8, uint64_t{0});
-    store(row, id);
+    store_fields(row, id.high, id.low);
     const auto units = [&](double x) { return static_cast<uint32_t>(x * per_unit_); };
     if (resolution_ == 0) {
-      store(row + sizeof(Id), at);
+      store_fields(row + sizeof(Id), at.x, at.y, at.z);
     } else {
-      store(row + sizeof(Id), Fixed{units(at.x), units(at.y), units(at.z)});
+      store_fields(row + sizeof(Id), units(at.x), units(at.y), units(at.z));
     }
     copy_small(row + visible_at, visible, visible_bytes);
   }
@@ -99,11 +110,10 @@ class RowFormat {
     return {fixed.x * resolution_, fixed.y * resolution_, fixed.z * resolution_};
   }
 
-  void write_migrant(std::byte* row, Id id, Vec3 at, const void* record) const {
+  void write_migrant(std::byte* row, Id id, const Vec3& at, const void* record) const {
     store(row + migrant_bytes - 8, uint64_t{0});
-    store(row, id);
-    store(row + sizeof(Id), at);
-    std::memcpy(row + record_at, record, record_bytes);
+    store_fields(row, id.high, id.low, at.x, at.y, at.z);
+    copy_small(row + record_at, static_cast<const std::byte*>(record), record_bytes);
   }
 
   static Vec3 migrant_position(const std::byte* row) { return load<Vec3>(row + sizeof(Id)); }

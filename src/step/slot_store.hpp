@@ -42,15 +42,12 @@ struct SlotColumns {
     return {fixed.x * resolution, fixed.y * resolution, fixed.z * resolution};
   }
   /// `at` must have been placed by the Domain.
-  void set_position(Slot slot, Vec3 at) const {
-    if (resolution == 0) return store(position_at(slot), detail::Point{at.x, at.y, at.z});
+  void set_position(Slot slot, const Vec3& at, uint32_t marks = 0) const {
+    if (resolution == 0) return store_fields(position_at(slot), at.x, at.y, at.z, uint64_t{marks});
     const auto units = [per_unit = 1 / resolution](double x) { return static_cast<uint32_t>(x * per_unit); };
-    store(position_at(slot), detail::FixedPoint{units(at.x), units(at.y), units(at.z)});
+    store_fields(position_at(slot), units(at.x), units(at.y), units(at.z), marks);
   }
-  void vacate(Slot slot) const {
-    if (resolution == 0) return store(position_at(slot), detail::Point{0, 0, 0, detail::vacant_mark});
-    store(position_at(slot), detail::FixedPoint{0, 0, 0, detail::vacant_mark});
-  }
+  void vacate(Slot slot) const { set_position(slot, {}, detail::vacant_mark); }
   bool is_vacant(Slot slot) const {
     return (load<uint32_t>(position_at(slot) + position_bytes / 4 * 3) & detail::vacant_mark) != 0;
   }
