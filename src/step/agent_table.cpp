@@ -25,32 +25,56 @@ void grow_groups(SlabRows& column, size_t count, uint32_t unused) {
                 unused);
 }
 
-void shrink_groups(SlabRows& column, size_t count, uint32_t unused) {
-  column.shrink_to(round_up(count, group_slots));
-  for (size_t index = count; index < column.size(); ++index) {
-    for (size_t word = 0; word < column.row_bytes() / sizeof unused; ++word)
-      first_word<uint32_t>(column, index)[word * group_slots] = unused;
-  }
+using Quad = uint32_t __attribute__((vector_size(16)));
+
+std::array<Quad, 4> transposed_quads(Quad a, Quad b, Quad c, Quad d) {
+  const auto low = [](Quad x, Quad y) -> Quad { return __builtin_shufflevector(x, y, 0, 4, 1, 5); };
+  const auto high = [](Quad x, Quad y) -> Quad { return __builtin_shufflevector(x, y, 2, 6, 3, 7); };
+  return {low(low(a, c), low(b, d)), high(low(a, c), low(b, d)), low(high(a, c), high(b, d)),
+          high(high(a, c), high(b, d))};
 }
 
 // Both of these read and write their columns in order, and scatter only within `staged`, which is in the
 // cache. Gathering one agent straight from a grouped column would touch a cache line for each of its words.
 
-void move_groups(SlabRows& column, const SlabRows& from, const Placement& placement) {
-  const size_t words = column.row_bytes() / sizeof(uint32_t);
-  if (words == 0) return;
-  Array<uint32_t> staged(placement.count * words);
-  placement.for_each([&](size_t index, size_t place) {
-    const auto* const source = first_word<const uint32_t>(from, index);
-    uint32_t* const row = &staged[place * words];
-#pragma GCC unroll 4
-    for (size_t word = 0; word < words; ++word) row[word] = source[word * group_slots];
-  });
-  for (size_t place = 0; place < placement.count; ++place) {
-    auto* const to = first_word<uint32_t>(column, placement.first + place);
-    const uint32_t* const row = &staged[place * words];
-#pragma GCC unroll 4
-    for (size_t word = 0; word < words; ++word) to[word * group_slots] = row[word];
+/// Moves four agents at a time. The slots after the last agent get `unused`.
+void move_groups(SlabRows& column, const SlabRows& from, const Placement& placement, uint32_t unused) {
+  constexpr size_t word_stride = group_slots / 4;
+  const size_t words = column.row_bytes() / sizeof(uint32_t), quads = (words + 3) / 4;
+  if (words == 0 || placement.count == 0) return;
+  // Staged rows are for the indices from `first` to `end`, and one more takes the agents that go nowhere.
+  const size_t first = placement.first / 4 * 4, last_agent = placement.first + placement.count - 1;
+  const size_t end = round_up(last_agent + 1, group_slots);
+  Array<Quad> staged((end - first + 1) * quads);
+  const auto row_of = [&](size_t index) { return &staged[(std::min(index, end) - first) * quads]; };
+  const auto stage = [&](const uint32_t* agents, std::array<Quad*, 4> rows) {
+    const auto word = [&](size_t at) {
+      return reinterpret_cast<const Quad*>(agents)[std::min(at, words - 1) * word_stride];
+    };
+    for (size_t quad = 0; quad < quads; ++quad) {
+      const auto [a, b, c, d] =
+          transposed_quads(word(4 * quad), word(4 * quad + 1), word(4 * quad + 2), word(4 * quad + 3));
+      rows[0][quad] = a, rows[1][quad] = b, rows[2][quad] = c, rows[3][quad] = d;
+    }
+  };
+  stage(first_word<uint32_t>(column, first),
+        {row_of(first), row_of(first + 1), row_of(first + 2), row_of(end)});
+  const auto row_for = [&, indices = placement.new_indices](size_t old) {
+    return row_of(old < indices.size() ? indices[old] : end);
+  };
+  for (size_t old = 0; old < placement.new_indices.size(); old += 4) {
+    const std::array rows{row_for(old), row_for(old + 1), row_for(old + 2), row_for(old + 3)};
+    if (std::ranges::min(rows) != row_of(end)) stage(first_word<const uint32_t>(from, old), rows);
+  }
+  std::fill(row_of(last_agent + 1), row_of(end), Quad{} + unused);
+
+  for (size_t index = first; index < end; index += 4) {
+    auto* const to = reinterpret_cast<Quad*>(first_word<uint32_t>(column, index));
+    const Quad* row = row_of(index);
+    for (size_t word = 0; word < words; word += 4, ++row) {
+      const auto made = transposed_quads(row[0], row[quads], row[2 * quads], row[3 * quads]);
+      for (size_t at = 0; at < 4 && word + at < words; ++at) to[(word + at) * word_stride] = made[at];
+    }
   }
 }
 
@@ -80,14 +104,14 @@ void AgentTable::PrivateColumns::grow_to(size_t count) {
 
 void AgentTable::PrivateColumns::shrink_to(size_t count) {
   cold.shrink_to(count);
-  shrink_groups(hot, count, 0);
-  shrink_groups(links, count, detail::no_link);
+  hot.shrink_to(round_up(count, group_slots));
+  links.shrink_to(round_up(count, group_slots));
 }
 
 void AgentTable::PrivateColumns::take(const PrivateColumns& from, const Placement& placement) {
   move_rows(cold, from.cold, placement);
-  move_groups(hot, from.hot, placement);
-  move_groups(links, from.links, placement);
+  move_groups(hot, from.hot, placement, 0);
+  move_groups(links, from.links, placement, detail::no_link);
 }
 
 AgentTable::AgentTable(const StepRules& rules, uint32_t kind)

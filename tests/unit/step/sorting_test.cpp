@@ -1,5 +1,8 @@
 #include <gtest/gtest.h>
 
+#include <numeric>
+#include <random>
+
 #include "model/load.hpp"
 #include "step/between_steps.hpp"
 
@@ -40,6 +43,45 @@ TEST(Sorting, ALinkIntoAPageThatArrivalsHaveJustTakenIsForgotten) {
     ADD_FAILURE() << "a link leads to slot " << slot;
     return slot;
   });
+}
+
+TEST(Sorting, EveryByteOfAnAgentFollowsItToAnyIndex) {
+  constexpr uint32_t segment = 1;
+  const ModelPtr model = load_model(HALO_BUILD_DIR "/lib/halo/models/cortex.so", {{"scale", "0.01"}});
+  const StepRules rules(model, {}, 0, 1, 1000);
+  SlotStore::Access access(*rules.store, 0);
+  AgentTable table(rules, segment), heir(rules, segment);
+  const auto record_at = [&](const AgentTable& of, size_t index) {
+    Bytes record(of.format.record_bytes);
+    of.read_records(access.columns(segment, 0), index, 1, record.data());
+    return record;
+  };
+  std::mt19937 random(1);
+  std::vector<Bytes> records;
+  for (Bytes record(table.format.record_bytes); table.size() < 299;) {
+    std::ranges::generate(record, [&] { return static_cast<std::byte>(random()); });
+    table.append(access, 0, {1, table.size()}, {1, 1, 1}, record.data());
+    records.push_back(record_at(table, table.size() - 1));
+  }
+  const auto check = [&](AgentTable& to, uint32_t first, uint32_t count, const auto& move) {
+    std::vector<uint32_t> new_indices(records.size(), Placement::nowhere);
+    std::iota(new_indices.begin(), new_indices.begin() + count, first);
+    std::ranges::shuffle(new_indices, random);
+    const Placement placement{new_indices, first, count};
+    const Bytes before = first != 0 ? record_at(to, first - 1) : Bytes();
+    move(placement);
+    EXPECT_TRUE(first == 0 || record_at(to, first - 1) == before);
+    placement.for_each([&](size_t old, size_t place) {
+      EXPECT_TRUE(record_at(to, first + place) == records[old]);
+      EXPECT_EQ(access.columns(segment, 0).ids[to.slot(first + place)], (Id{1, old}));
+    });
+  };
+  for (const uint32_t count : {1, 2, 0, 3, 17, 270}) {
+    check(heir, heir.size(), count,
+          [&](const Placement& placement) { heir.append_from(access, 0, table, placement); });
+  }
+  check(table, 0, 261,
+        [&](const Placement& placement) { table.reorder(access.columns(segment, 0), placement); });
 }
 
 }  // namespace
