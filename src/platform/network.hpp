@@ -66,6 +66,10 @@ class Network {
   /// About how much has come of a message that is not yet whole. It grows while a slow link is working.
   virtual size_t arriving_bytes(const Address& /*from*/, Lane /*lane*/) const { return 0; }
 
+  /// Whether the peer's machine has taken a call, and the two are still shaking hands. That has its own
+  /// time-out.
+  virtual bool is_opening(const Address& /*peer*/, Lane /*lane*/) const { return false; }
+
   /// Closes the connection and drops its queue. This side does not hear `broken`.
   virtual void disconnect(const Address& peer, Lane lane) = 0;
 

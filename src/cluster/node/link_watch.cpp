@@ -20,6 +20,9 @@ std::optional<Address> LinkWatch::check(const std::vector<Address>& awaited) {
   std::erase_if(silences_, [&](const auto& entry) { return std::ranges::count(awaited, entry.first) == 0; });
   for (const Address& peer : awaited) {
     Silence& silence = silences_.try_emplace(peer, Silence{now, now}).first->second;
+    // A probe would need yet another handshake, and would wait behind the same crowd of them.
+    if (services_.network.is_opening(peer, Lane::halo) || services_.network.is_opening(peer, Lane::control))
+      silence = {now, now};
     if (now - silence.since > longest_unanswered) return peer;
     if (now - silence.probed < probe_period) continue;
     silence.probed = now;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "platform/real/pass.hpp"
+#include "platform/real/yielding_executor.hpp"
 
 namespace halo {
 namespace {
@@ -118,11 +119,13 @@ void Connection::shake_hands(TlsStream::handshake_type role, void (Connection::*
   tune_socket(socket_, timeouts_.link);
   TlsStream& tls = tls_.emplace(socket_, tls_context_);
   if (role == TlsStream::client) show_pass(tls, ticket_);
-  tls.async_handshake(role, [this, go_on = then([this, next] { (this->*next)(); })](SocketError error) {
+  const auto shaken = [this, go_on = then([this, next] { (this->*next)(); })](SocketError error) {
     const std::string ticket = error && is_calling_ && !closed_ ? ticket_in(*tls_) : "";
     if (ticket.empty()) return go_on(error);
     dial_again(std::exchange(ticket_, ticket).empty() ? Duration{} : redial_delay);
-  });
+  };
+  auto& loop = static_cast<asio::io_context&>(socket_.get_executor().context());
+  tls.async_handshake(role, asio::bind_executor(YieldingExecutor(loop), shaken));
 }
 
 void Connection::write_greeting(const Greeting& greeting, std::function<void()> next) {

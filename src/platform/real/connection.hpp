@@ -62,6 +62,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// The peer's greeting, once both ends have settled on this connection.
   const std::optional<Greeting>& agreed() const { return agreed_; }
   bool awaits_answer() const { return awaits_answer_; }
+  /// From the first TCP connection until stage 4.
+  bool is_opening() const { return tls_.has_value(); }
 
  private:
   using Clock = std::chrono::steady_clock;

@@ -278,6 +278,11 @@ size_t TcpNetwork::arriving_bytes(const Address& from, Lane lane) const {
   return connection != nullptr ? connection->arriving_bytes() : 0;
 }
 
+bool TcpNetwork::is_opening(const Address& peer, Lane lane) const {
+  const Connection* connection = links_->find(peer, lane);
+  return connection != nullptr && connection->is_opening();
+}
+
 void TcpNetwork::disconnect(const Address& peer, Lane lane) { links_->disconnect(peer, lane); }
 
 uint64_t TcpNetwork::sent_bytes(Lane lane) const { return links_->sent_bytes[static_cast<size_t>(lane)]; }

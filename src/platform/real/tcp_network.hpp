@@ -41,6 +41,7 @@ class TcpNetwork final : public Network {
   bool try_send_halo(const Address& to, Bytes& message) override;
   size_t queued_bytes(const Address& to, Lane lane) const override;
   size_t arriving_bytes(const Address& from, Lane lane) const override;
+  bool is_opening(const Address& peer, Lane lane) const override;
   void disconnect(const Address& peer, Lane lane) override;
   uint64_t sent_bytes(Lane lane) const override;
 
