@@ -58,8 +58,7 @@ struct CheckpointSettings {
   MakeConverter make_converter;  ///< likewise for exports
 };
 
-/// Whether a disk has lately refused a shard. That is remembered for a minute, and for twice as long after
-/// each relapse.
+/// Whether a disk has lately refused a shard. That is remembered for a minute.
 enum class DiskRefusal : uint8_t {
   none,
   some,

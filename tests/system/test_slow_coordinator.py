@@ -6,13 +6,11 @@ import pytest
 
 from cluster import JUMPERS
 from harness import Scenario
-from known_bugs import expect, known_bug
 from networks import needs_root
 
 
 @needs_root
 @pytest.mark.long
-@known_bug("H2", race=True)
 def test_the_sound_machines_go_on(make_cluster):
     cluster = make_cluster(4)
     for node in cluster.nodes:
@@ -29,4 +27,4 @@ def test_the_sound_machines_go_on(make_cluster):
     saves, deadline = len(cluster.logged("is saved")), time.monotonic() + 150
     while len(cluster.logged("is saved")) == saves and time.monotonic() < deadline:
         time.sleep(1)
-    expect(len(cluster.logged("is saved")) > saves, "no step has been saved for three minutes")
+    assert len(cluster.logged("is saved")) > saves, "no step has been saved for three minutes"

@@ -15,9 +15,7 @@ using checkpoint_wire::Reply;
 /// Far longer than a sender waits for the slowest of its replicas.
 constexpr Duration longest_silence = std::chrono::minutes(5);
 constexpr Duration pause_after_failed_sweep = std::chrono::seconds(5);
-constexpr Duration first_refusal_term = std::chrono::minutes(1);
-/// A refusal is a relapse if it comes within this time, which is also the longest term.
-constexpr Duration time_to_forget_refusal = std::chrono::hours(4);
+constexpr Duration time_to_forget_refusal = std::chrono::minutes(1);
 
 std::string temporary_path(std::string name, uint64_t serial) {
   std::ranges::replace(name, '/', '+');
@@ -121,12 +119,8 @@ uint64_t Intake::room() const {
 
 Reply Intake::refuse(std::error_code error) {
   const Duration now = calls_.loop().now();
-  if (now >= refusal_ends_) {
-    if (now > refusal_ends_ + time_to_forget_refusal) refusal_term_ = {};
-    refusal_term_ = std::clamp(2 * refusal_term_, first_refusal_term, time_to_forget_refusal);
-    refusal_ = DiskRefusal::some;
-  }
-  refusal_ends_ = now + refusal_term_;
+  if (now >= refusal_ends_) refusal_ = DiskRefusal::some;
+  refusal_ends_ = now + time_to_forget_refusal;
   if (error == std::errc::no_space_on_device || error.value() == EDQUOT) refusal_ = DiskRefusal::over_quota;
   if (error) return refusal("cannot write to its disk: " + error.message());
   if (disk_.medium() != Medium::memory) return refusal("has no room on its disk");

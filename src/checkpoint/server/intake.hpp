@@ -70,7 +70,7 @@ class Intake {
   size_t removals_ = 0;               ///< that are under way
   std::set<std::string> publishing_;  ///< names that are being given to a temporary file
   DiskRefusal refusal_ = DiskRefusal::none;
-  Duration refusal_term_{}, refusal_ends_{};
+  Duration refusal_ends_{};
   Lifetime lifetime_;
 };
 

@@ -8,8 +8,8 @@ RunScheduler::RunScheduler(const Services& services, Registry& registry, Members
                            ReplicaIndex& replica_index, const MetadataFileReplicator& replicator,
                            Reconciler& reconciler, GarbageCollector& collector, std::function<void()> changed)
     : links_(services, membership),
-      context_{services,  registry,    membership, replica_index, replicator,        reconciler,
-               collector, quarantine_, links_,     *this,         std::move(changed)},
+      context_{services,   registry,  membership, replica_index, replicator,
+               reconciler, collector, links_,     *this,         std::move(changed)},
       replay_job_(context_),
       run_job_(context_, replay_job_) {}
 
@@ -18,8 +18,8 @@ bool RunScheduler::needs_other_coordinator() const {
 }
 
 std::set<std::string> RunScheduler::damaging_nodes() const {
-  std::set<std::string> nodes = run_job_.launcher().few_damaging_nodes();
-  nodes.merge(replay_job_.launcher().few_damaging_nodes());
+  std::set<std::string> nodes = run_job_.launcher().blame().few_damaging_nodes();
+  nodes.merge(replay_job_.launcher().blame().few_damaging_nodes());
   return nodes;
 }
 
@@ -79,7 +79,28 @@ void RunScheduler::watch_members() {
     if (!lost.empty()) return fault(fmt::format("node {} was lost", lost.front()));
   }
   links_.is_testing();  // takes a test further
+  watch_speeds();
   job_->watch_members(*epoch_);
+}
+
+void RunScheduler::watch_speeds() {
+  Membership& membership = context_.membership;
+  const Duration now = context_.services.loop.now();
+  if (now < next_look_at_speeds_) return;
+  next_look_at_speeds_ = now + std::ssize(membership.members()) * 500us;
+  std::vector<SlowNodes::Pace> paces;
+  for (const auto& [name, member] : membership.members()) {
+    const NodeStatus& status = member.status();
+    const StepSplit& step = status.recent_step();
+    paces.push_back({name, static_cast<double>(status.threads()), static_cast<double>(status.agents()),
+                     step.compute() + step.codec(), step.compute() + step.codec() + step.waiting()});
+    if (!member.owes_speed_test()) paces.back().test_seconds = member.latest.speed_test_seconds();
+  }
+  const SlowNodes::Orders orders = slow_nodes_.review(paces, now);
+  for (const std::string& name : orders.tests) membership.ask_to_test_speed(name);
+  for (const auto& [name, term] : orders.sentences)
+    context_.services.log("node {} is far slower than the others, and is set aside for {:.0f} s", name,
+                          seconds_of(term));
 }
 
 /// A broken link that no step needs ends no epoch, but every save would wait for it. Once a test has shown

@@ -11,6 +11,7 @@
 
 #include "cluster/coordinator/epochs/stall_watch.hpp"
 #include "cluster/coordinator/jobs/run_job.hpp"
+#include "cluster/coordinator/suspects/slow_nodes.hpp"
 
 namespace halo {
 
@@ -27,7 +28,7 @@ class RunScheduler final : EpochControl {
   /// Whether this node cannot load a model that is needed, and another can, or may itself be the cause of
   /// faults that keep coming back.
   bool needs_other_coordinator() const;
-  /// See Launcher::few_damaging_nodes.
+  /// See Blame::few_damaging_nodes.
   std::set<std::string> damaging_nodes() const;
 
   /// Does whatever is due. Call it after every change, and at every tick.
@@ -47,6 +48,7 @@ class RunScheduler final : EpochControl {
   void launch(EpochJob& job);
   void supervise();
   void watch_members();
+  void watch_speeds();
   void test_links_if_calls_failed();
   void fault(const std::string& reporter, const wire::FaultReport& report);
 
@@ -55,7 +57,6 @@ class RunScheduler final : EpochControl {
   void end_epoch() override;
   void fault(const std::string& text) override { fault(context_.services.name, passing_fault(text)); }
 
-  Quarantine quarantine_;
   LinkGraph links_;
   const JobContext context_;
   ReplayJob replay_job_;
@@ -67,6 +68,8 @@ class RunScheduler final : EpochControl {
   uint64_t membership_version_ = 0;
   uint64_t unanswered_calls_ = 0;  ///< in this epoch, at its last save
   StallWatch stall_watch_;
+  SlowNodes slow_nodes_{context_.membership.suspects()};
+  Duration next_look_at_speeds_{};
 };
 
 }  // namespace halo

@@ -1,5 +1,4 @@
 // Nodes that answer, and yet would keep a run from saving. All times are simulated.
-#include "cluster/coordinator/epochs/quarantine.hpp"
 #include "cluster/coordinator/facts/metadata_log.hpp"
 #include "small_cluster.hpp"
 
@@ -9,23 +8,6 @@ namespace {
 using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::SizeIs;
-
-TEST(Quarantine, TheTermDoublesOnlyOnceItHasBeenServed) {
-  Quarantine quarantine;
-  EXPECT_FALSE(quarantine.note_loss("a", 0s));
-  EXPECT_EQ(quarantine.note_loss("a", 1h).value().term, 20s) << "no step was saved in that hour";
-  quarantine.note_work("a", 1h, 1h + 1s);  // it was needed
-  EXPECT_EQ(quarantine.note_loss("a", 1h + 2s).value().term, 20s);
-
-  EXPECT_TRUE(quarantine.term_of("a", 2h, 2h + 19s)) << "the term runs from when it has joined";
-  quarantine.note_work("a", 2h, 2h + 20s);
-  quarantine.note_save("a", 2h + 30s);
-  EXPECT_EQ(quarantine.note_loss("a", 2h + 40s).value().term, 40s);
-
-  quarantine.note_work("a", 3h, 3h + 40s);
-  quarantine.note_save("a", 4h);
-  EXPECT_FALSE(quarantine.note_loss("a", 4h));
-}
 
 /// A follower restarts every so many seconds. A save takes longer than that.
 class Restarting : public testing::TestWithParam<int> {};
@@ -45,6 +27,39 @@ TEST_P(Restarting, ANodeIsLeftOutForLongerEachTime) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Every, Restarting, testing::Values(10, 30));
+
+/// Each lasts as long as the others, as rented machines do that are taken away.
+TEST(Replacements, ThatLastAsLongAsAnyNodeGetWorkAtOnce) {
+  SmallCluster cluster(5);
+  cluster.world.conditions().compute = {50ms, 150ms};
+  const Transcript& told = cluster.run_until_saved(gossips(100'000), 10);
+  std::vector<sim::Machine*> victims = cluster.followers();
+  for (size_t turn = 0; turn < 10; ++turn) {
+    std::exchange(victims[turn % 4], &cluster.add_node())->crash();
+    cluster.world.run_for(10s);
+    const ClusterStatus status = cluster.status();
+    for (const NodeStatus& node : status.nodes()) EXPECT_THAT(node.reason(), IsEmpty()) << turn;
+  }
+  EXPECT_FALSE(told.ending);
+}
+
+TEST(SlowNode, IsLeftOutWithNoRollbackAndTakenBackWhenItIsSound) {
+  SmallCluster cluster(3);
+  cluster.world.conditions().compute = {20ms, 30ms};
+  cluster.options.modelled_seconds_per_agent *= 10;
+  cluster.status();
+  sim::Machine& slow = cluster.add_node();
+  slow.faults.compute_slowdown = 10;
+  const Transcript& told = cluster.run_until_saved(gossips(1500), 10);
+  cluster.await([&] { return told.progress >= 600; });
+  EXPECT_EQ(cluster.status().nodes(3).state(), NodeStatus::SET_ASIDE);
+  EXPECT_THAT(cluster.status().nodes(3).reason(), HasSubstr("slow"));
+  slow.faults.compute_slowdown = 1;
+  cluster.await([&] { return told.progress >= 1450; });
+  EXPECT_EQ(cluster.status().nodes(3).state(), NodeStatus::STEPPING);
+  cluster.expect_right_ending(told);
+  EXPECT_THAT(told.rollbacks, IsEmpty());
+}
 
 /// A model with one plot has only one place while it makes its first state.
 TEST(Kills, AreNotBlamedOnACallThatHasReturnedBefore) {

@@ -14,11 +14,10 @@ constexpr Duration time_for_disks = 5min;
 /// Only a new epoch deletes what a failed save left behind, so full disks are tried again now and then.
 constexpr Duration time_between_tries_of_full_disks = 100s;
 constexpr Duration time_for_old_coordinator = 1s;
-constexpr Duration longest_back_off = 8s;
 constexpr Duration longest_lack_of_nodes = 20s;
 constexpr uint32_t failed_saves_to_wait = 3;
 /// A round under each of two coordinators. The fault at which the first passes its role on is not recorded.
-constexpr uint32_t unexplained_faults_to_fail = 2 * FaultIsolation::trials_in_a_round - 1;
+constexpr uint32_t unexplained_faults_to_fail = 2 * Blame::trials_in_a_round - 1;
 constexpr size_t most_nodes_named = 4;
 
 /// Such as "node a was" or "nodes a, b were".
@@ -80,14 +79,14 @@ wire::FaultReport broken_link_to(const Address& peer) {
 }
 
 Launcher::Launcher(const Services& services, const Registry& registry, Membership& membership,
-                   ReplicaIndex& replica_index, Quarantine& quarantine, LinkGraph& links,
-                   const std::function<void()>& changed)
+                   ReplicaIndex& replica_index, LinkGraph& links, const std::function<void()>& changed)
     : services_(services),
       registry_(registry),
       membership_(membership),
       replica_index_(replica_index),
       links_(links),
-      chooser_(services, membership, quarantine, links),
+      blame_(membership.suspects(), services.name),
+      chooser_(services, membership, blame_, links),
       models_(services, membership, replica_index, changed),
       relay_(services, membership, replica_index, links, changed) {}
 
@@ -124,17 +123,14 @@ void Launcher::note_shortage(const RunMetadata& run, Shortage shortage, bool has
 }
 
 void Launcher::note_progress(const Sessions& nodes) {
-  for (const auto& [name, session] : nodes) chooser_.quarantine().note_save(name, services_.loop.now());
-  chooser_.fault_isolation().note_save(chooser_.quarantine(), services_.loop.now());
-  links_.note_save();
+  membership_.suspects().note_save(services_.loop.now(),
+                                   [&](const auto& name) { return nodes.contains(name); });
+  blame_.note_save(services_.loop.now());
   note_lack_of_nodes(false);
   unsaved_since_.reset();
   try_full_disks_at_ = {};
   disks_too_small_.clear();
-  failed_saves_ = faults_without_loss_ = 0;
-  doubtful_faults_.clear();
-  damaging_nodes_.clear();
-  needs_damaging_nodes_ = false;
+  failed_saves_ = 0;
   earlier_rollbacks_ = 0;
   unexplained_epoch_.reset();
   passes_role_on_ = false;
@@ -143,6 +139,8 @@ void Launcher::note_progress(const Sessions& nodes) {
 
 void Launcher::forget_run() {
   chooser_.forget_run();
+  blame_.forget_run();
+  furthest_step_.reset();
   note_progress({});
   models_.forget_run();
   relay_.reset();
@@ -199,7 +197,7 @@ void Launcher::expect_equal_boxes(const Sessions& nodes) {
 }
 
 void Launcher::note_work(const Member& member) {
-  chooser_.quarantine().note_work(member.name(), member.joined, services_.loop.now());
+  membership_.suspects().note_use({Suspect::node, member.name()}, services_.loop.now());
 }
 
 Launcher::Verdict Launcher::consider(const RunMetadata& run, const StoredState* unannounced_checkpoint,
@@ -209,15 +207,19 @@ Launcher::Verdict Launcher::consider(const RunMetadata& run, const StoredState* 
   if (!verdict.fatal.empty() || !membership_.roll_answered()) return verdict;
   if (fault_) judge(*std::exchange(fault_, std::nullopt));
   if (link_fault_ && links_.is_testing()) return verdict;
-  if (link_fault_) blame_link(*std::exchange(link_fault_, std::nullopt));
+  if (link_fault_) judge_link(*std::exchange(link_fault_, std::nullopt));
   if (is_hopeless(run, verdict)) return verdict;
   if (!has_launched_) earlier_rollbacks_ = rollbacks_in_a_row(run.history());
-  passes_role_on_ = should_pass_role_on();
+  const auto has_returned = [this](const std::string& name) {
+    return membership_.find(name) != nullptr && membership_.find(name)->has_returned;
+  };
+  passes_role_on_ =
+      blame_.suspects_coordinator(has_returned, earlier_rollbacks_) && membership_.others_can_lead();
   if (passes_role_on_)
     verdict.waiting = "a fault keeps coming back, so another node is to coordinate: " + cause_;
   if (passes_role_on_ || !gathered(run, verdict)) return verdict;
   VanishingWatch::Finding finding =
-      vanishing_watch_.consider(registry_.metadata(), run, membership_, services_.loop.now());
+      vanishing_watch_.consider(registry_.metadata(), run, membership_, furthest_step_, services_.loop.now());
   verdict.fatal = finding.fatal;
   verdict.waiting = finding.waiting;
   if (!verdict.fatal.empty() || !verdict.waiting.empty()) return verdict;
@@ -288,9 +290,7 @@ Launcher::Verdict Launcher::consider(const RunMetadata& run, const StoredState* 
   for (const auto& [name, member] : membership_.members())
     damaged_messages_[name] = member.latest.damaged_messages();
   relay_.reset();
-  needs_damaging_nodes_ = std::ranges::any_of(chosen.nodes, [this](const Member* member) {
-    return damaging_nodes_.contains(member->name()) && chooser_.fault_isolation().suspects(member->name());
-  });
+  blame_.note_launch([&](const std::string& name) { return verdict.nodes.contains(name); });
   chooser_.note_launch(chosen);
   return verdict;
 }
@@ -305,79 +305,49 @@ void Launcher::wait_or_fail_for_memory(const RunMetadata& run, const std::string
   }
 }
 
-void Launcher::judge(const Fault& fault) {
-  const std::vector<std::string> lost = lost_of(fault.nodes, membership_);
-  const wire::FaultReport& report = fault.report;
-  cause_ = lost.empty() || report.kind() == wire::FaultReport::CRASH
-               ? report.text()
-               : subject_for(lost, "was", "were") + " lost";
-  const Duration now = services_.loop.now();
-  Quarantine& quarantine = chooser_.quarantine();
-  for (const std::string& node : lost) set_aside(quarantine.note_loss(node, now), lost.size() == 1);
-  if (!lost.empty()) return doubtful_faults_.push_back(lost);
-  if (report.kind() == wire::FaultReport::TOO_SMALL) return;
-  if (report.kind() == wire::FaultReport::CANNOT_LOAD || report.kind() == wire::FaultReport::NO_MEMORY) {
-    // A node forgets that it failed when it restarts.
-    set_aside(quarantine.note_loss(fault.reporter, now), false);
-    may_be_left_out_ = fault.nodes;
-    return;
-  }
-  link_fault_ = fault;
-  const Member* accused = membership_.at(report.peer());
-  links_.begin_test({fault.reporter, accused ? accused->name() : fault.reporter});
-  search_for_cause(fault, accused ? accused->name() : fault.reporter);
-  if (++faults_without_loss_ > 2) {
-    not_before_ = now + std::min<Duration>(tick_period * (1 << std::min(faults_without_loss_ - 2, 8u)),
-                                           longest_back_off);
-  }
-}
-
-/// `peer` is the node that the fault names, or else its reporter.
-void Launcher::search_for_cause(const Fault& fault, const std::string& peer) {
-  using wire::FaultReport;
-  const FaultReport::Kind kind = fault.report.kind();
-  const auto refuses = [](const auto& entry) { return entry.second.as_replica().last_resort; };
-  const bool is_of_link = kind == FaultReport::BROKEN_LINK || kind == FaultReport::UNREACHABLE;
-  const bool is_unsaved =
-      kind == FaultReport::NOT_SAVED && std::ranges::none_of(membership_.members(), refuses);
-  // Otherwise a restore or a save has failed for a link, a disk or a few nodes, which are avoided or mended.
-  const bool is_damaged = (fault.report.in_restore() || is_unsaved) && note_damaged_messages();
-  const bool is_spoilt =
-      is_damaged && (needs_damaging_nodes_ || 2 * damaging_nodes_.size() > membership_.members().size());
-  const bool is_unexplained = kind == FaultReport::UNEXPLAINED || is_spoilt;
-  const bool is_of_anyone = is_unexplained || kind == FaultReport::NOT_RESTORED;
-  if (is_unexplained) unexplained_epoch_ = registry_.metadata().epoch();
-  FaultIsolation& fault_isolation = chooser_.fault_isolation();
-  const bool has_trial =
-      is_damaged && faults_without_loss_ > 0 && fault_isolation.try_without(few_damaging_nodes());
-  if (!has_trial && (is_of_anyone || is_unsaved))
-    fault_isolation.note_fault(membership_, chooser_.quarantine(), peer);
-  if (is_of_anyone || (is_of_link && (peer == services_.name || fault.reporter == services_.name)))
-    doubtful_faults_.emplace_back();
-}
-
-/// Returns whether a member has sent any to a checkpoint store since the last launch.
-bool Launcher::note_damaged_messages() {
-  const Member* culprit = nullptr;
-  for (const auto& [name, earlier] : damaged_messages_) {
-    const Member* receiver = membership_.find(name);
-    if (!receiver || receiver->latest.damaged_messages() <= earlier) continue;
-    uint64_t news = receiver->latest.damaged_messages() - earlier;
-    for (const Address& address : receiver->latest.damage_from()) {
-      if (news-- == 0) break;
-      if (const Member* sender = membership_.at(address)) {
-        damaging_nodes_.insert(sender->name());
-        culprit = sender;
-      }
+Blame::Evidence Launcher::evidence_of(const Fault& fault) const {
+  Blame::Evidence evidence{.kind = fault.report.kind(),
+                           .reporter = fault.reporter,
+                           .lost = lost_of(fault.nodes, membership_),
+                           .in_restore = fault.report.in_restore()};
+  if (const Member* accused = membership_.at(fault.report.peer())) evidence.accused = accused->name();
+  for (const auto& [name, member] : membership_.members()) {
+    if (!member.is_retired()) evidence.machines[name] = member.status().machine();
+    evidence.has_bad_disk |= membership_.site(member.site)->last_resort;
+    const auto earlier = damaged_messages_.find(name);
+    if (earlier == damaged_messages_.end()) continue;
+    for (uint64_t count = earlier->second; const Address& address : member.latest.damage_from()) {
+      const Member* sender = membership_.at(address);
+      if (count++ < member.latest.damaged_messages() && sender) evidence.damaging.insert(sender->name());
     }
   }
-  if (culprit) cause_ += fmt::format("; node {} has sent a message whose checksum is wrong", culprit->name());
-  return culprit != nullptr;
+  return evidence;
 }
 
-std::set<std::string> Launcher::few_damaging_nodes() const {
-  if (2 * damaging_nodes_.size() > membership_.members().size()) return {};
-  return damaging_nodes_;
+void Launcher::judge(const Fault& fault) {
+  const Blame::Evidence evidence = evidence_of(fault);
+  const Blame::Finding finding = blame_.judge(evidence, services_.loop.now());
+  cause_ = evidence.lost.empty() || evidence.kind == wire::FaultReport::CRASH
+               ? fault.report.text()
+               : subject_for(evidence.lost, "was", "were") + " lost";
+  if (finding.is_damaged)
+    cause_ += fmt::format("; node {} has sent a message whose checksum is wrong", *evidence.damaging.begin());
+  set_aside(finding, /*tell_clients=*/evidence.lost.size() == 1);
+  if (finding.is_unexplained) unexplained_epoch_ = registry_.metadata().epoch();
+  if (evidence.lost.empty() && evidence.kind != wire::FaultReport::TOO_SMALL) may_be_left_out_ = fault.nodes;
+  if (!finding.needs_link_test) return;
+  link_fault_ = evidence;
+  links_.begin_test({evidence.reporter, evidence.accused.value_or(evidence.reporter)});
+}
+
+void Launcher::judge_link(const Blame::Evidence& fault) {
+  chooser_.narrow();
+  for (const auto& [name, member] : membership_.members()) {
+    if (links_.fails_test(services_.name, name)) blame_.note_unreached(name);
+  }
+  if (!fault.accused || !membership_.find(*fault.accused)) return;
+  const bool is_shown = links_.fails_test(fault.reporter, *fault.accused);
+  set_aside(blame_.judge_link(fault, is_shown, services_.loop.now()), /*tell_clients=*/false);
 }
 
 bool Launcher::is_hopeless(const RunMetadata& run, Verdict& verdict) const {
@@ -389,36 +359,6 @@ bool Launcher::is_hopeless(const RunMetadata& run, Verdict& verdict) const {
       "check the machines and their network, and the model with `halo check`, then resume",
       cause_, faults);
   return true;
-}
-
-/// A node that has restarted, or is gone, was not lost by the coordinator's fault. Each coordinator in turn
-/// gets as many tries as all before it had, since what it learns of the nodes and links is lost with it.
-bool Launcher::should_pass_role_on() const {
-  const auto has_returned = [this](const std::string& name) {
-    return membership_.find(name) != nullptr && membership_.find(name)->has_returned;
-  };
-  const auto faults = std::ranges::count_if(
-      doubtful_faults_, [&](const auto& lost) { return std::ranges::all_of(lost, has_returned); });
-  const bool has_had_its_tries = faults >= FaultIsolation::trials_in_a_round && faults >= earlier_rollbacks_;
-  const bool damages = faults_without_loss_ > 1 && few_damaging_nodes().contains(services_.name);
-  return (has_had_its_tries || damages) && membership_.others_can_lead();
-}
-
-/// A connection that breaks once is forgiven. If a test shows nothing, the fault may be of either node.
-void Launcher::blame_link(const Fault& fault) {
-  chooser_.narrow();
-  may_be_left_out_ = fault.nodes;
-  const Member* accused = membership_.at(fault.report.peer());
-  if (!accused || fault.report.kind() == wire::FaultReport::UNEXPLAINED) return;
-  const bool is_shown = links_.fails_test(fault.reporter, accused->name());
-  std::optional<Quarantine::Sentence> sentence;
-  if (!is_shown) {
-    sentence = chooser_.quarantine().note_broken_link(fault.reporter, accused->name(), services_.name,
-                                                      services_.loop.now());
-  }
-  set_aside(sentence, false);
-  if (is_shown || sentence || fault.report.kind() == wire::FaultReport::UNREACHABLE)
-    links_.distrust(fault.reporter, accused->name());
 }
 
 void Launcher::tell_of_left_out(const Sessions& nodes) {
@@ -437,12 +377,12 @@ void Launcher::note_lack_of_nodes(bool lacks) {
   lacks_nodes_ = now - lacking_nodes_since_.value_or(now) > longest_lack_of_nodes;
 }
 
-void Launcher::set_aside(const std::optional<Quarantine::Sentence>& sentence, bool tell_clients) {
-  if (!sentence) return;
-  const std::string text =
-      fmt::format("node {} is set aside for {:.0f} s", sentence->node, seconds_of(sentence->term));
-  services_.log("{}", text);
-  if (tell_clients) cause_ += ", so " + text;
+void Launcher::set_aside(const Blame::Finding& finding, bool tell_clients) {
+  for (const auto& [node, term] : finding.sentences) {
+    const std::string text = fmt::format("node {} is set aside for {:.0f} s", node, seconds_of(term));
+    services_.log("{}", text);
+    if (tell_clients) cause_ += ", so " + text;
+  }
 }
 
 /// Of the latest epoch. A node that was not in it knows only their number.
@@ -453,7 +393,7 @@ size_t Launcher::absent_nodes() const {
 }
 
 bool Launcher::gathered(const RunMetadata& run, Verdict& verdict) {
-  if (services_.loop.now() < not_before_) {
+  if (services_.loop.now() < blame_.not_before()) {
     verdict.waiting = "about to try again: " + cause_;
     return false;
   }
@@ -477,8 +417,8 @@ bool Launcher::gathered(const RunMetadata& run, Verdict& verdict) {
 bool Launcher::has_room(const WorkerSet& chosen, Verdict& verdict) const {
   if (services_.loop.now() >= try_full_disks_at_) return true;
   const auto roomy = [this](const Member* member) {
-    return usable_disk_bytes(*member) != 0 &&
-           (failed_saves_ < failed_saves_to_wait || !member->latest.disk_refuses());
+    return usable_disk_bytes(*member) != 0 && (failed_saves_ < failed_saves_to_wait ||
+                                               !(member->latest.disk_refuses() || member->has_suspect_disk));
   };
   if (std::ranges::count_if(chosen.nodes, roomy) >= chosen.redundancy.copies) return true;
   verdict.waiting = fmt::format("waiting for room on {} disks: {}", chosen.redundancy.copies, cause_);
@@ -489,7 +429,7 @@ bool Launcher::has_room(const WorkerSet& chosen, Verdict& verdict) const {
 bool Launcher::bring_within_reach(const RunMetadata& run, const StoredState* unannounced_checkpoint,
                                   const WorkerSet& worker_set, Source& source, Verdict& verdict) {
   if (!source.manifest || chooser_.has_broken_link(worker_set)) return true;
-  relay_.shun(few_damaging_nodes());
+  relay_.shun(blame_.few_damaging_nodes());
   const Manifest newest = *source.manifest;
   const auto is_within_reach = [&](Manifest& state) { return relay_.narrow(state, worker_set); };
   if (is_within_reach(*source.manifest)) return true;

@@ -5,12 +5,8 @@
 // get some time to come back, and then it is recomputed from an older state. If no lost node explains
 // the last fault, the members first test their links.
 //
-// No fault comes back for ever. Nodes and links that keep failing are put in quarantine, and disks that
-// refuse shards become last resorts. For any other fault the nodes are left out in turn
-// (fault_isolation.hpp). After a round of faults that the coordinator may have caused, it passes its role on.
-// A report that outlasts a second round fails the run. A few nodes that are seen to damage their messages are
-// left out at once, and neither coordinate nor are restored from. If the run needs them, their faults count
-// too.
+// No fault comes back for ever. suspects/blame.hpp says whom the next epoch does without, and when the
+// coordinator passes its role on. An unexplained fault that outlasts a second coordinator fails the run.
 #pragma once
 
 #include <optional>
@@ -28,7 +24,6 @@ using Sessions = std::map<std::string, uint64_t>;
 
 /// Those of `nodes` that have left the membership, or have begun a new session.
 std::vector<std::string> lost_of(const Sessions& nodes, const Membership& membership);
-/// An edit of the metadata, which tells a new coordinator whom to wait for.
 /// Begins a change of the table of nodes. Only when the registry is idle.
 void set_states(Registry& registry, const std::vector<const Member*>& members, NodeTable::State state);
 /// An edit of the metadata, which fences every earlier epoch.
@@ -41,8 +36,7 @@ wire::FaultReport broken_link_to(const Address& peer);
 class Launcher {
  public:
   Launcher(const Services& services, const Registry& registry, Membership& membership,
-           ReplicaIndex& replica_index, Quarantine& quarantine, LinkGraph& links,
-           const std::function<void()>& changed);
+           ReplicaIndex& replica_index, LinkGraph& links, const std::function<void()>& changed);
 
   /// An epoch on `nodes` has ended by a fault, which `reporter` may have seen.
   void note_fault(Sessions nodes, const std::string& reporter, const wire::FaultReport& report);
@@ -56,6 +50,9 @@ class Launcher {
   /// These nodes have saved a step.
   void note_progress(const Sessions& nodes);
   void forget_run();
+  void note_reached(std::optional<uint64_t> step) { furthest_step_ = std::max(furthest_step_, step); }
+  /// That any of this coordinator's epochs has reached, so that no rule is fatal up to there.
+  std::optional<uint64_t> furthest_step() const { return furthest_step_; }
   /// The running epoch's state takes so much memory.
   void note_memory(double bytes);
   /// Whether the next epoch is to step on the draining nodes too, since the others may lack the memory. Its
@@ -98,9 +95,9 @@ class Launcher {
   /// Whether part of the last saved step is on no member.
   bool lacks_saved_step() const { return missing_since_.has_value(); }
   bool needs_other_coordinator() const { return models_.needs_other_coordinator() || passes_role_on_; }
-  /// Those seen to damage their messages since the last save. None if they are most, since the damage may
-  /// then be done elsewhere.
-  std::set<std::string> few_damaging_nodes() const;
+  /// Whether it is to get no region either. For unexplained faults, a trial has shown that not to help.
+  bool blames_coordinator() const { return passes_role_on_ && !unexplained_epoch_; }
+  const Blame& blame() const { return blame_; }
 
  private:
   struct Fault {
@@ -112,16 +109,14 @@ class Launcher {
   double room_bytes(const RunMetadata& run) const;
   bool takes_draining_nodes(const RunMetadata& run);
   void judge(const Fault& fault);
-  void search_for_cause(const Fault& fault, const std::string& peer);
-  bool note_damaged_messages();
+  Blame::Evidence evidence_of(const Fault& fault) const;
   bool is_hopeless(const RunMetadata& run, Verdict& verdict) const;
-  bool should_pass_role_on() const;
-  void blame_link(const Fault& fault);
+  void judge_link(const Blame::Evidence& fault);
   void tell_of_left_out(const Sessions& nodes);
   void note_lack_of_nodes(bool lacks);
   bool bring_within_reach(const RunMetadata& run, const StoredState* unannounced_checkpoint,
                           const WorkerSet& worker_set, Source& source, Verdict& verdict);
-  void set_aside(const std::optional<Quarantine::Sentence>& sentence, bool tell_clients);
+  void set_aside(const Blame::Finding& finding, bool tell_clients);
   size_t absent_nodes() const;
   bool gathered(const RunMetadata& run, Verdict& verdict);
   bool has_room(const WorkerSet& chosen, Verdict& verdict) const;
@@ -134,29 +129,25 @@ class Launcher {
   ReplicaIndex& replica_index_;
   LinkGraph& links_;
 
+  Blame blame_;
   WorkerSetChooser chooser_;
   ModelSupply models_;
   Relay relay_;
   VanishingWatch vanishing_watch_;
+  std::optional<uint64_t> furthest_step_;
   Shortages shortages_;
-  std::string shortage_;               ///< until the next launch that is to step
-  std::optional<double> state_bytes_;  ///< in the last epoch that had a state
-  bool has_lacked_memory_ = false;     ///< since then
-  std::optional<Fault> fault_;         ///< until the roll call tells whose it was
-  std::optional<Fault> link_fault_;    ///< from then until the links have been tested
-  Sessions may_be_left_out_;           ///< for the last fault, which clients are yet to be told
+  std::string shortage_;                       ///< until the next launch that is to step
+  std::optional<double> state_bytes_;          ///< in the last epoch that had a state
+  bool has_lacked_memory_ = false;             ///< since then
+  std::optional<Fault> fault_;                 ///< until the roll call tells whose it was
+  std::optional<Blame::Evidence> link_fault_;  ///< from then until the links have been tested
+  Sessions may_be_left_out_;                   ///< for the last fault, which clients are yet to be told
   std::string cause_;
   bool has_launched_ = false;
-  uint32_t faults_without_loss_ = 0;                  ///< since the last save
-  std::optional<uint64_t> unexplained_epoch_;         ///< the latest that has ended by such a fault
+  std::optional<uint64_t> unexplained_epoch_;         ///< the latest that has ended by an unexplained fault
   std::map<std::string, uint64_t> damaged_messages_;  ///< each member's count at the last launch
-  std::set<std::string> damaging_nodes_;              ///< that have sent any of those since the last save
-  bool needs_damaging_nodes_ = false;                 ///< the last launch could not do without them
-  /// Those since the last save that this coordinator may have caused, each with the nodes that were lost.
-  std::vector<std::vector<std::string>> doubtful_faults_;
-  int64_t earlier_rollbacks_ = 0;  ///< since the last save, under other coordinators
+  int64_t earlier_rollbacks_ = 0;                     ///< since the last save, under other coordinators
   bool passes_role_on_ = false;
-  Duration not_before_{};
   std::optional<Duration> missing_since_;  ///< the last saved step
 
   std::optional<Duration> unsaved_since_;

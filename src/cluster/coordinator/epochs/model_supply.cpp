@@ -3,7 +3,7 @@
 namespace halo {
 namespace {
 
-constexpr Duration first_pause = 5s;
+constexpr Duration time_for_a_trial = 5s;
 /// For the nodes that hear no coordinator to find this one.
 constexpr Duration time_for_others_to_join = 15s;
 /// For which this node may fail to fetch the model, before another is to try.
@@ -119,11 +119,13 @@ bool ModelSupply::send_trial(const RunMetadata& run, const std::string& plugin, 
                              bool keep) {
   const Duration now = services_.loop.now();
   Trial& trial = trials_[member.name()];
-  if (trial.session != member.session) trial = {member.session};
-  const bool follows_success = keep && !trial.keep;
-  if (now < trial.sent + trial.pause && !follows_success) return false;
-  trial = {member.session, static_cast<uint64_t>(now.count()), now,
-           std::max(first_pause, (follows_success ? 1 : 2) * trial.pause), keep};
+  SuspectTable& suspects = membership_.suspects();
+  const Suspect model{Suspect::model, member.name(), std::to_string(run.id())};
+  if (trial.session != member.session || (keep && !trial.keep)) suspects.acquit(model);
+  suspects.note_use(model, now);
+  if (suspects.is_sentenced(model)) return false;
+  suspects.sentence(model, now);
+  trial = {member.session, static_cast<uint64_t>(now.count()), now, keep};
   wire::LoadTrial message;
   message.set_serial(trial.serial);
   message.set_run(run.id());
@@ -137,7 +139,7 @@ bool ModelSupply::send_trial(const RunMetadata& run, const std::string& plugin, 
 ptrdiff_t ModelSupply::trials_under_way() const {
   return std::ranges::count_if(trials_, [now = services_.loop.now(), this](const auto& entry) {
     const Member* member = membership_.find(entry.first);
-    return member != nullptr && !has_answered(*member) && now < entry.second.sent + first_pause;
+    return member != nullptr && !has_answered(*member) && now < entry.second.sent + time_for_a_trial;
   });
 }
 

@@ -1,8 +1,9 @@
 // Gets the coordinator a run's model, and finds out which members can load it.
 //
 // That one node cannot load a model says little of the model: the machine may lack a library, or memory. So
-// such a node is only left out, and is asked to try again, less often each time. If it is the coordinator,
-// it has all the others try, and makes way for any that can. Only if none can is the model at fault.
+// such a node is only left out, and is asked to try again after each term of the SuspectTable. If it is the
+// coordinator, it has all the others try, and makes way for any that can. Only if none can is the model at
+// fault.
 #pragma once
 
 #include "cluster/coordinator/facts/replica_index.hpp"
@@ -17,7 +18,7 @@ std::string load_failure(const Member& member, uint64_t run);
 
 class ModelSupply {
  public:
-  ModelSupply(const Services& services, const Membership& membership, ReplicaIndex& replica_index,
+  ModelSupply(const Services& services, Membership& membership, ReplicaIndex& replica_index,
               std::function<void()> changed)
       : services_(services),
         membership_(membership),
@@ -40,7 +41,6 @@ class ModelSupply {
     uint64_t session = 0;
     uint64_t serial = 0;
     Duration sent{};
-    Duration pause{};
     bool keep = false;
   };
 
@@ -53,7 +53,7 @@ class ModelSupply {
   bool has_answered(const Member& member) const;
 
   const Services& services_;
-  const Membership& membership_;
+  Membership& membership_;
   ReplicaIndex& replica_index_;
   std::function<void()> changed_;
 

@@ -24,9 +24,9 @@ std::optional<wire::Heartbeat::Part> part_in(uint64_t epoch, uint64_t run, const
 }
 
 /// Whether every call of this step has returned in some epoch, so that no rule can be fatal there.
-bool has_completed(const RunMetadata& run, uint64_t step) {
+bool has_completed(const RunMetadata& run, std::optional<uint64_t> reached, uint64_t step) {
   const auto was_later = [step](const Vanishing& loss) { return loss.is_exact() && loss.step() > step; };
-  return last_saved_step(run) >= step || std::ranges::any_of(run.vanishings(), was_later);
+  return reached >= step || std::ranges::any_of(run.vanishings(), was_later);
 }
 
 Duration rest_after(const wire::Heartbeat::Part& part) {
@@ -43,17 +43,19 @@ std::string names_in(const Vanishings& vanishings) {
 }  // namespace
 
 VanishingWatch::Finding VanishingWatch::consider(const Metadata& metadata, const RunMetadata& run,
-                                                 const Membership& membership, Duration now) {
+                                                 const Membership& membership,
+                                                 std::optional<uint64_t> furthest_step, Duration now) {
+  const std::optional<uint64_t> reached = std::max(furthest_step, last_saved_step(run));
   const auto is_absent = [&](const std::string& name) { return membership.find(name) == nullptr; };
   const std::vector<std::string> lost = membership.absent_from(metadata.epoch());
   const auto part = part_in(metadata.epoch(), run.id(), membership);
   const bool is_new = run.stepping() && !lost.empty();
-  if (is_new && (!part || has_completed(run, part->step()))) return {};
+  if (is_new && (!part || has_completed(run, reached, part->step()))) return {};
 
   Finding finding;
   Vanishings& vanishings = finding.vanishings;
   for (const Vanishing& earlier : run.vanishings()) {
-    const bool is_past = last_saved_step(run) >= earlier.step() ||
+    const bool is_past = reached >= earlier.step() ||
                          (part && earlier.step() < part->step() && (earlier.is_exact() || part->is_exact()));
     if (!is_past && is_absent(earlier.node())) *vanishings.Add() = earlier;
   }

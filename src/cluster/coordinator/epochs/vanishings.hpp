@@ -27,7 +27,7 @@ class VanishingWatch {
 
   /// Call it before each launch, once the members have left the metadata's latest epoch.
   Finding consider(const Metadata& metadata, const RunMetadata& run, const Membership& membership,
-                   Duration now);
+                   std::optional<uint64_t> furthest_step, Duration now);
 
  private:
   struct Rest {

@@ -7,6 +7,8 @@
 namespace halo {
 namespace {
 
+constexpr Duration least_sound_age = 15s;
+
 double budget_of(const Member* member) {
   return static_cast<double>(memory_budget(member->status().memory_limit_bytes()));
 }
@@ -49,15 +51,11 @@ Worth worth_of(const MemberSet& set, const std::vector<const Member*>& members, 
 
 WorkerSet WorkerSetChooser::choose(const RunMetadata& run, bool with_draining) {
   with_draining_ = with_draining;
-  return choose_fit(run);
-}
-
-WorkerSet WorkerSetChooser::choose_fit(const RunMetadata& run) {
+  review_nodes();
   const RunDefinition& definition = run.definition();
   if (std::exchange(membership_version_, membership_.version()) != membership_.version()) narrow();
   Reasons unable;
   for (const auto& [name, member] : membership_.members()) {
-    for (const std::string& predecessor : member.predecessors) quarantine_.inherit(name, predecessor);
     if (const std::string failure = load_failure(member, run.id()); !failure.empty())
       unable[name] = "it " + failure;
   }
@@ -74,29 +72,46 @@ WorkerSet WorkerSetChooser::choose_fit(const RunMetadata& run) {
   if (!linked.lack.empty()) return able;
   left_out_ = std::move(unlinked);
   if (kinds_taken_back_ > 0) return linked;
-  // A trial must be made even if those in quarantine have to step for it, since they may have been misjudged.
+  // A trial must be made even if sentenced nodes have to step for it, since they may have been misjudged.
   Reasons suspected = unable;
-  for (const auto& [name, member] : membership_.members()) {
-    if (fault_isolation_.suspects(name))
+  for (const std::string& name : blame_.trial()) {
+    if (membership_.find(name))
       suspected.try_emplace(name, "a fault keeps coming back, and the run is being tried without it");
   }
-  Reasons unfit = with_quarantined(suspected);
-  if (fault_isolation_.has_suspects() && !without(unfit, definition).lack.empty())
-    unfit = std::move(suspected);
+  Reasons unfit = with_sentenced(suspected);
+  if (!blame_.trial().empty() && !without(unfit, definition).lack.empty()) unfit = std::move(suspected);
   unfit = unfit.size() == unable.size() ? left_out_ : with_unlinked(std::move(unfit), definition);
   return choose_among_linked(linked, std::move(unfit), definition);
 }
 
-WorkerSetChooser::Reasons WorkerSetChooser::with_quarantined(Reasons unfit) const {
+/// A node with a new name may be one that has just failed, so it inherits those failures. It is rid of them
+/// once it has lasted as a sound machine would: where machines come and go, all are young.
+void WorkerSetChooser::review_nodes() {
+  std::vector<Duration> ages;
+  for (const auto& [name, member] : membership_.members()) ages.push_back(member.heard - member.arrived);
+  const auto median = ages.begin() + std::ssize(ages) / 2;
+  std::ranges::nth_element(ages, median);
+  for (const auto& [name, member] : membership_.members()) {
+    for (const std::string& predecessor : member.predecessors) suspects_.inherit(name, predecessor);
+    if (member.heard - member.arrived > std::max(least_sound_age, *median / 3)) suspects_.disinherit(name);
+    suspects_.restart_term({Suspect::node, name}, member.joined);
+  }
+}
+
+WorkerSetChooser::Reasons WorkerSetChooser::with_sentenced(Reasons unfit) const {
   Duration failing_nodes_heard = Duration::max();
   for (const auto& [name, member] : membership_.members()) {
-    if (quarantine_.remembers(name)) failing_nodes_heard = std::min(failing_nodes_heard, member.heard);
+    if (suspects_.remembers({Suspect::node, name}))
+      failing_nodes_heard = std::min(failing_nodes_heard, member.heard);
   }
   for (const auto& [name, member] : membership_.members()) {
     if (member.is_stranger && member.arrived > failing_nodes_heard)
       unfit.try_emplace(name, "it is new, and a node that has failed before has not been heard since");
-    const auto term = quarantine_.term_of(name, member.joined, services_.loop.now());
-    if (!term || !member.counts(with_draining_)) continue;
+    if (!member.counts(with_draining_)) continue;
+    if (suspects_.is_sentenced({Suspect::processor, name}))
+      unfit.try_emplace(name, "it is so slow that it holds the others up; it gets work again when it is not");
+    const auto term = suspects_.term_of({Suspect::node, name}, services_.loop.now());
+    if (!term) continue;
     unfit.try_emplace(
         name, fmt::format("it or its links keep failing; it gets work again once it has lasted {:.0f} s",
                           seconds_of(*term)));
@@ -184,10 +199,8 @@ void WorkerSetChooser::expect_equal_boxes(const Ownership& old) {
 
 void WorkerSetChooser::note_launch(const WorkerSet& worker_set) {
   room_launched_ = room_of(worker_set);
-  for (const Member* member : worker_set.nodes) {
-    quarantine_.note_work(member->name(), member->joined, services_.loop.now());
-    fault_isolation_.acquit(member->name());
-  }
+  for (const Member* member : worker_set.nodes)
+    suspects_.note_use({Suspect::node, member->name()}, services_.loop.now());
 }
 
 bool WorkerSetChooser::note_shortage(const RunMetadata& run) {
@@ -198,7 +211,6 @@ bool WorkerSetChooser::note_shortage(const RunMetadata& run) {
 
 void WorkerSetChooser::forget_run() {
   room_needed_ = 0;
-  fault_isolation_ = {};
   narrow();
   left_out_.clear();
 }

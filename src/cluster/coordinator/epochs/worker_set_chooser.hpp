@@ -3,24 +3,26 @@
 // It leaves out, in this order:
 //   1. those that cannot load the model;
 //   2. as few as it takes for the rest to reach each other;
-//   3. those in quarantine or under suspicion, and those too small for their share.
+//   3. those that are sentenced or on trial (suspects/), and those too small for their share.
 // If the rest are too few, or lack the memory, it takes the third kind after all, and then the second, since
 // nodes whose link is broken may not need it. A worker set's *room* is the size of the state that it could
 // hold if every node had an equal share: its smallest node's memory times their number.
 #pragma once
 
-#include "cluster/coordinator/epochs/fault_isolation.hpp"
 #include "cluster/coordinator/epochs/launch.hpp"
-#include "cluster/coordinator/epochs/quarantine.hpp"
 #include "cluster/coordinator/facts/link_graph.hpp"
+#include "cluster/coordinator/suspects/blame.hpp"
 
 namespace halo {
 
 class WorkerSetChooser {
  public:
-  WorkerSetChooser(const Services& services, const Membership& membership, Quarantine& quarantine,
-                   LinkGraph& links)
-      : services_(services), membership_(membership), quarantine_(quarantine), links_(links) {}
+  WorkerSetChooser(const Services& services, Membership& membership, const Blame& blame, LinkGraph& links)
+      : services_(services),
+        membership_(membership),
+        suspects_(membership.suspects()),
+        blame_(blame),
+        links_(links) {}
 
   /// See worker_set_without.
   WorkerSet choose(const RunMetadata& run, bool with_draining);
@@ -37,25 +39,23 @@ class WorkerSetChooser {
   /// Some node of the last launch has run out of memory. Returns whether another worker set has more room.
   bool note_shortage(const RunMetadata& run);
 
-  Quarantine& quarantine() { return quarantine_; }
-  FaultIsolation& fault_isolation() { return fault_isolation_; }
   void forget_run();
 
  private:
   /// Why each node is left out, by name.
   using Reasons = std::map<std::string, std::string>;
 
-  WorkerSet choose_fit(const RunMetadata& run);
   WorkerSet without(const Reasons& left_out, const RunDefinition& definition) const;
   Reasons with_unlinked(Reasons left_out, const RunDefinition& definition);
-  Reasons with_quarantined(Reasons unfit) const;
+  void review_nodes();
+  Reasons with_sentenced(Reasons unfit) const;
   WorkerSet choose_among_linked(const WorkerSet& linked, Reasons unfit, const RunDefinition& definition);
 
   const Services& services_;
   const Membership& membership_;
-  Quarantine& quarantine_;
+  SuspectTable& suspects_;
+  const Blame& blame_;
   LinkGraph& links_;
-  FaultIsolation fault_isolation_;
   bool with_draining_ = false;  ///< in the last choice
   double room_needed_ = 0;
   double room_launched_ = 0;

@@ -5,9 +5,6 @@ namespace {
 
 /// If all test, there is a connection for each pair.
 constexpr size_t most_nodes_that_all_test = 64;
-constexpr Duration first_term = 20s;
-/// Beyond the end of the term, and as long again as that.
-constexpr Duration time_to_forgive = 60s;
 
 }  // namespace
 
@@ -34,25 +31,6 @@ bool LinkGraph::is_testing() {
   return !testers_.empty();
 }
 
-/// The terms of the other links begin anew, or the first would be tried again before the last was found.
-void LinkGraph::distrust(const std::string& one, const std::string& other) {
-  if (one == other) return;
-  const Duration now = services_.loop.now();
-  for (auto& [link, distrust] : distrusted_) {
-    if (now < distrust.until) distrust.until = now + distrust.term;
-  }
-  Distrust& distrust = distrusted_[std::minmax(one, other)];
-  if (now < distrust.until) return;
-  distrust.term = std::max(first_term, 2 * distrust.term);
-  distrust.until = now + distrust.term;
-}
-
-void LinkGraph::note_save() {
-  std::erase_if(distrusted_, [now = services_.loop.now()](const auto& entry) {
-    return now > entry.second.until + entry.second.term + time_to_forgive;
-  });
-}
-
 bool LinkGraph::fails_test(const std::string& one, const std::string& other) const {
   const auto misses = [](const Member& tester, const Member& peer) {
     return std::ranges::count(tester.latest.unreached(), peer.address()) != 0;
@@ -73,11 +51,13 @@ size_t LinkGraph::index_of(const Member& member) {
 
 void LinkGraph::refresh() {
   const Duration now = services_.loop.now();
-  std::vector<Link> in_term;
-  for (auto& [link, distrust] : distrusted_) {
-    if (now >= distrust.until) continue;
-    if (fails_test(link.first, link.second)) distrust.until = now + distrust.term;
-    if (membership_.find(link.first) && membership_.find(link.second)) in_term.push_back(link);
+  SuspectTable& suspects = membership_.suspects();
+  std::vector<Suspect> in_term;
+  for (const Suspect& link : suspects.all(Suspect::link)) {
+    suspects.note_use(link, now);
+    if (fails_test(link.name, link.other)) suspects.restart_term(link, now);
+    if (suspects.is_sentenced(link) && membership_.find(link.name) && membership_.find(link.other))
+      in_term.push_back(link);
   }
   if (membership_version_ == membership_.links_version() && in_term == in_term_) return;
   membership_version_ = membership_.links_version();
@@ -96,7 +76,7 @@ void LinkGraph::refresh() {
   for (const auto& [name, member] : membership_.members()) {
     for (const Address& peer : member.latest.unreached()) add(member.address(), peer);
   }
-  for (const auto& [one, other] : in_term_)
+  for (const auto& [kind, one, other] : in_term_)
     add(membership_.find(one)->address(), membership_.find(other)->address());
 }
 

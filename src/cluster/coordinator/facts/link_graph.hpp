@@ -1,13 +1,12 @@
 // Which members cannot reach each other. A link that fails in one direction counts as broken.
 //
 // There are two sources. Members test their links when asked, and list the peers that still do not answer in
-// every heartbeat (node/link_tester.hpp). And a link that has ended an epoch is *distrusted*, whatever the
-// tests say, until it has been sound for a term that doubles each time. That covers links that come and go,
-// and faults that a probe does not meet.
+// every heartbeat (node/link_tester.hpp). And a link that has ended an epoch counts as broken for
+// its term in the SuspectTable, whatever the tests say. That covers links that come and go, and faults that a
+// probe does not meet.
 #pragma once
 
 #include <boost/dynamic_bitset.hpp>
-#include <map>
 #include <set>
 #include <unordered_map>
 
@@ -29,34 +28,22 @@ class LinkGraph {
   /// Takes the test further. Returns false once it is over.
   bool is_testing();
 
-  void distrust(const std::string& one, const std::string& other);
-  /// A step has been saved, so links that have long been sound are forgiven.
-  void note_save();
-  void forgive_all() { distrusted_.clear(); }
-
-  /// For each member, those to which its link is broken or distrusted. Valid until the membership changes.
+  /// For each member, those to which its link is broken or sentenced. Valid until the membership changes.
   const std::vector<MemberSet>& broken();
   /// Whether a test has found the link between these members broken, and it still is.
   bool fails_test(const std::string& one, const std::string& other) const;
   size_t index_of(const Member& member);
 
  private:
-  using Link = std::pair<std::string, std::string>;
-  struct Distrust {
-    Duration term{};
-    Duration until{};
-  };
-
   void refresh();
   void ask_to_test(const std::string& name);
 
   const Services& services_;
   Membership& membership_;
   std::set<std::string> testers_;  ///< of the test that is under way
-  std::map<Link, Distrust> distrusted_;
 
   std::optional<uint64_t> membership_version_;  ///< of the rest
-  std::vector<Link> in_term_;
+  std::vector<Suspect> in_term_;
   std::unordered_map<Address, size_t> indices_;
   std::vector<MemberSet> broken_;
 };

@@ -94,6 +94,7 @@ void Membership::consider(wire::Heartbeat heartbeat) {
   member.arrived = clock_.now();
   member.session = ++version_;
   member.joined = services_.loop.now();
+  if (heartbeat.has_blamed_itself()) suspects_.sentence({Suspect::node, status.name()}, member.joined);
   awaits_expected_ &= members_.size() < expected_nodes_;
   ++unanswered_;
   services_.log("node {} has joined", status.name());
@@ -148,7 +149,8 @@ void Membership::update(Member& member, wire::Heartbeat heartbeat) {
   heartbeat.clear_inventory();
   news |= lists_copies;
   if (!std::ranges::equal(heartbeat.unreached(), member.latest.unreached())) ++link_reports_;
-  news |= heartbeat.link_test() != member.latest.link_test();
+  news |= heartbeat.link_test() != member.latest.link_test() ||
+          heartbeat.speed_test() != member.latest.speed_test();
   const bool lists_metadata_files = heartbeat.has_metadata_files();
   if (lists_metadata_files) member.metadata_files.Swap(heartbeat.mutable_metadata_files());
   heartbeat.clear_metadata_files();
@@ -248,17 +250,24 @@ std::vector<std::string> Membership::absent_from(uint64_t epoch) const {
 }
 
 void Membership::judge_disks() {
+  const Duration now = services_.loop.now();
   std::vector<double> seconds;
   for (const auto& [name, member] : members_) seconds.push_back(member.metadata_files.write_seconds());
   if (seconds.empty()) return;
   const auto median = seconds.begin() + (std::ssize(seconds) - 1) / 2;
   std::ranges::nth_element(seconds, median);
   for (auto& [name, member] : members_) {
-    const bool is_slow =
+    member.has_slow_disk =
         member.metadata_files.write_seconds() > std::max(slow_write_seconds, slow_write_ratio * *median);
-    if (std::exchange(member.has_slow_disk, is_slow) == is_slow) continue;
-    services_.log("the disk of node {} is {}", name,
-                  is_slow ? "slow, so copies go elsewhere" : "no longer slow");
+    const bool is_unsound = member.has_slow_disk || member.latest.disk_refuses();
+    const Suspect disk{Suspect::disk, name};
+    is_unsound ? void(suspects_.sentence(disk, now)) : suspects_.note_use(disk, now);
+    const bool is_suspect = suspects_.is_sentenced(disk);
+    if (std::exchange(member.has_suspect_disk, is_suspect) == is_suspect) continue;
+    services_.log("the disk of node {} {}", name,
+                  !is_suspect            ? "is tried again"
+                  : member.has_slow_disk ? "is slow, so copies go elsewhere"
+                                         : "is avoided");
     describe_site(member);
   }
 }
@@ -410,6 +419,12 @@ void Membership::ask_to_test_links(const std::string& name) {
   call(member);
 }
 
+void Membership::ask_to_test_speed(const std::string& name) {
+  Member& member = members_.at(name);
+  member.speed_test = services_.loop.now().count();
+  call(member);
+}
+
 void Membership::nominate(const std::string& name) {
   const Member& member = members_.at(name);
   wire::HeartbeatReply heartbeat_reply = heartbeat_reply_for(&member);
@@ -435,6 +450,7 @@ wire::HeartbeatReply Membership::heartbeat_reply_for(const Member* member) const
   if (member->awaits_folder_id()) heartbeat_reply.set_folder_id(member->issued_folder_id);
   if (member->leaving || member->awaits_folder_id())
     heartbeat_reply.set_incarnation(member->latest.incarnation());
+  if (member->owes_speed_test()) heartbeat_reply.set_speed_test(member->speed_test);
   if (member->owes_link_test()) {
     heartbeat_reply.mutable_link_test()->set_id(member->link_test);
     for (const auto& [address, name] : names_) heartbeat_reply.mutable_link_test()->add_peers(address);

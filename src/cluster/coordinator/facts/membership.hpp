@@ -17,6 +17,7 @@
 #include <map>
 
 #include "cluster/coordinator/facts/speed_memory.hpp"
+#include "cluster/coordinator/suspects/suspect_table.hpp"
 #include "cluster/node_table.hpp"
 #include "cluster/services.hpp"
 #include "cluster/timing.hpp"
@@ -30,9 +31,10 @@ struct Member {
   wire::Heartbeat::Inventory inventory;  ///< has its copies only while the hooks are called
   uint32_t site = 0;                     ///< see Membership::site; differs for each whole inventory
   bool has_slow_disk = false;
-  uint64_t session = 0;      ///< differs each time that a node is taken on
-  bool leaving = false;      ///< by the table of nodes, or by its own word
-  bool is_draining = false;  ///< it is leaving, and the table has not retired it yet
+  bool has_suspect_disk = false;  ///< it is serving a term, since it was slow or refused a shard
+  uint64_t session = 0;           ///< differs each time that a node is taken on
+  bool leaving = false;           ///< by the table of nodes, or by its own word
+  bool is_draining = false;       ///< it is leaving, and the table has not retired it yet
   uint64_t issued_folder_id = 0;
   bool has_returned = false;  ///< this very process had been dropped
   bool is_stranger = false;   ///< its name is new to this coordinator
@@ -46,13 +48,14 @@ struct Member {
   Duration stepped_at{};  ///< in latest.stepped_run
   Duration passed_padding{};
   std::optional<Duration> owes_padding_since;
-  uint64_t link_test = 0;  ///< the latest that it has been asked for
+  uint64_t link_test = 0, speed_test = 0;  ///< the latest that it has been asked for
 
   bool is_retired() const { return leaving && !is_draining; }
   bool counts(bool with_draining) const { return !leaving || (with_draining && is_draining); }
   uint64_t folder_key() const { return halo::folder_key(latest.folder_id(), name()); }
   bool awaits_folder_id() const { return issued_folder_id != 0 && issued_folder_id != latest.folder_id(); }
   bool owes_link_test() const { return link_test != 0 && latest.link_test() != link_test; }
+  bool owes_speed_test() const { return speed_test != 0 && latest.speed_test() != speed_test; }
   const NodeStatus& status() const { return latest.status(); }
   const std::string& name() const { return status().name(); }
   const Address& address() const { return status().address(); }
@@ -61,7 +64,7 @@ struct Member {
   /// refused a copy may do so with the next, and a slow one would hold up every save.
   Replica as_replica() const {
     const bool last_resort = metadata_files.disk_fails() || latest.disk_refuses() ||
-                             !inventory.unreadable().empty() || has_slow_disk;
+                             !inventory.unreadable().empty() || has_suspect_disk;
     return {name(),      address(), status().machine(), status().rack(), status().free_disk_bytes(), leaving,
             last_resort, medium()};
   }
@@ -146,6 +149,7 @@ class Membership {
   void invite_absentees();
 
   SpeedMemory& speeds() { return speeds_; }
+  SuspectTable& suspects() { return suspects_; }
 
   void call_roll();
   /// Tells the members that the term is over, so that they look for a successor at once.
@@ -159,6 +163,7 @@ class Membership {
   /// To all members, and to the outsiders.
   void ask_to_test_links(const std::string& name);
   bool owes_link_test(const std::string& name) const { return find(name) && find(name)->owes_link_test(); }
+  void ask_to_test_speed(const std::string& name);
   void set_outsiders(std::vector<Address> nodes) { outsiders_ = std::move(nodes); }
   /// Asks the member to become the coordinator.
   void nominate(const std::string& name);
@@ -196,6 +201,7 @@ class Membership {
   std::map<Address, wire::Heartbeat> early_;
   Members members_;
   SpeedMemory speeds_;
+  SuspectTable suspects_;
   std::map<Address, std::string> names_;
   uint64_t version_ = 0;
   std::vector<std::unique_ptr<Site>> sites_{1};

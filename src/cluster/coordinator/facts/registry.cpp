@@ -203,24 +203,14 @@ void Registry::persist() {
   }));
 }
 
-/// If the store and the keepers grant small requests but never this change, the fault is with this node or
-/// its links.
+/// The election ends the leadership sooner if the store or the keepers are out of reach. So a change that
+/// keeps failing is down to this node or its links.
 void Registry::note_unpersisted() {
-  const auto judge = [this, version = change_->metadata.version()](bool is_granted) {
-    if (!is_granted || !change_ || change_->metadata.version() != version) return unpersisted_since_.reset();
-    const Duration now = services_.loop.now();
-    if (!unpersisted_since_) unpersisted_since_ = now;
-    if (now - *unpersisted_since_ < longest_unpersisted) return;
-    give_up(Corrupt(
-        "etcd and the keepers answer, but do not take the metadata; check this machine and its links"));
-  };
-  leadership_->store.list(
-      coordinator_key, lifetime_.guard([this, judge](const std::optional<Store::Listing>& listing) {
-        if (!listing) return judge(false);
-        leadership_->keeper.read_revision(
-            generation(),
-            lifetime_.guard([judge](std::optional<Store::Revision> got) { judge(got.has_value()); }));
-      }));
+  const Duration now = services_.loop.now();
+  if (!unpersisted_since_) unpersisted_since_ = now;
+  if (now - *unpersisted_since_ < longest_unpersisted) return;
+  give_up(
+      Corrupt("etcd and the keepers answer, but do not take the metadata; check this machine and its links"));
 }
 
 void Registry::show_change() {

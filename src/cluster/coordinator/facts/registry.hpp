@@ -111,7 +111,7 @@ class Registry {
   Metadata metadata_;
   MetadataLog log_;
   std::optional<Change> change_;
-  std::optional<Duration> unpersisted_since_;  ///< while the keepers have answered all else
+  std::optional<Duration> unpersisted_since_;
   bool ready_ = false;
   bool deposed_ = false;
   uint64_t looks_wanted_ = 0;

@@ -18,8 +18,7 @@ EpochJob::EpochJob(const JobContext& context)
       collector_(context.collector),
       control_(context.control),
       changed_(context.changed),
-      launcher_(services_, registry_, membership_, replica_index_, context.quarantine, context.links,
-                changed_) {}
+      launcher_(services_, registry_, membership_, replica_index_, context.links, changed_) {}
 
 void EpochJob::note_fault(const Epoch& epoch, const std::string& reporter, const wire::FaultReport& report) {
   if (report.kind() == wire::FaultReport::FATAL) fatal_ = report.text();

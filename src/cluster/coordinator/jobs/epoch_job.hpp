@@ -42,7 +42,6 @@ struct JobContext {
   const MetadataFileReplicator& replicator;
   Reconciler& reconciler;
   GarbageCollector& collector;
-  Quarantine& quarantine;
   LinkGraph& links;
   EpochControl& control;
   std::function<void()> changed;

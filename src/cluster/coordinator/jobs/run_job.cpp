@@ -17,11 +17,7 @@ constexpr const char* mending_history = "a client is waiting for lost history, w
 }  // namespace
 
 RunJob::RunJob(const JobContext& context, ReplayJob& replay_job)
-    : EpochJob(context),
-      replay_job_(replay_job),
-      replicator_(context.replicator),
-      quarantine_(context.quarantine),
-      links_(context.links) {}
+    : EpochJob(context), replay_job_(replay_job), replicator_(context.replicator) {}
 
 bool RunJob::prepare() {
   if (!registry_.active_run()) return false;
@@ -190,7 +186,7 @@ void RunJob::watch_members(Epoch& epoch) {
 }
 
 void RunJob::steer(Epoch& epoch) {
-  furthest_step_ = std::max(furthest_step_, epoch.reached_step());
+  launcher_.note_reached(epoch.reached_step());
   if (!epoch.set_last_step(run().definition().steps())) return control_.fault("the last step was changed");
   release_after_deletions(epoch);
   if (idle_since_ && epoch.reached_step()) {
@@ -360,7 +356,7 @@ void RunJob::judge_deaths() {
   RunMetadata judged = run();
   std::optional<std::string> verdict;
   for (const auto& [node, death] : std::exchange(deaths_, {})) {
-    if (!verdict && is_news(judged, death)) verdict = add_death(judged, death, furthest_step_);
+    if (!verdict && is_news(judged, death)) verdict = add_death(judged, death, launcher_.furthest_step());
   }
   if (verdict) {
     finish(RUN_FAILED, *verdict);
@@ -436,14 +432,12 @@ void RunJob::forget_run() {
   if (epoch()) control_.end_epoch();
   set_unannounced_checkpoint(std::nullopt);
   launcher_.forget_run();
-  quarantine_ = {};
-  links_.forgive_all();
+  membership_.suspects().forget_run();
   stop_orders_.clear();
   orderly_ = recovering_ = false;
   waiting_.clear();
   fatal_.clear();
   deaths_.clear();
-  furthest_step_.reset();
   idle_since_.reset();
   delays_.Clear();
 }

@@ -82,8 +82,6 @@ class RunJob final : public EpochJob {
 
   ReplayJob& replay_job_;
   const MetadataFileReplicator& replicator_;
-  Quarantine& quarantine_;
-  LinkGraph& links_;
 
   std::optional<Resizer> resizer_;  ///< of the running epoch
   bool members_changed_ = false;    ///< since the metadata counted them
@@ -100,8 +98,7 @@ class RunJob final : public EpochJob {
   bool save_failed_ = false;         ///< since the last launch
   Launcher::Suspicions suspicions_;  ///< of the launch that is beginning
   std::string waiting_;
-  std::map<std::string, Death> deaths_;    ///< that the metadata lacks, by node
-  std::optional<uint64_t> furthest_step_;  ///< that any of this coordinator's epochs has reached
+  std::map<std::string, Death> deaths_;  ///< that the metadata lacks, by node
 
   std::optional<Duration> idle_since_;  ///< until an epoch has its first state
   CostSums delays_;                     ///< that no saved step has counted yet

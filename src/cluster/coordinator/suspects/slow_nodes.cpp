@@ -1,0 +1,95 @@
+#include "cluster/coordinator/suspects/slow_nodes.hpp"
+
+#include "cluster/timing.hpp"
+
+namespace halo {
+namespace {
+
+/// Over the median node's time for an agent, and over the slower control's time for the test. Sound rented
+/// machines are within a factor of two of their median.
+constexpr double slowness_to_test = 2.5, slowness_to_fail = 4;
+constexpr int tests_to_fail = 3;
+/// A node that is busy for less of a step is timed too roughly.
+constexpr double least_busy_share = 0.1;
+/// These bound what tests cost a run whose regions differ in cost.
+constexpr Duration time_between_suspicions = 1s, time_to_test_again = 60s;
+
+}  // namespace
+
+SlowNodes::Orders SlowNodes::review(std::span<const Pace> nodes, Duration now) {
+  Orders orders;
+  if (candidates_.empty()) {
+    if (now >= not_before_) choose_candidates(nodes, now);
+  } else if (!judge_tests(nodes, now, orders)) {
+    return orders;
+  }
+  if (candidates_.empty()) return orders;
+  not_before_ = now + time_between_suspicions;
+  std::ranges::merge(candidates_, controls_, std::back_inserter(orders.tests));
+  return orders;
+}
+
+void SlowNodes::choose_candidates(std::span<const Pace> nodes, Duration now) {
+  std::vector<const Pace*> stepping;
+  double step_seconds = 0, waiting_threads = 0;
+  for (const Pace& node : nodes) {
+    if (node.busy_seconds <= 0 || suspects_.is_sentenced({Suspect::processor, node.name})) continue;
+    stepping.push_back(&node);
+    step_seconds = std::max(step_seconds, node.step_seconds);
+  }
+  const auto waiting_of = [&](const Pace& node) {
+    return node.threads * (1 - node.busy_seconds / step_seconds);
+  };
+  for (const Pace* node : stepping) waiting_threads += waiting_of(*node);
+  if (stepping.empty()) return;
+  std::ranges::stable_sort(stepping, {}, &Pace::cost);
+  const size_t median = (stepping.size() - 1) / 2;
+  controls_ = {stepping[median]->name};
+  if (median > 0) controls_.push_back(stepping[median - 1]->name);
+
+  std::erase_if(tested_, [&](const auto& entry) { return now - entry.second.time > time_to_test_again; });
+  for (const Pace* node : stepping) {
+    const double slowness = node->cost() / stepping[median]->cost();
+    const bool costs_more_than_it_gives = waiting_threads - waiting_of(*node) > node->threads / slowness;
+    if (slowness < slowness_to_test || node->busy_seconds < least_busy_share * step_seconds ||
+        !costs_more_than_it_gives || slowness < 2 * tested_[node->name].slowness)
+      continue;
+    tested_[node->name] = {slowness, now};
+    candidates_.push_back(node->name);
+  }
+  for (const Pace& node : nodes) {
+    const Suspect suspect{Suspect::processor, node.name};
+    if (suspects_.is_sentenced(suspect) && !suspects_.term_of(suspect, now)) candidates_.push_back(node.name);
+  }
+  std::ranges::sort(candidates_);
+  std::ranges::sort(controls_);
+  failed_tests_ = 0;
+}
+
+bool SlowNodes::judge_tests(std::span<const Pace> nodes, Duration now, Orders& orders) {
+  std::map<std::string, double> results;
+  double usual_seconds = 0;
+  for (const Pace& node : nodes) {
+    const bool is_control = std::ranges::binary_search(controls_, node.name);
+    if (!is_control && !std::ranges::binary_search(candidates_, node.name)) continue;
+    if (!node.test_seconds) return false;
+    if (is_control) usual_seconds = std::max(usual_seconds, *node.test_seconds);
+    if (!is_control) results[node.name] = *node.test_seconds;
+  }
+  candidates_.clear();
+  if (usual_seconds == 0) return true;  // The controls have gone.
+  ++failed_tests_;
+  for (const auto& [name, seconds] : results) {
+    suspects_.note_use({Suspect::processor, name}, now);
+    if (seconds < slowness_to_fail * usual_seconds) continue;
+    if (failed_tests_ < tests_to_fail) {
+      candidates_.push_back(name);
+    } else {
+      orders.sentences[name] = suspects_.sentence({Suspect::processor, name}, now);
+      tested_.erase(name);
+    }
+  }
+  return true;
+}
+
+}  // namespace halo
