@@ -150,3 +150,4 @@
 | A drained machine that came back just as another was lost cost a second rollback (a test of `Resizing`) | Connections to it were closed only at the next change of nodes, and a new epoch took it back first | A plan has the others hang up as soon as nothing depends on it |
 | The 217th node got 2.1% less than its share (`Resize.EndsInEvenShares…`) | Cuts stay where they are within 0.01%, so each other node kept that much, and the newcomer lacked the sum | A resize places its cuts exactly |
 | A confirmed import with one holder that had the entry was lost with that one disk; and a run never began if both holders refused entries (an independent attack) | The first remedy protected one copy, and the repair counted copies that had no entry | [Uploads of an earlier branch are never abandoned, and such copies are made again](attack-on-entries.md#both-remedies-are-needed) |
+| A drain never ended after every file of the model was lost (seed 900000032) | Only the draining node had the model in memory, and since the reconciler such a node wrote no copy | It writes one, as any node does |

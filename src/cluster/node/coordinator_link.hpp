@@ -41,7 +41,6 @@ class CoordinatorLink {
   void beat();
   void receive(const wire::HeartbeatReply& heartbeat_reply);
   void broken(const Address& peer);
-  void stop_storing_models() { model_copy_.stop(); }
 
  private:
   void tick();

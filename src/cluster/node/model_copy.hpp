@@ -1,7 +1,8 @@
 // Keeps the model that a node has loaded on that node's disk too.
 //
 // A model cannot be recomputed, and no saved step can be read without it. So every node that steps a run
-// holds a copy, and writes it again from memory if the file is lost.
+// holds a copy, and writes it again from memory if the file is lost. So does a node that is being drained:
+// it may be the last that has the model.
 #pragma once
 
 #include "cluster/services.hpp"
@@ -16,11 +17,6 @@ class ModelCopy {
   void tick();
   /// The model of a forgotten run is not written again.
   void note(const IdSet& forgotten);
-  /// For a node that is leaving, which gets no new copies.
-  void stop() {
-    not_before_ = Duration::max();
-    storing_.reset();
-  }
 
  private:
   const Services& services_;
