@@ -12,6 +12,9 @@ constexpr double skin_share = 0.1;
 constexpr double most_skins_across = 0x1p25;
 /// Below this, the square of a distance may underflow in a term that takes floats.
 constexpr double least_range_for_extents = 0x1p-40;
+/// Of searching for a fast agent in one step, where anchoring an agent and listing its pairs costs 1.
+constexpr double fast_cost = 5;
+constexpr double shortest_renewal_period = 8, longest_renewal_period = 1024;
 
 Marking marking_for(const SearchRules::Kind& kind, double resolution) {
   Marking marking;
@@ -47,7 +50,8 @@ SearchRules::SearchRules(const Model& its_model, Simd most, bool with_audits)
       kernels(search_kernels_for(most)),
       audits(with_audits),
       kinds(model.world.kinds.size()),
-      direct(direct_length(domain)) {
+      direct(direct_length(domain)),
+      renewal_periods(kinds.size()) {
   const Vec3 size = domain.size();
   for (uint32_t k = 0; k < kinds.size(); ++k) {
     Kind& kind = kinds[k];
@@ -71,6 +75,15 @@ SearchRules::SearchRules(const Model& its_model, Simd most, bool with_audits)
   }
   for (uint32_t i = 0; i < model.world.subpopulations.size(); ++i)
     kinds[model.world.subpopulations[i].kind].subpopulations.push_back(i);
+}
+
+// With a period of n, an agent's step costs 1 / n + fast_cost * turning_fast * n / 2.
+void SearchRules::plan_renewals(uint32_t kind, double turning_fast) const {
+  const double best = std::sqrt(2 / (fast_cost * turning_fast));
+  const double period =
+      std::clamp(best * std::numbers::sqrt2, shortest_renewal_period, longest_renewal_period);
+  renewal_periods[kind].store(turning_fast > 0 ? std::bit_floor(static_cast<uint64_t>(period)) : 0,
+                              std::memory_order_relaxed);
 }
 
 Window SearchRules::window(const Box& box, double reach) const {

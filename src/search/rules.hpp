@@ -1,4 +1,4 @@
-// What all the searches of a node share, and which never changes.
+// What all the searches of a node share.
 #pragma once
 
 #include <atomic>
@@ -31,6 +31,8 @@ struct SearchRules {
   }
   /// Holds all that is within `reach` of the box.
   Window window(const Box& box, double reach) const;
+  /// Sets the period that costs least, if this share of the kind's agents turns fast in each step.
+  void plan_renewals(uint32_t kind, double turning_fast) const;
 
   const Model& model;
   const Domain& domain;
@@ -41,6 +43,9 @@ struct SearchRules {
   double direct = 0;  ///< as in PairGeometry
   /// False while the node has no memory to spare. Sources then give up their anchors, and nothing is kept.
   mutable std::atomic<bool> may_keep = true;
+  /// For each kind: its anchors are renewed in the states that this divides, or never if it is 0. All sources
+  /// do that together, since a block lists its pairs anew whenever one that it reads has new anchors.
+  mutable std::vector<std::atomic<uint64_t>> renewal_periods;
   mutable std::atomic<uint64_t> anchorings = 0;  ///< gives each setting of anchors a number of its own
 };
 

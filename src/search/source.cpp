@@ -13,6 +13,8 @@ constexpr double largest_fast_share = 0.4;
 /// Anchors have not paid if they were given up, or set anew, after fewer states than these.
 constexpr uint64_t states_before_giving_up = 8, states_between_sorts = 3;
 constexpr uint64_t first_pause = 8, longest_pause = 512;
+/// After a pause, anchors are tried again in a state that this divides.
+constexpr uint64_t trial_period = 16;
 
 /// Calls visit(first, count) for each run of neighbouring slots, counted from the page's first.
 void for_each_run(const PageSlots& page, const auto& visit) {
@@ -67,6 +69,13 @@ void SearchSource::note_lifetime(Kind& kind, const Shown& last, uint64_t worthwh
   kind.paused_until = state_ + kind.pause;
 }
 
+bool SearchSource::is_renewal_due(uint32_t k) const {
+  const uint64_t period = rules_.renewal_periods[k].load(std::memory_order_relaxed);
+  if (shown(state_, k).anchored != nullptr) return period != 0 && state_ % period == 0;
+  return state_ >= kinds_[k].paused_until && state_ % std::max(period, trial_period) == 0 &&
+         rules_.may_keep.load(std::memory_order_relaxed);
+}
+
 void SearchSource::begin(uint64_t state, const Box& box) {
   const bool follows = has_begun_ && state == state_ + 1;
   has_begun_ = true;
@@ -93,7 +102,7 @@ void SearchSource::begin(uint64_t state, const Box& box) {
     }
     kind.anchors = has_anchors ? Marking::Anchors::follow : Marking::Anchors::none;
     kind.has_marks = had_anchors || rules_.kinds[k].extent_tick != 0;
-    if (!follows) restart(k);
+    if (!follows || is_renewal_due(k)) restart(k);
   }
 }
 
@@ -159,10 +168,13 @@ void SearchSource::add(uint32_t k, const detail::Crowd& now, const void* before,
 }
 
 void SearchSource::end() {
-  for (uint32_t k = 0; k < kinds_.size(); ++k)
+  for (uint32_t k = 0; k < kinds_.size(); ++k) {
+    if (const uint64_t age = state_ - current(k).anchored_in; age != 0)
+      kinds_[k].turning_fast = static_cast<double>(fast(k)) / static_cast<double>(age);
     kinds_[k].gives_up =
         std::exchange(kinds_[k].is_unwanted, false) || !rules_.may_keep.load(std::memory_order_relaxed) ||
         static_cast<double>(fast(k)) > largest_fast_share * static_cast<double>(current(k).count);
+  }
 }
 
 size_t SearchSource::fast(uint32_t kind) const {

@@ -1,8 +1,9 @@
 // What one block, or one peer's ghosts, shows of a state to the searches of the blocks round it.
 //
-// When a kind is sorted, each agent's position becomes its anchor. The agent is anchored for as long as it
-// stays within a skin of there and keeps its extent. From then on it is fast, as newborns are. Indices and
-// pairs of anchored agents can be kept until the next sort; fast agents are searched afresh.
+// When a kind is sorted, and at each renewal between sorts, each agent's position becomes its anchor. The
+// agent is anchored for as long as it stays within a skin of there and keeps its extent. From then on it is
+// fast, as newborns are. Indices and pairs of anchored agents can be kept until anchors are next set; fast
+// agents are searched afresh.
 //
 // Once too many are fast, the source gives up, and all of the kind are fast. If that came early, it sets no
 // anchors for a while. No result depends on any of this.
@@ -38,7 +39,7 @@ class SearchSource {
   /// All its agents are in `box`.
   void begin(uint64_t state, const Box& box);
   /// Sets a kind's anchors anew. Call it after `begin` if the kind's slots were renumbered. It is implied if
-  /// the state does not follow the last.
+  /// the state does not follow the last, or if a renewal is due.
   void restart(uint32_t kind);
   /// Takes each shown agent once, and writes the marks of its position in `now`. Those must be 0, or copied
   /// from `before`, which is the column of the last state. Pass null for that if the slots are new and were
@@ -52,8 +53,10 @@ class SearchSource {
   const SlotList& members(uint64_t state, uint32_t subpopulation) const {
     return members_[subpopulation][state % 2];
   }
-  /// How many are fast in the last state; 0 if it has no anchors, since a sort would not help.
+  /// How many are fast in the last state; 0 if it has no anchors, since a renewal would not help.
   size_t fast(uint32_t kind) const;
+  /// How many have turned fast in each state, of late.
+  double turning_fast(uint32_t kind) const { return kinds_[kind].turning_fast; }
   size_t bytes() const;
 
  private:
@@ -65,10 +68,12 @@ class SearchSource {
     bool gives_up = false;   ///< in the next state
     bool is_unwanted = false;
     uint64_t pause = 0, paused_until = 0;
+    double turning_fast = 0;
   };
 
   Shown& current(uint32_t kind) { return kinds_[kind].shown[state_ % 2]; }
   Box inner_box(double width) const;
+  bool is_renewal_due(uint32_t kind) const;
   void note_lifetime(Kind& kind, const Shown& last, uint64_t worthwhile) const;
 
   const SearchRules& rules_;

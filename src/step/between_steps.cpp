@@ -123,8 +123,9 @@ void merge_arrivals(const MergeTools& tools, Block& block, uint64_t state, const
                     Tally& tally) {
   const Model& model = *tools.rules.model;
   Arrivals& arrived = block.arrivals[state % 2];
-  for (uint32_t kind = 0; kind < block.kinds.size(); ++kind) tally.slots[kind].fast += block.shown.fast(kind);
   if (step.replaced_neighbour) tools.sorter.forget_outward_links(block);
+  for (uint32_t kind = 0; kind < block.kinds.size(); ++kind)
+    tally.slots[kind].turning_fast += block.shown.turning_fast(kind);
   take_ghost_sources(tools.sorter, block, arrived.ghost_sources);
   take_in_agents(tools, block, state, step, tally);
   if (tools.rules.testing.audits) audit_slots(tools.access, block, state);

@@ -8,11 +8,10 @@ namespace halo {
 namespace {
 
 // What each wastes in a step, where sorting an agent and listing its pairs costs 1.
-constexpr double vacant_cost = 0.25, unsorted_cost = 0.1, fast_cost = 1.4;
+constexpr double vacant_cost = 0.25;
+constexpr double unsorted_cost = 0.1;
 // A sort also costs something for each table, and for the other kinds' agents, whose links and pairs change.
 constexpr double table_cost = 32, other_agent_cost = 1.0 / 32;
-/// Pairs that would have to be listed more often are not worth keeping.
-constexpr double shortest_period_for_pairs = 6;
 /// Vacant slots take memory, so they should stay below this share of the agents.
 constexpr double most_vacant_share = 1.0 / 8;
 constexpr double longest_period = 1024;
@@ -23,12 +22,8 @@ uint64_t period_for(const SlotCounts& counts, uint64_t all_agents, uint64_t step
                       other_agent_cost * real(all_agents - counts.agents);
   const double vacant = real(counts.vacant);
   if (vacant > 4 * most_vacant_share * cost) return 1;
-  const double slots_waste = vacant_cost * vacant + unsorted_cost * real(counts.unsorted);
-  const auto best_for = [&](double waste) {
-    return waste > 0 ? std::sqrt(2 * cost * real(steps) / waste) : INFINITY;
-  };
-  double period = best_for(slots_waste + fast_cost * real(counts.fast));
-  if (period < shortest_period_for_pairs) period = best_for(slots_waste);
+  const double waste = vacant_cost * vacant + unsorted_cost * real(counts.unsorted);
+  double period = waste > 0 ? std::sqrt(2 * cost * real(steps) / waste) : INFINITY;
   if (vacant > 0) period = std::min(period, most_vacant_share * cost * real(steps) / vacant);
   if (std::isinf(period)) return 0;
   return std::bit_floor(static_cast<uint64_t>(std::clamp(period * std::sqrt(2.0), 1.0, longest_period)));
@@ -40,7 +35,7 @@ SlotCounts& SlotCounts::operator+=(const SlotCounts& other) {
   agents += other.agents;
   vacant += other.vacant;
   unsorted += other.unsorted;
-  fast += other.fast;
+  turning_fast += other.turning_fast;
   tables += other.tables;
   return *this;
 }
@@ -53,6 +48,8 @@ void SortPlanner::learn(uint64_t state, std::span<const SlotCounts> counts) {
   for (const SlotCounts& some : counts) all_agents += some.agents;
   for (size_t index = 0; index < counts.size(); ++index) {
     Kind& kind = kinds_[index];
+    rules_.search.plan_renewals(index,
+                                counts[index].turning_fast / static_cast<double>(counts[index].agents + 1));
     const auto later = std::ranges::lower_bound(kind.sorts, state);
     if (later == kind.sorts.begin()) continue;
     kind.sorts.erase(kind.sorts.begin(), later - 1);

@@ -1,9 +1,9 @@
 // Chooses the states in which each kind is sorted. No result depends on them.
 //
-// Between sorts, steps grow dearer: slots fall vacant, arrivals lie out of order, and agents leave the skins
-// of their kept pairs. If that waste grows by r of a sort's cost in each step, sorting every sqrt(2 / r)
-// steps costs least. The period is rounded to a power of two, and a kind is sorted in the states that it
-// divides. So nodes sort in the same steps without telling each other, and none waits for another's sort.
+// Between sorts, steps grow dearer: slots fall vacant, and arrivals lie out of order. If that waste grows by
+// r of a sort's cost in each step, sorting every sqrt(2 / r) steps costs least. The period is rounded to a
+// power of two, and a kind is sorted in the states that it divides. So nodes sort in the same steps without
+// telling each other, and none waits for another's sort.
 #pragma once
 
 #include <vector>
@@ -17,8 +17,9 @@ using SortedKinds = std::vector<bool>;
 
 /// Of one kind in one state, before any sort.
 struct SlotCounts {
-  uint64_t agents = 0, vacant = 0, unsorted = 0, fast = 0;
+  uint64_t agents = 0, vacant = 0, unsorted = 0;
   uint64_t tables = 0;
+  double turning_fast = 0;  ///< as in SearchSource
 
   SlotCounts& operator+=(const SlotCounts& other);
 };

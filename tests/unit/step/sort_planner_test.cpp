@@ -19,7 +19,6 @@ std::vector<uint64_t> sorts(uint64_t first, uint64_t last, const SlotCounts& was
   for (uint64_t state = first + 1; state <= last; ++state) {
     const bool is_sorted = planner.choose({state - 1}, false)[0];
     counts[0] += waste;
-    counts[0].fast = std::min(counts[0].fast, counts[0].agents);
     planner.learn(state, counts);
     if (!is_sorted) continue;
     states.push_back(state);
@@ -31,12 +30,12 @@ std::vector<uint64_t> sorts(uint64_t first, uint64_t last, const SlotCounts& was
 TEST(SortPlanner, AKindAtRestIsNeverSorted) { EXPECT_THAT(sorts(0, 3000, {}), ElementsAre()); }
 
 TEST(SortPlanner, NodesThatDifferALittleSortInTheSameStates) {
-  EXPECT_THAT(sorts(0, 100, {.fast = 120}), ElementsAre(32, 64, 96));
-  EXPECT_THAT(sorts(5, 100, {.fast = 170}), ElementsAre(32, 64, 96));
+  EXPECT_THAT(sorts(0, 100, {.unsorted = 1680}), ElementsAre(32, 64, 96));
+  EXPECT_THAT(sorts(5, 100, {.unsorted = 2380}), ElementsAre(32, 64, 96));
 }
 
 TEST(SortPlanner, AgentsThatAllMoveAreNotSortedForTheSakeOfTheirPairs) {
-  EXPECT_LE(sorts(0, 100, {.fast = 60'000}).size(), 4);
+  EXPECT_THAT(sorts(0, 100, {.turning_fast = 60'000}), ElementsAre());
 }
 
 TEST(SortPlanner, VacantSlotsDoNotPileUp) {
