@@ -209,7 +209,9 @@ struct World {
   template <class Kind>
   HALO_DETAIL_ONLY_IN_SETUP void extent(auto function) {
     const uint32_t kind = detail::listed_index<Kind>();
+    const bool replaces_another = bool(extents[kind]);
     extents[kind] = detail::make_extents<Kind>(function);
+    extents[kind].replaces_another = replaces_another;
     extents[kind].serial = ++extents_declared;
   }
 

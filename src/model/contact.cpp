@@ -15,11 +15,17 @@ void mark_pairs_apart(const detail::Extents& of_selves, const detail::Extents& o
   of_selves.of_slots(batch.selves.visible, batch.self, batch.count, selves.data());
   of_others.of_slots(batch.others.visible, batch.other, batch.count, others.data());
   for (size_t i = 0; i < batch.count; ++i) {
-    const float touching = selves[i] + others[i];
-    const bool is_finite = std::isfinite(touching);
-    if (is_finite && length(detail::offset_in_batch<Real>(batch, i)) < touching) continue;
-    batch.x[i] = is_finite ? detail::no_term : detail::bad_term;
-    batch.y[i] = batch.z[i] = 0;
+    const float touching = std::max(selves[i], 0.0F) + std::max(others[i], 0.0F);  // NaN stays NaN
+    if (!std::isfinite(touching)) [[unlikely]] {
+      batch.x[i] = detail::bad_term;
+      batch.y[i] = batch.z[i] = 0;
+      continue;
+    }
+    // A mask, since a branch could not be predicted.
+    const int32_t touches = -int32_t{length(detail::offset_in_batch<Real>(batch, i)) < touching};
+    batch.x[i] = (batch.x[i] & touches) | (detail::no_term & ~touches);
+    batch.y[i] &= touches;
+    batch.z[i] &= touches;
   }
 }
 
@@ -30,7 +36,8 @@ detail::Extents wider_of(const detail::Extents& a, const detail::Extents& b) {
     others.resize(count);
     a.of_slots(visible, slots, count, extents);
     b.of_slots(visible, slots, count, others.data());
-    for (size_t i = 0; i < count; ++i) extents[i] = std::max(extents[i], others[i]);
+    for (size_t i = 0; i < count; ++i)
+      extents[i] = std::isnan(others[i]) ? others[i] : std::max(extents[i], others[i]);
   }};
 }
 

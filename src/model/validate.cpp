@@ -161,6 +161,9 @@ void validate_pair_sum(const World& world, size_t index) {
       require(!term.in_contact || own || world.extents[kind],
               "pair sum {0}: a term is for agents in contact, so {1} needs a world.extent<{1}>(...)", index,
               world.kinds[kind].name);
+      require(!term.in_contact || own || !world.extents[kind].replaces_another,
+              "pair sum {}: {} has several extents, so declare each before the terms that are to use it",
+              index, world.kinds[kind].name);
     }
     std::pair kinds{term.self_kind, term.other_kind};
     if (sum.antisymmetric && kinds.first > kinds.second) std::swap(kinds.first, kinds.second);

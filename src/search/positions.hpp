@@ -41,8 +41,8 @@ inline constexpr uint32_t anchored = uint32_t{1} << 30;
 /// Six bits hold the extent in ticks, rounded up. 0 stands for any extent.
 inline constexpr int extent_shift = 24;
 inline constexpr uint32_t largest_extent = 63;
-/// The anchor's x, y and z in ticks, modulo 256.
-inline constexpr uint32_t anchor_bits = (uint32_t{1} << extent_shift) - 1;
+/// The offset from the anchor in ticks: a signed byte for each axis.
+inline constexpr uint32_t stray_bits = (uint32_t{1} << extent_shift) - 1;
 }  // namespace mark
 
 /// One generation of one kind's positions.

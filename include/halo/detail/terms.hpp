@@ -25,12 +25,13 @@ namespace lanes {
 struct Term;
 }
 
-/// Gives the extents of agents of one kind. None is negative, and one is infinite if the model's function
-/// throws or gives NaN.
+/// Gives the extents of agents of one kind as the model's function does, or NaN if that throws. Whoever reads
+/// them takes a negative one for 0, and NaN for infinite.
 struct Extents {
   /// For the agents in `slots`, or if that is null for the first `count`.
   std::function<void(const std::byte* visible, const uint32_t* slots, size_t count, float* extents)> of_slots;
   uint32_t serial = 0;  ///< of its declaration
+  bool replaces_another = false;
 
   explicit operator bool() const { return of_slots != nullptr; }
   void operator()(const std::byte* visible, size_t count, float* extents) const {
@@ -162,11 +163,15 @@ template <class Kind>
 Extents make_extents(auto function) {
   return {[function](const std::byte* visible, const uint32_t* slots, size_t count,
                      float* __restrict extents) {
-    constexpr float infinite = std::numeric_limits<float>::infinity();
-    for (size_t i = 0; i < count; ++i) {
-      const Visible<Kind>& agent = visible_at<Kind>(visible, slots != nullptr ? slots[i] : i);
-      const float extent = unless_it_throws([&] { return static_cast<float>(function(agent)); }, infinite);
-      extents[i] = extent >= 0 ? extent : extent < 0 ? 0 : infinite;
+    const auto of = [&](size_t slot) {
+      return unless_it_throws([&] { return static_cast<float>(function(visible_at<Kind>(visible, slot))); },
+                              std::numeric_limits<float>::quiet_NaN());
+    };
+    if (slots != nullptr) {
+      for (size_t i = 0; i < count; ++i) extents[i] = of(slots[i]);
+    } else {
+#pragma GCC unroll 4
+      for (size_t i = 0; i < count; ++i) extents[i] = of(i);
     }
   }};
 }
@@ -175,10 +180,17 @@ template <class Kind>
 SubpopulationSpec make_subpopulation(auto test) {
   static_assert(visible_bytes<Kind> != 0, "a subpopulation is chosen by fields that are in HALO_VISIBLE");
   const auto members = [test](const std::byte* visible, size_t count, uint16_t* bits) {
+    const auto passes = [&](size_t i) {
+      return unless_it_throws([&] { return bool(test(visible_at<Kind>(visible, i))); }, true);
+    };
     for (size_t first = 0; first < count; first += group_slots) {
       uint32_t group = 0;
-      for (size_t i = std::min(count, first + group_slots); i-- > first;)
-        group += group + unless_it_throws([&] { return bool(test(visible_at<Kind>(visible, i))); }, true);
+      if (first + group_slots <= count) {
+#pragma GCC unroll 8
+        for (size_t i = group_slots; i > 0; --i) group += group + passes(first + i - 1);
+      } else {
+        for (size_t i = count; i-- > first;) group += group + passes(i);
+      }
       bits[first / group_slots] = static_cast<uint16_t>(group);
     }
   };

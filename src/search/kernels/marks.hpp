@@ -16,10 +16,10 @@ class PointGroup {
  public:
   static constexpr uint32_t in_row = lanes / 4;
 
-  HWY_INLINE static Quads load(const FixedPoint* points) {
-    return transposed(load_words(&points[0].x), load_words(&points[in_row].x),
-                      load_words(&points[2 * in_row].x), load_words(&points[3 * in_row].x));
-  }
+  HWY_INLINE explicit PointGroup(const FixedPoint* points)
+      : rows_{load_words(&points[0].x), load_words(&points[in_row].x), load_words(&points[2 * in_row].x),
+              load_words(&points[3 * in_row].x)} {}
+
   HWY_INLINE static hn::Vec<Words> agent_of_lane() {
     const auto lane = hn::Iota(Words(), 0);
     return hn::Add(hn::Mul(hn::And(lane, every_word(3)), every_word(in_row)), hn::ShiftRight<2>(lane));
@@ -29,92 +29,111 @@ class PointGroup {
     return hn::Add(hn::ShiftLeft<2>(hn::And(agent, every_word(in_row - 1))),
                    hn::ShiftRight<std::countr_zero(in_row)>(agent));
   }
-  HWY_INLINE static void store_marks(hn::Vec<Words> marks, hn::Mask<Words> fourth_words, FixedPoint* points) {
+
+  HWY_INLINE hn::Vec<Words> marks() const { return transposed(rows_[0], rows_[1], rows_[2], rows_[3]).marks; }
+  /// In ticks: a saturated byte for each axis, and a fourth that means nothing.
+  HWY_INLINE hn::Vec<Chars> moves_from(const PointGroup& before, hn::Vec<Words> tick_bits) const {
+    const auto row = [&](size_t i) HWY_ATTR {
+      return hn::Sub(hn::Shr(rows_[i], tick_bits), hn::Shr(before.rows_[i], tick_bits)).raw;
+    };
+#if HWY_TARGET == HWY_AVX3
+    return {_mm512_packs_epi16(_mm512_packs_epi32(row(0), row(1)), _mm512_packs_epi32(row(2), row(3)))};
+#else
+    return {_mm256_packs_epi16(_mm256_packs_epi32(row(0), row(1)), _mm256_packs_epi32(row(2), row(3)))};
+#endif
+  }
+  HWY_INLINE void store_with(hn::Vec<Words> marks, FixedPoint* points) const {
     const auto store = [&](size_t row, hn::Vec<Words> its_marks) HWY_ATTR {
-      uint32_t* const words = &points[row * in_row].x;
-      store_words(hn::IfThenElse(fourth_words, its_marks, load_words(words)), words);
+#if HWY_TARGET == HWY_AVX3
+      store_words({_mm512_mask_blend_epi32(0x8888, rows_[row].raw, its_marks.raw)}, &points[row * in_row].x);
+#else
+      store_words({_mm256_blend_epi32(rows_[row].raw, its_marks.raw, 0x88)}, &points[row * in_row].x);
+#endif
     };
     store(0, hn::Broadcast<0>(marks));
     store(1, hn::Broadcast<1>(marks));
     store(2, hn::Broadcast<2>(marks));
     store(3, marks);
   }
+
+ private:
+  std::array<hn::Vec<Words>, 4> rows_;
 };
 
+/// Min and Max give their second argument if the first is NaN, which so counts as too large to hold.
 HWY_INLINE hn::Vec<Words> extent_marks(const float* extents, float per_tick) {
   const auto ticks = hn::Mul(hn::LoadU(Floats(), extents), hn::Set(Floats(), per_tick));
-  const auto whole = hn::ConvertTo(Ints(), hn::Min(ticks, hn::Set(Floats(), mark::largest_extent)));
-  return hn::ShiftLeft<mark::extent_shift>(
-      hn::And(hn::Add(hn::BitCast(Words(), whole), every_word(1)), every_word(mark::largest_extent)));
+  const auto held = hn::Max(hn::Min(ticks, hn::Set(Floats(), mark::largest_extent)), hn::Zero(Floats()));
+  const auto in_low_bits = hn::BitCast(Words(), hn::Add(hn::Floor(held), hn::Set(Floats(), 0x1p23F + 1)));
+  return hn::ShiftLeft<mark::extent_shift>(hn::And(in_low_bits, every_word(mark::largest_extent)));
 }
 
 /// The columns begin at the page. It rewrites the bytes of all slots in a group that shows an agent.
-inline PageSlots mark_page(const Marking marking, const PageSlots shown, FixedPoint* now,
-                           const FixedPoint* before, const float* extents) {
-  PageSlots anchored{shown.first};
+template <Marking::Anchors anchors>
+PageSlots mark_page(const Marking marking, const PageSlots shown, FixedPoint* now, const FixedPoint* before,
+                    const float* extents) {
+  using GroupBits = std::array<hwy::UnsignedFromSize<lanes / 8>, page_slots / lanes>;
+  auto bits = std::bit_cast<GroupBits>(shown.bits);
   const auto agent_of_lane = PointGroup::agent_of_lane(), lane_of_agent = PointGroup::lane_of_agent();
   const auto bit_of_lane = hn::Shl(every_word(1), agent_of_lane);
-  const auto fourth_words = hn::Eq(hn::And(hn::Iota(Words(), 0), every_word(3)), every_word(3));
-  const auto tick_bits = every_word(marking.tick_bits);
+  const auto tick_bits = every_word(marking.tick_bits), stray_bits = every_word(mark::stray_bits);
   for (size_t first = 0; first < page_slots; first += lanes) {
-    const uint32_t present = lanes_of(shown, first);
+    const uint32_t present = bits[first / lanes];
     if (present == 0) continue;
-    const Quads at = PointGroup::load(now + first);
+    const PointGroup at(now + first);
     auto marks = every_word(0);
     if (extents != nullptr)
       marks = permuted(extent_marks(extents + first, marking.per_extent_tick), agent_of_lane);
-    if (marking.anchors != Marking::Anchors::none) {
-      const auto x = hn::Shr(at.x, tick_bits), y = hn::Shr(at.y, tick_bits), z = hn::Shr(at.z, tick_bits);
-      const auto anchor = hn::Or3(packed_bytes(x, y, z), marks, every_word(mark::anchored));
-      if (marking.anchors == Marking::Anchors::follow) {
-        const Quads was = PointGroup::load(before + first);
-        const auto move = [&](hn::Vec<Words> to, hn::Vec<Words> units) HWY_ATTR {
-          const auto from = hn::Shr(units, tick_bits);
-          return hn::Sub(hn::Max(from, to), hn::Min(from, to));
-        };
-        const auto far = hn::AndNot(every_word(Marking::longest_move),
-                                    hn::Or3(move(x, was.x), move(y, was.y), move(z, was.z)));
-        const auto changed = hn::AndNot(every_word(mark::anchor_bits), hn::Xor(anchor, was.marks));
-        const auto near = hn::Lt(squared_distances(anchor, was.marks), every_word(marking.skin_squared + 1));
-        marks = hn::IfThenElse(hn::And(near, hn::Eq(hn::Or(far, changed), every_word(0))), was.marks, marks);
-      } else {
-        marks = anchor;
-      }
-      const uint64_t bits = present & have(permuted(marks, lane_of_agent), every_word(mark::anchored));
-      anchored.bits[first / 64] |= bits << first % 64;
+    if constexpr (anchors == Marking::Anchors::set) marks = hn::Or(marks, every_word(mark::anchored));
+    if constexpr (anchors == Marking::Anchors::follow) {
+      const PointGroup was(before + first);
+      const auto moved = hn::SaturatedAdd(hn::BitCast(Chars(), was.marks()), at.moves_from(was, tick_bits));
+      const auto strays = hn::And(hn::BitCast(Words(), hn::Max(moved, hn::Set(Chars(), -127))), stray_bits);
+      const auto near = hn::Lt(hn::BitCast(Ints(), squared_distances(strays, every_word(0))),
+                               hn::BitCast(Ints(), every_word(marking.skin_squared + 1)));
+      const auto if_anchored = hn::Or(marks, every_word(mark::anchored));
+      const auto stays = hn::VecFromMask(
+          Words(),
+          hn::And(hn::RebindMask(Words(), near), hn::Eq(hn::AndNot(stray_bits, was.marks()), if_anchored)));
+      marks = hn::OrAnd(marks, stays, hn::Or(if_anchored, strays));
+      bits[first / lanes] =
+          present & bits_of(hn::MaskFromVec(hn::BitCast(Ints(), permuted(stays, lane_of_agent))));
     }
-    PointGroup::store_marks(hn::IfThenElse(hn::TestBit(every_word(present), bit_of_lane), marks, at.marks),
-                            fourth_words, now + first);
+    if (present != filled_by(lanes))
+      marks = hn::IfThenElse(hn::TestBit(every_word(present), bit_of_lane), marks, at.marks());
+    at.store_with(marks, now + first);
   }
-  return anchored;
+  if (anchors == Marking::Anchors::none) bits = {};
+  return {shown.first, std::bit_cast<decltype(shown.bits)>(bits)};
 }
 
 #else
 
-inline PageSlots mark_page(const Marking& marking, const PageSlots& shown, FixedPoint* now,
-                           const FixedPoint* before, const float* extents) {
+template <Marking::Anchors anchors>
+PageSlots mark_page(const Marking marking, const PageSlots shown, FixedPoint* now, const FixedPoint* before,
+                    const float* extents) {
   PageSlots anchored{shown.first};
-  const bool follows = marking.anchors == Marking::Anchors::follow;
-  for (uint32_t i = 0; i < page_slots; ++i) {
-    if (!shown.has(i)) continue;
-    const float extent = extents == nullptr ? INFINITY : extents[i] * marking.per_extent_tick;
+  shown.for_each([&](uint32_t i) {
+    const float extent = extents == nullptr ? INFINITY : std::max(extents[i] * marking.per_extent_tick, 0.0F);
     const uint32_t marks =
         extent < mark::largest_extent ? (static_cast<uint32_t>(extent) + 1) << mark::extent_shift : 0;
-    const FixedPoint was = follows ? before[i] : now[i];
-    const std::array to{now[i].x, now[i].y, now[i].z}, from{was.x, was.y, was.z};
-    uint32_t anchor = marks | mark::anchored, squares = 0;
-    bool stays = marking.anchors != Marking::Anchors::none;
-    for (size_t axis = 0; axis < 3; ++axis) {
-      const uint32_t ticks = to[axis] >> marking.tick_bits;
-      anchor |= (ticks & 255) << 8 * axis;
-      const int32_t away = static_cast<int32_t>((ticks - (was.marks >> 8 * axis)) << 24) >> 24;
-      squares += away * away;
-      stays &= std::abs(int64_t{ticks} - (from[axis] >> marking.tick_bits)) <= Marking::longest_move;
+    uint32_t if_anchored = marks | mark::anchored;
+    bool stays = anchors == Marking::Anchors::set;
+    if (anchors == Marking::Anchors::follow && (before[i].marks & ~mark::stray_bits) == if_anchored) {
+      const std::array to{now[i].x, now[i].y, now[i].z}, from{before[i].x, before[i].y, before[i].z};
+      int64_t squares = 0;
+      for (size_t axis = 0; axis < 3; ++axis) {
+        const int64_t move = int64_t{to[axis] >> marking.tick_bits} - (from[axis] >> marking.tick_bits);
+        const int64_t stray =
+            std::clamp<int64_t>(static_cast<int8_t>(before[i].marks >> 8 * axis) + move, -127, 127);
+        if_anchored |= (stray & 255) << 8 * axis;
+        squares += stray * stray;
+      }
+      stays = squares <= marking.skin_squared;
     }
-    if (follows) stays &= squares <= marking.skin_squared && (anchor ^ was.marks) <= mark::anchor_bits;
-    now[i].marks = !stays ? marks : follows ? was.marks : anchor;
+    now[i].marks = stays ? if_anchored : marks;
     if (stays) anchored.add(i);
-  }
+  });
   return anchored;
 }
 
@@ -122,10 +141,14 @@ inline PageSlots mark_page(const Marking& marking, const PageSlots& shown, Fixed
 
 inline PageSlots set_marks(const Marking& marking, const PageSlots& shown, void* now, const void* before,
                            const float* extents) {
-  if (marking.anchors != Marking::Anchors::follow) before = now;
+  using enum Marking::Anchors;
+  auto* const mark = marking.anchors == follow ? mark_page<follow>
+                     : marking.anchors == set  ? mark_page<set>
+                                               : mark_page<none>;
+  if (marking.anchors != follow) before = now;
   if (marking.per_tick == 0) {
-    return mark_page(marking, shown, static_cast<FixedPoint*>(now) + shown.first,
-                     static_cast<const FixedPoint*>(before) + shown.first, extents);
+    return mark(marking, shown, static_cast<FixedPoint*>(now) + shown.first,
+                static_cast<const FixedPoint*>(before) + shown.first, extents);
   }
   const auto in_ticks = [per_tick = marking.per_tick](const Point& point) HWY_ATTR {
     const auto ticks = [&](double at) HWY_ATTR {
@@ -136,13 +159,13 @@ inline PageSlots set_marks(const Marking& marking, const PageSlots& shown, void*
   Point* const points = static_cast<Point*>(now) + shown.first;
   const Point* const points_before = static_cast<const Point*>(before) + shown.first;
   std::array<FixedPoint, page_slots> ticks{}, ticks_before;
-  if (marking.anchors != Marking::Anchors::none) {
+  if (marking.anchors != none) {
     shown.for_each([&](size_t i) HWY_ATTR {
       ticks[i] = in_ticks(points[i]);
       ticks_before[i] = in_ticks(points_before[i]);
     });
   }
-  const PageSlots anchored = mark_page(marking, shown, ticks.data(), ticks_before.data(), extents);
+  const PageSlots anchored = mark(marking, shown, ticks.data(), ticks_before.data(), extents);
   shown.for_each([&](size_t i) HWY_ATTR { points[i].marks = ticks[i].marks; });
   return anchored;
 }

@@ -73,6 +73,22 @@ TEST(Validate, NamesWhatIsWrongWithPairSums) {
                  [](World& world) { world.pair_sums[0].antisymmetric = true; });
 }
 
+struct Ball {
+  float radius = 0;
+  HALO_VISIBLE(radius)
+};
+
+TEST(Validate, RefusesATermThatCouldMeanEitherOfTwoLaterExtents) {
+  detail::index_of<Ball> = 0;
+  expect_refusal("Cell has several extents", [](World& world) {
+    world.extents.resize(world.kinds.size());
+    world.pair_sums[0].terms = {{.in_contact = true}};
+    world.extent<Ball>([](const auto& ball) { return ball.radius; });
+    EXPECT_NO_THROW(validate_world(world));
+    world.extent<Ball>([](const auto& ball) { return 2 * ball.radius; });
+  });
+}
+
 TEST(Validate, NamesWhatIsWrongWithObservables) {
   expect_refusal("'cells' is used twice", [](World& world) { world.sum("cells"); });
   expect_refusal("not UTF-8", [](World& world) { world.sum("volume in \xb5m"); });
