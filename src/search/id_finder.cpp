@@ -12,7 +12,12 @@ constexpr size_t work_of_a_search = 24, work_of_an_entry = 2;
 
 }  // namespace
 
+void IdFinder::add_hint(Scene::KindSlot agent) {
+  hint_for(agent.kind, surroundings_.scene().crowds[agent.kind].ids[agent.slot]) = agent.slot;
+}
+
 void IdFinder::reset() {
+  has_hints_ = false;
   for (auto& both : tables_) {
     for (Table& table : both) table.work = 0, table.is_built = false;
   }
@@ -30,6 +35,17 @@ const MemberIndex* IdFinder::index_of(Surroundings::Group& group, const Table& t
 }
 
 uint32_t IdFinder::find(Scene::KindSlot asker, uint32_t kind, Id id) {
+  const Scene& scene = surroundings_.scene();
+  if (!std::exchange(has_hints_, true)) {
+    for (auto& hints : hints_) hints.fill(no_slot);
+    for (const auto agents : {scene.visitors, scene.arrived}) {
+      for (const Scene::KindSlot agent : agents) add_hint(agent);
+    }
+  }
+  const uint32_t hint = hint_for(kind, id);
+  add_hint(asker);
+  if (hint != no_slot && scene.crowds[kind].ids[hint] == id) return hint;
+
   const double radius = rules_.domain.radius(), slack = rules_.domain.slack();
   const std::array groups{&surroundings_.fresh(kind), surroundings_.anchored(kind)};
   const bool asker_is_anchored =

@@ -34,10 +34,10 @@ class IdTable {
     return place;
   }
 
- private:
   // Ids that the engine makes are random, but imported ones may just count up.
   static size_t home(Id id, int shift) { return ((id.high + id.low) * 0x9e3779b97f4a7c15U) >> shift; }
 
+ private:
   Array<uint32_t> firsts_, nexts_;
   int shift_ = 0;
 };

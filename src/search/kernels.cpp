@@ -34,7 +34,7 @@ namespace halo::HWY_NAMESPACE {
 inline SearchKernels search_kernels(Simd simd) {
   return {simd,       set_marks,  list_slots,   choose_outside, choose_by_faces, choose_inside,
           locate,     sum_before, search<true>, search<false>,  search_each,     keep_neighbours,
-          sort_lists, measure,    turn_round,   accumulate};
+          sort_lists, measure,    turn_round,   accumulate,     list_terms,      add_listed};
 }
 
 }  // namespace halo::HWY_NAMESPACE

@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "base/array.hpp"
 #include "search/positions.hpp"
 
 namespace halo {
@@ -104,13 +105,23 @@ struct PairColumns {
 /// What a bad term adds to ExactSum::terms: it counts, and makes the total negative.
 constexpr int32_t bad_count = INT32_MIN + 1;
 
-inline void add_term_to(detail::ExactSum& sum, Vector<int32_t> term, int64_t sign) {
-  const int64_t counts = term.x != detail::no_term ? 1 : 0;
-  sum.x += counts * sign * term.x;
-  sum.y += sign * term.y;
-  sum.z += sign * term.z;
-  sum.terms += term.x == detail::bad_term ? bad_count : counts;
-}
+/// One term of one agent's sum, with its sign.
+struct alignas(16) ListedTerm {
+  static constexpr int slot_shift = 8;
+
+  int32_t x, y, z;
+  int32_t count_and_slot;  ///< what it adds to ExactSum::terms, and in spare bits the slot in its page
+
+  static ListedTerm of(const PairColumns& pairs, size_t i, uint32_t slot, int32_t sign) {
+    const int32_t x = pairs.x[i], count = x == detail::bad_term ? bad_count : x == detail::no_term ? 0 : 1;
+    return {count == 1 ? sign * x : 0, sign * pairs.y[i], sign * pairs.z[i],
+            count | static_cast<int32_t>(slot % page_slots << slot_shift)};
+  }
+  size_t slot() const { return static_cast<uint32_t>(count_and_slot >> slot_shift) % page_slots; }
+  void add_to(detail::ExactSum& sum) const {
+    sum = {sum.x + x, sum.y + y, sum.z + z, sum.terms + (count_and_slot & bad_count)};
+  }
+};
 
 /// Items for the slots of some pages. See SlotMap.
 template <class T>
@@ -138,8 +149,7 @@ constexpr uint8_t any = 63;
 /// How the marks of a page's positions are to be set.
 struct Marking {
   enum class Anchors : uint8_t { none, set, follow };
-  /// In ticks. A longer move on any axis loses the anchor, so one that is tested is under 128 ticks from it.
-  static constexpr uint32_t longest_move = 63;
+  /// In ticks. A move that saturates a byte must lead out of the skin from anywhere in it.
   static constexpr double widest_skin = 60;
 
   Anchors anchors = Anchors::none;
@@ -204,6 +214,10 @@ struct SearchKernels {
   /// Adds each term to the sum of `self`, and its negative to that of `other` if those have items.
   void (*accumulate)(const PairColumns& pairs, SlotView<detail::ExactSum> self_sums,
                      SlotView<detail::ExactSum> other_sums) = nullptr;
+  /// Appends each term, times `sign`, to the list of the page that `shifts` gives its slot. See SlotView.
+  void (*list_terms)(const PairColumns& pairs, const uint32_t* slots, int32_t sign, const uint32_t* shifts,
+                     Array<ListedTerm>* lists) = nullptr;
+  void (*add_listed)(std::span<const ListedTerm> terms, detail::ExactSum* page_sums) = nullptr;
 };
 
 /// The best kernels that this processor can run, up to `most`.

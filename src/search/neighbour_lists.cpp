@@ -71,13 +71,12 @@ std::span<const uint32_t> NeighbourLists::of(uint32_t slot, detail::Sought sough
   Answers& answers = answers_to({asking_kind_, sought, range}, turn);
   answers.asked.note(turn);
   if (turn >= answers.end_turn || turn < answers.first_turn) search(answers, asker);
-  if (order == detail::Order::by_id) {
-    answers.asked_sorted.note(turn);
-    if (turn >= answers.sorted_end_turn || turn < answers.sorted_first_turn) sort(answers, turn);
-  }
   const uint32_t* const start = answers.starts.data() + (turn - answers.first_turn);
-  const Array<uint32_t>& entries = order == detail::Order::by_id ? answers.sorted : answers.unsorted;
-  return {entries.data() + start[0], start[1] - start[0]};
+  const size_t count = start[1] - start[0];
+  if (order == detail::Order::by_id) answers.asked_sorted.note(turn);
+  if (order == detail::Order::any || count < 2) return {answers.unsorted.data() + start[0], count};
+  if (turn >= answers.sorted_end_turn || turn < answers.sorted_first_turn) sort(answers, turn);
+  return {answers.sorted.data() + start[0], count};
 }
 
 NeighbourLists::Answers& NeighbourLists::answers_to(const Question& question, uint64_t turn) {

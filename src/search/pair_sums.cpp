@@ -13,6 +13,9 @@ constexpr size_t agents_for_a_sparse_pair = 4;
 /// With more for each agent, measuring those that are out of range costs more than a fresh search.
 constexpr size_t most_kept_pairs_each = 6;
 
+/// Narrower rows of visible fields share their cache lines with so many others that pairs seldom miss them.
+constexpr size_t narrowest_row_to_prefetch = 16;
+
 bool is_anchored(const Surroundings::Group& group) {
   return group.part == Surroundings::Group::Part::anchored;
 }
@@ -37,6 +40,12 @@ std::array<int32_t, 3> near_periods(const Domain& domain, const Box& box) {
     detail::prefetch(positions.column, page.first * bytes, page_slots * bytes);
 }
 
+/// Asks for the cache line in the middle of each slot's row.
+[[gnu::always_inline]] inline void prefetch_rows(const void* column, size_t row_bytes,
+                                                 std::span<const uint32_t> slots) {
+  for (const uint32_t slot : slots) detail::prefetch(column, slot * row_bytes + row_bytes / 2);
+}
+
 void in_batches(const uint32_t* self, const uint32_t* other, size_t count, const auto& take) {
   for (size_t first = 0; first < count; first += PairColumns::capacity) {
     ModelCall::note_progress();
@@ -50,8 +59,8 @@ PairSums::PairSums(const SearchRules& rules, Surroundings& surroundings, SearchA
     : rules_(rules), kernels_(rules.kernels), surroundings_(surroundings), audit_(audit) {
   for (size_t index = 0; index < rules.model.world.pair_sums.size(); ++index) {
     for (const detail::PairTerm& term : rules.model.world.pair_sums[index].terms) {
-      sums_[index].tables.try_emplace(term.self_kind);
-      sums_[index].tables.try_emplace(term.other_kind);
+      sums_[index].tables.try_emplace(term.self_kind, kernels_);
+      sums_[index].tables.try_emplace(term.other_kind, kernels_);
     }
   }
 }
@@ -187,6 +196,13 @@ void PairSums::add_batch(const Job& job, const PairGeometry& geometry, const uin
   count_ += count;
   if (kernels_.measure(geometry, self, other, count, pairs_)) orient_coincident(job.term.self_kind);
   if (pairs_.count == 0) return;
+  // A plain term branches on what it loads, so by itself it would wait for one row after another.
+  for (const auto& [kind, slots] : {std::pair(job.term.self_kind, pairs_.self.data()),
+                                    std::pair(job.term.other_kind, pairs_.other.data())}) {
+    const size_t bytes = rules_.model.world.kinds[kind].visible_bytes;
+    if (!job.term.on_lanes && bytes >= narrowest_row_to_prefetch)
+      prefetch_rows(surroundings_.scene().crowds[kind].visible, bytes, {slots, pairs_.count});
+  }
   evaluate(job);
   if (job.term.self_kind != job.term.other_kind || job.sum.antisymmetric) return;
   kernels_.turn_round(pairs_, job.term.takes_floats);

@@ -11,8 +11,13 @@ namespace halo {
 
 class SumTable {
  public:
+  explicit SumTable(const SearchKernels& kernels) : kernels_(kernels) {}
+
   /// Makes all sums zero. Terms may then be added for any slot below `end_slot`.
   void reset(const Scene& scene, uint32_t kind, uint32_t end_slot, bool dense);
+
+  /// Numbers the block's pages, in the order in which they are stepped.
+  const SlotMap<detail::ExactSum>& pages() const { return sums_; }
 
   /// Only if it is dense.
   SlotView<detail::ExactSum> sums() { return sums_.view(); }
@@ -26,19 +31,12 @@ class SumTable {
  private:
   static constexpr uint32_t none = ~uint32_t{0};
 
-  struct Term {
-    Vector<int32_t> quanta;
-    int16_t sign;
-    uint16_t slot;  ///< in its page
-  };
-
-  void add_listed(uint32_t page, detail::ExactSum* sums) const;
-
   void unmake_page();
 
+  const SearchKernels& kernels_;
   bool is_dense_ = false;
-  SlotMap<detail::ExactSum> sums_;  ///< numbers the pages, also if it has no items
-  std::vector<Array<Term>> terms_;  ///< for each page
+  SlotMap<detail::ExactSum> sums_;        ///< numbers the pages, also if it has no items
+  std::vector<Array<ListedTerm>> terms_;  ///< for each page
   uint32_t made_page_ = none;
   std::array<detail::ExactSum, page_slots> made_{};  ///< zeros, but for the terms of made_page_
 };

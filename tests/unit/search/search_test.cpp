@@ -79,7 +79,7 @@ class Searches : public testing::TestWithParam<std::tuple<Case, Simd>> {
     const auto [x, y, z] = toy_term(term.takes_floats ? widen(narrow(offset)) : offset, term.in_contact,
                                     self.fields, other.fields, self.id);
     if (x == detail::no_term) return;
-    total = {total.x + sign * x, total.y + sign * y, total.z + sign * z,
+    total = {total.x + (x == detail::bad_term ? 0 : sign * x), total.y + sign * y, total.z + sign * z,
              total.terms + 1 + (x == detail::bad_term ? INT32_MIN : 0)};
   }
 
@@ -133,7 +133,8 @@ TEST_P(Searches, GiveWhatALoopOverAllAgentsDoes) {
     add_agent(filled * Vec3{given.size.x * uniform(), given.size.y * uniform(), given.size.z * uniform()});
   }
   size_t steps_with_kept_pairs = 0;
-  for (int step = 0; step < 26 && !HasFailure(); ++step) {
+  for (int step = 0; step < 34 && !HasFailure(); ++step) {
+    if (step == 26) rules.renewal_periods[0] = 3, rules.renewal_periods[1] = 4;
     world.show({step % 13 == 0, step == 0 || uniform() < 0.15});
     for (ToyWorld::Block& block : world.blocks) {
       // A sum that is first read some steps after a sort is listed from agents that have left their anchors.
@@ -148,7 +149,7 @@ TEST_P(Searches, GiveWhatALoopOverAllAgentsDoes) {
         });
       });
     }
-    steps_with_kept_pairs += world.blocks[0].kept.pairs.empty() ? 0 : 1;
+    steps_with_kept_pairs += step >= 26 || world.blocks[0].kept.pairs.empty() ? 0 : 1;
     for (Agent& agent : world.agents) change(agent);
     dead.clear();
     std::ranges::copy_if(world.agents, std::back_inserter(dead), &Agent::is_dead);
@@ -196,6 +197,24 @@ TEST(AnchoredAgents, ThatCreepStraightAtEachOtherArePaired) {
       world.agents[0].position.x += skin / 50;
       world.agents[1].position.x -= skin / 50;
     }
+  }
+}
+
+TEST(Newborns, AreAnchoredByARenewalInTheSlotsThatTheyHave) {
+  const Model model = toy_model({8, 8, 8}, Wall::closed, 16);
+  const SearchRules rules(model, Simd::avx512, true);
+  rules.plan_renewals(1, 0.01);
+  ToyWorld world(rules, {1, 1, 1});
+  for (uint64_t i = 1; i <= 6; ++i)
+    world.agents.push_back({1, {i, i}, {1.25 * static_cast<double>(i), 4, 4}});
+  world.show({true, true});
+  world.agents.push_back({1, {7, 7}, {1.25, 4.5, 4}});
+  world.show({});
+  for (int state = 3; state <= 9; ++state) {
+    world.show({});
+    EXPECT_EQ(world.blocks[0].source.fast(1), state < 8 ? 1 : 0);
+    world.step(world.blocks[0],
+               [&](uint32_t, const PageSlots&) { EXPECT_EQ(world.search.pair_sums(0)[6].terms, 1); });
   }
 }
 
