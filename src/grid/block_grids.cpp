@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "grid/explicit_step.hpp"
+
 namespace halo {
 namespace {
 
@@ -20,7 +22,9 @@ VoxelRange voxels_inside(const World& world, const GridRule& rule, const Box& bo
 
 bool same(const VoxelRange& a, const VoxelRange& b) { return a.low == b.low && a.high == b.high; }
 
-void apply(const VoxelDeposit& total, double& value) { value = (value + total.amount) / (1 + total.uptake); }
+void apply(const VoxelDeposit& total, double& value) {
+  value = with_deposits(value, total.amount, total.uptake);
+}
 
 }  // namespace
 
@@ -81,8 +85,8 @@ void BlockGrids::enter(const Box& box, BlockVoxels& voxels, const VoxelStore& st
 void BlockGrids::deposit(uint32_t grid, const Vec3& position, double amount, double uptake) {
   check_deposit(amount, uptake);
   const uint32_t slot = grids_.slot_of(grid);
-  const Voxel voxel = Spot(grids_.all()[slot].rule, position).voxel;
-  deposits_.add(grid, voxel, amount, uptake, !contains(voxels_->grids[slot].inside, voxel));
+  const Spot spot(grids_.all()[slot].rule, position);
+  deposits_.add(grid, spot.voxel, amount, uptake, !contains(voxels_->grids[slot].inside, spot.voxel));
 }
 
 void BlockGrids::capture(std::vector<Bytes>& chunks) {

@@ -16,7 +16,7 @@ DepositTable::Place DepositTable::place_of(uint32_t grid, const Voxel& voxel) {
 }
 
 // Tiles of four voxels cubed are hashed whole, so that a block's deposits find their slots in the cache.
-uint32_t& DepositTable::slot_for(Place place) {
+[[gnu::always_inline]] inline uint32_t& DepositTable::slot_for(Place place) {
   constexpr uint64_t in_tile = uint64_t{3} << 40 | 3 << 20 | 3;
   constexpr size_t past_tile = 65;
   const uint64_t low = place.voxel & in_tile;
@@ -43,8 +43,10 @@ void DepositTable::add(uint32_t grid, const Voxel& voxel, double amount, double 
     return;
   }
   Entry& entry = entries_[slot - 1];
-  amount = add_with_error(entry.low_amount, add_with_error(entry.high.amount, amount));
-  uptake = add_with_error(entry.low_uptake, add_with_error(entry.high.uptake, uptake));
+  amount = add_with_error(entry.high.amount, amount);
+  uptake = add_with_error(entry.high.uptake, uptake);
+  if (amount != 0) amount = add_with_error(entry.low_amount, amount);
+  if (uptake != 0) uptake = add_with_error(entry.low_uptake, uptake);
   if (amount != 0 || uptake != 0) leftovers_.emplace(slot - 1, VoxelDeposit{grid, voxel, amount, uptake});
 }
 

@@ -57,7 +57,7 @@ struct Extent {
 
 VoxelRange grown(VoxelRange range, int32_t by);
 
-inline bool contains(const VoxelRange& range, Voxel voxel) {
+inline bool contains(const VoxelRange& range, const Voxel& voxel) {
   for (size_t axis = 0; axis < 3; ++axis) {
     if (voxel[axis] < range.low[axis] || voxel[axis] >= range.high[axis]) return false;
   }

@@ -3,32 +3,10 @@
 #include <cmath>
 #include <cstring>
 
+#include "grid/explicit_step.hpp"
 #include "grid/reading.hpp"
 
 namespace halo {
-namespace {
-
-struct Stencil {
-  double kept, along_x, along_y, along_z;
-  ptrdiff_t row, plane;
-
-  template <bool has_source>
-  void apply(const double* __restrict from, const double* __restrict source, double* __restrict to,
-             size_t width) const {
-    for (size_t i = 0; i < width; ++i) {
-      const double* at = from + i;
-      const double twice = 2 * at[0];
-      const double x = along_x * ((at[-1] + at[1]) - twice);
-      const double y = along_y * ((at[-row] + at[row]) - twice);
-      const double z = along_z * ((at[-plane] + at[plane]) - twice);
-      double value = kept * at[0] + ((x + y) + z);
-      if constexpr (has_source) value += source[i];
-      to[i] = std::abs(value) < GridRule::negligible ? 0 : value;
-    }
-  }
-};
-
-}  // namespace
 
 void GridPatch::cover(const Extent& extent) {
   extent_ = &extent;
@@ -61,15 +39,10 @@ bool GridPatch::holds_whole(size_t axis) const {
 
 VoxelSpan GridPatch::diffuse(std::span<const double> sources, Simd simd) {
   detail::with_simd(simd, [&] {
-    const Stencil stencil{rule_.kept,       rule_.coupling.x,  rule_.coupling.y,
-                          rule_.coupling.z, shape_.strides[1], shape_.strides[2]};
     for_each_row(extent_->owned, [&](Voxel first, size_t width) {
       const ptrdiff_t at = shape_.index(first);
-      if (sources.empty()) {
-        stencil.apply<false>(&present_[at], nullptr, &next_[at], width);
-      } else {
-        stencil.apply<true>(&present_[at], &sources[at], &next_[at], width);
-      }
+      diffuse_row(rule_, &present_[at], shape_.strides, sources.empty() ? nullptr : &sources[at], width,
+                  &next_[at]);
     });
   });
   return {next_.data(), shape_};

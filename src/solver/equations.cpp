@@ -48,15 +48,14 @@ struct Equations::Row {
     reacted = row_of(all.reacted_);
   }
 
-  double loss(size_t i) const {
-    if constexpr (!varying) return least_loss + clearance[i];
-    const double free = (least_loss + to_fixed[i]) + clearance[i];
-    return fixed[i] >= 0 ? 0 : free;
+  auto loss(auto at) const {
+    if constexpr (!varying) return least_loss + at(clearance);
+    return where(at(fixed) >= 0, 0, (least_loss + at(to_fixed)) + at(clearance));
   }
-  double gain(size_t i) const {
-    const double free =
-        (((storage * start[i] + reacted[i]) + source[i]) + production[i]) + stencil.gain_from_walls(i);
-    return varying && fixed[i] >= 0 ? 0 : free;
+  auto gain(auto at) const {
+    const auto free =
+        (((storage * at(start) + at(reacted)) + at(source)) + at(production)) + stencil.gain_from_walls(at);
+    return varying ? where(at(fixed) >= 0, 0, free) : free;
   }
 
   RowStencil<varying> stencil;
@@ -183,11 +182,12 @@ void Equations::set_residual(const TileArrays& start, const TileArrays& values, 
         const RowAndNeighbours rows = RowAndNeighbours::in(values[tile], first);
         double *const loss = finest.loss[tile].at(first), *const residual = finest.residual[tile].at(first);
         const double* const given = right != nullptr ? (*right)[tile].at(first) : nullptr;
-        for (size_t i = 0; i < width; ++i) {
-          const double own_loss = row.loss(i);
-          residual[i] = (given != nullptr ? given[i] : row.gain(i)) - row.stencil.apply(i, own_loss, rows);
-          loss[i] = own_loss;
-        }
+        along_row(width, [&](auto at) {
+          const auto own_loss = row.loss(at);
+          at.set(residual,
+                 (given != nullptr ? at(given) : row.gain(at)) - row.stencil.apply(at, own_loss, rows));
+          at.set(loss, own_loss);
+        });
       });
     });
   }
@@ -200,7 +200,9 @@ void Equations::move_residual(const TileArrays& start, double length, const Tile
         const Row<varying()> row(*this, tile, first, start);
         const RowAndNeighbours rows = RowAndNeighbours::in(direction[tile], first);
         double* const residual = multigrid_.finest().residual[tile].at(first);
-        for (size_t i = 0; i < width; ++i) residual[i] -= length * row.stencil.apply(i, row.loss(i), rows);
+        along_row(width, [&](auto at) {
+          at.set(residual, at(residual) - length * row.stencil.apply(at, row.loss(at), rows));
+        });
       });
     });
   }
@@ -212,35 +214,40 @@ void Equations::measure_row(const Row<varying>& row, size_t width, const double*
                             double* columns) const {
   const size_t stride = round_up(width, SubstanceRule::brick);
   double* const maxima = columns + Totals::sum_count * stride;
-  const auto raise = [&](size_t maximum, size_t i, double value) {
-    const double most = maxima[maximum * stride + i];
-    maxima[maximum * stride + i] = most < value ? value : most;
+  const auto add = [&](size_t sum, auto at, const auto& term) {
+    at.set(columns + sum * stride, at(columns + sum * stride) + term);
   };
-  // What a dose has added to a fixed voxel is no part of the answer, and must not widen the tolerance.
-  for (size_t i = 0; i < width; ++i) {
-    const double most = varying && row.fixed[i] >= 0 ? row.fixed[i] : INFINITY;
-    const double own = correction.own[i], start = std::min(row.start[i], most),
-                 sum = std::min(values[i] + own, most);
-    const double result = sum < 0 ? 0 : sum;
-    columns[Totals::supply * stride + i] += row.gain(i);
-    columns[Totals::demand * stride + i] += (row.loss(i) + row.stencil.loss_to_walls(i)) * result;
-    raise(Totals::largest, i, start < result ? result : start);
-    raise(Totals::change, i, std::abs(result - start));
-    raise(Totals::last_change, i, std::abs(own));
-    raise(Totals::highest, i, result);
-  }
+  const auto raise = [&](size_t maximum, auto at, const auto& value) {
+    double* const most = maxima + maximum * stride;
+    at.set(most, where(at(most) < value, value, at(most)));
+  };
+  along_row(width, [&](auto at) {
+    // What a dose has added to a fixed voxel is no part of the answer, and must not widen the tolerance.
+    const auto capped = [&](const auto& value) {
+      return varying ? where(at(row.fixed) >= 0, where(at(row.fixed) < value, at(row.fixed), value), value)
+                     : value;
+    };
+    const auto own = at(correction.own), start = capped(at(row.start)), sum = capped(at(values) + own);
+    const auto result = where(sum < 0, 0, sum);
+    add(Totals::supply, at, row.gain(at));
+    add(Totals::demand, at, (row.loss(at) + row.stencil.loss_to_walls(at)) * result);
+    raise(Totals::largest, at, where(start < result, result, start));
+    raise(Totals::change, at, magnitude(result - start));
+    raise(Totals::last_change, at, magnitude(own));
+    raise(Totals::highest, at, result);
+  });
   const double allowed_error = scales.allowed_error, magnifier = scales.magnifier, enclosed = scales.enclosed;
-  for (size_t i = 0; i < width; ++i) {
-    const double loss = row.loss(i), response = row.stencil.apply(i, loss, correction);
-    const double own = magnifier * correction.own[i];
-    columns[Totals::slope * stride + i] += own * (magnifier * row.residual[i]);
-    columns[Totals::curvature * stride + i] += own * (magnifier * response);
-    columns[Totals::overlap * stride + i] += (magnifier * direction[i]) * (magnifier * response);
-    const double diagonal = loss + row.stencil.diffusive_loss(i);
-    const double allowed = allowed_error * (loss + row.stencil.loss_to_walls(i)) +
-                           SubstanceRule::rounding * (diagonal < enclosed ? enclosed : diagonal);
-    raise(Totals::excess, i, std::abs(row.residual[i] - response) / allowed);  // 0 / 0 raises nothing
-  }
+  along_row(width, [&](auto at) {
+    const auto loss = row.loss(at), response = row.stencil.apply(at, loss, correction);
+    const auto own = magnifier * at(correction.own);
+    add(Totals::slope, at, own * (magnifier * at(row.residual)));
+    add(Totals::curvature, at, own * (magnifier * response));
+    add(Totals::overlap, at, (magnifier * at(direction)) * (magnifier * response));
+    const auto diagonal = loss + row.stencil.diffusive_loss(at);
+    const auto allowed = allowed_error * (loss + row.stencil.loss_to_walls(at)) +
+                         SubstanceRule::rounding * where(diagonal < enclosed, enclosed, diagonal);
+    raise(Totals::excess, at, magnitude(at(row.residual) - response) / allowed);  // 0 / 0 raises nothing
+  });
 }
 
 Totals Equations::measure(const TileArrays& start, const TileArrays& values, const TileArrays& correction,
@@ -283,10 +290,10 @@ void Equations::finish(const TileArrays& values, double scale, TileArrays& corre
     processors_.for_each_row(values[tile].range(), [&, scale](Voxel first, size_t width) {
       const double* guess = values[tile].at(first);
       double* const to = correction[tile].at(first);
-      for (size_t i = 0; i < width; ++i) {
-        const double sum = guess[i] + to[i], value = scale * (sum < 0 ? 0 : sum);
-        to[i] = value < GridRule::negligible ? 0 : value;
-      }
+      along_row(width, [&](auto at) {
+        const auto sum = at(guess) + at(to), value = scale * where(sum < 0, 0, sum);
+        at.set(to, where(value < GridRule::negligible, 0, value));
+      });
       if (!rule_.varying) return;
       const double* fixed = fixed_[tile].at(first);
       for (size_t i = 0; i < width; ++i) {
@@ -302,10 +309,11 @@ void Equations::for_each_equation(const TileArrays& start, size_t tile, const Vo
     for_each_row(range, [&](Voxel voxel, size_t width) {
       const Row<varying()> row(*this, tile, voxel, start);
       for (size_t i = 0; i < width; ++i, ++voxel[0]) {
-        const double loss = row.loss(i), diffusive = row.stencil.diffusive_loss(i);
-        const double removal = loss + row.stencil.loss_to_walls(i);
+        const OneVoxel at{i};
+        const double loss = row.loss(at), diffusive = row.stencil.diffusive_loss(at);
+        const double removal = loss + row.stencil.loss_to_walls(at);
         visit(voxel, {.is_fixed = varying() && row.fixed[i] >= 0,
-                      .gain = row.gain(i),
+                      .gain = row.gain(at),
                       .removal = removal,
                       .diffusive = diffusive,
                       .diagonal = loss + diffusive,

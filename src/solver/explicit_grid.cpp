@@ -1,5 +1,6 @@
 #include "solver/explicit_grid.hpp"
 
+#include "grid/explicit_step.hpp"
 #include "solver/sub_steps.hpp"
 
 namespace halo {
@@ -65,7 +66,7 @@ void ExplicitGrid::finish(const StripedDeposits& deposits, TileArrays& result) c
   deposits.for_each_total(shape.grid, processors_.workers, [&](const VoxelDeposit& total, size_t /*stripe*/) {
     for (VoxelArray& array : result) {
       shape.mesh.for_each_copy(total.voxel, array.range(), [&](Voxel voxel) {
-        *array.at(voxel) = (*array.at(voxel) + total.amount * share) / (1 + total.uptake * share);
+        *array.at(voxel) = with_deposits(*array.at(voxel), total.amount * share, total.uptake * share);
       });
     }
   });

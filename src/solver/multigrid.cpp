@@ -41,10 +41,10 @@ void coarsen_array(const Level& level, const VoxelArray& fine, const VoxelRange&
       const double *a = fine.at({low, y.first, z.first}), *b = fine.at({low, y.second, z.first});
       const double *c = fine.at({low, y.first, z.second}), *d = fine.at({low, y.second, z.second});
       double* const row = joined.data();
-      for (size_t i = 0; i < fine_width; ++i) {
-        row[i] = z.of_first * (y.of_first * a[i] + y.of_second * b[i]) +
-                 z.of_second * (y.of_first * c[i] + y.of_second * d[i]);
-      }
+      along_row(fine_width, [&](auto at) {
+        at.set(row, z.of_first * (y.of_first * at(a) + y.of_second * at(b)) +
+                        z.of_second * (y.of_first * at(c) + y.of_second * at(d)));
+      });
       double* to = coarse.at(first);
       for (const Children& x : children[0])
         *to++ = shortened(x.of_first * row[x.first - low] + x.of_second * row[x.second - low]);

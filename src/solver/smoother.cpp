@@ -92,7 +92,7 @@ class Strip {
   static void blend(const AxisCell& cell, const double* parent, const double* neighbour, size_t width,
                     double* to) {
     const double own = cell.own, other = cell.other;
-    for (size_t i = 0; i < width; ++i) to[i] = own * parent[i] + other * neighbour[i];
+    along_row(width, [&](auto at) { at.set(to, own * at(parent) + other * at(neighbour)); });
   }
 
   /// Interpolates a coarse plane along x and y.
@@ -137,12 +137,12 @@ class Strip {
       double* const inverse = std::exchange(inverses, inverses + inverses_.row);
       double* const copy = std::exchange(residuals, residuals + inverses_.row);
       std::fill_n(inverse + width / line_doubles * line_doubles, line_doubles, 0.0);
-      for (size_t i = 0; i < width; ++i) {
-        const double diffusive_loss = stencil.diffusive_loss(i), diagonal = loss[i] + diffusive_loss;
-        const bool is_strong_sink = loss[i] > strong_sink_ratio * (background_loss + diffusive_loss);
-        inverse[i] = diagonal > 0 ? (is_strong_sink ? -1.0 : 1.0) / diagonal : 0;
-        copy[i] = residual[i];
-      }
+      along_row(width, [&](auto at) {
+        const auto diffusive_loss = stencil.diffusive_loss(at), diagonal = at(loss) + diffusive_loss;
+        const auto is_strong_sink = at(loss) > strong_sink_ratio * (background_loss + diffusive_loss);
+        at.set(inverse, where(diagonal > 0, where(is_strong_sink, -1, 1) / diagonal, 0));
+        at.set(copy, at(residual));
+      });
     });
   }
 
@@ -157,19 +157,19 @@ class Strip {
     double* const next = is_last ? residuals : corrections_[sweep].at(first);
     const double weight = job_.levels.level.weights[sweep - 1];
     const size_t width = varying ? width_ : round_up(width_, line_doubles);
-    ptrdiff_t at = 0;
-    for (int32_t y = first[1]; y < ranges_[sweep].high[1]; ++y, at += last.row) {
+    ptrdiff_t start = 0;
+    for (int32_t y = first[1]; y < ranges_[sweep].high[1]; ++y, start += last.row) {
       RowStencil<varying> stencil(job_.constants, job_.equations, job_.tile, {first[0], y, z});
       stencil.use_links(links_);
-      const RowAndNeighbours rows{own + at, own + at - last.row, own + at + last.row, below + at, above + at};
-      const double *residual = residuals + at, *inverse = inverses + at;
-      double* const to = next + at;
-      for (size_t i = 0; i < width; ++i) {
-        const double balanced = inverse[i] * (residual[i] + stencil.inflow(i, rows));
-        const double relaxed = rows.own[i] + weight * (balanced - rows.own[i]);
-        const double in_sink = inverse[i] < 0 ? -balanced : 0;
-        to[i] = inverse[i] > 0 ? relaxed : in_sink;
-      }
+      const RowAndNeighbours rows{own + start, own + start - last.row, own + start + last.row, below + start,
+                                  above + start};
+      const double *residual = residuals + start, *inverse = inverses + start;
+      double* const to = next + start;
+      along_row(width, [&](auto at) {
+        const auto balanced = at(inverse) * (at(residual) + stencil.inflow(at, rows));
+        const auto relaxed = at(rows.own) + weight * (balanced - at(rows.own));
+        at.set(to, where(at(inverse) > 0, relaxed, where(at(inverse) < 0, -balanced, 0)));
+      });
       if (is_last) store_row(to + (ranges_[sweep].low[0] - first[0]), y, z);
     }
   }

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "agents/multigrid_levels.hpp"
+#include "grid/row_arithmetic.hpp"
 #include "solver/voxel_array.hpp"
 
 namespace halo {
@@ -69,7 +70,7 @@ struct RowAndNeighbours {
   }
 };
 
-/// Each function is for the cell `i` places along the row.
+/// Each function is for the cells `at` one place of along_row.
 template <bool varying>
 class RowStencil {
  public:
@@ -87,24 +88,24 @@ class RowStencil {
   /// Takes the links along x from a copy, which may be aligned and padded.
   void use_links(std::array<const double*, 2> links) { link_ = links; }
 
-  double diffusive_loss(size_t i) const {
-    return over_faces(i, link_[0][i] + wall_[0][i], link_[1][i] + wall_[1][i], y_.link[0] + y_.wall[0],
+  auto diffusive_loss(auto at) const {
+    return over_faces(at, at(link_[0]) + at(wall_[0]), at(link_[1]) + at(wall_[1]), y_.link[0] + y_.wall[0],
                       y_.link[1] + y_.wall[1], z_.link[0] + z_.wall[0], z_.link[1] + z_.wall[1]);
   }
-  double inflow(size_t i, const RowAndNeighbours& rows) const {
-    return over_faces(i, link_[0][i] * (rows.own - 1)[i], link_[1][i] * rows.own[i + 1],
-                      y_.link[0] * rows.y_low[i], y_.link[1] * rows.y_high[i], z_.link[0] * rows.z_low[i],
-                      z_.link[1] * rows.z_high[i]);
+  auto inflow(auto at, const RowAndNeighbours& rows) const {
+    return over_faces(at, at(link_[0]) * at(rows.own - 1), at(link_[1]) * at(rows.own + 1),
+                      y_.link[0] * at(rows.y_low), y_.link[1] * at(rows.y_high), z_.link[0] * at(rows.z_low),
+                      z_.link[1] * at(rows.z_high));
   }
   /// The left side of the cell's equation.
-  double apply(size_t i, double loss, const RowAndNeighbours& rows) const {
-    return (loss + diffusive_loss(i)) * rows.own[i] - inflow(i, rows);
+  auto apply(auto at, const auto& loss, const RowAndNeighbours& rows) const {
+    return (loss + diffusive_loss(at)) * at(rows.own) - inflow(at, rows);
   }
-  double loss_to_walls(size_t i) const {
-    return over_faces(i, wall_[0][i], wall_[1][i], y_.wall[0], y_.wall[1], z_.wall[0], z_.wall[1]);
+  auto loss_to_walls(auto at) const {
+    return over_faces(at, at(wall_[0]), at(wall_[1]), y_.wall[0], y_.wall[1], z_.wall[0], z_.wall[1]);
   }
-  double gain_from_walls(size_t i) const {
-    return over_faces(i, inflow_[0][i], inflow_[1][i], y_.inflow[0], y_.inflow[1], z_.inflow[0],
+  auto gain_from_walls(auto at) const {
+    return over_faces(at, at(inflow_[0]), at(inflow_[1]), y_.inflow[0], y_.inflow[1], z_.inflow[0],
                       z_.inflow[1]);
   }
   /// The rates of exchange with the next cells, at 2 * axis + side.
@@ -115,11 +116,12 @@ class RowStencil {
   }
 
  private:
-  double over_faces(size_t i, double x0, double x1, double y0, double y1, double z0, double z1) const {
+  auto over_faces(auto at, const auto& x0, const auto& x1, const auto& y0, const auto& y1, const auto& z0,
+                  const auto& z1) const {
     if constexpr (varying) {
       const auto& open = openness_;
-      return (x0 * open[0][i] + x1 * open[1][i]) +
-             ((y0 * open[2][i] + y1 * open[3][i]) + (z0 * open[4][i] + z1 * open[5][i]));
+      return (x0 * at(open[0]) + x1 * at(open[1])) +
+             ((y0 * at(open[2]) + y1 * at(open[3])) + (z0 * at(open[4]) + z1 * at(open[5])));
     } else {
       return (x0 + x1) + ((y0 + y1) + (z0 + z1));
     }

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <thread>
 
+#include "grid/explicit_step.hpp"
+
 namespace halo {
 namespace {
 
@@ -13,28 +15,9 @@ constexpr int32_t most_sub_steps_in_a_pass = 8;
 /// A strip is not made narrower for the sake of more threads.
 constexpr int32_t fewest_rows = 4, fewest_columns = 64;
 
-template <bool has_source>
-void step_row(const GridRule& rule, const VoxelArray& from, Voxel first, size_t width,
-              const double* __restrict source, double* __restrict to) {
-  const double* __restrict values = from.at(first);
-  const ptrdiff_t row = from.stride(1), plane = from.stride(2);
-  const Vec3 coupling = rule.coupling;
-  const double kept = rule.kept;
-  for (size_t i = 0; i < width; ++i) {
-    const double* at = values + i;
-    const double twice = 2 * at[0];
-    const double x = coupling.x * ((at[-1] + at[1]) - twice);
-    const double y = coupling.y * ((at[-row] + at[row]) - twice);
-    const double z = coupling.z * ((at[-plane] + at[plane]) - twice);
-    double value = kept * at[0] + ((x + y) + z);
-    if constexpr (has_source) value += source[i];
-    to[i] = std::abs(value) < GridRule::negligible ? 0 : value;
-  }
-}
-
-void deposit_in_row(const DepositRows& deposits, Voxel first, size_t width, double* __restrict values) {
-  const double* __restrict amounts = deposits.amounts(first), * __restrict uptakes = deposits.uptakes(first);
-  for (size_t i = 0; i < width; ++i) values[i] = (values[i] + amounts[i]) / (1 + uptakes[i]);
+void deposit_in_row(const DepositRows& deposits, Voxel first, size_t width, double* values) {
+  const double *amounts = deposits.amounts(first), *uptakes = deposits.uptakes(first);
+  along_row(width, [&](auto at) { at.set(values, with_deposits(at(values), at(amounts), at(uptakes))); });
 }
 
 /// How far a task has come: it has done all fronts before this one.
@@ -155,14 +138,8 @@ class Passes {
     const GridRule rule = steps_.shape.rule;  // a copy that no store can alias
     VoxelArray& to = *steps_.turns[sub_step % 2];
     for_each_row(rows, [&](Voxel first, size_t width) {
-      const auto step = [&](size_t skipped, size_t voxels) {
-        const Voxel at{first[0] + static_cast<int32_t>(skipped), first[1], first[2]};
-        if (steps_.sources == nullptr) return step_row<false>(rule, from, at, voxels, nullptr, to.at(at));
-        step_row<true>(rule, from, at, voxels, steps_.sources->at(at), to.at(at));
-      };
-      step(0, width < line_doubles ? width : width / line_doubles * line_doubles);
-      // A whole vector at the row's end repeats a few voxels, which is quicker than taking the rest singly.
-      if (width > line_doubles && width % line_doubles != 0) step(width - line_doubles, line_doubles);
+      const double* const source = steps_.sources != nullptr ? steps_.sources->at(first) : nullptr;
+      diffuse_row(rule, from.at(first), from.strides(), source, width, to.at(first));
       if (sub_step < steps_.with_deposits && steps_.deposits.has_any_in_row_of(first))
         deposit_in_row(steps_.deposits, first, width, to.at(first));
     });
