@@ -75,18 +75,23 @@ struct Clustering {
     }
   }
 
-  void step(halo::Self<Cell> self) const {
-    const halo::Grid substance = substances.at(self->type);
-    self.secrete(substance, 1);
-    self.move_by(speed * unit(self.gradient(substance)));
+  void step(lanes::Agents<Cell> auto& self) const {
+    for (uint32_t type = 0; type < substances.size(); ++type) {
+      self.when(self->type == type, [&] {
+        self.secrete(substances[type], 1);
+        self.move_by(speed * unit(self.gradient(substances[type])));
+      });
+    }
+    self.rarely(self->type > 1U,
+                [](halo::Self<Cell>) { throw std::out_of_range("a cell's type is 0 or 1"); });
     self.move_by(at_most(time_step / mass * self.sum(force).vector, longest_push));
     if (self.step() % census_every == 0) count_pairs(self);
   }
 
   /// Each of a pair's two cells counts half of it.
-  void count_pairs(halo::Self<Cell> self) const {
-    const halo::Sum mixed = self.sum(mixed_neighbours);
-    self.observe(pairs, static_cast<double>(mixed.count) / 2);
+  void count_pairs(lanes::Agents<Cell> auto& self) const {
+    const auto mixed = self.sum(mixed_neighbours);
+    self.observe(pairs, lanes::convert<double>(mixed.count) / 2);
     self.observe(mixed_pairs, mixed.number / 2);
   }
 };
