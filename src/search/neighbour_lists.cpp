@@ -13,8 +13,9 @@ constexpr size_t enough = 2048;
 constexpr double cost_alone = 25, cost_in_stretch = 15;
 /// With so few entries each, it pays to search with an agent in each lane, and sort the entries by agent.
 constexpr double most_entries_to_search_together = 4;
-/// With more for each indexed agent, the strangers that a skin lets in cost more than a fresh index.
-constexpr size_t most_entries_for_each_kept = 12;
+/// A kept index lets in strangers, and needs a second search for the fast agents. What that costs for each
+/// asker, and what a fresh index costs for each agent, in units of what it costs for each entry.
+constexpr size_t keeping_cost_of_an_asker = 3, cost_of_indexing = 2;
 /// A stretch is sorted as a whole if agents ask for the order at least once in so many turns.
 constexpr double longest_gap_to_sort_all = 1.5;
 
@@ -96,7 +97,7 @@ NeighbourLists::Answers& NeighbourLists::answers_to(const Question& question, ui
 void NeighbourLists::enter_block(Answers& answers) {
   const Question& question = answers.question;
   answers.block = block_;
-  answers.tie_work = answers.entries = 0;
+  answers.tie_work = answers.keeping_cost = 0;
   answers.is_ranked = false;
   answers.indices.clear();
   answers.searches.clear();
@@ -150,9 +151,8 @@ void NeighbourLists::search(Answers& answers, size_t first) {
                            seeker_.data(), {askers, answers.starts.data(), answers.unsorted.data()});
   answers.entries_each = static_cast<double>(candidates.count) / static_cast<double>(askers);
   count_ += candidates.count;
-  answers.entries += candidates.count;
-  if (answers.searches[0].required_marks != 0 &&
-      answers.entries > most_entries_for_each_kept * answers.indexed())
+  answers.keeping_cost += candidates.count + keeping_cost_of_an_asker * askers;
+  if (answers.searches[0].required_marks != 0 && answers.keeping_cost > cost_of_indexing * answers.indexed())
     surroundings_.scene().own->give_up(question.sought.kind);
   answers.first_turn = turn;
   answers.end_turn = turn + askers;

@@ -66,7 +66,7 @@ class NeighbourLists {
     std::vector<const CellIndex*> indices;
     std::vector<ListSearch> searches;  ///< for each of those
     size_t tie_work = 0;               ///< comparisons spent on ties in this block
-    size_t entries = 0;                ///< in this block
+    size_t keeping_cost = 0;           ///< in this block
     bool is_ranked = false;
     SlotMap<uint32_t> ranks;  ///< each indexed agent's place in order of id, in the highest bits
     Array<uint32_t> starts, unsorted, sorted;
