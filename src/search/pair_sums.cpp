@@ -186,7 +186,11 @@ void PairSums::add_kept_pairs(const Job& job, Group& selves, Group& others) {
   if (&selves == &others) prefetch_own_positions(surroundings_.scene(), selves.kind, geometry.self.positions);
   const KeptSearch::Pairs& kept = by_term.at(&job.term);
   in_batches(kept.self.data(), kept.other.data(), kept.self.size(),
-             [&](auto... batch) { add_batch(job, geometry, batch...); });
+             [&](const uint32_t* self, const uint32_t* other, size_t count) {
+               for (const uint32_t* next : {self + count, other + count})
+                 detail::prefetch(next, 0, count * sizeof *next);
+               add_batch(job, geometry, self, other, count);
+             });
 }
 
 // Which of two agents is `self` must follow from the state alone. Then the sum is the same on every

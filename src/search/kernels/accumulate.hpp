@@ -36,7 +36,9 @@ inline void list_terms(const PairColumns& pairs, const uint32_t* slots, int32_t 
   });
   for (size_t i = 0, count = pairs.count; i < count; ++i) {
     const uint32_t page = (slots[i] + shifts[slots[i] / page_slots]) / page_slots;
-    lists[page].push_back(std::bit_cast<ListedTerm>(terms[i].raw));
+    ListedTerm* const listed = lists[page].extend(1);
+    hn::Store(terms[i], hn::FixedTag<int32_t, 4>(), &listed->x);
+    detail::prefetch(listed, 128);
   }
 }
 

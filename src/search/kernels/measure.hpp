@@ -48,6 +48,8 @@ class PairWriter {
     const uint32_t low_kept = kept & bits_of(hn::Lt(low_squares, hn::Mul(low_limit, low_limit)));
     const uint32_t high_kept =
         kept >> double_lanes & bits_of(hn::Lt(high_squares, hn::Mul(high_limit, high_limit)));
+    if (geometry_.as_floats && store_as_floats(low, high, self, other, low_kept | high_kept << double_lanes))
+      return;
     auto turned = every_word(0);
     if (geometry_.oriented) {
       coincident |= bits_of(hn::Eq(hn::Min(low_squares, high_squares), every_double(0)));
@@ -146,6 +148,31 @@ class PairWriter {
     offset = {hn::MulAdd(offset.x, sign, zero), hn::MulAdd(offset.y, sign, zero),
               hn::MulAdd(offset.z, sign, zero)};
     return hn::BroadcastSignBit(truncated(sign));
+  }
+
+  /// Rounds the offsets first, and so orients and stores twice as many at once. False, and nothing is stored,
+  /// if one has a zero that may have to be turned round.
+  HWY_INLINE bool store_as_floats(const Coordinates& low, const Coordinates& high, const uint32_t* self,
+                                  const uint32_t* other, uint32_t kept) {
+    const auto rounded = [](hn::Vec<Doubles> first, hn::Vec<Doubles> last) HWY_ATTR {
+      const hn::Half<Floats> half;
+      return hn::Combine(Floats(), hn::DemoteTo(half, last), hn::DemoteTo(half, first));
+    };
+    const auto x = rounded(low.x, high.x), y = rounded(low.y, high.y), z = rounded(low.z, high.z);
+    auto turned = every_word(0);
+    if (geometry_.oriented) {
+      const auto least = hn::Min(hn::Min(hn::Abs(x), hn::Abs(y)), hn::Abs(z));
+      if (equal(hn::BitCast(Words(), least), turned) != 0) return false;
+      turned = hn::BitCast(Words(), hn::BroadcastSignBit(hn::BitCast(Ints(), z)));
+    }
+    const auto store = [&](size_t axis, hn::Vec<Floats> v) HWY_ATTR {
+      const auto offsets = hn::Xor(hn::BitCast(Words(), v), hn::ShiftLeft<31>(turned));
+      hn::StoreU(hn::BitCast(Floats(), compressed(offsets, kept)), Floats(),
+                 &pairs_.float_offsets[axis][count]);
+    };
+    store(0, x), store(1, y), store(2, z);
+    store_slots(self, other, turned, kept);
+    return true;
   }
 
   HWY_INLINE void store_offsets(const Coordinates& offset, uint32_t kept, size_t at) {
