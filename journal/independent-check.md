@@ -241,6 +241,66 @@ a job fell back when its run waited for an import, and not when it waited for th
   Nor can a sort be seen from outside, so no fault was aimed at one.
 - Real machines, a network file system, nodes that do not see the folder, VTKHDF and SWC under faults, P88, and all of P92 but the return of lost steps.
 
+## The slots together with the reconciler
+
+2a723ab8 was the first commit with both. Someone who wrote neither ran [the larger check](promise-checks.md) on it, unchanged in its episodes, limits and judge, with audits on and at a load of 70 to 130 on 32 cores.
+*Large* means `cortex` at scales 0.05 and 0.07, with random sorts in every other cluster, against a reference from before the slots.
+
+| Commit | Seed | Models | Clusters | Episodes | Faults | Requests | Digests compared | Reported as broken |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2a723ab8 | 8200 | Large | 4 | 11 | 116 | 11,152 | 6,343 | P91 once, P92 three times |
+| 2a723ab8 | 8201 | Small | 10 | 41 | 249 | 14,634 | 28,286 | P20 once, P35 once |
+| 2a723ab8 | 8202 | Large, with new seeds | 4 | 14 | 80 | 11,301 | 11,265 | |
+| 0c679b7d | 8203 | Small, and `vessels` below | 12 | 47 | 241 | 13,967 | 21,337 | |
+
+No answer was wrong, and nothing that had been confirmed was lost. The reports:
+
+- **P91 and P92** are one event. Every manifest of every save had been destroyed, and the kept steps were not all back in the check's 150 s. The log shows them being recomputed one after another with no pause,
+  at up to 0.26 s a step. The cluster was ended before the last, so **their return was not seen.** The same episode passed in two other clusters, one of them large.
+- **P20** is X15: a power cut struck a submission, and the log named its files.
+- **P35** is a race in the check. It stopped waiting after 2.5 s, at its third save, and its judge counted two. The run was saving five times a second.
+
+**Models.** All of these equal the reference, at 2a723ab8 unless a commit is named.
+
+| What | How much |
+| --- | --- |
+| Random tissues and models, with audits | 16 and 10 new seeds, 104 runs |
+| Random expressions in rules and terms on lanes, over every type, vectors, and values such as NaN, -0, subnormals and the ends of each range | 16 models of 27 expressions, on AVX2 and AVX-512, five of them by clang++ |
+| `vessels`: two kinds on lanes that link to each other, three extents for one kind, links in visible parts and messages, a lattice at exact ranges, sums first read late, and a population that dies out and returns | 93 runs on random layouts, and 48 at 9109f8b8 |
+| The model with which the slots were [first tested](stable-slots.md#found-by-an-independent-test) | 36 runs at 0c679b7d, and 36 at 9109f8b8 |
+| Simulated schedules, with audits | 10 new seeds |
+
+**What was found.** None of it came from faults or random models. It came from reading the last mends, and writing what a modeller might.
+
+| Finding | Kind |
+| --- | --- |
+| With g++, `self.uniform() < rate * self.exponential()` drew in one order singly and in the other on lanes. The sampled check missed so rare an outcome, and the digest depended on `--simd`. 6dc0247b mends that form | Silent |
+| After that mend the same held for `self.jitter(1)[2] - self.uniform()`, for an operand that is a function which draws but returns nothing random, and for one that rarely changes a field which the other operand reads | Silent |
+| `add_term`, `extent`, `add_term`, `extent` gave each term the other's extent, in the reference too | Silent |
+| A loop on a plain flag that a `when` sets, as in drawing again until a value is positive, hung `halo run`, whatever `--rule-timeout` said | A hang |
+| `self->part = {}` gave zeros on lanes, and the part's initialisers singly. 6dc0247b mends it | A sound run failed |
+| On shared storage, an older kept step is recomputed if the three nodes with its manifest go and the coordinator changes. `verify` failed for 36 s. [commands.md](../docs/commands.md#where-data-can-be) promises that nothing is recomputed | Time |
+
+The four that name no mend of their own were open at 9109f8b8. A bare `sqrt`, `abs`, `floor` and `round` after `using namespace halo::lanes` gave the same bits everywhere.
+
+**The four weakenings of [manifests as blobs](manifests-as-blobs.md#how-safe-it-is).** The second is the last finding above. The others were only read. One more file to damage breaks no promise, since it has a shard's copies.
+A step that is recomputed unchecked keeps P17 for any model that X1 does not exclude. A seat for a long-drained folder is a short lapse of P19 and P80, which takes over a hundred later drains and the loss of its file `drained`.
+
+**Changes from eb0e568c to 2a723ab8,** read by someone who wrote none of them.
+
+| Change | Verdict |
+| --- | --- |
+| A reader counts a replica's last silence towards its time to return | Sound, and its test is unchanged. It gives up at most 8 s sooner, with an error. By our arithmetic a reader with one replica now does so after about 41 s, before the 45 s for which its step is held |
+| A restore has a window for each thread | At most 60 MiB in place of 22.5. Not measured under a tight memory limit |
+| The harness reads all that strace wrote before it asks whether that attached | As strict: the assertion is the same |
+| N5's test has lost four sizes | Rightly. The disks have 3.63 MB for the save, and we measured two copies at 3.36 MB for 5,000 agents, 3.63 for 5,220 and 4.01 for 5,490, at step 30. Today 5,220 takes no rollback and 5,280 three. The others end, saying that the disks are too small |
+| Raw ghosts must exceed 16 bytes, not 32 | They have lost their ids. The ratio that deltas must reach is harder for it |
+| The old codec's tests | Each has a successor, but for the choice of codec and the forecast of a missing column, which went with their code |
+| An overwrite with too many kept steps is no longer tried | Slightly weaker, as [its review](fault-test-review.md#more-changes) says: no case is now refused by the coordinator |
+| The tests of the metadata's limits, the former expected failures, the unreadable folder, the interrupted upload, the simulated operator, the vanishings' tap | As strict, or gone with their limit. The two limits that were eased for a while are back |
+
+**Not covered.** Real machines, and faults aimed at a sort, which cannot be seen from outside. The checks of P11 and of P84 to P92 are still not shown to fail on a falsified record. P88 was not tried.
+
 ## What it does not show
 
 - The seed decides the faults, not the scheduling, so a campaign does not replay. The simulation does.

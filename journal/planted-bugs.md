@@ -81,6 +81,21 @@ The 100 schedules for bug 3 were ended unfinished after 400 s. Bug 5 fails `Awkw
 All 19 apply, compile and are caught: a and 5 by the simulation (4 of 4 schedules, and 8 of 16), and the others by the unit tests nearest to them. With no patch those tests and schedules pass.
 **None was tried on real processes.** Patch 1 has a new line of context, and patch a calls `read_revision`, which has replaced `check_generation` and syncs nothing either.
 
+## At 2a723ab8
+
+These had not been built on the slots together with the reconciler. All are caught, by tests that were there. Only the nearest tests were run, and **none was tried on real processes.**
+With no patch the tests of the cluster and the stepper below passed, and so did the 10 schedules.
+
+| Bug | Caught by |
+| --- | --- |
+| 3 | `Stepper.IgnoresAFrameOfAnotherEpoch` |
+| 4 | That, and `Stepper.StallsRatherThanStepOnAMissingFrame` |
+| 5 | 2 of the first 10 schedules |
+| d | `Runs.OnlyTheLastAndTheKeptSavesStayOnDisk`, and four of `Manifests` |
+| s, a manifest on one disk; v, manifests not repaired | `Manifests.AreOnEveryDiskThatHasTheFirstShard` |
+| s, a hop that stays anchored | The audit, in `search_test` |
+| t, removals not told; u, stand-ins not read | Three of `DrainedCopies` |
+
 ## Fixes taken out again
 
 Some unit tests of [S2](bugs/s2-floods.md#tickets), [H2](bugs/h2-lasting-troubles.md) and [L18](bugs/l18-damaged-record-at-the-witnesses.md) came with their fixes, and had never run without them. At 3edceea we took out one part at a time.
