@@ -266,8 +266,8 @@ No answer was wrong, and nothing that had been confirmed was lost. The reports:
 | --- | --- |
 | Random tissues and models, with audits | 16 and 10 new seeds, 104 runs |
 | Random expressions in rules and terms on lanes, over every type, vectors, and values such as NaN, -0, subnormals and the ends of each range | 16 models of 27 expressions, on AVX2 and AVX-512, five of them by clang++ |
-| `vessels`: two kinds on lanes that link to each other, three extents for one kind, links in visible parts and messages, a lattice at exact ranges, sums first read late, and a population that dies out and returns | 93 runs on random layouts, and 48 at 9109f8b8 |
-| The model with which the slots were [first tested](stable-slots.md#found-by-an-independent-test) | 36 runs at 0c679b7d, and 36 at 9109f8b8 |
+| `vessels`: two kinds on lanes that link to each other, three extents for one kind, links in visible parts and messages, a lattice at exact ranges, sums first read late, and a population that dies out and returns | 93 runs on random layouts, 48 at 9109f8b8 and 9 at 08709db0 |
+| The model with which the slots were [first tested](stable-slots.md#found-by-an-independent-test) | 36 runs at 0c679b7d, 36 at 9109f8b8 and 9 at 08709db0 |
 | Simulated schedules, with audits | 10 new seeds |
 
 **What was found.** None of it came from faults or random models. It came from reading the last mends, and writing what a modeller might.
@@ -276,12 +276,12 @@ No answer was wrong, and nothing that had been confirmed was lost. The reports:
 | --- | --- |
 | With g++, `self.uniform() < rate * self.exponential()` drew in one order singly and in the other on lanes. The sampled check missed so rare an outcome, and the digest depended on `--simd`. 6dc0247b mends that form | Silent |
 | After that mend the same held for `self.jitter(1)[2] - self.uniform()`, for an operand that is a function which draws but returns nothing random, and for one that rarely changes a field which the other operand reads | Silent |
-| `add_term`, `extent`, `add_term`, `extent` gave each term the other's extent, in the reference too | Silent |
+| `add_term`, `extent`, `add_term`, `extent` gave each term the other's extent, in the reference too. 081c9af3 refuses it | Silent |
 | A loop on a plain flag that a `when` sets, as in drawing again until a value is positive, hung `halo run`, whatever `--rule-timeout` said | A hang |
 | `self->part = {}` gave zeros on lanes, and the part's initialisers singly. 6dc0247b mends it | A sound run failed |
 | On shared storage, an older kept step is recomputed if the three nodes with its manifest go and the coordinator changes. `verify` failed for 36 s. [commands.md](../docs/commands.md#where-data-can-be) promises that nothing is recomputed | Time |
 
-The four that name no mend of their own were open at 9109f8b8. A bare `sqrt`, `abs`, `floor` and `round` after `using namespace halo::lanes` gave the same bits everywhere.
+The three that name no mend of their own were open at 08709db0. A bare `sqrt`, `abs`, `floor` and `round` after `using namespace halo::lanes` gave the same bits everywhere.
 
 **The four weakenings of [manifests as blobs](manifests-as-blobs.md#how-safe-it-is).** The second is the last finding above. The others were only read. One more file to damage breaks no promise, since it has a shard's copies.
 A step that is recomputed unchecked keeps P17 for any model that X1 does not exclude. A seat for a long-drained folder is a short lapse of P19 and P80, which takes over a hundred later drains and the loss of its file `drained`.
