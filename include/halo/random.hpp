@@ -39,6 +39,13 @@ inline constexpr uint64_t first_child_key = uint64_t{1} << 31;
 /// Added to a step's key for the draws of Plot::share. No owner's own draws get so far.
 inline constexpr uint64_t share_key = uint64_t{1} << 30;
 
+/// For a trial of a rule, whose results are thrown away. Half of the words become the least or the greatest,
+/// so that what is rare happens often.
+inline RandomWords loaded_dice(RandomWords words) {
+  for (uint32_t& word : words) word = word % 4 == 0 ? 0 : word % 4 == 1 ? UINT32_MAX : word;
+  return words;
+}
+
 }  // namespace detail
 
 /// The draws of one agent in one step, or of one plot.
@@ -47,8 +54,9 @@ class Random {
   Random(Id owner, uint64_t key) : sole_owner_(owner), owners_(&sole_owner_), key_(key) {}
   /// For one of many owners, of which nothing is read unless it draws. `firsts` may be null, or has
   /// philox(owner, key) of each.
-  Random(const Id* owners, size_t index, uint64_t key, const detail::RandomWords* firsts)
-      : owners_(owners), index_(index), key_(key), firsts_(firsts) {}
+  Random(const Id* owners, size_t index, uint64_t key, const detail::RandomWords* firsts,
+         const bool* is_trial = nullptr)
+      : owners_(owners), index_(index), key_(key), firsts_(firsts), is_trial_(is_trial) {}
   Random(const Random&) = delete;  // a copy would repeat the draws
 
   /// 64 random bits.
@@ -133,15 +141,16 @@ class Random {
   uint32_t word() {
     if (drawn_ % 4 == 0)
       words_ = drawn_ == 0 && firsts_ != nullptr ? firsts_[index_]
-                                                 : more_words(owners_[index_], key_ + drawn_ / 4);
+                                                 : more_words(owners_[index_], key_ + drawn_ / 4, is_trial_);
     ++drawn_;
     const uint32_t next = words_[0];
     words_ = {words_[1], words_[2], words_[3], 0};
     return next;
   }
 
-  [[gnu::noinline]] static detail::RandomWords more_words(Id owner, uint64_t key) {
-    return detail::philox(owner, key);
+  [[gnu::noinline]] static detail::RandomWords more_words(Id owner, uint64_t key, const bool* is_trial) {
+    const detail::RandomWords words = detail::philox(owner, key);
+    return is_trial != nullptr && *is_trial ? detail::loaded_dice(words) : words;
   }
 
   Id sole_owner_;
@@ -149,6 +158,7 @@ class Random {
   size_t index_ = 0;
   uint64_t key_;
   const detail::RandomWords* firsts_ = nullptr;
+  const bool* is_trial_ = nullptr;
   detail::RandomWords words_{};
   uint32_t drawn_ = 0;
   uint32_t children_ = 0;

@@ -51,7 +51,7 @@ class Agent : public Random, public Clock<Agent<Kind>> {
   using Clock<Agent>::step;
 
   Agent(const World& world, const detail::Batch& batch, detail::BatchCache& cache, size_t index, Kind& fields)
-      : Random(cache.ids, index, batch.key, cache.first_words),
+      : Random(cache.ids, index, batch.key, cache.first_words, &batch.is_trial),
         world_(world),
         batch_(batch),
         cache_(cache),

@@ -87,6 +87,7 @@ const Cell& GroupServer::random_words(uint32_t number) {
                        batch_->key + blocks_drawn_, drawn);
     detail::prefetch(batch_->crowds[batch_->kind].ids, (batch_->next_first + first_) * sizeof(Id),
                      width * sizeof(Id));
+    if (is_trial_) std::transform(drawn, drawn + width, drawn, detail::loaded_dice);
     kernels_->load_random_words(drawn, random_[blocks_drawn_].data());
   }
   return random_[number / 4][number % 4];

@@ -21,7 +21,8 @@ class GroupServer final : public detail::lanes::Group {
   void begin_batch(const World& world, const detail::Batch& batch, const KindOnLanes& kind, const Plan& plan,
                    const Kernels& kernels, Frame& frame);
   /// `first` is the agent of the batch that is in lane 0.
-  void begin_group(size_t first) {
+  void begin_group(size_t first, bool is_trial = false) {
+    is_trial_ = is_trial;
     first_ = first;
     actions_.clear();
     drawn_by_all_ = blocks_drawn_ = 0;
@@ -62,7 +63,7 @@ class GroupServer final : public detail::lanes::Group {
   std::exception_ptr failure_;
   // Each lane has drawn the words that all have, and some more under masks.
   uint32_t drawn_by_all_ = 0, blocks_drawn_ = 0;
-  bool draws_differ_ = false;
+  bool draws_differ_ = false, is_trial_ = false;
   std::array<uint32_t, width> drawn_more_{};
   std::vector<RandomBlock> random_;
 };

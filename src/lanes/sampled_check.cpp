@@ -79,22 +79,22 @@ std::string Verdict::difference_from(const Verdict& other, const Schema& kind) c
 // Lanes can neither send nor give birth, so any mark makes a difference.
 void RecordingHost::send(const detail::AgentMessage& message, ByteView fields) {
   verdict_.actions.push_back(-1);
-  host_.send(message, fields);
+  if (!is_trial_) host_.send(message, fields);
 }
 
 void RecordingHost::give_birth(size_t agent, uint32_t kind, Id child, Vec3 target, const void* record) {
   verdict_.actions.push_back(-1);
-  host_.give_birth(agent, kind, child, target, record);
+  if (!is_trial_) host_.give_birth(agent, kind, child, target, record);
 }
 
 void RecordingHost::deposit(uint32_t grid, const Vec3& position, double amount, double uptake) {
   verdict_.add(detail::lanes::Action::deposit, grid, amount, uptake);
-  host_.deposit(grid, position, amount, uptake);
+  if (!is_trial_) host_.deposit(grid, position, amount, uptake);
 }
 
 void RecordingHost::observe(uint32_t observable, double value) {
   verdict_.add(detail::lanes::Action::observe, observable, value, value);
-  host_.observe(observable, value);
+  if (!is_trial_) host_.observe(observable, value);
 }
 
 }  // namespace halo::on_lanes

@@ -2,6 +2,9 @@
 //
 // The types and the trace rule out the usual mistakes. This is for the rest, such as code that asks for the
 // type of a number, an expression that both reads and changes a field, or a compiler's bug.
+//
+// A difference that hangs on a rare draw would escape a sample. So now and then a group is also *tried* both
+// ways with loaded dice, and nothing that it does is kept.
 #pragma once
 
 #include <string>
@@ -18,12 +21,14 @@ class Sampler {
   static Sampler& of_kind(uint64_t serial);
 
   void begin_batch(Frame& frame);
+  bool wants_trial() const { return batches_ <= trials_at_first || batches_ % batches_between_trials == 0; }
   /// Those to check among the frame's live lanes, after a group has entered some of the bodies that are
   /// wanted.
   Bits choose(Frame& frame);
 
  private:
   static constexpr uint32_t checks_at_first = 64, batches_between_checks = 64;
+  static constexpr uint32_t trials_at_first = 32, batches_between_trials = 1024;
 
   uint64_t serial_ = 0, batches_ = 0;
   uint32_t turn_ = 0;
@@ -43,10 +48,11 @@ struct Verdict {
   std::string difference_from(const Verdict& other, const Schema& kind) const;
 };
 
-/// Passes every call on, and notes in a Verdict what the rule does to others.
+/// Notes in a Verdict what the rule does to others. It passes every call on, but in a trial only questions.
 class RecordingHost final : public detail::Host {
  public:
-  RecordingHost(detail::Host& host, Verdict& verdict) : host_(host), verdict_(verdict) {}
+  RecordingHost(detail::Host& host, Verdict& verdict, bool is_trial)
+      : host_(host), verdict_(verdict), is_trial_(is_trial) {}
 
   std::span<const uint32_t> neighbours(size_t agent, detail::Sought sought, double range,
                                        detail::Order order) override {
@@ -72,6 +78,7 @@ class RecordingHost final : public detail::Host {
  private:
   detail::Host& host_;
   Verdict& verdict_;
+  bool is_trial_;
 };
 
 }  // namespace halo::on_lanes

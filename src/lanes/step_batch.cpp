@@ -90,12 +90,22 @@ class BatchStep {
     Sampler& sampler = Sampler::of_kind(kind_.serial);
     sampler.begin_batch(frame);
 
+    bool wants_trial = sampler.wants_trial();
     for (size_t first = 0; first < transfer.now.count; first += width) {
       if (const Bits unknown = kernels.load(transfer, first, frame))
         look_up_links(first, unknown, plan, frame.cells());
       const Bits present = frame.live;
       if (present == 0) continue;
       batch_.cursor->agent = static_cast<uint32_t>(first + std::countr_zero(present));
+      if (std::exchange(wants_trial, false)) {
+        server.begin_group(first, true);
+        rule(kind_.rule.subject);
+        server.end_group();
+        note_verdicts(first, frame.live, transfer, kernels, frame.cells());
+        for (Bits left = frame.live; left != 0; left &= left - 1) check(first + std::countr_zero(left), true);
+        frame.bodies_entered = 0;
+        kernels.load(transfer, first, frame);
+      }
       frame.note_entry(0, present);
       server.begin_group(first);
       rule(kind_.rule.subject);
@@ -107,7 +117,7 @@ class BatchStep {
       kernels.store(transfer, first, present, kept, frame.cells());
       if (!server.actions().empty()) server.carry_out_actions(kept);
       leave_lanes(first, present & ~frame.live);
-      for (Bits left = checked; left != 0; left &= left - 1) check(first + std::countr_zero(left));
+      for (Bits left = checked; left != 0; left &= left - 1) check(first + std::countr_zero(left), false);
     }
   }
 
@@ -146,8 +156,8 @@ class BatchStep {
     return word;
   }
 
-  /// Leaves the agent's new record in room_.record.
-  void step_singly(size_t agent, detail::Host& host) {
+  /// Leaves the agent's new record in room_.record. A trial leaves the private columns as they are.
+  void step_singly(size_t agent, detail::Host& host, bool is_trial = false) {
     std::byte* const record = room_.record.data();
     kind_.record.join(before_, agent, record);
     const std::vector<LinkField>& links = kind_.links;
@@ -164,8 +174,10 @@ class BatchStep {
     one.count = agent + 1;
     one.columns = {.visible = batch_.columns.visible, .cold = record, .links = room_.guesses.data()};
     one.mostly_draws = false;
+    one.is_trial = is_trial;
     one.ahead_first = detail::no_slot;
     kind_.singly.step(world_, one, Simd::scalar);
+    if (is_trial) return;
 
     kind_.record.split(record, batch_.columns, agent);
     for (size_t link = 0; link < links.size(); ++link) {
@@ -212,10 +224,10 @@ class BatchStep {
     }
   }
 
-  [[gnu::noinline]] void check(size_t agent) {
+  [[gnu::noinline]] void check(size_t agent, bool is_trial) {
     Verdict alone;
-    RecordingHost host(*batch_.host, alone);
-    step_singly(agent, host);
+    RecordingHost host(*batch_.host, alone, is_trial);
+    step_singly(agent, host, is_trial);
     const detail::Outcomes& outcomes = *batch_.outcomes;
     alone.record.append(room_.record);
     alone.target = {outcomes.x[agent], outcomes.y[agent], outcomes.z[agent]};

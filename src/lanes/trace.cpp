@@ -19,6 +19,9 @@ using detail::lanes::Question;
 using detail::lanes::Site;
 using detail::lanes::Symbol;
 
+/// A rule with so many is run singly, with no proof.
+constexpr size_t most_bodies = 1024;
+
 uint64_t mixed(uint64_t hash, uint64_t value) {
   hash = (hash ^ hash >> 31) * 0x9e3779b97f4a7c15 + value + 1;
   return (hash ^ hash >> 29) * 0xbf58476d1ce4e5b9;
@@ -101,14 +104,17 @@ class SymbolicRun final : public detail::lanes::Tracer {
 
   bool enter(const Symbol& condition, Site site) noexcept override {
     const uint64_t name = note(entry, &condition, nullptr).name;
-    if (!choice_) {
+    // A body may set the plain flag of a loop round it, which then never ends if the body is always entered,
+    // or never. So after a disagreement, or too many bodies, coins decide.
+    if (bodies() == most_bodies) agrees_ = trace_.fits_lanes = false;
+    if (!choice_ && agrees_) {
       numbers_[name] = bodies_.size();
       bodies_.push_back({site});
     }
     const auto known = numbers_.find(name);
     agrees_ &= known != numbers_.end();
-    if (!agrees_ || (choice_ && !choice_(known->second))) return false;
-    open_.push_back({known->second, ~name, open_.back().is_random || condition.is_random});
+    if (agrees_ ? choice_ && !choice_(known->second) : mixed(0, ++coins_) >> 63 == 0) return false;
+    open_.push_back({agrees_ ? known->second : 0, ~name, open_.back().is_random || condition.is_random});
     trace_.deepest = std::max(trace_.deepest, static_cast<uint32_t>(open_.size() - 1));
     return true;
   }
@@ -195,7 +201,7 @@ class SymbolicRun final : public detail::lanes::Tracer {
 
   Choice choice_;
   bool agrees_ = true;
-  uint32_t draws_ = 0;
+  uint32_t draws_ = 0, coins_ = 0;
   std::vector<OpenBody> open_;
   std::array<Cell, 8> answer_{};
   std::deque<std::vector<Cell>> linked_;  ///< by depth
@@ -217,6 +223,7 @@ Trace trace_rule(const detail::lanes::Rule& rule, const CellMap& map, const Worl
   symbolic.run(&batch);
   const std::string& kind = world.kinds[batch.kind].name;
   const size_t bodies = symbolic.bodies();
+  if (bodies == most_bodies) return symbolic.result();
   for (size_t skipped = bodies; skipped != 0; --skipped) {  // an inner body before the one round it
     if (!symbolic.run(&batch, [&](size_t body) { return body != skipped; }))
       throw_unmasked_change(kind, symbolic.site(skipped));

@@ -46,7 +46,11 @@ enum class Mistake : uint8_t {
   throws,
   long_link,
   two_draws,
-  two_draws_in_a_helper
+  two_draws_in_a_helper,
+  two_draws_by_index,
+  rare_change_in_a_helper,
+  loop_until_skipped,
+  loop_until_entered
 };
 
 struct Vines {
@@ -61,10 +65,12 @@ struct Vines {
   void parameters(halo::Parameters& parameters) {
     parameters.add("leaves", leaves, {1, 1e7}, "at first");
     parameters.add("bits", bits, {0, 26}, "of fixed point");
-    parameters.add("mistake", mistake,
-                   {"none", "plain_variable", "plain_flag", "late_plain_variable", "by_type", "rare_by_type",
-                    "term_by_type", "throws", "long_link", "two_draws", "two_draws_in_a_helper"},
-                   "that the rule makes");
+    parameters.add(
+        "mistake", mistake,
+        {"none", "plain_variable", "plain_flag", "late_plain_variable", "by_type", "rare_by_type",
+         "term_by_type", "throws", "long_link", "two_draws", "two_draws_in_a_helper", "two_draws_by_index",
+         "rare_change_in_a_helper", "loop_until_skipped", "loop_until_entered"},
+        "that the rule makes");
   }
 
   void setup(halo::World& world) {
@@ -182,6 +188,18 @@ struct Vines {
       return 2 * drawn;
     };
     if (mistake == Mistake::two_draws_in_a_helper) self->mood += noise() - noise() > 1.97;
+    if (mistake == Mistake::two_draws_by_index) self->mood += self.jitter(1)[2] - self.uniform() > 0.98;
+    const auto spend = [&] {
+      const auto spent = lanes::where(self.chance(1e-7), 1.0, 0.0);
+      self->tissue.store -= spent;
+      return spent;
+    };
+    if (mistake == Mistake::rare_change_in_a_helper) self->diary[0] += 2 * self->tissue.store + spend();
+
+    for (bool again = mistake == Mistake::loop_until_skipped; std::exchange(again, false);)
+      self.when(self.chance(0.5), [&] { ++self->mood, again = true; });
+    for (bool done = mistake != Mistake::loop_until_entered; !done; ++self->mood)
+      self.when(self.chance(0.5), [&] { done = true; });
   }
 };
 

@@ -48,13 +48,18 @@ def test_links_draws_and_effects_under_masks(bits, options, run_dir):
     assert last["broken"][-1] > 5
 
 
-@pytest.mark.parametrize("mistake", ["two_draws", "two_draws_in_a_helper"])
-def test_draws_on_both_sides_of_an_operator_come_in_the_order_of_one_agent(mistake, run_dir):
+@pytest.mark.parametrize(
+    "mistake", ["two_draws", "two_draws_in_a_helper", "two_draws_by_index", "loop_until_skipped"]
+)
+def test_a_rule_that_lanes_would_run_otherwise_is_run_singly(mistake, run_dir):
     scenario = vines(60, f"mistake={mistake}")
     check_equals_reference(scenario, run(scenario, run_dir))
 
 
-@pytest.mark.parametrize(("mistake", "place"), [("plain_variable", r"vines.cpp:\d+: "), ("plain_flag", "")])
+@pytest.mark.parametrize(
+    ("mistake", "place"),
+    [("plain_variable", r"vines.cpp:\d+: "), ("plain_flag", ""), ("loop_until_entered", r"vines.cpp:\d+: ")],
+)
 def test_a_plain_variable_under_a_mask_is_refused_though_no_agent_would_get_there(mistake, place, run_dir):
     errors = run(vines(1, f"mistake={mistake}"), run_dir, code=2).errors
     assert re.search(place + "the rule of Leaf changes a plain variable", errors)
@@ -67,6 +72,7 @@ def test_a_plain_variable_under_a_mask_is_refused_though_no_agent_would_get_ther
         ("late_plain_variable", r"step 71: .*vines.cpp:\d+: the rule of Leaf changes a plain variable"),
         ("by_type", r"step 1: agent \w+ \(Leaf\) gets another result on lanes .* the field 'diary'"),
         ("rare_by_type", r"\(Leaf\) gets another result on lanes than alone, in what it observes"),
+        ("rare_change_in_a_helper", r"\(Leaf\) gets another result on lanes .* the field 'diary'"),
         ("term_by_type", "the pair term of Leaf and Leaf gives another result on lanes"),
     ],
 )

@@ -257,12 +257,16 @@ struct Batch {
   Cursor* cursor = nullptr;
   /// A hint, which the plug-in reads and updates: hand it on to the kind's next batch.
   bool mostly_draws = false;
+  bool is_trial = false;  ///< the rule draws loaded_dice, unless `mostly_draws`
   /// Of the batch that comes next, if that is known, so that its columns can be asked for in time.
   uint32_t next_first = 0;
   size_t next_count = 0;
   Columns next_columns;
   /// A later batch, whose positions and visible fields are to be asked for during this one.
   uint32_t ahead_first = no_slot;
+  /// Where the engine will write this batch's new positions, so that those can be asked for too. It may be
+  /// null.
+  const void* next_positions = nullptr;
   /// The agents before this one are left out, and Columns::cold begins with this one.
   size_t first_agent = 0;
 };

@@ -74,14 +74,17 @@ void show_one(const Kind& record, std::byte* visible, size_t slot) {
   asm volatile("");  // or g++ takes this for a function without effect, and drops the call
 }
 
-/// Asks for one group of the batch at Batch::ahead_first.
+/// Asks for one group of the batch at Batch::ahead_first, and of Batch::next_positions.
 [[gnu::noinline]] inline void prefetch_ahead(const Batch& batch, size_t agent, size_t visible_bytes) {
   const Crowd& crowd = batch.crowds[batch.kind];
   const size_t slot = batch.ahead_first + agent, position_bytes = batch.space.position_bytes();
+  asm volatile("");
+  if (batch.next_positions != nullptr)
+    prefetch(batch.next_positions, agent * position_bytes, group_slots * position_bytes);
+  if (batch.ahead_first == no_slot) return;
   prefetch(crowd.positions, slot * position_bytes, group_slots * position_bytes);
   if (batch.columns.visible != nullptr)
     prefetch(crowd.visible, slot * visible_bytes, group_slots * visible_bytes);
-  asm volatile("");
 }
 
 template <class Model, class Kind>
@@ -93,7 +96,7 @@ template <class Model, class Kind>
   constexpr size_t record_bytes_ahead = 3072, guesses_ahead = 8;
   size_t drawers = 0, prefetched = world.slot_layouts[batch.kind].links.empty() ? count : first + 1;
   for (size_t i = first; i < count; ++i) {
-    if (i % group_slots == 0 && batch.ahead_first != no_slot) prefetch_ahead(batch, i, visible_bytes<Kind>);
+    if (i % group_slots == 0) prefetch_ahead(batch, i, visible_bytes<Kind>);
     if (batch.states[i] == SlotState::skipped) continue;
     cursor.agent = static_cast<uint32_t>(i);
     Kind& record = records[i - first];

@@ -17,8 +17,9 @@ struct Vector<lanes::Lanes<T, Target>> {
       : x(along_x), y(along_y), z(along_z) {}
   Vector(const Vector<T>& all) : x(all.x), y(all.y), z(all.z) {}  // NOLINT(google-explicit-constructor)
 
-  Real& operator[](size_t axis) { return axis == 0 ? x : axis == 1 ? y : z; }
-  const Real& operator[](size_t axis) const { return axis == 0 ? x : axis == 1 ? y : z; }
+  Real& operator[](size_t axis) & { return axis == 0 ? x : axis == 1 ? y : z; }
+  const Real& operator[](size_t axis) const& { return axis == 0 ? x : axis == 1 ? y : z; }
+  Real operator[](size_t axis) && { return (*this)[axis]; }
 
   friend Vector operator+(const Vector& a, const Vector& b) { return {a.x + b.x, a.y + b.y, a.z + b.z}; }
   friend Vector operator-(const Vector& a, const Vector& b) { return {a.x - b.x, a.y - b.y, a.z - b.z}; }
