@@ -23,27 +23,25 @@ void GroupServer::begin_batch(const World& world, const detail::Batch& batch, co
 
   const detail::Space& space = batch.space;
   const double longest = world.longest_links[batch.kind];
-  constexpr double below_one_over_root_3 = 0.577;
-  const double near = std::min({below_one_over_root_3 * std::min(world.radius, longest), 0.5 * space.period.x,
-                                0.5 * space.period.y, 0.5 * space.period.z});
+  const double near =
+      std::min({world.radius, longest, 0.5 * space.period.x, 0.5 * space.period.y, 0.5 * space.period.z});
   const double side = std::max({world.size.x, world.size.y, world.size.z});
   const double near_units =
       space.resolution == 0 ? 0 : std::min(near / space.resolution, UINT32_MAX - side / space.resolution);
+  constexpr double rounding = 1e-5;  // of a few operations on floats
+  const auto plainly_near = static_cast<float>((1 - rounding) * near_units * std::max(near_units, 0.0));
   for (const Plan::Follow& follow : plan.follows) {
     const auto& choices = kind.guesses[0].kinds;
     const auto choice = static_cast<uint32_t>(std::ranges::find(choices, follow.kind) - choices.begin());
     if (choice == choices.size()) continue;
     targets_.push_back({follow.line, follow.kind, &follow.moves, batch.crowds[follow.kind], space,
                         world.kinds[follow.kind].visible_bytes, choice << detail::link_slot_bits,
-                        world.radius * world.radius, longest * longest,
-                        static_cast<uint32_t>(std::clamp<double>(near_units, 0, INT32_MAX))});
+                        world.radius * world.radius, longest * longest, plainly_near});
   }
 }
 
 Vec3 GroupServer::position(size_t lane) const {
-  const auto* const x =
-      reinterpret_cast<const double*>(frame_->cells() + detail::lanes::own::position) + lane;
-  return {x[0], x[width], x[2 * width]};
+  return batch_->space.position(batch_->crowds[batch_->kind], batch_->first + first_ + lane);
 }
 
 const Cell* GroupServer::ask(Question question, uint32_t index) noexcept {
@@ -131,7 +129,8 @@ const Cell* GroupServer::follow(const Cell& link_words, uint32_t kind, uint32_t 
   const size_t first_cell = plan_->own_cells + frame_->depth * plan_->linked_cells;
   for (const LinkTarget& target : targets_) {
     if (target.line == line && target.kind == kind && first_cell < plan_->all_cells)
-      return kernels_->follow(target, link_words, *frame_, frame_->cells() + first_cell);
+      return kernels_->follow(target, link_words, *frame_,
+                              frame_->cells() + first_cell + LinkTarget::scratch_cells);
   }
   answer_[detail::lanes::linked::is_there].words[0] = 0;  // no link word can lead to this kind
   return answer_.data();

@@ -18,11 +18,13 @@ HWY_BEFORE_NAMESPACE();
 #include "lanes/kernels/quads.hpp"
 #include "lanes/kernels/fields.hpp"
 #include "lanes/kernels/space.hpp"
+#include "lanes/kernels/links.hpp"
 #include "lanes/kernels/groups.hpp"
 // clang-format on
 
 namespace halo::on_lanes::HWY_NAMESPACE {
-constexpr Kernels kernels{load, store, follow, gather, load_sums, load_random_words};
+constexpr Kernels kernels{movers_for(std::make_index_sequence<Kernels::row_sizes>()), follow, gather,
+                          load_sums, load_random_words};
 }
 HWY_AFTER_NAMESPACE();
 #endif

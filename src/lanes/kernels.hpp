@@ -18,14 +18,18 @@ struct BatchTransfer {
   const Transfer* moves = nullptr;
   SlotRange now, next;
   const detail::Crowd* linked = nullptr;  ///< the kind's own crowd, if its links may lead there
+  const void* next_positions = nullptr;   ///< Batch::next_positions, or else any that are in the cache
   const detail::SlotState* states = nullptr;
   detail::Outcomes* outcomes = nullptr;
   detail::Space space;
-  size_t visible_bytes = 0, cold_bytes = 0, hot_words = 0, link_words = 0;
+  bool needs_positions = false;  ///< in own::position, and not only as the first targets
+  size_t position_bytes = 0, visible_bytes = 0, cold_bytes = 0, hot_words = 0, link_words = 0;
 };
 
 /// What it takes to follow links to one kind.
 struct LinkTarget {
+  static constexpr uint32_t scratch_cells = 3;  ///< just before those that are filled
+
   uint32_t line = 0, kind = 0;
   const Moves* moves = nullptr;
   detail::Crowd crowd;
@@ -34,17 +38,28 @@ struct LinkTarget {
   uint32_t first_word = 0;  ///< that of slot 0
   /// A link is whole if its squared length is below the first, and no more than the second.
   double radius_squared = 0, longest_squared = 0;
-  /// In fixed point, a link is whole and crosses no wall if its ends differ by no more, modulo 2^32, on each
-  /// axis.
-  uint32_t plainly_near = 0;
+  /// In fixed point, a link is whole and crosses no wall if the squares of its differences in units, modulo
+  /// 2^32, add up to less in floats.
+  float plainly_near = 0;
+  uint32_t last_slot = (detail::unknown_link & detail::link_slot_mask) - 1;  ///< that a word can hold
 };
 
-struct Kernels {
+struct Movers {
   /// Fills the cells and Frame::live for the group from agent `first`. Returns the lanes that have an unknown
   /// link.
   Bits (*load)(const BatchTransfer& batch, size_t first, Frame& frame) = nullptr;
   /// Stores the fields of the lanes in `kept`, and the outcomes of all.
   void (*store)(const BatchTransfer& batch, size_t first, Bits present, Bits kept, Cell* cells) = nullptr;
+};
+
+struct Kernels {
+  /// Visible rows of 1 to 16 whole words have movers of their own. The first are for any other size.
+  static constexpr size_t row_sizes = 17;
+  const Movers& movers_for(size_t visible_bytes) const {
+    return movers[visible_bytes % 4 == 0 && visible_bytes / 4 < row_sizes ? visible_bytes / 4 : 0];
+  }
+
+  std::array<Movers, row_sizes> movers;
   /// Fills `cells` with what is at the ends of the links of the frame's active and live lanes, and returns
   /// them.
   const Cell* (*follow)(const LinkTarget& target, const Cell& words, Frame& frame,

@@ -5,6 +5,7 @@
 
 #include "base/bytes.hpp"
 #include "lanes/frame.hpp"
+#include "lanes/kernels.hpp"
 
 namespace halo::on_lanes {
 namespace {
@@ -90,6 +91,8 @@ Plan KindOnLanes::plan(const World& world, const Trace& trace) const {
   namespace linked = detail::lanes::linked;
   Plan plan{.own_cells = map.end, .fits_lanes = trace.fits_lanes};
   plan.own = plan_transfer(map, trace.uses, record.visible_bytes(), record.places(), plan.own_cells);
+  for (uint32_t cell = detail::lanes::own::position; cell < detail::lanes::own::target; ++cell)
+    plan.reads_position |= trace.uses[cell] != Use::none;
   for (const LinkField& field : map.links) {
     const Use use = trace.uses[field.cell];
     const auto link = std::ranges::find(links, field.cell, &LinkField::cell);
@@ -104,7 +107,7 @@ Plan KindOnLanes::plan(const World& world, const Trace& trace) const {
     uint32_t cells = seen.end;
     plan.follows.push_back(
         {follow.line, follow.kind, plan_transfer(seen, follow.uses, kind.visible_bytes, {}, cells).in});
-    plan.linked_cells = std::max(plan.linked_cells, cells);
+    plan.linked_cells = std::max(plan.linked_cells, LinkTarget::scratch_cells + cells);
     plan.fits_lanes &= seen.is_aligned;
   }
   plan.all_cells = plan.own_cells + trace.deepest * plan.linked_cells;

@@ -21,6 +21,7 @@ struct Plan {
   uint32_t linked_cells = 0;  ///< for each depth of `when`s, after the own
   uint32_t all_cells = 0;
   bool fits_lanes = true;
+  bool reads_position = false;
 };
 
 class KindOnLanes {

@@ -68,9 +68,12 @@ class BatchStep {
                         ? slots_from(batch_.next_first, batch_.next_count, batch_.next_columns)
                         : slots_from(batch_.first, 0, batch_.columns),
             .linked = links_own_kind ? &batch_.crowds[batch_.kind] : nullptr,
+            .next_positions = batch_.next_positions != nullptr ? batch_.next_positions : batch_.outcomes,
             .states = batch_.states,
             .outcomes = batch_.outcomes,
             .space = batch_.space,
+            .needs_positions = plan.reads_position || (batch_.space.resolution == 0 && !plan.follows.empty()),
+            .position_bytes = batch_.space.position_bytes(),
             .visible_bytes = schema_.visible_bytes,
             .cold_bytes = kind_.record.cold_bytes(),
             .hot_words = kind_.record.hot_words(),
@@ -81,6 +84,7 @@ class BatchStep {
     const FrameInUse in_use(plan.all_cells);
     Frame& frame = in_use.frame;
     const Kernels& kernels = kernels_for(simd);
+    const Movers movers = kernels.movers_for(schema_.visible_bytes);
     const auto rule = kind_.rule.in(simd);
     BatchTransfer transfer = transfer_by(plan);
     if (batch_.ahead_first != detail::no_slot)
@@ -92,7 +96,7 @@ class BatchStep {
 
     bool wants_trial = sampler.wants_trial();
     for (size_t first = 0; first < transfer.now.count; first += width) {
-      if (const Bits unknown = kernels.load(transfer, first, frame))
+      if (const Bits unknown = movers.load(transfer, first, frame))
         look_up_links(first, unknown, plan, frame.cells());
       const Bits present = frame.live;
       if (present == 0) continue;
@@ -101,10 +105,10 @@ class BatchStep {
         server.begin_group(first, true);
         rule(kind_.rule.subject);
         server.end_group();
-        note_verdicts(first, frame.live, transfer, kernels, frame.cells());
+        note_verdicts(first, frame.live, transfer, movers, frame.cells());
         for (Bits left = frame.live; left != 0; left &= left - 1) check(first + std::countr_zero(left), true);
         frame.bodies_entered = 0;
-        kernels.load(transfer, first, frame);
+        movers.load(transfer, first, frame);
       }
       frame.note_entry(0, present);
       server.begin_group(first);
@@ -113,8 +117,8 @@ class BatchStep {
 
       const Bits checked = frame.bodies_entered != 0 ? sampler.choose(frame) : 0,
                  kept = frame.live & ~checked;
-      if (checked != 0) note_verdicts(first, checked, transfer, kernels, frame.cells());
-      kernels.store(transfer, first, present, kept, frame.cells());
+      if (checked != 0) note_verdicts(first, checked, transfer, movers, frame.cells());
+      movers.store(transfer, first, present, kept, frame.cells());
       if (!server.actions().empty()) server.carry_out_actions(kept);
       leave_lanes(first, present & ~frame.live);
       for (Bits left = checked; left != 0; left &= left - 1) check(first + std::countr_zero(left), false);
@@ -196,7 +200,7 @@ class BatchStep {
 
   /// Notes what the lanes have done for these agents. It is stored in a copy of the group's columns, and read
   /// from there.
-  [[gnu::noinline]] void note_verdicts(size_t first, Bits lanes, BatchTransfer trial, const Kernels& kernels,
+  [[gnu::noinline]] void note_verdicts(size_t first, Bits lanes, BatchTransfer trial, Movers movers,
                                        Cell* cells) {
     const size_t cold_cells = trial.cold_bytes / 4;
     room_.trial_columns.resize(trial.hot_words + cold_cells + trial.visible_bytes / 4 + 1);
@@ -209,7 +213,7 @@ class BatchStep {
     std::copy_n(batch_.columns.cold + first * trial.cold_bytes, cold_rows * trial.cold_bytes, columns.cold);
     trial.now = trial.next = slots_from(static_cast<uint32_t>(batch_.first + first), width, columns);
     const detail::Outcomes& outcomes = *(trial.outcomes = &room_.trial_outcomes);
-    kernels.store(trial, 0, all_lanes, all_lanes, cells);
+    movers.store(trial, 0, all_lanes, all_lanes, cells);
 
     for (; lanes != 0; lanes &= lanes - 1) {
       const size_t lane = std::countr_zero(lanes);

@@ -20,12 +20,16 @@ class NeededWords {
     return cell_of(word);
   }
 
-  /// A quad runs over the end of a row only if it has to.
+  /// A quad runs over the end of a row only if it has to. It begins at a multiple of 16 bytes if that covers
+  /// the same words, since it then straddles fewer cache lines.
   void cover(uint32_t row_bytes, std::vector<Quad>& in, std::vector<Quad>& out) {
     const uint32_t last_start = std::max((row_bytes + 3) / 4, 4U) - 4;
     for (auto next = uses_.begin(); next != uses_.end();) {
-      const uint32_t start = std::min(next->first, last_start);
-      in.push_back({4 * start, {cell_of(start), cell_of(start + 1), cell_of(start + 2), cell_of(start + 3)}});
+      const uint32_t aligned = next->first / 4 * 4;
+      const bool covers_as_much = uses_.lower_bound(aligned + 4) == uses_.lower_bound(next->first + 4);
+      const uint32_t start = std::min(covers_as_much ? aligned : next->first, last_start);
+      in.push_back(
+          {size_t{4} * start, {cell_of(start), cell_of(start + 1), cell_of(start + 2), cell_of(start + 3)}});
       bool is_written = false;
       for (; next != uses_.end() && next->first < start + 4; ++next)
         is_written |= next->second == Use::written;
@@ -38,7 +42,7 @@ class NeededWords {
     for (const auto& [word, use] : uses_) {
       if (use < least) continue;
       const uint32_t cell = cell_of(word);
-      if (runs.empty() || word != runs.back().word + runs.back().count ||
+      if (runs.empty() || runs.back().count == Run::longest || word != runs.back().word + runs.back().count ||
           cell != runs.back().cell + runs.back().count)
         runs.push_back({word, cell, 0});
       ++runs.back().count;
@@ -59,6 +63,21 @@ class NeededWords {
 };
 
 }  // namespace
+
+Packed::Packed(const Leaf& leaf, CellAt low_word, CellAt high_word)
+    : form(leaf.bytes == 8 ? Form::wide
+           : leaf.is_bool  ? Form::flag
+                           : Form::narrow),
+      cell(leaf.cell),
+      low(low_word),
+      high(high_word) {
+  if (form == Form::wide) return;
+  below = 8 * (leaf.offset % 4);
+  unused = leaf.is_bool ? 31 : 32 - 8 * leaf.bytes;
+  above = unused - below;
+  in_word = ((1U << 8 * leaf.bytes) - 1) << below;
+  in_cell = leaf.is_signed ? ~0U : in_word >> below;
+}
 
 CellMap::CellMap(std::span<const detail::Field> fields, uint32_t id_cell, uint32_t first_cell)
     : leaves{{Leaf::Home::id, 0, id_cell, 8}, {Leaf::Home::id, 8, id_cell + 2, 8}}, end(first_cell) {

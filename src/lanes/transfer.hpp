@@ -55,21 +55,40 @@ struct WordPlace {
   uint32_t index = 0;  ///< among the words of that column
 };
 
+/// A cell, by its offset in bytes from the first, which an instruction can add with no shift.
+struct CellAt {
+  constexpr CellAt(uint32_t cell = 0) : bytes(cell * sizeof(Cell)) {}  // NOLINT(google-explicit-constructor)
+
+  [[gnu::always_inline]] Cell& in(Cell* cells) const {
+    return *reinterpret_cast<Cell*>(reinterpret_cast<std::byte*>(cells) + bytes);
+  }
+
+  size_t bytes;
+};
+
 /// Four words that lie side by side in each agent's row, and their cells.
 struct Quad {
-  uint32_t offset = 0;
-  std::array<uint32_t, 4> cells{};
+  size_t offset = 0;
+  std::array<CellAt, 4> cells{};
 };
 
 /// Hot words or link words that lie side by side, as their cells do.
 struct Run {
+  static constexpr uint32_t longest = 24;
   uint32_t word = 0, cell = 0, count = 0;
 };
 
 /// A leaf that is not exactly one word, and so passes through the cells of its one or two words.
 struct Packed {
-  Leaf leaf;
-  uint32_t low = 0, high = 0;
+  enum class Form : uint8_t { narrow, flag, wide };
+  Packed(const Leaf& leaf, CellAt low_word, CellAt high_word);
+
+  Form form;
+  CellAt cell, low, high;
+  // For one that is not wide: the bits of its word that are above it, below it, and either.
+  uint32_t above = 0, below = 0, unused = 0;
+  uint32_t in_word = 0;  ///< its own bits there
+  uint32_t in_cell = 0;  ///< those that are left after its sign has been extended
 };
 
 /// The moves in one direction.

@@ -234,7 +234,7 @@ struct Cursor {
 enum class SlotState : uint8_t {
   ordinary = 0,
   has_messages = 1,
-  skipped = 2,  ///< no agent is stepped here, and the slot's bytes keep their values in every column
+  skipped = 2,  ///< no agent is stepped here. A plain rule leaves the slot's bytes alone; lanes may not
 };
 
 /// Neighbouring slots of one kind whose rule is to run. Nothing that the rules write is read through `host`.

@@ -2,6 +2,8 @@
 //
 // While a group is stepped, the same group of the next batch is asked for, since a processor cannot guess
 // where that lies. The requests are spread over the copying loops: in a burst they would wait for each other.
+//
+// `row_bytes` is the size of the visible fields, so that addresses are constants, or 0 for any size.
 namespace halo::on_lanes::HWY_NAMESPACE {
 
 HWY_INLINE void copy_line(const void* from, void* to) {
@@ -10,42 +12,63 @@ HWY_INLINE void copy_line(const void* from, void* to) {
                static_cast<uint32_t*>(to) + lane);
 }
 
-HWY_INLINE size_t bytes_between(const void* from, const void* to) {
-  return reinterpret_cast<uintptr_t>(to) - reinterpret_cast<uintptr_t>(from);
+/// Calls visit(i) for each i from -count to -1. It jumps into straight code, since a loop would double the
+/// instructions.
+HWY_INLINE void for_last(uint32_t count, const auto& visit) {
+  static_assert(Run::longest == 24);
+#define HALO_ONE(n) \
+  case n:           \
+    visit(-(n));    \
+    [[fallthrough]];
+#define HALO_FOUR(n) HALO_ONE(n) HALO_ONE((n)-1) HALO_ONE((n)-2) HALO_ONE((n)-3)
+  switch (count) {
+    HALO_FOUR(24) HALO_FOUR(20) HALO_FOUR(16) HALO_FOUR(12) HALO_FOUR(8) HALO_FOUR(4) default : break;
+  }
+#undef HALO_FOUR
+#undef HALO_ONE
 }
 
-HWY_INLINE void prefetch_linked(const BatchTransfer& batch, const Cell& link_words) {
-  Bits far = 0;
-  for (size_t lane = 0; lane < width; lane += part) {
-    const Words word = get(link_words, lane);
-    const Words distance =
-        hn::Min(word - hn::Set(words, batch.now.first), word - hn::Set(words, batch.next.first));
-    far |= signs_of(hn::AndNot(word | (word + word), hn::Set(words, detail::batch_agents - 1) - distance))
-           << lane;
+/// Asks for the ends of links that lead out of both batches.
+HWY_INLINE void prefetch_linked(const BatchTransfer& batch, const Cell* link_words) {
+  constexpr size_t most_links = 64 / width;
+  const Words now = hn::Set(words, batch.now.first), next = hn::Set(words, batch.next.first);
+  uint64_t far = 0;
+  for (size_t link = std::min(batch.link_words, most_links); link-- != 0;) {
+    for (size_t lane = width; lane != 0;) {
+      const Words word = get(link_words[link], lane -= part);
+      const Words beyond = hn::Set(words, detail::batch_agents - 1) - hn::Min(word - now, word - next);
+      far = far << part | signs_of(hn::AndNot(word | (word + word), beyond));
+    }
   }
   const detail::Crowd crowd = *batch.linked;
-  const size_t position_bytes = batch.space.position_bytes(), visible_bytes = batch.visible_bytes;
+  const size_t position_bytes = batch.position_bytes, visible_bytes = batch.visible_bytes;
   for (; far != 0; far &= far - 1) {
-    const size_t slot = link_words.words[std::countr_zero(far)];
+    const size_t slot = reinterpret_cast<const uint32_t*>(link_words)[std::countr_zero(far)];
     detail::prefetch(crowd.positions, slot * position_bytes);
-    detail::prefetch(crowd.visible, slot * visible_bytes + visible_bytes / 3);
-    detail::prefetch(crowd.visible, (slot + 1) * visible_bytes - 1);
+    detail::prefetch(crowd.visible + visible_bytes / 3, slot * visible_bytes);
+    detail::prefetch(crowd.visible + visible_bytes, slot * visible_bytes - 1);
   }
 }
 
 HWY_INLINE Bits load_links(const BatchTransfer& batch, size_t first, Cell* cells) {
-  const size_t group = first / width * batch.link_words;
-  const Cell* const now = reinterpret_cast<const Cell*>(batch.now.written.links) + group;
-  const Cell* const next = reinterpret_cast<const Cell*>(batch.next.written.links) + group;
-  Bits unknown = 0;
+  if (batch.moves->in.links.empty()) return 0;
+  const size_t group = first * batch.link_words;
+  const Cell* const now = reinterpret_cast<const Cell*>(batch.now.written.links + group);
+  const Cell* const next = reinterpret_cast<const Cell*>(batch.next.written.links + group);
+  const size_t ahead = 3 * batch.link_words * sizeof(Cell);
+  std::array<hn::Mask<decltype(words)>, width / part> is_unknown{};
   for (const Run& link : batch.moves->in.links) {
-    const Cell& link_words = now[link.word];
-    for (size_t lane = 0; lane < width; lane += part)
-      unknown |= bits_of(words, get(link_words, lane) == hn::Set(words, detail::unknown_link)) << lane;
-    copy_line(&link_words, cells + link.cell);
-    detail::prefetch(next + link.word, 3 * batch.link_words * sizeof(Cell));
-    if (batch.linked != nullptr && first < batch.next.count) prefetch_linked(batch, next[link.word]);
+    for (size_t lane = 0; lane < width; lane += part) {
+      const Words word = get(now[link.word], lane);
+      is_unknown[lane / part] = hn::Or(is_unknown[lane / part], word == hn::Set(words, detail::unknown_link));
+      put(word, cells[link.cell], lane);
+    }
+    detail::prefetch(next + link.word, ahead);
   }
+  if (batch.linked != nullptr && first < batch.next.count) prefetch_linked(batch, next);
+  Bits unknown = 0;
+  for (size_t lane = 0; lane < width; lane += part)
+    unknown |= bits_of(words, is_unknown[lane / part]) << lane;
   return unknown;
 }
 
@@ -61,7 +84,17 @@ HWY_INLINE void load_states(const BatchTransfer& batch, size_t first, Frame& fra
   frame.cells()[own::dead].words[0] = 0;
 }
 
-inline Bits load(const BatchTransfer& batch, size_t first, Frame& frame) {
+/// What few rules need.
+HWY_NOINLINE inline void load_ids_and_cold(const BatchTransfer& batch, size_t first, Cell* cells) {
+  for (const Quad& quad : batch.moves->in.ids)
+    load_quad_cells(quad, {reinterpret_cast<const std::byte*>(batch.now.read.ids + first), sizeof(Id)},
+                    cells);
+  for (const Quad& quad : batch.moves->in.cold)
+    load_quad_cells(quad, {batch.now.written.cold + first * batch.cold_bytes, batch.cold_bytes}, cells);
+}
+
+template <size_t row_bytes>
+Bits load(const BatchTransfer& batch, size_t first, Frame& frame) {
   load_states(batch, first, frame);
   if (frame.live == 0) return 0;
   const Moves& moves = batch.moves->in;
@@ -69,95 +102,94 @@ inline Bits load(const BatchTransfer& batch, size_t first, Frame& frame) {
   Cell* const cells = frame.cells();
 
   const Cell* const hot = reinterpret_cast<const Cell*>(now.written.hot + first * batch.hot_words);
-  const size_t to_next = bytes_between(now.written.hot, batch.next.written.hot);
-  for (const Run run : moves.hot) {
-    const Cell* const from = hot + run.word;
-    Cell* const to = cells + run.cell;
-    HWY_UNROLL(4)
-    for (size_t i = 0; i != run.count; ++i) {
-      detail::prefetch(from + i, to_next);
+  const Cell* const next_hot =
+      reinterpret_cast<const Cell*>(batch.next.written.hot + first * batch.hot_words);
+  for (const Run& run : moves.hot) {
+    const Cell *const from = opaque(hot + run.word + run.count), *const ahead =
+                                                                     opaque(next_hot + run.word + run.count);
+    Cell* const to = opaque(cells + run.cell + run.count);
+    for_last(run.count, [&](ptrdiff_t i) HWY_ATTR {
+      detail::prefetch(ahead + i, 0);
       copy_line(from + i, to + i);
-    }
+    });
   }
-  const size_t position_bytes = batch.space.position_bytes();
-  detail::prefetch(batch.next.read.positions, first * position_bytes, width * position_bytes);
-  load_positions(static_cast<const std::byte*>(now.read.positions) + first * position_bytes, batch.space,
-                 cells);
-  for (const Quad& quad : moves.ids)
-    load_quad_cells(quad, RowsInOrder{reinterpret_cast<const std::byte*>(now.read.ids + first), sizeof(Id)},
-                    cells);
-  for (const Quad& quad : moves.visible)
-    load_quad_cells(quad, RowsInOrder{now.read.visible + first * batch.visible_bytes, batch.visible_bytes},
-                    cells);
-  for (const Quad& quad : moves.cold)
-    load_quad_cells(quad, RowsInOrder{now.written.cold + first * batch.cold_bytes, batch.cold_bytes}, cells);
+  const size_t position_bytes = batch.position_bytes, line = sizeof(Cell);
+  for (size_t at = 0; at < width * position_bytes; at += 4 * line)
+    detail::prefetch(batch.next.read.positions, first * position_bytes + at, 4 * line);
+  load_targets(static_cast<const std::byte*>(now.read.positions) + first * position_bytes,
+               batch.space.resolution, cells);
+  for (size_t cell = 0; batch.needs_positions && cell < own::target - own::position; ++cell)
+    copy_line(cells + own::target + cell, cells + own::position + cell);
+  if (!moves.ids.empty() || !moves.cold.empty()) load_ids_and_cold(batch, first, cells);
+  const size_t bytes = row_bytes != 0 ? row_bytes : batch.visible_bytes;
+  const RowsInOrder rows{now.read.visible + first * bytes, bytes};
+  for (const Quad& quad : moves.visible) load_quad_cells(quad, rows, cells);
   for (const Packed& packed : moves.packed) unpack(packed, cells);
   return load_links(batch, first, cells) & frame.live;
 }
 
-HWY_INLINE void store_hot(const Run run, const Cell* cells, Bits kept, Cell* hot) {
-  const Cell* const from = cells + run.cell;
-  Cell* const to = hot + run.word;
-  if (kept == all_lanes) {
-    for (size_t i = 0; i != run.count; ++i) copy_line(from + i, to + i);
-    return;
-  }
-  for (size_t lane = 0; lane < width; lane += part) {
-    const auto is_kept = mask_of(kept >> lane);
-    for (size_t i = 0; i != run.count; ++i)
-      put(hn::IfThenElse(is_kept, get(from[i], lane), get(to[i], lane)), to[i], lane);
+/// The lanes in `spared` keep the words that they have.
+HWY_INLINE void store_hot(const Run& run, const Cell* cells, Bits spared, Cell* hot) {
+  const Cell* const from = opaque(cells + run.cell + run.count);
+  Cell* const to = opaque(hot + run.word + run.count);
+  if (spared == 0) return for_last(run.count, [&](ptrdiff_t i) HWY_ATTR { copy_line(from + i, to + i); });
+  for (ptrdiff_t i = -ptrdiff_t{run.count}; i != 0; ++i) {
+    for (size_t lane = 0; lane < width; lane += part)
+      put(chosen_by(spared, lane, get(to[i], lane), get(from[i], lane)), to[i], lane);
   }
 }
 
-/// Lanes that are present but not kept may get any values, since they are written again.
-HWY_INLINE void store_visible(const BatchTransfer& batch, size_t first, Bits present, Bits kept,
-                              const Cell* cells) {
-  const size_t bytes = batch.visible_bytes, start = first * bytes;
-  const std::byte* const before = batch.now.read.visible + start;
-  std::byte* const rows = batch.now.written.visible + start;
-  if (present == all_lanes && bytes % 4 == 0) {
-    const std::byte *const next_before = batch.next.read.visible + start, *const next_rows =
-                                                                              batch.next.written.visible +
-                                                                              start;
+/// Lanes that are not kept may get any values: their slots are vacant, or are written again.
+template <size_t row_bytes>
+HWY_INLINE void store_visible(const BatchTransfer& batch, size_t first, Bits kept, Cell* cells) {
+  const size_t bytes = row_bytes != 0 ? row_bytes : batch.visible_bytes, start = first * bytes;
+  const std::byte* const before = opaque(batch.now.read.visible + start);
+  std::byte* const rows = opaque(batch.now.written.visible + start);
+  if (bytes % 4 == 0) {
+    const std::byte* const next_before = opaque(batch.next.read.visible + start);
+    const std::byte* const next_rows = opaque(batch.next.written.visible + start);
     for (size_t at = 0; at != width * bytes; at += sizeof(Cell)) {
       detail::prefetch(next_before, at);
       detail::prefetch(next_rows, at);
       copy_line(before + at, rows + at);
     }
   } else {
-    for (Bits left = bytes == 0 ? 0 : present; left != 0;) {
-      const size_t lane = std::countr_zero(left), count = std::countr_one(left >> lane);
-      std::memcpy(rows + lane * bytes, before + lane * bytes, count * bytes);
-      left &= all_lanes << (lane + count);
-    }
+    std::memcpy(rows, before, width * bytes);
   }
   for (const Quad& quad : batch.moves->out.visible) {
-    present == all_lanes&& quad.offset + 16 <= bytes ? store_quad_cells(quad, cells, rows, bytes)
-                                                     : store_quad_with_care(quad, cells, rows, bytes, kept);
+    quad.offset + 16 <= bytes ? store_quad_cells(quad, cells, rows, bytes)
+                              : store_quad_with_care(quad, cells, rows, bytes, kept);
   }
 }
 
-inline void store(const BatchTransfer& batch, size_t first, Bits present, Bits kept, Cell* cells) {
+template <size_t row_bytes>
+void store(const BatchTransfer& batch, size_t first, Bits present, Bits kept, Cell* cells) {
   const Moves& moves = batch.moves->out;
   for (const Packed& packed : moves.packed) pack(packed, cells);
-  store_visible(batch, first, present, kept, cells);
-  for (const Run run : moves.hot)
-    store_hot(run, cells, kept, reinterpret_cast<Cell*>(batch.now.written.hot + first * batch.hot_words));
+  store_visible<row_bytes>(batch, first, kept, cells);
+  Cell* const hot = reinterpret_cast<Cell*>(batch.now.written.hot + first * batch.hot_words);
+  for (const Run& run : moves.hot) store_hot(run, cells, present & ~kept, hot);
   for (const Quad& quad : moves.cold)
     store_quad_with_care(quad, cells, batch.now.written.cold + first * batch.cold_bytes, batch.cold_bytes,
                          kept);
 
+  for (size_t at = 0; at < width * batch.position_bytes; at += 4 * sizeof(Cell))
+    detail::prefetch(batch.next_positions, first * batch.position_bytes + at, 4 * sizeof(Cell));
   detail::Outcomes& outcomes = *batch.outcomes;
   const Cell* target = cells + own::target;
   for (double* const axis : {&outcomes.x[first], &outcomes.y[first], &outcomes.z[first]}) {
     copy_line(target++, axis);
     copy_line(target++, axis + width / 2);
   }
-  constexpr hn::FixedTag<uint8_t, width> bytes;
-  const uint64_t dead = cells[own::dead].words[0];
-  hn::Store(
-      hn::IfThenElseZero(hn::LoadMaskBits(bytes, reinterpret_cast<const uint8_t*>(&dead)), hn::Set(bytes, 1)),
-      bytes, &outcomes.dead[first]);
+  std::memset(&outcomes.dead[first], 0, width);
+  for (Bits dead = cells[own::dead].words[0]; dead != 0; dead &= dead - 1)
+    outcomes.dead[first + std::countr_zero(dead)] = 1;
+}
+
+/// For rows of 0, 4, 8 ... bytes.
+template <size_t... row_words>
+constexpr auto movers_for(std::index_sequence<row_words...>) {
+  return std::array{Movers{load<4 * row_words>, store<4 * row_words>}...};
 }
 
 }  // namespace halo::on_lanes::HWY_NAMESPACE

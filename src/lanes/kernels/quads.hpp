@@ -25,8 +25,18 @@ HWY_INLINE Bits bits_of(Tag tag, hn::Mask<Tag> mask) {
   hn::StoreMaskBits(tag, mask, reinterpret_cast<uint8_t*>(&bits));
   return bits;
 }
-HWY_INLINE auto mask_of(uint64_t bits) {
-  return hn::LoadMaskBits(words, reinterpret_cast<const uint8_t*>(&bits));
+
+/// `yes` where `bits` has the lane's bit, for the vector that begins with `lane`.
+HWY_INLINE Words chosen_by(Bits bits, size_t lane, Words yes, Words no) {
+#if HWY_TARGET == HWY_AVX3
+  const uint64_t wide = bits >> lane;
+  return hn::IfThenElse(hn::LoadMaskBits(words, reinterpret_cast<const uint8_t*>(&wide)), yes, no);
+#else
+  static constexpr Cell to_sign{31, 30, 29, 28, 27, 26, 25, 24, 23, 22, 21, 20, 19, 18, 17, 16};
+  const Words signs = hn::Set(words, bits) << get(to_sign, lane);
+  return hn::BitCast(
+      words, hn::IfNegativeThenElse(hn::BitCast(ints, signs), hn::BitCast(ints, yes), hn::BitCast(ints, no)));
+#endif
 }
 
 HWY_INLINE Bits signs_of(Words numbers) { return bits_of(words, hn::MaskFromVec(numbers)); }
@@ -64,24 +74,23 @@ struct RowsInOrder {
   HWY_INLINE RowsInOrder from(size_t offset) const { return {opaque(first + offset), bytes}; }
 };
 
-/// Where the rows of any 16 slots begin in their column.
-struct RowOffsets {
-  alignas(64) std::array<uint64_t, width> offsets;  ///< of the even lanes of each vector, and then of the odd
-
-  HWY_INLINE void set(size_t lane, Words slots, uint32_t bytes) {
-    hn::Store(hn::MulEven(slots, hn::Set(words, bytes)), longs, &offsets[lane]);
-    hn::Store(hn::MulEven(hn::DupOdd(slots), hn::Set(words, bytes)), longs, &offsets[lane + long_part]);
-  }
-};
-
+/// The rows of any 16 slots. Two cells hold where they begin: the even lanes of a vector, and then the odd.
 struct RowsByOffset {
   const std::byte* column;
-  const RowOffsets* at;
+  const uint64_t* offsets;
+
+  HWY_INLINE static void note(Words slots, uint32_t bytes, Cell* cells, size_t lane) {
+    uint64_t* const offsets = reinterpret_cast<uint64_t*>(cells) + lane;
+    hn::Store(hn::MulEven(slots, hn::Set(words, bytes)), longs, offsets);
+    hn::Store(hn::MulEven(hn::DupOdd(slots), hn::Set(words, bytes)), longs, offsets + long_part);
+  }
+  HWY_INLINE RowsByOffset(const void* rows, const Cell* noted)
+      : column(opaque(static_cast<const std::byte*>(rows))),
+        offsets(opaque(reinterpret_cast<const uint64_t*>(noted))) {}
 
   HWY_INLINE const std::byte* operator[](size_t lane) const {
-    return column + at->offsets[lane / part * part + lane % 2 * long_part + lane % part / 2];
+    return column + offsets[lane / part * part + lane % 2 * long_part + lane % part / 2];
   }
-  HWY_INLINE RowsByOffset from(size_t offset) const { return {opaque(column + offset), opaque(at)}; }
 };
 
 /// For rows of 16 bytes. An address can hold a factor of 8, so these need no arithmetic for each lane.
@@ -114,15 +123,21 @@ HWY_INLINE FourVectors load_quads(const auto& rows, size_t lane) {
                      load_every_fourth(rows, lane + 2), load_every_fourth(rows, lane + 3)});
 }
 
-HWY_INLINE void load_quad_cells(const Quad& quad, const auto& all_rows, Cell* cells) {
-  const auto rows = all_rows.from(quad.offset);
-  Cell &a = cells[quad.cells[0]], &b = cells[quad.cells[1]], &c = cells[quad.cells[2]],
-       &d = cells[quad.cells[3]];
+/// `cells` may point at a later vector of the first cell, for those lanes of each.
+HWY_INLINE void put_quad(const FourVectors& loaded, const Quad& quad, std::byte* cells) {
+  const auto cell = [&](size_t word) { return reinterpret_cast<uint32_t*>(cells + quad.cells[word].bytes); };
+  hn::Store(loaded.a, words, cell(0)), hn::Store(loaded.b, words, cell(1));
+  hn::Store(loaded.c, words, cell(2)), hn::Store(loaded.d, words, cell(3));
+}
+
+HWY_INLINE std::byte* from_lane(Cell* cells, size_t lane) {
+  return reinterpret_cast<std::byte*>(&cells->words[lane]);
+}
+
+HWY_INLINE void load_quad_cells(const Quad quad, RowsInOrder rows, Cell* cells) {
   HWY_UNROLL(2)
-  for (size_t lane = 0; lane < width; lane += part) {
-    const FourVectors loaded = load_quads(rows, lane);
-    put(loaded.a, a, lane), put(loaded.b, b, lane), put(loaded.c, c, lane), put(loaded.d, d, lane);
-  }
+  for (size_t lane = 0; lane < width; lane += part)
+    put_quad(load_quads(rows.from(quad.offset + lane * rows.bytes), 0), quad, from_lane(cells, lane));
 }
 
 /// Stores each 128 bits `stride` bytes after the ones before.
@@ -138,11 +153,11 @@ HWY_INLINE void store_apart(Tag tag, hn::Vec<Tag> quads, std::byte* to, size_t s
 }
 
 /// The quad lies within each row.
-HWY_INLINE void store_quad_cells(const Quad quad, const Cell* cells, std::byte* rows, size_t row_bytes) {
+HWY_INLINE void store_quad_cells(const Quad quad, Cell* cells, std::byte* rows, size_t row_bytes) {
   HWY_UNROLL(2)
   for (size_t lane = 0; lane < width; lane += part) {
-    const FourVectors quads = transposed({get(cells[quad.cells[0]], lane), get(cells[quad.cells[1]], lane),
-                                          get(cells[quad.cells[2]], lane), get(cells[quad.cells[3]], lane)});
+    const auto word = [&](size_t i) HWY_ATTR { return get(quad.cells[i].in(cells), lane); };
+    const FourVectors quads = transposed({word(0), word(1), word(2), word(3)});
     std::byte* const first = opaque(rows + lane * row_bytes + quad.offset);
     store_apart(words, quads.a, first, 4 * row_bytes);
     store_apart(words, quads.b, first + row_bytes, 4 * row_bytes);
@@ -152,8 +167,8 @@ HWY_INLINE void store_quad_cells(const Quad quad, const Cell* cells, std::byte* 
 }
 
 /// The same for some lanes only, and for rows that may end inside the quad.
-inline void store_quad_with_care(const Quad& quad, const Cell* cells, std::byte* rows, size_t row_bytes,
-                                 Bits lanes) {
+HWY_NOINLINE inline void store_quad_with_care(const Quad& quad, Cell* cells, std::byte* rows,
+                                              size_t row_bytes, Bits lanes) {
   std::array<std::byte, 16 * width> whole;
   store_quad_cells({0, quad.cells}, cells, whole.data(), 16);
   const size_t bytes = std::min<size_t>(16, row_bytes - quad.offset);

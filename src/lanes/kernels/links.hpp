@@ -1,0 +1,122 @@
+// Follows the links of a group. Only kernels.cpp includes this, once for each target.
+namespace halo::on_lanes::HWY_NAMESPACE {
+
+HWY_INLINE double* offsets_along(Cell* cells, size_t axis, size_t lane) {
+  return doubles_in(cells + linked::offset + 2 * axis) + lane;
+}
+
+/// Fills the offsets of `long_part` lanes from the differences that `along(axis)` gives. Returns those whose
+/// links are too long.
+HWY_INLINE Bits take_nearest_images(const LinkTarget& target, const auto& along, Cell* cells, size_t lane) {
+  Doubles squared = hn::Zero(doubles);
+  HWY_UNROLL(3)
+  for (size_t axis = 0; axis < 3; ++axis) {
+    const Doubles period = hn::Set(doubles, target.space.period[axis]), half = period * hn::Set(doubles, 0.5);
+    Doubles offset = along(axis);
+    offset = hn::IfThenElse(offset > half, offset - period,
+                            hn::IfThenElse(offset < hn::Neg(half), offset + period, offset));
+    hn::Store(offset, doubles, offsets_along(cells, axis, lane));
+    squared += offset * offset;
+  }
+  const auto is_whole = hn::And(squared < hn::Set(doubles, target.radius_squared),
+                                squared <= hn::Set(doubles, target.longest_squared));
+  return bits_of(doubles, hn::Not(is_whole)) << lane;
+}
+
+// These three fill the offsets, and take the lanes whose links are broken out of linked::is_there. `eighths`
+// has twice each slot.
+
+HWY_NOINLINE inline const Cell* follow_to_points(const LinkTarget& target, const Cell& eighths,
+                                                 Cell* own_cells, Cell* cells) noexcept {
+  std::array<Cell, 2> offsets;
+  for (size_t lane = 0; lane < width; lane += part)
+    RowsByOffset::note(get(eighths, lane), sizeof(detail::Point) / 2, offsets.data(), lane);
+  const RowsByOffset rows(target.crowd.positions, offsets.data());
+  Bits broken = 0;
+  HWY_UNROLL(4)
+  for (size_t lane = 0; lane < width; lane += long_part) {
+    const auto point = load_wide_rows(rows, lane);
+    const auto along = [&](size_t axis) HWY_ATTR {
+      return hn::BitCast(doubles, point[axis]) -
+             hn::Load(doubles, doubles_in(own_cells + own::position + 2 * axis) + lane);
+    };
+    broken |= bits_of(longs, hn::TestBit(point[3], hn::Set(longs, detail::vacant_mark))) << lane;
+    broken |= take_nearest_images(target, along, cells, lane);
+  }
+  cells[linked::is_there].words[0] &= ~broken;
+  return cells;
+}
+
+/// Only for the lanes in `far`, whose links are long or cross a wall.
+HWY_NOINLINE inline const Cell* follow_far(const LinkTarget& target, const Cell& eighths, Cell* own_cells,
+                                           Cell* cells, Bits far) noexcept {
+  const detail::Space& space = target.space;
+  for (; far != 0; far &= far - 1) {
+    const size_t lane = std::countr_zero(far);
+    const auto from = [&](size_t axis) {
+      return space.resolution * own_cells[own::units + axis].words[lane];
+    };
+    const Vec3 end = space.position(target.crowd, eighths.words[lane] / 2);
+    const Vec3 offset = nearest_image(end - Vec3{from(0), from(1), from(2)}, space.period);
+    for (size_t axis = 0; axis < 3; ++axis) *offsets_along(cells, axis, lane) = offset[axis];
+    const double squared = dot(offset, offset);
+    if (!(squared < target.radius_squared && squared <= target.longest_squared))
+      cells[linked::is_there].words[0] &= ~(Bits{1} << lane);
+  }
+  return cells;
+}
+
+HWY_INLINE const Cell* follow_to_fixed_points(const LinkTarget& target, const Cell& eighths, Cell* own_cells,
+                                              Cell* cells) {
+  static_assert(detail::vacant_mark == uint32_t{1} << 31);
+  constexpr hn::ScalableTag<float> floats;
+  const RowsByEighth rows{target.crowd.positions, opaque(eighths.words.data())};
+  const Doubles unit = hn::Set(doubles, target.space.resolution);
+  Bits vacant = 0, far = 0;
+  HWY_UNROLL(2)
+  for (size_t lane = 0; lane < width; lane += part) {
+    const FourVectors point = load_quads(rows, lane);
+    vacant |= signs_of(point.d) << lane;
+    const auto square = [&](size_t axis, Words end) HWY_ATTR {
+      const auto units = hn::BitCast(ints, end - get(own_cells[own::units + axis], lane));
+      double* const offsets = offsets_along(cells, axis, lane);
+      hn::Store(unit * hn::PromoteTo(doubles, hn::LowerHalf(units)), doubles, offsets);
+      hn::Store(unit * hn::PromoteTo(doubles, hn::UpperHalf(hn::Half<decltype(ints)>(), units)), doubles,
+                offsets + long_part);
+      const auto roughly = hn::ConvertTo(floats, units);
+      return roughly * roughly;
+    };
+    const auto squared = square(0, point.a) + square(1, point.b) + square(2, point.c);
+    far |= bits_of(floats, squared >= hn::Set(floats, target.plainly_near)) << lane;
+  }
+  far &= cells[linked::is_there].words[0] &= ~vacant;
+  return far == 0 ? cells : follow_far(target, eighths, own_cells, cells, far);
+}
+
+inline const Cell* follow(const LinkTarget& target, const Cell& link_words, Frame& frame,
+                          Cell* cells) noexcept {
+  GroupSlots slots;
+  const Words first_word = hn::Set(words, target.first_word);
+  Bits lanes = 0;
+  for (size_t i = 0; i < slots.size(); ++i) {
+    slots[i] = get(link_words, i * part) - first_word;
+    lanes |= bits_of(words, hn::Min(slots[i], hn::Set(words, target.last_slot)) == slots[i]) << i * part;
+  }
+  cells[linked::is_there].words[0] = lanes &= frame.active & frame.live;
+  if (lanes == 0) return cells;
+
+  // The other lanes read a slot that is known to be there.
+  const Words stand_in = hn::Set(words, link_words.words[std::countr_zero(lanes)]) - first_word;
+  Cell* const scratch = cells - LinkTarget::scratch_cells;
+  Cell& eighths = scratch[2];
+  for (size_t i = 0; i < slots.size(); ++i) {
+    slots[i] = chosen_by(lanes, i * part, slots[i], stand_in);
+    put(slots[i] + slots[i], eighths, i * part);
+  }
+  gather_group(*target.moves, target.crowd, target.visible_bytes, slots, scratch, cells);
+  if (std::bit_cast<uint64_t>(target.space.resolution) == 0)
+    return follow_to_points(target, eighths, frame.cells(), cells);
+  return follow_to_fixed_points(target, eighths, frame.cells(), cells);
+}
+
+}  // namespace halo::on_lanes::HWY_NAMESPACE
