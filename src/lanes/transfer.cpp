@@ -20,10 +20,20 @@ class NeededWords {
     return cell_of(word);
   }
 
-  /// A quad runs over the end of a row only if it has to. It begins at a multiple of 16 bytes if that covers
-  /// the same words, since it then straddles fewer cache lines.
+  /// Takes out the words that `cover` cannot reach. Past a row's end, another block may be writing.
+  void take_lone_words(uint32_t row_bytes, Transfer& transfer) {
+    for (auto next = uses_.lower_bound(row_bytes < 16 ? 0 : row_bytes / 4); next != uses_.end();
+         next = uses_.erase(next)) {
+      const size_t offset = size_t{4} * next->first;
+      transfer.in.lone.push_back({offset, std::min<size_t>(4, row_bytes - offset), cell_of(next->first)});
+      if (next->second == Use::written) transfer.out.lone.push_back(transfer.in.lone.back());
+    }
+  }
+
+  /// A quad begins at a multiple of 16 bytes if that covers the same words, since it then straddles fewer
+  /// cache lines.
   void cover(uint32_t row_bytes, std::vector<Quad>& in, std::vector<Quad>& out) {
-    const uint32_t last_start = std::max((row_bytes + 3) / 4, 4U) - 4;
+    const uint32_t last_start = row_bytes / 4 - 4;
     for (auto next = uses_.begin(); next != uses_.end();) {
       const uint32_t aligned = next->first / 4 * 4;
       const bool covers_as_much = uses_.lower_bound(aligned + 4) == uses_.lower_bound(next->first + 4);
@@ -122,6 +132,7 @@ Transfer plan_transfer(const CellMap& map, std::span<const Use> uses, uint32_t v
   const auto cold_words =
       static_cast<uint32_t>(std::ranges::count(places, WordPlace::Column::cold, &WordPlace::column));
   ids.cover(sizeof(Id), transfer.in.ids, transfer.out.ids);
+  visible.take_lone_words(visible_bytes, transfer);
   visible.cover(visible_bytes, transfer.in.visible, transfer.out.visible);
   cold.cover(4 * cold_words, transfer.in.cold, transfer.out.cold);
   transfer.in.hot = hot.runs(Use::read);

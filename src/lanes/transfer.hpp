@@ -72,6 +72,12 @@ struct Quad {
   std::array<CellAt, 4> cells{};
 };
 
+/// A word of a visible row that no Quad within the row can hold. The row may end before the word does.
+struct LoneWord {
+  size_t offset = 0, bytes = 0;
+  CellAt cell;
+};
+
 /// Hot words or link words that lie side by side, as their cells do.
 struct Run {
   static constexpr uint32_t longest = 24;
@@ -94,6 +100,7 @@ struct Packed {
 /// The moves in one direction.
 struct Moves {
   std::vector<Quad> ids, visible, cold;
+  std::vector<LoneWord> lone;
   std::vector<Run> hot, links;
   std::vector<Packed> packed;
 };

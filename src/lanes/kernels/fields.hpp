@@ -52,7 +52,6 @@ using GroupSlots = std::array<Words, width / part>;
 
 HWY_INLINE void gather_quads(const std::vector<Quad>& quads, const void* column, uint32_t row_bytes,
                              const GroupSlots& slots, Cell* scratch, Cell* cells) {
-  if (quads.empty()) return;
   for (size_t lane = 0; lane < width; lane += part)
     RowsByOffset::note(slots[lane / part], row_bytes, scratch, lane);
   for (const Quad quad : quads) {
@@ -66,14 +65,16 @@ HWY_INLINE void gather_quads(const std::vector<Quad>& quads, const void* column,
 /// `scratch` is two cells.
 HWY_INLINE void gather_group(const Moves& moves, const detail::Crowd& crowd, uint32_t visible_bytes,
                              const GroupSlots& slots, Cell* scratch, Cell* cells) {
-  gather_quads(moves.ids, crowd.ids, sizeof(Id), slots, scratch, cells);
+  if (!moves.ids.empty()) gather_quads(moves.ids, crowd.ids, sizeof(Id), slots, scratch, cells);
   gather_quads(moves.visible, crowd.visible, visible_bytes, slots, scratch, cells);
+  for (const LoneWord& word : moves.lone)
+    load_lone_word(word, RowsByOffset(crowd.visible + word.offset, scratch), cells);
   for (const Packed& packed : moves.packed) unpack(packed, cells);
 }
 
 inline void gather(const Moves& moves, const detail::Crowd& crowd, uint32_t visible_bytes,
                    const uint32_t* slots, size_t groups, Cell* cells, size_t stride) {
-  if (moves.ids.empty() && moves.visible.empty()) return;
+  if (moves.ids.empty() && moves.visible.empty() && moves.lone.empty()) return;
   std::array<Cell, 2> scratch;
   for (size_t group = 0; group < groups; ++group, slots += width, cells += stride) {
     GroupSlots loaded;

@@ -124,6 +124,9 @@ Bits load(const BatchTransfer& batch, size_t first, Frame& frame) {
   const size_t bytes = row_bytes != 0 ? row_bytes : batch.visible_bytes;
   const RowsInOrder rows{now.read.visible + first * bytes, bytes};
   for (const Quad& quad : moves.visible) load_quad_cells(quad, rows, cells);
+  if constexpr (row_bytes < 16) {
+    for (const LoneWord& word : moves.lone) load_lone_word(word, rows.from(word.offset), cells);
+  }
   for (const Packed& packed : moves.packed) unpack(packed, cells);
   return load_links(batch, first, cells) & frame.live;
 }
@@ -141,7 +144,7 @@ HWY_INLINE void store_hot(const Run& run, const Cell* cells, Bits spared, Cell* 
 
 /// Lanes that are not kept may get any values: their slots are vacant, or are written again.
 template <size_t row_bytes>
-HWY_INLINE void store_visible(const BatchTransfer& batch, size_t first, Bits kept, Cell* cells) {
+HWY_INLINE void store_visible(const BatchTransfer& batch, size_t first, Cell* cells) {
   const size_t bytes = row_bytes != 0 ? row_bytes : batch.visible_bytes, start = first * bytes;
   const std::byte* const before = opaque(batch.now.read.visible + start);
   std::byte* const rows = opaque(batch.now.written.visible + start);
@@ -156,9 +159,9 @@ HWY_INLINE void store_visible(const BatchTransfer& batch, size_t first, Bits kep
   } else {
     std::memcpy(rows, before, width * bytes);
   }
-  for (const Quad& quad : batch.moves->out.visible) {
-    quad.offset + 16 <= bytes ? store_quad_cells(quad, cells, rows, bytes)
-                              : store_quad_with_care(quad, cells, rows, bytes, kept);
+  for (const Quad& quad : batch.moves->out.visible) store_quad_cells(quad, cells, rows, bytes);
+  if constexpr (row_bytes < 16) {
+    for (const LoneWord& word : batch.moves->out.lone) store_lone_word(word, cells, rows, bytes);
   }
 }
 
@@ -166,7 +169,7 @@ template <size_t row_bytes>
 void store(const BatchTransfer& batch, size_t first, Bits present, Bits kept, Cell* cells) {
   const Moves& moves = batch.moves->out;
   for (const Packed& packed : moves.packed) pack(packed, cells);
-  store_visible<row_bytes>(batch, first, kept, cells);
+  store_visible<row_bytes>(batch, first, cells);
   Cell* const hot = reinterpret_cast<Cell*>(batch.now.written.hot + first * batch.hot_words);
   for (const Run& run : moves.hot) store_hot(run, cells, present & ~kept, hot);
   for (const Quad& quad : moves.cold)

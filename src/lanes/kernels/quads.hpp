@@ -107,20 +107,52 @@ HWY_INLINE auto load_quad(const std::byte* at) {
   return hn::LoadU(quad_words, reinterpret_cast<const uint32_t*>(at));
 }
 
-/// The quads of every fourth lane. Plain loads are faster than a processor's gather.
-HWY_INLINE Words load_every_fourth(const auto& rows, size_t lane) {
-  const auto low = hn::Combine(two_quads, load_quad(rows[lane + 4]), load_quad(rows[lane]));
+/// What load(row) gives for every fourth lane. Plain loads are faster than a processor's gather.
+HWY_INLINE Words load_every_fourth(const auto& rows, size_t lane, const auto& load) {
+  const auto low = hn::Combine(two_quads, load(rows[lane + 4]), load(rows[lane]));
 #if HWY_TARGET == HWY_AVX3
-  return hn::Combine(words, hn::Combine(two_quads, load_quad(rows[lane + 12]), load_quad(rows[lane + 8])),
-                     low);
+  return hn::Combine(words, hn::Combine(two_quads, load(rows[lane + 12]), load(rows[lane + 8])), low);
 #else
   return low;
 #endif
 }
 
+HWY_INLINE FourVectors load_quads(const auto& rows, size_t lane, const auto& load) {
+  return transposed({load_every_fourth(rows, lane, load), load_every_fourth(rows, lane + 1, load),
+                     load_every_fourth(rows, lane + 2, load), load_every_fourth(rows, lane + 3, load)});
+}
 HWY_INLINE FourVectors load_quads(const auto& rows, size_t lane) {
-  return transposed({load_every_fourth(rows, lane), load_every_fourth(rows, lane + 1),
-                     load_every_fourth(rows, lane + 2), load_every_fourth(rows, lane + 3)});
+  return load_quads(rows, lane, [](const std::byte* row) HWY_ATTR { return load_quad(row); });
+}
+
+/// `rows` begin at the word.
+HWY_INLINE void load_lone_word(const LoneWord& word, const auto& rows, Cell* cells) {
+  Cell& cell = word.cell.in(cells);
+  if (word.bytes == 4) {
+    const auto one = [](const std::byte* row)
+                         HWY_ATTR { return hn::Set(quad_words, halo::load<uint32_t>(row)); };
+    HWY_UNROLL(2)
+    for (size_t lane = 0; lane < width; lane += part) put(load_quads(rows, lane, one).a, cell, lane);
+    return;
+  }
+  for (size_t lane = 0; lane < width; ++lane) {
+    const auto byte = [&](size_t at) HWY_ATTR { return std::to_integer<uint32_t>(rows[lane][at]) << 8 * at; };
+    cell.words[lane] = byte(0) | byte(word.bytes / 2) | byte(word.bytes - 1);
+  }
+}
+
+HWY_NOINLINE inline void store_lone_word(const LoneWord word, Cell* cells, std::byte* rows,
+                                         size_t row_bytes) {
+  for (size_t lane = 0; lane < width; ++lane) {
+    std::byte* const to = rows + lane * row_bytes + word.offset;
+    const uint32_t value = word.cell.in(cells).words[lane];
+    if (word.bytes == 4) {
+      halo::store(to, value);
+    } else {
+      for (const size_t at : {size_t{0}, word.bytes / 2, word.bytes - 1})
+        to[at] = static_cast<std::byte>(value >> 8 * at);
+    }
+  }
 }
 
 /// `cells` may point at a later vector of the first cell, for those lanes of each.
@@ -166,15 +198,14 @@ HWY_INLINE void store_quad_cells(const Quad quad, Cell* cells, std::byte* rows, 
   }
 }
 
-/// The same for some lanes only, and for rows that may end inside the quad.
+/// The same for some lanes only.
 HWY_NOINLINE inline void store_quad_with_care(const Quad& quad, Cell* cells, std::byte* rows,
                                               size_t row_bytes, Bits lanes) {
   std::array<std::byte, 16 * width> whole;
   store_quad_cells({0, quad.cells}, cells, whole.data(), 16);
-  const size_t bytes = std::min<size_t>(16, row_bytes - quad.offset);
   for (; lanes != 0; lanes &= lanes - 1) {
     const size_t lane = std::countr_zero(lanes);
-    std::memcpy(rows + lane * row_bytes + quad.offset, &whole[16 * lane], bytes);
+    std::memcpy(rows + lane * row_bytes + quad.offset, &whole[16 * lane], 16);
   }
 }
 
