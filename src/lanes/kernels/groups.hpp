@@ -6,6 +6,13 @@
 // `row_bytes` is the size of the visible fields, so that addresses are constants, or 0 for any size.
 namespace halo::on_lanes::HWY_NAMESPACE {
 
+/// Columns that no link leads into are asked for only so many agents ahead, and then stay in the nearest
+/// cache.
+constexpr size_t lead = 3 * width;
+HWY_INLINE const detail::Columns& soon(const BatchTransfer& batch, size_t first) {
+  return (first + lead < detail::batch_agents ? batch.now : batch.next).written;
+}
+
 HWY_INLINE void copy_line(const void* from, void* to) {
   for (size_t lane = 0; lane < width; lane += part)
     hn::StoreU(hn::LoadU(words, static_cast<const uint32_t*>(from) + lane), words,
@@ -102,8 +109,8 @@ Bits load(const BatchTransfer& batch, size_t first, Frame& frame) {
   Cell* const cells = frame.cells();
 
   const Cell* const hot = reinterpret_cast<const Cell*>(now.written.hot + first * batch.hot_words);
-  const Cell* const next_hot =
-      reinterpret_cast<const Cell*>(batch.next.written.hot + first * batch.hot_words);
+  const Cell* const next_hot = reinterpret_cast<const Cell*>(
+      soon(batch, first).hot + (first + lead) % detail::batch_agents * batch.hot_words);
   for (const Run& run : moves.hot) {
     const Cell *const from = opaque(hot + run.word + run.count), *const ahead =
                                                                      opaque(next_hot + run.word + run.count);
@@ -150,7 +157,8 @@ HWY_INLINE void store_visible(const BatchTransfer& batch, size_t first, Cell* ce
   std::byte* const rows = opaque(batch.now.written.visible + start);
   if (bytes % 4 == 0) {
     const std::byte* const next_before = opaque(batch.next.read.visible + start);
-    const std::byte* const next_rows = opaque(batch.next.written.visible + start);
+    const std::byte* const next_rows =
+        opaque(soon(batch, first).visible + (first + lead) % detail::batch_agents * bytes);
     for (size_t at = 0; at != width * bytes; at += sizeof(Cell)) {
       detail::prefetch(next_before, at);
       detail::prefetch(next_rows, at);
