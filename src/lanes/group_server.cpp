@@ -36,7 +36,9 @@ void GroupServer::begin_batch(const World& world, const detail::Batch& batch, co
     if (choice == choices.size()) continue;
     targets_.push_back({follow.line, follow.kind, &follow.moves, batch.crowds[follow.kind], space,
                         world.kinds[follow.kind].visible_bytes, choice << detail::link_slot_bits,
-                        world.radius * world.radius, longest * longest, plainly_near});
+                        world.radius * world.radius, longest * longest, plainly_near,
+                        space.resolution != 0 && follow.moves.ids.empty() &&
+                            world.kinds[follow.kind].visible_bytes % 4 == 0});
   }
 }
 

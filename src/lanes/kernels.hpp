@@ -41,6 +41,7 @@ struct LinkTarget {
   /// In fixed point, a link is whole and crosses no wall if the squares of its differences in units, modulo
   /// 2^32, add up to less in floats.
   float plainly_near = 0;
+  bool suits_one_lane = false;  ///< it is in fixed point, and only whole words of the visible fields are read
   uint32_t last_slot = (detail::unknown_link & detail::link_slot_mask) - 1;  ///< that a word can hold
 };
 

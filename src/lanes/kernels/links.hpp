@@ -23,7 +23,7 @@ HWY_INLINE Bits take_nearest_images(const LinkTarget& target, const auto& along,
   return bits_of(doubles, hn::Not(is_whole)) << lane;
 }
 
-// These three fill the offsets, and take the lanes whose links are broken out of linked::is_there. `eighths`
+// These fill the offsets, and take the lanes whose links are broken out of linked::is_there. `eighths`
 // has twice each slot.
 
 HWY_NOINLINE inline const Cell* follow_to_points(const LinkTarget& target, const Cell& eighths,
@@ -47,21 +47,48 @@ HWY_NOINLINE inline const Cell* follow_to_points(const LinkTarget& target, const
   return cells;
 }
 
+/// Returns the lane's offset.
+HWY_INLINE Vec3 measure_link(const LinkTarget& target, size_t slot, size_t lane, const Cell* own_cells,
+                             Cell* cells) {
+  const detail::Space& space = target.space;
+  const auto from = [&](size_t axis) { return space.resolution * own_cells[own::units + axis].words[lane]; };
+  const Vec3 offset =
+      nearest_image(space.position(target.crowd, slot) - Vec3{from(0), from(1), from(2)}, space.period);
+  const double squared = dot(offset, offset);
+  if (!(squared < target.radius_squared && squared <= target.longest_squared))
+    cells[linked::is_there].words[0] &= ~(Bits{1} << lane);
+  return offset;
+}
+
 /// Only for the lanes in `far`, whose links are long or cross a wall.
 HWY_NOINLINE inline const Cell* follow_far(const LinkTarget& target, const Cell& eighths, Cell* own_cells,
                                            Cell* cells, Bits far) noexcept {
-  const detail::Space& space = target.space;
   for (; far != 0; far &= far - 1) {
     const size_t lane = std::countr_zero(far);
-    const auto from = [&](size_t axis) {
-      return space.resolution * own_cells[own::units + axis].words[lane];
-    };
-    const Vec3 end = space.position(target.crowd, eighths.words[lane] / 2);
-    const Vec3 offset = nearest_image(end - Vec3{from(0), from(1), from(2)}, space.period);
+    const Vec3 offset = measure_link(target, eighths.words[lane] / 2, lane, own_cells, cells);
     for (size_t axis = 0; axis < 3; ++axis) *offsets_along(cells, axis, lane) = offset[axis];
-    const double squared = dot(offset, offset);
-    if (!(squared < target.radius_squared && squared <= target.longest_squared))
-      cells[linked::is_there].words[0] &= ~(Bits{1} << lane);
+  }
+  return cells;
+}
+
+/// Few agents have some links, such as a second daughter. If only one lane has, every lane gets its values.
+HWY_NOINLINE inline const Cell* follow_one(const LinkTarget& target, size_t slot, size_t lane,
+                                           const Cell* own_cells, Cell* cells) noexcept {
+  if (target.space.is_vacant(target.crowd, slot)) cells[linked::is_there].words[0] = 0;
+  const std::byte* const row = target.crowd.visible + slot * target.visible_bytes;
+  const auto spread = [&](size_t offset, CellAt cell) HWY_ATTR {
+    const Words word = hn::Set(words, halo::load<uint32_t>(row + offset));
+    for (size_t at = 0; at < width; at += part) put(word, cell.in(cells), at);
+  };
+  for (const Quad& quad : target.moves->visible) {
+    for (size_t word = 0; word < 4; ++word) spread(quad.offset + 4 * word, quad.cells[word]);
+  }
+  for (const LoneWord& word : target.moves->lone) spread(word.offset, word.cell);
+  for (const Packed& packed : target.moves->packed) unpack(packed, cells);
+  const Vec3 offset = measure_link(target, slot, lane, own_cells, cells);
+  for (size_t axis = 0; axis < 3; ++axis) {
+    for (size_t at = 0; at < width; at += long_part)
+      hn::Store(hn::Set(doubles, offset[axis]), doubles, offsets_along(cells, axis, at));
   }
   return cells;
 }
@@ -105,8 +132,12 @@ inline const Cell* follow(const LinkTarget& target, const Cell& link_words, Fram
   cells[linked::is_there].words[0] = lanes &= frame.active & frame.live;
   if (lanes == 0) return cells;
 
+  const size_t first = std::countr_zero(lanes);
+  if ((lanes & (lanes - 1)) == 0 && target.suits_one_lane)
+    return follow_one(target, link_words.words[first] - target.first_word, first, frame.cells(), cells);
+
   // The other lanes read a slot that is known to be there.
-  const Words stand_in = hn::Set(words, link_words.words[std::countr_zero(lanes)]) - first_word;
+  const Words stand_in = hn::Set(words, link_words.words[first]) - first_word;
   Cell* const scratch = cells - LinkTarget::scratch_cells;
   Cell& eighths = scratch[2];
   for (size_t i = 0; i < slots.size(); ++i) {
