@@ -18,6 +18,7 @@ void GroupServer::begin_batch(const World& world, const detail::Batch& batch, co
   frame_ = &frame;
   frame.group = this;
   sums_ = {};
+  counts_.clear();
   targets_.clear();
   if (plan.follows.empty()) return;
 
@@ -66,6 +67,52 @@ const Cell* GroupServer::ask(Question question, uint32_t index) noexcept {
   return answer_.data();
 }
 
+/// Fills the `counts` that the batch's tell. Returns the other lanes, which must be asked for singly.
+Bits GroupServer::take_counts_of_batch(detail::Sought sought, double range, Bits lanes, uint64_t* counts) {
+  auto known = std::ranges::find_if(
+      counts_, [&](const Counts& one) { return one.sought == sought && one.range == range; });
+  if (known == counts_.end()) {
+    if (std::popcount(lanes) < int{width / 2}) return lanes;
+    known = counts_.insert(known, {sought, range});
+    batch_->host->count_neighbours({batch_->states, batch_->count}, sought, range, known->listed.data());
+  }
+  const std::span listed = std::span(known->listed).subspan(first_, width);
+  static constexpr Cell zeros{};
+  if (std::memcmp(listed.data(), &zeros, sizeof zeros) == 0) return 0;
+  Bits nonempty = 0;
+  for (size_t lane = 0; lane < width; ++lane) nonempty |= Bits{(counts[lane] = listed[lane]) != 0} << lane;
+  return sought.subpopulation == detail::Sought::whole_kind ? 0 : lanes & nonempty;
+}
+
+const Cell* GroupServer::count_neighbours(detail::Sought sought, std::optional<double> given_range) noexcept {
+  const double range = given_range.value_or(world_->radius);
+  const auto& subpopulations = world_->subpopulations;
+  const bool is_whole_kind = sought.subpopulation == detail::Sought::whole_kind;
+  if (!(range >= 0 && range <= world_->radius) ||
+      !(is_whole_kind || (sought.subpopulation < subpopulations.size() &&
+                          subpopulations[sought.subpopulation].kind == sought.kind)))
+    frame_->live &= ~frame_->active;  // the plain rule says what is wrong
+  auto* const counts = reinterpret_cast<uint64_t*>(answer_.data());
+  answer_[0] = answer_[1] = {};
+  try {
+    for (Bits left = take_counts_of_batch(sought, range, frame_->active & frame_->live, counts); left != 0;
+         left &= left - 1) {
+      const size_t lane = std::countr_zero(left);
+      const std::span slots = batch_->host->neighbours(first_ + lane, sought, range, detail::Order::any);
+      counts[lane] = slots.size();
+      const auto all_pass = [&] {
+        return subpopulations[sought.subpopulation].test_again(batch_->crowds[sought.kind].visible, slots),
+               true;
+      };
+      if (!is_whole_kind && !detail::unless_it_throws(all_pass, false)) frame_->live &= ~(Bits{1} << lane);
+    }
+  } catch (...) {
+    failure_ = std::current_exception();
+    frame_->live = 0;
+  }
+  return answer_.data();
+}
+
 void GroupServer::read_grid(Question question, uint32_t grid, Bits lanes) {
   auto* const answers = reinterpret_cast<double*>(answer_.data());
   for (; lanes != 0; lanes &= lanes - 1) {
@@ -94,11 +141,13 @@ const Cell& GroupServer::random_words(uint32_t number) {
 }
 
 const Cell* GroupServer::draw(Bits lanes) {
-  if (!draws_differ_ && lanes == frame_->live) return &random_words(drawn_by_all_++);
-  if (!std::exchange(draws_differ_, true)) drawn_more_ = {};
+  const Bits staying = (lanes & ~in_step_) == 0 ? lanes : 0;
+  for (Bits left = std::exchange(in_step_, staying) & frame_->live & ~staying; left != 0; left &= left - 1)
+    drawn_[std::countr_zero(left)] = drawn_in_step_;
+  if (staying != 0) return &random_words(drawn_in_step_++);
   for (; lanes != 0; lanes &= lanes - 1) {
     const size_t lane = std::countr_zero(lanes);
-    answer_[0].words[lane] = random_words(drawn_by_all_ + drawn_more_[lane]++).words[lane];
+    answer_[0].words[lane] = random_words(drawn_[lane]++).words[lane];
   }
   return answer_.data();
 }

@@ -25,8 +25,8 @@ class GroupServer final : public detail::lanes::Group {
     is_trial_ = is_trial;
     first_ = first;
     actions_.clear();
-    drawn_by_all_ = blocks_drawn_ = 0;
-    draws_differ_ = false;
+    drawn_in_step_ = blocks_drawn_ = 0;
+    in_step_ = all_lanes;
   }
   /// Throws what the host has thrown since then, if anything.
   void end_group() {
@@ -37,6 +37,7 @@ class GroupServer final : public detail::lanes::Group {
   void carry_out_actions(Bits lanes);
 
   const Cell* ask(detail::lanes::Question question, uint32_t index) noexcept override;
+  const Cell* count_neighbours(detail::Sought sought, std::optional<double> range) noexcept override;
   void act(detail::lanes::Action action, uint32_t index, const Cell* first,
            const Cell* second) noexcept override;
   const Cell* follow(const Cell& link_words, uint32_t kind, uint32_t line) noexcept override;
@@ -44,7 +45,15 @@ class GroupServer final : public detail::lanes::Group {
  private:
   using RandomBlock = std::array<Cell, 4>;
 
+  /// One question about neighbours, answered for the whole batch.
+  struct Counts {
+    detail::Sought sought;
+    double range = 0;
+    std::array<uint32_t, detail::batch_agents> listed{};
+  };
+
   Vec3 position(size_t lane) const;
+  Bits take_counts_of_batch(detail::Sought sought, double range, Bits lanes, uint64_t* counts);
   const Cell& random_words(uint32_t number);
   const Cell* draw(Bits lanes);
   void read_grid(detail::lanes::Question question, uint32_t grid, Bits lanes);
@@ -57,14 +66,16 @@ class GroupServer final : public detail::lanes::Group {
   Frame* frame_ = nullptr;
   std::vector<LinkTarget> targets_;  ///< for each of Plan::follows
   std::array<const detail::ExactSum*, detail::max_pair_sums> sums_{};
+  std::vector<Counts> counts_;
 
   size_t first_ = 0;
   std::vector<HeldAction> actions_;
   std::exception_ptr failure_;
-  // Each lane has drawn the words that all have, and some more under masks.
-  uint32_t drawn_by_all_ = 0, blocks_drawn_ = 0;
-  bool draws_differ_ = false, is_trial_ = false;
-  std::array<uint32_t, width> drawn_more_{};
+  /// The lanes that have made every draw so far, and so have drawn as many words.
+  Bits in_step_ = all_lanes;
+  uint32_t drawn_in_step_ = 0, blocks_drawn_ = 0;
+  bool is_trial_ = false;
+  std::array<uint32_t, width> drawn_{};  ///< by each of the others
   std::vector<RandomBlock> random_;
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <deque>
 #include <functional>
 #include <optional>
@@ -132,6 +133,13 @@ class SymbolicRun final : public detail::lanes::Tracer {
     add(mixed(static_cast<uint64_t>(question), index));
     if (question == Question::random_word) ++draws_;
     name_cells(answer_, 0, question == Question::random_word);
+    return answer_.data();
+  }
+
+  const Cell* count_neighbours(detail::Sought sought, std::optional<double> range) noexcept override {
+    add(mixed(mixed(sought.kind, sought.subpopulation),
+              std::bit_cast<uint64_t>(range.value_or(world_.radius))));
+    name_cells(answer_, 0);
     return answer_.data();
   }
 

@@ -29,6 +29,19 @@ def test_those_operations_stay_on_the_lanes(run_dir):
     assert "on lanes than alone, in the field 'reals'" in run(scenario, run_dir, code=1).errors
 
 
+@pytest.mark.parametrize("simd", ["avx2", "avx512"])
+def test_random_rules_on_rows_of_awkward_sizes(simd, run_dir):
+    scenario = Scenario(plugin_for_tests("tangles"), 140)
+    check_equals_reference(scenario, run(scenario, run_dir, "--simd", simd))
+
+
+@needs_lanes
+def test_those_rules_stay_on_the_lanes(run_dir):
+    scenario = Scenario(plugin_for_tests("tangles"), 200, "marked_bytes=3")
+    errors = run(scenario, run_dir, "--threads", "1", code=1).errors
+    assert "on lanes than alone, in the field 'words'" in errors
+
+
 @pytest.mark.parametrize(
     ("bits", "options"),
     [

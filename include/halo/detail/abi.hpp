@@ -181,6 +181,12 @@ struct AgentMessage {
   uint32_t type = 0;
 };
 
+enum class SlotState : uint8_t {
+  ordinary = 0,
+  has_messages = 1,
+  skipped = 2,  ///< no agent is stepped here. A plain rule leaves the slot's bytes alone; lanes may not
+};
+
 /// Answers the questions of the agents in a Batch, and takes what they do to others. `agent` is an index in
 /// the batch, and mostly rises from call to call. What an agent is given stays valid until its rule
 /// ends.
@@ -189,6 +195,14 @@ class Host {
   /// The slots of the agents nearer than `range`, which is at most the radius. The plug-in tests the
   /// members of a subpopulation again, since those for which the test throws are listed too.
   virtual std::span<const uint32_t> neighbours(size_t agent, Sought sought, double range, Order order) = 0;
+  /// The sizes of those lists, for all agents of the batch that are not skipped.
+  virtual void count_neighbours(std::span<const SlotState> states, Sought sought, double range,
+                                uint32_t* counts) {
+    for (size_t agent = 0; agent < states.size(); ++agent) {
+      if (states[agent] != SlotState::skipped)
+        counts[agent] = static_cast<uint32_t>(neighbours(agent, sought, range, Order::any).size());
+    }
+  }
   /// The slot of the agent of `kind` with this id, if it is nearer than the radius. If it is not, either its
   /// slot or no_slot. `id` is neither null nor the agent's own.
   virtual uint32_t find(size_t agent, uint32_t kind, Id id) = 0;
@@ -229,12 +243,6 @@ struct alignas(64) Outcomes {
 /// The agent of a batch whose rule is running. It is up to date even if that rule never returns.
 struct Cursor {
   volatile uint32_t agent = 0;
-};
-
-enum class SlotState : uint8_t {
-  ordinary = 0,
-  has_messages = 1,
-  skipped = 2,  ///< no agent is stepped here. A plain rule leaves the slot's bytes alone; lanes may not
 };
 
 /// Neighbouring slots of one kind whose rule is to run. Nothing that the rules write is read through `host`.

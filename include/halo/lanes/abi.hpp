@@ -7,6 +7,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "halo/detail/abi.hpp"
@@ -67,6 +68,8 @@ class Group {
  public:
   /// The answer is valid until the next question.
   virtual const Cell* ask(Question question, uint32_t index) noexcept = 0;
+  /// Gives a uint64_t, likewise.
+  virtual const Cell* count_neighbours(Sought sought, std::optional<double> range) noexcept = 0;
   /// Both values are doubles.
   virtual void act(Action action, uint32_t index, const Cell* first, const Cell* second) noexcept = 0;
   /// The agents of `kind` at the ends of links. They are valid until the next call at the same Frame::depth.

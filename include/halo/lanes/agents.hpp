@@ -95,6 +95,27 @@ class AgentsOnLanes : public Clock<AgentsOnLanes<Kind, Target>> {
     return follow(link, body, site);
   }
 
+  /// On lanes, neighbours can only be counted.
+  class CountedNeighbours {
+   public:
+    CountedNeighbours(detail::Sought sought, std::optional<double> range) : sought_(sought), range_(range) {}
+
+    Lanes<size_t, Target> size() const { return in<size_t>(EngineCall()->count_neighbours(sought_, range_)); }
+    Condition empty() const { return size() == size_t{0}; }
+
+   private:
+    detail::Sought sought_;
+    std::optional<double> range_;
+  };
+  template <class Other = Kind>
+  CountedNeighbours neighbours(std::optional<double> range = {}) const {
+    return {{detail::index_to_look_at<Other>()}, range};
+  }
+  template <class Other>
+  CountedNeighbours neighbours(Subpopulation<Other> among, std::optional<double> range = {}) const {
+    return {{detail::index_to_look_at<Other>(), detail::checked_handle(among.index)}, range};
+  }
+
   struct Sums {
     Place vector;
     Real number;
