@@ -65,7 +65,7 @@ struct Cortex {
 
   void step(Self<Soma> self) const { step_soma(self, tissue); }
   void step(Agents<Segment> auto& self) const { step_segment(self, tissue); }
-  void step(Self<Signal> self) const { step_signal(self, tissue); }
+  void step(Agents<Signal> auto& self) const { step_signal(self, tissue); }
 };
 
 HALO_MODEL(Cortex, Soma, Segment, Signal)

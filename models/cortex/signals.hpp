@@ -18,19 +18,26 @@ inline std::optional<halo::Neighbour<Segment>> nearest_cone(Self<Signal> self, c
   return nearest;
 }
 
-inline void step_signal(Self<Signal> self, const Tissue& tissue) {
+inline void tell_nearest_cone(Self<Signal> self, const Tissue& tissue) {
+  const auto cone = nearest_cone(self, tissue);
+  if (!cone) return;
+  self.send(*cone, Uptake{narrow(unit(-cone->offset())), self->layer});
+  self->caught = true;
+}
+
+void step_signal(Agents<Signal> auto& self, const Tissue& tissue) {
   self.observe(tissue.signals_alive);
-  if (self->caught) {
-    self.die();
-  } else if (self.chance(tissue.signal_decay)) {
-    self.observe(tissue.signals_decayed);
-    self.die();
-  } else if (const auto cone = nearest_cone(self, tissue)) {
-    self.send(*cone, Uptake{narrow(unit(-cone->offset())), self->layer});
-    self->caught = true;
-  } else {
-    self.move_by(self.jitter(signal_wander));
-  }
+  auto is_gone = self->caught;
+  self.when(!self->caught, [&] {
+    is_gone = self.chance(tissue.signal_decay);
+    self.when(is_gone, [&] { self.observe(tissue.signals_decayed); });
+  });
+  self.when(is_gone, [&] { self.die(); });
+  self.when(!is_gone, [&] {
+    const auto meets_cone = !self.neighbours(tissue.cones, tissue.capture_range).empty();
+    self.rarely(meets_cone, [&](Self<Signal> one) { tell_nearest_cone(one, tissue); });
+    self.when(!self->caught, [&] { self.move_by(self.jitter(signal_wander)); });
+  });
 }
 
 }  // namespace cortex

@@ -60,13 +60,15 @@ void NeighbourLists::begin(uint32_t kind, const PageSlots& page) {
   first_turn_ = std::exchange(end_turn_, end_turn_ + page.count());
 }
 
+void NeighbourLists::list_askers() {
+  append_slots(askers_, page_slots, [&](uint32_t* room) { return kernels_.list_slots(page_, room); });
+  for (size_t i = 0; i < askers_.size(); ++i)
+    asker_of_slot_[askers_[i] % page_slots] = static_cast<uint8_t>(i);
+}
+
 std::span<const uint32_t> NeighbourLists::of(uint32_t slot, detail::Sought sought, double range,
                                              detail::Order order) {
-  if (askers_.empty()) {
-    append_slots(askers_, page_slots, [&](uint32_t* room) { return kernels_.list_slots(page_, room); });
-    for (size_t i = 0; i < askers_.size(); ++i)
-      asker_of_slot_[askers_[i] % page_slots] = static_cast<uint8_t>(i);
-  }
+  if (askers_.empty()) list_askers();
   const size_t asker = asker_of_slot_[slot % page_slots];
   const uint64_t turn = first_turn_ + asker;
   Answers& answers = answers_to({asking_kind_, sought, range}, turn);
@@ -78,6 +80,19 @@ std::span<const uint32_t> NeighbourLists::of(uint32_t slot, detail::Sought sough
   if (order == detail::Order::any || count < 2) return {answers.unsorted.data() + start[0], count};
   if (turn >= answers.sorted_end_turn || turn < answers.sorted_first_turn) sort(answers, turn);
   return {answers.sorted.data() + start[0], count};
+}
+
+void NeighbourLists::count_all(detail::Sought sought, double range, uint32_t* counts) {
+  if (askers_.empty()) list_askers();
+  Answers& answers = answers_to({asking_kind_, sought, range}, first_turn_);
+  answers.asked.note(first_turn_);
+  answers.asked.note_all();
+  for (size_t asker = 0; asker < askers_.size();) {
+    search(answers, asker);
+    const size_t end = answers.end_turn - first_turn_;
+    for (const uint32_t* start = answers.starts.data(); asker < end; ++asker, ++start)
+      counts[askers_[asker] % page_slots] = start[1] - start[0];
+  }
 }
 
 NeighbourLists::Answers& NeighbourLists::answers_to(const Question& question, uint64_t turn) {

@@ -27,6 +27,8 @@ class NeighbourLists {
 
   /// The agents within `range` of the one in `slot`. Valid until another agent asks.
   std::span<const uint32_t> of(uint32_t slot, detail::Sought sought, double range, detail::Order order);
+  /// The size of that list for each agent of the page, by its place there.
+  void count_all(detail::Sought sought, double range, uint32_t* counts);
 
   /// How many candidates have been found since the last call.
   size_t take_count() { return std::exchange(count_, 0); }
@@ -44,6 +46,7 @@ class NeighbourLists {
   class Demand {
    public:
     void note(uint64_t turn);
+    void note_all() { mean_gap_ = 1; }
     uint64_t last_turn() const { return last_turn_; }
     /// Between the turns in which it was asked, of late.
     double mean_gap() const { return mean_gap_; }
@@ -74,6 +77,7 @@ class NeighbourLists {
     size_t indexed() const;
   };
 
+  void list_askers();
   Answers& answers_to(const Question& question, uint64_t turn);
   void enter_block(Answers& answers);
   void search(Answers& answers, size_t first);

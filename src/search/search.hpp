@@ -32,6 +32,10 @@ class Search {
     if (audit_) audit_->check_list({kind_, slot}, sought, range, order, slots);
     return slots;
   }
+  /// For each agent of the page, by its place there.
+  void count_neighbours(detail::Sought sought, double range, uint32_t* counts) {
+    lists_.count_all(sought, range, counts);
+  }
   uint32_t find(uint32_t slot, uint32_t kind, Id id);
 
   /// How many candidates have been tested since the last call.

@@ -49,6 +49,10 @@ class BlockStepper final : detail::Host {
 
   std::span<const uint32_t> neighbours(size_t agent, detail::Sought sought, double range,
                                        detail::Order order) override;
+  void count_neighbours(std::span<const detail::SlotState>, detail::Sought sought, double range,
+                        uint32_t* counts) override {
+    search_.count_neighbours(sought, range, counts);
+  }
   uint32_t find(size_t agent, uint32_t kind, Id id) override;
   const detail::ExactSum* pair_sums(uint32_t sum) override { return search_.pair_sums(sum); }
   ByteView inbox(size_t agent) override;
