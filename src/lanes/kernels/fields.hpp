@@ -48,38 +48,41 @@ HWY_INLINE void pack(const Packed& packed, Cell* cells) {
   }
 }
 
-using GroupSlots = std::array<Words, width / part>;
+/// The rows of any slots. If `Size` is a constant 4 or 8, an address holds the product.
+template <class Size>
+struct RowsBySlot {
+  const std::byte* column;
+  const uint32_t* slots;
+  Size bytes;
 
-HWY_INLINE void gather_quads(const std::vector<Quad>& quads, const void* column, uint32_t row_bytes,
-                             const GroupSlots& slots, Cell* scratch, Cell* cells) {
-  for (size_t lane = 0; lane < width; lane += part)
-    RowsByOffset::note(slots[lane / part], row_bytes, scratch, lane);
-  for (const Quad quad : quads) {
-    const RowsByOffset rows(static_cast<const std::byte*>(column) + quad.offset, scratch);
-    HWY_UNROLL(2)
-    for (size_t lane = 0; lane < width; lane += part)
-      put_quad(load_quads(rows, lane), quad, from_lane(cells, lane));
-  }
-}
-
-/// `scratch` is two cells.
-HWY_INLINE void gather_group(const Moves& moves, const detail::Crowd& crowd, uint32_t visible_bytes,
-                             const GroupSlots& slots, Cell* scratch, Cell* cells) {
-  if (!moves.ids.empty()) gather_quads(moves.ids, crowd.ids, sizeof(Id), slots, scratch, cells);
-  gather_quads(moves.visible, crowd.visible, visible_bytes, slots, scratch, cells);
-  for (const LoneWord& word : moves.lone)
-    load_lone_word(word, RowsByOffset(crowd.visible + word.offset, scratch), cells);
-  for (const Packed& packed : moves.packed) unpack(packed, cells);
-}
+  HWY_INLINE const std::byte* operator[](size_t lane) const { return column + slots[lane] * size_t{bytes}; }
+};
 
 inline void gather(const Moves& moves, const detail::Crowd& crowd, uint32_t visible_bytes,
                    const uint32_t* slots, size_t groups, Cell* cells, size_t stride) {
-  if (moves.ids.empty() && moves.visible.empty() && moves.lone.empty()) return;
-  std::array<Cell, 2> scratch;
-  for (size_t group = 0; group < groups; ++group, slots += width, cells += stride) {
-    GroupSlots loaded;
-    for (size_t lane = 0; lane < width; lane += part) loaded[lane / part] = hn::LoadU(words, slots + lane);
-    gather_group(moves, crowd, visible_bytes, loaded, scratch.data(), cells);
+  const auto gather_quad = [&](const Quad quad, const void* column, size_t bytes) HWY_ATTR {
+    for (size_t group = 0; group < groups; ++group) {
+      const RowsBySlot<size_t> rows{opaque(static_cast<const std::byte*>(column) + quad.offset),
+                                    slots + group * width, bytes};
+      HWY_UNROLL(2)
+      for (size_t lane = 0; lane < width; lane += part)
+        put_quad(load_quads(rows, lane), quad, from_lane(cells + group * stride, lane));
+    }
+  };
+  const auto gather_word = [&]<class Size>(const LoneWord word, Size bytes) HWY_ATTR {
+    const std::byte* const column = opaque(crowd.visible + word.offset);
+    for (size_t group = 0; group < groups; ++group)
+      load_lone_word(word, RowsBySlot<Size>{column, slots + group * width, bytes}, cells + group * stride);
+  };
+  for (const Quad& quad : moves.ids) gather_quad(quad, crowd.ids, sizeof(Id));
+  for (const Quad& quad : moves.visible) gather_quad(quad, crowd.visible, visible_bytes);
+  for (const LoneWord& word : moves.lone) {
+    visible_bytes == 4   ? gather_word(word, std::integral_constant<size_t, 4>())
+    : visible_bytes == 8 ? gather_word(word, std::integral_constant<size_t, 8>())
+                         : gather_word(word, visible_bytes);
+  }
+  for (const Packed& packed : moves.packed) {
+    for (size_t group = 0; group < groups; ++group) unpack(packed, cells + group * stride);
   }
 }
 

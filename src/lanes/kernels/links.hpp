@@ -1,6 +1,30 @@
 // Follows the links of a group. Only kernels.cpp includes this, once for each target.
 namespace halo::on_lanes::HWY_NAMESPACE {
 
+using GroupSlots = std::array<Words, width / part>;
+
+HWY_INLINE void gather_quads(const std::vector<Quad>& quads, const void* column, uint32_t row_bytes,
+                             const GroupSlots& slots, Cell* scratch, Cell* cells) {
+  for (size_t lane = 0; lane < width; lane += part)
+    RowsByOffset::note(slots[lane / part], row_bytes, scratch, lane);
+  for (const Quad quad : quads) {
+    const RowsByOffset rows(static_cast<const std::byte*>(column) + quad.offset, scratch);
+    HWY_UNROLL(2)
+    for (size_t lane = 0; lane < width; lane += part)
+      put_quad(load_quads(rows, lane), quad, from_lane(cells, lane));
+  }
+}
+
+/// `scratch` is two cells.
+HWY_INLINE void gather_group(const Moves& moves, const detail::Crowd& crowd, uint32_t visible_bytes,
+                             const GroupSlots& slots, Cell* scratch, Cell* cells) {
+  if (!moves.ids.empty()) gather_quads(moves.ids, crowd.ids, sizeof(Id), slots, scratch, cells);
+  gather_quads(moves.visible, crowd.visible, visible_bytes, slots, scratch, cells);
+  for (const LoneWord& word : moves.lone)
+    load_lone_word(word, RowsByOffset(crowd.visible + word.offset, scratch), cells);
+  for (const Packed& packed : moves.packed) unpack(packed, cells);
+}
+
 HWY_INLINE double* offsets_along(Cell* cells, size_t axis, size_t lane) {
   return doubles_in(cells + linked::offset + 2 * axis) + lane;
 }
@@ -47,7 +71,6 @@ HWY_NOINLINE inline const Cell* follow_to_points(const LinkTarget& target, const
   return cells;
 }
 
-/// Returns the lane's offset.
 HWY_INLINE Vec3 measure_link(const LinkTarget& target, size_t slot, size_t lane, const Cell* own_cells,
                              Cell* cells) {
   const detail::Space& space = target.space;
