@@ -24,6 +24,9 @@ struct BatchTransfer {
   detail::Space space;
   bool needs_positions = false;  ///< in own::position, and not only as the first targets
   size_t position_bytes = 0, visible_bytes = 0, cold_bytes = 0, hot_words = 0, link_words = 0;
+  /// Columns that no link leads into are asked for only so many agents ahead, so that they stay in the
+  /// nearest cache.
+  size_t lead = detail::batch_agents;
 };
 
 /// What it takes to follow links to one kind.

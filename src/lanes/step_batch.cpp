@@ -62,6 +62,9 @@ class BatchStep {
 
   BatchTransfer transfer_by(const Plan& plan) const {
     const bool links_own_kind = !kind_.guesses.empty() && kind_.guesses[0].kinds[0] == batch_.kind;
+    constexpr size_t lines_ahead = 96;
+    size_t lines = std::max(schema_.visible_bytes / 4, 1U);
+    for (const Run& run : plan.own.in.hot) lines += run.count;
     return {.moves = &plan.own,
             .now = slots_from(batch_.first, batch_.count, batch_.columns),
             .next = batch_.next_count != 0
@@ -77,7 +80,8 @@ class BatchStep {
             .visible_bytes = schema_.visible_bytes,
             .cold_bytes = kind_.record.cold_bytes(),
             .hot_words = kind_.record.hot_words(),
-            .link_words = kind_.links.size()};
+            .link_words = kind_.links.size(),
+            .lead = std::clamp(lines_ahead / lines * width, width, detail::batch_agents)};
   }
 
   void step_groups(const Plan& plan, Simd simd) {

@@ -1,16 +1,14 @@
 // Loads and stores the agents that a rule steps. Only kernels.cpp includes this, once for each target.
 //
-// While a group is stepped, the same group of the next batch is asked for, since a processor cannot guess
+// While a group is stepped, a later one is asked for, since a processor cannot guess
 // where that lies. The requests are spread over the copying loops: in a burst they would wait for each other.
 //
 // `row_bytes` is the size of the visible fields, so that addresses are constants, or 0 for any size.
 namespace halo::on_lanes::HWY_NAMESPACE {
 
-/// Columns that no link leads into are asked for only so many agents ahead, and then stay in the nearest
-/// cache.
-constexpr size_t lead = 3 * width;
+/// Those of the batch that holds the group BatchTransfer::lead ahead.
 HWY_INLINE const detail::Columns& soon(const BatchTransfer& batch, size_t first) {
-  return (first + lead < detail::batch_agents ? batch.now : batch.next).written;
+  return (first + batch.lead < detail::batch_agents ? batch.now : batch.next).written;
 }
 
 HWY_INLINE void copy_line(const void* from, void* to) {
@@ -110,7 +108,7 @@ Bits load(const BatchTransfer& batch, size_t first, Frame& frame) {
 
   const Cell* const hot = reinterpret_cast<const Cell*>(now.written.hot + first * batch.hot_words);
   const Cell* const next_hot = reinterpret_cast<const Cell*>(
-      soon(batch, first).hot + (first + lead) % detail::batch_agents * batch.hot_words);
+      soon(batch, first).hot + (first + batch.lead) % detail::batch_agents * batch.hot_words);
   for (const Run& run : moves.hot) {
     const Cell *const from = opaque(hot + run.word + run.count), *const ahead =
                                                                      opaque(next_hot + run.word + run.count);
@@ -158,7 +156,7 @@ HWY_INLINE void store_visible(const BatchTransfer& batch, size_t first, Cell* ce
   if (bytes % 4 == 0) {
     const std::byte* const next_before = opaque(batch.next.read.visible + start);
     const std::byte* const next_rows =
-        opaque(soon(batch, first).visible + (first + lead) % detail::batch_agents * bytes);
+        opaque(soon(batch, first).visible + (first + batch.lead) % detail::batch_agents * bytes);
     for (size_t at = 0; at != width * bytes; at += sizeof(Cell)) {
       detail::prefetch(next_before, at);
       detail::prefetch(next_rows, at);
