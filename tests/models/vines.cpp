@@ -122,7 +122,7 @@ struct Vines {
     self.when(self->mood == 5, [&] { self->tissue = {}; });
     self->size = lanes::min(self->size + 0.004F, 0.7F);
 
-    self->diary[1] += self.neighbours<Post>().size() + 0.25 * self.neighbours(ripe, 1).size();
+    self->diary[1] += self.template neighbours<Post>().size() + 0.25 * self.neighbours(ripe, 1).size();
     self.when(self->mood == 7, [&] { self->height += self.neighbours(0.5).empty(); });
 
     const auto crowd = self.sum(crowding);
