@@ -92,6 +92,13 @@ TEST(UnevenMemory, OneStepMayTakeMostCellsToOneCorner) {
   }
 }
 
+TEST(UnevenMemory, SuchAStepMayFollowAFirstStateThatIsKept) {
+  SmallCluster cluster(4, filled(4, 0.5));
+  RunDefinition definition = leap_to_corner("0");
+  definition.add_keep_steps(0);
+  cluster.expect_right_ending(cluster.run_until_saved(definition, 12));
+}
+
 TEST(UnevenMemory, AMachineMayRestartWhileSuchAStepIsMapped) {
   for (const bool coordinator : {false, true}) {
     SmallCluster cluster(4, filled(4, 0.5));

@@ -40,7 +40,7 @@ wire::Begin begin_message(wire::Begin begin, const Services& services, const Lau
 
 bool saves_first_state(const RunMetadata& run, const Launch& launch) {
   const uint64_t step = launch.opening.step;
-  if (launch.source && launch.source->id.epoch != 0) return false;
+  if (launch.only_maps || (launch.source && launch.source->id.epoch != 0)) return false;
   if (!run.saves().empty()) return step == launch.opening.announced_step;
   return step == run.definition().steps() || std::ranges::count(run.definition().keep_steps(), step) > 0;
 }
