@@ -155,8 +155,15 @@ void AgentTable::append(SlotStore::Access& access, uint64_t state, const AgentCo
                         size_t end) {
   size_t index = extend(access, end - first);
   const SlotColumns columns = access.columns(kind(), state);
-  for (size_t at = first; at < end; ++at)
-    set(columns, index++, agents.ids[at], agents.position(at), agents.records + at * format.record_bytes);
+  while (first < end) {
+    const size_t count = std::min<size_t>(end - first, page_slots - index % page_slots);
+    plugin_.to_slots(kind(), agents.records + first * format.record_bytes, count,
+                     page_columns(columns, index / page_slots), index % page_slots);
+    for (const size_t last = first + count; first < last; ++first, ++index) {
+      columns.ids[slot(index)] = agents.ids[first];
+      columns.set_position(slot(index), agents.position(first));
+    }
+  }
 }
 
 void AgentTable::add_rows(SlotStore::Access& access, uint64_t state, ByteView rows, bool refills,

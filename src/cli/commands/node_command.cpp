@@ -37,7 +37,7 @@ namespace {
 /// Of a node that ends because its folder has gone. halo-node.service does not start it again.
 constexpr int exit_without_folder = 3;
 /// They decompress the chunks of a restore. More would only wait for the disk.
-constexpr size_t most_background_threads = 16;
+constexpr size_t most_background_threads = 32;
 
 // A sanitizer takes several times the memory of the program, which no limit allows for.
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
