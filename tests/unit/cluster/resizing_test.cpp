@@ -131,6 +131,21 @@ TEST_F(Resizing, SeveralNodesJoinAndOthersLeaveInOneEpoch) {
   expect_undisturbed_ending();
 }
 
+TEST_F(Resizing, LaterArrivalsDoNotPutOffANewcomerThatIsReady) {
+  RunDefinition definition = long_run(100'000);
+  definition.set_save_every(0);
+  begin(3, definition);
+  cluster->world.conditions().compute = {50ms, 150ms};  // so that its checkpoint outlasts their gaps
+  const sim::Machine& first = cluster->add_node();
+  for (int arrivals = 0; arrivals < 16; ++arrivals) {
+    cluster->world.run_for(3s);
+    cluster->add_node();
+  }
+  const ClusterStatus status = cluster->status();
+  EXPECT_EQ(std::ranges::find(status.nodes(), first.address(), &NodeStatus::address)->state(),
+            NodeStatus::STEPPING);
+}
+
 /// The simulator's steps vary by themselves, so the measure is the longest of a calm stretch.
 TEST_F(Resizing, NoOtherNodeWaitsLongerThanItDoesAnyway) {
   begin(4, long_run(1200));

@@ -23,5 +23,13 @@ TEST(RunAheadWindow, StillCoversTheTimeThatReportsTake) {
   EXPECT_GT(0.02 * run_ahead_window_after_steps_of(0.02, 1000, true), 2 * seconds_of(report_period(1000)));
 }
 
+TEST(RunAheadWindow, CoversSecondsByTheCoordinatorsClockWhateverTheNodesReport) {
+  RunAheadWindow window(4);
+  wire::StepSum sum;
+  sum.mutable_seconds()->set_total(0.004);
+  for (int step = 0; step < 100; ++step) window.note(sum, step * 500ms);
+  EXPECT_LT(window.through_step(100, 100), 120);
+}
+
 }  // namespace
 }  // namespace halo

@@ -76,6 +76,7 @@ class Epoch {
   std::vector<std::string> node_names() const;
   /// Says whether any nodes are waiting to join. While some are, it works towards `can_add_nodes`.
   void expect_newcomers(bool any);
+  bool expects_newcomers() const { return unannounced_checkpoint_from_.has_value(); }
   bool can_add_nodes() const;
   /// These nodes are to give up their space, and no others. Later saves put no copy on them.
   void vacate(const std::set<std::string>& names);

@@ -51,7 +51,8 @@ bool Resizer::admit(const RunMetadata& run, Epoch& epoch, Sessions& nodes) {
   for (const auto& [name, session] : newcomers_) {
     if (membership_.find(name)->latest.loaded_run() == run.id()) ready.push_back(name);
   }
-  epoch.expect_newcomers(!ready.empty() && membership_.settled());
+  // Nodes that arrive together join together. But a later arrival does not put off those that are expected.
+  epoch.expect_newcomers(!ready.empty() && (epoch.expects_newcomers() || membership_.settled()));
   if (!epoch.can_add_nodes()) return false;
 
   std::vector<std::string> names = epoch.node_names();

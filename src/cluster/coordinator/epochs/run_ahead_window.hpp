@@ -83,6 +83,9 @@ class RunAheadWindow {
       steps = std::min(steps, hears_all_itself ? 2 + period_steps
                                                : std::max(least, pressed_run_ahead_periods * period_steps));
     }
+    // However quick the nodes find their steps, a save or a stop that is planned now must come soon.
+    if (const double heard_seconds = seconds_of(time_between_steps()); heard_seconds > 0)
+      steps = std::min(steps, least + most_seconds / heard_seconds);
     if (growth_ > 0) steps = std::clamp((fullness_to_stop - fullness_) / growth_ / 4, 2.0, steps);
     return static_cast<uint64_t>(steps);
   }
@@ -92,7 +95,7 @@ class RunAheadWindow {
   /// Where steps are slow, it matters more that a new layout or a stop comes soon.
   static constexpr double slack_steps = 16;
   static constexpr double slack_seconds = 2.5;
-  static constexpr double most_steps = 256;
+  static constexpr double most_steps = 256, most_seconds = 5;
   /// Of the logarithm of the population, within the run-ahead window.
   static constexpr double most_change = 0.25;
   static constexpr double few_agents = 10'000;
