@@ -80,6 +80,11 @@ class HopelessGaps : public testing::Test {
     cluster.world.run_for(60s);
     cluster.world.conditions().compute = {100ms, 300ms};
     const Transcript& told = cluster.run_until_saved(gossips(100'000), 10);
+    wait_for_history(old_run);
+    return told;
+  }
+
+  void wait_for_history(uint64_t old_run) {
     cluster.ask<bool>([&](Client& client, auto done) {
       client.watch({.run = old_run,
                     .saved = [this](const SavedStep&) { has_history = true; },
@@ -88,7 +93,6 @@ class HopelessGaps : public testing::Test {
                     .ended = [](const Answer<RunStatus>&) {}});
       done({});
     });
-    return told;
   }
 
   /// Nodes that have restarted cannot load a model with this setting.
@@ -233,6 +237,20 @@ TEST_F(HopelessGaps, ANodeThatJoinsEndsThePause) {
   unloadable_bins.clear();
   cluster.add_node();
   EXPECT_TRUE(cluster.world.run_until([&] { return has_history; }, 1min));
+}
+
+TEST_F(HopelessGaps, AReplayDoesNotWaitForTheActiveRunsNextRegularSave) {
+  const uint64_t old_run = finish_imported_run(40, "1000");
+  lose([](const SaveId& id, bool) { return id.step != 0; });
+  RunDefinition definition = gossips(100'000);
+  definition.set_save_every(0);
+  cluster.submit(definition);
+  const Transcript& told = cluster.watch();
+  cluster.await([&] { return told.progress > 10; });
+  wait_for_history(old_run);
+  ASSERT_TRUE(cluster.world.run_until([&] { return has_history; }, 30s));
+  cluster.await([&] { return !told.rollbacks.empty(); });
+  EXPECT_GT(told.rollbacks[0].from_step(), 10);
 }
 
 /// A finished run has lost its import and its last save, step 30. Another is active, so step 20 is not used

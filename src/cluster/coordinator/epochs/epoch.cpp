@@ -303,8 +303,8 @@ wire::Plan Epoch::next_plan() {
   if (halting_) final_step_ = std::min(final_step_, from_step + (ends_with_save ? 0 : 1));
   const double seconds_left = static_cast<double>(final_step_ - from_step) * run_ahead_window_.step_seconds();
   const bool holds_next = holds_at(from_step + 1);
-  const bool save_now =
-      halting_ || (holds_next && !names_interval_) || schedule_.is_due(time_of_planned_step(), seconds_left);
+  const bool save_now = halting_ || wants_save_ || (holds_next && !names_interval_) ||
+                        schedule_.is_due(time_of_planned_step(), seconds_left);
   const uint64_t wanted_step = look_ahead(step_to_plan());
   while (planned_step_ < wanted_step) {
     const uint64_t full_step =

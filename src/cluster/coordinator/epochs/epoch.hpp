@@ -64,6 +64,8 @@ class Epoch {
   bool awaits_room() const { return awaits_room_; }
   void has_room(const Membership& membership);
 
+  /// While a save is wanted, the next step that is planned is saved.
+  void want_save(bool wanted) { wants_save_ = wanted; }
   /// Saves as soon as it can, and goes no further.
   void halt();
   bool halts_at(uint64_t step) const { return final_step_ == step && (halting_ || step == pause_step_); }
@@ -172,7 +174,7 @@ class Epoch {
   uint64_t stored_step_ = first_step_;  ///< of the last save that was released
   std::optional<uint64_t>
       unannounced_checkpoint_from_;  ///< newcomers are waiting for a save of this step or a later one
-  bool halting_ = false;
+  bool halting_ = false, wants_save_ = false;
   const uint64_t pause_step_;
   bool awaits_room_;
   const bool follows_failed_save_;

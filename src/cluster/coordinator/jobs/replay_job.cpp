@@ -47,6 +47,7 @@ ReplayJob::Prospect ReplayJob::ask_for(const RunMetadata& run, const Gap& gap) {
   asked_[run.id()] = services_.loop.now();
   Prospect prospect{words_for(gap) + " is on no machine that is here"};
   const auto loss = losses_.find(gap.listing);
+  if (loss != losses_.end()) loss->second.is_awaited = true;
   if (loss == losses_.end() || (loss->second.obstacle.empty() && loss->second.lack.empty())) {
     prospect.text += ", and is being recomputed";
     prospect.is_under_way = true;
@@ -114,12 +115,13 @@ void ReplayJob::review() {
   if (!draft_) set_unannounced_checkpoint(std::nullopt);
 }
 
-/// The gap that has been due longest goes first, so those that keep being put off starve no other.
+/// Gaps that clients wait for go first, and then the one that has been due longest. A gap that is put off is
+/// not due for a while, so it starves no other.
 void ReplayJob::look_for_losses() {
   struct Candidate {
     const RunMetadata* run;
     Gap gap;
-    Duration due;
+    std::pair<bool, Duration> rank;
   };
   std::optional<Candidate> next;
   const Duration now = services_.loop.now();
@@ -139,7 +141,8 @@ void ReplayJob::look_for_losses() {
       if (!loss.lack.empty() && loss.lack != before) log_obstacle(run.id(), gap, loss.lack);
       if (draft_ || !loss.lack.empty() || !may_work_on(run.id(), gap)) continue;
       if (would_interrupt() && !may_interrupt_for(run.id(), gap)) continue;
-      if (!next || loss.due < next->due) next = {&run, gap, loss.due};
+      const std::pair rank(!loss.is_awaited, loss.due);
+      if (!next || rank < next->rank) next = {&run, gap, rank};
     }
   }
   std::erase_if(asked_saves_, [this](const std::string& listing) { return !losses_.contains(listing); });

@@ -201,6 +201,8 @@ void RunJob::steer(Epoch& epoch) {
     if (!epoch.reached_step() && !unannounced_checkpoint_) return finish(RUN_STOPPED, "");
     epoch.halt();
   }
+  // The run gives way at a save, and its next regular one may be far off.
+  epoch.want_save(replay_job_.has_work());
   if (makes_room(epoch) || !std::exchange(members_changed_, false)) return;
   registry_.change([this](Metadata& metadata) {
     metadata.set_epoch_nodes(control_.nodes().size());
