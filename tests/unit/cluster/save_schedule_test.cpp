@@ -45,11 +45,23 @@ TEST(SaveSchedule, WithoutFaultsSavesTakeAFortiethOfTheTimeOrComeEveryTwoMinutes
 
 TEST(SaveSchedule, AfterAFaultTheFirstSaveComesSoonAndThenTheIntervalIsYoungs) {
   const std::vector<double> ends = ends_of_saves(6, {.faults = 2, .seconds = 300, .is_fresh = true});
-  EXPECT_NEAR(ends[0], (4 + 1.5) * 6, 1);
+  EXPECT_NEAR(ends[0], (4 + 1) * 6, 1);
   for (size_t save = 2; save < ends.size(); ++save)
     EXPECT_NEAR(ends[save] - ends[save - 1], std::sqrt(2 * 6 * (300 + ends[save]) / 2), 3);
   const std::vector<double> calm = ends_of_saves(6, {.faults = 1, .seconds = 1e5});
   EXPECT_EQ(calm, ends_of_saves(6));
+}
+
+TEST(SaveSchedule, WhatSavesWereFoundToCostOutlivesTheEpoch) {
+  SaveSchedule before(long_run(), 0);
+  before.reached(0s, 6);
+  before.begin(100s, 1, 0.15);
+  before.ended(110s, 3);
+  SaveSchedule after(long_run(), 0, {.faults = 1, .seconds = 100, .is_fresh = true},
+                     before.share_of_forecast());
+  after.reached(0s, 6);
+  EXPECT_FALSE(after.is_due(11s, 1e6));
+  EXPECT_TRUE(after.is_due(13s, 1e6));
 }
 
 TEST(SaveSchedule, ASaveIsSpreadOutButNotPastTheNextAndNoneComesJustBeforeTheEnd) {

@@ -64,7 +64,8 @@ Epoch::Epoch(const Services& services, const RunMetadata& run, uint64_t number, 
       ledger_(launch.opening),
       run_ahead_window_(topology_->size()),
       save_cost_(launch.capacities, topology_->copies(), topology_->is_on_one_machine()),
-      schedule_(run.definition(), launch.opening.announced_step, FaultRate::of(run)),
+      schedule_(run.definition(), launch.opening.announced_step,
+                FaultRate::of(run, launch.opening.pages.costs), launch.share_of_forecast),
       last_shards_(std::move(launch.last_saved)),
       balance_control_(model_->domain, topology_, launch.capacities, run.definition(), launch.layout,
                        std::move(launch.speeds)),
@@ -303,14 +304,16 @@ wire::Plan Epoch::next_plan() {
   if (halting_) final_step_ = std::min(final_step_, from_step + (ends_with_save ? 0 : 1));
   const double seconds_left = static_cast<double>(final_step_ - from_step) * run_ahead_window_.step_seconds();
   const bool holds_next = holds_at(from_step + 1);
-  const bool save_now = halting_ || wants_save_ || (holds_next && !names_interval_) ||
-                        schedule_.is_due(time_of_planned_step(), seconds_left);
+  const bool is_due = schedule_.is_due(time_of_planned_step(), seconds_left);
+  const bool stores_now = needs_unannounced_checkpoint() ||
+                          (is_due && names_interval_ && !save_ && !follows_failed_save_ && has_ample_room());
+  const bool save_now = halting_ || wants_save_ || ((holds_next || is_due) && !names_interval_);
   const uint64_t wanted_step = look_ahead(step_to_plan());
   while (planned_step_ < wanted_step) {
     const uint64_t full_step =
         std::max(planned_step_ + 1, torn_off_step_ + most_steps_between_saves(model_->world));
     const uint64_t next_named = std::min(schedule_.next_after(planned_step_), full_step);
-    const bool saves_next = holds_next || ((save_now || needs_unannounced_checkpoint()) && !save_);
+    const bool saves_next = holds_next || ((save_now || stores_now) && !save_);
     const uint64_t next_save = saves_next ? planned_step_ + 1 : next_named;
     const uint64_t step = std::min(next_save, wanted_step);
     const bool saves = step == next_save || step == final_step_;

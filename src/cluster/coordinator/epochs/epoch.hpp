@@ -37,6 +37,7 @@ class Epoch {
     return {(save_ ? save_->topology : topology_)->copies(), shares_machines_};
   }
   void note_speeds(SpeedMemory& memory) const;
+  const SaveSchedule& schedule() const { return schedule_; }
   /// See SingleSteps.
   bool is_holding() const { return is_holding_; }
   const std::string& hold_reason() const { return single_steps_->hold_reason; }
@@ -120,6 +121,8 @@ class Epoch {
   wire::Plan plan_of_no_steps() const;
   void plan_save(wire::Plan& plan, uint64_t step);
   std::vector<uint32_t> places_without_copies() const;
+  uint64_t disk_room_bytes() const;
+  bool has_ample_room() const { return disk_room_bytes() >= 4 * save_bytes(); }
   void look_at_disks(const Membership& membership);
   void extend();
   void send_down(wire::Plan plan, const Topology& tree, const Topology* next = nullptr);

@@ -61,24 +61,31 @@ std::vector<uint32_t> Epoch::places_without_copies() const {
   return places;
 }
 
+uint64_t Epoch::disk_room_bytes() const {
+  uint64_t room = 0;
+  for (const Replica& replica : *replicas_) {
+    if (!replica.leaving)
+      room += replica.free_bytes - std::min(replica.free_bytes, CheckpointSettings().reserve_bytes);
+  }
+  return room;
+}
+
 void Epoch::look_at_disks(const Membership& membership) {
   auto replicas = std::make_shared<Replicas>(*replicas_);
-  uint64_t room = 0;
   for (Replica& replica : *replicas) {
     const Member* member = membership.find(replica.name);
     const Site* site = member ? membership.site(member->site) : nullptr;
     replica.last_resort = site && site->last_resort;
     replica.free_bytes = site && !site->is_over_quota ? site->free_bytes : 0;
-    if (!replica.leaving)
-      room += replica.free_bytes - std::min(replica.free_bytes, CheckpointSettings().reserve_bytes);
   }
   replicas_ = replicas;
 
   // With more room the save before the last is kept, and it matters more that the two share no pair.
   places_.clear();
-  if (!follows_failed_save_ || room >= 4 * save_bytes()) return;
+  if (!follows_failed_save_ || has_ample_room()) return;
   // The forecast may be far off, so the disks are loaded in proportion to their room.
-  const double bytes = static_cast<double>(std::min(room, 2 * save_bytes())) / topology_->copies();
+  const double bytes =
+      static_cast<double>(std::min(disk_room_bytes(), 2 * save_bytes())) / topology_->copies();
   std::vector<uint64_t> part_bytes;
   for (const std::string& name : node_names()) {
     const Member* member = membership.find(name);

@@ -100,7 +100,8 @@ struct Launch {
   std::optional<uint64_t> pause_step;
   bool awaits_room = false;  ///< see Epoch::awaits_room
   bool follows_failed_save = false;
-  std::string lack;  ///< why the state does not fit, if it does not
+  double share_of_forecast = 1;  ///< see SaveSchedule
+  std::string lack;              ///< why the state does not fit, if it does not
 };
 
 Launch prepare_launch(const Model& model, const RunMetadata& run, const WorkerSet& worker_set, Source source,

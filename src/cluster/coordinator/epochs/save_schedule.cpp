@@ -17,9 +17,6 @@ constexpr double shortest_interval_seconds = 2;
 constexpr double longest_gap_seconds = 116;
 /// Of the time until the next save. The rest is slack for a slow disk, and bounds the age of a saved step.
 constexpr double share_for_saving = 0.4;
-/// Until a save has ended a fault loses it. So where faults set the interval, a save takes little more than
-/// it costs.
-constexpr double costs_for_saving_under_faults = 1.5;
 /// So that a run which has begun to fail after a long calm is soon treated as one that fails.
 constexpr int faults_remembered = 4;
 /// No save is taken to cost less than this share of its forecast, since the measured cost is noisy.
@@ -32,24 +29,34 @@ uint64_t next_multiple(uint64_t step, uint64_t every) {
   return every == 0 ? std::numeric_limits<uint64_t>::max() : (step / every + 1) * every;
 }
 
+/// The clock of RunMetadata::fault_times. It does not go back when an unannounced checkpoint is lost.
+double stored_seconds(const RunMetadata& run, const CostSums& unannounced) {
+  return std::max(run.costs().seconds().total() + unannounced.seconds().total(),
+                  run.fault_times().empty() ? 0 : *run.fault_times().rbegin());
+}
+
 }  // namespace
 
-FaultRate FaultRate::of(const RunMetadata& run) {
+FaultRate FaultRate::of(const RunMetadata& run, const CostSums& unannounced) {
   const auto& times = run.fault_times();
   if (times.empty()) return {};
-  const double now = run.costs().seconds().total();
+  const double now = stored_seconds(run, unannounced);
   const double since = times.size() > faults_remembered ? times[0] : 0;
   return {std::min(times.size(), faults_remembered), now - since, *times.rbegin() == now};
 }
 
-void note_fault(RunMetadata& run) {
+void note_fault(RunMetadata& run, const CostSums& unannounced) {
   auto& times = *run.mutable_fault_times();
-  times.Add(run.costs().seconds().total());
+  times.Add(stored_seconds(run, unannounced));
   if (times.size() > faults_remembered + 1) times.erase(times.begin());
 }
 
-SaveSchedule::SaveSchedule(RunDefinition definition, uint64_t announced_step, FaultRate faults)
-    : definition_(std::move(definition)), announced_step_(announced_step), faults_(faults) {}
+SaveSchedule::SaveSchedule(RunDefinition definition, uint64_t announced_step, FaultRate faults,
+                           double share_of_forecast)
+    : definition_(std::move(definition)),
+      announced_step_(announced_step),
+      faults_(faults),
+      share_of_forecast_(share_of_forecast) {}
 
 uint64_t SaveSchedule::next_after(uint64_t step) const {
   uint64_t next = std::min({last_step(), next_multiple(step, definition_.save_every()),
@@ -68,9 +75,9 @@ void SaveSchedule::reached(Duration now, double forecast_seconds) {
 double SaveSchedule::begin(Duration now, uint64_t step, double step_seconds) {
   const double until_named = static_cast<double>(next_after(step) - step) * step_seconds;
   const double interval = interval_seconds(now);
-  double seconds = share_for_saving * std::min(until_named, interval);
-  if (interval < calm_interval_seconds())
-    seconds = std::min(seconds, costs_for_saving_under_faults * cost_seconds());
+  // Until a save has ended a fault loses it, and pacing makes it no cheaper.
+  const double seconds =
+      interval < calm_interval_seconds() ? 0 : share_for_saving * std::min(until_named, interval);
   last_begin_ = now;
   saved_cost_seconds_ = cost_seconds();
   saved_forecast_seconds_ = forecast_seconds_;
@@ -81,11 +88,14 @@ void SaveSchedule::ended(Duration now, double cost_seconds) {
   last_end_ = now;
   faults_.is_fresh = false;
   saved_cost_seconds_ = std::max(cost_seconds, least_share_of_forecast * saved_forecast_seconds_);
+  if (saved_forecast_seconds_ > 0) share_of_forecast_ = saved_cost_seconds_ / saved_forecast_seconds_;
   has_saved_ = true;
 }
 
 /// Of a save that would begin now.
 double SaveSchedule::cost_seconds() const {
+  // A cost above the forecast may have been that of a node which has gone.
+  if (!has_saved_) return std::min(share_of_forecast_, 1.0) * forecast_seconds_;
   return saved_cost_seconds_ + std::max(0.0, forecast_seconds_ - saved_forecast_seconds_);
 }
 
@@ -115,7 +125,9 @@ bool SaveSchedule::can_wait_for_end(Duration now, double seconds_left) const {
 }
 
 bool SaveSchedule::is_due(Duration now, double seconds_left) const {
-  if (definition_.has_save_every() || !started_ || can_wait_for_end(now, seconds_left)) return false;
+  if ((definition_.has_save_every() && faults_.faults == 0) || !started_ ||
+      can_wait_for_end(now, seconds_left))
+    return false;
   const double interval = interval_seconds(now), since_begin = seconds_of(now - last_begin_);
   if (since_begin >= interval) return true;
   // A save is of use only once it has ended. It will take a little longer than the last, or all that it may.

@@ -105,6 +105,7 @@ Launcher::Verdict RunJob::consider_launch() {
     set_unannounced_checkpoint(std::nullopt);
   if (save_failed_) making_way_until_ = services_.loop.now() + time_for_deletions;
   verdict.launch->follows_failed_save = save_failed_;
+  verdict.launch->share_of_forecast = share_of_forecast_;
   verdict.launch->awaits_room = save_failed_ || !making_way_.empty() ||
                                 !disks_.runs_with_previous_saves(/*except_run=*/run.id()).empty();
   verdict.launch->may_end_after = verdict.launch->opening.announced_step;
@@ -133,7 +134,7 @@ void RunJob::metadata_launch(Metadata& metadata, uint64_t step, const std::strin
   // Clients know of no unannounced checkpoint, so they are told the step that is safe.
   const uint64_t safe_step = last_saved_step(run).value_or(run.definition().first_step());
   announce_rollback(run, std::min(step, safe_step), rollback);
-  halo::note_fault(run);
+  halo::note_fault(run, unannounced_checkpoint_ ? unannounced_checkpoint_->pages.costs : CostSums());
 }
 
 /// With no machine absent the figure may fall, so that one which is being drained is not waited for.
@@ -392,6 +393,7 @@ void RunJob::note_fault(const Epoch& epoch, const std::string& reporter, const w
 void RunJob::epoch_ends(const Epoch& epoch) {
   if (!idle_since_) idle_since_ = epoch.last_step_time();
   orderly_ |= epoch.map() != nullptr;
+  share_of_forecast_ = epoch.schedule().share_of_forecast();
   announcer_.reset();
   resizer_.reset();
   manifest_writer_.reset();
@@ -441,6 +443,7 @@ void RunJob::forget_run() {
   fatal_.clear();
   deaths_.clear();
   idle_since_.reset();
+  share_of_forecast_ = 1;
   delays_.Clear();
 }
 

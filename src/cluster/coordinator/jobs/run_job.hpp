@@ -2,7 +2,8 @@
 //
 // After a fault the next epoch starts from the last saved step, or from a later *unannounced checkpoint*: a
 // stored state that is not announced, and lives in this coordinator's memory. Those are stored while a lost
-// saved step is being recomputed, and before nodes join a run that names its save interval.
+// saved step is being recomputed. A run that names its save interval also stores them before nodes join, and
+// regularly once it has had a fault.
 //
 // Nodes join and leave while the epoch runs (epochs/resizer.hpp). Only a coordinator that is drained saves
 // and ends the epoch, since its successor must begin a new one.
@@ -103,6 +104,7 @@ class RunJob final : public EpochJob {
   std::optional<Duration> idle_since_;  ///< until an epoch has its first state
   CostSums delays_;                     ///< that no saved step has counted yet
   bool recovering_ = false;
+  double share_of_forecast_ = 1;  ///< see SaveSchedule
 };
 
 }  // namespace halo
