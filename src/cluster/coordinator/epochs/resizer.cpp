@@ -12,18 +12,30 @@ constexpr Duration worker_set_period = 1s;
 bool Resizer::advance(const RunMetadata& run, Epoch& epoch, Sessions& nodes) {
   if (!epoch.reached_step()) return false;
   const bool dismissed = dismiss(epoch, nodes);
-  const Duration now = services_.loop.now();
-  if (std::exchange(membership_version_, membership_.version()) != membership_.version() ||
-      now >= next_look_) {
-    next_look_ = now + worker_set_period;
-    look_at_worker_set(run, epoch, nodes);
-  }
+  look_at_worker_set(run, epoch, nodes);
   retire(run, epoch);
   return admit(run, epoch, nodes) || dismissed;
 }
 
+bool Resizer::has_newcomer(const RunMetadata& run, Epoch& epoch, const Sessions& nodes) {
+  look_at_worker_set(run, epoch, nodes);
+  return !ready_newcomers(run).empty();
+}
+
+std::vector<std::string> Resizer::ready_newcomers(const RunMetadata& run) const {
+  std::vector<std::string> ready;
+  for (const auto& [name, session] : newcomers_) {
+    if (membership_.find(name)->latest.loaded_run() == run.id()) ready.push_back(name);
+  }
+  return ready;
+}
+
 /// A node begins to leave only if those that already step are enough without it.
 void Resizer::look_at_worker_set(const RunMetadata& run, Epoch& epoch, const Sessions& nodes) {
+  const Duration now = services_.loop.now();
+  if (std::exchange(membership_version_, membership_.version()) == membership_.version() && now < next_look_)
+    return;
+  next_look_ = now + worker_set_period;
   if (run.definition().balance_off() && membership_.members().size() > nodes.size())
     launcher_.expect_equal_boxes(nodes);
   const WorkerSet worker_set = launcher_.worker_set(run);
@@ -47,10 +59,7 @@ void Resizer::look_at_worker_set(const RunMetadata& run, Epoch& epoch, const Ses
 }
 
 bool Resizer::admit(const RunMetadata& run, Epoch& epoch, Sessions& nodes) {
-  std::vector<std::string> ready;
-  for (const auto& [name, session] : newcomers_) {
-    if (membership_.find(name)->latest.loaded_run() == run.id()) ready.push_back(name);
-  }
+  const std::vector<std::string> ready = ready_newcomers(run);
   // Nodes that arrive together join together. But a later arrival does not put off those that are expected.
   epoch.expect_newcomers(!ready.empty() && (epoch.expects_newcomers() || membership_.settled()));
   if (!epoch.can_add_nodes()) return false;

@@ -21,8 +21,11 @@ class Resizer {
   /// Does whatever is due, and keeps `nodes` up to date. None of them may have been lost. Returns whether
   /// they have changed.
   bool advance(const RunMetadata& run, Epoch& epoch, Sessions& nodes);
+  /// For an epoch that is still restoring: whether a node that it lacks is ready to step.
+  bool has_newcomer(const RunMetadata& run, Epoch& epoch, const Sessions& nodes);
 
  private:
+  std::vector<std::string> ready_newcomers(const RunMetadata& run) const;
   void look_at_worker_set(const RunMetadata& run, Epoch& epoch, const Sessions& nodes);
   bool admit(const RunMetadata& run, Epoch& epoch, Sessions& nodes);
   void retire(const RunMetadata& run, Epoch& epoch);

@@ -150,7 +150,8 @@ void Membership::update(Member& member, wire::Heartbeat heartbeat) {
   news |= lists_copies;
   if (!std::ranges::equal(heartbeat.unreached(), member.latest.unreached())) ++link_reports_;
   news |= heartbeat.link_test() != member.latest.link_test() ||
-          heartbeat.speed_test() != member.latest.speed_test();
+          heartbeat.speed_test() != member.latest.speed_test() ||
+          heartbeat.loaded_run() != member.latest.loaded_run();
   const bool lists_metadata_files = heartbeat.has_metadata_files();
   if (lists_metadata_files) member.metadata_files.Swap(heartbeat.mutable_metadata_files());
   heartbeat.clear_metadata_files();

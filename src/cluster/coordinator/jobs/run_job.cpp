@@ -113,6 +113,7 @@ Launcher::Verdict RunJob::consider_launch() {
     recovering_ = true;
     idle_since_ = std::min(*idle_since_, membership_.last_step_time(run.id()).value_or(*idle_since_));
   }
+  may_relaunch_ = !verdict.rollback.empty() && !orderly_;
   orderly_ = false;
   suspicions_ = verdict.suspicions;
   return verdict;
@@ -183,6 +184,13 @@ void RunJob::watch_members(Epoch& epoch) {
     if (can_be_spared && launcher_.worker_set(run).lack.empty() && membership_.settled()) return epoch.halt();
   }
   if (!resizer_) resizer_.emplace(services_, membership_, launcher_);
+  // A newcomer that restores the lost region costs far less than one to which the others hand space over.
+  if (may_relaunch_ && !epoch.reached_step() && registry_.idle() &&
+      resizer_->has_newcomer(run, epoch, control_.nodes())) {
+    services_.log("epoch {} gives way to one with the nodes that have just come", epoch.number());
+    orderly_ = true;
+    return control_.end_epoch();
+  }
   members_changed_ |= resizer_->advance(run, epoch, control_.nodes());
 }
 

@@ -96,6 +96,7 @@ class RunJob final : public EpochJob {
   int failed_unannounced_checkpoint_restores_ = 0;
   std::set<uint64_t> stop_orders_;
   bool orderly_ = false;
+  bool may_relaunch_ = false;        ///< once in a recovery, so that a trickle of nodes cannot hold it up
   bool save_failed_ = false;         ///< since the last launch
   Launcher::Suspicions suspicions_;  ///< of the launch that is beginning
   std::string waiting_;
