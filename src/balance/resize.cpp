@@ -109,7 +109,7 @@ std::optional<Move> Resize::leg(const Layout& planned, const Layout& target, con
   // The pace is set once. Each load report has a slightly different target, which would otherwise be chased
   // for ever.
   if (!steps_left_) steps_left_ = steps_for(planned, target, outlook);
-  const double steps = *steps_left_;
+  const double steps = hurried_ ? std::min(*steps_left_, least_steps_for_a_region) : *steps_left_;
   const double most_fill = std::max(1.0, fullest(outlook.nodes, planned, outlook.window.first));
   double share = is_incremental ? std::min(longest / steps, 1.0) : 1;
   for (int halvings = 0; halvings <= (is_incremental ? most_halvings : 0); ++halvings, share /= 2) {

@@ -23,6 +23,8 @@ class Resize {
 
   const std::vector<bool>& leaving() const { return leaving_; }
 
+  /// From now on space is handed over in as few steps as is safe, however long those take.
+  void hurry() { hurried_ = true; }
   /// The next move after `planned`. Nothing if none would fit in the nodes' memory now.
   std::optional<Move> next(const Layout& planned, const Outlook& outlook);
   /// Whether the first leg has been given out.
@@ -39,7 +41,7 @@ class Resize {
   std::optional<Layout> without_draining_nodes(const Layout& layout) const;
 
   std::vector<bool> leaving_;
-  bool seated_ = false, done_ = false;
+  bool seated_ = false, done_ = false, hurried_ = false;
   std::optional<double> steps_left_;  ///< of incremental rebalancing
   uint32_t shortened_legs_ = 0, refusals_ = 0;
 };

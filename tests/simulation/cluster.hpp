@@ -30,6 +30,7 @@ class Cluster {
 
   /// nullptr if no running node thinks that it is.
   sim::Machine* coordinator() const;
+  Node& node_on(const sim::Machine& running) const { return *nodes_[running.index()]; }
   /// Whether any node that is running has this run's model in memory.
   bool has_loaded(uint64_t run) const;
   std::vector<Address> addresses() const;
@@ -70,7 +71,7 @@ class Cluster {
   RuleTap rule_tap_{truth_.model, world, findings_};
   ClusterFile file_;
   uint64_t bootstrapped_ = 0;            ///< the cluster id of the first metadata that was persisted
-  std::vector<const Node*> nodes_;       ///< by machine; valid while it is running
+  std::vector<Node*> nodes_;             ///< by machine; valid while it is running
   std::set<std::string> ids_that_left_;  ///< of folders
 };
 

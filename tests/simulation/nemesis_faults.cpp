@@ -37,6 +37,31 @@ void Nemesis::list_process_faults() {
       restart);
 }
 
+void Nemesis::list_notices() {
+  const auto give_notice = [this](Machine& victim) {
+    if (!victim.running()) return;
+    const auto end = [this, &victim] {
+      victim.crash();
+      later([this, &victim] { start(victim); });
+    };
+    victim.process().loop().after({}, [this, &victim, end] {
+      cluster_.node_on(victim).give_notice(random_.within({0s, 40s}), end);
+    });
+  };
+  add("notice", 40, give_notice, {});
+  add("notice everywhere", 8,
+      [this, give_notice](Machine&) {
+        for (Machine* machine : cluster_.machines)
+          world_.after(random_.within({0s, 2s}), [give_notice, machine] { give_notice(*machine); });
+      },
+      {});
+  faults_.push_back({"drain by a deadline", 15, [this](Machine& victim) {
+                       if (spare_machines() == 0) return false;
+                       users_.drain(victim, 40 * random_.fraction());
+                       return true;
+                     }});
+}
+
 void Nemesis::list_network_faults() {
   const auto heal = [this](Machine&) { world_.heal(); };
   const auto add_flag = [this](const char* name, bool Machine::Faults::*flag) {

@@ -21,7 +21,7 @@ class Users {
   void abandon_an_upload() { submitters_.abandon_an_upload(); }
   /// Extends the finished run by `encore_steps`.
   void ask_for_encore() { last_step_ += encore_steps; }
-  void drain(const sim::Machine& machine);
+  void drain(const sim::Machine& machine, std::optional<double> seconds_left = {});
   /// As `halo cluster recover` does.
   void declare_gone(const sim::Machine& machine);
   /// Forgets the uploads that were cut short together with a store, whose files only an operator may delete.

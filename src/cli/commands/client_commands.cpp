@@ -181,12 +181,14 @@ void forget(const ChosenRunOptions& options) {
 struct DrainOptions {
   ClusterOptions cluster;
   std::string node;
+  uint32_t within_seconds = 0;
 };
 
 void drain(const DrainOptions& options) {
   EventPrinter printer(false);
   Connection(options.cluster, printer).ask<ClusterStatus>([&](Client& client, auto done) {
-    client.drain(options.node, done);
+    client.drain(options.node, done,
+                 options.within_seconds != 0 ? std::optional<double>(options.within_seconds) : std::nullopt);
   });
   fmt::print("{} holds nothing that the cluster needs. It may be shut down, and its disk wiped.\n",
              options.node);
@@ -244,6 +246,8 @@ void add_client_commands(CLI::App& app) {
       add_command(app, "drain", "Move a node's work and copies away, so that it can leave",
                   "halo drain host7:7400 --cluster cluster.toml", drain);
   drainer.add_option("node", drained.node, "Its name or address")->required();
+  add_number(drainer, "--within", drained.within_seconds,
+             "Seconds until the machine goes; the run may pause to meet that", 1, 86'400);
   drained.cluster.add_to(drainer);
 
   auto [forgetter, forgotten] =

@@ -55,6 +55,7 @@ struct NodeCommandOptions {
   std::string listen_host;
   EtcdPorts etcd;
   NodeOptions node{.machine = machine_name(), .threads = 0};
+  uint32_t grace_seconds = 25;  ///< within the 30 s that Kubernetes and the clouds' spot machines give
   bool solo = false;
   bool ends_with_folder = false;
 };
@@ -216,13 +217,18 @@ void require_utf8(const std::string& name, const char* option) {
   const std::jthread lookout = leave_when_displaced(lock, watchdog, ends_with_folder);
   spdlog::info("listening on {}, with data in {}", network.address(), folder);
 
-  // A node must survive being killed at any moment, so it needs no other way to end.
-  for (const int signal : {SIGINT, SIGTERM}) {
-    loop.on_signal(signal, [&] {
-      watchdog.note_end();
-      _exit(0);
-    });
-  }
+  // A node must survive being killed at any moment, so it has nothing to put in order as it ends.
+  const auto end = [&] {
+    watchdog.note_end();
+    _exit(0);
+  };
+  // The nodes of a local run end together, so none could take another's work.
+  bool ends_at_once = options.ends_with_folder || options.grace_seconds == 0;
+  loop.on_signal(SIGINT, end);
+  loop.on_signal(SIGTERM, [&] {
+    std::exchange(ends_at_once, true) ? end()
+                                      : node.give_notice(std::chrono::seconds(options.grace_seconds), end);
+  });
   while (true) loop.run();
 }
 
@@ -259,6 +265,8 @@ void add_node_command(CLI::App& app) {
             "Such as 3GiB (default: 90% of the machine's)");
   add_number(command, "--expect-nodes", node.expected_nodes,
              "How many nodes the cluster starts with, if known");
+  add_number(command, "--grace-period", options.grace_seconds,
+             "Seconds for handing over after SIGTERM (default: 25)", 0, 86'400);
   // Off, since such a node keeps the only copy of everything. It spares etcd: a short run took 0.35 s
   // on one such node, and 1.07 s on four with etcd; etcd's own share was not measured. `halo run` turns it on
   // for one node, and nobody else need. See journal/local-runs.md.

@@ -154,9 +154,10 @@ void Client::forget(uint64_t run, Done<ClusterStatus> done) {
   parts_->caller.call(std::move(request), with_cluster_status(std::move(done)));
 }
 
-void Client::drain(const std::string& node, Done<ClusterStatus> done) {
+void Client::drain(const std::string& node, Done<ClusterStatus> done, std::optional<double> seconds_left) {
   wire::Request request;
   request.set_drain(to_utf8(node));
+  if (seconds_left) request.set_seconds_left(*seconds_left);
   parts_->caller.call(std::move(request), with_cluster_status(std::move(done)));
 }
 

@@ -117,7 +117,8 @@ class Client {
   /// Deletes a run that is not active, with its saved steps.
   void forget(uint64_t run, Done<ClusterStatus> done);
   /// Answers once the node with this name or address has no region, and no copy that is needed.
-  void drain(const std::string& node, Done<ClusterStatus> done);
+  /// To be done within `seconds_left`, the drain may hold the run up.
+  void drain(const std::string& node, Done<ClusterStatus> done, std::optional<double> seconds_left = {});
 
   /// This coordinator deletes no save that is listed while the client is connected. A Hold binds the next
   /// too. `with_history` waits until any part of the history that is lost has been recomputed.

@@ -187,7 +187,7 @@ Response::Outcome ClientService::attempt(Held& held, Response& response) {
     case Request::kStatus:
       return tell_of_cluster(response);
     case Request::kDrain: {
-      const Outcome outcome = drains_.drain(request.drain(), response);
+      const Outcome outcome = drains_.drain(request, response);
       if (outcome == Response::GRANTED) return tell_of_cluster(response);
       held.has_begun |= outcome == Response::NOT_YET && !response.text().empty();
       if (outcome != Response::BAD_INPUT || !held.has_begun) return outcome;

@@ -34,12 +34,9 @@ Drains::Drains(const Services& services, Registry& registry, Membership& members
 
 void Drains::advance() {
   for (const auto& [name, member] : membership_.members()) {
-    const NodeTable& table = replicator_.nodes();
-    if (table.rows().empty()) break;
-    const NodeTable::State state =
-        std::max({state_of(table, member.folder_key()), state_left_by_blank_folder(table, name),
-                  state_of(table, folder_key_under(member.latest.folder_id(), name))});
-    if (state != NodeTable::ACTIVE) membership_.ask_to_leave(name, state);
+    if (const NodeTable::State state = listed_state(member); state != NodeTable::ACTIVE)
+      membership_.ask_to_leave(name, state);
+    if (member.has_notice() && !member.may_end) serve_notice(member);
   }
   issue_folder_ids();
   for (const auto& [name, member] : membership_.members()) {
@@ -63,6 +60,22 @@ void Drains::advance() {
         [](Metadata& metadata) { keep_latest_rows(*metadata.mutable_nodes(), node_rows_in_metadata); });
 }
 
+NodeTable::State Drains::listed_state(const Member& member) const {
+  const NodeTable& table = replicator_.nodes();
+  if (table.rows().empty()) return NodeTable::ACTIVE;
+  return std::max({state_of(table, member.folder_key()), state_left_by_blank_folder(table, member.name()),
+                   state_of(table, folder_key_under(member.latest.folder_id(), member.name()))});
+}
+
+/// A node that the others cannot do without ends at once, since waiting would gain nothing.
+void Drains::serve_notice(const Member& member) {
+  const bool can_leave = why_refused(member).empty();
+  if ((can_leave || member.leaving) && leaves_unlisted(member))
+    membership_.ask_to_leave(member.name(), NodeTable::DRAINING);
+  if (can_leave ? registry_.idle() && is_spare(member) && has_stand_ins(member) : membership_.settled())
+    membership_.let_end(member.name());
+}
+
 /// Folders with one id are copies of an image, and nobody keeps that id, so further copies are in service
 /// too. But a node that has come back under another name is listed twice until its old self is found silent.
 void Drains::issue_folder_ids() {
@@ -78,13 +91,18 @@ void Drains::issue_folder_ids() {
   }
 }
 
-Response::Outcome Drains::drain(const std::string& node, Response& response) {
-  if (!membership_.settled()) return Response::NOT_YET;
+Response::Outcome Drains::drain(const wire::Request& request, Response& response) {
+  const std::string& node = request.drain();
   const Member* member = membership_.find(node) ? membership_.find(node) : membership_.at(node);
+  if (member && request.has_seconds_left() && why_refused(*member).empty()) {
+    membership_.set_deadline(member->name(), request.seconds_left());
+    if (!member->leaving) begin(*member);  // Nodes may keep arriving until the deadline.
+  }
+  if (!membership_.settled()) return Response::NOT_YET;
   if (!member) return say(response, Response::BAD_INPUT, fmt::format("no node {} is in the cluster", node));
   // A change that is under way may list shards that count on the node.
   if (registry_.idle() && is_drained(*member)) return Response::GRANTED;
-  if (!member->leaving) {
+  if (!member->leaving || leaves_unlisted(*member)) {
     if (const std::string what = why_refused(*member); !what.empty()) {
       return say(response, Response::REFUSED,
                  fmt::format("without node {} too few machines would be left for {}", node, what));
@@ -182,6 +200,7 @@ bool Drains::is_spare(const Member& member) {
 /// the place of a later row. So does one that is no longer blank, which frees its name.
 bool Drains::awaits_retirement(const Member& member) const {
   const Metadata& metadata = registry_.metadata();
+  if (leaves_unlisted(member)) return false;
   if (!member.latest.folder_is_blank() &&
       state_left_by_blank_folder(replicator_.nodes(), member.name()) != NodeTable::ACTIVE)
     return true;
@@ -198,7 +217,8 @@ bool Drains::is_listed_safely(const Member& member) const {
 }
 
 bool Drains::is_drained(const Member& member) {
-  return is_spare(member) && !awaits_retirement(member) && is_listed_safely(member) && has_stand_ins(member);
+  return is_spare(member) && !leaves_unlisted(member) && !awaits_retirement(member) &&
+         is_listed_safely(member) && has_stand_ins(member);
 }
 
 bool Drains::shows_as_drained(const Member& member) {

@@ -3,6 +3,9 @@
 // A drain is a row in the metadata, so it outlives restarts, faults and coordinators. The other parts only
 // read it from the Membership: the balancer empties the node's region, and the Reconciler moves its copies.
 // When nothing depends on the node any more, its row is retired, and only then does the command return.
+//
+// A node that has been given notice (Node::give_notice) leaves in the same way, but gets no row. Its
+// heartbeats tell each coordinator of the notice, and its next process is in service again.
 #pragma once
 
 #include "cluster/coordinator/jobs/run_job.hpp"
@@ -17,8 +20,8 @@ class Drains {
 
   /// Call it after every change, before members are given anything, and only while the metadata is current.
   void advance();
-  /// `node` is a name or an address. Grants the request once the node may be wiped.
-  wire::Response::Outcome drain(const std::string& node, wire::Response& response);
+  /// Grants the request once the node may be wiped.
+  wire::Response::Outcome drain(const wire::Request& request, wire::Response& response);
 
   /// Whether the member may be wiped. Once that is so, only its having the last copy of a file undoes it.
   bool shows_as_drained(const Member& member);
@@ -26,6 +29,11 @@ class Drains {
   bool has_stand_ins(const Member& member);
 
  private:
+  NodeTable::State listed_state(const Member& member) const;
+  bool leaves_unlisted(const Member& member) const {
+    return member.has_notice() && listed_state(member) == NodeTable::ACTIVE;
+  }
+  void serve_notice(const Member& member);
   void issue_folder_ids();
   std::string why_refused(const Member& member) const;
   void begin(const Member& member);

@@ -67,6 +67,11 @@ class Node {
   /// so that a run fails instead of crashing every node.
   void note_crash(Death death = {});
 
+  /// The process must end within `time`. The node hands over its region, its copies and its seats as in a
+  /// drain, but its folder stays in service. Calls `end` on the loop, once: when that is done, or cannot be,
+  /// or the time is up. A second notice replaces the first.
+  void give_notice(Duration time, std::function<void()> end);
+
   bool is_coordinator() const;
   /// The run whose model is in memory, or 0.
   uint64_t loaded_run() const;

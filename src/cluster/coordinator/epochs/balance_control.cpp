@@ -130,6 +130,7 @@ void BalanceControl::review_resize(const LoadReport& load_report) {
 
   const bool some_leave = std::ranges::count(leaving, true) != 0;
   if (resize_ ? resize_->leaving() != leaving : some_leave) resize_.emplace(std::move(leaving));
+  if (resize_ && hurried_) resize_->hurry();
   if (resize_ && resize_->is_done() && !some_leave &&
       load_report.step >= path_.last_step() + load_report.steps)
     resize_.reset();

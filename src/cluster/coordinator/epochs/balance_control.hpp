@@ -42,6 +42,8 @@ class BalanceControl {
   void change_nodes(TopologyPtr topology, std::vector<Capacity> nodes, MachineSpeeds speeds);
   /// These nodes are to give up their space, and no others.
   void vacate(std::set<NodeIndex> nodes) { leaving_ = std::move(nodes); }
+  /// See Resize::hurry.
+  void hurry(bool hurried) { hurried_ = hurried; }
   const std::set<NodeIndex>& leaving() const { return leaving_; }
   /// Whether nodes have begun to join or leave, at any time in the epoch.
   bool has_resized() const { return has_resized_; }
@@ -83,7 +85,7 @@ class BalanceControl {
   std::optional<Resize> resize_;            ///< until a load report shows the state after it
   std::optional<uint64_t> first_leg_step_;  ///< of the latest
   std::set<NodeIndex> leaving_;
-  bool held_ = false, lacks_room_ = false, has_resized_ = false;
+  bool held_ = false, hurried_ = false, lacks_room_ = false, has_resized_ = false;
   LayoutPath path_;
   std::shared_ptr<const Layout> noted_;
   std::vector<LayoutChange> unsent_;

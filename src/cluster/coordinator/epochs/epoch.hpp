@@ -82,7 +82,7 @@ class Epoch {
   bool expects_newcomers() const { return unannounced_checkpoint_from_.has_value(); }
   bool can_add_nodes() const;
   /// These nodes are to give up their space, and no others. Later saves put no copy on them.
-  void vacate(const std::set<std::string>& names);
+  void vacate(const std::set<std::string>& names, bool hurried = false);
   bool vacates(const std::string& name) const;
   /// Whether that waits, because the others lack the memory.
   bool lacks_room_to_vacate() const { return balance_control_.lacks_room(); }

@@ -40,7 +40,8 @@ bool Epoch::can_add_nodes() const {
          balance_control_.last_step() <= planned_step_;
 }
 
-void Epoch::vacate(const std::set<std::string>& names) {
+void Epoch::vacate(const std::set<std::string>& names, bool hurried) {
+  balance_control_.hurry(hurried);
   std::set<NodeIndex> nodes;
   for (const NodeIndex node : topology_->nodes()) {
     if (names.contains(topology_->replica_of(node).name)) nodes.insert(node);

@@ -55,7 +55,10 @@ void Resizer::look_at_worker_set(const RunMetadata& run, Epoch& epoch, const Ses
   };
   if (!leaving.empty() && !worker_set_without(membership_, run.definition(), is_out).lack.empty())
     leaving.clear();
-  epoch.vacate(leaving);
+  const auto has_deadline = [&](const std::string& name) {
+    return membership_.find(name)->last_call.has_value();
+  };
+  epoch.vacate(leaving, std::ranges::any_of(leaving, has_deadline));
 }
 
 bool Resizer::admit(const RunMetadata& run, Epoch& epoch, Sessions& nodes) {

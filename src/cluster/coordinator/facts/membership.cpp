@@ -164,6 +164,7 @@ void Membership::update(Member& member, wire::Heartbeat heartbeat) {
   if (idle_seconds >= 0 && idle_seconds < 1e9)
     member.stepped_at = services_.loop.now() - duration_cast<Duration>(idle_seconds * 1s);
   member.latest = std::move(heartbeat);
+  if (member.has_notice()) set_deadline(member.name(), member.latest.seconds_left());
   member.link_broken = false;
   describe_site(member);
   if (lists_copies) hooks_.listed_copies(member);
@@ -406,6 +407,17 @@ void Membership::ask_to_leave(const std::string& name, NodeTable::State state) {
   hooks_.changed();
 }
 
+void Membership::set_deadline(const std::string& name, double seconds_left) {
+  const double seconds = seconds_left > 0 ? std::min(seconds_left / 2, 1e6) : 0;
+  std::optional<Duration>& last_call = members_.at(name).last_call;
+  last_call = std::min(last_call.value_or(Duration::max()),
+                       services_.loop.now() + duration_cast<Duration>(seconds * 1s));
+}
+
+void Membership::let_end(const std::string& name) {
+  if (!std::exchange(members_.at(name).may_end, true)) call(members_.at(name));
+}
+
 void Membership::issue_folder_id(const std::string& name, uint64_t id) {
   Member& member = members_.at(name);
   if (member.leaving || member.awaits_folder_id()) return;
@@ -449,7 +461,8 @@ wire::HeartbeatReply Membership::heartbeat_reply_for(const Member* member) const
   heartbeat_reply.set_metadata_files(member->metadata_files.version());
   heartbeat_reply.set_leave(member->leaving);
   if (member->awaits_folder_id()) heartbeat_reply.set_folder_id(member->issued_folder_id);
-  if (member->leaving || member->awaits_folder_id())
+  heartbeat_reply.set_may_end(member->may_end);
+  if (member->leaving || member->may_end || member->awaits_folder_id())
     heartbeat_reply.set_incarnation(member->latest.incarnation());
   if (member->owes_speed_test()) heartbeat_reply.set_speed_test(member->speed_test);
   if (member->owes_link_test()) {

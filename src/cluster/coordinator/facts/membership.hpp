@@ -35,6 +35,9 @@ struct Member {
   uint64_t session = 0;           ///< differs each time that a node is taken on
   bool leaving = false;           ///< by the table of nodes, or by its own word
   bool is_draining = false;       ///< it is leaving, and the table has not retired it yet
+  /// If it leaves by a deadline: half way to that, by the loop's clock. A region that it has then is saved.
+  std::optional<Duration> last_call;
+  bool may_end = false;  ///< as in the heartbeat reply
   uint64_t issued_folder_id = 0;
   bool has_returned = false;  ///< this very process had been dropped
   bool is_stranger = false;   ///< its name is new to this coordinator
@@ -51,6 +54,7 @@ struct Member {
   uint64_t link_test = 0, speed_test = 0;  ///< the latest that it has been asked for
 
   bool is_retired() const { return leaving && !is_draining; }
+  bool has_notice() const { return latest.has_seconds_left(); }
   bool counts(bool with_draining) const { return !leaving || (with_draining && is_draining); }
   uint64_t folder_key() const { return halo::folder_key(latest.folder_id(), name()); }
   bool awaits_folder_id() const { return issued_folder_id != 0 && issued_folder_id != latest.folder_id(); }
@@ -158,6 +162,9 @@ class Membership {
   bool roll_answered() const { return unanswered_ == 0; }
 
   void ask_to_leave(const std::string& name, NodeTable::State state);
+  /// The member's machine goes in so many seconds, or sooner if that has been said before.
+  void set_deadline(const std::string& name, double seconds_left);
+  void let_end(const std::string& name);
   /// Does nothing if the member is leaving, or has yet to take the last one.
   void issue_folder_id(const std::string& name, uint64_t id);
   /// To all members, and to the outsiders.

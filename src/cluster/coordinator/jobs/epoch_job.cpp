@@ -43,7 +43,7 @@ std::vector<const Member*> EpochJob::nodes_in_setup() {
 }
 
 bool EpochJob::end_if_held_up_by_draining_nodes(const Epoch& epoch) {
-  const std::vector<const Member*> awaited = nodes_in_setup();
+  std::vector<const Member*> awaited = nodes_in_setup();
   const Duration now = services_.loop.now();
   const auto can_go = [&](const Member* member) {
     return member->leaving && !(epoch.vacates(member->name()) && launcher_.needs_draining_nodes(run()));
@@ -57,6 +57,7 @@ bool EpochJob::end_if_held_up_by_draining_nodes(const Epoch& epoch) {
   if (!launcher_.worker_set(run()).lack.empty()) return false;
   services_.log("epoch {} ends, since it waits only for the setup of nodes that are leaving", epoch.number());
   control_.end_epoch();
+  std::erase_if(awaited, std::mem_fn(&Member::has_notice));
   set_states(registry_, awaited, NodeTable::RETIRED);
   return true;
 }

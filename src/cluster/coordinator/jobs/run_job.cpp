@@ -9,7 +9,6 @@
 namespace halo {
 namespace {
 
-constexpr Duration role_period = 1s;
 constexpr Duration room_period = 1s;
 constexpr Duration time_for_deletions = 10s;
 constexpr const char* mending_history = "a client is waiting for lost history, which is being recomputed";
@@ -175,14 +174,7 @@ void RunJob::watch_members(Epoch& epoch) {
   }
   if (epoch.reached_step()) launcher_.note_memory(epoch.memory_bytes());
   const RunMetadata& run = this->run();
-  if (is_leaving() && epoch.reached_step() >= last_saved_step(run) && epoch.reached_step()) {
-    const Duration now = services_.loop.now();
-    if (now < next_look_at_role_) return;
-    next_look_at_role_ = now + role_period;
-    const bool can_be_spared = !control_.nodes().contains(services_.name) ||
-                               epoch.memory_bytes() <= comfortable_fill * room_bytes_of(membership_);
-    if (can_be_spared && launcher_.worker_set(run).lack.empty() && membership_.settled()) return epoch.halt();
-  }
+  if (must_halt_for_drain(epoch)) return epoch.halt();
   if (!resizer_) resizer_.emplace(services_, membership_, launcher_);
   // A newcomer that restores the lost region costs far less than one to which the others hand space over.
   if (may_relaunch_ && !epoch.reached_step() && registry_.idle() &&
@@ -192,6 +184,23 @@ void RunJob::watch_members(Epoch& epoch) {
     return control_.end_epoch();
   }
   members_changed_ |= resizer_->advance(run, epoch, control_.nodes());
+}
+
+/// The coordinator can leave only by way of a save, and so can a node whose time is running out.
+bool RunJob::must_halt_for_drain(const Epoch& epoch) {
+  const Duration now = services_.loop.now();
+  if (now < next_look_at_drains_ || !epoch.reached_step() || epoch.reached_step() < last_saved_step(run()))
+    return false;
+  next_look_at_drains_ = now + tick_period / 2;
+  const auto must_go = [&](const auto& entry) {
+    const auto& [name, member] = entry;
+    if (!member.leaving) return false;
+    const bool steps = control_.nodes().contains(name);
+    const bool is_due = name == services_.name ? member.last_call || membership_.settled()
+                                               : steps && now >= member.last_call.value_or(Duration::max());
+    return is_due && (!steps || epoch.memory_bytes() <= comfortable_fill * room_bytes_of(membership_));
+  };
+  return std::ranges::any_of(membership_.members(), must_go) && launcher_.worker_set(run()).lack.empty();
 }
 
 void RunJob::steer(Epoch& epoch) {

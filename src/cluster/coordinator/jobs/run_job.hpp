@@ -5,8 +5,8 @@
 // saved step is being recomputed. A run that names its save interval also stores them before nodes join, and
 // regularly once it has had a fault.
 //
-// Nodes join and leave while the epoch runs (epochs/resizer.hpp). Only a coordinator that is drained saves
-// and ends the epoch, since its successor must begin a new one.
+// Nodes join and leave while the epoch runs (epochs/resizer.hpp). A coordinator that is drained saves
+// and ends the epoch, since its successor must begin a new one. So does a drain that would miss its deadline.
 #pragma once
 
 #include <set>
@@ -64,6 +64,7 @@ class RunJob final : public EpochJob {
   void start_afresh() override;
 
   void judge_deaths();
+  bool must_halt_for_drain(const Epoch& epoch);
   bool makes_room();
   bool makes_room(Epoch& epoch);
   void give_up_previous_saves(uint64_t except_run = 0);
@@ -86,7 +87,7 @@ class RunJob final : public EpochJob {
 
   std::optional<Resizer> resizer_;  ///< of the running epoch
   bool members_changed_ = false;    ///< since the metadata counted them
-  Duration next_look_at_role_{};
+  Duration next_look_at_drains_{};
   Duration next_look_at_room_{};
   std::optional<Announcer> announcer_;
   SaveId recomputed_;  ///< whose manifest is being written

@@ -275,6 +275,8 @@ bool Reconciler::insist_on_save(const SaveId& save) {
 }
 
 void Reconciler::advance(Pace pace) {
+  const auto has_deadline = [](const Member* member) { return member->last_call.has_value(); };
+  if (pace == Pace::gentle && std::ranges::any_of(leaving_, has_deadline)) pace = Pace::hurried;
   const auto may_run = [&](Lack lack) {
     return pace != Pace::paused || lack == Lack::last_irreplaceable_copy;
   };

@@ -20,8 +20,8 @@ class Reconciler {
   /// Call it in each turn, after ReplicaIndex::advance.
   void survey();
 
-  /// Copies wait while nodes are restoring, and are paced while they step. Those of last copies are never
-  /// paced, and that of an import's last copy does not wait.
+  /// Copies wait while nodes are restoring, and are paced while they step, unless a drain has a deadline.
+  /// Those of last copies are never paced, and that of an import's last copy does not wait.
   enum class Pace : uint8_t { paused, gentle, hurried };
   void advance(Pace pace);
 

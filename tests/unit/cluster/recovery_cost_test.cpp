@@ -1,0 +1,74 @@
+// How much work a fault loses, and who takes the lost region. All times are simulated.
+#include "cluster/wire.hpp"
+#include "small_cluster.hpp"
+#include "space/layout.hpp"
+
+namespace halo {
+namespace {
+
+class RecoveryCost : public testing::Test {
+ protected:
+  RecoveryCost() {
+    cluster.world.on_send = [this](sim::Machine&, const Address&, Lane lane, ByteView message) {
+      if (lane != Lane::control) return;
+      const wire::Envelope envelope = wire::open(message);
+      if (envelope.has_begin()) epochs.try_emplace(envelope.begin().epoch(), envelope.begin());
+      has_resized |= envelope.plan().has_next_topology();
+    };
+  }
+
+  const wire::Begin& latest() const { return epochs.rbegin()->second; }
+
+  SmallCluster cluster{4};
+  std::map<uint64_t, wire::Begin> epochs;
+  bool has_resized = false;
+};
+
+TEST_F(RecoveryCost, ARunThatNamesALongIntervalGetsOnThoughFaultsComeMoreOften) {
+  RunDefinition definition = gossips(1500);
+  definition.set_save_every(1000);
+  cluster.submit(definition);
+  const Transcript& told = cluster.watch();
+  uint64_t restored_step = 0;
+  for (int fault = 0; fault < 4; ++fault) {
+    cluster.world.run_for(12s);
+    cluster.followers()[0]->crash();
+    cluster.add_node();
+    cluster.world.run_for(3s);
+    EXPECT_TRUE(fault == 0 || latest().step() > restored_step + 50) << latest().step();
+    restored_step = latest().step();
+  }
+  ASSERT_THAT(told.saved_steps(), testing::IsEmpty());
+  cluster.expect_right_ending(told);
+  EXPECT_THAT(told.saved_steps(), testing::ElementsAre(1000, 1500));
+}
+
+TEST_F(RecoveryCost, ANodeThatComesDuringTheRestoreTakesTheLostRegionWhole) {
+  const Transcript& told = cluster.run_until_saved(gossips(200), 20);
+  const std::vector<sim::Machine*> followers = cluster.followers();
+  for (sim::Machine* machine : followers) machine->faults.lag[static_cast<size_t>(Lane::halo)] = 2s;
+  followers[0]->crash();
+  cluster.await([&] { return epochs.size() == 2; });
+  cluster.add_node();
+  ASSERT_TRUE(cluster.world.run_until([&] { return epochs.size() == 3; }, 10s));
+  for (sim::Machine* machine : followers) machine->faults.lag = {};
+  EXPECT_EQ(Layout::parse(view_of(latest().layout())).nodes, 4);
+  cluster.expect_right_ending(told);
+  EXPECT_FALSE(has_resized);
+  EXPECT_THAT(told.rollbacks, testing::SizeIs(1));
+}
+
+TEST_F(RecoveryCost, ATrickleOfNodesBeginsARestoreAnewOnlyOnce) {
+  cluster.run_until_saved(gossips(2000), 20);
+  const std::vector<sim::Machine*> followers = cluster.followers();
+  for (sim::Machine* machine : followers) machine->faults.lag[static_cast<size_t>(Lane::halo)] = 2s;
+  followers[0]->crash();
+  for (int arrival = 0; arrival < 5; ++arrival) {
+    cluster.world.run_for(700ms);
+    cluster.add_node();
+  }
+  EXPECT_EQ(epochs.size(), 3);
+}
+
+}  // namespace
+}  // namespace halo
