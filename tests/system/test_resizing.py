@@ -45,6 +45,26 @@ def test_two_nodes_join_and_two_are_drained_in_one_epoch(make_cluster, scenario)
     cluster.finish()
 
 
+def test_nodes_that_get_sigterm_or_a_deadline_cost_no_step_and_the_first_return_to_work(make_cluster):
+    cluster = make_cluster(4)
+    for node in cluster.nodes:
+        node.options = ["--grace-period=600"]
+    cluster.begin(jumpers(40), save_every=20)
+    recoveries, coordinator = cluster.heard("recovery"), cluster.role("coordinator")
+    other, drained, _ = cluster.without(coordinator)
+    for node in (other, coordinator):
+        node.process.terminate()
+        assert node.process.wait() == 0
+        node.kill()
+        node.start()
+        wait_until(lambda node=node: agents_on(cluster, node), "it to have agents again")
+    cluster.ask("drain", drained.name, "--within", 1)
+    drained.cut_power()
+    cluster.goes_on(cluster.without(drained))
+    assert cluster.heard("recovery") == recoveries
+    cluster.finish()
+
+
 def fault_cases():
     usual = {("join", "mover", 0), ("drain", "coordinator", 40)}
     return [
