@@ -19,6 +19,7 @@ bool Resizer::advance(const RunMetadata& run, Epoch& epoch, Sessions& nodes) {
 
 bool Resizer::has_newcomer(const RunMetadata& run, Epoch& epoch, const Sessions& nodes) {
   look_at_worker_set(run, epoch, nodes);
+  next_look_ = std::min(next_look_, services_.loop.now() + tick_period / 4);
   return !ready_newcomers(run).empty();
 }
 
@@ -55,10 +56,11 @@ void Resizer::look_at_worker_set(const RunMetadata& run, Epoch& epoch, const Ses
   };
   if (!leaving.empty() && !worker_set_without(membership_, run.definition(), is_out).lack.empty())
     leaving.clear();
-  const auto has_deadline = [&](const std::string& name) {
-    return membership_.find(name)->last_call.has_value();
+  // Only a drain with no deadline can take its time. A node that is set aside is holding the others up.
+  const auto is_urgent = [&](const std::string& name) {
+    return membership_.find(name)->last_call || !membership_.find(name)->leaving;
   };
-  epoch.vacate(leaving, std::ranges::any_of(leaving, has_deadline));
+  epoch.vacate(leaving, std::ranges::any_of(leaving, is_urgent));
 }
 
 bool Resizer::admit(const RunMetadata& run, Epoch& epoch, Sessions& nodes) {

@@ -98,6 +98,10 @@ void Membership::consider(wire::Heartbeat heartbeat) {
   awaits_expected_ &= members_.size() < expected_nodes_;
   ++unanswered_;
   services_.log("node {} has joined", status.name());
+  // A stranger gets no work until these have shown that it is none of them.
+  for (const Suspect& suspect : suspects_.all(Suspect::node)) {
+    if (member.is_stranger && find(suspect.name)) call(*find(suspect.name));
+  }
   update(member, std::move(heartbeat));
 }
 
