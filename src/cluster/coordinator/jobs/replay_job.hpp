@@ -44,7 +44,7 @@ class ReplayJob final : public EpochJob {
     Duration due{};  ///< when to recompute it
     std::string obstacle;
     bool hopeless = false;
-    std::string lack;  ///< why no attempt can be made now; `obstacle` is why the last one failed
+    std::string lack;         ///< why no attempt can be made now; `obstacle` is why the last one failed
     bool is_awaited = false;  ///< a client has asked for this very gap
   };
   /// The last attempt at any gap of a run that interrupted the active run, and failed.
