@@ -39,7 +39,9 @@ halo_add_layer(balance halo_space)
 
 halo_add_layer(checkpoint halo_model halo_platform PkgConfig::zstd)
 
-halo_add_layer(cluster halo_model halo_exchange halo_balance halo_checkpoint halo_keeper PkgConfig::zstd)
+halo_add_layer(recording halo_checkpoint)
+
+halo_add_layer(cluster halo_model halo_exchange halo_balance halo_recording halo_keeper PkgConfig::zstd)
 
 halo_add_layer(output halo_cluster halo_reference PkgConfig::hdf5 PkgConfig::zlib ${csv_library})
 

@@ -242,6 +242,12 @@ class Agent : public Random, public Clock<Agent<Kind>> {
     batch_.host->observe(detail::checked_handle(observable.index), value);
   }
 
+  /// Adds a row to a table of events, with the step and this agent's id and position.
+  template <class Row>
+  void record(EventTable<Row> table, std::type_identity_t<Row> row = {}) {
+    batch_.host->record(index_, detail::checked_handle(table.index), detail::ZeroPadded(row).bytes);
+  }
+
   /// For the engine: what the rule has decided so far.
   Vec3 target() const { return moved_ ? target_ : position(); }
   bool dead() const { return dead_; }

@@ -49,6 +49,12 @@ struct Observable {
   uint32_t index = detail::unlisted;
 };
 
+/// Names a table that rules add rows to. World::table makes one.
+template <class Row>
+struct EventTable {
+  uint32_t index = detail::unlisted;
+};
+
 /// Names the agents of a kind that pass a test. World::subpopulation makes one.
 template <class Kind>
 struct Subpopulation {
@@ -241,6 +247,13 @@ struct World {
     return observable({std::move(name), Type::histogram, low, high, bins});
   }
 
+  /// A table of events, which every run of the model records. `Row` is a struct such as a message is.
+  template <class Row>
+  HALO_DETAIL_ONLY_IN_SETUP EventTable<Row> table(const std::string& name) {
+    event_tables.push_back(detail::schema_of<Row>(name));
+    return {static_cast<uint32_t>(event_tables.size() - 1)};
+  }
+
   /// Lets rules and conditions read what was observed `lag` steps earlier. No node can be further than that
   /// ahead of the slowest, so a long lag is cheaper. Until there is such a step, rules read `at_first`.
   HALO_DETAIL_ONLY_IN_SETUP Reading reading(Observable observable, int64_t lag, double at_first = 0) {
@@ -291,6 +304,7 @@ struct World {
   std::vector<double> longest_links;  ///< for each kind; infinite unless declared
   std::vector<detail::SubpopulationSpec> subpopulations;
   std::vector<detail::Schema> messages;
+  std::vector<detail::Schema> event_tables;
   std::vector<GridSettings> grids;  ///< also one or two for each substance, which hold its values
   std::vector<detail::SubstanceSpec> substances;
   std::vector<Reaction> reactions;

@@ -13,14 +13,17 @@ from halosim.clusters import Cluster
 from halosim.display import ipython
 from halosim.errors import BadInput, HaloError, HaloWarning, RunFailed
 from halosim.exports import Column, open_export
+from halosim.films import Animation, animation
 from halosim.frames import Frame
 from halosim.launch import build, check, describe, observe, open_run, reference, run, start, submit
 from halosim.models import Model
 from halosim.morphologies import read_swc
 from halosim.notebook import load_ipython_extension
-from halosim.options import Options
-from halosim.pictures import Animation, animation, picture
-from halosim.runs import Run, SavedStep, Status
+from halosim.options import Frames, Options
+from halosim.pictures import picture
+from halosim.recording import draw_lineage
+from halosim.results import SavedStep, Status
+from halosim.runs import Run
 from halosim.scenario import Origin
 from halosim.shapes import Style
 from halosim.sweeps import sweep
@@ -35,6 +38,7 @@ __all__ = [
     "Column",
     "FirstState",
     "Frame",
+    "Frames",
     "HaloError",
     "HaloWarning",
     "Model",
@@ -49,6 +53,7 @@ __all__ = [
     "build",
     "check",
     "describe",
+    "draw_lineage",
     "load_ipython_extension",
     "observe",
     "open_export",

@@ -163,9 +163,14 @@ def rows_of(ids: ArrayLike, agents: Agents | pd.DataFrame) -> NDArray[np.intp]:
     numbers = [numbers_of_ids(each) if is_text(each) else each for each in arrays]
     if numbers[0].shape[-1:] != (2,):
         raise BadInput("ids must be a field of type halo::Id")
-    wanted, present = map(id_keys, numbers)
-    if len(present) == 0:
-        return np.full(wanted.shape, -1, np.intp)
-    order = np.argsort(present)
-    rows = order[np.searchsorted(present, wanted, sorter=order) % len(present)]
-    return np.where(present[rows] == wanted, rows, -1)
+    wanted, present = (each.astype(np.uint64, copy=False).reshape(-1, 2) for each in numbers)
+    rows = np.full(len(wanted), -1, np.intp)
+    if len(present) != 0:
+        order = order_of_ids(present)
+        keys, sought = present[order, 0], wanted[:, 0]
+        if not np.diff(keys).all():
+            keys, sought = id_keys(present)[order], id_keys(wanted)
+        turns = np.argsort(sought)  # In order, the searches stay in the cache.
+        rows[turns] = order[np.searchsorted(keys, sought[turns]) % len(present)]
+        rows[(present[rows, 0] != wanted[:, 0]) | (present[rows, 1] != wanted[:, 1])] = -1
+    return rows.reshape(numbers[0].shape[:-1])

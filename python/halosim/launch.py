@@ -20,7 +20,8 @@ from halosim.command import call, events_of, verdict
 from halosim.display import is_watched, say
 from halosim.errors import BadInput
 from halosim.options import Options, PathLike, flags, model_argument, option_flags, switches
-from halosim.runs import BEFORE_THE_RUN, Run, SavedStep, saved_step_of, start_local
+from halosim.results import SavedStep
+from halosim.runs import BEFORE_THE_RUN, Run, saved_step_of, start_local
 from halosim.scenario import Parameters, Scratch, Start, scenario_flags, setting_flags
 from halosim.series import Series
 
@@ -59,7 +60,7 @@ def start(
 
     dir: its folder; by default one in ./runs that is named after the run. If that holds the same run, it is
         reused: taken as it is if it has finished, and otherwise taken further. The same run has the same
-        model, parameters, seed, first state, steps, `keep` and `keep_every`. Any other is left alone, with
+        model, parameters, seed, first state, steps, kept steps and recording. Any other is left alone, with
         an error. So is an unfinished one that is given more `copies`, or another `save_every`.
     overwrite: deletes whatever run the folder holds, and starts anew.
     show_prints: whether to show what the model prints.

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import difflib
 import os
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Literal, TypedDict, Union
 
 import numpy as np
@@ -13,6 +13,16 @@ from halosim.errors import BadInput
 from halosim.models import Model
 
 PathLike = Union[str, "os.PathLike[str]"]
+
+
+class Frames(TypedDict, total=False):
+    """What to record for a film: see docs/recording.md."""
+
+    every: int  #: steps
+    kinds: str | Sequence[str]  #: all by default
+    fields: str | Sequence[str]  #: beside "id" and "position"; all by default
+    sample: float  #: only about this fraction, and the same agents in every frame
+    name: str  #: to tell several films apart
 
 
 class Options(TypedDict, total=False):
@@ -27,6 +37,10 @@ class Options(TypedDict, total=False):
     save_every: int  #: 0 saves only the last step
     keep: Sequence[int]  #: steps to save, and to keep when later ones are saved
     keep_every: int
+    frames: int | Frames | Sequence[Frames]  #: for Run.frames; a number means {"every": number}
+    lineage: (
+        bool | str | Sequence[str]
+    )  #: records births and deaths for Run.lineage: of all kinds, or of these
     copies: int
     rule_timeout: int  #: seconds
     balance: bool
@@ -70,7 +84,24 @@ def option_flags(options: Options) -> list[str]:
     values: dict[str, Any] = dict(options)
     if isinstance(values.get("balance"), bool):
         values["balance"] = "on" if values["balance"] else "off"
-    return flags(**values)
+    frames, lineage = values.pop("frames", None), values.pop("lineage", None)
+    films = frames if isinstance(frames, (list, tuple)) else [] if frames is None else [frames]
+    recorded = (
+        switches(lineage=bool(lineage))
+        if isinstance(lineage, (bool, np.bool_))
+        else flags(lineage_of=lineage)
+    )
+    return [*flags(**values), *map(frames_flag, films), *recorded]
+
+
+def frames_flag(frames: Any) -> str:
+    """Also takes the command's own text."""
+    if isinstance(frames, str):
+        return f"--frames={frames}"
+    values = dict(frames) if isinstance(frames, Mapping) else {"every": frames}
+    if values.get("fields") is not None and len(values["fields"]) == 0:
+        values["fields"] = "position"
+    return "--frames=" + ",".join(word.removeprefix("--") for word in flags(**values))
 
 
 def model_argument(model: PathLike) -> str:

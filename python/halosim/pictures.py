@@ -1,15 +1,14 @@
-"""Pictures and animations of frames, drawn with Matplotlib."""
+"""Pictures of frames, drawn with Matplotlib."""
 
 from __future__ import annotations
 
 import os
 from collections.abc import Iterable, Sequence
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 from typing_extensions import Unpack
 
-from halosim.errors import BadInput
 from halosim.frames import Frame
 from halosim.options import PathLike
 from halosim.shapes import Floats, Shapes, Style, axes_of, check_style, outlines_of, project
@@ -28,6 +27,15 @@ INCHES = 6.5  # the longer side of the drawing
 def finite_range(arrays: Iterable[Floats]) -> tuple[float, float]:
     numbers = np.concatenate([array[np.isfinite(array)] for array in arrays])
     return (float(numbers.min()), float(numbers.max())) if len(numbers) else (0.0, 1.0)
+
+
+class Look(NamedTuple):
+    """One row for each agent."""
+
+    diameters: Floats
+    faces: Floats  #: red, green and blue
+    edges: Floats
+    rims: Floats  #: the width of the edge, in points
 
 
 class Painter:
@@ -50,7 +58,7 @@ class Painter:
         #: Kinds, or the few values that the field has. Empty if its values get a colour map.
         self.categories: list[Any] = []
         if "color" not in style:
-            self.categories = sorted({kind for shapes in frames for kind in np.unique(shapes.kinds)})
+            self.categories = sorted({kind for shapes in frames for kind in shapes.kinds.unique()})
         elif frames[0].is_whole and "cmap" not in style:
             values = np.unique(np.concatenate([shapes.values for shapes in frames]))
             values = values[np.isfinite(values)]
@@ -98,7 +106,6 @@ class Painter:
             )
             self.backdrop.set_clim(*finite_range(grids))
             figure.colorbar(self.backdrop, ax=axes, label=self.style["grid"], shrink=0.7)
-        self.drawn: Any = None
 
     def _colors(self, shapes: Shapes) -> Floats:
         colors = np.full((len(shapes.ends), 3), GREY)
@@ -116,23 +123,37 @@ class Painter:
             return colors
         return colors + (1 - colors) * (PALEST * (shapes.depths - near) / (far - near))[:, None]
 
-    def draw(self, axes: Axes, shapes: Shapes) -> None:
-        from matplotlib.collections import PolyCollection
-
+    def look_of(self, shapes: Shapes) -> Look:
         diameters = np.where(np.isnan(shapes.diameters), self.dot, shapes.diameters)
         points = 72 * INCHES * diameters / self.span
         has_rim = (shapes.starts == shapes.ends).all(axis=1) & (points > 2)
         colors = self._colors(shapes)
-        if self.drawn is not None:
-            self.drawn.remove()
-        self.drawn = PolyCollection(
-            list(outlines_of(shapes.starts, shapes.ends, diameters / 2, 10 if len(points) > 20000 else 30)),
-            facecolors=self._paled(colors, shapes),
-            edgecolors=self._paled(np.where(has_rim[:, None], 0.55 * colors, colors), shapes),
-            linewidths=np.where(has_rim, np.minimum(points / 12, 0.7), np.maximum(0.3 - points, 0)),
+        return Look(
+            diameters=diameters,
+            faces=self._paled(colors, shapes),
+            edges=self._paled(np.where(has_rim[:, None], 0.55 * colors, colors), shapes),
+            rims=np.where(has_rim, np.minimum(points / 12, 0.7), np.maximum(0.3 - points, 0)),
+        )
+
+    def draw(self, axes: Axes, shapes: Shapes) -> None:
+        from matplotlib.collections import PolyCollection
+
+        look = self.look_of(shapes)
+        outlines = outlines_of(
+            shapes.starts, shapes.ends, look.diameters / 2, 10 if len(look.rims) > 20000 else 30
+        )
+        agents = PolyCollection(
+            list(outlines),
+            facecolors=look.faces,
+            edgecolors=look.edges,
+            linewidths=look.rims,
             rasterized=True,
         )
-        axes.add_collection(self.drawn, autolim=False)
+        axes.add_collection(agents, autolim=False)
+        self.label(axes, shapes)
+
+    def label(self, axes: Axes, shapes: Shapes) -> None:
+        """Shows all of a frame but its agents."""
         if shapes.grid is not None:
             self.backdrop.set_data(shapes.grid)
         axes.set_title(", ".join(filter(None, [f"step {shapes.frame.step}", shapes.frame.note])))
@@ -154,58 +175,3 @@ def picture(
         figure: Any = ax.figure
         figure.savefig(os.fspath(out), dpi=150, bbox_inches="tight")
     return ax
-
-
-class Animation:
-    """A notebook shows it with a slider."""
-
-    def __init__(self, painter: Painter, fps: float) -> None:
-        self._painter, self._fps = painter, fps
-
-    def __len__(self) -> int:
-        return len(self._painter.frames)
-
-    def _film(self) -> Any:
-        from matplotlib.animation import FuncAnimation
-        from matplotlib.figure import Figure
-
-        painter = self._painter
-        figure = Figure(painter.figure_size(), dpi=90, layout="constrained")
-        axes = figure.add_subplot()
-        painter.prepare(axes)
-        return FuncAnimation(
-            figure, lambda shapes: painter.draw(axes, shapes), painter.frames, interval=1000 / self._fps
-        )
-
-    def save(self, out: PathLike) -> None:
-        """Writes a .gif, a .html page with a slider or, where ffmpeg is installed, a film such as .mp4."""
-        from matplotlib.animation import writers
-
-        path = os.fspath(out)
-        if path.endswith(".html"):
-            with open(path, "w") as page:
-                page.write(self._repr_html_())
-        elif path.endswith(".gif") or writers.is_available("ffmpeg"):
-            self._film().save(path, writer="pillow" if path.endswith(".gif") else "ffmpeg")
-        else:
-            raise BadInput(f"{path} needs ffmpeg, which is not installed; save a .gif or a .html")
-
-    def _repr_html_(self) -> str:
-        import matplotlib as mpl
-
-        with mpl.rc_context({"animation.embed_limit": 1024}):  # or else it leaves out the later frames
-            return str(self._film().to_jshtml())
-
-
-def animation(
-    frames: Iterable[Frame], out: PathLike | None = None, *, fps: float = 8, **style: Unpack[Style]
-) -> Animation:
-    """Draws frames in turn, and saves that as `out` if it is given. See Style and Animation.save."""
-    check_style(style)
-    projected = [project(frame, style) for frame in frames]
-    if not projected:
-        raise BadInput("there are no frames to animate")
-    film = Animation(Painter(projected, style), fps)
-    if out is not None:
-        film.save(out)
-    return film

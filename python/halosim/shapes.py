@@ -47,7 +47,7 @@ class Shapes:
     ends: Floats
     depths: Floats
     diameters: Floats  #: NaN for a dot
-    kinds: NDArray[np.str_]
+    kinds: pd.Categorical
     values: Floats  #: of the field that gives the colour; NaN where a kind lacks it
     is_whole: bool  #: whether that field has a type for whole numbers
     grid: Floats | None  #: indexed [up, right]
@@ -166,7 +166,7 @@ def project(frame: Frame, style: Style) -> Shapes:
         everyone = {name: np.concatenate([arrays[name] for arrays in named]) for name in ("id", "position")}
 
     parts: list[tuple[NDArray[Any], ...]] = [
-        (np.empty((0, 3)),) * 2 + (np.empty(0),) * 2 + (np.empty(0, str),)
+        (np.empty((0, 3)),) * 2 + (np.empty(0),) * 2 + (np.empty(0, int),)
     ]
     types = []
     for kind in style.get("kinds", list(kinds)):
@@ -180,12 +180,12 @@ def project(frame: Frame, style: Style) -> Shapes:
                 np.asarray(arrays["position"], dtype=float),
                 diameters_of(arrays, style),
                 np.full(count, np.nan) if values is None else values,
-                np.full(count, kind),
+                np.full(count, list(kinds).index(kind)),
             )
         )
     if "color" in style and not types:
         raise no_such_field(style["color"], [kinds[kind] for kind in style.get("kinds", kinds)])
-    starts, ends, diameters, colors, names = map(np.concatenate, zip(*parts))
+    starts, ends, diameters, colors, numbers = map(np.concatenate, zip(*parts))
 
     # The axes to the right, up and towards the eye are right-handed, so nothing is mirrored.
     depths = ends[:, away] * (-1 if (up - right) % 3 == 1 else 1)
@@ -193,11 +193,11 @@ def project(frame: Frame, style: Style) -> Shapes:
     rows = rows[np.abs(ends[rows, away] - middle_of(frame.size, style)) <= style.get("cut", np.inf) / 2]
     return Shapes(
         frame=Frame(frame.step, frame.size, {}, note=frame.note),
-        starts=starts[rows][:, [right, up]],
-        ends=ends[rows][:, [right, up]],
+        starts=starts.take(rows, axis=0)[:, [right, up]],
+        ends=ends.take(rows, axis=0)[:, [right, up]],
         depths=depths[rows],
         diameters=diameters[rows],
-        kinds=names[rows],
+        kinds=pd.Categorical.from_codes(numbers[rows], list(kinds)),
         values=colors[rows],
         is_whole=set(types) <= set("biu"),
         grid=slice_of_grid(frame, style),

@@ -22,23 +22,45 @@ def next_object(stream: IO[bytes]) -> Any:
 
 
 class AgentStream:
-    """Of one kind. Iterate over it once, for batches of any size."""
+    """Read it once, in one of three ways. Each gives batches of any size."""
 
     def __init__(self, stream: IO[bytes]) -> None:
-        kinds = {kind["name"]: kind["fields"] for kind in next_object(stream)["kinds"]}
+        self.head = next_object(stream)
         self._stream = stream
-        self._fields = kinds[only_name(sorted(kinds), None, "kind")]
-        self.ids = [field["name"] for field in self._fields if field["is_id"]]
-        self.vectors = [field["name"] for field in self._fields if field["is_vector"]]
+        self._kinds = {kind["name"]: kind["fields"] for kind in self.head["kinds"]}
+
+    def fields_with(self, kind: str | None, quality: str) -> list[str]:
+        """`quality` is "is_id" or "is_vector". None is the only kind."""
+        fields = self._kinds[kind or only_name(sorted(self._kinds), None, "kind")]
+        return [field["name"] for field in fields if field[quality]]
 
     def __iter__(self) -> Iterator[Agents]:
-        yield self._read(0)  # which has the types, even if there is no agent
-        while "end" not in (batch := next_object(self._stream)):
-            yield self._read(batch["rows"])
+        """If there is only one kind."""
+        only_name(sorted(self._kinds), None, "kind")
+        return (batch for _, batch in self.batches())
 
-    def _read(self, rows: int) -> Agents:
+    def batches(self) -> Iterator[tuple[str, Agents]]:
+        """With their kinds. The first of each is empty, and has the types."""
+        yield from ((kind, self._read(kind, 0)) for kind in self._kinds)
+        while "end" not in (line := next_object(self._stream)):
+            if "kind" in line:
+                yield line["kind"], self._read(line["kind"], line["rows"])
+
+    def stretches(self) -> Iterator[tuple[float, dict[str, Agents]]]:
+        """For recorded rows: a step, and each kind's rows up to it that have not been given yet."""
+        none = {kind: self._read(kind, 0) for kind in self._kinds}
+        kinds = dict(none)
+        while "end" not in (line := next_object(self._stream)):
+            if "kind" in line:
+                kinds[line["kind"]] = self._read(line["kind"], line["rows"])
+            else:
+                yield line["through_step"], kinds
+                kinds = dict(none)
+        yield math.inf, none
+
+    def _read(self, kind: str, rows: int) -> Agents:
         arrays = {}
-        for field in self._fields:
+        for field in self._kinds[kind]:
             dtype = np.dtype(field["dtype"].replace("b1", "u1"))  # A bool is 0 or 1, as in every file.
             shape = (rows, *field["shape"])
             size = dtype.itemsize * math.prod(shape)

@@ -42,6 +42,7 @@ nav:
       - docs/commands.md
       - docs/files.md
       - docs/cluster.md
+      - docs/recording.md
       - docs/live-page.md
       - docs/sampling.md
       - docs/faults.md

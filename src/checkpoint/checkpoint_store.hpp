@@ -178,6 +178,8 @@ class CheckpointStore {
   struct Saving : Operation {
     /// `freed` is called once the chunk's memory is, and may be empty.
     virtual void add(CompressedChunk chunk, std::function<void()> freed) = 0;
+    /// Copies that are yet to be made follow the replicas, redundancy, places and pace of this order.
+    virtual void place_as(const SaveOrder& order) = 0;
     virtual void finish() = 0;
     /// False while it only waits for more chunks.
     virtual bool is_busy() const = 0;

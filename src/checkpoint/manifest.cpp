@@ -67,6 +67,7 @@ Bytes Manifest::serialise() const {
   wire.set_run(id.run);
   wire.set_step(id.step);
   wire.set_epoch(id.epoch);
+  wire.set_is_recording(id.is_recording);
   wire.set_agents(agents);
   *wire.mutable_digest() = checkpoint_wire::to_wire(digest);
   for (const Shard& shard : shards) *wire.add_shards() = to_wire(shard);
@@ -97,7 +98,8 @@ Manifest Manifest::parse(ByteView bytes) {
   }
   check_version(wire.version(), checkpoint_version);
 
-  Manifest manifest{{wire.run(), wire.step(), wire.epoch()}, wire.agents(), from_wire(wire.digest())};
+  Manifest manifest{
+      {wire.run(), wire.step(), wire.epoch(), wire.is_recording()}, wire.agents(), from_wire(wire.digest())};
   for (const checkpoint_wire::Shard& shard : wire.shards()) manifest.shards.push_back(shard_in(shard));
   return manifest;
 }
@@ -115,7 +117,7 @@ Shard parse_shard(ByteView bytes) {
 std::string run_folder(uint64_t run) { return fmt::format("{}/{:016x}", checkpoint_store_folder, run); }
 
 std::string name_prefix(const SaveId& id) {
-  return fmt::format("{}/{}-{}-", run_folder(id.run), id.step, id.epoch);
+  return fmt::format("{}/{}{}-{}-", run_folder(id.run), id.is_recording ? "r" : "", id.step, id.epoch);
 }
 
 std::string shard_name(const SaveId& id, uint32_t part, uint32_t index) {
@@ -140,10 +142,10 @@ std::optional<SaveId> id_in_name(std::string_view name) {
   if (!name.starts_with(std::string(checkpoint_store_folder) + '/') || name.size() > 200) return std::nullopt;
   name.remove_prefix(checkpoint_store_folder.size() + 1);
   SaveId id;
-  if (!take_number(name, 16, '/', id.run) || !take_number(name, 10, '-', id.step) ||
-      !take_number(name, 10, '-', id.epoch)) {
-    return std::nullopt;
-  }
+  if (!take_number(name, 16, '/', id.run)) return std::nullopt;
+  id.is_recording = name.starts_with('r');
+  name.remove_prefix(id.is_recording ? 1 : 0);
+  if (!take_number(name, 10, '-', id.step) || !take_number(name, 10, '-', id.epoch)) return std::nullopt;
   const std::string_view ending =
       name.substr(std::min(name.size(), name.find_first_not_of("0123456789abcdef-")));
   if (ending != ".piece" && ending != ".blob" && ending != ".manifest") return std::nullopt;

@@ -19,6 +19,8 @@ struct SaveId {
   uint64_t run = 0;
   uint64_t step = 0;
   uint64_t epoch = 0;
+  bool is_recording =
+      false;  ///< of a segment of recorded rows, which begins at `step`: see recording/segments.hpp
 
   friend auto operator<=>(const SaveId&, const SaveId&) = default;
 };

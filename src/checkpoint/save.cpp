@@ -86,6 +86,13 @@ void Save::hold(StoredEntry entry, std::function<void()> freed) {
   if (held_bytes_ >= order_.memory_bytes) begin();
 }
 
+void Save::place_as(const SaveOrder& order) {
+  order_.replicas = order.replicas;
+  order_.redundancy = order.redundancy;
+  order_.seconds = order.seconds;
+  order_.beside = order.beside;
+}
+
 void Save::finish() {
   finished_ = true;
   if (uploads_.empty() && early_.empty()) return end("");

@@ -27,6 +27,7 @@ class Save : public StoreOperationOf<CheckpointStore::Saving> {
        CheckpointStore::Done<SaveResult> done);
 
   void add(CompressedChunk chunk, std::function<void()> freed) override;
+  void place_as(const SaveOrder& order) override;
   void finish() override;
   void hurry() override;
   bool is_busy() const override { return finished_ || (!uploads_.empty() && held_bytes_ != 0); }

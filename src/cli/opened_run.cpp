@@ -20,9 +20,10 @@ namespace {
 
 constexpr std::chrono::seconds time_for_news_of_a_loss{1};
 
-bool has_all_copies(SavedRun& run) try {
+bool has_all_copies(SavedRun& run, const std::optional<SaveId>& state) try {
+  if (!state) return true;
   const uint32_t copies = redundancy_of(run.definition(), run.replicas().size()).copies;
-  const SavedRun::State& last = run.listing(run.state_id());
+  const SavedRun::State& last = run.listing(*state);
   return least_of(count_copies(last.manifest.shards, run.replicas()),
                   count_copies(last.blobs, run.replicas()))
              .copies >= copies;
@@ -37,8 +38,12 @@ SavedRun open_folder(const RunFolder& folder) {
     if (!metadata) throw BadInput(fmt::format("the run in {} has saved nothing", folder.path().string()));
     SavedRun run = SavedRun::in_folders(folder.data_folders(), *metadata);
     run.set_spare_model(folder.plugin());
-    if (run.state_ids().empty() || attempts_left == 0 || has_all_copies(run)) return run;
-    if (status_of(folder.metadata().value_or(*metadata)).saved_step() == status_of(*metadata).saved_step())
+    if (run.state_ids().empty() || attempts_left == 0 ||
+        (has_all_copies(run, run.state_id()) && has_all_copies(run, last_segment_of(*metadata))))
+      return run;
+    const RunMetadata later = folder.metadata().value_or(*metadata);
+    if (last_saved_step(later) == last_saved_step(*metadata) &&
+        last_segment_of(later) == last_segment_of(*metadata))
       return run;
   }
 }
@@ -85,7 +90,7 @@ std::optional<StoredManifest> ask_for_manifest(Link& link, const std::string& cl
       [&](Client& client, auto done) { client.catalogue(state.run, done, /*with_history=*/false, state); });
   run.add_nodes(*catalogue.replicas);
   if (catalogue.run.manifests().empty()) return std::nullopt;
-  if (state.epoch != 0 && !std::ranges::binary_search(run.state_ids(), state))
+  if (state.epoch != 0 && !state.is_recording && !std::ranges::binary_search(run.state_ids(), state))
     link.hold.emplace(read_cluster_file(cluster_file), catalogue.replicas, state);
   return catalogue.run.manifests(0);
 }

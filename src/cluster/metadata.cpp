@@ -148,6 +148,7 @@ RunStatus status_of(const RunMetadata& run) {
     status.set_storage(run.last_saved().storage());
   }
   for (const SaveId& save : saves_of(run)) status.add_kept_steps(save.step);
+  if (run.has_recording()) status.set_recorded_from(run.recording().first_step());
   *status.mutable_figures() = figures_of(run.costs());
   status.set_announcements(events_in(run.history()));
   return status;

@@ -57,6 +57,7 @@ RunMetadata run_in(const MetadataFile& metadata_file) {
     throw Corrupt("a run's metadata file is damaged");
   RunFiles::of(run);
   all_saves_of(run);
+  segments_of(run);
   for (const std::string& blob : {run.imported().manifest(), run.last_manifest()}) {
     if (!blob.empty()) parse_shard(view_of(blob));
   }

@@ -140,6 +140,9 @@ void join_histories(const Metadata& metadata, RunMetadata& own, RunMetadata othe
   own.mutable_manifests()->MergeFrom(other.manifests());
   take_saves(own, other, find);
   keep_spares(own, saves, find);
+  if (own.has_recording())
+    take_lacking(*own.mutable_recording(), other.recording(), own.id(),
+                 [&](const SaveId& id) { return find(id).is_whole; });
   take_command(own, other, known.present_timeline);
   take_activation(own, other, known.present_timeline);
   join_latest_marks(own, other);

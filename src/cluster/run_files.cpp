@@ -86,6 +86,11 @@ std::vector<SaveId> all_saves_of(const RunMetadata& run) {
   return all;
 }
 
+std::optional<SaveId> last_segment_of(const RunMetadata& run) {
+  if (run.recording().ranges().empty()) return std::nullopt;
+  return segments_in(run.recording(), run.id()).back().id;
+}
+
 std::optional<SaveId> import_of(const RunMetadata& run) {
   return run.has_imported() ? std::optional(SaveId{run.id(), run.imported().step()}) : std::nullopt;
 }

@@ -12,6 +12,7 @@
 
 #include "checkpoint/manifest.hpp"
 #include "cluster/metadata.pb.h"
+#include "recording/segments.hpp"
 
 namespace halo {
 
@@ -33,6 +34,11 @@ void set_spares(RunMetadata& run, const std::vector<SaveId>& spares);
 
 /// All of the three kinds above.
 std::vector<SaveId> all_saves_of(const RunMetadata& run);
+inline std::vector<SaveId> segments_of(const RunMetadata& run) {
+  return segment_ids_in(run.recording(), run.id());
+}
+/// The next may take its place: see recording/recorder.hpp.
+std::optional<SaveId> last_segment_of(const RunMetadata& run);
 std::optional<SaveId> import_of(const RunMetadata& run);
 /// `blob` holds `manifest`.
 void set_import(RunMetadata& run, const Manifest& manifest, Shard blob);

@@ -65,10 +65,11 @@ SaveId encode(const halo::SaveId& id) {
   encoded.set_run(id.run);
   encoded.set_step(id.step);
   encoded.set_epoch(id.epoch);
+  encoded.set_is_recording(id.is_recording);
   return encoded;
 }
 
-halo::SaveId decode(const SaveId& id) { return {id.run(), id.step(), id.epoch()}; }
+halo::SaveId decode(const SaveId& id) { return {id.run(), id.step(), id.epoch(), id.is_recording()}; }
 
 ReplicaList encode(const Replicas& replicas) {
   ReplicaList list;

@@ -27,12 +27,13 @@ Schedule::Reached Schedule::report(Stage& stage) {
   made.compute_seconds = stage.solver_seconds;
   uint64_t kept_bytes = 0;
   counts_.assign(rules_.formats.size(), {});
-  for (const Tally& tally : std::exchange(stage.tallies, {})) {
+  for (Tally& tally : std::exchange(stage.tallies, {})) {
     for (size_t kind = 0; kind < counts_.size(); ++kind) counts_[kind] += tally.slots[kind];
     made.compute_seconds += tally.compute_seconds / static_cast<double>(rules_.threads);
     kept_bytes += tally.kept_bytes;
     made.agents += tally.agents;
     made.memory_bytes += tally.memory_bytes;
+    made.recorded.merge(std::move(tally.recorded));
     if (stage.is_first) continue;
     made.save_sample += tally.save_sample;
     made.births += tally.births;

@@ -6,6 +6,7 @@
 #include <cstdint>
 
 #include "agents/observations.hpp"
+#include "agents/recorded/rows.hpp"
 #include "agents/save_sample.hpp"
 
 namespace halo {
@@ -47,6 +48,7 @@ struct StepReport {
   double compute_seconds = 0;         ///< spent on this state
   SaveSample save_sample;
   Observations observations;
+  RecordedRows recorded;
   Bytes globals;  ///< in the first state, as a chunk, if this node has loaded them
 };
 

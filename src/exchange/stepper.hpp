@@ -44,6 +44,7 @@ struct StepperSettings {
   double meter_reach = 0;               ///< see SolverTuning
   uint64_t memory_budget = UINT64_MAX;  ///< pairs are kept only while they fit in it beside the state
   StepTesting testing = StepTesting::from_environment();
+  RecordPlanPtr recording;  ///< null if the run records nothing
 };
 
 class Stepper {

@@ -87,6 +87,11 @@ void RecordingHost::give_birth(size_t agent, uint32_t kind, Id child, Vec3 targe
   if (!is_trial_) host_.give_birth(agent, kind, child, target, record);
 }
 
+void RecordingHost::record(size_t agent, uint32_t table, ByteView row) {
+  verdict_.actions.push_back(-1);
+  host_.record(agent, table, row);
+}
+
 void RecordingHost::deposit(uint32_t grid, const Vec3& position, double amount, double uptake) {
   verdict_.add(detail::lanes::Action::deposit, grid, amount, uptake);
   if (!is_trial_) host_.deposit(grid, position, amount, uptake);

@@ -74,6 +74,7 @@ class RecordingHost final : public detail::Host {
   void give_birth(size_t agent, uint32_t kind, Id child, Vec3 target, const void* record) override;
   void deposit(uint32_t grid, const Vec3& position, double amount, double uptake) override;
   void observe(uint32_t observable, double value) override;
+  void record(size_t agent, uint32_t table, ByteView row) override;
 
  private:
   detail::Host& host_;

@@ -280,6 +280,7 @@ stored::Schema schema_of(const Model& model) {
   write_space(world, schema);
   for (const Schema& kind : world.kinds) write(kind, *schema.add_kinds());
   for (const Schema& message : world.messages) write(message, *schema.add_messages());
+  for (const Schema& row : world.event_tables) write(row, *schema.add_event_tables());
   write_grids(world, schema);
   write_observables(world, schema);
   write_triggers(world, schema);
@@ -296,6 +297,7 @@ ModelPtr model_to_read(const stored::Schema& schema) {
   read_space(schema, world);
   for (const stored::Struct& kind : schema.kinds()) world.kinds.push_back(read(kind));
   for (const stored::Struct& message : schema.messages()) world.messages.push_back(read(message));
+  for (const stored::Struct& row : schema.event_tables()) world.event_tables.push_back(read(row));
   read_grids(schema, world);
   read_observables(schema, world);
   read_triggers(schema, world);

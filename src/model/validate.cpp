@@ -205,6 +205,8 @@ void validate_world(const World& world) {
   for (uint32_t grid = 0; grid < world.grids.size(); ++grid) grid_rule(world, grid);
   substance_rules(world);
   require_unique_names(world.observables, "observable");
+  require_unique_names(world.event_tables, "table");
+  for (const detail::Schema& row : world.event_tables) require_unique_names(row.fields, "field");
   validate_feedback(world);
 }
 

@@ -6,6 +6,7 @@
 #include "base/presence.hpp"
 #include "model/files.hpp"
 #include "output/output_file.hpp"
+#include "output/recorded/archived.hpp"
 #include "output/shard_files.hpp"
 #include "output/stamp.hpp"
 #include "platform/real/files.hpp"
@@ -77,7 +78,7 @@ SavedRun open_archive(const fs::path& folder) {
   return SavedRun::in_folders({folder}, metadata.runs(0));
 }
 
-void write_archive(SavedRun& run, const Manifest& state, const fs::path& folder) {
+void write_archive(SavedRun& run, const Manifest& state, const fs::path& folder, SavedRun* earlier) {
   const Bytes& model = run.stored_model();
   ArchiveWriter writer(folder, run.metadata().id());
   const UnfinishedArchive unfinished{folder};
@@ -94,6 +95,8 @@ void write_archive(SavedRun& run, const Manifest& state, const fs::path& folder)
   files.write_to(metadata);
   copy_history(run, state, writer, *metadata.mutable_history());
   writer.add_state(run, state);
+  if (run.definition().has_recording())
+    *metadata.mutable_recording() = archive_recording(run, state.id.step, earlier, writer);
   writer.finish(metadata);
 }
 
@@ -121,12 +124,12 @@ Shard ArchiveWriter::add_blob(const Bytes& content) {
   return add_shard(blob_name({run_}, content), {to_stored(content, everywhere)});
 }
 
-void ArchiveWriter::add_state(SavedRun& run, const Manifest& state) {
+void ArchiveWriter::add_state(SavedRun& run, const Manifest& state, const Manifest& copy) {
   std::vector<fs::path> paths;
-  for (const Shard& shard : state.shards) paths.push_back(folder_ / shard.name);
+  for (const Shard& shard : copy.shards) paths.push_back(folder_ / shard.name);
   ShardFiles(run, state, paths).publish();
   // Opening a file makes a network file system tell what other machines have written.
-  for (const Shard& shard : state.shards) {
+  for (const Shard& shard : copy.shards) {
     if (read_at(folder_ / shard.name, shard.bytes - 1, 2).size() != 1)
       throw std::runtime_error((folder_ / shard.name).string() + " has another length than was written");
   }

@@ -2,7 +2,7 @@
 //
 //   archive.record   the run's definition, and the manifest; written after the checkpoint store
 //   halo-format      the stamp
-//   vault/           the model, the history and the step, as on a node
+//   vault/           the model, the history, the step and what was recorded up to it, as on a node
 #pragma once
 
 #include <filesystem>
@@ -17,17 +17,20 @@ SavedRun open_archive(const std::filesystem::path& folder);
 
 /// Has the shards of one state copied as they are, checked and synced: by the nodes if they see the folder,
 /// and otherwise by this process. A failure leaves no `archive.record`.
-/// Throws BadInput unless the folder is new or empty.
-void write_archive(SavedRun& run, const Manifest& state, const std::filesystem::path& folder);
+/// Throws BadInput unless the folder is new or empty. `earlier` is as in archive_recording.
+void write_archive(SavedRun& run, const Manifest& state, const std::filesystem::path& folder,
+                   SavedRun* earlier = nullptr);
 
 class ArchiveWriter {
  public:
   ArchiveWriter(std::filesystem::path folder, uint64_t run);
 
+  const std::filesystem::path& folder() const { return folder_; }
   Shard add_shard(const std::string& name, const std::vector<StoredEntry>& entries);
   Shard add_blob(const Bytes& content);
-  /// The shards keep their names.
-  void add_state(SavedRun& run, const Manifest& state);
+  /// The shards keep their names, or take those of `copy`.
+  void add_state(SavedRun& run, const Manifest& state) { add_state(run, state, state); }
+  void add_state(SavedRun& run, const Manifest& state, const Manifest& copy);
   /// Syncs all, and only then makes the folder an archive.
   void finish(const RunMetadata& run);
 

@@ -12,6 +12,7 @@
 #include "model/schema.hpp"
 #include "output/folder_stores.hpp"
 #include "platform/real/real_shared_files.hpp"
+#include "recording/options.hpp"
 
 namespace halo {
 namespace {
@@ -37,22 +38,28 @@ bool has_all_shards(const Manifest& state) {
   return std::ranges::none_of(state.shards, [](const Shard& shard) { return shard.replicas.empty(); });
 }
 
+/// Whether a run that goes on may delete that state or recorded segment.
+bool is_transient(const RunMetadata& run, const SaveId& state) {
+  return state.is_recording ? state == last_segment_of(run) : state.step == last_saved_step(run);
+}
+
 void locate_in(FolderStores& stores, const RunMetadata& run, StoredManifest& stored) {
   Manifest state = Manifest::parse(view_of(stored.manifest()));
-  for (Shard& shard : state.shards) stores.locate(shard, /*pin=*/state.id.step == last_saved_step(run));
+  for (Shard& shard : state.shards) stores.locate(shard, /*pin=*/is_transient(run, state.id));
   stored.set_manifest(string_of(state.serialise()));
 }
 
 std::optional<StoredManifest> read_manifest(FolderStores& stores, SavedRun& run, const SaveId& state) {
   // Several imports may have one id. And what the metadata names can be read although no index is sound.
-  std::vector<Shard> blobs = state.epoch == 0 ? std::vector<Shard>() : stores.manifests_of(state);
+  std::vector<Shard> blobs =
+      state.epoch == 0 && !state.is_recording ? std::vector<Shard>() : stores.manifests_of(state);
   for (const std::string& named : {run.metadata().imported().manifest(), run.metadata().last_manifest()}) {
     if (named.empty() || id_in_name(parse_shard(view_of(named)).name) != state) continue;
     blobs.insert(blobs.begin(), parse_shard(view_of(named)));
   }
   for (Shard& blob : blobs) {
     StoredManifest stored;
-    stores.locate(blob, /*pin=*/state.step == last_saved_step(run.metadata()));
+    stores.locate(blob, /*pin=*/is_transient(run.metadata(), state));
     try {
       if (!stored.ParseFromString(string_of(run.blob(blob)))) continue;
     } catch (const std::runtime_error&) {
@@ -97,6 +104,7 @@ SavedRun SavedRun::in_folders(const std::vector<std::filesystem::path>& folders,
   };
   std::vector<SaveId> saves = saves_of(run.metadata_);
   if (!saves.empty()) is_whole(saves.back());  // Opens its files, before the run can delete them.
+  if (const std::optional<SaveId> segment = last_segment_of(run.metadata_)) is_whole(*segment);
   // No coordinator is there to put a spare in the place of a save that is not whole.
   for (const SaveId& spare : spares_of(run.metadata_)) {
     const auto save = std::ranges::find(saves, spare.step, &SaveId::step);
@@ -124,6 +132,11 @@ const ModelPtr& SavedRun::model() {
   return model_;
 }
 
+/// The model whose chunks that state or recorded segment has.
+ModelPtr SavedRun::model_of(const SaveId& state) {
+  return state.is_recording ? plan_recording(model()->world, definition().recording())->model : model();
+}
+
 SavedRun::State& SavedRun::add_state(const StoredManifest& stored) {
   State state{Manifest::parse(view_of(stored.manifest())), stored.ownership()};
   if (!stored.blob().empty()) state.blobs.push_back(parse_shard(view_of(stored.blob())));
@@ -136,8 +149,9 @@ const SavedRun::State& SavedRun::listing(const SaveId& state) {
     if (const std::optional<StoredManifest> stored = access_.find_manifest(*this, state)) add_state(*stored);
   }
   if (states_.contains(state)) return states_.at(state);
-  throw LostManifest(fmt::format("no copy of the manifest of step {} ({}*.manifest) can be read{}",
-                                 state.step, name_prefix(state), state.epoch == 0 ? "" : remedy_));
+  throw LostManifest(fmt::format("no copy of the manifest of {}step {} ({}*.manifest) can be read{}",
+                                 state.is_recording ? "what was recorded around " : "", state.step,
+                                 name_prefix(state), state.epoch == 0 ? "" : remedy_));
 }
 
 std::vector<SaveId> SavedRun::state_ids() const {
@@ -241,7 +255,8 @@ void SavedRun::for_each_saved_step(const std::function<void(const SavedStep&)>& 
 }
 
 CheckResult SavedRun::verify(const std::vector<Shard>& shards) {
-  const ModelPtr digested = shards.empty() || is_blob(shards[0].name) ? nullptr : model();
+  const ModelPtr digested =
+      shards.empty() || is_blob(shards[0].name) ? nullptr : model_of(*id_in_name(shards[0].name));
   std::optional<CheckResult> check;
   const CheckpointStore::JobPtr job =
       access_.checkpoint_store->verify(shards, digested, access_.replicas, [&](CheckResult result) {
@@ -302,7 +317,7 @@ std::string SavedRun::remedy_for(std::span<const Shard> shards) const {
 void SavedRun::copy_to_drafts(const Manifest& state, const std::function<std::string(size_t)>& new_draft,
                               const Conversion& conversion) {
   RealSharedFiles files(*access_.loop);
-  TransferOrder order{.source = {.state = state, .model = model(), .is_on_nodes = true},
+  TransferOrder order{.source = {.state = state, .model = model_of(state.id), .is_on_nodes = true},
                       .are_nodes_folders = !is_on_cluster(),
                       .new_draft = new_draft,
                       .own_files = &files,

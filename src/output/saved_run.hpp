@@ -106,6 +106,7 @@ class SavedRun {
   friend class DeliveryStream;
   friend class ChunkStream;
   friend class EntryStream;
+  ModelPtr model_of(const SaveId& state);
   void follow_copies(CheckpointStore::Operation& fetch);
   void learn_replicas(std::span<Shard> shards);
   State& add_state(const StoredManifest& stored);

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "agents/model_call.hpp"
+#include "agents/recorded/sample.hpp"
 #include "agents/thrown.hpp"
 #include "reference/plain_substances.hpp"
 #include "reference/turn.hpp"
@@ -21,6 +22,7 @@ class Reference::Founders final : public detail::Nursery {
     const std::optional<Vec3> placed = reference_.model_->domain.place(position);
     if (!placed || !any_contains(reference_.part_, *placed)) return;
     reference_.kinds_[kind].add(id, *placed, record);
+    reference_.recorded_.add_birth(kind, id, *placed, {});
     ++added;
   }
 
@@ -94,6 +96,7 @@ void Reference::step_within(const std::vector<Box>& boxes, std::span<const doubl
   moment_ = feedback.next_moment();
   ledger_ = {.step = ledger_.step + 1};
   observations_.clear();
+  recorded_ = RecordedRows(plan_.get(), ledger_.step);
   sort_agent_messages();
 
   Turn turn(*this);
@@ -116,6 +119,23 @@ void Reference::step_within(const std::vector<Box>& boxes, std::span<const doubl
   }
   ended_ = moment_.ends_run(world);
   for (const Population& agents : kinds_) ledger_.agents += agents.size();
+}
+
+RecordedRows Reference::take_recorded() {
+  RecordedRows rows(plan_.get(), ledger_.step);
+  for (uint32_t number = 0; number < plan_->series.size(); ++number) {
+    const RecordPlan::Series& series = plan_->series[number];
+    if (series.every == 0 || ledger_.step % series.every != 0) continue;
+    for (uint32_t kind = 0; kind < kinds_.size(); ++kind) {
+      Population& agents = kinds_[kind];
+      for (size_t agent = 0; series.has_kind[kind] && agent < agents.size(); ++agent) {
+        if (in_sample(agents.ids[agent], series.sample))
+          rows.add_to_frame(number, kind, agents.ids[agent], agents.position(agent), agents.record(agent));
+      }
+    }
+  }
+  rows.merge(std::exchange(recorded_, {}));
+  return rows;
 }
 
 void Reference::sort_agent_messages() {

@@ -9,6 +9,7 @@
 #include "agents/digest.hpp"
 #include "agents/feedback.hpp"
 #include "agents/observations.hpp"
+#include "agents/recorded/rows.hpp"
 #include "reference/plain_grid.hpp"
 #include "reference/population.hpp"
 #include "reference/search.hpp"
@@ -48,6 +49,11 @@ class Reference {
   /// Whether the model has ended the run with this state.
   bool ended() const { return ended_; }
 
+  /// Later steps record by this plan.
+  void record(RecordPlanPtr plan) { plan_ = std::move(plan); }
+  /// The frames of this state, and the rows of the step that made it. Call it once for each state.
+  RecordedRows take_recorded();
+
   const Ledger& ledger() const { return ledger_; }
   /// What was observed in the step that made this state.
   const Observations& observations() const { return observations_; }
@@ -76,6 +82,8 @@ class Reference {
   bool ended_ = false;
   Ledger ledger_;
   Observations observations_;
+  RecordPlanPtr plan_;
+  RecordedRows recorded_;
 };
 
 }  // namespace halo

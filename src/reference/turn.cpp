@@ -111,7 +111,9 @@ void Reference::Turn::run_rule(uint32_t kind, uint32_t agent) {
   if (outcomes_.dead[0] == 0)
     arrival = end_of_move(model_, self_, position_, {outcomes_.x[0], outcomes_.y[0], outcomes_.z[0]},
                           reference_.moment_.longest_move(model_.world, kind));
-  if (!arrival) ++reference_.ledger_.deaths;
+  if (arrival) return;
+  ++reference_.ledger_.deaths;
+  reference_.recorded_.add_death(kind, self_.id, position_);
 }
 
 void Reference::Turn::finish() {
@@ -218,9 +220,16 @@ void Reference::Turn::give_birth(size_t /*agent*/, uint32_t kind, Id child, Vec3
   if (const std::optional<Vec3> placed = end_of_move(
           model_, self_, position_, target, reference_.moment_.longest_move(model_.world, self_.kind))) {
     kinds_[kind].children.add(child, *placed, record);
+    reference_.recorded_.add_birth(kind, child, *placed, self_.id);
   } else {
     ++reference_.ledger_.deaths;
+    reference_.recorded_.add_birth(kind, child, position_, self_.id);
+    reference_.recorded_.add_death(kind, child, position_);
   }
+}
+
+void Reference::Turn::record(size_t /*agent*/, uint32_t table, ByteView row) {
+  reference_.recorded_.add_event(table, self_.kind, self_.id, position_, row);
 }
 
 double Reference::Turn::concentration(uint32_t grid, const Vec3& position) {

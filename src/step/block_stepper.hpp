@@ -64,6 +64,7 @@ class BlockStepper final : detail::Host {
   Vec3 gradient(uint32_t grid, const Vec3& position) override;
   void deposit(uint32_t grid, const Vec3& position, double amount, double uptake) override;
   void observe(uint32_t observable, double value) override;
+  void record(size_t agent, uint32_t table, ByteView row) override;
 
   const StepRules& shared_;
   const Model& model_;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "agents/observations.hpp"
+#include "agents/recorded/rows.hpp"
 #include "agents/save_sample.hpp"
 #include "solver/striped_deposits.hpp"
 #include "step/memory_map.hpp"
@@ -27,6 +28,7 @@ struct alignas(64) Tally {
   std::vector<SlotCounts> slots;  ///< for each kind
   SaveSample save_sample;
   Observations observations;
+  RecordedRows recorded;
 };
 
 /// Rows for one node.

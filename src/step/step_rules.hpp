@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "agents/feedback.hpp"
+#include "agents/recorded/plan.hpp"
 #include "grid/voxel_store.hpp"
 #include "search/rules.hpp"
 #include "space/layout.hpp"
@@ -24,7 +25,7 @@ struct StepTesting {
 struct StepRules {
   /// `block_agents` is about how many a block should hold; 0 for the default.
   StepRules(ModelPtr model, Seed seed, NodeIndex self, size_t threads, size_t block_agents,
-            Simd simd = Simd::avx512, StepTesting testing = {});
+            Simd simd = Simd::avx512, StepTesting testing = {}, RecordPlanPtr recording = {});
 
   const ModelPtr model;
   const Seed seed;
@@ -33,6 +34,7 @@ struct StepRules {
   const std::vector<RowFormat> formats;
   const LocalGrids grids;
   const StepTesting testing;
+  const RecordPlanPtr recording;  ///< null if the run records nothing
   const StepKernels kernels;
   const SearchRules search;
   const detail::Space space;

@@ -29,6 +29,9 @@ json describe(const Figures& figures) {
 
 json describe(const RunStatus& run) {
   const RunDefinition& definition = run.definition();
+  json films = json::array();
+  for (const RecordOptions::Frames& film : definition.recording().frames())
+    films.push_back({{"name", film.name()}, {"frames", frames_of(run, film.name())}});
   return {{"id", run.run()},
           {"model", definition.model_name()},
           {"seed", std::to_string(definition.seed())},
@@ -45,6 +48,7 @@ json describe(const RunStatus& run) {
           {"machines", run.machines()},
           {"storage", Storage_Name(run.storage())},
           {"frames", frames_of(run)},
+          {"films", films},
           {"step_ms", run.figures().step_ms_p50()},
           {"costs", describe(run.figures())}};
 }
@@ -58,9 +62,24 @@ json describe(const NodeStatus& node) {
   return all;
 }
 
+std::vector<uint64_t> recorded_frames_of(const RunStatus& run, const std::string& name) {
+  constexpr uint64_t most_frames = 1000;
+  const auto& films = run.definition().recording().frames();
+  const auto film = std::ranges::find(films, name, &RecordOptions::Frames::name);
+  if (film == films.end() || !run.has_saved_step()) return {};
+  const uint64_t every = film->every(), last = run.saved_step() / every;
+  const uint64_t first = run.recorded_from() / every + (run.recorded_from() % every == 0 ? 0 : 1);
+  std::vector<uint64_t> steps;
+  for (uint64_t frame = first; frame < last; frame += std::bit_ceil((last - first - 1) / most_frames + 1))
+    steps.push_back(frame * every);
+  if (first <= last) steps.push_back(last * every);
+  return steps;
+}
+
 }  // namespace
 
-std::vector<uint64_t> frames_of(const RunStatus& run) {
+std::vector<uint64_t> frames_of(const RunStatus& run, const std::string& film) {
+  if (!film.empty()) return recorded_frames_of(run, film);
   std::vector<uint64_t> steps(run.kept_steps().begin(), run.kept_steps().end());
   if (run.has_saved_step() && (steps.empty() || steps.back() < run.saved_step()))
     steps.push_back(run.saved_step());

@@ -10,8 +10,9 @@
 
 namespace halo::web {
 
-/// The steps of which a picture can be had, rising: the saved steps that are kept.
-std::vector<uint64_t> frames_of(const RunStatus& run);
+/// The steps of which a picture can be had, rising: the saved steps that are kept or, of the recorded
+/// frames that are called `film`, the last and at most 1,000 evenly spaced ones.
+std::vector<uint64_t> frames_of(const RunStatus& run, const std::string& film = "");
 
 struct News {
   ClusterStatus cluster;

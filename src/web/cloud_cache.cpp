@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "output/recorded/series.hpp"
 #include "web/cloud_sampler.hpp"
 
 namespace halo::web {
@@ -22,18 +23,18 @@ double pause_seconds(double seconds, uint64_t bytes) {
   return std::max(2.0, std::min(50 * seconds, static_cast<double>(bytes) / 2e6));
 }
 
-std::shared_ptr<const PointCloud> CloudCache::find(std::optional<uint64_t> step) {
+std::shared_ptr<const PointCloud> CloudCache::find(std::optional<uint64_t> step, const std::string& film) {
   const RunStatus run =
       bulletin_.read([](const News& news) { return news.run() ? *news.run() : RunStatus(); });
-  const std::vector<uint64_t> frames = frames_of(run);
+  const std::vector<uint64_t> frames = frames_of(run, film);
   const std::unique_lock reading(reading_, std::try_to_lock);
-  std::shared_ptr<const PointCloud> held = held_of(run.run(), step);
+  std::shared_ptr<const PointCloud> held = held_of(run.run(), step, film);
   const bool lacking = step ? !held && std::ranges::binary_search(frames, *step)
                             : !frames.empty() && (!held || held->step < frames.back());
   if (!reading || !lacking) return held;
   const bool paced = run.phase() == RUN_ACTIVE || !trouble().empty();
-  if (!paced || Clock::now() >= next_reading_) read(step);
-  return held_of(run.run(), step);
+  if (!paced || Clock::now() >= next_reading_) read(step || film.empty() ? step : frames.back(), film);
+  return held_of(run.run(), step, film);
 }
 
 std::string CloudCache::trouble() {
@@ -41,11 +42,15 @@ std::string CloudCache::trouble() {
   return trouble_;
 }
 
-std::shared_ptr<const PointCloud> CloudCache::held_of(uint64_t run, std::optional<uint64_t> step) {
+std::shared_ptr<const PointCloud> CloudCache::held_of(uint64_t run, std::optional<uint64_t> step,
+                                                      const std::string& film) {
   const std::lock_guard lock(holding_);
-  const auto found = step ? std::ranges::find(clouds_, *step, &PointCloud::step)
-                          : std::ranges::max_element(clouds_, {}, &PointCloud::step);
-  if (found == clouds_.end() || (*found)->run != run) return nullptr;
+  const auto rank = [&](const auto& cloud) {
+    return std::pair(cloud->run == run && cloud->film == film && cloud->step == step.value_or(cloud->step),
+                     cloud->step);
+  };
+  const auto found = std::ranges::max_element(clouds_, {}, rank);
+  if (found == clouds_.end() || !rank(*found).first) return nullptr;
   std::rotate(clouds_.begin(), found, found + 1);
   return clouds_.front();
 }
@@ -53,8 +58,9 @@ std::shared_ptr<const PointCloud> CloudCache::held_of(uint64_t run, std::optiona
 void CloudCache::hold(PointCloud cloud) {
   const std::lock_guard lock(holding_);
   trouble_.clear();
-  std::erase_if(clouds_,
-                [&](const auto& other) { return other->run != cloud.run || other->step == cloud.step; });
+  std::erase_if(clouds_, [&](const auto& other) {
+    return other->run != cloud.run || (other->step == cloud.step && other->film == cloud.film);
+  });
   clouds_.push_front(std::make_shared<const PointCloud>(std::move(cloud)));
   size_t bytes = 0;
   for (const auto& held : clouds_) bytes += held->bytes();
@@ -63,17 +69,17 @@ void CloudCache::hold(PointCloud cloud) {
     bytes -= clouds_.back()->bytes();
 }
 
-void CloudCache::read(std::optional<uint64_t> step) {
+void CloudCache::read(std::optional<uint64_t> step, const std::string& film) {
   Clock::time_point began = Clock::now();
   uint64_t bytes = 0;
   try {
     const std::shared_ptr<SavedRun> run = open_();
     if (!model_ || run_of_model_ != run->metadata().id()) model_ = run->model();
     run_of_model_ = run->metadata().id();
-    const Manifest& frame = run->state(step);
-    bytes = frame.bytes();
+    const Manifest* saved = film.empty() ? &run->state(step) : nullptr;
+    if (saved != nullptr) bytes = saved->bytes();
     began = Clock::now();
-    hold(read_frame(*run, frame));
+    hold(saved != nullptr ? read_frame(*run, *saved) : read_recorded(*run, step.value(), film, bytes));
   } catch (const std::exception& error) {
     spdlog::warn("cannot read a sample of the saved step: {}", error.what());
     const std::lock_guard lock(holding_);
@@ -81,6 +87,25 @@ void CloudCache::read(std::optional<uint64_t> step) {
   }
   const Seconds pause(pause_seconds(Seconds(Clock::now() - began).count(), bytes));
   next_reading_ = Clock::now() + std::chrono::duration_cast<Clock::duration>(pause);
+}
+
+PointCloud CloudCache::read_recorded(SavedRun& run, uint64_t step, const std::string& film,
+                                     uint64_t& bytes) const {
+  const RecordedSeries series(run, film);
+  CloudSampler sampler(
+      std::make_shared<const Model>(Model{.world = series.world(), .domain = model_->domain}), most_points_);
+  uint64_t agents = 0;
+  series.for_each_chunk(step, [&](const ChunkView& chunk) {
+    sampler.add(chunk);
+    agents += chunk.agents();
+    bytes += packed_bytes(series.world(), chunk);
+  });
+  PointCloud cloud = std::move(sampler).finish();
+  cloud.run = run.metadata().id();
+  cloud.step = step;
+  cloud.agents = agents;
+  cloud.film = film;
+  return cloud;
 }
 
 PointCloud CloudCache::read_frame(SavedRun& run, const Manifest& frame) {

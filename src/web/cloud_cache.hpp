@@ -25,16 +25,18 @@ class CloudCache {
 
   /// The cloud of one of the latest run's frames, or else the newest cloud. First reads the frame, or the
   /// last one, if the pace allows and no other thread is reading. Null if there is none yet.
-  /// Any thread may call it.
-  std::shared_ptr<const PointCloud> find(std::optional<uint64_t> step);
+  /// `film` is as in PointCloud. Any thread may call it.
+  std::shared_ptr<const PointCloud> find(std::optional<uint64_t> step, const std::string& film = "");
 
   /// Why the last reading failed. Empty if it did not.
   std::string trouble();
 
  private:
-  std::shared_ptr<const PointCloud> held_of(uint64_t run, std::optional<uint64_t> step);
+  std::shared_ptr<const PointCloud> held_of(uint64_t run, std::optional<uint64_t> step,
+                                            const std::string& film);
   void hold(PointCloud cloud);
-  void read(std::optional<uint64_t> step);
+  void read(std::optional<uint64_t> step, const std::string& film);
+  PointCloud read_recorded(SavedRun& run, uint64_t step, const std::string& film, uint64_t& bytes) const;
   PointCloud read_frame(SavedRun& run, const Manifest& frame);
 
   const Bulletin& bulletin_;

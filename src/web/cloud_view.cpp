@@ -184,6 +184,7 @@ std::string to_json(const PointCloud& cloud, const CloudView& view) {
               {"cut", section.cut},      {"share", static_cast<double>(last_rank) * 0x1p-64},
               {"low", json_of(box.low)}, {"high", json_of(box.high)},
               {"owners", cloud.owners},  {"colour", colour}};
+  all["film"] = cloud.film;
   add_choices(cloud, all);
   all["regions"] = regions_of(cloud);
   all["slice"] = slice_of(cloud, section, view.grid);

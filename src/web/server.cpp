@@ -60,7 +60,8 @@ std::optional<uint64_t> number_in(const Request& request, const char* name) {
 }
 
 void send_cloud(CloudCache& clouds, const Request& request, Response& response) {
-  const std::shared_ptr<const PointCloud> cloud = clouds.find(number_in(request, "step"));
+  const std::shared_ptr<const PointCloud> cloud =
+      clouds.find(number_in(request, "step"), request.get_param_value("film"));
   if (!cloud) response.set_header("Halo-Trouble", clouds.trouble());
   if (!cloud || request.get_param_value("have") == fmt::format("{}-{}", cloud->run, cloud->step)) {
     response.status = no_content;

@@ -24,6 +24,8 @@ struct Gossips {
   int scent = 1;
   int crowded = 0;
   int bins = 1;
+  bool logs = false;
+  halo::EventTable<Rumour> log;
   halo::Grid scent_grid;
   halo::Observable opinions, spread;
 
@@ -36,6 +38,7 @@ struct Gossips {
     parameters.add("scent", scent, {0, 1}, "whether there is a grid");
     parameters.add("crowded", crowded, {0, 1},
                    "whether all crowd into one corner, for the balancer to notice");
+    parameters.add("logs", logs, "whether agents record the rumours that they hear");
     parameters.add("bins", bins, {1, 1000}, "of a histogram; many make a long ledger");
   }
 
@@ -47,6 +50,7 @@ struct Gossips {
     if (talk != 0) world.message<Rumour>();
     if (scent != 0)
       scent_grid = world.grid({.name = "scent", .voxels = side / 2, .diffusion = 0.3, .decay = 0.01});
+    if (logs) log = world.table<Rumour>("heard");
     opinions = world.sum("opinions");
     spread = world.histogram("spread", 0, 1, bins);
   }
@@ -65,7 +69,10 @@ struct Gossips {
       if (talk != 0 && self.chance(0.3)) self.send(other, Rumour{self->memory});
     }
     if (talk != 0) {
-      for (const auto rumour : self.messages<Rumour>()) self->memory = 31 * self->memory + rumour->content;
+      for (const auto rumour : self.messages<Rumour>()) {
+        self->memory = 31 * self->memory + rumour->content;
+        if (logs) self.record(log, {rumour->content});
+      }
     }
     if (scent != 0) {
       heard += self.concentration(scent_grid);

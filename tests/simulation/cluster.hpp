@@ -3,6 +3,7 @@
 
 #include "disk_auditor.hpp"
 #include "keeper/simulated_etcd.hpp"
+#include "recording_auditor.hpp"
 #include "rule_tap.hpp"
 #include "truth.hpp"
 
@@ -50,6 +51,7 @@ class Cluster {
   sim::SimWorld world;
   keeping::SimulatedEtcd etcd{world};
   DiskAuditor auditor;
+  RecordingAuditor recording_auditor;
   std::vector<sim::Machine*> machines;        ///< in service
   std::vector<sim::Machine*> spare_machines;  ///< off, until an operator sets them up
   KnownCluster clients_know;

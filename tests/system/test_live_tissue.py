@@ -165,3 +165,26 @@ def test_the_page_says_why_it_has_no_picture(grown, tmp_path):
     with Served(tmp_path / "archive") as served, Browser() as browser:
         browser.get(served.page)
         browser.shows("cloud-caption", "No picture: no ")
+
+
+def test_the_page_plays_recorded_frames_and_still_has_the_saved_step(run_dir):
+    run(
+        CORTEX, run_dir, "--nodes=2", "--save-every=150", "--frames=every=30,kinds=Soma,fields=layer,diameter"
+    )
+    recorded = exported(run_dir, run_dir.with_name("frame.csv"), "--table=frames", "--step=330")
+    with Served(run_dir) as served, Browser() as browser:
+        (film,) = wait_until(lambda: served.json("/news")["run"], "the run")["films"]
+        assert film == {"name": "frames", "frames": list(range(0, 400, 30))}
+        cloud = served.json("/cloud?film=frames&step=330&colour=layer")
+        assert dict(zip(places_of(cloud), cloud["values"], strict=True)) == {
+            at: int(row["layer"]) for at, row in recorded.items()
+        }
+        assert cloud["agents"] == len(recorded)
+
+        browser.get(served.page)
+        browser.shows("cloud-caption", "recorded at step 390")
+        browser.part("frame").send_keys(Keys.ARROW_LEFT)
+        browser.shows("cloud-caption", "recorded at step 360")
+        Select(browser.part("film")).select_by_visible_text("saved steps")
+        browser.shows("cloud-caption", "of saved step 400")
+        assert browser.complaints() == []

@@ -331,6 +331,16 @@ def test_a_run_that_was_overwritten_does_not_answer_with_the_new_ones_results(or
     assert second.status().saved == halosim.reference("epidemic", seed=2, steps=5)
 
 
+def test_the_cortex_study():
+    notebook = nbformat.read(ROOT / "python" / "cortex_study.ipynb", as_version=4)
+    outputs = execute(*(cell.source for cell in notebook.cells if cell.cell_type == "code"))
+    text = "".join(map(text_of, outputs))
+    assert not any(output.output_type == "error" for cell in outputs for output in cell), text
+    assert float(re.search(r"correlate by ([\d.]+)", text)[1]) > 0.8
+    assert str(shown(outputs[1], "text/html")).count("data:image/png") == 41
+    assert all(shown(outputs[cell], "image/png") for cell in (2, 4))
+
+
 def test_the_tumour_study():
     notebook = nbformat.read(ROOT / "python" / "tumour_study.ipynb", as_version=4)
     outputs = execute(*(cell.source for cell in notebook.cells if cell.cell_type == "code"))

@@ -34,7 +34,7 @@ namespace detail {
 
 /// Changes with any change to the headers that a plug-in and the engine share. Stored runs do not depend on
 /// it.
-inline constexpr uint32_t abi_version = 13;
+inline constexpr uint32_t abi_version = 14;
 
 /// The instructions that the engine's kernels, and rules and terms on lanes, may use. Every level gives the
 /// same bits. A model's plain code is the same on every processor.
@@ -225,6 +225,8 @@ class Host {
   virtual Vec3 gradient(uint32_t grid, const Vec3& position) = 0;
   virtual void deposit(uint32_t grid, const Vec3& position, double amount, double uptake) = 0;
   virtual void observe(uint32_t observable, double value) = 0;
+  /// Adds a row to one of World::event_tables.
+  virtual void record(size_t agent, uint32_t table, std::span<const std::byte> row) = 0;
 
  protected:
   ~Host() = default;

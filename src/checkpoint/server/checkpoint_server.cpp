@@ -45,10 +45,13 @@ void CheckpointServer::set_model(uint64_t run, ModelPtr model) {
   model_ = std::move(model);
 }
 
-ModelPtr CheckpointServer::model_for_reader(uint64_t run, const std::string& schema) {
-  if (run == model_run_ && model_) return model_;
+ModelPtr CheckpointServer::model_for_reader(const SaveId& id, const Request& request) {
+  // The index of recorded rows has no boxes in space, so they must not be clipped.
+  if (id.is_recording && request.read().want() != checkpoint_wire::Read::DIGEST) return nullptr;
+  if (!id.is_recording && id.run == model_run_ && model_) return model_;
+  const SaveId run{.run = id.run, .is_recording = id.is_recording};
   if (const auto known = readers_models_.find(run); known != readers_models_.end()) return known->second;
-  ModelPtr model = model_in(schema);
+  ModelPtr model = model_in(request.schema());
   if (model && readers_models_.size() == most_readers_models) readers_models_.erase(readers_models_.begin());
   if (model) readers_models_[run] = model;
   return model;
@@ -65,8 +68,7 @@ void CheckpointServer::serve(const Address& from, Request request, Bytes payload
     case Request::kReadIndex:
       return local_store_.read_index(name, request.read_index(), std::move(answer));
     case Request::kRead:
-      return local_store_.read(name, request.read(), model_for_reader(id->run, request.schema()),
-                               std::move(answer));
+      return local_store_.read(name, request.read(), model_for_reader(*id, request), std::move(answer));
     case Request::kCopy:
       return copier_.copy(name, request.copy(), std::move(answer));
     case Request::kTransfer:  // The shard may be another cluster's, whose run ids say nothing here.

@@ -30,7 +30,7 @@ class CheckpointServer {
   void forget(const std::function<bool(uint64_t run)>& unwanted, std::function<void()> done);
 
  private:
-  ModelPtr model_for_reader(uint64_t run, const std::string& schema);
+  ModelPtr model_for_reader(const SaveId& id, const checkpoint_wire::Request& request);
 
   LocalStore local_store_;
   Copier copier_;
@@ -40,7 +40,7 @@ class CheckpointServer {
   TransferWorker transfers_;
   uint64_t model_run_ = 0;
   ModelPtr model_;
-  std::map<uint64_t, ModelPtr> readers_models_;  ///< by run, from the schemas that readers have sent
+  std::map<SaveId, ModelPtr> readers_models_;  ///< by run, from the schemas that readers have sent
 };
 
 }  // namespace halo

@@ -22,6 +22,8 @@ const std::map<std::string, Written (*)(SavedRun&, const ExportOrder&, Workers&)
 struct ExportOptions {
   SourceOptions source;
   std::string format, out;
+  std::optional<std::string> table;
+  StepRange recorded_steps;
   std::vector<uint64_t> steps;
   bool all_steps = false, split = false, with_past = false;
   Selection selection;
@@ -121,7 +123,30 @@ fs::path main_file_of_split(const ExportOptions& options) {
   return folder / (options.format == "hdf5" ? "all.h5" : "all.vtkhdf");
 }
 
+void export_series(const ExportOptions& options) {
+  const std::map writers{std::pair{std::string("csv"), &export_series_csv},
+                         {"vtkhdf", &export_series_vtkhdf},
+                         {"stream", &export_series_stream}};
+  if (!writers.contains(options.format)) throw BadInput("--table needs --format csv, vtkhdf or stream");
+  if (options.steps.size() > 1)
+    throw BadInput("with --table, give one --step, or --first-step and --last-step");
+  const StepRange steps =
+      options.steps.empty() ? options.recorded_steps : StepRange{options.steps[0], options.steps[0]};
+  if (steps.first > steps.last) throw BadInput("--first-step must not be after --last-step");
+  const OpenedRun run(options.source);
+  run.saved()->use_threads(options.threads);
+  const RecordedSeries series(*run.saved(), *options.table, selection_of(options), steps);
+  if (!options.steps.empty() && series.steps().empty())
+    throw BadInput(fmt::format("'{}' was not recorded at step {}, or no later step is saved", *options.table,
+                               steps.first));
+  const OutputLock lock(options.out);
+  Workers workers(options.threads);
+  fmt::print(stderr, "Wrote {}\n", writers.at(options.format)(series, options.out, workers).at(0).string());
+  run.report_faults();
+}
+
 void export_run(const ExportOptions& options) {
+  if (options.table) return export_series(options);
   const Selection selection = selection_of(options);
   OpenedRun run(options.source, /*with_history=*/options.format == "observables");
   require_named_fields(options.links, *run.saved());
@@ -168,6 +193,18 @@ void add_selection(CLI::App& command, ExportOptions& options) {
   }
 }
 
+void add_recorded(CLI::App& command, ExportOptions& options) {
+  const std::string group = "What the run has recorded, in place of a saved step";
+  command.add_option("--table", options.table, "frames, births, deaths, or one of the model's tables")
+      ->type_name("NAME")
+      ->excludes("--split", "--with-past")
+      ->group(group);
+  for (CLI::Option* option :
+       {add_number(command, "--first-step", options.recorded_steps.first, "Only from this step on"),
+        add_number(command, "--last-step", options.recorded_steps.last, "Only up to this one")})
+    option->needs("--table")->excludes("--step")->group(group);
+}
+
 void add_links(CLI::App& command, LinkFields& links) {
   const std::string group = "Fields that make agents a tree, for swc and vtkhdf";
   const auto add_field = [&](const char* name, std::string& field, const char* help) {
@@ -187,7 +224,7 @@ void add_links(CLI::App& command, LinkFields& links) {
 
 void add_export_command(CLI::App& app) {
   auto [command, options] =
-      add_command(app, "export", "Write a saved step, or the observables, for other tools",
+      add_command(app, "export", "Write a saved step, the observables or a recording, for other tools",
                   "halo export runs/a --format vtkhdf --all-steps --out tissue.vtkhdf", export_run);
   options.source.add_to(command);
   command.add_option("--format", options.format, "See docs/files.md")
@@ -213,6 +250,7 @@ void add_export_command(CLI::App& app) {
   command.add_flag("--split", options.split, "Have the nodes write a folder of files, which open as one");
   add_number(command, "--threads", options.threads, "To convert with (default: all cores)", 1, most_threads);
   add_selection(command, options);
+  add_recorded(command, options);
   add_links(command, options.links);
 }
 

@@ -6,6 +6,8 @@
 #include "cli/event_printer.hpp"
 #include "cli/options/run_options.hpp"
 #include "model/load.hpp"
+#include "output/recorded/archived.hpp"
+#include "recording/options.hpp"
 #include "reference/reference.hpp"
 
 namespace halo::cli {
@@ -16,6 +18,7 @@ constexpr auto progress_interval = std::chrono::milliseconds(250);
 
 struct ReferenceOptions {
   ScenarioOptions scenario;
+  std::string record_to;
   bool json = false;
 };
 
@@ -103,14 +106,25 @@ void run_reference(const ReferenceOptions& options) {
     }
   }
 
+  std::optional<RecordingArchive> recording;
+  if (!options.record_to.empty()) {
+    if (!definition.has_recording())
+      throw BadInput("--record-to needs --frames, --lineage, or a model with tables");
+    reference.record(plan_recording(scenario.model->world, definition.recording()));
+    recording.emplace(options.record_to, definition, scenario.plugin);
+    recording->add(definition.first_step(), reference.take_recorded());
+  }
+
   printer.expect(definition);
   ReferenceRun run(reference, printer);
   for (uint64_t step = definition.first_step() + 1; step <= definition.steps(); ++step) {
     run.step();
+    if (recording) recording->add(step, reference.take_recorded());
     if (reference.ended()) break;
     const bool would_save = definition.save_every() != 0 && step % definition.save_every() == 0;
     if (would_save && step != definition.steps()) run.report_state();
   }
+  if (recording) recording->finish();
   run.finish();
 }
 
@@ -121,6 +135,10 @@ void add_reference_command(CLI::App& app) {
       add_command(app, "reference", "Run the plain single-threaded program that every run must equal",
                   "halo reference epidemic --seed 1 --steps 1000", run_reference);
   options.scenario.add_to(command);
+  command
+      .add_option("--record-to", options.record_to,
+                  "A new folder for what is recorded; without it, nothing is")
+      ->type_name("DIR");
   add_json_flag(command, options.json);
 }
 

@@ -6,6 +6,7 @@
 #include "cli/commands/commands.hpp"
 #include "cli/opened_run.hpp"
 #include "cli/options/sample_options.hpp"
+#include "cluster/metadata_file.hpp"
 #include "output/verify.hpp"
 
 namespace halo::cli {
@@ -21,9 +22,11 @@ struct VerifyOptions {
 void print(const Verdict& verdict, bool json) {
   const Manifest* state = verdict.state;
   const std::string subject =
-      state == nullptr ? "The model and the history" : fmt::format("Step {}", state->id.step);
+      state == nullptr ? "The model and the history"
+                       : fmt::format("{} {}", state->id.is_recording ? "The recording around step" : "Step",
+                                     state->id.step);
   for (const std::string& problem : verdict.problems) fmt::print(stderr, "{}: {}\n", subject, problem);
-  if (state == nullptr) return;
+  if (state == nullptr || state->id.is_recording) return;
   if (json) {
     const nlohmann::ordered_json event = {{"event", "verified"},
                                           {"step", state->id.step},
@@ -63,6 +66,10 @@ void verify(const VerifyOptions& options) {
     }
   };
   for (const SaveId& state : states) take(verdict_on(state));
+  const RunMetadata& metadata = run.metadata();
+  const uint64_t end_step = options.step ? *options.step + 1 : progress_of(metadata);
+  for (const RecordedSegment& segment : segments_in(metadata.recording(), metadata.id(), 0, end_step))
+    take(verdict_on(segment.id));
   // A save of the import's step stands for it only until the run goes on.
   const std::optional<SaveId> import = import_of(run.metadata());
   if (import && states.front() != import && states.front().step == import->step) {

@@ -171,11 +171,19 @@ bool ArchiveSeries::conclude_at(uint64_t step) {
   return true;
 }
 
+std::optional<fs::path> ArchiveSeries::latest_unlocked() const {
+  if (!latest_) return std::nullopt;
+  return archives_.contains(*latest_) ? archives_.at(*latest_) : latest_archive_in(folder_);
+}
+
+std::optional<fs::path> ArchiveSeries::latest() const {
+  const std::scoped_lock lock(mutex_);
+  return latest_unlocked();
+}
+
 std::optional<fs::path> ArchiveSeries::keep_latest() {
   const std::scoped_lock lock(mutex_);
-  if (!latest_) return std::nullopt;
-  std::optional<fs::path> archive =
-      archives_.contains(*latest_) ? archives_[*latest_] : latest_archive_in(folder_);
+  std::optional<fs::path> archive = latest_unlocked();
   if (archive) keep_for_good(*archive);
   return archive;
 }

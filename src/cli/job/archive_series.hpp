@@ -55,6 +55,7 @@ class ArchiveSeries {
   /// Moves `latest` as far as it may go.
   void advance();
   std::optional<uint64_t> latest_step() const;
+  std::optional<std::filesystem::path> latest() const;
   /// If `latest` has reached this step, deletes the periodic archives before it, keeps that one for good, and
   /// returns true.
   bool conclude_at(uint64_t step);
@@ -64,6 +65,7 @@ class ArchiveSeries {
 
  private:
   bool lacks_unlocked(uint64_t step) const;
+  std::optional<std::filesystem::path> latest_unlocked() const;
   void delete_superseded();
   void require_ownership() const;
 

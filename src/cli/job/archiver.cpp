@@ -9,6 +9,7 @@
 #include "cluster/coordinator/epochs/launch.hpp"
 #include "cluster/coordinator/epochs/model_supply.hpp"
 #include "output/archive.hpp"
+#include "output/recorded/archived.hpp"
 
 namespace halo::cli {
 namespace {
@@ -31,8 +32,12 @@ constexpr uint64_t silence_s = 30;
 constexpr Duration time_for_machines_to_return = 30s;
 
 /// The one place where a job turns a saved step into an archive.
-void make_archive(const OpenedRun& run, const Manifest& state, const fs::path& folder) {
-  write_archive(*run.saved(), state, folder);
+void make_archive(const OpenedRun& run, const Manifest& state, const fs::path& folder,
+                  const std::optional<fs::path>& latest) {
+  std::shared_ptr<SavedRun> earlier;
+  if (latest && run.saved()->definition().has_recording())
+    earlier = OpenedRun({.place = {.cluster = *latest}}).saved();
+  write_archive(*run.saved(), state, folder, earlier.get());
   for (const CopyFault& fault : run.saved()->faults())
     print_warning(fault.text() + "; another copy was read");
 }
@@ -111,6 +116,14 @@ void Archiver::note_if_stranded(uint64_t run, const ClusterStatus& status) {
     stranded_run_ = run;
 }
 
+/// The cluster would recompute it from the run's first state, and the archive is never further back.
+void Archiver::note_lost_recording(uint64_t run, const ClusterStatus& status) {
+  if (status.runs_size() != 1 || status.runs(0).run() != run) return;
+  if (!lacks_recording_since_ || lacks_recording_since_->first != run)
+    lacks_recording_since_ = {run, Clock::now()};
+  if (Clock::now() - lacks_recording_since_->second > time_for_machines_to_return) stranded_run_ = run;
+}
+
 std::optional<fs::path> Archiver::give_up(const RunStatus& run) {
   std::optional<fs::path> archive = series_of(run).keep_latest();
   const std::scoped_lock lock(mutex_);
@@ -132,7 +145,9 @@ void Archiver::work(const std::stop_token& stop) {
     try {
       for (const RunStatus& run : status->runs()) keep_up_with(run, stop);
       wait = status_period;
+      lacks_recording_since_.reset();
     } catch (const std::exception& error) {
+      if (dynamic_cast<const LostRecording*>(&error) != nullptr) note_lost_recording(own_run, *status);
       if (!stop.stop_requested()) tell_failure(error.what());
       wait = std::min(2 * wait, longest_pause);
     }
@@ -191,8 +206,8 @@ void Archiver::archive(uint64_t run, ArchiveSeries& series, std::optional<uint64
   const OpenedRun opened({.place = {.cluster = cluster_.cluster}, .run = run}, /*with_history=*/true);
   const Manifest& state = opened.saved()->state(step);
   series.expect(kept_steps_of(status_of(opened.saved()->metadata())));
-  const auto archive =
-      series.add(state.id.step, [&](const fs::path& folder) { make_archive(opened, state, folder); });
+  const auto archive = series.add(
+      state.id.step, [&](const fs::path& folder) { make_archive(opened, state, folder, series.latest()); });
   if (!archive) return;
   series.advance();
   std::fputs(fmt::format("Archived step {} as {}\n", state.id.step, archive->string()).c_str(), stderr);

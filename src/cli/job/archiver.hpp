@@ -46,7 +46,8 @@ class Archiver {
   std::optional<uint64_t> archived_step(const RunStatus& run) { return series_of(run).latest_step(); }
   /// The cluster has admitted this as the job's own run.
   void expect_run(uint64_t run) { own_run_ = run; }
-  /// Whether the cluster has lost that run, or has long lacked its model, or any state to start from.
+  /// Whether the cluster has lost that run, or has long lacked its model, any state to start from, or
+  /// something recorded that no archive has.
   bool is_stranded() const { return own_run_ != 0 && stranded_run_ == own_run_; }
   /// Archives no more of the run, which another is to replace. Returns the archive to go on from, if any.
   std::optional<std::filesystem::path> give_up(const RunStatus& run);
@@ -61,6 +62,7 @@ class Archiver {
   std::optional<ClusterStatus> status_or_recovery(const std::stop_token& stop);
   void keep_up_with(const RunStatus& run, const std::stop_token& stop);
   void note_if_stranded(uint64_t run, const ClusterStatus& status);
+  void note_lost_recording(uint64_t run, const ClusterStatus& status);
   bool is_given_up(const RunStatus& run) const;
   bool conclude(const RunStatus& run);
   void archive(uint64_t run, ArchiveSeries& series, std::optional<uint64_t> step);
@@ -74,6 +76,7 @@ class Archiver {
   // Only the thread uses these.
   bool has_answered_ = false;
   std::optional<Clock::time_point> lacks_state_since_;
+  std::optional<std::pair<uint64_t, Clock::time_point>> lacks_recording_since_;  ///< with the run
 
   mutable std::mutex mutex_;
   std::map<std::filesystem::path, ArchiveSeries> series_;  ///< by folder

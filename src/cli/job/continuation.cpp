@@ -143,6 +143,13 @@ class Comparison {
       refuse("another set of parameters", fmt::format("it has {}", fmt::join(differences, ", ")));
   }
 
+  /// Each archive has all that was recorded before it, in one layout.
+  void require_same_recording(const RunDefinition& run) const {
+    const std::string held = record_flags_of(archive_->definition());
+    if (archive_->definition().has_recording() && held != record_flags_of(run))
+      refuse("another recording", "it has " + (held.empty() ? "only the model's tables" : held));
+  }
+
   /// By its contents, or by its name once it is gone.
   void require_same_first_state(const ModelPtr& model) const {
     const fs::path path = first_state_in(asked_);
@@ -214,8 +221,11 @@ Submission continue_run(const ScenarioOptions& asked, const ScenarioOptions& nam
   ScenarioOptions rest = going_on_from(latest, asked.steps);
   if (!comparison.has_own_model()) rest.model.model = named.model.model;
   rest.save_every = asked.save_every;
+  rest.record = asked.record;
+  rest.record.continues_origin = true;
   Submission submission = rest.prepare(printer);
   comparison.require_same_first_state(submission.model);
+  comparison.require_same_recording(submission.definition);
   *submission.definition.mutable_job_origin() = comparison.origin();
   return submission;
 }

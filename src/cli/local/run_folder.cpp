@@ -14,6 +14,7 @@
 #include "checkpoint/splice.hpp"
 #include "cli/event_printer.hpp"
 #include "cli/local/folder_lock.hpp"
+#include "cli/options/record_options.hpp"
 #include "cluster/client/model_replacer.hpp"
 #include "cluster/metadata_merge.hpp"
 #include "keeper/keepers.hpp"
@@ -51,10 +52,10 @@ void rename_durably(const fs::path& from, const fs::path& to) {
   sync_path(to.parent_path());
 }
 
-/// The last step that was asked for, and those that are kept.
+/// The last step that was asked for, those that are kept, and what is recorded.
 std::string steps_text(const RunDefinition& run) {
   const std::set<uint64_t> kept(run.keep_steps().begin(), run.keep_steps().end());
-  return fmt::format("{} {} {}", asked_steps_of(run), kept, run.keep_every());
+  return fmt::format("{} {} {}{}", asked_steps_of(run), kept, run.keep_every(), record_flags_of(run));
 }
 
 /// What makes the states of two runs of one model differ, in words.
@@ -124,6 +125,7 @@ std::vector<Shard> files_of(const RunMetadata& metadata, std::vector<SaveId> sta
   std::vector<Shard> files = run.files().log_segments;
   files.push_back(run.files().model);
   if (metadata.has_imported()) states.push_back(*import_of(metadata));
+  std::ranges::copy(segments_of(metadata), std::back_inserter(states));
   for (const SaveId& state : states) {
     try {
       std::ranges::copy(run.listing(state).blobs, std::back_inserter(files));
@@ -352,7 +354,8 @@ void RunFolder::refuse(const Submission& wanted) const {
   const std::vector<std::string> differences = differences_from(wanted);
   std::string state = fmt::format(", with another {}.", fmt::join(differences, " and another "));
   if (differences.empty())
-    state = (holds_same(wanted) ? ". " : ", with another last step or other steps to keep. ") + advice();
+    state = (holds_same(wanted) ? ". " : ", with another last step or other steps to keep or record. ") +
+            advice();
   throw BadInput(
       fmt::format("{} already holds a run{} To start anew, choose another --dir, or give --overwrite.",
                   path_.string(), state));

@@ -218,6 +218,7 @@ void ScenarioOptions::add_to(CLI::App& command) {
              0, most_steps)
       ->group(start);
   add_import_flags(command, import_flags);
+  record.add_to(command);
 }
 
 ImportOptions ScenarioOptions::import_options() const {
@@ -245,6 +246,7 @@ Submission ScenarioOptions::prepare(EventPrinter& printer, Purpose purpose) cons
   definition.set_steps(steps);
   if (save_every) definition.set_save_every(*save_every);
   definition.set_engine_version(HALO_VERSION);
+  record.write_to(definition, submission.model->world, origin ? &origin->definition() : nullptr);
   if (origin) {
     const Manifest& state = origin->state(from_step);
     Import import = import_state(submission.model, origin, state, definition.seed());

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cli/options/model_options.hpp"
+#include "cli/options/record_options.hpp"
 #include "cluster/client/client.hpp"
 #include "output/import/import_options.hpp"
 
@@ -29,6 +30,7 @@ struct ScenarioOptions {
   std::vector<Address> from_via;  ///< this and the next: as in ClusterOptions, if `from` is a cluster
   std::optional<uint64_t> from_timeout_s;
   ImportOptions import_flags;
+  RecordFlags record;
 
   void add_to(CLI::App& command);
 

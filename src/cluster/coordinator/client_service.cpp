@@ -456,9 +456,11 @@ Response::Outcome ClientService::catalogue(const Held& held, const RunMetadata& 
     if (drains_.has_stand_ins(member)) drained.insert(name);
   }
   for (const ListingPtr& listing : listings) {
-    collector_.pin(held.client, listing->manifest.id);
+    if (!listing->manifest.id.is_recording) collector_.pin(held.client, listing->manifest.id);
     *listed.add_manifests() = replica_index_.for_reader(*listing, drained);
   }
+  if (const auto segment = last_segment_of(run); segment && !held.request.catalogue().has_state())
+    collector_.pin(held.client, *segment);
   const auto fill_in = [&](std::string& listing) {
     Shard blob = parse_shard(view_of(listing));
     replica_index_.locate(blob, drained);
@@ -491,6 +493,8 @@ CopyCount ClientService::least_copies(const RunMetadata& run) {
     least = least_of(least, count_of(replica_index_.holders_of(*blob), /*with_draining=*/true));
   if (run.has_imported()) least = least_of(least, replica_index_.count(*import_of(run)));
   for (const SaveId& save : saves_of(run)) least = least_of(least, replica_index_.count(save));
+  for (const RecordedSegment& segment : segments_in(run.recording(), run.id(), 0, progress_of(run)))
+    least = least_of(least, replica_index_.count(segment.id));
   return least;
 }
 

@@ -66,6 +66,8 @@ void RunScheduler::launch(EpochJob& job) {
       [this, &job, launch = std::move(*verdict.launch)]() mutable {
         const uint64_t number = context_.registry.metadata().epoch();
         context_.services.log("epoch {} {}", number, job.describe_launch(launch));
+        launch.records_from = first_step_to_record(*find_run(context_.registry.metadata(), job.run().id()),
+                                                   launch.opening.step, context_.replica_index);
         epoch_.emplace(context_.services, job.run(), number, std::move(launch), context_.changed);
         job_ = &job;
         membership_version_ = unanswered_calls_ = 0;
@@ -129,11 +131,17 @@ void RunScheduler::supervise() {
     // The replicas are nodes of the epoch, which would have ended had one of them restarted.
     context_.replica_index.credit(state->manifest.shards, context_.services.loop.now());
     test_links_if_calls_failed();
-    job_->take(*epoch_, std::move(*state));
-    if (!goes_on()) return;
+    lister_.emplace(context_.services, context_.replica_index, *epoch_, std::move(*state), context_.changed);
   }
+  if (lister_ && !lister_->failure().empty())
+    return fault("the manifest was not stored: " + lister_->failure());
+  if (std::optional<StoredState> state = lister_ ? lister_->advance(context_.registry) : std::nullopt) {
+    lister_.reset();
+    job_->take(*epoch_, std::move(*state));
+  }
+  if (!goes_on()) return;
   if (epoch_->fault()) return fault(context_.services.name, wire::FaultReport(*epoch_->fault()));
-  const bool held_up = job_->commit_taken(*epoch_) || (goes_on() && epoch_->is_holding());
+  const bool held_up = lister_ || job_->commit_taken(*epoch_) || (goes_on() && epoch_->is_holding());
   if (goes_on() &&
       stall_watch_.is_stalled(*epoch_, context_.membership, context_.services.loop.now(), held_up))
     fault(context_.services.name, unexplained_fault("all nodes were waiting"));
@@ -169,6 +177,7 @@ void RunScheduler::end_epoch() {
   context_.membership.note_epoch(std::move(ended));
   context_.membership.end_epoch(epoch_->number());
   epoch_->note_speeds(context_.membership.speeds());
+  lister_.reset();
   epoch_.reset();
   context_.changed();
 }

@@ -10,6 +10,7 @@
 #pragma once
 
 #include "cluster/coordinator/epochs/stall_watch.hpp"
+#include "cluster/coordinator/history/segment_lister.hpp"
 #include "cluster/coordinator/jobs/run_job.hpp"
 #include "cluster/coordinator/suspects/slow_nodes.hpp"
 
@@ -64,6 +65,7 @@ class RunScheduler final : EpochControl {
 
   EpochJob* job_ = nullptr;  ///< whose epoch is running
   std::optional<Epoch> epoch_;
+  std::optional<SegmentLister> lister_;  ///< has a stored state that the job has yet to take
   Sessions nodes_;
   uint64_t membership_version_ = 0;
   uint64_t unanswered_calls_ = 0;  ///< in this epoch, at its last save

@@ -13,6 +13,9 @@ constexpr Duration scan_period = 10s;
 KeepOrder decode(const wire::Housekeeping::Keep& keep) {
   KeepOrder order{.moment = wire::decode(keep.moment()), .blobs = {keep.blobs().begin(), keep.blobs().end()}};
   for (const SaveId& save : saves_in(keep.saves(), order.moment.run)) order.saves.insert(save);
+  for (const SaveId& segment : segment_ids_in(keep.recording(), order.moment.run))
+    order.saves.insert(segment);
+  for (const wire::SaveId& segment : keep.segments_being_read()) order.saves.insert(wire::decode(segment));
   std::set<SaveId> passed;
   for (const wire::SaveId& unannounced_checkpoint : keep.passed_unannounced_checkpoints())
     passed.insert(wire::decode(unannounced_checkpoint));

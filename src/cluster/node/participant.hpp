@@ -19,6 +19,7 @@
 #include "cluster/node/report_sender.hpp"
 #include "cluster/wire.hpp"
 #include "exchange/stepper.hpp"
+#include "recording/recorder.hpp"
 
 namespace halo {
 
@@ -98,6 +99,7 @@ class Participant {
   Redundancy redundancy_;  ///< of the latest save, as are the next three
   ReplicasPtr replicas_;
   bool saves_globals_ = false;
+  bool repeats_segment_ = false;
   std::optional<std::vector<std::string>> places_;  ///< of the next save, if the plan names them
   std::vector<uint32_t> last_resorts_;              ///< places among those replicas
   Address coordinator_;
@@ -130,6 +132,7 @@ class Participant {
 
   LinkWatch link_watch_;
   std::optional<ReportSender> report_sender_;
+  std::optional<Recorder> recorder_;
   std::optional<Stepper> stepper_;
   CheckpointStore::JobPtr restoring_;
   std::unique_ptr<CheckpointStore::Saving> saving_;

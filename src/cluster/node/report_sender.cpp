@@ -124,8 +124,11 @@ void ReportSender::add_load_report(uint64_t step, ByteView summary) {
   send();
 }
 
-void ReportSender::add_save(const Manifest& manifest, uint64_t memory_bytes) {
+void ReportSender::add_save(const Manifest& manifest, uint64_t memory_bytes,
+                            const std::optional<RecordedPart>& recorded) {
   wire::Report::SavePart& part = *batch_.add_parts();
+  if (recorded) part.set_recorded(string_of(recorded->manifest.serialise()));
+  part.set_holds_recorded(recorded && recorded->is_held);
   part.set_node(place_.self);
   part.set_manifest(string_of(manifest.serialise()));
   part.set_memory_bytes(memory_bytes);

@@ -4,6 +4,7 @@
 #include "cluster/services.hpp"
 #include "cluster/topology.hpp"
 #include "exchange/stepper.hpp"
+#include "recording/recorder.hpp"
 
 namespace halo {
 
@@ -31,7 +32,8 @@ class ReportSender {
 
   void add_step(StepReport report);
   void add_load_report(uint64_t step, ByteView summary);
-  void add_save(const Manifest& part, uint64_t memory_bytes);
+  void add_save(const Manifest& part, uint64_t memory_bytes,
+                const std::optional<RecordedPart>& recorded = {});
   /// Takes a child's report. Throws Corrupt.
   void relay(const wire::Report& report);
 

@@ -6,7 +6,7 @@
 
 #include <filesystem>
 
-#include "output/tables/selection.hpp"
+#include "output/recorded/series.hpp"
 
 namespace halo {
 
@@ -50,5 +50,12 @@ Written export_swc(SavedRun& run, const ExportOrder& order, Workers& workers);
 Written export_stream(SavedRun& run, const ExportOrder& order, Workers& workers);
 /// The ledger and the observables of every step up to the state's, as CSV.
 Written export_observables(SavedRun& run, const ExportOrder& order, Workers& workers);
+
+// The same three formats for what was recorded. Each writes only `out`.
+Written export_series_csv(const RecordedSeries& series, const std::filesystem::path& out, Workers& workers);
+Written export_series_vtkhdf(const RecordedSeries& series, const std::filesystem::path& out,
+                             Workers& workers);
+Written export_series_stream(const RecordedSeries& series, const std::filesystem::path& out,
+                             Workers& workers);
 
 }  // namespace halo

@@ -173,6 +173,20 @@ Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers) {
   return PendingPath::commit_together(files);
 }
 
+Written export_series_csv(const RecordedSeries& series, const std::filesystem::path& out, Workers& workers) {
+  Sheet sheet(Table::Group::agents, out, /*is_behind_link=*/false);
+  for (size_t number = 0; const Table& table : series.tables()) sheet.add(table, number++);
+  sheet.write(sheet.header());
+  series.scan([&](const Rows& rows, uint64_t) {
+    const auto steps = series.by_step(rows);
+    std::vector<std::string> texts(steps.size());
+    workers.for_each(steps.size(),
+                     [&](size_t step, size_t) { texts[step] = sheet.lines(steps[step].second); });
+    for (const std::string& text : texts) sheet.write(text);
+  });
+  return PendingPath::commit_together({&sheet.close()});
+}
+
 Written export_observables(SavedRun& run, const ExportOrder& order, Workers&) {
   OutputFile file(order.out);
   ObservablesCsv csv([&](std::string_view text) { file.write(text); });

@@ -27,6 +27,24 @@ nlohmann::ordered_json describe_columns(const Table& kind) {
   return {{"name", kind.name}, {"fields", fields}};
 }
 
+nlohmann::ordered_json describe_kinds(const std::vector<Table>& kinds) {
+  auto described = nlohmann::ordered_json::array();
+  for (const Table& kind : kinds) described.push_back(describe_columns(kind));
+  return described;
+}
+
+Bytes batches_of(const std::vector<Table>& kinds, const Rows& rows) {
+  Bytes batches;
+  for (size_t number = 0; number < kinds.size(); ++number) {
+    const Table& kind = kinds[number];
+    const Bytes& bytes = rows.of_table[number];
+    if (bytes.empty()) continue;
+    batches.append(view_of(json_line({{"kind", kind.name}, {"rows", bytes.size() / kind.row_bytes}})));
+    for (const Field& field : kind.fields) batches.append(hdf5::gather(bytes, kind.row_bytes, field));
+  }
+  return batches;
+}
+
 }  // namespace
 
 Written export_stream(SavedRun& run, const ExportOrder& order, Workers& workers) {
@@ -34,21 +52,27 @@ Written export_stream(SavedRun& run, const ExportOrder& order, Workers& workers)
   selection.groups = {Table::Group::agents};
   const std::vector<Table> kinds = chosen_tables(run.model()->world, selection);
   const Manifest& state = *order.states.at(0);
-  auto described = nlohmann::ordered_json::array();
-  for (const Table& kind : kinds) described.push_back(describe_columns(kind));
-
   OutputFile file(order.out);
-  file.write(json_line({{"step", state.id.step}, {"kinds", described}}));
+  file.write(json_line({{"step", state.id.step}, {"kinds", describe_kinds(kinds)}}));
   scan(run, state, selection, workers, [&](const Rows& rows) {
-    Bytes batches;
-    for (size_t number = 0; number < kinds.size(); ++number) {
-      const Table& kind = kinds[number];
-      const Bytes& bytes = rows.of_table[number];
-      if (bytes.empty()) continue;
-      batches.append(view_of(json_line({{"kind", kind.name}, {"rows", bytes.size() / kind.row_bytes}})));
-      for (const Field& field : kind.fields) batches.append(hdf5::gather(bytes, kind.row_bytes, field));
-    }
-    return [&file, batches = std::move(batches)] { file.write(text_of(batches)); };
+    return [&file, batches = batches_of(kinds, rows)] { file.write(text_of(batches)); };
+  });
+  file.write(json_line({{"end", true}}));
+  return {file.commit()};
+}
+
+Written export_series_stream(const RecordedSeries& series, const std::filesystem::path& out, Workers&) {
+  nlohmann::ordered_json head{{"kinds", describe_kinds(series.tables())}};
+  for (size_t axis = 0; axis < 3; ++axis) {
+    head["size"].push_back(series.world().size[axis]);
+    head["periodic"].push_back(series.world().walls[axis] == Wall::periodic);
+  }
+  if (series.is_film()) head["steps"] = series.steps();
+  OutputFile file(out);
+  file.write(json_line(head));
+  series.scan([&](const Rows& rows, uint64_t last_step) {
+    file.write(text_of(batches_of(series.tables(), rows)));
+    file.write(json_line({{"through_step", last_step}}));
   });
   file.write(json_line({{"end", true}}));
   return {file.commit()};

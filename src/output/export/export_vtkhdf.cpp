@@ -152,6 +152,25 @@ std::unique_ptr<RowWriter> vtkhdf_part_writer(const std::filesystem::path& file,
   return std::make_unique<VtkPart>(file, std::move(tables));
 }
 
+Written export_series_vtkhdf(const RecordedSeries& series, const std::filesystem::path& out, Workers&) {
+  const std::vector<uint64_t> steps = series.steps();
+  if (steps.empty()) throw BadInput("none of those steps has been recorded and saved");
+  const AgentArrays arrays(series.tables());
+  VtkCells file(out, steps.size(), VtkCells::Cell::vertex, arrays.fields());
+  auto open = steps.begin();
+  const auto end_steps_before = [&](uint64_t step) {
+    while (open != steps.end() && *open < step) file.end_step(*open++);
+  };
+  series.scan([&](const Rows& some, uint64_t) {
+    for (const auto& [step, rows] : series.by_step(some)) {
+      end_steps_before(step);
+      arrays.convert(rows, file)();
+    }
+  });
+  end_steps_before(UINT64_MAX);
+  return PendingPath::commit_together({&file.close()});
+}
+
 Written export_vtkhdf(SavedRun& run, const ExportOrder& order, Workers& workers) {
   const World& world = run.model()->world;
   const size_t steps = order.states.size();

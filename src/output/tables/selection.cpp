@@ -1,37 +1,14 @@
 #include "output/tables/selection.hpp"
 
-#include <fmt/format.h>
-#include <fmt/ranges.h>
-
 #include <set>
 
-#include "base/checksum.hpp"
+#include "agents/chosen_names.hpp"
 
 namespace halo {
 namespace {
 
 constexpr size_t least_batch_bytes = size_t{32} << 20;
 constexpr size_t batch_bytes_of_thread = size_t{2} << 20;
-
-bool named(const std::vector<std::string>& names, const std::string& name) {
-  return names.empty() || std::ranges::count(names, name) != 0;
-}
-
-/// The names by which a field can be chosen: for "a.b.c", also those of the parts "a.b" and "a".
-std::vector<std::string> names_of(const Field& field) {
-  std::vector<std::string> names{field.name};
-  for (size_t dot = field.name.find('.'); dot != std::string::npos; dot = field.name.find('.', dot + 1))
-    names.push_back(field.name.substr(0, dot));
-  return names;
-}
-
-void check_names(const std::vector<std::string>& names, const std::set<std::string>& known,
-                 const char* what) {
-  for (const std::string& name : names) {
-    if (!known.contains(name))
-      throw BadInput(fmt::format("there is no {} '{}'; choose from {}", what, name, fmt::join(known, ", ")));
-  }
-}
 
 /// What the nodes are to send for these tables. Nothing if that has every field of every agent.
 std::optional<Thinning> thinning_for(const World& world, const std::vector<Table>& tables,
@@ -60,10 +37,6 @@ std::optional<Thinning> thinning_for(const World& world, const std::vector<Table
 
 }  // namespace
 
-bool in_sample(Id agent, double share) {
-  return share >= 1 || static_cast<double>(checksum(std::as_bytes(std::span(&agent, 1)))) * 0x1p-64 < share;
-}
-
 Box box_of_part(const World& world, const Selection& selection) {
   const Box within = intersection(selection.box, {{}, world.size});
   const Vec3 sides = within.size();
@@ -82,17 +55,14 @@ std::vector<Table> chosen_tables(const World& world, const Selection& selection)
   std::set<std::string> kinds, fields;
   for (Table& table : tables_of(world, Table::Group::agents)) {
     kinds.insert(table.name);
-    if (!named(selection.kinds, table.name)) continue;
-    for (const Field& field : table.fields)
-      std::ranges::copy(names_of(field), std::inserter(fields, fields.end()));
+    if (!is_chosen(selection.kinds, table.name)) continue;
     std::erase_if(table.fields, [&](const Field& field) {
-      const auto chosen = [&](const std::string& name) { return named(selection.fields, name); };
-      return field.offset >= sizeof(AgentHead) && std::ranges::none_of(names_of(field), chosen);
+      return !is_chosen(selection.fields, field, fields) && field.offset >= sizeof(AgentHead);
     });
     tables.push_back(std::move(table));
   }
-  check_names(selection.kinds, kinds, "kind");
-  check_names(selection.fields, fields, "field");
+  check_chosen(selection.kinds, kinds, "kind");
+  check_chosen(selection.fields, fields, "field");
   for (const Table::Group group : {Table::Group::messages, Table::Group::grids}) {
     if (group == Table::Group::messages && (!selection.kinds.empty() || selection.sample < 1)) continue;
     for (Table& table : tables_of(world, group)) tables.push_back(std::move(table));

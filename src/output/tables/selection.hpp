@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "agents/recorded/sample.hpp"
 #include "base/workers.hpp"
 #include "output/saved_run.hpp"
 #include "output/tables/table.hpp"
@@ -18,9 +19,6 @@ struct Selection {
   uint32_t part = 0, parts = 1;
   std::set<Table::Group> groups{all_groups.begin(), all_groups.end()};
 };
-
-/// Whether the agent is among a `share` of all.
-bool in_sample(Id agent, double share);
 
 /// A slab of the selection's box, across its longest side within the world. It must not depend on the shards:
 /// a step that is computed again has other ones.

@@ -39,7 +39,9 @@ export function offerChoices(cloud) {
 }
 
 export function offerFrames({ run }) {
-  frames = run?.frames ?? [];
+  const films = run?.films ?? [];
+  offer("film", [["", "saved steps"], ...films.map(({ name }) => [name, `the recorded ${name}`])], films[0]?.name ?? "");
+  frames = (films.find(({ name }) => name === byId("film").value) ?? run)?.frames ?? [];
   // A step that is no longer kept stays on the screen only if it got there.
   if (!frames.includes(chosenStep) && chosenStep !== shownStep) chosenStep = null;
   slider.parentElement.hidden = frames.length < 2;
@@ -50,7 +52,7 @@ export function offerFrames({ run }) {
 
 /** As the server takes them. */
 export function choices() {
-  const query = new URLSearchParams(["colour", "cut", "grid"].map((id) => [id, byId(id).value]));
+  const query = new URLSearchParams(["colour", "cut", "grid", "film"].map((id) => [id, byId(id).value]));
   for (const { checked, value } of kindBoxes()) if (!checked) query.append("hide", value);
   if (chosenStep !== null) query.set("step", chosenStep);
   return query.toString();
@@ -62,5 +64,6 @@ export function whenChosen(changed) {
     labelSlider();
     changed();
   });
+  byId("film").addEventListener("change", () => (chosenStep = null));
   byId("tissue").addEventListener("change", changed);
 }

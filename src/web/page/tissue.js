@@ -112,7 +112,8 @@ function redraw(fineness) {
 }
 
 function caption() {
-  const count = `${whole(cloud.x.length)} of the ${whole(cloud.agents)} agents of saved step ${whole(cloud.step)}`;
+  const source = cloud.film ? "recorded at" : "of saved";
+  const count = `${whole(cloud.x.length)} of the ${whole(cloud.agents)} agents ${source} step ${whole(cloud.step)}`;
   const axis = cloud.cut ? "xyz".indexOf(cloud.cut) : -1;
   const where = cloud.cut ? ` with ${cloud.cut} from ${brief(cloud.low[axis])} to ${brief(cloud.high[axis])}` : "";
   const share = cloud.share < 1 ? `a random ${brief(100 * cloud.share)}%` : "all";

@@ -55,6 +55,7 @@ class Shuffler final : public detail::Host {
   Vec3 gradient(uint32_t, const Vec3&) override { return {}; }
   void deposit(uint32_t, const Vec3&, double, double) override {}
   void observe(uint32_t, double) override {}
+  void record(size_t, uint32_t, std::span<const std::byte>) override {}
 
  private:
   std::vector<double> weights_;

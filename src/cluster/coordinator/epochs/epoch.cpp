@@ -86,6 +86,7 @@ Epoch::Epoch(const Services& services, const RunMetadata& run, uint64_t number, 
     feedback_.emplace(model_->world, first_step_, std::span<const GlobalValue>());
   if (launch.next_layout) balance_control_.change({first_step_ + 1, 1, launch.next_layout});
   vacate(launch.draining);
+  if (launch.records_from) begin_.set_records_from(*launch.records_from);
   wire::Begin begin = begin_message(begin_, services, launch);
   wire::Plan first;
   if (saves_first_state(run, launch)) plan_save(first, first_step_);
@@ -222,6 +223,12 @@ void Epoch::add_part(const wire::Report::SavePart& part) {
       manifest.id != save_->state.manifest.id) {
     throw Corrupt("a node reported a save that was not planned");
   }
+  if (std::optional<Manifest>& segment = save_->state.recorded) {
+    const Manifest recorded = Manifest::parse(view_of(part.recorded()));
+    if (recorded.id != segment->id) throw Corrupt("a node has recorded other steps than were planned");
+    segment->merge(recorded);
+    if (!part.holds_recorded()) held_from_.reset();
+  }
   save_->state.manifest.merge(manifest);
   save_->state.ownership.set_memory_bytes(static_cast<int>(save_->topology->place_of(part.node())),
                                           part.memory_bytes());
@@ -305,7 +312,7 @@ wire::Plan Epoch::next_plan() {
   const double seconds_left = static_cast<double>(final_step_ - from_step) * run_ahead_window_.step_seconds();
   const bool holds_next = holds_at(from_step + 1);
   const bool is_due = schedule_.is_due(time_of_planned_step(), seconds_left);
-  const bool stores_now = needs_unannounced_checkpoint() ||
+  const bool stores_now = needs_unannounced_checkpoint() || stored_step_ < vacated_step_ ||
                           (is_due && names_interval_ && !save_ && !follows_failed_save_ && has_ample_room());
   const bool save_now = halting_ || wants_save_ || ((holds_next || is_due) && !names_interval_);
   const uint64_t wanted_step = look_ahead(step_to_plan());
@@ -352,6 +359,12 @@ void Epoch::plan_save(wire::Plan& plan, uint64_t step) {
                topology_->size()};
   save_cost_.begin();
   save_->state.manifest.id = {run_, step, number_};
+  if (begin_.has_records_from() && begin_.records_from() <= step) {
+    save_->state.recorded = Manifest{{run_, begin_.records_from(), number_, /*is_recording=*/true}};
+    plan.set_repeats_segment(held_from_.has_value());
+    held_from_ = save_->state.recorded_from = held_from_.value_or(begin_.records_from());
+    begin_.set_records_from(step + 1);
+  }
   for (const std::string& name : node_names()) {
     save_->state.ownership.add_nodes(name);
     save_->state.ownership.add_memory_bytes(0);

@@ -89,6 +89,8 @@ class Epoch {
   bool has_resized() const { return balance_control_.has_resized(); }
   /// Those that have given it up, if they can be removed now.
   std::vector<std::string> vacated_nodes() const;
+  /// Whether all that those have recorded is stored. If not, it plans a save.
+  bool has_rows_of(const std::vector<std::string>& vacated);
   /// `team` has the present nodes and then new ones, or lacks some that are vacated.
   void change_nodes(Team team);
   /// Gives out, once, the removed nodes on which nothing depends any longer, and has the others hang up on
@@ -176,7 +178,10 @@ class Epoch {
   std::optional<Save> save_;
   uint64_t stored_step_ = first_step_;  ///< of the last save that was released
   std::optional<uint64_t>
-      unannounced_checkpoint_from_;  ///< newcomers are waiting for a save of this step or a later one
+      unannounced_checkpoint_from_;   ///< newcomers are waiting for a save of this step or a later one
+  std::vector<std::string> vacated_;  ///< these nodes have recorded nothing after `vacated_step_`
+  uint64_t vacated_step_ = 0;
+  std::optional<uint64_t> held_from_;  ///< the first step of the last segment, if every node holds its part
   bool halting_ = false, wants_save_ = false;
   const uint64_t pause_step_;
   bool awaits_room_;

@@ -46,6 +46,7 @@ void Epoch::vacate(const std::set<std::string>& names, bool hurried) {
   for (const NodeIndex node : topology_->nodes()) {
     if (names.contains(topology_->replica_of(node).name)) nodes.insert(node);
   }
+  if (nodes != balance_control_.leaving()) vacated_.clear();
   balance_control_.vacate(std::move(nodes));
 }
 
@@ -112,6 +113,12 @@ std::vector<std::string> Epoch::vacated_nodes() const {
   return names;
 }
 
+bool Epoch::has_rows_of(const std::vector<std::string>& vacated) {
+  if (begin_.has_records_from() && std::exchange(vacated_, vacated) != vacated)
+    vacated_step_ = *reached_step_;
+  return stored_step_ >= vacated_step_;
+}
+
 wire::Plan Epoch::plan_of_no_steps() const {
   wire::Plan plan;
   plan.set_epoch(number_);
@@ -127,6 +134,8 @@ void Epoch::change_nodes(Team team) {
       earlier_->followed_by(planned_step_ + 1, nodes, team.replicas, team.redundancy.copies));
   replicas_ = topology_->replicas();
   places_.clear();
+  vacated_.clear();
+  if (nodes < earlier_->size()) held_from_.reset();
   merger_.change_sources(topology_->first_step(), topology_->children_of(std::nullopt));
   save_cost_.set_nodes(team.capacities, topology_->copies(), topology_->is_on_one_machine());
   memory_budget_ = memory_of(team.capacities);

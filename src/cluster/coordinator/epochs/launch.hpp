@@ -17,7 +17,9 @@ inline constexpr const char* awaiting_import =
 /// A state whose every shard is synced with the run's redundancy.
 struct StoredState {
   Manifest manifest;
-  uint64_t agents = 0;  ///< by the ledger
+  std::optional<Manifest> recorded;  ///< the segment that ends with it, until that is listed
+  uint64_t recorded_from = 0;        ///< the first step in that
+  uint64_t agents = 0;               ///< by the ledger
   CopyCount copies;
   Ownership ownership;
   Pages pages;                             ///< of the steps since the last saved step
@@ -100,8 +102,9 @@ struct Launch {
   std::optional<uint64_t> pause_step;
   bool awaits_room = false;  ///< see Epoch::awaits_room
   bool follows_failed_save = false;
-  double share_of_forecast = 1;  ///< see SaveSchedule
-  std::string lack;              ///< why the state does not fit, if it does not
+  double share_of_forecast = 1;          ///< see SaveSchedule
+  std::string lack;                      ///< why the state does not fit, if it does not
+  std::optional<uint64_t> records_from;  ///< see wire::Begin
 };
 
 Launch prepare_launch(const Model& model, const RunMetadata& run, const WorkerSet& worker_set, Source source,

@@ -84,7 +84,7 @@ bool Resizer::admit(const RunMetadata& run, Epoch& epoch, Sessions& nodes) {
 /// The last node takes each place that falls free, so that few links of the tree change.
 void Resizer::retire(const RunMetadata& run, Epoch& epoch) {
   const std::vector<std::string> vacated = epoch.vacated_nodes();
-  if (vacated.empty()) return;
+  if (vacated.empty() || !epoch.has_rows_of(vacated)) return;
   std::vector<std::string> names = epoch.node_names();
   for (const std::string& name : vacated) {
     std::swap(*std::ranges::find(names, name), names.back());

@@ -304,7 +304,7 @@ void ReplicaIndex::recount(Group& group) const {
 std::vector<SaveId> ReplicaIndex::stored_states(uint64_t run) const {
   std::vector<SaveId> states;
   for (auto group = groups_.lower_bound({run}); group != groups_.end() && group->first.run == run; ++group) {
-    if (group->second.summary.has_shards) states.push_back(group->first);
+    if (group->second.summary.has_shards && !group->first.is_recording) states.push_back(group->first);
   }
   return states;
 }

@@ -10,6 +10,7 @@ Draft::Draft(const RunMetadata& run, Gap gap) : run_(run.id()), gap_(std::move(g
     content_ = read_outline(run.history().log_segments(*gap_.log_segment), step_);
   } else {
     content_.add_events()->mutable_saved()->set_step(step_);
+    if (gap_.recorded_from) step_ = std::max(*gap_.recorded_from, run.definition().first_step() + 1) - 1;
   }
   skip_recoveries();
 }

@@ -12,6 +12,8 @@ struct Gap {
   uint64_t step = 0;               ///< the save's, or the log segment's last
   /// Whether no member has a state to recompute it from: neither an earlier save, nor the run's import.
   bool lacks_source = false;
+  std::optional<uint64_t>
+      recorded_from;  ///< for a segment of the recording: its first step, and `step` its last
 };
 
 class Draft {

@@ -1,5 +1,7 @@
 #include "cluster/coordinator/history/gap_finder.hpp"
 
+#include "cluster/metadata_file.hpp"
+
 namespace halo {
 
 Gap log_segment_gap(const RunMetadata& run, int log_segment) {
@@ -18,6 +20,10 @@ std::vector<Gap> gaps_in(const RunMetadata& run, ReplicaIndex& index) {
   for (const SaveId& save : saves) {
     if (!index.is_whole(save) && (run.phase() != RUN_ACTIVE || save != saves.back()))
       gaps.push_back({name_prefix(save), std::nullopt, save.step});
+  }
+  for (const auto& [id, first, last] : segments_in(run.recording(), run.id(), 0, progress_of(run))) {
+    if (!index.is_whole(id))
+      gaps.push_back({.listing = name_prefix(id), .step = last, .recorded_from = first});
   }
   if (gaps.empty() || !run.has_imported() || index.is_whole(*import_of(run))) return gaps;
   if (run.has_previous_save()) saves.push_back(*previous_save_of(run));

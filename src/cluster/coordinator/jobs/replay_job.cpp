@@ -16,6 +16,7 @@ constexpr Duration longest_pause = 10min;
 constexpr const char* impure = "the model does not give the same results again";
 
 std::string words_for(const Gap& gap) {
+  if (gap.recorded_from) return fmt::format("part of what was recorded up to step {}", gap.step);
   return fmt::format("{} step {}", gap.log_segment ? "the history up to" : "part of saved", gap.step);
 }
 
@@ -161,7 +162,11 @@ bool ReplayJob::prepare() {
   }
   if (!draft_->is_complete()) return true;
   const RunMetadata& run = *find_run(registry_.metadata(), draft_->run());
-  draft_->gap().log_segment ? store_log_segment(run) : replace_save(run);
+  if (draft_->gap().recorded_from) {
+    commit([](RunMetadata&) {});  // The scheduler has listed the segment.
+  } else {
+    draft_->gap().log_segment ? store_log_segment(run) : replace_save(run);
+  }
   return false;
 }
 

@@ -74,6 +74,7 @@ std::vector<Want> wanted(const Metadata& metadata, const std::set<SaveId>& in_us
     const std::optional<SaveId> last = last_save_of(*run), previous = previous_save_of(*run);
     if (last) add(*last, kept, previous);
     for (const SaveId& save : saves) add(save, kept);
+    for (const SaveId& segment : segments_of(*run)) add(segment, kept);
     for (const SaveId& spare : spares_of(*run)) {
       const auto save = std::ranges::find(saves, spare.step, &SaveId::step);
       if (save != saves.end() && !is_whole(*save)) add(spare, kept);

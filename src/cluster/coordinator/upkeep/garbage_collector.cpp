@@ -105,13 +105,16 @@ void GarbageCollector::keep_house() {
     wire::Housekeeping::Keep& keep = *housekeeping.add_keep();
     *keep.mutable_versions() = run.versions();
     keep.set_progress(progress_of(run));
+    if (run.has_recording()) *keep.mutable_recording() = run.recording();
     *keep.mutable_closed_epochs() = run.closed_epochs();
     *keep.mutable_moment() = wire::encode(moment);
     for (const SaveId& save : all_saves_of(run)) append(*keep.mutable_saves(), save);
     std::vector<std::optional<SaveId>> in_use{held_, replayed_};
     in_use.insert(in_use.end(), being_read_.begin(), being_read_.end());
     for (const std::optional<SaveId>& save : in_use) {
-      if (save && save->run == run.id()) append(*keep.mutable_saves(), *save);
+      if (!save || save->run != run.id()) continue;
+      if (save->is_recording) *keep.add_segments_being_read() = wire::encode(*save);
+      if (!save->is_recording) append(*keep.mutable_saves(), *save);
     }
     for (const SaveId& save : passed_) {
       if (save.run == run.id()) *keep.add_passed_unannounced_checkpoints() = wire::encode(save);

@@ -1,0 +1,137 @@
+#include "recording/recorder.hpp"
+
+namespace halo {
+
+/// The save of a state, together with that of the segment which ends there.
+class Recorder::JointSave final : public CheckpointStore::Saving {
+ public:
+  JointSave(Recorder& recorder, SaveOrder order, Done done)
+      : step(order.id.step), recorder_(recorder), done_(std::move(done)) {
+    recorder_.save_ = this;
+    state_ = recorder.store_.begin_save(std::move(order), [this](SaveResult result) {
+      result_ = std::move(result);
+      end_if_done();
+    });
+  }
+  ~JointSave() override {
+    if (recorder_.save_ == this) recorder_.save_ = nullptr;
+  }
+
+  void take(std::unique_ptr<Part> segment) {
+    segment_ = std::move(segment);
+    segment_->ended = [this] { end_if_done(); };
+    if (is_hurried_) segment_->saving->hurry();
+    segment_->saving->finish();
+  }
+
+  void add(CompressedChunk chunk, std::function<void()> freed) override {
+    state_->add(std::move(chunk), std::move(freed));
+  }
+  void place_as(const SaveOrder& order) override { state_->place_as(order); }
+  void finish() override { state_->finish(); }
+  bool is_busy() const override { return state_->is_busy(); }
+  void hurry() override {
+    is_hurried_ = true;
+    state_->hurry();
+    if (segment_) segment_->saving->hurry();
+  }
+
+  const uint64_t step;
+
+ private:
+  /// `done_` may destroy this.
+  void end_if_done() {
+    if (!result_) return;
+    if (!result_->failure.empty()) return std::exchange(done_, {})(*std::exchange(result_, {}), std::nullopt);
+    if (!segment_ || !segment_->result) return;
+    SaveResult result = *std::exchange(result_, {});
+    result.failure = segment_->result->failure;
+    std::exchange(done_, {})(result, RecordedPart{std::move(segment_->result->part),
+                                                  segment_->bytes <= recorder_.most_held_bytes_});
+  }
+
+  Recorder& recorder_;
+  Done done_;
+  std::unique_ptr<CheckpointStore::Saving> state_;
+  std::optional<SaveResult> result_;
+  std::unique_ptr<Part> segment_;
+  bool is_hurried_ = false;
+};
+
+Recorder::Recorder(CheckpointStore& store, RecordPlanPtr plan, SaveOrder first, size_t most_held_bytes)
+    : store_(store),
+      plan_(std::move(plan)),
+      order_(std::move(first)),
+      rows_(plan_.get()),
+      most_held_bytes_(most_held_bytes) {
+  order_.id.is_recording = true;
+  order_.model = plan_ ? plan_->model : nullptr;
+  order_.most_shards = 1;  // Segments are all kept, and the coordinator indexes every shard.
+}
+
+void Recorder::add(uint64_t step, RecordedRows rows, std::function<void()> taken) {
+  if (!plan_ || step < order_.id.step) return taken();
+  added_step_ = step;
+  rows_.merge(std::move(rows));
+  store(rows_.take_chunks(/*with_rest=*/false));
+  waiting_.push_back(std::move(taken));
+  save_ != nullptr && save_->step == step ? end_segment() : release();
+}
+
+std::unique_ptr<CheckpointStore::Saving> Recorder::begin_save(SaveOrder order, bool repeats, Done done) {
+  if (!plan_ || order.id.step < order_.id.step) {
+    return store_.begin_save(
+        std::move(order), [done = std::move(done)](const SaveResult& result) { done(result, std::nullopt); });
+  }
+  if (!repeats) held_.clear();
+  order_.replicas = order.replicas;
+  order_.redundancy = order.redundancy;
+  order_.seconds = order.seconds;
+  order_.beside = order.beside;
+  auto save = std::make_unique<JointSave>(*this, std::move(order), std::move(done));
+  if (added_step_ == save->step) end_segment();
+  return save;
+}
+
+/// A part that fails early drops its rows. The next save then fails, and the epoch with it.
+Recorder::Part& Recorder::open_part() {
+  if (open_) return *open_;
+  open_ = std::make_unique<Part>();
+  open_->saving = store_.begin_save(order_, [this, part = open_.get()](SaveResult result) {
+    part->result = std::move(result);
+    part->ended ? std::exchange(part->ended, {})() : release();
+  });
+  return *open_;
+}
+
+void Recorder::store(std::vector<CompressedChunk> chunks) {
+  for (CompressedChunk& chunk : chunks) {
+    Part& part = open_part();
+    const size_t bytes = chunk.bytes.size();
+    part.unwritten_bytes += bytes;
+    part.bytes += bytes + sizeof(IndexEntry);
+    part.bytes <= most_held_bytes_ ? part.chunks.push_back(chunk) : part.chunks.clear();
+    part.saving->add(std::move(chunk), [this, &part, bytes] {
+      part.unwritten_bytes -= bytes;
+      release();
+    });
+  }
+}
+
+void Recorder::end_segment() {
+  open_part().saving->place_as(order_);
+  store(std::exchange(held_, {}));
+  store(rows_.take_chunks(/*with_rest=*/true));
+  held_ = std::move(open_->chunks);
+  order_.id.step = save_->step + 1;
+  order_.beside.reset();
+  std::exchange(save_, nullptr)->take(std::move(open_));
+  release();
+}
+
+void Recorder::release() {
+  if (open_ && !open_->result && open_->unwritten_bytes > order_.memory_bytes) return;
+  for (const std::function<void()>& taken : std::exchange(waiting_, {})) taken();
+}
+
+}  // namespace halo

@@ -1,0 +1,73 @@
+// Stores what one node records in one epoch, as its parts of segments (segments.hpp).
+//
+// Each save of a state ends the open segment, and is done only when both are synced. Until then the rows
+// wait in memory or, beyond a few megabytes, on the node's own disk. If the epoch ends first they are
+// dropped, since the next one computes those steps again.
+//
+// Segments are all kept, and a restart or a repair takes time for each file. So a node holds on to a part
+// that is small. If all nodes do, the next segment *repeats* those steps, and takes the place of the small
+// one.
+#pragma once
+
+#include <vector>
+
+#include "agents/recorded/rows.hpp"
+#include "checkpoint/checkpoint_store.hpp"
+
+namespace halo {
+
+/// One node's part of a segment.
+struct RecordedPart {
+  Manifest manifest;
+  bool is_held = false;
+};
+
+class Recorder {
+ public:
+  /// `recorded` is there if the save has ended a segment.
+  using Done = std::function<void(const SaveResult& state, const std::optional<RecordedPart>& recorded)>;
+
+  /// `first` is for the first segment: its id, this node's part, the bound on memory, and the replicas to use
+  /// until a save names others. With no `plan`, it only passes saves on to the store.
+  Recorder(CheckpointStore& store, RecordPlanPtr plan, SaveOrder first, size_t most_held_bytes);
+
+  /// Takes the rows of each step in turn, and drops those from before the first segment. `taken` is called in
+  /// the same order: at once, or when the disk has caught up. Holding the step's report back until then
+  /// bounds the memory, since nodes are let only so far ahead of their reports.
+  void add(uint64_t step, RecordedRows rows, std::function<void()> taken);
+
+  /// As CheckpointStore::begin_save. Call it before the rows of any later step are added. The result must not
+  /// outlive this. If the segment `repeats` the last, this node has held its part of that, or has had none.
+  std::unique_ptr<CheckpointStore::Saving> begin_save(SaveOrder order, bool repeats, Done done);
+
+  /// Whether steps are waiting for the disk.
+  bool is_busy() const { return !waiting_.empty(); }
+
+ private:
+  class JointSave;
+  struct Part {
+    std::unique_ptr<CheckpointStore::Saving> saving;
+    uint64_t bytes = 0, unwritten_bytes = 0;
+    std::vector<CompressedChunk> chunks;  ///< all of them, while it is small
+    std::optional<SaveResult> result;
+    std::function<void()> ended;
+  };
+
+  Part& open_part();
+  void store(std::vector<CompressedChunk> chunks);
+  void end_segment();
+  void release();
+
+  CheckpointStore& store_;
+  RecordPlanPtr plan_;
+  SaveOrder order_;  ///< of the open segment
+  RecordedRows rows_;
+  size_t most_held_bytes_;
+  std::vector<CompressedChunk> held_;  ///< of the last segment
+  std::optional<uint64_t> added_step_;
+  std::unique_ptr<Part> open_;
+  JointSave* save_ = nullptr;  ///< that will end the open segment
+  std::vector<std::function<void()>> waiting_;
+};
+
+}  // namespace halo
