@@ -53,6 +53,10 @@ SplitRecord::SplitRecord(const Schema& schema, const CellMap& map, std::span<con
   for (const detail::Field& field : fields) {
     if (field.visible) extend(visible_, {field.offset, field.visible_offset, field.bytes});
   }
+  for (uint32_t at = 0; at < visible_bytes_; ++at) {
+    if (std::ranges::none_of(visible_, [&](const Span& span) { return at - span.in_row < span.bytes; }))
+      visible_padding_.push_back(at);
+  }
 }
 
 void SplitRecord::extend(std::vector<Span>& spans, Span next) {
@@ -68,8 +72,9 @@ void SplitRecord::split(const std::byte* record, const detail::Columns& columns,
   for (const Span span : cold_) copy_span(cold + span.in_row, record + span.in_record, span.bytes);
   uint32_t* const hot = columns.hot;
   size_t at = detail::grouped_index(slot, 0, hot_.size());
+#pragma GCC unroll 4
   for (const uint32_t offset : hot_) std::memcpy(&hot[std::exchange(at, at + width)], record + offset, 4);
-  std::fill_n(visible, visible_bytes_, std::byte{});
+  for (const uint32_t at : visible_padding_) visible[at] = {};
   for (const Span span : visible_) copy_span(visible + span.in_row, record + span.in_record, span.bytes);
 }
 
@@ -80,6 +85,7 @@ void SplitRecord::join(const detail::Columns& columns, size_t slot, std::byte* r
   for (const Span span : cold_) copy_span(record + span.in_record, cold + span.in_row, span.bytes);
   const uint32_t* const hot = columns.hot;
   size_t at = detail::grouped_index(slot, 0, hot_.size());
+#pragma GCC unroll 4
   for (const uint32_t offset : hot_) std::memcpy(record + offset, &hot[std::exchange(at, at + width)], 4);
   // Last, since a private word may hold a stale copy of a visible field beside it.
   for (const Span span : visible_) copy_span(record + span.in_record, visible + span.in_row, span.bytes);

@@ -37,6 +37,7 @@ class SplitRecord {
   std::vector<WordPlace> places_;
   std::vector<uint32_t> hot_;  ///< where each is in the record
   std::vector<Span> cold_, visible_;
+  std::vector<uint32_t> visible_padding_;  ///< the bytes of a visible row that are no field's
 };
 
 }  // namespace halo::on_lanes

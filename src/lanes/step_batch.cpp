@@ -36,6 +36,11 @@ class BatchStep {
     before_.visible = const_cast<std::byte*>(batch.crowds[batch.kind].visible) +
                       size_t{batch.first} * schema_.visible_bytes;
     room.record.resize(schema_.bytes);
+    room.links_before.resize(link_count_);
+    one_.columns = {
+        .visible = batch.columns.visible, .cold = room.record.data(), .links = room.guesses.data()};
+    one_.ahead_first = detail::no_slot;
+    one_.next_positions = nullptr;
   }
 
   void run(Simd simd) {
@@ -145,6 +150,11 @@ class BatchStep {
       detail::prefetch(batch_.columns.cold, agent * kind_.record.cold_bytes(),
                        std::min(kind_.record.cold_bytes() + 63, 256U));
       detail::prefetch(batch_.crowds[batch_.kind].ids, (batch_.first + agent) * sizeof(Id));
+      // A plain rule checks each link word against the id at its end.
+      for (size_t link = 0; link < link_count_; ++link) {
+        if (const uint32_t word = kind_.link_word(batch_.columns, agent, link); word < detail::unknown_link)
+          detail::prefetch(crowd_of(word).ids, (word & detail::link_slot_mask) * sizeof(Id));
+      }
     }
   }
 
@@ -168,38 +178,39 @@ class BatchStep {
   void step_singly(size_t agent, detail::Host& host, bool is_trial = false) {
     std::byte* const record = room_.record.data();
     kind_.record.join(before_, agent, record);
-    const std::vector<LinkField>& links = kind_.links;
-    room_.links_before.clear();
-    for (const LinkField& link : links) room_.links_before.push_back(load<Id>(record + link.offset));
-    for (size_t word = 0; word < kind_.guesses.size(); ++word) {
-      room_.guesses[detail::grouped_index(agent, word, kind_.guesses.size())] =
-          word < links.size() ? kind_.link_word(batch_.columns, agent, word) : detail::unknown_link;
-    }
+    const LinkField* const links = kind_.links.data();
+    const size_t link_count = link_count_, guess_count = kind_.guesses.size();
+    uint32_t* const words = link_count != 0 ? &kind_.link_word(batch_.columns, agent, 0) : nullptr;
+    uint32_t* const guesses = &room_.guesses[detail::grouped_index(agent, 0, guess_count)];
+    Id* const ids_before = room_.links_before.data();
+    for (size_t link = 0; link < link_count; ++link) ids_before[link] = load<Id>(record + links[link].offset);
+    for (size_t word = 0; word < guess_count; ++word)
+      guesses[word * width] = word < link_count ? words[word * width] : detail::unknown_link;
 
-    detail::Batch one = batch_;
-    one.host = &host;
-    one.first_agent = agent;
-    one.count = agent + 1;
-    one.columns = {.visible = batch_.columns.visible, .cold = record, .links = room_.guesses.data()};
-    one.mostly_draws = false;
-    one.is_trial = is_trial;
-    one.ahead_first = detail::no_slot;
-    kind_.singly.step(world_, one, Simd::scalar);
+    one_.host = &host;
+    one_.first_agent = agent;
+    one_.count = agent + 1;
+    one_.mostly_draws = false;
+    one_.is_trial = is_trial;
+    kind_.singly.step(world_, one_, Simd::scalar);
     if (is_trial) return;
 
     kind_.record.split(record, batch_.columns, agent);
-    for (size_t link = 0; link < links.size(); ++link) {
+    for (size_t link = 0; link < link_count; ++link) {
       const auto id = load<Id>(record + links[link].offset);
-      uint32_t& word = kind_.link_word(batch_.columns, agent, link);
-      if (id != room_.links_before[link] || leads_to_vacant_slot(word))
+      uint32_t& word = words[link * width];
+      if (id != ids_before[link] || leads_to_vacant_slot(word))
         word = id ? detail::unknown_link : detail::no_link;
     }
   }
 
+  const detail::Crowd& crowd_of(uint32_t link_word) const {
+    return batch_.crowds[kind_.guesses[0].kinds[link_word >> detail::link_slot_bits]];
+  }
+
   bool leads_to_vacant_slot(uint32_t word) const {
     return word < detail::unknown_link &&
-           batch_.space.is_vacant(batch_.crowds[kind_.guesses[0].kinds[word >> detail::link_slot_bits]],
-                                  word & detail::link_slot_mask);
+           batch_.space.is_vacant(crowd_of(word), word & detail::link_slot_mask);
   }
 
   /// Notes what the lanes have done for these agents. It is stored in a copy of the group's columns, and read
@@ -254,7 +265,9 @@ class BatchStep {
   const Schema& schema_;
   detail::Batch& batch_;
   BatchRoom& room_;
-  detail::Columns before_;  ///< the batch's, with the visible fields that the step began with
+  detail::Columns before_;      ///< the batch's, with the visible fields that the step began with
+  detail::Batch one_ = batch_;  ///< for an agent that is stepped singly
+  const size_t link_count_ = kind_.links.size();
   std::array<uint8_t, detail::batch_agents> singles_;
   size_t single_count_ = 0;
 };
