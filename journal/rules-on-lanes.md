@@ -40,7 +40,7 @@ the stand-alone stepper did not: a seventh of the traffic, by our count.
 | `a && self.chance(p)`, which draws for all lanes but only for some single agents | `&&` and `\|\|` do not compile. We found no test on symbols that refused only the wrong uses |
 | Integer division by zero, a bad pair sum, a broken link, an exception | The lane leaves, and the plain rule decides |
 | **A plain variable that changes under a mask** | The trace. Lanes can branch only at `when`, so the rule is run with every set of bodies skipped, and the operations outside them must hash alike |
-| Code that asks for a number's type; two draws in one expression; a compiler's bug | Only the sampled check |
+| Code that asks for a number's type; two draws in one expression; a compiler's bug | Only the sampled check, [which was not enough](bugs/unsequenced-operands.md) |
 
 We first meant to prove a rule again only if the trace that enters all bodies had changed. But `float dose = fired ? 5 : 0; when(resistant, dose = 0)` has the same such trace before and after it fires. So a rule that reads the clock is proved in each step.
 
@@ -113,6 +113,5 @@ Highway would include `<math.h>`, which turns a model's `sqrt(a_float)` from a `
 
 ## What remains
 
-- The movers take twice the instructions of code that is written for one kind. Generating them in the plug-in would close some of that, for more compile time.
-- Visible fields that lanes never write could be held once.
+- The movers take twice the instructions of code that is written for one kind: see [movers.md](movers.md) and [compiled-traces.md](compiled-traces.md).
 - Grids are read lane by lane, so the rule of `clustering` stays plain. So do the rules of the cell library, which are mostly `exp` and `cbrt`.

@@ -1,0 +1,25 @@
+# Operands that lanes evaluate in the other order
+
+**The bug.** `self->mutant |= self.uniform() < rate * self.exponential()` gave one digest in the reference and another on lanes, with no error. g++ evaluates a built-in operator from the left,
+and an overloaded one from the right. C++ allows both. The sampled check compares results, and this one was nearly always `false` either way.
+
+| Option | |
+| --- | --- |
+| Make the orders equal | We found no flag or form of overloading that does it. Running the single agent on a one-lane number type would, but the rule would then no longer mean plain C++ |
+| Compare the lines of the draws | `noise() - noise()` draws twice on one line |
+| A temporary in each draw that lives to the end of the expression | It ends inside a helper |
+| Run singly whenever an effect may lie within an operand | A trace cannot see where statements end, so that is nearly every rule |
+| **Run singly if the right operand is a random temporary, and the left one draws after it** | Chosen. It gives the right answer, and a false alarm costs only speed |
+| **Try a group both ways with loaded dice** | Chosen, for the rest. Half of the random words become 0 or the greatest, so a rare chance comes up a quarter of the time. A difference fails the run by name |
+
+The first of those alone missed three forms: `jitter(1)[2]`, which gave a reference; a helper that draws but returns something else; and a helper that seldom changes a field which the other operand reads.
+
+**What remains:** such a helper whose effect is rare because of the *state*, and not of a draw or a `when`, is found only if the sample meets it.
+
+## Found with it
+
+| Bug | Now |
+| --- | --- |
+| `self->part = {}` gave zeros on lanes, and the part's initialisers singly. The run failed by name | A part on lanes is made from a plain one |
+| A loop on a plain flag that a `when` sets never ended in the trace, which enters every body | After 1,024 bodies, or a disagreement, coins decide. The first kind of rule runs singly, and the second is refused |
+| Four words were loaded from visible rows that are shorter, a race with a block that was filling the next slots. The extra words were never used | Such rows are read word by word |
