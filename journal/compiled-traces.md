@@ -50,5 +50,5 @@ We did not find out why, since that machine has no counters. Eight lanes in long
 
 ## Why it was not merged
 
-It replaces Highway's vectors with a compiler of our own, register allocator included, in a program whose point is the right bits. Over the tuned tables it gained 5 to 7% on a busy Zen 5.
+It replaces Highway's vectors with a compiler of our own, register allocator included, in a program whose point is the right bits. Over the tuned tables it gained 5 to 7% on a busy Zen 5, on small pages.
 It stands as a measure of what specialised movers can give, by any of the routes above.

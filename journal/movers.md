@@ -32,7 +32,7 @@ Those marked \* were timed on small pages by mistake, which overstates cache mis
 | Hot words and written rows asked for 3 groups ahead, not 16\* | 2% |
 | A link that only one lane has is broadcast, not gathered\* | 1% |
 | Signals on lanes, with a page's neighbours counted at once. Under one in 500 has a cone in range | 2% |
-| `clustering`, from all of these and gathers that read a word at a time\* | 10 to 13% |
+| `clustering`: a term's fields are gathered a word at a time for all pairs\* | 1.4% |
 | `cortex` with slow cones: the ids at the ends of a leaving agent's links are prefetched, and less is copied round its rule | 5% |
 
 Compiling `cortex` takes 1.31 times the processor time that it did in ae355da, in one trial.

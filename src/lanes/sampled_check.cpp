@@ -89,7 +89,7 @@ void RecordingHost::give_birth(size_t agent, uint32_t kind, Id child, Vec3 targe
 
 void RecordingHost::record(size_t agent, uint32_t table, ByteView row) {
   verdict_.actions.push_back(-1);
-  host_.record(agent, table, row);
+  if (!is_trial_) host_.record(agent, table, row);
 }
 
 void RecordingHost::deposit(uint32_t grid, const Vec3& position, double amount, double uptake) {

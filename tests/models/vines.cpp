@@ -190,6 +190,7 @@ struct Vines {
       const auto drawn = self.uniform();
       return 2 * drawn;
     };
+    // NOLINTNEXTLINE(misc-redundant-expression): each call draws
     if (mistake == Mistake::two_draws_in_a_helper) self->mood += noise() - noise() > 1.97;
     if (mistake == Mistake::two_draws_by_index) self->mood += self.jitter(1)[2] - self.uniform() > 0.98;
     const auto spend = [&] {
@@ -201,8 +202,10 @@ struct Vines {
 
     for (bool again = mistake == Mistake::loop_until_skipped; std::exchange(again, false);)
       self.when(self.chance(0.5), [&] { ++self->mood, again = true; });
-    for (bool done = mistake != Mistake::loop_until_entered; !done; ++self->mood)
-      self.when(self.chance(0.5), [&] { done = true; });
+    bool done = mistake != Mistake::loop_until_entered;
+    const auto finish = [&] { done = true; };
+    // NOLINTNEXTLINE(bugprone-infinite-loop): `finish` ends it
+    while (!done) self.when(self.chance(0.5), finish), ++self->mood;
   }
 };
 
