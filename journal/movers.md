@@ -34,6 +34,7 @@ Those marked \* were timed on small pages by mistake, which overstates cache mis
 | Signals on lanes, with a page's neighbours counted at once. Under one in 500 has a cone in range | 2% |
 | `clustering`: a term's fields are gathered a word at a time for all pairs\* | 1.4% |
 | `cortex` with slow cones: the ids at the ends of a leaving agent's links are prefetched, and less is copied round its rule | 5% |
+| `network`: in binary64 too, only long links get a nearest image, and one lane no gather | 2.8% |
 
 Compiling `cortex` takes 1.31 times the processor time that it did in ae355da, in one trial.
 

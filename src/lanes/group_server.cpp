@@ -28,7 +28,7 @@ void GroupServer::begin_batch(const World& world, const detail::Batch& batch, co
       std::min({world.radius, longest, 0.5 * space.period.x, 0.5 * space.period.y, 0.5 * space.period.z});
   const double side = std::max({world.size.x, world.size.y, world.size.z});
   const double near_units =
-      space.resolution == 0 ? 0 : std::min(near / space.resolution, UINT32_MAX - side / space.resolution);
+      space.resolution == 0 ? near : std::min(near / space.resolution, UINT32_MAX - side / space.resolution);
   constexpr double rounding = 1e-5;  // of a few operations on floats
   const auto plainly_near = static_cast<float>((1 - rounding) * near_units * std::max(near_units, 0.0));
   for (const Plan::Follow& follow : plan.follows) {
@@ -38,8 +38,7 @@ void GroupServer::begin_batch(const World& world, const detail::Batch& batch, co
     targets_.push_back({follow.line, follow.kind, &follow.moves, batch.crowds[follow.kind], space,
                         world.kinds[follow.kind].visible_bytes, choice << detail::link_slot_bits,
                         world.radius * world.radius, longest * longest, plainly_near,
-                        space.resolution != 0 && follow.moves.ids.empty() &&
-                            world.kinds[follow.kind].visible_bytes % 4 == 0});
+                        follow.moves.ids.empty() && world.kinds[follow.kind].visible_bytes % 4 == 0});
   }
 }
 

@@ -41,10 +41,10 @@ struct LinkTarget {
   uint32_t first_word = 0;  ///< that of slot 0
   /// A link is whole if its squared length is below the first, and no more than the second.
   double radius_squared = 0, longest_squared = 0;
-  /// In fixed point, a link is whole and crosses no wall if the squares of its differences in units, modulo
-  /// 2^32, add up to less in floats.
-  float plainly_near = 0;
-  bool suits_one_lane = false;  ///< it is in fixed point, and only whole words of the visible fields are read
+  /// A link is short enough, and crosses no wall, if the squares of its differences add up to less. In fixed
+  /// point those are in units, modulo 2^32, and are added as floats.
+  double plainly_near = 0;
+  bool suits_one_lane = false;  ///< only whole words of the visible fields are read
   uint32_t last_slot = (detail::unknown_link & detail::link_slot_mask) - 1;  ///< that a word can hold
 };
 

@@ -29,65 +29,31 @@ HWY_INLINE double* offsets_along(Cell* cells, size_t axis, size_t lane) {
   return doubles_in(cells + linked::offset + 2 * axis) + lane;
 }
 
-/// Fills the offsets of `long_part` lanes from the differences that `along(axis)` gives. Returns those whose
-/// links are too long.
-HWY_INLINE Bits take_nearest_images(const LinkTarget& target, const auto& along, Cell* cells, size_t lane) {
-  Doubles squared = hn::Zero(doubles);
-  HWY_UNROLL(3)
-  for (size_t axis = 0; axis < 3; ++axis) {
-    const Doubles period = hn::Set(doubles, target.space.period[axis]), half = period * hn::Set(doubles, 0.5);
-    Doubles offset = along(axis);
-    offset = hn::IfThenElse(offset > half, offset - period,
-                            hn::IfThenElse(offset < hn::Neg(half), offset + period, offset));
-    hn::Store(offset, doubles, offsets_along(cells, axis, lane));
-    squared += offset * offset;
-  }
-  const auto is_whole = hn::And(squared < hn::Set(doubles, target.radius_squared),
-                                squared <= hn::Set(doubles, target.longest_squared));
-  return bits_of(doubles, hn::Not(is_whole)) << lane;
-}
-
 // These fill the offsets, and take the lanes whose links are broken out of linked::is_there. `eighths`
 // has twice each slot.
-
-HWY_NOINLINE inline const Cell* follow_to_points(const LinkTarget& target, const Cell& eighths,
-                                                 Cell* own_cells, Cell* cells) noexcept {
-  std::array<Cell, 2> offsets;
-  for (size_t lane = 0; lane < width; lane += part)
-    RowsByOffset::note(get(eighths, lane), sizeof(detail::Point) / 2, offsets.data(), lane);
-  const RowsByOffset rows(target.crowd.positions, offsets.data());
-  Bits broken = 0;
-  HWY_UNROLL(4)
-  for (size_t lane = 0; lane < width; lane += long_part) {
-    const auto point = load_wide_rows(rows, lane);
-    const auto along = [&](size_t axis) HWY_ATTR {
-      return hn::BitCast(doubles, point[axis]) -
-             hn::Load(doubles, doubles_in(own_cells + own::position + 2 * axis) + lane);
-    };
-    broken |= bits_of(longs, hn::TestBit(point[3], hn::Set(longs, detail::vacant_mark))) << lane;
-    broken |= take_nearest_images(target, along, cells, lane);
-  }
-  cells[linked::is_there].words[0] &= ~broken;
-  return cells;
-}
 
 HWY_INLINE Vec3 measure_link(const LinkTarget& target, size_t slot, size_t lane, const Cell* own_cells,
                              Cell* cells) {
   const detail::Space& space = target.space;
-  const auto from = [&](size_t axis) { return space.resolution * own_cells[own::units + axis].words[lane]; };
+  const auto from = [&](size_t axis) {
+    return space.resolution != 0
+               ? space.resolution * own_cells[own::units + axis].words[lane]
+               : reinterpret_cast<const double*>(own_cells + own::position + 2 * axis)[lane];
+  };
   const Vec3 offset =
       nearest_image(space.position(target.crowd, slot) - Vec3{from(0), from(1), from(2)}, space.period);
   const double squared = dot(offset, offset);
-  if (!(squared < target.radius_squared && squared <= target.longest_squared))
+  if (space.is_vacant(target.crowd, slot) ||
+      !(squared < target.radius_squared && squared <= target.longest_squared))
     cells[linked::is_there].words[0] &= ~(Bits{1} << lane);
   return offset;
 }
 
-/// Only for the lanes in `far`, whose links are long or cross a wall.
-HWY_NOINLINE inline const Cell* follow_far(const LinkTarget& target, const Cell& eighths, Cell* own_cells,
-                                           Cell* cells, Bits far) noexcept {
-  for (; far != 0; far &= far - 1) {
-    const size_t lane = std::countr_zero(far);
+/// For `lanes`, whose links are long, cross a wall, or lead to a vacant slot.
+HWY_NOINLINE inline const Cell* follow_with_care(const LinkTarget& target, const Cell& eighths,
+                                                 Cell* own_cells, Cell* cells, Bits lanes) noexcept {
+  for (; lanes != 0; lanes &= lanes - 1) {
+    const size_t lane = std::countr_zero(lanes);
     const Vec3 offset = measure_link(target, eighths.words[lane] / 2, lane, own_cells, cells);
     for (size_t axis = 0; axis < 3; ++axis) *offsets_along(cells, axis, lane) = offset[axis];
   }
@@ -97,7 +63,6 @@ HWY_NOINLINE inline const Cell* follow_far(const LinkTarget& target, const Cell&
 /// Few agents have some links, such as a second daughter. If only one lane has, every lane gets its values.
 HWY_NOINLINE inline const Cell* follow_one(const LinkTarget& target, size_t slot, size_t lane,
                                            const Cell* own_cells, Cell* cells) noexcept {
-  if (target.space.is_vacant(target.crowd, slot)) cells[linked::is_there].words[0] = 0;
   const std::byte* const row = target.crowd.visible + slot * target.visible_bytes;
   const auto spread = [&](size_t offset, CellAt cell) HWY_ATTR {
     const Words word = hn::Set(words, halo::load<uint32_t>(row + offset));
@@ -116,17 +81,42 @@ HWY_NOINLINE inline const Cell* follow_one(const LinkTarget& target, size_t slot
   return cells;
 }
 
+HWY_NOINLINE inline const Cell* follow_to_points(const LinkTarget& target, const Cell& eighths,
+                                                 Cell* own_cells, Cell* cells) noexcept {
+  std::array<Cell, 2> offsets;
+  for (size_t lane = 0; lane < width; lane += part)
+    RowsByOffset::note(get(eighths, lane), sizeof(detail::Point) / 2, offsets.data(), lane);
+  const RowsByOffset rows(target.crowd.positions, offsets.data());
+  const Doubles near = hn::Set(doubles, target.plainly_near);
+  Bits doubtful = 0;
+  HWY_UNROLL(4)
+  for (size_t lane = 0; lane < width; lane += long_part) {
+    const auto point = load_wide_rows(rows, lane);
+    const auto square = [&](size_t axis) HWY_ATTR {
+      const Doubles offset = hn::BitCast(doubles, point[axis]) -
+                             hn::Load(doubles, doubles_in(own_cells + own::position + 2 * axis) + lane);
+      hn::Store(offset, doubles, offsets_along(cells, axis, lane));
+      return offset * offset;
+    };
+    const auto is_vacant =
+        hn::RebindMask(doubles, hn::TestBit(point[3], hn::Set(longs, detail::vacant_mark)));
+    doubtful |= bits_of(doubles, hn::Or(is_vacant, square(0) + square(1) + square(2) >= near)) << lane;
+  }
+  doubtful &= cells[linked::is_there].words[0];
+  return doubtful == 0 ? cells : follow_with_care(target, eighths, own_cells, cells, doubtful);
+}
+
 HWY_INLINE const Cell* follow_to_fixed_points(const LinkTarget& target, const Cell& eighths, Cell* own_cells,
                                               Cell* cells) {
   static_assert(detail::vacant_mark == uint32_t{1} << 31);
   constexpr hn::ScalableTag<float> floats;
   const RowsByEighth rows{target.crowd.positions, opaque(eighths.words.data())};
   const Doubles unit = hn::Set(doubles, target.space.resolution);
-  Bits vacant = 0, far = 0;
+  const auto near = hn::Set(floats, static_cast<float>(target.plainly_near));
+  Bits doubtful = 0;
   HWY_UNROLL(2)
   for (size_t lane = 0; lane < width; lane += part) {
     const FourVectors point = load_quads(rows, lane);
-    vacant |= signs_of(point.d) << lane;
     const auto square = [&](size_t axis, Words end) HWY_ATTR {
       const auto units = hn::BitCast(ints, end - get(own_cells[own::units + axis], lane));
       double* const offsets = offsets_along(cells, axis, lane);
@@ -137,10 +127,10 @@ HWY_INLINE const Cell* follow_to_fixed_points(const LinkTarget& target, const Ce
       return roughly * roughly;
     };
     const auto squared = square(0, point.a) + square(1, point.b) + square(2, point.c);
-    far |= bits_of(floats, squared >= hn::Set(floats, target.plainly_near)) << lane;
+    doubtful |= signs_of(point.d | hn::BitCast(words, hn::VecFromMask(floats, squared >= near))) << lane;
   }
-  far &= cells[linked::is_there].words[0] &= ~vacant;
-  return far == 0 ? cells : follow_far(target, eighths, own_cells, cells, far);
+  doubtful &= cells[linked::is_there].words[0];
+  return doubtful == 0 ? cells : follow_with_care(target, eighths, own_cells, cells, doubtful);
 }
 
 inline const Cell* follow(const LinkTarget& target, const Cell& link_words, Frame& frame,
