@@ -28,6 +28,7 @@ nav:
       - docs/recipes.md
       - Python: python/README.md
       - python/tumour_study.md
+      - python/cortex_study.md
       - docs/from-biodynamo.md
       - docs/from-physicell.md
   - Models:

@@ -137,8 +137,8 @@ void Nemesis::list_disk_faults() {
       {});
   faults_.push_back({"flipped bit", 5, [this](Machine& victim) { return damage_a_file(victim, false); }});
   faults_.push_back({"missing file", 2, [this](Machine& victim) { return damage_a_file(victim, true); }});
-  faults_.push_back(
-      {"every copy of a saved shard lost", 8, [this](Machine& victim) { return lose_a_shard(victim); }});
+  faults_.push_back({"every copy of a saved shard lost", loses_recordings_ ? 80 : 8,
+                     [this](Machine& victim) { return lose_a_shard(victim); }});
   faults_.push_back({"every copy of the model lost", 8, [this](Machine&) { return lose_the_model(); }});
   faults_.push_back({"empty disk", 4, [this](Machine& victim) { return swap_disk(victim, {}); }});
   faults_.push_back({"old disk", 4, [this](Machine& victim) {

@@ -201,9 +201,15 @@ void ReplicaIndex::receive(const wire::FetchManifest& answer) {
     summary_of(*id_in_name(name));
     changed_();
   };
-  services_.loop.background(
-      [=, content = answer.content()] { *parsed = parse_listing(blob, view_of(content)); },
-      lifetime_.guard(ended));
+  const auto parse = [=, content = answer.content()] { *parsed = parse_listing(blob, view_of(content)); };
+  // A run may have thousands of small ones, each of which takes less time than a hand-over to another thread.
+  if (constexpr size_t small_bytes = 2048; answer.content().size() <= small_bytes) {
+    parse();
+    return ended();
+  }
+  readings_[blob.name].next_request =
+      Duration::max();  // To ask again would only lengthen that thread's queue.
+  services_.loop.background(parse, lifetime_.guard(ended));
 }
 
 /// Those that nobody has asked for go first.
