@@ -12,9 +12,16 @@ using code::ticks_per_width;
 /// Covering only a colony costs a second sort, and a few strangers in each search.
 constexpr size_t fewest_agents_in_a_colony = 64, agents_in_a_crowded_cell = 12;
 constexpr double colony_side_in_ranges = 1.25;
+/// With more indexed agents for each seeker, most cache lines of an index are not needed.
+constexpr size_t most_agents_to_warm_for_a_seeker = 100;
 
 double cells_along(double half, double side) {
   return static_cast<double>(static_cast<int64_t>(2 * half / side * (1 + 1e-6)) + 1);
+}
+
+/// Loads a byte of each cache line. A processor would drop many of as many prefetches.
+void read_through(const void* first, size_t bytes) {
+  for (size_t at = 0; at < bytes; at += 64) static_cast<void>(static_cast<const volatile char*>(first)[at]);
 }
 
 Vec3 from_centre(const Members& members, uint32_t slot) {
@@ -103,6 +110,14 @@ CellIndex CellIndex::compact_copy() const {
     (copy.*column).append(this->*column);
   }
   return copy;
+}
+
+void CellIndex::warm_for(size_t seekers) const {
+  if (seekers < slots_.size() / most_agents_to_warm_for_a_seeker) return;
+  const size_t empty_cells = size_t{spare_cells_} + lattice_.slab_cells;  // at each end
+  read_through(starts_.data() + empty_cells, (starts_.size() - 2 * empty_cells) * sizeof(uint32_t));
+  for (const Array<uint32_t>* column : {&codes_, &slots_})
+    read_through(column->data(), column->size() * sizeof(uint32_t));
 }
 
 std::optional<Vec3> CellIndex::crowded_place(const Members& members) const {

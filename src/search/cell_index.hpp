@@ -49,6 +49,9 @@ class CellIndex {
   size_t room_to_search(size_t enough) const {
     return enough + CellView::seekers_at_once * slots_.size() + CellView::overrun;
   }
+  /// Brings the index into the cache, if so many seekers would touch much of it. Memory gives it faster in
+  /// one stream than to their scattered loads.
+  void warm_for(size_t seekers) const;
   /// In the order of the cells.
   std::span<const uint32_t> slots() const { return slots_; }
   /// The indexed agents, for a search within them.

@@ -134,6 +134,7 @@ void PairSums::search(Group& selves, Group& others, double reach, const auto& ta
   const MemberIndex& index = alike ? surroundings_.current_index(sought, reach, range, count)
                                    : surroundings_.index(sought, range, count);
   if (index.cells.slots().empty()) return;
+  if (!alike) index.cells.warm_for(count);
   Seekers seekers = index.cells.members();
   if (!within) {
     cells_.resize(count + CellView::overrun);
@@ -148,9 +149,12 @@ void PairSums::search(Group& selves, Group& others, double reach, const auto& ta
     room->resize(index.cells.room_to_search(enough));
   }
   const CellView cells = index.cells.view(range + index.drift + rules_.domain.slack());
+  const size_t position_bytes = detail::Space{rules_.domain.resolution()}.position_bytes();
   for (size_t next = 0; next < seekers.count;) {
     Candidates found{seeker_.data(), found_.data()};
     next = (within ? kernels_.search_within : kernels_.search_across)(cells, seekers, next, enough, found);
+    if (!alike)
+      prefetch_rows(surroundings_.positions(sought.kind).column, position_bytes, {found.found, found.count});
     in_batches(selves_seek ? found.seeker : found.found, selves_seek ? found.found : found.seeker,
                found.count, take);
   }
