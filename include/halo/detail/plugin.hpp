@@ -57,22 +57,56 @@ void show_one(const Kind& record, std::byte* visible, size_t slot) {
   }
 }
 
-/// Asks for the agents that an agent's guesses lead to. A rule leaves time to wait for memory in.
-[[gnu::noinline]] inline void prefetch_guessed(const World& world, const Batch& batch, size_t agent) {
-  const std::vector<LinkWord>& guesses = world.slot_layouts[batch.kind].links;
-  const uint32_t* word = batch.columns.links + grouped_index(agent, 0, guesses.size());
-  // Guesses are used in order, so the first that is unknown is mostly the first of those that are never used.
-  for (auto guess = guesses.begin(); guess != guesses.end() && *word < unknown_link;
-       ++guess, word += group_slots) {
-    const size_t kind = guess->kinds[*word >> link_slot_bits], slot = *word & link_slot_mask;
-    const size_t visible_bytes = world.kinds[kind].visible_bytes;
-    const Crowd& crowd = batch.crowds[kind];
-    prefetch(crowd.positions, slot * batch.space.position_bytes());
-    prefetch(crowd.ids, slot * sizeof(Id));
-    prefetch(crowd.visible, slot * visible_bytes + visible_bytes / 2);
+/// Asks for what the guesses of later agents lead to. A rule leaves time to wait for memory in.
+template <size_t guesses>
+class GuessPrefetcher {
+ public:
+  GuessPrefetcher(const World& world, const Batch& batch)
+      : batch_(batch), position_bytes_(batch.space.position_bytes()) {
+    const std::vector<LinkWord>& links = world.slot_layouts[batch.kind].links;
+    is_idle_ = links.size() != guesses || batch.count <= batch.first_agent + agents_ahead;
+    for (size_t choice = 0; !is_idle_ && choice < targets_.size(); ++choice) {
+      if (const uint32_t kind = links[0].kinds[choice]; kind != any_kind)
+        targets_[choice] = {batch.crowds[kind], world.kinds[kind].visible_bytes};
+    }
   }
-  asm volatile("");  // or g++ takes this for a function without effect, and drops the call
-}
+
+  [[gnu::always_inline]] void before(size_t agent) const {
+    if (is_idle_) return;
+    prefetch(links_of(agent + words_ahead),
+             (agent + words_ahead) % batch_agents * guesses * sizeof(uint32_t));
+    prefetch(batch_.crowds[batch_.kind].ids, (batch_.next_first + agent) * sizeof(Id));
+    const size_t later = agent + agents_ahead;
+    if (later >= batch_.count && later - batch_agents >= batch_.next_count) return;
+    const uint32_t* word = links_of(later) + grouped_index(later % batch_agents, 0, guesses);
+    // Guesses are used in order, so the first that is unknown is mostly the first of those that are never
+    // used.
+    for (size_t turn = 0; turn < guesses && *word < unknown_link; ++turn, word += group_slots) {
+      const auto& [crowd, visible_bytes] = targets_[*word >> link_slot_bits];
+      const size_t slot = *word & link_slot_mask;
+      prefetch(crowd.positions, slot * position_bytes_);
+      prefetch(crowd.ids, slot * sizeof(Id));
+      prefetch(crowd.visible, slot * visible_bytes + visible_bytes / 2);
+    }
+  }
+
+ private:
+  static constexpr size_t agents_ahead = 8, words_ahead = 64;
+  struct Target {
+    Crowd crowd;
+    size_t visible_bytes = 0;
+  };
+
+  /// The agents of the next batch count on from batch_agents.
+  const uint32_t* links_of(size_t agent) const {
+    return agent < batch_agents ? batch_.columns.links : batch_.next_columns.links;
+  }
+
+  const Batch& batch_;
+  size_t position_bytes_;
+  bool is_idle_ = true;
+  std::array<Target, 4> targets_;  ///< for each of LinkWord::kinds
+};
 
 /// Asks for one group of the batch at Batch::ahead_first, and of Batch::next_positions.
 [[gnu::noinline]] inline void prefetch_ahead(const Batch& batch, size_t agent, size_t visible_bytes) {
@@ -93,8 +127,9 @@ template <class Model, class Kind>
   Kind* const records = reinterpret_cast<Kind*>(batch.columns.cold);
   const Id* const next_ids = batch.crowds[batch.kind].ids + batch.next_first;
   Cursor& cursor = *batch.cursor;
-  constexpr size_t record_bytes_ahead = 3072, guesses_ahead = 8;
-  size_t drawers = 0, prefetched = world.slot_layouts[batch.kind].links.empty() ? count : first + 1;
+  constexpr size_t record_bytes_ahead = 3072;
+  const GuessPrefetcher<guess_count<Kind>> guessed(world, batch);
+  size_t drawers = 0;
   for (size_t i = first; i < count; ++i) {
     if (i % group_slots == 0) prefetch_ahead(batch, i, visible_bytes<Kind>);
     if (batch.states[i] == SlotState::skipped) continue;
@@ -102,9 +137,9 @@ template <class Model, class Kind>
     Kind& record = records[i - first];
     if constexpr (sizeof(Kind) <= 512) prefetch(records + (i - first), record_bytes_ahead, sizeof(Kind));
     if (cache.first_words != nullptr) prefetch(next_ids, i * sizeof(Id));
-    for (; prefetched < std::min(count, i + guesses_ahead); ++prefetched) {
-      if (batch.states[prefetched] != SlotState::skipped) prefetch_guessed(world, batch, prefetched);
-    }
+    if (visible_bytes<Kind> <= 512 && batch.columns.visible != nullptr)
+      prefetch(batch.columns.visible, i * visible_bytes<Kind>, visible_bytes<Kind>);
+    guessed.before(i);
     // Its constructor sets every member. g++ 12 would also clear a copy that nothing reads, for 10 ns.
     __attribute__((uninitialized)) Agent<Kind> self(world, batch, cache, i, record);
     model.step(self);
