@@ -19,11 +19,6 @@ double cells_along(double half, double side) {
   return static_cast<double>(static_cast<int64_t>(2 * half / side * (1 + 1e-6)) + 1);
 }
 
-/// Loads a byte of each cache line. A processor would drop many of as many prefetches.
-void read_through(const void* first, size_t bytes) {
-  for (size_t at = 0; at < bytes; at += 64) static_cast<void>(static_cast<const volatile char*>(first)[at]);
-}
-
 Vec3 from_centre(const Members& members, uint32_t slot) {
   return nearest_image(members.positions.at(slot) - members.window.centre, members.positions.period);
 }

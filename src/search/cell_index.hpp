@@ -17,6 +17,11 @@
 
 namespace halo {
 
+/// Loads a byte of each cache line. A processor would drop many of as many prefetches.
+inline void read_through(const void* first, size_t bytes) {
+  for (size_t at = 0; at < bytes; at += 64) static_cast<void>(static_cast<const volatile char*>(first)[at]);
+}
+
 /// Some agents of one kind round a block: its own, and then foreign ones.
 struct Members {
   Positions positions;

@@ -130,6 +130,14 @@ void NeighbourLists::enter_block(Answers& answers) {
       search_in(*anchored, mark::anchored);
     search_in(surroundings_.fresh(question.sought.kind), 0);
   }
+  if (question.sought == detail::Sought{question.asking_kind} &&
+      answers.entries_each > most_entries_to_search_together &&
+      answers.asked_sorted.mean_gap() < longest_gap_to_sort_all) {
+    // Sorting will read nearly all ids, in no order.
+    const Scene& scene = surroundings_.scene();
+    for (const PageSlots& page : scene.own->shown(scene.state, question.asking_kind).pages)
+      read_through(scene.crowds[question.asking_kind].ids + page.first, page_slots * sizeof(Id));
+  }
   const size_t room = enough + answers.indexed() + CellView::overrun;
   for (Array<uint32_t>* entries : {&answers.unsorted, &answers.sorted, &seeker_, &keys_})
     entries->resize(std::max(room, entries->size()));
