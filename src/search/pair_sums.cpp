@@ -33,11 +33,10 @@ std::array<int32_t, 3> near_periods(const Domain& domain, const Box& box) {
   return periods;
 }
 
-[[gnu::always_inline]] inline void prefetch_own_positions(const Scene& scene, uint32_t kind,
-                                                          const Positions& positions) {
+void warm_own_positions(const Scene& scene, uint32_t kind, const Positions& positions) {
   const size_t bytes = detail::Space{positions.resolution}.position_bytes();
   for (const PageSlots& page : scene.own->shown(scene.state, kind).pages)
-    detail::prefetch(positions.column, page.first * bytes, page_slots * bytes);
+    read_through(static_cast<const std::byte*>(positions.column) + page.first * bytes, page_slots * bytes);
 }
 
 /// Asks for the cache line in the middle of each slot's row.
@@ -187,7 +186,7 @@ void PairSums::add_kept_pairs(const Job& job, Group& selves, Group& others) {
     }
   }
   // Memory gives a block's positions faster in one stream than to the scattered loads of its pairs.
-  if (&selves == &others) prefetch_own_positions(surroundings_.scene(), selves.kind, geometry.self.positions);
+  if (&selves == &others) warm_own_positions(surroundings_.scene(), selves.kind, geometry.self.positions);
   const KeptSearch::Pairs& kept = by_term.at(&job.term);
   in_batches(kept.self.data(), kept.other.data(), kept.self.size(),
              [&](const uint32_t* self, const uint32_t* other, size_t count) {
