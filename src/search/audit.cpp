@@ -45,7 +45,7 @@ const std::byte* SearchAudit::visible(Scene::KindSlot agent) const {
 double SearchAudit::extent(Scene::KindSlot agent) const {
   float extent = 0;
   rules_.model.world.extents[agent.kind](visible(agent), 1, &extent);
-  return extent;
+  return std::isnan(extent) ? INFINITY : std::max(extent, 0.0F);
 }
 
 std::vector<uint32_t> SearchAudit::neighbours(Scene::KindSlot asker, uint32_t kind, double range) const {

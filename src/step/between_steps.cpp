@@ -79,8 +79,8 @@ void take_in_agents(const MergeTools& tools, Block& block, uint64_t state, const
     if (step.shows_late && !step.sorted[index]) show_kind(tools.access, block, index, state, step.made_block);
     Bytes& migrants = arrived.kinds[index].migrants;
     tools.sorter.note_linkable(table);
-    // Only links and kept pairs remember a slot. Pairs are kept only where anchors were set, and until a
-    // sort.
+    // Only links and kept pairs remember a slot. Pairs are kept only where anchors were set, and until
+    // they are next set.
     const bool refills = !table.format.is_link_target &&
                          (step.sorted[index] || block.shown.shown(state, index).anchoring == 0);
     const size_t size_before = table.size();

@@ -218,6 +218,17 @@ TEST(Newborns, AreAnchoredByARenewalInTheSlotsThatTheyHave) {
   }
 }
 
+TEST(Marks, HoldNoExtentThatIsNotANumberOrTooLargeAndTheLeastForANegativeOne) {
+  const std::array<float, page_slots> extents{NAN, -NAN, INFINITY, 63, 62.5, 2, -1e30F, -INFINITY, -0.5};
+  const std::array<uint32_t, 9> codes{0, 0, 0, 0, 63, 3, 1, 1, 1};
+  for (const Simd simd : {Simd::scalar, Simd::avx2, Simd::avx512}) {
+    std::array<FixedPoint, page_slots> points{};
+    search_kernels_for(simd).set_marks({.per_extent_tick = 1}, {0, {511}}, points.data(), nullptr,
+                                       extents.data());
+    for (size_t i = 0; i < codes.size(); ++i) EXPECT_EQ(points[i].marks >> mark::extent_shift, codes[i]) << i;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(In, Searches,
                          testing::Combine(testing::ValuesIn(cases),
                                           testing::Values(Simd::scalar, Simd::avx2, Simd::avx512)),
