@@ -17,7 +17,7 @@ for one model, with one index for a whole core. The engine must do it for any mo
 | Strays, colonies, and a window that meets itself round a wall | A test for each seeker, a scalar fold, and collapsed axes: three mechanisms | Each coordinate goes through a triangle wave. Cells cover a sample's bounds, and all else folds into them |
 | Finding an id | Scanning tags of all ids, which streams 16 bytes an agent in each step that has a birth | The index that is there anyway; a hash table once that has cost as much |
 
-A three-byte anchor repeats after 256 ticks, so a hop of that length would seem to be none. A move of over 63 ticks in one step therefore loses the anchor.
+A three-byte anchor repeats after 256 ticks, so a hop of that length would seem to be none. A move of over 63 ticks in one step therefore lost the anchor, until the bytes [came to hold the offset from it](search-costs.md).
 
 ## What it costs
 
@@ -94,6 +94,6 @@ since an arrival is never anchored. Not built.
 
 ## What remains
 
-- Most of `cortex`'s fast agents are newborns that have come to rest. Anchoring them between sorts, in a small index of their own, might save 3 ns. Not built.
+- Most of `cortex`'s fast agents are newborns that have come to rest. [search-costs.md](search-costs.md) takes that up, and the rest of this profile.
 - A pair of `spheres` takes about 25 instructions to measure and add, mostly scalar loads and stores by slot. Lists with an agent in each lane need no scattered sums,
   but compute each pair twice and pad: we counted 34. Not built.
