@@ -41,9 +41,13 @@ Before it refuses, a thread gives the system all the allocator's holes, so that 
 In a dry step the outbox puts migrants and messages on a map, and drops them. So it fits wherever the state before it does, and a run that cannot fit is told exactly what it needs.
 The state that it makes is wrong, and the stepper reports and captures none of it.
 
-900,000 cells of 600 bytes, on four nodes of 700 MiB, go to a corner in step 3. The run takes seven epochs and 14 s on a busy machine, and the fullest node peaks at 672 MiB.
+900,000 cells of 600 bytes, on four nodes of 700 MiB, go to a corner in step 3. The run takes 14 s on a busy machine, and the fullest node peaks at 672 MiB.
 
-**Left.** That step holds the old state and the new one together, so it can still fail if the nodes are well over half full. The solver's rounds and the loading of a first state take no credit; they keep their own counts.
+**A wrong guess.** A node at first blamed the step after its last report. With 3.6 million cells the other nodes' migrants filled it before it had reported even the first state, and the run failed.
+It cannot know the step, since several are under way. So the epoch with the new layout pauses after that one step, and each try gets farther. Those cells, 46% of four budgets of 2,000 MiB nodes,
+now pass in six epochs with a peak of 1,964 MiB. So do 1.5 million, which are 76% on nodes of 700.
+
+**Left.** That step holds the old state and the new one together, so large nodes that are well over half full may lack the room for it. The run then says so. The solver's rounds and the loading of a first state take no credit; they keep their own counts.
 
 ## What fits 4 GiB
 

@@ -220,7 +220,8 @@ Launch prepare_launch(const Model& model, const RunMetadata& run, const WorkerSe
   if (map)
     launch.layout =
         layout_by_map(launch, model, *map, is_measured && shortages.trusts_measurements() ? &old : nullptr);
-  if (map && launch.lack.empty() && shortages.wants_next_map(source.step)) {
+  if (map && launch.lack.empty() && shortages.wants_next_map(source.step) &&
+      source.step < run.definition().steps()) {
     map = shortages.next_map();
     if (map) launch.next_layout = std::make_shared<const Layout>(layout_by_map(launch, model, *map, nullptr));
     launch.maps_next_state = map == nullptr;

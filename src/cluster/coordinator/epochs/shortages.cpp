@@ -12,7 +12,9 @@ constexpr uint32_t most_stuck_tries = 3;
 
 void Shortages::note(const Shortage& shortage) {
   wants_map_ = true;
-  if (shortage.crowded_step) crowded_step_ = shortage.crowded_step;
+  // A node blames its earliest unfinished step, but a later one's migrants may have filled it. So the next
+  // epoch pauses after that step.
+  if (shortage.crowded_step) pause_step_ = crowded_step_ = shortage.crowded_step;
   if (shortage.pause_step) {
     pause_step_ = shortage.pause_step;
     return;
