@@ -33,7 +33,9 @@ With warm pages, on a Zen 3, in turns. The first three changes were timed togeth
 
 So warm pages give 115 ns, and the changes 110 in the median: **the aim is missed.** One node and 32 both take about 2 s for the same 1.3 GB, which points to the one disk.
 But 8 million from a folder in memory also took 95 ns each, on 16 threads of a machine with a load of 80. Six threads were busy in the mean there, and none for over a quarter of the time.
-A chunk passes through seven queues and a barrier, with 60 MB in flight, so any thread that loses its core stalls all. The next thing to try is to load a chunk on the thread that has decompressed it.
+They waited for a core from half as long as they ran to as long, so that machine cannot settle it. I guessed that the 60 MB in flight were too few. But 2.4 million took
+0.23, 0.26 and 0.25 s with those, 0.28, 0.31 and 0.23 with three times as many, and 0.23, 0.25 and 0.27 with four times the window and the batch.
+A chunk passes through seven queues and a barrier. The next thing to try is to load a chunk on the thread that has decompressed it.
 
 ## One core
 
