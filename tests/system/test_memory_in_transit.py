@@ -67,7 +67,7 @@ def test_a_node_whose_agent_messages_fit_keeps_within_its_limit(run_dir, tmp_pat
 @pytest.mark.parametrize("kind", ["agent_messages", "migrants", "migrants_again_after_a_pause"])
 def test_far_moves_that_just_fit_fail_no_run(run_dir, tmp_path, kind):
     when = "true" if kind == "migrants" else "self.step() % 2 == 1"
-    source = talkers(tmp_path, 180_000, FAR) if kind == "agent_messages" else jumpers(tmp_path, 580_000, when)
+    source = talkers(tmp_path, 180_000, FAR) if kind == "agent_messages" else jumpers(tmp_path, 650_000, when)
     process, peak_mib = run_and_measure(source, run_dir)
     assert process.code == 0, process.errors
     assert peak_mib <= LIMIT_MIB

@@ -139,7 +139,9 @@ def test_one_step_may_take_most_agents_to_one_corner(run_dir):
 @pytest.mark.parametrize("rest", [0, 1])
 def test_so_it_may_if_they_would_take_that_node_past_its_limit(run_dir, rest):
     """Here the limit is on the whole process, so the step is given up halfway."""
-    scenario = Scenario(plugin_for_tests("huddles"), 3, f"cells=400000 pull=0.9 pulled_steps=1 rest_steps={rest}")
+    scenario = Scenario(
+        plugin_for_tests("huddles"), 3, f"cells=400000 pull=0.9 pulled_steps=1 rest_steps={rest}"
+    )
     outcome = run(scenario, run_dir, "--nodes=4", "--memory-limit=450MiB")
     assert "needs more than its 450.0 MiB" in str(outcome.events("recovery"))
     assert outcome.done["agents"] > 399_000
