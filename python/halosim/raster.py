@@ -38,20 +38,25 @@ def rasterise(
         [*(starts - low - 0.5).T, *along.T, inverse, radii**2, (radii - rims) ** 2], np.float32
     )
 
+    corners = low[:, 1] * shape[1] + low[:, 0]
     pixels = np.zeros(shape[0] * shape[1], np.int32)
     for alike in np.split(order, np.flatnonzero(np.diff(keys[order])) + 1) if len(order) else ():
         wide, tall = sides[alike[0]]
         rows, columns = np.divmod(np.arange(wide * tall), wide)
         for some in np.array_split(alike, min(len(alike), 1 + len(alike) * wide * tall // PIXELS_AT_ONCE)):
-            x, y, dx, dy, scale, outer, inner = numbers[:, some, None]
-            x, y = columns.astype(np.float32) - x, rows.astype(np.float32) - y
-            share = np.clip((x * dx + y * dy) * scale, 0, 1)
-            squares = (x - share * dx) ** 2 + (y - share * dy) ** 2
-            covered = np.flatnonzero(squares <= outer)
-            capsule = covered // (wide * tall)
-            corners = low[some, 1] * shape[1] + low[some, 0]
-            places = corners[capsule] + (rows * shape[1] + columns)[covered - capsule * (wide * tall)]
-            values = (2 * some + 2)[capsule] + (squares.ravel()[covered] > inner[capsule, 0])
+            x, y, dx, dy, scale, outer, inner = numbers.take(some, axis=1)
+            # Indexed [row, column, capsule], so that NumPy's innermost loops are long.
+            x, y = (
+                np.arange(wide, dtype=np.float32)[:, None] - x,
+                np.arange(tall, dtype=np.float32)[:, None, None] - y,
+            )
+            share = x * (dx * scale) + y * (dy * scale)
+            np.minimum(np.maximum(share, 0, out=share), 1, out=share)
+            squares = ((x - share * dx) ** 2 + (y - share * dy) ** 2).reshape(wide * tall, -1)
+            capsule, pixel = np.nonzero(np.ascontiguousarray((squares <= outer).T))
+            places = corners.take(some).take(capsule) + (rows * shape[1] + columns).take(pixel)
+            values = (2 * some + 2).astype(np.int32).take(capsule)
+            values += (squares > inner).take(pixel * len(some) + capsule)
             # Of several values for one place NumPy assigns the last, which is the greatest.
-            pixels[places] = np.maximum(pixels[places], values)
+            pixels[places] = np.maximum(pixels.take(places), values)
     return pixels.reshape(shape)
