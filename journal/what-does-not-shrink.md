@@ -60,3 +60,15 @@ Reckoned, and not built:
 | Coding the grid's margin, migrants and deposits | They are 1.5 bytes for each ghost. Halving that would spare 10 ns a ghost on a rented network, about 1% of a step there, and nothing on one machine |
 | A shorter reach for each field | It would halve `cortex`'s ghosts, and is the one large gain left. But it needs a model's promise about its links and searches |
 | Capturing straight from the columns | A capture takes 2,750 instructions an agent after its copy to records: 1,080 to write codes, 680 for the digest, 520 to choose codes, and 245 to make rows of words. Without both copies the job would gain 0.3% |
+
+## Models whose agents all move
+
+The aim was 1.8 times ae355da on 27 nodes. At side 72, for 250 steps, in turns, with equal digests. The machine had a load of 100, so these are seconds of user time in all processes, and leave waiting out.
+
+| | ae355da | Now | By medians |
+| --- | --- | --- | ---: |
+| `tumour` | 30.9, 30.2, 33.0 | 27.0, 25.0, 28.0 | 1.14 |
+| `jumpers` | 42.5, 36.2, 37.8 | 28.8, 34.1, 31.4 | 1.20 |
+
+Such nodes are small, with 17,000 agents. With 70,000 the search, the pair term and the rule lead a flat profile, and the codec takes 12 and 7% as long as they do. At side 120 on the Zen 3, `jumpers` waits
+for two fifths of a step, since far moves make each step a barrier. **The aim is not shown, and is probably missed.**
