@@ -2,7 +2,7 @@
 
 **The problem.** 19 million agents took 4.2 s to restore on 32 threads, which is 220 ns each, where the work divided by the threads is 40. [The last look](saves-on-lanes.md) had not found the serial part.
 
-## Most of it was the machine
+## Half of it was probably the machine
 
 These virtual machines give free pages back to their host after 2 s, and the host is slow to supply them again. Touching huge pages, with no engine:
 
@@ -31,7 +31,7 @@ With warm pages, on a Zen 3, in turns. The first three changes were timed togeth
 | One node of 32 threads | 3.22, 2.23, 2.22 | 2.19, 2.13, 1.92 |
 | 32 nodes, to the end of the first step | 2.43, 2.42, 2.23 | 2.43, 1.53, 1.82 |
 
-So warm pages give 115 ns, and the changes 110 in the median: **the aim is missed.** One node and 32 both take about 2 s for the same 1.3 GB, which points to the one disk.
+The earlier 220 ns were measured without warming any pages, and not again. Warm ones give 115, and the changes 110 in the median: **the aim is missed.** One node and 32 both take about 2 s for the same 1.3 GB, which points to the one disk.
 But 8 million from a folder in memory also took 95 ns each, on 16 threads of a machine with a load of 80. Six threads were busy in the mean there, and none for over a quarter of the time.
 They waited for a core from half as long as they ran to as long, so that machine cannot settle it. I guessed that the 60 MB in flight were too few. But 2.4 million took
 0.23, 0.26 and 0.25 s with those, 0.28, 0.31 and 0.23 with three times as many, and 0.23, 0.25 and 0.27 with four times the window and the batch.
