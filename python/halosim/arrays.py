@@ -167,7 +167,8 @@ def rows_of(ids: ArrayLike, agents: Agents | pd.DataFrame) -> NDArray[np.intp]:
     rows = np.full(len(wanted), -1, np.intp)
     if len(present) != 0:
         order = order_of_ids(present)
-        keys, sought = present[order, 0], wanted[:, 0]
+        keys: NDArray[Any] = present[order, 0]
+        sought: NDArray[Any] = wanted[:, 0]
         if not np.diff(keys).all():
             keys, sought = id_keys(present)[order], id_keys(wanted)
         turns = np.argsort(sought)  # In order, the searches stay in the cache.

@@ -34,7 +34,7 @@ def rasterise(
     order = np.argsort(keys, kind="stable")
     along = ends - starts
     inverse = 1 / np.maximum((along**2).sum(axis=1), 1e-12)
-    numbers = np.array(
+    numbers: NDArray[Any] = np.array(
         [*(starts - low - 0.5).T, *along.T, inverse, radii**2, (radii - rims) ** 2], np.float32
     )
 
