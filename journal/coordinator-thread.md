@@ -1,6 +1,6 @@
 # A thread for the coordinator, and what its turns cost
 
-**Not part of the product yet.** The code is [a patch](experiments/coordinator-thread.patch). Its aim, that no turn of the coordinator's loop takes over 50 ms on 8,000 nodes, is missed.
+The aim, that no turn of the coordinator's loop takes over 50 ms on 8,000 nodes, is missed.
 
 **The problem.** The coordinator shares its node's loop, so a long turn delays that node's halos and its own lease. The simulator charged nothing for such work, and nothing had measured it.
 

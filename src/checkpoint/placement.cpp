@@ -6,6 +6,8 @@
 #include <string_view>
 #include <unordered_map>
 
+#include "base/checksum.hpp"
+
 namespace halo {
 namespace {
 
@@ -51,16 +53,20 @@ Redundancy irreplaceable(Redundancy usual, uint32_t machines) {
 ReplicaPairs pairs_in(const std::vector<Shard>& shards, const Replicas& replicas) {
   std::unordered_map<std::string_view, uint32_t> places;
   for (const Replica& replica : replicas) places.emplace(replica.name, &replica - replicas.data());
-  std::set<std::pair<uint32_t, uint32_t>> pairs;
+  ReplicaPairs pairs;
+  std::vector<uint32_t> of_shard;
   for (const Shard& shard : shards) {
-    for (const std::string& one : shard.replicas) {
-      for (const std::string& other : shard.replicas) {
-        if (one < other && places.contains(one) && places.contains(other))
-          pairs.emplace(places[one], places[other]);
-      }
+    of_shard.clear();
+    for (const std::string& name : shard.replicas) {
+      const auto place = places.find(name);
+      if (place == places.end()) continue;
+      for (const uint32_t other : of_shard) pairs.emplace_back(std::minmax(other, place->second));
+      of_shard.push_back(place->second);
     }
   }
-  return {pairs.begin(), pairs.end()};
+  std::ranges::sort(pairs);
+  pairs.erase(std::unique(pairs.begin(), pairs.end()), pairs.end());
+  return pairs;
 }
 
 const Replica* find_replica(const Replicas& replicas, const std::string& name) {
@@ -92,7 +98,7 @@ CopyCount least_of(const CopyCount& one, const CopyCount& other) {
           std::min(one.most_places, other.most_places), other_is_worse ? other.medium : one.medium};
 }
 
-void CopyCounter::add(std::string_view machine, Medium medium) {
+void CopyCounter::add(uint64_t machine, Medium medium) {
   machines_.emplace_back(machine, medium == Medium::shared);
   has_disk_ |= medium == Medium::disk;
   has_shared_ |= medium == Medium::shared;
@@ -119,10 +125,10 @@ CopyCount count_copies(const std::vector<Shard>& shards, const Replicas& replica
   CopyCount least{UINT32_MAX, UINT32_MAX};
   for (const Shard& shard : shards) {
     CopyCounter counter;
-    for (const std::string_view name :
-         std::set<std::string_view>(shard.replicas.begin(), shard.replicas.end())) {
-      if (const auto found = staying.find(name); found != staying.end())
-        counter.add(found->second->machine, found->second->medium);
+    for (auto name = shard.replicas.begin(); name != shard.replicas.end(); ++name) {
+      const auto found = staying.find(*name);
+      if (found != staying.end() && std::find(shard.replicas.begin(), name, *name) == name)
+        counter.add(checksum(view_of(found->second->machine)), found->second->medium);
     }
     least = least_of(least, counter.count());
   }

@@ -78,13 +78,13 @@ CopyCount least_of(const CopyCount& one, const CopyCount& other);
 /// Counts the copies of one shard.
 class CopyCounter {
  public:
-  /// `machine` must outlive the counter.
-  void add(std::string_view machine, Medium medium);
+  /// `machine` is the checksum of its name.
+  void add(uint64_t machine, Medium medium);
   CopyCount count();
 
  private:
   /// Of each copy, with whether it is on shared storage.
-  boost::container::small_vector<std::pair<std::string_view, bool>, 4> machines_;
+  boost::container::small_vector<std::pair<uint64_t, bool>, 4> machines_;
   bool has_disk_ = false, has_shared_ = false;
 };
 

@@ -9,7 +9,13 @@ Duration rule_timeout_of(const RunDefinition& definition) {
   return std::chrono::seconds(seconds != 0 ? seconds : 30);
 }
 
+std::shared_ptr<const std::string> ModelCache::plugin_of(uint64_t run) const {
+  const std::scoped_lock lock(mutex_);
+  return run == run_ ? plugin_ : std::make_shared<const std::string>();
+}
+
 bool ModelCache::choose(uint64_t run) {
+  const std::scoped_lock lock(mutex_);
   chosen_run_ = run;
   return run == run_;
 }
@@ -21,9 +27,11 @@ void ModelCache::load(uint64_t run, std::string_view plugin, const RunDefinition
 void ModelCache::try_out(const wire::LoadTrial& trial, bool may_keep, Loop::Task done) {
   if (trial.keep() && may_keep) choose(trial.run());
   if (trial.run() == run_) {
+    std::unique_lock lock(mutex_);
     result_.Clear();
     result_.set_run(run_);
     result_.set_trial(trial.serial());
+    lock.unlock();
     return done();
   }
   Request& asked = request(trial.run(), trial.plugin(), trial.definition());
@@ -32,7 +40,8 @@ void ModelCache::try_out(const wire::LoadTrial& trial, bool may_keep, Loop::Task
 }
 
 bool ModelCache::is_held_up() const {
-  return loading_run() != chosen_run_ && std::ranges::count(requests_, chosen_run_, &Request::run) > 0;
+  const uint64_t chosen = locked(chosen_run_);
+  return loading_run() != chosen && std::ranges::count(requests_, chosen, &Request::run) > 0;
 }
 
 ModelCache::Request& ModelCache::request(uint64_t run, std::string_view plugin,
@@ -52,6 +61,10 @@ void ModelCache::begin_first() {
   };
   const auto outcome = std::make_shared<Outcome>();
   const Request& first = requests_.front();
+  {
+    const std::scoped_lock lock(mutex_);
+    loading_run_ = first.run;
+  }
   runner_(
       [outcome, loader = loader_, watcher = watcher_, run = first.run, plugin = first.plugin,
        definition = first.definition] {
@@ -70,15 +83,20 @@ void ModelCache::end_first(ModelPtr model, const std::string& failure) {
   Request ended = std::move(requests_.front());
   requests_.pop_front();
   const bool has_next = !requests_.empty();
+  ModelPtr replaced;
+  std::unique_lock lock(mutex_);
+  loading_run_ = has_next ? requests_.front().run : 0;
   result_.Clear();
   result_.set_run(ended.run);
   result_.set_trial(ended.trial);
   if (!model) result_.set_failure(failure);
   if (model && ended.run == chosen_run_) {
-    model_ = model;
-    plugin_ = std::move(ended.plugin);
+    replaced = std::exchange(model_, model);
+    plugin_ = std::make_shared<const std::string>(std::move(ended.plugin));
     run_ = ended.run;
   }
+  lock.unlock();
+  replaced.reset();
   for (const Done& done : ended.waiting) done(model);
   model.reset();  // A crash in its destructor must not be taken for one of the next model.
   if (has_next) begin_first();

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <functional>
+#include <mutex>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -31,7 +32,8 @@ Duration rule_timeout_of(const RunDefinition& definition);
 using LoadRunner = std::function<void(Loop::Task work, Loop::Task done)>;
 
 /// Holds the model of the latest run. A `setup` may take minutes, so loads run beside the loop, one at a
-/// time and in order. The loader and the watcher are called there. All else is for the loop only.
+/// time and in order. The loader and the watcher are called there. `load` and `try_out` are for the node's
+/// loop only, and any thread may call the rest.
 class ModelCache {
  public:
   /// Is given the model, or null if this node cannot load it. `result` is then of this load.
@@ -41,9 +43,10 @@ class ModelCache {
       : loader_(std::move(loader)), watcher_(std::move(watcher)), runner_(std::move(runner)) {}
 
   /// 0 if there is none.
-  uint64_t run() const { return run_; }
-  const ModelPtr& model() const { return model_; }
-  const std::string& plugin() const { return plugin_; }
+  uint64_t run() const { return locked(run_); }
+  ModelPtr model() const { return locked(model_); }
+  /// Empty unless that run's model is the one held, which may change between two calls of another thread.
+  std::shared_ptr<const std::string> plugin_of(uint64_t run) const;
 
   /// Returns whether that run's model is the one held. From now on no load of another run replaces the model,
   /// not even one that is under way, until that run is chosen.
@@ -54,9 +57,9 @@ class ModelCache {
   /// If its model is the one held, calls `done` at once.
   void try_out(const wire::LoadTrial& trial, bool may_keep, Loop::Task done);
   /// Of the last load or trial that has ended.
-  const wire::LoadResult& result() const { return result_; }
+  wire::LoadResult result() const { return locked(result_); }
   /// The run whose load is under way, or 0.
-  uint64_t loading_run() const { return requests_.empty() ? 0 : requests_.front().run; }
+  uint64_t loading_run() const { return locked(loading_run_); }
   /// Whether the load of the chosen run waits for that of another.
   bool is_held_up() const;
 
@@ -70,6 +73,12 @@ class ModelCache {
     std::vector<Done> waiting;
   };
 
+  template <class Value>
+  Value locked(const Value& member) const {
+    const std::scoped_lock lock(mutex_);
+    return member;
+  }
+
   Request& request(uint64_t run, std::string_view plugin, const RunDefinition& definition);
   void begin_first();
   void end_first(ModelPtr model, const std::string& failure);
@@ -77,9 +86,11 @@ class ModelCache {
   ModelLoader loader_;
   LoadWatcher watcher_;
   LoadRunner runner_;
+  mutable std::mutex mutex_;  ///< for the next six, of which other threads change only the first
   uint64_t chosen_run_ = 0;
+  uint64_t loading_run_ = 0;
   uint64_t run_ = 0;
-  std::string plugin_;
+  std::shared_ptr<const std::string> plugin_ = std::make_shared<std::string>();
   ModelPtr model_;
   wire::LoadResult result_;
   std::deque<Request> requests_;  ///< the first is under way

@@ -37,6 +37,13 @@ def test_no_two_types_share_a_name():
     assert {name: files for name, files in places.items() if len(files) > 1} == {}
 
 
+def test_the_coordinator_reaches_the_checkpoint_store_only_by_orders():
+    """The store belongs to the node's loop, and the coordinator has another thread: see Services::order."""
+    files = list((ROOT / "src/cluster/coordinator").rglob("*.?pp"))
+    assert files
+    assert [file.name for file in files if re.search(r"\.checkpoint_store\b", file.read_text())] == []
+
+
 @pytest.mark.parametrize(
     "patch", sorted((ROOT / "tests/planted").glob("*.patch")), ids=lambda path: path.stem
 )

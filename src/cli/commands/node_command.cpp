@@ -29,6 +29,7 @@
 #include "platform/real/real_disk.hpp"
 #include "platform/real/real_shared_files.hpp"
 #include "platform/real/tcp_network.hpp"
+#include "platform/real/thread_loop.hpp"
 #include "platform/real/work_thread.hpp"
 
 namespace halo::cli {
@@ -191,6 +192,7 @@ void require_utf8(const std::string& name, const char* option) {
   RealSharedFiles shared_files(loop);
   node_options.checkpoint_store.shared_files = &shared_files;
   node_options.checkpoint_store.make_converter = make_part_converter;
+  node_options.make_coordinator_loop = [&] { return std::make_unique<ThreadLoop>(loop, "halo-coordinate"); };
   // Not the compute thread, where a rule of an earlier run may be stuck, nor the background thread, for which
   // other nodes' restores wait.
   WorkThread loader("halo-loader");

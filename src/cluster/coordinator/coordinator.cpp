@@ -33,6 +33,7 @@ Coordinator::Coordinator(const Services& services, const Leadership& leadership,
       }) {}
 
 void Coordinator::receive(const Address& from, wire::Envelope message) {
+  services_.charge(8 + message.heartbeat().inventory().copies_size(), 500ns);
   if (message.has_heartbeat()) membership_.receive(std::move(*message.mutable_heartbeat()));
   if (message.has_fetch_manifest()) replica_index_.receive(message.fetch_manifest());
   if (message.has_report()) run_scheduler_.receive(message.report());
@@ -95,8 +96,12 @@ void Coordinator::invite_absentees() {
 
 void Coordinator::wake() {
   if (std::exchange(woken_, true)) return;
-  services_.loop.after({}, lifetime_.guard([this] {
+  // A turn looks at every member, and each of their heartbeats may ask for one. So turns are spaced out.
+  const size_t nodes = membership_.members().size();
+  services_.loop.after(next_turn_ - services_.loop.now(), lifetime_.guard([this, nodes] {
     woken_ = false;
+    next_turn_ = services_.loop.now() + static_cast<int64_t>(nodes / 100) * 500us;
+    services_.charge(nodes, 300ns);
     advance();
   }));
 }

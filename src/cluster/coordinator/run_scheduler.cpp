@@ -57,6 +57,7 @@ void RunScheduler::launch(EpochJob& job) {
   Launcher::Verdict verdict = job.consider_launch();
   if (!verdict.launch) return;
   nodes_ = std::move(verdict.nodes);
+  context_.services.charge(nodes_.size(), 10us);
   const uint64_t step = verdict.launch->opening.step;
   context_.registry.change(
       [&](Metadata& metadata) {
@@ -130,6 +131,7 @@ void RunScheduler::supervise() {
   if (std::optional<StoredState> state = epoch_->take_stored()) {
     // The replicas are nodes of the epoch, which would have ended had one of them restarted.
     context_.replica_index.credit(state->manifest.shards, context_.services.loop.now());
+    context_.services.charge(state->manifest.shards.size(), 2us);
     test_links_if_calls_failed();
     lister_.emplace(context_.services, context_.replica_index, *epoch_, std::move(*state), context_.changed);
   }

@@ -12,13 +12,14 @@ constexpr Duration pause_between_attempts = 2s;
 
 void ModelCopy::tick() {
   const ModelCache& models = services_.models;
-  if (std::exchange(run_, models.run()) != models.run()) name_ = blob_name({run_}, view_of(models.plugin()));
+  if (std::exchange(run_, models.run()) != models.run())
+    name_ = blob_name({run_}, view_of(*models.plugin_of(run_)));
   if (name_.empty() || storing_ || services_.loop.now() < not_before_ ||
       services_.checkpoint_store.holds(name_))
     return;
   const auto here = std::make_shared<const Replicas>(Replicas{{services_.name, services_.network.address()}});
   storing_ = services_.checkpoint_store.store_blob(
-      {run_}, bytes_of(models.plugin()), here, {.copies = 1}, [this](const auto&) {
+      {run_}, bytes_of(*models.plugin_of(run_)), here, {.copies = 1}, [this](const auto&) {
         not_before_ = services_.loop.now() + pause_between_attempts;
         storing_.reset();
       });

@@ -17,6 +17,7 @@
 #include "platform/disk.hpp"
 #include "platform/loop.hpp"
 #include "platform/network.hpp"
+#include "platform/side_loop.hpp"
 
 namespace halo {
 
@@ -55,6 +56,8 @@ struct NodeOptions {
   std::optional<Death> last_death;                   ///< of the process before this one
   std::function<void()> on_leaving;                  ///< may be empty
   FolderFiles folder = {};
+  /// Is called when the node first coordinates. By default it gives a ModelledSideLoop.
+  std::function<std::unique_ptr<SideLoop>()> make_coordinator_loop;
 };
 
 class Node {

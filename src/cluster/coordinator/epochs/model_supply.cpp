@@ -55,11 +55,15 @@ bool ModelSupply::load(const RunMetadata& run, std::string& waiting, std::string
 void ModelSupply::begin_load(const RunMetadata& run) {
   loading_.cancel();
   loading_run_ = run.id();
-  services_.models.load(run.id(), fetched_plugin_, run.definition(),
-                        loading_.guard([this](const ModelPtr& model) {
-                          if (std::exchange(loading_run_, 0) == fetched_run_) has_failed_ = !model;
-                          changed_();
-                        }));
+  SideLoop& loop = services_.remote_store->side_loop();
+  const auto loaded = loop.from_main(loading_.guard([this](bool has_failed) {
+    if (std::exchange(loading_run_, 0) == fetched_run_) has_failed_ = has_failed;
+    changed_();
+  }));
+  loop.on_main([&models = services_.models, id = run.id(), plugin = fetched_plugin_,
+                definition = run.definition(), loaded] {
+    models.load(id, plugin, definition, [loaded = loaded](const ModelPtr& model) mutable { loaded(!model); });
+  });
 }
 
 void ModelSupply::fetch(const RunMetadata& run, std::string& waiting) {
@@ -75,8 +79,8 @@ void ModelSupply::fetch(const RunMetadata& run, std::string& waiting) {
     waiting = awaiting_model;
     return;
   }
-  fetching_ = services_.checkpoint_store.fetch_blob(
-      blob, replica_index_.replicas_of(blob),
+  fetching_ = services_.order(
+      &CheckpointStore::fetch_blob,
       [this, id = run.id(), listing = run.model()](const RestoreResult& result, const Bytes& plugin) {
         fetch_failure_ = result.failure;
         if (!failing_since_) failing_since_ = services_.loop.now();
@@ -89,12 +93,13 @@ void ModelSupply::fetch(const RunMetadata& run, std::string& waiting) {
           changed_();
         }
         fetching_.reset();
-      });
+      },
+      blob, replica_index_.replicas_of(blob));
 }
 
 void ModelSupply::retry_members(const RunMetadata& run) {
   if (services_.models.run() == run.id())
-    send_trials(run, services_.models.plugin(), /*also_to_untried=*/false);
+    send_trials(run, *services_.models.plugin_of(run.id()), /*also_to_untried=*/false);
 }
 
 void ModelSupply::supply(const RunMetadata& run, const std::vector<const Member*>& members) {
@@ -102,7 +107,7 @@ void ModelSupply::supply(const RunMetadata& run, const std::vector<const Member*
   ptrdiff_t under_way = trials_under_way();
   for (const Member* member : members) {
     if (under_way < most_trials_under_way && member->latest.loaded_run() != run.id())
-      under_way += send_trial(run, services_.models.plugin(), *member, /*keep=*/true) ? 1 : 0;
+      under_way += send_trial(run, *services_.models.plugin_of(run.id()), *member, /*keep=*/true) ? 1 : 0;
   }
 }
 

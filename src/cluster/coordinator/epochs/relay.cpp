@@ -20,9 +20,11 @@ MemberSet Relay::out_of_reach(const WorkerSet& worker_set) {
 }
 
 bool Relay::narrow(Manifest& state, const WorkerSet& worker_set) {
-  const MemberSet far = out_of_reach(worker_set);
-  for (Shard& shard : state.shards)
-    std::erase_if(shard.replicas, [&](const std::string& name) { return is_in(far, name); });
+  if (links_.is_any_broken() || !damaging_nodes_.empty()) {
+    const MemberSet far = out_of_reach(worker_set);
+    for (Shard& shard : state.shards)
+      std::erase_if(shard.replicas, [&](const std::string& name) { return is_in(far, name); });
+  }
   return std::ranges::none_of(state.shards, [](const Shard& shard) { return shard.replicas.empty(); });
 }
 
@@ -48,9 +50,9 @@ void Relay::copy_some(const Manifest& state, const WorkerSet& worker_set) {
   }
   services_.log("copying {} shards from node {}, which not all nodes can reach", shards.size(), name);
   copying_since_ = services_.loop.now();
-  copying_ = services_.checkpoint_store.repair(
-      std::move(shards), std::make_shared<const Replicas>(std::move(places)), {.copies = 1},
-      [this](RepairResult result) { take(std::move(result)); });
+  copying_ = services_.order(
+      &CheckpointStore::repair, [this](RepairResult result) { take(std::move(result)); }, std::move(shards),
+      std::make_shared<const Replicas>(std::move(places)), Redundancy{.copies = 1});
   copying_->hurry();
 }
 

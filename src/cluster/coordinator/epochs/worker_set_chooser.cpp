@@ -68,7 +68,7 @@ WorkerSet WorkerSetChooser::choose(const RunMetadata& run, bool with_draining) {
   if (!able.lack.empty() || kinds_taken_back_ > 1) return able;
 
   Reasons unlinked = with_unlinked(unable, definition);
-  WorkerSet linked = without(unlinked, definition);
+  WorkerSet linked = unlinked == unable ? able : without(unlinked, definition);
   if (!linked.lack.empty()) return able;
   left_out_ = std::move(unlinked);
   if (kinds_taken_back_ > 0) return linked;
@@ -122,7 +122,7 @@ WorkerSetChooser::Reasons WorkerSetChooser::with_sentenced(Reasons unfit) const 
 /// `linked` is the worker set to fall back on, for which `left_out_` is set.
 WorkerSet WorkerSetChooser::choose_among_linked(const WorkerSet& linked, Reasons unfit,
                                                 const RunDefinition& definition) {
-  const WorkerSet sound = without(unfit, definition);
+  const WorkerSet sound = unfit == left_out_ ? linked : without(unfit, definition);
   Cut cut = cut_for(sound, room_needed_);
   const Cut of_linked = cut_for(linked, room_needed_);
   if (!sound.lack.empty() || cut.room < std::min(room_needed_, of_linked.room)) {
@@ -134,7 +134,7 @@ WorkerSet WorkerSetChooser::choose_among_linked(const WorkerSet& linked, Reasons
     if (member.counts(with_draining_) && budget_of(&member) < cut.least_budget)
       unfit.try_emplace(name, "it has too little memory for its share of this run");
   }
-  WorkerSet worker_set = without(unfit, definition);
+  WorkerSet worker_set = unfit == left_out_ ? linked : without(unfit, definition);
   if (!worker_set.lack.empty()) return linked;
   left_out_ = std::move(unfit);
   return worker_set;
@@ -148,8 +148,8 @@ WorkerSet WorkerSetChooser::without(const Reasons& left_out, const RunDefinition
 
 /// Every node must reach the coordinator too, whether or not that one steps.
 WorkerSetChooser::Reasons WorkerSetChooser::with_unlinked(Reasons left_out, const RunDefinition& definition) {
+  if (!links_.is_any_broken()) return left_out;
   const std::vector<MemberSet>& broken = links_.broken();
-  if (std::ranges::none_of(broken, &MemberSet::any)) return left_out;
   std::vector<const Member*> members;
   MemberSet candidates, coordinator;
   for (const auto& [name, member] : membership_.members()) {
@@ -172,6 +172,7 @@ WorkerSetChooser::Reasons WorkerSetChooser::with_unlinked(Reasons left_out, cons
 }
 
 bool WorkerSetChooser::has_broken_link(const WorkerSet& worker_set) {
+  if (!links_.is_any_broken()) return false;
   const std::vector<MemberSet>& broken = links_.broken();
   MemberSet nodes(broken.size());
   for (const Member* member : worker_set.nodes) nodes.set(links_.index_of(*member));

@@ -39,6 +39,14 @@ bool LinkGraph::fails_test(const std::string& one, const std::string& other) con
   return first != nullptr && second != nullptr && (misses(*first, *second) || misses(*second, *first));
 }
 
+bool LinkGraph::is_any_broken() {
+  const auto reaches_all = [](const auto& entry) { return entry.second.latest.unreached().empty(); };
+  if (membership_.suspects().all(Suspect::link).empty() &&
+      std::ranges::all_of(membership_.members(), reaches_all))
+    return false;
+  return std::ranges::any_of(broken(), &MemberSet::any);
+}
+
 const std::vector<MemberSet>& LinkGraph::broken() {
   refresh();
   return broken_;

@@ -28,6 +28,8 @@ class LinkGraph {
   /// Takes the test further. Returns false once it is over.
   bool is_testing();
 
+  /// Unlike `broken`, this does not take the square of the members' number if all links are sound.
+  bool is_any_broken();
   /// For each member, those to which its link is broken or sentenced. Valid until the membership changes.
   const std::vector<MemberSet>& broken();
   /// Whether a test has found the link between these members broken, and it still is.

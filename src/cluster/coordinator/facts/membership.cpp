@@ -43,8 +43,8 @@ void Membership::open(uint64_t ended_epoch) {
 }
 
 const Member* Membership::find(const std::string& name) const {
-  const auto found = members_.find(name);
-  return found == members_.end() ? nullptr : &found->second;
+  const auto found = by_name_.find(name);
+  return found == by_name_.end() ? nullptr : found->second;
 }
 
 const Member* Membership::at(const Address& address) const {
@@ -91,9 +91,12 @@ void Membership::consider(wire::Heartbeat heartbeat) {
   names_[status.address()] = status.name();
   std::erase(absentees_, status.address());
   Member& member = members_[status.name()] = std::move(arrival);
+  by_name_[status.name()] = &member;
   member.arrived = clock_.now();
+  if (member.is_stranger) last_stranger_ = member.arrived;
   member.session = ++version_;
   member.joined = services_.loop.now();
+  member.has_suspect_disk = suspects_.is_sentenced({Suspect::disk, status.name()});
   if (heartbeat.has_blamed_itself()) suspects_.sentence({Suspect::node, status.name()}, member.joined);
   awaits_expected_ &= members_.size() < expected_nodes_;
   ++unanswered_;
@@ -127,6 +130,7 @@ void Membership::note_vacancy(const Member& dropped) {
   line.insert(line.begin(), dropped.name());
   if (line.size() > most_predecessors) line.pop_back();
   for (auto& [name, member] : members_) {
+    if (last_stranger_ <= dropped.heard) break;  // Thousands may be dropped in one turn.
     if (!member.is_stranger || !member.predecessors.empty() || member.arrived <= dropped.heard) continue;
     member.predecessors = std::move(line);
     return;
@@ -216,14 +220,16 @@ void Membership::describe_site(const Member& member) {
 std::vector<const Site*> Membership::sites() const {
   std::vector<const Site*> sites;
   sites.reserve(members_.size());
-  for (const auto& [name, member] : members_) sites.push_back(site(member.site));
+  for (const std::unique_ptr<Site>& site : sites_) {
+    if (site) sites.push_back(site.get());
+  }
   return sites;
 }
 
 ReplicasPtr Membership::replicas() const {
   auto replicas = std::make_shared<Replicas>();
   replicas->reserve(members_.size());
-  for (const Site* site : sites()) replicas->push_back(*site);
+  for (const auto& [name, member] : members_) replicas->push_back(*site(member.site));
   return replicas;
 }
 
@@ -231,7 +237,7 @@ CopyCount Membership::room() const {
   if (std::exchange(room_.first, version_) == version_) return room_.second;
   CopyCounter counter;
   for (const Site* site : sites()) {
-    if (!site->leaving) counter.add(site->machine, site->medium);
+    if (!site->leaving) counter.add(site->machine_key, site->medium);
   }
   return room_.second = counter.count();
 }
@@ -266,6 +272,7 @@ void Membership::judge_disks() {
     member.has_slow_disk =
         member.metadata_files.write_seconds() > std::max(slow_write_seconds, slow_write_ratio * *median);
     const bool is_unsound = member.has_slow_disk || member.latest.disk_refuses();
+    if (!is_unsound && !member.has_suspect_disk) continue;
     const Suspect disk{Suspect::disk, name};
     is_unsound ? void(suspects_.sentence(disk, now)) : suspects_.note_use(disk, now);
     const bool is_suspect = suspects_.is_sentenced(disk);
@@ -328,6 +335,7 @@ void Membership::drop(const std::string& name, std::string_view why) {
     note_vacancy(found->second);
   }
   names_.erase(found->second.address());
+  by_name_.erase(name);
   with_unreadable_.erase(name);
   on_shared_storage_.erase(name);
   sites_[found->second.site].reset();

@@ -15,6 +15,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <unordered_map>
 
 #include "cluster/coordinator/facts/speed_memory.hpp"
 #include "cluster/coordinator/suspects/suspect_table.hpp"
@@ -117,7 +118,7 @@ class Membership {
   uint64_t sites_version() const { return sites_version_; }
   /// Null once that member has gone, or has listed all its copies anew.
   const Site* site(uint32_t number) const { return sites_[number].get(); }
-  /// Those of all members, by name.
+  /// Those of all members.
   std::vector<const Site*> sites() const;
   ReplicasPtr replicas() const;
   /// The most copies that a shard could have.
@@ -207,6 +208,7 @@ class Membership {
   bool open_ = false;
   std::map<Address, wire::Heartbeat> early_;
   Members members_;
+  std::unordered_map<std::string, const Member*> by_name_;
   SpeedMemory speeds_;
   SuspectTable suspects_;
   std::map<Address, std::string> names_;
@@ -219,6 +221,7 @@ class Membership {
   Duration opened_{};
   bool awaits_expected_ = false;  ///< no epoch has ever begun, and some expected nodes have yet to come
   Duration last_arrival_{};
+  Duration last_stranger_{};  ///< when it arrived
   Duration arriving_since_{};
 
   struct Silent {

@@ -217,6 +217,7 @@ bool MetadataFileReplicator::is_one_machine() const {
   }
   for (const auto& [name, member] : membership_.members()) {
     if (!member.latest.released()) machines.insert(member.status().machine());
+    if (machines.size() > 1) return false;
   }
   return !services_.known.voters.empty() && machines.size() == 1 && membership_.settled();
 }
@@ -259,8 +260,9 @@ bool MetadataFileReplicator::is_synced(uint64_t run, bool counts_draining_nodes)
     const wire::MetadataFileList::Item* item = item_of(member, run);
     if (item != nullptr && item->synced() && covers(item->head(), head))
       synced.insert(member.status().machine());
+    if (synced.size() >= 2) return true;
   }
-  return synced.size() >= 2 || (membership_.settled() && synced == machines);
+  return membership_.settled() && synced == machines;
 }
 
 bool MetadataFileReplicator::guards_submitted_files(const RunMetadata& run, bool absent_too) const {

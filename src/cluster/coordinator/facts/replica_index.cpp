@@ -15,10 +15,10 @@ std::string_view tail_of(std::string_view name) {
 
 /// Null if there is no such file.
 auto* find_file(auto& files, const Shard& shard) {
-  const auto [first, last] = files.equal_range(std::string(tail_of(shard.name)));
+  const auto [first, last] = files.by_tail.equal_range(tail_of(shard.name));
   const auto found = std::find_if(
-      first, last, [&](const auto& file) { return file.second.index_checksum == shard.index_checksum; });
-  return found == last ? nullptr : &found->second;
+      first, last, [&](const auto& file) { return file.second->index_checksum == shard.index_checksum; });
+  return found == last ? nullptr : found->second;
 }
 
 /// Null if the content is not a manifest of the state that the blob is named for.
@@ -44,7 +44,7 @@ Shard LocatedFile::shard() const {
 CopyCount count_of(const Holders& holders, bool with_draining) {
   CopyCounter counter;
   for (const Site* site : holders) {
-    if (!site->leaving || (with_draining && site->is_draining)) counter.add(site->machine, site->medium);
+    if (!site->leaving || (with_draining && site->is_draining)) counter.add(site->machine_key, site->medium);
   }
   return counter.count();
 }
@@ -53,10 +53,26 @@ ReplicaIndex::ReplicaIndex(const Services& services, const Registry& registry, c
                            std::function<void()> changed)
     : services_(services), registry_(registry), membership_(membership), changed_(std::move(changed)) {}
 
+ReplicaIndex::File& ReplicaIndex::Files::add(std::string_view tail) {
+  auto& [name, file] = emplace_back();
+  name = tail;
+  by_tail.emplace(name, &file);
+  return file;
+}
+
+void ReplicaIndex::Files::get_rid_of_unknown() {
+  Files known;
+  for (const auto& [tail, file] : *this) {
+    if (file.is_listed || !file.copies.empty()) known.add(tail) = file;
+  }
+  swap(known);
+  by_tail.swap(known.by_tail);
+}
+
 ReplicaIndex::File& ReplicaIndex::file_of(const SaveId& id, const Shard& shard) {
   Files& files = is_blob(shard.name) ? groups_[id].blobs : groups_[id].shards;
   if (File* known = find_file(files, shard)) return *known;
-  File& file = files.emplace(std::piecewise_construct, std::tuple(tail_of(shard.name)), std::tuple())->second;
+  File& file = files.add(tail_of(shard.name));
   file.bytes = shard.bytes;
   file.index_checksum = shard.index_checksum;
   return file;
@@ -73,8 +89,8 @@ void ReplicaIndex::note(const Member& member) {
     if (!id) return id;
     mark_changed(*id, name);
     Files& files = is_blob(name) ? groups_[*id].blobs : groups_[*id].shards;
-    for (auto [file, last] = files.equal_range(std::string(tail_of(name))); file != last; ++file) {
-      auto& copies = file->second.copies;
+    for (auto [file, last] = files.by_tail.equal_range(tail_of(name)); file != last; ++file) {
+      auto& copies = file->second->copies;
       const auto own =
           std::find_if(copies.begin(), copies.end(), [&](Copy copy) { return copy.site == member.site; });
       if (own != copies.end()) copies.erase(own);
@@ -101,6 +117,17 @@ void ReplicaIndex::credit(std::span<Shard> shards, Duration ordered) {
         copies.push_back({member->site, true});
     }
   }
+}
+
+void ReplicaIndex::free_in_background() {
+  const auto groups = std::make_shared<decltype(groups_)>(std::exchange(groups_, {}));
+  const auto readings = std::make_shared<decltype(readings_)>(std::exchange(readings_, {}));
+  services_.loop.background(
+      [groups, readings] {
+        groups->clear();
+        readings->clear();
+      },
+      [] {});
 }
 
 void ReplicaIndex::forget_credits() { end_credits(Duration::max()); }
@@ -289,11 +316,12 @@ void ReplicaIndex::apply(Group& group, const Listing& listing) {
 
 /// Also forgets the copies of members that have gone, and the unlisted files that then have none.
 void ReplicaIndex::recount(Group& group) const {
+  services_.charge(group.shards.size(), 200ns);
   const Holders of_manifest = holders_of(group.manifest);
   Summary& summary = group.summary = {count_of(of_manifest, /*with_draining=*/true), 0, !of_manifest.empty()};
   for (Files* files : {&group.shards, &group.blobs}) {
-    for (auto entry = files->begin(); entry != files->end();) {
-      File& file = entry->second;
+    bool has_unknown = false;
+    for (auto& [tail, file] : *files) {
       const auto has_gone = [this](Copy copy) { return membership_.site(copy.site) == nullptr; };
       file.copies.erase(std::remove_if(file.copies.begin(), file.copies.end(), has_gone), file.copies.end());
       summary.has_shards |= files == &group.shards && !file.copies.empty();
@@ -302,8 +330,9 @@ void ReplicaIndex::recount(Group& group) const {
         summary.bytes += file.bytes;
         summary.is_whole &= !file.copies.empty();
       }
-      entry = file.is_listed || !file.copies.empty() ? std::next(entry) : files->erase(entry);
+      has_unknown |= !file.is_listed && file.copies.empty();
     }
+    if (has_unknown) files->get_rid_of_unknown();
   }
 }
 

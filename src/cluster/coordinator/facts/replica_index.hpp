@@ -9,6 +9,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <deque>
 #include <map>
 #include <set>
 #include <unordered_map>
@@ -19,7 +20,7 @@
 namespace halo {
 
 /// Work on all states is spread over turns of the loop, in each of which it looks at about so many files.
-constexpr size_t files_in_a_turn = 20'000;
+constexpr size_t files_in_a_turn = 10'000;
 
 /// What a manifest's blob holds.
 struct Listing {
@@ -60,6 +61,9 @@ class ReplicaIndex {
   void forget_credits();
   /// Spares the index the reading of a manifest that has just been stored.
   void remember(Listing listing);
+
+  /// The index may have millions of files, so call this just before it is destroyed.
+  void free_in_background();
 
   void receive(const wire::FetchManifest& answer);
 
@@ -126,7 +130,15 @@ class ReplicaIndex {
     boost::container::small_vector<Copy, 2> copies;
   };
   /// By what follows the id in the name. Files of one name differ in their checksums.
-  using Files = std::unordered_multimap<std::string, File>;
+  struct Files : std::deque<std::pair<std::string, File>> {
+    std::unordered_multimap<std::string_view, File*> by_tail;
+
+    Files() = default;
+    Files(const Files&) = delete;
+    File& add(std::string_view tail);
+    /// Of the unlisted files that have no copy.
+    void get_rid_of_unknown();
+  };
   struct Summary {
     CopyCount least;
     uint64_t bytes = 0;

@@ -117,8 +117,8 @@ const HistoryReader::LogSegment& HistoryReader::open(const History::LogSegment& 
   LogSegment& log_segment = log_segments_[blob.name];
   log_segment.used = services_.loop.now();
   if (log_segment.content || log_segment.fetching || !replica_index_.locate(blob)) return log_segment;
-  log_segment.fetching = services_.checkpoint_store.fetch_blob(
-      blob, replica_index_.replicas_of(blob),
+  log_segment.fetching = services_.order(
+      &CheckpointStore::fetch_blob,
       [this, &log_segment](const RestoreResult& result, const Bytes& bytes) {
         RunEvents content;
         if (result.failure.empty() && content.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
@@ -126,7 +126,8 @@ const HistoryReader::LogSegment& HistoryReader::open(const History::LogSegment& 
           changed_();
         }
         log_segment.fetching.reset();
-      });
+      },
+      blob, replica_index_.replicas_of(blob));
   return log_segment;
 }
 

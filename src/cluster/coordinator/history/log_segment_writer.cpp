@@ -27,8 +27,8 @@ LogSegmentWriter::LogSegmentWriter(const Services& services, ReplicaIndex& repli
       if (!result.failure.empty()) earlier_.clear();
       if (earlier_.empty() || --awaited_ == 0) store();
     };
-    jobs_.push_back(services_.checkpoint_store.fetch_blob(
-        log_segments[index], replica_index_.replicas_of(log_segments[index]), fetched));
+    jobs_.push_back(services_.order(&CheckpointStore::fetch_blob, fetched, log_segments[index],
+                                    replica_index_.replicas_of(log_segments[index])));
   }
 }
 
@@ -68,8 +68,8 @@ void LogSegmentWriter::store() {
   };
   earlier_.clear();
   jobs_.clear();
-  jobs_.push_back(services_.checkpoint_store.store_blob(order_.id, std::move(content), order_.replicas,
-                                                        order_.redundancy, stored));
+  jobs_.push_back(services_.order(&CheckpointStore::store_blob, stored, order_.id, std::move(content),
+                                  order_.replicas, order_.redundancy));
 }
 
 }  // namespace halo

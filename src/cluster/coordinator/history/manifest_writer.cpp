@@ -21,8 +21,8 @@ ManifestWriter::ManifestWriter(const Services& services, ReplicaIndex& index, Ma
   const auto store = [=, this, &services, &index] {
     Shard first = listing->manifest.shards.empty() ? Shard() : listing->manifest.shards.front();
     index.locate(first);
-    storing_ = services.checkpoint_store.store_manifest(listing->manifest.id, std::move(*content),
-                                                        first.replicas, replicas, redundancy, stored);
+    storing_ = services.order(&CheckpointStore::store_manifest, stored, listing->manifest.id,
+                              std::move(*content), first.replicas, replicas, redundancy);
   };
   services.loop.background([=] { *content = manifest_blob(listing->manifest, listing->ownership); },
                            lifetime_.guard(store));

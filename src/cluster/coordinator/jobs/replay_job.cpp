@@ -224,12 +224,13 @@ void ReplayJob::store_log_segment(const RunMetadata& run) {
     const WorkerSet worker_set = launcher_.worker_set(run);
     if (!worker_set.lack.empty()) return put_off(worker_set.lack, false);
     storing_since_ = services_.loop.now();
-    storing_ =
-        services_.checkpoint_store.store_blob(ending_->manifest.id, std::move(*bytes), worker_set.replicas,
-                                              worker_set.redundancy, [this](SaveResult result) {
-                                                stored_ = std::move(result);
-                                                changed_();
-                                              });
+    storing_ = services_.order(
+        &CheckpointStore::store_blob,
+        [this](SaveResult result) {
+          stored_ = std::move(result);
+          changed_();
+        },
+        ending_->manifest.id, std::move(*bytes), worker_set.replicas, worker_set.redundancy);
     return;
   }
   if (!stored_->failure.empty()) return put_off(std::string(stored_->failure), false);

@@ -160,6 +160,7 @@ size_t Reconciler::examine(Survey& survey) {
   if (survey.want.blobs.empty()) index_.for_each_file(survey.want.id, visit);
   for (const Shard& blob : survey.want.blobs)
     visit({"", blob.name, blob.bytes, blob.index_checksum, index_.holders_of(blob)});
+  services_.charge(files, 300ns);
   return files;
 }
 
@@ -377,8 +378,9 @@ void Reconciler::start(Survey& survey, const Task& task, const SiteChoices& arou
     attempts.refused.insert(target);
     attempts.refused.size() % refusals_before_a_pause == 0 ? fail(survey, task) : end(name, survey);
   };
-  under_way_[name] = {survey.want.id, task.lack,
-                      services_.checkpoint_store.copy(task.shard, sources, *target, hurries, ended)};
+  under_way_[name] = {
+      survey.want.id, task.lack,
+      services_.order(&CheckpointStore::copy, ended, task.shard, std::move(sources), *target, hurries)};
 }
 
 /// A replica that fails to read its copy stops listing it, and another is then made.
@@ -398,9 +400,9 @@ void Reconciler::read(Survey& survey, const Task& task) {
     }
     end(shard.name, survey);
   };
-  under_way_[task.shard.name] = {
-      survey.want.id, task.lack,
-      services_.checkpoint_store.verify({task.shard}, nullptr, index_.replicas_of(task.shard), ended)};
+  under_way_[task.shard.name] = {survey.want.id, task.lack,
+                                 services_.order(&CheckpointStore::verify, ended, std::vector{task.shard},
+                                                 nullptr, index_.replicas_of(task.shard))};
 }
 
 void Reconciler::fail(Survey& survey, const Task& task) {
