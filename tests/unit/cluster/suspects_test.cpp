@@ -124,6 +124,7 @@ TEST_F(Speeds, ASlowNodeStaysOutUntilItPassesATest) {
   EXPECT_THAT(at(1s, 10, 10).sentences, ElementsAre(Pair("d", 20s)));
   EXPECT_THAT(at(20s, 0, 10).tests, IsEmpty());
   for (int test = 0; test < 3; ++test) EXPECT_THAT(at(21s, 0, 10).tests, ElementsAre("a", "b", "d"));
+  EXPECT_TRUE(table.is_sentenced({Suspect::processor, "d"})) << "also between its tests";
   EXPECT_THAT(at(22s, 0, 10).sentences, ElementsAre(Pair("d", 40s)));
   at(62s, 0, 1);
   EXPECT_TRUE(table.is_sentenced({Suspect::processor, "d"}));

@@ -43,7 +43,7 @@ TEST(Replacements, ThatLastAsLongAsAnyNodeGetWorkAtOnce) {
   EXPECT_FALSE(told.ending);
 }
 
-TEST(SlowNode, IsLeftOutWithNoRollbackAndTakenBackWhenItIsSound) {
+TEST(SlowNode, IsLeftOutAndTakenBackWhenItIsSound) {
   SmallCluster cluster(3);
   cluster.world.conditions().compute = {20ms, 30ms};
   cluster.options.modelled_seconds_per_agent *= 10;
@@ -57,6 +57,26 @@ TEST(SlowNode, IsLeftOutWithNoRollbackAndTakenBackWhenItIsSound) {
   slow.faults.compute_slowdown = 1;
   cluster.await([&] { return told.progress >= 1450; });
   EXPECT_EQ(cluster.status().nodes(3).state(), NodeStatus::STEPPING);
+  cluster.expect_right_ending(told);
+  EXPECT_THAT(told.rollbacks, SizeIs(1)) << "that is quicker than to hand its region over";
+}
+
+TEST(SlowNode, HandsItsRegionOverIfTheLastSaveIsFarBack) {
+  SmallCluster cluster(3);
+  cluster.world.conditions().compute = {20ms, 30ms};
+  cluster.options.modelled_seconds_per_agent *= 10;
+  cluster.status();
+  sim::Machine& slow = cluster.add_node();
+  RunDefinition definition = gossips(1300);
+  definition.set_save_every(0);
+  definition.set_balance_off(true);
+  cluster.submit(definition);
+  const Transcript& told = cluster.watch();
+  cluster.await([&] { return told.progress >= 800; });
+  EXPECT_EQ(cluster.status().nodes(3).state(), NodeStatus::STEPPING) << "its agents are only costly";
+  slow.faults.compute_slowdown = 10;
+  cluster.await([&] { return told.progress >= 1250; });
+  EXPECT_EQ(cluster.status().nodes(3).state(), NodeStatus::SET_ASIDE);
   cluster.expect_right_ending(told);
   EXPECT_THAT(told.rollbacks, IsEmpty());
 }

@@ -55,6 +55,7 @@ void SlowNodes::choose_candidates(std::span<const Pace> nodes, Duration now) {
         !costs_more_than_it_gives || slowness < 2 * tested_[node->name].slowness)
       continue;
     tested_[node->name] = {slowness, now};
+    seconds_to_match_.erase(node->name);
     candidates_.push_back(node->name);
   }
   for (const Pace& node : nodes) {
@@ -80,12 +81,17 @@ bool SlowNodes::judge_tests(std::span<const Pace> nodes, Duration now, Orders& o
   if (usual_seconds == 0) return true;  // The controls have gone.
   ++failed_tests_;
   for (const auto& [name, seconds] : results) {
-    suspects_.note_use({Suspect::processor, name}, now);
-    if (seconds < slowness_to_fail * usual_seconds) continue;
+    const auto earlier = seconds_to_match_.extract(name);
+    const double to_match = earlier ? std::min(usual_seconds, earlier.mapped()) : usual_seconds;
+    const bool passes = seconds < slowness_to_fail * to_match;
+    if (passes || failed_tests_ == tests_to_fail) suspects_.note_use({Suspect::processor, name}, now);
+    if (passes) continue;
+    if (earlier || failed_tests_ == tests_to_fail) seconds_to_match_[name] = to_match;
     if (failed_tests_ < tests_to_fail) {
       candidates_.push_back(name);
     } else {
       orders.sentences[name] = suspects_.sentence({Suspect::processor, name}, now);
+      orders.slowness = std::max(orders.slowness, seconds / to_match);
       tested_.erase(name);
     }
   }

@@ -27,6 +27,7 @@ class SlowNodes {
   struct Orders {
     std::vector<std::string> tests;             ///< these nodes are to begin one
     std::map<std::string, Duration> sentences;  ///< by node
+    double slowness = 0;                        ///< of the slowest of those, over the controls
   };
 
   explicit SlowNodes(SuspectTable& suspects) : suspects_(suspects) {}
@@ -49,6 +50,8 @@ class SlowNodes {
   std::vector<std::string> candidates_, controls_;  ///< of the tests that are under way; sorted
   int failed_tests_ = 0;                            ///< by each candidate
   std::map<std::string, Tested> tested_;
+  /// The controls' time when each node was sentenced. They were waiting for it then, and are busy without it.
+  std::map<std::string, double> seconds_to_match_;
   Duration not_before_{};
 };
 
