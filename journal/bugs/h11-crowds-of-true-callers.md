@@ -28,3 +28,5 @@ the bits were right, but it rolled back four times, for silent nodes, for peers 
 80 nodes on one core lose nodes in the same way: `test_crowded_cores.py` is expected to fail. The likely cause is that heartbeats wait behind handshakes on the loop. Moving those to another thread has not been tried.
 
 **An attack** by another tester found one more cost. Behind a TCP proxy, which takes calls for a node that is dead, its loss is noticed after 7 s, where it took under 1 s.
+
+**What was left is [mended](../one-table-of-suspects.md#crowded-cores-h11).**

@@ -157,4 +157,4 @@ remembers that it was slow. Above, such a run is called only late. But seven sou
 
 **The likely cause,** from reading. A coordinator resigns if small requests are granted while its change is not. Here the small ones wait behind the record, which is sent again every 500 ms, and fail too.
 
-**It is open,** and no fix has been tried. `test_slow_coordinator.py`, which is `long`, is expected to fail. It showed the bug in one try of three; in the others the run went on.
+**That guess was wrong, and the bug is [mended](../one-table-of-suspects.md#a-coordinator-with-a-slow-link-h2).** `test_slow_coordinator.py`, which is `long`, showed the bug in one try of three; in the others the run went on.
