@@ -13,6 +13,12 @@ constexpr Duration room_period = 1s;
 constexpr Duration time_for_deletions = 10s;
 constexpr const char* mending_history = "a client is waiting for lost history, which is being recomputed";
 
+bool has_just_announced(const RunMetadata& run, const Launcher::Verdict& verdict) {
+  if (run.history().recent().empty()) return false;
+  const Rollback& last = run.history().recent().rbegin()->recovery();
+  return last.reason() == verdict.rollback && last.from_step() == verdict.launch->opening.step;
+}
+
 }  // namespace
 
 RunJob::RunJob(const JobContext& context, ReplayJob& replay_job)
@@ -108,6 +114,8 @@ Launcher::Verdict RunJob::consider_launch() {
   verdict.launch->awaits_room = save_failed_ || !making_way_.empty() ||
                                 !disks_.runs_with_previous_saves(/*except_run=*/run.id()).empty();
   verdict.launch->may_end_after = verdict.launch->opening.announced_step;
+  // An epoch that gave way before its first state has lost nothing more.
+  if (orderly_ && recovering_ && has_just_announced(run, verdict)) verdict.rollback.clear();
   if (!verdict.rollback.empty()) {
     recovering_ = true;
     idle_since_ = std::min(*idle_since_, membership_.last_step_time(run.id()).value_or(*idle_since_));
