@@ -1,0 +1,34 @@
+# A node that is ten times slower
+
+**The problem.** With one of four nodes stopped for 180 ms of every 200, `cortex` at scale 0.6 was at step 909 of 1,000 after 100 s. The balancer shrank that node's region, and then gave it back.
+It believes no machine to be over 2.6 times slower than usual, and takes the rest for the cost of the space. And no share would be small enough: the others wait for a stopped node's frames, however few its agents.
+
+## Telling a slow machine from a costly region
+
+| Weighed | Why not |
+| --- | --- |
+| Time for an agent, against the median | A clump or a costly rule looks the same. Its neighbours would inherit it, and be left out in turn |
+| Leave the node out, and see whether steps get quicker | Growth changes the steps as much, and a wrong guess costs two moves |
+| Wall time over processor time | It misses a throttled clock, and blames a node for a rule that sleeps |
+| Every node times fixed work, all the time | The work must outlast a time slice, so it would cost about 1% |
+| **The first as a suspicion, and the last as its test** | It depends on no model, costs nothing while nobody looks slow, and can be repeated while the node has no region |
+
+Two ordinary nodes take the test at the same time, so a machine that is loaded as a whole convicts nobody. Three failures in a row, by a factor of four, take about 3 s.
+
+## Getting rid of it
+
+`cortex` at scale 2.4, 1,000 steps, on nodes of one core each, of a loaded machine. One of four becomes slow at step 300. Seconds of single runs; all had one digest.
+
+| | Three sound nodes | A fourth is stopped 90% of the time | That one coordinates | A fourth shares its core with nine loops |
+| --- | --- | --- | --- | --- |
+| It hands its region over, as in a drain | 43 | 84 | 80 | 80 |
+| The run rolls back without it | 48 | 51 | 48 | 46 |
+
+**The wrong guess** was that a hand-over must beat a rollback. But 20 steps were already planned and the cuts moved for 100 more, all at the slow node's pace: 35 s, against 4 s to compute 300 steps again.
+The hand-over has since been [cut to 16 steps](../src/balance/resize.cpp). The coordinator takes whichever is cheaper: the steps since the last save, or 50 steps times the slowness.
+So a node that turns slow long after a save still costs up to 50 slow steps, which is more than 15% of a run of 1,000.
+
+**A second mistake.** In the first row the node passed a later test, came back, and was sentenced again within 2 s. The controls were no longer waiting for it, so their test shared a core with their steps.
+A retest is now held against the controls' time at the sentence.
+
+**Not built.** A slow coordinator keeps its role: with no region it cost nothing that showed. A slow *link* of another node is not timed, and is found only by the faults that it brings.
