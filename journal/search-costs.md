@@ -53,7 +53,7 @@ Its plain term branches on the diameters that it loads, so it waited for one row
 | A plain rule's link words, ids and written rows are prefetched | 19.03 s to 18.31; in another trial 17.15 to 16.56 |
 | And what its guesses lead to is asked for inline, also across the end of a page | 18.31 s to 17.37, for links within the kind only. With the last row, and for all kinds: 14.82 to 14.13 |
 
-Without any prefetch of guesses it took 18.02 s in place of 16.56. The rule with its loop is half of this model's step.
+Without any prefetch of guesses it took 18.02 s in place of 16.56. Against ae355da it now takes 16.30 s for 18.76: **1.15 times, of a bar of 1.5.** The rule with its loop is half of this model's step.
 
 ## `spheres` and `clustering`
 
@@ -74,7 +74,7 @@ All three are **missed**. `spheres` has 2.6 pairs an agent, which take 36 ns of 
 | No index is kept where most agents ask for their neighbours | `plain_spheres` 2.70 s to 2.23 |
 | A block's ids are read through before its lists are sorted | `plain_spheres` 4.88 s to 4.78 |
 
-Profiles of `plain_spheres` on separate cores were level with ae355da's, so the rest of that loss has not been found.
+What `plain_spheres` still loses, 20 ns of 168, lies in its rule (8), the exact test (6) and the sorts' ids (6). Each reads neighbours in place, where ae355da read copies that it had just made. We found no cure.
 
 ## Losers
 
@@ -87,6 +87,8 @@ Profiles of `plain_spheres` on separate cores were level with ae355da's, so the 
 | Renewing less often; sorting twice as often; cell bodies seldom kept | 11.42; 11.56; 11.35 s against 11.45 |
 | Adding the terms of four quarters of a batch in turn, so that none waits for the last one's store | `clustering`: 32.9 ns against 31.0 |
 | Working out the addresses of all sums first | `clustering` 7.53 s against 7.15 |
+| For `plain_spheres`: a sort in about every eighth step; reading foreign ids beforehand too | 160.5 and 159.8 ns against 158.9 |
+| Passing a query's `Sought` without a stalled load, which had 4% of the samples | `plain_spheres` 4.88 s against 4.88; `epidemic` 2.70 against 2.74 |
 
 **Wrong guesses.** We had planned a second, small index for newborns that rest. But the dear part of a sort is moving the columns, which anchors do not need.
 We took the slow adding of `clustering`'s terms for a chain of stores and loads, and both cures for that lost.
