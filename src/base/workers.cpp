@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/allocator.hpp"
+#include "base/numa.hpp"
 #include "base/signal_stack.hpp"
 #include "base/stack_size.hpp"
 
@@ -36,11 +37,6 @@ class alignas(64) Share {
   };
   std::atomic<Range> left_;
 };
-
-void begin_as(size_t thread) {
-  ensure_signal_stack();
-  use_arena(thread);
-}
 
 }  // namespace
 
@@ -68,13 +64,41 @@ struct Workers::Pool {
 #endif
   }
 
-  tbb::global_control limit;  // lets a node have more threads than the machine has cores
+  /// Within work(index).
+  void begin_as(size_t index, size_t thread) const {
+    ensure_signal_stack();
+    use_arena(thread);
+    // The caller is not confined, since the threads and processes that it starts would be too.
+    const size_t number = lasting_number(index);
+    thread_local std::vector<int> confined_to;
+    if (!cores.empty() && number != 0 && confined_to != cores[number])
+      confine_thread(confined_to = cores[number]);
+  }
+
+  std::vector<std::vector<int>> cores;  ///< of each thread's home; empty if there is only one
+  tbb::global_control limit;            // lets a node have more threads than the machine has cores
   tbb::global_control stack{tbb::global_control::thread_stack_size, thread_stack_bytes};
   tbb::task_arena arena;
 };
 
-Workers::Workers(size_t threads) : threads_(std::max<size_t>(threads, 1)) {
-  if (threads_ > 1) pool_ = std::make_unique<Pool>(threads_);
+Workers::Workers(size_t threads)
+    : Workers(threads, threads > 1 ? cores_by_numa_node() : std::vector<std::vector<int>>()) {}
+
+Workers::Workers(size_t threads, std::vector<std::vector<int>> cores_by_node)
+    : homes_(std::max<size_t>(threads, 1)) {
+  if (threads < 2) return;
+  pool_ = std::make_unique<Pool>(threads);
+  // Threads that fit in one node are left to the system, which knows what else runs on the machine.
+  if (cores_by_node.size() < 2 ||
+      std::ranges::any_of(cores_by_node, [&](const auto& cores) { return cores.size() >= threads; }))
+    return;
+  std::vector<size_t> node_of_core;
+  for (size_t node = 0; node < cores_by_node.size(); ++node)
+    node_of_core.insert(node_of_core.end(), cores_by_node[node].size(), node);
+  for (size_t thread = 0; thread < threads; ++thread) {
+    homes_[thread] = node_of_core[thread * node_of_core.size() / threads];
+    pool_->cores.push_back(cores_by_node[homes_[thread]]);
+  }
 }
 
 Workers::~Workers() = default;
@@ -87,23 +111,24 @@ void Workers::for_each(size_t count, const std::function<void(size_t, size_t)>& 
   }
   // Tasks are few, large and uneven, and callers list the largest first: hand them out in order.
   std::atomic<size_t> next = 0;
-  const auto drain = [&](size_t thread) {
-    begin_as(thread);
+  const auto drain = [&](size_t number) {
+    const size_t thread = count < threads() ? number : Pool::lasting_number(number);
+    pool_->begin_as(number, thread);
     for (size_t index = next++; index < count; index = next++) task(index, thread);
   };
-  pool_->run(std::min(threads_, count), drain);
+  pool_->run(std::min(threads(), count), drain);
 }
 
 void Workers::for_each_in_shares(size_t count, const std::function<void(size_t, size_t)>& task) {
   if (!pool_ || count < 2) return for_each(count, task);
-  std::vector<Share> shares(threads_);
-  const auto start_of = [&](size_t share) { return (count * share + threads_ - 1) / threads_; };
-  for (size_t share = 0; share < threads_; ++share) shares[share].set(start_of(share), start_of(share + 1));
-  pool_->run(std::min(threads_, count), [&](size_t number) {
+  std::vector<Share> shares(threads());
+  const auto start_of = [&](size_t share) { return (count * share + threads() - 1) / threads(); };
+  for (size_t share = 0; share < threads(); ++share) shares[share].set(start_of(share), start_of(share + 1));
+  pool_->run(std::min(threads(), count), [&](size_t number) {
     const size_t thread = Pool::lasting_number(number);
-    begin_as(thread);
-    for (size_t turn = 0; turn < threads_; ++turn) {
-      Share& share = shares[(thread + turn) % threads_];
+    pool_->begin_as(number, thread);
+    for (size_t turn = 0; turn < threads(); ++turn) {
+      Share& share = shares[(thread + turn) % threads()];
       while (const std::optional<size_t> index = share.take(turn != 0)) task(*index, thread);
     }
   });

@@ -33,10 +33,14 @@ void JobQueues::push(const Ticket& ticket, size_t thread) {
 JobQueues::Queue* JobQueues::most_urgent(size_t thread) const {
   Queue* best = nullptr;
   uint64_t least = no_deadline;
-  for (size_t turn = 0; turn < queues_.size() && least != 0; ++turn, ++thread) {
-    if (thread == queues_.size()) thread = 0;
-    if (const uint64_t deadline = queues_[thread].deadline; deadline < least)
-      least = deadline, best = &queues_[thread];
+  for (const bool at_home : {true, false}) {
+    for (size_t turn = 0, other = thread; turn < queues_.size() && least != 0; ++turn, ++other) {
+      if (other == queues_.size()) other = 0;
+      if ((homes_[other] == homes_[thread]) != at_home) continue;
+      if (const uint64_t deadline = queues_[other].deadline; deadline < least)
+        least = deadline, best = &queues_[other];
+    }
+    if (best != nullptr) break;
   }
   return best;
 }

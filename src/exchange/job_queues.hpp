@@ -1,8 +1,9 @@
 // Who runs a job that is ready. It knows nothing of what jobs do, or of what makes them ready.
 //
 // Each thread has a queue with its own lock, and the queue's most urgent deadline can be read without it. A
-// thread takes the most urgent job of all, and among equals its own. So a block tends to stay with one thread
-// and its cache, and no thread idles while any job is ready.
+// thread takes the most urgent job of its home (base/workers.hpp), and among equals its own. If there is
+// none, it helps another home. So a block tends to stay with one thread and near its memory, and no thread
+// idles while any job is ready.
 #pragma once
 
 #include <atomic>
@@ -33,7 +34,11 @@ class JobQueues {
   };
   static constexpr uint64_t unlimited = UINT64_MAX;
 
-  explicit JobQueues(size_t threads) : queues_(threads) {}
+  /// `homes` has each thread's, or is empty if all have the same.
+  explicit JobQueues(size_t threads, std::vector<size_t> homes = {})
+      : queues_(threads), homes_(std::move(homes)) {
+    homes_.resize(threads);
+  }
 
   void push(const Ticket& ticket, size_t thread);
   /// Waits while only other threads have work. Nothing once none has, and then nothing until resume().
@@ -67,6 +72,7 @@ class JobQueues {
   void wait_for_work(size_t thread);
 
   mutable std::vector<Queue> queues_;
+  std::vector<size_t> homes_;
   alignas(64) std::atomic<size_t> unfinished_ = 0;  ///< queued or running
   alignas(64) std::atomic<bool> paused_ = false;
   std::atomic<uint64_t> jobs_left_ = unlimited;

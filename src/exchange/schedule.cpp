@@ -20,7 +20,7 @@ Schedule::Schedule(const StepRules& rules, std::shared_ptr<const Layout> layout,
     : rules_(rules),
       settings_(settings),
       lock_step_(rules.is_lock_step()),
-      queues_(rules.threads),
+      queues_(rules.threads, rules.homes),
       times_(rules.threads),
       agenda_{LayoutPath(0, std::move(layout))} {}
 

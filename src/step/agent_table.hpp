@@ -30,6 +30,10 @@ class AgentTable : public SlotTable {
                    const Placement& placement);
   /// As SlotTable::reorder.
   void reorder(const SlotColumns& columns, const Placement& placement);
+  /// As SlotTable::bring_home. The private columns follow, into this thread's arena.
+  void bring_home(SlotStore::Access& access, uint64_t state) {
+    if (SlotTable::bring_home(access, state)) private_ = PrivateColumns(private_);
+  }
   /// Removes all agents, and frees their memory. Nobody else may be reading the table.
   void clear();
 

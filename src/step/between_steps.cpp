@@ -98,7 +98,7 @@ void take_in_agents(const MergeTools& tools, Block& block, uint64_t state, const
                            .unsorted = static_cast<uint64_t>(kind.unsorted),
                            .tables = table.size() != 0 ? 1U : 0U};
   }
-  tools.sorter.sort(tools.access, tools.search, block, state, step.sorted);
+  tools.sorter.sort(tools.access, tools.search, block, state, step.sorted, step.is_at_home);
   for (uint32_t index = 0; index < block.kinds.size(); ++index) {
     if (step.shows_late && step.sorted[index]) show_kind(tools.access, block, index, state, true);
     Bytes& ghosts = arrived.kinds[index].loose_ghosts;

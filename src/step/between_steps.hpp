@@ -14,6 +14,7 @@ struct StepTraits {
   bool shows_late = false;  ///< blocks show the state only now, and not as they step
   bool made_block = false;
   bool replaced_neighbour = false;  ///< whose pages any block may be given from now on
+  bool is_at_home = false;          ///< this thread has the home of the block's own
 };
 
 /// The node's rules, and the rest one thread's.

@@ -42,6 +42,9 @@ class BlockSet {
   auto begin() const { return entries_.begin(); }
   auto end() const { return entries_.end(); }
 
+  /// Blocks with neighbouring indices are near each other, so each thread has a compact part of the region.
+  size_t thread_of(uint32_t index, size_t threads) const { return index * threads / size(); }
+
   /// `none` if no block is there.
   uint32_t at(Vec3 position) const {
     const BoxTree::Branch& leaf = plan_.tree.leaf_at(position);

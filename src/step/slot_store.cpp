@@ -11,6 +11,8 @@ namespace {
 constexpr size_t reserved_page_bytes = size_t{256} << 10;
 /// Free pages keep their memory while they are less than this share of those in use.
 constexpr size_t idle_share = 16;
+/// The ids of an extent fill one huge page.
+constexpr size_t extent_pages = (size_t{2} << 20) / sizeof(Id) / page_slots;
 constexpr size_t most_pages = (detail::unknown_link & detail::link_slot_mask) / page_slots;
 
 }  // namespace
@@ -47,19 +49,24 @@ void SlotStore::Access::reserve_pages(uint32_t kind, size_t count) {
   if (store_.threads_.size() > 1)
     count = std::max(count, reserved_page_bytes / (page_slots * store_.slot_bytes(kind)));
   MemoryCredit::claim(count * page_slots * store_.slot_bytes(kind));
-  while (!store_.lend(kind, count, pages)) {
+  while (!store_.lend(kind, count, store_.threads_[thread_])) {
     lock_.unlock();
-    store_.grow(kind, count);
+    store_.grow(kind, count, store_.threads_[thread_].home);
     lock_.lock();
   }
   std::ranges::sort(pages, std::greater());
 }
 
-SlotStore::SlotStore(const Model& model, size_t threads)
+bool SlotStore::Access::is_at_home(uint32_t kind, Slot slot) const {
+  return store_.kinds_[kind].extent_homes[slot / page_slots / extent_pages] == store_.threads_[thread_].home;
+}
+
+SlotStore::SlotStore(const Model& model, size_t threads, std::span<const size_t> homes)
     : resolution_(model.domain.resolution()), threads_(threads) {
   const size_t position_bytes = detail::Space{resolution_}.position_bytes();
   for (uint32_t index = 0; index < model.world.kinds.size(); ++index) {
     Kind& kind = kinds_.emplace_back();
+    kind.pools.resize(homes.empty() ? 1 : homes.back() + 1);
     kind.is_seen = !model.unseen_kinds.contains(index);
     kind.has_visible = kind.is_seen || model.rules->rule_on_lanes(index) != nullptr;
     const size_t visible_bytes = kind.has_visible ? model.world.kinds[index].visible_bytes : 0;
@@ -68,6 +75,7 @@ SlotStore::SlotStore(const Model& model, size_t threads)
     for (MappedColumn& column : kind.columns) column.grow_to(detail::column_overrun);
   }
   for (Thread& thread : threads_) thread.pages.resize(kinds_.size());
+  for (size_t thread = 0; thread < homes.size(); ++thread) threads_[thread].home = homes[thread];
 }
 
 size_t SlotStore::slot_bytes(uint32_t kind) const {
@@ -76,27 +84,38 @@ size_t SlotStore::slot_bytes(uint32_t kind) const {
   return bytes;
 }
 
-bool SlotStore::lend(uint32_t index, size_t count, std::vector<Slot>& pages) {
+bool SlotStore::lend(uint32_t index, size_t& count, Thread& thread) {
   const std::scoped_lock lock(pages_mutex_);
   Kind& kind = kinds_[index];
-  if (kind.free.size() + kind.pages - kind.used_pages < count) return false;
-  kind.idle_pages -= std::min(kind.idle_pages, count);
-  for (; count != 0 && !kind.free.empty(); --count) {
-    std::ranges::pop_heap(kind.free, std::greater());
-    pages.push_back(kind.free.back());
-    kind.free.pop_back();
+  Pool& pool = kind.pools[thread.home];
+  kind.idle_pages -= std::min({kind.idle_pages, count, pool.free.size()});
+  for (; count != 0 && !pool.free.empty(); --count) {
+    thread.pages[index].push_back(pool.free.front());
+    std::ranges::pop_heap(pool.free, std::greater());
+    pool.free.pop_back();
   }
-  for (; count != 0; --count) pages.push_back(static_cast<Slot>(kind.used_pages++ * page_slots));
+  for (; count != 0; --count, ++kind.used_pages) {
+    if (pool.next_page == pool.end_page) {
+      if (kind.extents * extent_pages >= kind.pages) return false;
+      kind.extent_homes[kind.extents] = thread.home;
+      pool.next_page = kind.extents++ * extent_pages;
+      pool.end_page = pool.next_page + extent_pages;
+    }
+    if (pool.next_page == kind.pages) return false;
+    thread.pages[index].push_back(static_cast<Slot>(pool.next_page++ * page_slots));
+  }
   return true;
 }
 
-void SlotStore::grow(uint32_t index, size_t count) {
+void SlotStore::grow(uint32_t index, size_t count, size_t home) {
   const std::scoped_lock growth(growth_mutex_);
   Kind& kind = kinds_[index];
   size_t needed = 0;
   {
     const std::scoped_lock lock(pages_mutex_);
-    needed = kind.used_pages - kind.free.size() + count;
+    const Pool& pool = kind.pools[home];
+    needed = pool.next_page + count;
+    if (needed > pool.end_page) needed += kind.extents * extent_pages - pool.end_page;
   }
   if (needed <= kind.pages) return;  // another thread has just made room
   if (needed > most_pages) throw OutOfMemory("a node cannot hold more than 2^30 agents of one kind");
@@ -107,7 +126,8 @@ void SlotStore::grow(uint32_t index, size_t count) {
   for (Thread& thread : threads_) locks.emplace_back(thread.mutex);
   growing_ = false;
   const std::scoped_lock lock(pages_mutex_);
-  kind.free.reserve(pages);  // so that giving back cannot fail
+  kind.extent_homes.resize(pages / extent_pages + 1);
+  for (Pool& pool : kind.pools) pool.free.reserve(pages);  // so that giving back cannot fail
   for (size_t column = 0; column < kind.columns.size(); ++column)
     kind.columns[column].grow_to(pages * page_slots * kind.widths[column] + detail::column_overrun);
   kind.pages = pages;
@@ -117,8 +137,9 @@ void SlotStore::give_back(uint32_t index, std::span<const Slot> pages) {
   const std::scoped_lock lock(pages_mutex_);
   Kind& kind = kinds_[index];
   for (const Slot page : pages) {
-    kind.free.push_back(page);
-    std::ranges::push_heap(kind.free, std::greater());
+    std::vector<Slot>& free = kind.pools[kind.extent_homes[page / page_slots / extent_pages]].free;
+    free.push_back(page);
+    std::ranges::push_heap(free, std::greater());
   }
   kind.idle_pages += pages.size();
   if (kind.idle_pages > kind.used_pages / idle_share + 256) release_free_pages(kind);
@@ -126,12 +147,15 @@ void SlotStore::give_back(uint32_t index, std::span<const Slot> pages) {
 
 void SlotStore::release_free_pages(Kind& kind) {
   kind.idle_pages = 0;
-  std::ranges::sort(kind.free);  // which is still a heap
-  for (size_t first = 0, end = 0; first < kind.free.size(); first = end) {
-    for (end = first + 1; end < kind.free.size() && kind.free[end] == kind.free[end - 1] + page_slots;) ++end;
-    for (size_t column = 0; column < kind.columns.size(); ++column) {
-      const size_t width = kind.widths[column];
-      kind.columns[column].discard(kind.free[first] * width, (end - first) * page_slots * width);
+  for (Pool& pool : kind.pools) {
+    std::ranges::sort(pool.free);  // which is still a heap
+    for (size_t first = 0, end = 0; first < pool.free.size(); first = end) {
+      for (end = first + 1; end < pool.free.size() && pool.free[end] == pool.free[end - 1] + page_slots;)
+        ++end;
+      for (size_t column = 0; column < kind.columns.size(); ++column) {
+        const size_t width = kind.widths[column];
+        kind.columns[column].discard(pool.free[first] * width, (end - first) * page_slots * width);
+      }
     }
   }
 }

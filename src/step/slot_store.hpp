@@ -4,6 +4,8 @@
 // Slots are lent in pages. Positions and visible fields have two generations, so that a block can write the
 // next state while its neighbours read this one. Private fields stay with their block (agent_table.hpp).
 //
+// If the threads have several homes (base/workers.hpp), each *extent* of pages is lent only within one.
+//
 // A kind that nobody sees has one generation of positions. If its rule is plain, it has no visible columns.
 #pragma once
 
@@ -62,11 +64,14 @@ class SlotStore {
     Access(SlotStore& store, size_t thread);
 
     SlotStore& store() const { return store_; }
+    size_t thread() const { return thread_; }
     SlotColumns columns(uint32_t kind, uint64_t state) const;
     /// Returns the page's first slot. Its bytes may hold anything. Unless the page has been reserved, the
     /// columns may move, and the caller must hold no lock that another job may wait for.
     Slot take_page(uint32_t kind);
     void reserve_pages(uint32_t kind, size_t count);
+    /// Whether this thread's home is that of the slot.
+    bool is_at_home(uint32_t kind, Slot slot) const;
 
    private:
     SlotStore& store_;
@@ -74,7 +79,7 @@ class SlotStore {
     std::unique_lock<std::mutex> lock_;
   };
 
-  SlotStore(const Model& model, size_t threads);
+  SlotStore(const Model& model, size_t threads, std::span<const size_t> homes = {});
 
   /// What was written as state 0 becomes state `state`.
   void renumber(uint64_t state) { first_state_ = state; }
@@ -84,23 +89,32 @@ class SlotStore {
   size_t slot_bytes(uint32_t kind) const;
 
  private:
+  /// The pages of one kind that one home has not lent.
+  struct Pool {
+    std::vector<Slot> free;              ///< a heap with the lowest on top
+    size_t next_page = 0, end_page = 0;  ///< those of its last extent that have never been lent
+  };
   struct Kind {
     /// The ids, then each generation's positions, then each generation's visible fields.
     std::array<MappedColumn, 5> columns;
     std::array<size_t, 5> widths{};  ///< 0 for a column that it does without
     bool is_seen = true, has_visible = true;
-    size_t pages = 0;        ///< that the columns have room for
-    size_t used_pages = 0;   ///< the rest have never been lent
-    std::vector<Slot> free;  ///< a heap with the lowest on top
-    size_t idle_pages = 0;   ///< about how many of those still take memory
+    size_t pages = 0;                  ///< that the columns have room for
+    size_t used_pages = 0;             ///< that have ever been lent
+    size_t idle_pages = 0;             ///< about how many free ones still take memory
+    std::vector<Pool> pools;           ///< for each home
+    size_t extents = 0;                ///< that have a home
+    std::vector<size_t> extent_homes;  ///< it grows only with the columns
   };
   struct alignas(64) Thread {
     std::mutex mutex;
+    size_t home = 0;
     std::vector<std::vector<Slot>> pages;  ///< reserved, for each kind; the last is taken first
   };
 
-  bool lend(uint32_t kind, size_t count, std::vector<Slot>& pages);
-  void grow(uint32_t kind, size_t count);
+  /// False if the columns are too short for all of them. It counts down those that it has lent.
+  bool lend(uint32_t kind, size_t& count, Thread& thread);
+  void grow(uint32_t kind, size_t count, size_t home);
   static void release_free_pages(Kind& kind);
 
   double resolution_;

@@ -76,6 +76,22 @@ void SlotTable::reorder(const SlotColumns& columns, const Placement& placement) 
   close_up(placement.count);
 }
 
+bool SlotTable::bring_home(SlotStore::Access& access, uint64_t state) {
+  Array<Slot> foreign;
+  for (PageSlots& page : pages_) {
+    if (access.is_at_home(kind_, page.first)) continue;
+    const Slot old = std::exchange(page.first, access.take_page(kind_));
+    foreign.push_back(old);
+    const SlotColumns columns = access.columns(kind_, state);
+    std::copy_n(columns.ids + old, page_slots, columns.ids + page.first);
+    std::copy(columns.position_at(old), columns.position_at(old + page_slots),
+              columns.position_at(page.first));
+    std::copy(columns.visible_at(old), columns.visible_at(old + page_slots), columns.visible_at(page.first));
+  }
+  if (!foreign.empty()) store_.give_back(kind_, foreign);
+  return !foreign.empty();
+}
+
 void SlotTable::compact(const SlotColumns& columns) {
   Array<uint32_t> new_indices(size_, Placement::nowhere);
   uint32_t next = 0;

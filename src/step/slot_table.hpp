@@ -75,7 +75,10 @@ class SlotTable {
   }
   /// Moves agents to the first slots, and removes the rest. Nobody else may be reading the table.
   void reorder(const SlotColumns& columns, const Placement& placement);
-  /// The same for all agents, in their order.
+  /// Exchanges the pages of other homes than this thread's, and keeps their bytes. False if it has none.
+  /// Nobody else may be reading the table.
+  bool bring_home(SlotStore::Access& access, uint64_t state);
+  /// Reorders all agents, in their order.
   void compact(const SlotColumns& columns);
 
   /// Without the unused part of the last page.

@@ -19,9 +19,10 @@ class Sorter {
   /// sort has just given back, and links that still lead there are not to them.
   void note_linkable(const AgentTable& table) { renumberings_[table.kind()].linkable = table.size(); }
   /// Closes up the vacant slots of these kinds, and puts their agents in order of place. The whole node must
-  /// do that in this state, and nobody else may be reading the block.
-  void sort(SlotStore::Access& access, Search& search, Block& block, uint64_t state,
-            const SortedKinds& kinds);
+  /// do that in this state, and nobody else may be reading the block. If it `brings_home`, they get slots of
+  /// this thread's home.
+  void sort(SlotStore::Access& access, Search& search, Block& block, uint64_t state, const SortedKinds& kinds,
+            bool brings_home);
   /// Copies into a new block the agents in its box of one that it replaces, in their order, and their share
   /// of its costs.
   void inherit(SlotStore::Access& access, Block& heir, const Block& ancestor, uint64_t state);

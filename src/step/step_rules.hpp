@@ -25,12 +25,14 @@ struct StepTesting {
 struct StepRules {
   /// `block_agents` is about how many a block should hold; 0 for the default.
   StepRules(ModelPtr model, Seed seed, NodeIndex self, size_t threads, size_t block_agents,
-            Simd simd = Simd::avx512, StepTesting testing = {}, RecordPlanPtr recording = {});
+            Simd simd = Simd::avx512, StepTesting testing = {}, RecordPlanPtr recording = {},
+            std::vector<size_t> homes = {});
 
   const ModelPtr model;
   const Seed seed;
   const NodeIndex self;
   const size_t threads, block_agents;
+  const std::vector<size_t> homes;  ///< for each thread, as in Workers
   const std::vector<RowFormat> formats;
   const LocalGrids grids;
   const StepTesting testing;

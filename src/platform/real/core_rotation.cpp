@@ -9,6 +9,8 @@
 #include <fstream>
 #include <optional>
 
+#include "base/numa.hpp"
+
 namespace halo {
 namespace {
 
@@ -43,13 +45,6 @@ std::optional<int> core_of(pid_t process, pid_t thread) {
   }
   int core = 0;
   return file >> core ? std::optional(core) : std::nullopt;
-}
-
-std::string numa_node_of(int core) {
-  for (const std::string& name : names_in(fmt::format("/sys/devices/system/cpu/cpu{}", core))) {
-    if (name.starts_with("node")) return name;
-  }
-  return {};
 }
 
 void move(const ThreadOnCore& to) {

@@ -23,6 +23,12 @@ TEST(Workers, RunsEachTaskOnceAndNeverTwoOnOneThread) {
   }
 }
 
+TEST(Workers, HaveHomesOnlyIfTheyDoNotFitInOneNumaNode) {
+  const std::vector<std::vector<int>> cores{{0, 1, 2, 3}, {4, 5}};
+  EXPECT_THAT(Workers(4, cores).homes(), testing::ElementsAre(0, 0, 0, 0));
+  EXPECT_THAT(Workers(6, cores).homes(), testing::ElementsAre(0, 0, 0, 0, 1, 1));
+}
+
 TEST(Workers, RunsEachTaskOfAllSharesOnceAndNeverTwoOnOneThread) {
   for (const size_t threads : {1, 3, 40}) {
     Workers workers(threads);

@@ -26,6 +26,14 @@ TEST(JobQueues, AThreadTakesTheMostUrgentJobOfAllAndAmongEqualsItsOwn) {
   EXPECT_THAT(take_all(queues, 1), testing::ElementsAre(3, 2, 1, 0));
 }
 
+TEST(JobQueues, AThreadHelpsAnotherHomeOnlyWhenItsOwnHasNoJob) {
+  JobQueues queues(4, {0, 0, 1, 1});
+  queues.push(ticket(9, 0), 0);
+  queues.push(ticket(2, 1), 2);
+  queues.push(ticket(1, 2), 3);
+  EXPECT_THAT(take_all(queues, 1), testing::ElementsAre(0, 2, 1));
+}
+
 TEST(JobQueues, ALimitLeavesTheRestForLater) {
   JobQueues queues(1);
   for (uint32_t index = 0; index < 3; ++index) queues.push(ticket(1, index), 0);

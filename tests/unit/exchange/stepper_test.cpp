@@ -43,6 +43,7 @@ struct Shape {
   double unevenness =
       0;  ///< of the equal boxes, and different in each layout; the cuts then move incrementally
   bool audits = false;  ///< which take several times as long as the steps
+  std::vector<std::vector<int>> cores_by_numa_node;
 };
 
 class Nodes {
@@ -56,8 +57,9 @@ class Nodes {
       settings.seed = seed;
       settings.testing.audits = shape.audits;
       settings.modelled_seconds_per_agent = 1e-7;
-      steppers.push_back(&process.emplace<Stepper>(process.loop(), std::make_shared<Workers>(shape.threads),
-                                                   model, layout_at(0), settings, hooks_for(process, node)));
+      steppers.push_back(&process.emplace<Stepper>(
+          process.loop(), std::make_shared<Workers>(shape.threads, shape.cores_by_numa_node), model,
+          layout_at(0), settings, hooks_for(process, node)));
       process.network().listen(Lane::halo, {[stepper = steppers.back()](const Address&, Bytes frame) {
                                               stepper->receive(std::move(frame));
                                             },
@@ -270,6 +272,19 @@ TEST(Stepper, AgentsThatTakeEachOthersSlotsEqualTheReference) {
   const std::vector<State> expected = reference_states(model, 60);
   expect_same(model, expected, {.threads = 3, .settings = {.block_agents = 300}, .audits = true});
   expect_same(model, expected, {.nodes = 3, .steps_per_layout = 7, .unevenness = 0.3, .audits = true});
+}
+
+TEST(Stepper, ThreadsWithSeveralHomesEqualTheReference) {
+  const ModelPtr model = medley::Case{"", {}}.load();
+  constexpr int no_core = CPU_SETSIZE - 1;  // so that no thread is really confined
+  expect_same(model, reference_states(model, 12),
+              {.nodes = 2,
+               .threads = 4,
+               .settings = {.block_agents = 40, .testing = {.sort_seed = 9}},
+               .steps_per_layout = 3,
+               .unevenness = 0.3,
+               .audits = true,
+               .cores_by_numa_node = {{no_core}, {no_core}}});
 }
 
 ModelPtr small_spheres() {

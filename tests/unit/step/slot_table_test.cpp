@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
 #include <set>
 #include <thread>
 
@@ -113,6 +114,27 @@ TEST_F(Slots, ARefillTakesTheLowestVacantSlotsAndTheirNewAgentsAreFound) {
   table.refill(5, filled);
   EXPECT_TRUE(std::ranges::equal(filled, std::array{599U}));
   EXPECT_EQ(table.agents(), 600);
+}
+
+TEST_F(Slots, HomesShareNoHugePageAndATableCanBeBroughtToAnother) {
+  constexpr size_t ids_in_a_huge_page = (size_t{2} << 20) / sizeof(Id);
+  SlotStore store(*model, 2, std::array<size_t, 2>{0, 1});
+  std::array tables{SlotTable(store, 0), SlotTable(store, 0)};
+  std::map<size_t, size_t> users;
+  for (size_t turn = 0; turn < 12; ++turn) {
+    const size_t thread = turn % 2;
+    SlotStore::Access access(store, thread);
+    add(access, tables[thread], thread, 30'000);
+    for (const PageSlots& page : tables[thread].pages())
+      ASSERT_EQ(users.try_emplace(page.first / ids_in_a_huge_page, thread).first->second, thread);
+  }
+  SlotStore::Access access(store, 1);
+  EXPECT_FALSE(access.is_at_home(0, tables[0].slot(0)));
+  tables[0].bring_home(access, 0);
+  for (size_t index = 0; index < tables[0].size(); index += 100) {
+    ASSERT_TRUE(access.is_at_home(0, tables[0].slot(index)));
+    ASSERT_EQ(access.columns(0, 0).ids[tables[0].slot(index)], (Id{0, index}));
+  }
 }
 
 }  // namespace
