@@ -28,6 +28,7 @@ Schedule::Reached Schedule::report(Stage& stage) {
   uint64_t kept_bytes = 0;
   counts_.assign(rules_.formats.size(), {});
   for (Tally& tally : std::exchange(stage.tallies, {})) {
+    if (tally.slots.empty()) continue;  // its thread has had no job
     for (size_t kind = 0; kind < counts_.size(); ++kind) counts_[kind] += tally.slots[kind];
     made.compute_seconds += tally.compute_seconds / static_cast<double>(rules_.threads);
     kept_bytes += tally.kept_bytes;
