@@ -38,3 +38,32 @@ They wrote two generations of positions and of visible fields that no rule could
 | All private | 2.57; 590 | 3.02; 656 | 2.80; 589 |
 
 A kind that is seen still holds 64 bytes of positions in binary64, and its visible fields twice more. That is the price of being read in place. Points of 28 bytes would spare 8, and straddle cache lines.
+
+## A survey
+
+After those changes, against ae355da in turn on a quiet Zen 3, with a fresh seed and equal digests. Seconds of stepping. The cases of one thread ran side by side, which makes them good to about a tenth.
+
+| | Threads | ae355da | Now | Speed, by medians |
+| --- | ---: | --- | --- | ---: |
+| `epidemic`, 2,000 people | 1 | 3.56, 5.47, 3.76 | 3.65, 3.72, 3.83 | 1.01 |
+| | 32 | 0.67, 0.66, 0.64 | 0.65, 0.65, 0.63 | 1.02 |
+| 200,000 | 1 | 4.65, 5.17, 5.00 | 5.19, 5.13, 5.45 | **0.96** |
+| 100,000 | 32 | 0.63, 0.68, 0.63 | 0.47, 0.46, 0.45 | 1.37 |
+| 4 million | 32 | 1.49, 1.60, 1.48 | 1.84, 1.81, 1.78 | **0.82** |
+| `plain_spheres`, 2,000 | 1 | 3.12, 3.71, 3.52 | 3.72, 3.64, 3.71 | **0.95** |
+| 430,000 | 1 | 3.75, 4.08, 4.07 | 4.88, 4.69, 4.60 | **0.87** |
+| 2 million | 32 | 0.99, 1.00, 0.97 | 1.13, 1.10, 1.08 | **0.90** |
+| `questions` | 1 | 4.22, 4.08, 4.32 | 4.17, 4.31, 4.43 | **0.98** |
+| `monolayer`, a few cells | 1 | 1.63, 1.85, 1.71 | 1.77, 1.70, 1.66 | 1.01 |
+| | 32 | 0.50, 0.39, 0.41 | 0.55, 0.48, 0.55 | **0.75** |
+| `spheroid` | 1 | 3.71, 3.98, 3.87 | 2.81, 2.57, 2.61 | 1.48 |
+| | 32 | 0.36, 0.34, 0.33 | 0.22, 0.22, 0.20 | 1.55 |
+| `clustering` | 1 | 4.61, 4.96, 4.45 | 3.90, 3.76, 3.67 | 1.23 |
+| | 32 | 0.84, 0.92, 0.86 | 0.62, 0.64, 0.58 | 1.39 |
+| `oxygen_ball` | 1 | 1.11, 1.42, 1.13 | 1.17, 1.11, 1.38 | **0.97** |
+| The empty rule | 1 | 3.06, 3.52, 3.03 | 3.27, 3.27, 3.17 | **0.94** |
+| | 32 | 0.51, 0.55, 0.53 | 0.33, 0.34, 0.34 | 1.56 |
+| `colony_and_strays` | 1 | 3.17, 3.27, 3.34 | 3.04, 3.40, 3.17 | 1.03 |
+| `clump` | 32 | 4.76, 5.02, 4.68 | 4.71, 4.29, 4.10 | 1.11 |
+| The released `cortex`, 70,000 | 1 | 5.05, 5.59, 5.21 | 4.97, 5.25, 4.28 | 1.05 |
+| 100,000 | 32 | 1.21, 1.26, 1.10 | 0.74, 0.68, 0.69 | 1.75 |

@@ -31,7 +31,7 @@ leaves travels as a row, and each other block that can see it gets a *visitor* f
 
 Filling holes at once would spare the sorts of kinds that churn. But a neighbour may follow a stale link into the slot while its owner writes it,
 and an agent that returns to its own old slot would pass the check of its id with half of its fields written. So a slot holds at most one
-agent between two sorts, and kinds that churn are sorted more often.
+agent between two sorts, and kinds that churn are sorted more often. Kinds that no link leads to [have since been spared that](refilled-slots.md).
 
 ## Sorts
 
@@ -71,7 +71,7 @@ Three things that the first version got wrong, all found by tests of nodes with 
 | Each small table took a page | 105 bytes an agent for the ghosts of blocks of 500 | Half-empty pages share the margin for buffers. They still take the memory |
 | After a burst of jumps, all old slots stayed for two or three steps | 357 MiB of state in place of 223; a second burst peaked at 727 MiB, with a limit of 600 | Blocks that lose most of their agents bring on a sort in the next state |
 
-A model with positions in binary64 holds 64 bytes of them an agent, where it held 24. Kinds that no rule looks at would need only one generation; that is not built.
+A model with positions in binary64 holds 64 bytes of them an agent, where it held 24.
 
 ## Speed
 
@@ -93,7 +93,7 @@ core on a busy machine, ending moves took 3.2% of the time, sorting at least 3.6
 The released source of `cortex` was **slower** at first on that busy machine: 150 ns an update against 112. The copies had also been the prefetch, as
 [in-place.md](in-place.md) warned: a pair term's scattered reads are now the first touch of a block's visible column.
 
-Not tried: blocks of other sizes, a thin outer ring of blocks, cuts that jump in the states with sorts, and stepping a block twice while it is in the cache.
+[full-machine.md](full-machine.md) has blocks of other sizes, a thin outer ring of them, and stepping a block twice while it is in the cache.
 
 ## Found by an independent test
 
@@ -105,14 +105,7 @@ Not tried: blocks of other sizes, a thin outer ring of blocks, cuts that jump in
 
 ## What remains
 
-**Unchanged models that are slower** than before the slots. These are speeds on one core of a busy machine, one trial each.
-
-| Model | Speed | Lead |
-| --- | ---: | --- |
-| A model with visible fields and an empty rule; with private ones | 0.51; 0.90 | Not profiled. Kinds that nobody sees still write a second generation of visible fields and positions |
-| `epidemic`, large; small | 0.71; 0.88 | It sorts in nearly every step. A kind that no link leads to could give vacant slots to arrivals |
-| The released `cortex` | 0.75 | 1.06 on a quiet machine. Cache misses in the pair term. Measured before a fix that gave other plain rules a tenth |
-| The released `clustering`; `network` | 0.88; 0.96 | Likewise before that fix |
+**Unchanged models that were slower** than before the slots are in [refilled-slots.md](refilled-slots.md).
 
 **Speed.**
 - The segments' rule takes about 270 instructions with AVX2, where the hand-made one takes 130 ([rules-on-lanes.md](rules-on-lanes.md)). Moving fields between columns and lanes is a third of the main job.
