@@ -52,7 +52,8 @@ void MappedColumn::grow_to(size_t bytes) {
     return;
   }
   const size_t stagger = mapping_ != nullptr ? data_ - mapping_ : next_stagger();
-  const size_t mapped_bytes = round_up(stagger + bytes, small_page_bytes);
+  // A last, partial huge page would be filled with small ones, and keep those as the column grows past it.
+  const size_t mapped_bytes = round_up(stagger + bytes, Arenas::page_bytes);
   std::byte* const mapping = map_aligned(mapped_bytes);
   if (mapping_ == nullptr) {
     madvise(mapping, mapped_bytes, MADV_HUGEPAGE);

@@ -9,8 +9,9 @@ namespace {
 
 /// With several threads, each takes pages of about so many bytes at a time, and so seldom needs the lock.
 constexpr size_t reserved_page_bytes = size_t{256} << 10;
-/// Free pages keep their memory while they are less than this share of those in use.
-constexpr size_t idle_share = 16;
+/// Free pages keep their memory while they are less than this share of those in use. That is more than a
+/// regular sort frees, since giving memory back breaks up its huge pages.
+constexpr size_t idle_share = 6;
 /// The ids of an extent fill one huge page.
 constexpr size_t extent_pages = (size_t{2} << 20) / sizeof(Id) / page_slots;
 constexpr size_t most_pages = (detail::unknown_link & detail::link_slot_mask) / page_slots;
