@@ -47,10 +47,29 @@ Seconds for steps 769 to 832, from a saved state.
 `clump` on 8 nodes took 17.2, 16.5 and 17.1 s with the ring, 18.9, 16.4 and 18.2 without, and 17.1, 18.0 and 17.3 at ae355da.
 The ring may pay with larger regions on separate machines, which cannot take turns on their cores. That was not tried, and nor were cuts that move only in states with a sort.
 
+## Small pages
+
+Prefetching the next block's positions gained nothing, though first touches of them led the profile. That made us look at the mappings: `cortex` with 300,000 agents had 4 MB of its 48 MB of shared columns on huge pages.
+A column's mapping ended within a huge page, so that part got small pages, and kept them when the column grew by its quarter. Mappings now end with a huge page, and all are huge.
+
+Seconds of user time on a busy Zen 5 with AVX2, both builds on one core at once.
+
+| Change | Model | Before | After |
+| --- | --- | --- | --- |
+| **Whole huge pages** | `cortex`, scale 0.25, 700 steps | 4.46, 4.58 | 4.22, 4.30 |
+| | `plain_spheres` | 3.87, 3.21 | 3.79, 3.12 |
+| | `epidemic` | 4.78, 4.94 | 4.72, 4.83 |
+| Rules prefetch the next page, and the positions that their moves will write (on small pages) | `cortex`; `plain_spheres`; `epidemic` | 5.30; 3.52; 3.48 | 5.31; 3.45; 3.38 |
+| They prefetch the next block instead (on small pages; [not kept](experiments/prefetch_next_block.patch)) | The same | 3.46; 3.57; 5.69 | 3.65; 3.62; 5.78 |
+
+It costs about 1 MB for each large column. The columns of 32 threads are so large that they should have had mostly huge pages before.
+Memory that is given back breaks its huge pages up for good. That now happens only when a sixth of a kind's pages are free, which is more than a regular sort frees.
+Half of `epidemic`'s columns are still on small pages, probably since blocks are cut while it is populated.
+
 ## Sorts
 
 | Change | Its own gain |
 | --- | --- |
 | A block is cut or joined without a sort. Its heirs keep its order, and only its neighbours forget their outward links | Not timed alone. In a growing tissue some block changes at nearly every plan, so the whole node had sorted at least every 32 steps. That would have undone [the longer periods](kept-pairs.md) |
 | Columns are sorted in place, through a scratch table that is read and written in order | **None:** the copies were 2.75% of a profile before, and 2.85% after. We had blamed the cache lines, one for each of an agent's hot words, but it was the instructions |
-| And four agents are transposed at a time | SORTGAIN |
+| And four agents are transposed at a time | Not timed alone. Moving the hot words took 2.2 times as long as moving the visible columns, ids and positions, and now 1.3 times. With the longer periods, both together are 0.75% of a profile, from 2.4% |

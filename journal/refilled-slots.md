@@ -42,6 +42,8 @@ A kind that is seen still holds 64 bytes of positions in binary64, and its visib
 ## A survey
 
 After those changes, against ae355da in turn on a quiet Zen 3, with a fresh seed and equal digests. Seconds of stepping. The cases of one thread ran side by side, which makes them good to about a tenth.
+Since then, columns have got [whole huge pages and more prefetching](full-machine.md), no index is kept where most agents ask for their neighbours, and idle threads make no tallies, which `monolayer` had paid for.
+On the busy Zen 5, large `epidemic` was then still at 0.82, and `plain_spheres` at 0.90. What remains is mostly the first touch of positions and ids, by slot, where a block had copied them in one stream.
 
 | | Threads | ae355da | Now | Speed, by medians |
 | --- | ---: | --- | --- | ---: |
