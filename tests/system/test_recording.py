@@ -186,6 +186,22 @@ def test_rows_outlive_a_lost_disk_a_drain_and_a_join_and_go_with_forget(make_clu
     wait_until(lambda: not any(recorded_files(node.data) for node in cluster.nodes), "the files to go")
 
 
+def test_a_node_that_is_drained_between_saves_leaves_its_rows_behind(make_cluster):
+    cluster = make_cluster(4)
+    for node in cluster.nodes:
+        node.start()
+    cluster.submit(ENDLESS, "--lineage", save_every=0)
+    cluster.watch().wait_for("progress", lambda event: event["step"] > 30)
+    cluster.ask("drain", cluster.role("other").name)
+    cluster.ask("stop")
+
+    def lines(*options):
+        return cluster.ask("export", "--out=/dev/stdout", *options).lines
+
+    births = sum(int(row["births"]) for row in csv.DictReader(lines("--format=observables")))
+    assert len(lines("--format=csv", "--table=births")) - 1 == births > 0
+
+
 @needs_root
 def test_the_last_archive_of_a_chain_of_jobs_has_the_whole_recording(queue):
     queue.run(dataclasses.replace(SPROUTS, steps=30), *RECORD, "--save-every=1", "--keep=12")
