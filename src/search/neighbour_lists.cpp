@@ -18,6 +18,8 @@ constexpr double most_entries_to_search_together = 4;
 constexpr size_t keeping_cost_of_an_asker = 3, cost_of_indexing = 2;
 /// A stretch is sorted as a whole if agents ask for the order at least once in so many turns.
 constexpr double longest_gap_to_sort_all = 1.5;
+/// Likewise, the rest of a page is located at once. One agent alone takes a whole vector's latency.
+constexpr double longest_gap_to_locate_all = 12;
 
 /// Where an entry's id bits are the same as the next one's. `count` if nowhere from `first` on.
 size_t next_tie(const uint32_t* keys, size_t first, size_t count, uint32_t index_mask) {
@@ -105,7 +107,7 @@ NeighbourLists::Answers& NeighbourLists::answers_to(const Question& question, ui
   Answers& answers = reuse ? *oldest : answers_.emplace_back();
   answers.question = question;
   answers.asked = answers.asked_sorted = {};
-  answers.end_turn = answers.sorted_end_turn = answers.block = 0;
+  answers.end_turn = answers.sorted_end_turn = answers.located_end_turn = answers.block = 0;
   return answers;
 }
 
@@ -144,6 +146,24 @@ void NeighbourLists::enter_block(Answers& answers) {
   answers.starts.resize(page_slots + 1);
 }
 
+void NeighbourLists::locate(Answers& answers, size_t first, size_t count) {
+  const uint64_t turn = first_turn_ + first;
+  if (count > 1 || turn < answers.located_first_turn || turn >= answers.located_end_turn) {
+    const bool goes_ahead = count == 1 && answers.asked.mean_gap() < longest_gap_to_locate_all;
+    const std::span<const uint32_t> slots(askers_.data() + first, goes_ahead ? end_turn_ - turn : count);
+    for (size_t i = 0; i < answers.indices.size(); ++i) {
+      answers.indices[i]->locate(surroundings_.positions(asking_kind_), slots, slots.size(),
+                                 answers.cells[i].data(), answers.codes[i].data());
+    }
+    answers.located_first_turn = turn;
+    answers.located_end_turn = turn + slots.size();
+  }
+  const size_t place = turn - answers.located_first_turn;
+  for (size_t i = 0; i < answers.indices.size(); ++i)
+    answers.searches[i].seekers = {&answers.cells[i][place], &answers.codes[i][place], &askers_[first],
+                                   count};
+}
+
 // Searches for the agent `first`, and for those after it if they are likely to ask.
 void NeighbourLists::search(Answers& answers, size_t first) {
   const Question& question = answers.question;
@@ -157,12 +177,7 @@ void NeighbourLists::search(Answers& answers, size_t first) {
 
   if (answers.block != block_) enter_block(answers);
   const Positions selves = surroundings_.positions(asking_kind_);
-  const std::span<const uint32_t> slots(askers_.data() + first, wanted);
-  std::array<std::array<uint32_t, page_slots + CellView::overrun>, 2> cells, codes;
-  for (size_t i = 0; i < answers.indices.size(); ++i) {
-    answers.indices[i]->locate(selves, slots, wanted, cells[i].data(), codes[i].data());
-    answers.searches[i].seekers = {cells[i].data(), codes[i].data(), slots.data(), wanted};
-  }
+  locate(answers, first, wanted);
 
   Candidates candidates{seeker_.data(), answers.unsorted.data()};
   const bool are_sparse = stretch && answers.entries_each < most_entries_to_search_together;

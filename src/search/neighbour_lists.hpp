@@ -63,7 +63,10 @@ class NeighbourLists {
     Demand asked, asked_sorted;
     double entries_each = 0;  ///< in the last stretch
     uint64_t first_turn = 0, end_turn = 0;
-    uint64_t sorted_first_turn = 0, sorted_end_turn = 0;  ///< of the lists in `sorted`
+    uint64_t sorted_first_turn = 0, sorted_end_turn = 0;    ///< of the lists in `sorted`
+    uint64_t located_first_turn = 0, located_end_turn = 0;  ///< of `cells` and `codes`
+    /// Of the asking agents, in each index.
+    std::array<std::array<uint32_t, page_slots + CellView::overrun>, 2> cells{}, codes{};
 
     uint64_t block = 0;  ///< for which the rest holds
     std::vector<const CellIndex*> indices;
@@ -80,6 +83,8 @@ class NeighbourLists {
   void list_askers();
   Answers& answers_to(const Question& question, uint64_t turn);
   void enter_block(Answers& answers);
+  /// Sets the seekers of its searches to `count` agents from `first` on.
+  void locate(Answers& answers, size_t first, size_t count);
   void search(Answers& answers, size_t first);
   bool search_together(Answers& answers, size_t first, Candidates& out);
   void sort(Answers& answers, uint64_t turn);
