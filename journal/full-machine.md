@@ -49,7 +49,7 @@ The ring may pay with larger regions on separate machines, which cannot take tur
 
 ## Small pages
 
-Prefetching the next block's positions gained nothing, though first touches of them led the profile. That made us look at the mappings: `cortex` with 300,000 agents had 4 MB of its 48 MB of shared columns on huge pages.
+Prefetching the next block's positions gained nothing, though we took first touches of them for a large cost. That made us look at the mappings: `cortex` with 300,000 agents had 4 MB of its 48 MB of shared columns on huge pages.
 A column's mapping ended within a huge page, so that part got small pages, and kept them when the column grew by its quarter. Mappings now end with a huge page, and all are huge.
 
 Seconds of user time on a busy Zen 5 with AVX2, both builds on one core at once.
@@ -60,7 +60,7 @@ Seconds of user time on a busy Zen 5 with AVX2, both builds on one core at once.
 | | `plain_spheres` | 3.87, 3.21 | 3.79, 3.12 |
 | | `epidemic` | 4.78, 4.94 | 4.72, 4.83 |
 | Rules prefetch the next page, and the positions that their moves will write (on small pages) | `cortex`; `plain_spheres`; `epidemic` | 5.30; 3.52; 3.48 | 5.31; 3.45; 3.38 |
-| They prefetch the next block instead (on small pages; [not kept](experiments/prefetch_next_block.patch)) | The same | 3.46; 3.57; 5.69 | 3.65; 3.62; 5.78 |
+| They prefetch the next block instead (on small pages, and no better on huge ones; [not kept](experiments/prefetch_next_block.patch)) | The same | 3.46; 3.57; 5.69 | 3.65; 3.62; 5.78 |
 
 It costs about 1 MB for each large column. The columns of 32 threads are so large that they should have had mostly huge pages before.
 Memory that is given back breaks its huge pages up for good. That now happens only when a sixth of a kind's pages are free, which is more than a regular sort frees.

@@ -43,7 +43,7 @@ A kind that is seen still holds 64 bytes of positions in binary64, and its visib
 
 After those changes, against ae355da in turn on a quiet Zen 3, with a fresh seed and equal digests. Seconds of stepping. The cases of one thread ran side by side, which makes them good to about a tenth.
 Since then, columns have got [whole huge pages and more prefetching](full-machine.md), no index is kept where most agents ask for their neighbours, and idle threads make no tallies, which `monolayer` had paid for.
-On the busy Zen 5, large `epidemic` was then still at 0.82, and `plain_spheres` at 0.90. What remains is mostly the first touch of positions and ids, by slot, where a block had copied them in one stream.
+So the table is older than the last section.
 
 | | Threads | ae355da | Now | Speed, by medians |
 | --- | ---: | --- | --- | ---: |
@@ -69,3 +69,13 @@ On the busy Zen 5, large `epidemic` was then still at 0.82, and `plain_spheres` 
 | `clump` | 32 | 4.76, 5.02, 4.68 | 4.71, 4.29, 4.10 | 1.11 |
 | The released `cortex`, 70,000 | 1 | 5.05, 5.59, 5.21 | 4.97, 5.25, 4.28 | 1.05 |
 | 100,000 | 32 | 1.21, 1.26, 1.10 | 0.74, 0.68, 0.69 | 1.75 |
+
+## What is left
+
+**Large `epidemic` and `plain_spheres` are still slower than they were,** both at about 0.9 on the busy Zen 5. With 600,000 people `epidemic` also holds 141 MB, against 86.
+
+Locating agents in the index was a tenth of `epidemic`, three times its old cost. We took that for first touches of positions, and prefetched them, in vain.
+In fact most of it was one vector's latency for each agent that asks alone. A page is now located at once if one in twelve asks: 3.96 and 3.81 s became 3.76 and 3.61, where ae355da took 3.36 and 3.24.
+
+Two thirds of the remaining gap are in the plug-in's loop, which takes 1.3 times as long as it did. Three places stand out:
+the first touch of a neighbour's visible row; `Sought`, which is stored as two words and loaded as one; and the test for vacant slots where visible fields are copied.
