@@ -22,9 +22,26 @@ Nothing is deleted for want of a manifest: deletion goes by ids, and the shards 
 
 What is weaker:
 - It is one more file that can be damaged. With one copy, as on a single node, that loses the step, as damage to any shard does.
-- On shared storage a lost file is taken from the folder of a node that has gone, by its name. The metadata has the names of the import's manifest and the last save's. An older kept step whose three nodes go at once is recomputed instead.
+- On shared storage a lost file is taken from the folder of a node that has gone, by its name. The metadata has only the names of the import's manifest and the last save's, so any other must be [searched for](#salvage-by-id).
 - A step that has lost its manifest is checked against the digest in the history. One that a merge took from another history is not in it, and is then recomputed unchecked.
 - The keepers refuse a seat only to the folders in the metadata's rows. An older one that has also lost its file `drained` can have a seat until the coordinator hears of it.
+
+## Salvage by id
+
+**How it showed.** An independent check killed the three holders of an older kept step's manifest on shared storage, and the coordinator. `halo verify` failed for 36 s, and the step was recomputed while its files lay in their folders.
+We had listed that here as a weakness, and missed that the manual promises the opposite.
+
+**The fix.** A state whose manifest has no known name lacks the file `<step>-<epoch>-.manifest`, which the reconciler salvages like any other. The node that is asked copies the first `<step>-<epoch>-*.manifest` in
+another folder that reads without a fault. Its next inventory gives the name, the coordinator checks the content against that, and the shards follow by name. No message or format changed.
+
+The same promise had a second hole: a replay began 30 s after a loss even if a salvage was under way. It now waits up to 5 minutes more, as a recovery does, unless the salvage has failed. `KeptStepOnSharedStorage` tests both.
+
+| Not built | Why not |
+| --- | --- |
+| Dropping `last_manifest`, as we first meant to | It also has the length and the index's checksum, without which damaged copies cannot be put together. And a recovery would list folders where it now looks up one name |
+| Nodes list the folders of gone nodes in their inventories | A node would have to know who has gone, and every one would report the same files |
+
+The search lists the run's folder of one node after another until it has a match. That has not been timed on thousands of folders.
 
 ## Options that lost
 

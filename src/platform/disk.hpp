@@ -57,8 +57,8 @@ class Disk {
   /// error.
   virtual void remove(const std::string& path, Done done) = 0;
 
-  /// On shared storage: makes `path` a synced copy of the file that another node's folder has under that
-  /// name, passing over the first `skipped` such files. Fails if there is no other.
+  /// On shared storage: makes a synced copy, under the same name, of another node's file `path`, whose last
+  /// part may have a `*`. Passes over the first `skipped` such files, and fails if there is no other.
   virtual void copy_from_neighbour(const std::string& path, size_t skipped, Done done) = 0;
 
   virtual uint64_t free_bytes() const = 0;

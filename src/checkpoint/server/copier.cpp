@@ -1,5 +1,7 @@
 #include "checkpoint/server/copier.hpp"
 
+#include "checkpoint/any_manifest.hpp"
+
 namespace halo {
 namespace {
 
@@ -12,16 +14,23 @@ void Copier::copy(const std::string& name, const checkpoint_wire::Copy& order, C
     if (order.again()) return answer(*known->second.outcome, {});
     copyings_.erase(known);
   }
+  const bool is_new = !copyings_.contains(name);
   Copying& copying = copyings_[name];
-  if (!copying.upload) start(copying, name, order);
-  if (order.hurry()) copying.upload->hurry();
   copying.askers[++asks_] = std::move(answer);
+  if (is_new) start(copying, name, order);
+  if (order.hurry() && copying.upload) copying.upload->hurry();
   calls_.loop().after(calls_.settings().patience / 8, copying.lifetime.guard([&copying, ask = asks_] {
     if (const auto asker = copying.askers.extract(ask)) asker.mapped()(reply_of(Reply::BUSY), {});
   }));
 }
 
 void Copier::start(Copying& copying, const std::string& name, const checkpoint_wire::Copy& order) {
+  if (is_any_manifest(name)) {
+    const auto ended = [this, name](bool is_held) {
+      end(name, is_held ? reply_of(Reply::DONE) : reply_of(Reply::MISSING, "no node's folder has it"));
+    };
+    return local_store_.copy_manifest_from_neighbour(*id_in_name(name), copying.lifetime.guard(ended));
+  }
   const CheckpointSettings& settings = calls_.settings();
   const Upload::Flow flow{settings.window_slices,
                           order.bytes_per_second() >= 1 ? order.bytes_per_second() : paced(settings, 0)};

@@ -126,15 +126,43 @@ void LocalStore::examine(const std::string& name, std::function<void(Reply::Stat
 void LocalStore::copy_from_neighbour(const Shard& shard, std::function<void(bool)> done, size_t skipped) {
   // A damaged copy of its own may still have parts that no other has.
   if (disk_.medium() != Medium::shared || lengths_.contains(shard.name)) return done(false);
-  const auto judge = [=, this](Reply::Status status, const ShardIndex& index) {
-    if (status != Reply::DONE || index.index_checksum() != shard.index_checksum)
-      return remove({shard.name}, [=, this] { copy_from_neighbour(shard, done, skipped + 1); });
-    add(describe(shard.name, index));
-    done(true);
+  const auto copied = [=, this](std::error_code error) {
+    if (error) return done(false);
+    adopt({shard.name, shard.bytes}, shard.index_checksum, done,
+          [=, this] { copy_from_neighbour(shard, done, skipped + 1); });
   };
-  disk_.copy_from_neighbour(shard.name, skipped, from_disk([=, this](std::error_code error) {
-                              error ? done(false) : read_in_full(shard.name, shard.bytes, Pace::full, judge);
+  disk_.copy_from_neighbour(shard.name, skipped, from_disk(copied));
+}
+
+void LocalStore::copy_manifest_from_neighbour(const SaveId& state, std::function<void(bool)> done,
+                                              size_t skipped) {
+  const auto is_wanted = [state](const std::string& name) {
+    return is_manifest(name) && id_in_name(name) == state;
+  };
+  for (const auto& [name, bytes] : lengths_) {
+    if (is_wanted(name)) return done(holds(name));
+  }
+  if (disk_.medium() != Medium::shared) return done(false);
+  const auto listed = from_disk([=, this](std::error_code, const std::vector<Disk::Entry>& files) {
+    const auto file = std::ranges::find_if(files, is_wanted, &Disk::Entry::path);
+    if (file == files.end()) return done(false);
+    adopt(*file, std::nullopt, done, [=, this] { copy_manifest_from_neighbour(state, done, skipped + 1); });
+  });
+  disk_.copy_from_neighbour(name_prefix(state) + "*.manifest", skipped,
+                            from_disk([=, this](std::error_code error) {
+                              error ? done(false) : disk_.list(run_folder(state.run), listed);
                             }));
+}
+
+/// Holds a file that has just been copied from a neighbour if all of it is sound, and else removes it.
+void LocalStore::adopt(const Disk::Entry& file, std::optional<uint32_t> index_checksum,
+                       std::function<void(bool)> done, std::function<void()> try_next) {
+  read_in_full(file.path, file.bytes, Pace::full, [=, this](Reply::Status status, const ShardIndex& index) {
+    if (status != Reply::DONE || (index_checksum && index.index_checksum() != index_checksum))
+      return remove({file.path}, try_next);
+    add(describe(file.path, index));
+    done(true);
+  });
 }
 
 void LocalStore::add(const Shard& shard) {

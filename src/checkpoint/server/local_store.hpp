@@ -52,6 +52,8 @@ class LocalStore {
   /// On shared storage, takes a sound copy of the shard from another node's folder, whether that node runs or
   /// not. Tells whether the shard is then held.
   void copy_from_neighbour(const Shard& shard, std::function<void(bool)> done, size_t skipped = 0);
+  /// The same for the state's manifest, whatever its name. The coordinator checks the content by the name.
+  void copy_manifest_from_neighbour(const SaveId& state, std::function<void(bool)> done, size_t skipped = 0);
   /// The shard has been synced under its name.
   void add(const Shard& shard);
   Shard describe(const std::string& name, const ShardIndex& index) const;
@@ -73,6 +75,8 @@ class LocalStore {
   void load_index(const std::string& name, uint64_t file_bytes, IndexDone done);
   void read_in_full(const std::string& name, uint64_t file_bytes, Pace pace, IndexDone done);
   void read_on(const std::shared_ptr<FullRead>& reading);
+  void adopt(const Disk::Entry& file, std::optional<uint32_t> index_checksum, std::function<void(bool)> done,
+             std::function<void()> try_next);
   void scan(CheckpointStore::Done<std::vector<Shard>> done);
   void note_listing(std::error_code error);
   void recognise(const Disk::Entry& file, std::function<void()> done);

@@ -1,5 +1,6 @@
 #include "platform/real/real_disk.hpp"
 
+#include <fnmatch.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -166,12 +167,24 @@ struct RealDisk::State {
     used_bytes = bytes;
   }
 
+  /// The result need not exist. Only a `*` costs a listing.
+  static fs::path first_match(const fs::path& folder, const std::string& pattern) {
+    fs::path full = folder / pattern;
+    if (pattern.find('*') == std::string::npos) return full;
+    std::error_code unknown;
+    for (const fs::path& file : fs::directory_iterator(full.parent_path(), unknown)) {
+      if (fnmatch(full.filename().c_str(), file.filename().c_str(), 0) == 0) return file;
+    }
+    return {};
+  }
+
   /// Throws if there is none.
   fs::path find_at_neighbour(const std::string& path, size_t skipped) const {
     std::error_code unknown;
     for (const fs::path& folder : fs::directory_iterator(storage.neighbours, unknown)) {
-      const bool has_it = fs::is_regular_file(fs::symlink_status(folder / path, unknown));
-      if (has_it && !fs::equivalent(folder, root, unknown) && skipped-- == 0) return folder / path;
+      fs::path file = first_match(folder, path);
+      const bool has_it = fs::is_regular_file(fs::symlink_status(file, unknown));
+      if (has_it && !fs::equivalent(folder, root, unknown) && skipped-- == 0) return file;
     }
     throw std::system_error(make_error_code(std::errc::no_such_file_or_directory));
   }
@@ -292,9 +305,10 @@ void RealDisk::remove(const std::string& path, Done done) {
 void RealDisk::copy_from_neighbour(const std::string& path, size_t skipped, Done done) {
   state_->run(
       [&disk = *state_, path, skipped] {
-        const fs::path own = disk.locate(path), draft = fs::path(own).concat(draft_suffix);
+        const fs::path folder = disk.locate(path).parent_path();
         const fs::path source = disk.find_at_neighbour(path, skipped);
-        fs::create_directories(own.parent_path());
+        const fs::path own = folder / source.filename(), draft = fs::path(own).concat(draft_suffix);
+        fs::create_directories(folder);
         fs::copy_file(source, draft, fs::copy_options::overwrite_existing);
         sync_path(draft);
         fs::rename(draft, own);

@@ -1,5 +1,7 @@
 #include "platform/sim/sim_disk.hpp"
 
+#include <fnmatch.h>
+
 #include "platform/sim/sim_world.hpp"
 
 namespace halo::sim {
@@ -74,12 +76,24 @@ void SimDisk::remove(const std::string& path, Done done) {
   });
 }
 
-/// Never 0, like a RealDisk that answers.
-/// Each simulated machine has a disk of its own.
-void SimDisk::copy_from_neighbour(const std::string& /*path*/, size_t /*skipped*/, Done done) {
-  enqueue(0, [done = std::move(done)] { done(make_error_code(std::errc::no_such_file_or_directory)); });
+void SimDisk::copy_from_neighbour(const std::string& path, size_t skipped, Done done) {
+  const auto copy = [this, path, skipped] {
+    size_t matches = 0;
+    for (Machine& machine : process_.world().machines()) {
+      if (medium() != Medium::shared || &machine.drive() == &drive_) continue;
+      for (const auto& [name, bytes] : machine.drive().durable()) {
+        if (fnmatch(path.c_str(), name.c_str(), FNM_PATHNAME) == 0 && matches++ == skipped)
+          return drive_.replace(name, *bytes);
+      }
+    }
+    return make_error_code(std::errc::no_such_file_or_directory);
+  };
+  enqueue_change(path, 0, copy, std::move(done), process_.world().conditions().neighbour_slowdown);
 }
 
+Medium SimDisk::medium() const { return process_.world().conditions().medium; }
+
+/// Never 0, like a RealDisk that answers.
 uint64_t SimDisk::free_bytes() const { return std::max<uint64_t>(drive_.free_bytes(), 1); }
 
 void SimDisk::enqueue(uint64_t bytes, Loop::Task task, double share) {

@@ -29,6 +29,7 @@ class SimDisk final : public Disk {
   void remove(const std::string& path, Done done) override;
   void copy_from_neighbour(const std::string& path, size_t skipped, Done done) override;
   uint64_t free_bytes() const override;
+  Medium medium() const override;
 
  private:
   struct Operation {

@@ -26,6 +26,8 @@ struct Conditions {
   Duration per_byte = std::chrono::nanoseconds(5);  ///< on the network and on disk
   /// A write of fewer bytes takes only its share of the time in `disk`, as if a cache gathered such writes.
   uint64_t gathered_write_bytes = 0;
+  Medium medium = Medium::disk;   ///< if shared, any machine can copy from any drive
+  double neighbour_slowdown = 1;  ///< such a copy takes as long as so many other operations
   Duration link_timeout = std::chrono::seconds(15);
   Duration store_timeout = std::chrono::seconds(3);
 };

@@ -462,12 +462,7 @@ bool Launcher::may_fall_back(const RunMetadata& run, const Source& source, Verdi
         fmt::format("{}: waiting up to {:.0f} s before recomputing it", loss, seconds_of(time_for_replicas));
     return false;
   }
-  bool may_be_salvaged = false;
-  replica_index_.for_each_file(*last_save_of(run), [&](const LocatedFile& file) {
-    may_be_salvaged |= file.holders.empty() && !membership_.salvage_sources(file.name()).empty() &&
-                       !replica_index_.failed_salvages.contains(file.name());
-  });
-  if (may_be_salvaged && now - *missing_since_ < time_for_disks) {
+  if (replica_index_.may_be_salvaged(*last_save_of(run)) && now - *missing_since_ < time_for_disks) {
     verdict.waiting = fmt::format("putting saved step {} together from damaged copies", *saved_step);
     return false;
   }

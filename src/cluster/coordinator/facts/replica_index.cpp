@@ -1,5 +1,7 @@
 #include "cluster/coordinator/facts/replica_index.hpp"
 
+#include "checkpoint/any_manifest.hpp"
+
 namespace halo {
 namespace {
 
@@ -357,15 +359,27 @@ void ReplicaIndex::for_each_file(const SaveId& state, const std::function<void(c
   summary_of(state);
   const auto group = groups_.find(state);
   const bool is_listed = group != groups_.end() && !group->second.manifest.name.empty();
-  if (const std::optional<Shard> blob = manifest_of(state))
-    visit({"", blob->name, blob->bytes, blob->index_checksum, holders_of(*blob)});
-  if (!is_listed) visit({});
+  const std::optional<Shard> blob = manifest_of(state);
+  if (blob) visit({"", blob->name, blob->bytes, blob->index_checksum, holders_of(*blob)});
+  if (!is_listed) visit({.tail = blob || state.epoch == 0 ? "" : any_manifest_of(state)});
   if (group == groups_.end()) return;
   const std::string prefix = name_prefix(state);
   for (const auto& [tail, file] : group->second.shards) {
     if (file.is_listed || !is_listed)
       visit({prefix, tail, file.bytes, file.index_checksum, holders_of(file)});
   }
+}
+
+bool ReplicaIndex::may_be_salvaged(const std::string& lost_file) const {
+  return !membership_.salvage_sources(lost_file).empty() && !failed_salvages.contains(lost_file);
+}
+
+bool ReplicaIndex::may_be_salvaged(const SaveId& state) {
+  bool may_be = false;
+  for_each_file(state, [&](const LocatedFile& file) {
+    may_be |= file.holders.empty() && may_be_salvaged(file.name());
+  });
+  return may_be;
 }
 
 Holders ReplicaIndex::holders_of(const File& file) const {

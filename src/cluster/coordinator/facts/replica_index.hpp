@@ -98,8 +98,8 @@ class ReplicaIndex {
   /// The runs of which members have files, each with whether those show that its upload had ended.
   std::map<uint64_t, bool> stored_runs() const;
 
-  /// Visits the manifest, and then its shards. If it could not be read, visits a nameless file with no
-  /// holder, and then whatever members have of the state.
+  /// Visits the manifest, and then its shards. If it could not be read, visits a file with no holder, and
+  /// then whatever members have of the state. That file is nameless, or `any_manifest_of` the state.
   void for_each_file(const SaveId& state, const std::function<void(const LocatedFile&)>& visit);
   Holders holders_of(const Shard& shard) const;
   ReplicasPtr replicas_of(const Shard& shard) const;
@@ -117,6 +117,9 @@ class ReplicaIndex {
 
   /// The files that could not be put together from damaged copies, at the last try.
   std::set<std::string> failed_salvages;
+  /// Whether a salvage is possible and has not failed: of that file, or of any that the state lacks.
+  bool may_be_salvaged(const std::string& lost_file) const;
+  bool may_be_salvaged(const SaveId& state);
 
  private:
   struct Copy {

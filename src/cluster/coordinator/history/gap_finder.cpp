@@ -9,6 +9,12 @@ Gap log_segment_gap(const RunMetadata& run, int log_segment) {
   return {listed.blob(), log_segment, listed.latest_step()};
 }
 
+bool may_be_salvaged(const Gap& gap, ReplicaIndex& index) {
+  if (gap.log_segment) return index.may_be_salvaged(parse_shard(view_of(gap.listing)).name);
+  const std::optional<SaveId> state = id_in_name(gap.listing + ".manifest");
+  return state && index.may_be_salvaged(*state);
+}
+
 std::vector<Gap> gaps_in(const RunMetadata& run, ReplicaIndex& index) {
   std::vector<Gap> gaps;
   for (int number = 0; const Shard& log_segment : RunFiles::of(run).log_segments) {

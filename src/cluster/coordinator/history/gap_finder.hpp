@@ -12,4 +12,8 @@ Gap log_segment_gap(const RunMetadata& run, int log_segment);
 /// is complete.
 std::vector<Gap> gaps_in(const RunMetadata& run, ReplicaIndex& index);
 
+/// Whether the reconciler may yet fill the gap from damaged copies, or from the folders of nodes that have
+/// gone.
+bool may_be_salvaged(const Gap& gap, ReplicaIndex& index);
+
 }  // namespace halo

@@ -6,6 +6,7 @@ namespace {
 constexpr Duration look_period = 1s;
 constexpr Duration time_for_replicas_of_log_segments = 10s;
 constexpr Duration time_for_replicas_of_saves = 30s;
+constexpr Duration time_for_salvage = 5min;
 /// A client that is waiting asks again well within this, even across a change of its connection.
 constexpr Duration time_of_urgency = 20s;
 /// For an epoch to begin. It outlasts the pauses between attempts.
@@ -148,6 +149,9 @@ void ReplayJob::look_for_losses() {
   }
   std::erase_if(asked_saves_, [this](const std::string& listing) { return !losses_.contains(listing); });
   if (!next) return;
+  if (now < losses_.at(next->gap.listing).due + time_for_salvage &&
+      may_be_salvaged(next->gap, replica_index_))
+    return;
   draft_.emplace(*next->run, next->gap);
   unhindered_ = now;
   if (!follows_unannounced_checkpoint(*draft_)) set_unannounced_checkpoint(std::nullopt);

@@ -1,5 +1,6 @@
 #include "cluster/coordinator/upkeep/reconciler.hpp"
 
+#include "checkpoint/any_manifest.hpp"
 #include "cluster/coordinator/facts/spare_saves.hpp"
 
 namespace halo {
@@ -368,10 +369,15 @@ void Reconciler::start(Survey& survey, const Task& task, const SiteChoices& arou
                       ordered = services_.loop.now()](const std::string& refusal) {
     if (refusal.empty()) {
       Shard made{name, task.shard.bytes, task.shard.index_checksum, everywhere, {target}};
-      index_.credit({&made, 1}, ordered);
       index_.failed_salvages.erase(name);
       attempts = {.given = attempts.given};
       attempts.given.insert(target);
+      if (is_any_manifest(name)) {  // The target's next inventory tells what it has found.
+        attempts.not_before = services_.loop.now() + pause_after_failed_copy;
+        attempts.lack = task.lack;
+      } else {
+        index_.credit({&made, 1}, ordered);
+      }
       return end(name, survey);
     }
     attempts.reason = refusal;
