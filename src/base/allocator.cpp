@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -83,6 +84,17 @@ bool resize_part(void* start, size_t bytes, size_t new_bytes) {
 
 bool is_huge(const void* start) { return huge_pages != nullptr && huge_pages->holds(start); }
 
+/// The arenas count against `ulimit -v` and `-d` even where they are unused. So they get only what such a
+/// limit allows beyond the machine's memory, and all of that memory can still be had from malloc.
+size_t bytes_for_arenas() {
+  const auto memory = static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+  size_t allowed = 2 * memory;
+  for (const auto resource : {RLIMIT_DATA, RLIMIT_AS}) {
+    if (rlimit limit{}; getrlimit(resource, &limit) == 0) allowed = std::min<size_t>(allowed, limit.rlim_cur);
+  }
+  return allowed - std::min(allowed, memory);
+}
+
 }  // namespace
 
 // Where the system refuses any of this, arrays come from malloc.
@@ -90,7 +102,8 @@ void use_huge_pages() {
   mallopt(M_MMAP_THRESHOLD, most_bytes);
   mallopt(M_TRIM_THRESHOLD, most_idle_bytes);
   if (huge_pages != nullptr || sanitized) return;
-  const auto bytes = static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+  const size_t bytes = bytes_for_arenas();
+  if (bytes < least_arena_bytes) return;
   void* const start =
       mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (start == MAP_FAILED) return;

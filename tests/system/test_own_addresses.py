@@ -61,3 +61,14 @@ def test_an_ipv6_host_is_declared_gone_without_its_port(tmp_path):
         with Process(*words, "--threads=1", prefix=machine.prefix):
             words = ("cluster", "recover", "--cluster", file, "--gone", "[fd00::2]", "fd00::3")
             halo(*words, prefix=machine.prefix)
+
+
+@needs_root
+@pytest.mark.parametrize(("host", "code"), [("six", 1), ("[fd00::2]", 0)])
+def test_the_doctor_refuses_a_name_that_has_only_an_ipv6_address(tmp_path, host, code):
+    (tmp_path / "hosts").write_text("127.0.0.1 localhost\nfd00::2 six\n")
+    halo("cluster", "init", f"{host}:7400", "--out", file := tmp_path / "cluster.toml")
+    with contextlib.closing(Namespace()) as machine:
+        machine.run(f"mount --bind {tmp_path}/hosts /etc/hosts; ip -6 addr add fd00::2/128 dev lo nodad")
+        words = ("doctor", "--cluster", file, "--data", tmp_path / "data", "--address", f"{host}:7400")
+        assert ("no IPv4 address" in halo(*words, prefix=machine.prefix, code=code).output) == bool(code)

@@ -148,10 +148,14 @@ Finding check_keys(const ClusterFile& cluster) {
 int try_socket(const Address& address, int (*action)(int, const sockaddr*, socklen_t)) {
   std::string host = host_of(address);
   std::erase_if(host, [](char letter) { return letter == '[' || letter == ']'; });
-  const addrinfo hints{.ai_socktype = SOCK_STREAM};
+  // Nodes look names up as IPv4 only.
+  const addrinfo hints{.ai_family = is_ip_address(host) ? AF_UNSPEC : AF_INET, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
   if (getaddrinfo(host.c_str(), address.substr(address.rfind(':') + 1).c_str(), &hints, &found) != 0)
-    throw BadInput(fmt::format("the host of {} is not known here", address));
+    throw BadInput(
+        fmt::format("the host of {} is not known here, or has no IPv4 address: in place of such a name, "
+                    "write its IPv6 address in brackets",
+                    address));
   const int probe = socket(found->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0), on = 1;
   setsockopt(probe, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
   setsockopt(probe, SOL_SOCKET, SO_SNDTIMEO, &connect_patience, sizeof connect_patience);

@@ -28,7 +28,8 @@ std::vector<fs::path> control_groups(const std::string& controller) {
   std::ifstream list("/proc/self/cgroup");
   for (std::string id, names, path;
        getline(list, id, ':') && getline(list, names, ':') && getline(list, path);) {
-    if (!names.empty() && names != controller) continue;
+    // Version 1 may mount several together, as in "cpu,cpuacct".
+    if (!names.empty() && (',' + names + ',').find(',' + controller + ',') == std::string::npos) continue;
     folders.push_back(fs::path("/sys/fs/cgroup") / names);
     for (const fs::path& part : fs::path(path).relative_path()) folders.push_back(folders.back() / part);
   }
@@ -75,9 +76,11 @@ std::string machine_name() {
 size_t usable_cores() {
   double cores = tbb::info::default_concurrency();
   for (const fs::path& group : control_groups("cpu")) {
-    std::ifstream file(group / "cpu.max");
-    if (double quota = 0, period = 0; file >> quota >> period)
-      cores = std::min(cores, std::ceil(quota / period));
+    double quota = 0, period = 0;  // "max" and -1 mean no quota
+    std::ifstream(group / "cpu.max") >> quota >> period;
+    std::ifstream(group / "cpu.cfs_quota_us") >> quota;
+    std::ifstream(group / "cpu.cfs_period_us") >> period;
+    if (quota > 0 && period > 0) cores = std::min(cores, std::ceil(quota / period));
   }
   return static_cast<size_t>(std::max(cores, 1.0));
 }
@@ -85,7 +88,7 @@ size_t usable_cores() {
 uint64_t usable_memory_bytes() {
   auto bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
   for (const fs::path& group : control_groups("memory")) {
-    for (const char* name : {"memory.max", "memory.limit_in_bytes"}) {
+    for (const char* name : {"memory.max", "memory.high", "memory.limit_in_bytes"}) {
       std::ifstream file(group / name);
       if (uint64_t limit = 0; file >> limit) bytes = std::min(bytes, limit);
     }
