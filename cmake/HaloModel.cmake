@@ -77,6 +77,9 @@ function(halo_give_last_flags target)
       set_property(TARGET ${target} PROPERTY ${language}_COMPILER_LAUNCHER
         ${program} compile-plainly "--last=${flags}" -- ${launcher})
     endforeach()
+    # The compiler may have a newer libstdc++ than halo.
+    get_property(launcher TARGET ${target} PROPERTY CXX_LINKER_LAUNCHER)
+    set_property(TARGET ${target} PROPERTY CXX_LINKER_LAUNCHER ${program} link-model -- ${launcher})
   else()
     # halo's own models have none of those. clang-tidy reads these commands, and does not know g++'s flags.
     list(JOIN HALO_GCC_FLAGS " " gcc_flags)

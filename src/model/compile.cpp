@@ -14,6 +14,7 @@
 
 #include "base/checksum.hpp"
 #include "base/scratch_folder.hpp"
+#include "model/cpp_library.hpp"
 #include "model/files.hpp"
 #include "model/included_data.hpp"
 #include "model/initialisation.hpp"
@@ -94,9 +95,9 @@ Bytes preprocess(const Compiler& compiler, const std::string& flags, const fs::p
   return whole;
 }
 
-std::string link_flags(const fs::path& library) {
-  return fmt::format("-shared -o {} -L{} -l:libsleef.so.3", for_shell(library),
-                     for_shell(installation().libraries));
+std::string link_flags(const std::string& linker, const fs::path& library) {
+  return fmt::format("-shared -o {} -L{} -l:libsleef.so.3 {}", for_shell(library),
+                     for_shell(installation().libraries), flags_for_own_cpp_library(linker));
 }
 
 void build_plain(const Compiler& compiler, const fs::path& text) {
@@ -161,12 +162,12 @@ std::string build_plugin(const std::deque<Part>& parts) {
   const std::string& linker = parts.front().compiler.command;
   const ScratchFolder& scratch = parts.front().scratch;
   const fs::path plain = scratch / "plain.so", embedding = scratch / "embedding.s";
-  run_linker(linker, fmt::format("-gz {} -Wl,-Bsymbolic {}", plain_objects, link_flags(plain)),
+  run_linker(linker, fmt::format("-gz {} -Wl,-Bsymbolic {}", plain_objects, link_flags(linker, plain)),
              plain.parent_path());
   write_file(embedding, view_of(assembly_that_embeds(plain)));
   return warnings + run_linker(linker,
                                fmt::format("-gz {} {} {}", objects, for_shell(embedding),
-                                           link_flags(scratch / "model.so")),
+                                           link_flags(linker, scratch / "model.so")),
                                plain.parent_path());
 }
 

@@ -5,6 +5,7 @@
 #include "cli/local/run_folder.hpp"
 #include "cli/opened_run.hpp"
 #include "cli/options/model_options.hpp"
+#include "model/cpp_library.hpp"
 #include "model/description.hpp"
 #include "model/files.hpp"
 #include "model/installation.hpp"
@@ -12,6 +13,7 @@
 #include "model/parameters.hpp"
 #include "model/plain_build.hpp"
 #include "model/resolve.hpp"
+#include "model/run_compiler.hpp"
 #include "output/archive.hpp"
 #include "output/output_file.hpp"
 
@@ -141,6 +143,12 @@ void launch_compiler(const LauncherOptions& options) {
   fmt::print(stderr, "{}", compile_plainly(options.command, options.last_flags));
 }
 
+void launch_linker(const LauncherOptions& options) {
+  std::string command;
+  for (const std::string& word : options.command) command += for_shell(word) + " ";
+  fmt::print(stderr, "{}", run_compiler(command, flags_for_own_cpp_library(command)));
+}
+
 }  // namespace
 
 void add_model_commands(CLI::App& app) {
@@ -163,13 +171,18 @@ void add_model_commands(CLI::App& app) {
   compiler.add_option("model", files.source, "The model's .cpp file")->required();
   compiler.add_option("--out", files.out, "Where to write the plug-in")->type_name("FILE.so")->required();
 
-  // Only halo_add_model calls these two, so the help does not list them.
+  // Only halo_add_model calls these three, so the help does not list them.
   auto [launcher, launch] =
       add_command(app, "compile-plainly", "Compile one file of a model that CMake builds",
                   "halo compile-plainly --last=-O2 -- g++ -o a.o -c a.cpp", launch_compiler);
   launcher.group("");
   launcher.add_option("--last", launch.last_flags, "Flags that override the command's own");
   launcher.add_option("command", launch.command, "The compiler and its arguments")->required();
+
+  auto [linker, link] = add_command(app, "link-model", "Link a model that CMake builds",
+                                    "halo link-model -- g++ -shared -o a.so a.o", launch_linker);
+  linker.group("");
+  linker.add_option("command", link.command, "The compiler and its arguments")->required();
 
   auto [attacher, attached] =
       add_command(app, "attach-sources", "Add its sources to a plug-in that CMake has built",
