@@ -1,8 +1,8 @@
 # A thread for the coordinator, and what its turns cost
 
-The aim, that no turn of the coordinator's loop takes over 50 ms on 8,000 nodes, is missed.
+The aim, that no turn of the coordinator's loop takes over 50 ms on 2,000 and 8,000 nodes, **is missed.**
 
-**The problem.** The coordinator shares its node's loop, so a long turn delays that node's halos and its own lease. The simulator charged nothing for such work, and nothing had measured it.
+**The problem.** The coordinator shared its node's loop, so a long turn delayed that node's halos and its own lease. The simulator charged nothing for such work, and nothing had measured it.
 
 **The design.** A `SideLoop` is a second loop with the first one's clock. In a process it is one thread. In the simulator its tasks wait for the time that earlier ones were *charged*, so schedules still repeat.
 `CoordinatorHost` gives the coordinator a network, a store and keepers that post to the node's loop. The two share only the model cache, under a lock. A coordinator that does not answer its node for 30 s resigns.
@@ -32,10 +32,35 @@ Counting machines by a hash, keeping a state's files side by side, and ending tw
 
 **The wrong guess** was that a turn which is linear in the nodes would be short enough. A pass costs about a microsecond for each shard or member, a state has 32,000 shards, and a turn makes several passes.
 
+## What grew faster than the nodes
+
+| Work | Grew with | Now |
+| --- | --- | --- |
+| Freeing the index of copies when the role ends | Nodes times kept steps | On the background thread |
+| The matrix of broken links, made at each change of the members and read for each launch | The square of the nodes | Made only if a link is broken, or after a test of links |
+| Seeking an heir for each node that is dropped | The square, if many go at once | Only if a stranger has come since it was heard |
+
+Members are also found by a hash, and a choice of nodes no longer builds the same set four times. The changes were measured only together, once, at four busy threads a core:
+
+| Longest turn, ms | 2,000 nodes, 1,000 kept steps | 8,000 nodes, 10 kept steps |
+| --- | --- | --- |
+| Nodes join, and an import is admitted | 154 | 715 |
+| The run keeps its steps | 117 (460 of 2.4 million turns over 50) | 288 |
+| A new coordinator recovers, and repairs | 188 | 617 |
+| A reader opens the last step and the import | 111 | 372 |
+
+So the turn of 1,242 ms has gone, and the rest is no better within the noise.
+
 ## What remains
 
-- Move to the background thread whatever handles a whole manifest or layout: the first layout, `Begin` and the catalogue with their serialised manifests, and the balancer's advice.
-- Split the taking of a save (`count_copies`, `credit`, `pairs_in`) and the recounting of one state over turns.
-- Find the turn of 1,242 ms. It may be the old coordinator freeing its index, which grows with nodes times kept steps.
-- The prices that the simulator charges are estimates, and are below these figures.
-- The thread has run only in unit tests and in the simulator, where 387 schedules passed before the changes above. It has seen neither real processes nor ThreadSanitizer.
+A profile on 8,000 nodes shows no single cause. Roughly, in ms for each time that it is done:
+
+| Work | ms | Cure |
+| --- | --- | --- |
+| A catalogue: locating and serialising a manifest | 320 | The background thread |
+| `Begin`, with its manifest | 240 | The same |
+| The balancer's advice | 90 | The same, which makes its advice a step or two older |
+| Taking a save: `credit` and `count_copies` | 200 | Do it for each node's part as that arrives |
+| Planning the next save: `pairs_in` and the disks' room | 80 | Numbers for nodes, in place of names |
+
+The prices that the simulator charges are estimates, and are below these figures.
