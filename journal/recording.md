@@ -30,12 +30,15 @@ These were weighed, and not built.
 
 ## Wrong guesses
 
-**One segment for each save.** The first build did that, and 4 of 136 simulated schedules failed, three of them with `--save-every 1`: the run did not finish in 200 s, for 2 to 19 s without faults.
+**One segment for each save.** The first build did that, and 4 of 136 simulated schedules failed. The three that were replayed had `--save-every 1`: the run did not finish in 200 s, for 2 to 19 s without faults.
 No row was wrong. But a new coordinator reads every manifest, and the reconciler copies file by file, so 80 segments made every recovery slow. Now a node holds its part while that fits in one write, 240 KiB,
 and if all nodes do, the next segment repeats it and takes its place. The same four seeds pass. Files then grow with the bytes and the epochs, and not with the saves.
 The price is that the last segment can be deleted under a reader, who now pins it as it does the last save.
 
-**A node that has no space may leave at once.** It may still hold rows. It now waits for one save, which the epoch plans unannounced.
+**Merging had mended that.** A fifth seed, with writes of 512 bytes and so no merging, showed the other half. With a slow processor the coordinator asked for each manifest again after 4 s,
+while the answer was only waiting to be parsed, so the queue grew and nothing was repaired for 130 s. It now asks once, and parses a small manifest at once. That holds for kept steps too.
+
+**A node that has no space may leave at once.** It may still hold rows. It now waits for one save, which the epoch plans unannounced. With that wait taken out, only 1 of 30 schedules of joins and drains lost rows, so a test on real nodes drains between two saves. It lost 12,226 of 73,120 births.
 
 **Branches inherit `--frames`.** A sweep of 200 branches would have filmed each, with no way to say no. They inherit it no more than `--keep`; only jobs do.
 
@@ -43,3 +46,22 @@ The price is that the last segment can be deleted under a reader, who now pins i
 
 A film took a command for each frame, and Matplotlib makes a `Path` of every polygon. Now one command streams all frames, Matplotlib draws the axes once,
 and NumPy rasterises the agents on eight threads. Single pictures still use Matplotlib's polygons, since users go on drawing in their axes.
+
+## Figures
+
+On a Zen 5 with three to five times as much work as cores, so processor time tells more than the clock.
+
+**Recording** `--frames every=10,sample=0.01,fields=position --lineage` of `cortex` with `scale=0.5`, for 1,000 steps, gives 274,000 positions, 876,000 births and 367,000 deaths in 42.7 MB: 28 bytes a row.
+In a profile on two nodes, hashing the ids takes 0.30%, the rest of the frames 0.17% and collecting the rows 0.30%. Compression and digests, those of the saves included, take 0.84%.
+Reading each id once in ten steps is the least that a sample by id can cost without a further column. Whole runs on four nodes are too noisy to show so little:
+30.5, 31.2 and 27.9 s of processors without, and in turn with them 25.2, 30.1 and 30.5 s with.
+
+| `bench/recording.py` | Seconds | Of processors |
+| --- | ---: | ---: |
+| 1,001 frames of the somata into Python, with one save | 0.19 | 0.20 |
+| The same with 100 saves | 0.72 | 0.24 |
+| As CSV; as VTKHDF | 0.49; 0.50 | 0.27; 0.31 |
+| The lineage of that run | 0.87 | 0.53 |
+| Reading and drawing 201 frames with 10.9 million agents in all, before the last change below | 34.9 | 34.2 |
+
+Twenty of those frames, evenly spaced, take 12.7 s of a processor to draw with Matplotlib's polygons, and 3.4 s now. Making the capsules the innermost axis of the rasteriser's arrays took it, by itself, from 117 to 70 ms for a late frame.
