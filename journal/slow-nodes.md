@@ -17,12 +17,15 @@ Two ordinary nodes take the test at the same time, so a machine that is loaded a
 
 ## Getting rid of it
 
-`cortex` at scale 2.4, 1,000 steps, on nodes of one core each, of a loaded machine. One of four becomes slow at step 300. Seconds of single runs; all had one digest.
+`cortex` at scale 2.4, 1,000 steps, on nodes of one core each, of a loaded machine. One of four becomes slow at step 300. Seconds of each run; all had one digest.
 
 | | Three sound nodes | A fourth is stopped 90% of the time | That one coordinates | A fourth shares its core with nine loops |
 | --- | --- | --- | --- | --- |
 | It hands its region over, as in a drain | 43 | 84 | 80 | 80 |
-| The run rolls back without it | 48 | 51 | 48 | 46 |
+| The run rolls back without it | 48.1, 45.3, 44.9 | 51.5, 54.1, 51.9 | 48 | 46 |
+
+Those three pairs, run in turn, give 1.07, 1.19 and 1.16 times the time of three nodes. The aim of 1.15 is narrowly missed. About 3 s go to the tests and 4 s to the repeated steps,
+and the run then saves ten times, not once, as after any fault.
 
 **The wrong guess** was that a hand-over must beat a rollback. But 20 steps were already planned and the cuts moved for 100 more, all at the slow node's pace: 35 s, against 4 s to compute 300 steps again.
 The hand-over has since been [cut to 16 steps](../src/balance/resize.cpp). The coordinator takes whichever is cheaper: the steps since the last save, or 50 steps times the slowness.
