@@ -213,6 +213,7 @@ class Results:
 
         Its columns are kind, parent, the steps `born` and `died`, the `founder` of its family, and its
         `generation`, which is 0 for a founder. What is not known, or has not happened, is missing.
+        So is the kind of an agent of the first state that still lives.
         """
         saved = self.status().saved  # so that both tables end at one step, even if the run goes on
         last_step = saved.step if saved else 0

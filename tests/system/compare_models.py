@@ -24,6 +24,7 @@ from random_models import random_model
 from random_models.dice import Dice
 
 COMPILERS = ("g++", "clang++")
+RECORD = ["--lineage", "--frames=every=2,sample=0.5"]
 
 
 def random_nodes(dice):
@@ -57,6 +58,7 @@ class Comparison:
     def __init__(self, seed, folder):
         self.folder, self.dice, self.problems, self.runs = folder, Dice(f"layouts {seed}"), [], 0
         self.sort_dice, self.testing = Dice(f"sorts {seed}"), {}
+        self.record_dice = Dice(f"recording {seed}")
         folder.mkdir(parents=True, exist_ok=True)
         self.write_model(seed, wraps_operands=False)
         first = self.reference(COMPILERS[0])
@@ -76,20 +78,23 @@ class Comparison:
         source = self.folder / f"model{seed}.cpp"
         source.write_text(model.source)
         self.scenario = Scenario(source, model.steps, model.settings, seed)
+        self.tables = model.tables
 
     def options(self, compiler):
         return {"code": None, "env": {"HALO_CXX": compiler, "HALO_CACHE": str(self.folder / "cache")}}
 
     def reference(self, compiler):
-        return halo(
-            "reference", *self.scenario.arguments(), "--save-every", 1, "--json", **self.options(compiler)
-        )
+        recording = [*RECORD, "--record-to", self.folder / compiler]
+        arguments = [*self.scenario.arguments(), "--save-every", 1, "--json", *recording]
+        return halo("reference", *arguments, **self.options(compiler))
 
     def run(self, compiler, simd):
         """Some runs stop on the way, and are resumed on other nodes."""
         self.runs += 1
         dice, folder, last_step = self.dice, self.folder / f"run{self.runs}", self.states[-1]["step"]
         arguments = random_nodes(dice) + random_options(dice, simd)
+        self.table = self.record_dice.one_of(None, "frames", "births", "deaths", *self.tables)
+        arguments += RECORD if self.table else []
         self.testing = {
             "HALO_AUDIT": "1",
             "HALO_SORT_SEED": str(self.sort_dice.one_of(0, self.sort_dice.randrange(1, 1000))),
@@ -102,6 +107,14 @@ class Comparison:
         resume = ["resume", folder, "--steps", self.scenario.steps, "--json", *random_nodes(dice)]
         return [run(part, folder, *arguments, **options), halo(*resume, code=None, env=self.testing)]
 
+    def difference_in_rows(self):
+        """Of one table of the last run."""
+        export = ["--table", self.table, "--format=csv", "--out=/dev/stdout"]
+        wanted, rows = (
+            halo("export", self.folder / name, *export).lines for name in (COMPILERS[0], f"run{self.runs}")
+        )
+        return None if rows == wanted else f"the recorded {self.table} differ"
+
     def check(self, compiler, outcomes, kind):
         if failed := [outcome for outcome in outcomes if outcome.code != 0]:
             problem = f"exit code {failed[0].code}: {failed[0].errors[-3000:]}"
@@ -109,6 +122,8 @@ class Comparison:
             problem = "there was a recovery, which would hide a node that crashed"
         else:
             problem = first_difference(self.states, [event for one in outcomes for event in one.events(kind)])
+        if not problem and kind == "saved" and self.table:
+            problem = self.difference_in_rows()
         if problem:
             names = " ".join(
                 f"{name}={value}" for name, value in {"HALO_CXX": compiler, **self.testing}.items()

@@ -48,7 +48,8 @@ def test_a_table_is_the_csv_file(run, name, tmp_path):
     table = pd.DataFrame(run.table(name)).astype({"kind": str})
     pd.testing.assert_frame_equal(table, pd.read_csv(tmp_path / "table.csv"), check_dtype=False)
     assert len(run.table(name, first_step=20, last_step=30)) == table.step.between(20, 30).sum() > 0
-    assert list(run.table(name, first_step=100).columns) == list(table.columns)
+    with pytest.warns(halosim.HaloWarning, match="no rows after step 60"):
+        assert list(run.table(name, first_step=100).columns) == list(table.columns)
 
 
 def test_the_lineage_knows_what_the_agents_know_of_themselves(run):

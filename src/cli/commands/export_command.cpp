@@ -139,6 +139,11 @@ void export_series(const ExportOptions& options) {
   if (!options.steps.empty() && series.steps().empty())
     throw BadInput(fmt::format("'{}' was not recorded at step {}, or no later step is saved", *options.table,
                                steps.first));
+  const std::optional<uint64_t> saved = last_saved_step(run.saved()->metadata());
+  if ((steps.last == UINT64_MAX ? steps.first : steps.last) > saved) {
+    print_warning(saved ? fmt::format("there are no rows after step {}, the last that is saved", *saved)
+                        : "there are no rows, since no step is saved yet");
+  }
   const OutputLock lock(options.out);
   Workers workers(options.threads);
   fmt::print(stderr, "Wrote {}\n", writers.at(options.format)(series, options.out, workers).at(0).string());

@@ -63,6 +63,7 @@ class RandomModel:
             setup += pair_sum.setup(self.kinds, self.space, self.scope)
         setup += self.draw_observables() + self.draw_triggers() + self.draw_events()
         setup += self.draw_places()
+        setup += self.draw_tables(Dice(f"tables {seed}"))
         self.source = self.PRELUDE + "\n".join(["", *self.declarations(setup), ""])
 
     def draw_space(self):
@@ -104,6 +105,12 @@ class RandomModel:
                 f"{name} = world.reading({name.replace('read', 'seen')}, {dice.one_of(1, 2, 5)}, -0.5);"
             )
         return lines
+
+    def draw_tables(self, dice):
+        """Some kinds record themselves. With dice of its own, the rest is as it would have been."""
+        self.tables = [kind.name for kind in self.kinds if dice.chance(0.5)]
+        self.members += [f"halo::EventTable<{name}> log_{name};" for name in self.tables]
+        return [f'log_{name} = world.table<{name}>("{name}");' for name in self.tables]
 
     def draw_triggers(self):
         dice = self.dice
@@ -209,7 +216,12 @@ class RandomModel:
         return lines
 
     def step(self, kind):
-        return block(f"void step(halo::Self<{kind.name}> self) const", Rule(self, kind).lines())
+        record = [f"if (self.id().low % 3 == 0) self.record(log_{kind.name}, *self);"] * (
+            kind.name in self.tables
+        )
+        return block(
+            f"void step(halo::Self<{kind.name}> self) const", record + Rule(self, kind).lines() + record
+        )
 
     def declarations(self, setup):
         lines = [line for part in self.parts for line in part.declaration()]
