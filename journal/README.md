@@ -38,6 +38,13 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [stable-slots.md](stable-slots.md) | One slot space for each kind, read in place; sorts; the schedule's graph and queues |
 | [kept-pairs.md](kept-pairs.md) | The search on stable slots: anchors, kept pairs, and when keeping loses |
 | [rules-on-lanes.md](rules-on-lanes.md) | One template for one agent, for 16 and for symbols; what stops silent differences |
+| [movers.md](movers.md) | The roofline of a rule on lanes; what tuning its loads, links and prefetches gave, and what lost |
+| [compiled-traces.md](compiled-traces.md) | A rule's trace as machine code: half the instructions, 1.14 times the speed, not merged |
+| [search-costs.md](search-costs.md) | The search part by part beside a hand-made stepper; anchors renewed without a sort; dropped prefetches |
+| [voxels-on-vectors.md](voxels-on-vectors.md) | Grids and the solver on explicit vectors, with one stencil |
+| [refilled-slots.md](refilled-slots.md) | Models that the slots had made slower: vacant slots for arrivals, unseen kinds, and a survey |
+| [full-machine.md](full-machine.md) | Why 32 busy cores are slower; small pages; a wavefront, a ring and other block sizes, which lost |
+| [homes.md](homes.md) | NUMA homes for threads, jobs and slots |
 | [data-layout.md](data-layout.md) | Records that stay put, and blocks that only their node knows of |
 | [memory.md](memory.md) | What a cache line costs, huge pages, and prefetching that did not pay |
 | [search.md](search.md) | A search cheap enough to do anew in every step |
@@ -81,6 +88,11 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 
 | | |
 | --- | --- |
+| [what-does-not-shrink.md](what-does-not-shrink.md) | The main job's account outside its steps; the allocator was the largest waste, and the codec is near its floor |
+| [restores.md](restores.md) | Fresh pages from the host were probably half of a restore's serial part; the rest is not settled |
+| [memory-on-credit.md](memory-on-credit.md) | Credit for memory and not for frames; a dry step maps where migrants land |
+| [one-table-of-suspects.md](one-table-of-suspects.md) | One back-off for nodes, links, disks and models; the slow coordinator; crowded cores |
+| [slow-nodes.md](slow-nodes.md) | Telling a slow machine from a costly region, and shedding it |
 | [commit-protocol.md](commit-protocol.md) | When a step counts as saved |
 | [lost-history.md](lost-history.md) | Recomputing a history that has lost every copy |
 | [one-director.md](one-director.md) | One state machine, with two jobs, for the epochs of runs and of recomputing |
@@ -122,7 +134,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [archives-by-the-nodes.md](archives-by-the-nodes.md) | Nodes copy shards as they are; a job falls back by submitting again |
 | [manifests-as-blobs.md](manifests-as-blobs.md) | Manifests and the table of nodes leave the metadata |
 | [one-reconciler.md](one-reconciler.md) | One policy and one loop for all copies, in place of nine rules |
-| [coordinator-thread.md](coordinator-thread.md) | What the coordinator's turns cost on 2,000 nodes, and a thread for them: built, and held back |
+| [coordinator-thread.md](coordinator-thread.md) | What the coordinator's turns cost on 2,000 nodes, and a thread for them |
 | [locks.md](locks.md) | `fcntl` locks for folders and outputs, and the mounts on which none holds |
 | [shared-storage.md](shared-storage.md) | Nodes on a shared file system, or in memory |
 
@@ -131,6 +143,9 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | | |
 | --- | --- |
 | [the-fields-words.md](the-fields-words.md) | The old nouns of earlier entries, and the words that replaced them |
+| [recording.md](recording.md) | Frames, events, births and deaths are stored as agents are, in segments that are stored as states are. Exactly once is the reader's part |
+| [site-limits.md](site-limits.md) | `ulimit -v`, control groups, and names with only an IPv6 address |
+| [newer-compilers.md](newer-compilers.md) | Models link against halo's own libstdc++, and take the rest from their compiler's |
 | [first-use.md](first-use.md) | A new user's trial on a bare Debian, and each stumble |
 | [local-runs.md](local-runs.md) | `halo run` is a real cluster on one machine |
 | [export-formats.md](export-formats.md) | Every format from one view of a state, and what each costs |
