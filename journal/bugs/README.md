@@ -116,3 +116,4 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [f4-stolen-ports.md](f4-stolen-ports.md) | Local runs took each other's ports |
 | [f5-two-unsteady-tests.md](f5-two-unsteady-tests.md) | Two more tests that failed now and then |
 | [f6-a-schedule-over-its-processor-time.md](f6-a-schedule-over-its-processor-time.md) | A schedule passes its processor time under the sanitizers |
+| [unsequenced-operands.md](unsequenced-operands.md) | Lanes drew in another order; a trace that never ended; a read past a row's end |
