@@ -101,6 +101,23 @@ def test_replicas_that_return_for_the_metadata_file_keep_the_import_from_a_side_
     upload.abandon_on(side, run)
 
 
+def test_an_import_is_not_confirmed_while_none_of_its_three_replicas_has_the_metadata_file(upload):
+    """They refuse it, so a fourth node must get a copy of the import first."""
+    shard = max(upload.replicas[0].shards(0), key=os.path.getmtime)
+    run = shard.parent.name
+    for node in upload.nodes:
+        refuse_metadata_files(node)
+    upload.hand_in()
+    (third,) = wait_until(
+        lambda: [node for node in upload.others if (node.data / "vault" / run / shard.name).exists()],
+        "the third copy",
+    )
+    bystanders = [node for node in upload.others if node is not third]
+    for node in bystanders:
+        take_metadata_files(node)
+    confirmed_by_the_third_copy(upload.submission, bystanders)
+
+
 @pytest.mark.parametrize("other_disk", ["stays", "is lost"])
 @pytest.mark.parametrize("fault", ["killed", "refuses the metadata file"])
 def test_an_import_outlives_a_stale_side_with_the_one_replica_that_missed_the_metadata_file(

@@ -145,3 +145,17 @@ def test_so_it_may_if_they_would_take_that_node_past_its_limit(run_dir, rest):
     outcome = run(scenario, run_dir, "--nodes=4", "--memory-limit=450MiB")
     assert "needs more than its 450.0 MiB" in str(outcome.events("recovery"))
     assert outcome.done["agents"] > 399_000
+
+
+@pytest.mark.parametrize("rest", [0, 1])
+def test_the_dry_step_that_maps_such_a_move_records_nothing(run_dir, tmp_path, rest):
+    settings = f"cells=16000 pull=0.9 pulled_steps=1 rest_steps={rest}"
+    scenario, record = Scenario(plugin_for_tests("huddles"), 3, settings), "--frames=every=1,sample=0.1"
+    halo("reference", *scenario.arguments(), record, "--record-to", tmp_path / "wanted")
+    run(scenario, run_dir, record, "--nodes=4", "--memory-limit=16MiB", "--save-every=1")
+    found, wanted = (
+        halo("export", place, "--format=csv", "--table=frames", "--out=/dev/stdout").output.splitlines()
+        for place in (run_dir, tmp_path / "wanted")
+    )
+    assert len(wanted) > 4000
+    assert found == wanted
