@@ -476,3 +476,44 @@ These were read, and their C++ tests were not run by the reviewer.
 | The simulated operator gives `recover` for a lost resume that a client only remembers (seed 800000036) | The test was wrong: on even seeds the operator read only the clients' file, which has no orders. A debugger showed that resume on no disk. The operator needs both a waiting client and an order that a strike took from every disk |
 | The overwrite that is refused for too many kept steps is gone with that refusal | Slightly weaker: the two other cases are refused by the importer, and none by the coordinator. They share the rollback. 176,000 kept steps did not fill the metadata; a long string parameter might |
 | The damaged coordinator aims at the metadata's format 3 | As strict |
+
+## Credit, suspects, notices and recording
+
+The reviewer wrote none of these changes, and read each test that was changed or removed after 2a723ab8. The C++ tests were read, and not run.
+
+### Milder
+
+| Change | What was lost | Now |
+| --- | --- | --- |
+| Three long tests of imports want the submission confirmed by its third copy, where they wanted it to wait | The expectation was out of date, but no test on real processes was left that shows the wait. In `test_abandoned_uploads.py` the third copy alone can satisfy the last assertion | In a new test all three replicas refuse the metadata file. It passed twice, and fails if `guards_submitted_files` always says yes. The two tests of `test_lost_replicas.py` count only the stale replicas' own copies, which is stricter |
+| The sort planner's tests no longer count fast agents | They showed that nodes which differ a little anchor their agents in the same states, and that restless agents are not anchored in every step. That is now `plan_renewals`' work, and it has no such test | Open. Only speed depends on it |
+
+Our first try at the import's test kept the third copy from being made, by read-only folders. The upload then never ends, since the client itself makes that copy.
+
+### As strict, or stricter
+
+| Change | Verdict |
+| --- | --- |
+| The test of hopeless gaps deletes the import's third copy | The same situation as before |
+| Three cases of `test_memory_in_transit.py` wanted a refusal, and now want the run to end well | As strict. The workloads and the bound on the peak are the same, and two larger ones must still be refused. They peak at up to 584 of 600 MiB, which leaves little slack. No test measures the peak of a step that is given up later than the first |
+| A split export is read by `halosim.open_export` | Stricter: a missing part was an error only with HDF5 2, and a short or swapped part is new. Names and attributes are now those of the first part |
+| The quarantine's test is the suspect table's | The same transcript, with one more assertion |
+| `SlowNode.IsLeftOut…` wants one rollback | It had asserted nothing about them. A second test wants none where the last save is far back |
+| The first save after a fault ends at 30 s, for 33 | Such a save is no longer paced. The tolerance is the same |
+| The expected failures of H1, H2, H11 and H13 | Plain assertions, with the same limits |
+| `lost_recordings` has other seeds | Its first thirty never lost a segment. They still run, in `recording`, and the new ones aim at segments |
+| The nemesis, the users and the disk auditor | Only additions. Notices and recording have their own ranges of seeds, and draw nothing in the others |
+| The search's oracle adds 0 for a bad term, and has eight more steps | All four words are still compared, and the old count covers only the old steps |
+| Three planted bugs are rewritten | The same faults |
+
+Timings have changed, so a seed that once failed need not give its old schedule any more.
+
+### Code that was read with it
+
+We found no wrong answer or race in three places where new features meet.
+
+| Place | The fear | Why it does not happen |
+| --- | --- | --- |
+| A dry step in a run that records | The wrong state's rows or snapshot are stored | The stepper drops the plan's snapshots and that state's report, which carries the rows. Four such runs gave the reference's frames, and `test_uneven_memory.py` now has the case |
+| A refilled slot | A peer's ghost keeps the id of the slot's last agent | Ghosts are sent before arrivals are merged, so the peer always sees the vacancy |
+| The coordinator's thread | It uses a store that has been replaced, or an old answer deposes a new leader | Both carry the leadership's number, which the node's loop checks. This was not run under the thread sanitizer by the reviewer |
