@@ -36,6 +36,8 @@ Those marked \* were timed on small pages by mistake, which overstates cache mis
 | `cortex` with slow cones: the ids at the ends of a leaving agent's links are prefetched, and less is copied round its rule | 5% |
 | `network`: in binary64 too, only long links get a nearest image, and one lane no gather | 2.8% |
 
+Against 2a723ab8, the first four took `cortex` from 73 to 68 ns an update, with some changes to sorts and to the allocator included. **None of this was timed on a quiet machine.**
+
 Compiling `cortex` takes 1.31 times the processor time that it did in ae355da, in one trial.
 
 ## Losers
