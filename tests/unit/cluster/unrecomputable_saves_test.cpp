@@ -241,16 +241,17 @@ TEST_F(HopelessGaps, ANodeThatJoinsEndsThePause) {
 
 TEST_F(HopelessGaps, AReplayDoesNotWaitForTheActiveRunsNextRegularSave) {
   const uint64_t old_run = finish_imported_run(40, "1000");
-  lose([](const SaveId& id, bool) { return id.step != 0; });
   RunDefinition definition = gossips(100'000);
   definition.set_save_every(0);
-  cluster.submit(definition);
+  cluster.submit(definition);  // before the loss, which an idle cluster would mend unasked
+  lose([](const SaveId& id, bool) { return id.step != 0; });
   const Transcript& told = cluster.watch();
   cluster.await([&] { return told.progress > 10; });
   wait_for_history(old_run);
   ASSERT_TRUE(cluster.world.run_until([&] { return has_history; }, 30s));
-  cluster.await([&] { return !told.rollbacks.empty(); });
-  EXPECT_GT(told.rollbacks[0].from_step(), 10);
+  cluster.await(
+      [&] { return !told.rollbacks.empty() && told.rollbacks.back().reason().starts_with("a client"); });
+  EXPECT_GT(told.rollbacks.back().from_step(), 10);
 }
 
 /// A finished run has lost its import and its last save, step 30. Another is active, so step 20 is not used
