@@ -7,6 +7,7 @@ import pytest
 
 from checks import check_equals_reference
 from harness import ROOT, Scenario, halo, plugin_for_tests, reference, run
+from known_bugs import expect, known_bug
 
 needs_lanes = pytest.mark.skipif(
     "avx2" not in Path("/proc/cpuinfo").read_text(), reason="this processor runs every rule singly"
@@ -120,6 +121,41 @@ def test_the_model_of_the_guide_runs(tmp_path, run_dir):
     check_equals_reference(scenario, outcome)
     assert outcome.done["agents"] > 1000
     assert outcome.events("warning") == []
+
+
+SPENDERS = """#include <halo/lanes.hpp>
+struct Cell { float store = 0; double total = 0; HALO_PRIVATE(store, total) };
+struct Spenders {
+  void setup(halo::World& world) { world.size = {30, 30, 30}; }
+  void populate(halo::Plot& plot) const {
+    for (auto left = plot.share(10000); left > 0; --left) {
+      const Cell cell{static_cast<float>(plot.uniform(0, 9))};
+      plot.add(cell, plot.random_position());
+    }
+  }
+  void step(halo::lanes::Agents<Cell> auto& self) const {
+    self->store += 1e-4F;
+    const auto spend = [&] {
+      const auto spent = halo::lanes::where(self->store > 9, 5.0F, 0.0F);
+      self->store -= spent;
+      return spent;
+    };
+    self->total += 2 * self->store + spend();
+  }
+};
+HALO_MODEL(Spenders, Cell)
+"""
+
+
+@needs_lanes
+@known_bug("W42", race=True)  # the sample may meet one of the few cells that spend
+def test_an_operand_that_changes_the_other_only_in_a_rare_state_gives_no_wrong_result(tmp_path, run_dir):
+    source = tmp_path / "spenders.cpp"
+    source.write_text(SPENDERS)
+    scenario = Scenario(source, 50)
+    outcome = run(scenario, run_dir, "--threads", "1", code=None)
+    if "gets another result on lanes than alone" not in outcome.errors:
+        expect(outcome.done["digest"] == reference(scenario).done["digest"], "it is not the reference's")
 
 
 # Each has a type of its own, since a compiler complains of a template only once for each type.
