@@ -14,7 +14,15 @@ and an overloaded one from the right. C++ allows both. The sampled check compare
 
 The first of those alone missed three forms: `jitter(1)[2]`, which gave a reference; a helper that draws but returns something else; and a helper that seldom changes a field which the other operand reads.
 
-**What remains:** such a helper whose effect is rare because of the *state*, and not of a draw or a `when`, is found only if the sample meets it.
+**What remains:** such a helper whose effect is rare because of the *state*, and not of a draw or a `when`, is found only if the sample meets it. That is W42. None of these was built:
+
+| To end it | |
+| --- | --- |
+| Another form of overloading | Members, free functions and operands by value all go from the right in g++ 12, with any `-fstrong-eval-order`. Nor is the built-in order fixed: it takes `-a() + b()` from the right |
+| Have the trace note the function in which each value was made | Unsound. A helper that changes a field and returns a *plain* number leaves no mark on the operand |
+| Sample each assignment that changes a value, as bodies are | It narrows the gap, but the difference may need a second rare event to show |
+| Read g++'s `-fdump-tree-original`, and run singly if an operand on lanes calls the model's own code | It has the expressions, and costs 0.2 s and 9 MB for `cortex`. But calls there have only bare names, in an undocumented form, and both ways to build a model would have to carry the result |
+| Run the single agent on a number type with one lane, in the reference too | Both forms then call the same overloads, so it ends the whole kind. It changes what a rule means, and `rarely` must hand its body plain fields |
 
 ## Found with it
 
