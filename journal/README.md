@@ -91,6 +91,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [what-does-not-shrink.md](what-does-not-shrink.md) | The main job's account outside its steps; the allocator was the largest waste, and the codec is near its floor |
 | [restores.md](restores.md) | Fresh pages from the host were probably half of a restore's serial part; the rest is not settled |
 | [memory-on-credit.md](memory-on-credit.md) | Credit for memory and not for frames; a dry step maps where migrants land |
+| [recovery-points.md](recovery-points.md) | Where a fault's seconds go; points of recovery against replaying one region; deadlines and SIGTERM |
 | [one-table-of-suspects.md](one-table-of-suspects.md) | One back-off for nodes, links, disks and models; the slow coordinator; crowded cores |
 | [slow-nodes.md](slow-nodes.md) | Telling a slow machine from a costly region, and shedding it |
 | [commit-protocol.md](commit-protocol.md) | When a step counts as saved |
