@@ -85,7 +85,7 @@ Packed::Packed(const Leaf& leaf, CellAt low_word, CellAt high_word)
   below = 8 * (leaf.offset % 4);
   unused = leaf.is_bool ? 31 : 32 - 8 * leaf.bytes;
   above = unused - below;
-  in_word = ((1U << 8 * leaf.bytes) - 1) << below;
+  in_word = (~0U >> (32 - 8 * leaf.bytes)) << below;
   in_cell = leaf.is_signed ? ~0U : in_word >> below;
 }
 
