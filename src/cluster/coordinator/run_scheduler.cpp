@@ -3,12 +3,6 @@
 #include "cluster/timeline.hpp"
 
 namespace halo {
-namespace {
-
-/// Those that are planned already, and those in which the cuts move. All go at the pace of the leaving node.
-constexpr double steps_to_hand_region_over = 50;
-
-}  // namespace
 
 RunScheduler::RunScheduler(const Services& services, Registry& registry, Membership& membership,
                            ReplicaIndex& replica_index, const MetadataFileReplicator& replicator,
@@ -89,7 +83,7 @@ void RunScheduler::watch_members() {
   }
   links_.is_testing();  // takes a test further
   watch_speeds();
-  if (job_) job_->watch_members(*epoch_);
+  job_->watch_members(*epoch_);
 }
 
 void RunScheduler::watch_speeds() {
@@ -107,20 +101,9 @@ void RunScheduler::watch_speeds() {
   }
   const SlowNodes::Orders orders = slow_nodes_.review(paces, now);
   for (const std::string& name : orders.tests) membership.ask_to_test_speed(name);
-  std::string dispensable;
-  for (const auto& [name, term] : orders.sentences) {
-    const std::string text = fmt::format("node {} is far slower than the others", name);
-    context_.services.log("{}, and is set aside for {:.0f} s", text, seconds_of(term));
-    if (nodes_.contains(name) && job_->can_do_without(name)) dispensable = text;
-  }
-  if (dispensable.empty() || epoch_->lacks_room_to_vacate()) return;
-  // It may be quicker to compute the steps since the last save again.
-  const RunDefinition& run = job_->run().definition();
-  const uint64_t saved = last_saved_step(job_->run()).value_or(run.first_step());
-  const uint64_t reached = epoch_->reached_step().value_or(epoch_->first_step());
-  const double slow_steps = std::min(steps_to_hand_region_over, static_cast<double>(run.steps() - reached));
-  if (reached >= saved && static_cast<double>(reached - saved) < slow_steps * (orders.slowness - 1))
-    fault(dispensable);
+  for (const auto& [name, term] : orders.sentences)
+    context_.services.log("node {} is far slower than the others, and is set aside for {:.0f} s", name,
+                          seconds_of(term));
 }
 
 /// A broken link that no step needs ends no epoch, but every save would wait for it. Once a test has shown

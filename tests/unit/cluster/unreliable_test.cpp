@@ -43,7 +43,7 @@ TEST(Replacements, ThatLastAsLongAsAnyNodeGetWorkAtOnce) {
   EXPECT_FALSE(told.ending);
 }
 
-TEST(SlowNode, IsLeftOutAndTakenBackWhenItIsSound) {
+TEST(SlowNode, IsLeftOutWithNoRollbackAndTakenBackWhenItIsSound) {
   SmallCluster cluster(3);
   cluster.world.conditions().compute = {20ms, 30ms};
   cluster.options.modelled_seconds_per_agent *= 10;
@@ -58,7 +58,7 @@ TEST(SlowNode, IsLeftOutAndTakenBackWhenItIsSound) {
   cluster.await([&] { return told.progress >= 1450; });
   EXPECT_EQ(cluster.status().nodes(3).state(), NodeStatus::STEPPING);
   cluster.expect_right_ending(told);
-  EXPECT_THAT(told.rollbacks, SizeIs(1)) << "that is quicker than to hand its region over";
+  EXPECT_THAT(told.rollbacks, IsEmpty());
 }
 
 TEST(SlowNode, HandsItsRegionOverIfTheLastSaveIsFarBack) {

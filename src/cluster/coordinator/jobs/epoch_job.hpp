@@ -79,9 +79,6 @@ class EpochJob {
   virtual void start_afresh() = 0;
 
   const Launcher& launcher() const { return launcher_; }
-  bool can_do_without(const std::string& node) {
-    return launcher_.worker_set(run()).lack.empty() && !launcher_.why_left_out(node).empty();
-  }
   /// Those whose load of the model keeps the job's epoch from its first step.
   std::vector<const Member*> nodes_in_setup();
 

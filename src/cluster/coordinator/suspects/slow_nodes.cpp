@@ -91,7 +91,6 @@ bool SlowNodes::judge_tests(std::span<const Pace> nodes, Duration now, Orders& o
       candidates_.push_back(name);
     } else {
       orders.sentences[name] = suspects_.sentence({Suspect::processor, name}, now);
-      orders.slowness = std::max(orders.slowness, seconds / to_match);
       tested_.erase(name);
     }
   }

@@ -27,7 +27,6 @@ class SlowNodes {
   struct Orders {
     std::vector<std::string> tests;             ///< these nodes are to begin one
     std::map<std::string, Duration> sentences;  ///< by node
-    double slowness = 0;                        ///< of the slowest of those, over the controls
   };
 
   explicit SlowNodes(SuspectTable& suspects) : suspects_(suspects) {}
