@@ -30,7 +30,8 @@ and the run then saves ten times, not once, as after any fault.
 **The wrong guess** was that a hand-over must beat a rollback. But 20 steps were already planned and the cuts moved for 100 more, all at the slow node's pace: 35 s, against 4 s to compute 300 steps again.
 The hand-over has since been [cut to 16 steps](../src/balance/resize.cpp). Commit 030f854b took whichever was cheaper: the steps since the last save, or 50 steps times the slowness.
 
-**The rollback was taken back.** A node that is merely busy must cost no recovery, and `test_busy_node_on_one_core_is_not_taken_for_dead` failed for it. So a slow node always hands its region over, and the aim is missed by far.
+**The rollback was taken back.** A node that is merely busy must cost no recovery, and `test_busy_node_on_one_core_is_not_taken_for_dead` failed for it. So a slow node always hands its region over, and the aim is missed by far:
+48.8 s against 32.1 s, or 1.52 times, in one pair with the shorter hand-over.
 To meet it with no rollback, steps that are already planned would have to be withdrawn, so that the nodes save at once and go on without it.
 
 **A second mistake.** In the first row the node passed a later test, came back, and was sentenced again within 2 s. The controls were no longer waiting for it, so their test shared a core with their steps.
