@@ -132,6 +132,12 @@ TEST_F(Speeds, ASlowNodeStaysOutUntilItPassesATest) {
   EXPECT_FALSE(table.is_sentenced({Suspect::processor, "d"}));
 }
 
+TEST_F(Speeds, AControlThatHasGoneIsNotTestedAgain) {
+  ASSERT_THAT(at(0s, 10, 10).tests, ElementsAre("a", "b", "d"));
+  const std::vector<SlowNodes::Pace> left{{"b", 1, 1000, 1, 10, 0.05}, {"d", 1, 1000, 10, 10, 0.5}};
+  EXPECT_THAT(slow_nodes.review(left, 1s).tests, ElementsAre("b", "d"));
+}
+
 TEST_F(Speeds, ACostlyRegionOrAThreeTimesSlowerCoreCostsOneTestAMinute) {
   int tests = 0;
   for (Duration now = 0s; now < 10min; now += 1s) tests += at(now, 30, 3).tests.empty() ? 0 : 1;

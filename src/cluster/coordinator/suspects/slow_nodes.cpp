@@ -78,6 +78,8 @@ bool SlowNodes::judge_tests(std::span<const Pace> nodes, Duration now, Orders& o
     if (!is_control) results[node.name] = *node.test_seconds;
   }
   candidates_.clear();
+  std::erase_if(controls_,
+                [&](const auto& name) { return std::ranges::count(nodes, name, &Pace::name) == 0; });
   if (usual_seconds == 0) return true;  // The controls have gone.
   ++failed_tests_;
   for (const auto& [name, seconds] : results) {
