@@ -301,6 +301,55 @@ A step that is recomputed unchecked keeps P17 for any model that X1 does not exc
 
 **Not covered.** Real machines, and faults aimed at a sort, which cannot be seen from outside. The checks of P11 and of P84 to P92 are still not shown to fail on a falsified record. P88 was not tried.
 
+## Recording, deadlines and unannounced checkpoints
+
+Since 2a723ab8 the engine had gained recording, unannounced checkpoints, drains with a deadline, the hand-over on SIGTERM, one table of suspects, the coordinator's thread and memory on credit.
+Someone who wrote none of it drew P94 to P100 from the documents. **No fault lost data, gave a wrong answer or hung a run. One wrong answer that needs no fault is open: W42.**
+
+**The method.** Nine runs in ten now record their lineage, whole frames and sampled frames, and one model has two tables of events. The truth is the reference's recording, whose rows are first counted against its ledger.
+During the faults a client exports whole series, spans of steps and archives. Each export must equal the truth line for line, reach the last step that anyone had been told of, and not pass the step that a later `status` shows.
+The checks of P94, P95 and P97 fail on a falsified record. Those of P96 and P98 to P100 were not shown to.
+
+| Commit | Seed | Episodes, all with audits | Count | Faults | Requests | Exports compared |
+| --- | --- | --- | --- | --- | --- | --- |
+| eaccc8da | 8300 | SIGTERM alone and with a second fault, deadlines, runs that announce little, lost copies of rows | 32 | 202 | 23,883 | 3,062 |
+| eaccc8da | 8320 | Nearly the whole deck: kills, pauses, partitions, power cuts, lost disks and metadata, drains, joins | 94 | 561 | 44,778 | 4,757 |
+| c1cdc09b | 8340 | 24 frames in each step, while nodes leave or fail and their files of rows are harmed | 6 | 72 | 8,430 | 677 |
+| 3b34ec15 | 8360, 8390 | Some of each | 17 | 138 | 13,402 | 1,451 |
+| d3175fd1 | 8400 | Slow nodes, pauses, SIGTERM, an empty disk | 7 | 31 | 3,757 | 429 |
+
+Seed 8320 was ended early, to free the machine, so four of its 22 clusters had no last audit. A fifth ended because the check still read a split export through virtual datasets. It now reads the parts, and seed 8390 ran that episode.
+Only seed 8320 reported anything, and the logs show no fault of halo's:
+
+- **P35,** twice. One is the race in the check that is described above. In the other, a run that saved every step did not end in 120 s. It was saving six steps a second, with a load of about 130 on 32 cores.
+- **Standing still,** twice. The record ended between a `status` line and its exit code, so the judge took that answer to have come infinitely late. Both clusters were still logging when the record ended.
+
+**Beside the campaigns.**
+
+| What | Result |
+| --- | --- |
+| Nine chains of jobs with up to three faults each: killed, cancelled, warned, a lost machine, or the loss of all rows, manifests or disks | All six series of every archive equal the reference's |
+| Four runs in which one step overfills a node, with up to 2.4 million rows in a series | The same |
+| Events from a rule on lanes, with an empty row and with fields named as the fixed columns, on two layouts | The same |
+| Random models and tissues, with audits and recording: 4 at c1cdc09b, 10 at 3b34ec15. `vessels` on 9 layouts at the last two commits | All equal the reference |
+| Eight rolling restarts of four nodes, and five pairs of drains with a deadline | No rollback was announced |
+| The commands and the Python of [recording.md](../docs/recording.md), and about 35 bad or odd inputs | They work. Each refusal names its cause |
+
+**What was found.**
+
+| Finding | Now |
+| --- | --- |
+| `self->d += 2 * self->f + spends()`, where `spends` lowers `f` once it passes a threshold, gives another digest on lanes, with exit code 0. It was known to be possible. The first model written to show it did | Open, as [W42](../docs/known-issues.md). `halo check` finds it |
+| Exports were promised to be the same bytes on any layout. A stream's batches follow the segments, and two VTKHDF exports of one folder differ. The values are equal | The document promises that of CSV only |
+| `--last-step` beyond the last saved step gave fewer rows without a word | It warns |
+| A run that went on from an unannounced checkpoint of step 329 said that it went back to step 0 | Documented |
+| `lineage()` has no kind for a living agent of the first state | Documented |
+
+**The three findings that were open.** The loop on a plain flag now ends, with the right digest. Of the three forms of operands with effects, one now equals the reference and two fail by name; W42 is what remains.
+On shared storage the kept step is no longer recomputed. `verify` still failed 3 s after the loss, and passed at 11 s.
+
+**Not covered.** Real machines; faults in a run that records and has regions large enough to keep pairs; `halo serve`. A mistake in a row's values that the reference shares would pass.
+
 ## What it does not show
 
 - The seed decides the faults, not the scheduling, so a campaign does not replay. The simulation does.
