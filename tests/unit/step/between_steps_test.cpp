@@ -75,7 +75,7 @@ TEST(BetweenSteps, LinksOutOfABlockAreForgottenWhenANeighbourIsReplaced) {
 }
 
 TEST(BetweenSteps, AKindThatNobodySeesHasOneGeneration) {
-  const LoneBlock signals("cortex", cortex_signal);
+  const LoneBlock signals("plain_cortex", cortex_signal);  // A rule on lanes needs its columns.
   EXPECT_EQ(signals.rules.store->slot_bytes(cortex_signal), sizeof(Id) + sizeof(FixedPoint));
   EXPECT_EQ(signals.access.columns(cortex_signal, 0).visible, nullptr);
 }
