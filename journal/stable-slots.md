@@ -103,7 +103,9 @@ The released source of `cortex` was **slower** at first on that busy machine: 15
 | In a rule on lanes, a bare `sqrt` of a `float` was computed in `double` for one agent and in `float` on lanes, so the digest depended on `--simd` | Argument-dependent lookup finds neither it nor `abs` and the others, so that does not compile |
 | Extents and subpopulations' tests ran outside any `ModelCall`, so an endless loop there hung the run | They are named, by step and kind, but not by agent |
 
-## What remains
+## What remained
+
+This is the list of the first version. [movers.md](movers.md), [search-costs.md](search-costs.md) and [full-machine.md](full-machine.md) say what became of it.
 
 **Unchanged models that were slower** than before the slots are in [refilled-slots.md](refilled-slots.md).
 
