@@ -44,6 +44,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [voxels-on-vectors.md](voxels-on-vectors.md) | Grids and the solver on explicit vectors, with one stencil |
 | [refilled-slots.md](refilled-slots.md) | Models that the slots had made slower: vacant slots for arrivals, unseen kinds, and a survey |
 | [full-machine.md](full-machine.md) | Why 32 busy cores are slower; small pages; a wavefront, a ring and other block sizes, which lost |
+| [bars-so-far.md](bars-so-far.md) | The speed against ae355da and against its bars, with every run |
 | [homes.md](homes.md) | NUMA homes for threads, jobs and slots |
 | [data-layout.md](data-layout.md) | Records that stay put, and blocks that only their node knows of |
 | [memory.md](memory.md) | What a cache line costs, huge pages, and prefetching that did not pay |

@@ -498,7 +498,10 @@ Our first try at the import's test kept the third copy from being made, by read-
 | Three cases of `test_memory_in_transit.py` wanted a refusal, and now want the run to end well | As strict. The workloads and the bound on the peak are the same, and two larger ones must still be refused. They peak at up to 584 of 600 MiB, which leaves little slack. No test measures the peak of a step that is given up later than the first |
 | A split export is read by `halosim.open_export` | Stricter: a missing part was an error only with HDF5 2, and a short or swapped part is new. Names and attributes are now those of the first part |
 | The quarantine's test is the suspect table's | The same transcript, with one more assertion |
-| `SlowNode.IsLeftOut…` wants one rollback | It had asserted nothing about them. A second test wants none where the last save is far back |
+| `SlowNode.IsLeftOut…` wants no rollback | Stricter: at first it asserted nothing about them. It wanted one only while a slow node was shed by a rollback, and that design has gone |
+| `HopelessGaps.AReplayDoesNotWait…` loses the history after the submission | The same limit, and the rollback's reason is now required. Nobody has run this form without the fix |
+| `BetweenSteps.AKindThatNobodySees…` uses `plain_cortex` | The same assertions, which are about plain rules. None checks the size of an unseen kind on lanes |
+| The random models record, and a table read past its end must warn | Stricter |
 | The first save after a fault ends at 30 s, for 33 | Such a save is no longer paced. The tolerance is the same |
 | The expected failures of H1, H2, H11 and H13 | Plain assertions, with the same limits |
 | `lost_recordings` has other seeds | Its first thirty never lost a segment. They still run, in `recording`, and the new ones aim at segments |
@@ -507,6 +510,7 @@ Our first try at the import's test kept the third copy from being made, by read-
 | Three planted bugs are rewritten | The same faults |
 
 Timings have changed, so a seed that once failed need not give its old schedule any more.
+`test_busy_node_on_one_core_is_not_taken_for_dead` is unchanged, but now passes only because it looks before its slow node is set aside.
 
 ### Code that was read with it
 

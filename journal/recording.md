@@ -54,7 +54,7 @@ On a Zen 5 with three to five times as much work as cores, so processor time tel
 **Recording** `--frames every=10,sample=0.01,fields=position --lineage` of `cortex` with `scale=0.5`, for 1,000 steps, gives 274,000 positions, 876,000 births and 367,000 deaths in 42.7 MB: 28 bytes a row.
 In a profile on two nodes, hashing the ids takes 0.30%, the rest of the frames 0.17% and collecting the rows 0.30%. Compression and digests, those of the saves included, take 0.84%.
 Reading each id once in ten steps is the least that a sample by id can cost without a further column. Whole runs on four nodes are too noisy to show so little:
-30.5, 31.2 and 27.9 s of processors without, and in turn with them 25.2, 30.1 and 30.5 s with. The main job on 32 nodes has not been timed with recording.
+30.5, 31.2 and 27.9 s of processors without, and in turn with them 25.2, 30.1 and 30.5 s with. Half the main job on 32 nodes takes [about 2% longer](bars-so-far.md), which is within its noise.
 
 | `bench/recording.py` | Seconds | Of processors |
 | --- | ---: | ---: |
