@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times spheres against LAMMPS (Debian's package `lammps`), in turn, over steps 100 to 200."""
+"""Times spheres against LAMMPS 2025, which conda-forge has, in turn, over steps 100 to 200."""
 
 import argparse
 import os
@@ -15,27 +15,22 @@ from benchmark import ROOT, require, simulate
 from spheres import ENERGIES, check
 
 TIMED_STEPS = 100
-TABLE_POINTS = 100
-ENERGY_RATIO = 100  # the model's energy counts 2.5 (1 - d)^2 for each of two agents; the table, 0.05 for both
-
-
-def write_table(path: Path) -> None:
-    distances = [max(point / TABLE_POINTS, 1e-4) for point in range(TABLE_POINTS + 1)]
-    rows = [f"{i} {d} {0.05 * (1 - d) ** 2} {0.1 * (1 - d)}" for i, d in enumerate(distances, 1)]
-    path.write_text("\n".join(["PUSH", f"N {len(rows)}", "", *rows, ""]))
 
 
 def lammps_seconds(scratch: Path, ranks: int, **variables) -> float:
-    command = ["lmp", "-in", Path(__file__).resolve().with_name("spheres.lammps"), "-log", "none"]
+    script = Path(__file__).resolve().with_name("spheres.lammps")
+    # Its styles for OpenMP are the faster ones even on one thread.
+    command = ["lmp", "-sf", "omp", "-in", script, "-log", "none"]
     if ranks > 1:
-        command = ["mpirun", "--allow-run-as-root", "--bind-to", "none", "-n", str(ranks), *command]
+        mpirun = Path(shutil.which("lmp")).with_name("mpirun")  # of the MPI that it was built with
+        command = [mpirun, "--allow-run-as-root", "--bind-to", "none", "-n", str(ranks), *command]
     for name, value in variables.items():
         command += ["-var", name, str(value)]
     environment = os.environ | {"OMP_NUM_THREADS": "1"}
     log = subprocess.run(
         command, cwd=scratch, env=environment, capture_output=True, text=True, check=True
     ).stdout
-    energy = ENERGY_RATIO * float(re.findall(r"^ *200 +(\S+)", log, re.MULTILINE)[-1])
+    energy = float(re.findall(r"^ *200 +(\S+)", log, re.MULTILINE)[-1])
     # LAMMPS places atoms in the whole cube and not tile by tile, which leaves 5% more overlap.
     require(
         abs(energy / ENERGIES[200] - 1.05) <= 0.02,
@@ -63,20 +58,19 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--side", type=int, default=120, help="at least 60; 120 holds 2 million agents")
     parser.add_argument(
-        "--skins", type=float, nargs="+", default=[0.2, 0.3, 0.4, 0.5], help="LAMMPS's, to try"
+        "--skins", type=float, nargs="+", default=[0.3, 0.4, 0.5, 0.6], help="LAMMPS's, to try"
     )
     parser.add_argument("--nodes", type=int, default=1, help="of one thread, against as many MPI ranks")
     parser.add_argument("--rounds", type=int, default=3)
     options = parser.parse_args()
     if not shutil.which("lmp"):
-        sys.exit("LAMMPS is missing: apt-get install lammps")
+        sys.exit("LAMMPS is missing: conda install -c conda-forge 'lammps=*=cpu*openmpi*'")
 
     agents = 250 * (options.side // 6) ** 3
     to_ns = 1e9 * options.nodes / (agents * TIMED_STEPS)
     (ROOT / "runs").mkdir(exist_ok=True)
     with tempfile.TemporaryDirectory(prefix="bench-lammps-", dir=ROOT / "runs") as folder:
         scratch = Path(folder)
-        write_table(scratch / "push.table")
 
         def lammps_ns(skin, seed):
             variables = {"side": options.side, "agents": agents, "seed": seed, "skin": skin}
