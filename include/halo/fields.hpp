@@ -60,17 +60,24 @@
 
 // A struct with the same names, in which each T is a HaloEach<T>: see halo/lanes/mirror.hpp. It is inside a
 // function, since a list may come before the fields that it names.
-#define HALO_DETAIL_MIRROR(name, ...)                                                         \
-  template <template <class> class HaloEach>                                                  \
-  auto name() {                                                                               \
-    HALO_DETAIL_EACH(HALO_DETAIL_MIRRORED, __VA_ARGS__)                                       \
-    struct FieldsOnLanes {                                                                    \
-      HALO_DETAIL_EACH(HALO_DETAIL_MEMBER, __VA_ARGS__)                                       \
-    };                                                                                        \
-    return ::halo::detail::mirrored_by<FieldsOnLanes>(                                        \
-        []([[maybe_unused]] auto& mirror, [[maybe_unused]] const auto& record,                \
-           [[maybe_unused]] auto visit) { HALO_DETAIL_EACH(HALO_DETAIL_BOTH, __VA_ARGS__) }); \
+#define HALO_DETAIL_MIRROR(name, ...)                                                                   \
+  template <template <class> class HaloEach, class HaloRecord>                                          \
+  auto name() {                                                                                         \
+    HALO_DETAIL_EACH(HALO_DETAIL_MIRRORED, __VA_ARGS__)                                                 \
+    struct FieldsOnLanes {                                                                              \
+      HALO_DETAIL_EACH(HALO_DETAIL_MEMBER, __VA_ARGS__)                                                 \
+    };                                                                                                  \
+    HALO_DETAIL_EACH(HALO_DETAIL_HOLDER, __VA_ARGS__)                                                   \
+    return ::halo::detail::mirrored_by<FieldsOnLanes HALO_DETAIL_EACH(HALO_DETAIL_PLACE, __VA_ARGS__)>( \
+        []([[maybe_unused]] auto& mirror, [[maybe_unused]] const auto& record,                          \
+           [[maybe_unused]] auto visit) { HALO_DETAIL_EACH(HALO_DETAIL_BOTH, __VA_ARGS__) });           \
   }
+#define HALO_DETAIL_HOLDER(field) \
+  struct halo_holder_of_##field { \
+    halo_type_of_##field field;   \
+  };
+#define HALO_DETAIL_PLACE(field) \
+  , ::halo::detail::FieldPlace<halo_holder_of_##field, offsetof(HaloRecord, field)>
 #define HALO_DETAIL_BOTH(field) visit(mirror.field, record.field);
 #define HALO_DETAIL_MIRRORED(field) using halo_type_of_##field = HaloEach<decltype(this->field)>;
 
@@ -169,14 +176,24 @@ void describe_type(Field& field, const std::array<T, count>& items) {
   describe_type(field, items[0]);
 }
 
+/// A struct that has just one field of a mirror, and where that field is in the plain struct.
+template <class One, size_t at>
+struct FieldPlace {
+  using Holder = One;
+  static constexpr size_t offset = at;
+};
+template <class...>
+struct FieldPlaces {};
+
 /// ForEach()(mirror, record, visit) calls visit(mirror.field, record.field) for each field.
-template <class Mirror, class Function>
+template <class Mirror, class Function, class... Each>
 struct Mirrored {
   using type = Mirror;
   using ForEach = Function;
+  using Places = FieldPlaces<Each...>;
 };
-template <class Mirror, class Function>
-Mirrored<Mirror, Function> mirrored_by(Function) {
+template <class Mirror, class... Each, class Function>
+Mirrored<Mirror, Function, Each...> mirrored_by(Function) {
   return {};
 }
 

@@ -7,7 +7,7 @@
 //     self.rarely(self->size > 10, [&](halo::Self<Cell> one) { divide(one); });
 //   }
 //
-// What such a rule means is what it does for one agent, as plain C++: the reference runs only that.
+// What such a rule means is what it does for one agent: the reference runs only that.
 #pragma once
 
 // Conditions on lanes are joined with & and |.
@@ -18,5 +18,6 @@
 #include "halo/halo.hpp"
 #include "halo/lanes/agents.hpp"
 #include "halo/lanes/functions.hpp"
+#include "halo/lanes/one_agent.hpp"
 #include "halo/lanes/term.hpp"
 #include "halo/lanes/vectors.hpp"

@@ -1,7 +1,7 @@
 // Runs a sample of the agents that lanes have stepped again, singly, and fails the run if anything differs.
 //
 // The types and the trace rule out the usual mistakes. This is for the rest, such as code that asks for the
-// type of a number, an expression that both reads and changes a field, or a compiler's bug.
+// size of a number, or a compiler's bug.
 //
 // A difference that hangs on a rare draw would escape a sample. So now and then a group is also *tried* both
 // ways with loaded dice, and nothing that it does is kept.

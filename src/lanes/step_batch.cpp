@@ -253,11 +253,11 @@ class BatchStep {
     alone.is_dead = outcomes.dead[agent] != 0;
     const std::string difference = alone.difference_from(room_.verdicts[agent % width], schema_);
     if (difference.empty()) return;
-    throw ModelFailure(fmt::format(
-        "step {}: agent {} ({}) gets another result on lanes than alone, in {}. Look for "
-        "code that depends on the type of a number, or on the order in which an expression is evaluated",
-        batch_.step + 1, to_string(batch_.crowds[batch_.kind].ids[batch_.first + agent]), schema_.name,
-        difference));
+    throw ModelFailure(
+        fmt::format("step {}: agent {} ({}) gets another result on lanes than alone, in {}. Look for "
+                    "code that depends on the type or the size of a number",
+                    batch_.step + 1, to_string(batch_.crowds[batch_.kind].ids[batch_.first + agent]),
+                    schema_.name, difference));
   }
 
   const KindOnLanes& kind_;

@@ -72,28 +72,18 @@ class SymbolicRun final : public detail::lanes::Tracer {
 
   Symbol note(uint64_t operation, const Symbol* first, const Symbol* second) noexcept override {
     add(operation);
-    bool is_random = false;
     for (const Symbol* operand : {first, second}) {
       if (operand == nullptr) continue;
       add(operand->name);
-      is_random |= operand->is_random;
       uses_[operand->source] = std::max(uses_[operand->source], Use::read);
     }
-    return {open_.back().hash, 0, draws_, is_random};
+    return {open_.back().hash, 0};
   }
 
-  Symbol copy(const Symbol& from) noexcept override {
-    return {add(from.name), from.source, draws_, from.is_random};
-  }
-
-  // For one agent the left side mostly draws first, but g++ gives an overloaded operator its right side
-  // first.
-  void note_unsequenced(const Symbol& left, const Symbol& right) noexcept override {
-    if (right.is_random && left.draws_before > right.draws_before) trace_.fits_lanes = false;
-  }
+  Symbol copy(const Symbol& from) noexcept override { return {add(from.name), from.source}; }
 
   void assign(Symbol& to, const Symbol& from) noexcept override {
-    to.is_random = note(assignment, &to, &from).is_random || open_.back().is_random;
+    note(assignment, &to, &from);
     const size_t cell =
         (reinterpret_cast<uintptr_t>(&to) - reinterpret_cast<uintptr_t>(frame_.cells())) / sizeof(Cell);
     if (cell < cells_) uses_[1 + cell] = Use::written;
@@ -115,13 +105,13 @@ class SymbolicRun final : public detail::lanes::Tracer {
     const auto known = numbers_.find(name);
     agrees_ &= known != numbers_.end();
     if (agrees_ ? choice_ && !choice_(known->second) : mixed(0, ++coins_) >> 63 == 0) return false;
-    open_.push_back({agrees_ ? known->second : 0, ~name, open_.back().is_random || condition.is_random});
+    open_.push_back({agrees_ ? known->second : 0, ~name});
     trace_.deepest = std::max(trace_.deepest, static_cast<uint32_t>(open_.size() - 1));
     return true;
   }
 
   void leave() noexcept override {
-    const auto [body, hash, is_random] = open_.back();
+    const auto [body, hash] = open_.back();
     open_.pop_back();
     if (!choice_) bodies_[body].hash = hash;
     agrees_ &= bodies_[body].hash == hash;
@@ -131,8 +121,7 @@ class SymbolicRun final : public detail::lanes::Tracer {
 
   const Cell* ask(Question question, uint32_t index) noexcept override {
     add(mixed(static_cast<uint64_t>(question), index));
-    if (question == Question::random_word) ++draws_;
-    name_cells(answer_, 0, question == Question::random_word);
+    name_cells(answer_, 0);
     return answer_.data();
   }
 
@@ -170,16 +159,15 @@ class SymbolicRun final : public detail::lanes::Tracer {
   struct OpenBody {
     size_t body = 0;
     uint64_t hash = 0;
-    bool is_random = false;  ///< whether an agent enters it
   };
 
   uint64_t add(uint64_t value) { return open_.back().hash = mixed(open_.back().hash, value); }
 
   /// `source` is 0 if it does not matter which of them are read.
-  void name_cells(std::span<Cell> cells, uint32_t source, bool is_random = false) {
+  void name_cells(std::span<Cell> cells, uint32_t source) {
     const uint64_t name = add(source);
     for (uint32_t i = 0; i < cells.size(); ++i)
-      new (&cells[i]) Symbol{name + i, source == 0 ? 0 : source + i, draws_, is_random};
+      new (&cells[i]) Symbol{name + i, source == 0 ? 0 : source + i};
   }
 
   size_t follow_on(uint32_t line, uint32_t kind) {
@@ -209,7 +197,7 @@ class SymbolicRun final : public detail::lanes::Tracer {
 
   Choice choice_;
   bool agrees_ = true;
-  uint32_t draws_ = 0, coins_ = 0;
+  uint32_t coins_ = 0;
   std::vector<OpenBody> open_;
   std::array<Cell, 8> answer_{};
   std::deque<std::vector<Cell>> linked_;  ///< by depth

@@ -111,10 +111,11 @@ struct Results {
 };
 
 struct LaneOperations {
-  bool marks_lanes = false;
+  bool marks_lanes = false, is_plain = false;
 
   void parameters(halo::Parameters& parameters) {
     parameters.add("marks_lanes", marks_lanes, "ends the rule with something that differs on lanes");
+    parameters.add("is_plain", is_plain, "computes with plain numbers");
   }
 
   void setup(halo::World& world) { world.size = {1, 1, 1}; }
@@ -132,6 +133,10 @@ struct LaneOperations {
   }
 
   void step(lanes::Agents<Probe> auto& self) const {
+    is_plain ? self.rarely(true, [&](halo::Self<Probe> one) { compute(one); }) : compute(self);
+  }
+
+  void compute(lanes::Agents<Probe> auto& self) const {
     const auto &x = self->x, &y = self->y;
     Results<std::remove_reference_t<decltype(*self)>> results{*self};
     results.of_reals(x.f, y.f), results.of_reals(x.d, y.d), results.of_reals(x.f, y.d);

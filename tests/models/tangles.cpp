@@ -86,10 +86,12 @@ struct Tangle {
 
 struct Tangles {
   int marked_bytes = 0;
+  bool is_plain = false;
 
   void parameters(halo::Parameters& parameters) {
     parameters.add("marked_bytes", marked_bytes, {0, 40},
                    "that kind's rule differs on lanes from step 100 on");
+    parameters.add("is_plain", is_plain, "computes with plain numbers");
   }
 
   void setup(halo::World& world) {
@@ -124,10 +126,14 @@ struct Tangles {
     });
   }
 
-  void step(lanes::Agents<Three> auto& self) const { tangle(self); }
-  void step(lanes::Agents<Four> auto& self) const { tangle(self); }
-  void step(lanes::Agents<Eighteen> auto& self) const { tangle(self); }
-  void step(lanes::Agents<Forty> auto& self) const { tangle(self); }
+  void tangle_either_way(auto& self) const {
+    is_plain ? self.rarely(true, [&](auto& one) { tangle(one); }) : tangle(self);
+  }
+
+  void step(lanes::Agents<Three> auto& self) const { tangle_either_way(self); }
+  void step(lanes::Agents<Four> auto& self) const { tangle_either_way(self); }
+  void step(lanes::Agents<Eighteen> auto& self) const { tangle_either_way(self); }
+  void step(lanes::Agents<Forty> auto& self) const { tangle_either_way(self); }
 };
 
 HALO_MODEL(Tangles, Three, Four, Eighteen, Forty)

@@ -42,6 +42,7 @@ enum class Mistake : uint8_t {
   late_plain_variable,
   by_type,
   rare_by_type,
+  rare_draw_by_type,
   term_by_type,
   throws,
   long_link,
@@ -68,8 +69,8 @@ struct Vines {
     parameters.add(
         "mistake", mistake,
         {"none", "plain_variable", "plain_flag", "late_plain_variable", "by_type", "rare_by_type",
-         "term_by_type", "throws", "long_link", "two_draws", "two_draws_in_a_helper", "two_draws_by_index",
-         "rare_change_in_a_helper", "loop_until_skipped", "loop_until_entered"},
+         "rare_draw_by_type", "term_by_type", "throws", "long_link", "two_draws", "two_draws_in_a_helper",
+         "two_draws_by_index", "rare_change_in_a_helper", "loop_until_skipped", "loop_until_entered"},
         "that the rule makes");
   }
 
@@ -185,6 +186,7 @@ struct Vines {
     if (mistake == Mistake::long_link) self.follow(self->stem, [](const auto&) {});
 
     // Each holds so seldom that the sampled check would miss it.
+    if (mistake == Mistake::rare_draw_by_type) self->diary[0] += lanes::where(self.chance(1e-7), width, 0);
     if (mistake == Mistake::two_draws) self->mood += self.uniform() < 1e-4 * self.exponential();
     const auto noise = [&] {
       const auto drawn = self.uniform();

@@ -7,7 +7,6 @@ import pytest
 
 from checks import check_equals_reference
 from harness import ROOT, Scenario, halo, plugin_for_tests, reference, run
-from known_bugs import expect, known_bug
 
 needs_lanes = pytest.mark.skipif(
     "avx2" not in Path("/proc/cpuinfo").read_text(), reason="this processor runs every rule singly"
@@ -18,10 +17,16 @@ def vines(steps, settings=""):
     return Scenario(plugin_for_tests("vines"), steps, settings)
 
 
+def check_equals_plain_numbers(model, steps, simd, run_dir):
+    scenario = Scenario(plugin_for_tests(model), steps)
+    outcome = run(scenario, run_dir, "--simd", simd)
+    check_equals_reference(scenario, outcome)
+    check_equals_reference(Scenario(plugin_for_tests(model), steps, "is_plain=true"), outcome)
+
+
 @pytest.mark.parametrize("simd", ["avx2", "avx512"])
 def test_each_operation_gives_edge_values_what_plain_numbers_get(simd, run_dir):
-    scenario = Scenario(plugin_for_tests("lane_operations"), 1)
-    check_equals_reference(scenario, run(scenario, run_dir, "--simd", simd))
+    check_equals_plain_numbers("lane_operations", 1, simd, run_dir)
 
 
 @needs_lanes
@@ -32,8 +37,7 @@ def test_those_operations_stay_on_the_lanes(run_dir):
 
 @pytest.mark.parametrize("simd", ["avx2", "avx512"])
 def test_random_rules_on_rows_of_awkward_sizes(simd, run_dir):
-    scenario = Scenario(plugin_for_tests("tangles"), 140)
-    check_equals_reference(scenario, run(scenario, run_dir, "--simd", simd))
+    check_equals_plain_numbers("tangles", 140, simd, run_dir)
 
 
 @needs_lanes
@@ -63,10 +67,15 @@ def test_links_draws_and_effects_under_masks(bits, options, run_dir):
 
 
 @pytest.mark.parametrize(
-    "mistake", ["two_draws", "two_draws_in_a_helper", "two_draws_by_index", "loop_until_skipped"]
+    "mistake", ["two_draws", "two_draws_in_a_helper", "two_draws_by_index", "rare_change_in_a_helper"]
 )
-def test_a_rule_that_lanes_would_run_otherwise_is_run_singly(mistake, run_dir):
+def test_operands_with_effects_have_one_order(mistake, run_dir):
     scenario = vines(60, f"mistake={mistake}")
+    check_equals_reference(scenario, run(scenario, run_dir))
+
+
+def test_a_rule_that_lanes_would_run_otherwise_is_run_singly(run_dir):
+    scenario = vines(60, "mistake=loop_until_skipped")
     check_equals_reference(scenario, run(scenario, run_dir))
 
 
@@ -86,7 +95,7 @@ def test_a_plain_variable_under_a_mask_is_refused_though_no_agent_would_get_ther
         ("late_plain_variable", r"step 71: .*vines.cpp:\d+: the rule of Leaf changes a plain variable"),
         ("by_type", r"step 1: agent \w+ \(Leaf\) gets another result on lanes .* the field 'diary'"),
         ("rare_by_type", r"\(Leaf\) gets another result on lanes than alone, in what it observes"),
-        ("rare_change_in_a_helper", r"\(Leaf\) gets another result on lanes .* the field 'diary'"),
+        ("rare_draw_by_type", r"\(Leaf\) gets another result on lanes .* the field 'diary'"),
         ("term_by_type", "the pair term of Leaf and Leaf gives another result on lanes"),
     ],
 )
@@ -147,15 +156,18 @@ HALO_MODEL(Spenders, Cell)
 """
 
 
-@needs_lanes
-@known_bug("W42", race=True)  # the sample may meet one of the few cells that spend
 def test_an_operand_that_changes_the_other_only_in_a_rare_state_gives_no_wrong_result(tmp_path, run_dir):
     source = tmp_path / "spenders.cpp"
     source.write_text(SPENDERS)
     scenario = Scenario(source, 50)
-    outcome = run(scenario, run_dir, "--threads", "1", code=None)
-    if "gets another result on lanes than alone" not in outcome.errors:
-        expect(outcome.done["digest"] == reference(scenario).done["digest"], "it is not the reference's")
+    check_equals_reference(scenario, run(scenario, run_dir, "--threads", "1"))
+
+
+@pytest.mark.parametrize("compiler", ["g++", "clang++"])
+def test_each_operator_and_call_takes_its_operands_in_one_order(compiler, run_dir):
+    scenario, env = Scenario(ROOT / "tests/models/operand_orders.cpp", 4), {"HALO_CXX": compiler}
+    expected = halo("reference", *scenario.arguments(), "--json", env=env)
+    assert run(scenario, run_dir, env=env).done["digest"] == expected.done["digest"]
 
 
 # Each has a type of its own, since a compiler complains of a template only once for each type.

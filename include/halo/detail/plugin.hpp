@@ -46,6 +46,7 @@ inline constexpr uint32_t abi_stamp = [] {
 /// halo/lanes.hpp specialises this for rules that are written for lanes.
 template <class Model, class Kind>
 struct RuleOnLanes {
+  static void step_one(const Model& model, Agent<Kind>& self, const Batch&) { model.step(self); }
   static const lanes::Rule* rule(const Model&) { return nullptr; }
 };
 
@@ -142,7 +143,7 @@ template <class Model, class Kind>
     guessed.before(i);
     // Its constructor sets every member. g++ 12 would also clear a copy that nothing reads, for 10 ns.
     __attribute__((uninitialized)) Agent<Kind> self(world, batch, cache, i, record);
-    model.step(self);
+    RuleOnLanes<Model, Kind>::step_one(model, self, batch);
     zero_padding<Kind>(reinterpret_cast<std::byte*>(records + (i - first)));
     const Vec3 target = self.target();
     Outcomes& outcomes = *batch.outcomes;

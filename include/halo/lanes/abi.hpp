@@ -28,10 +28,8 @@ struct alignas(64) Cell {
 };
 
 struct Symbol {
-  uint64_t name = 0;          ///< of the variable, which keeps it when it is assigned to
-  uint32_t source = 0;        ///< the tracer's number for the field that it is a copy of, or 0
-  uint32_t draws_before = 0;  ///< the random words that the rule had drawn when the variable was made
-  bool is_random = false;     ///< its value depends on one of them
+  uint64_t name = 0;    ///< of the variable, which keeps it when it is assigned to
+  uint32_t source = 0;  ///< the tracer's number for the field that it is a copy of, or 0
 };
 
 /// Where a rule calls `when` or `follow`.
@@ -86,8 +84,6 @@ class Tracer : public Group {
   virtual Symbol note(uint64_t operation, const Symbol* first, const Symbol* second) noexcept = 0;
   virtual Symbol copy(const Symbol& from) noexcept = 0;
   virtual void assign(Symbol& to, const Symbol& from) noexcept = 0;
-  /// Both sides of an operator have just been computed, in an order that C++ leaves open.
-  virtual void note_unsequenced(const Symbol& left, const Symbol& right) noexcept = 0;
   /// Whether to run the body of a `when`. If so, call `leave` after it.
   virtual bool enter(const Symbol& condition, Site site) noexcept = 0;
   virtual void leave() noexcept = 0;

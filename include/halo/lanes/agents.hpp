@@ -32,6 +32,13 @@ class Linked {
   const detail::lanes::Cell* cells_;
 };
 
+template <class Target>
+struct Sums {
+  Vector<Lanes<double, Target>> vector;
+  Lanes<double, Target> number;
+  Lanes<int64_t, Target> count;
+};
+
 template <class Kind, class Target>
 class AgentsOnLanes : public Clock<AgentsOnLanes<Kind, Target>> {
   using Site = detail::lanes::Site;
@@ -116,16 +123,11 @@ class AgentsOnLanes : public Clock<AgentsOnLanes<Kind, Target>> {
     return {{detail::index_to_look_at<Other>(), detail::checked_handle(among.index)}, range};
   }
 
-  struct Sums {
-    Place vector;
-    Real number;
-    Lanes<int64_t, Target> count;
-  };
-  Sums sum(PairSum which) const {
+  Sums<Target> sum(PairSum which) const {
     const detail::lanes::Cell* cells = ask(Question::pair_sum, which.index);
     return {in<Vec3>(cells), in<double>(cells), in<int64_t>(cells + detail::lanes::cells_of<Vec3>)};
   }
-  Sums sum_or_nan(PairSum which) const { return sum(which); }
+  Sums<Target> sum_or_nan(PairSum which) const { return sum(which); }
 
   void move_by(const Place& offset) { own<Vec3>(detail::lanes::own::target) += offset; }
   void move_to(const Place& position) { own<Vec3>(detail::lanes::own::target) = position; }
@@ -290,6 +292,11 @@ namespace halo::detail {
 template <class Model, class Kind>
 requires(lanes::Steps<Model, lanes::SomeAgents<Kind>> &&
          !lanes::Steps<Model, lanes::NoAgents>) struct RuleOnLanes<Model, Kind> {
+  static void step_one(const Model& model, Agent<Kind>& agent, const Batch& batch) {
+    halo::lanes::AgentsOnLanes<Kind, lanes::OneLane> self(agent, batch);
+    model.step(self);
+  }
+
   template <class Target>
   static void run(const void* model) {
     halo::lanes::AgentsOnLanes<Kind, Target> self;

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "halo/fields.hpp"
+#include "halo/lanes/in_place.hpp"
 #include "halo/lanes/vectors.hpp"
 
 namespace halo::lanes {
@@ -11,14 +12,16 @@ namespace halo::lanes {
 template <class Target>
 struct Ids {
   Lanes<uint64_t, Target> high, low;
-  Lanes<uint32_t, Target> link_words;
+  [[no_unique_address]] std::conditional_t<detail::lanes::is_one_lane<Target>, detail::Nothing,
+                                           Lanes<uint32_t, Target>>
+      link_words;
 
   Ids(Id all = {}) : high(all.high), low(all.low) {}  // NOLINT(google-explicit-constructor)
   Ids(const Ids&) = default;
   Ids& operator=(const Ids& other) {  // NOLINT(bugprone-unhandled-self-assignment): that is safe
     high = other.high;
     low = other.low;
-    link_words = detail::unknown_link;
+    if constexpr (!detail::lanes::is_one_lane<Target>) link_words = detail::unknown_link;
     return *this;
   }
 
@@ -89,9 +92,9 @@ struct Listed {
 
   static auto identity(Record& record) {
     if constexpr (visible && HasVisible<Record>) {
-      return record.template halo_visible_mirror<Each>();
+      return record.template halo_visible_mirror<Each, Record>();
     } else if constexpr (!visible && requires { record.halo_private(IgnoreField{}); }) {
-      return record.template halo_private_mirror<Each>();
+      return record.template halo_private_mirror<Each, Record>();
     } else {
       return mirrored_by<Listed>([](auto&&...) {});
     }
@@ -110,8 +113,17 @@ struct Spread {
 };
 
 template <class Record, class Target>
-struct alignas(Cell) Fields : ListedFields<Record, Target, true>::type,
-                              ListedFields<Record, Target, false>::type {
+struct alignas(Cell) LaidOut : ListedFields<Record, Target, true>::type,
+                               ListedFields<Record, Target, false>::type {};
+/// One lane works on the agent's own record, so that the body of a `rarely` sees the same fields by either
+/// name.
+template <class Record>
+struct LaidOut<Record, OneLane>
+    : InPlace<sizeof(Record), typename ListedFields<Record, OneLane, true>::Places,
+              typename ListedFields<Record, OneLane, false>::Places>::type {};
+
+template <class Record, class Target>
+struct Fields : LaidOut<Record, Target> {
   Fields(const Record& all = {}) {  // NOLINT(google-explicit-constructor): as for a number
     typename ListedFields<Record, Target, true>::ForEach()(*this, all, Spread());
     typename ListedFields<Record, Target, false>::ForEach()(*this, all, Spread());
@@ -126,6 +138,24 @@ requires(std::is_class_v<Record> && !requires { std::tuple_size<Record>::value; 
 
 template <class T>
 inline constexpr auto cells_of = static_cast<uint32_t>(sizeof(Mirror<T, Tracing>) / sizeof(Cell));
+
+/// The same bytes, as the mirror.
+template <class T>
+auto& on_one_lane(T& record) {
+  using Same = Mirror<T, OneLane>;
+  static_assert(sizeof(Same) == sizeof(T), "on lanes, a struct cannot be packed");
+  return reinterpret_cast<std::conditional_t<std::is_const_v<T>, const Same, Same>&>(record);
+}
+
+auto plain(const auto& value) { return value; }
+template <class T>
+T plain(const Lanes<T, OneLane>& number) {
+  return number.held;
+}
+template <class T>
+Vector<T> plain(const Vector<Lanes<T, OneLane>>& vector) {
+  return {vector.x.held, vector.y.held, vector.z.held};
+}
 
 /// What the engine has put in the cells from there on.
 template <class T, class Target>

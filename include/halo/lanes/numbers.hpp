@@ -56,6 +56,8 @@ using Widened = std::conditional_t<
     std::is_floating_point_v<U> || std::is_same_v<U, bool>, U,
     std::conditional_t<sizeof(U) == 8, std::conditional_t<std::is_signed_v<U>, int64_t, uint64_t>,
                        std::conditional_t<sizeof(U) == 4 && std::is_unsigned_v<U>, uint32_t, int32_t>>>;
+template <class T, class Target>
+using Stored = std::conditional_t<is_one_lane<Target>, T, Widened<T>>;
 /// The type in which C++ adds the two.
 template <class A, class B>
 using Promoted = decltype(NumberOf<A>() + NumberOf<B>());
@@ -105,7 +107,7 @@ class Lanes {
     return {};
   }
 
-  typename Target::template Held<detail::lanes::Widened<T>> held;
+  typename Target::template Held<detail::lanes::Stored<T, Target>> held;
 };
 
 }  // namespace halo::lanes
@@ -117,6 +119,8 @@ template <class Target>
 bool holds_for_any(const Lanes<bool, Target>& condition) {
   if constexpr (is_traced<Target>) {
     return true;
+  } else if constexpr (is_one_lane<Target>) {
+    return condition.held;
   } else {
     return (condition.held.all & frame().active & frame().live) != 0;
   }
@@ -127,7 +131,7 @@ template <class Target>
 void set_aside(const Lanes<bool, Target>& condition) {
   if constexpr (is_traced<Target>) {
     Tracing::tracer().note(uint64_t(Op::set_aside), &condition.held.symbol, nullptr);
-  } else {
+  } else if constexpr (!is_one_lane<Target>) {
     frame().live &= ~(condition.held.all & frame().active);
   }
 }
@@ -146,7 +150,8 @@ T lane_of(const Lanes<T, Target>& numbers, size_t lane) {
 
 /// Calls a plain function for each lane that matters. A lane for which it throws is set aside.
 template <class Function, class Target, class... T>
-[[gnu::noinline]] auto lane_by_lane(const Function& function, const Lanes<T, Target>&... arguments) noexcept {
+[[gnu::noinline]] auto lane_by_lane(const Function& function, const Lanes<T, Target>&... arguments) noexcept
+    requires(!is_one_lane<Target>) {
   using Result = decltype(function(T()...));
   Lanes<Result, Target> out(Unset{});
   if constexpr (is_traced<Target>) {
@@ -172,6 +177,11 @@ template <class Function, class Target, class... T>
     }
   }
   return out;
+}
+
+template <class Function, class... T>
+auto lane_by_lane(const Function& function, const Lanes<T, OneLane>&... arguments) {
+  return Lanes<decltype(function(T()...)), OneLane>(function(arguments.held...));
 }
 
 template <Op op, class Result, class T, class Target>
@@ -216,7 +226,9 @@ Lanes<To, Target> cast(const Lanes<From, Target>& value) {
   using A = Widened<From>;
   using B = Widened<To>;
   constexpr bool from_real = std::is_floating_point_v<A>, to_real = std::is_floating_point_v<B>;
-  if constexpr (std::is_same_v<From, bool>) {
+  if constexpr (is_one_lane<Target>) {
+    return cast<To>(value.held);
+  } else if constexpr (std::is_same_v<From, bool>) {
     return selected(value, as<To, Target>(1), as<To, Target>(0));
   } else if constexpr (!from_real && !to_real && sizeof(A) == 4 && sizeof(B) == 4) {
     if constexpr (sizeof(To) == 4) return converted<To>(value);
@@ -239,7 +251,7 @@ template <class To, class Target, class From>
 decltype(auto) as(const From& value) {
   if constexpr (IsPlain<From>) {
     Lanes<To, Target> out(Unset{});
-    Target::fill(out.held, static_cast<Widened<To>>(static_cast<To>(value)));
+    Target::fill(out.held, static_cast<Stored<To, Target>>(static_cast<To>(value)));
     return out;
   } else if constexpr (std::is_same_v<NumberOf<From>, To>) {
     return (value);
@@ -257,12 +269,13 @@ auto arithmetic(const A& a, const B& b) {
   return applied<op, T>(as<T, Target>(a), as<T, Target>(b));
 }
 
-/// Division by 0 stops a program, and so does this overflow. Singly the agent may never get there.
+/// Division by 0 would stop the program, and so would this overflow.
 template <bool gives_remainder, class A, class B>
 auto divided(const A& a, const B& b) {
   using T = Promoted<A, B>;
   const auto divide = [](T x, T y) {
-    if (y == 0 || (y == T(-1) && x == std::numeric_limits<T>::min())) throw_out_of_range("not on lanes");
+    if (y == 0 || (y == T(-1) && x == std::numeric_limits<T>::min()))
+      throw_out_of_range("an integer was divided by 0, or its quotient overflowed");
     return gives_remainder ? x % y : x / y;
   };
   return lane_by_lane(divide, as<T, TargetOf<A, B>>(a), as<T, TargetOf<A, B>>(b));
@@ -330,17 +343,6 @@ auto operator/(const A& a, const B& b) {
     return detail::lanes::arithmetic<detail::lanes::Op::divide>(a, b);
   }
 }
-
-// Where both operands are temporaries, the tracer checks that they did not both draw.
-#define HALO_DETAIL_OPERATOR(sign)                                                   \
-  template <class A, class B>                                                        \
-  auto operator sign(const Lanes<A, detail::lanes::Tracing>&& a,                     \
-                     const Lanes<B, detail::lanes::Tracing>&& b) {                   \
-    detail::lanes::Tracing::tracer().note_unsequenced(a.held.symbol, b.held.symbol); \
-    return a sign b;                                                                 \
-  }
-HALO_DETAIL_EACH(HALO_DETAIL_OPERATOR, +, -, *, /, %, &, |, ^, <, >, <=, >=, ==, !=)
-#undef HALO_DETAIL_OPERATOR
 
 auto operator<<(const detail::lanes::OnLanes auto& a, std::integral auto count) {
   return detail::lanes::shifted<detail::lanes::Op::shift_left>(a, count);

@@ -1,10 +1,13 @@
-// The three things that code on lanes is compiled for: Tracing, and through Highway, AVX2 and AVX-512.
+// The four things that code on lanes is compiled for: OneLane, Tracing, and through Highway, AVX2 and
+// AVX-512.
 //
 // Each has `Held<T>`, which holds a T for each lane, and the same few operations on that. Those take and give
 // references, since they are called from functions that are compiled for no instruction set in particular.
 #pragma once
 
+#include <algorithm>
 #include <bit>
+#include <cmath>
 #include <cstdint>
 #include <cstring>
 #include <type_traits>
@@ -25,6 +28,43 @@ enum class Op : uint8_t {
 
 /// It is constant throughout a rule, so the compiler calls this once, and then tracks `active`.
 [[gnu::const, gnu::noinline]] inline Frame& frame() noexcept { return *frame_source(); }
+
+/// For an agent that is stepped singly. A number is held as itself, and each operation is the plain one.
+struct OneLane {
+  template <class T>
+  using Held = T;
+
+  template <Op op, class Out, class T>
+  static void apply(Out& out, T a, [[maybe_unused]] T b, [[maybe_unused]] int count = 0) {
+    if constexpr (op == Op::add) out = a + b;
+    if constexpr (op == Op::subtract) out = a - b;
+    if constexpr (op == Op::multiply) out = a * b;
+    if constexpr (op == Op::divide) out = a / b;
+    if constexpr (op == Op::smaller) out = std::min(a, b);
+    if constexpr (op == Op::larger) out = std::max(a, b);
+    if constexpr (op == Op::bit_and) out = a & b;
+    if constexpr (op == Op::bit_or) out = a | b;
+    if constexpr (op == Op::bit_xor) out = a ^ b;
+    if constexpr (op == Op::negate) out = -a;
+    if constexpr (op == Op::root) out = std::sqrt(a);
+    if constexpr (op == Op::magnitude) out = std::abs(a);
+    if constexpr (op == Op::shift_left) out = a << count;
+    if constexpr (op == Op::shift_right) out = a >> count;
+    if constexpr (op == Op::less) out = a < b;
+    if constexpr (op == Op::at_most) out = a <= b;
+    if constexpr (op == Op::equal) out = a == b;
+  }
+  template <class T>
+  static void select(T& out, bool which, T yes, T no) {
+    out = which ? yes : no;
+  }
+  static void copy(auto& out, auto from) { out = from; }
+  static void fill(auto& out, auto value) { out = value; }
+  static void assign(auto& to, auto from) { to = from; }
+};
+
+template <class Target>
+inline constexpr bool is_one_lane = std::is_same_v<Target, OneLane>;
 
 struct Tracing {
   template <class T>

@@ -27,7 +27,13 @@ struct GenericTerm {
   using Result = std::invoke_result_t<const Function&, const Pair<SelfKind, OtherKind, Real>&>;
   Function function;
 
-  Result operator()(const Pair<SelfKind, OtherKind, Real>& pair) const { return function(pair); }
+  Result operator()(const Pair<SelfKind, OtherKind, Real>& pair) const {
+    const halo::lanes::Ids<OneLane> self_id = pair.self_id, other_id = pair.other_id;
+    const Mirror<Vector<Real>, OneLane> offset = pair.offset;
+    const halo::lanes::Pairs<SelfKind, OtherKind, Real, OneLane> one{
+        on_one_lane(pair.self), on_one_lane(pair.other), self_id, other_id, offset, pair.distance};
+    return plain(function(one));
+  }
 
   std::shared_ptr<const Term> halo_on_lanes() const {
     struct Kept : Term {
