@@ -12,7 +12,7 @@ struct Purse {
 
 struct Spender {
   bool is_odd = false;
-  alignas(16) float store = 1;
+  alignas(8) float store = 1;
   std::array<Purse, 2> purses{};
   halo::Vec3 heading;
   double total = 0;
