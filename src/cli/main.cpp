@@ -59,7 +59,8 @@ int run_command(int count, char** arguments) {
                "halo");
   app.set_version_flag("--version", "halo " HALO_VERSION);
   app.require_subcommand(0, 1);
-  add_run_commands(app);
+  add_run_command(app);
+  add_resume_command(app);
   add_reference_command(app);
   add_observe_command(app);
   add_model_commands(app);

@@ -13,7 +13,8 @@ namespace halo::cli {
 
 struct ClusterOptions;
 
-void add_run_commands(CLI::App& app);
+void add_run_command(CLI::App& app);
+void add_resume_command(CLI::App& app);
 void add_reference_command(CLI::App& app);
 void add_observe_command(CLI::App& app);
 void add_check_command(CLI::App& app);

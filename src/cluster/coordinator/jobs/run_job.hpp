@@ -44,6 +44,8 @@ class RunJob final : public EpochJob {
   bool is_at_rest() const;
 
  private:
+  static constexpr Duration time_for_deletions = 10s;
+
   void note_room(RunMetadata& run) const;
   double room_bytes() const;
   struct DeletionWait {

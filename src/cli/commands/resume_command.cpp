@@ -1,0 +1,200 @@
+// halo resume: go on with a run in a folder on this machine, or on a cluster.
+#include <fmt/format.h>
+
+#include "cli/commands/commands.hpp"
+#include "cli/local/local_run.hpp"
+#include "cli/local/private_files.hpp"
+#include "cli/migration.hpp"
+#include "cli/opened_run.hpp"
+#include "cli/options/run_options.hpp"
+#include "cli/stored_model.hpp"
+#include "cluster/model_cache.hpp"
+#include "keeper/real_etcd.hpp"
+#include "model/description.hpp"
+
+namespace halo::cli {
+namespace {
+
+struct ResumeOptions {
+  std::string folder;
+  ClusterOptions cluster;
+  LocalResources resources;
+  uint64_t run = 0;
+  uint64_t steps = 0;
+  std::string model;
+  bool stored_model = false;
+  bool watch = false;
+  bool json = false;
+};
+
+/// For a run that was killed before its nodes had accepted it, or whose nodes' folders are all gone.
+Submission from_the_start(const RunFolder& folder, uint64_t steps) {
+  folder.refuse_if_saved_without_metadata();
+  Submission submission = folder.read_definition();
+  if (!submission.definition.import_hash().empty()) {
+    throw BadInput(
+        fmt::format("{} does not hold its imported first state; use `halo run` again, in a new folder",
+                    folder.path().string()));
+  }
+  if (steps != 0) submission.definition.set_steps(steps);
+  return submission;
+}
+
+/// A run keeps its model for life, so one whose source has been edited goes on only if the user says so.
+/// Returns the model built again, if `stored` is for another release.
+std::optional<Bytes> settle_model(ByteView stored, const RunStatus& run, const ResumeOptions& options,
+                                  EventPrinter& printer) {
+  const bool steps_on =
+      !run.has_saved_step() || std::max(options.steps, run.definition().steps()) > run.saved_step();
+  if (steps_on && options.model.empty() && !options.stored_model) {
+    refuse_if_edited(
+        description_of_run(stored),
+        "Give --stored-model to go on with the run's own. For the new one, `halo run MODEL --from` "
+        "this run starts another at its last saved step");
+  }
+  return renewed_model(stored, run.definition(), options.model, printer);
+}
+
+/// The same for a run that its nodes have accepted.
+std::optional<Bytes> settle_model(const SourceOptions& place, const RunStatus& run,
+                                  const ResumeOptions& options, EventPrinter& printer) {
+  Bytes stored;
+  try {
+    stored = OpenedRun(place).saved()->stored_model();
+  } catch (const BadInput&) {
+    throw;
+  } catch (const std::runtime_error& error) {
+    if (options.stored_model) return std::nullopt;  // The nodes refuse a plug-in of another release.
+    throw std::runtime_error(
+        fmt::format("the run's model cannot be read, to see if its source has been edited: {}. With "
+                    "--stored-model the run waits for it",
+                    error.what()));
+  }
+  return settle_model(stored, run, options, printer);
+}
+
+/// A user who hopes for a cure must hear that the model is the same.
+void tell_what_resumes(const RunStatus& run, EventPrinter& printer) {
+  printer.note(fmt::format("Going on with the model '{}' as it was when the run began.",
+                           run.definition().model_name()));
+  if (run.phase() != RUN_FAILED) return;
+  printer.warning(fmt::format(
+      "this run has failed before: {}.\nIf that was the model's mistake, it will fail again.", run.reason()));
+}
+
+/// If going on to `steps` passes the model's own ending, warns of that and returns its step. Otherwise 0.
+uint64_t warn_of_passed_ending(const RunDefinition& run, uint64_t steps, EventPrinter& printer) {
+  if (!run.has_asked_steps() || steps <= run.steps()) return 0;
+  printer.warning(
+      fmt::format("the model ended this run at step {}, and --steps goes on past that.", run.steps()));
+  return run.steps();
+}
+
+void resume_here(const ResumeOptions& options) {
+  create_only_private_files();
+  if (RunFolder::settle(options.folder)) {
+    throw BadInput(fmt::format(
+        "`halo run --overwrite` ended before its run was accepted, so the earlier run has been put back in "
+        "{}. Give that command again, or `halo resume` again for the earlier run.",
+        options.folder));
+  }
+  const RunFolder folder = RunFolder::existing(options.folder);
+  const FolderLock lock(options.folder);
+  folder.expect_local_run();
+  LocalResources resources = options.resources;
+  if (resources.nodes == 0) resources.nodes = folder.data_folders(1).size();
+  if (resources.nodes > 1) keeping::find_etcd();
+
+  EventPrinter printer(options.json);
+  const RunStatus before = folder.status_at_rest();
+  const auto write_model = [&](const Bytes& model) {
+    const Submission renewed{.definition = before.definition(), .plugin = model};
+    folder.change(lock, [&](const RunFolder& locked) { locked.write_definition(renewed); });
+  };
+  // Only once the model is settled: until then the run's own release can still go on with it.
+  const auto migrate_if_needed = [&] {
+    if (folder.needs_migration()) migrate_run_folder(lock, folder, "", printer);
+  };
+  if (const std::optional<RunMetadata> metadata = folder.metadata()) {
+    const std::optional<Bytes> renewed =
+        settle_model({.place = {.cluster = options.folder}}, before, options, printer);
+    migrate_if_needed();
+    tell_what_resumes(before, printer);
+    const uint64_t ending = warn_of_passed_ending(metadata->definition(), options.steps, printer);
+    LocalRun local(folder, lock, resources, options.json);
+    if (renewed) {
+      replace_model(local.connection(), metadata->id(), *renewed);
+      write_model(*renewed);
+    }
+    return local.follow(local.resume(options.steps, ending), status_of(*metadata).announcements());
+  }
+  Submission submission = from_the_start(folder, options.steps);
+  submission.plugin = migrate::described(submission.plugin, submission.definition, {.folder = folder.path()});
+  std::optional<Bytes> renewed = settle_model(submission.plugin, before, options, printer);
+  migrate_if_needed();
+  if (renewed) {
+    write_model(*renewed);
+    submission.plugin = std::move(*renewed);
+  }
+  tell_what_resumes(before, printer);
+  LocalRun local(folder, lock, resources, options.json);
+  local.follow(local.submit(std::move(submission)), 0);
+}
+
+void resume_on_cluster(const ResumeOptions& options) {
+  EventPrinter printer(options.json);
+  Connection connection(options.cluster, printer);
+  const RunStatus before = connection.status_of_run(options.run);
+  const SourceOptions place{.place = options.cluster, .run = before.run()};
+  if (std::optional<Bytes> renewed = settle_model(place, before, options, printer)) {
+    migrate_run_on_cluster(place, "", printer);
+    replace_model(connection, before.run(), std::move(*renewed));
+  }
+  const uint64_t ending = warn_of_passed_ending(before.definition(), options.steps, printer);
+  const auto run = connection.ask<RunStatus>(
+      [&](Client& client, auto done) { client.resume(before.run(), options.steps, done, ending); });
+  tell_what_resumes(before, printer);
+  printer.submitted(run);
+  printer.expect(run.definition());
+  if (!options.watch) return;
+  connection.follow({.run = run.run(),
+                     .from_event = before.announcements(),
+                     .cursor_progress = before.has_saved_step() ? before.saved_step() + 1 : 0},
+                    &run.definition());
+}
+
+void resume(const ResumeOptions& options) {
+  if (!options.folder.empty()) return resume_here(options);
+  if (options.cluster.cluster.empty()) throw BadInput("give the run's folder, or --cluster FILE");
+  resume_on_cluster(options);
+}
+
+}  // namespace
+
+void add_resume_command(CLI::App& app) {
+  auto [resumer, resumed] =
+      add_command(app, "resume", "Go on from a run's last saved step, on any number of nodes",
+                  "halo resume runs/a --nodes 8 --steps 2000", resume);
+  resumer.add_option("dir", resumed.folder, "The --dir of `halo run`; on a cluster, give --cluster instead");
+  add_number(resumer, "--steps", resumed.steps, "A new last step, counted from the run's start", 1,
+             most_steps);
+  resumer
+      .add_option("--model", resumed.model,
+                  "The run's model, if it must be built again and has no stored sources")
+      ->type_name("MODEL");
+  resumer
+      .add_flag("--stored-model", resumed.stored_model,
+                "Go on with the run's own model, though its source has been edited")
+      ->excludes("--model");
+  add_resources(resumer, resumed.resources, "as before");
+  resumed.cluster.add_to(resumer);
+  resumer.get_option("--cluster")->required(false);
+  add_number(resumer, "--run", resumed.run, "Which of a cluster's runs (default: the latest)", 1);
+  // Off, since a run needs no client. It spares a second command, and the exit code becomes the run's;
+  // nothing was measured. Turn it on to wait for the result. See journal/bugs/w7-another-runs-result.md, on
+  // the same flag of `submit`.
+  resumer.add_flag("--watch", resumed.watch, "On a cluster: then follow the run from where it had stopped");
+  add_json_flag(resumer, resumed.json);
+}
+
+}  // namespace halo::cli

@@ -1,0 +1,107 @@
+#include "cli/local/local_run.hpp"
+
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "cli/options/run_options.hpp"
+#include "platform/real/file_systems.hpp"
+
+namespace halo::cli {
+namespace {
+
+constexpr uint64_t most_local_nodes = 4096;
+/// Long, because LocalCluster notices sooner if the nodes cannot run at all.
+constexpr auto local_patience = std::chrono::minutes(10);
+constexpr auto printing_interval = std::chrono::milliseconds(250);
+
+}  // namespace
+
+LocalRun::LocalRun(const RunFolder& folder, const FolderLock& lock, LocalResources resources, bool json,
+                   bool with_earlier_lines)
+    : lock_(lock),
+      printer_(json),
+      printed_(folder, with_earlier_lines),
+      cluster_(folder, lock, resources, printer_),
+      connection_(cluster_.file(), {.patience = local_patience}, printer_) {
+  if (const FileSystem system = file_system_of(folder.path()); system.medium == Medium::memory) {
+    printer_.note(
+        fmt::format("{} is in memory ({}), so a power cut or a restart would lose this run, and its steps "
+                    "use the nodes' memory. To keep it, give a --dir on a disk, or use `halo archive`.",
+                    folder.path().string(), system.name));
+  } else if (system.medium == Medium::disk) {
+    printer_.note("All nodes share this machine, so a saved step would not outlive the loss of its disk.");
+  }
+  cluster_.supervise(connection_.loop());
+  for (const int signal : {SIGINT, SIGTERM}) connection_.loop().on_signal(signal, [this] { interrupt(); });
+}
+
+RunStatus LocalRun::submit(Submission submission) {
+  return connection_.ask<RunStatus>(
+      [&](Client& client, auto done) { client.submit(std::move(submission), done); });
+}
+
+RunStatus LocalRun::resume(uint64_t steps, uint64_t past_ending) {
+  return connection_.ask<RunStatus>(
+      [&](Client& client, auto done) { client.resume(0, steps, done, past_ending); });
+}
+
+void LocalRun::follow(const RunStatus& run, uint64_t from_event) {
+  printer_.expect(run.definition());
+  following_ = true;
+  if (interrupted_at_) request_stop();
+  keep_showing_printed();
+  const auto saved = [this](const SavedStep&) {
+    cluster_.note_saved();
+    show_printed();
+  };
+  try {
+    connection_.follow({.run = run.run(),
+                        .from_event = from_event,
+                        .saved = saved,
+                        .progress = [this](uint64_t step) { cluster_.note_progress(step); }},
+                       &run.definition());
+  } catch (const std::exception&) {
+    show_printed();  // the last lines before a failure matter most
+    throw;
+  }
+  lock_.expect_in_place();  // or the result is not where it will be looked for
+}
+
+void LocalRun::show_printed() {
+  printed_.collect([this](const PrintedLine& line) { printer_.printed(line); });
+}
+
+void LocalRun::keep_showing_printed() {
+  show_printed();
+  connection_.loop().after(printing_interval, [this] { keep_showing_printed(); });
+}
+
+/// Programs such as timeout send one signal to a process and another to its group. Those count as one.
+void LocalRun::interrupt() {
+  const Duration now = connection_.loop().now();
+  if (interrupted_at_) {
+    if (now - *interrupted_at_ < std::chrono::milliseconds(500)) return;
+    throw std::runtime_error("interrupted twice; `halo resume` goes on from the last saved step");
+  }
+  interrupted_at_ = now;
+  printer_.note("Saving, then stopping. Interrupt again to stop at once.");
+  if (following_) request_stop();
+}
+
+void LocalRun::request_stop() {
+  connection_.client().stop(0, [](const Answer<RunStatus>& answer) {
+    if (answer.refusal) throw std::runtime_error("cannot save and stop: " + answer.refusal->text);
+  });
+}
+
+void add_resources(CLI::App& command, LocalResources& resources, const std::string& default_nodes) {
+  add_number(command, "--nodes", resources.nodes,
+             "How many node processes to start (default: " + default_nodes + ")", 1, most_local_nodes);
+  add_number(command, "--threads", resources.threads_per_node,
+             "For each node (default: its share of the cores)", 1, most_threads);
+  add_bytes(command, "--memory-limit", resources.memory_bytes_per_node,
+            "For each node, such as 3GiB (default: its share of the memory)");
+}
+
+}  // namespace halo::cli

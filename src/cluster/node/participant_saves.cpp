@@ -1,0 +1,68 @@
+// How a node saves its part of a state, as the stepper captures its blocks.
+#include "cluster/memory.hpp"
+#include "cluster/metadata.hpp"
+#include "cluster/node/participant.hpp"
+
+namespace halo {
+
+void Participant::take_places(const wire::Plan& plan) {
+  places_.reset();
+  if (plan.places_size() != int64_t{topology_->size()} * redundancy_.copies || has_left()) return;
+  places_.emplace();
+  for (const uint32_t place :
+       std::span(plan.places().data(), plan.places_size())
+           .subspan(size_t{topology_->place_of(self_)} * redundancy_.copies, redundancy_.copies)) {
+    if (place < replicas_->size()) places_->push_back((*replicas_)[place].name);
+  }
+}
+
+uint64_t Participant::save_memory_bytes() const {
+  return options_.save_memory_bytes != 0 ? options_.save_memory_bytes
+                                         : (4 + 4 * uint64_t{workers_->threads()}) << 20;
+}
+
+/// Begins the save when its first block comes.
+CheckpointStore::Saving& Participant::saving(uint64_t step) {
+  if (saving_) return *saving_;
+  if (++saves_ == 2) stop_tracing();  // the first has been committed
+  save_id_.step = step;
+  SaveOrder order{
+      .id = save_id_,
+      .part = self_,
+      .model = model_,
+      .replicas = with_last_resorts(replicas_, last_resorts_),
+      .redundancy = redundancy_,
+      .seconds = save_seconds_,
+      .threads = workers_->threads(),
+      .most_shards = most_shards_of(definition_, step, topology_->size()),
+      .beside = places_,
+      .plain_bytes = static_cast<uint64_t>(chunk_bytes_per_state_byte * static_cast<double>(memory_bytes_)),
+      .memory_bytes = save_memory_bytes()};
+  saving_ = recorder_->begin_save(
+      std::move(order), repeats_segment_, [this, step](const SaveResult& result, const auto& recorded) {
+        if (!result.failure.empty())
+          return give_up(wire::FaultReport::NOT_SAVED,
+                         fmt::format("step {} was not saved: {}", step, result.failure));
+        changed_();  // The coordinator will ask whether the disks have room for the next.
+        report_sender_->add_save(result.part, saved_memory_bytes_, recorded);
+        saving_.reset();
+      });
+  if (step <= hurry_step_) saving_->hurry();
+  return *saving_;
+}
+
+void Participant::snapshot_ended(uint64_t step) {
+  saving(step);
+  snapshot_ended_ = true;
+  saved_memory_bytes_ = memory_bytes_;
+  if (!saves_globals_ || model_->world.readings.empty() || !globals_.empty()) finish_save();
+}
+
+void Participant::finish_save() {
+  snapshot_ended_ = false;
+  if (const Bytes globals = std::exchange(globals_, {}); !globals.empty())
+    saving_->add(compress_chunk(model_->world, unpack(model_->world, globals)), {});
+  saving_->finish();
+}
+
+}  // namespace halo
