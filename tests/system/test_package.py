@@ -4,6 +4,7 @@ import fcntl
 import json
 import os
 import re
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -151,6 +152,22 @@ def test_the_quick_folder_needs_only_glibc(tmp_path):
     outside = re.findall(r"=> /(?:usr/)?lib\S*/(\S+)", subprocess.check_output(["ldd", program], text=True))
     assert set(outside) == {"libc.so.6", "libm.so.6"}
     outcome = halo("reference", *SHIPPED[0].arguments(), "--json", program=program)
+    assert outcome.done["digest"] == reference(SHIPPED[0]).done["digest"]
+
+
+def test_pip_installs_the_engine_from_the_projects_top_folder(dist, tmp_path):
+    """As it does with a clone of a git URL. The script's stand-in spares a second build."""
+    source, site = tmp_path / "source", tmp_path / "site"
+    shutil.copytree(PACKAGER, source / "scripts/packager")
+    shutil.copy(ROOT / "pyproject.toml", source)
+    script = source / "scripts/package"
+    script.write_text(
+        f"#!/bin/sh -e\n/usr/bin/python3 -B scripts/packager --help\nmkdir dist\ncp {wheel_in(dist)} dist\n"
+    )
+    script.chmod(0o755)
+    install = [sys.executable, "-m", "pip", "install", "--no-index", "--no-deps", "--target", site, source]
+    subprocess.run(install, check=True)
+    outcome = halo("reference", *SHIPPED[0].arguments(), "--json", program=site / "halosim_engine/bin/halo")
     assert outcome.done["digest"] == reference(SHIPPED[0]).done["digest"]
 
 
