@@ -4,173 +4,178 @@ Why halo is as it is: one entry for each decision, with the options that lost, t
 guesses. An entry tells of the code as it was when the decision was made. The programs behind the figures are in
 [experiments/](experiments), and are not part of the build. Each patch there begins with the commit to which it applies.
 
+The design decisions come first, each marked as current, or with the entry that superseded it. [Checks](#checking-it) and [bugs](#bugs) follow. Older entries use older nouns, which [the-fields-words.md](the-fields-words.md) translates.
+To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slots](stable-slots.md), [kept-pairs](kept-pairs.md), [rules-on-lanes](rules-on-lanes.md), [slack](slack.md),
+[streamed-saves](streamed-saves.md), [commit-protocol](commit-protocol.md) and [etcd-old-disks](etcd-old-disks.md).
+
 ## The same bits
 
-| | |
-| --- | --- |
-| [neighbour-order.md](neighbour-order.md) | Neighbours come in order of id, so a rule's plain sum is the same on every layout |
-| [exact-sums.md](exact-sums.md) | Observables and deposits are summed so that their order does not matter |
-| [ids.md](ids.md) | Ids of 128 bits, from the generator that makes the random numbers |
-| [positions.md](positions.md) | Doubles in memory, and fixed point as a rule about their values |
-| [portable-maths.md](portable-maths.md) | The C library's `exp` and `sin` differ between processors; vectorising SLEEF's |
-| [skipped-rounding.md](skipped-rounding.md) | g++ 12 skips the rounding in `double(float(x))`, and made `cortex`'s larger digests wrong |
-| [no-promises.md](no-promises.md) | Pair terms stay vectorised with no promise to the compiler about a model's code |
-| [signed-zeros.md](signed-zeros.md) | Where g++ and clang++ give a zero or a NaN the wrong sign, and a flag that did more harm |
-| [plain-build.md](plain-build.md) | The reference runs a second build of the rules, which travels inside the plug-in |
-| [digest.md](digest.md) | A state's digest is a sum of hashes |
-| [feedback.md](feedback.md) | Reading earlier observables, doses and endings, with no barrier |
-| [model-plugins.md](model-plugins.md) | Compiling a user's model, and refusing one that is impure |
-| [silent-mistakes.md](silent-mistakes.md) | Errors and warnings for what gave a wrong answer with exit code 0 |
-| [shared-writes.md](shared-writes.md) | What rules share is read-only after `setup`, and locals start as zero |
-| [deposits-in-sub-steps.md](deposits-in-sub-steps.md) | Each sub-step of a grid takes its share of secretion and uptake |
-| [holds.md](holds.md) | Fixed voxels that change in time, and doses that would vanish |
-| [past-treatments.md](past-treatments.md) | A branch that would be its own control is refused |
-| [cleared-padding.md](cleared-padding.md) | Told to zero locals, g++ 12 zeroed data in place of padding |
-| [included-data.md](included-data.md) | What C++ misreads in an included table, and why clean ones are still taken |
-| [initialisation.md](initialisation.md) | Statics that keep their first caller's value, and members that a constructor leaves unset |
-| [unrecorded-options.md](unrecorded-options.md) | Which of an old run's compiler options must be stated, and why recomputing proves nothing |
-| [neurite-paths.md](neurite-paths.md) | A neurite's path is measured, not counted |
+| Entry | Decision | Stands |
+| --- | --- | --- |
+| [neighbour-order.md](neighbour-order.md) | Neighbours come in order of id, so a rule's plain sum is the same on every layout | Current |
+| [exact-sums.md](exact-sums.md) | Observables and deposits are summed so that their order does not matter | Current |
+| [ids.md](ids.md) | Ids of 128 bits, from the generator that makes the random numbers | Current |
+| [positions.md](positions.md) | Doubles in memory, and fixed point as a rule about their values | Current |
+| [portable-maths.md](portable-maths.md) | The C library's `exp` and `sin` differ between processors; vectorising SLEEF's | Superseded in part: [w1-no-vectoriser](bugs/w1-no-vectoriser.md) |
+| [skipped-rounding.md](skipped-rounding.md) | g++ 12 skips the rounding in `double(float(x))`, and made `cortex`'s larger digests wrong | Superseded in part: [w1-no-vectoriser](bugs/w1-no-vectoriser.md) |
+| [no-promises.md](no-promises.md) | Pair terms stay vectorised with no promise to the compiler about a model's code | Superseded: [w1-no-vectoriser](bugs/w1-no-vectoriser.md) |
+| [signed-zeros.md](signed-zeros.md) | Where g++ and clang++ give a zero or a NaN the wrong sign, and a flag that did more harm | Current |
+| [plain-build.md](plain-build.md) | The reference runs a second build of the rules, which travels inside the plug-in | Current |
+| [digest.md](digest.md) | A state's digest is a sum of hashes | Current |
+| [feedback.md](feedback.md) | Reading earlier observables, doses and endings, with no barrier | Current |
+| [model-plugins.md](model-plugins.md) | Compiling a user's model, and refusing one that is impure | Current |
+| [silent-mistakes.md](silent-mistakes.md) | Errors and warnings for what gave a wrong answer with exit code 0 | Current |
+| [shared-writes.md](shared-writes.md) | What rules share is read-only after `setup`, and locals start as zero | Current |
+| [deposits-in-sub-steps.md](deposits-in-sub-steps.md) | Each sub-step of a grid takes its share of secretion and uptake | Current |
+| [holds.md](holds.md) | Fixed voxels that change in time, and doses that would vanish | Current |
+| [past-treatments.md](past-treatments.md) | A branch that would be its own control is refused | Current |
+| [cleared-padding.md](cleared-padding.md) | Told to zero locals, g++ 12 zeroed data in place of padding | Current |
+| [included-data.md](included-data.md) | What C++ misreads in an included table, and why clean ones are still taken | Current |
+| [initialisation.md](initialisation.md) | Statics that keep their first caller's value, and members that a constructor leaves unset | Current |
+| [unrecorded-options.md](unrecorded-options.md) | Which of an old run's compiler options must be stated, and why recomputing proves nothing | Current |
+| [neurite-paths.md](neurite-paths.md) | A neurite's path is measured, not counted | Current |
 
 ## One node's step
 
-| | |
-| --- | --- |
-| [stable-slots.md](stable-slots.md) | One slot space for each kind, read in place; sorts; the schedule's graph and queues |
-| [kept-pairs.md](kept-pairs.md) | The search on stable slots: anchors, kept pairs, and when keeping loses |
-| [rules-on-lanes.md](rules-on-lanes.md) | One template for one agent, for 16 and for symbols; what stops silent differences |
-| [movers.md](movers.md) | The roofline of a rule on lanes; what tuning its loads, links and prefetches gave, and what lost |
-| [compiled-traces.md](compiled-traces.md) | A rule's trace as machine code: half the instructions, 1.14 times the speed, not merged |
-| [search-costs.md](search-costs.md) | The search part by part beside a hand-made stepper; anchors renewed without a sort; dropped prefetches |
-| [voxels-on-vectors.md](voxels-on-vectors.md) | Grids and the solver on explicit vectors, with one stencil |
-| [refilled-slots.md](refilled-slots.md) | Models that the slots had made slower: vacant slots for arrivals, unseen kinds, and a survey |
-| [full-machine.md](full-machine.md) | Why 32 busy cores are slower; small pages; a wavefront, a ring and other block sizes, which lost |
-| [bars-so-far.md](bars-so-far.md) | The speed against ae355da and against its bars, with every run |
-| [homes.md](homes.md) | NUMA homes for threads, jobs and slots |
-| [data-layout.md](data-layout.md) | Records that stay put, and blocks that only their node knows of |
-| [memory.md](memory.md) | What a cache line costs, huge pages, and prefetching that did not pay |
-| [search.md](search.md) | A search cheap enough to do anew in every step |
-| [wide-rows.md](wide-rows.md) | The second search, and what pair lists kept across steps would save |
-| [order-free-questions.md](order-free-questions.md) | `any`, `nearest` and their like without a sort, and cheaper lists for plain loops |
-| [bottlenecks.md](bottlenecks.md) | What held the main job back, in turn, and what did not help |
-| [awkward-models.md](awkward-models.md) | Strays, tiny runs, far moves and large grids: what slowed other people's models |
-| [many-threads.md](many-threads.md) | What threads lose against separate runs: one heap, locks on arrivals, and a grid's barriers |
-| [large-blocks.md](large-blocks.md) | Larger blocks, sorted by rows; why shells went; and cheaper ghosts |
-| [lean-step.md](lean-step.md) | A tenth off the step by hiding waits for memory; rims and wide visible fields held once; kinds that need no ghosts |
-| [in-place.md](in-place.md) | Prototypes of neighbours read in place, of swept blocks, and of pairs that are kept for some steps |
-| [padding-alone.md](padding-alone.md) | Zeroing only the padding, at offsets that the compiler finds |
-| [terms-on-lanes.md](terms-on-lanes.md) | Generic pair terms, and a term's reach: built, and held back for wrong answers |
-| [subpopulations.md](subpopulations.md) | An index for the few agents that rules search for |
-| [grids.md](grids.md) | Diffusion with margins, in place of an exchange for each sub-step |
-| [substances.md](substances.md) | Fast diffusion by multigrid in four rounds, against stabilised explicit steps |
+| Entry | Decision | Stands |
+| --- | --- | --- |
+| [stable-slots.md](stable-slots.md) | One slot space for each kind, read in place; sorts; the schedule's graph and queues | Current |
+| [kept-pairs.md](kept-pairs.md) | The search on stable slots: anchors, kept pairs, and when keeping loses | Current |
+| [rules-on-lanes.md](rules-on-lanes.md) | One template for one agent, for 16 and for symbols; what stops silent differences | Current |
+| [movers.md](movers.md) | The roofline of a rule on lanes; what tuning its loads, links and prefetches gave, and what lost | Current |
+| [compiled-traces.md](compiled-traces.md) | A rule's trace as machine code: half the instructions, 1.14 times the speed, not merged | Current |
+| [search-costs.md](search-costs.md) | The search part by part beside a hand-made stepper; anchors renewed without a sort; dropped prefetches | Current |
+| [voxels-on-vectors.md](voxels-on-vectors.md) | Grids and the solver on explicit vectors, with one stencil | Current |
+| [refilled-slots.md](refilled-slots.md) | Models that the slots had made slower: vacant slots for arrivals, unseen kinds, and a survey | Current |
+| [full-machine.md](full-machine.md) | Why 32 busy cores are slower; small pages; a wavefront, a ring and other block sizes, which lost | Current |
+| [bars-so-far.md](bars-so-far.md) | The speed against ae355da and against its bars, with every run | Current |
+| [homes.md](homes.md) | NUMA homes for threads, jobs and slots | Current |
+| [data-layout.md](data-layout.md) | Records that stay put, and blocks that only their node knows of | Superseded: [stable-slots](stable-slots.md) |
+| [memory.md](memory.md) | What a cache line costs, huge pages, and prefetching that did not pay | Superseded in part: [stable-slots](stable-slots.md) |
+| [search.md](search.md) | A search cheap enough to do anew in every step | Superseded: [kept-pairs](kept-pairs.md) |
+| [wide-rows.md](wide-rows.md) | The second search, and what pair lists kept across steps would save | Superseded: [kept-pairs](kept-pairs.md) |
+| [order-free-questions.md](order-free-questions.md) | `any`, `nearest` and their like without a sort, and cheaper lists for plain loops | Superseded in part: [kept-pairs](kept-pairs.md) |
+| [bottlenecks.md](bottlenecks.md) | What held the main job back, in turn, and what did not help | Superseded: [bars-so-far](bars-so-far.md) |
+| [awkward-models.md](awkward-models.md) | Strays, tiny runs, far moves and large grids: what slowed other people's models | Superseded in part: [refilled-slots](refilled-slots.md) |
+| [many-threads.md](many-threads.md) | What threads lose against separate runs: one heap, locks on arrivals, and a grid's barriers | Superseded in part: [stable-slots](stable-slots.md) |
+| [large-blocks.md](large-blocks.md) | Larger blocks, sorted by rows; why shells went; and cheaper ghosts | Superseded: [stable-slots](stable-slots.md) |
+| [lean-step.md](lean-step.md) | A tenth off the step by hiding waits for memory; rims and wide visible fields held once; kinds that need no ghosts | Superseded: [stable-slots](stable-slots.md) |
+| [in-place.md](in-place.md) | Prototypes of neighbours read in place, of swept blocks, and of pairs that are kept for some steps | Superseded: [stable-slots](stable-slots.md) |
+| [padding-alone.md](padding-alone.md) | Zeroing only the padding, at offsets that the compiler finds | Current |
+| [terms-on-lanes.md](terms-on-lanes.md) | Generic pair terms, and a term's reach: built, and held back for wrong answers | Superseded: [rules-on-lanes](rules-on-lanes.md) |
+| [subpopulations.md](subpopulations.md) | An index for the few agents that rules search for | Superseded in part: [rules-on-lanes](rules-on-lanes.md) |
+| [grids.md](grids.md) | Diffusion with margins, in place of an exchange for each sub-step | Superseded in part: [voxels-on-vectors](voxels-on-vectors.md) |
+| [substances.md](substances.md) | Fast diffusion by multigrid in four rounds, against stabilised explicit steps | Current |
 
 ## Between nodes
 
-| | |
-| --- | --- |
-| [where-nodes-wait.md](where-nodes-wait.md) | The waiting comes from the cores' speed; turns on the cores |
-| [halos-off-the-loop.md](halos-off-the-loop.md) | Frames on threads of their own, and connections that grew with the cluster |
-| [ghost-columns.md](ghost-columns.md) | A ghost in three bytes, coded in its slot |
-| [arrivals.md](arrivals.md) | Knowing, with no barrier, that every migrant, ghost and letter is in |
-| [halo-codec.md](halo-codec.md) | Ghosts as bit-packed differences from the last step |
-| [transport.md](transport.md) | Asio over TCP against UCX |
-| [plans-and-reports.md](plans-and-reports.md) | Plans go down a tree and reports up, and how far nodes may run ahead |
-| [balancing.md](balancing.md) | Moving the regions' boundaries only when the gain repays the move |
-| [scaling.md](scaling.md) | What limited each size of real cluster, and the wrong guess about jitter |
-| [nudges.md](nudges.md) | Why small, frequent moves were not built, and the bound on any balancer |
-| [waiting.md](waiting.md) | What nodes lose against running alone, and stepping ahead while frames are late |
-| [slack.md](slack.md) | Blocks that step on their own, at first in shells, so that slow moments are absorbed |
-| [moves.md](moves.md) | Cuts that move a little in each step, and the feedback that first moved them |
-| [calm-balancer.md](calm-balancer.md) | Counting what space costs, timing the machines, and bounding every move |
-| [long-moves.md](long-moves.md) | Going straight to where a growth leads, relocating nodes, and what a survey costs |
-| [sizing.md](sizing.md) | Sizing machines while moves are cheap, how much any sizing can win, and making room for fast growth |
-| [joining-and-draining.md](joining-and-draining.md) | Changing the nodes of a running epoch, and what still stops it |
+| Entry | Decision | Stands |
+| --- | --- | --- |
+| [where-nodes-wait.md](where-nodes-wait.md) | The waiting comes from the cores' speed; turns on the cores | Current |
+| [halos-off-the-loop.md](halos-off-the-loop.md) | Frames on threads of their own, and connections that grew with the cluster | Current |
+| [ghost-columns.md](ghost-columns.md) | A ghost in three bytes, coded in its slot | Current |
+| [arrivals.md](arrivals.md) | Knowing, with no barrier, that every migrant, ghost and letter is in | Superseded in part: [moves](moves.md) |
+| [halo-codec.md](halo-codec.md) | Ghosts as bit-packed differences from the last step | Superseded: [ghost-columns](ghost-columns.md) |
+| [transport.md](transport.md) | Asio over TCP against UCX | Current |
+| [plans-and-reports.md](plans-and-reports.md) | Plans go down a tree and reports up, and how far nodes may run ahead | Current |
+| [balancing.md](balancing.md) | Moving the regions' boundaries only when the gain repays the move | Superseded: [calm-balancer](calm-balancer.md) |
+| [scaling.md](scaling.md) | What limited each size of real cluster, and the wrong guess about jitter | Superseded in part: [slack](slack.md) |
+| [nudges.md](nudges.md) | Why small, frequent moves were not built, and the bound on any balancer | Superseded: [moves](moves.md) |
+| [waiting.md](waiting.md) | What nodes lose against running alone, and stepping ahead while frames are late | Superseded: [slack](slack.md) |
+| [slack.md](slack.md) | Blocks that step on their own, at first in shells, so that slow moments are absorbed | Superseded in part: [large-blocks](large-blocks.md) |
+| [moves.md](moves.md) | Cuts that move a little in each step, and the feedback that first moved them | Superseded in part: [calm-balancer](calm-balancer.md) |
+| [calm-balancer.md](calm-balancer.md) | Counting what space costs, timing the machines, and bounding every move | Current |
+| [long-moves.md](long-moves.md) | Going straight to where a growth leads, relocating nodes, and what a survey costs | Current |
+| [sizing.md](sizing.md) | Sizing machines while moves are cheap, how much any sizing can win, and making room for fast growth | Current |
+| [joining-and-draining.md](joining-and-draining.md) | Changing the nodes of a running epoch, and what still stops it | Current |
 
 ## Saves and faults
 
-| | |
-| --- | --- |
-| [what-does-not-shrink.md](what-does-not-shrink.md) | The main job's account outside its steps; the allocator was the largest waste, and the codec is near its floor |
-| [restores.md](restores.md) | Fresh pages from the host were probably half of a restore's serial part; the rest is not settled |
-| [memory-on-credit.md](memory-on-credit.md) | Credit for memory and not for frames; a dry step maps where migrants land |
-| [recovery-points.md](recovery-points.md) | Where a fault's seconds go; points of recovery against replaying one region; deadlines and SIGTERM |
-| [one-table-of-suspects.md](one-table-of-suspects.md) | One back-off for nodes, links, disks and models; the slow coordinator; crowded cores |
-| [slow-nodes.md](slow-nodes.md) | Telling a slow machine from a costly region, and shedding it |
-| [commit-protocol.md](commit-protocol.md) | When a step counts as saved |
-| [lost-history.md](lost-history.md) | Recomputing a history that has lost every copy |
-| [one-director.md](one-director.md) | One state machine, with two jobs, for the epochs of runs and of recomputing |
-| [irreplaceable-files.md](irreplaceable-files.md) | An import and a model that were confirmed, and then lost |
-| [record-size.md](record-size.md) | Thousands of kept steps, and a gigabyte of etcd |
-| [counted-copies.md](counted-copies.md) | Every way in which a copy that could not be read was counted |
-| [slow-restores.md](slow-restores.md) | A restore that never ended on slow processors |
-| [planted-links.md](planted-links.md) | What root does in another user's folders |
-| [previous-save.md](previous-save.md) | A save to fall back on, scrubbing, and the nearest copy |
-| [save-path.md](save-path.md) | From memory to two disks, without holding up the steps |
-| [save-interval.md](save-interval.md) | How often to save, and how fast |
-| [save-cost.md](save-cost.md) | What a save costs, stage by stage, and what made it cheaper |
-| [parcel-compression.md](parcel-compression.md) | A saved agent in 67 bytes, for any model |
-| [saves-on-lanes.md](saves-on-lanes.md) | Saves and restores: the same bytes in half the time |
-| [streamed-saves.md](streamed-saves.md) | Saving without a second copy, on all cores, and knowing the cost early |
-| [streamed-restores.md](streamed-restores.md) | Restores, imports and exports in fixed memory, and disks that hold only two saves |
-| [cheaper-faults.md](cheaper-faults.md) | Where a recovery's time goes, and why the replica is not on the heir |
-| [placement-of-copies.md](placement-of-copies.md) | The size of a piece, and where its copies go |
-| [failure-detection.md](failure-detection.md) | Telling a lost node from a busy one |
-| [unreliable-nodes.md](unreliable-nodes.md) | Nodes that keep failing, drop large packets, are too small or pause; and why the simulation missed them |
-| [broken-links.md](broken-links.md) | Finding nodes that all reach each other, the copies and a coordinator; and nodes that cannot load the model |
-| [runaway-rules.md](runaway-rules.md) | Ending a rule that loops, takes all the memory or gets its node killed |
-| [one-consensus.md](one-consensus.md) | Whether etcd with a guard could replace our Paxos, and what Spin found in both |
-| [founding.md](founding.md) | Why wiped keepers cannot found a second cluster, though a first start needs no extra step |
-| [stale-records.md](stale-records.md) | Quorums that an old disk, a wiped one or an operator makes of a stale record, and how long to wait for former members |
-| [entries.md](entries.md) | Each run's entry on every node, to repair a record that is lost or stale; and deleting only what a commit names |
-| [witnesses-and-machines.md](witnesses-and-machines.md) | Keeping the record on two machines when nodes share one |
-| [draining.md](draining.md) | Releasing witnesses and etcd's members, and finding a cluster whose first machines are gone |
-| [etcd-old-disks.md](etcd-old-disks.md) | What etcd does with an old disk, and the witnesses that make up for it |
-| [self-describing-runs.md](self-describing-runs.md) | Where a run keeps its schema and sources, and how another release goes on |
-| [migration.md](migration.md) | Frozen readers for old plug-ins; reading converts in memory; a new salt in place of a warning |
-| [record-schema.md](record-schema.md) | The record's schema, its one conversion, and how manifests will leave it |
-| [room-in-the-record.md](room-in-the-record.md) | How many kept steps a run is admitted with |
-| [latest-run.md](latest-run.md) | Which run a command means if it names none |
-| [proof-of-office.md](proof-of-office.md) | A coordinator proves its office by the register |
-| [node-table.md](node-table.md) | One table of the nodes' states, in place of eight places that knew of a drain |
-| [copies-of-imports.md](copies-of-imports.md) | Three copies of an import from the start |
-| [holding-still.md](holding-still.md) | A run that held still for good, to see whether its model kills nodes |
-| [archives-by-the-nodes.md](archives-by-the-nodes.md) | Nodes copy shards as they are; a job falls back by submitting again |
-| [manifests-as-blobs.md](manifests-as-blobs.md) | Manifests and the table of nodes leave the metadata |
-| [one-reconciler.md](one-reconciler.md) | One policy and one loop for all copies, in place of nine rules |
-| [coordinator-thread.md](coordinator-thread.md) | What the coordinator's turns cost on 2,000 nodes, and a thread for them |
-| [locks.md](locks.md) | `fcntl` locks for folders and outputs, and the mounts on which none holds |
-| [shared-storage.md](shared-storage.md) | Nodes on a shared file system, or in memory |
+| Entry | Decision | Stands |
+| --- | --- | --- |
+| [what-does-not-shrink.md](what-does-not-shrink.md) | The main job's account outside its steps; the allocator was the largest waste, and the codec is near its floor | Current |
+| [restores.md](restores.md) | Fresh pages from the host were probably half of a restore's serial part; the rest is not settled | Current |
+| [memory-on-credit.md](memory-on-credit.md) | Credit for memory and not for frames; a dry step maps where migrants land | Current |
+| [recovery-points.md](recovery-points.md) | Where a fault's seconds go; points of recovery against replaying one region; deadlines and SIGTERM | Current |
+| [one-table-of-suspects.md](one-table-of-suspects.md) | One back-off for nodes, links, disks and models; the slow coordinator; crowded cores | Current |
+| [slow-nodes.md](slow-nodes.md) | Telling a slow machine from a costly region, and shedding it | Current |
+| [commit-protocol.md](commit-protocol.md) | When a step counts as saved | Current |
+| [lost-history.md](lost-history.md) | Recomputing a history that has lost every copy | Current |
+| [one-director.md](one-director.md) | One state machine, with two jobs, for the epochs of runs and of recomputing | Current |
+| [irreplaceable-files.md](irreplaceable-files.md) | An import and a model that were confirmed, and then lost | Superseded in part: [copies-of-imports](copies-of-imports.md) |
+| [record-size.md](record-size.md) | Thousands of kept steps, and a gigabyte of etcd | Superseded in part: [manifests-as-blobs](manifests-as-blobs.md) |
+| [counted-copies.md](counted-copies.md) | Every way in which a copy that could not be read was counted | Current |
+| [slow-restores.md](slow-restores.md) | A restore that never ended on slow processors | Current |
+| [planted-links.md](planted-links.md) | What root does in another user's folders | Current |
+| [previous-save.md](previous-save.md) | A save to fall back on, scrubbing, and the nearest copy | Superseded in part: [one-reconciler](one-reconciler.md) |
+| [save-path.md](save-path.md) | From memory to two disks, without holding up the steps | Superseded in part: [streamed-saves](streamed-saves.md) |
+| [save-interval.md](save-interval.md) | How often to save, and how fast | Superseded in part: [recovery-points](recovery-points.md) |
+| [save-cost.md](save-cost.md) | What a save costs, stage by stage, and what made it cheaper | Superseded in part: [streamed-saves](streamed-saves.md) |
+| [parcel-compression.md](parcel-compression.md) | A saved agent in 67 bytes, for any model | Current |
+| [saves-on-lanes.md](saves-on-lanes.md) | Saves and restores: the same bytes in half the time | Current |
+| [streamed-saves.md](streamed-saves.md) | Saving without a second copy, on all cores, and knowing the cost early | Current |
+| [streamed-restores.md](streamed-restores.md) | Restores, imports and exports in fixed memory, and disks that hold only two saves | Current |
+| [cheaper-faults.md](cheaper-faults.md) | Where a recovery's time goes, and why the replica is not on the heir | Current |
+| [placement-of-copies.md](placement-of-copies.md) | The size of a piece, and where its copies go | Superseded in part: [manifests-as-blobs](manifests-as-blobs.md) |
+| [failure-detection.md](failure-detection.md) | Telling a lost node from a busy one | Superseded in part: [one-table-of-suspects](one-table-of-suspects.md) |
+| [unreliable-nodes.md](unreliable-nodes.md) | Nodes that keep failing, drop large packets, are too small or pause; and why the simulation missed them | Superseded in part: [one-table-of-suspects](one-table-of-suspects.md) |
+| [broken-links.md](broken-links.md) | Finding nodes that all reach each other, the copies and a coordinator; and nodes that cannot load the model | Superseded in part: [one-table-of-suspects](one-table-of-suspects.md) |
+| [runaway-rules.md](runaway-rules.md) | Ending a rule that loops, takes all the memory or gets its node killed | Current |
+| [one-consensus.md](one-consensus.md) | Whether etcd with a guard could replace our Paxos, and what Spin found in both | Current |
+| [founding.md](founding.md) | Why wiped keepers cannot found a second cluster, though a first start needs no extra step | Current |
+| [stale-records.md](stale-records.md) | Quorums that an old disk, a wiped one or an operator makes of a stale record, and how long to wait for former members | Current |
+| [entries.md](entries.md) | Each run's entry on every node, to repair a record that is lost or stale; and deleting only what a commit names | Current |
+| [witnesses-and-machines.md](witnesses-and-machines.md) | Keeping the record on two machines when nodes share one | Current |
+| [draining.md](draining.md) | Releasing witnesses and etcd's members, and finding a cluster whose first machines are gone | Superseded in part: [node-table](node-table.md) |
+| [etcd-old-disks.md](etcd-old-disks.md) | What etcd does with an old disk, and the witnesses that make up for it | Current |
+| [self-describing-runs.md](self-describing-runs.md) | Where a run keeps its schema and sources, and how another release goes on | Current |
+| [migration.md](migration.md) | Frozen readers for old plug-ins; reading converts in memory; a new salt in place of a warning | Current |
+| [record-schema.md](record-schema.md) | The record's schema, its one conversion, and how manifests will leave it | Superseded in part: [manifests-as-blobs](manifests-as-blobs.md) |
+| [room-in-the-record.md](room-in-the-record.md) | How many kept steps a run is admitted with | Superseded: [manifests-as-blobs](manifests-as-blobs.md) |
+| [latest-run.md](latest-run.md) | Which run a command means if it names none | Current |
+| [proof-of-office.md](proof-of-office.md) | A coordinator proves its office by the register | Current |
+| [node-table.md](node-table.md) | One table of the nodes' states, in place of eight places that knew of a drain | Current |
+| [copies-of-imports.md](copies-of-imports.md) | Three copies of an import from the start | Current |
+| [holding-still.md](holding-still.md) | A run that held still for good, to see whether its model kills nodes | Current |
+| [archives-by-the-nodes.md](archives-by-the-nodes.md) | Nodes copy shards as they are; a job falls back by submitting again | Current |
+| [manifests-as-blobs.md](manifests-as-blobs.md) | Manifests and the table of nodes leave the metadata | Current |
+| [one-reconciler.md](one-reconciler.md) | One policy and one loop for all copies, in place of nine rules | Current |
+| [coordinator-thread.md](coordinator-thread.md) | What the coordinator's turns cost on 2,000 nodes, and a thread for them | Current |
+| [locks.md](locks.md) | `fcntl` locks for folders and outputs, and the mounts on which none holds | Current |
+| [shared-storage.md](shared-storage.md) | Nodes on a shared file system, or in memory | Current |
 
 ## Using it
 
-| | |
-| --- | --- |
-| [the-fields-words.md](the-fields-words.md) | The old nouns of earlier entries, and the words that replaced them |
-| [recording.md](recording.md) | Frames, events, births and deaths are stored as agents are, in segments that are stored as states are. Exactly once is the reader's part |
-| [site-limits.md](site-limits.md) | `ulimit -v`, control groups, and names with only an IPv6 address |
-| [newer-compilers.md](newer-compilers.md) | Models link against halo's own libstdc++, and take the rest from their compiler's |
-| [first-use.md](first-use.md) | A new user's trial on a bare Debian, and each stumble |
-| [local-runs.md](local-runs.md) | `halo run` is a real cluster on one machine |
-| [export-formats.md](export-formats.md) | Every format from one view of a state, and what each costs |
-| [python-package.md](python-package.md) | Driving the command, in place of binding the engine |
-| [notebooks.md](notebooks.md) | Running a cell again, what a rule prints, the line of a crash, and hints |
-| [wheel.md](wheel.md) | Programs that run on an older glibc than they were built with, and bringing our own compiler |
-| [live-page.md](live-page.md) | Looking at a run without slowing it, and planning one |
-| [cortex-model.md](cortex-model.md) | The design of the main model |
-| [cell-library.md](cell-library.md) | Nested structs, and libraries of cells and neurites as plain model code |
-| [spheroid.md](spheroid.md) | Where `spheroid` and PhysiCell differ, and timing them on a busy machine |
-| [clustering.md](clustering.md) | Whether the published figures of `clustering` make clusters |
-| [batch-jobs.md](batch-jobs.md) | `halo job`: who may delete the nodes' data, periodic archives, and what makes a run the same |
-| [ids-as-text.md](ids-as-text.md) | `id_` before an id; which links are checked; names that are no formulas |
-| [exports-as-one-whole.md](exports-as-one-whole.md) | A column names the export, whose provenance lists its files |
-| [one-importer.md](one-importer.md) | Python's frames follow the importer's rules |
-| [exports-where-the-data-is.md](exports-where-the-data-is.md) | Thinning on the nodes, split exports, trees by fragments, and a sieve for `diff` |
-| [tables-as-parameters.md](tables-as-parameters.md) | Why tables are stored with the model, and named by a hash of their values |
-| [pasts-of-branches.md](pasts-of-branches.md) | A branch stores its origin's observables |
-| [many-small-runs.md](many-small-runs.md) | Sweeps without a cluster, and what each change gained |
-| [files-as-people-have-them.md](files-as-people-have-them.md) | Separators without detection, and options for columns |
-| [whole-trees.md](whole-trees.md) | SWC's radii, and `--box` by roots |
-| [failed-runs-in-a-sweep.md](failed-runs-in-a-sweep.md) | NaN, a warning and the reason |
-| [always-a-token.md](always-a-token.md) | `halo serve` on a shared machine |
+| Entry | Decision | Stands |
+| --- | --- | --- |
+| [the-fields-words.md](the-fields-words.md) | The old nouns of earlier entries, and the words that replaced them | Current |
+| [reading-the-manual.md](reading-the-manual.md) | A newcomer's reading of ARCHITECTURE.md against the code, and how the manual was cut | Current |
+| [recording.md](recording.md) | Frames, events, births and deaths are stored as agents are, in segments that are stored as states are. Exactly once is the reader's part | Current |
+| [site-limits.md](site-limits.md) | `ulimit -v`, control groups, and names with only an IPv6 address | Current |
+| [newer-compilers.md](newer-compilers.md) | Models link against halo's own libstdc++, and take the rest from their compiler's | Current |
+| [first-use.md](first-use.md) | A new user's trial on a bare Debian, and each stumble | Current |
+| [local-runs.md](local-runs.md) | `halo run` is a real cluster on one machine | Current |
+| [export-formats.md](export-formats.md) | Every format from one view of a state, and what each costs | Current |
+| [python-package.md](python-package.md) | Driving the command, in place of binding the engine | Current |
+| [notebooks.md](notebooks.md) | Running a cell again, what a rule prints, the line of a crash, and hints | Current |
+| [wheel.md](wheel.md) | Programs that run on an older glibc than they were built with, and bringing our own compiler | Current |
+| [live-page.md](live-page.md) | Looking at a run without slowing it, and planning one | Current |
+| [cortex-model.md](cortex-model.md) | The design of the main model | Current |
+| [cell-library.md](cell-library.md) | Nested structs, and libraries of cells and neurites as plain model code | Current |
+| [spheroid.md](spheroid.md) | Where `spheroid` and PhysiCell differ, and timing them on a busy machine | Current |
+| [clustering.md](clustering.md) | Whether the published figures of `clustering` make clusters | Current |
+| [batch-jobs.md](batch-jobs.md) | `halo job`: who may delete the nodes' data, periodic archives, and what makes a run the same | Current |
+| [ids-as-text.md](ids-as-text.md) | `id_` before an id; which links are checked; names that are no formulas | Current |
+| [exports-as-one-whole.md](exports-as-one-whole.md) | A column names the export, whose provenance lists its files | Current |
+| [one-importer.md](one-importer.md) | Python's frames follow the importer's rules | Current |
+| [exports-where-the-data-is.md](exports-where-the-data-is.md) | Thinning on the nodes, split exports, trees by fragments, and a sieve for `diff` | Current |
+| [tables-as-parameters.md](tables-as-parameters.md) | Why tables are stored with the model, and named by a hash of their values | Current |
+| [pasts-of-branches.md](pasts-of-branches.md) | A branch stores its origin's observables | Current |
+| [many-small-runs.md](many-small-runs.md) | Sweeps without a cluster, and what each change gained | Current |
+| [files-as-people-have-them.md](files-as-people-have-them.md) | Separators without detection, and options for columns | Current |
+| [whole-trees.md](whole-trees.md) | SWC's radii, and `--box` by roots | Current |
+| [failed-runs-in-a-sweep.md](failed-runs-in-a-sweep.md) | NaN, a warning and the reason | Current |
+| [always-a-token.md](always-a-token.md) | `halo serve` on a shared machine | Current |
 
 ## Checking it
 
@@ -182,6 +187,7 @@ guesses. An entry tells of the code as it was when the decision was made. The pr
 | [fuzzing.md](fuzzing.md) | A fuzzer for every reader of bytes, and what they found |
 | [sampled-verification.md](sampled-verification.md) | Checking a run that no one machine can hold |
 | [independent-check.md](independent-check.md) | What clients saw of 985 faults on real processes, checked from the documents alone |
+| [promise-sources.md](promise-sources.md) | Where each promise came from, and where a document excuses one |
 | [promise-checks.md](promise-checks.md) | Each independent check of 0.1.0, promise by promise |
 | [changes-of-0.1.0.md](changes-of-0.1.0.md) | Every change from the first release to ae355da |
 | [status-of-0.1.0.md](status-of-0.1.0.md) | Every bug of 0.1.0 with its test, and every bar with its figure |

@@ -115,7 +115,7 @@ By someone who had written neither the engine nor the earlier attacks. **A confi
 3. The two return behind a partition, and `recover` is given there. Their record lists the run as an upload. The next submission abandons that, and they delete its files.
 4. The sides meet. The run returns as active, with no step and no import.
 
-[faults.md](../docs/faults.md#metadata-that-is-lost-or-stale) lists that `recover` as survived. The same happens with old records, and with holders that stay up but refuse the entry
+[faults.md](../docs/metadata.md) lists that `recover` as survived. The same happens with old records, and with holders that stay up but refuse the entry
 (`test_holders_that_miss_the_entry…`). In that last case the run keeps its saves, and loses only the import.
 
 **The cause.** Only its own entry keeps a node from obeying an order to delete an abandoned upload. So `Reception::confirm_submission` wants each piece of an import to have a holder with the entry.

@@ -27,7 +27,7 @@ Compile your models again, and run again what one of these touched.
   can be turned off to keep your own diameters.
 - **`halo::log1p` above 1e307** gave infinity. So did `sinh`, `cosh`, `exp`, `pow`, `tgamma` and `lgamma` for some answers above 8e307. No finite result changes.
 - **A `setup` that read a file** gave wrong results if that differed between nodes, at a resume or under `--reuse`. A model that can read files or the environment, or needs a
-  shared library of its own, is [refused](../docs/semantics.md#files-and-the-environment). Its saves can be read and branched from, but not resumed.
+  shared library of its own, is [refused](../docs/repeatable.md#files-and-the-environment). Its saves can be read and branched from, but not resumed.
   **One that changed a global** was wrong from a cluster's second run on. Each run now gets fresh globals.
 - **A struct that was both a kind and a message** ran the wrong rules, and now works. Inherited fields, bit-fields, unions and fields that overlap escaped the digest and the exports, and are refused.
 - **A rule with megabytes of local arrays** could overwrite other memory. Every thread has 16 MiB of stack, and an overflow fails the run.
@@ -143,7 +143,7 @@ Compile your models again, and run again what one of these touched.
 - `cortex` steps a tenth faster. A node holds boundary layers and wide visible fields only once: `churning_spheres` takes 490 bytes an agent, where it took 860.
   A kind that no rule or term can look at has no ghosts.
 - A run goes on with nodes that reach no etcd member, if some node reaches them. Broken links that only saves use are found too.
-- A step is [announced only when](../docs/faults.md#metadata-that-is-lost-or-stale) the nodes that hold a whole copy of it have its metadata file, however slow their disks.
+- A step is [announced only when](../docs/metadata.md) the nodes that hold a whole copy of it have its metadata file, however slow their disks.
   A disk that takes no metadata files gets copies only as a last resort. After a change of coordinator, `halo status` waits until the last step's metadata file is on two machines.
 - [Faults cost less](cheaper-faults.md): survivors share a lost region evenly from the first step,
   and a machine that returns after a power cut is no longer set aside. Each node logs what its restore read.
@@ -170,7 +170,7 @@ Compile your models again, and run again what one of these touched.
 - `halo cluster init` lists all the nodes that it is given, and the cluster calls on them. Clients get past dead addresses in under 2 s.
 - **A pair term with a local array gave wrong results**, and `double(int(x))` could be -0. Rebuild plug-ins, and run such models again:
   a run that is resumed keeps its old plug-in. No shipped model's digest changes.
-- `halo reference`, `halo check` and `halo verify --sample` run a second, [plain build](../docs/commands.md#the-plain-build) of the rules, which
+- `halo reference`, `halo check` and `halo verify --sample` run a second, [plain build](../docs/compiling.md#the-plain-build) of the rules, which
   each plug-in now carries. They warn if it has none. A pragma or an attribute that loosens arithmetic is refused.
 - A model that leaves the processor's floating-point mode changed now fails. Intrinsics that set or read that mode, or that approximate, are refused,
   and so are doubles on the x87.
@@ -181,7 +181,7 @@ Compile your models again, and run again what one of these touched.
 - A node that fails soon after joining no longer costs the steps between the last saved step and its joining.
 - A substance's solver finds the answer for perfect sinks, such as a clearance of 10^6. Where a voxel's clearance is over 1,024 times
   its other losses, results differ from those of earlier versions, within the tolerance. No shipped model has such a voxel.
-- Runs [outlive the loss of every voter's metadata](../docs/faults.md#metadata-that-is-lost-or-stale): each node keeps their metadata files, and deletes only what
+- Runs [outlive the loss of every voter's metadata](../docs/metadata.md): each node keeps their metadata files, and deletes only what
   a commit names. `halo cluster recover` rebuilds lost metadata, and needs no `--gone` for that. Run ids have twelve random digits, and epochs leap after a restart.
 - **A run that continues `--from` the step at which its model ended it makes no step**, so a batch job may be queued twice. Branches and
   `halo resume --steps` still go on, with a warning. `--reuse` recognises a run that its model has ended.
@@ -262,8 +262,8 @@ Compile your models again, and run again what one of these touched.
 - Fixed: a node that restarted just after another had rejoined etcd could cause a needless bootstrap of the store.
 - Fixed: `halo resume` on fewer nodes kept a dropped node, or recomputed a saved step, if a copy had been left half written.
 - Fixed: keepers that had all been wiped bootstrapped an empty cluster, which the survivors joined. A cluster is now
-  [bootstrapped once](../docs/faults.md#a-cluster-is-bootstrapped-once): to start afresh, run `halo cluster init` again. A first start no longer waits 1.5 s.
+  [bootstrapped once](../docs/metadata.md#a-cluster-is-bootstrapped-once): to start afresh, run `halo cluster init` again. A first start no longer waits 1.5 s.
 - Fixed: `halo drain` released nodes that still held the metadata of runs, ran etcd, or had copies on a disk that hung.
 - Fixed: after two voters' disks were wiped, a node that had been paused meanwhile could overwrite confirmed metadata.
-- [Every machine can be replaced](../docs/faults.md#taking-machines-away). Nodes and clients keep `keys/known.toml` up to date,
+- [Every machine can be replaced](../docs/draining.md). Nodes and clients keep `keys/known.toml` up to date,
   and `halo node` takes `--via`. The systemd unit may now write in `keys/`.

@@ -39,7 +39,7 @@ a counter cannot tell "older" from "different", and clocks are not trusted. Each
 a version vector over the branches. Run ids and epochs leap by a random amount on each branch, where `recover` had counted on from the stale record and
 used epochs again. So "never repeats" is a matter of chance: two branches of *n* epochs share one with a chance of *n* in 2^39.
 
-We left it so, and [faults.md](../docs/faults.md#metadata-that-is-lost-or-stale) gives the odds. Certainty needs something that never goes back, and every disk may, and every clock.
+We left it so, and [faults.md](../docs/metadata.md) gives the odds. Certainty needs something that never goes back, and every disk may, and every clock.
 Ids of 15 digits would be 1,000 times safer and still exact in a JavaScript number, but people type them. Leaps of 2^48 would be 256 times safer, and would use up the
 epochs after 130,000 restarts where 2^40 allows 33 million. Neither is worth it, for a risk that begins only once a record has gone stale.
 

@@ -5,7 +5,7 @@ The check of 0.2.0 is in [the journal](independent-check.md#the-check-of-020).
 Someone who wrote none of the engine runs clusters of five to nine nodes on one computer, each node a process with a network address of its own. An operator
 submits, stops, resumes, imports and forgets runs, while other clients watch, ask, read and intrude. Nodes, links and disks are struck in 68 kinds of
 episode. All that the clients send and get, and what is on the disks, is held against the list and against `halo reference`. A seed fixes the models and the
-episodes, but not their timing. The programs of this check are not in the repository; [those of `tests/promises/`](../docs/promises.md#what-the-tests-check) work in the same way.
+episodes, but not their timing. The programs of this check are not in the repository; [those of `tests/promises/`](promise-sources.md#what-the-tests-check) work in the same way.
 
 ## At 3a68d03, seeds 3501 to 3510
 

@@ -56,7 +56,7 @@ The digest takes all NaNs as alike, but `copysign(1, nan)` and `signbit(nan)` tu
 the four names, but only in code that follows our header. So they are refused as `std::exp` is, and `halo::` has one of each that leaves no choice.
 Functions that set the rounding mode or read the processor's flags are refused too.
 
-We cannot see `std::bit_cast` or `memcpy` of a NaN. [semantics.md](../docs/semantics.md#what-a-model-must-not-do) forbids those.
+We cannot see `std::bit_cast` or `memcpy` of a NaN. [semantics.md](../docs/repeatable.md) forbids those.
 
 Since [W1](bugs/w1-no-vectoriser.md), halo keeps a subtraction from zero instead of refusing it, also under CMake, and gives every clang++ `-frounding-math`.
 

@@ -211,7 +211,7 @@ Each row is one cause, or one kind of them. [known-issues.md](../docs/known-issu
 | Codecs and transports are compared on real machines, with both packet sizes | met | | [codec](halo-codec.md), [transport](transport.md) |
 | ***Saves and recovery*** | | | |
 | Promises 3 and 4: a saved step is on two machines and announced in order, and none is made from part of a border | met in the checks | No violation there, but see L3 and L4 in [the bugs](#the-bugs) | [promises](../docs/promises.md) |
-| Promise 5: old disks catch up, and what can be recomputed is recomputed, not waited for | **in part** | No violation in the checks, but see L3 and L4. A history or a kept step that has lost every copy is recomputed too | [faults](../docs/faults.md#a-history-that-is-lost) |
+| Promise 5: old disks catch up, and what can be recomputed is recomputed, not waited for | **in part** | No violation in the checks, but see L3 and L4. A history or a kept step that has lost every copy is recomputed too | [faults](../docs/saves.md#a-history-that-is-lost) |
 | Each fault has a test with real processes and etcd | met | The test of a busy node failed once, at low priority on an overloaded machine, where its loop gets almost no time | `test_lost_nodes`, `test_lost_disks`, `test_partitions` |
 | On 8 real machines: power loss on one and on all, a destroyed machine, a pause, a partition | met | The digest of runs without faults | [scaling](../docs/scaling.md#faults) |
 | Stepping resumes within 30 s of a machine's loss, and later 15 s, even in a save | met | 6.2 to 7.9 s on 8. With both copies of a shard cut off, 36 s | [scaling](../docs/scaling.md#faults) |

@@ -37,16 +37,22 @@ nav:
       - docs/neurites.md
       - docs/substances.md
       - docs/lanes.md
-      - docs/semantics.md
+      - docs/tables.md
+      - docs/repeatable.md
+      - docs/compiling.md
       - docs/validation.md
   - Running:
       - docs/commands.md
       - docs/files.md
+      - docs/import.md
+      - docs/archives.md
       - docs/cluster.md
       - docs/recording.md
       - docs/live-page.md
       - docs/sampling.md
+      - docs/saves.md
       - docs/faults.md
+      - docs/draining.md
       - docs/upgrading.md
       - SECURITY.md
   - Reference:
@@ -55,6 +61,9 @@ nav:
       - docs/promises.md
       - docs/limits.md
       - docs/known-issues.md
+      - docs/semantics.md
+      - docs/solver.md
+      - docs/metadata.md
       - docs/checkpoint-format.md
       - docs/chunk-compression.md
       - CHANGELOG.md

@@ -52,7 +52,7 @@ void refuse_misread_data(std::string_view text) {
     if (code[at] == ";") with_statements.insert(code.token(at).file);
   }
   const auto refuse = [&](size_t at, const std::string& mistake) {
-    throw BadInput(fmt::format("at {}, C++ would {}. To use a table as it is, see docs/semantics.md#tables",
+    throw BadInput(fmt::format("at {}, C++ would {}. To use a table as it is, see docs/tables.md",
                                code.place(at), mistake));
   };
   for (size_t at = 0; at < code.size(); ++at) {

@@ -277,7 +277,7 @@ const char* ModelMemory::explain_fault(const void* address) {
   if (Hooks::frozen_owner_of(address) == nullptr) return nullptr;
   return "changed what all agents share (a static or global variable, a member of the model, or what one of "
          "them points to; only setup may: use a field, a local variable or an observable, and take a "
-         "shared_ptr by reference; for a log or a mutex, see docs/semantics.md#what-a-model-must-not-do)";
+         "shared_ptr by reference; for a log or a mutex, see docs/repeatable.md)";
 }
 
 }  // namespace halo

@@ -1,4 +1,4 @@
-// One multigrid cycle, a cell at a time, as docs/semantics.md defines it.
+// One multigrid cycle, a cell at a time, as docs/solver.md defines it.
 #pragma once
 
 #include <array>

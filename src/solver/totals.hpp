@@ -10,7 +10,7 @@
 
 namespace halo {
 
-/// docs/semantics.md says what each is. None depends on the order in which parts are merged.
+/// docs/solver.md says what each is. None depends on the order in which parts are merged.
 struct Totals {
   enum Sum : uint8_t { supply, demand, slope, curvature, overlap, sum_count };
   enum Maximum : uint8_t { largest, change, last_change, highest, excess, maximum_count };

@@ -36,6 +36,20 @@ def test_the_recipes_run_as_shown(tmp_path):
     assert (tmp_path / "people.vtkhdf").exists()
 
 
+def test_every_promise_links_to_checks_that_exist():
+    text = (ROOT / "docs/promises.md").read_text()
+    promises = re.findall(r"^- \*\*P(\d+)\*\* .*\n  \*Checked by\* (.*)", text, re.MULTILINE)
+    assert len(promises) == text.count("- **P") >= 100
+    assert sorted(int(number) for number, _ in promises) == list(range(1, len(promises) + 1))
+    sources = [*(ROOT / "tests/unit").rglob("*.cpp"), ROOT / "tests/promises/promises.py"]
+    definition = re.compile(r"^(?:TEST\w*\(|def )(\w+)(?:, (\w+))?", re.MULTILINE)
+    tests = [test for file in sources for test in definition.findall(file.read_text())]
+    known = {name for suite, case in tests for name in (suite, f"{suite}.{case}")}
+    for path in (ROOT / "tests").rglob("*"):
+        known |= {path.name, str(path.relative_to(ROOT))}
+    assert {name for _, checks in promises for name in re.findall(r"`(.+?)`", checks)} - known == set()
+
+
 def test_links_between_documents_lead_somewhere():
     folders = ("bench", "docs", "journal", "models", "python")
     documents = [*ROOT.glob("*.md"), *(file for folder in folders for file in (ROOT / folder).rglob("*.md"))]

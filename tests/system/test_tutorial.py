@@ -69,7 +69,7 @@ def test_the_recipes_for_other_programs_files(environment, run_dir):
     xenium = '"cell_id","x_centroid","y_centroid","total_counts"\n"aaab-1",847.25,326.5,28\n'
     (run_dir / "cells.csv.gz").write_bytes(gzip.compress(xenium.encode()))
     (run_dir / "neuron.swc").write_text(SWC)
-    follow(ROOT / "docs" / "files.md", run_dir, environment)
+    follow(ROOT / "docs" / "import.md", run_dir, environment)
 
     def exported(run, ending="csv"):
         halo("export", run_dir / "runs" / run, "--format=csv", "--out", run_dir / f"{run}-out.csv")

@@ -184,13 +184,13 @@ void check(const CheckOptions& options) {
   if (!all_agree) {
     throw std::runtime_error(
         "the model's results depend on how it is run. Look for a global, static or mutable variable that a "
-        "rule changes, and for reads of uninitialised memory; docs/semantics.md lists the usual causes. If "
+        "rule changes, and for reads of uninitialised memory; docs/repeatable.md lists the usual causes. If "
         "there is none, suspect the compiler and its flags: the reference runs a plain build of the rules");
   }
   if (!portable) {
     throw std::runtime_error(
         "the model's results depend on the compiler. Look for two random draws or births in one statement "
-        "(for step 0, in populate), and for uninitialised variables; docs/semantics.md lists the usual "
+        "(for step 0, in populate), and for uninitialised variables; docs/repeatable.md lists the usual "
         "causes");
   }
 }

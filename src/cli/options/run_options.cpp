@@ -183,7 +183,7 @@ void ScenarioOptions::add_to(CLI::App& command) {
 
   const std::string start = "Another first state than the model's own";
   CLI::Option* file =
-      command.add_option("--import", import_path, "Agents from CSV or HDF5; see docs/files.md");
+      command.add_option("--import", import_path, "Agents from CSV or HDF5; see docs/import.md");
   file->type_name("FILE")->check(refuse_empty)->group(start);
   // Off, since the result is then not that of the exported run. It changes no speed. Turn it on to start a
   // new run from a part of an export, or from an old one. See journal/exports-as-one-whole.md.

@@ -1,4 +1,4 @@
-// A first state from a file, or from a saved step of another run. docs/files.md describes the formats.
+// A first state from a file, or from a saved step of another run. docs/import.md describes the formats.
 //
 // An id is a function of the parent, the step, the seed and the salt. So no id is made twice as long as those
 // of a state that were made with its run's salt were made in earlier steps. A run keeps a salt only if it

@@ -1,4 +1,4 @@
-// What a user says of a file of agents that was not made for the model. See docs/files.md.
+// What a user says of a file of agents that was not made for the model. See docs/import.md.
 #pragma once
 
 #include <halo/geometry.hpp>
