@@ -49,4 +49,14 @@ The mended text has had no second fresh reader.
 So a reader of one topic has a third to a half as much to read, but the whole is only a little shorter. [promise-sources.md](promise-sources.md) has the history that left promises.md.
 
 What had gone stale: files.md said that readers load a run's code, which P77 denies. commands.md said that every processor runs the same instructions, which lanes ended, and left writes to globals to the user,
-though they now fail the run. promises.md named 37 checks that are not in `tests/`, and gave P76 to P83 none by number. A test now looks up each name on that page.
+though they now fail the run. promises.md had 37 names of checks that `tests/` lacks or has renamed, and gave P76 to P83 none by number. A test now looks up each name on that page.
+
+## Figures of earlier commits
+
+These left the manual, or lost their commits there.
+
+- substances.md: the tables of accuracy were of 869610c. At e8c394ef `halo observe bench/models/oxygen_ball.cpp` and `solver_test` give the same digits; the converged column was not made again.
+- At 6705fc0 a cycle took 11 to 16 ns a voxel on one core, or 24 to 52 with `fixed` or `relative_diffusion`. The counts of cycles are of 95c7100, and were not made again.
+- With 8 million voxels, 8 nodes on one machine were 4.4 to 5.0 times as fast as one at dd3347c, and 3.9 times in a draft of 3a68d03.
+- validation.md: the monolayer is of 0a39aaa and the spheroid of 661ab4e, both from before [the vectoriser went](bugs/w1-no-vectoriser.md), which made steps slower.
+- Saves cost 6 to 10% on real machines at e77b436, and an open live page 1% at c100565.
