@@ -6,12 +6,15 @@ namespace halo {
 namespace {
 
 constexpr size_t record_bytes = 16 << 10;
-/// Small enough to stay in the cache. A connection that carries little never touches most of it.
+/// Small enough to stay in the cache.
 constexpr size_t batch_bytes = 16 * record_bytes;
+/// The input buffer doubles whenever a read fills it, up to a batch. Most of a coordinator's thousands of
+/// connections carry only heartbeats, and on huge pages even untouched bytes take memory.
+constexpr size_t first_input_bytes = 4 << 10;
 
 }  // namespace
 
-TlsRecords::TlsRecords(SSL* session) : session_(session, SSL_free), input_(batch_bytes) {
+TlsRecords::TlsRecords(SSL* session) : session_(session, SSL_free), input_(first_input_bytes) {
   SSL_up_ref(session);
   BIO* bio = BIO_new(buffers_as_bio());
   HALO_CHECK(bio != nullptr);
@@ -82,7 +85,11 @@ void TlsRecords::seal_record(ByteView plain) {
 size_t TlsRecords::open(std::span<std::byte> into) {
   size_t count = 0;
   if (SSL_read_ex(session_.get(), into.data(), into.size(), &count) == 1) return count;
-  if (SSL_want_read(session_.get()) && unread_.empty()) return 0;
+  if (SSL_want_read(session_.get()) && unread_.empty()) {
+    const bool was_full = std::exchange(unread_, {}).data() == input_.data() + input_.size();
+    if (was_full && input_.size() < batch_bytes) input_ = Bytes(2 * input_.size());
+    return 0;
+  }
   ERR_clear_error();
   throw Corrupt("it sent something that does not decrypt");
 }
