@@ -7,10 +7,8 @@ a calm stretch shows how much of it is the machine's noise, and the time between
 """
 
 import argparse
-import contextlib
 import json
 import os
-import random
 import subprocess
 import tempfile
 import time
@@ -19,6 +17,7 @@ from itertools import pairwise
 from pathlib import Path
 
 from benchmark import HALO, ROOT, halo, require
+from local_cluster import LocalCluster
 
 CALM_STEPS = 40
 STEPS_AFTER = 20  # that count as part of a change
@@ -27,24 +26,7 @@ FAIR_SHARE = 0.7  # of the mean node's agents: a newcomer that has so many has j
 Progress = list[tuple[float, int]]  # when each new step was first seen
 
 
-class Cluster(contextlib.ExitStack):
-    def __init__(self, folder: Path, size: int):
-        super().__init__()
-        self.folder, self.file = folder, f"--cluster={folder}/cluster.toml"
-        network = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
-        self.addresses = [f"{network}.{1 + node}:7400" for node in range(size)]
-        halo("cluster", "init", *self.addresses, "--out", folder / "cluster.toml")
-
-    def start(self, node: int) -> None:
-        name = f"n{node}"
-        options = [f"--data={self.folder / name}", f"--address={self.addresses[node]}", "--threads=1"]
-        log = self.enter_context((self.folder / f"{name}.log").open("w"))
-        command = [HALO, "node", self.file, f"--name={name}", f"--machine={name}", *options]
-        self.callback(self.enter_context(subprocess.Popen(command, stdout=log, stderr=log)).kill)
-
-    def status(self) -> dict:
-        return json.loads(halo("status", self.file, "--json"))
-
+class Cluster(LocalCluster):
     def follow(self, until: Callable[[dict], bool], more_steps: int) -> Progress:
         progress, last_step = [], None
         while last_step is None or progress[-1][1] < last_step:
