@@ -19,14 +19,13 @@ namespace {
 constexpr size_t max_manifest_bytes = size_t{64} << 20;
 constexpr int zstd_level = 1;
 
-checkpoint_wire::Shard to_wire(const Shard& shard) {
-  checkpoint_wire::Shard wire;
+/// Overwrites `wire`, and uses its memory again.
+void write_shard(const Shard& shard, checkpoint_wire::Shard& wire) {
   wire.set_name(shard.name);
   wire.set_bytes(shard.bytes);
   wire.set_index_checksum(shard.index_checksum);
   *wire.mutable_box() = checkpoint_wire::to_wire(shard.box);
-  wire.mutable_replicas()->Add(shard.replicas.begin(), shard.replicas.end());
-  return wire;
+  wire.mutable_replicas()->Assign(shard.replicas.begin(), shard.replicas.end());
 }
 
 Shard shard_in(const checkpoint_wire::Shard& wire) {
@@ -67,11 +66,20 @@ Bytes Manifest::serialise() const {
   wire.set_run(id.run);
   wire.set_step(id.step);
   wire.set_epoch(id.epoch);
-  wire.set_is_recording(id.is_recording);
   wire.set_agents(agents);
   *wire.mutable_digest() = checkpoint_wire::to_wire(digest);
-  for (const Shard& shard : shards) *wire.add_shards() = to_wire(shard);
-  const std::string plain = wire.SerializeAsString();
+  std::string plain = wire.SerializeAsString();
+  // Concatenated messages parse as one. So the shards go one at a time, in the order of the fields' numbers,
+  // and tens of thousands of them need no message each.
+  checkpoint_wire::Manifest part;
+  part.add_shards();
+  for (const Shard& shard : shards) {
+    write_shard(shard, *part.mutable_shards(0));
+    part.AppendToString(&plain);
+  }
+  part.clear_shards();
+  part.set_is_recording(id.is_recording);
+  part.AppendToString(&plain);
 
   Bytes out(ZSTD_compressBound(plain.size()));
   const size_t size = ZSTD_compress(out.data(), out.size(), plain.data(), plain.size(), zstd_level);
@@ -104,7 +112,11 @@ Manifest Manifest::parse(ByteView bytes) {
   return manifest;
 }
 
-Bytes serialise(const Shard& shard) { return bytes_of(to_wire(shard).SerializeAsString()); }
+Bytes serialise(const Shard& shard) {
+  checkpoint_wire::Shard wire;
+  write_shard(shard, wire);
+  return bytes_of(wire.SerializeAsString());
+}
 
 Shard parse_shard(ByteView bytes) {
   checkpoint_wire::Shard wire;
