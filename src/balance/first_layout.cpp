@@ -93,22 +93,39 @@ Box worth_cutting(const Domain& domain, const Box& populated, size_t nodes) {
 }
 
 /// The place on one axis of `box` below which a `share` of the loads' bytes lie, or of the box if they have
-/// none. It is found by halving, which is as fine as a double, however small a part of the box the loads
-/// fill.
-double place_of_share(const Box& box, size_t axis, Loads loads, double share) {
+/// none. As in quickselect, the loads' faces narrow a range until none is inside it. The bytes are then even
+/// over that range, however small a part of the box it is.
+double place_of_share(const Box& box, size_t axis, const Loads& loads, double share) {
+  struct Stretch {
+    double low, high, bytes;
+  };
   double low = box.low[axis], high = box.high[axis], wanted = share * total(loads, &Load::bytes);
   if (!(wanted > 0)) return std::lerp(low, high, share);
-  for (double middle = 0; (middle = std::midpoint(low, high)) > low && middle < high;) {
-    double below = 0;
-    for (const Load& load : loads)
-      below += load.bytes * std::clamp((middle - load.box.low[axis]) / load.box.size()[axis], 0.0, 1.0);
-    (below < wanted ? low : high) = middle;
-    std::erase_if(loads, [&](const Load& load) {
-      if (load.box.high[axis] <= low) wanted -= load.bytes;
-      return load.box.high[axis] <= low || load.box.low[axis] >= high;
+  std::vector<Stretch> stretches;
+  stretches.reserve(loads.size());
+  for (const Load& load : loads) stretches.push_back({load.box.low[axis], load.box.high[axis], load.bytes});
+  const auto bytes_below = [&](double place) {
+    double bytes = 0;
+    for (const Stretch& one : stretches)
+      bytes += one.bytes * std::clamp((place - one.low) / (one.high - one.low), 0.0, 1.0);
+    return bytes;
+  };
+  const auto has_face_inside = [&](const Stretch& one) { return one.low > low || one.high < high; };
+  while (true) {
+    std::erase_if(stretches, [&](const Stretch& one) {
+      if (one.high <= low) wanted -= one.bytes;
+      return one.high <= low || one.low >= high;
     });
+    auto pivot =
+        std::find_if(stretches.begin() + std::ssize(stretches) / 2, stretches.end(), has_face_inside);
+    if (pivot == stretches.end()) pivot = std::ranges::find_if(stretches, has_face_inside);
+    if (pivot == stretches.end()) break;
+    const double face = pivot->low > low ? pivot->low : pivot->high;
+    (bytes_below(face) < wanted ? low : high) = face;
   }
-  return high;
+  const double before = bytes_below(low), within = bytes_below(high) - before;
+  const double place = within > 0 ? std::lerp(low, high, (wanted - before) / within) : high;
+  return std::clamp(place, std::nextafter(low, high), high);
 }
 
 /// Whether a box has next to no extent on an axis. Its agents may then all be on its lower face.
