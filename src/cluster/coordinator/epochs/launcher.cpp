@@ -430,6 +430,7 @@ bool Launcher::bring_within_reach(const RunMetadata& run, const StoredState* una
                                   const WorkerSet& worker_set, Source& source, Verdict& verdict) {
   if (!source.manifest || chooser_.has_broken_link(worker_set)) return true;
   relay_.shun(blame_.few_damaging_nodes());
+  if (relay_.reaches_all()) return true;
   const Manifest newest = *source.manifest;
   const auto is_within_reach = [&](Manifest& state) { return relay_.narrow(state, worker_set); };
   if (is_within_reach(*source.manifest)) return true;

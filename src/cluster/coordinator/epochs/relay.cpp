@@ -20,11 +20,9 @@ MemberSet Relay::out_of_reach(const WorkerSet& worker_set) {
 }
 
 bool Relay::narrow(Manifest& state, const WorkerSet& worker_set) {
-  if (links_.is_any_broken() || !damaging_nodes_.empty()) {
-    const MemberSet far = out_of_reach(worker_set);
-    for (Shard& shard : state.shards)
-      std::erase_if(shard.replicas, [&](const std::string& name) { return is_in(far, name); });
-  }
+  const MemberSet far = out_of_reach(worker_set);
+  for (Shard& shard : state.shards)
+    std::erase_if(shard.replicas, [&](const std::string& name) { return is_in(far, name); });
   return std::ranges::none_of(state.shards, [](const Shard& shard) { return shard.replicas.empty(); });
 }
 

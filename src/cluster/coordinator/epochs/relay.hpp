@@ -22,6 +22,8 @@ class Relay {
         changed_(std::move(changed)) {}
 
   void shun(std::set<std::string> damaging_nodes) { damaging_nodes_ = std::move(damaging_nodes); }
+  /// Whether every replica is within reach, as is usual.
+  bool reaches_all() { return !links_.is_any_broken() && damaging_nodes_.empty(); }
   /// Takes the replicas that are out of reach off the shards, and returns whether each still has one.
   bool narrow(Manifest& state, const WorkerSet& worker_set);
   /// Copies some of the shards that are out of reach, unless it is doing so or has just failed.
