@@ -9,32 +9,14 @@ namespace {
 
 constexpr uint32_t current_version = 1;
 
-template <class Message>
-Bytes seal_in(Message* (Envelope::*field)(), Message& message) {
-  Envelope envelope;
+}  // namespace
+
+Bytes seal_envelope(Envelope envelope) {
   envelope.set_version(current_version);
-  (envelope.*field)()->Swap(&message);
   Bytes bytes(envelope.ByteSizeLong());
   envelope.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(bytes.data()));
   return bytes;
 }
-
-}  // namespace
-
-Bytes seal(Heartbeat message) { return seal_in(&Envelope::mutable_heartbeat, message); }
-Bytes seal(HeartbeatReply message) { return seal_in(&Envelope::mutable_heartbeat_reply, message); }
-Bytes seal(Begin message) { return seal_in(&Envelope::mutable_begin, message); }
-Bytes seal(Plan message) { return seal_in(&Envelope::mutable_plan, message); }
-Bytes seal(Report message) { return seal_in(&Envelope::mutable_report, message); }
-Bytes seal(Probe message) { return seal_in(&Envelope::mutable_probe, message); }
-Bytes seal(Directions message) { return seal_in(&Envelope::mutable_directions, message); }
-Bytes seal(LoadTrial message) { return seal_in(&Envelope::mutable_load_trial, message); }
-Bytes seal(Request message) { return seal_in(&Envelope::mutable_request, message); }
-Bytes seal(Response message) { return seal_in(&Envelope::mutable_response, message); }
-Bytes seal(StoreMetadataFile message) { return seal_in(&Envelope::mutable_store_metadata_file, message); }
-Bytes seal(FetchMetadataFile message) { return seal_in(&Envelope::mutable_fetch_metadata_file, message); }
-Bytes seal(FetchManifest message) { return seal_in(&Envelope::mutable_fetch_manifest, message); }
-Bytes seal(MetadataFile message) { return seal_in(&Envelope::mutable_metadata_file, message); }
 
 void broadcast(Network& network, const MetadataFile& metadata_file, std::span<const Address> nodes) {
   const size_t share = (nodes.size() + fan_out - 1) / fan_out;

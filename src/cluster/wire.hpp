@@ -3,6 +3,7 @@
 
 #include <span>
 #include <string>
+#include <tuple>
 
 #include "checkpoint/placement.hpp"
 #include "cluster/wire.pb.h"
@@ -10,20 +11,20 @@
 
 namespace halo::wire {
 
-Bytes seal(Heartbeat message);
-Bytes seal(HeartbeatReply message);
-Bytes seal(Begin message);
-Bytes seal(Plan message);
-Bytes seal(Report message);
-Bytes seal(Probe message);
-Bytes seal(Directions message);
-Bytes seal(LoadTrial message);
-Bytes seal(Request message);
-Bytes seal(Response message);
-Bytes seal(StoreMetadataFile message);
-Bytes seal(FetchMetadataFile message);
-Bytes seal(FetchManifest message);
-Bytes seal(MetadataFile message);
+Bytes seal_envelope(Envelope envelope);
+
+template <class Message>
+Bytes seal(Message message) {
+  using E = Envelope;
+  constexpr auto fields =
+      std::make_tuple(&E::mutable_heartbeat, &E::mutable_heartbeat_reply, &E::mutable_begin, &E::mutable_plan,
+                      &E::mutable_report, &E::mutable_probe, &E::mutable_directions, &E::mutable_load_trial,
+                      &E::mutable_request, &E::mutable_response, &E::mutable_store_metadata_file,
+                      &E::mutable_fetch_metadata_file, &E::mutable_fetch_manifest, &E::mutable_metadata_file);
+  Envelope envelope;
+  (envelope.*std::get<Message* (E::*)()>(fields))()->Swap(&message);
+  return seal_envelope(std::move(envelope));
+}
 
 template <class Message>
 void send(Network& network, const Address& to, Message message) {
