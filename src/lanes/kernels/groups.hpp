@@ -41,7 +41,8 @@ HWY_INLINE void prefetch_linked(const BatchTransfer& batch, const Cell* link_wor
   for (size_t link = std::min(batch.link_words, most_links); link-- != 0;) {
     for (size_t lane = width; lane != 0;) {
       const Words word = get(link_words[link], lane -= part);
-      const Words beyond = hn::Set(words, detail::batch_agents - 1) - hn::Min(word - now, word - next);
+      const Words ahead = hn::Min(word - now, word - next);  // its sign is set for a slot before both
+      const Words beyond = (hn::Set(words, detail::batch_agents - 1) - ahead) | ahead;
       far = far << part | signs_of(hn::AndNot(word | (word + word), beyond));
     }
   }
