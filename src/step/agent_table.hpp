@@ -37,6 +37,12 @@ class AgentTable : public SlotTable {
   /// Removes all agents, and frees their memory. Nobody else may be reading the table.
   void clear();
 
+  std::span<const detail::LinkWord> links() const { return layout_.links; }
+  uint32_t link_word(size_t index, size_t link) const {
+    const size_t lane = index % detail::group_slots;
+    return reinterpret_cast<const uint32_t*>(
+        private_.links.row(index - lane))[link * detail::group_slots + lane];
+  }
   /// Replaces the slot of each link of the agents from `first` on by change(index, word, kind, slot). For
   /// no_slot the link is forgotten, and the rule that next follows it searches by the id.
   void change_links(size_t first, const auto& change) {

@@ -18,9 +18,9 @@ class Sorter {
   /// Call it before a table that is to be sorted takes its arrivals. They may get a page that another block's
   /// sort has just given back, and links that still lead there are not to them.
   void note_linkable(const AgentTable& table) { renumberings_[table.kind()].linkable = table.size(); }
-  /// Closes up the vacant slots of these kinds, and puts their agents in order of place. The whole node must
-  /// do that in this state, and nobody else may be reading the block. If it `brings_home`, they get slots of
-  /// this thread's home.
+  /// Closes up the vacant slots of these kinds, and puts their agents in order of place and of links. The
+  /// whole node must do that in this state, and nobody else may be reading the block. If it `brings_home`,
+  /// they get slots of this thread's home.
   void sort(SlotStore::Access& access, Search& search, Block& block, uint64_t state, const SortedKinds& kinds,
             bool brings_home);
   /// Copies into a new block the agents in its box of one that it replaces, in their order, and their share

@@ -5,6 +5,7 @@
 
 #include "model/load.hpp"
 #include "step/between_steps.hpp"
+#include "step/link_order.hpp"
 
 namespace halo {
 namespace {
@@ -82,6 +83,40 @@ TEST(Sorting, EveryByteOfAnAgentFollowsItToAnyIndex) {
   }
   check(table, 0, 261,
         [&](const Placement& placement) { table.reorder(access.columns(segment, 0), placement); });
+}
+
+TEST(Sorting, LinkedAgentsComeTogetherAndThoseWithoutTheLinkEndTheirPage) {
+  constexpr uint32_t segment = 1, chains = 8, length = 64, count = chains * length;
+  const ModelPtr model = load_model(HALO_BUILD_DIR "/lib/halo/models/cortex.so", {{"scale", "0.01"}});
+  const StepRules rules(model, {}, 0, 1, 1000);
+  SlotStore::Access access(*rules.store, 0);
+  AgentTable table(rules, segment);
+  const Bytes record(table.format.record_bytes, std::byte{});
+  while (table.size() <= count) table.append(access, 0, {1, table.size()}, {1, 1, 1}, record.data());
+  ASSERT_EQ(table.links()[0].kinds[0], segment);
+  const auto link = [&](size_t index, size_t word, Slot to) {
+    table.page_columns(access.columns(segment, 0), index / page_slots)
+        .links[detail::grouped_index(index % page_slots, word, table.links().size())] = to;
+  };
+  for (uint32_t index = 0; index + chains < count; ++index) link(index, 0, table.slot(index + chains));
+  // Neither a vacant slot nor one of another table may get into the order.
+  table.remove(count);
+  const Slot outward = access.take_page(segment);
+  for (uint32_t index = 0; index < count; ++index)
+    link(index, 1, index % 2 == 0 ? table.slot(count) : outward);
+
+  SlotIndices indices;
+  indices.learn(table);
+  std::vector<uint32_t> by_place(count);
+  std::iota(by_place.begin(), by_place.end(), 0);
+  std::vector order = by_place;
+  order_by_links(table, indices, order);
+  EXPECT_TRUE(std::ranges::is_permutation(order, by_place));
+  constexpr uint32_t in_page = page_slots / length;
+  for (uint32_t place = 0; place < count; ++place) {
+    EXPECT_EQ(order[place] % chains / in_page, place / page_slots);
+    EXPECT_EQ(order[place] + chains >= count, place % page_slots + in_page >= page_slots);
+  }
 }
 
 }  // namespace
