@@ -52,7 +52,9 @@ class StaleStore final : public Store {
     store_.list(prefix,
                 [this, prefix, reply](const std::optional<Listing>& now) { reply(seen_[prefix] = now); });
   }
-  void commit(Transaction change, Reply<Outcome> reply) override { store_.commit(change, reply); }
+  void commit(Transaction change, Reply<Outcome> reply) override {
+    if (!std::exchange(loses_next_commit, false)) store_.commit(change, reply);
+  }
   void grant(Duration time, Reply<LeaseId> reply) override { store_.grant(time, reply); }
   void renew(LeaseId lease, Reply<bool> reply) override { store_.renew(lease, reply); }
   void revoke(LeaseId lease, Reply<bool> reply) override { store_.revoke(lease, reply); }
@@ -60,11 +62,33 @@ class StaleStore final : public Store {
     return store_.watch(prefix, changed);
   }
 
+  bool loses_next_commit = false;
+
  private:
   Loop& loop_;
   Store& store_;
   std::map<std::string, std::optional<Listing>> seen_;
 };
+
+TEST(Registry, ACommitThatTheStoreHasLostIsSentAgainBeforeItsTimeOut) {
+  sim::SimWorld world(1);
+  sim::Process& process = world.add_client("coordinator").process();
+  wire::Term term;
+  term.set_revision(world.newest_store().state().commit({.puts = {{coordinator_key, "somebody"}}}).revision);
+  CheckpointStore checkpoint_store(process.loop(), process.network(), nullptr, {});
+  ModelCache models(nullptr);
+  const std::string no_fault;
+  const Services services{"coordinator",    process.loop(), process.network(),
+                          checkpoint_store, models,         no_fault};
+  FixedKeeper keeper(process.loop(), process.store());
+  StaleStore store(process.loop(), process.store());
+  Registry registry(services, {store, keeper, term, ""}, [] {});
+  ASSERT_TRUE(world.run_until([&] { return registry.idle(); }, 10s));
+  store.loses_next_commit = true;
+  registry.change([](Metadata& metadata) { metadata.set_epoch(1); });
+  ASSERT_TRUE(world.run_until([&] { return registry.idle(); }, 2s));
+  EXPECT_EQ(registry.metadata().epoch(), 1);
+}
 
 TEST(Registry, AStaleReadOfTheStoreDoesNotConfirmADeposedCoordinator) {
   sim::SimWorld world(1);

@@ -9,6 +9,7 @@ namespace {
 
 /// From the first failure. An attempt to persist takes 10 s, so this allows three.
 constexpr Duration longest_unpersisted = 15s;
+constexpr Duration resend_commit_period = 1s;
 
 /// Why the next coordinator would not get the metadata from this value. Empty if it would.
 std::string why_unreadable(const std::string& value) {
@@ -146,19 +147,23 @@ bool Registry::grow(const Edit& edit, std::function<void()> done, size_t spare_b
   return true;
 }
 
+/// etcd never answers a proposal that it passed to a dead leader. So a commit is sent again until some
+/// attempt ends. Its conditions let only one be applied.
 void Registry::commit() {
   if (!has_read_) return;
-  leadership_->store.commit(change_->transaction,
-                            lifetime_.guard([this](std::optional<Store::Outcome> outcome) {
-                              if (!outcome) {
-                                note_unpersisted();
-                                return retry(&Registry::commit);
-                              }
-                              unpersisted_since_.reset();
-                              if (!outcome->applied) return find_out();
-                              log_.applied(change_->transaction, change_->plain, outcome->revision);
-                              persist();
-                            }));
+  const auto ended = [this](std::optional<Store::Outcome> outcome) {
+    attempts_.cancel();
+    if (!outcome) {
+      note_unpersisted();
+      return retry(&Registry::commit);
+    }
+    unpersisted_since_.reset();
+    if (!outcome->applied) return find_out();
+    log_.applied(change_->transaction, change_->plain, outcome->revision);
+    persist();
+  };
+  services_.loop.after(resend_commit_period, lifetime_.guard(attempts_.guard([this] { commit(); })));
+  leadership_->store.commit(change_->transaction, lifetime_.guard(attempts_.guard(ended)));
 }
 
 /// A refusal may only mean that an earlier attempt, whose answer was lost, has been applied.

@@ -116,6 +116,7 @@ class Registry {
   bool deposed_ = false;
   uint64_t looks_wanted_ = 0;
   uint64_t looks_ended_ = 0;
+  Lifetime attempts_;  ///< at the present commit
   Lifetime lifetime_;
 };
 
