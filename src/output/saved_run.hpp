@@ -52,6 +52,8 @@ class SavedRun {
   /// What to tell a user, after a failure to read a save.
   void set_remedy(std::string remedy) { remedy_ = std::move(remedy); }
   const std::string& remedy() const { return remedy_; }
+  /// The run as it is now. Null if there is no way to tell.
+  std::shared_ptr<SavedRun> reopen() const { return reopen_ ? reopen_() : nullptr; }
   /// The run as it is now, if it no longer lists one of `log_segments`. Otherwise null.
   std::shared_ptr<SavedRun> reopen_without(std::span<const Shard> log_segments) const;
   /// The plug-in with its description: see model/description.hpp.

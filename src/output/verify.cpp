@@ -26,31 +26,70 @@ Verdict judge(const SavedRun& run, std::vector<Shard> shards, const CheckResult&
   return verdict;
 }
 
+bool lists_copy(std::span<const Shard> shards, const CopyFault& copy) {
+  const auto shard = std::ranges::find(shards, copy.shard, &Shard::name);
+  return shard == shards.end() || std::ranges::count(shard->replicas, copy.replica) > 0;
+}
+
+struct Reading {
+  Verdict verdict;
+  CheckResult check;
+};
+
+/// Reads every copy of the shards that `shards_of` finds in the run. A node that does not answer may have
+/// been drained meanwhile. If that is all that is wrong, the copies are read again where they are now.
+Reading read_copies(SavedRun& run, const std::function<std::vector<Shard>(SavedRun&)>& shards_of,
+                    uint32_t copies) {
+  const std::vector<Shard> shards = shards_of(run);
+  Reading reading{.check = run.verify(shards)};
+  reading.verdict = judge(run, shards, reading.check, copies);
+  const std::vector<CopyFault>& faults = reading.check.faults;
+  const auto is_silent = [](const CopyFault& fault) { return fault.kind == CopyFault::Kind::silent; };
+  if (!run.is_on_cluster() || faults.empty() || !std::ranges::all_of(faults, is_silent)) return reading;
+  try {
+    const std::shared_ptr<SavedRun> later = run.reopen();
+    if (later && !std::ranges::all_of(faults, std::bind_front(lists_copy, shards_of(*later))))
+      return read_copies(*later, shards_of, copies);
+  } catch (const std::runtime_error& error) {
+    reading.verdict.problems.push_back(fmt::format("its copies may have moved, but {}", error.what()));
+  }
+  return reading;
+}
+
 }  // namespace
 
 Verdict verify_blobs(SavedRun& run, uint32_t copies) {
   const uint64_t events = events_in(run.metadata().history());
-  for (std::shared_ptr<SavedRun> later;;) {
-    SavedRun& source = later ? *later : run;
-    // Log segments that the run has added meanwhile could be merged in turn, with no end.
+  // Log segments that the run has added meanwhile could be merged in turn, with no end.
+  const auto log_segments_of = [events](SavedRun& source) {
     const auto& listed = source.metadata().history().log_segments();
     const auto last = std::ranges::lower_bound(listed, events, {}, &History::LogSegment::end);
     std::vector<Shard> log_segments = source.files().log_segments;
     if (last != listed.end()) log_segments.resize(last - listed.begin() + 1);
-    std::vector<Shard> blobs = log_segments;
+    return log_segments;
+  };
+  const auto blobs_of = [&](SavedRun& source) {
+    std::vector<Shard> blobs = log_segments_of(source);
     blobs.push_back(source.files().model);
-    Verdict verdict = judge(source, blobs, source.verify(blobs), copies);
-    later = verdict.problems.empty() ? nullptr : run.reopen_without(log_segments);
+    return blobs;
+  };
+  for (std::shared_ptr<SavedRun> later;;) {
+    SavedRun& source = later ? *later : run;
+    Verdict verdict = read_copies(source, blobs_of, copies).verdict;
+    later = verdict.problems.empty() ? nullptr : run.reopen_without(log_segments_of(source));
     if (!later) return verdict;
   }
 }
 
 Verdict verify_state(SavedRun& run, const Manifest& state, uint32_t copies) {
-  const CheckResult check = run.verify(state.shards);
-  Verdict verdict = judge(run, state.shards, check, copies);
+  const auto shards_of = [&](SavedRun& source) {
+    return &source == &run ? state.shards : source.listing(state.id).manifest.shards;
+  };
+  const auto blobs_of = [&](SavedRun& source) { return source.listing(state.id).blobs; };
+  auto [verdict, check] = read_copies(run, shards_of, copies);
   verdict.state = &state;
-  if (const std::vector<Shard>& blobs = run.listing(state.id).blobs; !blobs.empty())
-    std::ranges::copy(judge(run, blobs, run.verify(blobs), copies).problems,
+  if (!blobs_of(run).empty())
+    std::ranges::copy(read_copies(run, blobs_of, copies).verdict.problems,
                       std::back_inserter(verdict.problems));
   if (verdict.intact && (check.digest != state.digest || check.agents != state.agents)) {
     verdict.intact = false;

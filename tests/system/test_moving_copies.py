@@ -1,13 +1,17 @@
 """A reader finds its step although the copies move, or says what brings it back."""
 
 import contextlib
+import fcntl
+import os
 import signal
+import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
 from cluster import ENDLESS
-from harness import Scenario, halo, run, wait_until
+from harness import HALO, Scenario, halo, run, wait_until
 
 LARGE = "side=72"  # more than a reader asks for at once
 
@@ -68,6 +72,23 @@ def test_so_does_one_whose_step_the_run_has_passed(make_cluster, tmp_path):
         replace_all_machines(cluster)
         reader.popen.send_signal(signal.SIGCONT)
         reader.finish()
+
+
+@pytest.mark.long
+def test_so_does_verify(make_cluster):
+    """A full pipe holds it up between two steps, when it has already been told where the last one lies."""
+    cluster = start(make_cluster(3))
+    cluster.submit(Scenario("spheres", 2, "side=6"), "--keep=1", "--watch")
+    outlet, inlet = os.pipe()
+    os.write(inlet, b"\n" * fcntl.fcntl(inlet, fcntl.F_GETPIPE_SZ))
+    words = [*cluster.network.client_prefix, HALO, "verify", cluster.file]
+    with subprocess.Popen(words, stdout=inlet, stderr=inlet) as verify, open(outlet) as output:
+        os.close(inlet)
+        wait_until(lambda: "pipe_write" in Path(f"/proc/{verify.pid}/wchan").read_text(), "its first verdict")
+        replace_all_machines(cluster)
+        verdicts = output.read().strip()
+    assert verify.returncode == 0, verdicts
+    assert verdicts.count("sound copies: 2") == 2
 
 
 def test_an_archive_that_failed_can_be_repeated(run_dir, tmp_path):
