@@ -142,17 +142,27 @@ def test_restarted_etcd_members_rejoin_as_learners(make_cluster):
     cluster.finish()
 
 
-def test_busy_node_on_one_core_is_not_taken_for_dead(make_cluster):
+@pytest.mark.parametrize("is_needed", [True, False], ids=["needed", "dispensable"])
+def test_busy_node_on_one_core_is_not_taken_for_dead(make_cluster, is_needed):
+    """It steps on if the copies need it. Otherwise it may lose its region, but only for being slow."""
     cluster = make_cluster(3)
     one_core = ["taskset", "--cpu-list", str(max(os.sched_getaffinity(0)))]
     cluster.nodes[0].wrapper = one_core
-    cluster.begin(Scenario("spheres", ENDLESS, "side=30"), "--balance=off")
+    copies = 3 if is_needed else 2
+    cluster.begin(Scenario("spheres", ENDLESS, "side=30"), "--balance=off", f"--copies={copies}")
+
+    def is_in_service(node):
+        is_too_slow = node["name"] == cluster.nodes[0].name and "so slow" in node.get("reason", "")
+        return node["state"] == "STEPPING" or (is_too_slow and not is_needed)
+
     with contextlib.ExitStack() as rivals:
         for _ in range(6):
             rivals.enter_context(Process("-c", "while :; do :; done", program="sh", prefix=one_core))
-        cluster.goes_on(cluster.nodes)
-        cluster.goes_on(cluster.nodes)
+        for _ in range(2):
+            wait_until(lambda: sum(map(is_in_service, cluster.status()["nodes"])) == 3, "all three to serve")
+            cluster.goes_on()
     assert not cluster.heard("recovery")
+    assert not cluster.logged("is dropped")
     cluster.finish()
 
 
