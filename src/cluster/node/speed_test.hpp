@@ -14,16 +14,20 @@ class SpeedTest {
   /// Does nothing if that test has begun already.
   void begin(uint64_t id) {
     if (std::exchange(begun_, id) == id) return;
+    const Duration began = loop_.now();
+    const auto slices_done = std::make_shared<int>(0);
     // Each round needs the last, so all processors take about four cycles for it: 50 ms at 3.2 GHz.
-    const auto work = [id, rounds = rounds_] {
+    const auto work = [&loop = loop_, id, began, slices_done, rounds = rounds_] {
       uint64_t value = id;
-      for (uint64_t round = 0; round < rounds; ++round) value = value * value + round;
-      [[maybe_unused]] const volatile uint64_t result = value;
+      do {
+        for (uint64_t round = 0; round < rounds / slices; ++round) value = value * value + round;
+        [[maybe_unused]] const volatile uint64_t result = value;
+      } while (++*slices_done < slices && (rounds == 0 || loop.now() - began < longest_test));
     };
-    loop_.background(work, lifetime_.guard([this, id, began = loop_.now()] {
+    loop_.background(work, lifetime_.guard([this, id, began, slices_done] {
       if (id != begun_) return;
       ended_ = id;
-      seconds_ = seconds_of(loop_.now() - began);
+      seconds_ = seconds_of(loop_.now() - began) * slices / *slices_done;
       finished_();
     }));
   }
@@ -34,6 +38,10 @@ class SpeedTest {
   }
 
  private:
+  /// The whole run waits for a slow node, so its time is judged from the slices that it has done by then.
+  static constexpr Duration longest_test = std::chrono::milliseconds(350);
+  static constexpr int slices = 50;
+
   Loop& loop_;
   uint64_t rounds_;
   std::function<void()> finished_;
