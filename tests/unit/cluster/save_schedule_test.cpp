@@ -52,6 +52,23 @@ TEST(SaveSchedule, AfterAFaultTheFirstSaveComesSoonAndThenTheIntervalIsYoungs) {
   EXPECT_EQ(calm, ends_of_saves(6));
 }
 
+TEST(SaveSchedule, FaultsWithNoSaveBetweenThemBringTheNextAfterOneCostOfWork) {
+  const std::vector<double> ends = ends_of_saves(6, {.faults = 4, .seconds = 0, .is_fresh = true});
+  EXPECT_NEAR(ends[0], (1 + 1) * 6, 1);
+  for (size_t save = 1; save < ends.size(); ++save) EXPECT_GE(ends[save] - ends[save - 1], 2 * 6 - 0.01);
+}
+
+TEST(SaveCost, UntilThereIsASampleASaveIsAsLargeAsTheOneThatWasRestored) {
+  SaveCost cost({{.threads = 1}}, 2, /*on_one_machine=*/false);
+  cost.set_restored_bytes(150'000);
+  wire::StepSum sum;
+  for (const uint64_t growth : {1, 2}) {
+    sum.set_memory_bytes(growth * 1'000'000);
+    cost.note(sum);
+    EXPECT_NEAR(cost.bytes(), growth * 150'000, 1);
+  }
+}
+
 TEST(SaveSchedule, WhatSavesWereFoundToCostOutlivesTheEpoch) {
   SaveSchedule before(long_run(), 0);
   before.reached(0s, 6);

@@ -1,7 +1,5 @@
 #include "cluster/coordinator/epochs/save_cost.hpp"
 
-#include "cluster/memory.hpp"
-
 namespace halo {
 namespace {
 
@@ -32,6 +30,8 @@ void SaveCost::set_nodes(const std::vector<Capacity>& nodes, uint32_t copies, bo
 
 void SaveCost::note(const wire::StepSum& sum) {
   memory_bytes_ = static_cast<double>(sum.memory_bytes());
+  if (restored_bytes_ > 0)
+    unsampled_share_ = std::min(unsampled_share_, std::exchange(restored_bytes_, 0) / (memory_bytes_ + 1));
   if (const auto sampled = static_cast<double>(sum.sampled_memory_bytes()); sampled > 0) {
     const double kept = 1 - sampled / (sampled + remembered_share * memory_bytes_);
     samples_ = {kept * samples_.memory_bytes + sampled,
@@ -47,7 +47,7 @@ void SaveCost::note(const wire::StepSum& sum) {
 
 double SaveCost::bytes() const {
   const bool sampled = samples_.memory_bytes > 0;
-  return memory_bytes_ * (sampled ? samples_.bytes / samples_.memory_bytes : chunk_bytes_per_state_byte);
+  return memory_bytes_ * (sampled ? samples_.bytes / samples_.memory_bytes : unsampled_share_);
 }
 
 double SaveCost::forecast_seconds() const {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "cluster/coordinator/epochs/launch.hpp"
+#include "cluster/memory.hpp"
 #include "cluster/wire.pb.h"
 
 namespace halo {
@@ -15,6 +16,8 @@ class SaveCost {
 
   void set_nodes(const std::vector<Capacity>& nodes, uint32_t copies, bool on_one_machine);
 
+  /// The first state was saved in so many bytes, which stands in for a sample until there is one.
+  void set_restored_bytes(uint64_t bytes) { restored_bytes_ = static_cast<double>(bytes); }
   /// Takes each step's sum.
   void note(const wire::StepSum& sum);
 
@@ -40,6 +43,8 @@ class SaveCost {
   double nodes_ = 0, threads_ = 0;
   double seconds_to_move_byte_ = 0;
   double memory_bytes_ = 0;
+  double restored_bytes_ = 0;                            ///< until the first step's sum
+  double unsampled_share_ = chunk_bytes_per_state_byte;  ///< of the memory, that a save takes
   Samples samples_;
   Times usual_;
   std::optional<Times> while_saving_;

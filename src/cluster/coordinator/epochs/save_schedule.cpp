@@ -10,8 +10,10 @@ namespace {
 constexpr double costs_per_interval = 40;
 constexpr double costs_until_first_save = 25;
 constexpr double shortest_calm_interval_seconds = 10;
-/// However often things fail, saves take a quarter of the time at most.
-constexpr double least_costs_per_interval = 4;
+/// Faults come in bursts, and until the next save some shards have one copy.
+constexpr double most_costs_after_fault = 4;
+/// However often things fail, saves take half of the time at most.
+constexpr double least_costs_between_saves = 1;
 constexpr double shortest_interval_seconds = 2;
 /// From one saved step to the next, unless saves would then take more than half of the time.
 constexpr double longest_gap_seconds = 116;
@@ -110,10 +112,10 @@ double SaveSchedule::interval_seconds(Duration now) const {
   if (faults_.faults == 0) return calm_interval_seconds();
   const double cost = cost_seconds();
   const double between_faults = (faults_.seconds + seconds_of(now - started_.value_or(now))) / faults_.faults;
-  // Faults come in bursts, and until the next save some shards have one copy.
-  const double best = faults_.is_fresh ? 0 : std::sqrt(2 * cost * between_faults);
-  return std::min(calm_interval_seconds(),
-                  std::max({best, least_costs_per_interval * cost, shortest_interval_seconds}));
+  double best = std::sqrt(2 * cost * between_faults);
+  if (faults_.is_fresh) best = std::min(best, most_costs_after_fault * cost);
+  const double least = (least_costs_between_saves + (has_saved_ ? 1 : 0)) * cost;
+  return std::min(calm_interval_seconds(), std::max({best, least, shortest_interval_seconds}));
 }
 
 bool SaveSchedule::can_wait_for_end(Duration now, double seconds_left) const {
