@@ -30,6 +30,12 @@ void Schedule::follow(const Plan& plan) {
   open_next_stage();
 }
 
+uint64_t Schedule::withdraw_steps() {
+  const std::scoped_lock lock(mutex_);
+  if (!stages_.empty()) agenda_.through_step = stages_.back()->state;
+  return agenda_.through_step;
+}
+
 bool Schedule::receive(Bytes frame) {
   const FrameHeader header = peek_frame(frame);
   const std::scoped_lock lock(mutex_);

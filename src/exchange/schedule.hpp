@@ -48,6 +48,8 @@ class Schedule {
   // These take news. They throw Corrupt for a frame that no node would have sent.
   void start(uint64_t state, std::shared_ptr<const Transition> first);
   void follow(const Plan& plan);
+  /// See Stepper::withdraw_steps.
+  uint64_t withdraw_steps();
   /// A whole frame that is not of a tally. True if there are now events.
   bool receive(Bytes frame);
   /// For a step with moves of any length: how many nodes have sent far frames.

@@ -91,6 +91,8 @@ class Stepper {
 
   /// Throws Corrupt.
   void follow(const Plan& plan);
+  /// Begins no further step until a new plan allows it. Returns the last step that any block may have begun.
+  uint64_t withdraw_steps();
 
   /// Takes a frame from the halo lane, at any time and on any thread. One of another run or epoch is ignored.
   /// `sender` only goes into a Failure.

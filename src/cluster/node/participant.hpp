@@ -121,6 +121,9 @@ class Participant {
   bool restores_;  ///< its first state, for which no rule runs
   const Duration began_ = services_.loop.now();
   double save_seconds_ = 0;
+  bool is_held_ = false;  ///< see wire::Plan::withdraws_steps
+  std::optional<uint64_t> reached_by_all_;
+  Duration stepping_since_{};  ///< when a plan first told that
   std::optional<uint64_t> reached_step_;
   std::optional<Duration> stepped_at_;
   uint64_t memory_bytes_ = 0;

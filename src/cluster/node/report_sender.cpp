@@ -124,6 +124,11 @@ void ReportSender::add_load_report(uint64_t step, ByteView summary) {
   send();
 }
 
+void ReportSender::add_begun_step(uint64_t step) {
+  batch_.add_begun_steps(step);
+  send();
+}
+
 void ReportSender::add_save(const Manifest& manifest, uint64_t memory_bytes,
                             const std::optional<RecordedPart>& recorded) {
   wire::Report::SavePart& part = *batch_.add_parts();
@@ -140,7 +145,8 @@ void ReportSender::relay(const wire::Report& report) {
   merger_.add(report);
   batch_.mutable_load_reports()->MergeFrom(report.load_reports());
   batch_.mutable_parts()->MergeFrom(report.parts());
-  send_soon();
+  batch_.mutable_begun_steps()->MergeFrom(report.begun_steps());
+  report.begun_steps().empty() ? send_soon() : send();
 }
 
 void ReportSender::describe(NodeStatus& status) const { status.MergeFrom(own_); }

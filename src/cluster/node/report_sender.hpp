@@ -31,6 +31,7 @@ class ReportSender {
   std::vector<Address> tree_peers() const;
 
   void add_step(StepReport report);
+  void add_begun_step(uint64_t step);
   void add_load_report(uint64_t step, ByteView summary);
   void add_save(const Manifest& part, uint64_t memory_bytes,
                 const std::optional<RecordedPart>& recorded = {});

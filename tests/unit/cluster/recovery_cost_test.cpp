@@ -14,6 +14,7 @@ class RecoveryCost : public testing::Test {
       const wire::Envelope envelope = wire::open(message);
       if (envelope.has_begin()) epochs.try_emplace(envelope.begin().epoch(), envelope.begin());
       has_resized |= envelope.plan().has_next_topology();
+      furthest_plan = std::max(furthest_plan, envelope.plan().through_step());
     };
   }
 
@@ -22,6 +23,7 @@ class RecoveryCost : public testing::Test {
   SmallCluster cluster{4};
   std::map<uint64_t, wire::Begin> epochs;
   bool has_resized = false;
+  uint64_t furthest_plan = 0;
 };
 
 TEST_F(RecoveryCost, ARunThatNamesALongIntervalGetsOnThoughFaultsComeMoreOften) {
@@ -68,6 +70,52 @@ TEST_F(RecoveryCost, ATrickleOfNodesBeginsARestoreAnewOnlyOnce) {
     cluster.add_node();
   }
   EXPECT_EQ(epochs.size(), 3);
+}
+
+TEST_F(RecoveryCost, ALossInAStepThatTheLastCoordinatorHadPassedRaisesNoSuspicion) {
+  RunDefinition definition = gossips(2000);
+  definition.set_save_every(0);
+  cluster.submit(definition);
+  cluster.world.run_for(10s);
+  cluster.coordinator().crash();
+  cluster.await([&] { return epochs.size() == 2; });
+  cluster.world.run_for(500ms);
+  cluster.followers()[0]->crash();
+  ASSERT_TRUE(cluster.world.run_until([&] { return epochs.size() == 3; }, 2s));
+  EXPECT_FALSE(latest().has_single_steps_through());
+}
+
+TEST_F(RecoveryCost, ASecondLossLongAfterTheFirstBringsNoRest) {
+  cluster.world.conditions().compute = {100ms, 100ms};
+  RunDefinition definition = gossips(2000);
+  definition.set_save_every(0);
+  cluster.submit(definition);
+  cluster.await([&] { return epochs.size() == 1; });
+  cluster.world.run_for(10s);
+  cluster.followers()[0]->crash();
+  cluster.world.run_for(10s);
+  cluster.followers()[0]->crash();
+  ASSERT_TRUE(cluster.world.run_until([&] { return epochs.size() == 3; }, 2s));
+  EXPECT_TRUE(latest().has_single_steps_through());
+}
+
+TEST_F(RecoveryCost, ASlowNodeTakesNeitherTheStepsThatWerePlannedNorThoseOfAHandOver) {
+  cluster.world.conditions().compute = {20ms, 30ms};
+  cluster.options.modelled_seconds_per_agent *= 10;
+  cluster.status();
+  cluster.add_node().faults.compute_slowdown = 10;
+  RunDefinition definition = gossips(300);
+  definition.set_save_every(300);
+  definition.set_balance_off(true);
+  cluster.submit(definition);
+  const Transcript& told = cluster.watch();
+  cluster.await([&] { return epochs.size() == 2; });
+  EXPECT_EQ(Layout::parse(view_of(latest().layout())).nodes, 4);
+  EXPECT_GE(latest().step(), told.progress);
+  EXPECT_LT(latest().step(), furthest_plan);
+  cluster.expect_right_ending(told);
+  EXPECT_THAT(told.rollbacks, testing::IsEmpty());
+  EXPECT_THAT(told.saved_steps(), testing::ElementsAre(300));
 }
 
 }  // namespace

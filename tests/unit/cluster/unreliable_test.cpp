@@ -61,7 +61,7 @@ TEST(SlowNode, IsLeftOutWithNoRollbackAndTakenBackWhenItIsSound) {
   EXPECT_THAT(told.rollbacks, IsEmpty());
 }
 
-TEST(SlowNode, HandsItsRegionOverIfTheLastSaveIsFarBack) {
+TEST(SlowNode, CostsNoRollbackIfTheLastSaveIsFarBack) {
   SmallCluster cluster(3);
   cluster.world.conditions().compute = {20ms, 30ms};
   cluster.options.modelled_seconds_per_agent *= 10;

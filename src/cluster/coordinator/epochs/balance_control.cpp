@@ -115,17 +115,23 @@ void BalanceControl::take(const wire::Report::LoadReport& part, uint64_t last_st
   if (move.then) change({first_step + move.steps, 1, shared(*move.then)});
 }
 
+double BalanceControl::staying_room() const {
+  double room = memory_of(nodes_);
+  for (const NodeIndex node : leaving_)
+    room -= static_cast<double>(nodes_[topology_->place_of(node)].memory_bytes);
+  return room;
+}
+
 /// Begins a resize if other nodes are to leave than before, or ends it.
 void BalanceControl::review_resize(const LoadReport& load_report) {
-  double bytes = 0, room = 0;
+  double bytes = 0;
   std::vector<bool> leaving(nodes_.size());
   for (size_t place = 0; place < nodes_.size(); ++place) {
     leaving[place] = leaving_.contains(topology_->nodes()[place]);
     for (const LoadPatch& patch : load_report.summaries[place].patches) bytes += patch.bytes;
-    if (!leaving[place]) room += static_cast<double>(nodes_[place].memory_bytes);
   }
   const bool has_begun = resize_ && resize_->leaving() == leaving;
-  lacks_room_ = !leaving_.empty() && bytes > (has_begun ? 1 : comfortable_fill) * room;
+  lacks_room_ = !leaving_.empty() && bytes > (has_begun ? 1 : comfortable_fill) * staying_room();
   if (lacks_room_) leaving.assign(leaving.size(), false);
 
   const bool some_leave = std::ranges::count(leaving, true) != 0;

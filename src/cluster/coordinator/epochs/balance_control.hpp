@@ -62,6 +62,8 @@ class BalanceControl {
   bool is_pressed() const { return balancer_.is_pressed() && random_every_ == 0 && !is_resizing(); }
   /// If not 0, no layout fits any longer; see Advice.
   uint64_t bytes_needed() const { return bytes_needed_; }
+  /// The bytes of state that the nodes can hold which are not leaving.
+  double staying_room() const;
 
  private:
   struct OpenLoadReport {

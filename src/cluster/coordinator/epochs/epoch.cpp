@@ -80,6 +80,7 @@ Epoch::Epoch(const Services& services, const RunMetadata& run, uint64_t number, 
       pause_step_(launch.pause_step.value_or(UINT64_MAX)),
       awaits_room_(launch.awaits_room),
       follows_failed_save_(launch.follows_failed_save) {
+  if (launch.source) save_cost_.set_restored_bytes(launch.source->bytes());
   if (launch.only_maps) unmapped_nodes_ = topology_->size();
   for (const Capacity& node : launch.capacities) memory_budget_ += static_cast<double>(node.memory_bytes);
   if (!launch.source || model_->world.readings.empty())
@@ -109,6 +110,7 @@ void Epoch::receive(const wire::Report& report) {
       unmapped_nodes_ ? add_to_map(load_report)
                       : balance_control_.take(load_report, schedule_.last_step(), planned_step_);
     for (const auto& part : report.parts()) add_part(part);
+    for (const uint64_t step : report.begun_steps()) add_begun_step(step);
   } catch (const Corrupt& error) {
     give_up(wire::FaultReport::UNEXPLAINED, error.what());
   }
@@ -181,7 +183,8 @@ void Epoch::feed_back(const StepTotal& step) {
 uint64_t Epoch::look_ahead(uint64_t step) {
   if (!feedback_) return planned_step_;
   step = std::min({step, feedback_->horizon(), final_step_});
-  while (planned_step_ + moments_.size() < step) {
+  const uint64_t sent_step = std::max(planned_step_, withdrawal_ ? withdrawal_->planned_step : 0);
+  while (sent_step + moments_.size() < step) {
     const Moment& moment = moments_.emplace_back(feedback_->next_moment());
     if (moment.step >= may_end_after_ && moment.ends_run(model_->world))
       end_step_ = final_step_ = step = moment.step + 1;
@@ -278,7 +281,28 @@ void Epoch::note_mistake(const wire::FaultReport& mistake) {
 }
 
 void Epoch::halt() {
+  halts_unannounced_ = false;
   if (!std::exchange(halting_, true)) extend();
+}
+
+void Epoch::halt_to_change_nodes() {
+  if (halting_ || (names_interval_ && (follows_failed_save_ || !has_ample_room()))) return;
+  halts_unannounced_ = names_interval_;
+  halting_ = true;
+  extend();
+}
+
+/// Every node of the tree must be stepping, and no planned save may lie among those steps.
+bool Epoch::can_withdraw_steps() const {
+  return !withdrawal_ && reached_step_ && planned_step_ > *reached_step_ + 1 && !earlier_ && !mistake_ &&
+         (!save_ || save_->reached);
+}
+
+void Epoch::add_begun_step(uint64_t step) {
+  if (!withdrawal_ || withdrawal_->missing_answers == 0 || step > planned_step_)
+    throw Corrupt("a node answered a withdrawal of steps that was not made");
+  withdrawal_->begun_step = std::max(withdrawal_->begun_step, step);
+  if (--withdrawal_->missing_answers == 0) planned_step_ = withdrawal_->begun_step;
 }
 
 bool Epoch::set_last_step(uint64_t step) {
@@ -304,17 +328,18 @@ uint64_t Epoch::step_to_plan() const {
   return run_ahead_window_.through_step(reached_step_.value_or(first_step_), planned_step_);
 }
 
-wire::Plan Epoch::next_plan() {
-  wire::Plan plan;
+void Epoch::plan_steps(wire::Plan& plan) {
   const uint64_t from_step = planned_step_;
   const bool ends_with_save = save_ && save_->step == from_step && !save_->state.is_unannounced_checkpoint;
   if (halting_) final_step_ = std::min(final_step_, from_step + (ends_with_save ? 0 : 1));
   const double seconds_left = static_cast<double>(final_step_ - from_step) * run_ahead_window_.step_seconds();
   const bool holds_next = holds_at(from_step + 1);
   const bool is_due = schedule_.is_due(time_of_planned_step(), seconds_left);
-  const bool stores_now = needs_unannounced_checkpoint() || stored_step_ < vacated_step_ ||
+  const bool stores_now = halts_unannounced_ || needs_unannounced_checkpoint() ||
+                          stored_step_ < vacated_step_ ||
                           (is_due && names_interval_ && !save_ && !follows_failed_save_ && has_ample_room());
-  const bool save_now = halting_ || wants_save_ || ((holds_next || is_due) && !names_interval_);
+  const bool save_now =
+      (halting_ && !halts_unannounced_) || wants_save_ || ((holds_next || is_due) && !names_interval_);
   const uint64_t wanted_step = look_ahead(step_to_plan());
   while (planned_step_ < wanted_step) {
     const uint64_t full_step =
@@ -331,12 +356,23 @@ wire::Plan Epoch::next_plan() {
     }
     if (saves) {
       plan_save(plan, step);
-      save_->state.is_unannounced_checkpoint = !save_now && step != next_named && step != final_step_;
+      save_->state.is_unannounced_checkpoint =
+          !save_now && step != next_named && step != end_step_ && step != pause_step_;
       if (!save_->state.is_unannounced_checkpoint) torn_off_step_ = std::max(torn_off_step_, step);
     }
     planned_step_ = step;
   }
   if (planned_step_ == final_step_ || mistake_ || holds_at(planned_step_)) hurry_step_ = planned_step_;
+}
+
+wire::Plan Epoch::next_plan() {
+  wire::Plan plan;
+  const uint64_t from_step = planned_step_;
+  if (halting_ && can_withdraw_steps()) withdrawal_ = {planned_step_, *reached_step_ + 1, topology_->size()};
+  holds_nodes_ = withdrawal_ && withdrawal_->missing_answers != 0;
+  if (!holds_nodes_) plan_steps(plan);
+  plan.set_withdraws_steps(holds_nodes_);
+  if (reached_step_) plan.set_reached_step(*reached_step_);
   plan.set_epoch(number_);
   plan.set_through_step(planned_step_);
   plan.set_hurry_step(hurry_step_);
@@ -376,9 +412,10 @@ void Epoch::extend() {
   if (mistake_ && reached_step_ >= mistake_->step() - 1 && (!save_ || save_->step >= mistake_->step())) {
     return give_up(wire::FaultReport::FATAL, mistake_->text());
   }
-  const auto before = std::pair(planned_step_, hurry_step_);
+  const auto before = std::tuple(planned_step_, hurry_step_, holds_nodes_);
   wire::Plan plan = next_plan();
-  if (before == std::pair(planned_step_, hurry_step_) && plan.globals().empty() && plan.layouts().empty())
+  if (before == std::tuple(planned_step_, hurry_step_, holds_nodes_) && plan.globals().empty() &&
+      plan.layouts().empty())
     return;
   send_down(std::move(plan), *topology_);
 }

@@ -3,6 +3,9 @@
 // At most one save is planned or under way at a time, which bounds every node's memory. Steps go on
 // beside it, up to the step before the next save. A save keeps the nodes and replicas that it was planned
 // with.
+//
+// Plans run tens of steps ahead. So an epoch that is to halt first *withdraws* the steps that no node has
+// begun: each node stops, and says how far it is. The step after the furthest is then saved.
 #pragma once
 
 #include <functional>
@@ -69,6 +72,8 @@ class Epoch {
   void want_save(bool wanted) { wants_save_ = wanted; }
   /// Saves as soon as it can, and goes no further.
   void halt();
+  /// The same for a run that the next epoch takes up at once, so the save need not be announced.
+  void halt_to_change_nodes();
   bool halts_at(uint64_t step) const { return final_step_ == step && (halting_ || step == pause_step_); }
   /// Returns false if the nodes may already be past it.
   bool set_last_step(uint64_t step);
@@ -86,6 +91,9 @@ class Epoch {
   bool vacates(const std::string& name) const;
   /// Whether that waits, because the others lack the memory.
   bool lacks_room_to_vacate() const { return balance_control_.lacks_room(); }
+  bool fits_staying_nodes() const {
+    return memory_bytes_ <= comfortable_fill * balance_control_.staying_room();
+  }
   bool has_resized() const { return balance_control_.has_resized(); }
   /// Those that have given it up, if they can be removed now.
   std::vector<std::string> vacated_nodes() const;
@@ -109,6 +117,12 @@ class Epoch {
     StoredState state;
   };
 
+  struct Withdrawal {
+    uint64_t planned_step = 0;  ///< until then; the nodes have the moments up to it
+    uint64_t begun_step = 0;    ///< by the furthest node that has answered
+    uint32_t missing_answers = 0;
+  };
+
   void enter(const StepTotal& step);
   void add_part(const wire::Report::SavePart& part);
   void hold();
@@ -119,6 +133,9 @@ class Epoch {
   void check_memory(const wire::StepSum& sum);
   Duration time_of_planned_step() const;
   uint64_t step_to_plan() const;
+  bool can_withdraw_steps() const;
+  void add_begun_step(uint64_t step);
+  void plan_steps(wire::Plan& plan);
   wire::Plan next_plan();
   wire::Plan plan_of_no_steps() const;
   void plan_save(wire::Plan& plan, uint64_t step);
@@ -183,6 +200,9 @@ class Epoch {
   uint64_t vacated_step_ = 0;
   std::optional<uint64_t> held_from_;  ///< the first step of the last segment, if every node holds its part
   bool halting_ = false, wants_save_ = false;
+  bool halts_unannounced_ = false;
+  std::optional<Withdrawal> withdrawal_;
+  bool holds_nodes_ = false;  ///< the last plan did, for that
   const uint64_t pause_step_;
   bool awaits_room_;
   const bool follows_failed_save_;

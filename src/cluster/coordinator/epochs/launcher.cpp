@@ -218,6 +218,7 @@ Launcher::Verdict Launcher::consider(const RunMetadata& run, const StoredState* 
   if (passes_role_on_)
     verdict.waiting = "a fault keeps coming back, so another node is to coordinate: " + cause_;
   if (passes_role_on_ || !gathered(run, verdict)) return verdict;
+  recall_reached(run);
   VanishingWatch::Finding finding =
       vanishing_watch_.consider(registry_.metadata(), run, membership_, furthest_step_, services_.loop.now());
   verdict.fatal = finding.fatal;
@@ -293,6 +294,16 @@ Launcher::Verdict Launcher::consider(const RunMetadata& run, const StoredState* 
   blame_.note_launch([&](const std::string& name) { return verdict.nodes.contains(name); });
   chooser_.note_launch(chosen);
   return verdict;
+}
+
+/// A new coordinator learns from the members how far the last epoch came.
+void Launcher::recall_reached(const RunMetadata& run) {
+  if (has_launched_ || !run.stepping()) return;
+  for (const auto& [name, member] : membership_.members()) {
+    const wire::Heartbeat::Part& part = member.latest.last_part();
+    if (part.epoch() == registry_.metadata().epoch() && part.run() == run.id() && part.has_reached_step())
+      note_reached(part.reached_step());
+  }
 }
 
 /// Machines that the run has had may come back.

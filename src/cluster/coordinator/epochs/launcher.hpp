@@ -108,6 +108,7 @@ class Launcher {
 
   double room_bytes(const RunMetadata& run) const;
   bool takes_draining_nodes(const RunMetadata& run);
+  void recall_reached(const RunMetadata& run);
   void judge(const Fault& fault);
   Blame::Evidence evidence_of(const Fault& fault) const;
   bool is_hopeless(const RunMetadata& run, Verdict& verdict) const;

@@ -34,6 +34,17 @@ Duration rest_after(const wire::Heartbeat::Part& part) {
   return std::max(shortest_rest, duration_cast<Duration>(std::max(0.0, seconds) * 1s));
 }
 
+/// Between that epoch and the next.
+Duration pause_after(const wire::Heartbeat::Part& part) {
+  // Nothing can be held before the first state is made.
+  if (part.step() == 0) return rest_after(part);
+  if (part.is_exact()) return shortest_rest;
+  // The first rest only lets the voter and the copies of the loss before be replaced, which goes on beside
+  // steps too.
+  const double stepped = std::min(seconds_of(shortest_rest), part.stepping_seconds());
+  return shortest_rest - duration_cast<Duration>(std::max(0.0, stepped) * 1s);
+}
+
 std::string names_in(const Vanishings& vanishings) {
   std::vector<std::string> names;
   for (const Vanishing& vanishing : vanishings) names.push_back(vanishing.node());
@@ -89,8 +100,7 @@ VanishingWatch::Finding VanishingWatch::consider(const Metadata& metadata, const
                                                     seconds_of(rest_after(*part)), latest.step(), purpose);
   }
   if (!rest_ || rest_->epoch != metadata.epoch()) {
-    // Nothing can be held before the first state is made.
-    rest_ = {metadata.epoch(), now + (latest.step() == 0 ? rest_after(*part) : shortest_rest)};
+    rest_ = {metadata.epoch(), now + pause_after(*part)};
     for (const auto& [name, member] : membership.members()) {
       if (!member.leaving) rest_->members.insert(name);
     }

@@ -146,6 +146,18 @@ void RunJob::watch_members(Epoch& epoch) {
     return control_.end_epoch();
   }
   members_changed_ |= resizer_->advance(run, epoch, control_.nodes());
+  if (is_held_up_by_slow_node(epoch)) epoch.halt_to_change_nodes();
+}
+
+/// To hand its region over would take such a node tens of steps, all at its own pace.
+bool RunJob::is_held_up_by_slow_node(const Epoch& epoch) {
+  const auto holds_up = [&](const Suspect& suspect) {
+    return membership_.suspects().is_sentenced(suspect) && epoch.vacates(suspect.name) &&
+           membership_.find(suspect.name)->status().agents() != 0;
+  };
+  return epoch.reached_step() >= last_saved_step(run()) &&
+         std::ranges::any_of(membership_.suspects().all(Suspect::processor), holds_up) &&
+         epoch.fits_staying_nodes();
 }
 
 /// The coordinator can leave only by way of a save, and so can a node whose time is running out.

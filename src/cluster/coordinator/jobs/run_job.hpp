@@ -66,6 +66,7 @@ class RunJob final : public EpochJob {
   void start_afresh() override;
 
   void judge_deaths();
+  bool is_held_up_by_slow_node(const Epoch& epoch);
   bool must_halt_for_drain(const Epoch& epoch);
   bool makes_room();
   bool makes_room(Epoch& epoch);
