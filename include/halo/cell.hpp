@@ -16,6 +16,7 @@
 #include "halo/cell/eating.hpp"
 #include "halo/cell/mechanics.hpp"
 #include "halo/cell/motility.hpp"
+#include "halo/cell/overlapping_spheres.hpp"
 #include "halo/cell/oxygen.hpp"
 #include "halo/cell/responses.hpp"
 #include "halo/cell/seeding.hpp"
