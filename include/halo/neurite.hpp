@@ -5,5 +5,6 @@
 
 #include "halo/neurite/growth_cone.hpp"
 #include "halo/neurite/links.hpp"
+#include "halo/neurite/pruning.hpp"
 #include "halo/neurite/segment.hpp"
 #include "halo/neurite/synapse.hpp"

@@ -5,10 +5,11 @@ import textwrap
 import numpy as np
 import pytest
 import scipy.sparse
+import scipy.spatial
 
 import halosim
-from checks import joined
-from harness import HALO, ROOT, Scenario, halo, plugin_for_tests, reference
+from checks import check_equals_reference, joined
+from harness import HALO, ROOT, Scenario, halo, plugin_for_tests, reference, run
 
 THICK_NEURITES = plugin_for_tests("thick_neurites")
 TRACT = plugin_for_tests("tract")
@@ -71,3 +72,23 @@ def test_the_documented_connectome_is_square(run_dir, monkeypatch):
     )
     exec(textwrap.dedent(recipe), names)
     assert names["matrix"].shape == (40, 40) and names["matrix"].nnz > 0
+
+
+def test_cylinders_overlap_less_than_beads(run_dir, monkeypatch):
+    monkeypatch.setenv("HALO", str(HALO))
+
+    def overlaps(length):
+        """The pairs of different neurons' segments whose axes come within the thinnest diameter."""
+        scenario = Scenario(plugin_for_tests("arbors"), 150, f"fate=rest cylinder_length={length}")
+        check_equals_reference(scenario, run(scenario, run_dir / str(length), "--nodes", 2))
+        segments = halosim.open_run(run_dir / str(length)).agents("Neurite")
+        parents = halosim.rows_of(segments["segment.parent"], segments)
+        rows = np.repeat(np.flatnonzero(parents >= 0), 10)
+        ends = segments["position"]
+        links = (ends[parents[rows]] - ends[rows] + 10) % 20 - 10  # the sides are multiples of 20
+        points = ends[rows] + links * (np.arange(len(rows)) % 10 / 10)[:, None]
+        pairs = np.unique(rows[scipy.spatial.KDTree(points).query_pairs(0.5, output_type="ndarray")], axis=0)
+        return np.not_equal(*segments["segment.neuron"].to_numpy()[pairs].T).sum()
+
+    beads, cylinders = overlaps(0), overlaps(2)
+    assert 10 * cylinders < beads

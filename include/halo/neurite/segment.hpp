@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <stdexcept>
 
+#include "halo/neurite/cylinders.hpp"
 #include "halo/neurite/links.hpp"
 
 namespace halo::neurite {
@@ -78,11 +79,17 @@ struct Mechanics {
   /// `move` sets each segment's diameter, so that its cross-section is in proportion to the tips that it
   /// feeds. If false, the diameter is the model's to set, up to `thickest_segment`.
   bool tapers = true;
+  // Off, since `network` takes 13 times as long with it. It left none of 108 overlaps between neurites. Turn
+  // it on if those matter, as for a mesh of the membranes. See journal/pruning-and-cylinders.md.
+  /// If above 0, segments of different neurons push as cylinders of up to this length, and not as beads. Give
+  /// the greatest segment_length.
+  float cylinder_length = 0;
   PairSum contact;
 
   /// Call it once the settings above are final. It sets world.radius and world.longest_move.
   void setup(World& world) {
     world.radius = largest_soma + clearance;
+    if (cylinder_length > 0) world.radius = std::max(world.radius, cylinder_range());
     world.longest_move = longest_move;
     contact = world.pair_sum({.largest_term = world.radius * contact_stiffness, .antisymmetric = true});
     const auto models_own = world.extents;  // ours are for these three terms alone
@@ -90,7 +97,8 @@ struct Mechanics {
     declare_extent<SegmentKind>(world);
     add_contact<SomaKind, SomaKind>(world, largest_soma);
     add_contact<SomaKind, SegmentKind>(world, (largest_soma + thickest_segment) / 2);
-    add_contact<SegmentKind, SegmentKind>(world, thickest_segment);
+    cylinder_length > 0 ? add_cylinders(world)
+                        : add_contact<SegmentKind, SegmentKind>(world, thickest_segment);
     world.extents = models_own;
   }
 
@@ -180,6 +188,24 @@ struct Mechanics {
       return push(pair, (diameter_of<Kind>(pair.self) + diameter_of<Other>(pair.other)) / 2 + gap, stiffness);
     };
     world.add_term(contact, lanes::term<Kind, Other, float>(term), in_contact_within(farthest + clearance));
+  }
+
+  double cylinder_range() const { return 2 * cylinder_length + thickest_segment + clearance; }
+
+  /// The whole push acts on a segment's far end, and reaches its parent through the link.
+  void add_cylinders(World& world) const {
+    const auto term = [gap = clearance, stiffness = contact_stiffness,
+                       longest = cylinder_length](const Pair<SegmentKind, SegmentKind, float>& pair) {
+      const auto &own = pair.self.segment, &other = pair.other.segment;
+      struct {
+        Vec3f offset;
+        float distance = length(offset);
+      } nearest{own.neuron == other.neuron ? pair.offset
+                                           : shortest_offset(-at_most(own.shaft, longest), pair.offset,
+                                                             -at_most(other.shaft, longest))};
+      return push(nearest, (own.diameter + other.diameter) / 2 + gap, stiffness);
+    };
+    world.add_term(contact, term, cylinder_range());
   }
 
   template <class Parent>
