@@ -28,6 +28,7 @@
 #include <utility>
 #include <vector>
 
+#include "halo/detail/enum_names.hpp"
 #include "halo/geometry.hpp"
 #include "halo/id.hpp"
 
@@ -111,6 +112,7 @@ struct Field {
   bool visible = false;
   uint32_t visible_offset = 0;  ///< in the struct that neighbours read
   uint64_t link_kinds = 0;      ///< for a Link, a bit for each kind that it may lead to; it is not stored
+  std::vector<std::string> value_names;  ///< of an enum, by value; empty for a value that has none
 };
 
 /// A kind of agent or a type of message, as the engine sees it. Visible fields are listed first.
@@ -140,6 +142,7 @@ uint32_t listed_index() {
 template <class T>
 void describe_type(Field& field, const T&) {
   if constexpr (std::is_enum_v<T>) {
+    field.value_names = names_of_enum<T>();
     describe_type(field, std::underlying_type_t<T>{});
   } else if constexpr (std::is_same_v<T, Id>) {
     field.scalar = Scalar::id;

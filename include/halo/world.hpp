@@ -39,6 +39,17 @@ struct GridSettings {
   double uptake_warning = 0;  ///< has no effect; stored runs whose sources set it must still compile
 };
 
+/// What a model's numbers mean. They label exports and plots, and change no result.
+struct Units {
+  struct Of {
+    std::string name, unit;
+  };
+  std::string length;    ///< such as "µm"
+  std::string time;      ///< such as "min". Without it, results have only the steps' numbers
+  double time_step = 1;  ///< the time that passes in one step
+  std::vector<Of> of;    ///< of fields, grids, substances and observables
+};
+
 /// Names a grid. World::grid makes one.
 struct Grid {
   uint32_t index = detail::unlisted;
@@ -163,6 +174,8 @@ struct World {
   Box populated;
   /// That part is cut into equal plots with sides of at most this; 16 radii unless set.
   double plot_side = 0;
+
+  Units units;
 
   HALO_DETAIL_ONLY_IN_SETUP Grid grid(GridSettings settings) {
     grids.push_back(std::move(settings));

@@ -37,6 +37,7 @@ struct Monolayer {
   }
 
   void setup(halo::World& world) {
+    world.units = {.length = "µm", .time = "min", .time_step = minutes, .of = {{"radius", "µm"}}};
     world.size = {side, side, 0};
     world.radius = 4 * first_radius;
     world.longest_move = longest_push + 0.6 * first_radius;

@@ -10,11 +10,13 @@ Everything is done by the `halo` command, so a run is the same whether Python or
 
 from halosim.arrays import Agents, FirstState, rows_of
 from halosim.clusters import Cluster
+from halosim.connectomes import Connectome
 from halosim.display import ipython
 from halosim.errors import BadInput, HaloError, HaloWarning, RunFailed
 from halosim.exports import Column, open_export
 from halosim.films import Animation, animation
 from halosim.frames import Frame
+from halosim.labels import Labels
 from halosim.launch import build, check, describe, observe, open_run, reference, run, start, submit
 from halosim.models import Model
 from halosim.morphologies import read_swc
@@ -36,11 +38,13 @@ __all__ = [
     "BadInput",
     "Cluster",
     "Column",
+    "Connectome",
     "FirstState",
     "Frame",
     "Frames",
     "HaloError",
     "HaloWarning",
+    "Labels",
     "Model",
     "Options",
     "Origin",

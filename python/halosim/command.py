@@ -63,6 +63,12 @@ def advice_in(errors: str) -> str:
     complaint = complaint.removesuffix("Run with --help for more information.").rstrip()
     complaint = complaint.replace("another --dir, or give --overwrite", "another dir, or give overwrite=True")
     complaint = complaint.replace("unless --from gives it", "unless the first state is a run")
+    # A FirstState's file is gone by now, and its author never saw it.
+    complaint = re.sub(
+        r"^.*/halosim-\w+/\d+/first_state(, /(agents|grids)/)?",
+        lambda path: "first_state" + ", " * bool(path[1]),
+        complaint,
+    )
     complaint = complaint.replace("give --as-is", "give as_is=True")
     complaint = re.sub(
         "([gG]ive) --(stored-model|past-treatments)",

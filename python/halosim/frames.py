@@ -8,6 +8,8 @@ from typing import Any
 
 from numpy.typing import ArrayLike
 
+from halosim.labels import Labels
+
 
 @dataclass(frozen=True)
 class Frame:
@@ -20,3 +22,4 @@ class Frame:
     grids: Mapping[str, ArrayLike] = field(default_factory=dict)  #: indexed [x, y, z]
     periodic: tuple[bool, ...] = (False, False, False)
     note: str = ""  #: for the title, such as what was left out
+    labels: Labels = field(default_factory=Labels)

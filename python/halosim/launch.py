@@ -171,7 +171,7 @@ def observe(
     """What `run(...).observables()` gives, but sooner for a small run, since nothing is saved."""
     with Scratch() as keep:
         arguments = scenario_flags(model, seed, steps, parameters, first_state, as_is, keep)
-        return Series.parse(call("observe", *arguments, *flags(threads=threads))).to_frame()
+        return Series.parse(call("observe", "--labels", *arguments, *flags(threads=threads))).to_frame()
 
 
 def build(model: PathLike, out: PathLike) -> Path:

@@ -10,6 +10,7 @@ import numpy as np
 from typing_extensions import Unpack
 
 from halosim.frames import Frame
+from halosim.labels import with_unit
 from halosim.options import PathLike
 from halosim.shapes import Floats, Shapes, Style, axes_of, check_style, outlines_of, project
 from halosim.tables import AXES
@@ -85,19 +86,26 @@ class Painter:
         """Adds what all frames share."""
         import matplotlib as mpl
 
-        axes.set(xlim=self.limits[0], ylim=self.limits[1], xlabel=AXES[self.right], ylabel=AXES[self.up])
+        first = self.frames[0]
+        right, up = (with_unit(AXES[axis], first.frame.labels.length_unit) for axis in (self.right, self.up))
+        axes.set(xlim=self.limits[0], ylim=self.limits[1], xlabel=right, ylabel=up)
         axes.set_aspect("equal")
         figure, color = axes.figure, self.style.get("color")
         if self.categories and (color or len(self.categories) > 1):
             marks = [mpl.patches.Patch(color=each) for each in self.palette]
-            labels = list(map(str, self.categories))
+            labels = [first.names.get(category, str(category)) for category in self.categories]
             below = {"loc": "upper center", "bbox_to_anchor": (0.5, -0.08), "ncol": 5}
             beside = {"loc": "upper left", "bbox_to_anchor": (1, 1)}
             axes.legend(
                 marks, labels, title=color, frameon=False, **(below if "grid" in self.style else beside)
             )
         elif color:
-            figure.colorbar(mpl.cm.ScalarMappable(self.values, self.cmap), ax=axes, label=color, shrink=0.7)
+            figure.colorbar(
+                mpl.cm.ScalarMappable(self.values, self.cmap),
+                ax=axes,
+                label=with_unit(color, first.unit),
+                shrink=0.7,
+            )
         if "grid" in self.style:
             grids = [shapes.grid for shapes in self.frames if shapes.grid is not None]
             light = mpl.colors.LinearSegmentedColormap.from_list("", ["white", "#7d8590"])
@@ -105,7 +113,12 @@ class Painter:
                 grids[0], light, origin="lower", extent=(*self.limits[0], *self.limits[1])
             )
             self.backdrop.set_clim(*finite_range(grids))
-            figure.colorbar(self.backdrop, ax=axes, label=self.style["grid"], shrink=0.7)
+            figure.colorbar(
+                self.backdrop,
+                ax=axes,
+                label=with_unit(self.style["grid"], first.frame.labels.units.get(self.style["grid"])),
+                shrink=0.7,
+            )
 
     def _colors(self, shapes: Shapes) -> Floats:
         colors = np.full((len(shapes.ends), 3), GREY)
@@ -156,7 +169,9 @@ class Painter:
         """Shows all of a frame but its agents."""
         if shapes.grid is not None:
             self.backdrop.set_data(shapes.grid)
-        axes.set_title(", ".join(filter(None, [f"step {shapes.frame.step}", shapes.frame.note])))
+        labels = shapes.frame.labels
+        time = "" if labels.time is None else f"{labels.time:.10g} {labels.time_unit}"
+        axes.set_title(", ".join(filter(None, [f"step {shapes.frame.step}", time, shapes.frame.note])))
 
 
 def picture(

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Collection, Iterator
+from dataclasses import replace
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -12,7 +13,7 @@ from halosim.arrays import Agents
 from halosim.errors import BadInput
 from halosim.frames import Frame
 from halosim.stream import AgentStream, joined
-from halosim.tables import AgentFrame, frame_of
+from halosim.tables import AgentFrame
 
 if TYPE_CHECKING:
     from matplotlib.axes import Axes
@@ -20,14 +21,14 @@ if TYPE_CHECKING:
 NO_ID = "id_" + 32 * "0"
 
 
-def table_in(stream: AgentStream) -> AgentFrame:
+def table_in(stream: AgentStream, names: bool) -> AgentFrame:
     """With the rows and columns of the CSV file."""
     batches: dict[str, list[Agents]] = {}
     for kind, batch in stream.batches():
         batches.setdefault(kind, []).append(batch)
     parts = []
     for number, (kind, own) in enumerate(batches.items()):
-        part = frame_of(joined(own), stream.fields_with(kind, "is_id"), stream.fields_with(kind, "is_vector"))
+        part = stream.frame_of(kind, joined(own), names)
         part.insert(0, "kind", pd.Categorical.from_codes(np.full(len(part), number), list(batches)))
         parts.append(part.astype({"step": np.int64}))
     table = pd.concat([part for part in parts if len(part)] or parts[:1], ignore_index=True)
@@ -41,6 +42,7 @@ def frames_in(stream: AgentStream, wanted: Collection[int] | None) -> Iterator[F
     if missing := set(wanted or ()) - set(head["steps"]):
         raise BadInput(f"step {min(missing)} has no recorded frame, or no later step is saved")
     steps = [step for step in head["steps"][::-1] if wanted is None or step in wanted]
+    times = dict(zip(head["steps"], head["times"])) if stream.labels.time_unit else {}
     for last_step, kinds in stream.stretches():
         while steps and steps[-1] <= last_step:
             step = steps.pop()
@@ -48,7 +50,8 @@ def frames_in(stream: AgentStream, wanted: Collection[int] | None) -> Iterator[F
             for kind, rows in kinds.items():
                 first, end = np.searchsorted(rows["step"], np.array([step, step + 1], np.uint64))
                 agents[kind] = {name: values[first:end] for name, values in rows.items() if name != "step"}
-            yield Frame(step, tuple(head["size"]), agents, periodic=tuple(head["periodic"]))
+            labels = replace(stream.labels, time=times.get(step))
+            yield Frame(step, tuple(head["size"]), agents, periodic=tuple(head["periodic"]), labels=labels)
 
 
 def lineage_of(births: pd.DataFrame, deaths: pd.DataFrame) -> pd.DataFrame:

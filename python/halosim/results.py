@@ -20,15 +20,17 @@ from typing_extensions import Unpack
 
 from halosim import films, pictures
 from halosim.arrays import Agents, names_in, only_name, read_rows, sorted_by_id
-from halosim.command import call
+from halosim.command import call, warn
+from halosim.connectomes import Connectome
 from halosim.errors import BadInput
 from halosim.frames import Frame
+from halosim.labels import Labels, unit_attributes
 from halosim.options import PathLike, flags
 from halosim.recording import frames_in, lineage_of, table_in
 from halosim.series import Series
 from halosim.shapes import Style, check_style, fields_to_draw, slice_to_read
 from halosim.stream import AgentStream, agent_stream, in_chunks, joined
-from halosim.tables import AXES, AgentFrame, frame_of
+from halosim.tables import AXES, AgentFrame
 
 if TYPE_CHECKING:
     from matplotlib.axes import Axes
@@ -78,6 +80,10 @@ def part_text(part: tuple[int, int] | None) -> str | None:
     raise BadInput(f"part must be (i, n), with i from 0 to n - 1, not {part!r}")
 
 
+def labels_in(file: h5py.File) -> Labels:
+    return Labels(**json.loads(file["provenance"][:].tobytes()).get("labels", {}))
+
+
 class Results:
     """The part of Run that only reads."""
 
@@ -112,9 +118,13 @@ class Results:
         Row t has the count in state t, and what was observed by the rules that read state t - 1.
         A histogram has a column for each bin: name.0, name.1 and so on.
         A branch begins with the rows of the run that it came from.
+        If the model gives units, the last column is the time, and attrs["units"] has them.
         """
-        with self._exported("observables", with_past=True) as path:
-            return Series.parse(path.read_bytes().decode()).to_frame()
+        return self._series().to_frame()
+
+    def _series(self) -> Series:
+        with self._exported("observables", with_past=True, labels=True) as path:
+            return Series.parse(path.read_bytes().decode())
 
     def agents(
         self,
@@ -125,6 +135,9 @@ class Results:
         box: ArrayLike | None = None,
         sample: float | None = None,
         part: tuple[int, int] | None = None,
+        # Off, since `agents.health == 1` would then match no row. It changes no speed. Turn it on for tables
+        # and plots that people read. See journal/units-and-names.md.
+        names: bool = False,
     ) -> AgentFrame:
         """A DataFrame of the agents of one kind, in order of id. `kind` may be left out if there is only one.
 
@@ -132,10 +145,10 @@ class Results:
         box: only those with low <= position < high, given as (low, high).
         sample: only about this fraction, and the same agents in every step.
         part: (i, n) reads the ith of n slabs of the world, from 0, so that n processes can share the work.
+        names: gives enums by name, as pandas categories.
         """
         with self._kind(kind, step, fields, box, sample, part) as stream:
-            ids, vectors = (stream.fields_with(None, quality) for quality in ("is_id", "is_vector"))
-            return frame_of(sorted_by_id(joined(stream)), ids, vectors)
+            return stream.frame_of(None, sorted_by_id(joined(stream)), names)
 
     def arrays(
         self,
@@ -179,12 +192,15 @@ class Results:
         ):
             grid = file["grids"][only_name(list(file["grids"]), name, "grid")]
             values = np.transpose(grid[...])
+            name, labels = name or grid.name.rpartition("/")[2], labels_in(file)
             centres = {
-                axis: (np.arange(count) + 0.5) * side / count
+                axis: (axis, (np.arange(count) + 0.5) * side / count, unit_attributes(labels.length_unit))
                 for axis, count, side in zip(AXES, values.shape, file.attrs["size"])
             }
             coordinates = {**centres, "step": int(np.ravel(file.attrs["step"])[0])}
-            return xr.DataArray(values, coordinates, dims=AXES, name=name or grid.name.rpartition("/")[2])
+            if labels.time is not None:
+                coordinates["time"] = ((), labels.time, unit_attributes(labels.time_unit))
+            return xr.DataArray(values, coordinates, AXES, name, unit_attributes(labels.units.get(name)))
 
     def table(
         self,
@@ -196,6 +212,7 @@ class Results:
         last_step: int | None = None,
         box: ArrayLike | None = None,
         sample: float | None = None,
+        names: bool = False,
     ) -> AgentFrame:
         """One of the model's tables of events; or "frames", "births" or "deaths", if those are recorded.
 
@@ -206,7 +223,7 @@ class Results:
         chosen = flags(kinds=kinds, fields=fields, box=box_numbers(box), sample=sample)
         steps = flags(first_step=first_step, last_step=last_step)
         with agent_stream(*self._where(), "--table", name, *chosen, *steps) as stream:
-            return table_in(stream)
+            return table_in(stream, names)
 
     def lineage(self, kinds: str | Sequence[str] | None = None) -> pd.DataFrame:
         """For a run with the option `lineage`: by id, every agent that was born, has died or has had a child.
@@ -220,6 +237,14 @@ class Results:
         return lineage_of(
             *(self.table(name, kinds=kinds, last_step=last_step) for name in ("births", "deaths"))
         )
+
+    def connectome(
+        self, neurons: str = "Neuron", synapses: str = "Synapse", *, step: int | None = None
+    ) -> Connectome:
+        """The neurons and synapses of these kinds. A synapse needs the ids `pre` and `post`."""
+        if step is None and (saved := self.status().saved):
+            step = saved.step  # so that both are of one step, even if the run goes on
+        return Connectome.of(*(self.agents(kind, step=step, names=True) for kind in (neurons, synapses)))
 
     def frames(
         self,
@@ -267,8 +292,9 @@ class Results:
                 h5py.File(path, locking=False) as file,
             ):
                 agents = {kind: sorted_by_id(read_rows(group)) for kind, group in file["agents"].items()}
+                labels = labels_in(file)
             grids = {style["grid"]: self.grid(style["grid"], step=step).values} if "grid" in style else {}
-            yield Frame(step, size, agents, grids, periodic, note)
+            yield Frame(step, size, agents, grids, periodic, note, labels)
 
     def picture(
         self,
@@ -298,7 +324,12 @@ class Results:
     ) -> films.Animation:
         """Like `picture`, for each of `frames`. A notebook plays it; `out` may be a .gif, .html or .mp4."""
         if steps is None and not self._film_name(recorded, style) and len(self.status().kept_steps) == 1:
-            raise BadInput("the run has kept only one step; run it with frames=N or keep_every=N")
+            remedy = (
+                "keep_every=N, since frames hold no grid" if "grid" in style else "frames=N or keep_every=N"
+            )
+            raise BadInput(f"the run has kept only one step; run it with {remedy}")
+        if steps is None and recorded is None and "grid" in style and self._film_name(None, {}):
+            warn("recorded frames hold no grid, so this film has only the kept steps; recorded=False says so")
         return films.animation(self.frames(steps, recorded=recorded, **style), out, fps=fps, **style)
 
     def export(self, out: PathLike, format: str, *, step: int | None = None, **options: Any) -> None:

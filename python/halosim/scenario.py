@@ -124,7 +124,9 @@ def stored(first_state: Start | None, scratch: Scratch) -> Origin | Path | None:
         return first_state.origin()
     if first_state is None or isinstance(first_state, Origin):
         return first_state
-    raise BadInput("first_state must be halosim.FirstState(agents, grids), the path of a file, or a run")
+    raise BadInput(
+        "first_state must be halosim.FirstState({'Kind': table}, grids), the path of a file, or a run"
+    )
 
 
 def scenario_flags(

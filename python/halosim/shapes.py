@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, TypedDict
 
@@ -50,6 +50,8 @@ class Shapes:
     kinds: pd.Categorical
     values: Floats  #: of the field that gives the colour; NaN where a kind lacks it
     is_whole: bool  #: whether that field has a type for whole numbers
+    unit: str  #: of that field
+    names: dict[int, str]  #: of its values, if it is an enum
     grid: Floats | None  #: indexed [up, right]
 
 
@@ -135,7 +137,25 @@ def values_of(arrays: Agents, color: str) -> NDArray[Any] | None:
     if name is None:
         return None
     values = np.asarray(arrays[name])
+    if len(values) and isinstance(values.flat[0], str):
+        raise BadInput(f"color needs numbers, and {name!r} holds text; read enums without names=True")
     return values if values.ndim == 1 else np.linalg.norm(values.astype(float), axis=1)
+
+
+def labels_of_field(frame: Frame, kinds: Mapping[str, Agents], name: str) -> tuple[str, dict[int, str]]:
+    """Its unit, and its values' names. If kinds call a value differently, it has all their names."""
+    fields = {kind: field for kind, arrays in kinds.items() if (field := field_named(arrays, name))}
+    units = {frame.labels.units.get(field, "") for field in fields.values()}
+    if name in AXES:
+        return frame.labels.length_unit, {}
+    enums = [frame.labels.enums.get(kind, {}).get(field, {}) for kind, field in fields.items()]
+    by_number = [{number: text for text, number in enum.items()} for enum in enums]
+    names = {
+        number: " or ".join(dict.fromkeys(each.get(number, str(number)) for each in by_number))
+        for enum in by_number
+        for number in enum
+    }
+    return units.pop() if len(units) == 1 else "", names
 
 
 def slice_of_grid(frame: Frame, style: Style) -> Floats | None:
@@ -191,8 +211,11 @@ def project(frame: Frame, style: Style) -> Shapes:
     depths = ends[:, away] * (-1 if (up - right) % 3 == 1 else 1)
     rows = np.argsort(-depths, kind="stable")
     rows = rows[np.abs(ends[rows, away] - middle_of(frame.size, style)) <= style.get("cut", np.inf) / 2]
+    unit, names = labels_of_field(
+        frame, {kind: kinds[kind] for kind in style.get("kinds", kinds)}, style.get("color", "")
+    )
     return Shapes(
-        frame=Frame(frame.step, frame.size, {}, note=frame.note),
+        frame=Frame(frame.step, frame.size, {}, note=frame.note, labels=frame.labels),
         starts=starts.take(rows, axis=0)[:, [right, up]],
         ends=ends.take(rows, axis=0)[:, [right, up]],
         depths=depths[rows],
@@ -200,6 +223,8 @@ def project(frame: Frame, style: Style) -> Shapes:
         kinds=pd.Categorical.from_codes(numbers[rows], list(kinds)),
         values=colors[rows],
         is_whole=set(types) <= set("biu"),
+        unit=unit,
+        names=names,
         grid=slice_of_grid(frame, style),
     )
 

@@ -12,6 +12,8 @@ import numpy as np
 
 from halosim.arrays import Agents, only_name
 from halosim.command import output_of
+from halosim.labels import Labels
+from halosim.tables import AgentFrame, frame_of
 
 
 def next_object(stream: IO[bytes]) -> Any:
@@ -26,13 +28,18 @@ class AgentStream:
 
     def __init__(self, stream: IO[bytes]) -> None:
         self.head = next_object(stream)
+        self.labels = Labels(**self.head["labels"])
         self._stream = stream
         self._kinds = {kind["name"]: kind["fields"] for kind in self.head["kinds"]}
 
-    def fields_with(self, kind: str | None, quality: str) -> list[str]:
-        """`quality` is "is_id" or "is_vector". None is the only kind."""
-        fields = self._kinds[kind or only_name(sorted(self._kinds), None, "kind")]
-        return [field["name"] for field in fields if field[quality]]
+    def frame_of(self, kind: str | None, arrays: Agents, names: bool) -> AgentFrame:
+        """None is the only kind. With `names`, enums are given by name."""
+        kind = kind or only_name(sorted(self._kinds), None, "kind")
+        ids, vectors = (
+            [field["name"] for field in self._kinds[kind] if field[quality]]
+            for quality in ("is_id", "is_vector")
+        )
+        return frame_of(arrays, ids, vectors, self.labels.enums.get(kind, {}) if names else {})
 
     def __iter__(self) -> Iterator[Agents]:
         """If there is only one kind."""

@@ -61,10 +61,10 @@ def check(case: Case) -> None:
 
 
 def whole_series(ended: Run) -> Series:
-    series = ended.observables()
+    series = ended._series()
     if (status := ended.status()).phase != "done":
         raise RunFailed(f"the run was stopped at step {status.saved.step if status.saved else 0}")
-    return Series(series.index.to_numpy(), list(series.columns), series.to_numpy(float))
+    return series
 
 
 def run_unsaved(case: Case) -> Outcome:
@@ -74,7 +74,7 @@ def run_unsaved(case: Case) -> Outcome:
     )
     words += flags(**{name: shared.options.get(name) for name in ("threads", "memory_limit", "rule_timeout")})
     for _ in range(MOST_TRIES):
-        done = call_in_fork(shared.sweep, "observe", *words)
+        done = call_in_fork(shared.sweep, "observe", "--labels", *words)
         if done.returncode != -signal.SIGKILL:
             break
     if done.returncode != 0:

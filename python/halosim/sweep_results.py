@@ -2,15 +2,19 @@
 
 from __future__ import annotations
 
+import math
 import re
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
 import xarray as xr
 
 from halosim.errors import HaloError
+from halosim.labels import unit_attributes
 from halosim.series import Series
+
+VARIABLE: Callable[..., xr.Variable] = xr.Variable  # which some versions leave untyped
 
 
 def variables_in(columns: Iterable[str]) -> dict[str, list[str]]:
@@ -74,4 +78,38 @@ def dataset_of(
     failures = [str(outcome) if isinstance(outcome, HaloError) else "" for outcome in outcomes]
     if any(failures):
         coordinates[unused("failure")] = (dimensions[:-1], np.array(failures, object).reshape(shape[:-1]))
-    return xr.Dataset(variables, coordinates)
+    for name, parts in bins.items():
+        centres = np.full((len(outcomes), len(parts)), np.nan)
+        for place, one in series.items():
+            if len(parts) > 1 and name in one.labels.histograms:
+                count = len(set(parts).intersection(one.names)) or 1
+                low, high = one.labels.histograms[name]
+                centres[place, :count] = low + (high - low) * (np.arange(count) + 0.5) / count
+                unit = one.labels.units.get(name)
+        if not np.isnan(centres).all():
+            every = VARIABLE(
+                [*dimensions[:-1], f"{name}_bin"], centres.reshape(*shape[:-1], -1), unit_attributes(unit)
+            )
+            coordinates[unused(f"{name}_centre")] = shared_if_equal(every)
+    return with_units(xr.Dataset(variables, coordinates), list(series.values()))
+
+
+def shared_if_equal(values: xr.Variable) -> xr.Variable:
+    """With only its last dimension, if all runs that have a value agree on it."""
+    rows = values.values.reshape(math.prod(values.shape[:-1]), values.shape[-1])
+    least, most = np.fmin.reduce(rows), np.fmax.reduce(rows)
+    return (
+        VARIABLE(values.dims[-1:], least, values.attrs)
+        if np.array_equal(least, most, equal_nan=True)
+        else values
+    )
+
+
+def with_units(dataset: xr.Dataset, runs: Sequence[Series]) -> xr.Dataset:
+    """Gives each variable the unit on which the runs agree, and makes the time a coordinate."""
+    for name, unit in set.intersection(*(set(run.units().items()) for run in runs)):
+        if name in dataset:
+            dataset[name].attrs.update(unit_attributes(unit))
+    if all(run.labels.time_unit for run in runs):
+        dataset = dataset.assign_coords(time=shared_if_equal(dataset["time"].variable))
+    return dataset

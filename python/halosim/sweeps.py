@@ -177,6 +177,7 @@ def sweep(
     parameters: Mapping[str, Values] | None = None,
     points: pd.DataFrame | Iterable[Parameters] | None = None,
     start: Start | None = None,
+    first_state: Start | None = None,
     dir: PathLike | None = None,
     cluster: PathLike | None = None,
     executor: Executor | None = None,
@@ -200,8 +201,8 @@ def sweep(
 
     parameters: for each, one value, a list of them, or a dict that labels them, as tables need.
     points: a DataFrame with a column for each of some other parameters, or a list of dicts.
-    start: the first state of each run, as for `start`. A Run also gives the model, the seed and the other
-        parameters, and the result begins with its observables.
+    start, or first_state: the first state of each run, as for `run`. A Run also gives the model, the seed and
+        the other parameters, and the result begins with its observables.
     dir: keeps each run in a folder of its own there, such as "infection=0.1,seed=3". Else none is saved.
         Runs that are there already are reused, as `start` says, unless `overwrite` is true.
     cluster: runs them there, one after another, and not on this machine.
@@ -215,6 +216,8 @@ def sweep(
         )
     if executor is not None and at_once is not None:
         raise BadInput("leave out at_once: the executor decides how many run side by side")
+    if start is not None and first_state is not None:
+        raise BadInput("give either start or first_state, which mean the same")
     option_flags(options)  # A misspelt one is raised at once.
     if cluster is None:
         cores = options.setdefault("threads", 1) * options.get("nodes", 1)
@@ -231,7 +234,7 @@ def sweep(
         scratch = stack.enter_context(Scratch(None if executor is None else dir or os.curdir))
         settings = Settings(scratch)
         axes = {name: settings.axis(name, given) for name, given in (parameters or {}).items()}
-        first = stored(start, scratch)
+        first = stored(first_state if start is None else start, scratch)
         seed_list = seeds_in(seeds, first)
         plugin = None if model is None else frozen(model, scratch)
         first = first.absolute() if isinstance(first, Path) else first

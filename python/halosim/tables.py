@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import re
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from typing import Any
 
 import numpy as np
@@ -11,6 +11,7 @@ import pandas as pd
 from numpy.typing import ArrayLike, NDArray
 
 from halosim.errors import BadInput
+from halosim.labels import by_name
 
 AXES = ("x", "y", "z")
 ID_PREFIX = "id_"
@@ -84,8 +85,13 @@ def is_text(values: NDArray[Any]) -> bool:
     return values.dtype.kind in "OU"
 
 
-def frame_of(arrays: dict[str, NDArray[Any]], ids: Collection[str], vectors: Collection[str]) -> AgentFrame:
-    """`ids` and `vectors` name the fields that have those types."""
+def frame_of(
+    arrays: dict[str, NDArray[Any]],
+    ids: Collection[str],
+    vectors: Collection[str],
+    enums: Mapping[str, Mapping[str, int]],
+) -> AgentFrame:
+    """`ids` and `vectors` name the fields that have those types. The fields in `enums` are given by name."""
     columns: dict[str, NDArray[Any]] = {}
     for name, values in arrays.items():
         if name in ids:
@@ -96,7 +102,7 @@ def frame_of(arrays: dict[str, NDArray[Any]], ids: Collection[str], vectors: Col
         items = values.shape[1] // len(suffixes)
         stems = [name] if items == 1 else [f"{name}.{item}" for item in range(items)]
         names = AXES if name == "position" else [stem + suffix for stem in stems for suffix in suffixes]
-        columns.update(zip(names, values.T))
+        columns.update(zip(names, (by_name(one, enums[name]) if name in enums else one for one in values.T)))
     return AgentFrame(columns)
 
 

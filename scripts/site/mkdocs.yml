@@ -44,6 +44,7 @@ nav:
   - Running:
       - docs/commands.md
       - docs/files.md
+      - docs/labels.md
       - docs/import.md
       - docs/archives.md
       - docs/cluster.md

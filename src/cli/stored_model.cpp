@@ -65,6 +65,7 @@ Bytes model_to_store(ByteView plugin, const stored::Source& source, const Model&
   stored::Description description;
   description.set_caution(replaced.caution());
   description.set_past(replaced.past());
+  *description.mutable_earlier_spans() = replaced.earlier_spans();
   *description.mutable_schema() = schema_of(model);
   *description.mutable_source() = source;
   *description.mutable_release() = this_release();

@@ -91,6 +91,7 @@ void write(const Schema& schema, stored::Struct& out) {
     added.set_vector(field.vector);
     added.set_visible(field.visible);
     added.set_visible_offset(field.visible_offset);
+    for (const std::string& name : field.value_names) added.add_value_names(name);
   }
 }
 
@@ -109,7 +110,8 @@ Schema read(const stored::Struct& layout) {
                              .count = field.count(),
                              .vector = field.vector(),
                              .visible = field.visible(),
-                             .visible_offset = field.visible_offset()});
+                             .visible_offset = field.visible_offset(),
+                             .value_names = {field.value_names().begin(), field.value_names().end()}});
   }
   return schema;
 }
@@ -137,6 +139,27 @@ void read_space(const stored::Schema& schema, World& world) {
   world.fixed_point_bits = schema.fixed_point_bits();
   world.populated = read(schema.populated());
   world.plot_side = schema.plot_side();
+}
+
+void write_units(const Units& units, stored::Schema& schema) {
+  if (units.length.empty() && units.time.empty() && units.of.empty()) return;
+  stored::Units& out = *schema.mutable_units();
+  out.set_length(units.length);
+  out.set_time(units.time);
+  out.set_time_step(units.time_step);
+  for (const auto& [name, unit] : units.of) {
+    stored::Units::Of& added = *out.add_of();
+    added.set_name(name);
+    added.set_unit(unit);
+  }
+}
+
+void read_units(const stored::Schema& schema, Units& units) {
+  if (!schema.has_units()) return;
+  units = {.length = schema.units().length(),
+           .time = schema.units().time(),
+           .time_step = schema.units().time_step()};
+  for (const stored::Units::Of& of : schema.units().of()) units.of.push_back({of.name(), of.unit()});
 }
 
 void write_grids(const World& world, stored::Schema& out) {
@@ -278,6 +301,7 @@ stored::Schema schema_of(const Model& model) {
   const World& world = model.world;
   stored::Schema schema;
   write_space(world, schema);
+  write_units(world.units, schema);
   for (const Schema& kind : world.kinds) write(kind, *schema.add_kinds());
   for (const Schema& message : world.messages) write(message, *schema.add_messages());
   for (const Schema& row : world.event_tables) write(row, *schema.add_event_tables());
@@ -295,6 +319,7 @@ stored::Schema schema_of(const Model& model) {
 ModelPtr model_to_read(const stored::Schema& schema) {
   World world;
   read_space(schema, world);
+  read_units(schema, world.units);
   for (const stored::Struct& kind : schema.kinds()) world.kinds.push_back(read(kind));
   for (const stored::Struct& message : schema.messages()) world.messages.push_back(read(message));
   for (const stored::Struct& row : schema.event_tables()) world.event_tables.push_back(read(row));

@@ -1,6 +1,7 @@
 #include "model/validate.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cmath>
@@ -181,6 +182,28 @@ void validate_observable(const detail::ObservableSpec& spec) {
           spec.high);
 }
 
+void validate_units(const World& world) {
+  const Units& units = world.units;
+  require(units.time_step > 0 && std::isfinite(units.time_step),
+          "world.units.time_step must be above 0, not {}", units.time_step);
+  require(units.time_step == 1 || !units.time.empty(),
+          "world.units.time_step needs a unit, such as .time = \"min\"");
+  std::set<std::string> known;
+  for (const auto* records : {&world.kinds, &world.event_tables}) {
+    for (const detail::Schema& record : *records) {
+      for (const detail::Field& field : record.fields) known.insert(field.name);
+    }
+  }
+  for (const GridSettings& grid : world.grids) known.insert(grid.name);
+  for (const detail::ObservableSpec& observable : world.observables) known.insert(observable.name);
+  require_unique_names(units.of, "quantity");
+  for (const Units::Of& of : units.of) {
+    require(known.contains(of.name),
+            "world.units.of names '{}', which is no field, grid or observable; the model has {}", of.name,
+            fmt::join(known, ", "));
+  }
+}
+
 }  // namespace
 
 void validate_world(const World& world) {
@@ -208,6 +231,7 @@ void validate_world(const World& world) {
   require_unique_names(world.event_tables, "table");
   for (const detail::Schema& row : world.event_tables) require_unique_names(row.fields, "field");
   validate_feedback(world);
+  validate_units(world);
 }
 
 void validate_parameters(const std::vector<detail::Parameter>& parameters) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <nlohmann/json.hpp>
 #include <set>
 
 #include "agents/observations.hpp"
@@ -14,8 +15,9 @@ namespace halo {
 namespace {
 
 /// An observable whose name is taken, or could be taken for a histogram's bin, gets underscores after it.
-std::string observables_header(const SavedStep& saved) {
-  const std::set<std::string> reserved{"step", "agents", "births", "deaths", "seed"};
+std::string observables_header(const SavedStep& saved, bool has_time) {
+  std::set<std::string> reserved{"step", "agents", "births", "deaths", "seed"};
+  if (has_time) reserved.insert("time");
   std::set<std::string> taken = reserved;
   for (const SavedStep::Observable& observable : saved.observables()) taken.insert(observable.name());
   std::string text = "step,agents,births,deaths";
@@ -29,7 +31,7 @@ std::string observables_header(const SavedStep& saved) {
     for (uint32_t bin = 0; bin < observable.numbers(); ++bin)
       (text += ',') += csv_cell(observable.numbers() == 1 ? name : fmt::format("{}.{}", name, bin));
   }
-  return text + '\n';
+  return text + (has_time ? ",time\n" : "\n");
 }
 
 /// Lists the observables of `world` in `rows`. Returns the place of each one's first number in a row.
@@ -91,21 +93,24 @@ SavedStep past_for(const World& world, SavedRun& origin, uint64_t step, size_t m
   return past;
 }
 
+void ObservablesCsv::add_labels(const World& world) { write_("# " + json_line(labels_of(world))); }
+
 void ObservablesCsv::add(const SavedStep& rows, uint64_t last_step) {
   std::string text;
   for (const LedgerRow& row : rows.ledger()) {
     if (row.step() > last_step) break;
-    if (!std::exchange(has_header_, true)) text = observables_header(rows);
+    if (!std::exchange(has_header_, true)) text = observables_header(rows, time_.has_unit());
     text += fmt::format("{},{},{},{}", row.step(), row.agents(), row.births(), row.deaths());
     for (const double& number : row.observed())
       append_scalar(text += ',', detail::Scalar::f64, reinterpret_cast<const std::byte*>(&number));
+    if (time_.has_unit()) text += fmt::format(",{}", time_.at(row.step()));
     text += '\n';
   }
   write_(text);
 }
 
 void ObservablesCsv::finish() {
-  if (!has_header_) write_(observables_header({}));
+  if (!has_header_) write_(observables_header({}, time_.has_unit()));
 }
 
 }  // namespace halo

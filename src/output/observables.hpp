@@ -19,14 +19,19 @@ SavedStep past_for(const World& world, SavedRun& origin, uint64_t step, size_t m
 /// Writes rows as CSV. All must have the same columns.
 class ObservablesCsv {
  public:
-  explicit ObservablesCsv(std::function<void(std::string_view)> write) : write_(std::move(write)) {}
+  /// The last column is the time, if that has a unit.
+  ObservablesCsv(std::function<void(std::string_view)> write, TimeAxis time)
+      : write_(std::move(write)), time_(std::move(time)) {}
 
+  /// Writes a line of "# " and JSON. Call it first, or never.
+  void add_labels(const World& world);
   void add(const SavedStep& rows, uint64_t last_step = UINT64_MAX);
   /// Writes the ledger's names if there has been no row.
   void finish();
 
  private:
   std::function<void(std::string_view)> write_;
+  TimeAxis time_;
   bool has_header_ = false;
 };
 

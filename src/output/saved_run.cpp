@@ -128,8 +128,17 @@ void SavedRun::amend(Bytes model, std::optional<uint64_t> salt) {
 
 const ModelPtr& SavedRun::model() {
   stored_model();
-  if (!model_) model_ = model_to_read(description_of_run(stored_model()).schema());
+  if (!model_) {
+    const stored::Description description = description_of_run(stored_model());
+    time_axis_ = TimeAxis(description);
+    model_ = model_to_read(description.schema());
+  }
   return model_;
+}
+
+const TimeAxis& SavedRun::time_axis() {
+  model();
+  return time_axis_;
 }
 
 /// The model whose chunks that state or recorded segment has.

@@ -10,6 +10,7 @@
 
 #include "checkpoint/transfer/order.hpp"
 #include "cluster/metadata.hpp"
+#include "output/tables/labels.hpp"
 #include "platform/real/real_loop.hpp"
 
 namespace halo {
@@ -63,6 +64,7 @@ class SavedRun {
   bool is_amended() const { return is_amended_; }
   /// From the stored schema, so no code is loaded: see model_to_read.
   const ModelPtr& model();
+  const TimeAxis& time_axis();
   /// The states that are held, by rising step: an imported one, and the saves.
   std::vector<SaveId> state_ids() const;
   /// Reads the manifests of them all.
@@ -124,6 +126,7 @@ class SavedRun {
   Bytes stored_model_;
   bool is_amended_ = false;
   ModelPtr model_;
+  TimeAxis time_axis_;  ///< read with model_
   std::filesystem::path spare_model_;
   std::function<std::shared_ptr<SavedRun>()> reopen_;
   std::string remedy_;

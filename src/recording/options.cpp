@@ -110,7 +110,9 @@ class RecordPlanner {
 
  private:
   static Field moved(const Field& field, uint32_t offset) {
-    return {field.name, field.scalar, offset, field.bytes, field.count, field.vector};
+    Field copy{field.name, field.scalar, offset, field.bytes, field.count, field.vector};
+    copy.value_names = field.value_names;
+    return copy;
   }
 
   const World& world_;

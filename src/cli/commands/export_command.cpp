@@ -25,7 +25,7 @@ struct ExportOptions {
   std::optional<std::string> table;
   StepRange recorded_steps;
   std::vector<uint64_t> steps;
-  bool all_steps = false, split = false, with_past = false;
+  bool all_steps = false, split = false, with_past = false, with_labels = false;
   Selection selection;
   std::vector<double> box;
   std::vector<uint32_t> part;
@@ -146,7 +146,8 @@ void export_series(const ExportOptions& options) {
   }
   const OutputLock lock(options.out);
   Workers workers(options.threads);
-  fmt::print(stderr, "Wrote {}\n", writers.at(options.format)(series, options.out, workers).at(0).string());
+  const ExportOrder order{.out = options.out, .with_labels = options.with_labels};
+  fmt::print(stderr, "Wrote {}\n", writers.at(options.format)(series, order, workers).at(0).string());
   run.report_faults();
 }
 
@@ -158,6 +159,7 @@ void export_run(const ExportOptions& options) {
   ExportOrder order{options.out, states_of(options, *run.saved()), selection, options.links, options.split};
   const OutputLock lock(options.out);
   order.with_past = options.with_past;
+  order.with_labels = options.with_labels;
   if (options.split) order.out = main_file_of_split(options);
   // A state in which nothing is left has no parts to join.
   for (const Manifest* state : order.states) order.is_split &= !state->shards.empty();
@@ -249,6 +251,10 @@ void add_export_command(CLI::App& app) {
   // on for a branch's whole series. See journal/pasts-of-branches.md.
   command.add_flag("--with-past", options.with_past,
                    "For observables: also those of the runs that this one came --from");
+  // Off, since programs that compare an enum's column with a number would then find no match. It changes no
+  // speed. Turn it on for a table that people read. See journal/units-and-names.md.
+  command.add_flag("--labels", options.with_labels,
+                   "For csv: enums by name. For observables: a first line with the units");
   // Off, since one file is easier to hand on, and only that can be imported. With it no agent passes through
   // the client: 10 million took 3.7 s for 5.5, on eight nodes with one disk. Turn it on for more agents than
   // one machine should write. See journal/exports-where-the-data-is.md.

@@ -59,6 +59,22 @@ void print_title(std::string_view name, const World& world) {
              world.radius);
 }
 
+void print_enums(const Schema& record) {
+  for (const detail::Field& field : record.fields) {
+    std::string values;
+    for (size_t value = 0; value < field.value_names.size(); ++value) {
+      if (!field.value_names[value].empty()) values += fmt::format(" {}={}", field.value_names[value], value);
+    }
+    if (!values.empty()) fmt::print("enum {}.{}:{}\n", record.name, field.name, values);
+  }
+}
+
+void print_units(const Units& units) {
+  if (!units.length.empty()) fmt::print("unit of length: {}\n", units.length);
+  if (!units.time.empty()) fmt::print("a step lasts {} {}\n", units.time_step, units.time);
+  for (const auto& [name, unit] : units.of) fmt::print("unit of {}: {}\n", name, unit);
+}
+
 void print_tables(const World& world) {
   for (const Schema& kind : world.kinds) {
     fmt::print("kind {}, {} bytes:", kind.name, kind.bytes);
@@ -66,11 +82,19 @@ void print_tables(const World& world) {
       fmt::print(" {}{}", field.name, field.visible ? " (visible)" : "");
     }
     fmt::print("\n");
+    print_enums(kind);
+  }
+  for (const Schema& row : world.event_tables) {
+    fmt::print("table {}:", row.name);
+    for (const detail::Field& field : row.fields) fmt::print(" {}", field.name);
+    fmt::print("\n");
+    print_enums(row);
   }
   for (const GridSettings& grid : world.grids) {
     fmt::print("grid {}, {} x {} x {} voxels\n", grid.name, grid.voxels[0], grid.voxels[1], grid.voxels[2]);
   }
   for (const auto& observable : world.observables) fmt::print("observable {}\n", observable.name);
+  print_units(world.units);
 }
 
 /// From what the run has stored, so no code is loaded.

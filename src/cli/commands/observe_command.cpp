@@ -4,6 +4,7 @@
 #include "cli/local/rule_watchdog.hpp"
 #include "cli/local/unsaved_run.hpp"
 #include "cli/options/run_options.hpp"
+#include "model/description.hpp"
 #include "output/observables.hpp"
 
 namespace halo::cli {
@@ -14,6 +15,7 @@ struct ObserveOptions {
   size_t threads = 0;
   uint64_t memory_limit_bytes = 0;
   uint32_t rule_timeout_seconds = 0;
+  bool with_labels = false;
 };
 
 void observe(const ObserveOptions& options) {
@@ -30,7 +32,8 @@ void observe(const ObserveOptions& options) {
       node, {.model = scenario.model, .rule_timeout = rule_timeout_of(scenario.definition)});
 
   printer.expect(scenario.definition);
-  ObservablesCsv csv(print_text);
+  ObservablesCsv csv(print_text, TimeAxis(description_of_run(scenario.plugin)));
+  if (options.with_labels) csv.add_labels(scenario.model->world);
   csv.add(past_in(scenario.plugin));
   run_unsaved(scenario, node, [&](const SavedStep& rows) {
     if (!rows.ledger().empty()) printer.warn_of_result(rows);
@@ -50,6 +53,9 @@ void add_observe_command(CLI::App& app) {
   add_number(command, "--threads", options.threads, "Default: all cores", 1, most_threads);
   add_bytes(command, "--memory-limit", options.memory_limit_bytes, "Such as 3GiB (default: the machine's)");
   add_number(command, "--rule-timeout", options.rule_timeout_seconds, "As for `halo run`", 1, 10'000'000);
+  // Off, since most readers of CSV take the first line for the columns' names. It changes no speed. Turn it
+  // on to label a plot. See journal/units-and-names.md.
+  command.add_flag("--labels", options.with_labels, "Begin with a line that has the units");
 }
 
 }  // namespace halo::cli

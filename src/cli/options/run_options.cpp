@@ -152,20 +152,21 @@ void check_treatments(const Submission& branch, SavedRun& origin, const std::opt
   refuse_past_treatment(point);
 }
 
-/// Stores the origin's observables with the branch. A branch is worth more than they are, so it goes without
-/// them if need be.
+/// Stores the origin's times and observables with the branch. A branch is worth more than observables, so it
+/// goes without them if need be.
 void keep_past(Submission& branch, SavedRun& origin, uint64_t step, EventPrinter& printer) {
   constexpr size_t most_bytes = size_t{16} << 20;
   const size_t room = max_blob_bytes - std::min(max_blob_bytes, branch.plugin.size());
+  stored::Description description = description_of_run(branch.plugin);
+  origin.time_axis().continue_in(description, step);
   try {
     const SavedStep past = past_for(branch.model->world, origin, step, std::min(most_bytes, room / 2));
-    stored::Description description = description_of_run(branch.plugin);
     description.set_past(past.SerializeAsString());
-    branch.plugin = with_description(branch.plugin, description);
   } catch (const std::exception& error) {
     printer.warning(
         fmt::format("this run goes without the observables up to step {}: {}.", step, error.what()));
   }
+  branch.plugin = with_description(branch.plugin, description);
 }
 
 std::string refuse_empty(const std::string& path) { return path.empty() ? "the path is empty" : ""; }

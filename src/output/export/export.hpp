@@ -27,7 +27,8 @@ struct ExportOrder {
   LinkFields links;
   /// For HDF5 and VTKHDF: the agents and messages go to part files beside `out`. See part_files.hpp.
   bool is_split = false;
-  bool with_past = false;  ///< for observables: those from before a branch's first step too
+  bool with_past = false;    ///< for observables: those from before a branch's first step too
+  bool with_labels = false;  ///< for CSV: enums by name. For observables: a first line with the labels
 };
 
 using Written = std::vector<std::filesystem::path>;
@@ -51,11 +52,9 @@ Written export_stream(SavedRun& run, const ExportOrder& order, Workers& workers)
 /// The ledger and the observables of every step up to the state's, as CSV.
 Written export_observables(SavedRun& run, const ExportOrder& order, Workers& workers);
 
-// The same three formats for what was recorded. Each writes only `out`.
-Written export_series_csv(const RecordedSeries& series, const std::filesystem::path& out, Workers& workers);
-Written export_series_vtkhdf(const RecordedSeries& series, const std::filesystem::path& out,
-                             Workers& workers);
-Written export_series_stream(const RecordedSeries& series, const std::filesystem::path& out,
-                             Workers& workers);
+// The same three formats for what was recorded. Each writes only `order.out`.
+Written export_series_csv(const RecordedSeries& series, const ExportOrder& order, Workers& workers);
+Written export_series_vtkhdf(const RecordedSeries& series, const ExportOrder& order, Workers& workers);
+Written export_series_stream(const RecordedSeries& series, const ExportOrder& order, Workers& workers);
 
 }  // namespace halo

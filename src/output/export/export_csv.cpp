@@ -22,9 +22,11 @@ class Sheet {
       : group(group), file_(path, is_behind_link) {}
 
   /// `number` is its place in Rows::of_table. Without one it has columns, and no rows.
-  void add(const Table& table, std::optional<size_t> number) {
+  void add(const Table& table, std::optional<size_t> number, bool with_names = false) {
     Part& part = parts_.emplace_back(Part{number, table.row_bytes, csv_cell(table.name)});
-    for (const Column& column : columns_of(table)) {
+    for (Column& column : columns_of(table)) {
+      if (!with_names) column.value_names.clear();
+      for (std::string& name : column.value_names) name = csv_cell(name);
       const size_t place = std::ranges::find(names_, column.name) - names_.begin();
       if (place == names_.size()) names_.push_back(column.name);
       part.columns.resize(names_.size());
@@ -50,7 +52,7 @@ class Sheet {
         text += part.kind;
         for (const std::optional<Column>& column : part.columns) {
           text += ',';
-          if (column) append_scalar(text, column->scalar, row + column->offset);
+          if (column) column->append(text, row);
         }
         text += line_end_;
       }
@@ -131,7 +133,7 @@ Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers) {
       const bool is_main = group == Table::Group::agents;
       sheets.emplace_back(group, is_main ? order.out : beside(name, name_of(group)), is_linked && !is_main);
     }
-    sheets.back().add(tables[number], number);
+    sheets.back().add(tables[number], number, order.with_labels);
   }
   for (const Table::Group group : {Table::Group::messages, Table::Group::grids}) {
     if (is_streamed) break;
@@ -173,9 +175,9 @@ Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers) {
   return PendingPath::commit_together(files);
 }
 
-Written export_series_csv(const RecordedSeries& series, const std::filesystem::path& out, Workers& workers) {
-  Sheet sheet(Table::Group::agents, out, /*is_behind_link=*/false);
-  for (size_t number = 0; const Table& table : series.tables()) sheet.add(table, number++);
+Written export_series_csv(const RecordedSeries& series, const ExportOrder& order, Workers& workers) {
+  Sheet sheet(Table::Group::agents, order.out, /*is_behind_link=*/false);
+  for (size_t number = 0; const Table& table : series.tables()) sheet.add(table, number++, order.with_labels);
   sheet.write(sheet.header());
   series.scan([&](const Rows& rows, uint64_t) {
     const auto steps = series.by_step(rows);
@@ -189,7 +191,8 @@ Written export_series_csv(const RecordedSeries& series, const std::filesystem::p
 
 Written export_observables(SavedRun& run, const ExportOrder& order, Workers&) {
   OutputFile file(order.out);
-  ObservablesCsv csv([&](std::string_view text) { file.write(text); });
+  ObservablesCsv csv([&](std::string_view text) { file.write(text); }, run.time_axis());
+  if (order.with_labels) csv.add_labels(run.model()->world);
   if (order.with_past) csv.add(past_in(run.stored_model()));
   run.for_each_saved_step([&](const SavedStep& saved) { csv.add(saved, order.states.at(0)->id.step); });
   csv.finish();

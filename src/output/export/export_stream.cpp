@@ -11,10 +11,6 @@ namespace {
 constexpr std::array numpy_types = {"|b1", "|i1", "<i2", "<i4", "<i8", "|u1",
                                     "<u2", "<u4", "<u8", "<f4", "<f8", "<u8"};
 
-std::string json_line(const nlohmann::ordered_json& json) {
-  return json.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace) + '\n';
-}
-
 nlohmann::ordered_json describe_columns(const Table& kind) {
   auto fields = nlohmann::ordered_json::array();
   for (const Field& field : kind.fields) {
@@ -53,7 +49,9 @@ Written export_stream(SavedRun& run, const ExportOrder& order, Workers& workers)
   const std::vector<Table> kinds = chosen_tables(run.model()->world, selection);
   const Manifest& state = *order.states.at(0);
   OutputFile file(order.out);
-  file.write(json_line({{"step", state.id.step}, {"kinds", describe_kinds(kinds)}}));
+  file.write(json_line({{"step", state.id.step},
+                        {"kinds", describe_kinds(kinds)},
+                        {"labels", labels_of(run.model()->world)}}));
   scan(run, state, selection, workers, [&](const Rows& rows) {
     return [&file, batches = batches_of(kinds, rows)] { file.write(text_of(batches)); };
   });
@@ -61,14 +59,18 @@ Written export_stream(SavedRun& run, const ExportOrder& order, Workers& workers)
   return {file.commit()};
 }
 
-Written export_series_stream(const RecordedSeries& series, const std::filesystem::path& out, Workers&) {
-  nlohmann::ordered_json head{{"kinds", describe_kinds(series.tables())}};
+Written export_series_stream(const RecordedSeries& series, const ExportOrder& order, Workers&) {
+  nlohmann::ordered_json head{{"kinds", describe_kinds(series.tables())},
+                              {"labels", labels_of(series.world())}};
   for (size_t axis = 0; axis < 3; ++axis) {
     head["size"].push_back(series.world().size[axis]);
     head["periodic"].push_back(series.world().walls[axis] == Wall::periodic);
   }
-  if (series.is_film()) head["steps"] = series.steps();
-  OutputFile file(out);
+  if (series.is_film()) {
+    head.update({{"steps", series.steps()}, {"times", std::vector<double>()}});
+    for (const uint64_t step : series.steps()) head["times"].push_back(series.time_axis().at(step));
+  }
+  OutputFile file(order.out);
   file.write(json_line(head));
   series.scan([&](const Rows& rows, uint64_t last_step) {
     file.write(text_of(batches_of(series.tables(), rows)));

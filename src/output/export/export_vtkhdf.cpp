@@ -130,7 +130,7 @@ void add_lines(SavedRun& run, const Manifest& state, const ExportOrder& order, W
     if (points.size() >= 100'000) flush();
   });
   flush();
-  file.end_step(state.id.step);
+  file.end_step(run.time_axis().at(state.id.step));
 }
 
 void refuse_other_grids(const std::filesystem::path& out, const World& world) {
@@ -152,14 +152,14 @@ std::unique_ptr<RowWriter> vtkhdf_part_writer(const std::filesystem::path& file,
   return std::make_unique<VtkPart>(file, std::move(tables));
 }
 
-Written export_series_vtkhdf(const RecordedSeries& series, const std::filesystem::path& out, Workers&) {
+Written export_series_vtkhdf(const RecordedSeries& series, const ExportOrder& order, Workers&) {
   const std::vector<uint64_t> steps = series.steps();
   if (steps.empty()) throw BadInput("none of those steps has been recorded and saved");
   const AgentArrays arrays(series.tables());
-  VtkCells file(out, steps.size(), VtkCells::Cell::vertex, arrays.fields());
+  VtkCells file(order.out, steps.size(), VtkCells::Cell::vertex, arrays.fields());
   auto open = steps.begin();
   const auto end_steps_before = [&](uint64_t step) {
-    while (open != steps.end() && *open < step) file.end_step(*open++);
+    while (open != steps.end() && *open < step) file.end_step(series.time_axis().at(*open++));
   };
   series.scan([&](const Rows& some, uint64_t) {
     for (const auto& [step, rows] : series.by_step(some)) {
@@ -182,7 +182,7 @@ Written export_vtkhdf(SavedRun& run, const ExportOrder& order, Workers& workers)
   own.groups = {Table::Group::grids};
   if (order.is_split) {
     for (const Manifest* state : order.states)
-      partitions[state->id.step] =
+      partitions[run.time_axis().at(state->id.step)] =
           parts.emplace_back(run, *state, order, PartFormat::vtkhdf).sources_of("/VTKHDF/Points");
   } else {
     agents.emplace(order.out, steps, VtkCells::Cell::vertex, arrays.fields());
@@ -202,14 +202,14 @@ Written export_vtkhdf(SavedRun& run, const ExportOrder& order, Workers& workers)
   }
 
   for (const Manifest* state : order.states) {
-    for (VtkImage& grid : grids) grid.begin_step(state->id.step);
+    for (VtkImage& grid : grids) grid.begin_step(run.time_axis().at(state->id.step));
     scan(run, *state, own, workers, [&](const Rows& rows) {
       return [&, add_agents = agents ? arrays.convert(rows, *agents) : nullptr] {
         if (add_agents) add_agents();
         for (const GridPart& part : rows.chunk.grids) grids[part.grid].add(part);
       };
     });
-    if (agents) agents->end_step(state->id.step);
+    if (agents) agents->end_step(run.time_axis().at(state->id.step));
     if (lines) add_lines(run, *state, order, workers, *lines);
   }
 

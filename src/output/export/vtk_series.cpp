@@ -35,11 +35,6 @@ VtkSeries::VtkSeries(const std::filesystem::path& path, const std::string& type,
   steps_.set("NSteps", std::vector{static_cast<int64_t>(steps)});
 }
 
-void VtkSeries::add_time(uint64_t step) {
-  const auto time = static_cast<double>(step);
-  times_.append(&time, 1);
-}
-
 PendingPath& VtkSeries::close() {
   file_.close_file();
   return path_;
@@ -56,8 +51,8 @@ void VtkGrid::append(const std::string& list, int64_t value) {
   lists_.at(list).append(value);
 }
 
-void VtkGrid::list_step(uint64_t step, const std::vector<int64_t>& points) {
-  add_time(step);
+void VtkGrid::list_step(double time, const std::vector<int64_t>& points) {
+  times_.append(&time, 1);
   for (hdf5::Dataset& offsets : offsets_of_arrays_) offsets.append(earlier_points_);
   append("Steps/NumberOfParts", std::ssize(points));
   append("Steps/PartOffsets", earlier_partitions_);
@@ -100,21 +95,21 @@ void VtkCells::add(std::span<const Vec3> points, const std::vector<Bytes>& value
   points_in_step_ += std::ssize(points);
 }
 
-void VtkCells::end_step(uint64_t step) {
+void VtkCells::end_step(double time) {
   offsets_.append(points_in_step_);
   append("NumberOfPoints", points_in_step_);
-  list_step(step, {std::exchange(points_in_step_, 0)});
+  list_step(time, {std::exchange(points_in_step_, 0)});
 }
 
 VtkJoinedPoints::VtkJoinedPoints(const std::filesystem::path& path, const std::vector<Field>& fields,
                                  const Partitions& partitions)
     : VtkGrid(path, partitions.size(), Cell::vertex, fields) {
   std::vector<hdf5::Source> all;
-  for (const auto& [step, files] : partitions) {
+  for (const auto& [time, files] : partitions) {
     std::vector<int64_t> points;
     for (const hdf5::Source& file : files)
       points.push_back(static_cast<int64_t>(all.emplace_back(file).rows));
-    list_step(step, points);
+    list_step(time, points);
   }
   file_.create_joined("/VTKHDF/Points", {.scalar = Scalar::f64, .count = 3}, all);
   file_.create_joined("/VTKHDF/Types", {.scalar = Scalar::u8}, all);
@@ -147,8 +142,8 @@ VtkImage::VtkImage(const std::filesystem::path& path, size_t steps, const World&
   root_.set("Direction", std::vector<double>{1, 0, 0, 0, 1, 0, 0, 0, 1});
 }
 
-void VtkImage::begin_step(uint64_t step) {
-  add_time(step);
+void VtkImage::begin_step(double time) {
+  times_.append(&time, 1);
   step_offsets_.append(static_cast<int64_t>(steps_begun_++));
 }
 

@@ -15,7 +15,6 @@ class VtkSeries {
 
  protected:
   VtkSeries(const std::filesystem::path& path, const std::string& type, size_t steps);
-  void add_time(uint64_t step);
 
   PendingPath path_;
   hdf5::Group file_, root_, steps_, point_data_, point_data_offsets_;
@@ -32,7 +31,7 @@ class VtkGrid : public VtkSeries {
   VtkGrid(const std::filesystem::path& path, size_t steps, Cell cell, const std::vector<Field>& fields);
   /// Lists the next step, with the number of points in each of its partitions. The caller writes
   /// NumberOfPoints.
-  void list_step(uint64_t step, const std::vector<int64_t>& points);
+  void list_step(double time, const std::vector<int64_t>& points);
   void append(const std::string& list, int64_t value);
 
   const Cell cell_;
@@ -51,7 +50,7 @@ class VtkCells : public VtkGrid {
   /// `values` has those of each field. Where it has none, they are 0, or NaN.
   void add(std::span<const Vec3> points, const std::vector<Bytes>& values);
   /// Makes all that was added since the last call one step.
-  void end_step(uint64_t step);
+  void end_step(double time);
 
  private:
   int64_t points_in_step_ = 0;
@@ -62,8 +61,8 @@ class VtkCells : public VtkGrid {
 /// Single points, of which each partition is a file of its own: a VtkCells with one step and the same fields.
 class VtkJoinedPoints : public VtkGrid {
  public:
-  /// By step: at least one file, each with its number of points.
-  using Partitions = std::map<uint64_t, std::vector<hdf5::Source>>;
+  /// By time: at least one file, each with its number of points.
+  using Partitions = std::map<double, std::vector<hdf5::Source>>;
   VtkJoinedPoints(const std::filesystem::path& path, const std::vector<Field>& fields,
                   const Partitions& partitions);
 };
@@ -73,7 +72,7 @@ class VtkImage : public VtkSeries {
  public:
   VtkImage(const std::filesystem::path& path, size_t steps, const World& world, uint32_t grid);
 
-  void begin_step(uint64_t step);
+  void begin_step(double time);
   void add(const GridPart& part);
 
  private:

@@ -21,6 +21,12 @@ std::string advice_on(std::string_view text, Scalar scalar) {
          "column as text (dtype=str)";
 }
 
+std::string names_to_choose_from(const Field& field) {
+  std::string text;
+  for (const std::string& name : field.value_names) text += name.empty() ? "" : ", " + name;
+  return text.empty() ? "" : ", or one of" + text.substr(1);
+}
+
 bool is_own_id(const Table& table, size_t offset) {
   return table.group == Table::Group::agents && offset == offsetof(AgentHead, id);
 }
@@ -40,6 +46,10 @@ bool is_needed(const World& world, const Table& table, const Column& column) {
 
 void Target::read(std::string_view text, size_t index, std::byte* row, Spelling& spelling) const {
   std::byte* const value = row + field.offset + index * (field.bytes / field.count);
+  std::string number;
+  if (const auto name = std::ranges::find(field.value_names, text);
+      name != field.value_names.end() && !text.empty())
+    text = number = std::to_string(name - field.value_names.begin());
   if (is_gap(text) && takes_gaps) {
     spelling.has_gap = true;
     const bool is_float = field.scalar == Scalar::f32 || field.scalar == Scalar::f64;
@@ -47,8 +57,8 @@ void Target::read(std::string_view text, size_t index, std::byte* row, Spelling&
     return;
   }
   if (!parse_scalar(text, field.scalar, value)) {
-    throw BadInput(fmt::format("column '{}' must be {}, not '{}'{}", field.name,
-                               describe_scalar(field.scalar), printable(text),
+    throw BadInput(fmt::format("column '{}' must be {}{}, not '{}'{}", field.name,
+                               describe_scalar(field.scalar), names_to_choose_from(field), printable(text),
                                advice_on(text, field.scalar)));
   }
   if (field.scalar != Scalar::id) return;
@@ -66,7 +76,8 @@ Columns::Columns(const World& world, const Table& table) : table_(table) {
     const Field field{.name = column.name,
                       .scalar = column.scalar,
                       .offset = static_cast<uint32_t>(column.offset),
-                      .bytes = bytes};
+                      .bytes = bytes,
+                      .value_names = column.value_names};
     const bool needed = is_needed(world, table, column);
     const bool is_voxels_value = table.group == Table::Group::grids && column.scalar == Scalar::f64;
     columns_.push_back({field, needed, !needed || is_voxels_value, is_own_id(table, column.offset)});

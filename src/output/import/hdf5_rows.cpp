@@ -147,7 +147,8 @@ class Hdf5Reader {
       if (!target) {
         std::set<std::string> known;
         for (const Target& column : columns.all()) known.insert(column.field.name);
-        fail(fmt::format("the model has no such field or column; it has {}", fmt::join(known, ", ")));
+        fail(fmt::format("the model has no such field or column as '{}'; it has {}", printable(name),
+                         fmt::join(known, ", ")));
       }
       given.push_back(*target);
       check_shape(

@@ -50,6 +50,7 @@ RecordedSeries::RecordedSeries(SavedRun& run, const std::string& name, Selection
                     name, names.empty() ? "nothing at all" : "only " + names));
   }
   world_ = plan_->model->world;
+  world_.units = run.model()->world.units;
   const auto own = plan_->model->world.kinds.begin() + plan_->table_of(number_, 0);
   world_.kinds.assign(own, own + plan_->kinds);
   std::set<std::string> kinds;

@@ -23,6 +23,7 @@ class RecordedSeries {
   const World& world() const { return world_; }
   /// One for each kind that is recorded and selected.
   const std::vector<Table>& tables() const { return tables_; }
+  const TimeAxis& time_axis() const { return run_.time_axis(); }
   bool is_film() const { return plan_->series[number_].every != 0; }
   /// The steps that have a frame or, unless it is a film, all that could have rows.
   std::vector<uint64_t> steps() const;

@@ -110,6 +110,9 @@ Provenance Provenance::of(SavedRun& run, const Manifest& state) {
                         .digest = state.digest.hex(),
                         .messages = names_in(world, Table::Group::messages),
                         .conditions = conditions_of(world)};
+  Json labels = labels_of(world);
+  if (run.time_axis().has_unit()) labels["time"] = run.time_axis().at(state.id.step);
+  if (!labels.empty()) provenance.labels = json_line(labels);
   if (std::ranges::any_of(world.substances, [](const auto& one) { return one.settings.metered; })) {
     const bool is_imported = state.id.step == run.definition().first_step();
     provenance.meter_reach = is_imported ? run.definition().meter_reach() : 0;
@@ -137,6 +140,7 @@ std::string Provenance::json() const {
   if (!export_name.empty()) all["export"] = export_name;
   for (const auto& [group, file] : files)
     all["files"][name_of(group)] = {{"name", file.name}, {"checksum", file.checksum}};
+  if (!labels.empty()) all["labels"] = Json::parse(labels);
   if (meter_reach > 0) all["meter_reach"] = as_text(meter_reach);
   all["messages"] = messages;
   all["observed"] = all["conditions"] = Json::array();

@@ -43,6 +43,9 @@ struct Provenance {
   std::vector<Observed> observed;
   std::vector<Condition> conditions;
 
+  std::string labels;  ///< as JSON, with the state's time. They are for people and other programs, and are
+                       ///< never read back
+
   /// These two are only in a CSV export of 0.2.0 or later.
   std::string export_name;  ///< as in the `export_column`; all exports of one state have the same
   std::map<Table::Group, File> files;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "agents/grid_rule.hpp"
+#include "output/tables/scalars.hpp"
 
 namespace halo {
 namespace {
@@ -160,6 +161,16 @@ std::string difference_in_shape(const World& a, const World& b) {
   return difference;
 }
 
+void Column::append(std::string& out, const std::byte* row) const {
+  const double value = value_names.empty() ? -1 : number_in(scalar, row + offset);
+  const bool is_listed = value >= 0 && value < static_cast<double>(value_names.size());
+  if (is_listed && !value_names[static_cast<size_t>(value)].empty()) {
+    out += value_names[static_cast<size_t>(value)];
+  } else {
+    append_scalar(out, scalar, row + offset);
+  }
+}
+
 std::vector<Column> columns_of(const Table& table) {
   std::vector<Column> columns;
   for (const Field& field : table.fields) {
@@ -170,7 +181,8 @@ std::vector<Column> columns_of(const Table& table) {
       if (field.vector) name += fmt::format(".{}", "xyz"[index % 3]);
       if (table.group == Table::Group::agents && field.offset == offsetof(AgentHead, position))
         name = name.back();
-      columns.push_back({name, field.scalar, field.offset + size_t{index} * (field.bytes / field.count)});
+      columns.push_back({name, field.scalar, field.offset + size_t{index} * (field.bytes / field.count),
+                         field.value_names});
     }
   }
   return columns;

@@ -74,6 +74,10 @@ struct Column {
   std::string name;
   Scalar scalar = Scalar::u8;
   size_t offset = 0;
+  std::vector<std::string> value_names;
+
+  /// Its value in `row`: by name if that has one.
+  void append(std::string& out, const std::byte* row) const;
 };
 std::vector<Column> columns_of(const Table& table);
 

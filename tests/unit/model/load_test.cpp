@@ -86,7 +86,7 @@ TEST(Load, NamesTheKeyOfABadSetting) {
 }
 
 /// A change strands every plug-in that users have built, so it needs a line in the changelog.
-TEST(Load, TheAbiChangesOnlyOnPurpose) { EXPECT_EQ(detail::abi_stamp, 0xbe924e46U); }
+TEST(Load, TheAbiChangesOnlyOnPurpose) { EXPECT_EQ(detail::abi_stamp, 0xefbca608U); }
 
 TEST(Load, RefusesWhatIsNoPlugin) {
   EXPECT_THROW(load_model(view_of("not a library"), {}), BadInput);

@@ -1,0 +1,113 @@
+"""Neurons and their synapses as a graph, and in SONATA (Dai et al., PLoS Comput. Biol. 16(2), 2020)."""
+
+from __future__ import annotations
+
+import json
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import h5py
+import numpy as np
+import pandas as pd
+
+from halosim.arrays import escaped, rows_of
+from halosim.errors import BadInput, HaloError
+from halosim.options import PathLike
+from halosim.shapes import field_named
+
+NEURONS, SYNAPSES = "neurons", "synapses"  # SONATA's populations
+ENDS = ["source_node_id", "target_node_id"]
+
+
+@dataclass(frozen=True)
+class Connectome:
+    """Add columns to either table, such as a weight or a delay, and they are carried along."""
+
+    neurons: pd.DataFrame  #: its index numbers them from 0
+    synapses: pd.DataFrame  #: with those numbers in the columns source_node_id and target_node_id
+
+    @staticmethod
+    def of(neurons: pd.DataFrame, synapses: pd.DataFrame) -> Connectome:
+        """From tables such as Run.agents gives. A synapse is left out if either of its neurons is."""
+        for column, end in zip(ENDS, ("pre", "post")):
+            if (field := field_named(synapses.columns, end)) is None:
+                raise BadInput(f"a synapse needs a field {end!r}, with the id of a neuron")
+            synapses = synapses.assign(**{column: rows_of(synapses[field], neurons)})
+        is_whole = (synapses[ENDS] >= 0).all(axis=1)
+        return Connectome(neurons.reset_index(drop=True), synapses[is_whole].reset_index(drop=True))
+
+    def graph(self) -> Any:
+        """A networkx.MultiDiGraph with an edge for each synapse. The columns are its attributes."""
+        try:
+            import networkx
+        except ImportError as error:
+            raise HaloError("a graph needs NetworkX: pip install networkx") from error
+        graph = networkx.MultiDiGraph()
+        graph.add_nodes_from(self.neurons.to_dict("index").items())
+        graph.add_edges_from((*map(row.pop, ENDS), row) for row in self.synapses.to_dict("records"))
+        return graph
+
+    def to_sonata(self, folder: PathLike) -> Path:
+        """Writes nodes.h5, edges.h5 and their types in a new folder. Returns its circuit_config.json."""
+        ends = self.synapses[ENDS].to_numpy()
+        if (
+            not self.neurons.index.equals(pd.RangeIndex(len(self.neurons)))
+            or not np.isin(ends, self.neurons.index).all()
+        ):
+            raise BadInput("the neurons have been filtered or sorted; give them to Connectome.of again")
+        path = Path(folder)
+        if path.exists() and (not path.is_dir() or any(path.iterdir())):
+            raise BadInput(f"{path} is not an empty folder; choose another")
+        path.mkdir(parents=True, exist_ok=True)
+        with h5py.File(path / "nodes.h5", "w", locking=False) as file:
+            write_population(file, "node", NEURONS, self.neurons)
+        with h5py.File(path / "edges.h5", "w", locking=False) as file:
+            edges = write_population(file, "edge", SYNAPSES, self.synapses.drop(columns=ENDS))
+            for name, index, nodes in zip(ENDS, ("source_to_target", "target_to_source"), ends.T):
+                edges.create_dataset(name, data=nodes.astype(np.uint64)).attrs["node_population"] = NEURONS
+                write_index(edges.create_group(f"indices/{index}"), nodes, len(self.neurons))
+        (path / "node_types.csv").write_text(
+            f"node_type_id population model_type\n0 {NEURONS} point_neuron\n"
+        )
+        (path / "edge_types.csv").write_text(f"edge_type_id population\n0 {SYNAPSES}\n")
+        networks = {
+            f"{item}s": [
+                {
+                    f"{item}s_file": f"./{item}s.h5",
+                    f"{item}_types_file": f"./{item}_types.csv",
+                    "populations": {name: {"type": type}},
+                }
+            ]
+            for item, name, type in (("node", NEURONS, "point_neuron"), ("edge", SYNAPSES, "chemical"))
+        }
+        config = path / "circuit_config.json"
+        config.write_text(json.dumps({"networks": networks}, indent=2))
+        return config
+
+
+def write_population(file: h5py.File, item: str, name: str, table: pd.DataFrame) -> h5py.Group:
+    """`item` is "node" or "edge". All are of one type, and in one group."""
+    file.attrs.update(magic=np.uint32(0x0A7A), version=np.array([0, 1], np.uint32))
+    population = file.create_group(f"{item}s/{name}")
+    population[f"{item}_group_index"] = population[f"{item}_id"] = np.arange(len(table), dtype=np.uint64)
+    population[f"{item}_type_id"] = population[f"{item}_group_id"] = np.zeros(len(table), np.uint32)
+    group = population.create_group("0")
+    for column, values in table.items():
+        array = values.to_numpy()
+        if array.dtype.kind in "biuf":
+            group[escaped(column)] = array.astype(np.uint8) if array.dtype.kind == "b" else array
+        else:
+            group.create_dataset(
+                escaped(column), data=values.astype(str).to_numpy(), dtype=h5py.string_dtype()
+            )
+    return population
+
+
+def write_index(group: h5py.Group, nodes: Any, count: int) -> None:
+    """Lets a reader find a node's edges. `nodes` has one end of each edge. Each edge is one range."""
+    order = np.argsort(nodes, kind="stable")
+    starts = np.searchsorted(nodes[order], np.arange(count + 1))
+    group["range_to_edge_id"] = np.column_stack([order, order + 1]).astype(np.uint64)
+    group["node_id_to_ranges"] = np.column_stack([starts[:-1], starts[1:]]).astype(np.uint64)
+    group["node_id_to_range"] = group["node_id_to_ranges"]  # as BMTK spells it
