@@ -38,8 +38,7 @@ struct Spheroid {
   }
 
   void setup(halo::World& world) {
-    world.units = {
-        .length = "µm", .time = "min", .time_step = dt, .of = {{"oxygen", "mmHg"}, {"radius", "µm"}}};
+    world.units = {.length = "µm", .time = "min", .time_step = dt, .of = {{"oxygen", "mmHg"}}};
     world.size = {side, side, side};
     world.radius = 24;
     world.longest_move = 8;
