@@ -49,6 +49,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [refilled-slots.md](refilled-slots.md) | Models that the slots had made slower: vacant slots for arrivals, unseen kinds, and a survey | Current |
 | [full-machine.md](full-machine.md) | Why 32 busy cores are slower; small pages; a wavefront, a ring and other block sizes, which lost | Current |
 | [bars-so-far.md](bars-so-far.md) | The speed against ae355da and against its bars, with every run | Current |
+| [links-in-order.md](links-in-order.md) | Why following links was slow | Current |
 | [homes.md](homes.md) | NUMA homes for threads, jobs and slots | Current |
 | [data-layout.md](data-layout.md) | Records that stay put, and blocks that only their node knows of | Superseded: [stable-slots](stable-slots.md) |
 | [memory.md](memory.md) | What a cache line costs, huge pages, and prefetching that did not pay | Superseded in part: [stable-slots](stable-slots.md) |
@@ -80,6 +81,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [plans-and-reports.md](plans-and-reports.md) | Plans go down a tree and reports up, and how far nodes may run ahead | Current |
 | [balancing.md](balancing.md) | Moving the regions' boundaries only when the gain repays the move | Superseded: [calm-balancer](calm-balancer.md) |
 | [scaling.md](scaling.md) | What limited each size of real cluster, and the wrong guess about jitter | Superseded in part: [slack](slack.md) |
+| [a-thousand-machines.md](a-thousand-machines.md) | A thousand machines | Current |
 | [nudges.md](nudges.md) | Why small, frequent moves were not built, and the bound on any balancer | Superseded: [moves](moves.md) |
 | [waiting.md](waiting.md) | What nodes lose against running alone, and stepping ahead while frames are late | Superseded: [slack](slack.md) |
 | [slack.md](slack.md) | Blocks that step on their own, at first in shells, so that slow moments are absorbed | Superseded in part: [large-blocks](large-blocks.md) |
@@ -154,6 +156,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [site-limits.md](site-limits.md) | `ulimit -v`, control groups, and names with only an IPv6 address | Current |
 | [newer-compilers.md](newer-compilers.md) | Models link against halo's own libstdc++, and take the rest from their compiler's | Current |
 | [first-use.md](first-use.md) | A new user's trial on a bare Debian, and each stumble | Current |
+| [third-study.md](third-study.md) | A third study, from the documents alone | Current |
 | [local-runs.md](local-runs.md) | `halo run` is a real cluster on one machine | Current |
 | [export-formats.md](export-formats.md) | Every format from one view of a state, and what each costs | Current |
 | [python-package.md](python-package.md) | Driving the command, in place of binding the engine | Current |
@@ -162,6 +165,9 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [live-page.md](live-page.md) | Looking at a run without slowing it, and planning one | Current |
 | [cortex-model.md](cortex-model.md) | The design of the main model | Current |
 | [cell-library.md](cell-library.md) | Nested structs, and libraries of cells and neurites as plain model code | Current |
+| [equations-in-a-cell.md](equations-in-a-cell.md) | Equations inside a cell | Current |
+| [pruning-and-cylinders.md](pruning-and-cylinders.md) | Retraction, pruning and cylinders | Current |
+| [units-and-names.md](units-and-names.md) | Units, and enums by name | Current |
 | [spheroid.md](spheroid.md) | Where `spheroid` and PhysiCell differ, and timing them on a busy machine | Current |
 | [clustering.md](clustering.md) | Whether the published figures of `clustering` make clusters | Current |
 | [batch-jobs.md](batch-jobs.md) | `halo job`: who may delete the nodes' data, periodic archives, and what makes a run the same | Current |

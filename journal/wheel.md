@@ -76,3 +76,19 @@ Each pair shared one core at the same time, so that both met the same noise.
 table 2.28 has all 425 symbols that the package asks for by version, and all 31 that it asks for by name. The same check
 fails for 2.27, on `fcntl64`. Debian 11 has 2.31, which is before the move into libc and the change to start-up, so it
 takes the same paths as 2.28 but for `pthread_cond_clockwait`, whose fallback has a test of its own.
+
+## From a git URL, and on a fresh Debian 12
+
+The top folder was no Python project, and `python/` has no engine, so no git URL gave a program that could run. [A build backend](../scripts/packager/pip_backend.py) now hands pip the wheel of `scripts/package`.
+scikit-build-core would have been a second way to package, without the compiler or etcd, and was not tried. The price is that the install needs Debian 12, and sudo if packages are missing.
+
+These ran as root in a minimal root from `mmdebstrap`, on a busy machine. The job is `cortex --set scale=0.25 --seed 4127 --steps 1000`.
+
+| | Commit | Result |
+| --- | --- | --- |
+| `scripts/demo`, with six compilers | e8c394ef | Passed, in 12 minutes |
+| The wheel, outside the checkout | e8c394ef | The job's digest, d13ff9b2 |
+| `pip install git+file://...`, with the checkout moved away | 97868ae6 | The same, from the command and from Python. 8 minutes in all |
+| `scripts/test sample`, which installs every tool and builds everything | 97868ae6 | 47 passed, 5 were skipped, and the browser's test could not start |
+
+That root had no `/etc/hosts`, so `localhost` did not resolve. With that file, which Debian's installer and Docker both make, the test passed. The other stages were not run there.
