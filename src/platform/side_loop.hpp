@@ -44,6 +44,14 @@ class SideLoop : public Loop {
   void hand_over(void (Loop::*thread)(Task, Task), Task work, Task done);
 };
 
+/// Runs its tasks among those of the main loop, so passing one to and fro wakes no thread.
+class SharedSideLoop final : public SideLoop {
+ public:
+  using SideLoop::SideLoop;
+
+  void post(Task task) override { on_main(std::move(task)); }
+};
+
 /// Runs its tasks on the main loop, but as a thread of its own would: each waits for the time that was
 /// charged for those before it, and the main loop's tasks do not.
 class ModelledSideLoop final : public SideLoop {

@@ -192,7 +192,12 @@ void require_utf8(const std::string& name, const char* option) {
   RealSharedFiles shared_files(loop);
   node_options.checkpoint_store.shared_files = &shared_files;
   node_options.checkpoint_store.make_converter = make_part_converter;
-  node_options.make_coordinator_loop = [&] { return std::make_unique<ThreadLoop>(loop, "halo-coordinate"); };
+  // The coordinator of one node takes only short turns, and waking a thread for each takes as long as several
+  // steps of a tiny model.
+  node_options.make_coordinator_loop = [&loop, is_alone = node_options.expected_nodes == 1] {
+    return is_alone ? std::unique_ptr<SideLoop>(std::make_unique<SharedSideLoop>(loop))
+                    : std::make_unique<ThreadLoop>(loop, "halo-coordinate");
+  };
   // Not the compute thread, where a rule of an earlier run may be stuck, nor the background thread, for which
   // other nodes' restores wait.
   WorkThread loader("halo-loader");
