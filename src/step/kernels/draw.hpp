@@ -32,23 +32,23 @@ struct PhiloxLanes {
   }
 };
 
-// Each round waits for the last, so two vectors take turns.
+// Each round waits for the last, so four vectors take turns.
 inline size_t draw_vectors(const Id* ids, size_t count, uint64_t key, detail::RandomWords* out) {
-  constexpr size_t at_once = 2 * double_lanes;
+  constexpr size_t at_once = 4 * double_lanes;
   if (count < at_once) return 0;
   for (size_t next = 0; next < count; next += at_once) {
     const size_t first = std::min(next, count - at_once);
-    std::array<PhiloxLanes, 2> turns;
-    HWY_UNROLL(2)
-    for (size_t i = 0; i < 2; ++i) turns[i].load(ids + first + i * double_lanes);
+    std::array<PhiloxLanes, 4> turns;
+    HWY_UNROLL(4)
+    for (size_t i = 0; i < 4; ++i) turns[i].load(ids + first + i * double_lanes);
     HWY_UNROLL(10)
     for (uint32_t round = 0; round < 10; ++round) {
-      HWY_UNROLL(2)
+      HWY_UNROLL(4)
       for (PhiloxLanes& turn : turns)
         turn.mix(key + round * PHILOX_W32_0, (key >> 32) + round * PHILOX_W32_1);
     }
-    HWY_UNROLL(2)
-    for (size_t i = 0; i < 2; ++i) turns[i].store(out + first + i * double_lanes);
+    HWY_UNROLL(4)
+    for (size_t i = 0; i < 4; ++i) turns[i].store(out + first + i * double_lanes);
   }
   return count;
 }
