@@ -47,17 +47,16 @@ Observations::Observations(const World& world) : world_(&world) {}
 Observations::Entry& Observations::entry(uint32_t observable) {
   if (entries_.empty()) {
     entries_.resize(world_->observables.size());
-    for (size_t i = 0; i < entries_.size(); ++i) entries_[i].bins.resize(world_->observables[i].bins);
+    for (size_t i = 0; i < entries_.size(); ++i) {
+      entries_[i].only_counts = world_->observables[i].type == Type::count;
+      entries_[i].bins.resize(world_->observables[i].bins);
+    }
   }
   return entries_[observable];
 }
 
-void Observations::record(uint32_t observable, double value) {
+void Observations::record_value(uint32_t observable, double value) {
   const Spec& spec = world_->observables[observable];
-  if (spec.type == Type::count && !entries_.empty()) {
-    ++entries_[observable].count;
-    return;
-  }
   Entry& mine = entry(observable);
   if (spec.type == Type::sum) mine.total.add(value);
   if (spec.type == Type::histogram && !std::isnan(value)) ++mine.bins[bin_of(spec, value)];

@@ -23,7 +23,13 @@ class Observations {
   /// `world` must outlive this.
   explicit Observations(const World& world);
 
-  void record(uint32_t observable, double value);
+  void record(uint32_t observable, double value) {
+    if (!entries_.empty() && entries_[observable].only_counts) {
+      ++entries_[observable].count;
+    } else {
+      record_value(observable, value);
+    }
+  }
   /// Either side may have been made without a world, and is then empty.
   void merge(const Observations& other);
   void clear();
@@ -40,12 +46,14 @@ class Observations {
   /// An observable uses the one member that suits its type.
   struct Entry {
     uint64_t count = 0;  ///< of values; the rest is untouched while it is 0
+    bool only_counts = false;
     double extreme = 0;
     std::vector<uint64_t> bins;
     ExactTotal total;
   };
 
   Entry& entry(uint32_t observable);
+  void record_value(uint32_t observable, double value);
 
   const World* world_ = nullptr;
   std::vector<Entry> entries_;  ///< empty until something is observed
