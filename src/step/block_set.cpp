@@ -17,6 +17,7 @@ Box with_room_to_spare(const Domain& domain, const Box& box) {
 void add_reader(const Domain& domain, BlockSet::Entry& seen, uint32_t reader, const Box& its_box) {
   const size_t place = seen.in_sight.size() % 64;
   seen.in_sight.push_back(reader);
+  seen.boxes_in_sight.push_back(its_box);
   if (place == 0) seen.band_readers.emplace_back();
   const std::array ends{seen.block->box.low, seen.unseen.low, seen.unseen.high, seen.block->box.high};
   for (size_t axis = 0; axis < 3; ++axis) {

@@ -18,10 +18,11 @@ class BlockSet {
 
   struct Entry {
     std::shared_ptr<Block> block;
-    std::vector<uint32_t> near;      ///< the blocks within StepRules::reach, with this one
-    std::vector<uint32_t> in_sight;  ///< the other blocks within a radius
-    Box unseen;                      ///< the part of the box that none of those can see
-    std::vector<Extent> extents;     ///< of the whole box, for each local grid
+    std::vector<uint32_t> near;       ///< the blocks within StepRules::reach, with this one
+    std::vector<uint32_t> in_sight;   ///< the other blocks within a radius
+    std::vector<Box> boxes_in_sight;  ///< theirs, side by side
+    Box unseen;                       ///< the part of the box that none of those can see
+    std::vector<Extent> extents;      ///< of the whole box, for each local grid
     /// On each axis the box has three *bands*: below `unseen`, within it and above it. For each 64 of
     /// `in_sight`, each axis and each band, this has the bits of those that can see the band.
     std::vector<std::array<std::array<uint64_t, 3>, 3>> band_readers;

@@ -70,12 +70,16 @@ void Router::discard() {
   held_.clear();
 }
 
+const std::byte* Router::visible_of(uint32_t kind, const void* record) {
+  visible_.resize(rules_.formats[kind].visible_bytes);
+  rules_.model->rules->show(kind, static_cast<const std::byte*>(record), 1, visible_.data());
+  return visible_.data();
+}
+
 const std::byte* Router::ghost_of(uint32_t kind, Id id, const Vec3& position, const void* record) {
   const RowFormat& format = rules_.formats[kind];
-  visible_.resize(format.visible_bytes);
   ghost_.resize(format.ghost_bytes);
-  rules_.model->rules->show(kind, static_cast<const std::byte*>(record), 1, visible_.data());
-  format.write_ghost(ghost_.data(), id, position, visible_.data());
+  format.write_ghost(ghost_.data(), id, position, visible_of(kind, record));
   return ghost_.data();
 }
 
@@ -97,8 +101,9 @@ void Router::for_each_reader(uint32_t home, const Vec3& position, const auto& vi
     const auto& readers = entry.band_readers[first / 64];
     uint64_t candidates = readers[0][band(0)] & readers[1][band(1)] & readers[2][band(2)];
     for (; candidates != 0; candidates &= candidates - 1) {
-      const uint32_t reader = entry.in_sight[first + std::countr_zero(candidates)];
-      if (domain_.near((*blocks_)[reader].block->box, {position, position}, domain_.radius())) visit(reader);
+      const size_t place = first + std::countr_zero(candidates);
+      if (domain_.near(entry.boxes_in_sight[place], {position, position}, domain_.radius()))
+        visit(entry.in_sight[place]);
     }
   }
 }
@@ -110,10 +115,12 @@ void Router::add_migrant(uint32_t kind, Id id, const Vec3& position, const void*
     format.write_migrant(arrived.kinds[kind].migrants.extend(format.migrant_bytes), id, position, record);
   });
   if (!format.has_ghosts || (*sorted_)[kind]) return;
-  ByteView ghost;
+  const std::byte* visible = nullptr;
   for_each_reader(home, position, [&](uint32_t reader) {
-    if (ghost.empty()) ghost = {ghost_of(kind, id, position, record), format.ghost_bytes};
-    with_held_back(reader, [&](Arrivals& arrived) { arrived.kinds[kind].loose_ghosts.append(ghost); });
+    if (visible == nullptr) visible = visible_of(kind, record);
+    with_held_back(reader, [&](Arrivals& arrived) {
+      format.write_ghost(arrived.kinds[kind].loose_ghosts.extend(format.ghost_bytes), id, position, visible);
+    });
   });
 }
 

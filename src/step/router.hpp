@@ -45,6 +45,8 @@ class Router {
     uint32_t block = 0, row = 0;
   };
 
+  /// Valid until the next call.
+  const std::byte* visible_of(uint32_t kind, const void* record);
   uint32_t home_of(const Vec3& position) const;
   /// Calls visit(index) for each other block that can see a place in block `home`.
   void for_each_reader(uint32_t home, const Vec3& position, const auto& visit) const;
