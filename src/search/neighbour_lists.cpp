@@ -20,6 +20,9 @@ constexpr size_t keeping_cost_of_an_asker = 3, cost_of_indexing = 2;
 constexpr double longest_gap_to_sort_all = 1.5;
 /// Likewise, the rest of a page is located at once. One agent alone takes a whole vector's latency.
 constexpr double longest_gap_to_locate_all = 12;
+/// With more entries each, an agent is in so many lists that few of them miss the cache.
+constexpr double most_entries_to_prefetch = 16;
+constexpr size_t narrowest_listed_row_to_prefetch = 8;
 
 /// Where an entry's id bits are the same as the next one's. `count` if nowhere from `first` on.
 size_t next_tie(const uint32_t* keys, size_t first, size_t count, uint32_t index_mask) {
@@ -75,7 +78,10 @@ std::span<const uint32_t> NeighbourLists::of(uint32_t slot, detail::Sought sough
   const uint64_t turn = first_turn_ + asker;
   Answers& answers = answers_to({asking_kind_, sought, range}, turn);
   answers.asked.note(turn);
-  if (turn >= answers.end_turn || turn < answers.first_turn) search(answers, asker);
+  if (turn >= answers.end_turn || turn < answers.first_turn) {
+    search(answers, asker);
+    if (answers.entries_each < most_entries_to_prefetch) prefetch_neighbours(answers);
+  }
   const uint32_t* const start = answers.starts.data() + (turn - answers.first_turn);
   const size_t count = start[1] - start[0];
   if (order == detail::Order::by_id) answers.asked_sorted.note(turn);
@@ -185,9 +191,10 @@ void NeighbourLists::search(Answers& answers, size_t first) {
       are_sparse && search_together(answers, first, candidates)
           ? wanted
           : kernels_.search_each(answers.searches, enough, candidates, answers.starts.data());
+  answers.entries_each = static_cast<double>(candidates.count) / static_cast<double>(askers);
+  if (answers.entries_each < most_entries_to_prefetch) prefetch_candidates(answers, candidates.count, turn);
   kernels_.keep_neighbours(selves, surroundings_.positions(question.sought.kind), question.range,
                            seeker_.data(), {askers, answers.starts.data(), answers.unsorted.data()});
-  answers.entries_each = static_cast<double>(candidates.count) / static_cast<double>(askers);
   count_ += candidates.count;
   answers.keeping_cost += candidates.count + keeping_cost_of_an_asker * askers;
   if (answers.searches[0].required_marks != 0 && answers.keeping_cost > cost_of_indexing * answers.indexed())
@@ -195,6 +202,34 @@ void NeighbourLists::search(Answers& answers, size_t first) {
   answers.first_turn = turn;
   answers.end_turn = turn + askers;
   answers.sorted_end_turn = 0;
+}
+
+// The exact test reads their positions, and a sort their ids. A loop that only asks has more misses under
+// way.
+void NeighbourLists::prefetch_candidates(const Answers& answers, size_t count, uint64_t turn) const {
+  const detail::Crowd crowd = surroundings_.scene().crowds[answers.question.sought.kind];
+  const size_t position_bytes = detail::Space{domain_.resolution()}.position_bytes();
+  const bool sorts = turn - answers.asked_sorted.last_turn() < page_slots;
+  asm volatile("");  // g++ drops the call of a function that only prefetches
+  for (const uint32_t entry : std::span(answers.unsorted.data(), count)) {
+    const size_t slot = entry & ~mark::anchored;
+    detail::prefetch(crowd.positions, slot * position_bytes);
+    if (sorts) detail::prefetch(crowd.ids, slot * sizeof(Id));
+  }
+}
+
+// A rule branches on the visible fields that it loads, so by itself it would wait for one row after another.
+void NeighbourLists::prefetch_neighbours(const Answers& answers) const {
+  const uint32_t kind = answers.question.sought.kind;
+  const size_t bytes = world_.kinds[kind].visible_bytes;
+  if (bytes < narrowest_listed_row_to_prefetch) return;
+  const std::byte* const rows = surroundings_.scene().crowds[kind].visible;
+  const size_t count = answers.starts[answers.end_turn - answers.first_turn];
+  asm volatile("");
+  for (const uint32_t slot : std::span(answers.unsorted.data(), count)) {
+    detail::prefetch(rows, slot * bytes);
+    detail::prefetch(rows, (slot + 1) * bytes - 1);
+  }
 }
 
 // Does what SearchKernels::search_each does for the whole stretch, or returns false if there is no room.

@@ -18,7 +18,10 @@ namespace halo {
 class NeighbourLists {
  public:
   NeighbourLists(const SearchRules& rules, Surroundings& surroundings)
-      : domain_(rules.domain), kernels_(rules.kernels), surroundings_(surroundings) {}
+      : world_(rules.model.world),
+        domain_(rules.domain),
+        kernels_(rules.kernels),
+        surroundings_(surroundings) {}
 
   /// The surroundings are now another block's.
   void reset() { ++block_; }
@@ -87,9 +90,12 @@ class NeighbourLists {
   void locate(Answers& answers, size_t first, size_t count);
   void search(Answers& answers, size_t first);
   bool search_together(Answers& answers, size_t first, Candidates& out);
+  void prefetch_candidates(const Answers& answers, size_t count, uint64_t turn) const;
+  void prefetch_neighbours(const Answers& answers) const;
   void sort(Answers& answers, uint64_t turn);
   void rank(Answers& answers);
 
+  const World& world_;
   const Domain& domain_;
   const SearchKernels& kernels_;
   Surroundings& surroundings_;
