@@ -22,8 +22,87 @@ size_t search_each_in(const ListSearch* given, size_t enough, Candidates& out, u
   return seeker;
 }
 
+#if HALO_VECTORS
+
+/// For a narrow search of one index. It first lists the rows that some seekers are near enough to, and then
+/// scans them in one loop, so that no branch depends on where in its row a seeker is.
+inline size_t search_each_by_plan(const ListSearch search, size_t enough, Candidates& out, uint32_t* starts) {
+  constexpr size_t at_once = 32, rows_round = 8;
+  static constexpr std::array<int32_t, 16> ys{-1, 0, 1, -1, 1, -1, 0, 1}, zs{-1, -1, -1, 0, 0, 1, 1, 1};
+  const CellView& cells = search.cells;
+  const Seekers& seekers = search.seekers;
+  const auto y = hn::BitCast(Words(), hn::LoadU(Ints(), ys.data()));
+  const auto z = hn::BitCast(Words(), hn::LoadU(Ints(), zs.data()));
+  const auto rows =
+      hn::Add(hn::Mul(y, every_word(cells.row_cells)), hn::Mul(z, every_word(cells.slab_cells)));
+  // As codes: on the axes along which a row lies, the bits of the ticks within a row, and the nearest tick.
+  const auto as_code = [](hn::Vec<Words> on_y, hn::Vec<Words> on_z) HWY_ATTR {
+    return hn::Mul(packed_bytes(every_word(0), on_y, on_z), every_word(code::ticks_per_width - 1));
+  };
+  const auto is_above = [](hn::Vec<Words> away)
+                            HWY_ATTR { return hn::ShiftRight<1>(hn::Add(away, every_word(1))); };
+  const auto tick_bits = as_code(hn::And(y, every_word(1)), hn::And(z, every_word(1)));
+  const auto nearest_ticks = as_code(is_above(y), is_above(z));
+
+  const Candidates room = out;
+  size_t count = 0, seeker = 0;
+  starts[0] = 0;
+  std::array<uint32_t, at_once*(rows_round + 1) + lanes> froms, tos, visitors;
+  while (seeker < seekers.count && count < enough) {
+    size_t visits = 0;
+    for (const size_t end = std::min(seeker + at_once, seekers.count); seeker < end; ++seeker) {
+      const uint32_t code = seekers.codes[seeker];
+      const auto x = static_cast<int32_t>(code % code::ticks_per_length);
+      const uint32_t from = seekers.cells[seeker] + ((x - cells.reach) >> code::length_bits);
+      const uint32_t to = seekers.cells[seeker] + ((x + cells.reach) >> code::length_bits) + 1;
+      const uint32_t reached = less(squared_distances(hn::And(every_word(code), tick_bits), nearest_ticks),
+                                    every_word(cells.range_squared)) &
+                               filled_by(rows_round);
+      froms[visits] = from, tos[visits] = to, visitors[visits++] = seeker;
+      const auto away = compressed(rows, reached);
+      store_words(hn::Add(away, every_word(from)), &froms[visits]);
+      store_words(hn::Add(away, every_word(to)), &tos[visits]);
+      store_words(every_word(seeker), &visitors[visits]);
+      visits += std::popcount(reached);
+    }
+    HWY_UNROLL(4)
+    for (size_t i = 0; i < visits; ++i) {
+      froms[i] = cells.starts[static_cast<int32_t>(froms[i])];  // spare cells come before the first
+      tos[i] = cells.starts[static_cast<int32_t>(tos[i])];
+    }
+    for (size_t i = 0; i < visits; ++i) {
+      const size_t visitor = visitors[i], to = tos[i];
+      if (HWY_UNLIKELY(count >= enough) && visitor != visitors[i - 1]) {
+        seeker = visitor;
+        break;
+      }
+      const auto code = hn::Xor(every_word(seekers.codes[visitor]), every_word(code::seeker_flips));
+      const auto agent = every_word(seekers.agents[visitor]);
+      size_t from = froms[i];
+      do {
+        const uint32_t hits = near(code, cells.codes + from, cells.limit) & filled_by(to - from);
+        store_words(compressed(load_words(cells.agents + from), hits), room.found + count);
+        store_words(agent, room.seeker + count);
+        count += std::popcount(hits);
+        from += lanes;
+      } while (HWY_UNLIKELY(from < to));
+      starts[visitor + 1] = count;
+    }
+  }
+  out.count = count;
+  return seeker;
+}
+
+#endif
+
 inline size_t search_each(std::span<const ListSearch> searches, size_t enough, Candidates& out,
                           uint32_t* starts) {
+#if HALO_VECTORS
+  const ListSearch& first = searches[0];
+  if (searches.size() == 1 && first.required_marks == 0 && first.cells.reach <= code::ticks_per_width &&
+      first.seekers.count >= lanes)
+    return search_each_by_plan(first, enough, out, starts);
+#endif
   return (searches.size() == 1 ? search_each_in<1> : search_each_in<2>)(searches.data(), enough, out, starts);
 }
 
