@@ -129,19 +129,26 @@ class Random {
     return detail::id_from(detail::philox(owners_[index_], key_ + detail::first_child_key + child));
   }
 
+  /// Exactly uniform(-1, 1), in fewer operations.
+  double signed_uniform() { return static_cast<double>(2 * int64_t{word()} - UINT32_MAX) * 0x1p-32; }
+
   Disc in_disc() {
     while (true) {
-      const double u = uniform(-1, 1);
-      const double v = uniform(-1, 1);
+      const double u = signed_uniform();
+      const double v = signed_uniform();
       if (u * u + v * v < 1) return {u, v, u * u + v * v};
     }
   }
 
   // The words move down a place with each draw, which lets the compiler keep them in registers.
   uint32_t word() {
-    if (drawn_ % 4 == 0)
-      words_ = drawn_ == 0 && firsts_ != nullptr ? firsts_[index_]
-                                                 : more_words(owners_[index_], key_ + drawn_ / 4, is_trial_);
+    if (drawn_ % 4 == 0) {
+      // Word by word: after one assignment of the whole array, g++ keeps all of an Agent in memory.
+      const auto [a, b, c, d] = drawn_ == 0 && firsts_ != nullptr
+                                    ? firsts_[index_]
+                                    : more_words(owners_[index_], key_ + drawn_ / 4, is_trial_);
+      words_ = {a, b, c, d};
+    }
     ++drawn_;
     const uint32_t next = words_[0];
     words_ = {words_[1], words_[2], words_[3], 0};
