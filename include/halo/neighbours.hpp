@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cmath>
 #include <cstddef>
 #include <cstring>
@@ -32,6 +33,12 @@ bool is_less_or_greater(Key a, Key b) {
   } else {
     return a != b;
   }
+}
+
+/// g++ would store the two words and load them as one, which waits until all earlier work is done.
+inline Sought in_one_register(Sought sought) {
+  static_assert(std::endian::native == std::endian::little);
+  return std::bit_cast<Sought>(uint64_t{sought.subpopulation} << 32 | sought.kind);
 }
 
 }  // namespace detail
@@ -215,7 +222,7 @@ class Neighbours {
     if (!has_list_ || order > order_) {
       // A subpopulation's test may throw, and must do so for the lowest id.
       order_ = among_ != nullptr ? detail::Order::by_id : order;
-      slots_ = batch_->host->neighbours(agent_, sought_, range_, order_);
+      slots_ = batch_->host->neighbours(agent_, detail::in_one_register(sought_), range_, order_);
       if (among_ != nullptr && !slots_.empty())
         among_->test_again(batch_->crowds[sought_.kind].visible, slots_);
       has_list_ = true;

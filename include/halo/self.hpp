@@ -27,7 +27,7 @@ uint32_t index_to_look_at() {
 
 /// What the agents of a batch share, beside the batch itself.
 struct BatchCache {
-  const Id* ids = nullptr;
+  Crowd own;                                 ///< the ids and positions from Batch::first on
   const RandomWords* first_words = nullptr;  ///< philox(id, key) of each, or null
   /// Two agents whose positions differ by less, squared, are neighbours, with no wall between.
   double plainly_near = 0;
@@ -51,7 +51,7 @@ class Agent : public Random, public Clock<Agent<Kind>> {
   using Clock<Agent>::step;
 
   Agent(const World& world, const detail::Batch& batch, detail::BatchCache& cache, size_t index, Kind& fields)
-      : Random(cache.ids, index, batch.key, cache.first_words, &batch.is_trial),
+      : Random(cache.own.ids, index, batch.key, cache.first_words, &batch.is_trial),
         world_(world),
         batch_(batch),
         cache_(cache),
@@ -62,9 +62,9 @@ class Agent : public Random, public Clock<Agent<Kind>> {
   Kind* operator->() const { return &fields_; }
   Kind& operator*() const { return fields_; }
 
-  Id id() const { return cache_.ids[index_]; }
+  Id id() const { return cache_.own.ids[index_]; }
   /// Where the agent was when the step began. Moves do not change it.
-  Vec3 position() const { return batch_.space.position(batch_.crowds[batch_.kind], batch_.first + index_); }
+  Vec3 position() const { return batch_.space.position(cache_.own, index_); }
   /// True once in `steps` steps too, but each agent has its own turn, so all steps cost the same.
   bool every_staggered(uint64_t steps) const {
     const uint64_t turn = step() % detail::checked_period(steps);
@@ -319,8 +319,7 @@ class Agent : public Random, public Clock<Agent<Kind>> {
     if (found.kind != detail::index_of<Other>) return {};
     const detail::Space& space = batch_.space;
     const detail::Crowd& crowd = batch_.crowds[found.kind];
-    Vec3 offset =
-        space.position(crowd, found.slot) - space.position(batch_.crowds[batch_.kind], batch_.first + index_);
+    Vec3 offset = space.difference(crowd, found.slot, cache_.own, index_);
     if (!(dot(offset, offset) < cache_.plainly_near)) [[unlikely]] {
       offset = nearest_image(offset, space.period);
       if (!(dot(offset, offset) < world_.radius * world_.radius)) return {};

@@ -16,6 +16,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -70,14 +71,23 @@ struct Space {
   double resolution = 0;  ///< 0 if positions are Points. Otherwise they are FixedPoints, with this unit.
   Vec3 period;            ///< infinite on an axis that does not repeat
 
-  size_t position_bytes() const { return resolution == 0 ? sizeof(Point) : sizeof(FixedPoint); }
+  /// A rule asks for each position that it reads, and an integer is the quickest to test.
+  bool has_points() const { return std::bit_cast<uint64_t>(resolution) == 0; }
+  size_t position_bytes() const { return has_points() ? sizeof(Point) : sizeof(FixedPoint); }
   bool is_vacant(const Crowd& crowd, size_t slot) const {
-    return (resolution == 0 ? point(crowd, slot).marks : fixed_point(crowd, slot).marks) & vacant_mark;
+    return (has_points() ? point(crowd, slot).marks : fixed_point(crowd, slot).marks) & vacant_mark;
   }
   Vec3 position(const Crowd& crowd, size_t slot) const {
-    if (resolution == 0) return point(crowd, slot).vector();
+    if (has_points()) return point(crowd, slot).vector();
     const FixedPoint& units = fixed_point(crowd, slot);
     return {resolution * units.x, resolution * units.y, resolution * units.z};
+  }
+  /// Exactly the first position less the second, since the resolution is a power of two.
+  Vec3 difference(const Crowd& crowd, size_t slot, const Crowd& from_crowd, size_t from_slot) const {
+    if (has_points()) return position(crowd, slot) - position(from_crowd, from_slot);
+    const FixedPoint &to = fixed_point(crowd, slot), &from = fixed_point(from_crowd, from_slot);
+    const auto along = [&](int64_t a, int64_t b) { return resolution * static_cast<double>(a - b); };
+    return {along(to.x, from.x), along(to.y, from.y), along(to.z, from.z)};
   }
 
   static const Point& point(const Crowd& crowd, size_t slot) {

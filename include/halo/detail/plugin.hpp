@@ -239,9 +239,12 @@ class PluginOf final : public Plugin {
   void step(const World& world, Batch& batch, Simd) const override {
     const Vec3 half = 0.5 * batch.space.period;
     const double near = std::min({world.radius, half.x, half.y, half.z});
-    BatchCache cache{.ids = batch.crowds[batch.kind].ids + batch.first, .plainly_near = near * near};
+    const Crowd& own = batch.crowds[batch.kind];
+    BatchCache cache{.own = {own.ids + batch.first, static_cast<const std::byte*>(own.positions) +
+                                                        batch.first * batch.space.position_bytes()},
+                     .plainly_near = near * near};
     if (batch.mostly_draws) {
-      batch.host->draw({cache.ids, batch.count}, batch.key, batch.outcomes->first_words.data());
+      batch.host->draw({cache.own.ids, batch.count}, batch.key, batch.outcomes->first_words.data());
       cache.first_words = batch.outcomes->first_words.data();
     }
     with_kind(batch.kind, [&]<class Kind>() { step_batch<Model, Kind>(model_, world, batch, cache); });
