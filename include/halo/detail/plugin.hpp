@@ -58,58 +58,59 @@ void show_one(const Kind& record, std::byte* visible, size_t slot) {
   }
 }
 
-/// Asks for what the guesses of later agents lead to. A rule leaves time to wait for memory in.
+template <class Kind>
+[[gnu::noinline]] void show_all(const std::byte* records, size_t count, std::byte* visible) {
+  for (size_t i = 0; i < count; ++i) show_one(reinterpret_cast<const Kind*>(records)[i], visible, i);
+}
+
+/// Migrants come one by one, and a copy of a known size needs no call.
+template <class Kind>
+void copy_records(const std::byte* from, size_t count, std::byte* to) {
+  count == 1 ? std::memcpy(to, from, sizeof(Kind)) : std::copy_n(from, count * sizeof(Kind), to);
+}
+
+/// Asks for what the guesses of later agents lead to. A rule leaves time to wait for memory in. It follows
+/// only those to the first of LinkWord::kinds, whose words are plain slots.
 template <size_t guesses>
 class GuessPrefetcher {
  public:
-  GuessPrefetcher(const World& world, const Batch& batch)
-      : batch_(batch), position_bytes_(batch.space.position_bytes()) {
+  GuessPrefetcher(const World& world, const Batch& batch) {
+    if (batch.count <= batch.first_agent + agents_ahead) return;
     const std::vector<LinkWord>& links = world.slot_layouts[batch.kind].links;
-    is_idle_ = links.size() != guesses || batch.count <= batch.first_agent + agents_ahead;
-    for (size_t choice = 0; !is_idle_ && choice < targets_.size(); ++choice) {
-      if (const uint32_t kind = links[0].kinds[choice]; kind != any_kind)
-        targets_[choice] = {batch.crowds[kind], world.kinds[kind].visible_bytes};
-    }
+    if (links.size() != guesses) return;
+    words_ = {batch.columns.links, batch.next_columns.links};
+    crowd_ = batch.crowds[links[0].kinds[0]];
+    position_bytes_ = batch.space.position_bytes();
+    visible_bytes_ = world.kinds[links[0].kinds[0]].visible_bytes;
+    end_ = batch.count + batch.next_count - agents_ahead;
   }
 
   [[gnu::always_inline]] void before(size_t agent) const {
-    if (is_idle_) return;
-    prefetch(links_of(agent + words_ahead),
-             (agent + words_ahead) % batch_agents * guesses * sizeof(uint32_t));
-    prefetch(batch_.crowds[batch_.kind].ids, (batch_.next_first + agent) * sizeof(Id));
+    if (agent >= end_) return;
     const size_t later = agent + agents_ahead;
-    if (later >= batch_.count && later - batch_agents >= batch_.next_count) return;
-    const uint32_t* word = links_of(later) + grouped_index(later % batch_agents, 0, guesses);
-    // Guesses are used in order, so the first that is unknown is mostly the first of those that are never
-    // used.
-    for (size_t turn = 0; turn < guesses && *word < unknown_link; ++turn, word += group_slots) {
-      const auto& [crowd, visible_bytes] = targets_[*word >> link_slot_bits];
-      const size_t slot = *word & link_slot_mask;
-      prefetch(crowd.positions, slot * position_bytes_);
-      prefetch(crowd.ids, slot * sizeof(Id));
-      prefetch(crowd.visible, slot * visible_bytes + visible_bytes / 2);
+    const uint32_t* word = words_[later / batch_agents] + grouped_index(later % batch_agents, 0, guesses);
+    prefetch(words_[1], agent * guesses * sizeof *word);
+    // Most agents have one link or two, so a branch on the first two could not be predicted. Guesses are used
+    // in order, so the next that is unknown is mostly the first of those that are never used.
+    for (size_t turn = 0; turn < guesses && (turn < 2 || *word < unknown_link); ++turn, word += group_slots) {
+      const size_t slot = *word & -static_cast<uint32_t>(*word <= link_slot_mask);
+      prefetch(crowd_.positions, slot * position_bytes_);
+      prefetch(crowd_.ids, slot * sizeof(Id));
+      prefetch(crowd_.visible, slot * visible_bytes_);
+      prefetch(crowd_.visible, (slot + 1) * visible_bytes_ - 1);
     }
   }
 
  private:
-  static constexpr size_t agents_ahead = 8, words_ahead = 64;
-  struct Target {
-    Crowd crowd;
-    size_t visible_bytes = 0;
-  };
+  static constexpr size_t agents_ahead = 8;
 
-  /// The agents of the next batch count on from batch_agents.
-  const uint32_t* links_of(size_t agent) const {
-    return agent < batch_agents ? batch_.columns.links : batch_.next_columns.links;
-  }
-
-  const Batch& batch_;
-  size_t position_bytes_;
-  bool is_idle_ = true;
-  std::array<Target, 4> targets_;  ///< for each of LinkWord::kinds
+  std::array<const uint32_t*, 2> words_{};  ///< of this batch and the next
+  Crowd crowd_;
+  size_t position_bytes_ = 0, visible_bytes_ = 0;
+  size_t end_ = 0;  ///< the agents from here on have no later one
 };
 
-/// Asks for one group of the batch at Batch::ahead_first, and of Batch::next_positions.
+/// Asks for one group of each column that a later batch will read, and of Batch::next_positions.
 [[gnu::noinline]] inline void prefetch_ahead(const Batch& batch, size_t agent, size_t visible_bytes) {
   const Crowd& crowd = batch.crowds[batch.kind];
   const size_t slot = batch.ahead_first + agent, position_bytes = batch.space.position_bytes();
@@ -118,35 +119,36 @@ class GuessPrefetcher {
     prefetch(batch.next_positions, agent * position_bytes, group_slots * position_bytes);
   if (batch.ahead_first == no_slot) return;
   prefetch(crowd.positions, slot * position_bytes, group_slots * position_bytes);
-  if (batch.columns.visible != nullptr)
-    prefetch(crowd.visible, slot * visible_bytes, group_slots * visible_bytes);
+  const bool is_seen = batch.columns.visible != nullptr;
+  if (is_seen) prefetch(crowd.visible, slot * visible_bytes, group_slots * visible_bytes);
+  if (is_seen || batch.mostly_draws) prefetch(crowd.ids, slot * sizeof(Id), group_slots * sizeof(Id));
 }
 
 template <class Model, class Kind>
 [[gnu::flatten]] void step_batch(const Model& model, const World& world, Batch& batch, BatchCache cache) {
   const size_t first = batch.first_agent, count = batch.count;
   Kind* const records = reinterpret_cast<Kind*>(batch.columns.cold);
-  const Id* const next_ids = batch.crowds[batch.kind].ids + batch.next_first;
+  const SlotState* const states = batch.states;
+  std::byte* const visible = batch.columns.visible;
+  Outcomes& outcomes = *batch.outcomes;
   Cursor& cursor = *batch.cursor;
   constexpr size_t record_bytes_ahead = 3072;
   const GuessPrefetcher<guess_count<Kind>> guessed(world, batch);
   size_t drawers = 0;
   for (size_t i = first; i < count; ++i) {
     if (i % group_slots == 0) prefetch_ahead(batch, i, visible_bytes<Kind>);
-    if (batch.states[i] == SlotState::skipped) continue;
+    if (states[i] == SlotState::skipped) continue;
     cursor.agent = static_cast<uint32_t>(i);
     Kind& record = records[i - first];
     if constexpr (sizeof(Kind) <= 512) prefetch(records + (i - first), record_bytes_ahead, sizeof(Kind));
-    if (cache.first_words != nullptr) prefetch(next_ids, i * sizeof(Id));
-    if (visible_bytes<Kind> <= 512 && batch.columns.visible != nullptr)
-      prefetch(batch.columns.visible, i * visible_bytes<Kind>, visible_bytes<Kind>);
+    if (visible_bytes<Kind> <= 512 && visible != nullptr)
+      prefetch(visible, i * visible_bytes<Kind>, visible_bytes<Kind>);
     guessed.before(i);
     // Its constructor sets every member. g++ 12 would also clear a copy that nothing reads, for 10 ns.
     __attribute__((uninitialized)) Agent<Kind> self(world, batch, cache, i, record);
     RuleOnLanes<Model, Kind>::step_one(model, self, batch);
     zero_padding<Kind>(reinterpret_cast<std::byte*>(records + (i - first)));
     const Vec3 target = self.target();
-    Outcomes& outcomes = *batch.outcomes;
     outcomes.x[i] = target.x;
     outcomes.y[i] = target.y;
     outcomes.z[i] = target.z;
@@ -155,8 +157,6 @@ template <class Model, class Kind>
   }
   batch.mostly_draws = 5 * drawers > count;
   // Apart from the rules, since a wide load of what narrow stores have just written would stall.
-  const SlotState* const states = batch.states;
-  std::byte* const visible = batch.columns.visible;
   for (size_t i = first; visible != nullptr && i < count; ++i) {
     if (states[i] != SlotState::skipped) show_one(records[i - first], visible, i);
   }
@@ -254,8 +254,9 @@ class PluginOf final : public Plugin {
                 size_t first) const override {
     with_kind(kind, [&]<class Kind>() {
       std::byte* const kept = columns.cold + first * sizeof(Kind);
-      std::copy_n(records, count * sizeof(Kind), kept);
-      if (columns.visible != nullptr) show(kind, kept, count, columns.visible + first * visible_bytes<Kind>);
+      copy_records<Kind>(records, count, kept);
+      if (columns.visible != nullptr)
+        show_all<Kind>(kept, count, columns.visible + first * visible_bytes<Kind>);
       if (!(is_noted<LooksUp<Kind, Kinds>> || ...)) return;
       for (size_t slot = first; slot < first + count; ++slot) {
         for (size_t word = 0; word < guess_count<Kind>; ++word)
@@ -266,15 +267,12 @@ class PluginOf final : public Plugin {
 
   void to_records(uint32_t kind, const Columns& columns, size_t first, size_t count,
                   std::byte* records) const override {
-    const size_t bytes = std::array{sizeof(Kinds)...}[kind];
-    std::copy_n(columns.cold + first * bytes, count * bytes, records);
+    with_kind(kind,
+              [&]<class Kind>() { copy_records<Kind>(columns.cold + first * sizeof(Kind), count, records); });
   }
 
-  [[gnu::noinline]] void show(uint32_t kind, const std::byte* records, size_t count,
-                              std::byte* visible) const override {
-    with_kind(kind, [&]<class Kind>() {
-      for (size_t i = 0; i < count; ++i) show_one(reinterpret_cast<const Kind*>(records)[i], visible, i);
-    });
+  void show(uint32_t kind, const std::byte* records, size_t count, std::byte* visible) const override {
+    with_kind(kind, [&]<class Kind>() { show_all<Kind>(records, count, visible); });
   }
 
   void make_default(uint32_t kind, std::byte* record) const override {
