@@ -9,6 +9,7 @@
 #include <cmath>
 #include <concepts>
 #include <cstdint>
+#include <cstring>
 #include <functional>
 #include <limits>
 #include <memory>
@@ -107,6 +108,63 @@ int32_t to_quanta(Real scaled) {
 }
 inline constexpr float most_quanta = 0x1p30;
 
+/// The components of a batch's terms, as the model's function gave them.
+template <class Real>
+using TermColumns = std::array<std::array<Real, PairBatch::capacity>, 3>;
+
+template <class Real>
+void write_quanta_singly(const TermColumns<Real>& terms, const PairBatch& batch, size_t first) {
+  for (size_t i = first; i < batch.count; ++i) {
+    const Vector<Real> scaled =
+        Vector<Real>{terms[0][i], terms[1][i], terms[2][i]} * static_cast<Real>(batch.quanta_per_unit);
+    const bool in_range = std::abs(scaled.x) <= most_quanta && std::abs(scaled.y) <= most_quanta &&
+                          std::abs(scaled.z) <= most_quanta;
+    batch.x[i] = in_range ? to_quanta(scaled.x) : bad_term;
+    batch.y[i] = in_range ? to_quanta(scaled.y) : 0;
+    batch.z[i] = in_range ? to_quanta(scaled.z) : 0;
+  }
+}
+
+/// The same for as many whole vectors as there are. Returns how many pairs that was.
+template <class Real>
+size_t write_quanta_by_vectors(const TermColumns<Real>& terms, const PairBatch batch) {
+  constexpr size_t width = 32 / sizeof(Real);
+  using Reals [[gnu::vector_size(32)]] = Real;
+  using Bits = decltype(Reals() < Reals());
+  using Quanta [[gnu::vector_size(width * sizeof(int32_t))]] = int32_t;
+  const Bits half = (Bits)(Reals() + Real{0.5}), sign = (Bits)(Reals() + Real{-0.5}) ^ half;
+  const std::array quanta{batch.x, batch.y, batch.z};
+  size_t first = 0;
+  for (; first + width <= batch.count; first += width) {
+    Reals scaled[3];
+    Bits in_range = ~Bits();
+    for (size_t axis = 0; axis < 3; ++axis) {
+      Reals term;
+      std::memcpy(&term, &terms[axis][first], sizeof term);
+      scaled[axis] = term * static_cast<Real>(batch.quanta_per_unit);
+      in_range &= (Reals)((Bits)scaled[axis] & ~sign) <= Real{most_quanta};
+    }
+    for (size_t axis = 0; axis < 3; ++axis) {
+      const Reals rounded = scaled[axis] + (Reals)(((Bits)scaled[axis] & sign) | half);
+      const Reals otherwise = Reals() + static_cast<Real>(axis == 0 ? bad_term : 0);
+      const Quanta whole = __builtin_convertvector(in_range ? rounded : otherwise, Quanta);
+      std::memcpy(quanta[axis] + first, &whole, sizeof whole);
+    }
+  }
+  return first;
+}
+
+/// Apart from the model's function, since rounding takes more instructions than most terms do.
+template <class Real>
+[[gnu::noinline]] void write_quanta(const TermColumns<Real>& terms, const PairBatch& batch,
+                                    [[maybe_unused]] Simd simd) {
+  size_t done = 0;
+#if defined(__x86_64__)
+  if (simd != Simd::scalar) with_avx2([&] { done = write_quanta_by_vectors(terms, batch); });
+#endif
+  write_quanta_singly(terms, batch, done);
+}
+
 template <class Real>
 Vector<Real> offset_in_batch(const PairBatch& batch, size_t pair) {
   using Held = std::conditional_t<std::is_same_v<Real, float>, float, double>;
@@ -117,28 +175,26 @@ Vector<Real> offset_in_batch(const PairBatch& batch, size_t pair) {
 }
 
 template <class SelfKind, class OtherKind, class Real, class Function>
-[[gnu::flatten]] void evaluate_pairs(const Function function, const PairBatch batch) {
+[[gnu::flatten]] void evaluate_pairs(const Function function, const PairBatch batch, Simd simd) {
   using Given = Pair<SelfKind, OtherKind, Real>;
   using Result = decltype(as_vector(function(std::declval<Given>())).x);
-  static constexpr Vector<int32_t> bad{bad_term, 0, 0};
+  static constexpr Vector<Result> bad{std::numeric_limits<Result>::quiet_NaN(), 0, 0};
+  __attribute__((uninitialized)) TermColumns<Result> terms;
   for (size_t i = 0; i < batch.count; ++i) {
     const auto evaluate = [&] {
       const uint32_t self = batch.self[i], other = batch.other[i];
       const Vector<Real> offset = offset_in_batch<Real>(batch, i);
-      const Vector<Result> scaled =
-          as_vector(function(Given{visible_at<SelfKind>(batch.selves.visible, self),
-                                   visible_at<OtherKind>(batch.others.visible, other), batch.selves.ids[self],
-                                   batch.others.ids[other], offset, length(offset)})) *
-          static_cast<Result>(batch.quanta_per_unit);
-      const bool in_range = std::abs(scaled.x) <= most_quanta && std::abs(scaled.y) <= most_quanta &&
-                            std::abs(scaled.z) <= most_quanta;
-      return in_range ? Vector<int32_t>{to_quanta(scaled.x), to_quanta(scaled.y), to_quanta(scaled.z)} : bad;
+      return as_vector(
+          function(Given{visible_at<SelfKind>(batch.selves.visible, self),
+                         visible_at<OtherKind>(batch.others.visible, other), batch.selves.ids[self],
+                         batch.others.ids[other], offset, length(offset)}));
     };
-    const Vector<int32_t> quanta = unless_it_throws(evaluate, bad);
-    batch.x[i] = quanta.x;
-    batch.y[i] = quanta.y;
-    batch.z[i] = quanta.z;
+    const Vector<Result> term = unless_it_throws(evaluate, bad);
+    terms[0][i] = term.x;
+    terms[1][i] = term.y;
+    terms[2][i] = term.z;
   }
+  write_quanta(terms, PairBatch(batch), simd);  // a copy, so that the loop can keep its own in registers
 }
 
 /// The last argument is the function's call operator, from which the kinds are read.
@@ -152,8 +208,8 @@ PairTerm make_term(Function function, TermRange range,
   term.gives_integers = std::is_integral_v<Result>;
   term.takes_floats = std::is_same_v<Real, float>;
   term.in_contact = range.in_contact;
-  term.evaluate = [function](const PairBatch& batch, Simd) {
-    evaluate_pairs<SelfKind, OtherKind, Real>(function, batch);
+  term.evaluate = [function](const PairBatch& batch, Simd simd) {
+    evaluate_pairs<SelfKind, OtherKind, Real>(function, batch, simd);
   };
   if constexpr (requires { function.halo_on_lanes(); }) term.on_lanes = function.halo_on_lanes();
   return term;
