@@ -18,6 +18,12 @@ TEST(RunAheadWindow, IsShortWhileTheBalancerIsPressed) {
   EXPECT_EQ(run_ahead_window_after_steps_of(0.1, 8, true), 2U);
 }
 
+TEST(RunAheadWindow, GrowsWithTheClusterOnlyOnceReportsAreRelayed) {
+  EXPECT_EQ(run_ahead_window_after_steps_of(0.01, fan_out, false),
+            run_ahead_window_after_steps_of(0.01, 8, false));
+  EXPECT_GT(0.01 * run_ahead_window_after_steps_of(0.01, 64, false), 4 * seconds_of(report_period(64)));
+}
+
 TEST(RunAheadWindow, StillCoversTheTimeThatReportsTake) {
   EXPECT_GT(0.002 * run_ahead_window_after_steps_of(0.002, 8, true), seconds_of(report_period(8)));
   EXPECT_GT(0.02 * run_ahead_window_after_steps_of(0.02, 1000, true), 2 * seconds_of(report_period(1000)));

@@ -65,7 +65,11 @@ class RunAheadWindow {
   uint64_t steps() const {
     // In a larger cluster, nodes that are far apart drift further.
     const auto least = static_cast<double>(3 + std::bit_width(nodes_));
-    const double run_ahead_window_seconds = run_ahead_periods * seconds_of(report_period(nodes_));
+    // With no parent to hold them back, reports come as soon as in the smallest cluster: a node sends them
+    // once it is half way through its plans.
+    const bool hears_all_itself = nodes_ <= fan_out;
+    const double run_ahead_window_seconds =
+        run_ahead_periods * seconds_of(report_period(hears_all_itself ? 1 : nodes_));
     double steps = least;
     if (busy_seconds_ > 0) {
       const double slack = nodes_ > 1 ? std::min(slack_steps, slack_seconds / busy_seconds_) : 0;
@@ -79,7 +83,6 @@ class RunAheadWindow {
     // All nodes then wait for one, so slack is of no use.
     if (pressed_ && step_seconds_ > 0) {
       const double period_steps = seconds_of(report_period(nodes_)) / step_seconds_;
-      const bool hears_all_itself = nodes_ <= fan_out;
       steps = std::min(steps, hears_all_itself ? 2 + period_steps
                                                : std::max(least, pressed_run_ahead_periods * period_steps));
     }
