@@ -14,6 +14,9 @@ namespace {
 constexpr double ghost_share = 0.4;
 /// Of a node's memory. A move for memory must free at least this much.
 constexpr double least_relief = 0.01;
+/// A step in which cuts move carries what takes about so many steps' time. However little it carries, it
+/// costs most of a step, since blocks and their tables of ghosts change.
+constexpr double steps_for_a_stride = 4;
 
 /// How much of the way towards even times, and towards room in every memory, a move goes.
 struct Stride {
@@ -99,10 +102,9 @@ std::optional<Proposal> assess(const Layout& planned, const Move& move, const Ou
   proposal.fill = fullest(outlook.nodes, next, outlook.later);
   proposal.step_seconds = step_seconds(outlook.nodes, planned, outlook.later);
   proposal.for_memory = fill > crowded_fill && proposal.fill < fill - least_relief;
-  // An incremental rebalancing's steps take about twice as long as the others.
-  const double brisk_steps =
-      std::min(std::ceil(proposal.bytes * outlook.seconds_per_byte / (proposal.step_seconds + 1e-9)),
-               static_cast<double>(outlook.window.steps) / 2);
+  const double brisk_steps = std::min(std::ceil(proposal.bytes * outlook.seconds_per_byte /
+                                                (steps_for_a_stride * proposal.step_seconds + 1e-9)),
+                                      static_cast<double>(outlook.window.steps) / 2);
   const std::optional<uint64_t> steps =
       steps_to_fit(outlook.nodes, planned, move.layout, static_cast<uint64_t>(brisk_steps), outlook.window);
   if (!steps || !last_step_fits(outlook.nodes, move, outlook.window) ||

@@ -230,6 +230,22 @@ TEST_P(BalancerWithRunAheadWindow, MovesLittleForOneHotRegionAmongHundreds) {
   EXPECT_LT(run.bytes_moved, 0.5 * spheres(720).bytes);
 }
 
+TEST(Balancer, MakesAMoveOfAFewStepsPriceInOneStep) {
+  const std::vector<Capacity> nodes(2);
+  const Loads loads{spheres(120)};
+  const Layout from = equal_boxes(Domain(cube(120)), 2);
+  const Claims claims = even_claims(std::vector<Capacity>{{.threads = 1}, {.threads = 3}}, from, loads);
+  const Move move{shift_cuts(from.tree, 2, claims, loads)};
+  const double a_step = step_seconds(nodes, from, loads) / most_bytes_carried(from, move, loads);
+  const MoveWindow window{loads, loads, 16};
+  const auto steps_at = [&](double seconds_per_byte) {
+    const Outlook outlook{nodes, window, loads, 1, seconds_per_byte};
+    return assess(from, move, outlook).value().move.steps;
+  };
+  EXPECT_EQ(steps_at(3 * a_step), 1U);
+  EXPECT_GT(steps_at(20 * a_step), 3U);
+}
+
 TEST(Balancer, FollowsAFastTumourOnASlowNetworkInFewMoves) {
   ToyCluster cluster = with_memory(tumour(64, 480, 160, 400), 2200e6);
   cluster.steps = 400;
