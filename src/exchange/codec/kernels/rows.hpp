@@ -28,10 +28,17 @@ class RowOffsets {
     HWY_UNROLL(16)
     for (size_t lane = 0; lane < lanes; ++lane) offsets_[lane] = strip.slots[row + lane] * strip.slot_bytes;
     constexpr size_t rows_ahead = 48;
-    if (!strip.is_cold || row + rows_ahead + lanes > strip.slots.size()) return;
-    for (const uint32_t slot : strip.slots.subspan(row + rows_ahead, lanes)) {
-      detail::prefetch(strip.before, slot * strip.slot_bytes);
-      detail::prefetch(strip.now, slot * strip.slot_bytes);
+    if (!strip.is_cold) return;
+    // A row of 48 bytes lies in two lines as often as in one.
+    const size_t last_byte = std::min<size_t>(strip.slot_bytes, 64) - 1;
+    const size_t end = std::min(row + rows_ahead + lanes, strip.slots.size());
+    for (size_t later = row == 0 ? lanes : row + rows_ahead; later < end; ++later) {
+      const size_t at = strip.slots[later] * strip.slot_bytes;
+      detail::prefetch(strip.before, at);
+      detail::prefetch(strip.now, at);
+      if (std::has_single_bit(strip.slot_bytes)) continue;
+      detail::prefetch(strip.before, at + last_byte);
+      detail::prefetch(strip.now, at + last_byte);
     }
   }
   HWY_INLINE auto in(auto* column) const {
