@@ -145,8 +145,13 @@ void LocalCluster::check(Loop& loop, size_t node) {
 }
 
 void LocalCluster::note_progress(uint64_t step) {
-  if (step != step_) stalled_for_ = {};
+  if (step == step_) return;
+  const auto now = std::chrono::steady_clock::now();
+  if (rotation_ && step > step_)
+    rotation_->set_step_time((now - stepped_at_) / static_cast<int64_t>(step - step_));
+  stalled_for_ = {};
   step_ = step;
+  stepped_at_ = now;
 }
 
 void LocalCluster::note_saved() {

@@ -61,6 +61,7 @@ class LocalCluster {
   std::optional<CoreRotation> rotation_;
   ClusterFile file_;
   uint64_t step_ = 0;
+  std::chrono::steady_clock::time_point stepped_at_ = std::chrono::steady_clock::now();
   Duration stalled_for_{};
 };
 

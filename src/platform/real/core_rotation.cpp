@@ -14,7 +14,7 @@
 namespace halo {
 namespace {
 
-constexpr std::chrono::milliseconds time_between_turns(8);
+constexpr std::chrono::milliseconds shortest_turn(8), longest_turn(40);
 
 /// Empty if the folder cannot be read, as when its process has ended.
 std::vector<std::string> names_in(const std::string& folder) {
@@ -65,10 +65,12 @@ std::vector<ThreadOnCore> rotated(std::vector<ThreadOnCore> threads) {
   return threads;
 }
 
+Duration turn_for(Duration step) { return std::clamp<Duration>(step / 3, shortest_turn, longest_turn); }
+
 CoreRotation::CoreRotation(std::string thread_name)
     : thread_name_(std::move(thread_name)), thread_([this](const std::stop_token& stop) {
         while (!stop.stop_requested()) {
-          std::this_thread::sleep_for(time_between_turns);
+          std::this_thread::sleep_for(turn_for(step_));
           for (auto& [numa_node, threads] : running_threads())
             std::ranges::for_each(rotated(std::move(threads)), move);
         }

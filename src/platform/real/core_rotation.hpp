@@ -10,11 +10,14 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <string>
 #include <thread>
 #include <vector>
+
+#include "platform/loop.hpp"
 
 namespace halo {
 
@@ -29,6 +32,9 @@ struct ThreadOnCore {
 /// order given, so that only one core at a time has a thread too many.
 std::vector<ThreadOnCore> rotated(std::vector<ThreadOnCore> threads);
 
+/// How long a thread stays on a core. Each move costs it its caches, and a few in a step even out its pace.
+Duration turn_for(Duration step);
+
 class CoreRotation {
  public:
   /// In each process it moves the first thread of this name.
@@ -36,6 +42,7 @@ class CoreRotation {
 
   /// Replaces the process that had this place. 0 is none.
   void set_process(size_t place, pid_t process);
+  void set_step_time(Duration step) { step_ = step; }
 
  private:
   struct Member {
@@ -47,6 +54,7 @@ class CoreRotation {
   std::map<std::string, std::vector<ThreadOnCore>> running_threads();
 
   const std::string thread_name_;
+  std::atomic<Duration> step_{};
   std::mutex mutex_;
   std::map<size_t, Member> members_;
   std::map<int, std::string> numa_nodes_;  ///< by core

@@ -11,5 +11,12 @@ TEST(CoreRotation, EachThreadGoesToTheNextOfTheCoresThatAreInUse) {
   EXPECT_THAT(rotated({{100, 7}}), testing::IsEmpty());
 }
 
+TEST(CoreRotation, TurnsGrowWithTheStepsButStayBounded) {
+  using namespace std::chrono_literals;
+  EXPECT_EQ(turn_for({}), 8ms);
+  EXPECT_EQ(turn_for(90ms), 30ms);
+  EXPECT_EQ(turn_for(1h), 40ms);
+}
+
 }  // namespace
 }  // namespace halo
