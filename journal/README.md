@@ -73,6 +73,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | Entry | Decision | Stands |
 | --- | --- | --- |
 | [where-nodes-wait.md](where-nodes-wait.md) | The waiting comes from the cores' speed; turns on the cores | Current |
+| [nodes-against-threads.md](nodes-against-threads.md) | Every second that nodes cost over threads; shorter plans and quicker moves | Current |
 | [halos-off-the-loop.md](halos-off-the-loop.md) | Frames on threads of their own, and connections that grew with the cluster | Current |
 | [ghost-columns.md](ghost-columns.md) | A ghost in three bytes, coded in its slot | Current |
 | [arrivals.md](arrivals.md) | Knowing, with no barrier, that every migrant, ghost and letter is in | Superseded in part: [moves](moves.md) |

@@ -62,7 +62,12 @@ def jobs(folder, began, ended):
         these &= left
         left &= ~these
         per = 1e9 / max(agents[these].sum(), 1)
-        print(f" {name} {these.sum()}", *(f"{of[these].sum() * per:.0f}" for of in (work, slowest, wait)), sep="/", end="")
+        print(
+            f" {name} {these.sum()}",
+            *(f"{of[these].sum() * per:.0f}" for of in (work, slowest, wait)),
+            sep="/",
+            end="",
+        )
     print("\n tenths:s/ns/wait%/max busy/max agents/moves", end="")
     tenth = np.maximum(state.astype(int) - 1, 0) * 10 // steps
     window = (state // 10) * len(nodes) + job["node"]
@@ -81,8 +86,14 @@ def jobs(folder, began, ended):
     blocks = (job["type"] == 0).sum()
     table = table.reshape(-1, len(nodes))[1:]
     spans = [table.reshape(-1, span, len(nodes)).sum(1) for span in (1, 4, 20, 100)]
-    print("\n slowest over 1,4,20,100:", *(f"{one.max(1).sum() / one.mean(1).sum():.3f}" for one in spans), end="")
-    print(f" agents a block {agents.sum() / blocks:.0f}, waits a step {(gap >= 5e-5).sum() / cores / steps:.1f}")
+    print(
+        "\n slowest over 1,4,20,100:",
+        *(f"{one.max(1).sum() / one.mean(1).sum():.3f}" for one in spans),
+        end="",
+    )
+    print(
+        f" agents a block {agents.sum() / blocks:.0f}, waits a step {(gap >= 5e-5).sum() / cores / steps:.1f}"
+    )
 
 
 def profile(data):
@@ -132,7 +143,10 @@ with tempfile.TemporaryDirectory(dir=".") as folder, tempfile.TemporaryDirectory
         f"{name} {ended - began:.2f} s {done['digest'][:8]} stepping {done['stepping_s']:.2f}",
         f"u{used.ru_utime / cores:.1f} s{used.ru_stime / cores:.1f} saves {done['saves']}",
         f"moves {done['rebalances']} {done['hand_over_bytes'] >> 20}MiB",
-        *(f"{part[:3]}{100 * mean[part] / mean['total']:.1f}" for part in ("codec", "waiting", "interrupted")),
+        *(
+            f"{part[:3]}{100 * mean[part] / mean['total']:.1f}"
+            for part in ("codec", "waiting", "interrupted")
+        ),
     )
     if "j" in views:
         jobs(traces, began, ended)

@@ -2,8 +2,8 @@
 //
 //     replay_loads FOLDER NODES STEPS RADIUS MEAN_SECONDS PERIODS_AHEAD
 //
-// Machines are equal, and their times noisy. It prints the slowest node's time and the moves', in percent of the
-// mean node's. Link it with libhalo_balance, libhalo_space and libhalo_base.
+// Machines are equal, and their times noisy. It prints the slowest node's time and the moves', in percent of
+// the mean node's. Link it with libhalo_balance, libhalo_space and libhalo_base.
 #include <cstdio>
 #include <filesystem>
 #include <fstream>
@@ -29,7 +29,7 @@ int main(int, char** words) {
   const std::array<int, 3> cells = is_sheet ? std::array{40, 40, 2} : std::array{18, 18, 18};
   for (auto& [step, blocks] : fields) {
     Field grid(cells[0] * cells[1] * cells[2]);
-    for (int index = 0; BlockLoad& cell : grid) {
+    for (int index = 0; BlockLoad & cell : grid) {
       for (int axis = 0, rest = index++; axis < 3; rest /= cells[axis++]) {
         cell.box.low[axis] = world.high[axis] * (rest % cells[axis]) / cells[axis];
         cell.box.high[axis] = world.high[axis] * (rest % cells[axis] + 1) / cells[axis];
@@ -38,11 +38,13 @@ int main(int, char** words) {
         if (!overlap(block.box, cell.box)) continue;
         double share = 1;
         for (int axis = 0; axis < 3; ++axis) {
-          const auto at = [&](Vec3 place) { return 16 * (place - block.box.low)[axis] / block.box.size()[axis]; };
+          const auto at = [&](Vec3 place) {
+            return 16 * (place - block.box.low)[axis] / block.box.size()[axis];
+          };
           double along = 0;
           for (double slice = 0; slice < 16; ++slice)
-            along += block.spread[axis][slice] *
-                     std::max(0.0, std::min(at(cell.box.high), slice + 1) - std::max(at(cell.box.low), slice));
+            along += block.spread[axis][slice] * std::max(0.0, std::min(at(cell.box.high), slice + 1) -
+                                                                   std::max(at(cell.box.low), slice));
           share *= along;
         }
         cell.agents += std::lround(share * block.agents);
@@ -106,10 +108,12 @@ int main(int, char** words) {
       ahead = std::min(ahead, std::max(24.0, std::min<double>(step, 0.25 / change)));
       if (balancer.is_pressed()) ahead = std::min(ahead, 2 + period / most);
       planned = std::max<uint64_t>(planned, step + 0.85 * ahead);
-      if (step - reported < std::max(8 / haste, std::min(std::max(0.1 / haste, 2e-3 * nodes) / most, 64.0)) - 0.99)
+      if (step - reported <
+          std::max(8 / haste, std::min(std::max(0.1 / haste, 2e-3 * nodes) / most, 64.0)) - 0.99)
         continue;
       const uint64_t first = std::max(planned, path.last_step()) + 1;
-      LoadReport report{step, step - std::exchange(reported, step), first - step, steps - std::min(steps, first)};
+      LoadReport report{step, step - std::exchange(reported, step), first - step,
+                        steps - std::min(steps, first)};
       for (const Box& region : layout->regions()) {
         const double slowness = std::exp(0.13 / std::sqrt(report.steps) * normal(random));
         Field parts;
@@ -117,7 +121,8 @@ int main(int, char** words) {
           if (!overlap(part.box, region)) continue;
           const double share = volume(intersection(part.box, region)) / volume(part.box);
           part.box = intersection(part.box, region);
-          part.agents = std::lround(part.agents * share), part.bytes *= share, part.seconds *= share * slowness;
+          part.agents = std::lround(part.agents * share), part.bytes *= share,
+          part.seconds *= share * slowness;
           for (float& count : part.counts.of) count *= share;
           parts.push_back(part);
         }
@@ -129,7 +134,8 @@ int main(int, char** words) {
       if (!advice.move) continue;
       ++moves;
       path.add({first, advice.move->steps, std::make_shared<const Layout>(advice.move->layout)});
-      if (advice.move->then) path.add({path.last_step() + 1, 1, std::make_shared<const Layout>(*advice.move->then)});
+      if (advice.move->then)
+        path.add({path.last_step() + 1, 1, std::make_shared<const Layout>(*advice.move->then)});
     }
   }
   const double percent = 100 / mean_seconds / seeds;
