@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "agents/moves.hpp"
+#include "base/write_behind.hpp"
 #include "lanes/frame.hpp"
 #include "lanes/group_server.hpp"
 #include "lanes/sampled_check.hpp"
@@ -103,6 +104,7 @@ class BatchStep {
     Sampler& sampler = Sampler::of_kind(kind_.serial);
     sampler.begin_batch(frame);
 
+    WriteBehind& last_batch = WriteBehind::of_this_thread();
     bool wants_trial = sampler.wants_trial();
     for (size_t first = 0; first < transfer.now.count; first += width) {
       if (const Bits unknown = movers.load(transfer, first, frame))
@@ -119,6 +121,7 @@ class BatchStep {
         frame.bodies_entered = 0;
         movers.load(transfer, first, frame);
       }
+      last_batch.advance();
       frame.note_entry(0, present);
       server.begin_group(first);
       rule(kind_.rule.subject);

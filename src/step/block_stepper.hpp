@@ -9,6 +9,7 @@
 #include "search/search.hpp"
 #include "solver/values.hpp"
 #include "step/outbox.hpp"
+#include "step/page_writer.hpp"
 
 namespace halo {
 
@@ -38,9 +39,9 @@ class BlockStepper final : detail::Host {
 
  private:
   void step_agents(const BlockSet& blocks, uint32_t index, const SlotStore::Access& access);
-  void step_kind();
+  void step_kind(bool streams);
   void set_states(const PageSlots& page, size_t first, size_t count);
-  void run_rules(AgentTable& table, size_t page, size_t count);
+  void run_rules(AgentTable& table, size_t page, size_t count, const PageWriter& writer);
   void end_moves(AgentTable& table, size_t first, size_t count);
   /// Ends a move that is not plain. The agent's slot is vacant unless it stays.
   bool stays_after_move(const AgentTable& table, size_t index, Vec3 from);
@@ -73,6 +74,7 @@ class BlockStepper final : detail::Host {
   Search search_;
   BlockGrids grids_;
   Outbox outbox_;
+  Array<PageWriter::Line> page_buffers_;
 
   // What is being stepped. Agent 0 of the batch has first_slot_.
   Block* block_ = nullptr;

@@ -19,11 +19,12 @@ HWY_BEFORE_NAMESPACE();
 #include "search/kernels/vectors.hpp"
 #include "step/kernels/draw.hpp"
 #include "step/kernels/positions.hpp"
+#include "step/kernels/stream.hpp"
 // clang-format on
 
 namespace halo::HWY_NAMESPACE {
 
-inline StepKernels step_kernels(Simd simd) { return {simd, draw, move_page, page_inside}; }
+inline StepKernels step_kernels(Simd simd) { return {simd, draw, move_page, page_inside, stream_lines}; }
 
 }  // namespace halo::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

@@ -25,6 +25,9 @@ struct StepKernels {
 
   /// The agents of the page that lie in `box`, faces included.
   PageBits (*inside)(const Box& box, const PageSlots& page, const SlotColumns& columns) = nullptr;
+
+  /// Copies whole cache lines, with stores that bypass the caches and need a fence. Null without vectors.
+  void (*stream)(std::byte* to, const std::byte* from, size_t bytes) = nullptr;
 };
 
 /// The best kernels that this processor can run, up to `most`.

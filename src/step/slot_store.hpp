@@ -87,6 +87,8 @@ class SlotStore {
   void give_back(uint32_t kind, std::span<const Slot> pages);
   /// In all columns and generations.
   size_t slot_bytes(uint32_t kind) const;
+  /// Of the pages that have ever been lent. Needs no Access.
+  size_t used_bytes(uint32_t kind) const { return kinds_[kind].used_pages * page_slots * slot_bytes(kind); }
 
  private:
   /// The pages of one kind that one home has not lent.
@@ -99,12 +101,12 @@ class SlotStore {
     std::array<MappedColumn, 5> columns;
     std::array<size_t, 5> widths{};  ///< 0 for a column that it does without
     bool is_seen = true, has_visible = true;
-    size_t pages = 0;                  ///< that the columns have room for
-    size_t used_pages = 0;             ///< that have ever been lent
-    size_t idle_pages = 0;             ///< about how many free ones still take memory
-    std::vector<Pool> pools;           ///< for each home
-    size_t extents = 0;                ///< that have a home
-    std::vector<size_t> extent_homes;  ///< it grows only with the columns
+    size_t pages = 0;                    ///< that the columns have room for
+    std::atomic<size_t> used_pages = 0;  ///< that have ever been lent
+    size_t idle_pages = 0;               ///< about how many free ones still take memory
+    std::vector<Pool> pools;             ///< for each home
+    size_t extents = 0;                  ///< that have a home
+    std::vector<size_t> extent_homes;    ///< it grows only with the columns
   };
   struct alignas(64) Thread {
     std::mutex mutex;

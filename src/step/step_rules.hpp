@@ -16,7 +16,7 @@ namespace halo {
 struct StepTesting {
   bool audits =
       false;  ///< checks searches, links, slots and ghosts in each step, and stops the process if wrong
-  uint64_t sort_seed = 0;  ///< if not 0, kinds are sorted at random
+  uint64_t sort_seed = 0;  ///< if not 0, kinds are sorted at random; if odd, small ones stream too
 
   /// From HALO_AUDIT and HALO_SORT_SEED, so that whole runs can be tested too.
   static StepTesting from_environment();
@@ -54,6 +54,8 @@ struct StepRules {
   double far_move(const Moment& moment) const;
   /// Whether all blocks wait for each other in every step anyway.
   bool is_lock_step() const;
+  /// Whether a step should now stream the kind's next generation (page_writer.hpp).
+  bool streams(uint32_t kind) const;
 };
 
 }  // namespace halo
