@@ -44,6 +44,8 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [rules-on-lanes.md](rules-on-lanes.md) | One template for one agent, for 16 and for symbols; what stops silent differences | Current |
 | [movers.md](movers.md) | The roofline of a rule on lanes; what tuning its loads, links and prefetches gave, and what lost | Current |
 | [compiled-traces.md](compiled-traces.md) | A rule's trace as machine code: half the instructions, 1.14 times the speed, not merged | Current |
+| [links-in-order.md](links-in-order.md) | Links that were never prefetched, and a sort order that follows links | Current |
+| [streamed-generations.md](streamed-generations.md) | Writing a large kind past the caches, for when all cores are busy | Current |
 | [search-costs.md](search-costs.md) | The search part by part beside a hand-made stepper; anchors renewed without a sort; dropped prefetches | Current |
 | [voxels-on-vectors.md](voxels-on-vectors.md) | Grids and the solver on explicit vectors, with one stencil | Current |
 | [refilled-slots.md](refilled-slots.md) | Models that the slots had made slower: vacant slots for arrivals, unseen kinds, and a survey | Current |
