@@ -167,7 +167,8 @@ void PairSums::add_fresh_pairs(const Job& job, Group& selves, Group& others) {
 void PairSums::add_kept_pairs(const Job& job, Group& selves, Group& others) {
   const PairGeometry geometry = geometry_of(job, selves, others);
   auto& by_term = surroundings_.kept().pairs;
-  if (!by_term.contains(&job.term)) {
+  const KeptSearch::PairKey key{selves.kind, others.kind, job.range, job.term.in_contact};
+  if (!by_term.contains(key)) {
     PairGeometry generous = geometry;
     generous.gap = surroundings_.drift(selves) + surroundings_.drift(others) + rules_.domain.slack();
     generous.range += generous.gap;
@@ -180,14 +181,14 @@ void PairSums::add_kept_pairs(const Job& job, Group& selves, Group& others) {
       listed_.self.append({pairs_.self.data(), pairs_.count});
       listed_.other.append({pairs_.other.data(), pairs_.count});
     });
-    by_term.emplace(&job.term, listed_);
+    by_term.emplace(key, listed_);
     if (listed_.self.size() > most_kept_pairs_each * std::max(selves.members.own, others.members.own)) {
       for (const uint32_t kind : {selves.kind, others.kind}) surroundings_.scene().own->give_up(kind);
     }
   }
   // Memory gives a block's positions faster in one stream than to the scattered loads of its pairs.
   if (&selves == &others) warm_own_positions(surroundings_.scene(), selves.kind, geometry.self.positions);
-  const KeptSearch::Pairs& kept = by_term.at(&job.term);
+  const KeptSearch::Pairs& kept = by_term.at(key);
   in_batches(kept.self.data(), kept.other.data(), kept.self.size(),
              [&](const uint32_t* self, const uint32_t* other, size_t count) {
                for (const uint32_t* next : {self + count, other + count})

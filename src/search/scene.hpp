@@ -40,14 +40,22 @@ struct KeptSearch {
     std::vector<uint64_t> anchorings;  ///< of the sources, rising; empty if nothing is kept
     std::list<MemberIndex> indices;
   };
-  /// All pairs of one term that can come within its range while both agents are anchored.
+  /// What decides the pairs of a term. Terms that agree in this share them.
+  struct PairKey {
+    uint32_t self_kind = 0, other_kind = 0;
+    double range = 0;
+    bool in_contact = false;
+
+    auto operator<=>(const PairKey&) const = default;
+  };
+  /// All pairs that can come within the range while both agents are anchored.
   struct Pairs {
     Array<uint32_t> self, other;
   };
 
   Box box;
   std::vector<Kind> kinds;
-  std::map<const detail::PairTerm*, Pairs> pairs;
+  std::map<PairKey, Pairs> pairs;
 
   size_t bytes() const {
     size_t total = 0;

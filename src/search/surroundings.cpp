@@ -89,7 +89,7 @@ void Surroundings::review_kept(uint32_t k) {
   if (kept_->kinds[k].anchorings == anchorings_) return;
   kept_->kinds[k] = {anchorings_};
   std::erase_if(kept_->pairs,
-                [k](const auto& kept) { return kept.first->self_kind == k || kept.first->other_kind == k; });
+                [k](const auto& kept) { return kept.first.self_kind == k || kept.first.other_kind == k; });
 }
 
 void Surroundings::gather_own(Group& group) {

@@ -200,6 +200,21 @@ TEST(AnchoredAgents, ThatCreepStraightAtEachOtherArePaired) {
   }
 }
 
+TEST(KeptPairs, AreSharedByTermsOfOneRangeUnlessOnlyOneIsInContact) {
+  Model model = toy_model({8, 8, 8}, Wall::closed, 16);
+  model.world.pair_sums = {{1, true, {make_toy_term(1, 1, 1, true, true)}},
+                           {1, true, {make_toy_term(1, 1, 1, true, false)}},
+                           {1, false, {make_toy_term(1, 1, 0, false, false)}}};
+  const SearchRules rules(model, Simd::avx512, true);
+  ToyWorld world(rules, {1, 1, 1});
+  world.agents = {{1, {1, 1}, {4, 4, 4}}, {1, {2, 2}, {4.9, 4, 4}}};
+  world.show({true, true});
+  world.step(world.blocks[0], [&](uint32_t, const PageSlots&) {
+    for (uint32_t sum = 0; sum < 3; ++sum) EXPECT_EQ(world.search.pair_sums(sum)->terms, sum == 0 ? 0 : 1);
+  });
+  EXPECT_EQ(world.blocks[0].kept.pairs.size(), 2);
+}
+
 TEST(Newborns, AreAnchoredByARenewalInTheSlotsThatTheyHave) {
   const Model model = toy_model({8, 8, 8}, Wall::closed, 16);
   const SearchRules rules(model, Simd::avx512, true);
