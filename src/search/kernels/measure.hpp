@@ -63,50 +63,56 @@ class PairWriter {
   /// For FixedPoints and a term that takes floats, with twice the lanes. False, and nothing is
   /// added, if floats cannot tell whether a pair is in range, or if a periodic wall may lie between the two.
   HWY_INLINE bool add_in_floats(const uint32_t* self, const uint32_t* other, uint32_t kept) {
-    Quads units;
-    const auto range = hn::Set(Floats(), range_in_units_);
-    auto limit = range;
-    if constexpr (tested != Tested::nothing) {
-      const Quads from = gather_quads(selves_, self), to = gather_quads(others_, other);
-      units = {hn::Sub(to.x, from.x), hn::Sub(to.y, from.y), hn::Sub(to.z, from.z), to.marks};
-      kept &= have_required(from.marks, to.marks);
-      limit = hn::Mul(range, reaches(from.marks, to.marks));
-    } else {
-      const auto row = [&](size_t i) HWY_ATTR __attribute__((always_inline)) {
-        return hn::Sub(load_row(others_, other + i), load_row(selves_, self + i));
-      };
-      units = transposed(row(0), row(1), row(2), row(3));
-    }
-    choose_nearest(units.x, geometry_.near_periods[0]);
-    choose_nearest(units.y, geometry_.near_periods[1]);
-    choose_nearest(units.z, geometry_.near_periods[2]);
-    auto turned = every_word(0);
-    if (geometry_.oriented) {
-      const auto flat = hn::IfThenElse(hn::Eq(units.y, turned), units.x, units.y);
-      const auto deciding = hn::IfThenElse(hn::Eq(units.z, turned), flat, units.z);
-      coincident |= equal(deciding, turned);
-      turned = hn::BitCast(Words(), hn::BroadcastSignBit(hn::BitCast(Ints(), deciding)));
-    }
-    const auto real = [&](hn::Vec<Words> v) HWY_ATTR {
-      return hn::ConvertTo(Floats(), hn::BitCast(Ints(), hn::Sub(hn::Xor(v, turned), turned)));
+    const auto rows_of = [](auto points, const uint32_t* slots) HWY_ATTR __attribute__((always_inline)) {
+      return std::array{load_row(points, slots), load_row(points, slots + 1), load_row(points, slots + 2),
+                        load_row(points, slots + 3)};
     };
-    const auto x = real(units.x), y = real(units.y), z = real(units.z);
-    const auto squares = hn::MulAdd(x, x, hn::MulAdd(y, y, hn::Mul(z, z)));
-    const auto under = [&](hn::Vec<Floats> bound) HWY_ATTR {
+    const auto from = rows_of(selves_, self), to = rows_of(others_, other);
+    Quads units = transposed(hn::Sub(to[0], from[0]), hn::Sub(to[1], from[1]), hn::Sub(to[2], from[2]),
+                             hn::Sub(to[3], from[3]));
+    const auto self_marks = transposed(from[0], from[1], from[2], from[3]).marks,
+               other_marks = hn::Add(self_marks, units.marks);
+    if constexpr (tested != Tested::nothing) kept &= have_required(self_marks, other_marks);
+
+    hn::Vec<Floats> x, y, z, squares;
+    const auto convert = [&]() HWY_ATTR __attribute__((always_inline)) {
+      const auto real = [](hn::Vec<Words> v)
+                            HWY_ATTR { return hn::ConvertTo(Floats(), hn::BitCast(Ints(), v)); };
+      x = real(units.x), y = real(units.y), z = real(units.z);
+      squares = hn::MulAdd(x, x, hn::MulAdd(y, y, hn::Mul(z, z)));
+    };
+    const auto under = [&](hn::Vec<Floats> bound) HWY_ATTR __attribute__((always_inline)) {
       return less(hn::BitCast(Words(), squares), hn::BitCast(Words(), hn::Mul(bound, bound)));
     };
+    convert();
+    if (const auto direct = hn::Set(Floats(), direct_in_units_); HWY_UNLIKELY(under(direct) != all_lanes)) {
+      choose_nearest(units.x, geometry_.near_periods[0]);
+      choose_nearest(units.y, geometry_.near_periods[1]);
+      choose_nearest(units.z, geometry_.near_periods[2]);
+      convert();
+      if ((kept & ~under(direct)) != 0) return false;
+    }
+    const auto range = hn::Set(Floats(), range_in_units_);
     const uint32_t within = under(hn::Mul(range, hn::Set(Floats(), 1 - 0x1p-20F)));
-    const uint32_t doubtful = (under(hn::Mul(range, hn::Set(Floats(), 1 + 0x1p-20F))) ^ within) |
-                              ~under(hn::Set(Floats(), direct_in_units_));
-    if (HWY_UNLIKELY((doubtful & kept) != 0)) return false;
-    kept &= tested == Tested::extents_too ? within & under(limit) : within;
-    const auto store = [&](size_t axis, hn::Vec<Floats> v) HWY_ATTR {
-      const auto offsets = hn::BitCast(Words(), hn::Mul(v, hn::Set(Floats(), resolution_)));
-      hn::StoreU(hn::BitCast(Floats(), compressed(offsets, kept)), Floats(),
-                 &pairs_.float_offsets[axis][count]);
-    };
-    store(0, x), store(1, y), store(2, z);
-    store_slots(self, other, turned, kept);
+    if (HWY_UNLIKELY(under(hn::Mul(range, hn::Set(Floats(), 1 + 0x1p-20F))) != within)) return false;
+    kept &= within;
+    if constexpr (tested == Tested::extents_too)
+      kept &= under(hn::Mul(range, reaches(self_marks, other_marks)));
+
+    auto deciding = every_word(0);
+    if (geometry_.oriented) {
+      deciding = units.z;
+      if (const auto zero = every_word(0); HWY_UNLIKELY(equal(deciding, zero) != 0)) {
+        const auto flat = hn::IfThenElse(hn::Eq(units.y, zero), units.x, units.y);
+        deciding = hn::IfThenElse(hn::Eq(units.z, zero), flat, units.z);
+        coincident |= equal(deciding, zero);
+      }
+    }
+    const auto unit = hn::CopySignToAbs(hn::Set(Floats(), resolution_), hn::BitCast(Floats(), deciding));
+    // The product is exact, and adding zero turns -0 into 0.
+    const auto scaled = [&](hn::Vec<Floats> v) HWY_ATTR { return hn::MulAdd(v, unit, hn::Zero(Floats())); };
+    store_floats(scaled(x), scaled(y), scaled(z), kept);
+    store_slots(self, other, deciding, kept);
     return true;
   }
 
@@ -163,16 +169,20 @@ class PairWriter {
     if (geometry_.oriented) {
       const auto least = hn::Min(hn::Min(hn::Abs(x), hn::Abs(y)), hn::Abs(z));
       if (equal(hn::BitCast(Words(), least), turned) != 0) return false;
-      turned = hn::BitCast(Words(), hn::BroadcastSignBit(hn::BitCast(Ints(), z)));
+      turned = hn::BitCast(Words(), z);
     }
+    const auto sign = hn::And(hn::BitCast(Floats(), turned), hn::SignBit(Floats()));
+    store_floats(hn::Xor(x, sign), hn::Xor(y, sign), hn::Xor(z, sign), kept);
+    store_slots(self, other, turned, kept);
+    return true;
+  }
+
+  HWY_INLINE void store_floats(hn::Vec<Floats> x, hn::Vec<Floats> y, hn::Vec<Floats> z, uint32_t kept) {
     const auto store = [&](size_t axis, hn::Vec<Floats> v) HWY_ATTR {
-      const auto offsets = hn::Xor(hn::BitCast(Words(), v), hn::ShiftLeft<31>(turned));
-      hn::StoreU(hn::BitCast(Floats(), compressed(offsets, kept)), Floats(),
+      hn::StoreU(hn::BitCast(Floats(), compressed(hn::BitCast(Words(), v), kept)), Floats(),
                  &pairs_.float_offsets[axis][count]);
     };
     store(0, x), store(1, y), store(2, z);
-    store_slots(self, other, turned, kept);
-    return true;
   }
 
   HWY_INLINE void store_offsets(const Coordinates& offset, uint32_t kept, size_t at) {
@@ -189,14 +199,14 @@ class PairWriter {
     }
   }
 
+  /// The two change places where `turned` is negative.
   HWY_INLINE void store_slots(const uint32_t* self, const uint32_t* other, hn::Vec<Words> turned,
                               uint32_t kept) {
     constexpr int scale_bits = std::countr_zero(ScaledColumn<Position>::scale);
     const auto selves = hn::ShiftRight<scale_bits>(load_words(self)),
                others = hn::ShiftRight<scale_bits>(load_words(other));
-    const auto swap = hn::And(hn::Xor(selves, others), turned);
-    store_words(compressed(hn::Xor(selves, swap), kept), &pairs_.self[count]);
-    store_words(compressed(hn::Xor(others, swap), kept), &pairs_.other[count]);
+    store_words(compressed(if_negative(turned, others, selves), kept), &pairs_.self[count]);
+    store_words(compressed(if_negative(turned, selves, others), kept), &pairs_.other[count]);
     count += std::popcount(kept);
   }
 
@@ -227,9 +237,10 @@ HWY_NOINLINE bool measure_scaled(const PairGeometry& geometry, const uint32_t* s
   PairWriter<Position, tested> writer(geometry, pairs);
   writer.count = pairs.count;
   for (size_t at = 0; at < count; at += lanes) {
+    const uint32_t filled = HWY_LIKELY(at + lanes <= count) ? all_lanes : filled_by(count - at);
     if constexpr (!in_floats) {
-      writer.add(self + at, other + at, filled_by(count - at));
-    } else if (HWY_UNLIKELY(!writer.add_in_floats(self + at, other + at, filled_by(count - at)))) {
+      writer.add(self + at, other + at, filled);
+    } else if (HWY_UNLIKELY(!writer.add_in_floats(self + at, other + at, filled))) {
       pairs.count = writer.count;
       writer.coincident |= measure_scaled<Position, tested, false>(geometry, self + at, other + at,
                                                                    HWY_MIN(count - at, lanes), pairs);
@@ -245,10 +256,17 @@ bool measure_vectors(const PairGeometry& geometry, const uint32_t* self, const u
                      PairColumns& pairs) {
   HWY_ALIGN std::array<uint32_t, PairColumns::capacity> selves, others;
   constexpr int scale_bits = std::countr_zero(ScaledColumn<Position>::scale);
-  PaddedSlots padded;
-  for (size_t at = 0; at < count; at += lanes) {
-    store_words(hn::ShiftLeft<scale_bits>(load_words(padded.from(self + at, count - at))), &selves[at]);
-    store_words(hn::ShiftLeft<scale_bits>(load_words(padded.from(other + at, count - at))), &others[at]);
+  const auto scale = [&](size_t at, const uint32_t* self_slots, const uint32_t* other_slots) HWY_ATTR {
+    store_words(hn::ShiftLeft<scale_bits>(load_words(self_slots)), &selves[at]);
+    store_words(hn::ShiftLeft<scale_bits>(load_words(other_slots)), &others[at]);
+  };
+  const size_t whole = count / lanes * lanes;
+  HWY_UNROLL(4)
+  for (size_t at = 0; at < whole; at += lanes) scale(at, self + at, other + at);
+  if (whole < count) {
+    PaddedSlots last_selves, last_others;
+    scale(whole, last_selves.from(self + whole, count - whole),
+          last_others.from(other + whole, count - whole));
   }
   return measure_scaled<Position, tested, in_floats>(geometry, selves.data(), others.data(), count, pairs);
 }

@@ -16,6 +16,7 @@ using HalfInts = hn::Half<Ints>;  ///< one for each double
 using PointTag = hn::FixedTag<double, 4>;
 constexpr uint32_t lanes = hn::MaxLanes(Words());
 constexpr uint32_t double_lanes = lanes / 2;
+constexpr uint32_t all_lanes = (1U << lanes) - 1;  ///< a bit for each
 
 HWY_INLINE hn::Vec<Words> every_word(uint32_t value) { return hn::Set(Words(), value); }
 HWY_INLINE hn::Vec<Doubles> every_double(double value) { return hn::Set(Doubles(), value); }
@@ -45,7 +46,16 @@ HWY_INLINE hn::Vec<Words> compressed(hn::Vec<Words> items, size_t kept) {
   return {_mm256_permutevar8x32_epi32(items.raw, _mm256_cvtepu8_epi32(from))};
 }
 
+HWY_INLINE hn::Vec<Words> if_negative(hn::Vec<Words> test, hn::Vec<Words> yes, hn::Vec<Words> no) {
+  return {_mm256_castps_si256(_mm256_blendv_ps(_mm256_castsi256_ps(no.raw), _mm256_castsi256_ps(yes.raw),
+                                               _mm256_castsi256_ps(test.raw)))};
+}
+
 #else
+
+HWY_INLINE hn::Vec<Words> if_negative(hn::Vec<Words> test, hn::Vec<Words> yes, hn::Vec<Words> no) {
+  return {_mm512_mask_blend_epi32(_mm512_movepi32_mask(test.raw), no.raw, yes.raw)};
+}
 
 HWY_INLINE uint32_t bits_of(hn::Mask<Ints> mask) { return mask.raw; }
 HWY_INLINE uint32_t bits_of(hn::Mask<Doubles> mask) { return mask.raw; }
