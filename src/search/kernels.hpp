@@ -89,11 +89,12 @@ struct PairGeometry {
   std::array<int32_t, 3> near_periods{};
 };
 
-/// A batch of pairs, with all that is worked out for them.
+/// Pairs that have been measured, with all that is worked out for them. Two batches fit, so that what is left
+/// of one batch of candidates can wait for the next.
 struct PairColumns {
   static constexpr size_t capacity = detail::PairBatch::capacity;
   template <class T>
-  struct alignas(64) Column : std::array<T, capacity + detail::group_slots> {};
+  struct alignas(64) Column : std::array<T, 2 * capacity + detail::group_slots> {};
 
   size_t count = 0;
   Column<uint32_t> self, other;
@@ -205,8 +206,8 @@ struct SearchKernels {
   /// Writes each list to the same place in `out`, rising. A list's entries must all differ.
   void (*sort_lists)(const Lists& lists, uint32_t* out) = nullptr;
 
-  /// Puts those of some pairs that count in `pairs`, with their offsets, and pads them as a PairBatch needs.
-  /// True if two that are to be oriented may be at one point.
+  /// Appends those of a batch of pairs that count to `pairs`, with their offsets. True if two that are to be
+  /// oriented may be at one point.
   bool (*measure)(const PairGeometry& geometry, const uint32_t* self, const uint32_t* other, size_t count,
                   PairColumns& pairs) = nullptr;
   /// Lets the two agents of each pair change places.

@@ -13,6 +13,9 @@ constexpr size_t agents_for_a_sparse_pair = 4;
 /// With more for each agent, measuring those that are out of range costs more than a fresh search.
 constexpr size_t most_kept_pairs_each = 6;
 
+/// Fewer measured pairs wait for more, since each call of a term costs as much as some tens of pairs do.
+constexpr size_t full_enough_batch = PairColumns::capacity * 3 / 4;
+
 /// Narrower rows of visible fields share their cache lines with so many others that pairs seldom miss them.
 constexpr size_t narrowest_row_to_prefetch = 16;
 
@@ -94,6 +97,7 @@ void PairSums::compute(uint32_t index) {
 
 void PairSums::add_term(const Job& job) {
   if (audit_ != nullptr) audit_->begin_term();
+  pairs_.count = 0;
   Group &selves = surroundings_.fresh(job.term.self_kind), &others = surroundings_.fresh(job.term.other_kind);
   Group* const anchored_selves = surroundings_.anchored(job.term.self_kind);
   Group* const anchored_others = surroundings_.anchored(job.term.other_kind);
@@ -102,6 +106,7 @@ void PairSums::add_term(const Job& job) {
   if (anchored_others != nullptr) add_fresh_pairs(job, selves, *anchored_others);
   if (anchored_selves != nullptr && &selves != &others) add_fresh_pairs(job, *anchored_selves, others);
   add_fresh_pairs(job, selves, others);
+  if (pairs_.count != 0) add_measured(job);
   if (audit_ != nullptr) audit_->check_term(job.sum, job.term);
 }
 
@@ -179,7 +184,7 @@ void PairSums::add_kept_pairs(const Job& job, Group& selves, Group& others) {
     search(selves, others, job.range, [&](auto... batch) {
       kernels_.measure(generous, batch..., pairs_);
       listed_.self.append({pairs_.self.data(), pairs_.count});
-      listed_.other.append({pairs_.other.data(), pairs_.count});
+      listed_.other.append({pairs_.other.data(), std::exchange(pairs_.count, 0)});
     });
     by_term.emplace(key, listed_);
     if (listed_.self.size() > most_kept_pairs_each * std::max(selves.members.own, others.members.own)) {
@@ -202,19 +207,35 @@ void PairSums::add_kept_pairs(const Job& job, Group& selves, Group& others) {
 void PairSums::add_batch(const Job& job, const PairGeometry& geometry, const uint32_t* self,
                          const uint32_t* other, size_t count) {
   count_ += count;
-  if (kernels_.measure(geometry, self, other, count, pairs_)) orient_coincident(job.term.self_kind);
-  if (pairs_.count == 0) return;
+  const size_t first = pairs_.count;
+  if (kernels_.measure(geometry, self, other, count, pairs_)) orient_coincident(job.term.self_kind, first);
   // A plain term branches on what it loads, so by itself it would wait for one row after another.
   for (const auto& [kind, slots] : {std::pair(job.term.self_kind, pairs_.self.data()),
                                     std::pair(job.term.other_kind, pairs_.other.data())}) {
     const size_t bytes = rules_.model.world.kinds[kind].visible_bytes;
     if (!job.term.on_lanes && bytes >= narrowest_row_to_prefetch)
-      prefetch_rows(surroundings_.scene().crowds[kind].visible, bytes, {slots, pairs_.count});
+      prefetch_rows(surroundings_.scene().crowds[kind].visible, bytes, {slots + first, slots + pairs_.count});
   }
+  if (pairs_.count >= full_enough_batch) add_measured(job);
+}
+
+void PairSums::add_measured(const Job& job) {
+  const auto for_each_input = [&](const auto& change) {
+    change(pairs_.self), change(pairs_.other);
+    for (size_t axis = 0; axis < 3; ++axis)
+      job.term.takes_floats ? change(pairs_.float_offsets[axis]) : change(pairs_.offsets[axis]);
+  };
+  const size_t count = std::min(pairs_.count, PairColumns::capacity), left = pairs_.count - count;
+  if (left == 0)  // a PairBatch is padded with pairs that can be read
+    for_each_input([&](auto& column) { std::fill_n(&column[count], detail::group_slots, +column[0]); });
+  pairs_.count = count;
   evaluate(job);
-  if (job.term.self_kind != job.term.other_kind || job.sum.antisymmetric) return;
-  kernels_.turn_round(pairs_, job.term.takes_floats);
-  evaluate(job);
+  if (job.term.self_kind == job.term.other_kind && !job.sum.antisymmetric) {
+    kernels_.turn_round(pairs_, job.term.takes_floats);
+    evaluate(job);
+  }
+  for_each_input([&](auto& column) { std::copy_n(&column[count], left, column.begin()); });
+  pairs_.count = left;
 }
 
 void PairSums::evaluate(const Job& job) {
@@ -247,10 +268,10 @@ void PairSums::accumulate(const Job& job) {
   }
 }
 
-void PairSums::orient_coincident(uint32_t kind) {
+void PairSums::orient_coincident(uint32_t kind, size_t first) {
   const Id* const ids = surroundings_.scene().crowds[kind].ids;
   const Positions positions = surroundings_.positions(kind);
-  for (size_t i = 0; i < pairs_.count; ++i) {
+  for (size_t i = first; i < pairs_.count; ++i) {
     uint32_t &self = pairs_.self[i], &other = pairs_.other[i];
     if (positions.at(self) == positions.at(other) && ids[other] < ids[self]) std::swap(self, other);
   }

@@ -57,9 +57,11 @@ class PairSums {
   void search(Group& selves, Group& others, double reach, const auto& take);
   void add_batch(const Job& job, const PairGeometry& geometry, const uint32_t* self, const uint32_t* other,
                  size_t count);
+  /// Adds the terms of a batch of the measured pairs, and leaves the others.
+  void add_measured(const Job& job);
   void evaluate(const Job& job);
   void accumulate(const Job& job);
-  void orient_coincident(uint32_t kind);
+  void orient_coincident(uint32_t kind, size_t first);
 
   const SearchRules& rules_;
   const SearchKernels& kernels_;

@@ -341,15 +341,7 @@ inline bool measure(const PairGeometry& geometry, const uint32_t* self, const ui
   auto* const measure_all = geometry.self.extent_tick != 0 ? measure_pairs<Tested::extents_too>
                             : requires_marks               ? measure_pairs<Tested::required_marks>
                                                            : measure_pairs<Tested::nothing>;
-  pairs.count = 0;
-  const bool coincident = measure_all(geometry, self, other, count, pairs);
-  if (pairs.count == 0) return false;
-  const auto pad = [end = pairs.count](auto& column)
-                       HWY_ATTR { std::fill_n(&column[end], detail::group_slots, +column[0]); };
-  pad(pairs.self), pad(pairs.other);
-  for (size_t axis = 0; axis < 3; ++axis)
-    geometry.as_floats ? pad(pairs.float_offsets[axis]) : pad(pairs.offsets[axis]);
-  return coincident;
+  return measure_all(geometry, self, other, count, pairs);
 }
 
 }  // namespace halo::HWY_NAMESPACE
