@@ -20,6 +20,12 @@ void SlotList::add(const SearchKernels& kernels, const Positions& positions, con
                [&](uint32_t* room) { return kernels.choose_outside(positions, added, inner_, room, faces); });
 }
 
+void SlotList::prefetch_boundary() const {
+  const size_t count = std::min<size_t>(boundary_.size(), 128);
+  detail::prefetch(faces_.data(), 0, count);
+  detail::prefetch(boundary_.data(), 0, count * sizeof(uint32_t));
+}
+
 void SlotList::append_near(const SearchKernels& kernels, const Window& window, Vec3 period,
                            Array<uint32_t>& out) const {
   if (all_.empty()) return;

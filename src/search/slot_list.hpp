@@ -20,6 +20,8 @@ class SlotList {
   void add(const SearchKernels& kernels, const Positions& positions, const PageSlots& page);
 
   std::span<const uint32_t> all() const { return all_; }
+  /// Asks for the first cache lines of what append_near reads.
+  void prefetch_boundary() const;
   /// Appends at least those that were in the window when they were added.
   void append_near(const SearchKernels& kernels, const Window& window, Vec3 period,
                    Array<uint32_t>& out) const;

@@ -132,10 +132,16 @@ void Surroundings::gather_foreign(Group& group) {
   const auto take = [&](const Window& listed_in, uint32_t required_marks, const auto& list_of) {
     const size_t first = members.slots.size();
     if (required_marks == 0) gather_listed(group, scene_.visitors);
+    // A list and its arrays are seldom in the cache. Each loop here asks for what the next one reads.
+    lists_.clear();
     for (const SearchSource* source : scene_.others) {
-      if (const SlotList* list = list_of(*source))
-        list->append_near(kernels_, listed_in, members.positions.period, members.slots);
+      lists_.push_back(list_of(*source));
+      detail::prefetch(lists_.back(), 0, sizeof(SlotList) + 56);
     }
+    std::erase(lists_, nullptr);
+    for (const SlotList* list : lists_) list->prefetch_boundary();
+    for (const SlotList* list : lists_)
+      list->append_near(kernels_, listed_in, members.positions.period, members.slots);
     const size_t count = members.slots.size() - first;
     members.slots.extend(CellView::overrun);
     uint32_t* const taken = members.slots.data() + first;

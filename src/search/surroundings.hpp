@@ -81,6 +81,7 @@ class Surroundings {
   std::vector<Group> subpopulations_;
   std::list<MemberIndex> spare_indices_;
   std::vector<uint64_t> anchorings_;
+  std::vector<const SlotList*> lists_;
 };
 
 }  // namespace halo
