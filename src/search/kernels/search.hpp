@@ -136,12 +136,12 @@ class SeekerLanes {
 template <bool within>
 size_t search(const CellView& view, const Seekers& all, size_t first, size_t enough, Candidates& out) {
   if (!within && all.count < lanes) return search_singly<within>(view, all, first, enough, out);
-  constexpr size_t at_once = within ? CellView::seekers_at_once : Visits::capacity / 25;
-  static_assert(at_once % lanes == 0 && at_once <= CellView::seekers_at_once &&
-                4 * at_once <= Visits::capacity);
   const CellView cells = view;  // copies that the stores below cannot alias
   const Seekers seekers = all;
   const int32_t rows = (cells.reach + code::ticks_per_width - 1) / code::ticks_per_width;
+  const size_t visits_each = within ? 4 : (2 * rows + 1) * (2 * rows + 1);
+  static_assert(Visits::capacity >= size_t{25} * lanes, "a wide search visits five rows by five");
+  const size_t at_once = std::min(Visits::capacity / visits_each / lanes * lanes, CellView::seekers_at_once);
   Visits visits;
   for (out.count = 0; first < seekers.count && out.count < enough; visits.make(cells, out)) {
     Candidates room = out;
