@@ -111,8 +111,7 @@ void CellIndex::warm_for(size_t seekers) const {
   if (seekers < slots_.size() / most_agents_to_warm_for_a_seeker) return;
   const size_t empty_cells = size_t{spare_cells_} + lattice_.slab_cells;  // at each end
   read_through(starts_.data() + empty_cells, (starts_.size() - 2 * empty_cells) * sizeof(uint32_t));
-  for (const Array<uint32_t>* column : {&codes_, &slots_})
-    read_through(column->data(), column->size() * sizeof(uint32_t));
+  read_through(codes_.data(), codes_.size() * sizeof(uint32_t));
 }
 
 std::optional<Vec3> CellIndex::crowded_place(const Members& members) const {

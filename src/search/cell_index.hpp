@@ -54,8 +54,8 @@ class CellIndex {
   size_t room_to_search(size_t enough) const {
     return enough + CellView::seekers_at_once * slots_.size() + CellView::overrun;
   }
-  /// Brings the index into the cache, if so many seekers would touch much of it. Memory gives it faster in
-  /// one stream than to their scattered loads.
+  /// Brings the cells and codes into the cache, if so many seekers would touch much of them. Memory gives
+  /// them faster in one stream than to scattered loads. Slots are left, since only a hit reads one.
   void warm_for(size_t seekers) const;
   /// In the order of the cells.
   std::span<const uint32_t> slots() const { return slots_; }

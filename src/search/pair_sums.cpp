@@ -213,7 +213,7 @@ void PairSums::add_batch(const Job& job, const PairGeometry& geometry, const uin
   for (const auto& [kind, slots] : {std::pair(job.term.self_kind, pairs_.self.data()),
                                     std::pair(job.term.other_kind, pairs_.other.data())}) {
     const size_t bytes = rules_.model.world.kinds[kind].visible_bytes;
-    if (!job.term.on_lanes && bytes >= narrowest_row_to_prefetch)
+    if (bytes >= narrowest_row_to_prefetch)
       prefetch_rows(surroundings_.scene().crowds[kind].visible, bytes, {slots + first, slots + pairs_.count});
   }
   if (pairs_.count >= full_enough_batch) add_measured(job);
