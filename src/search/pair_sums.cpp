@@ -128,15 +128,15 @@ void PairSums::search(Group& selves, Group& others, double reach, const auto& ta
   const bool alike = is_anchored(selves) == is_anchored(others);
   const auto size = [&](Group& group) { return surroundings_.members(group, reach).slots.size(); };
   const bool selves_seek = alike ? size(selves) <= size(others) : is_anchored(others);
-  Group& sought = selves_seek ? others : selves;
-  const Members& seeking = surroundings_.members(selves_seek ? selves : others, reach);
+  Group &sought = selves_seek ? others : selves, &seeks = selves_seek ? selves : others;
+  const Members& seeking = surroundings_.members(seeks, reach);
   if (seeking.slots.empty()) return;
 
   const bool within = &selves == &others;
   const size_t count = within ? SIZE_MAX : seeking.slots.size();
-  const double range = reach + (alike ? surroundings_.drift(selves) + surroundings_.drift(others) : 0);
-  const MemberIndex& index = alike ? surroundings_.current_index(sought, reach, range, count)
-                                   : surroundings_.index(sought, range, count);
+  const double range = reach + (within ? 2 : 1) * surroundings_.drift(seeks);
+  const MemberIndex& index = within ? surroundings_.current_index(sought, reach, range, count)
+                                    : surroundings_.index(sought, reach, count, surroundings_.drift(seeks));
   if (index.cells.slots().empty()) return;
   if (!alike) index.cells.warm_for(count);
   Seekers seekers = index.cells.members();

@@ -220,10 +220,11 @@ const MemberIndex& Surroundings::current_index(Group& group, double reach, doubl
   return index;
 }
 
-const MemberIndex& Surroundings::index(Group& group, double range, size_t seekers) {
-  if (group.part != Part::anchored) return current_index(group, range, range, seekers);
-  if (const MemberIndex* kept = suitable(indices(group), range, range, seekers)) return *kept;
-  const MemberIndex& built = current_index(group, range, range + drift(group), seekers);
+const MemberIndex& Surroundings::index(Group& group, double reach, size_t seekers, double seekers_drift) {
+  const double range = reach + seekers_drift;
+  if (group.part != Part::anchored) return current_index(group, reach, range, seekers);
+  if (const MemberIndex* kept = suitable(indices(group), reach, range, seekers)) return *kept;
+  const MemberIndex& built = current_index(group, reach, range + drift(group), seekers);
   indices(group).push_back({built.cells.compact_copy(), built.reach, drift(group), built.bulk, range});
   return indices(group).back();
 }

@@ -50,8 +50,9 @@ class Surroundings {
   /// An index of members(group, reach) as they are now, for a search within `range`. `seekers` says about how
   /// many will search it: for a few, one with smaller cells will do.
   const MemberIndex& current_index(Group& group, double reach, double range, size_t seekers = SIZE_MAX);
-  /// The same for a search within `range` and the index's drift. That of anchored agents is kept.
-  const MemberIndex& index(Group& group, double range, size_t seekers = SIZE_MAX);
+  /// The same for a search within the sum of `reach`, `seekers_drift` and the index's own drift. That of
+  /// anchored agents is kept.
+  const MemberIndex& index(Group& group, double reach, size_t seekers = SIZE_MAX, double seekers_drift = 0);
   /// Those that `index` can give without building one.
   std::list<MemberIndex>& indices(Group& group) {
     return group.part == Group::Part::anchored ? kept_->kinds[group.kind].indices : group.indices;
