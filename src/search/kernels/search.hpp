@@ -108,13 +108,32 @@ class SeekerLanes {
 
   /// Adds a visit to the row that is so many on in y and z, for each seeker that is near enough to it.
   HWY_INLINE void plan(int32_t y, int32_t z, Visits& visits) const {
-    const auto gaps = hn::Add(squared_gaps<1>(y), squared_gaps<2>(z));
-    const auto row = every_word(y * cells_.row_cells + z * cells_.slab_cells);
+    plan(hn::Add(squared_gaps<1>(y), squared_gaps<2>(z)),
+         every_word(y * cells_.row_cells + z * cells_.slab_cells), visits);
+  }
+
+  /// Adds all the visits of a search whose reach is at most half a row's width. Along y and z, a seeker can
+  /// then be near only the row on its own side.
+  HWY_INLINE void plan_short(Visits& visits) const {
+    const auto along = [&]<int axis>(uint32_t stride) HWY_ATTR {
+      const auto below = squared_gaps<axis>(-1), above = squared_gaps<axis>(1);
+      return std::array{hn::Min(below, above),
+                        if_negative(hn::Sub(below, above), every_word(-stride), every_word(stride))};
+    };
+    const auto [y_gaps, y_row] = along.template operator()<1>(cells_.row_cells);
+    const auto [z_gaps, z_row] = along.template operator()<2>(cells_.slab_cells);
+    visits.add(seeking_, from_, to_, codes_, agents_);
+    plan(y_gaps, y_row, visits);
+    plan(z_gaps, z_row, visits);
+    plan(hn::Add(y_gaps, z_gaps), hn::Add(y_row, z_row), visits);
+  }
+
+ private:
+  HWY_INLINE void plan(hn::Vec<Words> gaps, hn::Vec<Words> row, Visits& visits) const {
     visits.add(seeking_ & less(gaps, every_word(cells_.range_squared)), hn::Add(from_, row),
                hn::Add(to_, row), codes_, agents_);
   }
 
- private:
   /// Of the whole ticks between each seeker and the row that is `rows` on along an axis.
   template <int axis>
   HWY_INLINE hn::Vec<Words> squared_gaps(int32_t rows) const {
@@ -139,7 +158,8 @@ size_t search(const CellView& view, const Seekers& all, size_t first, size_t eno
   const CellView cells = view;  // copies that the stores below cannot alias
   const Seekers seekers = all;
   const int32_t rows = (cells.reach + code::ticks_per_width - 1) / code::ticks_per_width;
-  const size_t visits_each = within ? 4 : (2 * rows + 1) * (2 * rows + 1);
+  const bool is_short = 2 * cells.reach <= code::ticks_per_width;
+  const size_t visits_each = within || is_short ? 4 : (2 * rows + 1) * (2 * rows + 1);
   static_assert(Visits::capacity >= size_t{25} * lanes, "a wide search visits five rows by five");
   const size_t at_once = std::min(Visits::capacity / visits_each / lanes * lanes, CellView::seekers_at_once);
   Visits visits;
@@ -153,6 +173,8 @@ size_t search(const CellView& view, const Seekers& all, size_t first, size_t eno
         group.plan(-1, 1, visits);
         group.plan(0, 1, visits);
         group.plan(1, 1, visits);
+      } else if (is_short) {
+        group.plan_short(visits);
       } else {
         for (int32_t z = -rows; z <= rows; ++z) {
           for (int32_t y = -rows; y <= rows; ++y) group.plan(y, z, visits);
