@@ -81,23 +81,24 @@ class PairWriter {
       x = real(units.x), y = real(units.y), z = real(units.z);
       squares = hn::MulAdd(x, x, hn::MulAdd(y, y, hn::Mul(z, z)));
     };
-    const auto under = [&](hn::Vec<Floats> bound) HWY_ATTR __attribute__((always_inline)) {
-      return less(hn::BitCast(Words(), squares), hn::BitCast(Words(), hn::Mul(bound, bound)));
+    const auto under = [&](hn::Vec<Floats> square) HWY_ATTR __attribute__((always_inline)) {
+      return less(hn::BitCast(Words(), squares), hn::BitCast(Words(), square));
     };
     convert();
-    if (const auto direct = hn::Set(Floats(), direct_in_units_); HWY_UNLIKELY(under(direct) != all_lanes)) {
+    if (const auto direct = hn::Set(Floats(), direct_square_); HWY_UNLIKELY(under(direct) != all_lanes)) {
       choose_nearest(units.x, geometry_.near_periods[0]);
       choose_nearest(units.y, geometry_.near_periods[1]);
       choose_nearest(units.z, geometry_.near_periods[2]);
       convert();
       if ((kept & ~under(direct)) != 0) return false;
     }
-    const auto range = hn::Set(Floats(), range_in_units_);
-    const uint32_t within = under(hn::Mul(range, hn::Set(Floats(), 1 - 0x1p-20F)));
-    if (HWY_UNLIKELY(under(hn::Mul(range, hn::Set(Floats(), 1 + 0x1p-20F))) != within)) return false;
+    const uint32_t within = under(hn::Set(Floats(), inner_square_));
+    if (HWY_UNLIKELY(under(hn::Set(Floats(), outer_square_)) != within)) return false;
     kept &= within;
-    if constexpr (tested == Tested::extents_too)
-      kept &= under(hn::Mul(range, reaches(self_marks, other_marks)));
+    if constexpr (tested == Tested::extents_too) {
+      const auto limit = hn::Mul(hn::Set(Floats(), range_in_units_), reaches(self_marks, other_marks));
+      kept &= under(hn::Mul(limit, limit));
+    }
 
     auto deciding = every_word(0);
     if (geometry_.oriented) {
@@ -210,6 +211,7 @@ class PairWriter {
     count += std::popcount(kept);
   }
 
+  static float squared(float length) { return length * length; }
   float in_ranges(double length) const {
     return static_cast<float>(extent_allowance * length / geometry_.range);
   }
@@ -226,8 +228,11 @@ class PairWriter {
               other_tick_ = in_ranges(geometry_.other.extent_tick);
   const float gap_ = in_ranges(geometry_.gap);
   const float resolution_ = static_cast<float>(geometry_.self.positions.resolution);
-  const float range_in_units_ = in_units(geometry_.range),
-              direct_in_units_ = in_units(0.999 * geometry_.direct);
+  const float range_in_units_ = in_units(geometry_.range);
+  const float direct_square_ = squared(in_units(0.999 * geometry_.direct));
+  /// Between these two, floats cannot tell whether a pair is in range.
+  const float inner_square_ = squared(range_in_units_ * (1 - 0x1p-20F)),
+              outer_square_ = squared(range_in_units_ * (1 + 0x1p-20F));
 };
 
 /// Takes scaled slots, in whole vectors.
