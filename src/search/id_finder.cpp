@@ -9,6 +9,7 @@ using detail::no_slot;
 
 /// In ids compared: what a search costs besides, and what it costs to put an id in a table.
 constexpr size_t work_of_a_search = 24, work_of_an_entry = 2;
+constexpr size_t indexed_for_each_at_a_face = 16;
 
 }  // namespace
 
@@ -48,8 +49,8 @@ uint32_t IdFinder::find(Scene::KindSlot asker, uint32_t kind, Id id) {
 
   const double radius = rules_.domain.radius(), slack = rules_.domain.slack();
   const std::array groups{&surroundings_.fresh(kind), surroundings_.anchored(kind)};
-  const bool asker_is_anchored =
-      (surroundings_.positions(asker.kind).marks(asker.slot) & mark::anchored) != 0;
+  const Positions askers = surroundings_.positions(asker.kind);
+  const bool asker_is_anchored = (askers.marks(asker.slot) & mark::anchored) != 0;
   // Most links join agents that move alike. Most are short, and a third of the radius holds few of the agents
   // in all of it.
   for (const double range : {radius / 3, radius}) {
@@ -58,13 +59,19 @@ uint32_t IdFinder::find(Scene::KindSlot asker, uint32_t kind, Id id) {
       Surroundings::Group& group = *groups[anchored];
       Table& table = tables_[kind][anchored];
       const MemberIndex* index = index_of(group, table);
-      if (index != nullptr &&
-          (index->reach < range || index->cells.wide_range() < range + index->drift + slack))
+      if (index != nullptr && index->cells.wide_range() < range + index->drift + slack)
         index = anchored ? &surroundings_.index(group, radius, 0) : nullptr;
       const uint32_t slot =
           index == nullptr ? look_up(id, group, table)
                            : search({asker, kind, id}, *index, range, anchored ? mark::anchored : 0, table);
       if (slot != no_slot) return slot;
+      if (index == nullptr || index->reach >= range) continue;
+      // An index that reached so far would cost every search of the block, for the sake of a few long links.
+      const std::span beyond = surroundings_.foreign_near(group, askers.at(asker.slot));
+      table.work += index->cells.slots().size() / indexed_for_each_at_a_face;
+      for (const uint32_t other : beyond) {
+        if (scene.crowds[kind].ids[other] == id) return other;
+      }
     }
   }
   return no_slot;
@@ -96,7 +103,9 @@ uint32_t IdFinder::look_up(Id id, Surroundings::Group& group, Table& table) {
   };
   if (!table.is_built) {
     table.slots.clear();
+    const double usual_reach = group.usual_reach;
     table.slots.append(surroundings_.members(group, rules_.domain.radius()).slots);
+    group.usual_reach = usual_reach;  // the indices of later blocks need not reach so far
     table.places.build(table.slots.size(), id_at);
     table.is_built = true;
   }

@@ -113,7 +113,8 @@ void Surroundings::gather_own(Group& group) {
   }
 }
 
-void Surroundings::gather_listed(Group& group, std::span<const Scene::KindSlot> agents) {
+void Surroundings::gather_listed(const Group& group, std::span<const Scene::KindSlot> agents,
+                                 Members& members) const {
   const World& world = rules_.model.world;
   for (const auto [kind, slot] : agents) {
     if (kind != group.kind) continue;
@@ -123,15 +124,14 @@ void Surroundings::gather_listed(Group& group, std::span<const Scene::KindSlot> 
           scene_.crowds[kind].visible + size_t{slot} * world.kinds[kind].visible_bytes;
       world.subpopulations[group.subpopulation].members(visible, 1, &is_member);
     }
-    if ((is_member & 1) != 0) group.members.slots.push_back(slot);
+    if ((is_member & 1) != 0) members.slots.push_back(slot);
   }
 }
 
-void Surroundings::gather_foreign(Group& group) {
-  Members& members = group.members;
+void Surroundings::gather_foreign(const Group& group, const Box& box, double reach, Members& members) {
   const auto take = [&](const Window& listed_in, uint32_t required_marks, const auto& list_of) {
     const size_t first = members.slots.size();
-    if (required_marks == 0) gather_listed(group, scene_.visitors);
+    if (required_marks == 0) gather_listed(group, scene_.visitors, members);
     // A list and its arrays are seldom in the cache. Each loop here asks for what the next one reads.
     lists_.clear();
     for (const SearchSource* source : scene_.others) {
@@ -157,9 +157,17 @@ void Surroundings::gather_foreign(Group& group) {
   if (group.part == Part::fresh)
     take(members.window, 0, [&](const SearchSource& source) { return &source.shown(scene_.state, k).fast; });
   if (group.part == Part::anchored || !keeps(k)) {
-    take(rules_.window(scene_.box, group.usual_reach + rules_.kinds[k].skin), mark::anchored,
+    take(rules_.window(box, reach + rules_.kinds[k].skin), mark::anchored,
          [&](const SearchSource& source) { return source.shown(scene_.state, k).anchored; });
   }
+}
+
+std::span<const uint32_t> Surroundings::foreign_near(const Group& group, Vec3 place) {
+  near_.positions = positions(group.kind);
+  near_.window = rules_.window({place, place}, rules_.domain.radius());
+  near_.slots.clear();
+  gather_foreign(group, {place, place}, rules_.domain.radius(), near_);
+  return near_.slots;
 }
 
 const Members& Surroundings::members(Group& group, double reach) {
@@ -173,9 +181,9 @@ const Members& Surroundings::members(Group& group, double reach) {
   members.window = rules_.window(scene_.box, group.usual_reach + drift(group));
   members.slots.clear();
   gather_own(group);
-  gather_listed(group, scene_.arrived);
+  gather_listed(group, scene_.arrived, members);
   members.own = members.slots.size();
-  gather_foreign(group);
+  gather_foreign(group, scene_.box, group.usual_reach, members);
   members.find_bulk(group.usual_reach + rules_.domain.slack());
   // Anchored seekers of another kind may have drifted farther out.
   if (group.part == Part::anchored)
@@ -208,7 +216,7 @@ const MemberIndex& Surroundings::current_index(Group& group, double reach, doubl
   if (spare_indices_.empty()) spare_indices_.emplace_back();
   group.indices.splice(group.indices.end(), spare_indices_, spare_indices_.begin());
   MemberIndex& index = group.indices.back();
-  index.reach = group.usual_reach;
+  index.reach = group.reach.value_or(reach);
   index.bulk = indexed.bulk.half;
   index.shortest_range = range;
   // A rule may ask for a new range with every agent; then each index must serve a band of them.

@@ -47,6 +47,9 @@ class Surroundings {
   }
   /// At least those that are, or may drift to, within `reach` of the box. A later call may replace them.
   const Members& members(Group& group, double reach);
+  /// At least the foreign agents of the group that are within the radius of `place`. Valid until the next
+  /// call.
+  std::span<const uint32_t> foreign_near(const Group& group, Vec3 place);
   /// An index of members(group, reach) as they are now, for a search within `range`. `seekers` says about how
   /// many will search it: for a few, one with smaller cells will do.
   const MemberIndex& current_index(Group& group, double reach, double range, size_t seekers = SIZE_MAX);
@@ -69,8 +72,9 @@ class Surroundings {
   bool is_worth_keeping(uint32_t kind) const;
   void review_kept(uint32_t kind);
   void gather_own(Group& group);
-  void gather_foreign(Group& group);
-  void gather_listed(Group& group, std::span<const Scene::KindSlot> agents);
+  /// Appends those in Members::window, of which those that may come within `reach` of `box` are needed.
+  void gather_foreign(const Group& group, const Box& box, double reach, Members& members);
+  void gather_listed(const Group& group, std::span<const Scene::KindSlot> agents, Members& members) const;
   const MemberIndex* suitable(std::list<MemberIndex>& indices, double reach, double range,
                               size_t seekers) const;
 
@@ -83,6 +87,7 @@ class Surroundings {
   std::list<MemberIndex> spare_indices_;
   std::vector<uint64_t> anchorings_;
   std::vector<const SlotList*> lists_;
+  Members near_;
 };
 
 }  // namespace halo
