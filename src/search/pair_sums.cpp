@@ -42,6 +42,26 @@ void warm_own_positions(const Scene& scene, uint32_t kind, const Positions& posi
     read_through(static_cast<const std::byte*>(positions.column) + page.first * bytes, page_slots * bytes);
 }
 
+/// Lists one foreign slot for each cache line of positions, and a few twice.
+void list_foreign_lines(std::span<const uint32_t> slots, const SumTable& table, size_t position_bytes,
+                        Array<uint32_t>& foreign) {
+  std::array<uint32_t, 512> recent{};
+  const int line_bits = std::countr_zero(64 / position_bytes);
+  append_slots(foreign, slots.size(), [&](uint32_t* room) {
+    size_t count = 0;
+    for (const uint32_t slot : slots) {
+      room[count] = slot;
+      count += table.is_foreign(slot) ? 1 : 0;
+    }
+    for (const uint32_t slot : std::span(room, std::exchange(count, 0))) {
+      const uint32_t line = slot >> line_bits;
+      room[count] = slot;
+      count += std::exchange(recent[line % recent.size()], line) != line ? 1 : 0;
+    }
+    return count;
+  });
+}
+
 /// Asks for the cache line in the middle of each slot's row.
 [[gnu::always_inline]] inline void prefetch_rows(const void* column, size_t row_bytes,
                                                  std::span<const uint32_t> slots) {
@@ -153,12 +173,11 @@ void PairSums::search(Group& selves, Group& others, double reach, const auto& ta
     room->resize(index.cells.room_to_search(enough));
   }
   const CellView cells = index.cells.view(range + index.drift + rules_.domain.slack());
-  const size_t position_bytes = detail::Space{rules_.domain.resolution()}.position_bytes();
   for (size_t next = 0; next < seekers.count;) {
     Candidates found{seeker_.data(), found_.data()};
     next = (within ? kernels_.search_within : kernels_.search_across)(cells, seekers, next, enough, found);
     if (!alike)
-      prefetch_rows(surroundings_.positions(sought.kind).column, position_bytes, {found.found, found.count});
+      prefetch_rows(surroundings_.positions(sought.kind).column, position_bytes_, {found.found, found.count});
     in_batches(selves_seek ? found.seeker : found.found, selves_seek ? found.found : found.seeker,
                found.count, take);
   }
@@ -169,31 +188,42 @@ void PairSums::add_fresh_pairs(const Job& job, Group& selves, Group& others) {
   search(selves, others, job.range, [&](auto... batch) { add_batch(job, geometry, batch...); });
 }
 
+const KeptSearch::Pairs& PairSums::list_pairs(const Job& job, Group& selves, Group& others) {
+  PairGeometry generous = geometry_of(job, selves, others);
+  generous.gap = surroundings_.drift(selves) + surroundings_.drift(others) + rules_.domain.slack();
+  generous.range += generous.gap;
+  generous.oriented = false;
+  generous.as_floats = true;
+  listed_.self.clear();
+  listed_.other.clear();
+  search(selves, others, job.range, [&](auto... batch) {
+    kernels_.measure(generous, batch..., pairs_);
+    const size_t count = std::exchange(pairs_.count, 0);
+    listed_.self.append({pairs_.self.data(), count});
+    listed_.other.append({pairs_.other.data(), count});
+  });
+  if (listed_.self.size() > most_kept_pairs_each * std::max(selves.members.own, others.members.own)) {
+    for (const uint32_t kind : {selves.kind, others.kind}) surroundings_.scene().own->give_up(kind);
+  }
+  for (Array<uint32_t>& foreign : listed_.foreign) foreign.clear();
+  list_foreign_lines(listed_.self, job.self_sums, position_bytes_, listed_.foreign[0]);
+  list_foreign_lines(listed_.other, job.other_sums, position_bytes_, listed_.foreign[1]);
+  return listed_;
+}
+
 void PairSums::add_kept_pairs(const Job& job, Group& selves, Group& others) {
   const PairGeometry geometry = geometry_of(job, selves, others);
-  auto& by_term = surroundings_.kept().pairs;
+  auto& by_key = surroundings_.kept().pairs;
   const KeptSearch::PairKey key{selves.kind, others.kind, job.range, job.term.in_contact};
-  if (!by_term.contains(key)) {
-    PairGeometry generous = geometry;
-    generous.gap = surroundings_.drift(selves) + surroundings_.drift(others) + rules_.domain.slack();
-    generous.range += generous.gap;
-    generous.oriented = false;
-    generous.as_floats = true;
-    listed_.self.clear();
-    listed_.other.clear();
-    search(selves, others, job.range, [&](auto... batch) {
-      kernels_.measure(generous, batch..., pairs_);
-      listed_.self.append({pairs_.self.data(), pairs_.count});
-      listed_.other.append({pairs_.other.data(), std::exchange(pairs_.count, 0)});
-    });
-    by_term.emplace(key, listed_);
-    if (listed_.self.size() > most_kept_pairs_each * std::max(selves.members.own, others.members.own)) {
-      for (const uint32_t kind : {selves.kind, others.kind}) surroundings_.scene().own->give_up(kind);
-    }
-  }
-  // Memory gives a block's positions faster in one stream than to the scattered loads of its pairs.
+  if (!by_key.contains(key)) by_key.emplace(key, list_pairs(job, selves, others));
+  const KeptSearch::Pairs& kept = by_key.at(key);
+  // Measuring would wait for a few cache lines at a time. These short loops fetch many at once.
   if (&selves == &others) warm_own_positions(surroundings_.scene(), selves.kind, geometry.self.positions);
-  const KeptSearch::Pairs& kept = by_term.at(key);
+  for (const bool other : {false, true}) {
+    const auto* const column =
+        static_cast<const std::byte*>((other ? geometry.other : geometry.self).positions.column);
+    for (const uint32_t slot : kept.foreign[other]) read_through(column + slot * position_bytes_, 1);
+  }
   in_batches(kept.self.data(), kept.other.data(), kept.self.size(),
              [&](const uint32_t* self, const uint32_t* other, size_t count) {
                for (const uint32_t* next : {self + count, other + count})

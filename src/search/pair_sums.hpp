@@ -51,6 +51,7 @@ class PairSums {
   void add_term(const Job& job);
   PairGeometry geometry_of(const Job& job, const Group& selves, const Group& others) const;
   void add_fresh_pairs(const Job& job, Group& selves, Group& others);
+  const KeptSearch::Pairs& list_pairs(const Job& job, Group& selves, Group& others);
   void add_kept_pairs(const Job& job, Group& selves, Group& others);
   /// Calls take(self, other, count) with batches of candidates, among which is each pair that is within
   /// `reach`. If both groups are anchored, so is each pair that may drift to within that.
@@ -67,6 +68,7 @@ class PairSums {
   const SearchKernels& kernels_;
   Surroundings& surroundings_;
   SearchAudit* audit_;
+  size_t position_bytes_ = detail::Space{rules_.domain.resolution()}.position_bytes();
   std::array<Sum, detail::max_pair_sums> sums_;
   Array<uint32_t> seeker_, found_, cells_, codes_;
   KeptSearch::Pairs listed_;

@@ -51,6 +51,8 @@ struct KeptSearch {
   /// All pairs that can come within the range while both agents are anchored.
   struct Pairs {
     Array<uint32_t> self, other;
+    /// For each of those two, a slot in each cache line of positions that it has outside the block.
+    std::array<Array<uint32_t>, 2> foreign;
   };
 
   Box box;
@@ -62,7 +64,9 @@ struct KeptSearch {
     for (const Kind& kind : kinds) {
       for (const MemberIndex& index : kind.indices) total += index.cells.bytes();
     }
-    for (const auto& [term, some] : pairs) total += 2 * sizeof(uint32_t) * some.self.capacity();
+    for (const auto& [term, some] : pairs)
+      total += sizeof(uint32_t) *
+               (2 * some.self.capacity() + some.foreign[0].capacity() + some.foreign[1].capacity());
     return total;
   }
 };
