@@ -21,7 +21,8 @@ void SumTable::list(const PairColumns& pairs, const uint32_t* slots, int32_t sig
 
 void SumTable::unmake_page() {
   if (made_page_ == none) return;
-  for (const ListedTerm& term : terms_[std::exchange(made_page_, none)]) made_[term.slot()] = {};
+  for (const ListedTerm& term : terms_[std::exchange(made_page_, none)])
+    std::memset(static_cast<void*>(&made_[term.slot()]), 0, sizeof(detail::ExactSum));
 }
 
 void SumTable::make_dense() {

@@ -107,7 +107,35 @@ PageSlots mark_page(const Marking marking, const PageSlots shown, FixedPoint* no
   return {shown.first, std::bit_cast<decltype(shown.bits)>(bits)};
 }
 
+/// Gives the points of a page in ticks, modulo 2^32, with their marks: at least those that mark_page reads.
+inline void round_to_ticks(const PageSlots shown, const Point* points, double per_tick, FixedPoint* out) {
+  const hn::FixedTag<uint32_t, 8> eight;
+  const auto is_coordinate = hn::FirstN(PointTag(), 3);
+  const auto rounded = [&](const Point& point) HWY_ATTR {
+    const auto all = load_point(point);
+    const auto ticks = hn::MulAdd(hn::IfThenElseZero(is_coordinate, all), hn::Set(PointTag(), per_tick),
+                                  hn::Set(PointTag(), 0x1.8p52));
+    return hn::BitCast(eight, hn::IfThenElse(is_coordinate, ticks, all));
+  };
+  for (size_t first = 0; first < page_slots; first += lanes) {
+    if (lanes_of(shown, first) == 0) continue;
+    HWY_UNROLL(8)
+    for (size_t i = first; i < first + lanes; i += 2)
+      hn::StoreU(hn::ConcatEven(eight, rounded(points[i + 1]), rounded(points[i])), eight, &out[i].x);
+  }
+}
+
 #else
+
+inline void round_to_ticks(const PageSlots shown, const Point* points, double per_tick, FixedPoint* out) {
+  const auto ticks = [&](double at) {
+    return static_cast<uint32_t>(std::bit_cast<uint64_t>(at * per_tick + 0x1.8p52));
+  };
+  shown.for_each([&](size_t i) {
+    out[i] = {ticks(points[i].x), ticks(points[i].y), ticks(points[i].z),
+              static_cast<uint32_t>(points[i].marks)};
+  });
+}
 
 template <Marking::Anchors anchors>
 PageSlots mark_page(const Marking marking, const PageSlots shown, FixedPoint* now, const FixedPoint* before,
@@ -150,21 +178,11 @@ inline PageSlots set_marks(const Marking& marking, const PageSlots& shown, void*
     return mark(marking, shown, static_cast<FixedPoint*>(now) + shown.first,
                 static_cast<const FixedPoint*>(before) + shown.first, extents);
   }
-  const auto in_ticks = [per_tick = marking.per_tick](const Point& point) HWY_ATTR {
-    const auto ticks = [&](double at) HWY_ATTR {
-      return static_cast<uint32_t>(std::bit_cast<uint64_t>(at * per_tick + 0x1.8p52));
-    };
-    return FixedPoint{ticks(point.x), ticks(point.y), ticks(point.z), static_cast<uint32_t>(point.marks)};
-  };
   Point* const points = static_cast<Point*>(now) + shown.first;
   const Point* const points_before = static_cast<const Point*>(before) + shown.first;
-  std::array<FixedPoint, page_slots> ticks{}, ticks_before;
-  if (marking.anchors != none) {
-    shown.for_each([&](size_t i) HWY_ATTR {
-      ticks[i] = in_ticks(points[i]);
-      ticks_before[i] = in_ticks(points_before[i]);
-    });
-  }
+  std::array<FixedPoint, page_slots> ticks, ticks_before;
+  round_to_ticks(shown, points, marking.per_tick, ticks.data());
+  if (marking.anchors == follow) round_to_ticks(shown, points_before, marking.per_tick, ticks_before.data());
   const PageSlots anchored = mark(marking, shown, ticks.data(), ticks_before.data(), extents);
   shown.for_each([&](size_t i) HWY_ATTR { points[i].marks = ticks[i].marks; });
   return anchored;
