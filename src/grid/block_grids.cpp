@@ -68,6 +68,7 @@ void BlockGrids::fit(const Box& box, BlockVoxels& voxels) const {
 void BlockGrids::enter(const Box& box, BlockVoxels& voxels, const VoxelStore& store, uint64_t state) {
   if (voxels.box != box) fit(box, voxels);
   voxels_ = &voxels;
+  waiting_.clear();
   deposits_.clear();
   for (uint32_t slot = 0; slot < patches_.size(); ++slot) {
     const Extent& extent = voxels.grids[slot].extent;
@@ -84,9 +85,18 @@ void BlockGrids::enter(const Box& box, BlockVoxels& voxels, const VoxelStore& st
 
 void BlockGrids::deposit(uint32_t grid, const Vec3& position, double amount, double uptake) {
   check_deposit(amount, uptake);
-  const uint32_t slot = grids_.slot_of(grid);
-  const Spot spot(grids_.all()[slot].rule, position);
-  deposits_.add(grid, spot.voxel, amount, uptake, !contains(voxels_->grids[slot].inside, spot.voxel));
+  *waiting_.extend(1) = {grid, {position.x, position.y, position.z}, amount, uptake};
+  if (waiting_.size() == most_waiting) add_waiting();
+}
+
+void BlockGrids::add_waiting() {
+  std::array<VoxelDeposit, most_waiting> located;
+  for (size_t i = 0; const auto& [grid, position, amount, uptake] : waiting_)
+    located[i++] = {grid, Spot(grids_.all()[grids_.slot_of(grid)].rule, position).voxel, amount, uptake};
+  deposits_.add_all({located.data(), waiting_.size()}, [&](const VoxelDeposit& deposit) {
+    return !contains(voxels_->grids[grids_.slot_of(deposit.grid)].inside, deposit.voxel);
+  });
+  waiting_.clear();
 }
 
 void BlockGrids::capture(std::vector<Bytes>& chunks) {
@@ -120,6 +130,7 @@ void BlockGrids::change(uint32_t slot, const Moment& moment, const VoxelSpan& va
 }
 
 std::span<const VoxelDeposit> BlockGrids::finish(const Moment& moment, VoxelStore& store) {
+  add_waiting();
   for (uint32_t slot = 0; slot < patches_.size(); ++slot) {
     std::optional<Array<double>>& sources = voxels_->grids[slot].sources;
     if (!sources) sources = patches_[slot].sources(grids_.world().grids[grids_.all()[slot].index]);

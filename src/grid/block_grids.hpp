@@ -56,6 +56,14 @@ class BlockGrids {
   std::span<const VoxelDeposit> finish(const Moment& moment, VoxelStore& store);
 
  private:
+  struct Waiting {
+    uint32_t grid;
+    Vec3 position;
+    double amount, uptake;
+  };
+  static constexpr size_t most_waiting = 64;
+
+  void add_waiting();
   void fit(const Box& box, BlockVoxels& voxels) const;
   void change(uint32_t slot, const Moment& moment, const VoxelSpan& values) const;
 
@@ -64,6 +72,8 @@ class BlockGrids {
   std::vector<GridPatch> patches_;
   std::vector<VoxelSpan> next_;
   BlockVoxels* voxels_ = nullptr;
+  /// Deposits wait here, since one alone would spend most of its time on the latency of its divisions.
+  Array<Waiting> waiting_;
   DepositTable deposits_;
   Array<VoxelDeposit> shared_;
 };

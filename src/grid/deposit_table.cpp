@@ -32,22 +32,36 @@ void DepositTable::grow() {
   for (uint32_t index = 0; index < entries_.size(); ++index) slot_for(entries_[index].place) = index + 1;
 }
 
-void DepositTable::add(uint32_t grid, const Voxel& voxel, double amount, double uptake, bool shared) {
-  if (4 * entries_.size() >= slots_.size()) grow();
-  const Place place = place_of(grid, voxel);
+[[gnu::always_inline]] inline void DepositTable::add_one(const VoxelDeposit& deposit, const auto& is_shared) {
+  const Place place = place_of(deposit.grid, deposit.voxel);
   uint32_t& slot = slot_for(place);
   if (slot == 0) {
-    if (shared) shared_.push_back(static_cast<uint32_t>(entries_.size()));
-    entries_.push_back({place, {grid, voxel, amount, uptake}});
+    if (is_shared(deposit)) shared_.push_back(static_cast<uint32_t>(entries_.size()));
+    entries_.push_back({place, deposit});
     slot = static_cast<uint32_t>(entries_.size());
+    if (4 * entries_.size() >= slots_.size()) grow();
     return;
   }
+  const auto left_of = [](double term, double& high, double& low) {
+    if (term != 0) term = add_with_error(high, term);
+    return term != 0 ? add_with_error(low, term) : 0;
+  };
   Entry& entry = entries_[slot - 1];
-  amount = add_with_error(entry.high.amount, amount);
-  uptake = add_with_error(entry.high.uptake, uptake);
-  if (amount != 0) amount = add_with_error(entry.low_amount, amount);
-  if (uptake != 0) uptake = add_with_error(entry.low_uptake, uptake);
-  if (amount != 0 || uptake != 0) leftovers_.emplace(slot - 1, VoxelDeposit{grid, voxel, amount, uptake});
+  const double amount = left_of(deposit.amount, entry.high.amount, entry.low_amount);
+  const double uptake = left_of(deposit.uptake, entry.high.uptake, entry.low_uptake);
+  if (amount != 0 || uptake != 0)
+    leftovers_.emplace(slot - 1, VoxelDeposit{deposit.grid, deposit.voxel, amount, uptake});
+}
+
+void DepositTable::add(uint32_t grid, const Voxel& voxel, double amount, double uptake, bool shared) {
+  if (slots_.empty()) grow();
+  add_one({grid, voxel, amount, uptake}, [shared](const VoxelDeposit&) { return shared; });
+}
+
+void DepositTable::add_all(std::span<const VoxelDeposit> deposits,
+                           const std::function<bool(const VoxelDeposit&)>& is_shared) {
+  if (slots_.empty()) grow();
+  for (const VoxelDeposit& deposit : deposits) add_one(deposit, is_shared);
 }
 
 void DepositTable::take_all(DepositTable& other) {

@@ -5,7 +5,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
+#include <span>
 #include <vector>
 
 #include "agents/grid_rule.hpp"
@@ -26,6 +28,9 @@ class DepositTable {
   void add(const VoxelDeposit& deposit, bool shared) {
     add(deposit.grid, deposit.voxel, deposit.amount, deposit.uptake, shared);
   }
+  /// Asks `is_shared` only about each voxel's first deposit.
+  void add_all(std::span<const VoxelDeposit> deposits,
+               const std::function<bool(const VoxelDeposit&)>& is_shared);
   /// Leaves `other` empty.
   void take_all(DepositTable& other);
   void clear();
@@ -67,6 +72,7 @@ class DepositTable {
   static Place place_of(uint32_t grid, const Voxel& voxel);
   uint32_t& slot_for(Place place);
   void grow();
+  void add_one(const VoxelDeposit& deposit, const auto& is_shared);
 
   std::vector<Entry> entries_;
   std::vector<uint32_t> slots_;  ///< open addressing; an entry's index plus one, or 0
