@@ -107,8 +107,9 @@ HWY_INLINE auto load_quad(const std::byte* at) {
   return hn::LoadU(quad_words, reinterpret_cast<const uint32_t*>(at));
 }
 
-/// What load(row) gives for every fourth lane. Plain loads are faster than a processor's gather.
-HWY_INLINE Words load_every_fourth(const auto& rows, size_t lane, const auto& load) {
+/// The quad of every fourth lane. Plain loads are faster than a processor's gather.
+HWY_INLINE Words load_every_fourth(const auto& rows, size_t lane) {
+  const auto load = [](const std::byte* row) HWY_ATTR { return load_quad(row); };
   const auto low = hn::Combine(two_quads, load(rows[lane + 4]), load(rows[lane]));
 #if HWY_TARGET == HWY_AVX3
   return hn::Combine(words, hn::Combine(two_quads, load(rows[lane + 12]), load(rows[lane + 8])), low);
@@ -117,22 +118,25 @@ HWY_INLINE Words load_every_fourth(const auto& rows, size_t lane, const auto& lo
 #endif
 }
 
-HWY_INLINE FourVectors load_quads(const auto& rows, size_t lane, const auto& load) {
-  return transposed({load_every_fourth(rows, lane, load), load_every_fourth(rows, lane + 1, load),
-                     load_every_fourth(rows, lane + 2, load), load_every_fourth(rows, lane + 3, load)});
-}
 HWY_INLINE FourVectors load_quads(const auto& rows, size_t lane) {
-  return load_quads(rows, lane, [](const std::byte* row) HWY_ATTR { return load_quad(row); });
+  return transposed({load_every_fourth(rows, lane), load_every_fourth(rows, lane + 1),
+                     load_every_fourth(rows, lane + 2), load_every_fourth(rows, lane + 3)});
 }
 
 /// `rows` begin at the word.
 HWY_INLINE void load_lone_word(const LoneWord& word, const auto& rows, Cell* cells) {
   Cell& cell = word.cell.in(cells);
   if (word.bytes == 4) {
-    const auto one = [](const std::byte* row)
-                         HWY_ATTR { return hn::Set(quad_words, halo::load<uint32_t>(row)); };
+    // A broadcast from memory is a plain load, and blends need no port that shuffles.
     HWY_UNROLL(2)
-    for (size_t lane = 0; lane < width; lane += part) put(load_quads(rows, lane, one).a, cell, lane);
+    for (size_t lane = 0; lane < width; lane += 8) {
+      const auto one = [&](size_t i)
+                           HWY_ATTR { return _mm256_set1_epi32(halo::load<int32_t>(rows[lane + i])); };
+      const auto two = [&](size_t i) HWY_ATTR { return _mm256_blend_epi32(one(i), one(i + 1), 0xaa); };
+      const auto four = [&](size_t i) HWY_ATTR { return _mm256_blend_epi32(two(i), two(i + 2), 0xcc); };
+      _mm256_store_si256(reinterpret_cast<__m256i*>(&cell.words[lane]),
+                         _mm256_blend_epi32(four(0), four(4), 0xf0));
+    }
     return;
   }
   for (size_t lane = 0; lane < width; ++lane) {
