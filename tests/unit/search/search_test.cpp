@@ -215,6 +215,27 @@ TEST(KeptPairs, AreSharedByTermsOfOneRangeUnlessOnlyOneIsInContact) {
   EXPECT_EQ(world.blocks[0].kept.pairs.size(), 2);
 }
 
+// The terms reach 0.9 beyond the block, and so do the indices that they leave.
+TEST(AnId, IsFoundBeyondTheReachOfTheIndicesWithoutWideningThem) {
+  const Model model = toy_model({8, 8, 8}, Wall::closed, 16);
+  const SearchRules rules(model, Simd::avx512, true);
+  ToyWorld world(rules, {2, 1, 1});
+  world.agents = {
+      {0, {1, 1}, {3.999, 4, 4}}, {0, {2, 2}, {4.99, 4, 4}}, {0, {3, 3}, {1, 1, 1}}, {0, {4, 4}, {7, 7, 7}}};
+  world.show({true, true});
+  world.agents.push_back({0, {5, 5}, {4.99, 4.01, 4}});
+  world.agents.push_back({0, {6, 6}, {2, 2, 2}});
+  world.show({});
+  world.show({});
+  world.step(world.blocks[0], [&](uint32_t, const PageSlots&) {
+    world.search.pair_sums(0);
+    for (const Agent& other : {world.agents[1], world.agents[4]})
+      EXPECT_EQ(world.search.find(world.agents[0].slot, 0, other.id), other.slot);
+  });
+  ASSERT_EQ(world.blocks[0].kept.kinds[0].indices.size(), 1);
+  EXPECT_EQ(world.blocks[0].kept.kinds[0].indices.front().reach, 0.9);
+}
+
 TEST(Newborns, AreAnchoredByARenewalInTheSlotsThatTheyHave) {
   const Model model = toy_model({8, 8, 8}, Wall::closed, 16);
   const SearchRules rules(model, Simd::avx512, true);
