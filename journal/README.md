@@ -181,6 +181,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [tables-as-parameters.md](tables-as-parameters.md) | Why tables are stored with the model, and named by a hash of their values | Current |
 | [pasts-of-branches.md](pasts-of-branches.md) | A branch stores its origin's observables | Current |
 | [many-small-runs.md](many-small-runs.md) | Sweeps without a cluster, and what each change gained | Current |
+| [bars-of-a-study.md](bars-of-a-study.md) | A film, a table of doses and 200 runs on idle cores, and why more threads drew more slowly | Current |
 | [files-as-people-have-them.md](files-as-people-have-them.md) | Separators without detection, and options for columns | Current |
 | [whole-trees.md](whole-trees.md) | SWC's radii, and `--box` by roots | Current |
 | [failed-runs-in-a-sweep.md](failed-runs-in-a-sweep.md) | NaN, a warning and the reason | Current |

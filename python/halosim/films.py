@@ -19,7 +19,7 @@ from halosim.shapes import Shapes, Style, check_style, project
 
 DOTS_PER_INCH = 90
 SUBPIXELS = 2  # along each side of a pixel, for smooth edges
-THREADS = min(8, os.cpu_count() or 1)
+THREADS = min(4, os.cpu_count() or 1)  # more only wait for the interpreter: journal/bars-of-a-study.md
 
 
 def in_threads(function: Any, items: Iterable[Any]) -> Iterator[Any]:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -10,7 +11,7 @@ from numpy.typing import NDArray
 from halosim.shapes import Floats
 
 THINNEST = 0.6  # a radius, in pixels, that leaves hardly any gaps
-PIXELS_AT_ONCE = 1 << 18
+PIXELS_AT_ONCE = 1 << 22  # of the capsules' boxes
 
 
 def rasterise(
@@ -23,40 +24,54 @@ def rasterise(
     """
     radii = np.maximum(radii, THINNEST)
     limits = np.array(shape[::-1])
-    low = np.clip(np.ceil(np.minimum(starts, ends) - radii[:, None] - 0.5), 0, limits).astype(np.int32)
-    high = np.clip(np.floor(np.maximum(starts, ends) + radii[:, None] + 0.5), 0, limits).astype(np.int32)
-    # Capsules whose boxes have about the same sides are tested together.
-    sides = np.maximum(high - low, 1)
-    grain = 1 << np.maximum(np.log2(sides).astype(int) - 1, 0)
-    sides = np.minimum(-(-sides // grain) * grain, limits)
-    low = np.minimum(low, limits - sides)
-    keys = sides[:, 0] * (limits[1] + 1) + sides[:, 1]
-    order = np.argsort(keys, kind="stable")
-    along = ends - starts
-    inverse = 1 / np.maximum((along**2).sum(axis=1), 1e-12)
+    low = np.clip(np.ceil(np.minimum(starts, ends) - radii[:, None] - 0.5), 0, limits).astype(np.intp)
+    high = np.clip(np.floor(np.maximum(starts, ends) + radii[:, None] + 0.5), 0, limits).astype(np.intp)
+    wide, tall = (high - low).T
+    dx, dy = (ends - starts).T
+    dy = np.where(np.abs(dy) < 1e-9, 1e-9, dy)
+    lean = np.sign(dy) * dx / np.sqrt(dx * dx + dy * dy)
     numbers: NDArray[Any] = np.array(
-        [*(starts - low - 0.5).T, *along.T, inverse, radii**2, (radii - rims) ** 2], np.float32
+        [*(starts - 0.5).T, dx, dy, lean, radii, np.abs(radii - rims)], np.float32
     )
 
-    corners = low[:, 1] * shape[1] + low[:, 0]
+    # Each row of a capsule is one span of pixels. Few and long calls of NumPy let threads work side by side.
     pixels = np.zeros(shape[0] * shape[1], np.int32)
-    for alike in np.split(order, np.flatnonzero(np.diff(keys[order])) + 1) if len(order) else ():
-        wide, tall = sides[alike[0]]
-        rows, columns = np.divmod(np.arange(wide * tall), wide)
-        for some in np.array_split(alike, min(len(alike), 1 + len(alike) * wide * tall // PIXELS_AT_ONCE)):
-            x, y, dx, dy, scale, outer, inner = numbers.take(some, axis=1)
-            # Indexed [row, column, capsule], so that NumPy's innermost loops are long.
-            x, y = (
-                np.arange(wide, dtype=np.float32)[:, None] - x,
-                np.arange(tall, dtype=np.float32)[:, None, None] - y,
-            )
-            share = x * (dx * scale) + y * (dy * scale)
-            np.minimum(np.maximum(share, 0, out=share), 1, out=share)
-            squares = ((x - share * dx) ** 2 + (y - share * dy) ** 2).reshape(wide * tall, -1)
-            capsule, pixel = np.nonzero(np.ascontiguousarray((squares <= outer).T))
-            places = corners.take(some).take(capsule) + (rows * shape[1] + columns).take(pixel)
-            values = (2 * some + 2).astype(np.int32).take(capsule)
-            values += (squares > inner).take(pixel * len(some) + capsule)
-            # Of several values for one place NumPy assigns the last, which is the greatest.
-            pixels[places] = np.maximum(pixels.take(places), values)
+    turns = np.flatnonzero(np.diff(np.cumsum(wide * tall) // PIXELS_AT_ONCE)) + 1
+    for some in np.split(np.arange(len(radii)), turns):
+        capsule, row = np.repeat(some, tall[some]), ranges(low[some, 1], tall[some])
+        x, y, *axis, outer, inner = numbers.take(capsule, axis=1)
+        y = row.astype(np.float32) - y
+        first, end = span_of(x, y, axis, outer, shape[1])
+        core_first, core_end = (np.clip(side, first, end) for side in span_of(x, y, axis, inner, shape[1]))
+        face = (2 * capsule + 2).astype(np.int32)
+        values = np.column_stack([face + 1, face, face + 1])
+        counts = np.column_stack([core_first - first, core_end - core_first, end - core_end])
+        # Of several values for one place NumPy assigns the last.
+        pixels[ranges(row * shape[1] + first, end - first)] = np.repeat(values.ravel(), counts.ravel())
     return pixels.reshape(shape)
+
+
+def ranges(firsts: NDArray[Any], counts: NDArray[Any]) -> NDArray[Any]:
+    """All the ranges with those first numbers and lengths, one after another."""
+    numbers = np.repeat(firsts + counts - np.cumsum(counts), counts)
+    numbers += np.arange(len(numbers))
+    return numbers
+
+
+def span_of(
+    x: Floats, y: Floats, axis: Sequence[Floats], radii: Floats, columns: int
+) -> tuple[NDArray[Any], NDArray[Any]]:
+    """The first column that each capsule covers in a row, and the one after its last.
+
+    x: the column of its start. y: how far the row is from there.
+    axis: from its start to its end, and the sine of the angle between that and a column.
+    """
+    dx, dy, lean = axis
+    edges = []
+    for side in (-1, 1):
+        share = np.clip((y + side * radii * lean) / dy, 0, 1)  # of the axis: the disc there reaches farthest
+        squares = radii**2 - (y - share * dy) ** 2
+        edges.append(x + share * dx + side * np.sqrt(np.maximum(squares, 0)))
+    first = np.clip(np.ceil(edges[0]), 0, columns)
+    end = np.where(squares < 0, first, np.clip(np.floor(edges[1]) + 1, first, columns))
+    return first.astype(np.int32), end.astype(np.int32)
