@@ -60,3 +60,15 @@ Within a point or two of those: two or eight steps' worth, a dead band of half o
 
 Reckoned from the profile, and not built, at 0.2% or less each: one array for a table's trends, keeping the sender's slots from step to step, and fewer load reports.
 Sending only the ghosts that are in contact or linked would halve the codec. But a rule may link to any id that it knows, so a step would have to stop and fetch.
+
+## What remains
+
+**The changes were not timed in turn with the old code on a quiet machine.** The balancer's gains are those of the replay, on the loads that chose them.
+
+The main job's nodes still pay about 3.5 s for the codec, 1.1 for sockets, 2.5 for waiting and 0.35 for their start, over what threads pay. With no waiting at all, e8c394ef's `tumour` would take 10.3 s and its `jumpers` 4.7,
+where 1.8 times ae355da is 9.2 and 4.2. So those aims need a faster step as well.
+
+With a limit of 3,686 MiB, which a machine of 4 GiB has, 6.05 million agents of `cortex` peaked at 2,277 MiB, and two nodes with 2.2 million `churning_spheres` each at 2,046.
+
+`bench/archives.py` ran once, with only 12 million agents, on a Zen 5 at a load of 40. `cp` and `sync` took 0.52 s, so the aim was 3.8. `archive` took 0.86. `--from` took 4.63 up to the first step, of which 3.0 went on checking and
+writing [its three copies](archives-by-the-nodes.md). **That aim is still missed,** and restores were not changed.
