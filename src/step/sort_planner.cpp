@@ -8,7 +8,7 @@ namespace halo {
 namespace {
 
 // What each wastes in a step, where sorting an agent and listing its pairs costs 1.
-constexpr double vacant_cost = 0.25;
+constexpr double vacant_cost = 0.4;
 constexpr double unsorted_cost = 0.1;
 // A sort also costs something for each table, and for the other kinds' agents, whose links and pairs change.
 constexpr double table_cost = 32, other_agent_cost = 1.0 / 32;
