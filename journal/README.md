@@ -48,7 +48,8 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [streamed-generations.md](streamed-generations.md) | Writing a large kind past the caches, for when all cores are busy | Current |
 | [search-costs.md](search-costs.md) | The search part by part beside a hand-made stepper; anchors renewed without a sort; dropped prefetches | Current |
 | [voxels-on-vectors.md](voxels-on-vectors.md) | Grids and the solver on explicit vectors, with one stencil | Current |
-| [refilled-slots.md](refilled-slots.md) | Models that the slots had made slower: vacant slots for arrivals, unseen kinds, and a survey | Current |
+| [refilled-slots.md](refilled-slots.md) | Models that the slots had made slower: vacant slots for arrivals, unseen kinds, and a survey | Superseded in part: [plain-rules](plain-rules.md) |
+| [plain-rules.md](plain-rules.md) | What unchanged models still lost: the plug-in's loop, plain terms, lists of neighbours, a tiny model, and memory | Current |
 | [full-machine.md](full-machine.md) | Why 32 busy cores are slower; small pages; a wavefront, a ring and other block sizes, which lost | Current |
 | [bars-so-far.md](bars-so-far.md) | The speed against ae355da and against its bars, with every run | Current |
 | [links-in-order.md](links-in-order.md) | Why following links was slow | Current |
