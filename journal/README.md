@@ -86,7 +86,6 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [balancing.md](balancing.md) | Moving the regions' boundaries only when the gain repays the move | Superseded: [calm-balancer](calm-balancer.md) |
 | [scaling.md](scaling.md) | What limited each size of real cluster, and the wrong guess about jitter | Superseded in part: [slack](slack.md) |
 | [a-thousand-machines.md](a-thousand-machines.md) | 1,000 nodes as processes, the main job on 500 real machines, and what the coordinator costs there | Current |
-| [a-thousand-machines.md](a-thousand-machines.md) | A thousand machines | Current |
 | [nudges.md](nudges.md) | Why small, frequent moves were not built, and the bound on any balancer | Superseded: [moves](moves.md) |
 | [waiting.md](waiting.md) | What nodes lose against running alone, and stepping ahead while frames are late | Superseded: [slack](slack.md) |
 | [slack.md](slack.md) | Blocks that step on their own, at first in shells, so that slow moments are absorbed | Superseded in part: [large-blocks](large-blocks.md) |

@@ -36,12 +36,12 @@ The runs are of b2998348, in this order, with seed 42. [machines.csv](../bench/r
 | Each machine alone, scale 1.6 | 73 in the median; 48 to over 200 | 74 | | | |
 | 500, scale 800 | 191 | 98 | 8 | 74 | 1.73 |
 | The same, with one destroyed at about step 550 | 301 | 104 | 8 | 151 | 2.36 |
-| 448 of them as seven clusters of 64, scale 102 | 135 to 175; 157 in the median | | | | |
+| 448 of them as seven clusters of 64, scale 102 | 135 to 176; 157 in the median | 90 to 98 | 6 to 7 | 34 to 69 | 1.36 to 1.54 |
 
 1. **Met.** A client saw steps 2.7 and 1.8 s after its command. All nodes were listed within 10 s of being started.
 2. **Met.** Both runs end with `b6c30c0d`. The first new step came 9.3 s after the machine's destruction was ordered: the coordinator dropped it after 5.7 s, and the slowest restore took 1.8.
    The run's own `recovery_s` is 3.3, since steps were still reported until the drop; the machine seems to have been cut off from its peers one by one. No other node was taken for lost in any run.
-3. **Missed: 82%,** or 71 to 92% against single clusters of 64. Nearly all of the difference is waiting.
+3. **Missed: 82%,** or 71 to 92% against single clusters of 64. Four fifths of the difference is waiting.
 
 The run with the fault took 110 s more, of which the recovery and the repeated steps explain about 25. It was slower before the fault too, at step 514 after 80 s against 57.
 Afterwards it saved seven times where the other saved once, since [saves follow the rate of faults](recovery-points.md).
@@ -54,3 +54,7 @@ On 64 local nodes, 60% of that thread's own code is `loads_in`, which matches ea
 | A test for overlap with no branches | 14.4, 14.7 and 16.9 ms a call against 17.9, 18.0 and 24.4, for 512 regions. Too little to keep |
 | 8,192 patches in a report for 32,768, which is 16 a node at this size | A sixteenth of the pairs, by arithmetic. **Not made:** the toy cluster's regions have few patches, so it could not show what that costs in balance |
 | A coordinator that steps no region | One machine in 500. Not built. On servers with many cores the thread has a core to itself |
+
+## 64 machines against ae355da
+
+**The question,** again written first: how much of the stepper's gain is left on unequal machines, whose network takes the core that steps? Local nodes cannot show that. The bar is 2.5 times ae355da, on the same 64 machines.

@@ -51,16 +51,37 @@ Members are also found by a hash, and a choice of nodes no longer builds the sam
 
 So the turn of 1,242 ms has gone, and the rest is no better within the noise.
 
+## A profile of the long turns alone
+
+Samples were cut out of a profile by the times at which the benchmark logs a long turn. Each change's own part of such a turn, in ms on 8,000 nodes, from one profile before and one after, on a busy machine:
+
+| Change | Before | After |
+| --- | ---: | ---: |
+| A manifest's shards are serialised through one message, where each had its own: for `Begin`; for a reader | 130; 194 | 34; 24 |
+| The cuts of an import's layout are found by the loads' faces, and not by fifty halvings | 312 | 160 |
+| The relay copies no manifest while all links are sound | 14 to 38 | none |
+
+The profile after also had glibc's fast bins off, since `malloc_consolidate` took up to 50 ms of a turn. That was a wrong guess: side by side on 2,000 nodes, no stage's longest turn changed beyond the noise. They stay on.
+
+FIGURES
+
 ## What remains
 
-A profile on 8,000 nodes shows no single cause. Roughly, in ms for each time that it is done:
+No single cause is left. On 8,000 nodes, in ms for each time that it is done:
 
 | Work | ms | Cure |
 | --- | --- | --- |
-| A catalogue: locating and serialising a manifest | 320 | The background thread |
-| `Begin`, with its manifest | 240 | The same |
-| The balancer's advice | 90 | The same, which makes its advice a step or two older |
-| Taking a save: `credit` and `count_copies` | 200 | Do it for each node's part as that arrives |
-| Planning the next save: `pairs_in` and the disks' room | 80 | Numbers for nodes, in place of names |
+| The balancer's advice. On 2,000 nodes it is the longest turn: 70 to 120 ms when it weighs new cuts | 180 | Another thread, which makes its advice a step or two older |
+| A launch: the layout, locating 32,000 shards, and choosing the nodes | 140 to 350 | Another thread, on a copy of the index |
+| `Begin`, of which a third is copying it for 32 children | 120 | Messages that share their bytes |
+| Taking a save: `credit` and `count_copies` | 110 to 130 | Do it for each node's part as that arrives |
+| A catalogue | 100 | Another thread |
+| `halo status`, and a look at the worker set | 40 to 60 each | Numbers for nodes, in place of names |
+
+Even one answer to `halo status` is at the bar, so meeting it on 8,000 nodes takes all of these. None was built: a node is dropped after 7.5 s, and plans run at least 0.8 s ahead, so such a turn ends no epoch.
+On machines of one core [the sum of the turns](a-thousand-machines.md#500-machines) matters more than the longest.
 
 The prices that the simulator charges are estimates, and are below these figures.
+
+**`src/cluster` is not shorter than ae355da's 17,671 lines.** A count of each name's uses found no function, member or field of a message that is dead. Runs of four repeated lines were constants, members and constructors' arguments;
+14 overloads of `seal` became one template. Of the 2,950 lines of growth, 740 are in `node/`, 560 in `suspects/`, 530 in `facts/` and 420 in the coordinator's own folder.
