@@ -63,7 +63,16 @@ Samples were cut out of a profile by the times at which the benchmark logs a lon
 
 The profile after also had glibc's fast bins off, since `malloc_consolidate` took up to 50 ms of a turn. That was a wrong guess: side by side on 2,000 nodes, no stage's longest turn changed beyond the noise. They stay on.
 
-FIGURES
+The two commits then ran side by side, at two busy threads a core. The metadata took at most 11,668 bytes.
+
+| Longest turn, ms | 2,000 nodes, 1,000 kept steps: e8c394ef | bf3dbf1b | 8,000 nodes, 10 kept steps: e8c394ef | bf3dbf1b |
+| --- | --- | --- | --- | --- |
+| Nodes join, and an import is admitted | 121 | 50 | 488, 622, 701 | 283, 284, 398 |
+| The run keeps its steps | 91 | 96 (213 of 2.4 million turns over 50) | 244, 282, 296 | 191, 239, 232 |
+| A new coordinator recovers, and repairs | 214 | 221 | 398, 331, 387 | 225, 312, 319 |
+| A reader opens the last step and the import | 151 | 89 | 368, 405, 393 | 266, 281, 204 |
+
+So the longest turn on 8,000 nodes has halved, and **on 2,000 it is no shorter.** That turn was not profiled; with 30 kept steps, its stage's longest is 57 to 72 ms.
 
 ## What remains
 
@@ -71,7 +80,7 @@ No single cause is left. On 8,000 nodes, in ms for each time that it is done:
 
 | Work | ms | Cure |
 | --- | --- | --- |
-| The balancer's advice. On 2,000 nodes it is the longest turn: 70 to 120 ms when it weighs new cuts | 180 | Another thread, which makes its advice a step or two older |
+| The balancer's advice. On 2,000 nodes it is the longest turn while the run steps: 70 to 120 ms when it weighs new cuts | 180 | Another thread, which makes its advice a step or two older |
 | A launch: the layout, locating 32,000 shards, and choosing the nodes | 140 to 350 | Another thread, on a copy of the index |
 | `Begin`, of which a third is copying it for 32 children | 120 | Messages that share their bytes |
 | Taking a save: `credit` and `count_copies` | 110 to 130 | Do it for each node's part as that arrives |
