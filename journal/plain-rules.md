@@ -42,6 +42,27 @@ so it goes to the coordinator and back every ten steps. [The coordinator's threa
 | **A cluster that starts with one node coordinates on that node's loop** | 1.87, 1.92, 2.16 | 1.53, 1.80, 1.91 |
 | With that, shared reports, and the loop woken once in 64 jobs, which ends their overlap | 1.98, 2.06, 2.26 | The same |
 
+## Where that leaves them
+
+**All three aims are missed.** These are the speeds against ae355da, from the same sources, on one thread and without the kernel's time. None is from a quiet machine.
+
+| | Times as fast |
+| --- | --- |
+| The released `cortex` | 1.43, before the rounding on vectors, which gave 2% |
+| The released `clustering`; `spheres` | 1.26; 1.25 |
+| `colony_and_strays`, by a sum; by a count | 1.19; 1.20 |
+| `epidemic`, 2,000; 200,000 | 1.10; 1.03 |
+| `uneven`, before the rounding; the empty rule | 1.09; 1.06 |
+| `plain_spheres`, 2,000; 430,000 | 1.03; 1.02, with a scan that has since been bettered |
+| `scatter`, whose agents all go far | 1.00, but **0.90 to 0.96** with the kernel's time, which is mostly for fresh pages |
+| `questions`, with 54 neighbours each | **0.91 to 0.95.** Its exact test takes a fifth longer, for a reason that we did not find |
+| `monolayer`, a few cells, by the clock | **about 0.93** |
+
+The median is 1.06. On 32 threads of a machine with a load of 60, `epidemic` with 4 million people stepped for 2.27, 2.37 and 2.41 s against 2.42, 2.84 and 2.85, but used 5% more processor time.
+`plain_spheres` with 2 million took **1.53, 1.67 and 1.83 s against 1.30, 1.52 and 1.54.**
+
+**Not built.** In the main job, routing, tables of ids and the set-up of pages take about 3.5% together, and no one function more than 0.5. A kind that nobody sees gets messages only in a first state, so it could do without its table of ids.
+
 ## Losers
 
 | Option | Figures |
