@@ -53,6 +53,7 @@ inline void take_up_signals(Self<Segment> self, const Tissue& tissue) {
 
 /// Bound signal fades, but leaves lasting spines, and these yield trophic factor for the cell body.
 void tend_spines(auto& segment) {
+#pragma GCC unroll 6  // so that the sum stays in registers
   for (size_t layer = 0; layer < layers; ++layer) {
     relax(segment.bound[layer], background_signal * segment.receptors[layer], 0.02F);
     relax(segment.spines[layer], segment.supply * segment.bound[layer], 0.005F);
