@@ -38,7 +38,7 @@ Seconds on a quiet Zen 3 with AVX2, in turn with 2a723ab8, with equal digests. T
 | `spheres` | 9.6, 8.6, 9.4 | 9.3, 9.0, 9.2 | 1.03 |
 
 **A wrong guess:** we expected half the instructions to take half the time. The compiled code of rules and terms still took 26 ns an update on one core, and 58 on 32 threads, against about 35 and 70.
-We did not find out why, since that machine has no counters. Eight lanes in long dependent chains, and reads at the ends of links, are our suspects.
+We did not find out why, since that machine has no counters. Eight lanes in long dependent chains, and reads at the ends of links, are our suspects. [It was partly those reads](links-in-order.md).
 
 | Left out, on one core | Seconds |
 | --- | --- |

@@ -1,6 +1,6 @@
 # Streaming the next generation past the caches
 
-**The problem.** With 32 threads busy on a Zen 3, an update of `cortex` took 2.2 times as long as on one core. Its arithmetic took 1.6 times as long, which is what sharing a core costs, but its loads and stores 2.9 times.
+**The problem.** With 32 threads busy on a Zen 3, an update of `cortex` took 2.2 times as long as on one core. Its arithmetic took 1.6 times as long, which is what sharing a core costs, but its loads and stores 3 times.
 The hand-made stepper's rule slowed 3.3 times. So there the memory is the limit, and bytes count for more than instructions.
 
 A segment read 220 bytes from memory and wrote 116. Of those read, 64 were the generation that was about to be overwritten, since a store first fetches its cache line.
