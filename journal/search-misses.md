@@ -46,6 +46,30 @@ No function has over 2 ns, so no one change could close it.
 | `spheres` | 34.8 | 28.8 | 65.3 | 58.9 |
 | `clustering` | 109.5 | 108.4 | 256.1 | 249.7 |
 
+## Against the bars
+
+598e2c73, which also has other work, took turns with ae355da on a quiet machine with AVX2. The cases ran side by side, each on one core, with seed 6113. Digests were equal, except `network`'s, which has changed on purpose.
+
+| Case | ae355da, s | 598e2c73, s | By medians | Before | Bar |
+| --- | --- | --- | ---: | ---: | ---: |
+| `cortex` | 18.76, 18.39, 20.83 | 7.59, 7.53, 9.10 | 2.47 | 2.20 | 3.5, missed |
+| `cortex`, growing fast | 19.25, 19.75, 21.98 | 10.22, 10.85, 11.96 | 1.82 | 1.98 | 2, missed |
+| `network` | 22.38, 22.57, 22.74 | 10.49, 10.18, 11.53 | 2.15 | 1.93 | 2, met |
+| `spheres` | 12.81, 12.62, 13.17 | 7.21, 7.42, 8.72 | 1.73 | 1.68 | 1.8, missed |
+| `clustering` | 17.64, 18.44, 18.30 | 11.78, 12.41, 14.14 | 1.47 | 1.49 | 1.8, missed |
+
+"Before" had another seed and another host. **`spheres` gained 10% on the loaded Zen 5 and about 3% here, and `clustering` nothing. Fast growth lost, and we have not traced why.**
+`clustering` would have to lose 18% of its time. Its pairs take 43% of it, its gradients 13%, its deposits 11%, and copying and diffusing voxels 6%.
+
+`bench/lammps.py` timed steps 100 to 200 of `spheres` against LAMMPS 2025, with 432,000 agents a core. The three rounds had skins of 0.3, 0.4 and 0.5, and the runs on one core and on 8 were side by side. In ns of a core for an update:
+
+| Cores | LAMMPS | halo | By medians | Bar | halo, `precision=double` |
+| --- | --- | --- | ---: | --- | --- |
+| 1 | 155.7, 156.9, 162.8 | 64.7, 47.6, 49.7 | 3.16 | 2.5, met; the worst round gave 2.41 | 70.1, 67.0, 86.6 |
+| 8 nodes or ranks | 181.9, 177.8, 187.6 | 60.5, 95.3, 95.4 | 1.91 | 2.5, missed | 90.6, 167.1, 94.1 |
+
+halo's time is the difference of two runs of a few seconds, so it is noisy. Why 8 nodes lose more than 8 ranks do was not traced.
+
 ## Losers
 
 | Option | Figures |
