@@ -104,6 +104,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [restores.md](restores.md) | Fresh pages from the host were probably half of a restore's serial part; the rest is not settled | Current |
 | [memory-on-credit.md](memory-on-credit.md) | Credit for memory and not for frames; a dry step maps where migrants land | Current |
 | [recovery-points.md](recovery-points.md) | Where a fault's seconds go; points of recovery against replaying one region; deadlines and SIGTERM | Current |
+| [churn-timeline.md](churn-timeline.md) | One fault, second by second; earlier saves and fewer rests; why the aims under steady faults are missed | Current |
 | [one-table-of-suspects.md](one-table-of-suspects.md) | One back-off for nodes, links, disks and models; the slow coordinator; crowded cores | Current |
 | [slow-nodes.md](slow-nodes.md) | Telling a slow machine from a costly region, and shedding it | Current |
 | [commit-protocol.md](commit-protocol.md) | When a step counts as saved | Current |

@@ -13,7 +13,7 @@ These are from the logs of 2a723ab8 with a kill every 20 s, on a machine so load
 | A rest, to tell whether the model kills the nodes, and then single steps | 6 s, and slow steps | 3 of 6 faults | A step that was reached ends that suspicion, where it took a saved one |
 | A replacement was set aside for its predecessor's death | An eighth of the speed, for 20 or 40 s | 2 of 6 | Only if its predecessor died young too |
 | The epoch began 0.1 to 1.4 s before the replacement had come | Survivors read the lost region, and then handed it over in 13 s or more | Each fault with no rest | [The restore begins anew](#the-lost-region-goes-whole) |
-| The lost node had led etcd, and the commit went with it | 4.3 s | 1 of 6 | The same. [Sending it again each second](experiments/resent_commits.patch) gave 2.1 to 2.4 s |
+| The lost node had led etcd, and the commit went with it | 4.3 s | 1 of 6 | Sending it again each second gives 2.1 to 2.4 s |
 | The restore | 0.9 to 2.1 s | Each | The same |
 | The first save after it came at four times the *forecast* cost, and was paced | Saved after 11 to 12 s | Each | The measured cost is remembered, and the save is not paced |
 | A lost coordinator's lease, and its successor's wait for the members | 6.5 to 7 s | 1 in 8 | [The same](#left-as-it-is) |
@@ -105,12 +105,12 @@ So a restore with its first step took 3 to 4 s. Each figure is the net steps of 
 | A kill every 10 s | 11% | 0, 6, 1% | 40% |
 | A drain with no deadline every 15 s | 76%; they took 18 to 47 s | 83, 63, 81%; 17 to 53 s | |
 
-"Now" includes the patch that sends commits again, which has not been merged. Only four runs came to the step that we had chosen to compare; their digests were equal. One `verify` of each version failed, after drains and after kills every 10 s, and its reason was not kept; three more, during which drained nodes were killed, were cut off.
+"Now" includes the patch that sends commits again. Only four runs came to the step that we had chosen to compare; their digests were equal. One `verify` of each version failed, after drains and after kills every 10 s, and its reason was not kept; three more, during which drained nodes were killed, were cut off.
 With a quarter of the agents, on our loaded machine at about 22 steps a second, a kill every 10 s left 10 steps a second, in one run.
 
 **The cliff has moved, and is still there.** A run gets on only if the time between two faults covers a restore, four times a save's cost, and the save: on that machine 12 to 19 s.
 Short of that it does not pass the step of the last loss either, so the rest of 6 s comes back, in a quarter of those faults. The next things to try are a first save after one cost, and not four,
-once two faults have had no save between them; and no rest while lost machines are being replaced.
+once two faults have had no save between them; and no rest while lost machines are being replaced. [The timeline](churn-timeline.md) has what came of them.
 
 ## Left as it is
 
