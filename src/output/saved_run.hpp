@@ -55,6 +55,10 @@ class SavedRun {
   const std::string& remedy() const { return remedy_; }
   /// The run as it is now. Null if there is no way to tell.
   std::shared_ptr<SavedRun> reopen() const { return reopen_ ? reopen_() : nullptr; }
+  /// The run as it was reopened when its copies were found to have moved, or null. Later reads begin there,
+  /// since each would otherwise wait out the node that is gone.
+  const std::shared_ptr<SavedRun>& after_moves() const { return after_moves_; }
+  void set_after_moves(std::shared_ptr<SavedRun> later) { after_moves_ = std::move(later); }
   /// The run as it is now, if it no longer lists one of `log_segments`. Otherwise null.
   std::shared_ptr<SavedRun> reopen_without(std::span<const Shard> log_segments) const;
   /// The plug-in with its description: see model/description.hpp.
@@ -129,6 +133,7 @@ class SavedRun {
   TimeAxis time_axis_;  ///< read with model_
   std::filesystem::path spare_model_;
   std::function<std::shared_ptr<SavedRun>()> reopen_;
+  std::shared_ptr<SavedRun> after_moves_;
   std::string remedy_;
   std::vector<CopyFault> faults_;
 };

@@ -40,6 +40,11 @@ struct Reading {
 /// been drained meanwhile. If that is all that is wrong, the copies are read again where they are now.
 Reading read_copies(SavedRun& run, const std::function<std::vector<Shard>(SavedRun&)>& shards_of,
                     uint32_t copies) {
+  try {
+    if (run.after_moves()) return read_copies(*run.after_moves(), shards_of, copies);
+  } catch (const std::runtime_error&) {
+    // It has dropped the step since, whose copies may still be where they were.
+  }
   const std::vector<Shard> shards = shards_of(run);
   Reading reading{.check = run.verify(shards)};
   reading.verdict = judge(run, shards, reading.check, copies);
@@ -48,8 +53,10 @@ Reading read_copies(SavedRun& run, const std::function<std::vector<Shard>(SavedR
   if (!run.is_on_cluster() || faults.empty() || !std::ranges::all_of(faults, is_silent)) return reading;
   try {
     const std::shared_ptr<SavedRun> later = run.reopen();
-    if (later && !std::ranges::all_of(faults, std::bind_front(lists_copy, shards_of(*later))))
+    if (later && !std::ranges::all_of(faults, std::bind_front(lists_copy, shards_of(*later)))) {
+      run.set_after_moves(later);
       return read_copies(*later, shards_of, copies);
+    }
   } catch (const std::runtime_error& error) {
     reading.verdict.problems.push_back(fmt::format("its copies may have moved, but {}", error.what()));
   }
