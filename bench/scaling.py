@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Prints the tables of docs/scaling.md from bench/results, fits its cost model, and draws its plot."""
+"""Prints the tables of journal/earlier-clusters.md, fits its cost model, and draws its plot."""
 
 import csv
 from dataclasses import dataclass

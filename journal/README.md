@@ -86,6 +86,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [plans-and-reports.md](plans-and-reports.md) | Plans go down a tree and reports up, and how far nodes may run ahead | Current |
 | [balancing.md](balancing.md) | Moving the regions' boundaries only when the gain repays the move | Superseded: [calm-balancer](calm-balancer.md) |
 | [scaling.md](scaling.md) | What limited each size of real cluster, and the wrong guess about jitter | Superseded in part: [slack](slack.md) |
+| [earlier-clusters.md](earlier-clusters.md) | The figures of earlier engines on 8 to 216 real machines, with their cost model | Superseded: [a thousand machines](a-thousand-machines.md) |
 | [a-thousand-machines.md](a-thousand-machines.md) | 1,000 nodes as processes, the main job on 500 real machines, and what the coordinator costs there | Current |
 | [nudges.md](nudges.md) | Why small, frequent moves were not built, and the bound on any balancer | Superseded: [moves](moves.md) |
 | [waiting.md](waiting.md) | What nodes lose against running alone, and stepping ahead while frames are late | Superseded: [slack](slack.md) |

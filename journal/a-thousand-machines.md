@@ -58,3 +58,16 @@ On 64 local nodes, 60% of that thread's own code is `loads_in`, which matches ea
 ## 64 machines against ae355da
 
 **The question,** again written first: how much of the stepper's gain is left on unequal machines, whose network takes the core that steps? Local nodes cannot show that. The bar is 2.5 times ae355da, on the same 64 machines.
+
+**Missed: 2.00 times by the medians,** and 1.91, 2.30 and 2.00 by pairs. These were other machines than the 500, and less busy. Every run ended with `2e1d3867`.
+
+| | Seconds | Compute | Codec | Waiting | Alone at scale 1.6: median, range | Share of the lone rates |
+| --- | --- | --- | --- | --- | --- | --- |
+| ae355da | 186.4, 215.8, 187.1 | 133, 131, 132 | 5.9, 5.8, 5.7 | 40, 71, 43 | 107; 87 to 152 | 58% |
+| a20f4d89 | 97.4, 93.7, 93.5 | 56, 57, 56 | 4.7, 4.7, 4.7 | 31, 28, 28 | 46; 36 to 66 | 49% |
+
+The lone runs were 20 minutes apart. Alone, and in the cluster's compute, the gain is 2.35, so **the bar would be missed even if the cluster's costs had shrunk in proportion.** They shrank less: waiting by a third, and the codec by a fifth.
+With this stepper the bar needs waiting of 9 s, where the slowest machine of the moment computes 1.4 times as long as the mean.
+
+A machine was then destroyed at step 714, after 51 s. Stepping resumed 4.0 s later, but nothing had been saved yet, so the run began again and took 155 s in all. It saved twelve times afterwards,
+and its steps took 99 s against about 92. So for a job this short, the cost of the first fault is the work since the start, and not the recovery.

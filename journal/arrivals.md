@@ -37,7 +37,7 @@ With no declared limit, any node may send to any other. Migrants still go straig
 
 The counts are sparse, and the fan-out is 32, so 1,000 nodes are two levels. It is a barrier in effect, and
 every block is a border block, so nothing overlaps. That open problem is still open. What it costs on real
-machines is in [docs/scaling.md](../docs/scaling.md).
+machines is in [earlier-clusters.md](earlier-clusters.md).
 
 ## Stable rows without a search
 

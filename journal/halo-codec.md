@@ -58,7 +58,7 @@ and not the two tables. The order is the same.
 
 In whole runs of `spheres` on 8 to 216 such machines, a ghost cost 6.9 to 7.2 bytes, with framing and migrants. Finding
 the border, encoding and decoding took 2.7 to 3.7 ms of a step of 124 to 223 ms. With all 256 bytes visible it was 13.6
-bytes, and 9 to 10 ms ([docs/scaling.md](../docs/scaling.md)).
+bytes, and 9 to 10 ms ([earlier-clusters.md](earlier-clusters.md)).
 
 ## Inside the codec
 

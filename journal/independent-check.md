@@ -85,7 +85,7 @@ checks that need to know the faults, those of rollbacks and of the disks among t
 The first column leaves out 12 tries to kill the coordinator that are not known to have struck. The second run had
 `--seed 31 --size 8 --drains 1`, and 93 tries without the key.
 
-Faults in runs of 16 million agents and more, with their recovery times, are in [docs/scaling.md](../docs/scaling.md#faults).
+Faults in runs of 16 million agents and more, with their recovery times, are in [earlier-clusters.md](earlier-clusters.md#faults).
 
 ## After the faster engine
 

@@ -1,7 +1,7 @@
 # What limited each size
 
 **The problem.** The design was meant to keep 85 to 90% of the machines' lone rates. It keeps 72% on 8 machines and 49%
-on 216, and a later commit 39% on 214. The figures, the machines and the checks are in [docs/scaling.md](../docs/scaling.md). Every figure here is from
+on 216, and a later commit 39% on 214. The figures, the machines and the checks are in [earlier-clusters.md](earlier-clusters.md). Every figure here is from
 one run on rented one-core virtual machines, unless it is called computed.
 
 | Machines | What limited it | Seen in | What was done |
@@ -105,7 +105,7 @@ the tumour, and the smaller sizes.
 
 ## Was it the commit or the machines?
 
-We then ran both engines in turn on the same 64 machines ([the figures](../docs/scaling.md#06bede6-against-8aa5f68)).
+We then ran both engines in turn on the same 64 machines ([the figures](earlier-clusters.md#06bede6-against-8aa5f68)).
 The later one is not slower: 264 ms a step against 298. But it gains 12% in the cluster where it gains about a quarter alone, so its
 efficiency is lower. Both were busy for 1.4 to 1.6 times their lone step, which points to the hosts, and not the commit, for that part.
 

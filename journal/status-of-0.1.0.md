@@ -1,7 +1,7 @@
 # The bugs and bars of 0.1.0
 
 [The bugs](#the-bugs), and the bars that were set for halo, as they stood when they were last measured. A miss is in bold. "Real machines" are the rented one-core virtual
-machines of [scaling.md](../docs/scaling.md), where each figure is from one run. A name that begins with `test_` is in
+machines of [earlier-clusters.md](earlier-clusters.md), where each figure is from one run. A name that begins with `test_` is in
 [tests/system](../tests/system), and is run by `scripts/test`, or in part by `scripts/test --long`.
 
 **No figure here is of the present code, and nothing has been run on real machines since 515ecaa.** The first two groups of bars, and the rows that link to
@@ -179,7 +179,7 @@ Each row is one cause, or one kind of them. [known-issues.md](../docs/known-issu
 | The same on awkward states | met | Equal | `AwkwardStates` in [tests/unit/exchange](../tests/unit/exchange) |
 | The same on 2, 3, 8, 13 and 27 nodes, with each codec, on random layouts, and with `jump=0` | met | Equal | `test_same_bits` |
 | Random models equal the reference, with both compilers | met | 500 at first, and 242 new ones at 3edceea | [random models](random-models.md) |
-| The reference's digest on 8, 27 and 64 real machines | met | 16, 54 and 128 million agents; 20, 10 and 3 steps | [scaling](../docs/scaling.md#which-check-each-figure-had) |
+| The reference's digest on 8, 27 and 64 real machines | met | 16, 54 and 128 million agents; 20, 10 and 3 steps | [scaling](earlier-clusters.md#which-check-each-figure-had) |
 | Each model passes its own check; diffusion converges to the analytic solution | met | Second order | `test_models`, [tests/unit/solver](../tests/unit/solver) |
 | Bad input gets exit code 2 and is named; a NaN or a throw names the agent and step | met | | `test_bad_input`, `test_user_models`, `test_import` |
 | ***Speed and memory on one machine*** | | | |
@@ -199,25 +199,25 @@ Each row is one cause, or one kind of them. [known-issues.md](../docs/known-issu
 | So is making the first state, on 8 threads | **missed** | 5.3 times (4.9 to 6.5) | [many-threads](many-threads.md) |
 | `clump` on 8 nodes takes at most 1.3 times as long as on 8 threads | **missed** | 1.5 times (1.3 to 1.8); a costly clone 1.6, a hot spot that jumps 2.0, and a collapse 2.1 | [uneven.csv](../bench/results/uneven.csv) |
 | At most 450 bytes an agent while stepping, and later 350 | met | 322 | [performance](../docs/performance.md) |
-| At most 750 bytes an agent during a save, and later 600 | met | 593; 595 on 8 real machines | [performance](../docs/performance.md), [scaling](../docs/scaling.md#saving) |
+| At most 750 bytes an agent during a save, and later 600 | met | 593; 595 on 8 real machines | [performance](../docs/performance.md), [scaling](earlier-clusters.md#saving) |
 | `epidemic` takes under a second | met | 0.49 s | [performance](../docs/performance.md) |
 | 8 nodes run 20,000 steps with flat memory and disk | met | 436 to 446 MB, and 197 to 265 MB that ended at 201, in one run | [performance](../docs/performance.md) |
 | ***The exchange*** | | | |
-| At most 8 bytes a ghost | met for `spheres` | 6.9 to 7.2; 13.6 if all 256 bytes are visible | [scaling](../docs/scaling.md#where-a-step-goes) |
-| Border, encoding and decoding take at most 3% of a step | met | 1.6 to 2.0% on real machines | [scaling](../docs/scaling.md#where-a-step-goes) |
+| At most 8 bytes a ghost | met for `spheres` | 6.9 to 7.2; 13.6 if all 256 bytes are visible | [scaling](earlier-clusters.md#where-a-step-goes) |
+| Border, encoding and decoding take at most 3% of a step | met | 1.6 to 2.0% on real machines | [scaling](earlier-clusters.md#where-a-step-goes) |
 | `auto` is within 3% of `raw` when every bit changes | met, within the noise | The same bytes; time -2.2%, from -2.7% to +7.8% | [performance](../docs/performance.md) |
-| With wide ghosts, the exchange is at most 25% of a step on 8 and 27 real machines | met, if waiting is not counted | 13% and 10%; with all waiting, 30% and 36% | [scaling](../docs/scaling.md#where-a-step-goes) |
+| With wide ghosts, the exchange is at most 25% of a step on 8 and 27 real machines | met, if waiting is not counted | 13% and 10%; with all waiting, 30% and 36% | [scaling](earlier-clusters.md#where-a-step-goes) |
 | A wrong key, version or model, or garbage, is refused and the run goes on | met | | `test_intruders`, [promises](../docs/promises.md) |
 | Codecs and transports are compared on real machines, with both packet sizes | met | | [codec](halo-codec.md), [transport](transport.md) |
 | ***Saves and recovery*** | | | |
 | Promises 3 and 4: a saved step is on two machines and announced in order, and none is made from part of a border | met in the checks | No violation there, but see L3 and L4 in [the bugs](#the-bugs) | [promises](../docs/promises.md) |
 | Promise 5: old disks catch up, and what can be recomputed is recomputed, not waited for | **in part** | No violation in the checks, but see L3 and L4. A history or a kept step that has lost every copy is recomputed too | [faults](../docs/saves.md#a-history-that-is-lost) |
 | Each fault has a test with real processes and etcd | met | The test of a busy node failed once, at low priority on an overloaded machine, where its loop gets almost no time | `test_lost_nodes`, `test_lost_disks`, `test_partitions` |
-| On 8 real machines: power loss on one and on all, a destroyed machine, a pause, a partition | met | The digest of runs without faults | [scaling](../docs/scaling.md#faults) |
-| Stepping resumes within 30 s of a machine's loss, and later 15 s, even in a save | met | 6.2 to 7.9 s on 8. With both copies of a shard cut off, 36 s | [scaling](../docs/scaling.md#faults) |
-| Saves at most 120 s apart cost at most 10% | met | 9.7% over six, on disturbed hosts | [scaling](../docs/scaling.md#saving) |
-| They cost at most 5% | **missed** on real machines | The same; 6.0 and 8.6% in the quiet stretches, before saves were made cheaper. 1.4% on one machine | [scaling](../docs/scaling.md#saving), [performance](../docs/performance.md) |
-| A step's p99 is at most twice the median, saves included | **missed** on real machines | 2.5 times there, before saves were made cheaper. On one machine 1.7, and 1.5 to 2.3 with frequent saves | [scaling](../docs/scaling.md#saving), [performance](../docs/performance.md) |
+| On 8 real machines: power loss on one and on all, a destroyed machine, a pause, a partition | met | The digest of runs without faults | [scaling](earlier-clusters.md#faults) |
+| Stepping resumes within 30 s of a machine's loss, and later 15 s, even in a save | met | 6.2 to 7.9 s on 8. With both copies of a shard cut off, 36 s | [scaling](earlier-clusters.md#faults) |
+| Saves at most 120 s apart cost at most 10% | met | 9.7% over six, on disturbed hosts | [scaling](earlier-clusters.md#saving) |
+| They cost at most 5% | **missed** on real machines | The same; 6.0 and 8.6% in the quiet stretches, before saves were made cheaper. 1.4% on one machine | [scaling](earlier-clusters.md#saving), [performance](../docs/performance.md) |
+| A step's p99 is at most twice the median, saves included | **missed** on real machines | 2.5 times there, before saves were made cheaper. On one machine 1.7, and 1.5 to 2.3 with frequent saves | [scaling](earlier-clusters.md#saving), [performance](../docs/performance.md) |
 | ***Balancing*** | | The first seven rows are of the balancer that 31c8c27 deleted. They have not been measured with the present one | |
 | `tumour` and `cortex` on 27 nodes: median imbalance 1.10 | **missed** | 1.12 and 1.14, where even `spheres` had 1.105 | [balancing](balancing.md) |
 | Worst imbalance 1.5 | met | 1.23 and 1.45 | [balancing](balancing.md) |
@@ -225,26 +225,26 @@ Each row is one cause, or one kind of them. [known-issues.md](../docs/known-issu
 | `tumour` is twice as fast as with `--balance off` | met | 110 s; the other was stopped at 231 s | [balancing](balancing.md) |
 | On even `spheres`, balancing costs at most 1% | met | 36.7 and 36.9 s, against 36.9 and 36.4 | [balancing](balancing.md) |
 | `jumpers`, with forced layouts and faults in hand-overs, equals the reference | met | | [the independent check](independent-check.md) |
-| `tumour` at side 360 on 27 real machines, one slowed, one added, one drained | met | Finished; 2 windows equal the reference | [scaling](../docs/scaling.md#uneven-models) |
+| `tumour` at side 360 on 27 real machines, one slowed, one added, one drained | met | Finished; 2 windows equal the reference | [scaling](earlier-clusters.md#uneven-models) |
 | A node joins or is drained, and no other stops for more than two steps' time | **missed** narrowly | 1.5 to 3.0 steps on one busy machine, where it was 10 to 41, and a calm run has 1.6 to 3.5. Draining the coordinator still saves and restores | [joining and draining](joining-and-draining.md) |
 | Faults in the middle of that, with `jumpers` at `jump=40` and `jump=0` | met | The reference's digests | `test_resizing` |
 | ***Scale, on real machines*** | | | |
-| Efficiency of stepping: 90% on 64 | **missed** | 44% at 06bede6; 8aa5f68 kept 50% on those machines, and an earlier commit 54% on quieter ones | [scaling](../docs/scaling.md) |
-| 85% on 216 | **missed** | 49%. A later commit kept 39% on 214 more unequal machines, where its balancer made no move at an imbalance of 1.70 | [scaling](../docs/scaling.md) |
-| 85% on 1,000 | not measured | The 1,000 machines could not be had in two tries, nor 512. The largest real cluster was 216 | [scaling](../docs/scaling.md) |
-| On 1,000: 75% over 2,000 steps with two saves | not measured | On 216, over 300 steps and one save: 41%; later, on 214: 34% | [scaling](../docs/scaling.md) |
-| On 1,000: the first step within 60 s | not measured | On 216: 4.4 s; later, on 214: 5.4 s | [scaling](../docs/scaling.md) |
-| On 1,000: stepping resumes within 30 s of a machine's destruction | not measured | On 216: 15.3 s; later, on 214: 18.0 s | [scaling](../docs/scaling.md#faults) |
-| On 1,000: the coordinator and etcd each use under 20% of a core | not measured | On 216: at most 5.5% and 2.3%; later, on 214: 11.3% and 3.0% | [scaling](../docs/scaling.md#what-the-coordinator-costs) |
-| On 1,000: a tumour's median imbalance is at most 1.15 | not measured | On 215: 1.39, which would miss | [scaling](../docs/scaling.md#uneven-models) |
-| At full size, the ledger holds, windows equal the reference, and two layouts, one with a fault, agree | not measured on 1,000 | All three hold on 216, and later on 214 | [scaling](../docs/scaling.md#which-check-each-figure-had) |
-| With 16 million agents, 64 machines are 5.6 times as fast as 8 | **missed** | 3.1 times at 06bede6, on busy hosts; 4.1 earlier | [scaling](../docs/scaling.md#shorter-runs-16-million-agents-in-all) |
-| 216 are faster than 64 | met | 1.9 times, on 215 | [scaling](../docs/scaling.md#shorter-runs-16-million-agents-in-all) |
-| On 64: `cortex` to 100 million agents, with a machine lost | met | 102 million in 226 s, with a digest that is [withdrawn](skipped-rounding.md). At 515ecaa, 321 s with three faults | [scaling](../docs/scaling.md#uneven-models) |
-| On 64: `jumpers` with `jump=0`, beside the bounded one | met | 513 ms a step against 312 | [scaling](../docs/scaling.md#where-a-step-goes) |
-| 85% on 8 machines of 8 cores, with 20 million agents each | **missed** | 84%, or 90% after its one move; the answer was not checked | [scaling](../docs/scaling.md#machines-of-8-cores) |
-| 80% on 8 machines with 1,500-byte packets | **missed** | 76% | [scaling](../docs/scaling.md) |
-| Plots, raw figures, a checked cost model and a projection | met | | [scaling](../docs/scaling.md#a-cost-model) |
+| Efficiency of stepping: 90% on 64 | **missed** | 44% at 06bede6; 8aa5f68 kept 50% on those machines, and an earlier commit 54% on quieter ones | [scaling](earlier-clusters.md) |
+| 85% on 216 | **missed** | 49%. A later commit kept 39% on 214 more unequal machines, where its balancer made no move at an imbalance of 1.70 | [scaling](earlier-clusters.md) |
+| 85% on 1,000 | not measured | The 1,000 machines could not be had in two tries, nor 512. The largest real cluster was 216 | [scaling](earlier-clusters.md) |
+| On 1,000: 75% over 2,000 steps with two saves | not measured | On 216, over 300 steps and one save: 41%; later, on 214: 34% | [scaling](earlier-clusters.md) |
+| On 1,000: the first step within 60 s | not measured | On 216: 4.4 s; later, on 214: 5.4 s | [scaling](earlier-clusters.md) |
+| On 1,000: stepping resumes within 30 s of a machine's destruction | not measured | On 216: 15.3 s; later, on 214: 18.0 s | [scaling](earlier-clusters.md#faults) |
+| On 1,000: the coordinator and etcd each use under 20% of a core | not measured | On 216: at most 5.5% and 2.3%; later, on 214: 11.3% and 3.0% | [scaling](earlier-clusters.md#what-the-coordinator-costs) |
+| On 1,000: a tumour's median imbalance is at most 1.15 | not measured | On 215: 1.39, which would miss | [scaling](earlier-clusters.md#uneven-models) |
+| At full size, the ledger holds, windows equal the reference, and two layouts, one with a fault, agree | not measured on 1,000 | All three hold on 216, and later on 214 | [scaling](earlier-clusters.md#which-check-each-figure-had) |
+| With 16 million agents, 64 machines are 5.6 times as fast as 8 | **missed** | 3.1 times at 06bede6, on busy hosts; 4.1 earlier | [scaling](earlier-clusters.md#shorter-runs-16-million-agents-in-all) |
+| 216 are faster than 64 | met | 1.9 times, on 215 | [scaling](earlier-clusters.md#shorter-runs-16-million-agents-in-all) |
+| On 64: `cortex` to 100 million agents, with a machine lost | met | 102 million in 226 s, with a digest that is [withdrawn](skipped-rounding.md). At 515ecaa, 321 s with three faults | [scaling](earlier-clusters.md#uneven-models) |
+| On 64: `jumpers` with `jump=0`, beside the bounded one | met | 513 ms a step against 312 | [scaling](earlier-clusters.md#where-a-step-goes) |
+| 85% on 8 machines of 8 cores, with 20 million agents each | **missed** | 84%, or 90% after its one move; the answer was not checked | [scaling](earlier-clusters.md#machines-of-8-cores) |
+| 80% on 8 machines with 1,500-byte packets | **missed** | 76% | [scaling](earlier-clusters.md) |
+| Plots, raw figures, a checked cost model and a projection | met | | [scaling](earlier-clusters.md#a-cost-model) |
 | ***Trying to break it*** | | | |
 | 20,000 simulated schedules, some of 1,000 nodes, with no violation | met up to 06bede6 | Three times, on different seeds; and 36 of 1,000 nodes and 2 of 2,000. Two more campaigns failed 2 and 19 schedules: a kept step that was not recomputed, and mistakes of the test | [simulation](simulation.md) |
 | 300 faults on real processes, with no violation | met up to 06bede6 | 327, 330, 324, 331 and 326, after a first 328 had found a false report by `verify` | [the independent check](independent-check.md) |
