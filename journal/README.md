@@ -54,6 +54,8 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [full-machine.md](full-machine.md) | Why 32 busy cores are slower; small pages; a wavefront, a ring and other block sizes, which lost | Current |
 | [bars-so-far.md](bars-so-far.md) | The speed against ae355da and against its bars, with every run | Current |
 | [links-in-order.md](links-in-order.md) | Why following links was slow | Current |
+| [final-figures.md](final-figures.md) | The last timing against ae355da on one machine, its noise, and what was not timed | Current |
+| [earlier-performance.md](earlier-performance.md) | The baseline and 06bede6 on one machine, with every run | Superseded: [final-figures](final-figures.md) |
 | [homes.md](homes.md) | NUMA homes for threads, jobs and slots | Current |
 | [data-layout.md](data-layout.md) | Records that stay put, and blocks that only their node knows of | Superseded: [stable-slots](stable-slots.md) |
 | [memory.md](memory.md) | What a cache line costs, huge pages, and prefetching that did not pay | Superseded in part: [stable-slots](stable-slots.md) |

@@ -1,7 +1,7 @@
 # Bottlenecks of the main job, in turn
 
 The aim was three times `v0.1.0`. We reached 2.76 with AVX2, of which the defect of section 2 is 1.7 to 1.9, and 1.64 on one
-core with AVX-512 ([every run](../docs/performance.md)).
+core with AVX-512 ([every run](earlier-performance.md)).
 
 Figures here are ns of CPU time per update of `cortex`, from step 700 at scale
 0.5, timed by [step_timer.cpp](experiments/step_timer.cpp). The machine was very busy, so variants shared one core at

@@ -230,7 +230,7 @@ Compile your models again, and run again what one of these touched.
 - `halo resume --cluster` takes `--watch`.
 - With too few disks that have room, a run waits, and no longer rolls back every few seconds.
 - The main job is 2.8 times as fast with AVX2, and `cortex` 1.6 times on one core with AVX-512
-  ([figures](../docs/performance.md)). Plug-ins must be rebuilt.
+  ([figures](earlier-performance.md)). Plug-ins must be rebuilt.
 - Saves take less processor time, and the last one uses all of a node's threads.
 - Deposits into grids are summed on all threads.
 - Warnings, on standard error, as `warning` events and in Python: for the compiler's `-Wall`, a first state with no agents,

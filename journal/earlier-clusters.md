@@ -43,7 +43,7 @@ which tests the protocol and says nothing of speed.
 
 The raw figures are in [bench/results](../bench/results). `bench/scaling.py` works out the efficiencies, the parts
 of a step, the cost of saves and the cost model from them, and draws the plot. **Each figure is from one run.**
-[The journal](scaling.md) tells what was tried, and [performance.md](../docs/performance.md) is about one machine.
+[The journal](scaling.md) tells what was tried, and [earlier-performance.md](earlier-performance.md) is about one machine.
 
 ## The machines
 

@@ -92,6 +92,6 @@ With the flag, g++ (scalar, AVX2 and AVX-512) and clang++ gave one digest for ea
 | `tumour` | `side=36 grow_steps=400` | 600 | `66f04243` |
 
 No digest that a test pins was wrong, and the run of 280 steps is now pinned too. The recorded digests of the main job were wrong:
-[performance.md](../docs/performance.md#against-the-baseline) has the right ones. `02fc94b` gives the same for seed 7101 once its plug-in
+[earlier-performance.md](earlier-performance.md#against-the-baseline) has the right ones. `02fc94b` gives the same for seed 7101 once its plug-in
 has the flag, and so does a plug-in built by clang++. That of `cortex` on 64 machines, `e5b9b52a`, came from such a build too.
 It is too large to make again on one machine, so we withdrew it.

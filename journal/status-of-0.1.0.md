@@ -183,13 +183,13 @@ Each row is one cause, or one kind of them. [known-issues.md](../docs/known-issu
 | Each model passes its own check; diffusion converges to the analytic solution | met | Second order | `test_models`, [tests/unit/solver](../tests/unit/solver) |
 | Bad input gets exit code 2 and is named; a NaN or a throw names the agent and step | met | | `test_bad_input`, `test_user_models`, `test_import` |
 | ***Speed and memory on one machine*** | | | |
-| `spheres` on one core is at least as fast as LAMMPS | met | 2.94 times, with AVX2 | [performance](../docs/performance.md) |
-| Twice LAMMPS, on one core and on 8 nodes against 8 ranks | met | 2.94 on one core; 3.19 on 8 | [performance](../docs/performance.md) |
-| 1.25 times LAMMPS with `precision=double` | met | 2.62 on one core; 2.25 on 8 | [performance](../docs/performance.md) |
-| The main job is 3 times `v0.1.0` | **missed** | 2.76 times with AVX2 (2.37 to 3.10), of which 1.7 to 1.9 is one defect; 1.64 on one core with AVX-512 | [performance](../docs/performance.md) |
-| No other benchmark is slower | met | 2.3 to 3.0 times as fast with AVX2, at reduced sizes; `epidemic` is level | [performance](../docs/performance.md) |
-| The final commit is timed against both, three times each | met, but for one commit | 06bede6 against LAMMPS. Against `v0.1.0`, 7b4f214, which has the same step but lacks a small change to the balancer | [performance](../docs/performance.md) |
-| A plainly written model is twice a plain cell list | met | 2.64 times | [performance](../docs/performance.md) |
+| `spheres` on one core is at least as fast as LAMMPS | met | 2.94 times, with AVX2 | [performance](earlier-performance.md) |
+| Twice LAMMPS, on one core and on 8 nodes against 8 ranks | met | 2.94 on one core; 3.19 on 8 | [performance](earlier-performance.md) |
+| 1.25 times LAMMPS with `precision=double` | met | 2.62 on one core; 2.25 on 8 | [performance](earlier-performance.md) |
+| The main job is 3 times `v0.1.0` | **missed** | 2.76 times with AVX2 (2.37 to 3.10), of which 1.7 to 1.9 is one defect; 1.64 on one core with AVX-512 | [performance](earlier-performance.md) |
+| No other benchmark is slower | met | 2.3 to 3.0 times as fast with AVX2, at reduced sizes; `epidemic` is level | [performance](earlier-performance.md) |
+| The final commit is timed against both, three times each | met, but for one commit | 06bede6 against LAMMPS. Against `v0.1.0`, 7b4f214, which has the same step but lacks a small change to the balancer | [performance](earlier-performance.md) |
+| A plainly written model is twice a plain cell list | met | 2.64 times | [performance](earlier-performance.md) |
 | 16 threads reach 85% of 16 separate runs, and later 90% | met in stepping; 90% is **missed** with the last save | 94% (92 to 104); 86% (83 to 92) with the save. `cortex` on 8 threads: 93% (88 to 102) | [many-threads](many-threads.md) |
 | 8 nodes reach 90% of 8 separate runs, and later 95% | **missed** | 88% (73 to 90); 81% with the last save | [many-threads](many-threads.md) |
 | 100 distant strays cost at most twice the colony alone | met | 1.2 times | [uneven.csv](../bench/results/uneven.csv) |
@@ -198,14 +198,14 @@ Each row is one cause, or one kind of them. [known-issues.md](../docs/known-issu
 | So is a large substance | **missed** | 4.8 and 3.9 times; separate runs allow 6.8 | [many-threads](many-threads.md) |
 | So is making the first state, on 8 threads | **missed** | 5.3 times (4.9 to 6.5) | [many-threads](many-threads.md) |
 | `clump` on 8 nodes takes at most 1.3 times as long as on 8 threads | **missed** | 1.5 times (1.3 to 1.8); a costly clone 1.6, a hot spot that jumps 2.0, and a collapse 2.1 | [uneven.csv](../bench/results/uneven.csv) |
-| At most 450 bytes an agent while stepping, and later 350 | met | 322 | [performance](../docs/performance.md) |
-| At most 750 bytes an agent during a save, and later 600 | met | 593; 595 on 8 real machines | [performance](../docs/performance.md), [scaling](earlier-clusters.md#saving) |
-| `epidemic` takes under a second | met | 0.49 s | [performance](../docs/performance.md) |
-| 8 nodes run 20,000 steps with flat memory and disk | met | 436 to 446 MB, and 197 to 265 MB that ended at 201, in one run | [performance](../docs/performance.md) |
+| At most 450 bytes an agent while stepping, and later 350 | met | 322 | [performance](earlier-performance.md) |
+| At most 750 bytes an agent during a save, and later 600 | met | 593; 595 on 8 real machines | [performance](earlier-performance.md), [scaling](earlier-clusters.md#saving) |
+| `epidemic` takes under a second | met | 0.49 s | [performance](earlier-performance.md) |
+| 8 nodes run 20,000 steps with flat memory and disk | met | 436 to 446 MB, and 197 to 265 MB that ended at 201, in one run | [performance](earlier-performance.md) |
 | ***The exchange*** | | | |
 | At most 8 bytes a ghost | met for `spheres` | 6.9 to 7.2; 13.6 if all 256 bytes are visible | [scaling](earlier-clusters.md#where-a-step-goes) |
 | Border, encoding and decoding take at most 3% of a step | met | 1.6 to 2.0% on real machines | [scaling](earlier-clusters.md#where-a-step-goes) |
-| `auto` is within 3% of `raw` when every bit changes | met, within the noise | The same bytes; time -2.2%, from -2.7% to +7.8% | [performance](../docs/performance.md) |
+| `auto` is within 3% of `raw` when every bit changes | met, within the noise | The same bytes; time -2.2%, from -2.7% to +7.8% | [performance](earlier-performance.md) |
 | With wide ghosts, the exchange is at most 25% of a step on 8 and 27 real machines | met, if waiting is not counted | 13% and 10%; with all waiting, 30% and 36% | [scaling](earlier-clusters.md#where-a-step-goes) |
 | A wrong key, version or model, or garbage, is refused and the run goes on | met | | `test_intruders`, [promises](../docs/promises.md) |
 | Codecs and transports are compared on real machines, with both packet sizes | met | | [codec](halo-codec.md), [transport](transport.md) |
@@ -216,8 +216,8 @@ Each row is one cause, or one kind of them. [known-issues.md](../docs/known-issu
 | On 8 real machines: power loss on one and on all, a destroyed machine, a pause, a partition | met | The digest of runs without faults | [scaling](earlier-clusters.md#faults) |
 | Stepping resumes within 30 s of a machine's loss, and later 15 s, even in a save | met | 6.2 to 7.9 s on 8. With both copies of a shard cut off, 36 s | [scaling](earlier-clusters.md#faults) |
 | Saves at most 120 s apart cost at most 10% | met | 9.7% over six, on disturbed hosts | [scaling](earlier-clusters.md#saving) |
-| They cost at most 5% | **missed** on real machines | The same; 6.0 and 8.6% in the quiet stretches, before saves were made cheaper. 1.4% on one machine | [scaling](earlier-clusters.md#saving), [performance](../docs/performance.md) |
-| A step's p99 is at most twice the median, saves included | **missed** on real machines | 2.5 times there, before saves were made cheaper. On one machine 1.7, and 1.5 to 2.3 with frequent saves | [scaling](earlier-clusters.md#saving), [performance](../docs/performance.md) |
+| They cost at most 5% | **missed** on real machines | The same; 6.0 and 8.6% in the quiet stretches, before saves were made cheaper. 1.4% on one machine | [scaling](earlier-clusters.md#saving), [performance](earlier-performance.md) |
+| A step's p99 is at most twice the median, saves included | **missed** on real machines | 2.5 times there, before saves were made cheaper. On one machine 1.7, and 1.5 to 2.3 with frequent saves | [scaling](earlier-clusters.md#saving), [performance](earlier-performance.md) |
 | ***Balancing*** | | The first seven rows are of the balancer that 31c8c27 deleted. They have not been measured with the present one | |
 | `tumour` and `cortex` on 27 nodes: median imbalance 1.10 | **missed** | 1.12 and 1.14, where even `spheres` had 1.105 | [balancing](balancing.md) |
 | Worst imbalance 1.5 | met | 1.23 and 1.45 | [balancing](balancing.md) |
@@ -257,7 +257,7 @@ Each row is one cause, or one kind of them. [known-issues.md](../docs/known-issu
 | No known bug loses data or gives a wrong answer | met | [The limits](../docs/limits.md) say what no system can do | [the bugs](#the-bugs) |
 | ***Using it*** | | | |
 | The demo takes under two minutes on four cores | met | 86 s after the build, on a busy machine | `scripts/demo` |
-| Each benchmark is one command that checks its answer; `v0.1.0` is the baseline | met | | [bench/](../bench), [BASELINE.md](../bench/BASELINE.md) |
+| Each benchmark is one command that checks its answer; `v0.1.0` is the baseline | met | | [bench/](../bench), [the baseline](earlier-performance.md#the-baseline) |
 | In a fresh Debian 12, both commands work, and a new user writes, runs and plots a model | **in part** | The demo and the new model worked. `scripts/test` installed all that it needs, but two tests failed on an overloaded machine, and four stages were not finished. At 3edceea the demo, the installation and `format` worked again; no other stage was run | [first use](first-use.md) |
 | From a bare root with only Python and the wheel, and no root, to a picture of one's own model on 4 nodes in 5 minutes | met | 33 s on Debian 11 and 27 s on Debian 13, with an animation and a small sweep | `test_package`, [wheel](wheel.md) |
 | `auditwheel` says `manylinux_2_28` | met | glibc 2.31, 2.36 and 2.41 were run; 2.28 was checked only by its symbols | `test_package`, [install](../docs/install.md) |

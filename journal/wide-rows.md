@@ -102,5 +102,5 @@ From `8aa5f68` to `c72242d`, which also has the changes to [memory](memory.md) a
 | After | 115.9 | 133.8 | 86.7 | 237.7 | 81.3 | 158.2 |
 
 Against LAMMPS with its best skin, `spheres` is 2.7 times as fast on one core ([every
-run](../docs/performance.md#against-lammps)). Its largest part is now the rule, at a fifth, which partly waits for its
+run](earlier-performance.md#against-lammps)). Its largest part is now the rule, at a fifth, which partly waits for its
 records.

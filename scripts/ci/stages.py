@@ -12,7 +12,7 @@ from scheduler import CORES, Job
 TOOLS = "build/venv/bin"
 ALL = ("format", "unit", "system", "clang", "tidy", "asan", "fuzz", "tsan")
 QUICK = ("format", "unit", "sample")
-TYPED = ("python/halosim", "scripts/ci", "scripts/site")
+TYPED = ("bench/performance.py", "python/halosim", "scripts/ci", "scripts/site")
 LONGEST_TEST_S = 1800
 # The unit tests that would end last if they began with the others, and their seconds in a release build.
 SLOW_SUITES = {"keeper.Schedules": 120, "solver.Solver/RandomWorlds": 15}
