@@ -96,6 +96,48 @@ With no patch the tests of the cluster and the stepper below passed, and so did 
 | s, a hop that stays anchored | The audit, in `search_test` |
 | t, removals not told; u, stand-ins not read | Three of `DrainedCopies` |
 
+## At aafa021b
+
+All 32 apply, compile and are caught, by tests that were there. With no patch each of those tests passes, and so do the eight schedules. Only the nearest check was run, up to its first failure:
+**none was tried on real processes or tissues**, and `plant.py` was not used. The files that a patch touches were compiled with `-O0` or `-O1`, and linked ahead of the release build's libraries.
+
+| Bug | Caught by |
+| --- | --- |
+| 1-one-copy | `Joining.AReaderCountsTheCopiesOfANodeThatIsBeingDrained` |
+| 2-no-fsync | `CheckpointStoreFault.NoClaimIsFalseUnderRandomFaults` |
+| 3-old-epoch | `Stepper.IgnoresAFrameOfAnotherEpoch` |
+| 4-missing-halo | `Stepper.StallsRatherThanStepOnAMissingFrame` |
+| 5-stale-delta-base | 2 of schedules 1 to 8 |
+| 6-dropped-migrant | `Medley/AwkwardStates.EqualTheReferenceWhileRandomLayoutsChange/mixed_walls` |
+| 7-doubled-migrant | `Medley/AwkwardStates.EqualTheReferenceWhileRandomLayoutsChange/mixed_walls`, by an audit or an assertion of the engine |
+| 8-trusted-old-disk | `Quorum.AnyTwoShareASeatedVoterOrTwoOfAnyKind` |
+| 9-no-real-fsync | `DiskContract/1.ReadsWhatWasWritten` |
+| a-unpersisted-metadata | 8 of schedules 1 to 8 |
+| b-deposed-coordinator | `Registry.ACoordinatorThatHasNotHeardOfItsSuccessorChangesNothing` |
+| c-damaged-shard | `CheckpointStoreFault.EachCorruptionIsNoticedReadAroundAndRepaired` |
+| d-deleted-kept-step | `Runs.OnlyTheLastAndTheKeptSavesStayOnDisk` |
+| e-overwritten-import | `CheckpointStoreFault.AConfirmedFileNeverChanges` |
+| f-model-not-stored-again | `Admission.NoStepIsSavedWhileTheModelIsOnNoDisk` |
+| g-short-reach | `Stepper.BlocksAtDifferentStepsEqualTheReference`, by an audit or an assertion of the engine |
+| h-slot-not-vacant | `Stepper.RulesThatLookFartherThanUsualEqualTheReference`, by an audit or an assertion of the engine |
+| i-migrant-unseen | `Stepper.AgentsThatTakeEachOthersSlotsEqualTheReference` |
+| j-message-to-old-owner | `Stepper.ThreadsWithSeveralHomesEqualTheReference` |
+| k-ghosts-by-old-cut | `Stepper.AgentsThatTakeEachOthersSlotsEqualTheReference`, by an audit or an assertion of the engine |
+| l-boundary-without-skin | `AnchoredAgents.ThatCreepIntoRangeAcrossAFaceArePaired`, by an audit or an assertion of the engine |
+| m-swollen-stays-anchored | `In/Searches.GiveWhatALoopOverAllAgentsDoes/fixed_point_0`, by an audit or an assertion of the engine |
+| n-strayed-stays-anchored | `AnchoredAgents.ThatCreepStraightAtEachOtherArePaired`, by an audit or an assertion of the engine |
+| o-link-into-taken-page | `Sorting.ALinkIntoAPageThatArrivalsHaveJustTakenIsForgotten` |
+| p-metadata-file-not-awaited | 7 of schedules 1 to 8 |
+| q-deleted-for-silence | `MetadataFiles.StaleMetadataDeletesNoLaterSaveEvenWithoutThem` |
+| r-run-id-again | `Timelines.ShareNoRunIdAndNoEpoch` |
+| s-hop-stays-anchored | `In/Searches.GiveWhatALoopOverAllAgentsDoes/binary64_0`, by an audit or an assertion of the engine |
+| s-manifest-on-one-disk | `Manifests.AreOnEveryDiskThatHasTheFirstShard` |
+| t-removal-not-told | `DrainedCopies.ARottenCopyThatNobodyHasReadDoesNotCount` |
+| u-stand-in-not-read | `DrainedCopies.ARottenCopyThatNobodyHasReadDoesNotCount` |
+| v-manifest-not-repaired | `Manifests.AreOnEveryDiskThatHasTheFirstShard` |
+
+Our script at first took the last test begun for the one that had failed. `--gtest_fail_fast` also lists those that it skips, so some controls were of the wrong test, and were run again.
+
 ## Fixes taken out again
 
 Some unit tests of [S2](bugs/s2-floods.md#tickets), [H2](bugs/h2-lasting-troubles.md) and [L18](bugs/l18-damaged-record-at-the-witnesses.md) came with their fixes, and had never run without them. At 3edceea we took out one part at a time.
