@@ -54,3 +54,16 @@ Clients that remember are left to `TwoSides`, `test_two_sides.py` and the simula
 
 One later change is milder. `test_one_entry_among_damaged_ones…` pauses its watcher while its run is missing. A watcher that is awake now tells the cluster that it is behind, and
 the cluster then waits, although `recover` has named the machine that has the run. That is the cost of [L4's fix](bugs/l4-recover-beside-living-machines.md); this test no longer shows the old behaviour with a live watcher.
+
+## From e8c394ef to aafa021b
+
+None is milder. These were read, and not run, by someone who wrote none of them. The fault tests are in [fault-test-review.md](fault-test-review.md).
+
+| Change | Verdict |
+| --- | --- |
+| W42's expected failure is a plain test | Stricter: it wants the reference's result, and no longer accepts a refusal |
+| `rare_change_in_a_helper` must equal the reference, where it had to be refused | Stricter. The new `rare_draw_by_type` takes its place in the test of that refusal, with the same message |
+| Three cases of two draws have moved to `test_operands_with_effects_have_one_order` | The same steps and the same comparison |
+| `lane_operations` and `tangles` are also compared with `is_plain=true` | As strict. The reference now computes on one lane, so this keeps plain numbers as the oracle |
+| The pinned stamp of the ABI | Changed on purpose |
+| The recipes for other programs' files are read from `import.md` | The page was split. The assertions are the same |

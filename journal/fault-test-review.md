@@ -521,3 +521,25 @@ We found no wrong answer or race in three places where new features meet.
 | A dry step in a run that records | The wrong state's rows or snapshot are stored | The stepper drops the plan's snapshots and that state's report, which carries the rows. Four such runs gave the reference's frames, and `test_uneven_memory.py` now has the case |
 | A refilled slot | A peer's ghost keeps the id of the slot's last agent | Ghosts are sent before arrivals are merged, so the peer always sees the vacancy |
 | The coordinator's thread | It uses a store that has been replaced, or an old answer deposes a new leader | Both carry the leadership's number, which the node's loop checks. This was not run under the thread sanitizer by the reviewer |
+
+## From e8c394ef to aafa021b
+
+The reviewer wrote none of these changes. No test was removed, and none is milder. Those that are no fault tests are in [eased-tests.md](eased-tests.md).
+
+| Commit | Change | As strict? |
+| --- | --- | --- |
+| 20619929 | `test_busy_node_on_one_core_is_not_taken_for_dead` has two cases. With three copies the busy node must step. With two, as before, it may be set aside, but only for being slow | **Yes.** The old test was wrong to forbid that, since it is promised. Both cases forbid a rollback, and now also a dropped node |
+| 278332a3 | `SlowNode.HandsItsRegionOver…` is renamed | Yes. Its body is the same |
+| 5a030880 | Five files are split | Yes. As multisets, the lines removed and added differ only in namespaces, includes, comments and `inline` |
+| 1ed85fbc | The registry's stale store can lose a commit | Yes. Only the new test turns that on |
+
+The busy node's test was also run against two engines that take such a node for dead. Each cell is one try, on a busy machine.
+
+| Engine | Old test | `needed` | `dispensable` |
+| --- | --- | --- | --- |
+| Unchanged | Had not ended when we stopped it, after about three minutes | Passes | Passes |
+| A starved node's loop stands still for 7 s, once | Fails | Fails | Fails |
+| A node that is sentenced as slow is dropped as silent | Fails | Fails | Fails |
+
+All six failures are of the assertion that nothing was rolled back. We take it that the old test was waiting for a node that had been set aside, but did not look.
+Neither form waits for the sentence, so a run that ends before it would miss the second fault. `SlowNode` does wait for it, in the simulator.
