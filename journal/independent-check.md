@@ -350,6 +350,64 @@ On shared storage the kept step is no longer recomputed. `verify` still failed 3
 
 **Not covered.** Real machines; faults in a run that records and has regions large enough to keep pairs; `halo serve`. A mistake in a row's values that the reference shares would pass.
 
+## One lane, streaming and withdrawn steps
+
+Since e8c394ef, single agents had come to run on numbers with one lane, sorts to follow links, and large kinds to stream their next generation. The search and the balancer had changed.
+Halts withdrew planned steps, slow nodes were shed at a save, saves came sooner after faults, commits were sent again, and `verify` followed drains.
+Someone who wrote none of it checked the promises again. **Nothing that had been confirmed was lost, and no answer was wrong. One command can all but hang, and 10 of 20,000 new schedules fail.**
+
+| New episode | Does | Is aimed at |
+| --- | --- | --- |
+| `halts_under_blows` | Freezes a node as a `stop` arrives, so that nodes have begun different steps. Then one is killed, paused, cut off or sent SIGTERM | Withdrawn steps: P5, P22, P27 |
+| `slow_node_and_more` | Lets a node run a tenth of the time, while the run is stopped or another node fails | Shedding: P99, P100 |
+| `frequent_kills` | Seven kills, 4 to 8 s apart, in a run that announces little | Earlier saves: P11, P35 |
+| `unanswered_commits` | Saves every step, and cuts the coordinator off eight times for 0.5 to 3 s | Commits sent again: P21, P24 |
+| `verify_during_drains` | Freezes a `verify` while a node is drained and wiped. Then it flips a bit, which the next must find | P29 |
+
+Nine runs in ten recorded. *Large* is `cortex` at scale 0.05, against the states and recorded rows of e8c394ef's reference, so faults have now struck runs that both record and keep pairs.
+From seed 9003 on, every other cluster sorted at random and streamed all kinds, as did that of 9006. All but 9006 had audits. The load was 30 to 140 on 32 cores.
+
+| Commit | Seed | Models | Clusters | Episodes | Faults | Requests | Digests compared | Reported as broken |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 24fa1d31 | 9001 | Small | 4 | 14 | 105 | 10,832 | 9,320 | P20, P35 and P41, once each |
+| bf3dbf1b | 9002 | Small | 1 | 2 | 23 | 2,066 | 1,318 | P29 once |
+| bf3dbf1b | 9003 | Large | 2 | 3 | 28 | 4,385 | 4,556 | |
+| bf3dbf1b | 9004 | Small | 3 | 8 | 42 | 4,856 | 7,136 | |
+| aafa021b | 9005 | Small, and `vessels` | 6 | 22 | 125 | 11,311 | 8,482 | |
+| aafa021b | 9006 | Large | 1 | 3 | 24 | 2,795 | 3,135 | |
+
+- **P29 is halo's.** A `verify` that has opened a run before a node is drained and shut down checked 2 more of 30 kept steps in 100 s, and was then ended. One that opens it afterwards takes 4 s for all.
+  Its verdicts were right. `read_copies` begins each step with the first listing, and so waits for the absent node anew. It was open at aafa021b.
+- **P20, P35 and P41** are one event. The last run saved every step, at a steady 4.4 a second, and needed about 135 s of the check's 120. So the disks were counted while it still ran, and before a `forget`.
+
+**Models and stored data.** All of these equal the reference, or the digest that the release had announced.
+
+| What | Commit | How much |
+| --- | --- | --- |
+| Random models from seed 920,001, and tissues from 1,920,001, each with both compilers and four runs | aafa021b | 228 when this was written |
+| One rule with 28 forms aimed at W42: effects in indices, shifts, arguments, captures, `follow`, `rarely` and the object of a call. Its term has effects too, and its record has gaps, parts and fields listed out of order | 24fa1d31, aafa021b | Both compilers; singly, AVX2 and AVX-512 |
+| The model that showed W42, the 13 earlier accidents, and random expressions | aafa021b | 2 new seeds of the last |
+| For streaming: visible fields of odd sizes that are seldom or never written, an empty rule, self-links, terms that share a range, and mass deaths, on up to four threads | bf3dbf1b, aafa021b | 16 and 8 runs |
+| `vessels`, and the slots' first model | aafa021b | 18 runs |
+| Runs and archives that the three releases wrote anew: verified, exported, migrated and continued | 24fa1d31, aafa021b | 13 each time, at first with up to 2 million agents |
+
+W42's mend has one cost: `auto [left, phase] = self->cycle` no longer compiles in a rule on lanes, since each field of one lane is a base of its own. *That accident was rewritten* with two variables.
+
+**20,000 new schedules** ran at aafa021b: the seeds 920,001 to 921,000 of 20 families, with none of 1,000 nodes. A schedule ends at its first violation, so these ten had no later checks. None was mended, and no limit was changed.
+
+| Seeds | The simulator says | What the replay shows | At e8c394ef |
+| --- | --- | --- | --- |
+| 110920585, 110920995, 600920140 | A shard stays long after the end | Each is a shard of an import that seems to have been stored twice, under two sets of names. [limits.md](../docs/limits.md) admits a spare set only after the loss of every manifest | Fail alike |
+| 950920217 | An upload is left to the operator | Files of a submission that was never confirmed, after a power cut with an empty disk. It looks like X15 | Fails alike |
+| 850920230 | A run cannot be resumed | It is refused because another run is active. A command had been given up 0.25 s before, while the coordinator's disk hung. Probably that took effect late, which the test does not allow for | Fails alike |
+| 100120920866, 100950920535 | The run stalled in overtime | Runs that record every step save steadily, but 60 to 90 s apart | The first fails alike, and the second begins alike |
+| 100950920654 | The operator's commands did not end | With no fault, a step and its save take 4 s. Three rounds of drains took 200 to 340 s each, and the fourth had moved no cut after 360 s | Fails alike |
+| 600920504 | A run long after the faults did not end in 36 s, where 16 s is usual | **Not explained** | Not known |
+| 100120920083 | The run stalled in overtime | After three drains with deadlines, and with one disk called slow, nothing was stored for 500 s. Later saves came 165 and 286 s apart. **Not explained** | Passes |
+
+**Not covered.** Real machines, Slurm, Python, and the new libraries (the integrator, Chaste's cells, retracting neurites, units and connectomes), which only their own tests check.
+No fault was aimed at a sort, or at the inside of a streamed page. Streaming was forced on small kinds, and not tried under faults at the size at which it begins by itself. No log shows whether a commit was in fact sent again.
+
 ## What it does not show
 
 - The seed decides the faults, not the scheduling, so a campaign does not replay. The simulation does.
