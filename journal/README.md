@@ -53,6 +53,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [plain-rules.md](plain-rules.md) | What unchanged models still lost: the plug-in's loop, plain terms, lists of neighbours, a tiny model, and memory | Current |
 | [full-machine.md](full-machine.md) | Why 32 busy cores are slower; small pages; a wavefront, a ring and other block sizes, which lost | Current |
 | [bars-so-far.md](bars-so-far.md) | The speed against ae355da and against its bars, with every run | Current |
+| [bars-of-0.2.0.md](bars-of-0.2.0.md) | Every bar, met or missed, and the three bottlenecks | Current |
 | [links-in-order.md](links-in-order.md) | Why following links was slow | Current |
 | [final-figures.md](final-figures.md) | The last timing against ae355da on one machine, its noise, and what was not timed | Current |
 | [earlier-performance.md](earlier-performance.md) | The baseline and 06bede6 on one machine, with every run | Superseded: [final-figures](final-figures.md) |
