@@ -143,7 +143,7 @@ def main() -> None:
     path = DOCS / "performance.md"
     page = path.read_text()
     for name, text in texts.items():
-        page, found = re.subn(rf"(?s)(?<=<!-- {name} -->\n).*?(?=<!-- end -->)", f"\n{text}\n", page)
+        page, found = re.subn(rf"(?s)(?<=<!-- {name} -->).+?(?=<!-- end -->)", f"\n\n{text}\n", page)
         if found != 1:
             sys.exit(f"{path} must have one place for the table '{name}'")
     path.write_text(page)
