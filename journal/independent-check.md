@@ -384,7 +384,7 @@ From seed 9003 on, every other cluster sorted at random and streamed all kinds, 
 
 | What | Commit | How much |
 | --- | --- | --- |
-| Random models from seed 920,001, and tissues from 1,920,001, each with both compilers and four runs | aafa021b | 228 when this was written |
+| Random models from seed 920,001, and tissues from 1,920,001, each with both compilers and four runs | aafa021b | 250 of each: 2,000 runs, of models with 17.2 million agent-updates in all |
 | One rule with 28 forms aimed at W42: effects in indices, shifts, arguments, captures, `follow`, `rarely` and the object of a call. Its term has effects too, and its record has gaps, parts and fields listed out of order | 24fa1d31, aafa021b | Both compilers; singly, AVX2 and AVX-512 |
 | The model that showed W42, the 13 earlier accidents, and random expressions | aafa021b | 2 new seeds of the last |
 | For streaming: visible fields of odd sizes that are seldom or never written, an empty rule, self-links, terms that share a range, and mass deaths, on up to four threads | bf3dbf1b, aafa021b | 16 and 8 runs |
@@ -400,9 +400,9 @@ W42's mend has one cost: `auto [left, phase] = self->cycle` no longer compiles i
 | 110920585, 110920995, 600920140 | A shard stays long after the end | Each is a shard of an import that seems to have been stored twice, under two sets of names. [limits.md](../docs/limits.md) admits a spare set only after the loss of every manifest | Fail alike |
 | 950920217 | An upload is left to the operator | Files of a submission that was never confirmed, after a power cut with an empty disk. It looks like X15 | Fails alike |
 | 850920230 | A run cannot be resumed | It is refused because another run is active. A command had been given up 0.25 s before, while the coordinator's disk hung. Probably that took effect late, which the test does not allow for | Fails alike |
-| 100120920866, 100950920535 | The run stalled in overtime | Runs that record every step save steadily, but 60 to 90 s apart | The first fails alike, and the second begins alike |
+| 100120920866, 100950920535 | The run stalled in overtime | Runs that record every step save steadily, but 60 to 90 s apart | Fail alike |
 | 100950920654 | The operator's commands did not end | With no fault, a step and its save take 4 s. Three rounds of drains took 200 to 340 s each, and the fourth had moved no cut after 360 s | Fails alike |
-| 600920504 | A run long after the faults did not end in 36 s, where 16 s is usual | **Not explained** | Not known |
+| 600920504 | A run long after the faults did not end in 36 s, where 16 s is usual | **Not explained** | Fails alike |
 | 100120920083 | The run stalled in overtime | After three drains with deadlines, and with one disk called slow, nothing was stored for 500 s. Later saves came 165 and 286 s apart. **Not explained** | Passes |
 
 **Not covered.** Real machines, Slurm, Python, and the new libraries (the integrator, Chaste's cells, retracting neurites, units and connectomes), which only their own tests check.
