@@ -354,7 +354,7 @@ On shared storage the kept step is no longer recomputed. `verify` still failed 3
 
 Since e8c394ef, single agents had come to run on numbers with one lane, sorts to follow links, and large kinds to stream their next generation. The search and the balancer had changed.
 Halts withdrew planned steps, slow nodes were shed at a save, saves came sooner after faults, commits were sent again, and `verify` followed drains.
-Someone who wrote none of it checked the promises again. **Nothing that had been confirmed was lost, and no answer was wrong. One command can all but hang, and 10 of 20,000 new schedules fail.**
+Someone who wrote none of it checked the promises again. **Nothing that had been confirmed was lost, and no answer was wrong. One command could all but hang, which is mended, and 10 of 20,000 new schedules fail.**
 
 | New episode | Does | Is aimed at |
 | --- | --- | --- |
@@ -365,7 +365,7 @@ Someone who wrote none of it checked the promises again. **Nothing that had been
 | `verify_during_drains` | Freezes a `verify` while a node is drained and wiped. Then it flips a bit, which the next must find | P29 |
 
 Nine runs in ten recorded. *Large* is `cortex` at scale 0.05, against the states and recorded rows of e8c394ef's reference, so faults have now struck runs that both record and keep pairs.
-From seed 9003 on, every other cluster sorted at random and streamed all kinds, as did that of 9006. All but 9006 had audits. The load was 30 to 140 on 32 cores.
+From seed 9003 on, every other cluster sorted at random and streamed all kinds, as did that of 9006. All but 9006 had audits. The load was mostly 30 to 110 on 32 cores.
 
 | Commit | Seed | Models | Clusters | Episodes | Faults | Requests | Digests compared | Reported as broken |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -375,9 +375,11 @@ From seed 9003 on, every other cluster sorted at random and streamed all kinds, 
 | bf3dbf1b | 9004 | Small | 3 | 8 | 42 | 4,856 | 7,136 | |
 | aafa021b | 9005 | Small, and `vessels` | 6 | 22 | 125 | 11,311 | 8,482 | |
 | aafa021b | 9006 | Large | 1 | 3 | 24 | 2,795 | 3,135 | |
+| aafa021b | 9007 | Small | 3 | 11 | 55 | 7,200 | 8,825 | |
+| bf96959d, the last fix | 9008, 9009 | Small | 3 | 6 | 27 | 3,830 | 5,109 | |
 
 - **P29 is halo's.** A `verify` that has opened a run before a node is drained and shut down checked 2 more of 30 kept steps in 100 s, and was then ended. One that opens it afterwards takes 4 s for all.
-  Its verdicts were right. `read_copies` begins each step with the first listing, and so waits for the absent node anew. It was open at aafa021b.
+  Its verdicts were right. `read_copies` began each step with the first listing, and so waited for the absent node anew. With bf96959d all 30 took 31 s, twice, and the flipped bit was still found.
 - **P20, P35 and P41** are one event. The last run saved every step, at a steady 4.4 a second, and needed about 135 s of the check's 120. So the disks were counted while it still ran, and before a `forget`.
 
 **Models and stored data.** All of these equal the reference, or the digest that the release had announced.
