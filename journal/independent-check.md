@@ -354,7 +354,7 @@ On shared storage the kept step is no longer recomputed. `verify` still failed 3
 
 Since e8c394ef, single agents had come to run on numbers with one lane, sorts to follow links, and large kinds to stream their next generation. The search and the balancer had changed.
 Halts withdrew planned steps, slow nodes were shed at a save, saves came sooner after faults, commits were sent again, and `verify` followed drains.
-Someone who wrote none of it checked the promises again. **Nothing that had been confirmed was lost, and no answer was wrong. One command can all but hang, and 10 of 20,000 new schedules fail.**
+Someone who wrote none of it checked the promises again. **Nothing that had been confirmed was lost, and no answer was wrong. One command could all but hang, which is mended, and 10 of 20,000 new schedules fail.**
 
 | New episode | Does | Is aimed at |
 | --- | --- | --- |
@@ -365,7 +365,7 @@ Someone who wrote none of it checked the promises again. **Nothing that had been
 | `verify_during_drains` | Freezes a `verify` while a node is drained and wiped. Then it flips a bit, which the next must find | P29 |
 
 Nine runs in ten recorded. *Large* is `cortex` at scale 0.05, against the states and recorded rows of e8c394ef's reference, so faults have now struck runs that both record and keep pairs.
-From seed 9003 on, every other cluster sorted at random and streamed all kinds, as did that of 9006. All but 9006 had audits. The load was 30 to 140 on 32 cores.
+From seed 9003 on, every other cluster sorted at random and streamed all kinds, as did that of 9006. All but 9006 had audits. The load was mostly 30 to 110 on 32 cores.
 
 | Commit | Seed | Models | Clusters | Episodes | Faults | Requests | Digests compared | Reported as broken |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -375,16 +375,18 @@ From seed 9003 on, every other cluster sorted at random and streamed all kinds, 
 | bf3dbf1b | 9004 | Small | 3 | 8 | 42 | 4,856 | 7,136 | |
 | aafa021b | 9005 | Small, and `vessels` | 6 | 22 | 125 | 11,311 | 8,482 | |
 | aafa021b | 9006 | Large | 1 | 3 | 24 | 2,795 | 3,135 | |
+| aafa021b | 9007 | Small | 3 | 11 | 55 | 7,200 | 8,825 | |
+| bf96959d, the last fix | 9008, 9009 | Small | 3 | 6 | 27 | 3,830 | 5,109 | |
 
 - **P29 is halo's.** A `verify` that has opened a run before a node is drained and shut down checked 2 more of 30 kept steps in 100 s, and was then ended. One that opens it afterwards takes 4 s for all.
-  Its verdicts were right. `read_copies` begins each step with the first listing, and so waits for the absent node anew. It was open at aafa021b.
+  Its verdicts were right. `read_copies` began each step with the first listing, and so waited for the absent node anew. With bf96959d all 30 took 31 s, twice, and the flipped bit was still found.
 - **P20, P35 and P41** are one event. The last run saved every step, at a steady 4.4 a second, and needed about 135 s of the check's 120. So the disks were counted while it still ran, and before a `forget`.
 
 **Models and stored data.** All of these equal the reference, or the digest that the release had announced.
 
 | What | Commit | How much |
 | --- | --- | --- |
-| Random models from seed 920,001, and tissues from 1,920,001, each with both compilers and four runs | aafa021b | 228 when this was written |
+| Random models from seed 920,001, and tissues from 1,920,001, each with both compilers and four runs | aafa021b | 250 of each: 2,000 runs, of models with 17.2 million agent-updates in all |
 | One rule with 28 forms aimed at W42: effects in indices, shifts, arguments, captures, `follow`, `rarely` and the object of a call. Its term has effects too, and its record has gaps, parts and fields listed out of order | 24fa1d31, aafa021b | Both compilers; singly, AVX2 and AVX-512 |
 | The model that showed W42, the 13 earlier accidents, and random expressions | aafa021b | 2 new seeds of the last |
 | For streaming: visible fields of odd sizes that are seldom or never written, an empty rule, self-links, terms that share a range, and mass deaths, on up to four threads | bf3dbf1b, aafa021b | 16 and 8 runs |
@@ -400,9 +402,9 @@ W42's mend has one cost: `auto [left, phase] = self->cycle` no longer compiles i
 | 110920585, 110920995, 600920140 | A shard stays long after the end | Each is a shard of an import that seems to have been stored twice, under two sets of names. [limits.md](../docs/limits.md) admits a spare set only after the loss of every manifest | Fail alike |
 | 950920217 | An upload is left to the operator | Files of a submission that was never confirmed, after a power cut with an empty disk. It looks like X15 | Fails alike |
 | 850920230 | A run cannot be resumed | It is refused because another run is active. A command had been given up 0.25 s before, while the coordinator's disk hung. Probably that took effect late, which the test does not allow for | Fails alike |
-| 100120920866, 100950920535 | The run stalled in overtime | Runs that record every step save steadily, but 60 to 90 s apart | The first fails alike, and the second begins alike |
+| 100120920866, 100950920535 | The run stalled in overtime | Runs that record every step save steadily, but 60 to 90 s apart | Fail alike |
 | 100950920654 | The operator's commands did not end | With no fault, a step and its save take 4 s. Three rounds of drains took 200 to 340 s each, and the fourth had moved no cut after 360 s | Fails alike |
-| 600920504 | A run long after the faults did not end in 36 s, where 16 s is usual | **Not explained** | Not known |
+| 600920504 | A run long after the faults did not end in 36 s, where 16 s is usual | **Not explained** | Fails alike |
 | 100120920083 | The run stalled in overtime | After three drains with deadlines, and with one disk called slow, nothing was stored for 500 s. Later saves came 165 and 286 s apart. **Not explained** | Passes |
 
 **Not covered.** Real machines, Slurm, Python, and the new libraries (the integrator, Chaste's cells, retracting neurites, units and connectomes), which only their own tests check.
