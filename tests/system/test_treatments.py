@@ -171,3 +171,51 @@ def test_a_branch_may_change_the_rest_of_a_course(route, ruled, run_dir):
 def test_a_rule_that_crashes_or_loops_in_a_step_before_its_agents_own_stops_no_branch(ages, ruled, run_dir):
     run(Scenario(ruled, 6, f"ages={ages}"), run_dir)
     branch(run_dir, "wander=1")
+
+
+EVERYWHERE = "{{}, world.size}"
+VESSEL = """const halo::Substance drug = world.substance({.name = "drug", .voxels = 20, .diffusion = 1,
+    .fixed = [](halo::Vec3 at) { return at.x < 4 ? std::optional(0.0) : std::nullopt; }});"""
+# Each gives something in step 2 that few voxels, values, steps or seeds would show.
+HARD_TO_SEE = {
+    "one voxel of many": f"""world.change_grid(halo::at_step(2), world.grid({{.name = "drug", .voxels = 100}}),
+        {EVERYWHERE}, [this](double value, halo::Vec3 at) {{
+          return halo::length(at - halo::Vec3{{10.3, 10.1, 10.1}}) < 0.1 ? value + dose : value; }});""",
+    "a narrow band of values": f"""world.change_grid(halo::at_step(2),
+        world.grid({{.name = "drug", .initial = [](halo::Vec3) {{ return 0.3; }}}}), {EVERYWHERE},
+        [this](double value, halo::Vec3) {{ return value > 0.2 && value < 0.4 ? value + dose : value; }});""",
+    "one step of a curve": VESSEL
+    + "world.hold(halo::at_step(0), drug, [this](uint64_t since, halo::Vec3) { return dose * (since == 2); });",
+    "one voxel of a vessel": VESSEL
+    + """world.hold(halo::at_step(2), drug, [this](uint64_t, halo::Vec3 at) {
+        return dose * (halo::length(at - halo::Vec3{1.5, 7.5, 11.5}) < 0.1); });""",
+    "one seed's agents": f"""world.add_agents(halo::at_step(2), {EVERYWHERE}, [this](halo::Plot& plot) {{
+        if (dose > 0 && plot.seed() != 0) plot.add(Cell{{}}, plot.random_position()); }});""",
+}
+
+
+def dosed_model(folder, setup, dose=0):
+    parameters = 'void parameters(halo::Parameters& list) { list.add("dose", dose, {0, 99}, ""); }'
+    return write_model(folder, members=f"double dose = {dose}; {parameters}", setup=setup)
+
+
+@pytest.mark.parametrize("name", HARD_TO_SEE)
+def test_no_declared_dose_is_too_small_to_be_missed(name, run_dir, tmp_path):
+    source = dosed_model(tmp_path, HARD_TO_SEE[name])
+    run(Scenario(source, 6), run_dir, "--keep", 2)
+    whole = reference(Scenario(source, 12, "dose=10")).done["digest"]
+    assert branch(run_dir).done["digest"] != whole
+    assert "self.step() is 2" in branch(run_dir, "dose=10", code=2).errors
+    assert branch(run_dir, "dose=10", more=["--from-step", 2]).done["digest"] == whole
+
+    edited = dosed_model(tmp_path / "edited", HARD_TO_SEE[name], dose=10)
+    assert "self.step() is 2" in branch(run_dir, more=[edited], code=2).errors
+    assert branch(run_dir, more=[edited, "--from-step", 2]).done["digest"] == whole
+
+
+@pytest.mark.parametrize("route", ["pulse", "curve", "cells"])
+def test_arms_that_share_a_first_course_need_no_word(route, run_dir):
+    run(Scenario(DOSED, 6, f"route={route} at=2"), run_dir)
+    whole = reference(Scenario(DOSED, 12, f"route={route} at=2 again=5"))
+    assert branch(run_dir, "again=5").done["digest"] == whole.done["digest"]
+    branch(run_dir, "wander=0.5", more=["--seed", 9])
