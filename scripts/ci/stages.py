@@ -14,6 +14,8 @@ ALL = ("format", "unit", "system", "clang", "tidy", "asan", "fuzz", "tsan")
 QUICK = ("format", "unit", "sample")
 TYPED = ("bench/performance.py", "python/halosim", "scripts/ci", "scripts/site")
 LONGEST_TEST_S = 1800
+# The last only tells a skipped test from one that has passed.
+CTEST_PROPERTIES = {"COST", "ENVIRONMENT", "PROCESSORS", "WORKING_DIRECTORY", "SKIP_REGULAR_EXPRESSION"}
 # The unit tests that would end last if they began with the others, and their seconds in a release build.
 SLOW_SUITES = {"keeper.Schedules": 120, "solver.Solver/RandomWorlds": 15}
 # Tests of real processes keep to real time, so all other work gives way to them.
@@ -73,12 +75,15 @@ class Stages:
         slowness = 1 if preset == "release" else 6
         for test in tests:
             properties = {entry["name"]: entry["value"] for entry in test["properties"]}
+            if unknown := properties.keys() - CTEST_PROPERTIES:
+                raise RuntimeError(f"{test['name']} has properties that would be ignored: {sorted(unknown)}")
             yield Job(
                 stage,
                 test["name"],
                 [*GIVING_WAY, "timeout", "--foreground", str(LONGEST_TEST_S), *test["command"]],
                 slowness * properties.get("COST", SLOW_SUITES.get(test["name"].rpartition(".")[0], 1)),
                 properties.get("PROCESSORS", 1),
+                environment=dict(entry.split("=", 1) for entry in properties.get("ENVIRONMENT", [])),
                 folder=properties["WORKING_DIRECTORY"],
             )
 
