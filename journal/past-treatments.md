@@ -52,3 +52,25 @@ The checks added up to 0.5 s (`cortex`: 0.43 s against 0.11), and 0.9 s for `tum
 
 **What is left, and why.** Whether a rule would have done something in the past is a question about a program's behaviour on states that are no longer held, and whether that is a treatment is the user's intent. Neither can be decided.
 The trial misses a treatment that goes by an agent's own state, that few agents get, or that a rule repeats with another nonzero dose: that last is the same as an upkeep that is paid every fourth step.
+
+## Declared doses are computed whole
+
+Independent tests found three arms that lacked a dose, with exit code 0. Each lay between the samples: one voxel of 128³, steps 5 to 24 of a curve that was tried at 0, 1 and 30,
+and a course whose first infusion began at step 0, which passed for a setting.
+
+| Option | |
+| --- | --- |
+| More samples | Moves the gap |
+| Ask whenever any treatment has fired, and anything differs | Sound and short. But it refuses arms after a common infusion or a common seeding of cells, which can be proved right |
+| Try a change on every voxel, with many values | A threshold between two of the values still passes |
+| Try a change on a NaN, and see by the processor's flags whether it compares its value | Comparisons for equality raise no flag, and compilers differ in the others. Not built |
+| **Compute each past dose whole where its inputs are known, and ask where they are not** | Chosen |
+
+A hold's inputs are a step and a fixed voxel, and an addition's are the origin's seed, a step and a plot. Both are finite, so all are tried, up to 2^27 for each course, and beyond that the dose is unknown.
+A change also takes the voxel's old value, which is gone, so it is always unknown. So is everything of an origin whose source differs, or cannot be compared. An unknown dose equals none other.
+
+**The cost.** A branch after any `change_grid` that alters any parameter needs `--past-treatments`, also one that only stops or extends the course. So does an edited source that keeps its past treatments.
+Four tests had required such branches to pass on the strength of the sample, and now require the question and then the same result. One had required a refusal of a dose of 0 that is moved within the past. That is now proved harmless, and is compared with the reference.
+
+**Rules are still sampled, and that is an open bug.** To ask whenever a rule can read the step would refuse every branch of `spheroid`, `network`, `tumour`, `jumpers`, `spheres` and `clustering`, which read it for other ends.
+Left to try: replay the origin's past where that is cheap, and ask beyond; or have a run record the first step in which each trigger that a rule asks about has fired.

@@ -123,6 +123,7 @@ struct Hold {
   Trigger trigger;
   uint32_t grid = 0;
   std::function<double(uint64_t, Vec3)> value;
+  bool is_constant = false;  ///< given as a number, and not as a curve
 };
 
 /// A box cut into equal plots, which are numbered along x first, then y, then z.
@@ -295,6 +296,7 @@ struct World {
   /// held at `value`.
   void hold(Trigger trigger, Substance substance, double value) {
     hold(trigger, substance, [value](uint64_t, Vec3) { return value; });
+    holds.back().is_constant = true;
   }
   /// The same for a curve: each is held at value(the steps since the trigger last fired, its centre).
   void hold(Trigger trigger, Substance substance, std::function<double(uint64_t, Vec3)> value) {

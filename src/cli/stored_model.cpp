@@ -84,9 +84,9 @@ Bytes model_to_store(ByteView plugin, const stored::Source& source, const Model&
   return stored;
 }
 
-std::vector<std::string> differences_in_model(SavedRun& run, const BuiltModel& named) {
+std::optional<std::vector<std::string>> differences_in_model(SavedRun& run, const BuiltModel& named) {
   const Bytes& model = run.stored_model();
-  return compare(description_of_run(model), model, named).value_or(std::vector<std::string>());
+  return compare(description_of_run(model), model, named);
 }
 
 void refuse_if_edited(const stored::Description& description, const std::string& choices) {

@@ -1,5 +1,7 @@
 """A dose is given, or its loss is named."""
 
+import functools
+
 import pytest
 
 from checks import check_equals_reference, joined
@@ -59,19 +61,29 @@ def branch(origin, *settings, more=(), code=0):
     return halo("reference", *more, "--from", origin, "--steps", 12, *changes, "--json", code=code)
 
 
+def harmless_branch(origin, *settings, follows_change):
+    """After a change_grid, halo cannot know that it is harmless, and asks."""
+    if follows_change:
+        assert "cannot rule out" in branch(origin, *settings, code=2).errors
+    return branch(origin, *settings, more=["--past-treatments"] * follows_change)
+
+
 @pytest.mark.parametrize("base", ["route=everywhere", "route=cells reacts=true at=4", "route=pulse at=3"])
 def test_a_branch_that_would_miss_its_treatment_is_refused(base, run_dir):
     """Each has had its last effect in step 5."""
     run(Scenario(DOSED, 6, f"{base} dose=0"), run_dir, "--keep", 3)
-    for settings in (["dose=10"], ["dose=10", "wander=0.5"], ["at=2"], ["dose=10", "again=4"]):
+    for settings in (["dose=10"], ["dose=10", "wander=0.5"], ["dose=10", "at=2"], ["dose=10", "again=4"]):
         assert "would not get its treatment" in branch(run_dir, *settings, code=2).errors
     control = branch(run_dir).done["digest"]
     assert branch(run_dir, "dose=10", more=["--past-treatments"]).done["digest"] == control
-    assert branch(run_dir, "wander=0.5").done["digest"] != control
+    harmless = functools.partial(harmless_branch, run_dir, follows_change="everywhere" in base)
+    moved = reference(Scenario(DOSED, 12, f"{base.split(' at=')[0]} dose=0 at=2"))
+    assert harmless("at=2").done["digest"] == moved.done["digest"]
+    assert harmless("wander=0.5").done["digest"] != control
     for treated in (
         branch(run_dir, "dose=10", more=["--from-step", 3]),
         branch(run_dir, "dose=10", "again=4", more=["--past-treatments"]),
-        branch(run_dir, "dose=10", "at=6"),
+        harmless("dose=10", "at=6"),
     ):
         assert treated.done["digest"] != control
 
@@ -99,7 +111,11 @@ def test_a_branch_cannot_switch_a_past_treatment_on_or_off(route, tmp_path):
 @pytest.mark.parametrize("base", ["route=hold", "route=everywhere again=4"])
 def test_a_branch_may_stop_a_treatment_that_has_begun(base, run_dir):
     run(Scenario(DOSED, 6, base), run_dir)
-    stopped = {branch(run_dir, setting).done["digest"] for setting in ("dose=0", "route=none")}
+    arms = [
+        branch(run_dir, "route=none"),
+        harmless_branch(run_dir, "dose=0", follows_change="everywhere" in base),
+    ]
+    stopped = {arm.done["digest"] for arm in arms}
     assert len(stopped) == 1 and branch(run_dir).done["digest"] not in stopped
 
 
@@ -154,8 +170,9 @@ def test_a_branch_that_would_miss_a_dose_of_a_rule_or_its_first_dose_is_refused(
     whole = reference(Scenario(ruled, 12, base.replace("dose=5", "") + " dose=10")).done["digest"]
     assert branch(run_dir, "dose=10", more=["--from-step", 3]).done["digest"] == whole
     assert branch(run_dir, "dose=10", more=["--past-treatments"]).done["digest"] != whole
-    for harmless in (["dose=10", "at=6"], ["wander=1"], ["upkeep=2"]):
-        branch(run_dir, *harmless)
+    branch(run_dir, "dose=10", "at=6")
+    for harmless in (["wander=1"], ["upkeep=2"]):
+        harmless_branch(run_dir, *harmless, follows_change="route=2" in base)
     if "dose" not in base:
         assert "self.step() is 3" in branch(run_dir, "dose=10", "wander=1", code=2).errors
 
@@ -164,7 +181,7 @@ def test_a_branch_that_would_miss_a_dose_of_a_rule_or_its_first_dose_is_refused(
 def test_a_branch_may_change_the_rest_of_a_course(route, ruled, run_dir):
     run(Scenario(ruled, 6, f"route={route} dose=5 times=2"), run_dir)
     for setting in ("times=1", "times=3", "period=5", "dose=0"):
-        branch(run_dir, setting)
+        harmless_branch(run_dir, setting, follows_change=route == 2)
 
 
 @pytest.mark.parametrize("ages", [1, 2])
@@ -185,7 +202,8 @@ HARD_TO_SEE = {
         world.grid({{.name = "drug", .initial = [](halo::Vec3) {{ return 0.3; }}}}), {EVERYWHERE},
         [this](double value, halo::Vec3) {{ return value > 0.2 && value < 0.4 ? value + dose : value; }});""",
     "one step of a curve": VESSEL
-    + "world.hold(halo::at_step(0), drug, [this](uint64_t since, halo::Vec3) { return dose * (since == 2); });",
+    + """world.hold(halo::at_step(0), drug,
+        [this](uint64_t since, halo::Vec3) { return dose * (since == 2); });""",
     "one voxel of a vessel": VESSEL
     + """world.hold(halo::at_step(2), drug, [this](uint64_t, halo::Vec3 at) {
         return dose * (halo::length(at - halo::Vec3{1.5, 7.5, 11.5}) < 0.1); });""",
@@ -201,7 +219,7 @@ def dosed_model(folder, setup, dose=0):
 
 @pytest.mark.parametrize("name", HARD_TO_SEE)
 def test_no_declared_dose_is_too_small_to_be_missed(name, run_dir, tmp_path):
-    source = dosed_model(tmp_path, HARD_TO_SEE[name])
+    source = dosed_model(tmp_path / name, HARD_TO_SEE[name])
     run(Scenario(source, 6), run_dir, "--keep", 2)
     whole = reference(Scenario(source, 12, "dose=10")).done["digest"]
     assert branch(run_dir).done["digest"] != whole

@@ -106,7 +106,7 @@ class Comparison {
   void require_same_model() const {
     if (!asked_.model.model.empty()) {
       const BuiltModel built = asked_.model.build(printer_);
-      std::vector<std::string> differences = differences_in_model(*archive_, built);
+      auto differences = differences_in_model(*archive_, built).value_or(std::vector<std::string>());
       if (const stored::Source listed = sources_listed_in(latest_.parent_path());
           differences.empty() && !has_files(description_.source()) && has_files(listed) &&
           has_files(built.source))

@@ -3,311 +3,253 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
+#include <memory>
+#include <set>
 
 #include "agents/feedback.hpp"
-#include "agents/model_call.hpp"
 #include "agents/substance_rule.hpp"
-#include "base/bytes.hpp"
 #include "base/checksum.hpp"
 
 namespace halo::cli {
 namespace {
 
-/// Of the voxels, plots or agents by which two treatments are compared.
-constexpr uint64_t most_samples = uint64_t{1} << 18;
+/// All that one course gives in one step.
+struct Dose {
+  enum class Is : uint8_t { none, known, unknown };
+  Is is = Is::none;
+  uint64_t hash = 0;
 
-struct Treatment {
-  enum class Type : uint8_t { addition, change, hold };
-  Type type;
-  uint32_t index = 0;  ///< among the world's of its type
-  std::string name;
-  Trigger trigger;
-  Box box;
-  std::string substance;  ///< of a hold
+  void add(std::array<double, 4> numbers, uint64_t more = 0) {
+    const std::array<uint64_t, 3> parts{hash, checksum(std::as_bytes(std::span(numbers))), more};
+    *this = {Is::known, checksum(std::as_bytes(std::span(parts)))};
+  }
+  bool is_surely(const Dose& other) const {
+    return is != Is::unknown && is == other.is && hash == other.hash;
+  }
 };
 
-std::vector<Treatment> treatments_of(const World& world) {
-  std::vector<Treatment> all;
-  for (uint32_t index = 0; const detail::Addition& addition : world.additions)
-    all.push_back({Treatment::Type::addition, index++, "world.add_agents", addition.trigger, addition.box});
-  for (uint32_t index = 0; const detail::GridChange& change : world.grid_changes) {
-    all.push_back({Treatment::Type::change, index++,
-                   fmt::format("world.change_grid of '{}'", world.grids[change.grid].name), change.trigger,
-                   change.box});
-  }
-  for (uint32_t index = 0; const detail::Hold& hold : world.holds) {
-    all.push_back({Treatment::Type::hold,
-                   index++,
-                   fmt::format("world.hold of '{}'", world.grids[hold.grid].name),
-                   hold.trigger,
-                   {},
-                   world.grids[hold.grid].name});
-  }
-  return all;
-}
-
-/// Odd, so that the samples do not all lie in the same few columns.
-uint64_t stride_for(uint64_t count) { return count / most_samples | 1; }
-
-void for_each_sample(const VoxelRange& range, const std::function<void(Voxel)>& visit) {
-  for (uint64_t number = 0; number < range.count(); number += stride_for(range.count())) {
-    Voxel voxel = range.low;
-    for (uint64_t axis = 0, rest = number; axis < 3; ++axis) {
-      const uint64_t length = range.high[axis] - range.low[axis];
-      voxel[axis] += static_cast<int32_t>(rest % length);
-      rest /= length;
-    }
-    visit(voxel);
-  }
-}
-
-/// A trial is not what the run would ask, so it may fail where the run would not.
-void attempt(std::vector<double>& results, const std::function<void()>& trial) {
-  try {
-    trial();
-  } catch (const std::exception&) {
-    results.push_back(-1);
-  }
-}
-
-/// What a treatment's function gives in some trials.
-class Effect final : detail::Nursery {
+/// The treatments of one type that go to one place: all additions, or the changes or the holds of a grid.
+class Course {
  public:
-  Effect(const Model& model, const Treatment& treatment) : model_(model), world_(model.world) {
-    if (treatment.type == Treatment::Type::addition) try_addition(treatment.index);
-    if (treatment.type == Treatment::Type::change) try_change(world_.grid_changes[treatment.index]);
-    if (treatment.type == Treatment::Type::hold) try_hold(world_.holds[treatment.index]);
+  explicit Course(Moment moment) : moment_(std::move(moment)) {}
+  Course(const Course&) = delete;
+  virtual ~Course() = default;
+
+  Dose dose_in(uint64_t step) {
+    moment_.step = step;
+    try {
+      return afford(1) ? compute(moment_) : Dose{Dose::Is::unknown};
+    } catch (const ModelFailure&) {
+      return {Dose::Is::unknown};
+    }
   }
 
-  bool operator==(const Effect& other) const { return results_ == other.results_; }
-  /// For an addition or a change: whether it leaves all as it is, like a dose of 0.
-  bool is_nothing() const { return is_nothing_; }
+  /// Whether it is the same in every step from 0 until `end`, as a vessel's oxygen is.
+  virtual bool is_setting(uint64_t /*end*/) { return false; }
+
+ protected:
+  /// Counts steps, voxels, plots and agents, so that no check takes more than some seconds.
+  bool afford(uint64_t work) {
+    constexpr uint64_t most_work = uint64_t{1} << 27;
+    if (work > most_work - work_) return false;
+    work_ += work;
+    return true;
+  }
 
  private:
-  void add(uint32_t kind, Id /*id*/, Vec3 position, const void* record) override {
-    is_nothing_ = false;
-    const uint64_t fields = checksum({static_cast<const std::byte*>(record), world_.kinds[kind].bytes});
-    results_.insert(results_.end(), {1.0 * kind, position.x, position.y, position.z, double(fields >> 11)});
-  }
+  virtual Dose compute(const Moment& moment) = 0;
 
-  void try_addition(uint32_t index) {
-    const uint64_t plots = detail::Plots{world_.additions[index].box, world_.plot_side}.count();
-    for (uint64_t plot = 0; plot < plots && results_.size() < most_samples; plot += stride_for(plots)) {
-      attempt(results_, [&] {
-        const ModelCall call(model_, 1, plot);
-        model_.rules->add_agents(world_, index, 0, 0, plot, *this);
-      });
+  Moment moment_;
+  uint64_t work_ = 0;
+};
+
+class CourseOfAdditions final : public Course, detail::Nursery {
+ public:
+  CourseOfAdditions(const Moment& moment, const Model& model, Seed seed)
+      : Course(moment), model_(model), seed_(seed) {}
+
+ private:
+  Dose compute(const Moment& moment) override {
+    for (const detail::Addition& addition : model_.world.additions) {
+      if (moment.fires(addition.trigger) &&
+          !afford(detail::Plots{addition.box, model_.world.plot_side}.count()))
+        return {Dose::Is::unknown};
     }
+    dose_ = {};
+    add_agents(model_, seed_, moment, {model_.domain.box()}, *this);
+    return dose_;
   }
 
-  void try_change(const detail::GridChange& change) {
-    const GridRule rule = grid_rule(world_, change.grid);
-    for_each_sample(voxels_changed(world_, change), [&](Voxel voxel) {
-      for (const double value : {0.0, 1.0, 1e9}) {
-        attempt(results_,
-                [&] { results_.push_back(changed_value(world_, change, 0, value, rule.centre(voxel))); });
-        is_nothing_ &= results_.back() == value;
-      }
-    });
-  }
-
-  void try_hold(const detail::Hold& hold) {
-    const std::vector<SubstanceRule> rules = substance_rules(world_);
-    const SubstanceRule& rule = *substance_of(rules, hold.grid);
-    for_each_sample({{}, rule.grid.voxels}, [&](Voxel voxel) {
-      attempt(results_, [&] {
-        if (!rule.fixed(voxel)) return;
-        for (const uint64_t steps : {0, 1, 30}) results_.push_back(rule.held(voxel, {&hold, 0, steps}));
-      });
-    });
+  void add(uint32_t kind, Id /*id*/, Vec3 position, const void* record) override {
+    if (!afford(1)) throw ModelFailure("too many agents to compare");
+    dose_.add({1.0 * kind, position.x, position.y, position.z},
+              checksum({static_cast<const std::byte*>(record), model_.world.kinds[kind].bytes}));
   }
 
   const Model& model_;
-  const World& world_;
-  std::vector<double> results_;
-  bool is_nothing_ = true;
+  Seed seed_;
+  Dose dose_;
 };
 
-/// The values that a run gives some fixed voxels of a substance, in some advances from `moment` until `end`.
-std::vector<double> levels_of(const World& world, const std::string& substance, Moment moment, uint64_t end,
-                              bool has_holds = true) {
-  constexpr uint64_t most_voxels = 16;
-  std::vector<double> levels;
-  moment.met_in.resize(world.conditions.size(), Trigger::never);
-  for (const SubstanceRule& rule : substance_rules(world)) {
-    if (rule.settings->name != substance) continue;
-    std::vector<Voxel> fixed;
-    for_each_sample({{}, rule.grid.voxels}, [&](Voxel voxel) {
-      if (rule.fixed(voxel)) fixed.push_back(voxel);
-    });
-    const uint64_t every = rule.handle.every, stride = stride_for((end - moment.step) / every * most_voxels);
-    for (moment.step = round_up(moment.step, every); moment.step < end; moment.step += stride * every) {
-      attempt(levels, [&] {
-        const Holding holding = has_holds ? rule.holding(world, moment) : Holding{};
-        for (size_t i = 0; i < fixed.size(); i += fixed.size() / most_voxels | 1)
-          levels.push_back(holding.hold ? rule.held(fixed[i], holding) : rule.fixed(fixed[i]).value_or(0));
-      });
-    }
-  }
-  return levels;
-}
-
-class Comparison {
+/// What a change does depends on the values that the grid had then, and those are gone.
+class CourseOfChanges final : public Course {
  public:
-  explicit Comparison(const BranchPoint& branch)
-      : branch_(branch),
-        own_(treatments_of(branch.model.world)),
-        origins_(treatments_of(branch.origin)),
-        met_in_(Feedback(branch.model.world, branch.step, branch.globals).next_moment().met_in) {
-    met_in_.resize(std::max(met_in_.size(), branch.origin.conditions.size()), Trigger::never);
-  }
+  CourseOfChanges(const Moment& moment, const World& world, uint32_t grid)
+      : Course(moment), world_(world), grid_(grid) {}
 
-  /// One by which the branch would already have given something that the origin has not given. A hold that
-  /// has been in force since step 0 is a setting of the world, and no dose.
-  const Treatment* missed_dose() {
-    for (const Treatment& ours : own_) {
-      const std::optional<uint64_t> fired = last_firing(ours.trigger, branch_.step);
-      if (!fired || !differs_before(ours, branch_.step)) continue;
-      const auto levels = [&](bool has_holds) {
-        return levels_of(branch_.model.world, ours.substance, {.step = *fired, .met_in = met_in_},
-                         branch_.step, has_holds);
-      };
-      if (ours.type == Treatment::Type::hold ? (fired != 0 || is_over(ours)) && levels(true) != levels(false)
-                                             : !Effect(branch_.model, ours).is_nothing())
-        return &ours;
-    }
-    return nullptr;
-  }
-
-  /// One in which the branch's past would have differed from the origin's, or null.
-  const Treatment* missed() {
-    for (const Treatment& ours : own_) {
-      if (!fires_no_more(ours)) continue;
-      if (is_over(ours) ? is_new(ours) : levels_differ(ours, 0, branch_.step)) return &ours;
-    }
-    for (const Treatment& theirs : origins_) {
-      if (fires_no_more(theirs) && is_dropped(theirs)) return &theirs;
-    }
-    return nullptr;
-  }
-
-  bool differs_from_now_on() {
-    const auto differs = [&](const Treatment& treatment, bool is_ours) {
-      if (!fires_no_more(treatment)) return is_ours ? is_new(treatment) : is_dropped(treatment);
-      return treatment.type == Treatment::Type::hold &&
-             levels_differ(treatment, branch_.step, std::max(branch_.step, branch_.last_step));
+ private:
+  Dose compute(const Moment& moment) override {
+    const auto fires = [&](const detail::GridChange& change) {
+      return change.grid == grid_ && moment.fires(change.trigger);
     };
-    return std::ranges::any_of(own_, [&](const Treatment& ours) { return differs(ours, true); }) ||
-           std::ranges::any_of(origins_, [&](const Treatment& theirs) { return differs(theirs, false); });
+    return {std::ranges::any_of(world_.grid_changes, fires) ? Dose::Is::unknown : Dose::Is::none};
   }
 
-  /// The last step so far in which the trigger fired.
-  std::optional<uint64_t> last_firing(const Trigger& trigger, uint64_t before) const {
-    const std::optional<uint64_t> since = trigger.steps_since(before - 1, met_in_.data());
-    return since ? std::optional(before - 1 - *since) : std::nullopt;
-  }
+  const World& world_;
+  uint32_t grid_;
+};
 
-  std::optional<uint64_t> first_firing(Trigger trigger) const {
-    trigger.times = std::min<uint64_t>(trigger.times, 1);
-    return last_firing(trigger, Trigger::never);
+/// A hold gives a dose in each advance in which it puts a fixed voxel at another level than `fixed` does.
+class CourseOfHolds final : public Course {
+ public:
+  CourseOfHolds(const Moment& moment, const World& world, uint32_t grid)
+      : Course(moment), world_(world), rules_(substance_rules(world)), rule_(*substance_of(rules_, grid)) {}
+
+  bool is_setting(uint64_t end) override {
+    const auto is_constant_from_start = [&](const detail::Hold& hold) {
+      return hold.grid != rule_.handle.index ||
+             (hold.is_constant && hold.trigger.times == 1 && hold.trigger.condition == detail::unlisted &&
+              hold.trigger.delay == 0);
+    };
+    if (std::ranges::all_of(world_.holds, is_constant_from_start)) return true;
+    const Dose first = dose_in(0);
+    for (uint64_t step = 0; step < end; step += rule_.handle.every) {
+      if (!dose_in(step).is_surely(first)) return false;
+    }
+    return true;
   }
 
  private:
-  bool fires_no_more(const Treatment& treatment) const {
-    return last_firing(treatment.trigger, Trigger::never).value_or(Trigger::never) < branch_.step;
+  struct Fixed {
+    Voxel voxel;
+    double level = 0;
+  };
+
+  Dose compute(const Moment& moment) override {
+    const Holding holding = rule_.handle.advances_in(moment.step) ? rule_.holding(world_, moment) : Holding{};
+    Dose dose;
+    if (holding.hold == nullptr) return dose;
+    const bool knows_voxels = find_fixed_voxels();
+    if (holding.hold->is_constant) {
+      if (const double level = rule_.held({}, holding); level != only_level_) dose.add({level});
+      return dose;
+    }
+    if (!knows_voxels || !afford(fixed_->size())) return {Dose::Is::unknown};
+    for (const auto& [voxel, usual] : *fixed_) {
+      if (const double level = rule_.held(voxel, holding); level != usual)
+        dose.add({level, 1.0 * voxel[0], 1.0 * voxel[1], 1.0 * voxel[2]}, 1);
+    }
+    return dose;
   }
 
-  /// A hold lasts until another of its substance begins.
-  bool is_over(const Treatment& treatment) const {
-    const auto replaces = [&](const Treatment& other) {
-      return other.name == treatment.name &&
-             last_firing(other.trigger, branch_.step + 1) > last_firing(treatment.trigger, branch_.step);
-    };
-    return fires_no_more(treatment) &&
-           (treatment.type != Treatment::Type::hold || std::ranges::any_of(own_, replaces));
-  }
-
-  bool is_new(const Treatment& treatment) {
-    // What an edited function gave is not known. To branch one step too late is the likely mistake.
-    if (branch_.is_source_edited && is_over(treatment) &&
-        last_firing(treatment.trigger, branch_.step) == branch_.step - 1)
-      return true;
-    return differs_before(treatment, end_of_comparison(treatment));
-  }
-
-  /// In its effect, or in the steps before `end` in which it fires.
-  bool differs_before(const Treatment& treatment, uint64_t end) {
-    const auto matches = [&](const Treatment& other) { return is_scheduled_alike(treatment, other, end); };
-    if (std::ranges::none_of(origins_, matches)) return true;
-    if (!branch_.load_control) return false;
-    const Effect effect(branch_.model, treatment);
-    return std::ranges::none_of(treatments_of(control().world), [&](const Treatment& other) {
-      return matches(other) && Effect(control(), other) == effect;
+  bool find_fixed_voxels() {
+    const VoxelRange all{{}, rule_.grid.voxels};
+    if (fixed_ || !afford(all.count())) return fixed_.has_value();
+    std::vector<Fixed> found;
+    for_each_voxel(all, [&](Voxel voxel) {
+      if (const std::optional<double> level = rule_.fixed(voxel)) found.push_back({voxel, *level});
     });
+    if (!found.empty() && std::ranges::count(found, found[0].level, &Fixed::level) == std::ssize(found))
+      only_level_ = found[0].level;
+    fixed_ = std::move(found);
+    return true;
   }
 
-  /// Only by a parameter. Another source need not repeat what led to its first state.
-  bool is_dropped(const Treatment& theirs) const {
-    return !branch_.is_source_edited && std::ranges::none_of(own_, [&](const Treatment& ours) {
-      return is_scheduled_alike(ours, theirs, end_of_comparison(ours));
-    });
+  const World& world_;
+  std::vector<SubstanceRule> rules_;
+  const SubstanceRule& rule_;
+  std::optional<std::vector<Fixed>> fixed_;
+  std::optional<double> only_level_;  ///< if all fixed voxels have the same
+};
+
+/// All of an arm's courses, by the words that name them to the user.
+class Regimen {
+ public:
+  Regimen() = default;
+  Regimen(const Arm& arm, const BranchPoint& point) {
+    const World& world = arm.model->world;
+    const Moment moment = Feedback(world, point.step, arm.globals).next_moment();
+    if (!world.additions.empty()) list<CourseOfAdditions>("world.add_agents", moment, *arm.model, point.seed);
+    for (const detail::GridChange& change : world.grid_changes) {
+      list<CourseOfChanges>(fmt::format("world.change_grid of '{}'", world.grids[change.grid].name), moment,
+                            world, change.grid);
+    }
+    for (const detail::Hold& hold : world.holds)
+      list<CourseOfHolds>(fmt::format("world.hold of '{}'", world.grids[hold.grid].name), moment, world,
+                          hold.grid);
   }
 
-  /// Those of the hold's substance, in the steps from `first` until `end`. False if the origin's are unknown.
-  bool levels_differ(const Treatment& hold, uint64_t first, uint64_t end) {
-    const bool had_holds = std::ranges::count(origins_, hold.name, &Treatment::name) != 0;
-    if (had_holds && !branch_.load_control) return false;
-    const Moment moment{.step = first, .met_in = met_in_};
-    const World& world = branch_.model.world;
-    return levels_of(world, hold.substance, moment, end) !=
-           levels_of(branch_.load_control ? control().world : world, hold.substance, moment, end, had_holds);
+  void add_names_to(std::set<std::string>& names) const {
+    for (const auto& [name, course] : courses_) names.insert(name);
+  }
+  Dose dose_in(const std::string& name, uint64_t step) {
+    return courses_.contains(name) ? courses_[name]->dose_in(step) : Dose{};
+  }
+  bool is_setting(const std::string& name, uint64_t end) {
+    return !courses_.contains(name) || courses_[name]->is_setting(end);
+  }
+  /// In the steps from `first` until `end`.
+  bool gives_nothing(const std::string& name, uint64_t first, uint64_t end) {
+    for (uint64_t step = first; step < end && courses_.contains(name); ++step) {
+      if (dose_in(name, step).is != Dose::Is::none) return false;
+    }
+    return true;
   }
 
-  /// If ours fires no more, only the past counts: a branch may cut a course of doses short.
-  uint64_t end_of_comparison(const Treatment& ours) const {
-    return fires_no_more(ours) ? branch_.step : Trigger::never;
+ private:
+  template <class Type>
+  void list(const std::string& name, const auto&... arguments) {
+    if (!courses_.contains(name)) courses_[name] = std::make_unique<Type>(arguments...);
   }
 
-  bool is_scheduled_alike(const Treatment& ours, const Treatment& other, uint64_t end) const {
-    const Trigger &a = ours.trigger, &b = other.trigger;
-    if (ours.name != other.name || ours.box != other.box || a.delay != b.delay ||
-        (a.condition == detail::unlisted) != (b.condition == detail::unlisted))
-      return false;
-    Trigger theirs = b;
-    theirs.condition = a.condition;  // another source may number its conditions differently
-    const std::optional<uint64_t> last = last_firing(a, end);
-    return last == last_firing(theirs, end) && (a.period == b.period || last <= first_firing(a));
-  }
-
-  const Model& control() {
-    if (!control_) control_ = branch_.load_control();
-    return *control_;
-  }
-
-  const BranchPoint& branch_;
-  std::vector<Treatment> own_, origins_;
-  std::vector<uint64_t> met_in_;
-  ModelPtr control_;
+  std::map<std::string, std::unique_ptr<Course>> courses_;
 };
 
 }  // namespace
 
-void refuse_past_treatment(const BranchPoint& branch) {
-  if (branch.step == 0) return;
-  const auto refuse = [&](const std::string& name, uint64_t step) {
-    throw BadInput(fmt::format(
-        "this branch would not get its treatment in full: {0} acts when self.step() is {1}, and the branch "
-        "starts at "
-        "step {2}. Branch from step {1} or earlier with --from-step, or give the treatment later. If the "
-        "branch is meant to differ only from its first step on, give --past-treatments",
-        name, step, branch.step));
+void refuse_missed_dose(const std::string& giver, uint64_t step, uint64_t first_step, bool is_certain) {
+  throw BadInput(fmt::format(
+      "{3}: {0} acts when self.step() is {1}, and the branch starts at step {2}. Branch from step {1} or "
+      "earlier with --from-step, or give the treatment later. If the branch is meant to differ only from its "
+      "first step on, give --past-treatments",
+      giver, step, first_step,
+      is_certain ? "this branch would not get its treatment in full"
+                 : "halo cannot rule out that this branch would not get its treatment in full"));
+}
+
+void refuse_past_treatment(const Arm& branch, const std::optional<Arm>& origin, const BranchPoint& point) {
+  constexpr uint64_t most_steps_to_next_dose = 1 << 20;
+  Regimen ours(branch, point), theirs = origin ? Regimen(*origin, point) : Regimen();
+  // Other code need not repeat what led to its first state, so only its own courses count.
+  std::set<std::string> names;
+  ours.add_names_to(names), theirs.add_names_to(names);
+  const uint64_t end = std::max(point.step + 1, point.last_step);
+  const auto may_differ = [&](const std::string& name) {
+    if (ours.is_setting(name, end) && theirs.is_setting(name, end)) return true;
+    // A branch may stop a course that is under way.
+    return ours.gives_nothing(name, 0, point.step) &&
+           !theirs.gives_nothing(name, point.step, std::min(end, point.step + most_steps_to_next_dose));
   };
-  Comparison comparison(branch);
-  const Treatment* const dose = comparison.missed_dose();
-  const Treatment* const missed = dose != nullptr ? dose : comparison.missed();
-  if (dose != nullptr || (missed != nullptr && !comparison.differs_from_now_on()))
-    refuse(missed->name, comparison.first_firing(missed->trigger).value_or(0));
-  if (const auto step = branch.try_rules ? branch.try_rules() : std::nullopt) refuse("a rule", *step);
+  for (uint64_t step = 0; step < point.step && !names.empty(); ++step) {
+    std::erase_if(names, [&](const std::string& name) {
+      const Dose own = ours.dose_in(name, step), other = theirs.dose_in(name, step);
+      if (own.is_surely(other)) return false;
+      if (may_differ(name)) return true;
+      refuse_missed_dose(name, step, point.step,
+                         origin && own.is != Dose::Is::unknown && other.is != Dose::Is::unknown);
+    });
+  }
 }
 
 }  // namespace halo::cli

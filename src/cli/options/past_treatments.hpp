@@ -1,31 +1,36 @@
 // Finds a branch that starts too late for its treatment, or for a part of it. A treatment is a call of
 // add_agents, change_grid or hold; past_rules.hpp looks for those that rules give.
-// See journal/past-treatments.md.
+//
+// A branch passes only if each dose before its first step is known to be its origin's. So a dose is computed
+// whole, or else counts as unknown. See journal/past-treatments.md.
 #pragma once
 
-#include <functional>
 #include <optional>
-#include <span>
+#include <string>
+#include <vector>
 
 #include "agents/chunk.hpp"
 #include "agents/model.hpp"
+#include "agents/seed.hpp"
 
 namespace halo::cli {
 
-struct BranchPoint {
-  const Model& model;
-  const World& origin;  ///< as it was stored, so without functions
-  /// Loads the branch's code with the origin's parameters. Empty if those are the branch's own.
-  std::function<ModelPtr()> load_control;
-  /// As step_missed_by_rules. Empty if the rules cannot be tried.
-  std::function<std::optional<uint64_t>()> try_rules;
-  bool is_source_edited = false;
-  uint64_t step = 0, last_step = 0;
-  std::span<const GlobalValue> globals;  ///< of its first state
+struct Arm {
+  ModelPtr model;
+  std::vector<GlobalValue> globals;  ///< of the branch's first state, as this model numbers them
 };
 
-/// Throws BadInput if the branch would have given a dose before its first step that the origin has not, or
-/// if their treatments differ only before that step.
-void refuse_past_treatment(const BranchPoint& branch);
+struct BranchPoint {
+  Seed seed;  ///< the origin's
+  uint64_t step = 0, last_step = 0;
+};
+
+/// Throws BadInput unless the branch's past would have had the origin's doses. `origin` is the branch's code
+/// with the origin's parameters, or nothing if the origin may have had other code.
+void refuse_past_treatment(const Arm& branch, const std::optional<Arm>& origin, const BranchPoint& point);
+
+/// Throws BadInput. `giver` acts in `step`, before the branch's `first_step`.
+[[noreturn]] void refuse_missed_dose(const std::string& giver, uint64_t step, uint64_t first_step,
+                                     bool is_certain = true);
 
 }  // namespace halo::cli

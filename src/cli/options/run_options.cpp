@@ -21,6 +21,7 @@
 #include "model/rebuild.hpp"
 #include "output/import/import.hpp"
 #include "output/observables.hpp"
+#include "output/tables/provenance.hpp"
 
 namespace halo::cli {
 namespace {
@@ -128,28 +129,24 @@ void start_from(Import import, uint64_t step, const SavedRun* origin, Submission
 void check_treatments(const Submission& branch, SavedRun& origin, const std::optional<BuiltModel>& built,
                       const Manifest& state, const Import& import) {
   const Settings settings = settings_of(origin.definition());
-  const bool is_source_edited = built && !differences_in_model(origin, *built).empty();
-  if (!is_source_edited && settings == settings_of(branch.definition)) return;
+  const bool has_same_code = !built || differences_in_model(origin, *built) == std::vector<std::string>();
+  if (state.id.step == 0 || (has_same_code && settings == settings_of(branch.definition))) return;
   // A copy, so that a trial is never the first caller of a static of the model that runs.
-  const ModelPtr model = load_model(branch.plugin, settings_of(branch.definition));
-  BranchPoint point{.model = *model,
-                    .origin = origin.model()->world,
-                    .is_source_edited = is_source_edited,
-                    .step = state.id.step,
-                    .last_step = branch.definition.steps(),
-                    .globals = import.globals};
-  if (settings != settings_of(branch.definition))
-    point.load_control = [&] {
-      return load_model(branch.plugin, settings, datasets_in(origin.stored_model()));
-    };
-  // The rules of a model that calls outside might write to a file.
-  if (point.load_control && !point.is_source_edited && !declares_outside_calls(branch.plugin)) {
-    point.try_rules = [&] {
-      return step_missed_by_rules(model, point.load_control(), origin, state, import.globals,
-                                  point.last_step);
-    };
+  const Arm own{load_model(branch.plugin, settings_of(branch.definition)), import.globals};
+  std::optional<Arm> control;
+  if (has_same_code) {
+    const ModelPtr model = load_model(branch.plugin, settings, datasets_in(origin.stored_model()));
+    control = Arm{model, Provenance::of(origin, state).globals_in(model->world)};
   }
-  refuse_past_treatment(point);
+  const BranchPoint point{.seed = {origin.definition().seed(), origin.definition().salt()},
+                          .step = state.id.step,
+                          .last_step = branch.definition.steps()};
+  refuse_past_treatment(own, control, point);
+  // The rules of a model that calls outside might write to a file.
+  if (!control || declares_outside_calls(branch.plugin)) return;
+  if (const auto step =
+          step_missed_by_rules(own.model, control->model, origin, state, import.globals, point.last_step))
+    refuse_missed_dose("a rule", *step, point.step);
 }
 
 /// Stores the origin's times and observables with the branch. A branch is worth more than observables, so it
