@@ -13,7 +13,7 @@ from release_data import Stored, needs_x86, verified
 pytestmark = [needs_x86, needs_root]
 
 
-@pytest.fixture(params=RELEASES)
+@pytest.fixture(params=[*RELEASES, "3a395005"])
 def stored(request, tmp_path):
     return Stored(request.param, tmp_path / "stored")
 
