@@ -1,0 +1,32 @@
+"""The first file of recorded rows goes missing from a periodic archive; the job's later archives lack those
+rows too, though the nodes have them, and it ends with 0 and deletes the nodes' copies.
+
+Class: lost data
+Promise: P97, P84 (an archive is whole or absent), P78
+"""
+
+import os
+from pathlib import Path
+
+from _jobs import CONTROL, ENDLESS, JUMPERS, halo, latest, main, start_job, table, wait_for
+
+
+def case():
+    frames = "--frames=every=10,sample=0.05"
+    job = start_job(*JUMPERS, ENDLESS, frames, "--save-every=20", "--archive-every=1000")
+    wait_for("a save after an archive", lambda: "Archived step" in job.errors and job.told() > latest())
+    if not CONTROL:
+        min(Path("results/latest").glob("vault/*/r*.piece")).unlink()
+    job.signal().finish(None)
+    halo("reference", *JUMPERS, f"--steps={latest()}", frames, "--record-to=reference")
+    if table("results/latest", "frames") == table("reference", "frames"):
+        return "ok: the last archive has all rows"
+    if job.code != 0 and os.listdir("scratch"):
+        return "ok: the job has failed, and left the nodes' data"
+    return (
+        f"BUG: the job ended with {job.code} and deleted the nodes' sound copies; the frames of its "
+        f"last archive cannot be read"
+    )
+
+
+main(case)
