@@ -189,7 +189,9 @@ def test_full_disks_move_copies_or_delay_the_save(make_cluster, full):
     cluster = make_cluster(3)
     small = cluster.nodes[:full]
     for node in small:
-        on(node, f"mkdir {node.data} && mount -t tmpfs -o size=400m small {node.data}")
+        image = f"{node.data}.ext4"
+        on(node, f"truncate -s 400m {image} && mkfs.ext4 -q -m 0 {image}")
+        on(node, f"mkdir {node.data} && mount -o loop {image} {node.data} && rm {image}")
     cluster.begin()
     for node in small:
         on(node, f"cat /dev/zero > {node.data}/filler")

@@ -119,7 +119,7 @@ def test_where_only_some_machines_have_a_disk_each_shard_is_on_one(make_cluster,
     for node in cluster.nodes:
         node.start()
     outcome = cluster.ask("submit", *SMALL.arguments(), "--nodes=4", "--watch", "--json")
-    assert places(outcome.events("saved")) == {(2, 2, "disk", True)}
+    assert places(outcome.events("saved")) == {(1, 1, "disk", True)}
     on_disk = {shard.name for shard in cluster.nodes[0].shards(10)}
     assert on_disk == {shard.name for node in cluster.nodes for shard in node.shards(10)}
     assert json.dumps(cluster.status()["nodes"]).count("STORAGE_MEMORY") == 3

@@ -1,0 +1,170 @@
+// Clusters whose nodes have their data on disks, in memory and on shared storage. What clients are told is
+// held against the drives themselves.
+#include "cluster/metadata.hpp"
+#include "small_cluster.hpp"
+
+namespace halo {
+namespace {
+
+using enum Medium;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class MixedStorage : public testing::Test {
+ protected:
+  void begin(const std::vector<Medium>& media) {
+    cluster.emplace(media.size());
+    for (const Medium medium : media) cluster->machine(nodes++).faults.medium = medium;
+  }
+
+  void add_disk() {
+    cluster->add_node().faults.medium = disk;
+    ++nodes;
+  }
+
+  /// The fewest places that outlive a power cut, of any file of the step. 0 if it has no file.
+  size_t durable_places_of(uint64_t step) {
+    std::map<std::string, std::set<size_t>> places;
+    for (size_t node = 0; node < nodes; ++node) {
+      sim::Machine& machine = cluster->machine(node);
+      for (const auto& [name, bytes] : machine.drive().durable()) {
+        const std::optional<SaveId> id = id_in_name(name);
+        if (!id || id->step != step || id->is_recording) continue;
+        places[name];
+        if (machine.faults.medium != memory)
+          places[name].insert(machine.faults.medium == shared ? nodes : node);
+      }
+    }
+    size_t fewest = places.empty() ? 0 : nodes;
+    for (const auto& [name, of_file] : places) fewest = std::min(fewest, of_file.size());
+    return fewest;
+  }
+
+  void refuse_shards(size_t node) {
+    cluster->machine(node).faults.disk_fails = [](const std::string& path) {
+      return !path.starts_with("entries");
+    };
+  }
+
+  RunMetadata catalogue() {
+    return cluster->ask<RunCatalogue>([](Client& client, auto done) { client.catalogue(0, done); }).value.run;
+  }
+
+  std::optional<SmallCluster> cluster;
+  size_t nodes = 0;
+};
+
+struct Mixture {
+  std::vector<Medium> media;
+  uint32_t machines;
+  Storage storage;
+};
+void PrintTo(const Mixture& mixture, std::ostream* out) {
+  for (const Medium medium : mixture.media) *out << "dms"[static_cast<int>(medium)];
+}
+
+class Mixtures : public MixedStorage, public testing::WithParamInterface<Mixture> {};
+INSTANTIATE_TEST_SUITE_P(Of, Mixtures,
+                         testing::Values(Mixture{{disk, disk, disk, memory}, 2, STORAGE_DISK},
+                                         Mixture{{memory, memory, disk, disk}, 2, STORAGE_DISK},
+                                         Mixture{{memory, disk, memory}, 1, STORAGE_DISK},
+                                         Mixture{{disk, disk, disk, shared, shared}, 2, STORAGE_DISK},
+                                         Mixture{{shared, shared, disk}, 2, STORAGE_DISK},
+                                         Mixture{{shared, memory, memory}, 1, STORAGE_SHARED},
+                                         Mixture{{shared, shared, shared}, 1, STORAGE_SHARED},
+                                         Mixture{{memory, memory, memory}, 2, STORAGE_MEMORY}));
+
+TEST_P(Mixtures, AStepIsAsSafeAsItCanBeAndNoSaferThanIsSaid) {
+  begin(GetParam().media);
+  const Transcript& told = cluster->run_until_saved(gossips(60), 10);
+  for (size_t saves = 1; saves <= 5; ++saves) {
+    cluster->await([&] { return told.saved.size() >= saves; });
+    const SavedStep& saved = told.saved.back();
+    EXPECT_EQ(saved.machines(), GetParam().machines);
+    EXPECT_EQ(saved.storage(), GetParam().storage);
+    EXPECT_EQ(durable_places_of(saved.step()), saved.storage() == STORAGE_MEMORY ? 0 : saved.machines());
+  }
+  cluster->expect_right_ending(told);
+  EXPECT_EQ(told.ending->machines(), GetParam().machines);
+  EXPECT_THAT(told.ending->kept_steps(), ElementsAre(60));
+}
+
+TEST_F(MixedStorage, EachSaferStepStaysUntilALaterOneIsAsSafe) {
+  begin({disk, disk, memory, memory});
+  const Transcript& told = cluster->run_until_saved(gossips(100'000), 20);
+  const auto last_on = [&](uint32_t disks) {
+    return std::find_if(told.saved.rbegin(), told.saved.rend(),
+                        [&](const SavedStep& saved) {
+                          return saved.storage() == STORAGE_DISK && saved.machines() == disks;
+                        })
+        ->step();
+  };
+  const auto await_saves = [&] {
+    cluster->await([&, saves = told.saved.size()] { return told.saved.size() >= saves + 8; });
+  };
+  for (const size_t node : {0, 1}) {
+    refuse_shards(node);
+    await_saves();
+  }
+  ASSERT_EQ(told.saved.back().storage(), STORAGE_MEMORY);
+  const uint64_t on_two = last_on(2), on_one = last_on(1);
+  EXPECT_EQ(durable_places_of(on_two), 2);
+  EXPECT_EQ(durable_places_of(on_one), 1);
+
+  for (const size_t node : {0, 1}) cluster->machine(node).faults.disk_fails = nullptr;
+  await_saves();
+  cluster->world.run_for(3s);
+  EXPECT_EQ(cluster->status().runs(0).kept_steps_size(), 1);
+  EXPECT_EQ(durable_places_of(on_two) + durable_places_of(on_one), 0);
+}
+
+TEST_F(MixedStorage, RowsOnADiskAreNotReplacedByTheSameInMemory) {
+  begin({disk, memory, memory});
+  RunDefinition definition = gossips(100'000);
+  definition.mutable_recording()->mutable_lineage();
+  const Transcript& told = cluster->run_until_saved(definition, 10);
+  refuse_shards(0);
+  cluster->await([&] { return told.saved.size() >= 5; });
+  const SaveId first = segments_of(catalogue()).front();
+  EXPECT_TRUE(std::ranges::any_of(cluster->machine(0).drive().durable(), [&](const auto& file) {
+    return id_in_name(file.first) == first && is_manifest(file.first);
+  }));
+}
+
+TEST_F(MixedStorage, AStepInMemoryIsCopiedToDisksThatJoin) {
+  begin({memory, memory, memory});
+  cluster->expect_right_ending(cluster->run_until_saved(gossips(20), 20));
+  for (const size_t disks : {1, 2}) {
+    add_disk();
+    cluster->world.run_for(20s);
+    EXPECT_EQ(durable_places_of(20), disks);
+    EXPECT_EQ(cluster->status().runs(0).machines(), disks);
+  }
+}
+
+TEST_F(MixedStorage, ADrainDoesNotTradeADiskForMemory) {
+  begin({memory, memory, disk, disk});
+  cluster->expect_right_ending(cluster->run_until_saved(gossips(20), 20));
+  bool is_drained = false;
+  cluster->client().drain("m3:1", [&](const auto& answer) { is_drained = !answer.refusal; });
+  cluster->world.run_for(1min);
+  EXPECT_FALSE(is_drained);
+  EXPECT_THAT(cluster->reasons_to_wait, Contains(HasSubstr("too few of the other nodes have a disk")));
+  add_disk();
+  cluster->await([&] { return is_drained; });
+  cluster->machine(3).cut_power();
+  cluster->machine(3).drive().restore({});
+  EXPECT_EQ(durable_places_of(20), 2);
+}
+
+TEST_F(MixedStorage, DisksThatRefuseShardsDoNotKeepARunFromMemory) {
+  begin({disk, disk, disk, memory, memory});
+  const Transcript& told = cluster->run_until_saved(gossips(200), 20);
+  for (const size_t node : {0, 1, 2}) refuse_shards(node);
+  cluster->expect_right_ending(told);
+  EXPECT_LE(told.rollbacks.size(), 1);
+}
+
+}  // namespace
+}  // namespace halo
