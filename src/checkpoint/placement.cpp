@@ -4,7 +4,9 @@
 #include <numeric>
 #include <set>
 #include <string_view>
+#include <tuple>
 #include <unordered_map>
+#include <utility>
 
 #include "base/checksum.hpp"
 
@@ -31,6 +33,12 @@ const Replica* place_apart(const Replica& first, std::vector<const Replica*> pla
   const auto is_partner = [&](const Replica* place) { return partners.contains(unit(*place)); };
   if (!std::ranges::all_of(places, is_partner)) std::erase_if(places, is_partner);
   return places[turn % std::min(spread, places.size())];
+}
+
+CopyCounter counter_of(const std::vector<const Replica*>& holders) {
+  CopyCounter counter;
+  for (const Replica* holder : holders) counter.add(checksum(view_of(holder->machine)), holder->medium);
+  return counter;
 }
 
 }  // namespace
@@ -92,29 +100,68 @@ std::vector<uint32_t> last_resorts_in(const Replicas& replicas) {
   return places;
 }
 
-CopyCount least_of(const CopyCount& one, const CopyCount& other) {
-  const bool other_is_worse = one.medium == Medium::disk || other.medium == Medium::memory;
-  return {std::min(one.copies, other.copies), std::min(one.machines, other.machines),
-          std::min(one.most_places, other.most_places), other_is_worse ? other.medium : one.medium};
+Medium CopyCount::medium() const {
+  if (copies != 0 && durable_places == 0) return Medium::memory;
+  return is_on_shared_storage && durable_places == 1 ? Medium::shared : Medium::disk;
 }
 
-void CopyCounter::add(uint64_t machine, Medium medium) {
-  machines_.emplace_back(machine, medium == Medium::shared);
-  has_disk_ |= medium == Medium::disk;
-  has_shared_ |= medium == Medium::shared;
+CopyCount least_of(const CopyCount& one, const CopyCount& other) {
+  return {std::min(one.copies, other.copies), std::min(one.machines, other.machines),
+          std::min(one.durable_copies, other.durable_copies),
+          std::min(one.durable_places, other.durable_places),
+          one.is_on_shared_storage && other.is_on_shared_storage};
 }
+
+void CopyCounter::add(uint64_t machine, Medium medium) { copies_.emplace_back(machine, medium); }
 
 CopyCount CopyCounter::count() {
-  const Medium without_disk = has_shared_ ? Medium::shared : Medium::memory;
-  CopyCount count{static_cast<uint32_t>(machines_.size()), 0, has_shared_ ? 1U : 0U,
-                  has_disk_ || machines_.empty() ? Medium::disk : without_disk};
-  std::sort(machines_.begin(), machines_.end());
-  for (size_t copy = 0; copy < machines_.size(); ++copy) {
-    if (copy != 0 && machines_[copy].first == machines_[copy - 1].first) continue;
-    ++count.machines;
-    if (!machines_[copy].second) ++count.most_places;
+  CopyCount count{static_cast<uint32_t>(copies_.size()), 0, 0, 0, false};
+  std::sort(copies_.begin(), copies_.end());
+  for (size_t copy = 0; copy < copies_.size(); ++copy) {
+    const auto [machine, medium] = copies_[copy];
+    if (copy == 0 || machine != copies_[copy - 1].first) ++count.machines;
+    if (medium == Medium::memory) continue;
+    ++count.durable_copies;
+    const bool is_new_place = medium == Medium::shared ? !std::exchange(count.is_on_shared_storage, true)
+                                                       : copy == 0 || copies_[copy] != copies_[copy - 1];
+    if (is_new_place) ++count.durable_places;
   }
   return count;
+}
+
+std::vector<const Replica*> holders_of(const Shard& shard, const Replicas& replicas) {
+  std::vector<const Replica*> holders;
+  for (const std::string& name : shard.replicas) {
+    const Replica* replica = find_replica(replicas, name);
+    if (replica != nullptr && !replica->leaving) holders.push_back(replica);
+  }
+  return holders;
+}
+
+CopyCount count_of(const std::vector<const Replica*>& holders) { return counter_of(holders).count(); }
+
+CopyCount room_on(const Replicas& replicas) {
+  std::vector<const Replica*> staying;
+  for (const Replica& replica : replicas) {
+    if (!replica.leaving) staying.push_back(&replica);
+  }
+  return count_of(staying);
+}
+
+bool adds_durable_place(const Replica& replica, const std::vector<const Replica*>& present) {
+  CopyCounter counter = counter_of(present);
+  const uint32_t before = counter.count().durable_places;
+  counter.add(checksum(view_of(replica.machine)), replica.medium);
+  return counter.count().durable_places > before;
+}
+
+bool fills_lack(const Replica& replica, const std::vector<const Replica*>& present,
+                const Redundancy& wanted) {
+  if (gain_of(replica, present) < (wanted.share_machines ? Gain::node : Gain::machine)) return false;
+  if (present.size() < wanted.copies) return true;
+  const CopyCount count = count_of(present);
+  return !count.meets(wanted) ||
+         (count.durable_places < wanted.copies && adds_durable_place(replica, present));
 }
 
 CopyCount count_copies(const std::vector<Shard>& shards, const Replicas& replicas) {
@@ -166,35 +213,28 @@ std::vector<uint32_t> place_by_room(const std::vector<uint64_t>& part_bytes, con
 
 const Replica* place_copy(const Shard& shard, const Replicas& replicas, const Redundancy& wanted,
                           uint32_t turn, const std::vector<std::string>& refused) {
-  std::vector<const Replica*> present;
-  for (const std::string& name : shard.replicas) {
-    const Replica* replica = find_replica(replicas, name);
-    if (replica != nullptr && !replica->leaving) present.push_back(replica);
-  }
-
-  // A copy in memory does not outlive a power cut, so it is made only where no other can be.
-  const auto is_in_memory = [](const Replica& replica) { return replica.medium == Medium::memory; };
-  const bool has_only_memory = std::ranges::all_of(replicas, is_in_memory);
-  const auto is_last_resort = [&](const Replica* replica) {
-    return replica->last_resort || (is_in_memory(*replica) && !has_only_memory);
-  };
+  const std::vector<const Replica*> present = holders_of(shard, replicas);
+  if (count_of(present).safety(wanted) == wanted.copies) return nullptr;
 
   // The best places, in the order of the list, going round from the shard's first replica.
   const size_t home = present.empty() ? 0 : present.front() - replicas.data();
-  Gain best = wanted.share_machines ? Gain::node : Gain::machine;
+  std::tuple<bool, bool, bool, Gain> most_worth;
   std::vector<const Replica*> places;
   for (size_t offset = 0; offset < replicas.size(); ++offset) {
     const Replica& replica = replicas[(home + offset) % replicas.size()];
-    if (replica.leaving || replica.free_bytes < shard.bytes || has(refused, replica.name)) continue;
-    // Another rack is not worth a last resort, but another machine is.
-    const Gain gain =
-        std::min(gain_of(replica, present), is_last_resort(&replica) ? Gain::machine : Gain::rack);
-    if (gain > best) places.clear();
-    best = std::max(best, gain);
-    if (gain == best) places.push_back(&replica);
+    if (replica.leaving || replica.free_bytes < shard.bytes || has(refused, replica.name) ||
+        !fills_lack(replica, present, wanted))
+      continue;
+    // Only another machine is worth a last resort. That may refuse the copy, so it is asked after memory.
+    const Gain gain = std::min(gain_of(replica, present), replica.last_resort ? Gain::machine : Gain::rack);
+    const std::tuple worth(gain >= Gain::machine, !replica.last_resort, adds_durable_place(replica, present),
+                           gain);
+    if (worth > most_worth) places.clear();
+    most_worth = std::max(most_worth, worth);
+    if (worth == most_worth) places.push_back(&replica);
   }
   if (places.empty()) return nullptr;
-  if (!std::ranges::all_of(places, is_last_resort)) std::erase_if(places, is_last_resort);
+  const Gain best = std::get<Gain>(most_worth);
 
   // Neighbours in one rack or machine all find the same places first, so each starts one further on.
   size_t rank = 0;

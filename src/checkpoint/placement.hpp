@@ -1,4 +1,6 @@
-// Where copies go: to different machines, to different racks if there are any, and evenly.
+// Where copies go: to different machines and disks, to different racks if there are any, and evenly.
+//
+// CopyCounter alone knows which copies fail together. See journal/what-fails-together.md.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
@@ -59,16 +61,25 @@ struct Redundancy {
 Redundancy irreplaceable(Redundancy usual, uint32_t machines);
 
 /// The least that any of some shards has, counting only replicas that are listed and not leaving.
-/// With no shards both are the largest number.
+/// With no shards all are the largest number.
 struct CopyCount {
   uint32_t copies = 0;
   uint32_t machines = 0;
-  uint32_t most_places = UINT32_MAX;
-  /// The best that the worst shard is on: a disk is better than shared storage, and that than memory.
-  Medium medium = Medium::disk;
+  /// The copies that outlive a power cut, and the *durable places* that they are in. The disks of one machine
+  /// are one such place, all shared storage is one, and memory is none.
+  uint32_t durable_copies = UINT32_MAX, durable_places = UINT32_MAX;
+  bool is_on_shared_storage = true;
 
-  /// The machines that users are told of: all that keep their copies on shared storage count as one.
-  uint32_t places() const { return std::min(machines, most_places); }
+  /// What users are told. Copies in memory count only if some shard has no other.
+  Medium medium() const;
+  uint32_t told_copies() const { return durable_places == 0 ? copies : std::min(copies, durable_copies); }
+  uint32_t places() const { return durable_places == 0 ? machines : std::min(machines, durable_places); }
+
+  /// Of two files, the one with more of this outlives more.
+  uint32_t safety(const Redundancy& wanted) const {
+    return std::min({machines, durable_places, wanted.copies});
+  }
+  /// Whether the shards outlive the loss of machines, as a save must. A power cut is not considered.
   bool meets(const Redundancy& wanted) const {
     return (wanted.share_machines ? copies : machines) >= wanted.copies;
   }
@@ -83,9 +94,7 @@ class CopyCounter {
   CopyCount count();
 
  private:
-  /// Of each copy, with whether it is on shared storage.
-  boost::container::small_vector<std::pair<uint64_t, bool>, 4> machines_;
-  bool has_disk_ = false, has_shared_ = false;
+  boost::container::small_vector<std::pair<uint64_t, Medium>, 4> copies_;
 };
 
 CopyCount count_copies(const std::vector<Shard>& shards, const Replicas& replicas);
@@ -99,7 +108,17 @@ std::vector<uint32_t> place_by_room(const std::vector<uint64_t>& part_bytes, con
 enum class Gain : uint8_t { none, node, machine, rack };
 Gain gain_of(const Replica& replica, const std::vector<const Replica*>& present);
 
-/// The best place for one more copy of `shard`, or null if none would add to its safety.
+/// The shard's replicas that are listed, and not leaving.
+std::vector<const Replica*> holders_of(const Shard& shard, const Replicas& replicas);
+CopyCount count_of(const std::vector<const Replica*>& holders);
+/// The most that a shard could have on those that are not leaving.
+CopyCount room_on(const Replicas& replicas);
+/// Whether a copy on `replica` would be in a durable place that `present` have none in.
+bool adds_durable_place(const Replica& replica, const std::vector<const Replica*>& present);
+/// Whether the copies on `present` lack a machine or a durable place that `replica` would give them.
+bool fills_lack(const Replica& replica, const std::vector<const Replica*>& present, const Redundancy& wanted);
+
+/// The best place for one more copy of `shard`, or null if none fills a lack.
 /// Shards with the same replicas and consecutive `turn`s go to different places.
 const Replica* place_copy(const Shard& shard, const Replicas& replicas, const Redundancy& wanted,
                           uint32_t turn, const std::vector<std::string>& refused = {});

@@ -66,18 +66,24 @@ void Repair::pump() {
   if (under_way_ == 0) tell(std::move(done_), std::move(result_));
 }
 
+bool Repair::has_copies(const Work& work) const {
+  return count_copies({result_.shards[work.shard]}, *replicas_).meets(redundancy_);
+}
+
 void Repair::advance(Work work) {
   const Shard& shard = result_.shards[work.shard];
   Replicas present;
   for (const std::string& name : shard.replicas) {
     if (const Replica* replica = find_replica(*replicas_, name)) present.push_back(*replica);
   }
-  if (count_copies({shard}, present).meets(redundancy_)) return end(work, true);
   if (present.empty()) {
     work.reason = "none of its replicas is there";
     return end(work, false);
   }
-  const Replica* target = place_copy(shard, *replicas_, redundancy_, turn_++, work.refused);
+  const Replica* target = place_copy(shard, *replicas_, redundancy_, turn_, work.refused);
+  // A copy that would only add a durable place is tried once on each.
+  if (target == nullptr && has_copies(work)) return end(work, true);
+  ++turn_;
   if (target != nullptr) return ask(work, *target, present);
   if (work.refused.empty() || work.last_round) return end(work, false);
   work.last_round = true;
@@ -92,7 +98,7 @@ void Repair::ask(const Work& work, const Replica& target, const Replicas& source
     if (status == Reply::SILENT) shunned_.push_back(target.name);
     (status == Reply::DONE ? result_.shards[work.shard].replicas : work.refused).push_back(target.name);
     // If the sources have failed, they would for any target.
-    status == Reply::MISSING ? end(work, false) : advance(std::move(work));
+    status == Reply::MISSING ? end(work, has_copies(work)) : advance(std::move(work));
     pump();
   };
   orders_[work.shard] = std::make_unique<CopyOrder>(calls_, result_.shards[work.shard], sources, target,

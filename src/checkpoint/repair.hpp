@@ -43,6 +43,7 @@ class Repair : public StoreOperation {
   };
 
   void pump();
+  bool has_copies(const Work& work) const;
   void advance(Work work);
   void ask(const Work& work, const Replica& target, const Replicas& sources);
   void end(const Work& work, bool met);

@@ -167,14 +167,8 @@ Replicas Save::choose_targets(Shard shard, uint32_t index) const {
   // Each further copy is placed from the first, so first copies that go round the nodes spread all evenly.
   const auto number =
       static_cast<uint32_t>(order_.first_shard.value_or(order_.part * part_.shards.size()) + index);
-  while (!count_copies({shard}, targets).meets(order_.redundancy)) {
-    const Replica* next = place_copy(shard, *order_.replicas, order_.redundancy,
-                                     targets.empty()      ? number
-                                     : order_.first_shard ? 0
-                                                          : index);
-    if (next == nullptr) break;
-    add(*next);
-  }
+  const auto turn = [&] { return targets.empty() ? number : order_.first_shard ? 0 : index; };
+  while (const Replica* next = place_copy(shard, *order_.replicas, order_.redundancy, turn())) add(*next);
   return targets;
 }
 

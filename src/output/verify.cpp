@@ -17,10 +17,18 @@ Verdict judge(const SavedRun& run, std::vector<Shard> shards, const CheckResult&
   }
   for (const std::string& name : check.unreadable)
     verdict.problems.push_back(fmt::format("no copy of {} can be read", name));
+  // Only a cluster tells which machines and storage its folders are on.
+  const uint32_t places = run.is_on_cluster() ? room_on(run.replicas()).safety({copies}) : 0;
   for (const Shard& shard : shards) {
-    if (shard.replicas.size() >= copies || explained.contains(shard.name)) continue;
-    verdict.problems.push_back(
-        fmt::format("a copy of {} is missing: it has {} of {}", shard.name, shard.replicas.size(), copies));
+    if (explained.contains(shard.name)) continue;
+    if (shard.replicas.size() < copies) {
+      verdict.problems.push_back(
+          fmt::format("a copy of {} is missing: it has {} of {}", shard.name, shard.replicas.size(), copies));
+    } else if (const uint32_t has = count_of(holders_of(shard, run.replicas())).durable_places;
+               has < places) {
+      verdict.problems.push_back(
+          fmt::format("a copy of {} is missing: it is on {} of {} separate disks", shard.name, has, places));
+    }
   }
   verdict.sound = shards.empty() ? CopyCount{copies, 1} : count_copies(shards, run.replicas());
   return verdict;

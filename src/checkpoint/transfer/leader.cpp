@@ -49,7 +49,7 @@ std::vector<const Replica*> TransferLeader::replicas_of(size_t shard) const {
 std::vector<const Replica*> TransferLeader::choose_targets(size_t shard) const {
   Shard copy{new_name(shard), order_.source.state.shards[shard].bytes};
   std::vector<const Replica*> targets;
-  while (targets.size() < order_.redundancy.copies) {
+  while (true) {
     const size_t turn = targets.empty() ? shard : shard / nodes_.size();
     const Replica* next = place_copy(copy, *order_.nodes, order_.redundancy, static_cast<uint32_t>(turn));
     if (next == nullptr) break;

@@ -33,7 +33,7 @@ void print(const Verdict& verdict, bool json) {
                                           {"agents", state->agents},
                                           {"digest", state->digest.hex()},
                                           {"intact", verdict.intact},
-                                          {"copies", verdict.sound.copies},
+                                          {"copies", verdict.sound.told_copies()},
                                           {"machines", verdict.sound.places()},
                                           {"problems", verdict.problems}};
     fmt::print("{}\n", event.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));

@@ -396,7 +396,7 @@ RunStatus ClientService::live_status(const RunMetadata& committed) {
   const RunMetadata run = replicator_.without_undurable_step(committed);
   RunStatus status = status_of(run);
   const CopyCount count = least_copies(run);
-  status.set_copies(count.copies);
+  status.set_copies(count.told_copies());
   status.set_machines(count.places());
   status.set_storage(static_cast<Storage>(count.medium));
   if (count.copies == 0) status.set_warning(irreplaceable_loss(run));

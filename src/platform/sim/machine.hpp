@@ -83,7 +83,8 @@ class Machine {
     std::function<std::error_code(const std::string& path)> read_fails;
     /// What the medium has of some files. Reads give it only once the file is dropped from the cache.
     std::map<std::string, Bytes> beneath_cache;
-    double clock_rate = 1;  ///< of the processes that start from now on
+    std::optional<Medium> medium;  ///< of its data folder, if not that of the world's conditions
+    double clock_rate = 1;         ///< of the processes that start from now on
   };
 
   Machine(SimWorld& world, Address address, size_t index, bool listens);

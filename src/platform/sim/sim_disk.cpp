@@ -80,7 +80,10 @@ void SimDisk::copy_from_neighbour(const std::string& path, size_t skipped, Done 
   const auto copy = [this, path, skipped] {
     size_t matches = 0;
     for (Machine& machine : process_.world().machines()) {
-      if (medium() != Medium::shared || &machine.drive() == &drive_) continue;
+      if (medium() != Medium::shared ||
+          machine.faults.medium.value_or(process_.world().conditions().medium) != Medium::shared ||
+          &machine.drive() == &drive_)
+        continue;
       for (const auto& [name, bytes] : machine.drive().durable()) {
         if (fnmatch(path.c_str(), name.c_str(), FNM_PATHNAME) == 0 && matches++ == skipped)
           return drive_.replace(name, *bytes);
@@ -91,7 +94,9 @@ void SimDisk::copy_from_neighbour(const std::string& path, size_t skipped, Done 
   enqueue_change(path, 0, copy, std::move(done), process_.world().conditions().neighbour_slowdown);
 }
 
-Medium SimDisk::medium() const { return process_.world().conditions().medium; }
+Medium SimDisk::medium() const {
+  return process_.machine().faults.medium.value_or(process_.world().conditions().medium);
+}
 
 /// Never 0, like a RealDisk that answers.
 uint64_t SimDisk::free_bytes() const { return std::max<uint64_t>(drive_.free_bytes(), 1); }

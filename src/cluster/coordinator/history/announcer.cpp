@@ -48,39 +48,61 @@ void list_log_segment(RunMetadata& run, const LogSegmentWriter::Result& written,
 Announcer::Announcer(const Services& services, ReplicaIndex& replica_index, const Metadata& metadata,
                      StoredState state, bool is_last, ReplicasPtr replicas, Redundancy redundancy,
                      std::function<void()> changed)
-    : state_(std::move(state)),
-      manifest_writer_(services, replica_index, state_.manifest, state_.ownership, replicas, redundancy,
-                       changed) {
-  // A state with nothing in it has no shards, and is as safe as the metadata.
-  CopyCount of_nothing{redundancy.copies, redundancy.share_machines ? 1 : redundancy.copies};
-  CopyCounter everywhere;
-  for (const Replica& replica : *replicas) {
-    if (!replica.leaving) everywhere.add({}, replica.medium);
-  }
-  of_nothing.medium = everywhere.count().medium;
-  if (of_nothing.medium == Medium::shared) of_nothing.most_places = 1;
-  const CopyCount copies = state_.manifest.shards.empty() ? of_nothing : state_.copies;
+    : services_(services),
+      index_(replica_index),
+      replicas_(std::move(replicas)),
+      redundancy_(std::move(redundancy)),
+      changed_(std::move(changed)),
+      state_(std::move(state)),
+      manifest_writer_(services, replica_index, state_.manifest, state_.ownership, replicas_, redundancy_,
+                       changed_) {
   SavedStep& saved = *event_.mutable_saved() = std::move(state_.pages.told);
   saved.set_step(step());
   saved.set_agents(state_.agents);
   saved.set_digest(state_.manifest.digest.hex());
-  saved.set_copies(copies.copies);
-  saved.set_machines(copies.places());
-  saved.set_storage(static_cast<Storage>(copies.medium));
+  // A state with nothing in it has no shards.
+  const CopyCount of_nothing{redundancy_.copies, redundancy_.share_machines ? 1 : redundancy_.copies};
+  tell(state_.manifest.shards.empty() ? least_of(of_nothing, room_on(*replicas_)) : state_.copies);
 
   const RunMetadata& run = *find_run(metadata);
-  RunEvents log_segment;
-  *log_segment.mutable_events() = run.history().recent();
-  *log_segment.add_events() = event_;
-  const size_t bytes = log_segment.ByteSizeLong();
+  const size_t bytes = recent_history(run).size();
   // A log segment with no step in it could not be recomputed.
   const bool shares_room =
       is_last && bytes >= least_log_segment_bytes && step() > run.definition().first_step();
   if (bytes + (shares_room ? earlier_history_bytes(metadata) : 0) <= max_recent_history_bytes) return;
-  writer_.emplace(services, replica_index, run.history(),
-                  LogSegmentWriter::Order{state_.manifest.id, bytes_of(log_segment.SerializeAsString()),
-                                          std::move(replicas), redundancy},
-                  std::move(changed));
+  store_history(run);
+}
+
+void Announcer::tell(const CopyCount& count) {
+  state_.copies = count;
+  event_.mutable_saved()->set_copies(count.told_copies());
+  event_.mutable_saved()->set_machines(count.places());
+  event_.mutable_saved()->set_storage(static_cast<Storage>(count.medium()));
+}
+
+Bytes Announcer::recent_history(const RunMetadata& run) const {
+  RunEvents log_segment;
+  *log_segment.mutable_events() = run.history().recent();
+  *log_segment.add_events() = event_;
+  return bytes_of(log_segment.SerializeAsString());
+}
+
+void Announcer::store_history(const RunMetadata& run) {
+  writer_.emplace(services_, index_, run.history(),
+                  LogSegmentWriter::Order{state_.manifest.id, recent_history(run), replicas_, redundancy_},
+                  changed_);
+}
+
+void Announcer::count_in(const CopyCount& other_files, const RunMetadata& run) {
+  if (!failure().empty()) return;
+  CopyCount all = least_of(least_of(state_.copies, other_files), manifest_writer_.copies());
+  if (writer_) all = least_of(all, writer_->result().value().copies);
+  const auto claim = [](const CopyCount& count) {
+    return std::tuple(count.told_copies(), count.places(), count.medium());
+  };
+  if (claim(all) == claim(state_.copies)) return;
+  tell(all);
+  if (writer_) store_history(run);
 }
 
 std::string Announcer::failure() const {
@@ -93,10 +115,21 @@ std::string Announcer::failure() const {
 void Announcer::apply(RunMetadata& run, bool keeps_previous) const {
   run.clear_previous_save();
   std::vector<SaveId> saves = saves_of(run);
-  if (!saves.empty() && !keeps(run.definition(), saves.back().step)) {
-    if (keeps_previous) set_previous_save(run, saves.back());
-    saves.pop_back();
+  auto& safer = *run.mutable_safer_steps();
+  const std::optional<SaveId> last = last_save_of(run);
+  if (last) {
+    // It may have got more copies since it was announced.
+    const uint32_t told = run.last_saved().storage() == STORAGE_MEMORY ? 0 : run.last_saved().machines();
+    safer[last->step] = std::max(std::min(told, redundancy_.copies), index_.count(*last).safety(redundancy_));
   }
+  std::erase_if(saves, [&](const SaveId& save) {
+    if (!safer.contains(save.step)) return false;
+    const bool is_kept = keeps(run.definition(), save.step);
+    if (!is_kept && safer.at(save.step) > state_.copies.safety(redundancy_)) return false;
+    safer.erase(save.step);
+    if (!is_kept && keeps_previous && save == last) set_previous_save(run, save);
+    return !is_kept;
+  });
   saves.push_back(state_.manifest.id);
   set_saves(run, saves);
   run.set_last_manifest(manifest_writer_.blob());

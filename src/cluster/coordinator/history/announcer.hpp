@@ -26,11 +26,25 @@ class Announcer {
   /// Once ready: why the step cannot be announced, if that is so.
   std::string failure() const;
 
-  /// Adds the step to the run as it was given to the constructor, and takes off the save that it supersedes.
-  /// With `keeps_previous` that one stays on the disks, to fall back on.
+  /// Once ready, the event says no more than holds of the manifest, the new history and the `other_files`
+  /// too. If that changes the event, the history may have to be stored again.
+  void count_in(const CopyCount& other_files, const RunMetadata& run);
+
+  /// Adds the step to the run as it was given to the constructor, and takes off the saves that it supersedes:
+  /// those that are neither kept nor safer. With `keeps_previous` the last stays on the disks, to fall back
+  /// on.
   void apply(RunMetadata& run, bool keeps_previous) const;
 
  private:
+  void tell(const CopyCount& count);
+  Bytes recent_history(const RunMetadata& run) const;
+  void store_history(const RunMetadata& run);
+
+  const Services& services_;
+  ReplicaIndex& index_;
+  ReplicasPtr replicas_;
+  Redundancy redundancy_;
+  std::function<void()> changed_;
   StoredState state_;
   RunEvent event_;
   std::optional<LogSegmentWriter> writer_;

@@ -44,6 +44,8 @@ std::vector<Shard> LogSegmentWriter::log_segments_to_merge(const History& histor
         !replica_index_.locate(blob))
       break;
     bytes += log_segment->plain_bytes();
+    earlier_safety_ =
+        std::max(earlier_safety_, count_of(replica_index_.holders_of(blob)).safety(order_.redundancy));
     log_segments.push_back(std::move(blob));
   }
   bytes += order_.content.size();
@@ -61,9 +63,12 @@ void LogSegmentWriter::store() {
   content.append(order_.content);
   const auto stored = [this, bytes = content.size(), merged = static_cast<int>(earlier_.size()),
                        ordered = services_.loop.now()](SaveResult saved) {
-    if (!saved.failure.empty() && merged != 0) return store();
+    const CopyCount copies = count_copies(saved.part.shards, *order_.replicas);
+    if (merged != 0 && (!saved.failure.empty() || copies.safety(order_.redundancy) < earlier_safety_))
+      return store();
     replica_index_.credit(saved.part.shards, ordered);
-    result_ = {saved.failure, saved.failure.empty() ? saved.part.shards.front() : Shard(), bytes, merged};
+    result_ = {saved.failure, saved.failure.empty() ? saved.part.shards.front() : Shard(), bytes, merged,
+               copies};
     changed_();
   };
   earlier_.clear();

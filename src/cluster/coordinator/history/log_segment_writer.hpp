@@ -25,9 +25,11 @@ class LogSegmentWriter {
     Shard blob;
     uint64_t plain_bytes = 0;
     int merged = 0;  ///< how many of the run's last log segments come first in it
+    CopyCount copies;
   };
 
-  /// If a merge fails for any reason, the new log segment is stored alone.
+  /// If a merge fails for any reason, or is less safe than what it would replace, the new log segment is
+  /// stored alone.
   LogSegmentWriter(const Services& services, ReplicaIndex& replica_index, const History& history, Order order,
                    std::function<void()> changed);
   LogSegmentWriter(const LogSegmentWriter&) = delete;
@@ -43,7 +45,8 @@ class LogSegmentWriter {
   ReplicaIndex& replica_index_;
   Order order_;
   std::function<void()> changed_;
-  std::vector<Bytes> earlier_;  ///< the contents of the log segments that are being merged
+  std::vector<Bytes> earlier_;   ///< the contents of the log segments that are being merged
+  uint32_t earlier_safety_ = 0;  ///< of the safest of those
   size_t awaited_ = 0;
   std::vector<CheckpointStore::JobPtr> jobs_;
   std::optional<Result> result_;

@@ -6,9 +6,10 @@ ManifestWriter::ManifestWriter(const Services& services, ReplicaIndex& index, Ma
                                Ownership ownership, ReplicasPtr replicas, Redundancy redundancy,
                                std::function<void()> changed) {
   const auto listing = std::make_shared<Listing>(Listing{std::move(manifest), std::move(ownership)});
-  const auto stored = [this, &index, listing, changed = std::move(changed),
+  const auto stored = [this, &index, listing, replicas, changed = std::move(changed),
                        ordered = services.loop.now()](SaveResult result) {
     if (result.failure.empty()) {
+      copies_ = count_copies(result.part.shards, *replicas);
       index.credit(result.part.shards, ordered);
       listing->blob = result.part.shards.front();
       blob_ = string_of(serialise(listing->blob));

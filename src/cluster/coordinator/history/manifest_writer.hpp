@@ -14,10 +14,12 @@ class ManifestWriter {
   const std::optional<std::string>& failure() const { return failure_; }
   /// The blob, as the metadata names it.
   const std::string& blob() const { return blob_; }
+  const CopyCount& copies() const { return copies_; }
 
  private:
   std::optional<std::string> failure_;
   std::string blob_;
+  CopyCount copies_;
   CheckpointStore::JobPtr storing_;
   Lifetime lifetime_;
 };

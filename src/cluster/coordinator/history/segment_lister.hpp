@@ -22,6 +22,7 @@ class SegmentLister {
 
  private:
   ReplicaIndex& index_;
+  Redundancy redundancy_;
   StoredState state_;
   std::optional<ManifestWriter> writer_;
 };

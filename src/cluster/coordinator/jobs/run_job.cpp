@@ -265,14 +265,17 @@ bool RunJob::commit_taken(Epoch& epoch) {
     return true;
   }
   if (!announcer_ || !announcer_->ready()) return announcer_.has_value();
-  if (!reconciler_.insist_on_blobs(run())) {
-    waiting_ = "copying the model and the history to another disk, before a step counts as saved";
+  const std::optional<CopyCount> other_files = reconciler_.insist_on_files(run(), announcer_->step());
+  if (!other_files) {
+    waiting_ =
+        "copying the model and the history, or recorded rows, to another disk, before a step counts as saved";
   } else if (!replicator_.is_durable(run())) {
     // Until then nothing is deleted, so further saves would fill the disks.
     waiting_ = awaiting_metadata_file;
   } else {
     waiting_.clear();
-    if (reconciler_.insist_on_save(announcer_->manifest().id)) commit_event(epoch);
+    announcer_->count_in(*other_files, run());
+    if (announcer_->ready() && reconciler_.insist_on_save(announcer_->manifest().id)) commit_event(epoch);
   }
   return true;
 }

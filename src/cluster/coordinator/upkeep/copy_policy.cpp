@@ -44,7 +44,8 @@ size_t weaknesses(const Want& want, std::string_view name, const Holders& holder
   if (!rack.empty() && around.racks.size() > around.racks.count(rack) &&
       std::all_of(holders.begin(), holders.end(), [&](const Site* site) { return site->rack == rack; }))
     ++count;
-  return count + (want.worth == Want::Worth::optional && is_fatal_pair(holders, around) ? 1 : 0);
+  const bool gives_way = want.worth == Want::Worth::optional || want.id < want.apart_from;
+  return count + (gives_way && is_fatal_pair(holders, around) ? 1 : 0);
 }
 
 }  // namespace
@@ -62,8 +63,14 @@ std::vector<Want> wanted(const Metadata& metadata, const std::set<SaveId>& in_us
           worth == irreplaceable ? halo::irreplaceable(usual, places).copies : usual.copies;
       if (room.machines < machines_for_other_pairs) apart_from.reset();
       if (listed.insert(id).second)
-        wants.push_back(
-            {id, {}, worth, copies, std::min(places, copies + 1), usual.share_machines, apart_from});
+        wants.push_back({id,
+                         {},
+                         worth,
+                         copies,
+                         std::min(places, copies + 1),
+                         usual.share_machines,
+                         apart_from,
+                         room.safety({copies})});
     };
     RunFiles files = RunFiles::of(*run);
     add({run->id(), UINT64_MAX}, kept);
@@ -72,7 +79,9 @@ std::vector<Want> wanted(const Metadata& metadata, const std::set<SaveId>& in_us
 
     const std::vector<SaveId> saves = saves_of(*run);
     const std::optional<SaveId> last = last_save_of(*run), previous = previous_save_of(*run);
-    if (last) add(*last, kept, previous);
+    const bool follows_kept_step = !previous && saves.size() >= 2;
+    if (last) add(*last, kept, follows_kept_step ? saves.end()[-2] : previous);
+    if (follows_kept_step) add(saves.end()[-2], kept, last);
     for (const SaveId& save : saves) add(save, kept);
     for (const SaveId& segment : segments_of(*run)) add(segment, kept);
     for (const SaveId& spare : spares_of(*run)) {
@@ -97,7 +106,9 @@ void SiteChoices::add_fatal_pair(const Holders& holders) {
 }
 
 Lack lack_of(const Want& want, const LocatedFile& file, const SiteChoices& around) {
-  if (want.copies_among(file.holders) >= std::min(want.copies, want.places))
+  const CopyCount count = count_of(file.holders);
+  if (count.meets({std::min(want.copies, want.places), want.share_machines}) &&
+      count.durable_places >= want.durable_places)
     return weaknesses(want, file.tail, staying(file.holders), around) == 0 ? Lack::none : Lack::spread;
   if (want.worth == Want::Worth::optional) return Lack::spread;
   if (file.holders.size() > 1) return Lack::copies;
@@ -109,14 +120,15 @@ const Site* place(const Want& want, const LocatedFile& file, const SiteChoices& 
                   const std::set<std::string>& lost) {
   Holders holders = staying(file.holders);
   const std::vector<const Replica*> present(holders.begin(), holders.end());
-  const bool lacks_copies = want.copies_among(holders) < want.copies;
+  const bool lacks_copies =
+      want.copies_among(holders) < want.copies || count_of(holders).durable_places < want.durable_places;
   const bool is_required =
       lacks_copies && (want.worth != Want::Worth::optional || holders.size() < file.holders.size());
   const uint64_t bytes = file.bytes + (is_required || is_blob(file.tail) ? 0 : around.ample_bytes);
   const size_t before = weaknesses(want, file.tail, holders, around);
   const uint64_t lot = checksum(view_of(is_manifest(file.tail) ? around.first_shard.name : file.name()));
 
-  std::optional<std::pair<std::tuple<bool, bool, size_t, bool, uint64_t>, const Site*>> best;
+  std::optional<std::pair<std::tuple<bool, bool, bool, size_t, bool, uint64_t>, const Site*>> best;
   holders.push_back(nullptr);
   for (const Site* site : sites) {
     const Gain gain = gain_of(*site, present);
@@ -126,12 +138,13 @@ const Site* place(const Want& want, const LocatedFile& file, const SiteChoices& 
     holders.back() = site;
     const size_t after = weaknesses(want, file.tail, holders, around);
     // Only a node on shared storage can take a lost file from the folders there.
-    const bool is_unfit = site->last_resort || site->medium == Medium::memory || lost.contains(site->name) ||
+    const bool is_unfit = site->last_resort || lost.contains(site->name) ||
                           (file.holders.empty() && site->medium != Medium::shared);
     // The last term spreads the files evenly over equally good sites, as rendezvous hashing does.
-    const std::tuple rank(gain == Gain::node, is_unfit, after, is_fatal_pair(holders, around),
-                          (lot ^ site->name_key) * 0x9e3779b97f4a7c15);
-    if ((lacks_copies || after < before) && (!best || rank < best->first)) best = {rank, site};
+    const std::tuple rank(gain == Gain::node, is_unfit, !adds_durable_place(*site, present), after,
+                          is_fatal_pair(holders, around), (lot ^ site->name_key) * 0x9e3779b97f4a7c15);
+    const bool helps = lacks_copies ? fills_lack(*site, present, want.redundancy()) : after < before;
+    if (helps && (!best || rank < best->first)) best = {rank, site};
   }
   return best ? best->second : nullptr;
 }

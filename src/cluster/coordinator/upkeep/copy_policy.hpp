@@ -24,7 +24,9 @@ struct Want {
   bool share_machines = false;
   /// The other of the run's last two saves. No two machines should take a shard of both with them.
   std::optional<SaveId> apart_from;
+  uint32_t durable_places = 0;  ///< that the members have, counted up to `copies`
 
+  Redundancy redundancy() const { return {copies, share_machines}; }
   uint32_t copies_among(const Holders& holders) const {
     return share_machines ? count_of(holders).copies : count_of(holders).machines;
   }
@@ -52,12 +54,13 @@ struct SiteChoices {
 /// Why a file should get another copy, the most urgent first.
 enum class Lack : uint8_t { last_irreplaceable_copy, last_copy, copies, spread, none };
 
-/// `file` has a holder. With `spread` it has the copies that it needs, but:
+/// `file` has a holder. With `copies` it lacks a machine or a durable place.
+/// With `spread` it has the copies that it needs, but:
 /// - it is a blob, which is small and dear, and has no copy to spare;
 /// - it is a manifest, and a holder of the first shard lacks it;
 /// - it was submitted, and too few of its disks take the run's metadata file;
 /// - its copies share a rack, and there is another; or
-/// - it is of a previous save, and its two machines would take the last save with them too.
+/// - it is of the save before the last, and its two machines would take the last save with them too.
 Lack lack_of(const Want& want, const LocatedFile& file, const SiteChoices& around);
 
 /// Where the file's next copy should be, or null if none would lessen its lack. Sites that have `refused` it

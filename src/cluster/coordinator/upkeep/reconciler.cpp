@@ -2,6 +2,7 @@
 
 #include "checkpoint/any_manifest.hpp"
 #include "cluster/coordinator/facts/spare_saves.hpp"
+#include "cluster/metadata_file.hpp"
 
 namespace halo {
 namespace {
@@ -18,16 +19,18 @@ bool cannot_read(const Member& member, const std::string& name) {
   return std::ranges::count(member.inventory.unreadable(), name) > 0;
 }
 
+std::vector<const Replica*> staying_of(const Holders& holders) {
+  std::vector<const Replica*> staying(holders.begin(), holders.end());
+  std::erase_if(staying, std::mem_fn(&Replica::leaving));
+  return staying;
+}
+
 /// Whether no disk would take a further copy, and some only for lack of room.
 bool lacks_only_room(const Want& want, uint64_t bytes, const Holders& holders, const Membership& membership) {
-  std::vector<const Replica*> present;
-  for (const Site* site : holders) {
-    if (!site->leaving) present.push_back(site);
-  }
+  const std::vector<const Replica*> present = staying_of(holders);
   bool is_any_full = false;
   for (const Site* site : membership.sites()) {
-    if (site->leaving || gain_of(*site, present) < (want.share_machines ? Gain::node : Gain::machine))
-      continue;
+    if (site->leaving || !fills_lack(*site, present, want.redundancy())) continue;
     const bool is_full = site->is_over_quota || site->free_bytes < CheckpointSettings().reserve_bytes + bytes;
     if (!is_full && !membership.find(site->name)->latest.disk_refuses()) return false;
     is_any_full |= is_full;
@@ -59,7 +62,8 @@ void Reconciler::survey() {
     is_looking_ = true;
     surveyed_.reset();
   }
-  if ((!is_looking_ && !is_urgent_ && leaving_.empty()) || surveyed_ == versions() || !index_.is_complete())
+  if ((!is_looking_ && urgent_.empty() && leaving_.empty()) || surveyed_ == versions() ||
+      !index_.is_complete())
     return;
 
   list_wants();
@@ -217,8 +221,15 @@ void Reconciler::tie(Survey& survey, const LocatedFile& file, const Member& memb
     ties.needs_copies |= own->hides_copies || !ties.unreadable.empty();
     return;
   }
-  if (want.copies_among(file.holders) < want.copies) {
+  // Shared storage may take the place of any number of disks, as it may in a cluster that never had them.
+  const CopyCount elsewhere = count_of(file.holders);
+  const bool has_all_places = elsewhere.durable_places >= want.durable_places;
+  const bool is_needed_place = holds && !(has_all_places && elsewhere.is_on_shared_storage) &&
+                               fills_lack(*own, staying_of(file.holders), want.redundancy());
+  if (want.copies_among(file.holders) < want.copies || is_needed_place) {
     ties.needs_copies = true;
+    if (has_all_places && elsewhere.meets(want.redundancy()))
+      ties.failure = "too few of the other nodes have a disk, and a power cut would empty their memory";
     ties.has_last_copy |= want.copies_among(file.holders) == 0;
     if (survey.attempts.contains(name))
       ties.failure = std::max(ties.failure, survey.attempts.at(name).failure);
@@ -253,16 +264,27 @@ void Reconciler::read_stand_ins(const Member& member) {
   changed_();
 }
 
-bool Reconciler::insist_on_blobs(const RunMetadata& run) {
+std::optional<CopyCount> Reconciler::insist_on_files(const RunMetadata& run, uint64_t step) {
   RunFiles files = RunFiles::of(run);
   const Redundancy wanted = redundancy_of(run.definition(), membership_.room().copies);
-  // A log segment with no copy is recomputed. The model is stored again by the nodes, which have it loaded.
-  const bool is_urgent = std::ranges::any_of(files.shards(), [&](const Shard* blob) {
+  CopyCount least{UINT32_MAX, UINT32_MAX};
+  std::set<SaveId> urgent;
+  const auto count = [&](const SaveId& want, const Holders& holders) {
+    least = least_of(least, count_of(holders));
+    if (!count_of(holders).meets(wanted)) urgent.insert(want);
+  };
+  // History and rows with no copy are recomputed. The model is stored again by the nodes, which have it
+  // loaded.
+  for (const Shard* blob : files.shards()) {
     const Holders holders = index_.holders_of(*blob);
-    return holders.empty() ? blob == &files.model : !count_of(holders).meets(wanted);
-  });
-  if (!std::exchange(is_urgent_, is_urgent) && is_urgent) changed_();
-  return !is_urgent;
+    if (!holders.empty() || blob == &files.model) count({run.id(), UINT64_MAX}, holders);
+  }
+  for (const RecordedSegment& segment : segments_in(run.recording(), run.id(), progress_of(run), step + 1)) {
+    if (index_.is_whole(segment.id))
+      index_.for_each_file(segment.id, [&](const LocatedFile& file) { count(segment.id, file.holders); });
+  }
+  if (std::exchange(urgent_, urgent) != urgent && !urgent.empty()) changed_();
+  return urgent.empty() ? std::optional(least) : std::nullopt;
 }
 
 bool Reconciler::insist_on_save(const SaveId& save) {
@@ -290,7 +312,7 @@ void Reconciler::advance(Pace pace) {
     if (!may_run(work.lack)) end(name, surveys_.at(work.want));
   }
   if (pace != Pace::paused && registry_.idle() && is_looking_ && index_.is_complete()) settle_metadata();
-  if ((!is_looking_ && !is_urgent_ && leaving_.empty()) || !membership_.roll_answered()) return;
+  if ((!is_looking_ && urgent_.empty() && leaving_.empty()) || !membership_.roll_answered()) return;
 
   // A task holds up those that are less urgent, and so does not share a link with them.
   Lack most_urgent = running.empty() ? Lack::none : running.begin()->first;
@@ -302,7 +324,7 @@ void Reconciler::advance(Pace pace) {
   size_t effort = 0;
   for (const SaveId& id : order_) {
     Survey& survey = surveys_.at(id);
-    const bool is_insisted = id == uncommitted_ || (is_urgent_ && id == order_.front());
+    const bool is_insisted = id == uncommitted_ || urgent_.contains(id);
     const auto is_due = [&](Lack lack) {
       return may_run(lack) &&
              running[lack] < (is_insisted ? 2 : 1) * std::clamp<size_t>(nodes, 4, most_tasks) &&

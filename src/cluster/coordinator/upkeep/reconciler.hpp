@@ -25,9 +25,10 @@ class Reconciler {
   enum class Pace : uint8_t { paused, gentle, hurried };
   void advance(Pace pace);
 
-  /// For a save that is about to be committed. Returns whether the run's model and history have as many
-  /// copies as it. If not, they are copied without the usual delay.
-  bool insist_on_blobs(const RunMetadata& run);
+  /// For a save of `step` that is about to be committed. Counts the copies of the run's model and history,
+  /// and of the rows that the step publishes. If any has too few, it gives nothing, and has them copied
+  /// without the usual delay.
+  std::optional<CopyCount> insist_on_files(const RunMetadata& run, uint64_t step);
   /// A drain may have begun since that save was planned. Returns whether its copies have been moved, or
   /// cannot be.
   bool insist_on_save(const SaveId& save);
@@ -118,7 +119,8 @@ class Reconciler {
   std::optional<SaveId> uncommitted_;
   Duration next_look_{};
   bool is_looking_ = false;  ///< from a look until no task is left
-  bool is_urgent_ = false, lacks_room_ = false;
+  std::set<SaveId> urgent_;  ///< the wants for which a commit waits
+  bool lacks_room_ = false;
 };
 
 }  // namespace halo
