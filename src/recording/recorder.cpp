@@ -58,12 +58,14 @@ class Recorder::JointSave final : public CheckpointStore::Saving {
   bool is_hurried_ = false;
 };
 
-Recorder::Recorder(CheckpointStore& store, RecordPlanPtr plan, SaveOrder first, size_t most_held_bytes)
+Recorder::Recorder(CheckpointStore& store, RecordPlanPtr plan, SaveOrder first, size_t most_held_bytes,
+                   CheckpointStore::Done<std::string> failed)
     : store_(store),
       plan_(std::move(plan)),
       order_(std::move(first)),
       rows_(plan_.get()),
-      most_held_bytes_(most_held_bytes) {
+      most_held_bytes_(most_held_bytes),
+      failed_(std::move(failed)) {
   order_.id.is_recording = true;
   order_.model = plan_ ? plan_->model : nullptr;
   order_.most_shards = 1;  // Segments are all kept, and the coordinator indexes every shard.
@@ -93,13 +95,13 @@ std::unique_ptr<CheckpointStore::Saving> Recorder::begin_save(SaveOrder order, b
   return save;
 }
 
-/// A part that fails early drops its rows. The next save then fails, and the epoch with it.
+/// A part that ends before a save has taken it has failed.
 Recorder::Part& Recorder::open_part() {
   if (open_) return *open_;
   open_ = std::make_unique<Part>();
   open_->saving = store_.begin_save(order_, [this, part = open_.get()](SaveResult result) {
     part->result = std::move(result);
-    part->ended ? std::exchange(part->ended, {})() : release();
+    part->ended ? std::exchange(part->ended, {})() : std::exchange(failed_, {})(part->result->failure);
   });
   return *open_;
 }
@@ -130,7 +132,7 @@ void Recorder::end_segment() {
 }
 
 void Recorder::release() {
-  if (open_ && !open_->result && open_->unwritten_bytes > order_.memory_bytes) return;
+  if (open_ && open_->unwritten_bytes > order_.memory_bytes) return;
   for (const std::function<void()>& taken : std::exchange(waiting_, {})) taken();
 }
 

@@ -28,8 +28,10 @@ class Recorder {
   using Done = std::function<void(const SaveResult& state, const std::optional<RecordedPart>& recorded)>;
 
   /// `first` is for the first segment: its id, this node's part, the bound on memory, and the replicas to use
-  /// until a save names others. With no `plan`, it only passes saves on to the store.
-  Recorder(CheckpointStore& store, RecordPlanPtr plan, SaveOrder first, size_t most_held_bytes);
+  /// until a save names others. With no `plan`, it only passes saves on to the store. `failed` is
+  /// told as soon as rows are lost between two saves, after which no save can succeed. It may destroy this.
+  Recorder(CheckpointStore& store, RecordPlanPtr plan, SaveOrder first, size_t most_held_bytes,
+           CheckpointStore::Done<std::string> failed);
 
   /// Takes the rows of each step in turn, and drops those from before the first segment. `taken` is called in
   /// the same order: at once, or when the disk has caught up. Holding the step's report back until then
@@ -63,6 +65,7 @@ class Recorder {
   SaveOrder order_;  ///< of the open segment
   RecordedRows rows_;
   size_t most_held_bytes_;
+  CheckpointStore::Done<std::string> failed_;
   std::vector<CompressedChunk> held_;  ///< of the last segment
   std::optional<uint64_t> added_step_;
   std::unique_ptr<Part> open_;

@@ -23,7 +23,11 @@ uint64_t last_step_after(const Request::Resume& resume, const RunDefinition& run
 Response::Outcome ClientService::obey(Held& held, const RunMetadata& run, Response& response) {
   const Request& request = held.request;
   if (!request.has_order()) return say(response, Response::BAD_INPUT, "the request has no order");
-  if (has_obeyed(run, request.order())) return confirm_phase(run, response);
+  if (has_obeyed(run, request.order())) {
+    if (request.has_stop() && !request.stop().at_once() && run.phase() == RUN_FAILED)
+      return say(response, Response::REFUSED, "the run has failed before it could stop: " + run.reason());
+    return confirm_phase(run, response);
+  }
   if (is_too_old(run, request.order())) {
     return say(response, Response::REFUSED,
                fmt::format("this command was out of touch while run {} was given many others, and may or may "
@@ -58,7 +62,13 @@ Response::Outcome ClientService::replace_model(const Request::ReplaceModel& requ
 
 Response::Outcome ClientService::stop(const Request& request, const RunMetadata& run, Response& response) {
   if (run.phase() != RUN_ACTIVE) return confirm_phase(run, response);
-  run_job_.request_stop(request.order().id(), request.stop().at_once());
+  if (const auto step = run_job_.request_stop(request.order().id(), request.stop())) response.set_step(*step);
+  if (!request.stop().at_once() && !run_job_.waiting().empty()) {
+    return say(
+        response, Response::NOT_YET,
+        fmt::format("the run has yet to save its last steps, which `halo stop --now` would give up: {}",
+                    run_job_.waiting()));
+  }
   response.set_is_at_work(true);
   return Response::NOT_YET;
 }

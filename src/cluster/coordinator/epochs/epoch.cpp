@@ -338,8 +338,8 @@ void Epoch::plan_steps(wire::Plan& plan) {
   const bool stores_now = halts_unannounced_ || needs_unannounced_checkpoint() ||
                           stored_step_ < vacated_step_ ||
                           (is_due && names_interval_ && !save_ && !follows_failed_save_ && has_ample_room());
-  const bool save_now =
-      (halting_ && !halts_unannounced_) || wants_save_ || ((holds_next || is_due) && !names_interval_);
+  const bool save_now = (halting_ && !halts_unannounced_) || wants_save_ ||
+                        ((holds_next || is_due || needs_unannounced_checkpoint()) && !names_interval_);
   const uint64_t wanted_step = look_ahead(step_to_plan());
   while (planned_step_ < wanted_step) {
     const uint64_t full_step =

@@ -21,12 +21,10 @@ bool Epoch::sends_to(const Address& node) const {
   return is_child_in(*topology_) || (earlier_ && is_child_in(*earlier_));
 }
 
-/// A run that chooses its own interval saves more often once nodes fail, and so needs no unannounced
-/// checkpoint.
+/// A newcomer that fails must not cost the steps before it came, so those are stored first.
 void Epoch::expect_newcomers(bool any) {
   if (!any) unannounced_checkpoint_from_.reset();
-  if (any && !unannounced_checkpoint_from_)
-    unannounced_checkpoint_from_ = names_interval_ ? planned_step_ + 1 : 0;
+  if (any && !unannounced_checkpoint_from_) unannounced_checkpoint_from_ = planned_step_ + 1;
   balance_control_.hold(any && !needs_unannounced_checkpoint());
 }
 

@@ -296,14 +296,14 @@ Launcher::Verdict Launcher::consider(const RunMetadata& run, const StoredState* 
   return verdict;
 }
 
-/// A new coordinator learns from the members how far the last epoch came.
-void Launcher::recall_reached(const RunMetadata& run) {
-  if (has_launched_ || !run.stepping()) return;
+bool Launcher::recall_reached(const RunMetadata& run) {
+  if (has_launched_ || !run.stepping()) return true;
   for (const auto& [name, member] : membership_.members()) {
     const wire::Heartbeat::Part& part = member.latest.last_part();
     if (part.epoch() == registry_.metadata().epoch() && part.run() == run.id() && part.has_reached_step())
       note_reached(part.reached_step());
   }
+  return membership_.settled();
 }
 
 /// Machines that the run has had may come back.

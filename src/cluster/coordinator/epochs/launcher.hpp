@@ -53,6 +53,9 @@ class Launcher {
   void note_reached(std::optional<uint64_t> step) { furthest_step_ = std::max(furthest_step_, step); }
   /// That any of this coordinator's epochs has reached, so that no rule is fatal up to there.
   std::optional<uint64_t> furthest_step() const { return furthest_step_; }
+  /// Has that step include the last epoch of an earlier coordinator, as far as the members tell of it.
+  /// Returns whether nothing more is to be learnt.
+  bool recall_reached(const RunMetadata& run);
   /// The running epoch's state takes so much memory.
   void note_memory(double bytes);
   /// Whether the next epoch is to step on the draining nodes too, since the others may lack the memory. Its
@@ -108,7 +111,6 @@ class Launcher {
 
   double room_bytes(const RunMetadata& run) const;
   bool takes_draining_nodes(const RunMetadata& run);
-  void recall_reached(const RunMetadata& run);
   void judge(const Fault& fault);
   Blame::Evidence evidence_of(const Fault& fault) const;
   bool is_hopeless(const RunMetadata& run, Verdict& verdict) const;

@@ -10,6 +10,8 @@ namespace halo {
 namespace {
 
 constexpr const char* mending_history = "a client is waiting for lost history, which is being recomputed";
+/// Disks may have less room than they say.
+constexpr int most_failed_saves_despite_room = 3;
 
 bool has_just_announced(const RunMetadata& run, const Launcher::Verdict& verdict) {
   if (run.history().recent().empty()) return false;
@@ -24,15 +26,13 @@ RunJob::RunJob(const JobContext& context, ReplayJob& replay_job)
 
 bool RunJob::prepare() {
   if (!registry_.active_run()) return false;
-  const bool ahead = unannounced_checkpoint_ &&
-                     unannounced_checkpoint_->manifest.id.step > last_saved_step(run()).value_or(0);
   if (!deaths_.empty()) {
     judge_deaths();
   } else if (!fatal_.empty()) {
     finish(RUN_FAILED, fatal_);
   } else if (epoch()) {
     return true;
-  } else if (is_stopping() && (!ahead || !waiting_.empty())) {
+  } else if (may_stop()) {
     finish(RUN_STOPPED, "");
   } else {
     return !gives_way_to_history() && !makes_room();
@@ -190,8 +190,9 @@ void RunJob::steer(Epoch& epoch) {
     }
   }
   if (is_stopping()) {
-    if (!epoch.reached_step() && !unannounced_checkpoint_) return finish(RUN_STOPPED, "");
-    epoch.halt();
+    if (stops_at_once_ || (!epoch.reached_step() && !unannounced_checkpoint_ && may_stop()))
+      return finish(RUN_STOPPED, "");
+    if (epoch.reached_step().value_or(epoch.first_step()) >= step_owed_to_stop()) epoch.halt();
   }
   // The run gives way at a save, and its next regular one may be far off.
   epoch.want_save(replay_job_.has_work());
@@ -319,9 +320,24 @@ void RunJob::after_save(uint64_t step, bool is_cramped) {
   deletion_wait_ = {.until = services_.loop.now() + time_for_deletions};
 }
 
-void RunJob::request_stop(uint64_t order, bool at_once) {
+std::optional<uint64_t> RunJob::request_stop(uint64_t order, const wire::Request::Stop& stop) {
   stop_orders_.insert(order);
-  if (at_once && epoch()) control_.fault("the run was stopped");
+  if (!stop_step_) stop_step_ = stop.has_step() ? stop.step() : step();
+  stops_at_once_ |= stop.at_once();
+  if (stop.at_once() && epoch()) control_.fault("the run was stopped");
+  return stop_step_;
+}
+
+/// Nothing if no step is left to save. If the stop finds the run waiting after a fault, the steps that are
+/// stored nowhere were lost before it came, as `halo status` has said.
+std::optional<uint64_t> RunJob::step_owed_to_stop() {
+  std::optional<uint64_t> step = stop_step_ || !waiting_.empty() ? stop_step_ : launcher_.furthest_step();
+  if (unannounced_checkpoint_) step = std::max(step.value_or(0), unannounced_checkpoint_->manifest.id.step);
+  return step > last_saved_step(run()).value_or(run().definition().first_step()) ? step : std::nullopt;
+}
+
+bool RunJob::may_stop() {
+  return is_stopping() && (stops_at_once_ || (launcher_.recall_reached(run()) && !step_owed_to_stop()));
 }
 
 void RunJob::note_death(const Member& member) {
@@ -354,15 +370,17 @@ void RunJob::note_fault(const Epoch& epoch, const std::string& reporter, const w
   if (!unannounced_checkpoint_ ||
       unannounced_checkpoint_->manifest.id.step <= last_saved_step(run()).value_or(0))
     return;
-  // A node that fails just after it has been taken in must not cost all the work since the last saved step.
-  // Any other fault, such as full disks, gives up an unannounced checkpoint that is ahead of that step.
-  const bool has_lost_node =
-      report.kind() == wire::FaultReport::BROKEN_LINK || !lost_of(control_.nodes(), membership_).empty();
-  // Nobody repairs an unannounced checkpoint's copies, so one that cannot be restored gives way to the last
-  // saved step.
-  if (!epoch.reached_step()) ++failed_unannounced_checkpoint_restores_;
-  if (!has_lost_node || is_stopping() || failed_unannounced_checkpoint_restores_ > 1)
-    set_unannounced_checkpoint(std::nullopt);
+  bool gives_way = false;
+  if (report.kind() == wire::FaultReport::NOT_SAVED) {
+    // The next try has the room of the failed save, and of the previous ones.
+    const Redundancy redundancy = epoch.redundancy();
+    const bool has_room = disks_.takes(2 * epoch.save_bytes() / redundancy.copies, redundancy);
+    gives_way = ++failed_saves_ > (has_room ? most_failed_saves_despite_room : 1);
+  } else if (!epoch.reached_step() && report.kind() != wire::FaultReport::BROKEN_LINK &&
+             lost_of(control_.nodes(), membership_).empty()) {
+    gives_way = ++failed_restores_ > 1;
+  }
+  if (gives_way) set_unannounced_checkpoint(std::nullopt);
 }
 
 void RunJob::epoch_ends(const Epoch& epoch) {
@@ -424,7 +442,7 @@ void RunJob::forget_run() {
 
 void RunJob::set_unannounced_checkpoint(std::optional<StoredState> state) {
   unannounced_checkpoint_ = std::move(state);
-  failed_unannounced_checkpoint_restores_ = 0;
+  failed_restores_ = failed_saves_ = 0;
   collector_.hold(unannounced_checkpoint_ ? std::optional(unannounced_checkpoint_->manifest.id)
                                           : std::nullopt);
 }

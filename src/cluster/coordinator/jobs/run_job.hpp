@@ -3,7 +3,7 @@
 // After a fault the next epoch starts from the last saved step, or from a later *unannounced checkpoint*: a
 // stored state that is not announced, and lives in this coordinator's memory. Those are stored while a lost
 // saved step is being recomputed. A run that names its save interval also stores them before nodes join, and
-// regularly once it has had a fault.
+// regularly once it has had a fault. One stays until it is superseded, cannot be restored, or is in the way.
 //
 // Nodes join and leave while the epoch runs (epochs/resizer.hpp). A coordinator that is drained saves
 // and ends the epoch, since its successor must begin a new one. So does a drain that would miss its deadline.
@@ -21,8 +21,9 @@ class RunJob final : public EpochJob {
  public:
   RunJob(const JobContext& context, ReplayJob& replay_job);
 
-  /// `at_once` gives up the steps since the last saved one. The run lists `order` when it ends.
-  void request_stop(uint64_t order, bool at_once);
+  /// The run stops once it has saved the step that it has reached, which it computes again after a fault.
+  /// Only `at_once` gives steps up. The run lists `order` when it ends. Returns that step, if it is known.
+  std::optional<uint64_t> request_stop(uint64_t order, const wire::Request::Stop& stop);
   void note_death(const Member& member);
 
   /// The provisional step, if an epoch has one.
@@ -84,6 +85,8 @@ class RunJob final : public EpochJob {
   void set_unannounced_checkpoint(std::optional<StoredState> state);
   bool is_leaving() const;
   bool is_stopping() const { return !stop_orders_.empty(); }
+  std::optional<uint64_t> step_owed_to_stop();
+  bool may_stop();
 
   ReplayJob& replay_job_;
   const MetadataFileReplicator& replicator_;
@@ -97,8 +100,10 @@ class RunJob final : public EpochJob {
   std::optional<DeletionWait> deletion_wait_;
   std::set<SaveId> making_way_;  ///< previous saves that were given up, and may still be on the disks
   Duration making_way_until_{};
-  int failed_unannounced_checkpoint_restores_ = 0;
+  int failed_restores_ = 0, failed_saves_ = 0;  ///< since the unannounced checkpoint was stored
   std::set<uint64_t> stop_orders_;
+  std::optional<uint64_t> stop_step_;  ///< that an epoch had reached when the stop came
+  bool stops_at_once_ = false;
   bool orderly_ = false;
   bool may_relaunch_ = false;        ///< once in a recovery, so that a trickle of nodes cannot hold it up
   bool save_failed_ = false;         ///< since the last launch
