@@ -80,6 +80,23 @@ TEST_P(DeadlineOfANode, ANodeThatIsGivenNoticeCostsNoStepAndStepsAgainWhenItRetu
   expect_ending_with_no_rollback();
 }
 
+TEST_P(DeadlineOfANode, ANoticeCostsNoStepThoughTheRunCannotGoOnWithoutTheNode) {
+  cluster.emplace(3, NodeOptions(), SmallCluster::Keepers::agreed);
+  RunDefinition definition = gossips(900);
+  definition.set_save_every(0);
+  definition.set_copies(3);
+  ASSERT_FALSE(cluster->submit(definition).refusal);
+  told = &cluster->watch();
+  cluster->await([&] { return told->progress >= 100; });
+  sim::Machine& machine = choose();
+  give_notice(machine);
+  ASSERT_TRUE(ends_within(machine, 5s));
+  cluster->world.run_for(20s);
+  EXPECT_GE(cluster->status().runs(0).saved_step(), told->progress);
+  machine.start();
+  expect_ending_with_no_rollback();
+}
+
 TEST_F(Deadlines, ANodeThatIsDrainedDuringItsNoticeStaysDrained) {
   begin(4);
   sim::Machine& machine = *cluster->followers()[0];

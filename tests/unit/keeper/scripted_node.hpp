@@ -65,7 +65,7 @@ class ScriptedNode final : Network, Etcd {
   }
 
   void leave() {
-    keeper_->leave([this] { say_(name_ + ": is released"); });
+    keeper_->leave([this] { say_(name_ + ": is released"); }, /*returns=*/false);
   }
 
   Saved saved() {

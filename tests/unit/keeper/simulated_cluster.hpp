@@ -66,7 +66,7 @@ class SimulatedCluster {
   /// As `halo drain`. True if the node is released within a minute.
   bool drain(size_t node) {
     auto released = std::make_shared<bool>(false);
-    nodes[node].keeper->leave([=] { *released = true; });
+    nodes[node].keeper->leave([=] { *released = true; }, /*returns=*/false);
     return world.run_until([=] { return *released; }, 1min);
   }
 
