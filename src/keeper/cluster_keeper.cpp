@@ -46,7 +46,9 @@ class ClusterKeeper final : public Keeper {
   uint64_t cluster_id() const override { return protocol_->cluster_id(); }
   void heard_of_bootstrap(uint64_t cluster_id) override { protocol_->heard_of_bootstrap(cluster_id); }
   void heard_of_silent_disk(int seconds) override { protocol_->heard_of_silent_disk(seconds); }
-  void leave(const std::function<void()>& released) override { protocol_->leave(released); }
+  void leave(const std::function<void()>& released, bool returns) override {
+    protocol_->leave(released, returns);
+  }
 
  private:
   /// On a thread of its own, since the keys may be on a shared file system that is slow or hangs.

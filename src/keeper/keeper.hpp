@@ -83,8 +83,8 @@ class Keeper {
 
   /// Hands this node's duties to others, until it restarts. Calls `released` once it is agreed that the node
   /// neither holds the committed value nor runs etcd, so that it and its disk may vanish. Call it again only
-  /// after that.
-  virtual void leave(const std::function<void()>& released) { released(); }
+  /// after that. A node that `returns` keeps its disk, so it is not listed as departed.
+  virtual void leave(const std::function<void()>& released, bool /*returns*/) { released(); }
 };
 
 }  // namespace halo

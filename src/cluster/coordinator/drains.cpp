@@ -19,6 +19,11 @@ bool can_keep_metadata_without(const Membership& membership, const Member& drain
   return nodes >= 2 && (machines.size() >= 2 || machines.contains(draining_node.status().machine()));
 }
 
+bool needs_for_copies(const RunMetadata& run, const Membership& membership, const Member& member) {
+  const auto is_it = [&](const std::string& name) { return name == member.name(); };
+  return std::ranges::count(choose_worker_set(membership, run.definition(), is_it).nodes, &member) > 0;
+}
+
 }  // namespace
 
 Drains::Drains(const Services& services, Registry& registry, Membership& membership,
@@ -67,12 +72,19 @@ NodeTable::State Drains::listed_state(const Member& member) const {
                    state_of(table, folder_key_under(member.latest.folder_id(), member.name()))});
 }
 
-/// A node that the others cannot do without ends at once, since waiting would gain nothing.
+/// The node ends whether or not the others can do without it. If they cannot, the run saves first.
 void Drains::serve_notice(const Member& member) {
-  const bool can_leave = why_refused(member).empty();
+  const RunMetadata* active = registry_.active_run();
+  const bool can_leave = can_keep_metadata_without(membership_, member) &&
+                         !(active && needs_for_copies(*active, membership_, member));
   if ((can_leave || member.leaving) && leaves_unlisted(member))
     membership_.ask_to_leave(member.name(), NodeTable::DRAINING);
-  if (can_leave ? registry_.idle() && is_spare(member) && has_stand_ins(member) : membership_.settled())
+  if (membership_.settled() && (!can_leave || run_job_.needs_memory_of(member)))
+    membership_.have_end_after_save(member.name());
+  if (!registry_.idle()) return;
+  const bool is_saved = !run_job_.step() && (!active || replicator_.is_durable(*active));
+  if (member.ends_after_save ? is_saved && (!can_leave || member.latest.released())
+                             : is_spare(member) && has_stand_ins(member))
     membership_.let_end(member.name());
 }
 
@@ -119,10 +131,8 @@ Response::Outcome Drains::drain(const wire::Request& request, Response& response
 
 /// What the other members are too few for, or nothing.
 std::string Drains::why_refused(const Member& member) const {
-  const auto is_it = [&](const std::string& name) { return name == member.name(); };
   for (const RunMetadata& run : registry_.metadata().runs()) {
-    if (std::ranges::count(choose_worker_set(membership_, run.definition(), is_it).nodes, &member) > 0)
-      return fmt::format("the copies of run {}", run.id());
+    if (needs_for_copies(run, membership_, member)) return fmt::format("the copies of run {}", run.id());
   }
   return can_keep_metadata_without(membership_, member) ? "" : "the metadata of runs";
 }

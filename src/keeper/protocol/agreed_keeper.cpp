@@ -77,9 +77,9 @@ class AgreedKeeper final : public Keeper {
     if (voter_.disk_failed() && !had_failed) report_to_leader();
   }
 
-  void leave(const std::function<void()>& released) override {
+  void leave(const std::function<void()>& released, bool returns) override {
     context_.leaving = true;
-    follower_->seek_release([this, released] {
+    follower_->seek_release(returns, [this, released] {
       spdlog::info("the keepers no longer need this node");
       runner_.follow({});
       released();

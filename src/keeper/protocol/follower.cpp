@@ -217,12 +217,13 @@ bool Follower::has_committed(const Declare& declare) const {
   return found != committed_at_.end() && context_.since(found->second) <= node_silence;
 }
 
-void Follower::seek_release(Loop::Task released) {
+void Follower::seek_release(bool returns, Loop::Task released) {
   Persist body;
   body.set_draining_node(context_.voter_id.incarnation());
-  request(std::move(body), [this, released = std::move(released)](const Persisted& reply) {
+  body.set_returns(returns);
+  request(std::move(body), [this, returns, released = std::move(released)](const Persisted& reply) {
     if (reply.persisted()) return released();
-    context_.loop.after(tick_interval, lifetime_.guard([this, released] { seek_release(released); }));
+    context_.loop.after(tick_interval, lifetime_.guard([=, this] { seek_release(returns, released); }));
   });
 }
 

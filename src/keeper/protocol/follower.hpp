@@ -35,7 +35,7 @@ class Follower {
   /// Whether that has lately succeeded.
   bool has_committed(const Declare& declare) const;
   /// Asks the leader until it has released this node.
-  void seek_release(Loop::Task released);
+  void seek_release(bool returns, Loop::Task released);
   void heard(const Address& from, const Persisted& reply);
 
   /// Forgets the generation if it is of another cluster id, and tells the listener.

@@ -122,7 +122,8 @@ bool Leader::take_requests() {
     changed |= body.check().with_write();
     if (body.check().discards()) changed |= etcd_members_.found(register_state_);
     directory_.note_declaration(register_state_, body.check().declared());
-    if (body.has_draining_node()) changed |= directory_.note_release(register_state_, body.origin());
+    if (body.has_draining_node() && !body.returns())
+      changed |= directory_.note_release(register_state_, body.origin());
     writing_.push_back(std::move(request));
   }
   return changed;

@@ -330,10 +330,8 @@ void Membership::drop(const std::string& name, std::string_view why) {
   services_.log("node {} is dropped: {}", name, why);
   const auto found = members_.find(name);
   if (found->second.latest.roll_call() != roll_call_) --unanswered_;
-  if (!found->second.leaving) {
-    note_absentee(found->second.address());
-    note_vacancy(found->second);
-  }
+  if (!found->second.leaving || found->second.has_notice()) note_absentee(found->second.address());
+  if (!found->second.leaving) note_vacancy(found->second);
   names_.erase(found->second.address());
   by_name_.erase(name);
   with_unreadable_.erase(name);

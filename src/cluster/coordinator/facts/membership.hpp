@@ -38,7 +38,8 @@ struct Member {
   bool is_draining = false;       ///< it is leaving, and the table has not retired it yet
   /// If it leaves by a deadline: half way to that, by the loop's clock. A region that it has then is saved.
   std::optional<Duration> last_call;
-  bool may_end = false;  ///< as in the heartbeat reply
+  bool ends_after_save = false;  ///< it has been given notice, and the others cannot take its work
+  bool may_end = false;          ///< as in the heartbeat reply
   uint64_t issued_folder_id = 0;
   bool has_returned = false;  ///< this very process had been dropped
   bool is_stranger = false;   ///< its name is new to this coordinator
@@ -165,6 +166,10 @@ class Membership {
   void ask_to_leave(const std::string& name, NodeTable::State state);
   /// The member's machine goes in so many seconds, or sooner if that has been said before.
   void set_deadline(const std::string& name, double seconds_left);
+  void have_end_after_save(const std::string& name) { members_.at(name).ends_after_save = true; }
+  bool any_ends_after_save() const {
+    return std::ranges::any_of(members_, [](const auto& entry) { return entry.second.ends_after_save; });
+  }
   void let_end(const std::string& name);
   /// Does nothing if the member is leaving, or has yet to take the last one.
   void issue_folder_id(const std::string& name, uint64_t id);

@@ -34,6 +34,8 @@ bool RunJob::prepare() {
     return true;
   } else if (may_stop()) {
     finish(RUN_STOPPED, "");
+  } else if (membership_.any_ends_after_save()) {
+    waiting_ = "waiting for machines: a node that the run needs is about to end";
   } else {
     return !gives_way_to_history() && !makes_room();
   }
@@ -129,54 +131,6 @@ bool RunJob::gives_way_to_history() {
   return replay_job_.has_work() || (prospect && !prospect->hopeless);
 }
 
-void RunJob::watch_members(Epoch& epoch) {
-  if (end_if_held_up_by_draining_nodes(epoch)) {
-    orderly_ = true;
-    return;
-  }
-  if (epoch.reached_step()) launcher_.note_memory(epoch.memory_bytes());
-  const RunMetadata& run = this->run();
-  if (must_halt_for_drain(epoch)) return epoch.halt();
-  if (!resizer_) resizer_.emplace(services_, membership_, launcher_);
-  // A newcomer that restores the lost region costs far less than one to which the others hand space over.
-  if (may_relaunch_ && !epoch.reached_step() && registry_.idle() &&
-      resizer_->has_newcomer(run, epoch, control_.nodes())) {
-    services_.log("epoch {} gives way to one with the nodes that have just come", epoch.number());
-    orderly_ = true;
-    return control_.end_epoch();
-  }
-  members_changed_ |= resizer_->advance(run, epoch, control_.nodes());
-  if (is_held_up_by_slow_node(epoch)) epoch.halt_to_change_nodes();
-}
-
-/// To hand its region over would take such a node tens of steps, all at its own pace.
-bool RunJob::is_held_up_by_slow_node(const Epoch& epoch) {
-  const auto holds_up = [&](const Suspect& suspect) {
-    return membership_.suspects().is_sentenced(suspect) && epoch.vacates(suspect.name) &&
-           membership_.find(suspect.name)->status().agents() != 0;
-  };
-  return epoch.reached_step() >= last_saved_step(run()) &&
-         std::ranges::any_of(membership_.suspects().all(Suspect::processor), holds_up) &&
-         epoch.fits_staying_nodes();
-}
-
-/// The coordinator can leave only by way of a save, and so can a node whose time is running out.
-bool RunJob::must_halt_for_drain(const Epoch& epoch) {
-  const Duration now = services_.loop.now();
-  if (now < next_look_at_drains_ || !epoch.reached_step() || epoch.reached_step() < last_saved_step(run()))
-    return false;
-  next_look_at_drains_ = now + tick_period / 2;
-  const auto must_go = [&](const auto& entry) {
-    const auto& [name, member] = entry;
-    if (!member.leaving) return false;
-    const bool steps = control_.nodes().contains(name);
-    const bool is_due = name == services_.name ? member.last_call || membership_.settled()
-                                               : steps && now >= member.last_call.value_or(Duration::max());
-    return is_due && (!steps || epoch.memory_bytes() <= comfortable_fill * room_bytes_of(membership_));
-  };
-  return std::ranges::any_of(membership_.members(), must_go) && launcher_.worker_set(run()).lack.empty();
-}
-
 void RunJob::steer(Epoch& epoch) {
   launcher_.note_reached(epoch.reached_step());
   if (!epoch.set_last_step(run().definition().steps())) return control_.fault("the last step was changed");
@@ -195,7 +149,7 @@ void RunJob::steer(Epoch& epoch) {
     if (epoch.reached_step().value_or(epoch.first_step()) >= step_owed_to_stop()) epoch.halt();
   }
   // The run gives way at a save, and its next regular one may be far off.
-  epoch.want_save(replay_job_.has_work());
+  epoch.want_save(replay_job_.has_work() || owes_save_);
   if (makes_room(epoch) || !std::exchange(members_changed_, false)) return;
   registry_.change([this](Metadata& metadata) {
     metadata.set_epoch_nodes(control_.nodes().size());
@@ -294,10 +248,13 @@ void RunJob::commit_event(Epoch& epoch) {
     announcer_->apply(run, has_room);
     if (announcer_->ends_run()) end_at(*run.mutable_definition(), step);
     if (step == run.definition().steps()) return end_latest_run(metadata, RUN_DONE, "");
-    if (halted && is_leaving()) run.set_stepping(false);
+    if (halted && (is_leaving() || membership_.any_ends_after_save())) run.set_stepping(false);
   };
   const auto saved = [this, step, is_cramped = !has_room] {
     services_.log("step {} is saved", step);
+    saved_at_ = services_.loop.now();
+    owes_save_ = false;
+    if (Epoch* running = this->epoch()) running->want_save(false);
     launcher_.note_progress(control_.nodes());
     set_unannounced_checkpoint(std::nullopt);
     registry_.active_run() ? after_save(step, is_cramped) : forget_run();
@@ -431,7 +388,8 @@ void RunJob::forget_run() {
   launcher_.forget_run();
   membership_.suspects().forget_run();
   stop_orders_.clear();
-  orderly_ = recovering_ = false;
+  stop_step_.reset();
+  orderly_ = recovering_ = stops_at_once_ = owes_save_ = false;
   waiting_.clear();
   fatal_.clear();
   deaths_.clear();

@@ -95,6 +95,8 @@ class RunJob final : public EpochJob {
   bool members_changed_ = false;    ///< since the metadata counted them
   Duration next_look_at_drains_{};
   Duration next_look_at_room_{};
+  Duration saved_at_{};
+  bool owes_save_ = false;  ///< whatever its interval, since a fault is likely or would cost too much
   std::optional<Announcer> announcer_;
   SaveId recomputed_;  ///< whose manifest is being written
   std::optional<DeletionWait> deletion_wait_;

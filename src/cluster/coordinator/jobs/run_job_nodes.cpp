@@ -1,0 +1,59 @@
+// How the active run lets nodes join and leave while an epoch runs.
+#include "cluster/coordinator/jobs/run_job.hpp"
+
+namespace halo {
+
+void RunJob::watch_members(Epoch& epoch) {
+  if (end_if_held_up_by_draining_nodes(epoch)) {
+    orderly_ = true;
+    return;
+  }
+  if (epoch.reached_step()) launcher_.note_memory(epoch.memory_bytes());
+  const RunMetadata& run = this->run();
+  if (must_halt_for_drain(epoch)) return epoch.halt();
+  if (!resizer_) resizer_.emplace(services_, membership_, launcher_);
+  // A newcomer that restores the lost region costs far less than one to which the others hand space over.
+  if (may_relaunch_ && !epoch.reached_step() && registry_.idle() &&
+      resizer_->has_newcomer(run, epoch, control_.nodes())) {
+    services_.log("epoch {} gives way to one with the nodes that have just come", epoch.number());
+    orderly_ = true;
+    return control_.end_epoch();
+  }
+  members_changed_ |= resizer_->advance(run, epoch, control_.nodes());
+  if (is_held_up_by_slow_node(epoch)) epoch.halt_to_change_nodes();
+}
+
+/// To hand its region over would take such a node tens of steps, all at its own pace.
+bool RunJob::is_held_up_by_slow_node(const Epoch& epoch) {
+  const auto holds_up = [&](const Suspect& suspect) {
+    return membership_.suspects().is_sentenced(suspect) && epoch.vacates(suspect.name) &&
+           membership_.find(suspect.name)->status().agents() != 0;
+  };
+  return epoch.reached_step() >= last_saved_step(run()) &&
+         std::ranges::any_of(membership_.suspects().all(Suspect::processor), holds_up) &&
+         epoch.fits_staying_nodes();
+}
+
+/// The coordinator can leave only by way of a save, and so can a node whose time is running out.
+bool RunJob::must_halt_for_drain(const Epoch& epoch) {
+  const Duration now = services_.loop.now();
+  if (now < next_look_at_drains_ || !epoch.reached_step() || epoch.reached_step() < last_saved_step(run()))
+    return false;
+  next_look_at_drains_ = now + tick_period / 2;
+  if (membership_.any_ends_after_save()) return true;
+  const auto must_go = [&](const auto& entry) {
+    const auto& [name, member] = entry;
+    if (!member.leaving) return false;
+    const bool steps = control_.nodes().contains(name);
+    const bool is_due = name == services_.name ? member.last_call || membership_.settled()
+                                               : steps && now >= member.last_call.value_or(Duration::max());
+    if (!is_due || !steps || epoch.memory_bytes() <= comfortable_fill * room_bytes_of(membership_))
+      return is_due;
+    // The node steps on, since its machine may stay after all.
+    if (member.last_call && now >= member.last_call && member.last_call > saved_at_) owes_save_ = true;
+    return false;
+  };
+  return std::ranges::any_of(membership_.members(), must_go) && launcher_.worker_set(run()).lack.empty();
+}
+
+}  // namespace halo
