@@ -111,6 +111,20 @@ TEST_F(KeptWork, ARunThatChoosesItsIntervalSavesBeforeANodeJoins) {
   EXPECT_GE(step_after_recovery(), reached);
 }
 
+TEST_F(KeptWork, ARunWhoseLastSaveIsLostSavesAgain) {
+  definition.add_keep_steps(20);
+  begin(3);
+  for (size_t node = 0; node < 3; ++node) {
+    sim::Drive& drive = cluster->machine(node).drive();
+    for (const Disk::Entry& file : drive.list(std::string(checkpoint_store_folder))) {
+      if (!is_blob(file.path)) drive.remove(file.path);
+    }
+  }
+  cluster->world.run_for(30s);
+  EXPECT_EQ(told->saved.size(), 2);
+  EXPECT_TRUE(told->rollbacks.empty());
+}
+
 TEST_F(KeptWork, RowsThatADiskRefusesEndTheEpochAtOnce) {
   options.save_memory_bytes = 4096;
   RecordOptions::Frames& frames = *definition.mutable_recording()->add_frames();
