@@ -1,6 +1,7 @@
 #include "cli/event_printer.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <google/protobuf/util/json_util.h>
 #include <poll.h>
 #include <unistd.h>
@@ -190,6 +191,9 @@ void EventPrinter::stopped(const RunStatus& run) {
 }
 
 void EventPrinter::ended(const RunStatus& run) {
+  if (run.phase() == RUN_DONE && !run.losses().empty())
+    throw std::runtime_error(
+        fmt::format("the run has reached its last step, but {}", fmt::join(run.losses(), "; and ")));
   if (run.phase() == RUN_DONE) return done(run);
   if (run.phase() == RUN_FAILED && run.storage() == STORAGE_MEMORY &&
       run.reason().find("memory") != std::string::npos)

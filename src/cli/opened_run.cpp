@@ -175,7 +175,7 @@ OpenedRun::OpenedRun(const SourceOptions& options, bool with_history) {
     saved_ = open_on_cluster(options, with_history);
     saved_->set_remedy(
         ". Try again. If a kept step has lost its copies, the cluster now recomputes it, after 30 s in which "
-        "machines may return: `halo status` then shows copies of its run again");
+        "machines may return: `halo status` then shows copies of its run again, or says why it cannot");
   }
   if (options.run != 0 && saved_->metadata().id() != options.run)
     throw BadInput(

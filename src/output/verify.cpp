@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "cluster/metadata_file.hpp"
+
 namespace halo {
 namespace {
 
@@ -113,6 +115,37 @@ Verdict verify_state(SavedRun& run, const Manifest& state, uint32_t copies) {
                     state.digest.hex(), check.agents, check.digest.hex()));
   }
   return verdict;
+}
+
+void verify_run(SavedRun& run, uint32_t copies, std::optional<uint64_t> step,
+                const std::function<void(const Verdict&)>& take) {
+  const std::vector<SaveId> states = step ? std::vector{run.state_id(step)} : run.state_ids();
+  take(verify_blobs(run, copies));
+  Manifest lost;
+  const auto verdict_on = [&](const SaveId& state) {
+    try {
+      return verify_state(run, run.listing(state).manifest, copies);
+    } catch (const LostManifest& error) {
+      lost.id = state;
+      return Verdict{.state = &lost, .problems = {error.what()}};
+    }
+  };
+  for (const SaveId& state : states) take(verdict_on(state));
+  const RunMetadata& metadata = run.metadata();
+  const uint64_t end_step = step ? *step + 1 : progress_of(metadata);
+  for (const RecordedSegment& segment : segments_in(metadata.recording(), metadata.id(), 0, end_step))
+    take(verdict_on(segment.id));
+  // A save of the import's step stands for it only until the run goes on.
+  const std::optional<SaveId> import = import_of(run.metadata());
+  if (import && states.front() != import && states.front().step == import->step) {
+    if (const Verdict verdict = verdict_on(*import); !verdict.problems.empty()) take(verdict);
+  }
+}
+
+bool is_intact(SavedRun& run) {
+  bool intact = true;
+  verify_run(run, /*copies=*/1, std::nullopt, [&](const Verdict& verdict) { intact &= verdict.intact; });
+  return intact;
 }
 
 }  // namespace halo

@@ -18,4 +18,12 @@ Verdict verify_blobs(SavedRun& run, uint32_t copies);
 /// Also reads the blob that holds the manifest.
 Verdict verify_state(SavedRun& run, const Manifest& state, uint32_t copies);
 
+/// Gives `take` a verdict on each thing that the run keeps; with a `step`, on that state and the rows up to
+/// it.
+void verify_run(SavedRun& run, uint32_t copies, std::optional<uint64_t> step,
+                const std::function<void(const Verdict&)>& take);
+/// Whether all of the run can be read. On a cluster, the nodes learn by this which of their copies are
+/// damaged.
+bool is_intact(SavedRun& run);
+
 }  // namespace halo

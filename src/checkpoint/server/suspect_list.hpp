@@ -1,7 +1,8 @@
 // The names of the copies that a node has failed to read, kept in a file so that a restart forgets none.
 //
 // A copy that is suspect must be read in full before it counts. So a name too many costs only that reading.
-// If the file is damaged, or the disk refuses to write it, names may be missing, and every copy is suspect.
+// If the file is empty or damaged, or the disk refuses to write it, names may be missing, and every copy is
+// suspect.
 #pragma once
 
 #include <set>

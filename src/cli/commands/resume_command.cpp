@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "cli/commands/commands.hpp"
+#include "cli/local/data_folder.hpp"
 #include "cli/local/local_run.hpp"
 #include "cli/local/private_files.hpp"
 #include "cli/migration.hpp"
@@ -11,6 +12,7 @@
 #include "cluster/model_cache.hpp"
 #include "keeper/real_etcd.hpp"
 #include "model/description.hpp"
+#include "output/verify.hpp"
 
 namespace halo::cli {
 namespace {
@@ -40,13 +42,16 @@ Submission from_the_start(const RunFolder& folder, uint64_t steps) {
   return submission;
 }
 
+/// If not, the run is resumed only to make it whole.
+bool steps_on(const RunStatus& run, const ResumeOptions& options) {
+  return !run.has_saved_step() || std::max(options.steps, run.definition().steps()) > run.saved_step();
+}
+
 /// A run keeps its model for life, so one whose source has been edited goes on only if the user says so.
 /// Returns the model built again, if `stored` is for another release.
 std::optional<Bytes> settle_model(ByteView stored, const RunStatus& run, const ResumeOptions& options,
                                   EventPrinter& printer) {
-  const bool steps_on =
-      !run.has_saved_step() || std::max(options.steps, run.definition().steps()) > run.saved_step();
-  if (steps_on && options.model.empty() && !options.stored_model) {
+  if (steps_on(run, options) && options.model.empty() && !options.stored_model) {
     refuse_if_edited(
         description_of_run(stored),
         "Give --stored-model to go on with the run's own. For the new one, `halo run MODEL --from` "
@@ -121,6 +126,8 @@ void resume_here(const ResumeOptions& options) {
     migrate_if_needed();
     tell_what_resumes(before, printer);
     const uint64_t ending = warn_of_passed_ending(metadata->definition(), options.steps, printer);
+    if (!steps_on(before, options))
+      folder.change(lock, [](const RunFolder& locked) { distrust_copies(locked.data_folders()); });
     LocalRun local(folder, lock, resources, options.json);
     if (renewed) {
       replace_model(local.connection(), metadata->id(), *renewed);
@@ -141,6 +148,12 @@ void resume_here(const ResumeOptions& options) {
   local.follow(local.submit(std::move(submission)), 0);
 }
 
+void have_copies_read(const SourceOptions& place, EventPrinter& printer) try {
+  if (!is_intact(*OpenedRun(place).saved())) printer.note("Some of what the run has saved cannot be read.");
+} catch (const std::runtime_error& error) {
+  printer.note(fmt::format("Some of what the run has saved cannot be read: {}", error.what()));
+}
+
 void resume_on_cluster(const ResumeOptions& options) {
   EventPrinter printer(options.json);
   Connection connection(options.cluster, printer);
@@ -150,6 +163,7 @@ void resume_on_cluster(const ResumeOptions& options) {
     migrate_run_on_cluster(place, "", printer);
     replace_model(connection, before.run(), std::move(*renewed));
   }
+  if (!steps_on(before, options)) have_copies_read(place, printer);
   const uint64_t ending = warn_of_passed_ending(before.definition(), options.steps, printer);
   const auto run = connection.ask<RunStatus>(
       [&](Client& client, auto done) { client.resume(before.run(), options.steps, done, ending); });

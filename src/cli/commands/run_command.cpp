@@ -6,12 +6,15 @@
 
 #include "cli/commands/commands.hpp"
 #include "cli/connection.hpp"
+#include "cli/local/data_folder.hpp"
 #include "cli/local/local_run.hpp"
 #include "cli/local/printed_lines.hpp"
 #include "cli/local/private_files.hpp"
+#include "cli/opened_run.hpp"
 #include "cli/options/run_options.hpp"
 #include "cluster/model_cache.hpp"
 #include "keeper/real_etcd.hpp"
+#include "output/verify.hpp"
 
 namespace halo::cli {
 namespace {
@@ -105,7 +108,14 @@ bool reuse(const RunFolder& folder, uint64_t run, const Submission& wanted, cons
   bool going = folder.in_use();
   if (going && looks.may_wait) await_replicas_choice(folder);
   if (going && looks.may_wait && !folder.in_use()) return false;
-  const bool finished = folder.status_at_rest().phase() == RUN_DONE;
+  const bool is_done = folder.status_at_rest().phase() == RUN_DONE;
+  const bool finished =
+      is_done && (going || is_intact(*OpenedRun({.place = {.cluster = folder.path()}}).saved()));
+  if (is_done && !finished && folder.needs_migration()) {
+    throw std::runtime_error(
+        fmt::format("some of what an earlier release has saved in {0} cannot be read: give `halo resume {0}`",
+                    folder.path().string()));
+  }
   std::optional<FolderLock> lock;
   if (!finished && !going && !take(lock, folder.path(), looks.may_wait)) return false;
   const std::optional<RunMetadata> metadata = folder.metadata();
@@ -114,7 +124,7 @@ bool reuse(const RunFolder& folder, uint64_t run, const Submission& wanted, cons
     lock.reset();
     going = true;
   }
-  if (!finished) refuse_other_options(folder, wanted.definition);
+  if (!is_done) refuse_other_options(folder, wanted.definition);
   printer.folder(folder.path(), finished ? "finished" : going ? "going" : "unfinished", run);
   if (!lock) {
     PrintedLines(folder, /*from_start=*/true).collect([&](const PrintedLine& line) {
@@ -125,7 +135,13 @@ bool reuse(const RunFolder& folder, uint64_t run, const Submission& wanted, cons
     return true;
   }
   if (!folder.holds_same(wanted)) folder.refuse(wanted);  // another command has changed it meanwhile
+  if (is_done) folder.change(*lock, [](const RunFolder& locked) { distrust_copies(locked.data_folders()); });
   LocalRun local(folder, *lock, options.resources, options.json, /*with_earlier_lines=*/true);
+  if (metadata->has_imported()) {  // The nodes ask for the first state only if they have lost it.
+    Submission again = wanted;
+    again.repeats = metadata->fingerprint();
+    local.submit(std::move(again));
+  }
   local.follow(local.resume(0), 0);
   return true;
 }

@@ -6,7 +6,6 @@
 #include "cli/commands/commands.hpp"
 #include "cli/opened_run.hpp"
 #include "cli/options/sample_options.hpp"
-#include "cluster/metadata_file.hpp"
 #include "output/verify.hpp"
 
 namespace halo::cli {
@@ -48,34 +47,14 @@ void verify(const VerifyOptions& options) {
   OpenedRun opened(options.source);
   SavedRun& run = *opened.saved();
   if (options.sample.wanted) return options.sample.check(run, options.step, options.json);
-  const std::vector<SaveId> states = options.step ? std::vector{run.state_id(options.step)} : run.state_ids();
   bool intact = true, sound = true;
   const auto take = [&](const Verdict& verdict) {
     print(verdict, options.json);
     intact &= verdict.intact;
     sound &= verdict.problems.empty();
   };
-  take(verify_blobs(run, opened.copies()));
-  Manifest lost;
-  const auto verdict_on = [&](const SaveId& state) {
-    try {
-      return verify_state(run, run.listing(state).manifest, opened.copies());
-    } catch (const LostManifest& error) {
-      lost.id = state;
-      return Verdict{.state = &lost, .problems = {error.what()}};
-    }
-  };
-  for (const SaveId& state : states) take(verdict_on(state));
-  const RunMetadata& metadata = run.metadata();
-  const uint64_t end_step = options.step ? *options.step + 1 : progress_of(metadata);
-  for (const RecordedSegment& segment : segments_in(metadata.recording(), metadata.id(), 0, end_step))
-    take(verdict_on(segment.id));
-  // A save of the import's step stands for it only until the run goes on.
-  const std::optional<SaveId> import = import_of(run.metadata());
-  if (import && states.front() != import && states.front().step == import->step) {
-    if (const Verdict verdict = verdict_on(*import); !verdict.problems.empty()) take(verdict);
-  }
-  if (states.empty()) fmt::print(stderr, "No step has been saved yet.\n");
+  verify_run(run, opened.copies(), options.step, take);
+  if (run.state_ids().empty()) fmt::print(stderr, "No step has been saved yet.\n");
 
   if (!intact) throw std::runtime_error("some of what was saved cannot be read from any copy" + run.remedy());
   if (!sound) {

@@ -6,7 +6,9 @@
 #include "base/ownership.hpp"
 #include "base/presence.hpp"
 #include "checkpoint/server/intake.hpp"
+#include "checkpoint/server/suspect_list.hpp"
 #include "platform/real/file_systems.hpp"
+#include "platform/real/files.hpp"
 
 namespace halo::cli {
 namespace {
@@ -48,6 +50,17 @@ RealDisk::Storage divide_storage(const fs::path& folder, uint64_t& memory_limit_
     storage.counted = {std::string(checkpoint_store_folder), std::string(incoming_folder)};
   }
   return storage;
+}
+
+void distrust_copies(const std::vector<fs::path>& folders) {
+  for (const fs::path& folder : folders) {
+    try {
+      if (is_there(folder / checkpoint_store_folder))
+        replace_file(folder / suspect_list_path, {}, only_owner);
+    } catch (const std::system_error&) {
+      continue;  // A node that cannot write that file reads its copies too.
+    }
+  }
 }
 
 }  // namespace halo::cli

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "platform/real/real_disk.hpp"
 
@@ -19,5 +20,8 @@ std::filesystem::path folder_of_node(const std::filesystem::path& data, std::str
 /// of the limit that goes to the node's files is taken off it.
 RealDisk::Storage divide_storage(const std::filesystem::path& folder, uint64_t& memory_limit_bytes,
                                  bool is_shared);
+
+/// Has the nodes that next start in these folders read all their copies before they count any.
+void distrust_copies(const std::vector<std::filesystem::path>& folders);
 
 }  // namespace halo::cli

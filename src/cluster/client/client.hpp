@@ -48,6 +48,8 @@ struct Submission {
   std::optional<TransferSource> saved_state;
   /// If not 0, the submission is no repeat of the one that made this run, even if they are the same.
   uint64_t replaces = 0;
+  /// The fingerprint of a run that this is a repeat of, although its options may differ.
+  std::optional<uint64_t> repeats;
 };
 
 struct WatchOrder {

@@ -26,7 +26,8 @@ Submitter::Submitter(Loop& loop, Caller& caller, CheckpointStore& checkpoint_sto
       done_(std::move(done)) {
   RunDefinition& definition = *run_.mutable_definition() = submission_.definition;
   note_model(submission_.plugin, definition);
-  run_.set_fingerprint(checksum(view_of(canonical_bytes(definition))) + submission_.replaces);
+  run_.set_fingerprint(
+      submission_.repeats.value_or(checksum(view_of(canonical_bytes(definition))) + submission_.replaces));
   run_.set_command(submission_.command);
   run_.set_origin(submission_.origin);
   loop_.after({}, lifetime_.guard([this] { prepare(); }));

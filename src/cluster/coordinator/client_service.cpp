@@ -399,7 +399,11 @@ RunStatus ClientService::live_status(const RunMetadata& committed) {
   status.set_copies(count.told_copies());
   status.set_machines(count.places());
   status.set_storage(static_cast<Storage>(count.medium));
-  if (count.copies == 0) status.set_warning(irreplaceable_loss(run));
+  if (count.copies == 0) {
+    for (const std::string& loss : replay_job_.lasting_losses(run)) status.add_losses(loss);
+    status.set_warning(irreplaceable_loss(run));
+    if (status.warning().empty() && !status.losses().empty()) status.set_warning(status.losses(0));
+  }
   if (status.warning().empty() && membership_.settled() && !replicator_.is_durable(committed))
     status.set_warning(awaiting_metadata_file);
   // To clients, the latest run is not done or stopped until its last step is durable.

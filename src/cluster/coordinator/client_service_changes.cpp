@@ -97,6 +97,8 @@ Response::Outcome ClientService::resume(Held& held, const RunMetadata& run, Resp
     if (is_extended) definition.clear_asked_steps();
     definition.set_steps(steps);
   };
+  // The client may just have had the nodes read their copies.
+  if (steps == last_saved_step(run)) membership_.call_roll();
   return commit_if_it_fits(registry_, activate, response);
 }
 

@@ -14,6 +14,7 @@ constexpr Duration longest_wait = 10s;
 constexpr Duration pause_after_obstacle = 30s;
 constexpr int growth_of_pause = 4;
 constexpr Duration longest_pause = 10min;
+constexpr size_t most_losses_named = 8;
 constexpr const char* impure = "the model does not give the same results again";
 
 std::string words_for(const Gap& gap) {
@@ -47,9 +48,13 @@ ReplayJob::Prospect ReplayJob::ask_for(const RunMetadata& run, int log_segment) 
 
 ReplayJob::Prospect ReplayJob::ask_for(const RunMetadata& run, const Gap& gap) {
   asked_[run.id()] = services_.loop.now();
+  if (const auto loss = losses_.find(gap.listing); loss != losses_.end()) loss->second.is_awaited = true;
+  return prospect_of(gap);
+}
+
+ReplayJob::Prospect ReplayJob::prospect_of(const Gap& gap) const {
   Prospect prospect{words_for(gap) + " is on no machine that is here"};
   const auto loss = losses_.find(gap.listing);
-  if (loss != losses_.end()) loss->second.is_awaited = true;
   if (loss == losses_.end() || (loss->second.obstacle.empty() && loss->second.lack.empty())) {
     prospect.text += ", and is being recomputed";
     prospect.is_under_way = true;
@@ -62,10 +67,27 @@ ReplayJob::Prospect ReplayJob::ask_for(const RunMetadata& run, const Gap& gap) {
 }
 
 std::optional<ReplayJob::Prospect> ReplayJob::ask_for_all(const RunMetadata& run, bool with_saves) {
-  const std::vector<Gap> gaps = gaps_in(run, replica_index_);
+  std::vector<Gap> gaps = gaps_in(run, replica_index_);
+  if (with_saves) std::erase_if(gaps, [&](const Gap& gap) { return is_lasting(run, gap); });
   if (with_saves && !replica_index_.is_complete()) return Prospect{.is_under_way = true};
   if (gaps.empty() || !(gaps.front().log_segment || with_saves)) return std::nullopt;
   return ask_for(run, gaps.front());
+}
+
+/// A run on one machine has no other that could bring its first state back.
+bool ReplayJob::is_lasting(const RunMetadata& run, const Gap& gap) const {
+  const auto loss = losses_.find(gap.listing);
+  return loss != losses_.end() &&
+         (loss->second.hopeless ||
+          (run.definition().share_machines() && gap.lacks_source && loss->second.lack == awaiting_import));
+}
+
+std::vector<std::string> ReplayJob::lasting_losses(const RunMetadata& run) {
+  std::vector<std::string> texts;
+  for (const Gap& gap : gaps_in(run, replica_index_)) {
+    if (is_lasting(run, gap) && texts.size() < most_losses_named) texts.push_back(prospect_of(gap).text);
+  }
+  return texts;
 }
 
 bool ReplayJob::may_work_on(uint64_t run, const Gap& gap) const {

@@ -34,7 +34,11 @@ class ReplayJob final : public EpochJob {
   /// A reader has asked for the save, so if it is lost it is recomputed even while a run is active.
   void ask_for(const SaveId& save) { asked_saves_.insert(name_prefix(save)); }
   /// The same for the first lost log segment, or else, `with_saves`, the first lost save, if there is one.
+  /// With saves, the gaps that are in `lasting_losses` are passed over.
   std::optional<Prospect> ask_for_all(const RunMetadata& run, bool with_saves);
+
+  /// Words for each gap that no waiting will fill.
+  std::vector<std::string> lasting_losses(const RunMetadata& run);
 
   /// Whether it needs the nodes.
   bool has_work() const { return draft_.has_value(); }
@@ -64,6 +68,8 @@ class ReplayJob final : public EpochJob {
   void start_afresh() override;
 
   Prospect ask_for(const RunMetadata& run, const Gap& gap);
+  Prospect prospect_of(const Gap& gap) const;
+  bool is_lasting(const RunMetadata& run, const Gap& gap) const;
   bool may_work_on(uint64_t run, const Gap& gap) const;
   bool would_interrupt() const;
   bool may_interrupt_for(uint64_t run, const Gap& gap) const;

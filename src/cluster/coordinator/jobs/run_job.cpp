@@ -12,6 +12,7 @@ namespace {
 constexpr const char* mending_history = "a client is waiting for lost history, which is being recomputed";
 /// Disks may have less room than they say.
 constexpr int most_failed_saves_despite_room = 3;
+constexpr Duration time_to_find_last_save = 10s;
 
 bool has_just_announced(const RunMetadata& run, const Launcher::Verdict& verdict) {
   if (run.history().recent().empty()) return false;
@@ -128,7 +129,18 @@ bool RunJob::gives_way_to_history() {
     return replay_job_.has_work();
   const auto prospect = replay_job_.ask_for_all(run, /*with_saves=*/true);
   if (prospect) waiting_ = prospect->text;
-  return replay_job_.has_work() || (prospect && !prospect->hopeless);
+  if (replay_job_.has_work() || prospect) return true;
+  if (reconciler_.has_tried_all_copies(run.id())) return false;
+  waiting_ = "making the copies that are lost or damaged again";
+  return true;
+}
+
+/// Whether the last saved step has long lacked a shard. It is no gap until a later one is saved.
+bool RunJob::has_lost_last_save(const Epoch& epoch) {
+  const Duration now = services_.loop.now();
+  const std::optional<SaveId> last = last_save_of(run());
+  if (!last || epoch.reached_step() <= last->step || replica_index_.is_whole(*last)) last_save_seen_ = now;
+  return now - last_save_seen_ > time_to_find_last_save;
 }
 
 void RunJob::steer(Epoch& epoch) {
@@ -149,7 +161,7 @@ void RunJob::steer(Epoch& epoch) {
     if (epoch.reached_step().value_or(epoch.first_step()) >= step_owed_to_stop()) epoch.halt();
   }
   // The run gives way at a save, and its next regular one may be far off.
-  epoch.want_save(replay_job_.has_work() || owes_save_);
+  epoch.want_save(replay_job_.has_work() || has_lost_last_save(epoch) || owes_save_);
   if (makes_room(epoch) || !std::exchange(members_changed_, false)) return;
   registry_.change([this](Metadata& metadata) {
     metadata.set_epoch_nodes(control_.nodes().size());

@@ -73,6 +73,7 @@ class RunJob final : public EpochJob {
   bool makes_room(Epoch& epoch);
   void give_up_previous_saves(uint64_t except_run = 0);
   bool gives_way_to_history();
+  bool has_lost_last_save(const Epoch& epoch);
   void take_recomputed(Epoch& epoch, StoredState state);
   void commit_recomputed();
   bool awaits_deletions();
@@ -95,8 +96,8 @@ class RunJob final : public EpochJob {
   bool members_changed_ = false;    ///< since the metadata counted them
   Duration next_look_at_drains_{};
   Duration next_look_at_room_{};
-  Duration saved_at_{};
-  bool owes_save_ = false;  ///< whatever its interval, since a fault is likely or would cost too much
+  Duration saved_at_{}, last_save_seen_{};
+  bool owes_save_ = false;  ///< whatever its interval, since a machine that it needs is about to go
   std::optional<Announcer> announcer_;
   SaveId recomputed_;  ///< whose manifest is being written
   std::optional<DeletionWait> deletion_wait_;

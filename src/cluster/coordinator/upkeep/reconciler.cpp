@@ -155,6 +155,7 @@ SiteChoices Reconciler::choices_for(const Want& want) {
 size_t Reconciler::examine(Survey& survey) {
   survey.tasks.clear();
   survey.ties.clear();
+  survey.has_untried_copies = false;
   survey.stale_at = Duration::max();
   const SiteChoices around = choices_for(survey.want);
   size_t files = around.fatal_pairs.size() / 2;
@@ -180,6 +181,7 @@ void Reconciler::examine(Survey& survey, const LocatedFile& file, const SiteChoi
   }
   const auto attempts = task ? survey.attempts.find(task->shard.name) : survey.attempts.end();
   const bool has_failed = attempts != survey.attempts.end() && !attempts->second.failure.empty();
+  survey.has_untried_copies |= task && task->lack != Lack::spread && !has_failed;
   for (const Member* member : leaving_) tie(survey, file, *member, task && !has_failed);
   if (task) add(survey, std::move(*task));
 }
@@ -296,6 +298,15 @@ bool Reconciler::insist_on_save(const SaveId& save) {
   if (surveyed_ != versions() || (surveys_.contains(save) && !surveys_.at(save).ties.empty())) return false;
   uncommitted_.reset();
   return true;
+}
+
+bool Reconciler::has_tried_all_copies(uint64_t run) {
+  if (surveyed_ == versions() && std::ranges::none_of(surveys_, [&](const auto& entry) {
+        return entry.first.run == run && entry.second.has_untried_copies;
+      }))
+    return true;
+  if (!std::exchange(is_looking_, true) && surveyed_ != versions()) changed_();
+  return false;
 }
 
 void Reconciler::advance(Pace pace) {

@@ -33,6 +33,9 @@ class Reconciler {
   /// cannot be.
   bool insist_on_save(const SaveId& save);
 
+  /// Whether each file of the run that lacks copies has failed to get them. Ask again until it is so.
+  bool has_tried_all_copies(uint64_t run);
+
   /// Something that must be kept has found no room, so runs are to give up the save before their last: the
   /// active run only if no other can, and none that might have to fall back on it.
   void make_room() { lacks_room_ = true; }
@@ -71,6 +74,7 @@ class Reconciler {
     Want want;
     std::optional<std::array<uint64_t, 3>> versions;
     Duration stale_at = Duration::max();
+    bool has_untried_copies = false;           ///< that are required
     std::vector<Task> tasks;                   ///< the most urgent few
     std::map<std::string, Ties> ties;          ///< by member
     std::map<std::string, Attempts> attempts;  ///< by file
