@@ -173,6 +173,32 @@ TEST(StreamedSave, AnOwnDiskThatFailsInTheMiddleCostsOnlyThatSave) {
   }
 }
 
+TEST(StreamedSave, AnOwnDiskThatGivesNoShardBackCostsOnlyOneSave) {
+  for (const bool hangs : {false, true}) {
+    CheckpointStores stores(3);
+    sim::Machine::Faults& faults = stores.machine(0).faults;
+    Feeder first(stores, 10);
+    first.feed();
+    ASSERT_TRUE(stores.world.run_until([&] { return stores[0].held().size() == most_shards_of_part; }, 1min));
+    faults.disk_hangs = hangs;
+    if (!hangs) faults.read_fails = [](const std::string&) { return make_error_code(std::errc::io_error); };
+    if (hangs) stores[0].inventory([](const std::vector<Shard>&) {});
+    EXPECT_NE(first.await().failure, "");
+    first.job.reset();
+
+    EXPECT_TRUE(stores[0].disk_health().fails);
+    for (const uint64_t step : {20, 30}) EXPECT_EQ(Feeder(stores, step).await().failure, "");
+  }
+}
+
+TEST(StreamedSave, ShowsWhichDiskIsSlow) {
+  CheckpointStores stores(2);
+  stores.machine(0).faults.disk_slowdown = 400;
+  for (const uint64_t step : {10, 20}) Feeder(stores, step).expect_saved();
+  EXPECT_GT(stores[1].disk_health().window_seconds, 0);
+  EXPECT_GT(stores[0].disk_health().window_seconds, 10 * stores[1].disk_health().window_seconds);
+}
+
 TEST(StreamedSave, ShardsThatArriveTogetherLeaveTheReserve) {
   CheckpointStores stores(3);
   sim::Drive& drive = stores.machine(1).drive();
