@@ -20,7 +20,9 @@ std::string CopyFault::text() const {
 struct CheckpointStore::Parts {
   Parts(Loop& loop, Network& network, Disk* disk, const CheckpointSettings& settings)
       : calls(loop, network, settings, std::bind_front(&Parts::serve, this)), own_disk{disk} {
-    if (disk != nullptr) server.emplace(calls, *disk);
+    if (disk == nullptr) return;
+    server.emplace(calls, *disk);
+    own_disk.health = [this] { return server->intake().disk_health(); };
   }
 
   void serve(const Address& from, checkpoint_wire::Request request, Bytes payload, Calls::Answer answer) {
@@ -166,6 +168,8 @@ int CheckpointStore::disk_silent_seconds() const {
 }
 
 DiskRefusal CheckpointStore::disk_refusal() const { return parts_->server.value().intake().disk_refusal(); }
+
+DiskHealth CheckpointStore::disk_health() const { return parts_->own_disk.health(); }
 
 std::set<SaveId> CheckpointStore::saves_being_read() const { return parts_->server.value().holds().saves(); }
 

@@ -24,6 +24,7 @@
 #include "agents/thinning.hpp"
 #include "checkpoint/manifest.hpp"
 #include "checkpoint/placement.hpp"
+#include "checkpoint/server/disk_health.hpp"
 #include "checkpoint/shard_format.hpp"
 #include "checkpoint/transfer/chunk_converter.hpp"
 #include "platform/disk.hpp"
@@ -250,6 +251,7 @@ class CheckpointStore {
   /// How long that wait has lasted: see HangWatch.
   int disk_silent_seconds() const;
   DiskRefusal disk_refusal() const;
+  DiskHealth disk_health() const;
   /// How many of its requests to replicas have been given up, for silence or a broken connection.
   uint64_t unanswered_calls() const;
   const DamagedMessages& damaged_messages() const;

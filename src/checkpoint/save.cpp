@@ -140,7 +140,8 @@ uint64_t Save::expected_bytes() const {
 
 /// The disk must have room for other nodes' shards too, and for an estimate that is too low.
 bool Save::goes_by_disk(uint64_t bytes) const {
-  if (finished_ || hurried_ || order_.beside || own_disk_.disk == nullptr || own_disk_.has_failed)
+  if (finished_ || hurried_ || order_.beside || own_disk_.disk == nullptr || own_disk_.has_failed ||
+      own_disk_.health().fails)
     return false;
   const Replica* self = find_replica(*order_.replicas, calls_.settings().name);
   const uint64_t room = bytes * (order_.redundancy.copies + 1) + calls_.settings().reserve_bytes;

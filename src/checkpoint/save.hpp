@@ -6,7 +6,7 @@
 //   by disk   Only to this node's disk, at full speed, so that steps wait for no network. The other replicas
 //             then copy the shards from there, at a pace. It is for a larger save that is not hurried.
 // If the disk fails on the second route, the chunks are gone and the save fails. Later ones go direct, until
-// the disk has taken a shard again.
+// the disk has taken a shard again, and gives shards back.
 #pragma once
 
 #include "checkpoint/repair.hpp"
@@ -18,6 +18,7 @@ namespace halo {
 struct OwnDisk {
   const Disk* disk = nullptr;  ///< null in a client
   bool has_failed = false;     ///< to take the last shard that it was given
+  std::function<DiskHealth()> health = {};
 };
 
 class Save : public StoreOperationOf<CheckpointStore::Saving> {

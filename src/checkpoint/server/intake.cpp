@@ -102,8 +102,12 @@ void Intake::write(const Address& from, const std::string& name, const checkpoin
   arrival.heard = calls_.loop().now();
   if (write.last()) return complete(key, write.offset(), std::move(payload), answer);
   if (arrival.temporary.empty()) return answer(reply_of(Reply::DONE), {});
+  const bool is_whole_slice = payload.size() >= calls_.settings().slice_bytes;
   disk_.write(arrival.temporary, write.offset(), std::make_shared<const Bytes>(std::move(payload)),
-              unless_failed(key, answer, [answer] { answer(reply_of(Reply::DONE), {}); }));
+              unless_failed(key, answer, [this, answer, is_whole_slice, began = arrival.heard] {
+                if (is_whole_slice) timer_.note(began, calls_.loop().now());
+                answer(reply_of(Reply::DONE), {});
+              }));
 }
 
 /// Less the reserve, and what other uploads are still expected to bring, unless their senders are silent.
@@ -130,6 +134,12 @@ Reply Intake::refuse(std::error_code error) {
 DiskRefusal Intake::disk_refusal() const {
   if (calls_.loop().now() < refusal_ends_) return refusal_;
   return disk_.free_bytes() <= calls_.settings().reserve_bytes ? DiskRefusal::some : DiskRefusal::none;
+}
+
+DiskHealth Intake::disk_health() const {
+  DiskHealth health = timer_.health(calls_.loop().now());
+  health.fails = local_store_.hangs() || local_store_.fails_reads();
+  return health;
 }
 
 void Intake::complete(const Key& key, uint64_t offset, Bytes tail, const Calls::Answer& answer) {

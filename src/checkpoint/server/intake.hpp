@@ -35,6 +35,7 @@ class Intake {
   void cancel_stale();
 
   DiskRefusal disk_refusal() const;
+  DiskHealth disk_health() const;
 
  private:
   /// A shard that one sender is writing. It is forgotten at any failure, which fails the rest.
@@ -71,6 +72,7 @@ class Intake {
   std::set<std::string> publishing_;  ///< names that are being given to a temporary file
   DiskRefusal refusal_ = DiskRefusal::none;
   Duration refusal_ends_{};
+  WriteTimer timer_{calls_.settings().window_slices};
   Lifetime lifetime_;
 };
 

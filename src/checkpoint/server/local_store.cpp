@@ -118,7 +118,7 @@ void LocalStore::examine(const std::string& name, std::function<void(Reply::Stat
   };
   // There is seldom such a file, and then the folder need not be listed to learn its length.
   disk_.read(name, 0, 1, from_disk([=, this](std::error_code error, const Bytes&) {
-               if (error) return fail(status_of(error));
+               if (error) return fail(note_failed_read(error));
                disk_.list(name.substr(0, name.rfind('/')), from_disk(listed));
              }));
 }
@@ -197,7 +197,7 @@ void LocalStore::read(const std::string& name, Read read, ModelPtr model, Calls:
     answer(std::move(served->reply), std::move(served->payload));
   });
   disk_.read(name, read.offset(), stored_bytes, from_disk([=, this](std::error_code error, Bytes stored) {
-               if (error) return answer(report(name, status_of(error)), {});
+               if (error) return answer(report(name, note_failed_read(error)), {});
                if (computing_++ == 0) show_progress_while_computing();
                in_background(
                    calls_, plain_bytes,
@@ -221,7 +221,7 @@ void LocalStore::show_progress_while_computing() {
 void LocalStore::load_index(const std::string& name, uint64_t file_bytes, IndexDone done) {
   disk_.drop_from_cache(name);
   const auto parse = from_disk([this, name, done](std::error_code error, const Bytes& tail) {
-    if (error) return done(status_of(error), {});
+    if (error) return done(note_failed_read(error), {});
     ShardIndex index;
     try {
       index = ShardIndex::parse(tail);
@@ -234,7 +234,7 @@ void LocalStore::load_index(const std::string& name, uint64_t file_bytes, IndexD
   });
   const size_t last = std::min<uint64_t>(file_bytes, ShardIndex::trailer_bytes);
   disk_.read(name, file_bytes - last, last, from_disk([=, this](std::error_code error, const Bytes& trailer) {
-               if (error) return done(status_of(error), {});
+               if (error) return done(note_failed_read(error), {});
                size_t tail_bytes = 0;
                try {
                  tail_bytes = ShardIndex::tail_bytes(trailer, file_bytes);
@@ -438,6 +438,11 @@ void LocalStore::remove(const std::vector<std::string>& paths, std::function<voi
 
 Shard LocalStore::describe(const std::string& name, const ShardIndex& index) const {
   return {name, index.file_bytes(), index.index_checksum(), index.box(), {calls_.settings().name}};
+}
+
+Reply::Status LocalStore::note_failed_read(std::error_code error) {
+  fails_reads_ |= error == std::errc::io_error;
+  return status_of(error);
 }
 
 Reply LocalStore::report(const std::string& name, Reply::Status fault) {

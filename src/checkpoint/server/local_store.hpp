@@ -37,6 +37,8 @@ class LocalStore {
   /// Reads all of a copy. Afterwards it is held only if it is sound.
   void check(const std::string& name, Pace pace, std::function<void()> done);
   bool hangs() const { return hang_watch_.hangs(); }
+  /// From an input/output error in a read, until entries of a shard have been read again.
+  bool fails_reads() const { return fails_reads_; }
   int silent_seconds() const { return hang_watch_.silent_seconds(); }
 
   /// Removes the run's files whose names are `unwanted`.
@@ -84,6 +86,7 @@ class LocalStore {
   void sync_and_add(const Shard& shard, std::function<void()> done);
   void show_progress_while_computing();
   void remove(const std::vector<std::string>& paths, std::function<void()> done);
+  checkpoint_wire::Reply::Status note_failed_read(std::error_code error);
   checkpoint_wire::Reply report(const std::string& name, checkpoint_wire::Reply::Status fault);
 
   Calls& calls_;
@@ -97,6 +100,7 @@ class LocalStore {
   /// The suspects whose fault is not likely to pass. Only the scrubber reads them again, and not each scan.
   std::set<std::string> damaged_;
   std::error_code listing_error_;  ///< of the last scan
+  bool fails_reads_ = false;
 
   size_t computing_ = 0;  ///< reads that are waiting for the background thread
   Lifetime showing_progress_;

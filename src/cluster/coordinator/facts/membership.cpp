@@ -15,8 +15,16 @@ constexpr size_t most_absentees_remembered = 4096, most_absentees_called = 64;
 /// So many may come and go before the next worker set is chosen, when their failures are passed on.
 constexpr size_t most_predecessors = 16;
 constexpr Duration invitation_period = 2s;
-/// A disk is slow if a small file takes it this long, and so many times as long as the median disk.
+/// A disk is slow if a small file, or a window of a shard, takes it this long, and so many times as long as
+/// the median disk.
 constexpr double slow_write_seconds = 0.5, slow_write_ratio = 10;
+
+double slow_among(std::vector<double> seconds) {
+  if (seconds.empty()) return slow_write_seconds;
+  const auto median = seconds.begin() + (std::ssize(seconds) - 1) / 2;
+  std::ranges::nth_element(seconds, median);
+  return std::max(slow_write_seconds, slow_write_ratio * *median);
+}
 
 /// The coordinator pads at most 25 heartbeat replies a second.
 Duration padding_period(size_t nodes) { return std::max<Duration>(2s, static_cast<int64_t>(nodes) * 40ms); }
@@ -263,14 +271,16 @@ std::vector<std::string> Membership::absent_from(uint64_t epoch) const {
 
 void Membership::judge_disks() {
   const Duration now = services_.loop.now();
-  std::vector<double> seconds;
-  for (const auto& [name, member] : members_) seconds.push_back(member.metadata_files.write_seconds());
-  if (seconds.empty()) return;
-  const auto median = seconds.begin() + (std::ssize(seconds) - 1) / 2;
-  std::ranges::nth_element(seconds, median);
+  std::vector<double> of_files, of_windows;
+  for (const auto& [name, member] : members_) {
+    of_files.push_back(member.metadata_files.write_seconds());
+    if (member.latest.disk_window_seconds() > 0) of_windows.push_back(member.latest.disk_window_seconds());
+  }
+  const double slow_file = slow_among(std::move(of_files)), slow_window = slow_among(std::move(of_windows));
   for (auto& [name, member] : members_) {
     member.has_slow_disk =
-        member.metadata_files.write_seconds() > std::max(slow_write_seconds, slow_write_ratio * *median);
+        member.metadata_files.write_seconds() > slow_file ||
+        (member.latest.disk_is_lately_timed() && member.latest.disk_window_seconds() > slow_window);
     const bool is_unsound = member.has_slow_disk || member.latest.disk_refuses();
     if (!is_unsound && !member.has_suspect_disk) continue;
     const Suspect disk{Suspect::disk, name};

@@ -69,7 +69,7 @@ struct Member {
   /// A copy on a disk that takes no metadata files would not outlive the metadata. A disk that has spoilt or
   /// refused a copy may do so with the next, and a slow one would hold up every save.
   Replica as_replica() const {
-    const bool last_resort = metadata_files.disk_fails() || latest.disk_refuses() ||
+    const bool last_resort = metadata_files.disk_fails() || latest.disk_refuses() || latest.disk_fails() ||
                              !inventory.unreadable().empty() || has_suspect_disk;
     return {name(),      address(), status().machine(), status().rack(), status().free_disk_bytes(), leaving,
             last_resort, medium()};
