@@ -81,7 +81,7 @@ struct Link {
   explicit Link(const ClusterOptions& options) : connection(options, printer) {}
   EventPrinter printer{/*json=*/false};
   Connection connection;
-  std::optional<HoldingThread> hold;
+  std::map<SaveId, HoldingThread> holds;
 };
 
 std::optional<StoredManifest> ask_for_manifest(Link& link, const std::string& cluster_file, SavedRun& run,
@@ -91,7 +91,7 @@ std::optional<StoredManifest> ask_for_manifest(Link& link, const std::string& cl
   run.add_nodes(*catalogue.replicas);
   if (catalogue.run.manifests().empty()) return std::nullopt;
   if (state.epoch != 0 && !state.is_recording && !std::ranges::binary_search(run.state_ids(), state))
-    link.hold.emplace(read_cluster_file(cluster_file), catalogue.replicas, state);
+    link.holds.try_emplace(state, read_cluster_file(cluster_file), catalogue.replicas, state);
   return catalogue.run.manifests(0);
 }
 
@@ -130,9 +130,10 @@ std::shared_ptr<SavedRun> open_on_cluster(const SourceOptions& options, bool wit
                            std::bind_front(ask_for_manifest, std::ref(*link), options.place.cluster)},
           catalogue.run);
     };
-    // The saves before the last are kept anyway, unless they have lost a shard.
-    if (const std::optional<SaveId> last = last_save_of(catalogue.run))
-      link->hold.emplace(read_cluster_file(options.place.cluster), catalogue.replicas, *last);
+    link->holds.clear();
+    for (const SaveId& transient : transient_files_of(catalogue.run))
+      link->holds.try_emplace(transient, read_cluster_file(options.place.cluster), catalogue.replicas,
+                              transient);
     if (!with_history || can_read_history(*open(), sound)) return open();
   }
 }
@@ -156,6 +157,7 @@ void SourceOptions::add_to(CLI::App& command) {
 
 OpenedRun::OpenedRun(const SourceOptions& options, bool with_history) {
   const std::string& path = options.place.cluster;
+  SourceOptions same = options;
   migrate::Clues clues = options.clues;
   std::error_code unreadable;
   if (is_archive(path)) {
@@ -164,8 +166,10 @@ OpenedRun::OpenedRun(const SourceOptions& options, bool with_history) {
           "{} holds both an archive and a run: move archive.record and vault/ to a folder of their own",
           path));
     }
-    saved_ = std::make_shared<SavedRun>(has_present_stamp(path) ? open_archive(path)
-                                                                : migrate::open_released_archive(path));
+    // A link to it, such as a job's `latest`, may be moved while it is read.
+    const std::string& archive = same.place.cluster = std::filesystem::canonical(path);
+    saved_ = std::make_shared<SavedRun>(has_present_stamp(archive) ? open_archive(archive)
+                                                                   : migrate::open_released_archive(archive));
   } else if (!std::filesystem::is_regular_file(path, unreadable)) {
     const RunFolder folder = RunFolder::existing(path);
     saved_ = std::make_shared<SavedRun>(open_folder(folder));
@@ -182,7 +186,6 @@ OpenedRun::OpenedRun(const SourceOptions& options, bool with_history) {
         fmt::format("{} holds run {}, and not run {}", path, saved_->metadata().id(), options.run));
   saved_->use_threads(usable_cores());
   warn_once(migrate::describe(*saved_, clues));
-  SourceOptions same = options;
   same.run = saved_->metadata().id();
   saved_->set_reopen([same] { return OpenedRun(same).saved(); });
 }

@@ -91,6 +91,18 @@ std::optional<SaveId> last_segment_of(const RunMetadata& run) {
   return segments_in(run.recording(), run.id()).back().id;
 }
 
+std::set<SaveId> transient_files_of(const RunMetadata& run) {
+  std::set<SaveId> ids;
+  for (const std::optional<SaveId>& last : {last_save_of(run), last_segment_of(run)}) {
+    if (last) ids.insert(*last);
+  }
+  if (run.safer_steps().empty()) return ids;
+  for (const SaveId& save : saves_of(run)) {
+    if (run.safer_steps().contains(save.step)) ids.insert(save);
+  }
+  return ids;
+}
+
 std::optional<SaveId> import_of(const RunMetadata& run) {
   return run.has_imported() ? std::optional(SaveId{run.id(), run.imported().step()}) : std::nullopt;
 }

@@ -39,6 +39,8 @@ inline std::vector<SaveId> segments_of(const RunMetadata& run) {
 }
 /// The next may take its place: see recording/recorder.hpp.
 std::optional<SaveId> last_segment_of(const RunMetadata& run);
+/// The saves and segments that a run which goes on may delete, and that a reader must therefore hold.
+std::set<SaveId> transient_files_of(const RunMetadata& run);
 std::optional<SaveId> import_of(const RunMetadata& run);
 /// `blob` holds `manifest`.
 void set_import(RunMetadata& run, const Manifest& manifest, Shard blob);

@@ -1,6 +1,7 @@
 #include "output/folder_stores.hpp"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include <deque>
@@ -46,13 +47,15 @@ class ReadOnlyDisk final : public Disk {
   ReadOnlyDisk(Loop& loop, fs::path folder) : loop_(loop), folder_(std::move(folder)) {}
 
   enum class Has : uint8_t { nothing, beginning, all };
-  Has has(const Shard& shard, bool pin) {
+  /// Keeps the file open if it gets a descriptor below `pin_below`.
+  Has has(const Shard& shard, rlim_t pin_below) {
     Descriptor file = open_to_read(folder_ / shard.name);
     struct stat status {};
     if (!file.is_open() || fstat(file.number(), &status) != 0)
       return errno == ENOENT ? Has::nothing : Has::all;  // Reading tells what is wrong.
     if (S_ISREG(status.st_mode) && static_cast<uint64_t>(status.st_size) < shard.bytes) return Has::beginning;
-    if (pin) pinned_[shard.name] = std::make_shared<const Descriptor>(std::move(file));
+    if (static_cast<rlim_t>(file.number()) < pin_below)
+      pinned_[shard.name] = std::make_shared<const Descriptor>(std::move(file));
     return Has::all;
   }
 
@@ -118,6 +121,13 @@ class ReadOnlyDisk final : public Disk {
   fs::path folder_;
   std::map<std::string, std::shared_ptr<const Descriptor>> pinned_;
 };
+
+/// The others are left for reading and writing.
+rlim_t pinnable_descriptors() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur - std::min<rlim_t>(limit.rlim_cur / 2, 256);
+}
 
 struct FolderStore {
   FolderStore(Loop& loop, InProcessNetwork::Listeners& listeners, const fs::path& folder)
@@ -193,8 +203,9 @@ std::vector<Shard> FolderStores::manifests_of(const SaveId& state) {
 void FolderStores::locate(Shard& shard, bool pin) {
   shard.replicas.clear();
   std::vector<std::string> beginnings;
+  const rlim_t pinnable = pin ? pinnable_descriptors() : 0;
   for (FolderStore& folder : parts_->folders) {
-    const ReadOnlyDisk::Has has = folder.disk.has(shard, pin);
+    const ReadOnlyDisk::Has has = folder.disk.has(shard, shard.replicas.empty() ? pinnable : pinnable / 2);
     if (has == ReadOnlyDisk::Has::all) shard.replicas.push_back(folder.network.address());
     if (has == ReadOnlyDisk::Has::beginning) beginnings.push_back(folder.network.address());
   }

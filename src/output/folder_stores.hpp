@@ -23,7 +23,8 @@ class FolderStores {
   ReplicasPtr replicas() const;
 
   /// Lists as the shard's replicas the folders that have all of it. With `pin` these files are kept open,
-  /// so that they can still be read after a node has deleted them.
+  /// so that they can still be read after a node has deleted them. That ends before descriptors run short,
+  /// and first for further copies.
   void locate(Shard& shard, bool pin);
   /// The blobs that are named as manifests of the state and end in a sound index, with their replicas.
   std::vector<Shard> manifests_of(const SaveId& state);

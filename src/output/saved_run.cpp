@@ -38,14 +38,10 @@ bool has_all_shards(const Manifest& state) {
   return std::ranges::none_of(state.shards, [](const Shard& shard) { return shard.replicas.empty(); });
 }
 
-/// Whether a run that goes on may delete that state or recorded segment.
-bool is_transient(const RunMetadata& run, const SaveId& state) {
-  return state.is_recording ? state == last_segment_of(run) : state.step == last_saved_step(run);
-}
-
 void locate_in(FolderStores& stores, const RunMetadata& run, StoredManifest& stored) {
   Manifest state = Manifest::parse(view_of(stored.manifest()));
-  for (Shard& shard : state.shards) stores.locate(shard, /*pin=*/is_transient(run, state.id));
+  const bool is_transient = transient_files_of(run).contains(state.id);
+  for (Shard& shard : state.shards) stores.locate(shard, /*pin=*/is_transient);
   stored.set_manifest(string_of(state.serialise()));
 }
 
@@ -59,7 +55,7 @@ std::optional<StoredManifest> read_manifest(FolderStores& stores, SavedRun& run,
   }
   for (Shard& blob : blobs) {
     StoredManifest stored;
-    stores.locate(blob, /*pin=*/is_transient(run.metadata(), state));
+    stores.locate(blob, /*pin=*/transient_files_of(run.metadata()).contains(state));
     try {
       if (!stored.ParseFromString(string_of(run.blob(blob)))) continue;
     } catch (const std::runtime_error&) {
