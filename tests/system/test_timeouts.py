@@ -12,6 +12,12 @@ from harness import Process, wait_until
 SHORT = dataclasses.replace(JUMPERS, steps=5)
 
 
+def know_of_another_run(cluster):
+    known = cluster.folder / "keys" / "known.toml"
+    unchecked = re.sub(r"checksum = .*\n", "", known.read_text())
+    known.write_text(re.sub(r"runs = \[", "runs = [123456789012, ", unchecked))
+
+
 def start_and_finish_a_run(cluster):
     for node in cluster.nodes:
         node.file = cluster.copy_files(f"files-of-{node.name}")  # or it might write over the test's changes
@@ -22,8 +28,7 @@ def start_and_finish_a_run(cluster):
 def test_commands_end_while_the_cluster_says_that_it_is_behind(make_cluster, run_dir):
     cluster = make_cluster(3)
     start_and_finish_a_run(cluster)
-    known = cluster.folder / "keys" / "known.toml"
-    known.write_text(re.sub(r"runs = \[", "runs = [123456789012, ", known.read_text()))
+    know_of_another_run(cluster)
     cluster.waits_because("lacks run 123456789012")
     for words in (
         ["status"],
@@ -43,8 +48,7 @@ def test_commands_end_while_the_cluster_says_that_it_is_behind(make_cluster, run
 def test_without_a_timeout_only_status_gives_up(make_cluster):
     cluster = make_cluster(3)
     start_and_finish_a_run(cluster)
-    known = cluster.folder / "keys" / "known.toml"
-    known.write_text(re.sub(r"runs = \[", "runs = [123456789012, ", known.read_text()))
+    know_of_another_run(cluster)
 
     def start(word):
         return Process(word, "--cluster", cluster.file, prefix=cluster.network.client_prefix)

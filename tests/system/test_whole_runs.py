@@ -28,3 +28,14 @@ def test_reuse_recomputes_a_damaged_last_step(run_dir):
     damage(run_dir, "20-*.piece")
     assert run(SMALL, run_dir, "--reuse", "--copies=3").done["digest"] == digest
     halo("verify", run_dir)
+
+
+@pytest.mark.parametrize("place", [0, len("1 halo ")], ids=["format", "release"])
+def test_a_damaged_stamp_is_not_taken_for_a_later_release(run_dir, place):
+    run(SMALL, run_dir)
+    for stamp in run_dir.rglob("halo-format"):
+        content = bytearray(stamp.read_bytes())
+        content[place] ^= 2
+        stamp.write_bytes(content)
+    halo("verify", run_dir)
+    halo("resume", run_dir, "--steps=22")

@@ -102,6 +102,22 @@ TEST(KnownCluster, CanBeReadByThoseWhomAnAccessListLetsReadTheKey) {
   EXPECT_NE(fs::status(scratch / "keys/known.toml").permissions() & fs::perms::others_read, fs::perms::none);
 }
 
+TEST(KnownCluster, NoFlippedBitIsBelieved) {
+  const ScratchFolder scratch;
+  generate_keys(scratch / "keys");
+  const KnownCluster known{7, {"a:1"}, {5}, 3, {{5, {21, 99, 2, 1}}}};
+  ASSERT_EQ(update_known_cluster(scratch / "keys", "x", known), "");
+  ASSERT_EQ(read_known_cluster(scratch / "keys", "x"), known);
+  const std::string sound = string_of(read_if_there(scratch / "keys/known.toml").value());
+  for (size_t bit = 0; bit < 8 * sound.size(); ++bit) {
+    std::string damaged = sound;
+    damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ (1 << bit % 8));
+    std::ofstream(scratch / "keys/known.toml", std::ios::in) << damaged;
+    const KnownCluster read = read_known_cluster(scratch / "keys", "x");
+    ASSERT_TRUE(read == known || read == KnownCluster()) << damaged;
+  }
+}
+
 TEST(KnownCluster, TheDraftOfAWriterThatWasKilledGoesWithTheNextWrite) {
   const ScratchFolder scratch;
   generate_keys(scratch / "keys");
