@@ -6,7 +6,9 @@
 
 #include <algorithm>
 #include <charconv>
+#include <mutex>
 
+#include "base/checksum.hpp"
 #include "base/error.hpp"
 #include "base/presence.hpp"
 #include "keeper/cluster_file.hpp"
@@ -31,11 +33,21 @@ std::string to_toml(const std::string& identity, const KnownCluster& known) {
                     run, state.progress, state.order, state.earlier_orders, state.losses));
   }
   return fmt::format(
-      "# Nodes and clients keep this up to date. Copy it along with the keys.\n"
       "identity = {:?}\nfounded = \"{:016x}\"\nwitnesses = [{:?}]\nruns = [{}]\ngeneration = {}\nstates = "
       "[{}]\n",
       identity, known.bootstrapped, fmt::join(known.voters, ", "), fmt::join(known.runs, ", "),
       known.generation, fmt::join(states, ", "));
+}
+
+/// Of what the file says, and not of its spelling.
+std::string checksum_of(const std::string& identity, const KnownCluster& known) {
+  return fmt::format("{:016x}", checksum(view_of(to_toml(identity, known))));
+}
+
+std::string file_text(const std::string& identity, const KnownCluster& known) {
+  return fmt::format(
+      "# Nodes and clients keep this up to date. Copy it along with the keys.\nchecksum = {:?}\n{}",
+      checksum_of(identity, known), to_toml(identity, known));
 }
 
 using Value = toml::node_view<const toml::node>;
@@ -97,7 +109,15 @@ KnownCluster read_known_cluster(const fs::path& keys, const std::string& identit
                                                 count_in(state["earlier_orders"]), count_in(state["losses"])};
       }
     }
-    return known;
+    // Release 0.2.0 and those before it wrote no checksum.
+    if (!table.contains("checksum") || table["checksum"].value<std::string>() == checksum_of(identity, known))
+      return known;
+    static std::once_flag warned;
+    std::call_once(warned, [&] {
+      fmt::print(stderr, "Warning: {} is damaged. What it said is learnt from the cluster again.\n",
+                 (keys / known_cluster_name).string());
+    });
+    return {};
   } catch (const toml::parse_error&) {
     return {};
   } catch (const BadInput&) {
@@ -114,8 +134,9 @@ std::string update_known_cluster(const fs::path& keys, const std::string& identi
       after.update(news);
       const auto is_unchanged = [&] { return read_known_cluster(keys, identity) == before; };
       // Whoever can use the cluster's key can read this file too.
-      if (after == before || replace_shared_file(keys / known_cluster_name, view_of(to_toml(identity, after)),
-                                                 keys_in(keys).private_key, is_unchanged))
+      if (after == before ||
+          replace_shared_file(keys / known_cluster_name, view_of(file_text(identity, after)),
+                              keys_in(keys).private_key, is_unchanged))
         return "";
     }
     return fmt::format("cannot write {}: others keep changing it", (keys / known_cluster_name).string());

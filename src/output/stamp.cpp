@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cstring>
 #include <fstream>
 
 #include "base/error.hpp"
@@ -25,6 +26,8 @@ bool has_present_stamp(const std::filesystem::path& folder) {
   std::string program, version;
   if (!(stamp >> format >> program >> version) || program != "halo") return false;
   if (format <= present_format) return format == present_format;
+  // Only a later release writes a later format, so each of the two is a check on the other.
+  if (strverscmp(version.c_str(), this_release().version().c_str()) <= 0) return false;
   throw BadInput(
       fmt::format("{} was written by halo {}, and this is halo {}: use that release or a later one",
                   folder.string(), to_utf8(version), this_release().version()));

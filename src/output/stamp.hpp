@@ -9,7 +9,7 @@ namespace halo {
 
 inline constexpr const char* stamp_name = "halo-format";
 
-/// False if the stamp is missing, unreadable or of an earlier format: `src/migrate` takes any such folder.
+/// False if the stamp is missing, damaged or of an earlier format: `src/migrate` takes any such folder.
 /// Throws BadInput, naming the release, if it is of a later format.
 bool has_present_stamp(const std::filesystem::path& folder);
 
