@@ -254,6 +254,7 @@ std::string copies_text(uint32_t copies, uint32_t machines, Storage storage) {
   if (storage == STORAGE_MEMORY)
     return fmt::format("{} in the memory of {}, which a power cut would lose", some, hosts);
   if (storage == STORAGE_DISK) return fmt::format("{} on {}", some, hosts);
+  // Only an earlier release has counted memory beside shared storage.
   return some + (machines == 1 ? " on one shared file system" : " on a shared file system and in memory");
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <map>
 #include <mutex>
 #include <set>
 #include <thread>
@@ -81,7 +82,7 @@ struct Link {
   explicit Link(const ClusterOptions& options) : connection(options, printer) {}
   EventPrinter printer{/*json=*/false};
   Connection connection;
-  std::map<SaveId, HoldingThread> holds;
+  std::map<SaveId, std::optional<HoldingThread>> holds;
 };
 
 std::optional<StoredManifest> ask_for_manifest(Link& link, const std::string& cluster_file, SavedRun& run,
@@ -91,7 +92,7 @@ std::optional<StoredManifest> ask_for_manifest(Link& link, const std::string& cl
   run.add_nodes(*catalogue.replicas);
   if (catalogue.run.manifests().empty()) return std::nullopt;
   if (state.epoch != 0 && !state.is_recording && !std::ranges::binary_search(run.state_ids(), state))
-    link.holds.try_emplace(state, read_cluster_file(cluster_file), catalogue.replicas, state);
+    link.holds[state].emplace(read_cluster_file(cluster_file), catalogue.replicas, state);
   return catalogue.run.manifests(0);
 }
 
@@ -132,8 +133,7 @@ std::shared_ptr<SavedRun> open_on_cluster(const SourceOptions& options, bool wit
     };
     link->holds.clear();
     for (const SaveId& transient : transient_files_of(catalogue.run))
-      link->holds.try_emplace(transient, read_cluster_file(options.place.cluster), catalogue.replicas,
-                              transient);
+      link->holds[transient].emplace(read_cluster_file(options.place.cluster), catalogue.replicas, transient);
     if (!with_history || can_read_history(*open(), sound)) return open();
   }
 }

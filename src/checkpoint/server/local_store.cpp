@@ -198,6 +198,7 @@ void LocalStore::read(const std::string& name, Read read, ModelPtr model, Calls:
   });
   disk_.read(name, read.offset(), stored_bytes, from_disk([=, this](std::error_code error, Bytes stored) {
                if (error) return answer(report(name, note_failed_read(error)), {});
+               fails_reads_ = false;
                if (computing_++ == 0) show_progress_while_computing();
                in_background(
                    calls_, plain_bytes,
