@@ -58,6 +58,7 @@ struct NodeCommandOptions {
   NodeOptions node{.machine = machine_name(), .threads = 0};
   uint32_t grace_seconds = 25;  ///< within the 30 s that Kubernetes and the clouds' spot machines give
   bool solo = false;
+  bool has_shared_data = false;
   bool ends_with_folder = false;
 };
 
@@ -155,7 +156,8 @@ void require_utf8(const std::string& name, const char* option) {
   const std::string folder =
       options.ends_with_folder
           ? options.data_folder
-          : folder_of_node(options.data_folder, options.node.name.empty() ? address : options.node.name)
+          : folder_of_node(options.data_folder, options.node.name.empty() ? address : options.node.name,
+                           options.has_shared_data)
                 .string();
   refuse_later_format(folder);
   const FolderLock lock(folder);
@@ -164,7 +166,8 @@ void require_utf8(const std::string& name, const char* option) {
   migrate::migrate_data_folder_if_needed(lock.pinned());
 
   NodeOptions node_options = with_defaults(options.node);
-  const RealDisk::Storage storage = divide_storage(lock.pinned(), node_options.memory_limit_bytes);
+  const RealDisk::Storage storage =
+      divide_storage(lock.pinned(), node_options.memory_limit_bytes, options.has_shared_data);
   if (storage.medium == Medium::memory) {
     spdlog::warn("{} is in memory, so a power cut empties it; beside its files this node has {}", folder,
                  bytes_text(static_cast<double>(node_options.memory_limit_bytes)));
@@ -274,6 +277,10 @@ void add_node_command(CLI::App& app) {
              "How many nodes the cluster starts with, if known");
   add_number(command, "--grace-period", options.grace_seconds,
              "Seconds for handing over after SIGTERM (default: 25)", 0, 86'400);
+  // Off, since a node sees a network file system for itself. Only the machine that serves one cannot, and its
+  // disk would count twice. `halo job` turns it on for its own folder. See journal/what-fails-together.md.
+  command.add_flag("--shared-data", options.has_shared_data,
+                   "--data is on a disk of this machine that other nodes mount for theirs");
   // Off, since such a node keeps the only copy of everything. It spares etcd: a short run took 0.35 s
   // on one such node, and 1.07 s on four with etcd; etcd's own share was not measured. `halo run` turns it on
   // for one node, and nobody else need. See journal/local-runs.md.

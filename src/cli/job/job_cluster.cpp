@@ -13,7 +13,6 @@
 #include "keeper/cluster_file.hpp"
 #include "model/installation.hpp"
 #include "model/run_compiler.hpp"
-#include "platform/real/file_systems.hpp"
 #include "platform/real/files.hpp"
 
 namespace halo::cli {
@@ -56,20 +55,19 @@ JobFolder::Addresses find_addresses(const JobFolder& folder, const Allocation& a
   return addresses;
 }
 
-/// Memory is needed for the agents, and a step in it is not saved. So a machine with no disk uses the shared
-/// folder.
 fs::path choose_scratch(const JobFolder& folder, const JobClusterOptions& options) {
   const fs::path scratch =
       fs::absolute(options.scratch.empty() ? variable("TMPDIR").value_or("/tmp") : options.scratch);
   if (!fs::is_directory(scratch))
     throw BadInput(
         fmt::format("{} is no folder: name the machines' own disk with --scratch", scratch.string()));
-  return file_system_of(scratch).medium == Medium::memory ? folder.path : scratch;
+  return folder.usable_scratch(scratch);
 }
 
 std::string advice_for(const JobFolder& folder, const fs::path& scratch, const Allocation& allocation) {
   return fmt::format(
       "Steps that have no archive are with the job's nodes, in {0}, on the machines that {1} lists.\n"
+      "A machine on which that is in memory has its data in the job's own folder.\n"
       "To fetch them after the job, run this on each of those machines, as with `srun --nodefile={1} "
       "--ntasks={2}`:\n"
       "  halo job-node {3} --scratch {4}\n"
@@ -138,7 +136,7 @@ JobCluster::~JobCluster() {
     std::this_thread::sleep_for(20ms);
   }
   std::error_code left_over;
-  if (given_up_data_) fs::remove_all(*given_up_data_, left_over);
+  for (const fs::path& data : given_up_data_) fs::remove_all(data, left_over);
 }
 
 void JobCluster::require_nodes() {
@@ -151,7 +149,7 @@ void JobCluster::require_nodes() {
 }
 
 void JobCluster::give_up_data() {
-  if (is_shared(scratch_)) given_up_data_ = folder_.data_folder(scratch_, "");
+  given_up_data_ = {folder_.common_data_folder(scratch_), folder_.common_data_folder(folder_.path)};
   fs::remove(folder_.rescue_note());
   fs::remove_all(folder_.drafts());
 }

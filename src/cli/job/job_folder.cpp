@@ -7,6 +7,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "base/presence.hpp"
 #include "keeper/cluster_file.hpp"
 #include "model/files.hpp"
 #include "platform/real/file_systems.hpp"
@@ -29,12 +30,25 @@ JobFolder::Addresses JobFolder::read_addresses() const {
 
 std::filesystem::path JobFolder::data_folder(const std::filesystem::path& scratch,
                                              const std::string& machine) const {
-  const std::string name = fmt::format("halo-{:.16}", read_cluster_file(cluster_file()).identity);
-  return scratch / (is_shared(scratch) ? name : name + "-" + machine);
+  const std::filesystem::path common = common_data_folder(scratch), own = common.string() + "-" + machine;
+  // A node that has a folder of its own keeps it.
+  return is_shared(scratch) && !is_there(own) ? common : own;
 }
 
-bool is_shared(const std::filesystem::path& scratch) {
-  return file_system_of(scratch).medium == Medium::shared;
+std::filesystem::path JobFolder::common_data_folder(const std::filesystem::path& scratch) const {
+  return scratch / fmt::format("halo-{:.16}", read_cluster_file(cluster_file()).identity);
+}
+
+std::filesystem::path JobFolder::usable_scratch(const std::filesystem::path& scratch) const {
+  return file_system_of(scratch).medium == Medium::memory ? path : scratch;
+}
+
+bool JobFolder::is_shared(const std::filesystem::path& scratch) const {
+  std::error_code missing;
+  const Medium medium = file_system_of(scratch).medium;
+  return medium == Medium::shared ||
+         (medium == Medium::disk && std::filesystem::equivalent(scratch, path, missing) &&
+          read_addresses().size() > 1);
 }
 
 std::string end_of_log(const std::filesystem::path& log, size_t lines) {

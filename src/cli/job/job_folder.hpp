@@ -34,12 +34,16 @@ struct JobFolder {
   /// Throws BadInput.
   Addresses read_addresses() const;
 
+  /// What the calling machine uses in place of `scratch`. Memory is needed for the agents, and a step in it
+  /// is not saved, so a machine whose `scratch` is in memory uses the job's folder.
+  std::filesystem::path usable_scratch(const std::filesystem::path& scratch) const;
+  /// The job's folder is shared, also for a machine that has it on its own disk and serves it to the others.
+  bool is_shared(const std::filesystem::path& scratch) const;
   /// Where that machine's node has its data. No other job has the same. On shared storage all nodes have one
   /// folder, which the job itself deletes. Throws BadInput.
   std::filesystem::path data_folder(const std::filesystem::path& scratch, const std::string& machine) const;
+  std::filesystem::path common_data_folder(const std::filesystem::path& scratch) const;
 };
-
-bool is_shared(const std::filesystem::path& scratch);
 
 /// The last lines of a log, each with its newline.
 std::string end_of_log(const std::filesystem::path& log, size_t lines);

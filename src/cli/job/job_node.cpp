@@ -138,10 +138,15 @@ void be_task(const JobNodeOptions& options) {
         fmt::format("{} has no node in this job: give the job's name for it with --machine", machine));
 
   create_only_private_files();
-  const fs::path data = folder.data_folder(options.scratch, machine);
+  const fs::path scratch = is_there(folder.data_folder(options.scratch, machine))
+                               ? fs::path(options.scratch)
+                               : folder.usable_scratch(options.scratch);
+  const fs::path data = folder.data_folder(scratch, machine);
+  const bool has_own_data = data != folder.common_data_folder(scratch);
   std::vector<std::string> command = {installation().program, "node", "--cluster", folder.cluster_file()};
   command.insert(command.end(), {"--data", data, "--address", addresses.at(machine), "--machine", machine});
   command.push_back(fmt::format("--expect-nodes={}", addresses.size()));
+  if (folder.is_shared(scratch)) command.emplace_back("--shared-data");
   std::ranges::copy(options.resources.as_options(), std::back_inserter(command));
 
   prctl(PR_SET_CHILD_SUBREAPER, 1);  // etcd dies with its node, and this process can then wait for it
@@ -150,7 +155,7 @@ void be_task(const JobNodeOptions& options) {
   keep_node_running(folder, command, data, folder.log_of(addresses.at(machine)), rota);
   while (wait(nullptr) > 0) continue;
   const bool is_archived = is_there(folder.cluster_file()) && !is_there(folder.rescue_note());
-  if (is_archived && !is_shared(options.scratch)) fs::remove_all(data);
+  if (is_archived && has_own_data) fs::remove_all(data);
 }
 
 }  // namespace

@@ -6,7 +6,9 @@
 #include "base/ownership.hpp"
 #include "base/presence.hpp"
 #include "checkpoint/server/intake.hpp"
+#include "checkpoint/server/suspect_list.hpp"
 #include "platform/real/file_systems.hpp"
+#include "platform/real/files.hpp"
 
 namespace halo::cli {
 namespace {
@@ -15,13 +17,17 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view folder_of_nodes = "nodes";
 
+Medium medium_of(const fs::path& folder, bool is_shared) {
+  const Medium medium = file_system_of(folder).medium;
+  return is_shared && medium == Medium::disk ? Medium::shared : medium;
+}
+
 }  // namespace
 
-fs::path folder_of_node(const fs::path& data, std::string name) {
+fs::path folder_of_node(const fs::path& data, std::string name, bool is_shared) {
   constexpr std::array own_names = {"keeper", "vault", "entries"};
   const auto is_in_data = [&](const char* own) { return is_there(data / own); };
-  if (file_system_of(data).medium != Medium::shared || std::ranges::any_of(own_names, is_in_data))
-    return data;
+  if (medium_of(data, is_shared) != Medium::shared || std::ranges::any_of(own_names, is_in_data)) return data;
   for (const fs::path& above : {data, data / folder_of_nodes}) refuse_root_if_foreign(above);
   std::ranges::replace_if(
       name, [](char letter) { return letter == '/' || letter == ':'; }, '_');
@@ -29,8 +35,8 @@ fs::path folder_of_node(const fs::path& data, std::string name) {
   return data / folder_of_nodes / name;
 }
 
-RealDisk::Storage divide_storage(const fs::path& folder, uint64_t& memory_limit_bytes) {
-  RealDisk::Storage storage{.medium = file_system_of(folder).medium};
+RealDisk::Storage divide_storage(const fs::path& folder, uint64_t& memory_limit_bytes, bool is_shared) {
+  RealDisk::Storage storage{.medium = medium_of(folder, is_shared)};
   if (storage.medium == Medium::shared) {
     const fs::path above = fs::canonical(folder).parent_path();
     if (above.filename() == folder_of_nodes) storage.neighbours = above;
@@ -44,6 +50,17 @@ RealDisk::Storage divide_storage(const fs::path& folder, uint64_t& memory_limit_
     storage.counted = {std::string(checkpoint_store_folder), std::string(incoming_folder)};
   }
   return storage;
+}
+
+void distrust_copies(const std::vector<fs::path>& folders) {
+  for (const fs::path& folder : folders) {
+    try {
+      if (is_there(folder / checkpoint_store_folder))
+        replace_file(folder / suspect_list_path, {}, only_owner);
+    } catch (const std::system_error&) {
+      continue;  // A node that cannot write that file reads its copies too.
+    }
+  }
 }
 
 }  // namespace halo::cli
