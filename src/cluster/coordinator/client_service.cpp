@@ -398,7 +398,7 @@ RunStatus ClientService::live_status(const RunMetadata& committed) {
   const CopyCount count = least_copies(run);
   status.set_copies(count.told_copies());
   status.set_machines(count.places());
-  status.set_storage(static_cast<Storage>(count.medium));
+  status.set_storage(static_cast<Storage>(count.medium()));
   if (count.copies == 0) {
     for (const std::string& loss : replay_job_.lasting_losses(run)) status.add_losses(loss);
     status.set_warning(irreplaceable_loss(run));
