@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/error.hpp"
+#include "base/presence.hpp"
 #include "base/scratch_folder.hpp"
 #include "platform/real/files.hpp"
 #include "platform/real/keys.hpp"
