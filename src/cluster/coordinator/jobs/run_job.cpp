@@ -290,8 +290,9 @@ void RunJob::after_save(uint64_t step, bool is_cramped) {
 }
 
 std::optional<uint64_t> RunJob::request_stop(uint64_t order, const wire::Request::Stop& stop) {
+  if (!is_stopping()) stop_step_ = step();
+  if (stop.has_step()) stop_step_ = std::max(stop_step_.value_or(0), stop.step());
   stop_orders_.insert(order);
-  if (!stop_step_) stop_step_ = stop.has_step() ? stop.step() : step();
   stops_at_once_ |= stop.at_once();
   if (stop.at_once() && epoch()) control_.fault("the run was stopped");
   return stop_step_;
