@@ -37,7 +37,12 @@ CheckpointServer::CheckpointServer(Calls& calls, Disk& disk)
       scrubber_(calls, local_store_),
       holds_(calls.loop()),
       transfers_(calls) {
-  calls.on_broken([this](const Address& peer) { holds_.broken(peer); });
+  calls.on_broken([this](const Address& peer) {
+    holds_.broken(peer);
+    if (!awaiting_readers_.empty())
+      forget([runs = std::exchange(awaiting_readers_, {})](uint64_t run) { return runs.contains(run); },
+             [] {});
+  });
 }
 
 void CheckpointServer::set_model(uint64_t run, ModelPtr model) {
@@ -95,7 +100,11 @@ void CheckpointServer::keep_only(KeepOrder order, std::function<void()> done) {
 
 void CheckpointServer::forget(const std::function<bool(uint64_t run)>& unwanted, std::function<void()> done) {
   intake_.cancel_if([&](const std::string& name) { return unwanted(id_in_name(name)->run); });
-  local_store_.remove_runs(unwanted, std::move(done));
+  for (const uint64_t run : holds_.runs()) {
+    if (unwanted(run)) awaiting_readers_.insert(run);
+  }
+  local_store_.remove_runs([&](uint64_t run) { return unwanted(run) && !awaiting_readers_.contains(run); },
+                           std::move(done));
 }
 
 }  // namespace halo

@@ -37,6 +37,7 @@ class CheckpointServer {
   Intake intake_;
   Scrubber scrubber_;
   HoldList holds_;
+  std::set<uint64_t> awaiting_readers_;  ///< forgotten runs
   TransferWorker transfers_;
   uint64_t model_run_ = 0;
   ModelPtr model_;

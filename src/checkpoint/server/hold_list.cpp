@@ -16,6 +16,15 @@ std::set<SaveId> HoldList::saves() const {
   return saves;
 }
 
+std::set<uint64_t> HoldList::runs() const {
+  std::set<uint64_t> runs;
+  for (const auto& [reader, held] : holds_) {
+    if (held.lapse) continue;
+    for (const SaveId& save : held.saves) runs.insert(save.run);
+  }
+  return runs;
+}
+
 void HoldList::broken(const Address& reader) {
   const auto found = holds_.find(reader);
   if (found == holds_.end() || found->second.lapse) return;

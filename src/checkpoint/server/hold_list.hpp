@@ -18,6 +18,8 @@ class HoldList {
   /// Its holds end after Hold::grace, unless it adds one meanwhile.
   void broken(const Address& reader);
   std::set<SaveId> saves() const;
+  /// Those of the readers that are still connected.
+  std::set<uint64_t> runs() const;
 
  private:
   struct Held {

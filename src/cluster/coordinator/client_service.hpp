@@ -58,6 +58,7 @@ class ClientService {
   Outcome catalogue(const Held& held, const RunMetadata& run, wire::Response& response);
 
   Outcome confirm_phase(const RunMetadata& run, wire::Response& response);
+  std::string why_not_forgotten(uint64_t run) const;
   bool are_voters_full() const;
   bool may_tell_last_step(const RunMetadata& run) const;
   Outcome await_metadata_file(const RunMetadata& run, wire::Response& response);

@@ -147,8 +147,22 @@ bool ClientService::are_voters_full() const {
   return full != 0 && 2 * full >= voters.size();
 }
 
+/// Empty unless a client is reading that run, or any if it is 0.
+std::string ClientService::why_not_forgotten(uint64_t run) const {
+  for (const auto& [name, member] : membership_.members()) {
+    for (const uint64_t read : member.latest.runs_being_read()) {
+      if ((run == 0 || read == run) && find_run(registry_.metadata(), read) != nullptr)
+        return fmt::format("run {} is being read, as by `halo archive`, and is forgotten when that has ended",
+                           read);
+    }
+  }
+  return "";
+}
+
 Response::Outcome ClientService::forget(const RunMetadata& run, Response& response) {
   if (run.phase() == RUN_ACTIVE) return refuse_for(run, response);
+  if (const std::string why = why_not_forgotten(run.id()); !why.empty())
+    return say(response, Response::NOT_YET, why);
   if (registry_.idle()) registry_.change([&](Metadata& metadata) { forget_run(metadata, run.id()); });
   return Response::NOT_YET;
 }
