@@ -202,10 +202,11 @@ Response::Outcome ClientService::attempt(Held& held, Response& response) {
     response.set_run(run->id());
     return attempt_on_run(held, *run, response);
   }
-  return attempt_on_unknown_run(request, response);
+  return attempt_on_unknown_run(held, response);
 }
 
-Response::Outcome ClientService::attempt_on_unknown_run(const Request& request, Response& response) {
+Response::Outcome ClientService::attempt_on_unknown_run(Held& held, Response& response) {
+  const Request& request = held.request;
   const uint64_t id = request.run();
   if (id == 0) return say(response, Response::BAD_INPUT, "the cluster has no run");
   const bool forgotten = contains(registry_.metadata().forgotten(), id);
@@ -215,6 +216,17 @@ Response::Outcome ClientService::attempt_on_unknown_run(const Request& request, 
   const bool is_lost = contains(registry_.metadata().lost_runs(), id) && !forgotten;
   if (request.has_forget() && (is_lost || run_search_.seeks(id) || collector_.unknown_runs().contains(id) ||
                                contains(registry_.metadata().inherited_uploads(), id))) {
+    // Whoever names a run that is known to have been confirmed knows what is given up.
+    if (!is_lost && !registry_.metadata().missing_runs().contains(id)) {
+      const std::optional<bool> has_all_nodes = is_whole(held, /*departed_too=*/false);
+      if (!has_all_nodes) return Response::NOT_YET;
+      if (!*has_all_nodes) {
+        return say(response, Response::NOT_YET,
+                   fmt::format("a machine that is away may have confirmed run {}: bring all back, or name "
+                               "those that are gone for good to `halo cluster recover`",
+                               id));
+      }
+    }
     if (registry_.idle()) registry_.change([&](Metadata& metadata) { forget_run(metadata, id); });
     return Response::NOT_YET;
   }

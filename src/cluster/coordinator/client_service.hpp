@@ -44,7 +44,7 @@ class ClientService {
   void describe_metadata(const wire::Request& request, wire::Response& response) const;
   Outcome attempt(Held& held, wire::Response& response);
   Outcome attempt_on_run(Held& held, const RunMetadata& run, wire::Response& response);
-  Outcome attempt_on_unknown_run(const wire::Request& request, wire::Response& response);
+  Outcome attempt_on_unknown_run(Held& held, wire::Response& response);
   Outcome confirm_submission(const RunMetadata& run, wire::Response& response);
   Outcome watch(const Held& held, const RunMetadata& run, wire::Response& response);
   Outcome obey(Held& held, const RunMetadata& run, wire::Response& response);
@@ -59,6 +59,7 @@ class ClientService {
 
   Outcome confirm_phase(const RunMetadata& run, wire::Response& response);
   std::string why_not_forgotten(uint64_t run) const;
+  std::optional<bool> is_whole(Held& held, bool departed_too);
   bool are_voters_full() const;
   bool may_tell_last_step(const RunMetadata& run) const;
   Outcome await_metadata_file(const RunMetadata& run, wire::Response& response);

@@ -119,15 +119,21 @@ Response::Outcome ClientService::bring_forward(Held& held, const RunMetadata& ru
   return Response::NOT_YET;
 }
 
-/// In place of `bring_forward`, while nothing can be committed.
-Response::Outcome ClientService::stay_latest(Held& held, const RunMetadata& run, Response& response) {
-  if (!membership_.settled()) return Response::NOT_YET;
+/// Nothing until the keepers have answered.
+std::optional<bool> ClientService::is_whole(Held& held, bool departed_too) {
+  if (!membership_.settled()) return std::nullopt;
   if (!held.is_whole) {
     held.is_whole = std::make_shared<std::optional<bool>>();
-    run_search_.ask_if_whole([answer = held.is_whole](bool is_whole) { *answer = is_whole; });
+    run_search_.ask_if_whole(departed_too, [answer = held.is_whole](bool is_so) { *answer = is_so; });
   }
-  if (!held.is_whole->has_value()) return Response::NOT_YET;
-  if (**held.is_whole && latest_runs(registry_.metadata()) == std::vector{run.id()})
+  return *held.is_whole;
+}
+
+/// In place of `bring_forward`, while nothing can be committed.
+Response::Outcome ClientService::stay_latest(Held& held, const RunMetadata& run, Response& response) {
+  const std::optional<bool> has_all_nodes = is_whole(held, /*departed_too=*/true);
+  if (!has_all_nodes) return Response::NOT_YET;
+  if (*has_all_nodes && latest_runs(registry_.metadata()) == std::vector{run.id()})
     return tell(run, response);
   return say(response, Response::REFUSED,
              fmt::format("the disks are too full to note that run {0} is the latest: make room on them, or "

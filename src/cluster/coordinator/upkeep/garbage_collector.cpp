@@ -45,8 +45,7 @@ void GarbageCollector::report_unknown_runs() {
     if (!reported_.insert(run).second) continue;
     services_.log(
         "there are files of run {0}, but no metadata or metadata file of it: `halo forget --run {0}` deletes "
-        "them. "
-        "Give that only when no machine is away: one that is may have confirmed the run, which would be lost",
+        "them, once no machine is away that may have confirmed the run",
         run);
   }
 }

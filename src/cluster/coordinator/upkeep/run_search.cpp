@@ -212,12 +212,15 @@ void RunSearch::ask_keepers() {
   }));
 }
 
-void RunSearch::ask_if_whole(std::function<void(bool)> done) {
-  keeper_.list_nodes(lifetime_.guard([this, done = std::move(done)](const std::optional<NodeList>& list) {
-    done(list && std::ranges::all_of(
-                     list->nodes, [this](const Address& node) { return membership_.at(node) != nullptr; }));
-    changed_();
-  }));
+void RunSearch::ask_if_whole(bool departed_too, std::function<void(bool)> done) {
+  keeper_.list_nodes(
+      lifetime_.guard([this, departed_too, done = std::move(done)](const std::optional<NodeList>& list) {
+        done(list && std::ranges::all_of(list->nodes, [&](const Address& node) {
+               return membership_.at(node) != nullptr ||
+                      (!departed_too && std::ranges::count(list->departed, node) > 0);
+             }));
+        changed_();
+      }));
 }
 
 void RunSearch::advance() {

@@ -41,8 +41,8 @@ class RunSearch {
   /// In words for the operator. Empty if nothing is sought.
   std::string obstacle() const;
   /// Asks the keepers whether every node that has ever been listed is a member, so that there is no other
-  /// side.
-  void ask_if_whole(std::function<void(bool is_whole)> done);
+  /// side. Without `departed_too`, those that were drained or declared gone need not be.
+  void ask_if_whole(bool departed_too, std::function<void(bool is_whole)> done);
 
  private:
   bool is_missing(uint64_t run) const;
