@@ -104,7 +104,8 @@ void RunJob::metadata_launch(Metadata& metadata, uint64_t step, const std::strin
 
 /// With no machine absent the figure may fall, so that one which is being drained is not waited for.
 void RunJob::note_room(RunMetadata& run) const {
-  if (room_bytes_of(membership_, &Member::leaving) >= run.most_room_bytes())
+  const auto is_being_drained = [](const Member& member) { return !member.has_notice(); };
+  if (room_bytes_of(membership_, is_being_drained) >= run.most_room_bytes())
     run.set_most_room_bytes(room_bytes());
 }
 
