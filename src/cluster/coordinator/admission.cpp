@@ -128,10 +128,9 @@ Response::Outcome Admission::prepare(const Address& client, uint64_t id, const R
     return refuse_repeat(*made, response);
   if (id != 0 && !renew(client, id)) return turn_away(registry_.metadata(), id, response);
   const size_t wanted = request.definition().wait_for_nodes();
-  if (membership_.members().size() < wanted) {
-    return say(
-        response, Response::NOT_YET,
-        fmt::format("waiting for {} nodes, of which {} are there", wanted, membership_.members().size()));
+  if (membership_.room().copies < wanted) {
+    return say(response, Response::NOT_YET,
+               fmt::format("waiting for {} nodes, of which {} are there", wanted, membership_.room().copies));
   }
   if (wanted == 0 && !membership_.settled()) {
     response.set_is_at_work(true);  // The gathering of the nodes ends by itself, within a minute.
