@@ -23,13 +23,16 @@ Verdict judge(const SavedRun& run, std::vector<Shard> shards, const CheckResult&
   const uint32_t places = run.is_on_cluster() ? room_on(run.replicas()).safety({copies}) : 0;
   for (const Shard& shard : shards) {
     if (explained.contains(shard.name)) continue;
+    const CopyCount count = count_of(holders_of(shard, run.replicas()));
     if (shard.replicas.size() < copies) {
       verdict.problems.push_back(
           fmt::format("a copy of {} is missing: it has {} of {}", shard.name, shard.replicas.size(), copies));
-    } else if (const uint32_t has = count_of(holders_of(shard, run.replicas())).durable_places;
-               has < places) {
-      verdict.problems.push_back(
-          fmt::format("a copy of {} is missing: it is on {} of {} separate disks", shard.name, has, places));
+    } else if (run.is_on_cluster() && !run.definition().share_machines() && count.machines < copies) {
+      verdict.problems.push_back(fmt::format("a copy of {} is missing: it is on {} of {} machines",
+                                             shard.name, count.machines, copies));
+    } else if (count.durable_places < places) {
+      verdict.problems.push_back(fmt::format("a copy of {} is missing: it is on {} of {} separate disks",
+                                             shard.name, count.durable_places, places));
     }
   }
   verdict.sound = shards.empty() ? CopyCount{copies, 1} : count_copies(shards, run.replicas());
