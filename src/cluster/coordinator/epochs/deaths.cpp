@@ -9,7 +9,7 @@ namespace halo {
 namespace {
 
 /// One crash may be the machine's fault. Two kills may be chance, or another program's lack of memory.
-constexpr ptrdiff_t crashes_to_fail = 2;
+constexpr size_t crashes_to_fail = 2;
 constexpr size_t kills_to_fail = 3;
 
 // These keep the metadata small.
@@ -33,7 +33,8 @@ std::optional<std::string> judge(const RunMetadata& run, const Death& death) {
   const std::string account = fmt::format("{}, on node {}", death.text(), death.node());
   if (death.cause() == Death::RUNAWAY) return account;
   if (death.cause() == Death::CRASHED) {
-    if (std::ranges::count(run.deaths(), Death::CRASHED, &Death::cause) < crashes_to_fail)
+    if (count_epochs(run, [](const Death& other) { return other.cause() == Death::CRASHED; }) <
+        crashes_to_fail)
       return std::nullopt;
     return account + ", and that was not the first crash";
   }

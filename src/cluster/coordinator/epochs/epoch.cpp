@@ -81,6 +81,9 @@ Epoch::Epoch(const Services& services, const RunMetadata& run, uint64_t number, 
       awaits_room_(launch.awaits_room),
       follows_failed_save_(launch.follows_failed_save) {
   if (launch.source) save_cost_.set_restored_bytes(launch.source->bytes());
+  for (const Death& death : run.deaths()) {
+    if (death.cause() == Death::CRASHED) crash_step_ = std::min(crash_step_, death.step());
+  }
   if (launch.only_maps) unmapped_nodes_ = topology_->size();
   for (const Capacity& node : launch.capacities) memory_budget_ += static_cast<double>(node.memory_bytes);
   if (!launch.source || model_->world.readings.empty())
@@ -349,8 +352,9 @@ void Epoch::plan_steps(wire::Plan& plan) {
     const uint64_t next_save = saves_next ? planned_step_ + 1 : next_named;
     const uint64_t step = std::min(next_save, wanted_step);
     const bool saves = step == next_save || step == final_step_;
-    if (saves && (save_ || awaits_room_)) {
-      planned_step_ = step - 1;
+    const bool risks_save = save_ && planned_step_ < crash_step_ && crash_step_ <= step;
+    if (risks_save || (saves && (save_ || awaits_room_))) {
+      planned_step_ = (risks_save ? crash_step_ : step) - 1;
       hurry_step_ = save_ ? save_->step : planned_step_;
       break;
     }

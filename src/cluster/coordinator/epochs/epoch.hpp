@@ -204,6 +204,7 @@ class Epoch {
   std::optional<Withdrawal> withdrawal_;
   bool holds_nodes_ = false;  ///< the last plan did, for that
   const uint64_t pause_step_;
+  uint64_t crash_step_ = UINT64_MAX;  ///< the model has crashed in it before, so earlier saves must end first
   bool awaits_room_;
   const bool follows_failed_save_;
   std::vector<uint32_t> places_;  ///< for the next save: see wire::Plan
