@@ -79,6 +79,11 @@ void GarbageCollector::keep_house() {
   const bool changed = std::exchange(tidied_version_, metadata.version()) != metadata.version();
   if (!changed && !unpinned && now < tidied_at_ + tidying_period) return;
   tidied_at_ = now;
+  const std::optional<SaveId> segment = std::exchange(
+      last_segment_, registry_.active_run() ? last_segment_of(*registry_.active_run()) : std::nullopt);
+  if (segment && last_segment_ && segment->run == last_segment_->run &&
+      !std::ranges::binary_search(segments_of(*registry_.active_run()), *segment))
+    passed_.insert(*segment);
   std::erase_if(passed_, [&](const SaveId& save) {
     const RunMetadata* run = find_run(metadata, save.run);
     return !run || save.step < progress_of(*run);

@@ -58,7 +58,9 @@ class GarbageCollector {
   std::map<SaveId, Address> held_on_;  ///< one member for each of those
   bool has_heard_members_ = false;
   std::optional<SaveId> held_;
-  std::set<SaveId> passed_;  ///< were held before it, and are beyond the last saved step
+  std::set<SaveId>
+      passed_;  ///< states and segments that later ones have replaced, beyond the last saved step
+  std::optional<SaveId> last_segment_;  ///< of the active run
   uint64_t replayed_run_ = 0;
   std::optional<SaveId> replayed_;
   std::optional<uint64_t> tidied_version_;
