@@ -144,7 +144,15 @@ bool Save::goes_by_disk(uint64_t bytes) const {
       own_disk_.health().fails)
     return false;
   const Replica* self = find_replica(*order_.replicas, calls_.settings().name);
-  const uint64_t room = bytes * (order_.redundancy.copies + 1) + calls_.settings().reserve_bytes;
+  uint64_t room = bytes * (order_.redundancy.copies + 1) + calls_.settings().reserve_bytes;
+  if (order_.id.is_recording && self != nullptr) {
+    // Nobody knows how many rows will follow, so a disk that would fill long before most others does not get
+    // the only copy.
+    std::vector<uint64_t> rooms;
+    for (const Replica& replica : *order_.replicas) rooms.push_back(replica.free_bytes);
+    std::ranges::sort(rooms);
+    room = std::max(room, rooms[rooms.size() / 2] / 2);
+  }
   return self != nullptr && !self->leaving && !self->last_resort && own_disk_.disk->free_bytes() >= room;
 }
 
