@@ -6,7 +6,9 @@
 namespace halo {
 namespace {
 
-constexpr Duration time_in_cache = 5s;
+constexpr Duration time_in_cache = 5s, time_to_ask_again = 1s;
+/// One log segment may be longer.
+constexpr uint64_t most_cached_bytes = uint64_t{24} << 20;
 /// A long log segment is told in parts, since the client's link may be slow.
 constexpr size_t full_answer_bytes = size_t{256} << 10;
 
@@ -92,10 +94,12 @@ HistoryReader::Reading HistoryReader::read_from(const RunMetadata& run, const wi
   for (int number = 0; number < history.log_segments_size(); ++number) {
     const History::LogSegment& listed = history.log_segments(number);
     if (listed.end() <= watch.next_event() || listed.latest_step() < watch.from_step()) continue;
-    const LogSegment& log_segment = open(listed);
-    if (log_segment.content) copy_events(log_segment.content->events(), listed.end(), watch, response);
-    if (log_segment.content || log_segment.fetching) return {.done = log_segment.content.has_value()};
-    return {.lost_log_segment = number};
+    LogSegment* log_segment = open(listed);
+    if (log_segment == nullptr || log_segment->fetching) return {};
+    if (!log_segment->content) return {.lost_log_segment = number};
+    copy_events(log_segment->content->events(), listed.end(), watch, response);
+    log_segment->is_passed = response.next_event() >= listed.end();
+    return {.done = true};
   }
   copy_events(history.recent(), events_in(history), watch, response);
   return {.done = true};
@@ -112,11 +116,27 @@ std::optional<std::string> HistoryReader::digest_of(const RunMetadata& run, cons
   return saved != response.events().end() && step_of(*saved) == save.step ? saved->saved().digest() : "";
 }
 
-const HistoryReader::LogSegment& HistoryReader::open(const History::LogSegment& listed) {
+bool HistoryReader::makes_room_for(uint64_t bytes) {
+  for (const auto& [name, cached] : log_segments_) bytes += cached.bytes;
+  std::erase_if(log_segments_, [&](const auto& entry) {
+    const LogSegment& cached = entry.second;
+    const bool is_in_use = cached.fetching || (cached.content && !cached.is_passed &&
+                                               services_.loop.now() - cached.used < time_to_ask_again);
+    if (bytes <= most_cached_bytes || is_in_use) return false;
+    bytes -= cached.bytes;
+    return true;
+  });
+  return bytes <= most_cached_bytes || log_segments_.empty();
+}
+
+HistoryReader::LogSegment* HistoryReader::open(const History::LogSegment& listed) {
   Shard blob = parse_shard(view_of(listed.blob()));
+  const uint64_t plain_bytes = std::max(listed.plain_bytes(), blob.bytes);
+  if (!log_segments_.contains(blob.name) && !makes_room_for(plain_bytes)) return nullptr;
   LogSegment& log_segment = log_segments_[blob.name];
   log_segment.used = services_.loop.now();
-  if (log_segment.content || log_segment.fetching || !replica_index_.locate(blob)) return log_segment;
+  log_segment.bytes = plain_bytes;
+  if (log_segment.content || log_segment.fetching || !replica_index_.locate(blob)) return &log_segment;
   log_segment.fetching = services_.order(
       &CheckpointStore::fetch_blob,
       [this, &log_segment](const RestoreResult& result, const Bytes& bytes) {
@@ -128,7 +148,7 @@ const HistoryReader::LogSegment& HistoryReader::open(const History::LogSegment& 
         log_segment.fetching.reset();
       },
       blob, replica_index_.replicas_of(blob));
-  return log_segment;
+  return &log_segment;
 }
 
 }  // namespace halo

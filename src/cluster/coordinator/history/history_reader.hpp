@@ -33,10 +33,14 @@ class HistoryReader {
     CheckpointStore::JobPtr fetching;
     std::optional<RunEvents> content;
     Duration used{};
+    uint64_t bytes = 0;
+    bool is_passed = false;  ///< its last reader has come to its end
   };
 
   Reading read_from(const RunMetadata& run, const wire::Request::Watch& watch, wire::Response& response);
-  const LogSegment& open(const History::LogSegment& listed);
+  bool makes_room_for(uint64_t bytes);
+  /// Null while others take the memory.
+  LogSegment* open(const History::LogSegment& listed);
 
   const Services& services_;
   ReplicaIndex& replica_index_;
