@@ -169,6 +169,7 @@ Response::Outcome ClientService::attempt(Held& held, Response& response) {
       }
       if (request.run() == 0 && latest.size() > 1 && latest.back() == request.prepare().origin())
         return say(response, Response::BAD_INPUT, ask_which_run(latest));
+      if (are_voters_full()) return say(response, Response::NOT_YET, awaiting_room_on_voters);
       return admission_.prepare(held.client, request.run(), request.prepare(), response);
     }
     case Request::kSubmit:

@@ -16,6 +16,10 @@
 
 namespace halo {
 
+/// A commit that the voters cannot sync would silence the cluster, so none is begun.
+inline constexpr const char* awaiting_room_on_voters =
+    "the nodes' disks are too full to note any change: free a few megabytes on them";
+
 class ClientService {
  public:
   ClientService(const Services& services, Registry& registry, Membership& membership,

@@ -88,6 +88,7 @@ Response::Outcome ClientService::resume(Held& held, const RunMetadata& run, Resp
         response, Response::BAD_INPUT,
         fmt::format("the run is already at step {}: give a total of at least that many steps", reached));
   }
+  if (are_voters_full()) return say(response, Response::NOT_YET, awaiting_room_on_voters);
   const auto activate = [&](Metadata& metadata) {
     const bool is_extended = steps != run.definition().steps();
     activate_run(metadata, run, registry_.generation());
@@ -167,6 +168,7 @@ std::string ClientService::why_not_forgotten(uint64_t run) const {
 
 Response::Outcome ClientService::forget(const RunMetadata& run, Response& response) {
   if (run.phase() == RUN_ACTIVE) return refuse_for(run, response);
+  if (are_voters_full()) return say(response, Response::NOT_YET, awaiting_room_on_voters);
   if (const std::string why = why_not_forgotten(run.id()); !why.empty())
     return say(response, Response::NOT_YET, why);
   if (registry_.idle()) registry_.change([&](Metadata& metadata) { forget_run(metadata, run.id()); });
