@@ -214,6 +214,8 @@ void Epoch::check_memory(const wire::StepSum& sum) {
                             : sum.fullest() * memory_budget_;
   const double mean = static_cast<double>(sum.memory_bytes()) / memory_budget_;
   const bool is_full = mean > 1 || (mean > comfortable_fill && sum.fullest() <= even_fullness * mean);
+  // A forecast is reason enough for another layout, but not for the end, since the growth may stop.
+  if (is_full && sum.fullest() <= fullness_to_stop) return;
   using enum Shortage::Kind;
   shortage_ = {is_full                     ? full
                : sum.step() == first_step_ ? stuck
