@@ -118,6 +118,21 @@ TEST_F(Deadlines, ANoticeThatIsTooShortCostsOneRollback) {
   EXPECT_THAT(told->rollbacks, testing::SizeIs(1));
 }
 
+TEST_F(Deadlines, AWholeClusterSavesBeforeItEnds) {
+  for (const size_t nodes : {3, 4, 6}) {
+    cluster.emplace(nodes, NodeOptions(), SmallCluster::Keepers::agreed);
+    RunDefinition definition = gossips(100'000);
+    definition.set_save_every(0);
+    ASSERT_FALSE(cluster->submit(definition).refusal);
+    told = &cluster->watch();
+    cluster->await([&] { return told->progress >= 50; });
+    for (size_t node = 0; node < nodes; ++node) give_notice(cluster->machine(node));
+    for (size_t node = 0; node < nodes; ++node) ASSERT_TRUE(ends_within(cluster->machine(node), 31s));
+    for (size_t node = 0; node < nodes; ++node) cluster->machine(node).start();
+    EXPECT_GE(cluster->status().runs(0).saved_step(), 50) << nodes;
+  }
+}
+
 TEST_F(Deadlines, AWholeClusterDoesNotWaitItsNoticeOutAndGoesOnWhenItReturns) {
   begin(5);
   for (size_t node = 0; node < 5; ++node) give_notice(cluster->machine(node), 10min);
