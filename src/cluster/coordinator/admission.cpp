@@ -278,7 +278,8 @@ void Admission::free_interrupted_uploads(RunSearch& run_search) {
         run_search.seeks(id) || contains(known.lost_runs(), id))
       continue;
     if (!has_every_node)
-      return run_search.ask_if_whole([this](bool is_whole) { has_every_node_ = is_whole; });
+      return run_search.ask_if_whole(/*departed_too=*/true,
+                                     [this](bool is_whole) { has_every_node_ = is_whole; });
     services_.log("the upload of run {} was cut short, and its files are deleted", id);
     return registry_.change([id = id](Metadata& metadata) { withdraw_upload(metadata, id); });
   }

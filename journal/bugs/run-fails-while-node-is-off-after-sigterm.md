@@ -1,0 +1,13 @@
+# A clean shutdown of one machine failed a run
+
+An independent test of the core found it in 0.2.0.
+
+**How it showed.** A growing run failed for lack of memory while a node was off after SIGTERM. After a crash it waited.
+
+**The cause.** The run gave up its claim on the memory of any node that left.
+
+**The fix.** Only a drain lowers that claim.
+
+**Tests.** The case `run_fails_while_node_is_off_after_sigterm`.
+
+**What it cost.** None.
