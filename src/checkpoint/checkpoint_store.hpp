@@ -24,6 +24,7 @@
 #include "agents/thinning.hpp"
 #include "checkpoint/manifest.hpp"
 #include "checkpoint/placement.hpp"
+#include "checkpoint/server/disk_health.hpp"
 #include "checkpoint/shard_format.hpp"
 #include "checkpoint/transfer/chunk_converter.hpp"
 #include "platform/disk.hpp"
@@ -250,15 +251,18 @@ class CheckpointStore {
   /// How long that wait has lasted: see HangWatch.
   int disk_silent_seconds() const;
   DiskRefusal disk_refusal() const;
+  DiskHealth disk_health() const;
   /// How many of its requests to replicas have been given up, for silence or a broken connection.
   uint64_t unanswered_calls() const;
   const DamagedMessages& damaged_messages() const;
 
   /// Those on which readers have placed a Hold here.
   std::set<SaveId> saves_being_read() const;
+  /// The runs of those whose readers are still connected.
+  std::set<uint64_t> runs_being_read() const;
   /// Deletes from this node's disk what the run no longer needs, and no reader holds.
   void keep_only(const KeepOrder& order, std::function<void()> done);
-  /// Deletes all of the runs that are `unwanted` from this node's disk.
+  /// Deletes all of the runs that are `unwanted` from this node's disk, or later if they are being read.
   void forget(const std::function<bool(uint64_t run)>& unwanted, std::function<void()> done);
 
  private:

@@ -140,10 +140,19 @@ uint64_t Save::expected_bytes() const {
 
 /// The disk must have room for other nodes' shards too, and for an estimate that is too low.
 bool Save::goes_by_disk(uint64_t bytes) const {
-  if (finished_ || hurried_ || order_.beside || own_disk_.disk == nullptr || own_disk_.has_failed)
+  if (finished_ || hurried_ || order_.beside || own_disk_.disk == nullptr || own_disk_.has_failed ||
+      own_disk_.health().fails)
     return false;
   const Replica* self = find_replica(*order_.replicas, calls_.settings().name);
-  const uint64_t room = bytes * (order_.redundancy.copies + 1) + calls_.settings().reserve_bytes;
+  uint64_t room = bytes * (order_.redundancy.copies + 1) + calls_.settings().reserve_bytes;
+  if (order_.id.is_recording && self != nullptr) {
+    // Nobody knows how many rows will follow, so a disk that would fill long before most others does not get
+    // the only copy.
+    std::vector<uint64_t> rooms;
+    for (const Replica& replica : *order_.replicas) rooms.push_back(replica.free_bytes);
+    std::ranges::sort(rooms);
+    room = std::max(room, rooms[rooms.size() / 2] / 2);
+  }
   return self != nullptr && !self->leaving && !self->last_resort && own_disk_.disk->free_bytes() >= room;
 }
 
@@ -167,14 +176,8 @@ Replicas Save::choose_targets(Shard shard, uint32_t index) const {
   // Each further copy is placed from the first, so first copies that go round the nodes spread all evenly.
   const auto number =
       static_cast<uint32_t>(order_.first_shard.value_or(order_.part * part_.shards.size()) + index);
-  while (!count_copies({shard}, targets).meets(order_.redundancy)) {
-    const Replica* next = place_copy(shard, *order_.replicas, order_.redundancy,
-                                     targets.empty()      ? number
-                                     : order_.first_shard ? 0
-                                                          : index);
-    if (next == nullptr) break;
-    add(*next);
-  }
+  const auto turn = [&] { return targets.empty() ? number : order_.first_shard ? 0 : index; };
+  while (const Replica* next = place_copy(shard, *order_.replicas, order_.redundancy, turn())) add(*next);
   return targets;
 }
 

@@ -1,6 +1,7 @@
 #include "cli/event_printer.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <google/protobuf/util/json_util.h>
 #include <poll.h>
 #include <unistd.h>
@@ -190,6 +191,9 @@ void EventPrinter::stopped(const RunStatus& run) {
 }
 
 void EventPrinter::ended(const RunStatus& run) {
+  if (run.phase() == RUN_DONE && !run.losses().empty())
+    throw std::runtime_error(
+        fmt::format("the run has reached its last step, but {}", fmt::join(run.losses(), "; and ")));
   if (run.phase() == RUN_DONE) return done(run);
   if (run.phase() == RUN_FAILED && run.storage() == STORAGE_MEMORY &&
       run.reason().find("memory") != std::string::npos)
@@ -250,6 +254,7 @@ std::string copies_text(uint32_t copies, uint32_t machines, Storage storage) {
   if (storage == STORAGE_MEMORY)
     return fmt::format("{} in the memory of {}, which a power cut would lose", some, hosts);
   if (storage == STORAGE_DISK) return fmt::format("{} on {}", some, hosts);
+  // Only an earlier release has counted memory beside shared storage.
   return some + (machines == 1 ? " on one shared file system" : " on a shared file system and in memory");
 }
 

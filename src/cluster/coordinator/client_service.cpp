@@ -169,12 +169,18 @@ Response::Outcome ClientService::attempt(Held& held, Response& response) {
       }
       if (request.run() == 0 && latest.size() > 1 && latest.back() == request.prepare().origin())
         return say(response, Response::BAD_INPUT, ask_which_run(latest));
+      if (are_voters_full()) return say(response, Response::NOT_YET, awaiting_room_on_voters);
       return admission_.prepare(held.client, request.run(), request.prepare(), response);
     }
     case Request::kSubmit:
       if (const RunMetadata* same = admission_.find_same(request.submit().run().fingerprint())) {
         const auto replacing = admission_.replace_import(*same, request.submit().run(), response);
         return replacing ? *replacing : confirm_submission(*same, response);
+      }
+      // A command with --from may be that reader itself. The nodes then keep the files for any other.
+      if (request.submit().forget_earlier_runs() && request.submit().run().command() == 0) {
+        if (const std::string why = why_not_forgotten(0); !why.empty())
+          return say(response, Response::NOT_YET, why);
       }
       return admission_.submit(held.client, request.submit(), response);
     case Request::kStatus:
@@ -197,10 +203,11 @@ Response::Outcome ClientService::attempt(Held& held, Response& response) {
     response.set_run(run->id());
     return attempt_on_run(held, *run, response);
   }
-  return attempt_on_unknown_run(request, response);
+  return attempt_on_unknown_run(held, response);
 }
 
-Response::Outcome ClientService::attempt_on_unknown_run(const Request& request, Response& response) {
+Response::Outcome ClientService::attempt_on_unknown_run(Held& held, Response& response) {
+  const Request& request = held.request;
   const uint64_t id = request.run();
   if (id == 0) return say(response, Response::BAD_INPUT, "the cluster has no run");
   const bool forgotten = contains(registry_.metadata().forgotten(), id);
@@ -210,6 +217,17 @@ Response::Outcome ClientService::attempt_on_unknown_run(const Request& request, 
   const bool is_lost = contains(registry_.metadata().lost_runs(), id) && !forgotten;
   if (request.has_forget() && (is_lost || run_search_.seeks(id) || collector_.unknown_runs().contains(id) ||
                                contains(registry_.metadata().inherited_uploads(), id))) {
+    // Whoever names a run that is known to have been confirmed knows what is given up.
+    if (!is_lost && !registry_.metadata().missing_runs().contains(id)) {
+      const std::optional<bool> has_all_nodes = is_whole(held, /*departed_too=*/false);
+      if (!has_all_nodes) return Response::NOT_YET;
+      if (!*has_all_nodes) {
+        return say(response, Response::NOT_YET,
+                   fmt::format("a machine that is away may have confirmed run {}: bring all back, or name "
+                               "those that are gone for good to `halo cluster recover`",
+                               id));
+      }
+    }
     if (registry_.idle()) registry_.change([&](Metadata& metadata) { forget_run(metadata, id); });
     return Response::NOT_YET;
   }
@@ -396,10 +414,14 @@ RunStatus ClientService::live_status(const RunMetadata& committed) {
   const RunMetadata run = replicator_.without_undurable_step(committed);
   RunStatus status = status_of(run);
   const CopyCount count = least_copies(run);
-  status.set_copies(count.copies);
+  status.set_copies(count.told_copies());
   status.set_machines(count.places());
-  status.set_storage(static_cast<Storage>(count.medium));
-  if (count.copies == 0) status.set_warning(irreplaceable_loss(run));
+  status.set_storage(static_cast<Storage>(count.medium()));
+  if (count.copies == 0) {
+    for (const std::string& loss : replay_job_.lasting_losses(run)) status.add_losses(loss);
+    status.set_warning(irreplaceable_loss(run));
+    if (status.warning().empty() && !status.losses().empty()) status.set_warning(status.losses(0));
+  }
   if (status.warning().empty() && membership_.settled() && !replicator_.is_durable(committed))
     status.set_warning(awaiting_metadata_file);
   // To clients, the latest run is not done or stopped until its last step is durable.

@@ -23,7 +23,11 @@ uint64_t last_step_after(const Request::Resume& resume, const RunDefinition& run
 Response::Outcome ClientService::obey(Held& held, const RunMetadata& run, Response& response) {
   const Request& request = held.request;
   if (!request.has_order()) return say(response, Response::BAD_INPUT, "the request has no order");
-  if (has_obeyed(run, request.order())) return confirm_phase(run, response);
+  if (has_obeyed(run, request.order())) {
+    if (request.has_stop() && !request.stop().at_once() && run.phase() == RUN_FAILED)
+      return say(response, Response::REFUSED, "the run has failed before it could stop: " + run.reason());
+    return confirm_phase(run, response);
+  }
   if (is_too_old(run, request.order())) {
     return say(response, Response::REFUSED,
                fmt::format("this command was out of touch while run {} was given many others, and may or may "
@@ -58,7 +62,13 @@ Response::Outcome ClientService::replace_model(const Request::ReplaceModel& requ
 
 Response::Outcome ClientService::stop(const Request& request, const RunMetadata& run, Response& response) {
   if (run.phase() != RUN_ACTIVE) return confirm_phase(run, response);
-  run_job_.request_stop(request.order().id(), request.stop().at_once());
+  if (const auto step = run_job_.request_stop(request.order().id(), request.stop())) response.set_step(*step);
+  if (!request.stop().at_once() && !run_job_.waiting().empty()) {
+    return say(
+        response, Response::NOT_YET,
+        fmt::format("the run has yet to save its last steps, which `halo stop --now` would give up: {}",
+                    run_job_.waiting()));
+  }
   response.set_is_at_work(true);
   return Response::NOT_YET;
 }
@@ -78,6 +88,7 @@ Response::Outcome ClientService::resume(Held& held, const RunMetadata& run, Resp
         response, Response::BAD_INPUT,
         fmt::format("the run is already at step {}: give a total of at least that many steps", reached));
   }
+  if (are_voters_full()) return say(response, Response::NOT_YET, awaiting_room_on_voters);
   const auto activate = [&](Metadata& metadata) {
     const bool is_extended = steps != run.definition().steps();
     activate_run(metadata, run, registry_.generation());
@@ -87,6 +98,8 @@ Response::Outcome ClientService::resume(Held& held, const RunMetadata& run, Resp
     if (is_extended) definition.clear_asked_steps();
     definition.set_steps(steps);
   };
+  // The client may just have had the nodes read their copies.
+  if (steps == last_saved_step(run)) membership_.call_roll();
   return commit_if_it_fits(registry_, activate, response);
 }
 
@@ -107,15 +120,21 @@ Response::Outcome ClientService::bring_forward(Held& held, const RunMetadata& ru
   return Response::NOT_YET;
 }
 
-/// In place of `bring_forward`, while nothing can be committed.
-Response::Outcome ClientService::stay_latest(Held& held, const RunMetadata& run, Response& response) {
-  if (!membership_.settled()) return Response::NOT_YET;
+/// Nothing until the keepers have answered.
+std::optional<bool> ClientService::is_whole(Held& held, bool departed_too) {
+  if (!membership_.settled()) return std::nullopt;
   if (!held.is_whole) {
     held.is_whole = std::make_shared<std::optional<bool>>();
-    run_search_.ask_if_whole([answer = held.is_whole](bool is_whole) { *answer = is_whole; });
+    run_search_.ask_if_whole(departed_too, [answer = held.is_whole](bool is_so) { *answer = is_so; });
   }
-  if (!held.is_whole->has_value()) return Response::NOT_YET;
-  if (**held.is_whole && latest_runs(registry_.metadata()) == std::vector{run.id()})
+  return *held.is_whole;
+}
+
+/// In place of `bring_forward`, while nothing can be committed.
+Response::Outcome ClientService::stay_latest(Held& held, const RunMetadata& run, Response& response) {
+  const std::optional<bool> has_all_nodes = is_whole(held, /*departed_too=*/true);
+  if (!has_all_nodes) return Response::NOT_YET;
+  if (*has_all_nodes && latest_runs(registry_.metadata()) == std::vector{run.id()})
     return tell(run, response);
   return say(response, Response::REFUSED,
              fmt::format("the disks are too full to note that run {0} is the latest: make room on them, or "
@@ -135,8 +154,23 @@ bool ClientService::are_voters_full() const {
   return full != 0 && 2 * full >= voters.size();
 }
 
+/// Empty unless a client is reading that run, or any if it is 0.
+std::string ClientService::why_not_forgotten(uint64_t run) const {
+  for (const auto& [name, member] : membership_.members()) {
+    for (const uint64_t read : member.latest.runs_being_read()) {
+      if ((run == 0 || read == run) && find_run(registry_.metadata(), read) != nullptr)
+        return fmt::format("run {} is being read, as by `halo archive`, and is forgotten when that has ended",
+                           read);
+    }
+  }
+  return "";
+}
+
 Response::Outcome ClientService::forget(const RunMetadata& run, Response& response) {
   if (run.phase() == RUN_ACTIVE) return refuse_for(run, response);
+  if (are_voters_full()) return say(response, Response::NOT_YET, awaiting_room_on_voters);
+  if (const std::string why = why_not_forgotten(run.id()); !why.empty())
+    return say(response, Response::NOT_YET, why);
   if (registry_.idle()) registry_.change([&](Metadata& metadata) { forget_run(metadata, run.id()); });
   return Response::NOT_YET;
 }

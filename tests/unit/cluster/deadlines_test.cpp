@@ -80,6 +80,23 @@ TEST_P(DeadlineOfANode, ANodeThatIsGivenNoticeCostsNoStepAndStepsAgainWhenItRetu
   expect_ending_with_no_rollback();
 }
 
+TEST_P(DeadlineOfANode, ANoticeCostsNoStepThoughTheRunCannotGoOnWithoutTheNode) {
+  cluster.emplace(3, NodeOptions(), SmallCluster::Keepers::agreed);
+  RunDefinition definition = gossips(900);
+  definition.set_save_every(0);
+  definition.set_copies(3);
+  ASSERT_FALSE(cluster->submit(definition).refusal);
+  told = &cluster->watch();
+  cluster->await([&] { return told->progress >= 100; });
+  sim::Machine& machine = choose();
+  give_notice(machine);
+  ASSERT_TRUE(ends_within(machine, 5s));
+  cluster->world.run_for(20s);
+  EXPECT_GE(cluster->status().runs(0).saved_step(), told->progress);
+  machine.start();
+  expect_ending_with_no_rollback();
+}
+
 TEST_F(Deadlines, ANodeThatIsDrainedDuringItsNoticeStaysDrained) {
   begin(4);
   sim::Machine& machine = *cluster->followers()[0];
@@ -99,6 +116,21 @@ TEST_F(Deadlines, ANoticeThatIsTooShortCostsOneRollback) {
   ASSERT_TRUE(ends_within(machine, 500ms));
   cluster->expect_right_ending(*told);
   EXPECT_THAT(told->rollbacks, testing::SizeIs(1));
+}
+
+TEST_F(Deadlines, AWholeClusterSavesBeforeItEnds) {
+  for (const size_t nodes : {3, 4, 6}) {
+    cluster.emplace(nodes, NodeOptions(), SmallCluster::Keepers::agreed);
+    RunDefinition definition = gossips(100'000);
+    definition.set_save_every(0);
+    ASSERT_FALSE(cluster->submit(definition).refusal);
+    told = &cluster->watch();
+    cluster->await([&] { return told->progress >= 50; });
+    for (size_t node = 0; node < nodes; ++node) give_notice(cluster->machine(node));
+    for (size_t node = 0; node < nodes; ++node) ASSERT_TRUE(ends_within(cluster->machine(node), 31s));
+    for (size_t node = 0; node < nodes; ++node) cluster->machine(node).start();
+    EXPECT_GE(cluster->status().runs(0).saved_step(), 50) << nodes;
+  }
 }
 
 TEST_F(Deadlines, AWholeClusterDoesNotWaitItsNoticeOutAndGoesOnWhenItReturns) {

@@ -81,6 +81,9 @@ Epoch::Epoch(const Services& services, const RunMetadata& run, uint64_t number, 
       awaits_room_(launch.awaits_room),
       follows_failed_save_(launch.follows_failed_save) {
   if (launch.source) save_cost_.set_restored_bytes(launch.source->bytes());
+  for (const Death& death : run.deaths()) {
+    if (death.cause() == Death::CRASHED) crash_step_ = std::min(crash_step_, death.step());
+  }
   if (launch.only_maps) unmapped_nodes_ = topology_->size();
   for (const Capacity& node : launch.capacities) memory_budget_ += static_cast<double>(node.memory_bytes);
   if (!launch.source || model_->world.readings.empty())
@@ -211,6 +214,8 @@ void Epoch::check_memory(const wire::StepSum& sum) {
                             : sum.fullest() * memory_budget_;
   const double mean = static_cast<double>(sum.memory_bytes()) / memory_budget_;
   const bool is_full = mean > 1 || (mean > comfortable_fill && sum.fullest() <= even_fullness * mean);
+  // A forecast is reason enough for another layout, but not for the end, since the growth may stop.
+  if (is_full && sum.fullest() <= fullness_to_stop) return;
   using enum Shortage::Kind;
   shortage_ = {is_full                     ? full
                : sum.step() == first_step_ ? stuck
@@ -338,8 +343,8 @@ void Epoch::plan_steps(wire::Plan& plan) {
   const bool stores_now = halts_unannounced_ || needs_unannounced_checkpoint() ||
                           stored_step_ < vacated_step_ ||
                           (is_due && names_interval_ && !save_ && !follows_failed_save_ && has_ample_room());
-  const bool save_now =
-      (halting_ && !halts_unannounced_) || wants_save_ || ((holds_next || is_due) && !names_interval_);
+  const bool save_now = (halting_ && !halts_unannounced_) || wants_save_ ||
+                        ((holds_next || is_due || needs_unannounced_checkpoint()) && !names_interval_);
   const uint64_t wanted_step = look_ahead(step_to_plan());
   while (planned_step_ < wanted_step) {
     const uint64_t full_step =
@@ -349,8 +354,9 @@ void Epoch::plan_steps(wire::Plan& plan) {
     const uint64_t next_save = saves_next ? planned_step_ + 1 : next_named;
     const uint64_t step = std::min(next_save, wanted_step);
     const bool saves = step == next_save || step == final_step_;
-    if (saves && (save_ || awaits_room_)) {
-      planned_step_ = step - 1;
+    const bool risks_save = save_ && planned_step_ < crash_step_ && crash_step_ <= step;
+    if (risks_save || (saves && (save_ || awaits_room_))) {
+      planned_step_ = (risks_save ? crash_step_ : step) - 1;
       hurry_step_ = save_ ? save_->step : planned_step_;
       break;
     }

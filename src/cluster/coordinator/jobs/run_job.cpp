@@ -10,6 +10,9 @@ namespace halo {
 namespace {
 
 constexpr const char* mending_history = "a client is waiting for lost history, which is being recomputed";
+/// Disks may have less room than they say.
+constexpr int most_failed_saves_despite_room = 3;
+constexpr Duration time_to_find_last_save = 10s;
 
 bool has_just_announced(const RunMetadata& run, const Launcher::Verdict& verdict) {
   if (run.history().recent().empty()) return false;
@@ -24,16 +27,16 @@ RunJob::RunJob(const JobContext& context, ReplayJob& replay_job)
 
 bool RunJob::prepare() {
   if (!registry_.active_run()) return false;
-  const bool ahead = unannounced_checkpoint_ &&
-                     unannounced_checkpoint_->manifest.id.step > last_saved_step(run()).value_or(0);
   if (!deaths_.empty()) {
     judge_deaths();
   } else if (!fatal_.empty()) {
     finish(RUN_FAILED, fatal_);
   } else if (epoch()) {
     return true;
-  } else if (is_stopping() && (!ahead || !waiting_.empty())) {
+  } else if (may_stop()) {
     finish(RUN_STOPPED, "");
+  } else if (membership_.any_ends_after_save()) {
+    waiting_ = "waiting for machines: a node that the run needs is about to end";
   } else {
     return !gives_way_to_history() && !makes_room();
   }
@@ -101,7 +104,8 @@ void RunJob::metadata_launch(Metadata& metadata, uint64_t step, const std::strin
 
 /// With no machine absent the figure may fall, so that one which is being drained is not waited for.
 void RunJob::note_room(RunMetadata& run) const {
-  if (room_bytes_of(membership_, &Member::leaving) >= run.most_room_bytes())
+  const auto is_being_drained = [](const Member& member) { return !member.has_notice(); };
+  if (room_bytes_of(membership_, is_being_drained) >= run.most_room_bytes())
     run.set_most_room_bytes(room_bytes());
 }
 
@@ -126,55 +130,18 @@ bool RunJob::gives_way_to_history() {
     return replay_job_.has_work();
   const auto prospect = replay_job_.ask_for_all(run, /*with_saves=*/true);
   if (prospect) waiting_ = prospect->text;
-  return replay_job_.has_work() || (prospect && !prospect->hopeless);
+  if (replay_job_.has_work() || prospect) return true;
+  if (reconciler_.has_tried_all_copies(run.id())) return false;
+  waiting_ = "making the copies that are lost or damaged again";
+  return true;
 }
 
-void RunJob::watch_members(Epoch& epoch) {
-  if (end_if_held_up_by_draining_nodes(epoch)) {
-    orderly_ = true;
-    return;
-  }
-  if (epoch.reached_step()) launcher_.note_memory(epoch.memory_bytes());
-  const RunMetadata& run = this->run();
-  if (must_halt_for_drain(epoch)) return epoch.halt();
-  if (!resizer_) resizer_.emplace(services_, membership_, launcher_);
-  // A newcomer that restores the lost region costs far less than one to which the others hand space over.
-  if (may_relaunch_ && !epoch.reached_step() && registry_.idle() &&
-      resizer_->has_newcomer(run, epoch, control_.nodes())) {
-    services_.log("epoch {} gives way to one with the nodes that have just come", epoch.number());
-    orderly_ = true;
-    return control_.end_epoch();
-  }
-  members_changed_ |= resizer_->advance(run, epoch, control_.nodes());
-  if (is_held_up_by_slow_node(epoch)) epoch.halt_to_change_nodes();
-}
-
-/// To hand its region over would take such a node tens of steps, all at its own pace.
-bool RunJob::is_held_up_by_slow_node(const Epoch& epoch) {
-  const auto holds_up = [&](const Suspect& suspect) {
-    return membership_.suspects().is_sentenced(suspect) && epoch.vacates(suspect.name) &&
-           membership_.find(suspect.name)->status().agents() != 0;
-  };
-  return epoch.reached_step() >= last_saved_step(run()) &&
-         std::ranges::any_of(membership_.suspects().all(Suspect::processor), holds_up) &&
-         epoch.fits_staying_nodes();
-}
-
-/// The coordinator can leave only by way of a save, and so can a node whose time is running out.
-bool RunJob::must_halt_for_drain(const Epoch& epoch) {
+/// Whether the last saved step has long lacked a shard. It is no gap until a later one is saved.
+bool RunJob::has_lost_last_save(const Epoch& epoch) {
   const Duration now = services_.loop.now();
-  if (now < next_look_at_drains_ || !epoch.reached_step() || epoch.reached_step() < last_saved_step(run()))
-    return false;
-  next_look_at_drains_ = now + tick_period / 2;
-  const auto must_go = [&](const auto& entry) {
-    const auto& [name, member] = entry;
-    if (!member.leaving) return false;
-    const bool steps = control_.nodes().contains(name);
-    const bool is_due = name == services_.name ? member.last_call || membership_.settled()
-                                               : steps && now >= member.last_call.value_or(Duration::max());
-    return is_due && (!steps || epoch.memory_bytes() <= comfortable_fill * room_bytes_of(membership_));
-  };
-  return std::ranges::any_of(membership_.members(), must_go) && launcher_.worker_set(run()).lack.empty();
+  const std::optional<SaveId> last = last_save_of(run());
+  if (!last || epoch.reached_step() <= last->step || replica_index_.is_whole(*last)) last_save_seen_ = now;
+  return now - last_save_seen_ > time_to_find_last_save;
 }
 
 void RunJob::steer(Epoch& epoch) {
@@ -190,11 +157,12 @@ void RunJob::steer(Epoch& epoch) {
     }
   }
   if (is_stopping()) {
-    if (!epoch.reached_step() && !unannounced_checkpoint_) return finish(RUN_STOPPED, "");
-    epoch.halt();
+    if (stops_at_once_ || (!epoch.reached_step() && !unannounced_checkpoint_ && may_stop()))
+      return finish(RUN_STOPPED, "");
+    if (epoch.reached_step().value_or(epoch.first_step()) >= step_owed_to_stop()) epoch.halt();
   }
   // The run gives way at a save, and its next regular one may be far off.
-  epoch.want_save(replay_job_.has_work());
+  epoch.want_save(replay_job_.has_work() || has_lost_last_save(epoch) || owes_save_);
   if (makes_room(epoch) || !std::exchange(members_changed_, false)) return;
   registry_.change([this](Metadata& metadata) {
     metadata.set_epoch_nodes(control_.nodes().size());
@@ -265,14 +233,17 @@ bool RunJob::commit_taken(Epoch& epoch) {
     return true;
   }
   if (!announcer_ || !announcer_->ready()) return announcer_.has_value();
-  if (!reconciler_.insist_on_blobs(run())) {
-    waiting_ = "copying the model and the history to another disk, before a step counts as saved";
+  const std::optional<CopyCount> other_files = reconciler_.insist_on_files(run(), announcer_->step());
+  if (!other_files) {
+    waiting_ =
+        "copying the model and the history, or recorded rows, to another disk, before a step counts as saved";
   } else if (!replicator_.is_durable(run())) {
     // Until then nothing is deleted, so further saves would fill the disks.
     waiting_ = awaiting_metadata_file;
   } else {
     waiting_.clear();
-    if (reconciler_.insist_on_save(announcer_->manifest().id)) commit_event(epoch);
+    announcer_->count_in(*other_files, run());
+    if (announcer_->ready() && reconciler_.insist_on_save(announcer_->manifest().id)) commit_event(epoch);
   }
   return true;
 }
@@ -290,10 +261,13 @@ void RunJob::commit_event(Epoch& epoch) {
     announcer_->apply(run, has_room);
     if (announcer_->ends_run()) end_at(*run.mutable_definition(), step);
     if (step == run.definition().steps()) return end_latest_run(metadata, RUN_DONE, "");
-    if (halted && is_leaving()) run.set_stepping(false);
+    if (halted && (is_leaving() || membership_.any_ends_after_save())) run.set_stepping(false);
   };
   const auto saved = [this, step, is_cramped = !has_room] {
     services_.log("step {} is saved", step);
+    saved_at_ = services_.loop.now();
+    owes_save_ = false;
+    if (Epoch* running = this->epoch()) running->want_save(false);
     launcher_.note_progress(control_.nodes());
     set_unannounced_checkpoint(std::nullopt);
     registry_.active_run() ? after_save(step, is_cramped) : forget_run();
@@ -316,9 +290,25 @@ void RunJob::after_save(uint64_t step, bool is_cramped) {
   deletion_wait_ = {.until = services_.loop.now() + time_for_deletions};
 }
 
-void RunJob::request_stop(uint64_t order, bool at_once) {
+std::optional<uint64_t> RunJob::request_stop(uint64_t order, const wire::Request::Stop& stop) {
+  if (!is_stopping()) stop_step_ = step();
+  if (stop.has_step()) stop_step_ = std::max(stop_step_.value_or(0), stop.step());
   stop_orders_.insert(order);
-  if (at_once && epoch()) control_.fault("the run was stopped");
+  stops_at_once_ |= stop.at_once();
+  if (stop.at_once() && epoch()) control_.fault("the run was stopped");
+  return stop_step_;
+}
+
+/// Nothing if no step is left to save. If the stop finds the run waiting after a fault, the steps that are
+/// stored nowhere were lost before it came, as `halo status` has said.
+std::optional<uint64_t> RunJob::step_owed_to_stop() {
+  std::optional<uint64_t> step = stop_step_ || !waiting_.empty() ? stop_step_ : launcher_.furthest_step();
+  if (unannounced_checkpoint_) step = std::max(step.value_or(0), unannounced_checkpoint_->manifest.id.step);
+  return step > last_saved_step(run()).value_or(run().definition().first_step()) ? step : std::nullopt;
+}
+
+bool RunJob::may_stop() {
+  return is_stopping() && (stops_at_once_ || (launcher_.recall_reached(run()) && !step_owed_to_stop()));
 }
 
 void RunJob::note_death(const Member& member) {
@@ -351,15 +341,17 @@ void RunJob::note_fault(const Epoch& epoch, const std::string& reporter, const w
   if (!unannounced_checkpoint_ ||
       unannounced_checkpoint_->manifest.id.step <= last_saved_step(run()).value_or(0))
     return;
-  // A node that fails just after it has been taken in must not cost all the work since the last saved step.
-  // Any other fault, such as full disks, gives up an unannounced checkpoint that is ahead of that step.
-  const bool has_lost_node =
-      report.kind() == wire::FaultReport::BROKEN_LINK || !lost_of(control_.nodes(), membership_).empty();
-  // Nobody repairs an unannounced checkpoint's copies, so one that cannot be restored gives way to the last
-  // saved step.
-  if (!epoch.reached_step()) ++failed_unannounced_checkpoint_restores_;
-  if (!has_lost_node || is_stopping() || failed_unannounced_checkpoint_restores_ > 1)
-    set_unannounced_checkpoint(std::nullopt);
+  bool gives_way = false;
+  if (report.kind() == wire::FaultReport::NOT_SAVED) {
+    // The next try has the room of the failed save, and of the previous ones.
+    const Redundancy redundancy = epoch.redundancy();
+    const bool has_room = disks_.takes(2 * epoch.save_bytes() / redundancy.copies, redundancy);
+    gives_way = ++failed_saves_ > (has_room ? most_failed_saves_despite_room : 1);
+  } else if (!epoch.reached_step() && report.kind() != wire::FaultReport::BROKEN_LINK &&
+             lost_of(control_.nodes(), membership_).empty()) {
+    gives_way = ++failed_restores_ > 1;
+  }
+  if (gives_way) set_unannounced_checkpoint(std::nullopt);
 }
 
 void RunJob::epoch_ends(const Epoch& epoch) {
@@ -410,7 +402,8 @@ void RunJob::forget_run() {
   launcher_.forget_run();
   membership_.suspects().forget_run();
   stop_orders_.clear();
-  orderly_ = recovering_ = false;
+  stop_step_.reset();
+  orderly_ = recovering_ = stops_at_once_ = owes_save_ = false;
   waiting_.clear();
   fatal_.clear();
   deaths_.clear();
@@ -421,7 +414,7 @@ void RunJob::forget_run() {
 
 void RunJob::set_unannounced_checkpoint(std::optional<StoredState> state) {
   unannounced_checkpoint_ = std::move(state);
-  failed_unannounced_checkpoint_restores_ = 0;
+  failed_restores_ = failed_saves_ = 0;
   collector_.hold(unannounced_checkpoint_ ? std::optional(unannounced_checkpoint_->manifest.id)
                                           : std::nullopt);
 }

@@ -45,8 +45,7 @@ void GarbageCollector::report_unknown_runs() {
     if (!reported_.insert(run).second) continue;
     services_.log(
         "there are files of run {0}, but no metadata or metadata file of it: `halo forget --run {0}` deletes "
-        "them. "
-        "Give that only when no machine is away: one that is may have confirmed the run, which would be lost",
+        "them, once no machine is away that may have confirmed the run",
         run);
   }
 }
@@ -80,6 +79,11 @@ void GarbageCollector::keep_house() {
   const bool changed = std::exchange(tidied_version_, metadata.version()) != metadata.version();
   if (!changed && !unpinned && now < tidied_at_ + tidying_period) return;
   tidied_at_ = now;
+  const std::optional<SaveId> segment = std::exchange(
+      last_segment_, registry_.active_run() ? last_segment_of(*registry_.active_run()) : std::nullopt);
+  if (segment && last_segment_ && segment->run == last_segment_->run &&
+      !std::ranges::binary_search(segments_of(*registry_.active_run()), *segment))
+    passed_.insert(*segment);
   std::erase_if(passed_, [&](const SaveId& save) {
     const RunMetadata* run = find_run(metadata, save.run);
     return !run || save.step < progress_of(*run);
