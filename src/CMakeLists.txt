@@ -47,6 +47,8 @@ halo_add_layer(output halo_cluster halo_reference PkgConfig::hdf5 PkgConfig::zli
 
 halo_add_layer(migrate halo_output)
 
+halo_add_layer(job halo_platform)
+
 halo_add_layer(web halo_output PkgConfig::httplib PkgConfig::prometheus)
 halo_embed_folder(halo_web web/page)
 
@@ -56,4 +58,4 @@ add_executable(halo ${sources})
 halo_unite_folders(halo ${sources})
 target_compile_definitions(halo PRIVATE HALO_VERSION="${PROJECT_VERSION}")
 target_compile_options(halo PRIVATE -Og)
-target_link_libraries(halo PRIVATE halo_web halo_migrate halo_reference CLI11::CLI11 tomlplusplus::tomlplusplus)
+target_link_libraries(halo PRIVATE halo_web halo_job halo_migrate halo_reference CLI11::CLI11 tomlplusplus::tomlplusplus)

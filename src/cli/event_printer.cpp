@@ -127,6 +127,10 @@ void EventPrinter::folder(const std::filesystem::path& path, const std::string& 
                    found == "going" ? "going on" : found));
 }
 
+void EventPrinter::cluster(const std::filesystem::path& file) {
+  emit({{"event", "cluster"}, {"file", file.string()}}, "Give clients --cluster " + file.string());
+}
+
 void EventPrinter::submitted(const RunStatus& run) {
   const std::string& hash = run.definition().model_hash();
   emit({{"event", "submitted"}, {"run", run.run()}, {"model_hash", hash}},

@@ -26,6 +26,8 @@ class EventPrinter {
   void node(size_t index, pid_t pid, const std::filesystem::path& data_folder);
   /// Which folder a run uses, and what was `found` there: "nothing", "unfinished", "going" or "finished".
   void folder(const std::filesystem::path& path, const std::string& found, uint64_t run = 0);
+  /// A cluster has been started for clients, who are to give this file.
+  void cluster(const std::filesystem::path& file);
   void submitted(const RunStatus& run);
   void progress(uint64_t step);
   void saved(const SavedStep& saved);

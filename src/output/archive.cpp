@@ -17,16 +17,26 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* metadata_name = "archive.record";
+constexpr const char* unfinished_name = "unfinished";
 
-/// Removes what has been written unless it has become an archive, so that the command can be repeated.
-struct UnfinishedArchive {
-  const fs::path& folder;
-  ~UnfinishedArchive() {
-    std::error_code error;
-    if (!fs::exists(folder / metadata_name, error) && !error)
-      fs::remove_all(folder / checkpoint_store_folder, error);
+/// Whether all that the folder has is what a writer leaves if it is killed.
+bool has_only_leftovers(const fs::path& folder) {
+  const auto is_leftover = [](const fs::path& path) {
+    const std::string name = path.filename();
+    return name == checkpoint_store_folder || (name == unfinished_name && fs::is_empty(path)) ||
+           (name.starts_with(metadata_name) && name.ends_with(".partial"));
+  };
+  return is_there(folder / unfinished_name) && std::ranges::all_of(paths_in(folder), is_leftover);
+}
+
+/// Null if another writer has it.
+std::unique_ptr<FileLock> lock_for_writing(const fs::path& folder) {
+  try {
+    return FileLock::take(folder / unfinished_name);
+  } catch (const NoLocks&) {
+    return FileLock::take_by_name(folder / unfinished_name);
   }
-};
+}
 
 /// A repair of the metadata can keep a step that this history has not announced. Its rows are then with the
 /// next step that it has, which is `later`.
@@ -78,10 +88,18 @@ SavedRun open_archive(const fs::path& folder) {
   return SavedRun::in_folders({folder}, metadata.runs(0));
 }
 
-void write_archive(SavedRun& run, const Manifest& state, const fs::path& folder, SavedRun* earlier) {
+std::unique_ptr<SavedRun> open_archive_if_readable(const fs::path& folder) try {
+  auto archive = std::make_unique<SavedRun>(open_archive(fs::canonical(folder)));
+  archive->model();
+  return archive;
+} catch (const std::runtime_error&) {
+  return nullptr;
+}
+
+RunMetadata write_archive(SavedRun& run, const Manifest& state, const fs::path& folder,
+                          const EarlierArchives& earlier) {
   const Bytes& model = run.stored_model();
   ArchiveWriter writer(folder, run.metadata().id());
-  const UnfinishedArchive unfinished{folder};
   RunFiles files{.model = writer.add_blob(model)};
   files.saves = {state};
   for (Shard& shard : files.saves[0].shards) shard.replicas.clear();
@@ -98,14 +116,26 @@ void write_archive(SavedRun& run, const Manifest& state, const fs::path& folder,
   if (run.definition().has_recording())
     *metadata.mutable_recording() = archive_recording(run, state.id.step, earlier, writer);
   writer.finish(metadata);
+  return metadata;
 }
 
 ArchiveWriter::ArchiveWriter(fs::path folder, uint64_t run) : folder_(fs::absolute(folder)), run_(run) {
-  const bool is_free = !is_there(folder_) || (fs::is_directory(folder_) && fs::is_empty(folder_));
-  if (is_free) make_folder_for(folder_ / metadata_name);
-  // Of several commands that find the folder empty, only one can make this.
-  if (!is_free || !fs::create_directory(folder_ / checkpoint_store_folder))
+  const bool is_new = !is_there(folder_) || (fs::is_directory(folder_) && fs::is_empty(folder_));
+  if (is_new) make_folder_for(folder_ / metadata_name);
+  if (is_new || (fs::is_directory(folder_) && has_only_leftovers(folder_))) lock_ = lock_for_writing(folder_);
+  // Another command may have finished an archive there meanwhile.
+  if (!lock_ || !has_only_leftovers(folder_))
     throw BadInput(fmt::format("{} is not an empty folder; choose another for the archive", folder.string()));
+  for (const fs::path& path : paths_in(folder_)) {
+    if (path.filename() != unfinished_name) fs::remove_all(path);
+  }
+  fs::create_directory(folder_ / checkpoint_store_folder);
+}
+
+ArchiveWriter::~ArchiveWriter() {
+  std::error_code error;
+  if (lock_ && !fs::exists(folder_ / metadata_name, error) && !error)
+    fs::remove_all(folder_ / checkpoint_store_folder, error);
 }
 
 Shard ArchiveWriter::add_shard(const std::string& name, const std::vector<StoredEntry>& entries) {
@@ -143,6 +173,7 @@ void ArchiveWriter::finish(const RunMetadata& run) {
   OutputFile file(folder_ / metadata_name);
   file.write(text_of(bytes));
   file.commit();
+  lock_.reset();
   write_stamp(folder_);
   sync_name(folder_);
 }

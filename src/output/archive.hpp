@@ -3,27 +3,40 @@
 //   archive.record   the run's definition, and the manifest; written after the checkpoint store
 //   halo-format      the stamp
 //   vault/           the model, the history, the step and what was recorded up to it, as on a node
+//   unfinished       is locked while the archive is written. If a killed writer has left it, the next clears
+//   up
 #pragma once
 
 #include <filesystem>
 
-#include "output/saved_run.hpp"
+#include "output/archive_checker.hpp"
+#include "platform/real/file_lock.hpp"
 
 namespace halo {
 
 bool is_archive(const std::filesystem::path& folder);
 /// Throws Corrupt.
 SavedRun open_archive(const std::filesystem::path& folder);
+/// Null if its record or its model cannot be read.
+std::unique_ptr<SavedRun> open_archive_if_readable(const std::filesystem::path& folder);
+
+/// Spares the writer of an archive some work. It changes nothing of what the archive holds.
+struct EarlierArchives {
+  std::filesystem::path likeliest;  ///< as in ArchiveChain
+  ArchiveChecker checker;
+};
 
 /// Has the shards of one state copied as they are, checked and synced: by the nodes if they see the folder,
-/// and otherwise by this process. A failure leaves no `archive.record`.
-/// Throws BadInput unless the folder is new or empty. `earlier` is as in archive_recording.
-void write_archive(SavedRun& run, const Manifest& state, const std::filesystem::path& folder,
-                   SavedRun* earlier = nullptr);
+/// and otherwise by this process. A failure leaves no `archive.record`. Returns the archive's metadata.
+/// Throws BadInput unless the folder is new, is empty, or has only an archive that was never finished.
+RunMetadata write_archive(SavedRun& run, const Manifest& state, const std::filesystem::path& folder,
+                          const EarlierArchives& earlier = {});
 
 class ArchiveWriter {
  public:
   ArchiveWriter(std::filesystem::path folder, uint64_t run);
+  /// Removes what has been written unless it has become an archive, so that the command can be repeated.
+  ~ArchiveWriter();
 
   const std::filesystem::path& folder() const { return folder_; }
   Shard add_shard(const std::string& name, const std::vector<StoredEntry>& entries);
@@ -37,6 +50,7 @@ class ArchiveWriter {
  private:
   std::filesystem::path folder_;
   uint64_t run_;
+  std::unique_ptr<FileLock> lock_;
 };
 
 }  // namespace halo

@@ -5,6 +5,7 @@
 #include "base/checksum.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/connection.hpp"
+#include "cli/job/job_clients.hpp"
 #include "cli/local/run_folder.hpp"
 #include "cli/opened_run.hpp"
 #include "cli/options/run_options.hpp"
@@ -88,6 +89,8 @@ void submit(const SubmitOptions& given) {
   if (!options.scenario.from.empty()) submission.command = fingerprint_of(options, submission);
 
   Connection connection(options.cluster, printer);
+  if (options.forget_earlier) await_archives_of_job(options.cluster, connection, 0);
+  require_open_job(options.cluster);
   const auto run = connection.ask<RunStatus>(
       [&](Client& client, auto done) { client.submit(std::move(submission), done); });
   require_same_end(run, options.scenario.steps);
@@ -172,9 +175,9 @@ void stop(const ChosenRunOptions& options) {
 
 void forget(const ChosenRunOptions& options) {
   EventPrinter printer(false);
-  Connection(options.cluster, printer).ask<ClusterStatus>([&](Client& client, auto done) {
-    client.forget(options.run, done);
-  });
+  Connection connection(options.cluster, printer);
+  await_archives_of_job(options.cluster, connection, options.run);
+  connection.ask<ClusterStatus>([&](Client& client, auto done) { client.forget(options.run, done); });
   fmt::print("Run {} and its saved steps are deleted.\n", options.run);
 }
 

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "cli/commands/commands.hpp"
+#include "cli/job/job_clients.hpp"
 #include "cli/local/local_run.hpp"
 #include "cli/local/private_files.hpp"
 #include "cli/migration.hpp"
@@ -145,6 +146,8 @@ void resume_on_cluster(const ResumeOptions& options) {
   EventPrinter printer(options.json);
   Connection connection(options.cluster, printer);
   const RunStatus before = connection.status_of_run(options.run);
+  await_archives_of_job(options.cluster, connection, before.run());
+  require_open_job(options.cluster);
   const SourceOptions place{.place = options.cluster, .run = before.run()};
   if (std::optional<Bytes> renewed = settle_model(place, before, options, printer)) {
     migrate_run_on_cluster(place, "", printer);

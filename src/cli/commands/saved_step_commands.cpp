@@ -8,6 +8,7 @@
 #include "model/description.hpp"
 #include "output/archive.hpp"
 #include "output/diff.hpp"
+#include "output/recorded/archived.hpp"
 #include "output/verify.hpp"
 
 namespace halo::cli {
@@ -77,12 +78,13 @@ void archive(const ArchiveOptions& options) {
   create_only_private_files();
   OpenedRun run(options.source, /*with_history=*/true);
   const Manifest& state = run.saved()->state(options.step);
-  write_archive(*run.saved(), state, options.out);
+  const RunMetadata written = write_archive(*run.saved(), state, options.out);
   fmt::print(
       "Archived step {0}: {1} agents, digest {2}\nGo on from it with `halo run --from {3}` or `halo submit "
       "--from {3}`.\n",
       state.id.step, state.agents, state.digest.hex(), options.out);
   run.report_faults();
+  require_all_rows(written);
 }
 
 }  // namespace

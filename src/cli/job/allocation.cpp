@@ -3,16 +3,13 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include <array>
-#include <cstdio>
-#include <fstream>
 #include <regex>
 #include <set>
 #include <sstream>
 
 #include "base/error.hpp"
+#include "cli/event_printer.hpp"
 #include "cli/local/machine.hpp"
-#include "model/run_compiler.hpp"
 #include "platform/real/files.hpp"
 
 namespace halo::cli {
@@ -22,14 +19,13 @@ using namespace std::chrono_literals;
 
 constexpr const char* hosts_file = "hosts";
 constexpr Duration asking_period = 5min;
-/// The job ends by an answer that is no older.
+constexpr Duration pause_after_failure = 2s;
+constexpr Duration patience_with_slurm = 1min;
+/// Before the job ends by an older answer it asks again, but waits only briefly.
 constexpr Duration fresh_answer = 5s;
-
-std::vector<std::string> lines_in(std::istream&& text) {
-  std::vector<std::string> lines;
-  for (std::string line; std::getline(text, line);) lines.push_back(line);
-  return lines;
-}
+constexpr Duration time_for_last_answer = 2s;
+/// A question that is left open for longer is asked anew, with more time.
+constexpr Duration time_for_first_answer = 10s;
 
 /// Of Slurm's [[DAYS-]HOURS:]MINUTES:SECONDS. Nothing for a word such as UNLIMITED.
 std::optional<Duration> duration_of(const std::string& text) {
@@ -40,13 +36,26 @@ std::optional<Duration> duration_of(const std::string& text) {
   return part(1) * 24h + part(2) * 1h + part(3) * 1min + part(4) * 1s;
 }
 
-/// What squeue tells of the job in that format. Empty if it does not answer.
-std::istringstream fields_of(const std::string& job, const std::string& format) {
+std::vector<std::string> question_about(const std::string& job, const std::string& format) {
+  return {"squeue", "--noheader", "--jobs", job, "-o", "%A " + format};
+}
+
+/// What squeue has told of the job. Empty if it has failed.
+std::istringstream fields_in(const Inquiry::Reply& reply, const std::string& job) {
+  if (!reply.has_succeeded) return {};
   // The id of one job of an array also stands for the whole array.
-  for (const std::string& line : lines_from({"squeue", "--noheader", "--jobs", job, "-o", "%A " + format})) {
+  for (const std::string& line : reply.lines) {
     if (line.starts_with(job + " ")) return std::istringstream(line.substr(job.size()));
   }
   return {};
+}
+
+/// Of the job's own machines, or those of `list`. Empty if scontrol fails.
+std::vector<std::string> host_names(const std::optional<std::string>& list = {}) {
+  std::vector<std::string> command = {"scontrol", "show", "hostnames"};
+  if (list) command.push_back(*list);
+  Inquiry::Reply reply = Inquiry(command, patience_with_slurm).await_reply();
+  return reply.has_succeeded ? std::move(reply.lines) : std::vector<std::string>();
 }
 
 int restarts() { return std::stoi(variable("SLURM_RESTART_COUNT").value_or("0")); }
@@ -60,27 +69,15 @@ std::optional<std::string> variable(const char* name) {
   return value != nullptr && *value != '\0' ? std::optional<std::string>(value) : std::nullopt;
 }
 
-std::vector<std::string> lines_from(const std::vector<std::string>& command) {
-  std::string line;
-  for (const std::string& word : command) line += for_shell(word) + " ";
-  FILE* pipe = popen(line.c_str(), "re");
-  if (pipe == nullptr) throw std::system_error(errno, std::generic_category(), "cannot start " + command[0]);
-  std::string output;
-  std::array<char, 4096> buffer{};
-  while (const size_t count = std::fread(buffer.data(), 1, buffer.size(), pipe))
-    output.append(buffer.data(), count);
-  pclose(pipe);
-  return lines_in(std::istringstream(output));
-}
-
 Allocation::Allocation(std::vector<std::string> hosts) : machines_(std::move(hosts)) {
   if (std::set(machines_.begin(), machines_.end()).size() != machines_.size())
     throw BadInput("name each host once: one node uses all of a machine");
+  if (timed_job_) ask_for_time_limit();
   if (!machines_.empty()) return;
-  slurm_job_ = variable("SLURM_JOB_ID").value_or("");
+  slurm_job_ = timed_job_.value_or("");
   if (slurm_job_.empty())
     throw BadInput("this is no Slurm job: submit job.sbatch with sbatch, or name machines with --hosts");
-  machines_ = lines_from({"scontrol", "show", "hostnames"});
+  machines_ = host_names();
   if (machines_.empty()) throw std::runtime_error("`scontrol show hostnames` names no machine");
 }
 
@@ -123,7 +120,7 @@ std::vector<std::string> Allocation::on_each_machine(const std::filesystem::path
 std::string Allocation::own_machine(const std::filesystem::path& folder) {
   // mpirun comes first: inside a Slurm job, its tasks may inherit the name of the job's first machine.
   if (const auto rank = variable("OMPI_COMM_WORLD_RANK")) {
-    const std::vector<std::string> hosts = lines_in(std::ifstream(folder / hosts_file));
+    const std::vector<std::string> hosts = lines_of_file(folder / hosts_file);
     if (std::stoul(*rank) < hosts.size()) return hosts[std::stoul(*rank)];
   }
   return variable("SLURMD_NODENAME").value_or(machine_name());
@@ -134,34 +131,56 @@ void Allocation::requeue_if_first_machine_is_lost(const std::filesystem::path& f
   const std::string job = variable("SLURM_JOB_ID").value_or("");
   if (!folder.filename().string().starts_with(name_of_start(job, restarts()))) return;
   std::string name, state, first, list;
-  if (!(fields_of(job, "%i %T %B %N") >> name >> state >> first >> list) || state != "RUNNING") return;
-  const std::vector<std::string> at_first = lines_in(std::ifstream(folder / hosts_file));
-  const std::vector<std::string> left = lines_from({"scontrol", "show", "hostnames", list});
+  const Inquiry::Reply reply = Inquiry(question_about(job, "%i %T %B %N"), patience_with_slurm).await_reply();
+  if (!(fields_in(reply, job) >> name >> state >> first >> list) || state != "RUNNING") return;
+  const std::vector<std::string> at_first = lines_of_file(folder / hosts_file);
+  const std::vector<std::string> left = host_names(list);
   if (std::ranges::count(at_first, first) == 0 || left.empty() || std::ranges::count(left, first) != 0)
     return;
-  lines_from({"sh", "-c", R"(scontrol requeue "$0" || scancel "$0")", name});
+  Inquiry({"sh", "-c", R"(scontrol requeue "$0" || scancel "$0")", name}, patience_with_slurm).await_reply();
 }
 
-void Allocation::ask_for_time_limit() {
+void Allocation::ask_for_time_limit() try {
   asked_at_ = Clock::now();
+  inquiry_.emplace(question_about(timed_job_.value_or(""), "%L %l"), (failures_ + 1) * time_for_first_answer);
+} catch (const std::system_error&) {
+  take_time_limit({});
+}
+
+/// A failure changes nothing of what is known.
+void Allocation::take_time_limit(const Inquiry::Reply& reply) {
   std::string left, limit;
-  if (!(fields_of(slurm_job_, "%L %l") >> left >> limit)) return;
+  fields_in(reply, timed_job_.value_or("")) >> left >> limit;
+  // squeue says INVALID of a job that is past its limit.
+  const std::optional<Duration> time = left == "INVALID" ? Duration{} : duration_of(left);
+  if (!time && left != "UNLIMITED") {
+    if (++failures_ == 1) print_warning("squeue has not told the job's time limit. It will be asked again.");
+    next_question_ = Clock::now() + std::min(failures_ * pause_after_failure, patience_with_slurm);
+    return;
+  }
+  failures_ = 0;
+  next_question_ = asked_at_ + asking_period;
   time_limit_ = duration_of(limit).value_or(Duration{});
-  ends_at_.reset();
-  if (const auto time = duration_of(left)) ends_at_ = *asked_at_ + *time;
+  ends_at_ = time ? std::optional(asked_at_ + *time) : std::nullopt;
+}
+
+bool Allocation::is_end_near(Duration longest_archive) const {
+  // An archive may be under way when the last one is due, and the last save comes between them.
+  const Duration usual = std::clamp<Duration>(time_limit_ / 10, 30s, 10min);
+  return ends_at_ &&
+         Clock::now() + std::min(std::max(usual, 3 * longest_archive), time_limit_ / 2) >= *ends_at_;
 }
 
 bool Allocation::is_time_to_end(Duration longest_archive) {
-  if (slurm_job_.empty()) return false;
-  const auto is_near = [&] {
-    // An archive may be under way when the last one is due, and the last save comes between them.
-    const Duration usual = std::clamp<Duration>(time_limit_ / 10, 30s, 10min);
-    return ends_at_ &&
-           Clock::now() + std::min(std::max(usual, 3 * longest_archive), time_limit_ / 2) >= *ends_at_;
-  };
-  if (!asked_at_ || Clock::now() - *asked_at_ > (is_near() ? fresh_answer : asking_period))
+  if (!timed_job_) return false;
+  if (const std::optional<Inquiry::Reply> reply = inquiry_ ? inquiry_->reply() : std::nullopt) {
+    inquiry_.reset();
+    take_time_limit(*reply);
+  }
+  const bool is_near = is_end_near(longest_archive);
+  if (is_near ? Clock::now() - asked_at_ > fresh_answer : !inquiry_ && Clock::now() >= next_question_)
     ask_for_time_limit();
-  return is_near();
+  return is_near && (!inquiry_ || Clock::now() - asked_at_ > time_for_last_answer);
 }
 
 }  // namespace halo::cli

@@ -7,17 +7,12 @@
 #include <string>
 #include <vector>
 
-#include "platform/loop.hpp"
+#include "cli/job/inquiry.hpp"
 
 namespace halo::cli {
 
-using Clock = std::chrono::steady_clock;
-
 /// An environment variable. An empty one counts as unset.
 std::optional<std::string> variable(const char* name);
-
-/// What the command writes to standard output, whatever its exit code. It is looked up in $PATH.
-std::vector<std::string> lines_from(const std::vector<std::string>& command);
 
 class Allocation {
  public:
@@ -43,16 +38,23 @@ class Allocation {
   static void requeue_if_first_machine_is_lost(const std::filesystem::path& folder);
 
   /// Whether the time limit leaves only what the last save and its archive need, given the longest that an
-  /// archive has taken. Slurm is asked now and then, since a limit can be changed.
+  /// archive has taken. Slurm is asked now and then, since a limit can be changed. This never waits for it.
   bool is_time_to_end(Duration longest_archive);
 
  private:
+  bool is_end_near(Duration longest_archive) const;
   void ask_for_time_limit();
+  void take_time_limit(const Inquiry::Reply& reply);
 
   std::vector<std::string> machines_;
   std::string slurm_job_;  ///< empty under mpirun
-  std::optional<Clock::time_point> asked_at_, ends_at_;
+  /// The Slurm job whose time limit binds this one, even under mpirun.
+  const std::optional<std::string> timed_job_ = variable("SLURM_JOB_ID");
+  std::optional<Inquiry> inquiry_;
+  Clock::time_point asked_at_, next_question_;
+  std::optional<Clock::time_point> ends_at_;
   Duration time_limit_{};
+  int failures_ = 0;  ///< in a row
 };
 
 }  // namespace halo::cli

@@ -6,6 +6,9 @@
 
 #include "base/error.hpp"
 #include "base/presence.hpp"
+#include "cli/event_printer.hpp"
+#include "cli/local/machine.hpp"
+#include "output/recorded/archived.hpp"
 #include "platform/real/files.hpp"
 
 namespace halo::cli {
@@ -16,20 +19,6 @@ namespace fs = std::filesystem;
 constexpr std::string_view step_prefix = "step-";
 constexpr const char* latest_name = "latest";
 constexpr const char* periodic_mark = "periodic";
-
-std::optional<uint64_t> step_in_name(const fs::path& archive) {
-  const std::string name = archive.filename();
-  uint64_t step = 0;
-  if (!name.starts_with(step_prefix) ||
-      std::from_chars(name.data() + step_prefix.size(), name.data() + name.size(), step).ec != std::errc{})
-    return std::nullopt;
-  return step;
-}
-
-std::optional<uint64_t> step_of_latest(const fs::path& folder) {
-  std::error_code no_link;
-  return step_in_name(fs::read_symlink(folder / latest_name, no_link));
-}
 
 bool is_taken(const fs::path& name) { return fs::exists(fs::symlink_status(name)); }
 
@@ -56,7 +45,28 @@ void keep_for_good(const fs::path& archive) {
   if (fs::remove(archive / periodic_mark)) sync_path(archive);
 }
 
+/// The heir must be sound. It may still list rows as lost, which the older archive has.
+bool has_all_rows_of(const fs::path& heir, const fs::path& older) {
+  const auto lost_in = [](const fs::path& archive) {
+    const std::unique_ptr<SavedRun> opened = open_archive_if_readable(archive);
+    return opened ? steps_with_lost_rows(opened->metadata()) : "all";
+  };
+  const std::string lost = lost_in(heir);
+  return lost.empty() || lost == lost_in(older);
+}
+
 }  // namespace
+
+std::string archive_name(uint64_t step) { return fmt::format("{}{}", step_prefix, step); }
+
+std::optional<uint64_t> step_in_name(const fs::path& archive) {
+  const std::string name = archive.filename();
+  uint64_t step = 0;
+  if (!name.starts_with(step_prefix) ||
+      std::from_chars(name.data() + step_prefix.size(), name.data() + name.size(), step).ec != std::errc{})
+    return std::nullopt;
+  return step;
+}
 
 std::optional<fs::path> latest_archive_in(const fs::path& folder) {
   const fs::path link = folder / latest_name;
@@ -69,10 +79,14 @@ std::optional<fs::path> latest_archive_in(const fs::path& folder) {
 void settle_periodic_archives(const fs::path& folder, const fs::path& drafts) {
   const std::optional<fs::path> latest = latest_archive_in(folder);
   const uint64_t latest_step = latest ? step_in_name(*latest).value_or(0) : 0;
+  SoundFiles sound_files;
+  const ArchiveChecker checker{.known = &sound_files, .threads = usable_cores()};
   for (const fs::path& archive : paths_in(folder)) {
     const std::optional<uint64_t> step = step_in_name(archive);
     if (!step || !fs::is_directory(fs::symlink_status(archive)) || !is_periodic(archive)) continue;
-    *step < latest_step ? delete_archive(archive, drafts) : keep_for_good(archive);
+    const bool is_superseded =
+        latest && *step < latest_step && checker.is_sound(*latest) && has_all_rows_of(*latest, archive);
+    is_superseded ? delete_archive(archive, drafts) : keep_for_good(archive);
   }
 }
 
@@ -82,128 +96,104 @@ fs::path unused_name(const fs::path& wanted) {
   return path;
 }
 
-ArchiveSeries::ArchiveSeries(Place place, std::optional<uint64_t> start)
-    : folder_(std::move(place.folder)),
-      drafts_(std::move(place.drafts)),
-      job_(std::move(place.job)),
-      owner_(place.owner),
-      latest_(start) {}
+ArchiveSeries::ArchiveSeries(fs::path folder, std::string job, const FolderLock* owner,
+                             std::optional<uint64_t> start)
+    : folder_(std::move(folder)), job_(std::move(job)), owner_(owner) {
+  if (!start) return;
+  if (const std::optional<fs::path> archive = latest_archive_in(folder_)) archives_[*start] = *archive;
+}
 
 void ArchiveSeries::require_ownership() const {
   if (owner_ != nullptr) owner_->expect_in_place();
 }
 
-void ArchiveSeries::expect(const std::vector<uint64_t>& kept_steps) {
+std::optional<fs::path> ArchiveSeries::path_of(uint64_t step) const {
   const std::scoped_lock lock(mutex_);
-  kept_.insert(kept_steps.begin(), kept_steps.end());
+  return archives_.contains(step) ? std::optional(archives_.at(step)) : std::nullopt;
 }
 
-std::vector<uint64_t> ArchiveSeries::due_steps() const {
+fs::path ArchiveSeries::newest() const {
   const std::scoped_lock lock(mutex_);
-  std::vector<uint64_t> steps;
-  std::ranges::copy_if(kept_, std::back_inserter(steps), [&](uint64_t step) { return lacks_unlocked(step); });
-  return steps;
+  return archives_.empty() ? fs::path() : archives_.rbegin()->second;
 }
 
-bool ArchiveSeries::lacks(uint64_t step) const {
+void ArchiveSeries::forget(uint64_t step, const fs::path& archive) {
   const std::scoped_lock lock(mutex_);
-  return lacks_unlocked(step);
+  if (archives_.contains(step) && archives_[step] == archive) archives_.erase(step);
 }
 
-bool ArchiveSeries::lacks_unlocked(uint64_t step) const {
-  return step > latest_ && !archives_.contains(step) && !being_written_.contains(step);
-}
-
-std::optional<fs::path> ArchiveSeries::add(uint64_t step, const std::function<void(const fs::path&)>& write) {
-  std::unique_lock lock(mutex_);
-  if (!lacks_unlocked(step)) return std::nullopt;
-  delete_superseded();  // Only now, so that whoever was reading it as `latest` has had time.
-  being_written_.insert(step);
-  const bool is_kept = kept_.contains(step);
-  lock.unlock();
-
-  const std::string name = fmt::format("{}{}", step_prefix, step);
-  const fs::path draft = drafts_ / name;
-  fs::path archive = folder_ / name;
-  try {
-    write(draft);
-    if (is_taken(archive)) archive = unused_name(archive += "-" + job_);
-    if (!is_kept) replace_file(draft / periodic_mark, view_of(periodic_text(archive)));
-    require_ownership();
-    make_folders(folder_);
-    fs::rename(draft, archive);
-  } catch (const std::exception&) {
-    std::error_code ignored;
-    fs::remove_all(draft, ignored);
-    lock.lock();
-    being_written_.erase(step);
-    throw;
-  }
-  lock.lock();
-  being_written_.erase(step);
-  return archives_[step] = archive;
-}
-
-void ArchiveSeries::advance() {
-  const std::scoped_lock lock(mutex_);
-  const auto gap =
-      std::ranges::find_if(kept_, [&](uint64_t step) { return step > latest_ && !archives_.contains(step); });
-  const auto beyond = gap == kept_.end() ? archives_.end() : archives_.upper_bound(*gap);
-  if (beyond == archives_.begin() || std::prev(beyond)->first <= latest_) return;
-  const auto& [step, archive] = *std::prev(beyond);
+void ArchiveSeries::publish(uint64_t step, const fs::path& draft, bool is_periodic) {
+  if (path_of(step)) return;
+  fs::path archive = folder_ / archive_name(step);
+  if (is_taken(archive)) archive = unused_name(archive += "-" + job_);
+  if (is_periodic) replace_file(draft / periodic_mark, view_of(periodic_text(archive)));
   require_ownership();
-  sync_path(folder_);
-  if (step >= step_of_latest(folder_)) {
-    const fs::path link = drafts_ / latest_name;
-    fs::remove(link);
-    fs::create_directory_symlink(archive.filename(), link);
-    fs::rename(link, folder_ / latest_name);
-    sync_path(folder_);
-  }
-  latest_ = step;
+  make_folders(folder_);
+  fs::rename(draft, archive);
+  std::unique_lock lock(mutex_);
+  own_names_.insert(archive.filename());
+  if (archives_.try_emplace(step, archive).second) return;
+  lock.unlock();
+  fs::rename(archive, draft);  // Another thread has archived the same step.
 }
 
-bool ArchiveSeries::conclude_at(uint64_t step) {
-  const std::scoped_lock lock(mutex_);
-  if (latest_ < step) return false;
-  if (archives_.contains(step)) keep_for_good(archives_[step]);
-  delete_superseded();
+std::optional<fs::path> ArchiveSeries::check(uint64_t step, const ArchiveChecker& checker, bool with_rows) {
+  std::optional<fs::path> archive = path_of(step);
+  if (!archive) return std::nullopt;
+  if (checker.is_sound(*archive, with_rows)) {
+    sync_path(folder_);
+    return archive;
+  }
+  print_warning(
+      fmt::format("{} is damaged or missing, and no longer counts as an archive.", archive->string()));
+  forget(step, *archive);
+  return std::nullopt;
+}
+
+bool ArchiveSeries::link(std::optional<uint64_t> step, const fs::path& draft,
+                         const std::function<void()>& at_last_moment) {
+  const std::optional<fs::path> archive = step ? path_of(*step) : std::nullopt;
+  if (step && !archive) return false;
+  std::error_code no_link;
+  const fs::path link = folder_ / latest_name, present = fs::read_symlink(link, no_link);
+  if (const std::scoped_lock lock(mutex_); step < step_in_name(present) && !own_names_.contains(present))
+    return true;
+  if (archive) {
+    sync_path(folder_);
+    make_folders(draft.parent_path());
+    fs::remove(draft);
+    fs::create_directory_symlink(archive->parent_path() == folder_ ? archive->filename() : *archive, draft);
+  }
+  require_ownership();
+  at_last_moment();
+  if (archive) {
+    fs::rename(draft, link);
+  } else if (!fs::remove(link)) {
+    return true;
+  }
+  sync_path(folder_);
   return true;
 }
 
-std::optional<fs::path> ArchiveSeries::latest_unlocked() const {
-  if (!latest_) return std::nullopt;
-  return archives_.contains(*latest_) ? archives_.at(*latest_) : latest_archive_in(folder_);
-}
-
-std::optional<fs::path> ArchiveSeries::latest() const {
-  const std::scoped_lock lock(mutex_);
-  return latest_unlocked();
-}
-
-std::optional<fs::path> ArchiveSeries::keep_latest() {
-  const std::scoped_lock lock(mutex_);
-  std::optional<fs::path> archive = latest_unlocked();
+bool ArchiveSeries::keep(uint64_t step) {
+  const std::optional<fs::path> archive = path_of(step);
   if (archive) keep_for_good(*archive);
-  return archive;
+  return archive.has_value();
 }
 
-std::optional<uint64_t> ArchiveSeries::latest_step() const {
-  const std::scoped_lock lock(mutex_);
-  return latest_;
-}
-
-void ArchiveSeries::delete_superseded() {
-  std::vector<uint64_t> superseded;
-  for (const auto& [step, archive] : archives_) {
-    if (step != latest_ && step != archives_.rbegin()->first && !kept_.contains(step))
-      superseded.push_back(step);
-  }
-  for (const uint64_t step : superseded) {
-    const fs::path archive = archives_.extract(step).mapped();
+bool ArchiveSeries::remove(const std::vector<uint64_t>& older, uint64_t step, const ArchiveChecker& checker,
+                           const fs::path& drafts) {
+  const std::optional<fs::path> heir = check(step, checker, /*with_rows=*/true);
+  if (!heir) return false;
+  for (const uint64_t old_step : older) {
+    const std::optional<fs::path> archive = path_of(old_step);
+    if (!archive) continue;
     require_ownership();
-    if (is_periodic(archive)) delete_archive(archive, drafts_);
+    checker.after_each_read();
+    if (is_periodic(*archive) && has_all_rows_of(*heir, *archive)) delete_archive(*archive, drafts);
+    forget(old_step, *archive);
   }
+  return true;
 }
 
 }  // namespace halo::cli

@@ -1,10 +1,7 @@
 // The archives of one run in one folder: step-N, and a link `latest` to the one from which a job goes on.
 //
-// An archive appears whole, and is never replaced. `latest` moves only forwards, and passes no kept step that
-// lacks an archive, since the next job would not make that step again.
-//
-// An archive with a file `periodic` in it is deleted once its job has made a later one, which holds all of
-// its history. So the archive from which another job goes on loses that file. Two threads may use a series.
+// An archive appears whole, and is never replaced. One with a file `periodic` in it may be deleted once its
+// job has made a later one, which holds all of its history. job/series.hpp decides what is to be done.
 #pragma once
 
 #include <filesystem>
@@ -16,66 +13,59 @@
 #include <vector>
 
 #include "cli/local/folder_lock.hpp"
+#include "output/archive_checker.hpp"
 
 namespace halo::cli {
+
+std::string archive_name(uint64_t step);
+std::optional<uint64_t> step_in_name(const std::filesystem::path& archive);
 
 /// Nothing if the folder has no `latest`. Throws BadInput if that is no link, or leads nowhere.
 std::optional<std::filesystem::path> latest_archive_in(const std::filesystem::path& folder);
 
-/// Tidies up after a job that was killed: its superseded archives go, and the others stay for good.
+/// Tidies up after a job that was killed: the archives that a sound `latest` supersedes go, and the others
+/// stay for good.
 void settle_periodic_archives(const std::filesystem::path& folder, const std::filesystem::path& drafts);
 
 /// `wanted`, with a number after it if that is taken.
 std::filesystem::path unused_name(const std::filesystem::path& wanted);
 
+/// Any number of threads may use it. The calls that return a bool give false, and do nothing, if the archive
+/// of `step` is gone or has been found damaged.
 class ArchiveSeries {
  public:
-  struct Place {
-    std::filesystem::path folder;
-    std::filesystem::path drafts;  ///< a folder of its own on the same file system
-    std::string job;               ///< goes into a name that is otherwise taken
-    /// Of a folder that other jobs may take. Once the lock is lost, whatever would change the folder throws.
-    const FolderLock* owner = nullptr;
-  };
+  /// `job` goes into a name that is otherwise taken. `owner` is for a folder that other jobs may take: once
+  /// that lock is lost, whatever would change the folder throws. `start` is the step of the folder's
+  /// `latest`.
+  ArchiveSeries(std::filesystem::path folder, std::string job, const FolderLock* owner = nullptr,
+                std::optional<uint64_t> start = {});
 
-  /// `start` is the step of the folder's `latest`, if the run goes on from there.
-  ArchiveSeries(Place place, std::optional<uint64_t> start);
+  std::optional<std::filesystem::path> path_of(uint64_t step) const;
+  /// Empty if there is none.
+  std::filesystem::path newest() const;
 
-  /// Must be told of every kept step before a later step is added.
-  void expect(const std::vector<uint64_t>& kept_steps);
-  /// Those of them that have no archive, and are not being written, by rising step.
-  std::vector<uint64_t> due_steps() const;
-  /// Whether the step has no archive, and is not being written.
-  bool lacks(uint64_t step) const;
-
-  /// Has `write` make an archive in a new folder, and gives that its name. Returns the name, or nothing if
-  /// the step was not lacking. After a failure nothing of it is left.
-  std::optional<std::filesystem::path> add(uint64_t step,
-                                           const std::function<void(const std::filesystem::path&)>& write);
-  /// Moves `latest` as far as it may go.
-  void advance();
-  std::optional<uint64_t> latest_step() const;
-  std::optional<std::filesystem::path> latest() const;
-  /// If `latest` has reached this step, deletes the periodic archives before it, keeps that one for good, and
-  /// returns true.
-  bool conclude_at(uint64_t step);
-  /// The archive of `latest`, if there is one. It then stays for good, since a run that goes on from it
-  /// lacks its history.
-  std::optional<std::filesystem::path> keep_latest();
+  /// Gives a finished archive its name. All drafts must be on the folder's file system.
+  void publish(uint64_t step, const std::filesystem::path& draft, bool is_periodic);
+  /// Reads the archive back. If it is not sound, gives nothing, and the step can be published anew.
+  std::optional<std::filesystem::path> check(uint64_t step, const ArchiveChecker& checker, bool with_rows);
+  /// Leaves a `latest` that somebody else has pointed at a later step. `at_last_moment` may throw.
+  bool link(std::optional<uint64_t> step, const std::filesystem::path& draft,
+            const std::function<void()>& at_last_moment);
+  bool keep(uint64_t step);
+  /// Deletes those of `older` that are still marked as periodic, in favour of `step`.
+  bool remove(const std::vector<uint64_t>& older, uint64_t step, const ArchiveChecker& checker,
+              const std::filesystem::path& drafts);
 
  private:
-  bool lacks_unlocked(uint64_t step) const;
-  std::optional<std::filesystem::path> latest_unlocked() const;
-  void delete_superseded();
+  void forget(uint64_t step, const std::filesystem::path& archive);
   void require_ownership() const;
 
-  const std::filesystem::path folder_, drafts_;
+  const std::filesystem::path folder_;
   const std::string job_;
   const FolderLock* const owner_;
-  mutable std::mutex mutex_;
-  std::optional<uint64_t> latest_;
-  std::map<uint64_t, std::filesystem::path> archives_;  ///< those that this job has made
-  std::set<uint64_t> kept_, being_written_;
+  mutable std::mutex mutex_;                            ///< is never held during I/O
+  std::map<uint64_t, std::filesystem::path> archives_;  ///< the start, and those that this job has made
+  std::set<std::filesystem::path> own_names_;           ///< also of those that were damaged
 };
 
 }  // namespace halo::cli

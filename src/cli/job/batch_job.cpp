@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cli/commands/commands.hpp"
 #include "cli/job/continuation.hpp"
 #include "cli/opened_run.hpp"
 #include "platform/real/files.hpp"
@@ -9,16 +10,33 @@
 namespace halo::cli {
 namespace {
 
+using namespace std::chrono_literals;
+
 /// The first may give up while the cluster waits for a keeper, and the next while it goes on without that.
 constexpr int most_submissions = 4;
-constexpr int most_fallbacks_on_one_step = 5;
+constexpr Duration round_period = 20ms;
+constexpr Duration measuring_period = 2s;
+constexpr Duration time_for_last_events = 20s;
 
-Archiver::Plan with_nodes(Archiver::Plan plan, const JobCluster& cluster) {
-  plan.nodes = cluster.addresses();
-  return plan;
+job::Policy::Settings policy_for(const ArchiveTimes& times, std::optional<uint64_t> start) {
+  const auto in_seconds = [](std::optional<uint64_t> count) {
+    return count ? std::optional<Duration>(*count * 1s) : std::nullopt;
+  };
+  return {.start = start, .period = in_seconds(times.period_s), .patience = in_seconds(times.patience_s)};
 }
 
 }  // namespace
+
+void ArchiveTimes::add_to(CLI::App& command) {
+  constexpr uint64_t most_seconds = 100'000'000;
+  add_number(command, "--archive-every", period_s,
+             "Seconds between periodic archives (default: 60, or nine times what one takes)", 1,
+             most_seconds);
+  add_number(
+      command, "--archive-patience", patience_s,
+      "Seconds for which a first or last archive is tried (default: 180, or as long as its steps took)", 1,
+      most_seconds);
+}
 
 void tell(const std::function<void()>& report) {
   try {
@@ -27,14 +45,20 @@ void tell(const std::function<void()>& report) {
   }
 }
 
-BatchJob::BatchJob(Archiver::Plan archives, Allocation& allocation, const JobClusterOptions& machines,
-                   std::optional<uint64_t> timeout_s, EventPrinter& printer)
+BatchJob::BatchJob(const Archiver::Plan& archives, const ArchiveTimes& times, Allocation& allocation,
+                   const JobClusterOptions& machines, std::optional<uint64_t> timeout_s,
+                   EventPrinter& printer)
     : allocation_(allocation),
       owner_(archives.owner),
       printer_(printer),
       place_{.cluster = archives.job.cluster_file(), .timeout_s = timeout_s},
       cluster_(archives.job, allocation, machines),
-      archiver_(with_nodes(std::move(archives), cluster_)) {}
+      policy_(policy_for(times, archives.start)),
+      archiver_(std::make_shared<Archiver>(archives, cluster_.addresses())) {}
+
+BatchJob::~BatchJob() {
+  for (const auto& attempt : attempts_) attempt->is_given_up = true;
+}
 
 void BatchJob::submit(Submission submission) {
   // A job on one machine has only its archives to outlive that.
@@ -43,9 +67,14 @@ void BatchJob::submit(Submission submission) {
   try {
     run_ = start(first_submission_);
   } catch (const std::exception&) {
-    cluster_.give_up_data();
+    try {
+      cluster_.give_up_data({}, {});
+    } catch (const std::exception& error) {
+      print_warning(fmt::format("{}\n{}", error.what(), cluster_.rescue_advice()));
+    }
     throw;
   }
+  policy_.note_submitted(run_.run());
   tell([&] { printer_.submitted(run_); });
   printer_.expect(run_.definition());
 }
@@ -57,14 +86,18 @@ RunStatus BatchJob::start(Submission submission) {
       if (submission.read_again) submission.next_chunk = submission.read_again();
       replace_file(cluster_.folder().run_note(), view_of(identity_of(submission.definition)));
       Connection connection(place_, printer_);
-      keep_checking(connection.loop(), [this] { check(); });
+      keep_checking(connection.loop(), [this] {
+        advance();
+        if (cut_ != Interruption::none) throw Cut(cut_);
+        if (!policy_.trouble().empty()) throw std::runtime_error(policy_.trouble());
+      });
       if (run_.run() != 0 && connection.status_of_run(run_.run()).has_definition())
         connection.ask<RunStatus>(
             [&](Client& client, auto done) { client.stop(run_.run(), done, /*at_once=*/true); });
       return connection.ask<RunStatus>([&](Client& client, auto done) { client.submit(submission, done); });
     } catch (const std::exception& error) {
-      const bool may_pass = dynamic_cast<const Cut*>(&error) == nullptr &&
-                            dynamic_cast<const BadInput*>(&error) == nullptr && cluster_.has_nodes();
+      const bool may_pass =
+          !policy_.is_ending() && dynamic_cast<const BadInput*>(&error) == nullptr && cluster_.has_nodes();
       if (!may_pass || attempt == most_submissions) throw;
       note(fmt::format("The run is submitted again, since {}. The nodes' logs are in {}", error.what(),
                        cluster_.folder().path.string()));
@@ -72,55 +105,188 @@ RunStatus BatchJob::start(Submission submission) {
   }
 }
 
-Interruption BatchJob::follow() {
-  try {
-    while (true) {
-      try {
-        watch();
-        break;
-      } catch (const Setback& setback) {
-        fall_back(setback.what());
-      }
-    }
-  } catch (const Cut& cut) {
-    note("The job is ending. It saves and archives first.");
-    return cut.cause;
-  } catch (const std::exception& error) {
-    // The archive may be what has failed, so whatever the nodes still have must stay.
-    if (is_falling_back_)
-      throw std::runtime_error(fmt::format("{}\n{}", error.what(), cluster_.rescue_advice()));
-    print_warning(error.what());
+Interruption BatchJob::run_to_end() try {
+  for (advance(); !policy_.verdict(); advance()) {
+    if (const std::optional<job::Task> task = std::exchange(fallback_, {})) fall_back(*task);
+    watch_for_a_moment();
   }
-  return Interruption::none;
+  const job::Policy::Verdict verdict = policy_.verdict().value_or(job::Policy::Verdict());
+  if (!verdict.failure.empty()) throw std::runtime_error(verdict.failure);
+  for (const Duration deadline = now() + time_for_last_events; has_untold_steps() && now() < deadline;)
+    watch_for_a_moment();
+  watch_.reset();
+  cluster_.give_up_data(verdict.coverage, verdict.machines);
+  return cut_;
+} catch (const std::exception& error) {
+  throw std::runtime_error(fmt::format("{}\n{}", error.what(), cluster_.rescue_advice()));
 }
 
-void BatchJob::watch() {
-  archiver_.expect_run(run_.run());
-  Connection connection({.cluster = place_.cluster}, printer_);
-  keep_checking(connection.loop(), [this] {
-    check();
-    if (archiver_.is_stranded()) throw Setback("the nodes have no whole state of the run left");
+RunStatus BatchJob::ended_run() {
+  if (const auto run = archiver_->status_of_run(run_.run()); run && !policy_.has_lost_run()) return *run;
+  // The nodes have lost the run, so it has come only as far as its archives.
+  RunStatus run = run_;
+  if (const auto archive = latest())
+    run = status_of(OpenedRun({.place = {.cluster = *archive}}).saved()->metadata());
+  run.set_phase(RUN_STOPPED);
+  return run;
+}
+
+/// One round of the policy.
+void BatchJob::advance() {
+  heed_surroundings();
+  collect_outcomes();
+  const std::vector<job::Task> tasks = policy_.decide(now());
+  if (std::exchange(told_trouble_, policy_.trouble()) != policy_.trouble()) print_warning(told_trouble_);
+  tell([this] { inform_clients(); });
+  for (const job::Task& task : tasks) begin(task);
+}
+
+void BatchJob::heed_surroundings() {
+  cluster_.require_nodes();
+  try {
+    if (owner_) owner_->expect_in_place();
+  } catch (const std::runtime_error& error) {
+    policy_.note_lost_folder(error.what());
+  }
+  if (cut_ != Interruption::none) return;
+  cut_ = interruption();
+  if (cut_ == Interruption::none && allocation_.is_time_to_end(policy_.longest_archive()))
+    cut_ = Interruption::time_is_up;
+  if (cut_ == Interruption::none) return;
+  note("The job is ending. It saves and archives first.");
+  policy_.cut_short();
+}
+
+void BatchJob::collect_outcomes() {
+  const bool measures = now() >= next_measurement_;
+  if (measures) next_measurement_ = now() + measuring_period;
+  attempts_.remove_if([&](const std::shared_ptr<Attempt>& attempt) {
+    const job::Task& task = attempt->task;
+    if (!policy_.awaits(task)) {
+      tell_failure(task, job::hung_text);
+      return attempt->is_given_up = true;
+    }
+    if (attempt->has_outcome) {
+      tell_failure(task, attempt->outcome.failure);
+      policy_.note_outcome(task, attempt->outcome, now());
+      return true;
+    }
+    if (attempt->has_progressed.exchange(false)) policy_.note_progress(task, now());
+    if (measures && task.writes() && !attempt->is_being_measured.exchange(true)) {
+      other_threads_.run([archiver = archiver_, attempt] {
+        archiver->measure(*attempt);
+        attempt->is_being_measured = false;
+      });
+    }
+    return false;
   });
-  while (run_.run() == 0) connection.loop().run();
-  const auto recovery = [this](const Rollback& rollback) {
-    if (rollback.from_step() < archiver_.archived_step(run_))
-      throw Setback(fmt::format("the nodes have lost every saved step after {}", rollback.from_step()));
+}
+
+void BatchJob::begin(const job::Task& task) {
+  if (task.kind == job::Task::fall_back) {
+    fallback_ = task;
+    return;
+  }
+  const auto attempt = attempts_.emplace_back(std::make_shared<Attempt>(task));
+  (task.works_on_files() ? file_threads_ : other_threads_).run([archiver = archiver_, attempt] {
+    attempt->outcome = archiver->perform(*attempt);
+    attempt->has_outcome = true;
+  });
+}
+
+/// `text` is empty for a success.
+void BatchJob::tell_failure(const job::Task& task, const std::string& text) {
+  if (text.empty() && task.writes()) told_failure_.clear();
+  if (text.empty() || task.kind == job::Task::look) return;
+  if (std::exchange(told_failure_, text) != text)
+    print_warning(task.works_on_files() ? "an archive has failed, and will be tried again: " + text : text);
+  if (!task.works_on_files() || !policy_.is_ending() || std::exchange(has_advised_, true)) return;
+  note(fmt::format("While the job tries, make room, or run `halo archive {} --out FOLDER`. Or later see {}",
+                   place_.cluster, cluster_.folder().rescue_note().string()));
+}
+
+/// See job_clients.hpp.
+void BatchJob::inform_clients() {
+  const JobFolder& folder = cluster_.folder();
+  if (is_marked_as_ending_ != policy_.is_ending()) {
+    std::filesystem::remove(folder.ending_mark());
+    if (policy_.is_ending()) replace_file(folder.ending_mark(), {});
+    is_marked_as_ending_ = policy_.is_ending();
+  }
+  if (told_settled_ != policy_.settled()) {
+    write_coverage(folder.settled_list(), policy_.settled());
+    told_settled_ = policy_.settled();
+  }
+}
+
+void BatchJob::fall_back(const job::Task& task) {
+  watch_.reset();
+  job::Outcome outcome;
+  try {
+    const std::optional<std::filesystem::path> archive = archiver_->own_archive(task.step);
+    Submission rest =
+        archive ? continue_from(*archive, first_submission_.definition, printer_) : first_submission_;
+    rest.definition.set_wait_for_nodes(0);
+    rest.replaces = run_.run();
+
+    Rollback rollback;
+    rollback.set_from_step(rest.definition.first_step());
+    rollback.set_reason(policy_.setback() +
+                        (archive ? ", so the run goes on from its archive" : ", so the run begins again"));
     tell([&] { printer_.recovery(rollback); });
-  };
-  connection.ask<RunStatus>([&](Client& client, auto done) {
-    client.watch({.run = run_.run(),
-                  .saved = [this](const SavedStep& saved) { tell_saved(saved); },
-                  .recovery = recovery,
-                  .progress = [this](uint64_t step) { tell([&] { printer_.progress(step); }); },
-                  .ended =
-                      [done](const Answer<RunStatus>& answer) {
-                        if (answer.refusal) throw Setback(answer.refusal->text);
-                        done(answer);
-                      }});
-  });
+    run_ = start(std::move(rest));
+    outcome.run = run_.run();
+    has_watch_ended_ = false;
+  } catch (const std::exception& error) {
+    outcome.failure = error.what();
+  }
+  policy_.note_outcome(task, outcome, now());
+  if (outcome.failure.empty() && task.forgets_run) forget(task.run);
+}
+
+/// This only frees room, so nothing waits for it.
+void BatchJob::forget(uint64_t run) {
+  watch_for_a_moment();
+  if (watch_) watch_->client().forget(run, [](const Answer<ClusterStatus>&) {});
+}
+
+bool BatchJob::has_untold_steps() const {
+  const std::optional<RunStatus> run = archiver_->status_of_run(run_.run());
+  return run && run->has_saved_step() && run->saved_step() > told_step_ && !policy_.has_lost_run();
+}
+
+void BatchJob::watch_for_a_moment() {
+  // A run that has ended may have been resumed.
+  if (!watch_ && run_.run() != 0 && !policy_.has_lost_run() && (!has_watch_ended_ || has_untold_steps())) {
+    has_watch_ended_ = false;
+    const auto recovery = [this](const Rollback& rollback) {
+      if (policy_.has_lost_run()) return;
+      policy_.note_rollback(rollback.from_step());
+      if (!policy_.has_lost_run()) tell([&] { printer_.recovery(rollback); });
+    };
+    const auto ended = [this](const Answer<RunStatus>& answer) {
+      has_watch_ended_ = true;
+      answer.refusal ? policy_.replace_own_run(answer.refusal->text) : policy_.note_change();
+    };
+    watch_.emplace(ClusterOptions{.cluster = place_.cluster}, printer_)
+        .client()
+        .watch(
+            {.run = run_.run(),
+             .from_step = std::exchange(watched_run_, run_.run()) == run_.run() ? told_step_.value_or(0) : 0,
+             .saved = [this](const SavedStep& saved) { tell_saved(saved); },
+             .recovery = recovery,
+             .progress = [this](uint64_t step) { tell([&] { printer_.progress(step); }); },
+             .ended = ended});
+  }
+  if (!watch_) return std::this_thread::sleep_for(round_period);
+  RealLoop& loop = watch_->loop();
+  loop.after(round_period, [&loop] { loop.stop(); });
+  loop.run();
+  if (has_watch_ended_ || policy_.has_lost_run()) watch_.reset();
 }
 
 void BatchJob::tell_saved(SavedStep saved) {
+  policy_.note_saved(saved.step());
   if (saved.step() <= told_step_) return;
   auto& rows = *saved.mutable_ledger();
   rows.erase(rows.begin(), std::find_if(rows.begin(), rows.end(),
@@ -129,62 +295,8 @@ void BatchJob::tell_saved(SavedStep saved) {
   tell([&] { printer_.saved(saved); });
 }
 
-void BatchJob::fall_back(const std::string& cause) {
-  is_falling_back_ = true;
-  const std::optional<std::filesystem::path> archive = archiver_.give_up(run_);
-  Submission rest =
-      archive ? continue_from(*archive, first_submission_.definition, printer_) : first_submission_;
-  const uint64_t step = rest.definition.first_step();
-  if (++fallbacks_[step] > most_fallbacks_on_one_step) throw std::runtime_error(cause);
-  rest.definition.set_wait_for_nodes(0);
-  rest.forget_earlier_runs = true;
-  rest.replaces = run_.run();
-
-  Rollback rollback;
-  rollback.set_from_step(step);
-  rollback.set_reason(cause +
-                      (archive ? ", so the run goes on from its archive" : ", so the run begins again"));
-  tell([&] { printer_.recovery(rollback); });
-  run_ = start(std::move(rest));
-  is_falling_back_ = false;
-}
-
-RunStatus BatchJob::finish() {
-  bool has_advised = false;
-  const auto after_failure = [&] {
-    cluster_.require_nodes();
-    if (std::exchange(has_advised, true)) return;
-    note(fmt::format("While the job tries, make room, or run `halo archive {} --out FOLDER`. Or later see {}",
-                     place_.cluster, cluster_.folder().rescue_note().string()));
-  };
-  ClusterStatus ended;
-  try {
-    cluster_.require_nodes();
-    ended = archiver_.finish(after_failure);
-    cluster_.give_up_data();
-  } catch (const std::exception& error) {
-    throw std::runtime_error(fmt::format("{}\n{}", error.what(), cluster_.rescue_advice()));
-  }
-  for (const RunStatus& run : ended.runs()) {
-    if (run.run() == run_.run() && !is_falling_back_) return run;
-  }
-  // The nodes have lost the run, so it has come only as far as its archives.
-  if (const auto archive = run_.run() == 0 ? std::nullopt : archiver_.give_up(run_))
-    run_ = status_of(OpenedRun({.place = {.cluster = *archive}}).saved()->metadata());
-  run_.set_phase(RUN_STOPPED);
-  return run_;
-}
-
 void BatchJob::note(const std::string& text) {
   tell([&] { printer_.note(text); });
-}
-
-void BatchJob::check() {
-  if (interruption() != Interruption::none) throw Cut(interruption());
-  if (allocation_.is_time_to_end(archiver_.longest_archive())) throw Cut(Interruption::time_is_up);
-  cluster_.require_nodes();
-  if (owner_ != nullptr) owner_->expect_in_place();
-  if (archiver_.is_hopeless()) throw std::runtime_error("the job ends, since it cannot write any archive");
 }
 
 }  // namespace halo::cli

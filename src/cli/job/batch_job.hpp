@@ -1,19 +1,30 @@
-// A job's cluster and its archiver, from the start of the nodes to the last archive.
+// A job from the start of its nodes to the last archive. It tells the job's policy (job/policy.hpp) what
+// happens, and has the tasks done that the policy asks for. Its own thread waits for none of them but a
+// submission, and heeds the signals and the time limit even then.
 //
-// The job *falls back* on its latest archive when the nodes can offer only an earlier step, or have lost the
-// run altogether. It then does what the next job would: it submits the rest of the run from that archive, in
-// place of the run that it had. Its events still tell of each saved step, and each row of the ledger, once.
+// The job's events tell of each saved step, and each row of the ledger, once, even after a fallback.
 #pragma once
+
+#include <list>
 
 #include "cli/job/archiver.hpp"
 #include "cli/job/interruption.hpp"
 #include "cli/job/job_cluster.hpp"
+#include "cli/job/task_threads.hpp"
+#include "job/policy.hpp"
 
 namespace halo::cli {
 
-/// Leaves a wait because the job is to end before its run has.
-struct Cut : std::exception {
-  explicit Cut(Interruption cause) : cause(cause) {}
+/// See job::Policy::Settings.
+struct ArchiveTimes {
+  std::optional<uint64_t> period_s, patience_s;
+
+  void add_to(CLI::App& command);
+};
+
+/// Leaves a submission because the job is to end.
+struct Cut : std::runtime_error {
+  explicit Cut(Interruption cause) : std::runtime_error("the job is ending"), cause(cause) {}
   Interruption cause;
 };
 
@@ -22,42 +33,61 @@ void tell(const std::function<void()>& report);
 
 class BatchJob {
  public:
-  /// `archives.nodes` is filled in.
-  BatchJob(Archiver::Plan archives, Allocation& allocation, const JobClusterOptions& machines,
-           std::optional<uint64_t> timeout_s, EventPrinter& printer);
+  BatchJob(const Archiver::Plan& archives, const ArchiveTimes& times, Allocation& allocation,
+           const JobClusterOptions& machines, std::optional<uint64_t> timeout_s, EventPrinter& printer);
+  ~BatchJob();
 
-  /// Nothing that the nodes hold is of any worth until this has returned. It may throw Cut.
+  /// It may throw Cut.
   void submit(Submission submission);
-  /// Reports on the run until it ends, or with no run just waits. Returns why the job is to end first, if so.
-  Interruption follow();
-  /// Returns the job's run as it has ended. The nodes' data goes only if this returns.
-  RunStatus finish();
+  /// Returns once all is archived, and says what has ended the job if its run has not. The nodes' data goes
+  /// only if this returns.
+  Interruption run_to_end();
+
+  /// After that: the job's run as it has ended, and the archive that the next job goes on from.
+  RunStatus ended_run();
+  std::optional<std::filesystem::path> latest() { return archiver_->own_archive(policy_.latest_step()); }
 
  private:
-  /// Leaves a watch because the job is to fall back.
-  struct Setback : std::runtime_error {
-    using std::runtime_error::runtime_error;
-  };
-
+  Duration now() const { return Clock::now() - began_; }
+  void advance();
+  void heed_surroundings();
+  void collect_outcomes();
+  void begin(const job::Task& task);
+  void tell_failure(const job::Task& task, const std::string& text);
+  void inform_clients();
   RunStatus start(Submission submission);
-  void watch();
+  void fall_back(const job::Task& task);
+  void forget(uint64_t run);
+  bool has_untold_steps() const;
+  void watch_for_a_moment();
   void tell_saved(SavedStep saved);
-  void fall_back(const std::string& cause);
   void note(const std::string& text);
-  void check();
 
+  const Clock::time_point began_ = Clock::now();
   Allocation& allocation_;
-  const FolderLock* const owner_;
+  const std::shared_ptr<const FolderLock> owner_;
   EventPrinter& printer_;
   const ClusterOptions place_;
   JobCluster cluster_;
-  Archiver archiver_;
+  job::Policy policy_;
+  const std::shared_ptr<Archiver> archiver_;
+  TaskThreads file_threads_, other_threads_;
+  std::list<std::shared_ptr<Attempt>> attempts_;
+  std::optional<job::Task> fallback_;
+  Duration next_measurement_{};
 
   Submission first_submission_;
-  RunStatus run_;                      ///< its number is 0 in a job that has none
-  std::optional<uint64_t> told_step_;  ///< the last that was told as saved
-  std::map<uint64_t, int> fallbacks_;  ///< how many there have been, by their step
-  bool is_falling_back_ = false;
+  RunStatus run_;  ///< its number is 0 in a job that has none
+  std::optional<Connection> watch_;
+  uint64_t watched_run_ = 0;
+  bool has_watch_ended_ = false;
+  Interruption cut_ = Interruption::none;
+
+  // What has been told.
+  std::optional<uint64_t> told_step_;
+  std::string told_failure_, told_trouble_;
+  bool has_advised_ = false, is_marked_as_ending_ = false;
+  job::Coverage told_settled_;
 };
 
 }  // namespace halo::cli

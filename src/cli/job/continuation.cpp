@@ -146,8 +146,9 @@ class Comparison {
   /// Each archive has all that was recorded before it, in one layout.
   void require_same_recording(const RunDefinition& run) const {
     const std::string held = record_flags_of(archive_->definition());
-    if (archive_->definition().has_recording() && held != record_flags_of(run))
-      refuse("another recording", "it has " + (held.empty() ? "only the model's tables" : held));
+    const char* otherwise = archive_->definition().has_recording() ? "only the model's tables" : "none";
+    if (held != record_flags_of(run))
+      refuse("another recording", "it has " + (held.empty() ? otherwise : held));
   }
 
   /// By its contents, or by its name once it is gone.
@@ -210,6 +211,14 @@ ScenarioOptions going_on_from(const fs::path& archive, uint64_t steps) {
   return rest;
 }
 
+/// So that whoever archives the run, by whichever command, takes the chain's earlier rows along.
+void note_earlier_rows(const fs::path& archive, RunDefinition& run) {
+  const RunMetadata earlier = open(archive)->metadata();
+  if (!earlier.definition().has_recording()) return;
+  run.mutable_job_origin()->set_recorded_from(earlier.recording().first_step());
+  run.mutable_job_origin()->set_continued_archive(fs::canonical(archive).string());
+}
+
 /// What `named` names must be so of the archive. The rest is from `asked`.
 Submission continue_run(const ScenarioOptions& asked, const ScenarioOptions& named, const fs::path& latest,
                         EventPrinter& printer) {
@@ -227,15 +236,11 @@ Submission continue_run(const ScenarioOptions& asked, const ScenarioOptions& nam
   comparison.require_same_first_state(submission.model);
   comparison.require_same_recording(submission.definition);
   *submission.definition.mutable_job_origin() = comparison.origin();
+  note_earlier_rows(latest, submission.definition);
   return submission;
 }
 
 }  // namespace
-
-std::string identity_of(const RunDefinition& run) {
-  return fmt::format("model {}, seed {}, parameters {}, first state '{}' at step {}\n", run.model_hash(),
-                     run.seed(), settings_of(run), run.job_origin().hash(), run.job_origin().step());
-}
 
 Submission prepare_job(const ScenarioOptions& asked, const EngineOptions& engine,
                        const std::optional<fs::path>& latest, const std::set<std::string>& own_runs,
@@ -255,6 +260,7 @@ Submission continue_from(const fs::path& archive, const RunDefinition& run, Even
   RunDefinition& rest = submission.definition;
   rest.clear_meter_reach();
   rest.MergeFrom(start);
+  note_earlier_rows(archive, rest);
   return submission;
 }
 

@@ -6,11 +6,9 @@
 #include <set>
 
 #include "cli/options/run_options.hpp"
+#include "output/archive_chain.hpp"
 
 namespace halo::cli {
-
-/// The same for all jobs that go on with one run, and for no other run.
-std::string identity_of(const RunDefinition& run);
 
 /// With a `latest` archive, the run goes on from there with the archive's own model, seed and parameters.
 /// Throws BadInput if `asked` names others, or another first state. Only what archives store decides that.

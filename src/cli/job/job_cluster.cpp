@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/error.hpp"
+#include "base/presence.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/event_printer.hpp"
 #include "keeper/cluster_file.hpp"
@@ -24,6 +25,12 @@ using namespace std::chrono_literals;
 /// Tasks may have large folders to delete. A launcher waits for good for those of a lost machine.
 constexpr Duration time_to_end = 60s;
 constexpr Duration signal_interval = 2s;
+/// For the tasks of machines that were in the cluster at its end, and for those that may only be cut off from
+/// it.
+constexpr Duration time_to_report = 20s;
+constexpr Duration time_for_absent_machines = 2s;
+/// srun gives up on a machine a minute after the first has answered.
+constexpr Duration time_to_find_addresses = 5min;
 constexpr const char* launcher_name = "launcher";
 
 /// A machine that does not tell the address of the interface is left out.
@@ -39,8 +46,8 @@ JobFolder::Addresses find_addresses(const JobFolder& folder, const Allocation& a
   }
   const std::vector<std::string> task = {installation().program, "job-node", folder.path,
                                          "--show-address=" + options.interface};
-  for (const std::string& line :
-       lines_from(allocation.on_each_machine(folder.path, task, /*is_brief=*/true))) {
+  Inquiry inquiry(allocation.on_each_machine(folder.path, task, /*is_brief=*/true), time_to_find_addresses);
+  for (const std::string& line : inquiry.await_reply().lines) {
     std::istringstream words(
         line.substr(std::min(line.rfind(address_word), line.size())));  // after any label
     if (std::string word, machine, ip; words >> word >> machine >> ip) add(machine, ip);
@@ -73,7 +80,11 @@ std::string advice_for(const JobFolder& folder, const fs::path& scratch, const A
       "  halo job-node {3} --scratch {4}\n"
       "and meanwhile:\n"
       "  halo stop {5}\n"
-      "  halo archive {5} --out FOLDER\n"
+      "  halo job-rescue {3} --out FOLDER\n"
+      "FOLDER becomes the archive of the last saved step. Kept steps and other runs that have no archive go "
+      "to\n"
+      "FOLDER/run-N. To go on from it, move it beside the job's archives as step-N, and link `latest` to "
+      "it.\n"
       "Nothing deletes that data but you, or a site that wipes its scratch disks.\n",
       folder.data_folder(scratch, "*").string(), (folder.path / "hosts").string(),
       allocation.machines().size(), for_shell(folder.path), for_shell(scratch),
@@ -124,17 +135,21 @@ JobCluster::JobCluster(JobFolder folder, const Allocation& allocation, const Job
                     folder_.log_of(launcher_name), ChildProcess::Environment::inherited);
 }
 
-JobCluster::~JobCluster() {
-  lock_.reset();
-  const Clock::time_point deadline = Clock::now() + time_to_end;
+void JobCluster::urge_tasks(Duration patience, const std::function<bool()>& is_done) {
+  const Clock::time_point deadline = Clock::now() + patience;
   // The signal is repeated for the tasks that had not started.
-  for (Clock::time_point signal_at; !launcher_->ending() && Clock::now() < deadline;) {
+  for (Clock::time_point signal_at; !launcher_->ending() && Clock::now() < deadline && !is_done();) {
     if (Clock::now() >= signal_at) {
       kill(launcher_->pid(), SIGUSR1);
       signal_at = Clock::now() + signal_interval;
     }
     std::this_thread::sleep_for(20ms);
   }
+}
+
+JobCluster::~JobCluster() {
+  lock_.reset();
+  urge_tasks(time_to_end, [] { return false; });
   std::error_code left_over;
   for (const fs::path& data : given_up_data_) fs::remove_all(data, left_over);
 }
@@ -148,10 +163,38 @@ void JobCluster::require_nodes() {
   throw std::runtime_error(text.substr(0, text.size() - 1));
 }
 
-void JobCluster::give_up_data() {
-  given_up_data_ = {folder_.common_data_folder(scratch_), folder_.common_data_folder(folder_.path)};
-  fs::remove(folder_.rescue_note());
-  fs::remove_all(folder_.drafts());
+void JobCluster::give_up_data(const job::Coverage& archived, const std::set<std::string>& present) {
+  const auto require_archived = [&](const std::vector<job::Holding>& holdings, const std::string& place) {
+    for (const job::Holding& held : holdings) {
+      if (job::covers(archived, held)) continue;
+      throw std::runtime_error(
+          fmt::format("step {} of run {} is saved on {}, and has no archive", held.step, held.run, place));
+    }
+  };
+  JobFolder::Addresses unheard = folder_.read_addresses();
+  const auto hear = [&] {
+    std::erase_if(unheard, [&](const auto& entry) {
+      const auto holdings = read_holdings(folder_.holdings_of(entry.first));
+      if (holdings) require_archived(*holdings, entry.first);
+      return holdings.has_value();
+    });
+    return unheard.empty();
+  };
+  make_folders(folder_.holdings_of("any").parent_path());
+  replace_file(folder_.closing_mark(), {});
+  urge_tasks(time_to_report, [&] {
+    return hear() ||
+           std::ranges::none_of(present, [&](const std::string& one) { return unheard.contains(one); });
+  });
+  urge_tasks(time_for_absent_machines, hear);
+
+  const std::vector common{folder_.common_data_folder(scratch_), folder_.common_data_folder(folder_.path)};
+  for (const fs::path& data : common) require_archived(holdings_in(paths_in(data / "nodes")), data);
+  write_coverage(folder_.released_list(), archived);
+  given_up_data_ = common;
+  std::error_code left_over;
+  fs::rename(folder_.rescue_note(), folder_.withdrawn_rescue_note(), left_over);
+  fs::remove_all(folder_.drafts(), left_over);
 }
 
 }  // namespace halo::cli

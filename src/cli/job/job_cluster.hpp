@@ -24,7 +24,7 @@ class JobCluster {
  public:
   /// Makes `folder`, and starts the nodes. Throws BadInput.
   JobCluster(JobFolder folder, const Allocation& allocation, const JobClusterOptions& options);
-  /// Ends the nodes. Their data stays, unless `give_up_data` was called.
+  /// Ends the nodes. Their data stays, unless `give_up_data` has returned.
   ~JobCluster();
 
   const JobFolder& folder() const { return folder_; }
@@ -36,10 +36,14 @@ class JobCluster {
   bool has_nodes() { return !launcher_->ending(); }
   /// Throws unless so, with the launcher's last words.
   void require_nodes();
-  /// Call it only when all that the nodes hold is archived.
-  void give_up_data();
+  /// Ends the nodes, and lets their data be deleted if `archived` covers all that they then hold. Otherwise
+  /// it throws. It waits for the word of the `present` machines, and only briefly for others.
+  void give_up_data(const job::Coverage& archived, const std::set<std::string>& present);
 
  private:
+  /// Signals the tasks until `is_done` or the launcher has ended, for `patience` at most.
+  void urge_tasks(Duration patience, const std::function<bool()>& is_done);
+
   JobFolder folder_;
   std::optional<FolderLock> lock_;
   std::filesystem::path scratch_;

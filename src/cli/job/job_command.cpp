@@ -5,8 +5,11 @@
 #include "cli/commands/commands.hpp"
 #include "cli/job/batch_job.hpp"
 #include "cli/job/continuation.hpp"
+#include "cli/local/machine.hpp"
 #include "cli/local/private_files.hpp"
 #include "cli/opened_run.hpp"
+#include "output/recorded/archived.hpp"
+#include "output/stamp.hpp"
 #include "platform/real/files.hpp"
 
 namespace halo::cli {
@@ -63,6 +66,10 @@ std::set<std::string> runs_before_requeues(const fs::path& results, const Alloca
   return runs;
 }
 
+RunMetadata metadata_of_archive(const fs::path& archive) {
+  return OpenedRun({.place = {.cluster = archive}}).saved()->metadata();
+}
+
 /// `archived` is the step from which the next job goes on.
 void report_cut(Interruption cause, std::optional<uint64_t> archived, EventPrinter& printer) {
   const std::string what = cause == Interruption::time_is_up ? "Out of time" : "Interrupted";
@@ -79,12 +86,10 @@ void keep_cluster_up(const Options& options, Allocation& allocation, EventPrinte
   if (!paths_in(folder.path).empty())
     throw BadInput(fmt::format("{} is not empty: name a new folder", folder.path.string()));
   catch_interruptions();
-  BatchJob job({folder, {}, folder.path, nullptr, std::nullopt, options.times}, allocation, options.machines,
+  BatchJob job({.job = folder, .results = folder.path}, options.times, allocation, options.machines,
                options.timeout_s, printer);
-  fmt::print("Give clients --cluster {}\n", folder.cluster_file().string());
-  std::fflush(stdout);
-  const Interruption cut = job.follow();
-  job.finish();
+  tell([&] { printer.cluster(folder.cluster_file()); });
+  const Interruption cut = job.run_to_end();
   if (cut == Interruption::none)
     throw std::runtime_error("the cluster has ended, with all its runs archived");
 }
@@ -97,7 +102,7 @@ void run_job(const Options& options) {
 
   const fs::path results = fs::weakly_canonical(fs::absolute(options.results));
   wait_for_other_job(results, options, printer);
-  const FolderLock owner(results);
+  const auto owner = std::make_shared<const FolderLock>(results);
   const std::optional<fs::path> latest = latest_archive_in(results);
   catch_interruptions();
   Submission submission = prepare_job(options.scenario, options.engine, latest,
@@ -110,10 +115,17 @@ void run_job(const Options& options) {
   settle_periodic_archives(results, folder.drafts());
 
   const std::optional<uint64_t> start = latest ? std::optional(definition.first_step()) : std::nullopt;
-  if (start == definition.steps())
-    return printer.done(status_of(OpenedRun({.place = {.cluster = *latest}}).saved()->metadata()));
+  if (latest && start == definition.steps()) {
+    const RunMetadata result = metadata_of_archive(*latest);
+    if (has_present_stamp(*latest) && !ArchiveChecker{.threads = usable_cores()}.is_sound(*latest)) {
+      throw std::runtime_error(fmt::format(
+          "the run is done, but {} is damaged: link `latest` to an earlier archive", latest->string()));
+    }
+    require_all_rows(result);
+    return printer.done(status_of(result));
+  }
 
-  BatchJob job({folder, {}, results, &owner, start, options.times}, allocation, options.machines,
+  BatchJob job({folder, results, owner, start}, options.times, allocation, options.machines,
                options.timeout_s, printer);
   create_only_private_files();
   try {
@@ -121,12 +133,13 @@ void run_job(const Options& options) {
   } catch (const Cut& cut) {
     return report_cut(cut.cause, std::nullopt, printer);
   }
-  const Interruption cut = job.follow();
-  const RunStatus run = job.finish();
-  if (owner.is_displaced()) {
+  const Interruption cut = job.run_to_end();
+  if (owner->is_displaced()) {
     throw std::runtime_error(fmt::format("the job has lost its hold on {}, so its last archives are in {}",
                                          results.string(), folder.path.string()));
   }
+  if (const std::optional<fs::path> archive = job.latest()) require_all_rows(metadata_of_archive(*archive));
+  const RunStatus run = job.ended_run();
   if (run.phase() != RUN_STOPPED) return tell([&] { printer.ended(run); });
   tell([&] { printer.stopped(run); });
   if (cut == Interruption::none)
@@ -162,6 +175,7 @@ void add_job_commands(CLI::App& app) {
   options.machines.add_to(command);
   add_json_flag(command, options.json);
   add_job_node_command(app);
+  add_job_rescue_command(app);
 }
 
 }  // namespace halo::cli

@@ -8,6 +8,8 @@
 #include <sstream>
 
 #include "base/presence.hpp"
+#include "cli/local/offline_copies.hpp"
+#include "cluster/metadata_file.hpp"
 #include "keeper/cluster_file.hpp"
 #include "model/files.hpp"
 #include "platform/real/file_systems.hpp"
@@ -18,11 +20,11 @@ namespace halo::cli {
 void JobFolder::write_addresses(const Addresses& addresses) const {
   std::string text;
   for (const auto& [machine, address] : addresses) text += fmt::format("{} {}\n", machine, address);
-  replace_file(path / "addresses", view_of(text));
+  replace_file(addresses_file(), view_of(text));
 }
 
 JobFolder::Addresses JobFolder::read_addresses() const {
-  std::istringstream text{std::string(text_of(read_file(path / "addresses")))};
+  std::istringstream text{std::string(text_of(read_file(addresses_file())))};
   Addresses addresses;
   for (std::string machine, address; text >> machine >> address;) addresses[machine] = address;
   return addresses;
@@ -49,6 +51,47 @@ bool JobFolder::is_shared(const std::filesystem::path& scratch) const {
   return medium == Medium::shared ||
          (medium == Medium::disk && std::filesystem::equivalent(scratch, path, missing) &&
           read_addresses().size() > 1);
+}
+
+std::vector<job::Holding> holdings_in(const std::vector<std::filesystem::path>& data_folders) {
+  std::vector<job::Holding> holdings;
+  for (const MetadataFile& file : metadata_files_in(data_folders)) {
+    if (file.head().run() == forgotten_list) continue;
+    const RunMetadata run = run_in(file);
+    if (const std::optional<uint64_t> step = last_saved_step(run))
+      holdings.push_back({run.id(), run.definition().has_job_origin(), *step});
+  }
+  return holdings;
+}
+
+void write_holdings(const std::filesystem::path& file, const std::vector<job::Holding>& holdings) {
+  std::string text;
+  for (const job::Holding& held : holdings)
+    text += fmt::format("{} {:d} {}\n", held.run, held.is_of_chain, held.step);
+  replace_file(file, view_of(text));
+}
+
+std::optional<std::vector<job::Holding>> read_holdings(const std::filesystem::path& file) {
+  const std::optional<Bytes> bytes = read_if_there(file);
+  if (!bytes) return std::nullopt;
+  std::istringstream text{std::string(text_of(*bytes))};
+  std::vector<job::Holding> holdings;
+  for (job::Holding held; text >> held.run >> held.is_of_chain >> held.step;) holdings.push_back(held);
+  return holdings;
+}
+
+void write_coverage(const std::filesystem::path& file, const job::Coverage& coverage) {
+  std::vector<job::Holding> rows;
+  for (const auto& [key, step] : coverage) rows.push_back({key, key == job::own_series, step});
+  write_holdings(file, rows);
+}
+
+std::optional<job::Coverage> read_coverage(const std::filesystem::path& file) {
+  const auto rows = read_holdings(file);
+  if (!rows) return std::nullopt;
+  job::Coverage coverage;
+  for (const job::Holding& row : *rows) coverage[row.run] = row.step;
+  return coverage;
 }
 
 std::string end_of_log(const std::filesystem::path& log, size_t lines) {

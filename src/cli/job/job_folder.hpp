@@ -6,15 +6,23 @@
 //   RESCUE.txt            is there for as long as the nodes may hold a step that has no archive
 //   *.log                 of each node, and of the launcher
 //   drafts/               archives that are being written or deleted
+//   ending, settled       for clients: see job_clients.hpp
+//   closing, held/, released
 //
-// The job holds the folder's lock while it needs its nodes. A task that gets a signal waits until the lock is
-// free, so that its node outlasts a cancellation. It then deletes the node's data if RESCUE.txt is gone.
+// The job holds the folder's lock while it needs its nodes, and a task outlasts any signal until then. Data
+// is deleted in three stages, so that nothing can be saved between the proof and the deletion:
+//
+// 1. The job writes `closing`. Each task ends its node, and lists in held/ the steps that its disk has as
+// saved.
+// 2. If the archives cover all of those, the job lists what they cover in `released`.
+// 3. Once the lock is free, a task deletes its node's data if `released` covers what that holds.
 #pragma once
 
 #include <filesystem>
 #include <map>
 #include <string>
 
+#include "job/task.hpp"
 #include "platform/network.hpp"
 
 namespace halo::cli {
@@ -26,6 +34,15 @@ struct JobFolder {
   std::filesystem::path rescue_note() const { return path / "RESCUE.txt"; }
   std::filesystem::path run_note() const { return path / "run"; }
   std::filesystem::path drafts() const { return path / "drafts"; }
+  /// RESCUE.txt lies here once the data is released, for a task that must keep its own after all.
+  std::filesystem::path withdrawn_rescue_note() const { return path / ".rescue"; }
+  std::filesystem::path addresses_file() const { return path / "addresses"; }
+  std::filesystem::path ending_mark() const { return path / "ending"; }
+  std::filesystem::path settled_list() const { return path / "settled"; }
+  std::filesystem::path closing_mark() const { return path / "closing"; }
+  std::filesystem::path holdings_of(const std::string& machine) const { return path / "held" / machine; }
+  std::filesystem::path released_list() const { return path / "released"; }
+  std::filesystem::path folder_of_run(uint64_t run) const { return path / ("run-" + std::to_string(run)); }
   std::filesystem::path log_of(const std::string& name) const { return path / (name + ".log"); }
 
   /// By machine.
@@ -44,6 +61,15 @@ struct JobFolder {
   std::filesystem::path data_folder(const std::filesystem::path& scratch, const std::string& machine) const;
   std::filesystem::path common_data_folder(const std::filesystem::path& scratch) const;
 };
+
+/// What the metadata files in these data folders list as saved.
+std::vector<job::Holding> holdings_in(const std::vector<std::filesystem::path>& data_folders);
+
+/// Reading gives nothing if there is no such file.
+void write_holdings(const std::filesystem::path& file, const std::vector<job::Holding>& holdings);
+std::optional<std::vector<job::Holding>> read_holdings(const std::filesystem::path& file);
+void write_coverage(const std::filesystem::path& file, const job::Coverage& coverage);
+std::optional<job::Coverage> read_coverage(const std::filesystem::path& file);
 
 /// The last lines of a log, each with its newline.
 std::string end_of_log(const std::filesystem::path& log, size_t lines);

@@ -120,9 +120,31 @@ void keep_node_running(const JobFolder& folder, const std::vector<std::string>& 
       rota.next = Clock::now() + rota.period;
     }
     if (!check_lock_at || Clock::now() < *check_lock_at) continue;
-    if (!FolderLock::is_held(folder.path)) return;
+    std::error_code unknown;
+    if (!FolderLock::is_held(folder.path) || fs::exists(folder.closing_mark(), unknown)) return;
     check_lock_at = Clock::now() + lock_check_interval;
   }
+}
+
+/// The node has ended. Returns whether its data may go: see job_folder.hpp.
+bool await_release(const JobFolder& folder, const std::string& machine, const fs::path& data) {
+  const std::vector<job::Holding> holdings = holdings_in({data});
+  const sigset_t signals = block_signals();
+  constexpr timespec pause{.tv_nsec = lock_check_interval.count()};
+  for (bool has_reported = false; FolderLock::is_held(folder.path); sigtimedwait(&signals, nullptr, &pause)) {
+    try {
+      if (!has_reported) write_holdings(folder.holdings_of(machine), holdings);
+      has_reported = true;
+    } catch (const std::system_error&) {
+      continue;  // the shared folder is full, or away
+    }
+  }
+  const std::optional<job::Coverage> released = read_coverage(folder.released_list());
+  if (!released) return false;
+  if (std::ranges::all_of(holdings, std::bind_front(job::covers, *released))) return true;
+  std::error_code is_back_already;
+  fs::rename(folder.withdrawn_rescue_note(), folder.rescue_note(), is_back_already);
+  return false;
 }
 
 void be_task(const JobNodeOptions& options) {
@@ -154,8 +176,7 @@ void be_task(const JobNodeOptions& options) {
                   .period = std::ssize(addresses) * turn};
   keep_node_running(folder, command, data, folder.log_of(addresses.at(machine)), rota);
   while (wait(nullptr) > 0) continue;
-  const bool is_archived = is_there(folder.cluster_file()) && !is_there(folder.rescue_note());
-  if (is_archived && has_own_data) fs::remove_all(data);
+  if (await_release(folder, machine, data) && has_own_data) fs::remove_all(data);
 }
 
 }  // namespace

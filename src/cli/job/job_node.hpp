@@ -23,5 +23,7 @@ struct NodeResources {
 inline constexpr std::string_view address_word = "address";
 
 void add_job_node_command(CLI::App& app);
+/// For use while those tasks have been started again, after the job.
+void add_job_rescue_command(CLI::App& app);
 
 }  // namespace halo::cli

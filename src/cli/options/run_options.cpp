@@ -162,6 +162,12 @@ void keep_past(Submission& branch, SavedRun& origin, uint64_t step, EventPrinter
   try {
     const SavedStep past = past_for(branch.model->world, origin, step, std::min(most_bytes, room / 2));
     description.set_past(past.SerializeAsString());
+    const uint64_t last_lacking =
+        past.ledger().empty() ? step : std::max<uint64_t>(past.ledger(0).step(), 1) - 1;
+    if (last_lacking > origin.definition().job_origin().step()) {
+      printer.warning(fmt::format(
+          "this run goes without the observables up to step {}: its origin lacks them.", last_lacking));
+    }
   } catch (const std::exception& error) {
     printer.warning(
         fmt::format("this run goes without the observables up to step {}: {}.", step, error.what()));

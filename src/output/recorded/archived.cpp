@@ -1,6 +1,9 @@
 #include "output/recorded/archived.hpp"
 
+#include <fmt/format.h>
+
 #include "cluster/metadata_file.hpp"
+#include "output/archive_chain.hpp"
 #include "platform/real/files.hpp"
 
 namespace halo {
@@ -9,6 +12,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint64_t run_of_reference = 1;
+/// As list_segment has it.
+constexpr uint64_t epoch_of_lost_rows = UINT64_MAX;
 
 SaveId archived_id(uint64_t run, uint64_t first_step) { return {run, first_step, 0, /*is_recording=*/true}; }
 
@@ -21,15 +26,6 @@ Manifest renamed(Manifest segment, const SaveId& id) {
 void add_manifest(const Manifest& segment, ArchiveWriter& writer) {
   const Bytes content = manifest_blob(segment);
   writer.add_shard(manifest_name(segment.id, content), {to_stored(content, everywhere)});
-}
-
-/// Null unless the archive has all its files.
-const SavedRun::State* whole_segment(SavedRun& archive, const SaveId& id) try {
-  const SavedRun::State& segment = archive.listing(id);
-  const auto is_missing = [](const Shard& shard) { return shard.replicas.empty(); };
-  return std::ranges::none_of(segment.manifest.shards, is_missing) ? &segment : nullptr;
-} catch (const LostManifest&) {
-  return nullptr;
 }
 
 void link_or_copy(const Shard& from, const fs::path& to) {
@@ -49,48 +45,140 @@ void take_from_archive(const SavedRun::State& from, const SaveId& id, ArchiveWri
   link_or_copy(from.blobs.at(0), writer.folder() / from.blobs[0].name);
 }
 
+/// Lists an archive's segments by rising step, so that no step is left out or given twice.
+class SegmentCollector {
+ public:
+  SegmentCollector(SavedRun& run, const EarlierArchives& earlier, ArchiveWriter& writer)
+      : run_(run), writer_(writer), checker_(earlier.checker), chain_(run.metadata(), earlier.likeliest) {}
+
+  /// For steps that only archives can have.
+  void add_past(uint64_t first, uint64_t end) {
+    while (first < end) {
+      uint64_t next = end;  // at which some archive may have rows again
+      const bool is_found = chain_.any_of([&](SavedRun& archive) {
+        const uint64_t reached = take_sound_start(archive, first, end, next);
+        return std::exchange(first, reached) != reached;
+      });
+      if (is_found) continue;
+      if (segments_.empty() || !stands_for_lost_rows(segments_.back().id))
+        segments_.push_back(
+            {{run_.metadata().id(), first, epoch_of_lost_rows, /*is_recording=*/true}, first});
+      first = next;
+    }
+  }
+
+  /// A segment serves more and more steps while those have no rows, so an earlier archive may have it whole
+  /// although that ends before it does.
+  void add_own(const RecordedSegment& own) try {
+    bool is_shared = false;
+    chain_.any_of([&](SavedRun& archive) {
+      is_shared = share(archive, own);
+      return true;  // The nodes are a quicker source than a search of further archives.
+    });
+    if (is_shared) return;
+    const Manifest& stored = run_.listing(own.id).manifest;
+    const Manifest copy = renamed(stored, list(own.first_step));
+    writer_.add_state(run_, stored, copy);
+    add_manifest(copy, writer_);
+  } catch (const LostManifest& error) {
+    throw LostRecording(error.what());
+  } catch (const Corrupt& error) {
+    throw LostRecording(error.what());
+  }
+
+  const std::vector<RecordedSegment>& segments() const { return segments_; }
+
+ private:
+  SaveId list(uint64_t first_step) {
+    segments_.push_back({archived_id(run_.metadata().id(), first_step), first_step});
+    return segments_.back().id;
+  }
+
+  /// Takes the archive's rows from `first` until some are not sound, and returns the step that it has
+  /// reached.
+  uint64_t take_sound_start(SavedRun& archive, uint64_t first, uint64_t end, uint64_t& next) {
+    const RunMetadata& held = archive.metadata();
+    if (first < held.recording().first_step()) {
+      next = std::min(next, held.recording().first_step());
+      return first;
+    }
+    end = std::clamp(progress_of(held), first, end);
+    for (const RecordedSegment& segment : segments_in(held.recording(), held.id(), first, end)) {
+      const SavedRun::State* sound = checker_.sound_state(archive, segment.id);
+      if (sound == nullptr) {
+        next = std::min(next, segment.last_step + 1);
+        return segment.first_step;
+      }
+      take_from_archive(*sound, list(segment.first_step), writer_);
+    }
+    return end;
+  }
+
+  bool share(SavedRun& archive, const RecordedSegment& own) {
+    const RunMetadata& held = archive.metadata();
+    const std::vector<RecordedSegment> parts =
+        segments_in(held.recording(), held.id(), own.first_step, own.last_step + 1);
+    if (parts.empty() || parts[0].first_step != own.first_step) return false;
+    std::vector<const SavedRun::State*> states;
+    for (const RecordedSegment& part : parts) {
+      if (states.emplace_back(checker_.sound_state(archive, part.id)) == nullptr) return false;
+    }
+    if (progress_of(held) <= own.last_step &&
+        states.back()->manifest.digest != run_.listing(own.id).manifest.digest)
+      return false;
+    for (size_t part = 0; part < parts.size(); ++part)
+      take_from_archive(*states[part], list(parts[part].first_step), writer_);
+    return true;
+  }
+
+  SavedRun& run_;
+  ArchiveWriter& writer_;
+  const ArchiveChecker& checker_;
+  ArchiveChain chain_;
+  std::vector<RecordedSegment> segments_;
+};
+
 }  // namespace
 
-SegmentList archive_recording(SavedRun& run, uint64_t step, SavedRun* earlier, ArchiveWriter& writer) {
+SegmentList archive_recording(SavedRun& run, uint64_t step, const EarlierArchives& earlier,
+                              ArchiveWriter& writer) {
   const uint64_t id = run.metadata().id();
   const SegmentList& own = run.metadata().recording();
-  SegmentList list;
-  list.set_end_step(step + 1);
+  const JobOrigin& chain = run.definition().job_origin();
   // The frames of an imported state are recorded only with the first save.
-  list.set_first_step(own.end_step() == 0 ? step + 1 : own.first_step());
-  std::vector<RecordedSegment> segments;
-  uint64_t from = 0;
-  if (earlier != nullptr && earlier->definition().has_recording()) {
-    const RunMetadata& before = earlier->metadata();
-    from = std::min(progress_of(before), step + 1);
-    for (const RecordedSegment& segment : segments_in(before.recording(), before.id(), 0, from)) {
-      const SavedRun::State* whole = whole_segment(*earlier, segment.id);
-      if (whole == nullptr && segment.first_step > own.first_step()) {
-        from = segment.first_step;
-        break;
-      }
-      // One that neither has stays listed, so that readers tell of its loss.
-      segments.push_back({archived_id(id, segment.first_step), segment.first_step});
-      if (whole != nullptr) take_from_archive(*whole, segments.back().id, writer);
-    }
-    sync_path(writer.folder() / run_folder(id));
-    list.set_first_step(before.recording().first_step());
-  }
-  for (const RecordedSegment& segment : segments_in(own, id, from, step + 1)) {
-    segments.push_back({archived_id(id, segment.first_step), segment.first_step});
-    try {
-      const Manifest& stored = run.listing(segment.id).manifest;
-      const Manifest copy = renamed(stored, segments.back().id);
-      writer.add_state(run, stored, copy);
-      add_manifest(copy, writer);
-    } catch (const LostManifest& error) {
-      throw LostRecording(error.what());
-    } catch (const Corrupt& error) {
-      throw LostRecording(error.what());
-    }
-  }
-  set_segments(list, segments);
+  uint64_t own_first = own.end_step() == 0 ? step + 1 : own.first_step();
+  SegmentList list;
+  list.set_first_step(chain.has_recorded_from() ? std::min(chain.recorded_from(), own_first) : own_first);
+  list.set_end_step(step + 1);
+  // Of its first step a run has only the frames. The events are with the job that made the step.
+  if (list.first_step() < own_first) own_first = std::max(own_first, run.definition().first_step() + 1);
+
+  SegmentCollector collector(run, earlier, writer);
+  collector.add_past(list.first_step(), own_first);
+  for (const RecordedSegment& segment : segments_in(own, id, own_first, step + 1)) collector.add_own(segment);
+  sync_path(writer.folder() / run_folder(id));
+  set_segments(list, collector.segments());
   return list;
+}
+
+bool stands_for_lost_rows(const SaveId& segment) { return segment.epoch == epoch_of_lost_rows; }
+
+std::string steps_with_lost_rows(const RunMetadata& archive) {
+  std::string text;
+  for (const auto& [id, first, last] : segments_in(archive.recording(), archive.id())) {
+    if (stands_for_lost_rows(id)) text += fmt::format("{}{} to {}", text.empty() ? "" : ", ", first, last);
+  }
+  return text;
+}
+
+void require_all_rows(const RunMetadata& archive) {
+  const std::string lost = steps_with_lost_rows(archive);
+  if (lost.empty()) return;
+  throw std::runtime_error(fmt::format(
+      "step {} is archived, but without the rows of steps {}: no archive in {} has a sound copy of them. To "
+      "record them again, link `latest` to an archive from before those steps, or remove it",
+      archive.last_saved().step(), lost,
+      fs::path(archive.definition().job_origin().continued_archive()).parent_path().string()));
 }
 
 RecordingArchive::RecordingArchive(const fs::path& folder, const RunDefinition& definition,

@@ -13,10 +13,18 @@ struct LostRecording : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-/// Copies what `run` has recorded up to `step`, as ArchiveWriter::add_state does. `earlier` is null, or an
-/// archive of that run or of one that it continues. What that has is taken from there, by hard links if
-/// possible. Throws LostRecording.
-SegmentList archive_recording(SavedRun& run, uint64_t step, SavedRun* earlier, ArchiveWriter& writer);
+/// Gives the archive each step's rows, from the first that `run` or its chain of jobs has recorded up to
+/// `step`. Those that an earlier archive has are read there, and then shared by hard links if possible. Steps
+/// from before the run that have no sound copy are listed as lost. For the run's own it throws LostRecording.
+SegmentList archive_recording(SavedRun& run, uint64_t step, const EarlierArchives& earlier,
+                              ArchiveWriter& writer);
+
+/// Such a segment has no files, so a reader of its steps fails.
+bool stands_for_lost_rows(const SaveId& segment);
+/// The steps whose rows the archive lists as lost, such as "0 to 20, 41 to 60". Empty if there are none.
+std::string steps_with_lost_rows(const RunMetadata& archive);
+/// Throws std::runtime_error if there are any.
+void require_all_rows(const RunMetadata& archive);
 
 /// Makes an archive that has a recording and no state, for the reference.
 class RecordingArchive {

@@ -5,6 +5,7 @@
 
 #include "agents/chosen_names.hpp"
 #include "cluster/metadata_file.hpp"
+#include "output/recorded/archived.hpp"
 #include "recording/options.hpp"
 
 namespace halo {
@@ -27,6 +28,20 @@ Bytes sorted_rows(const Bytes& rows, size_t row_bytes, bool has_sequence) {
   return sorted;
 }
 
+/// A chain of jobs is one run to its user, so to begin with a later job's rows would be a wrong answer.
+void require_rows_of_earlier_jobs(const RunMetadata& run, uint64_t first_asked) {
+  if (!run.definition().has_job_origin()) return;
+  const JobOrigin& chain = run.definition().job_origin();
+  const uint64_t first = run.recording().end_step() == 0
+                             ? run.definition().first_step()
+                             : std::min(run.recording().first_step(), run.definition().first_step());
+  if (first <= std::max(first_asked, chain.step())) return;
+  throw BadInput(fmt::format(
+      "the rows here begin at step {0}, but the chain of jobs began at step {1}. Read the job's archives for "
+      "any earlier rows, or give --first-step {2}",
+      first, chain.step(), first + 1));
+}
+
 }  // namespace
 
 RecordPlanPtr record_plan_of(SavedRun& run) {
@@ -37,6 +52,7 @@ RecordedSeries::RecordedSeries(SavedRun& run, const std::string& name, Selection
     : run_(run),
       plan_(record_plan_of(run)),
       selection_(std::move(selection)),
+      first_asked_(steps.first),
       first_step_(std::max(steps.first, run.metadata().recording().first_step())),
       end_step_(progress_of(run.metadata())) {
   if (steps.last < end_step_) end_step_ = steps.last + 1;
@@ -78,8 +94,14 @@ void RecordedSeries::scan(const std::function<void(const Rows&, uint64_t)>& visi
   const RunMetadata& metadata = run_.metadata();
   if (metadata.recording().end_step() < end_step_)
     throw Corrupt("the run lists no recording of its last steps");
+  require_rows_of_earlier_jobs(metadata, first_asked_);
   for (const auto& [id, first, last] :
        segments_in(metadata.recording(), metadata.id(), first_step_, end_step_)) {
+    if (stands_for_lost_rows(id) && !run_.is_on_cluster()) {
+      throw std::runtime_error(
+          fmt::format("the rows of steps {} are lost. Choose other steps with --first-step and --last-step",
+                      steps_with_lost_rows(metadata)));
+    }
     const Manifest& segment = run_.listing(id).manifest;
     for (uint64_t from = first, count = last - first + 1; from <= last;) {
       count = std::min(count, last - from + 1);

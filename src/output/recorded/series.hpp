@@ -44,7 +44,7 @@ class RecordedSeries {
   RecordPlanPtr plan_;
   uint32_t number_ = 0;
   Selection selection_;
-  uint64_t first_step_, end_step_;
+  uint64_t first_asked_, first_step_, end_step_;
   World world_;
   std::vector<Table> tables_;
 };

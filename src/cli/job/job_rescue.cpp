@@ -1,0 +1,110 @@
+// halo job-rescue: archives all that a job has left with its nodes.
+#include <fmt/format.h>
+
+#include "base/presence.hpp"
+#include "cli/commands/commands.hpp"
+#include "cli/job/archiver.hpp"
+#include "cli/job/job_node.hpp"
+#include "cli/local/machine.hpp"
+#include "cli/local/private_files.hpp"
+#include "cli/opened_run.hpp"
+#include "output/archive_chain.hpp"
+#include "output/recorded/archived.hpp"
+
+namespace halo::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct RescueOptions {
+  std::string folder, out;
+};
+
+class Rescue {
+ public:
+  explicit Rescue(const RescueOptions& options) : job_{fs::canonical(options.folder)} {}
+
+  const JobFolder& job() const { return job_; }
+  bool has_failed() const { return has_failed_; }
+
+  /// Whether the job, or a later one of its chain, has made a sound archive of the step.
+  bool is_archived(const RunStatus& run, uint64_t step) const {
+    std::vector<fs::path> archives = paths_in(job_.folder_of_run(run.run()));
+    if (run.definition().has_job_origin())
+      std::ranges::copy(paths_in(job_.path.parent_path()), std::back_inserter(archives));
+    return std::ranges::any_of(archives, [&](const fs::path& path) {
+      const auto archive = step_in_name(path) == step ? open_archive_if_readable(path) : nullptr;
+      return archive && identity_of(archive->definition()) == identity_of(run.definition()) &&
+             checker_.is_sound(path);
+    });
+  }
+
+  /// One failure does not hold up the other steps.
+  void fetch(const RunStatus& run, uint64_t step, const fs::path& out) try {
+    const OpenedRun opened(
+        {.place = {.cluster = job_.cluster_file(), .timeout_s = patience_s}, .run = run.run()},
+        /*with_history=*/true);
+    const RunMetadata written =
+        write_archive(*opened.saved(), opened.saved()->state(step), out, {first_archive_, checker_});
+    if (!checker_.is_sound(out)) throw std::runtime_error(out.string() + " cannot be read back");
+    if (first_archive_.empty()) first_archive_ = fs::absolute(out);
+    fmt::print("Archived step {} of run {} as {}\n", step, run.run(), out.string());
+    require_all_rows(written);
+  } catch (const std::exception& error) {
+    print_warning(fmt::format("step {} of run {}: {}", step, run.run(), error.what()));
+    has_failed_ = true;
+  }
+
+ private:
+  /// For a cluster that waits, and is not at work on the step.
+  static constexpr uint64_t patience_s = 120;
+
+  const JobFolder job_;
+  SoundFiles sound_files_;
+  const ArchiveChecker checker_{.known = &sound_files_, .threads = usable_cores()};
+  fs::path first_archive_;
+  bool has_failed_ = false;
+};
+
+void rescue_job(const RescueOptions& options) {
+  if (!is_there(JobFolder{options.folder}.cluster_file()))
+    throw BadInput(fmt::format("{} is no job's folder: name the one that has RESCUE.txt", options.folder));
+  create_only_private_files();
+  Rescue rescue(options);
+  EventPrinter printer(false);
+  const auto cluster =
+      Connection({.cluster = rescue.job().cluster_file()}, printer).ask<ClusterStatus>(&Client::status);
+  const fs::path out = options.out;
+  bool is_first = true;
+  for (auto run = cluster.runs().rbegin(); run != cluster.runs().rend(); ++run) {
+    if (!run->has_saved_step()) continue;
+    std::vector<uint64_t> steps = kept_steps_of(*run);
+    std::erase(steps, run->saved_step());
+    if (std::exchange(is_first, false)) {
+      rescue.fetch(*run, run->saved_step(), out);
+    } else {
+      steps.push_back(run->saved_step());
+    }
+    for (const uint64_t step : steps) {
+      if (!rescue.is_archived(*run, step))
+        rescue.fetch(*run, step, JobFolder{out}.folder_of_run(run->run()) / archive_name(step));
+    }
+  }
+  if (is_first) fmt::print("The nodes that answer have no saved step.\n");
+  if (rescue.has_failed()) throw std::runtime_error("not all was fetched, so keep the nodes' data");
+}
+
+}  // namespace
+
+void add_job_rescue_command(CLI::App& app) {
+  auto [command, options] =
+      add_command(app, "job-rescue", "Archive every step that a job has left with its nodes",
+                  "halo job-rescue /shared/tissue/job-7-0 --out /projects/rescued", rescue_job);
+  command.add_option("folder", options.folder, "The job's own, with its RESCUE.txt")->required();
+  command
+      .add_option("--out", options.out, "A new folder, for the last step. Others go to run-N/step-N in it")
+      ->type_name("DIR")
+      ->required();
+}
+
+}  // namespace halo::cli

@@ -1,0 +1,398 @@
+#include "job/policy.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace halo::job {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration status_period = 2s;
+constexpr Duration least_period = 1min;
+constexpr int pauses_for_each_archive = 9;
+constexpr Duration least_patience = 3min;
+/// A last save that takes longer may not get its archive in time, so the save before it is archived
+/// meanwhile.
+constexpr Duration quick_stop = 2s;
+/// For machines that only restart. A cluster waits as long before it recomputes a saved step.
+constexpr Duration time_for_machines_to_return = 30s;
+constexpr Duration usual_stall = 1min;
+constexpr Duration stall_at_the_end = 10s;
+constexpr int most_fallbacks_on_one_step = 5;
+constexpr int most_damaged_in_a_row = 3;
+constexpr std::string_view damage_text = "its archives keep being damaged";
+
+/// How long `is_so` has held, as of `time`.
+Duration lasting(std::optional<Duration>& since, bool is_so, Duration time) {
+  const Duration began = is_so ? since.value_or(time) : time;
+  since = began;
+  if (!is_so) since.reset();
+  return time - began;
+}
+
+}  // namespace
+
+Policy::Policy(const Settings& settings) : settings_(settings) {
+  series_[own_series] = {.start = settings.start, .linked = settings.start};
+}
+
+uint64_t Policy::series_of(uint64_t run, bool is_of_chain) const {
+  return is_of_chain && has_folder_ ? own_series : run;
+}
+
+/// Null if the cluster lacks the run, or the view is older than it.
+const RunView* Policy::own_view() const {
+  const auto run = std::ranges::find(view_.runs, own_run_, &RunView::id);
+  return run == view_.runs.end() ? nullptr : &*run;
+}
+
+/// A replaced run may return with its machines. It has the same bits, so its steps are as good as any.
+bool Policy::is_source(const RunView& run) const {
+  return !replaced_.contains(run.id) || (ending_ && run.is_whole && !forgotten_.contains(run.id));
+}
+
+std::optional<uint64_t> Policy::latest_step() const {
+  return has_folder_ ? series_.at(own_series).linked : std::nullopt;
+}
+
+void Policy::note_submitted(uint64_t run) {
+  own_run_ = run;
+  note_change();
+  submitted_at_ = fresh_from_;
+  lacks_state_since_.reset();
+  lacks_machines_since_.reset();
+}
+
+void Policy::note_saved(uint64_t step) {
+  learn_steps({.runs = {{.id = own_run_, .is_of_chain = true, .saved_step = step}}});
+}
+
+void Policy::note_rollback(uint64_t step) {
+  if (step < latest_step())
+    replace_own_run(fmt::format("the nodes have lost every saved step after {}", step));
+}
+
+void Policy::cut_short(const std::string& why) {
+  if (!std::exchange(is_cut_, true)) trouble_ = why;
+}
+
+void Policy::note_lost_folder(const std::string& why) {
+  if (!std::exchange(has_folder_, false)) return;
+  cut_short(why);
+  series_.erase(own_series);
+  settled_.erase(own_series);
+  learn_steps(view_);
+}
+
+void Policy::note_outcome(const Task& task, const Outcome& outcome, Duration now) {
+  if (!awaits(task)) return;
+  now_ = now;
+  const Duration began = attempts_.began(task.number);
+  attempts_.finish(task.number, outcome, now);
+  if (task.kind == Task::recover) {
+    is_silent_ = false;
+    attempts_.excuse_nodes();
+  } else if (task.kind == Task::stop || task.kind == Task::stop_at_once) {
+    note_change();
+  } else if (!outcome.failure.empty()) {
+    is_silent_ |= task.kind == Task::look;
+    note_change();
+    if (task.kind == Task::fall_back && !is_cut_) cut_short(failed_fallback_ = outcome.failure);
+  } else if (task.kind == Task::look) {
+    take_view(task, outcome.view, began);
+  } else if (task.kind == Task::fall_back) {
+    if (task.forgets_run) forgotten_.insert(task.run);
+    ++fallbacks_[task.step];
+    note_submitted(outcome.run);
+  } else if (series_.contains(task.series)) {
+    learn_steps(outcome.view);
+    task.writes() ? take_archive(task, outcome.step, began) : take_upkeep(task, outcome, began);
+  }
+}
+
+void Policy::learn_steps(const ClusterView& view) {
+  for (const RunView& run : view.runs) {
+    if (!run.saved_step) continue;
+    Holding& confirmed = confirmed_[run.id];
+    confirmed = {run.id, run.is_of_chain, std::max(confirmed.step, *run.saved_step)};
+    series_[series_of(run.id, run.is_of_chain)].kept.insert(run.kept_steps.begin(), run.kept_steps.end());
+  }
+}
+
+void Policy::take_view(const Task& look, const ClusterView& view, Duration asked) {
+  view_ = view;
+  viewed_at_ = asked;
+  view_number_ = look.number;
+  machines_.insert(view.machines.begin(), view.machines.end());
+  learn_steps(view);
+}
+
+void Policy::take_archive(const Task& write, uint64_t step, Duration began) {
+  Series& series = series_.at(write.series);
+  if (step > series.start) series.archives.try_emplace(step, false);
+  note_change();
+  series.changed = fresh_from_;
+  last_archived_ = now_;
+  longest_write_ = std::max(longest_write_, now_ - began);
+  if (write.kind != Task::write_periodic) return;
+  const Duration usual = std::max(least_period, pauses_for_each_archive * (now_ - began + longest_check_));
+  series.next_periodic = now_ + settings_.period.value_or(usual);
+}
+
+void Policy::take_upkeep(const Task& task, const Outcome& outcome, Duration began) {
+  Series& series = series_.at(task.series);
+  const bool has_archive = task.step && series.archives.contains(*task.step);
+  if (task.kind == Task::link) {
+    series.must_link = !has_archive && task.step != series.start;
+    if (!series.must_link) series.linked = task.step;
+  } else if (task.kind == Task::keep) {
+    if (has_archive) series.staying.insert(*task.step);
+  } else if (task.kind == Task::remove) {
+    if (outcome.damaged.empty())
+      std::ranges::for_each(task.steps, [&](uint64_t step) { series.note_gone(step); });
+  } else {
+    for (const uint64_t step : task.steps) {
+      if (series.archives.contains(step)) series.archives[step] = true;
+    }
+    if (task.is_audit) series.audited = task.number;
+    longest_check_ = std::max(longest_check_, now_ - began);
+    series.damaged_in_a_row = outcome.damaged.empty() ? 0 : series.damaged_in_a_row + 1;
+  }
+  for (const uint64_t step : outcome.damaged) {
+    series.note_gone(step);
+    series.changed = attempts_.next_number();
+  }
+}
+
+std::vector<Task> Policy::decide(Duration now) {
+  if (verdict_) return {};
+  now_ = now;
+  attempts_.begin_round(now, std::max(ending_ ? stall_at_the_end : usual_stall, 2 * longest_archive()));
+  judge_own_run();
+  judge_failures();
+  update_ending();
+
+  want_view();
+  if (ending_) want_stops();
+  bool is_all_done = is_view_fresh() && std::ranges::none_of(view_.runs, &RunView::is_active);
+  for (auto& [id, series] : series_) {
+    const bool is_done = tend(id, series);
+    is_all_done &= is_done;
+    settled_.erase(id);
+    if (is_done && series.linked) settled_[id] = *series.linked;
+    if (is_done && id == own_series && may_fall_back() && has_lost_run()) want_fallback();
+  }
+  std::vector<Task> tasks = attempts_.end_round();
+  if (!ending_ || attempts_.running(Task::fall_back) != nullptr) return tasks;
+  if (is_all_done) {
+    verdict_ = final_verdict();
+  } else {
+    give_up_if_exhausted(ending_->patience);
+  }
+  return verdict_ ? std::vector<Task>() : tasks;
+}
+
+void Policy::judge_own_run() {
+  if (own_run_ == 0 || has_lost_run() || view_number_ < submitted_at_) return;
+  const RunView* run = own_view();
+  if (run != nullptr) was_halted_ = !run->is_active && !run->is_done;
+  if (run == nullptr ||
+      lasting(lacks_state_since_, run->lacks_state, viewed_at_) > time_for_machines_to_return)
+    return replace_own_run("the nodes have no whole state of the run left");
+  if (lasting(lacks_machines_since_, run->is_active && run->lacks_machines, viewed_at_) >
+      time_for_machines_to_return)
+    cut_short("the job ends, since too few machines are left for the copies of a saved step");
+}
+
+void Policy::judge_failures() {
+  for (const auto& [key, failures] : attempts_.failures()) {
+    if (!failures.task.writes()) continue;
+    if (!failures.first_of_nodes) {
+      if (!last_archived_ && failures.last - failures.first > settings_.patience.value_or(least_patience))
+        cut_short("the job ends, since it cannot write any archive");
+    } else if (failures.task.run == own_run_ && is_view_fresh() &&
+               failures.last - *failures.first_of_nodes > time_for_machines_to_return) {
+      // The cluster may yet recompute the step, but from no later a state than the archive has.
+      replace_own_run("the nodes have lost a part of what the run has saved");
+    }
+  }
+  for (const auto& [id, series] : series_) {
+    if (series.damaged_in_a_row > most_damaged_in_a_row)
+      cut_short(fmt::format("the job ends, since {}", damage_text));
+  }
+}
+
+void Policy::replace_own_run(const std::string& why) {
+  if (!may_fall_back() || !replaced_.insert(own_run_).second) return;
+  setback_ = why;
+  note_change();
+  series_.at(own_series).changed = fresh_from_;
+}
+
+void Policy::update_ending() {
+  const RunView* run = own_view();
+  const bool is_run_over = !has_lost_run() && (run != nullptr ? !run->is_active : was_halted_);
+  if (!is_cut_ && !is_run_over) return ending_.reset();
+  if (ending_) return;
+  // To wait for longer than the steps took would cost more than computing them again.
+  const Duration usual = std::max(least_patience, now_ - last_archived_.value_or(Duration{}));
+  note_change();
+  ending_ = {now_, settings_.patience.value_or(usual), fresh_from_};
+  attempts_.forget_failures();
+}
+
+/// A job has no operator, so it recovers a silent cluster itself.
+void Policy::want_view() {
+  if (is_silent_) attempts_.want({.kind = Task::recover});
+  if (!is_view_fresh() || now_ >= viewed_at_ + status_period)
+    attempts_.want({.kind = Task::look}, !is_silent_);
+}
+
+void Policy::want_stops() {
+  for (const RunView& run : view_.runs) {
+    if (!run.is_active) continue;
+    const Task stop{.kind = Task::stop, .run = run.id};
+    const bool can_save = !run.lacks_state && !run.lacks_machines && !replaced_.contains(run.id);
+    const bool at_once = !can_save || attempts_.has_failed(stop);
+    attempts_.want(stop, is_view_fresh() && !at_once);
+    if (at_once) attempts_.want({.kind = Task::stop_at_once, .run = run.id}, is_view_fresh());
+  }
+}
+
+/// Returns whether its runs are at rest, and nothing is left to do for them.
+bool Policy::tend(uint64_t id, Series& series) {
+  const auto is_running = [&](Task::Kind kind) {
+    return attempts_.running(kind) != nullptr && attempts_.running(kind)->series == id;
+  };
+  const std::optional<uint64_t> head = series.head();
+  const bool is_linked = head == series.linked && !series.must_link && !is_running(Task::link);
+  const bool is_linking = !is_linked && attempts_.want({.kind = Task::link, .series = id, .step = head},
+                                                       !is_running(Task::remove));
+
+  Task check{.kind = Task::check, .series = id, .step = head};
+  for (const auto& [step, is_checked] : series.archives) {
+    if (!is_checked) check.steps.push_back(step);
+  }
+  const bool has_work =
+      want_writes(id, series, !is_linking, !check.steps.empty() && !attempts_.has_failed(check));
+  const bool may_move_on =
+      head && !check.steps.empty() && check.steps.front() <= *head && series.archives.rbegin()->first > *head;
+  const bool is_at_rest = !has_work && is_linked && !may_move_on && !is_running(Task::write_kept) &&
+                          !is_running(Task::write_last) && !is_running(Task::write_periodic);
+  if (is_at_rest && head && view_number_ >= submitted_at_) series.results.insert(*head);
+  if (is_at_rest && series.audited < std::max(series.changed, ending_ ? ending_->first_task : 0)) {
+    check.steps.clear();
+    for (const auto& [step, is_checked] : series.archives) check.steps.push_back(step);
+    check.is_audit = true;
+    check.reads_anew = head && !series.staying.contains(*head);
+  }
+  if (!check.steps.empty()) attempts_.want(check, !is_linking && !is_running(Task::remove));
+
+  bool is_done = is_at_rest && check.steps.empty();
+  for (const uint64_t step : series.results) {
+    if (!series.archives.contains(step) || series.staying.contains(step)) continue;
+    attempts_.want({.kind = Task::keep, .series = id, .step = step}, check.steps.empty());
+    is_done = false;
+  }
+  return is_done && !want_removal(id, series) && !is_running(Task::remove) && !is_running(Task::check);
+}
+
+/// Returns whether one is to be waited for. One that fails costs only room.
+bool Policy::want_removal(uint64_t id, const Series& series) {
+  Task removal = series.removal();
+  removal.series = id;
+  const bool is_in_use =
+      attempts_.running(Task::check) != nullptr || attempts_.running(Task::link) != nullptr;
+  if (removal.steps.empty() || series.must_link) return false;
+  return attempts_.want(removal, !is_in_use) && !attempts_.has_failed(removal);
+}
+
+/// Kept steps go oldest first, and a last step goes beside them. Returns whether any run of the series is
+/// active or lacks an archive.
+bool Policy::want_writes(uint64_t id, Series& series, bool may_begin, bool is_checking) {
+  bool is_active = false;
+  std::vector<Task> writes;
+  for (const RunView& run : view_.runs) {
+    if (series_of(run.id, run.is_of_chain) != id || !is_source(run)) continue;
+    is_active |= run.is_active;
+    if (!run.saved_step) continue;
+    const uint64_t last = *run.saved_step;
+    const bool lacks_result = !run.is_active && series.lacks_last(last);
+    if (!run.is_active && !replaced_.contains(run.id)) series.results.insert(last);
+    if (lacks_result) writes.push_back({Task::write_last, id, run.id, last});
+    for (const uint64_t step : run.kept_steps) {
+      if (series.lacks_kept(step) && !(lacks_result && step == last))
+        writes.push_back({Task::write_kept, id, run.id, step});
+    }
+    const bool is_due = now_ >= (ending_ ? ending_->since + quick_stop : series.next_periodic);
+    if (run.is_active && is_due && series.lacks_last(last) && !series.kept.contains(last))
+      writes.push_back({Task::write_periodic, id, run.id});
+  }
+  // Only now, so that whoever was reading the old archive as `latest` has had time.
+  const bool is_removing = !writes.empty() && want_removal(id, series);
+  may_begin &= series.damaged_in_a_row <= most_damaged_in_a_row;
+  may_begin &= !is_removing || attempts_.running(Task::remove) == nullptr;
+  bool is_busy = is_checking || is_removing;
+  for (const Task& write : writes)
+    is_busy |=
+        attempts_.want(write, may_begin && (write.kind != Task::write_periodic || ending_ || !is_busy));
+  return is_active || !writes.empty();
+}
+
+void Policy::want_fallback() {
+  const std::optional<uint64_t> step = latest_step();
+  if (fallbacks_[step] >= most_fallbacks_on_one_step) return cut_short(failed_fallback_ = setback_);
+  const bool is_beyond_rescue =
+      view_.machines == machines_ && (own_view() == nullptr || !own_view()->is_whole);
+  attempts_.want({.kind = Task::fall_back, .run = own_run_, .step = step, .forgets_run = is_beyond_rescue},
+                 is_view_fresh());
+}
+
+void Policy::give_up_if_exhausted(Duration patience) {
+  if (attempts_.has_hope()) return;
+  std::string why;
+  for (const auto& [key, failures] : attempts_.failures()) {
+    // A fallback may still bring the result, and needs its time.
+    const bool may_pass = may_fall_back() && (failures.first_of_nodes || failures.task.kind == Task::look);
+    if (failures.last - failures.first > std::max(patience, may_pass ? least_patience : Duration{}))
+      why = failures.text;
+  }
+  for (const auto& [id, series] : series_) {
+    if (series.damaged_in_a_row > most_damaged_in_a_row) why = damage_text;
+  }
+  if (!why.empty()) verdict_ = {.failure = "not all steps are archived: " + why};
+}
+
+Policy::Verdict Policy::final_verdict() const {
+  Verdict verdict{.failure = failed_fallback_, .coverage = settled_, .machines = view_.machines};
+  for (const auto& [id, series] : series_) {
+    for (const uint64_t step : series.kept) {
+      if (step <= series.linked && series.lacks_kept(step))
+        verdict.failure = fmt::format("the kept step {} has no sound archive, and no node offers it", step);
+    }
+  }
+  const bool are_all_here = view_.machines == machines_;
+  for (const auto& [run, confirmed] : confirmed_) {
+    // The next job computes again what no machine has.
+    const bool is_lost =
+        series_of(run, confirmed.is_of_chain) == own_series && (are_all_here || forgotten_.contains(run));
+    if (!is_lost && !covers(settled_, confirmed)) {
+      verdict.failure = fmt::format(
+          "step {} of run {} was saved, but has no archive: {}", confirmed.step, run,
+          are_all_here ? "the nodes no longer offer it" : "it may be on the machines that do not answer");
+    }
+  }
+  for (const RunView& run : view_.runs) {
+    if (is_source(run) && run.saved_step && !covers(settled_, {run.id, run.is_of_chain, *run.saved_step}))
+      verdict.failure = fmt::format("a kept step before step {} has no sound archive", *run.saved_step);
+  }
+  for (const uint64_t run : replaced_) {
+    if (are_all_here || forgotten_.contains(run)) verdict.coverage[run] = UINT64_MAX;
+  }
+  return verdict;
+}
+
+}  // namespace halo::job

@@ -1,0 +1,117 @@
+#include <gmock/gmock.h>
+
+#include "unit/job/simulated_job.hpp"
+
+namespace halo::job {
+namespace {
+
+using testing::HasSubstr;
+
+struct JobWithARun : testing::Test {
+  JobWithARun() { job.submit_own(1000); }
+
+  void reach(uint64_t step) {
+    ASSERT_TRUE(job.advance_until([&] { return job.runs[job.own_run].saved >= step; }));
+  }
+  void await_fallback() {
+    ASSERT_TRUE(job.advance_until([&] { return job.fallbacks == 1; }));
+  }
+
+  SimulatedJob job{1, {.period = 1h, .patience = 80s}};
+  SimulatedJob::Folder& folder = job.folders[own_series];
+};
+
+TEST_F(JobWithARun, LeavesOnlyTheKeptStepsAndTheLast) {
+  EXPECT_EQ(job.finish(), "");
+  EXPECT_EQ(folder.latest, 1000);
+  EXPECT_EQ(folder.archives.size(), 1000 / SimulatedJob::keep_every + 1);
+}
+
+TEST_F(JobWithARun, KeepsTheDataWhileMachinesThatItCannotReachMayHaveLaterSteps) {
+  reach(60);
+  job.runs[job.own_run].is_cut_off = true;
+  await_fallback();
+  job.policy.cut_short();
+  EXPECT_THAT(job.finish(), HasSubstr("machines that do not answer"));
+}
+
+TEST_F(JobWithARun, ArchivesAReplacedRunThatReturns) {
+  reach(60);
+  job.runs[1].is_cut_off = true;
+  await_fallback();
+  job.runs[1].is_cut_off = job.runs[1].is_active = false;
+  job.policy.cut_short();
+  EXPECT_EQ(job.finish(), "");
+  EXPECT_EQ(folder.latest, job.runs[1].saved);
+}
+
+TEST_F(JobWithARun, GivesUpKeptStepsThatNoMachineHas) {
+  reach(60);
+  job.is_folder_full = true;
+  reach(200);
+  job.runs.clear();
+  await_fallback();
+  job.is_folder_full = false;
+  job.policy.cut_short();
+  EXPECT_EQ(job.finish(), "");
+  EXPECT_LT(folder.latest, SimulatedJob::keep_every);
+}
+
+TEST_F(JobWithARun, FallsBackEvenAfterItsLastStep) {
+  reach(1000);
+  job.runs[1].lost = {1000};
+  EXPECT_EQ(job.finish(), "");
+  EXPECT_EQ(job.fallbacks, 1);
+  EXPECT_EQ(folder.latest, 1000);
+}
+
+TEST_F(JobWithARun, HoldsNoFailureOfALostRunAgainstTheNext) {
+  job.is_folder_full = true;
+  reach(130);
+  job.runs.clear();
+  await_fallback();
+  reach(130);
+  job.is_folder_full = false;
+  EXPECT_EQ(job.finish(), "");
+  EXPECT_EQ(folder.latest, 1000);
+}
+
+TEST_F(JobWithARun, ArchivesAndEndsIfTooFewMachinesAreLeft) {
+  reach(100);
+  job.lacks_machines = true;
+  EXPECT_EQ(job.finish(), "");
+  EXPECT_THAT(job.policy.trouble(), HasSubstr("too few machines"));
+  EXPECT_EQ(folder.latest, 100);
+}
+
+TEST_F(JobWithARun, EndsThoughEveryArchiveHangs) {
+  reach(100);
+  job.hanging_tasks = 1000;
+  job.policy.cut_short();
+  EXPECT_THAT(job.finish(), HasSubstr(hung_text));
+}
+
+TEST_F(JobWithARun, NeverGivesUpAnArchiveThatGrows) {
+  job.time_to_write = 20min;
+  reach(20);
+  job.policy.cut_short();
+  EXPECT_EQ(job.finish(), "");
+  EXPECT_LT(job.now, 22min);
+}
+
+TEST_F(JobWithARun, EndsIfEveryArchiveIsDamaged) {
+  job.spoilt_writes = 1000;
+  EXPECT_THAT(job.finish(), HasSubstr("damaged"));
+  EXPECT_GT(job.spoilt_writes, 990);
+}
+
+TEST_F(JobWithARun, FailsIfAKeptStepIsDamagedThatTheNodesHaveLost) {
+  reach(200);
+  job.runs.clear();
+  await_fallback();
+  folder.archives.at(SimulatedJob::keep_every).is_sound = false;
+  EXPECT_THAT(job.finish(), HasSubstr("kept step 70"));
+}
+
+}  // namespace
+}  // namespace halo::job

@@ -1,0 +1,126 @@
+// Jobs under seeded schedules of faults. SimulatedJob checks that none loses anything.
+#include "unit/job/simulated_job.hpp"
+
+namespace halo::job {
+namespace {
+
+constexpr uint64_t schedules_in_a_batch = 1000;
+constexpr uint64_t last_step_of_chain = 333;
+
+class Schedule {
+ public:
+  explicit Schedule(uint64_t seed)
+      : has_own_run_(seed % 4 != 0),
+        job_(seed, {.start = seed % 4 == 1 ? std::optional<uint64_t>(40) : std::nullopt,
+                    .period = seed % 3 == 0 ? std::optional<Duration>(3s) : std::nullopt}) {}
+
+  void play() {
+    if (has_own_run_) job_.submit_own(last_step_of_chain);
+    const uint64_t ticks_per_fault = 5 + job_.draw(80);
+    job_.advance_until([&] { return job_.now > 5s; });  // until it has seen all its machines
+    for (uint64_t ticks = job_.draw(500); ticks > 0 && !job_.policy.verdict(); --ticks) {
+      if (job_.draw(ticks_per_fault) == 0) strike();
+      if (!has_own_run_ && job_.draw(10) == 0) act_as_client();
+      job_.advance();
+      if (job_.is_folder_full) may_fail_ |= (time_without_room_ += SimulatedJob::tick) > 2min;
+    }
+    job_.is_folder_full = false;
+    if (!has_own_run_) cut();
+    const std::string failure = job_.finish();
+    if (may_fail_ || (is_cut_ && has_lost_steps_) || (has_damage_ && has_forgotten_)) return;
+    EXPECT_EQ(failure, "");
+    EXPECT_TRUE(is_cut_ || job_.folders[own_series].latest == last_step_of_chain);
+  }
+
+ private:
+  void cut() {
+    is_cut_ = true;
+    job_.policy.cut_short();
+  }
+
+  void strike() {
+    const uint64_t fault = job_.draw(20);
+    if (fault == 0) return cut();
+    if (fault < 6) job_.is_folder_full = fault < 3;
+    if (fault == 6 || fault == 7) job_.is_silent = true;
+    if (fault == 8 || fault == 9) job_.hanging_tasks = 1;
+    may_fail_ |= (fault == 8 || fault == 9) && ++hangs_ > 4;
+    if (fault == 10 && ++spoilt_ < 3) job_.spoilt_writes = 1;
+    // Nothing can guard against these once the job has had its last look.
+    if (fault <= 10 || job_.policy.is_ending() || job_.runs.empty()) return;
+    fault < 13 ? damage_an_archive() : harm_a_run(fault);
+  }
+
+  void damage_an_archive() {
+    auto& archives = job_.folders[has_own_run_ ? own_series : job_.runs.rbegin()->first].archives;
+    if (archives.empty()) return;
+    auto& [step, archive] = *std::next(archives.begin(), static_cast<int>(job_.draw(archives.size())));
+    if (step == 40) return;  // an earlier job's
+    archive.is_sound = false;
+    has_damage_ = true;
+    may_fail_ |= has_lost_steps_ || ++spoilt_ >= 3;
+  }
+
+  void harm_a_run(uint64_t fault) {
+    auto& [id, run] = *job_.runs.rbegin();
+    has_lost_steps_ = true;
+    may_fail_ |= has_damage_ || ++losses_ > 5;
+    if (fault == 13) {
+      job_.runs.erase(uint64_t{id});
+    } else if (fault < 16) {
+      run.is_cut_off = true;
+    } else if (fault < 18) {
+      run.lost.insert(run.kept.begin(), run.kept.end());
+      if (fault == 16) run.lost.insert(run.saved.value_or(0));
+    } else {
+      for (auto& [other_id, other] : job_.runs) {
+        if (std::exchange(other.is_cut_off, false) && other_id != id) other.is_active = false;
+      }
+    }
+  }
+
+  /// It heeds the job as cli/job/job_clients.hpp has it.
+  void act_as_client() {
+    const auto is_active = [](const auto& entry) { return entry.second.is_active; };
+    if (is_cut_ || std::ranges::any_of(job_.runs, is_active)) return;
+    const uint64_t choice = job_.draw(3);
+    if (job_.runs.empty() || choice == 0) {
+      job_.submit({.last_step = 1 + job_.draw(100)});
+      return;
+    }
+    auto& [id, run] = *job_.runs.rbegin();
+    if (!covers(job_.policy.settled(), {id, false, run.step})) return;
+    EXPECT_TRUE(job_.folders[id].staying.contains(run.step));
+    run.last_step += 25;
+    run.is_active = true;
+    has_forgotten_ |= choice == 1;
+    if (choice == 1) job_.runs.erase(uint64_t{id});
+  }
+
+  const bool has_own_run_;
+  SimulatedJob job_;
+  bool is_cut_ = false, has_lost_steps_ = false, has_damage_ = false, has_forgotten_ = false,
+       may_fail_ = false;
+  Duration time_without_room_{};
+  int spoilt_ = 0, hangs_ = 0, losses_ = 0;
+};
+
+class Schedules : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(Schedules, AJobLosesNothingAndEnds) {
+  for (uint64_t number = 0; number < schedules_in_a_batch && !HasFailure(); ++number) {
+    const uint64_t seed = GetParam() * schedules_in_a_batch + number;
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    Schedule(seed).play();
+  }
+}
+
+/// An archive was found damaged after its run had been listed as settled, and the listing stayed.
+TEST(SchedulesThatFailed, AJobLosesNothingAndEnds) {
+  for (const uint64_t seed : {177118, 197780}) Schedule(seed).play();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeded, Schedules, testing::Range<uint64_t>(0, 10));
+
+}  // namespace
+}  // namespace halo::job
