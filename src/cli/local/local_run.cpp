@@ -13,6 +13,7 @@ namespace {
 constexpr uint64_t most_local_nodes = 4096;
 /// Long, because LocalCluster notices sooner if the nodes cannot run at all.
 constexpr auto local_patience = std::chrono::minutes(10);
+constexpr auto patience_once_interrupted = std::chrono::seconds(30);
 constexpr auto printing_interval = std::chrono::milliseconds(250);
 
 }  // namespace
@@ -86,7 +87,13 @@ void LocalRun::interrupt() {
   }
   interrupted_at_ = now;
   printer_.note("Saving, then stopping. Interrupt again to stop at once.");
-  if (following_) request_stop();
+  if (following_) return request_stop();
+  // The run is stopped once it has been handed in, which takes a cluster that works.
+  const auto has_answered = std::make_shared<bool>(false);
+  connection_.client().status([has_answered](const Answer<ClusterStatus>&) { *has_answered = true; });
+  connection_.loop().after(patience_once_interrupted, [this, has_answered] {
+    if (!*has_answered && !following_) throw std::runtime_error("interrupted before the nodes had started");
+  });
 }
 
 void LocalRun::request_stop() {
