@@ -22,11 +22,9 @@ def sprouts(steps=10**9):
 
 
 def damage(file):
-    """As a disk does it, with no change to the file's time."""
-    before, content = file.stat(), bytearray(file.read_bytes())
+    content = bytearray(file.read_bytes())
     content[60] ^= 1
     file.write_bytes(content)
-    os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
 
 
 def largest(folder, pattern):
@@ -82,7 +80,7 @@ def test_a_job_that_loses_its_folder_keeps_the_rows_of_earlier_jobs(queue):
 
 
 @pytest.mark.parametrize(
-    ("harm", "files"), [(damage, "r*"), (os.unlink, "r*"), (os.unlink, "20-*")], ids=["rot", "rows", "state"]
+    ("harm", "files"), [(damage, "r*"), (os.unlink, "r*"), (os.unlink, "20-*")], ids=["byte", "rows", "state"]
 )
 def test_an_archive_that_is_harmed_during_the_job_is_made_again(queue, harm, files):
     (queue.held / "step-60").touch()
@@ -94,6 +92,41 @@ def test_an_archive_that_is_harmed_during_the_job_is_made_again(queue, harm, fil
     assert tables_of(queue.results / "latest") == tables_of_reference(60)
     assert queue.held_by("step-20-job-1-0") == result_of(sprouts(20))
     assert not list(queue.scratch.iterdir())
+
+
+def test_rows_that_rot_with_no_change_to_their_file_are_fetched_again(queue):
+    with queue.start(ENDLESS, "--frames=every=1000000000", *SELDOM) as job:
+        wait_until(lambda: "Archived step" in job.errors, "an archive")
+        before = (file := largest(queue.results / "latest", "r*")).stat()
+        damage(file)
+        os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+        job.popen.send_signal(signal.SIGUSR1)
+        job.finish()
+    queue.require_right_latest(SHORT)
+
+
+def test_a_periodic_archive_stays_if_it_has_a_users_file(queue):
+    with queue.start(ENDLESS, *SELDOM) as job:
+        first = queue.results / wait_until(queue.latest, "an archive")
+        halo("export", first, "--format=csv", "--out", first / "cells.csv")
+        wait_until(lambda: last_announced(job) > int(first.name.removeprefix("step-")), "a further save")
+        job.popen.send_signal(signal.SIGUSR1)
+        job.finish()
+    assert queue.archives() == sorted([first.name, queue.latest()])
+    assert (first / "cells.csv").exists()
+
+
+def test_a_periodic_archive_of_another_run_stays(queue):
+    with queue.start(dataclasses.replace(ENDLESS, seed=2), *SELDOM):
+        other = wait_until(queue.latest, "an archive")
+    queue.wait_until_idle()
+    held = queue.held_by(other)
+    (queue.results / other).rename(queue.folder / "away")
+    (queue.results / "latest").unlink()
+    queue.run(dataclasses.replace(SHORT, steps=held[0] + 1))
+    (queue.folder / "away").rename(queue.results / other)
+    queue.run(dataclasses.replace(SHORT, steps=held[0] + 2))
+    assert queue.held_by(other) == held
 
 
 def test_rows_that_no_archive_has_are_listed_as_lost_and_fail_the_job(queue):
@@ -133,15 +166,16 @@ def test_a_later_job_cannot_begin_a_recording(queue):
 
 
 def test_a_killed_jobs_older_archive_stays_if_its_latest_is_damaged(queue):
-    with queue.start(ENDLESS, "--save-every=20", "--archive-every=1") as job:
-        wait_until(lambda: "Archived step" in job.errors, "an archive")
-    queue.wait_until_idle()
-    older = queue.results / "step-1"
-    shutil.copytree(queue.results / queue.latest(), older)
-    (older / "periodic").write_text((older / "periodic").read_text().replace(queue.latest(), older.name))
+    with queue.start(ENDLESS, *SELDOM) as job:
+        older = queue.results / wait_until(queue.latest, "an archive")
+        shutil.copytree(older, queue.folder / "copy")
+        wait_until(lambda: last_announced(job) > int(older.name.removeprefix("step-")), "a further save")
+        job.popen.send_signal(signal.SIGUSR1)
+        job.finish()
+    (queue.folder / "copy").rename(older)
     damage(largest(queue.results / "latest", "*"))
-    queue.run(dataclasses.replace(SHORT, steps=int(queue.latest().removeprefix("step-"))), code=1)
-    assert older.exists()
+    assert "is damaged" in queue.run(dataclasses.replace(SHORT, steps=last_announced(job)), code=1).errors
+    queue.held_by(older)
 
 
 def test_a_missing_rescue_note_is_no_permission_to_delete(queue):

@@ -22,7 +22,7 @@ class Schedule {
       if (job_.draw(ticks_per_fault) == 0) strike();
       if (!has_own_run_ && job_.draw(10) == 0) act_as_client();
       job_.advance();
-      if (job_.is_folder_full) may_fail_ |= (time_without_room_ += SimulatedJob::tick) > 2min;
+      if (job_.is_folder_full) hinder(SimulatedJob::tick);
     }
     job_.is_folder_full = false;
     if (!has_own_run_) cut();
@@ -38,13 +38,18 @@ class Schedule {
     job_.policy.cut_short();
   }
 
+  /// A job may give up on a folder that fails for about as long as its patience.
+  void hinder(Duration time) { may_fail_ |= (hindered_ += time) > 2min; }
+
   void strike() {
     const uint64_t fault = job_.draw(20);
     if (fault == 0) return cut();
     if (fault < 6) job_.is_folder_full = fault < 3;
     if (fault == 6 || fault == 7) job_.is_silent = true;
-    if (fault == 8 || fault == 9) job_.hanging_tasks = 1;
-    may_fail_ |= (fault == 8 || fault == 9) && ++hangs_ > 4;
+    if (fault == 8 || fault == 9) {
+      job_.hanging_tasks = 1;
+      hinder(30s);
+    }
     if (fault == 10 && ++spoilt_ < 3) job_.spoilt_writes = 1;
     // Nothing can guard against these once the job has had its last look.
     if (fault <= 10 || job_.policy.is_ending() || job_.runs.empty()) return;
@@ -101,8 +106,8 @@ class Schedule {
   SimulatedJob job_;
   bool is_cut_ = false, has_lost_steps_ = false, has_damage_ = false, has_forgotten_ = false,
        may_fail_ = false;
-  Duration time_without_room_{};
-  int spoilt_ = 0, hangs_ = 0, losses_ = 0;
+  Duration hindered_{};
+  int spoilt_ = 0, losses_ = 0;
 };
 
 class Schedules : public testing::TestWithParam<uint64_t> {};
