@@ -109,8 +109,9 @@ Plan make_plan(const Model& model, const PlanOptions& options, uint64_t node_mem
   plan.machines = options.machines != 0 ? static_cast<double>(options.machines)
                                         : std::max(plan.fewest_machines + 1, copies + 1);
   const double saves = saves_in_passing + static_cast<double>(options.kept);
-  plan.disk_bytes_per_machine =
-      fullest_region * saves * std::min(copies, plan.machines) * plan.state.save_bytes / plan.machines;
+  // A first state that is imported stays, with one more copy. Each later job of a chain begins with one.
+  const double states = saves * std::min(copies, plan.machines) + std::min(copies + 1, plan.machines);
+  plan.disk_bytes_per_machine = fullest_region * states * plan.state.save_bytes / plan.machines;
   return plan;
 }
 
