@@ -42,7 +42,7 @@ struct Task {
     write_last,  ///< the same for the step at which `run` has come to rest
     write_periodic,  ///< archives whichever step is the last by then
     link,            ///< points `latest` at the archive of `step`, or with none removes it
-    check,           ///< reads back the archives of `steps`, and the rows of those from `step` on
+    check,           ///< reads back the archives of `steps`
     keep,            ///< makes the archive of `step` stay for good
     remove,          ///< deletes the archives of `steps`, provided that the one of `step` is still sound
   };

@@ -79,6 +79,10 @@ void copy_history(SavedRun& run, const Manifest& state, ArchiveWriter& writer, H
 
 bool is_archive(const fs::path& folder) { return is_there(folder / metadata_name); }
 
+bool is_file_of_archive(const fs::path& name) {
+  return name == metadata_name || name == stamp_name || id_in_name(name.string()).has_value();
+}
+
 SavedRun open_archive(const fs::path& folder) {
   const Bytes bytes = read_file(folder / metadata_name);
   const std::optional<ByteView> value = checked_body(bytes);

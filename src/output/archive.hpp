@@ -15,6 +15,8 @@
 namespace halo {
 
 bool is_archive(const std::filesystem::path& folder);
+/// Whether an archive can have a file of this name, which is relative to its folder.
+bool is_file_of_archive(const std::filesystem::path& name);
 /// Throws Corrupt.
 SavedRun open_archive(const std::filesystem::path& folder);
 /// Null if its record or its model cannot be read.

@@ -16,10 +16,8 @@ bool are_shards_sound(const ArchiveChecker& checker, SavedRun& archive, const st
   std::vector<SoundFiles::Key> files;
   for (const Shard& shard : shards) {
     struct stat file {};
-    if (shard.replicas.empty() || stat((shard.replicas[0] + "/" + shard.name).c_str(), &file) != 0) {
-      if (checker.known != nullptr) checker.known->note({}, false);
+    if (shard.replicas.empty() || stat((shard.replicas[0] + "/" + shard.name).c_str(), &file) != 0)
       return false;
-    }
     files.push_back({static_cast<int64_t>(file.st_dev), static_cast<int64_t>(file.st_ino), file.st_size,
                      file.st_mtim.tv_sec, file.st_mtim.tv_nsec});
   }
@@ -51,7 +49,6 @@ bool SoundFiles::has_all(const std::vector<Key>& files) const {
 void SoundFiles::note(const std::vector<Key>& files, bool are_sound) {
   const std::scoped_lock lock(mutex_);
   for (const Key& file : files) files_.erase(file);
-  if (!are_sound) has_met_damage_ = true;
   if (are_sound) files_.insert(files.begin(), files.end());
 }
 
@@ -59,18 +56,15 @@ const SavedRun::State* ArchiveChecker::sound_state(SavedRun& archive, const Save
   const SavedRun::State& state = archive.listing(id);
   return are_shards_sound(*this, archive, state.manifest.shards, &state.manifest) ? &state : nullptr;
 } catch (const LostManifest&) {
-  if (known != nullptr) known->note({}, false);
   return nullptr;
 }
 
-bool ArchiveChecker::is_sound(const std::filesystem::path& archive, bool with_rows) const {
+bool ArchiveChecker::is_sound(const std::filesystem::path& archive) const {
   const std::unique_ptr<SavedRun> run = open_archive_if_readable(archive);
   if (!run || !are_shards_sound(*this, *run, run->files().log_segments, nullptr)) return false;
   std::vector<SaveId> parts = run->state_ids();
-  if (with_rows) {
-    std::ranges::remove_copy_if(segment_ids_in(run->metadata().recording(), run->metadata().id()),
-                                std::back_inserter(parts), stands_for_lost_rows);
-  }
+  std::ranges::remove_copy_if(segment_ids_in(run->metadata().recording(), run->metadata().id()),
+                              std::back_inserter(parts), stands_for_lost_rows);
   return std::ranges::all_of(parts, [&](const SaveId& id) { return sound_state(*run, id) != nullptr; });
 }
 

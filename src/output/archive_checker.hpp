@@ -2,7 +2,6 @@
 #pragma once
 
 #include <array>
-#include <atomic>
 #include <mutex>
 #include <set>
 
@@ -18,13 +17,10 @@ class SoundFiles {
 
   bool has_all(const std::vector<Key>& files) const;
   void note(const std::vector<Key>& files, bool are_sound);
-  /// If so, other archives than the one that was read may share the damaged file.
-  bool has_met_damage() const { return has_met_damage_; }
 
  private:
   mutable std::mutex mutex_;
   std::set<Key> files_;
-  std::atomic<bool> has_met_damage_ = false;
 };
 
 /// Each `archive` must be from open_archive.
@@ -36,8 +32,8 @@ struct ArchiveChecker {
 
   /// Null unless every byte of that state or recorded segment can be read, and gives its digest.
   const SavedRun::State* sound_state(SavedRun& archive, const SaveId& id) const;
-  /// The model, the history and the state; and `with_rows` all rows that it does not list as lost.
-  bool is_sound(const std::filesystem::path& archive, bool with_rows = true) const;
+  /// The model, the history, the state, and all rows that it does not list as lost.
+  bool is_sound(const std::filesystem::path& archive) const;
 };
 
 }  // namespace halo

@@ -8,6 +8,7 @@
 #include "base/presence.hpp"
 #include "cli/event_printer.hpp"
 #include "cli/local/machine.hpp"
+#include "output/archive_chain.hpp"
 #include "output/recorded/archived.hpp"
 #include "platform/real/files.hpp"
 
@@ -45,14 +46,28 @@ void keep_for_good(const fs::path& archive) {
   if (fs::remove(archive / periodic_mark)) sync_path(archive);
 }
 
-/// The heir must be sound. It may still list rows as lost, which the older archive has.
-bool has_all_rows_of(const fs::path& heir, const fs::path& older) {
-  const auto lost_in = [](const fs::path& archive) {
-    const std::unique_ptr<SavedRun> opened = open_archive_if_readable(archive);
-    return opened ? steps_with_lost_rows(opened->metadata()) : "all";
-  };
-  const std::string lost = lost_in(heir);
-  return lost.empty() || lost == lost_in(older);
+/// A user may have put an export there, or a branch.
+bool has_only_own_files(const fs::path& archive) {
+  return std::ranges::all_of(
+      fs::recursive_directory_iterator(archive), [&](const fs::directory_entry& entry) {
+        const fs::path name = entry.path().lexically_relative(archive);
+        return fs::is_directory(entry.symlink_status()) || name == periodic_mark || is_file_of_archive(name);
+      });
+}
+
+/// The one rule for deleting an archive: `heir`, which the caller has found sound, is a later one of the same
+/// run, and lists no rows as lost that `older` has.
+bool is_superseded(const fs::path& older, const fs::path& heir) {
+  if (!is_periodic(older) || !has_only_own_files(older)) return false;
+  const std::unique_ptr<SavedRun> before = open_archive_if_readable(older),
+                                  after = open_archive_if_readable(heir);
+  if (!before || !after) return false;
+  const RunMetadata &old_run = before->metadata(), &new_run = after->metadata();
+  const std::string lost = steps_with_lost_rows(new_run);
+  return old_run.id() == new_run.id() &&
+         identity_of(old_run.definition()) == identity_of(new_run.definition()) &&
+         old_run.last_saved().step() < new_run.last_saved().step() &&
+         (lost.empty() || lost == steps_with_lost_rows(old_run));
 }
 
 }  // namespace
@@ -78,15 +93,13 @@ std::optional<fs::path> latest_archive_in(const fs::path& folder) {
 
 void settle_periodic_archives(const fs::path& folder, const fs::path& drafts) {
   const std::optional<fs::path> latest = latest_archive_in(folder);
-  const uint64_t latest_step = latest ? step_in_name(*latest).value_or(0) : 0;
   SoundFiles sound_files;
   const ArchiveChecker checker{.known = &sound_files, .threads = usable_cores()};
   for (const fs::path& archive : paths_in(folder)) {
     const std::optional<uint64_t> step = step_in_name(archive);
     if (!step || !fs::is_directory(fs::symlink_status(archive)) || !is_periodic(archive)) continue;
-    const bool is_superseded =
-        latest && *step < latest_step && checker.is_sound(*latest) && has_all_rows_of(*latest, archive);
-    is_superseded ? delete_archive(archive, drafts) : keep_for_good(archive);
+    const bool may_go = latest && is_superseded(archive, *latest) && checker.is_sound(*latest);
+    may_go ? delete_archive(archive, drafts) : keep_for_good(archive);
   }
 }
 
@@ -137,10 +150,10 @@ void ArchiveSeries::publish(uint64_t step, const fs::path& draft, bool is_period
   fs::rename(archive, draft);  // Another thread has archived the same step.
 }
 
-std::optional<fs::path> ArchiveSeries::check(uint64_t step, const ArchiveChecker& checker, bool with_rows) {
+std::optional<fs::path> ArchiveSeries::check(uint64_t step, const ArchiveChecker& checker) {
   std::optional<fs::path> archive = path_of(step);
   if (!archive) return std::nullopt;
-  if (checker.is_sound(*archive, with_rows)) {
+  if (checker.is_sound(*archive)) {
     sync_path(folder_);
     return archive;
   }
@@ -183,14 +196,14 @@ bool ArchiveSeries::keep(uint64_t step) {
 
 bool ArchiveSeries::remove(const std::vector<uint64_t>& older, uint64_t step, const ArchiveChecker& checker,
                            const fs::path& drafts) {
-  const std::optional<fs::path> heir = check(step, checker, /*with_rows=*/true);
+  const std::optional<fs::path> heir = check(step, checker);
   if (!heir) return false;
   for (const uint64_t old_step : older) {
     const std::optional<fs::path> archive = path_of(old_step);
     if (!archive) continue;
     require_ownership();
     checker.after_each_read();
-    if (is_periodic(*archive) && has_all_rows_of(*heir, *archive)) delete_archive(*archive, drafts);
+    is_superseded(*archive, *heir) ? delete_archive(*archive, drafts) : keep_for_good(*archive);
     forget(old_step, *archive);
   }
   return true;

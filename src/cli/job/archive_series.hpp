@@ -47,7 +47,7 @@ class ArchiveSeries {
   /// Gives a finished archive its name. All drafts must be on the folder's file system.
   void publish(uint64_t step, const std::filesystem::path& draft, bool is_periodic);
   /// Reads the archive back. If it is not sound, gives nothing, and the step can be published anew.
-  std::optional<std::filesystem::path> check(uint64_t step, const ArchiveChecker& checker, bool with_rows);
+  std::optional<std::filesystem::path> check(uint64_t step, const ArchiveChecker& checker);
   /// Leaves a `latest` that somebody else has pointed at a later step. `at_last_moment` may throw.
   bool link(std::optional<uint64_t> step, const std::filesystem::path& draft,
             const std::function<void()>& at_last_moment);

@@ -202,8 +202,7 @@ std::vector<uint64_t> Archiver::check(Attempt& attempt) {
   std::vector<uint64_t> damaged;
   for (const uint64_t step : task.steps) {
     checker.reads_known_files = task.reads_anew && step == task.step;
-    const std::optional<fs::path> archive =
-        series.check(step, checker, /*with_rows=*/step >= task.step || sound_files_.has_met_damage());
+    const std::optional<fs::path> archive = series.check(step, checker);
     attempt.has_progressed = true;
     if (!archive) {
       damaged.push_back(step);
