@@ -35,7 +35,7 @@ namespace detail {
 
 /// Changes with any change to the headers that a plug-in and the engine share. Stored runs do not depend on
 /// it.
-inline constexpr uint32_t abi_version = 16;
+inline constexpr uint32_t abi_version = 17;
 
 /// The instructions that the engine's kernels, and rules and terms on lanes, may use. Every level gives the
 /// same bits. A model's plain code is the same on every processor.

@@ -26,6 +26,17 @@ TEST(Load, InstancesKeepTheirOwnSettings) {
   EXPECT_EQ(large->domain.resolution(), 0);
 }
 
+TEST(Load, TheShippedRulesOnLanesAreProvedFitForThem) {
+  if (detail::widest_simd() == Simd::scalar) GTEST_SKIP() << "this processor runs every rule singly";
+  for (const std::string name : {"cortex", "network", "spheres", "clustering"}) {
+    const ModelPtr model = load_model(HALO_BUILD_DIR "/lib/halo/models/" + name + ".so", {});
+    size_t on_lanes = 0;
+    for (uint32_t kind = 0; kind < model->world.kinds.size(); ++kind)
+      on_lanes += model->rules->rule_on_lanes(kind) != nullptr ? 1 : 0;
+    EXPECT_EQ(on_lanes, name == "cortex" ? 2 : 1) << name;
+  }
+}
+
 TEST(Load, EachModelHasFreshGlobals) {
   const std::filesystem::path hoarder = HALO_BUILD_DIR "/lib/halo/test_models/hoarder.so";
   std::vector<ModelPtr> kept;
@@ -86,7 +97,7 @@ TEST(Load, NamesTheKeyOfABadSetting) {
 }
 
 /// A change strands every plug-in that users have built, so it needs a line in the changelog.
-TEST(Load, TheAbiChangesOnlyOnPurpose) { EXPECT_EQ(detail::abi_stamp, 0xefbca608U); }
+TEST(Load, TheAbiChangesOnlyOnPurpose) { EXPECT_EQ(detail::abi_stamp, 0xb1220f9dU); }
 
 TEST(Load, RefusesWhatIsNoPlugin) {
   EXPECT_THROW(load_model(view_of("not a library"), {}), BadInput);
