@@ -1,7 +1,10 @@
 """Models that keep every rule of the documents, and come near the edges of the engine. Each must run."""
 
+from pathlib import Path
+
 import pytest
 
+from checks import check_equals_reference
 from harness import Scenario, halo, reference, run
 from known_bugs import expect, known_bug
 from small_model import scattered, write_model
@@ -206,3 +209,40 @@ def test_a_faint_leak_is_solved_on_a_large_grid_too(run_dir, tmp_path):
 def test_cortex_runs_with_a_first_layer_that_is_in_its_range():
     scenario = Scenario("cortex", 2, "scale=0.01 first_layer=100")
     expect_success(halo("reference", *scenario.arguments(), code=None), "outside its plot")
+
+
+def test_a_huge_radius_widens_neither_moves_nor_the_world(tmp_path: Path) -> None:
+    source = write_model(
+        tmp_path,
+        members="halo::Grid food;",
+        setup='world.radius = 1e30; food = world.grid({.name = "food"});',
+        rule="self.secrete(food, self.concentration(food) + self.neighbours().size());"
+        "self.move_by({self.step() < 3 ? 1.0 : 5.0, 0, 0});",
+    )
+    scenario = Scenario(source, 3)
+    check_equals_reference(scenario, run(scenario, tmp_path / "sound", "--nodes", 3))
+    assert "longest_move" in run(Scenario(source, 4), tmp_path / "far", code=1).errors
+
+
+def test_a_tiny_range_finds_agents_on_the_same_point(run_dir: Path, tmp_path: Path) -> None:
+    source = write_model(
+        tmp_path,
+        members="halo::PairSum same; halo::Observable mates;",
+        setup="""world.fixed_point_bits = 8; same = world.pair_sum({}); mates = world.sum("mates");
+            world.add_term(same, [](const halo::Pair<Cell, Cell, float>&) { return 1.0F; }, 1e-30);""",
+        populate="for (auto site : plot.lattice({.spacing = 2}))"
+        "for (Cell one : {Cell{}, Cell{}}) plot.add(one, site.position);",
+        rule="self.observe(mates, self.sum(same).number);",
+    )
+    assert run(Scenario(source, 1), run_dir).events("saved")[-1]["observables"] == {"mates": [2000]}
+
+
+def test_a_point_on_a_far_wall_has_a_plot_unless_the_wall_is_periodic(tmp_path: Path) -> None:
+    source = write_model(
+        tmp_path,
+        setup="world.walls = {halo::Wall::closed, halo::Wall::absorbing, halo::Wall::periodic};",
+        populate="for (double x : {0, 20}) for (double y : {0, 20}) for (double z : {0, 20})"
+        "if (plot.contains({x, y, z})) plot.add(Cell{}, {x, y, z});",
+        rule="",
+    )
+    assert reference(Scenario(source, 1)).done["agents"] == 4

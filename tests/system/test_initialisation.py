@@ -1,5 +1,7 @@
 """No result depends on who first reaches a static, or on a member that a constructor leaves unset."""
 
+from pathlib import Path
+
 import pytest
 
 from harness import Scenario, halo, run
@@ -18,6 +20,8 @@ FROM_THE_CALLER = [
     "const double a = 1, y = self.uniform(); static const double x = y; self->value = a * x;",
     "const double y = 1; if (y > 0) { double y = self.uniform(); static double x = y; self->value = x; }",
     "const double y = 1; for (auto& y : {y * self.uniform()}) { static double x = y; self->value = x; }",
+    "const Rate* r = rates; r += self.pick(2); static const double x = r->value; self->value = x;",
+    "const Rate& r = rates[self.position().x > 99]; static const double x = r.value; self->value = x;",
     "self->value = scaled(self.uniform());",
     "self->value = self->first();",
     "self->value = rates[self.pick(2)].first();",
@@ -32,6 +36,12 @@ THE_SAME_FOR_ALL = [
     "const double y = self.uniform(), b = 6; static const double x = b; self->value = x + (y - y);",
     "const double b = 6, y = self.uniform(); static const double x = b; self->value = x + (y - y);",
     "double const b = 6; if (sigma > 0) { static const double x = b; self->value = x; }",
+    "const double y = self.uniform(); static double x = [] { const int y = 6; return y; }();"
+    "self->value = x + (y - y);",
+    "const double value = self.uniform(); static double x = rates[1].value;"
+    "self->value = x + (value - value);",
+    "const auto twice = [&](double y) { return sigma * y; }; static double x = twice(2); self->value = x;",
+    "const std::pair<int, double> b(2, sigma), &c = b; { static double x = 2 * c.second; self->value = x; }",
     "self->value = rates[1].first();",
     "self->value = primed(self.uniform());",
 ]
@@ -81,6 +91,8 @@ def test_a_model_may_declare_that_all_callers_give_a_static_the_same(tmp_path):
 @pytest.mark.parametrize("compiler", COMPILERS)
 def test_members_that_a_constructor_leaves_unset_are_zero_in_a_temporary(compiler, tmp_path):
     types = ["Empty", "Listed", "Outside<int>", "Derived", "Nested", "Delegating"]
+    types += ["LikeFunction", "Aliased", "Compared", "Defaulted", "Inheriting", "Owner", "Special<3>"]
+    types += ["Constrained<int>", "one::Twin", "other::Twin", "TwoBases"]
     source = write_model(
         tmp_path,
         head="""struct Plain { uint64_t at[16]; };
@@ -94,6 +106,35 @@ def test_members_that_a_constructor_leaves_unset_are_zero_in_a_temporary(compile
             struct LikeConstructor { std::function<LikeConstructor(int)> make{}; int unset; };
             struct Bits { Bits() {} uint32_t : 1, a : 2, : 3; unsigned int : 4; std::uint8_t : 0; };
             struct HidesBase : Plain { using Plain = int; HidesBase() {} };
+            namespace named { int at(int); int at(int n) { return n; } }
+            struct LikeFunction { int n; uint64_t at[16]; LikeFunction() : n(named::at(1)) {} };
+            struct Aim { Aim(int) {} };
+            struct Aliased : Aim { using Base = Aim; Aliased() : Base(1) {} uint64_t at[16]; };
+            struct Further : Aliased { using Base = Aliased; Further() : Base() {} };
+            constexpr int axes = 3;
+            struct Compared { Compared() {} std::array<uint64_t, axes < 3 || axes == 4 ? 2 : 16> at; };
+            struct Defaulted { Defaulted(); uint64_t at[16]; };
+            Defaulted::Defaulted() = default;
+            struct Heir : Aim { using Aim::Aim; uint64_t at[16]; };
+            Heir Inheriting() { return Heir(1); }
+            struct Owner {
+              Owner() {}
+              std::unique_ptr<double[]> values;
+              auto list() -> std::vector<int>;
+              bool operator>(const Owner&) const { return true; }
+              double (*law)(double);
+              uint64_t sum = std::tuple_size_v<std::tuple<int, int, int>>, at[16];
+            };
+            template <int N, class = void> struct Special;
+            template <int N> struct Special<N, std::enable_if_t<N >= 3 && N < 9>> {
+              static const int faces = 6; Special() {} uint64_t at[16];
+            };
+            template <class T>
+            struct Constrained { Constrained() requires requires { T(); } {} uint64_t at[16]; };
+            namespace one { struct Twin { Twin(); uint64_t at[16]; }; Twin::Twin() {} }
+            namespace other { struct Twin : Plain { Twin(); }; }
+            other::Twin::Twin() {}
+            struct TwoBases : Aim, Plain { TwoBases() : Aim(1) {} };
             template <class T> [[gnu::noinline]] uint64_t fill(T&& object, uint64_t count, uint64_t read) {
               volatile uint64_t* const at = &object.at[0];
               for (uint64_t i = 0; i < count; ++i) at[i] = 7;
@@ -129,3 +170,23 @@ def test_a_temporary_with_padding_after_a_long_array_keeps_its_data(compiler, ru
     plain = halo("reference", *scenario.arguments(), "--json", env=env).events("state")[-1]
     assert plain["observables"] == {"seen": [1.1]}
     assert run(scenario, run_dir, env=env).events("saved")[-1]["observables"] == {"seen": [1.1]}
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_a_local_that_a_case_skips_starts_as_zero(compiler: str, tmp_path: Path) -> None:
+    source = write_model(
+        tmp_path,
+        members="halo::Observable seen;",
+        setup='seen = world.max("seen");',
+        rule="""switch (self.pick(2)) {
+              case 0: volatile double x[9]; x[3] = 7; break;
+              default: self.observe(seen, x[3]);
+            }""",
+    )
+    ran = halo("reference", *Scenario(source, 1).arguments(), "--json", env={"HALO_CXX": compiler})
+    assert ran.events("state")[-1]["observables"] == {"seen": [0]}
+
+
+def test_a_local_that_a_goto_leaves_unset_is_refused(tmp_path: Path) -> None:
+    rule = "if (self.chance(0.5)) goto on; double x; x = 1; on: self.move_by({x, 0, 0});"
+    assert "skips the declaration of 'x'" in halo("describe", write_model(tmp_path, rule=rule), code=2).errors

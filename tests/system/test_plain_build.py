@@ -114,8 +114,8 @@ def test_a_plugin_without_a_plain_build_is_said_to_have_none(tmp_path, run_dir):
     assert NO_PLAIN_BUILD not in run(scenario, run_dir).errors
     (warning,) = reference(scenario).events("warning")
     assert NO_PLAIN_BUILD in warning["text"]
-    assert NO_PLAIN_BUILD in halo("check", plugin, "--steps=1").errors
-    assert NO_PLAIN_BUILD in halo("verify", run_dir, "--sample").errors
+    assert NO_PLAIN_BUILD in halo("check", plugin, "--steps=1", code=2).errors
+    assert NO_PLAIN_BUILD in halo("verify", run_dir, "--sample", code=2).errors
 
 
 def build_with_cmake(folder, more: str):
