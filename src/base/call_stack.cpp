@@ -2,15 +2,11 @@
 
 #include <unwind.h>
 
-#include <csetjmp>
 #include <csignal>
 
+#include "base/attempt.hpp"
+
 namespace halo {
-namespace {
-
-thread_local sigjmp_buf* way_out = nullptr;
-
-}  // namespace
 
 void CallStack::capture() {
   const auto add_frame = [](_Unwind_Context* frame, void* argument) {
@@ -27,17 +23,8 @@ void CallStack::capture() {
   sigaddset(&faults, SIGSEGV);
   sigaddset(&faults, SIGBUS);
   pthread_sigmask(SIG_UNBLOCK, &faults, &before);
-  sigjmp_buf here;
-  if (sigsetjmp(here, /*savemask=*/0) == 0) {
-    way_out = &here;
-    _Unwind_Backtrace(add_frame, this);
-  }
-  way_out = nullptr;
+  attempt([&] { _Unwind_Backtrace(add_frame, this); });
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
-}
-
-void CallStack::escape_from_capture() {
-  if (way_out != nullptr) siglongjmp(*way_out, 1);
 }
 
 }  // namespace halo

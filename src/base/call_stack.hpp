@@ -11,10 +11,8 @@ namespace halo {
 class CallStack {
  public:
   /// Records the calling thread's stack. It allocates nothing. If the stack is damaged, it keeps what it has
-  /// read so far, provided that the handler of SIGSEGV and SIGBUS begins with escape_from_capture().
+  /// read so far, provided that the handler of SIGSEGV and SIGBUS begins with abandon_attempt().
   void capture();
-  /// Does not return if this thread is inside capture().
-  static void escape_from_capture();
 
   /// One inside each call's instruction, innermost first.
   std::span<const uintptr_t> addresses() const { return {addresses_.data(), count_}; }

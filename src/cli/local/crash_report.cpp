@@ -8,6 +8,7 @@
 #include <future>
 
 #include "agents/model_life.hpp"
+#include "base/attempt.hpp"
 #include "base/signal_stack.hpp"
 #include "model/model_memory.hpp"
 #include "model/source_lines.hpp"
@@ -55,7 +56,7 @@ void give_up_report(int) {
 }
 
 void on_crash(int signal, siginfo_t* cause, void*) {
-  CallStack::escape_from_capture();
+  abandon_attempt();
   ThreadCalls* call = ThreadCalls::own();
   if (call != nullptr && call->progress().subject == nullptr) call = nullptr;
   const bool own_fault = cause->si_code > 0 || cause->si_pid == getpid();

@@ -10,6 +10,7 @@
 #include <future>
 #include <thread>
 
+#include "base/attempt.hpp"
 #include "base/memory_credit.hpp"
 #include "cli/local/crash_report.hpp"
 #include "cli/local/load_trial.hpp"
@@ -100,7 +101,7 @@ struct ExitTrap {
 void trap_exit_on_this_thread() { [[maybe_unused]] thread_local const ExitTrap trap; }
 
 void report_crash(int signal, siginfo_t* cause, void*) {
-  CallStack::escape_from_capture();
+  abandon_attempt();
   const bool own_fault = cause->si_code > 0 || cause->si_pid == getpid();
   constexpr std::string_view last_words = "halo: this node has crashed\n";
   std::ignore = write(STDERR_FILENO, last_words.data(), last_words.size());
