@@ -4,20 +4,44 @@
 
 #include <set>
 
+#include "model/declarations.hpp"
+
 namespace halo {
 namespace {
 
 /// A lambda `[&] { DECLARATION }` is never called, but its closure holds the address of every local variable
-/// that the declaration uses, and `this` if it uses that. ModelMemory supplies halo_check_static, except to
-/// a model that has declared its shared writes harmless.
+/// that the declaration uses, and `this` if it uses that. A local constant stands for what its own
+/// declaration uses. So the compiler says what each name means, and what is constant. ModelMemory supplies
+/// halo_check_static, except to a model that has declared its shared writes harmless.
 constexpr std::string_view preamble = R"(
 # 1 "<halo>" 3
 #pragma GCC diagnostic ignored "-Wreorder"
 extern "C" [[gnu::weak, gnu::visibility("default")]]
 bool halo_check_static(const void* first, const void* now, decltype(sizeof 0) bytes, const char* place);
-template <class Closure> void halo_static_uses(Closure now, const char* place) {
+template <class T> constexpr bool halo_is_constant = false;
+template <class T> constexpr bool halo_is_constant<const T> = true;
+template <class T> constexpr bool halo_is_constant<const T&> = true;
+template <class Closure> struct halo_constant { const void* at; Closure uses; };
+template <class T, class Closure> constexpr halo_constant<Closure> halo_constant_of(const volatile void* at, Closure uses) {
+  return {halo_is_constant<T> ? const_cast<const void*>(at) : nullptr, uses};
+}
+template <class Closure, class... Constants>
+void halo_static_uses(Closure uses, const char* place, const Constants&... latest_first) {
   if constexpr (!__is_empty(Closure)) {
-    static Closure first = now;
+    struct { const void* at[(sizeof(Closure) + ... + sizeof(Constants)) / sizeof(void*)]; } now{};
+    unsigned count = 0;
+    const auto add = [&]<class Other>(const Other& closure) {
+      if (!__is_empty(Other)) __builtin_memcpy(now.at + count, &closure, sizeof closure);
+      count += sizeof closure / sizeof(void*);
+    };
+    [[maybe_unused]] const auto replace = [&](const auto& constant) {
+      bool is_used = false;
+      for (unsigned i = 0; i < count; ++i)
+        if (constant.at && now.at[i] == constant.at) now.at[i] = nullptr, is_used = true;
+      if (is_used) add(constant.uses);
+    };
+    (add(uses), ..., replace(latest_first));
+    static auto first = now;
     static const bool is_watched = halo_check_static && halo_check_static(&first, &now, sizeof now, place);
     if (is_watched && __builtin_memcmp(&first, &now, sizeof now) != 0)
       halo_check_static(&first, &now, sizeof now, place);
@@ -28,8 +52,8 @@ class StaticChecks {
  public:
   StaticChecks(const OwnCode& code, Insertions& insertions) : code_(code), insertions_(insertions) {
     for (size_t at = 0; at < code.size(); ++at)
-      has_own_seed_ |=
-          code[at] == "seed" && code[at + 1] == "(" && code[at + 2] == ")" && code[at - 1] != ".";
+      has_own_seed_ |= code[at] == "seed" && code[at + 1] == "(" && code[at + 2] == ")" &&
+                       !code.is_any(at - 1, {".", "->"});
   }
 
   void check_declaration(size_t keyword) {
@@ -51,80 +75,57 @@ class StaticChecks {
 
  private:
   /// An expression that checks the statement from `first` to `last`, and is to stand beside token `beside`.
-  std::string check(size_t first, size_t last, size_t beside) const {
-    return fmt::format(
-        "\n# {0} \"{1}\" 3\n::halo_static_uses([&] {{ {2} {{ {3}; }} }}, \"{4}\")\n# {0} \"{1}\"\n",
-        code_.token(beside).line, code_.token(beside).file, constants_for(first, last),
-        without_seed(first, last), code_.place(first));
+  std::string check(size_t first, size_t last, size_t beside) {
+    return without_warnings(
+        code_, beside,
+        fmt::format("::halo_static_uses([&] {{ {{ {}; }} }}, \"{}\"{})", without_seed(first, last),
+                    code_.place(first), constants_for(first, last)));
   }
 
-  /// The earlier `const` declarations of the function that the statement needs. Inside the lambda they hide
-  /// the real ones, so that `const double width = 2 * sigma` counts as a use of `sigma`.
-  std::string constants_for(size_t first, size_t last) const {
-    std::set<std::string_view> used, hidden;
-    for (size_t at = first; at <= last; ++at) used.insert(code_[at]);
-    std::string constants;
-    for (size_t start = first - 1, block = code_.token(first).parent; code_[block] == "{"; --start) {
-      if (start == block) {
-        start = head_of_statement(block);
-        if (start == OwnCode::none) break;
-        block = code_.token(start).parent;
-        while (start > block + 1 && (code_.token(start).parent != block || code_[start] == "else" ||
-                                     !code_.is_any(start - 1, {";", "}"})))
-          --start;
-        // Any name that may be declared from here on could hide an outer constant, or what that uses.
-        for (size_t at = start; at < first; ++at) {
-          if (code_.is_word(at) &&
-              (code_.is_word(at - 1) || code_.is_any(at - 1, {">", "&", "*", ",", "[", ")", "}"})))
-            hidden.insert(code_[at]);
-        }
-      }
-      if (code_.token(start).parent != block) continue;
-      for (const auto& [name, end, text] : constants_declared_at(start)) {
-        bool is_copied = used.contains(code_[name]);
-        for (size_t at = name; at < end; ++at) is_copied &= !hidden.contains(code_[at]);
-        if (!is_copied) continue;
-        for (size_t at = name; at < end; ++at) used.insert(code_[at]);
-        constants.insert(0, text);
+  /// Describes each earlier `const` variable of the function that the statement may need, where that is
+  /// declared. Returns the descriptions' names, as further arguments.
+  std::string constants_for(size_t first, size_t last) {
+    std::set<std::string_view> words;
+    for (size_t at = first; at <= last; ++at) words.insert(code_[at]);
+    std::string arguments;
+    size_t block = code_.token(first).parent;
+    if (code_[block] == "(") block = code_.token(block).parent;
+    for (size_t start = first - 1; code_.is_block(block); --start) {
+      if (start == block) block = is_inner_block(block) ? code_.token(block).parent : OwnCode::none;
+      if (code_.token(start).parent != block || !begins_statement(code_, start)) continue;
+      const std::vector<Declarator> variables = declarators_at(code_, start);
+      if (variables.empty() || code_.find(start, {"const", "constexpr"}) > variables[0].name ||
+          code_.find(start, {"static", "extern"}) < variables[0].name)
+        continue;
+      for (size_t left = variables.size(); left != 0; --left) {
+        const Declarator& variable = variables[left - 1];
+        if (!words.contains(code_[variable.name])) continue;
+        for (size_t at = variable.name; at < variable.end; ++at) words.insert(code_[at]);
+        arguments += fmt::format(", halo_constant_{}", variable.name);
+        if (described_.insert(variable.name).second) describe(variable, variables);
       }
     }
-    return constants;
+    return arguments;
   }
 
-  /// A token of the statement whose block this is. `none` for the body of a function or a lambda.
-  size_t head_of_statement(size_t block) const {
-    if (code_.is_any(block - 1, {"else", "do", ";"})) return block;
-    const size_t keyword = code_.token(block - 1).parent - 1;
-    return code_[block - 1] == ")" && code_.is_any(keyword, {"if", "for", "while", "switch"}) ? keyword
-                                                                                              : OwnCode::none;
+  void describe(const Declarator& variable, const std::vector<Declarator>& all) {
+    size_t type_end = all[0].name - 1;
+    while (code_.is_any(type_end, {"*", "&"}) || (code_[type_end] == "const" && code_[type_end - 1] == "*"))
+      --type_end;
+    const std::string_view type = variable.name == all[0].name ? "" : code_.between(all[0].first, type_end);
+    insertions_[code_.token(all.back().end).end] += without_warnings(
+        code_, all.back().end,
+        fmt::format("const auto halo_constant_{0} = "
+                    "::halo_constant_of<decltype({1})>(__builtin_addressof({1}), [&] {{ {2} {3}; }});",
+                    variable.name, code_[variable.name], type,
+                    without_seed(variable.first, variable.end - 1)));
   }
 
-  struct Constant {
-    size_t name, end;
-    std::string declaration;
-  };
-
-  /// The last comes first. `const int a = 1, b = 2;` gives a declaration for each.
-  std::vector<Constant> constants_declared_at(size_t start) const {
-    if (!code_.is_any(start - 1, {";", "{", "}"})) return {};
-    std::vector<Constant> found;
-    const size_t type_end = code_.find(start, {"=", "{", "(", "[", ";"}) - 2;
-    if (!code_.is_word(type_end + 1) || type_end <= start ||
-        !(code_.is_any(start, {"const", "constexpr"}) ||
-          (code_.is_word(start) && code_[start + 1] == "const")))
-      return found;
-    const auto begins_another = [&](size_t comma) {
-      return !code_.is_any(type_end, {"*", "&"}) && code_.is_word(comma + 1) && code_[comma + 2] == "=";
-    };
-    for (size_t name = type_end + 1, end = name; code_[end] != ";"; name = end + 1) {
-      do end = code_.find(end + 1, {",", ";"});
-      while (code_[end] == "," && !begins_another(end));
-      if (!code_.is_any(end, {",", ";"})) return {};
-      found.insert(
-          found.begin(),
-          {name, end, fmt::format("{} {};", code_.between(start, type_end), without_seed(name, end - 1))});
-    }
-    return found;
+  /// False for the body of a function or a lambda.
+  bool is_inner_block(size_t block) const {
+    return code_.is_any(block - 1, {"else", "do", "try", ";", "{", "}", ":"}) ||
+           (code_[block - 1] == ")" && code_.is_any(code_.token(block - 1).parent - 1,
+                                                    {"if", "constexpr", "for", "while", "switch", "catch"}));
   }
 
   /// All callers have the same `self.seed()`, so that does not count as a use of `self`.
@@ -132,7 +133,7 @@ class StaticChecks {
     std::string text(code_.between(first, last));
     for (size_t at = last; at >= first + 2 && !has_own_seed_; --at) {
       if (code_[at] != "seed" || code_[at - 1] != "." || code_[at + 1] != "(" || code_[at + 2] != ")" ||
-          !code_.is_word(at - 2) || code_.is_any(at - 3, {".", ">", "::"}))
+          !code_.is_word(at - 2) || code_.is_any(at - 3, {".", "->", "::"}))
         continue;
       text.replace(code_.token(at - 2).begin - code_.token(first).begin, code_.between(at - 2, at + 2).size(),
                    fmt::format("decltype({}.seed())()", code_[at - 2]));
@@ -142,10 +143,16 @@ class StaticChecks {
 
   const OwnCode& code_;
   Insertions& insertions_;
+  std::set<size_t> described_;
   bool has_own_seed_ = false;  ///< the model declares a function of that name
 };
 
 }  // namespace
+
+std::string without_warnings(const OwnCode& code, size_t beside, std::string_view text) {
+  return fmt::format("\n# {0} \"{1}\" 3\n{2}\n# {0} \"{1}\"\n", code.token(beside).line,
+                     code.token(beside).file, text);
+}
 
 void check_static_initialisers(const OwnCode& code, Insertions& insertions) {
   StaticChecks checks(code, insertions);
@@ -158,6 +165,7 @@ void check_static_initialisers(const OwnCode& code, Insertions& insertions) {
 std::string with_sound_initialisation(std::string_view text) {
   const OwnCode code(text);
   Insertions insertions;
+  zero_skipped_locals(code, insertions);
   zero_unset_members(code, insertions);
   check_static_initialisers(code, insertions);
   // The line marker that names the source must stay first.

@@ -6,6 +6,15 @@
 
 namespace halo {
 
+namespace {
+
+/// Those whose parts would pass for an angle bracket, or for the start of an initialiser.
+bool is_long_operator(std::string_view text) {
+  return text == "==" || text == "!=" || text == "<=" || text == ">=" || text == "->" || text == "<=>";
+}
+
+}  // namespace
+
 OwnCode::OwnCode(std::string_view text) : text_(text) {
   // g++ also flags a user's file as the system's, for the length of a system macro's expansion.
   std::set<std::string_view> own_files;
@@ -28,6 +37,12 @@ OwnCode::OwnCode(std::string_view text) : text_(text) {
     line += std::count(text.begin() + counted, text.begin() + begin, '\n');
     counted = begin;
     const size_t at = size();
+    if (at != 0 &&
+        is_long_operator(text.substr(tokens_.back().begin, begin + token.size() - tokens_.back().begin))) {
+      tokens_.back().end = begin + token.size();
+      tokens_.back().text = between(at - 1, at - 1);
+      continue;
+    }
     tokens_.push_back({token, file, line, begin, begin + token.size(), open, at});
     if (is_any(at, {"(", "[", "{"})) open = at;
     if (is_any(at, {")", "]", "}"}) && open != none) {
@@ -37,7 +52,7 @@ OwnCode::OwnCode(std::string_view text) : text_(text) {
   }
   for (size_t at = 0; at < size(); ++at) {
     if (is_any(at, {"struct", "class", "union"}) && !is_any(at - 1, {"enum"})) read_class_head(at);
-    if (is_any(at, {"namespace"})) declaring_braces_.insert(find(at, {"{", ";"}));
+    if (is_any(at, {"namespace", "enum"})) declaring_braces_.insert(find(at, {"{", ";"}));
     if (is_any(at, {"extern"})) declaring_braces_.insert(at + 2);
   }
 }
@@ -46,14 +61,14 @@ OwnCode::OwnCode(std::string_view text) : text_(text) {
 void OwnCode::read_class_head(size_t keyword) {
   size_t at = keyword + 1, name = none;
   while (is_any(at, {"alignas", "__attribute__", "(", "["})) at = after(at);
+  const size_t arguments_end = after_template_arguments(at);
   while (is_word(at) && (name == none || is_any(at - 1, {"::"}))) {
     name = at++;
-    for (int angles = 0; (angles > 0 || is_any(at, {"<"})) && !is_any(at, {";", ""}); at = after(at))
-      angles += int{is_any(at, {"<"})} - int{is_any(at, {">"})};
+    if (is_any(at, {"<"})) at = std::max(at, arguments_end);
     if (is_any(at, {"::"})) ++at;
   }
   if (is_any(at, {"final"})) ++at;
-  if (is_any(at, {":"})) at = find(at, {"{", ";"});
+  if (is_any(at, {":"})) at = end_of_head(at + 1);
   if (!is_any(at, {"{"})) return;
   declaring_braces_.insert(at);
   if (name != none && !is_any(keyword, {"union"})) class_names_[at] = name;
@@ -70,6 +85,24 @@ bool OwnCode::is_word(size_t at) const {
 size_t OwnCode::find(size_t at, std::initializer_list<std::string_view> words) const {
   while (at < size() && !is_any(at, words) && !is_any(at, {")", "]", "}"})) at = after(at);
   return at;
+}
+
+size_t OwnCode::end_of_head(size_t at) const {
+  for (int questions = 0;; at = after(at)) {
+    at = find(at, {"=", "{", ";", "?", ":", "->", "operator", "requires"});
+    questions += int{is_any(at, {"?"})} - int{is_any(at, {":"})};
+    const bool is_in_arguments =
+        is_any(at, {"{"}) ? is_any(after(at), {">"}) : is_any(at, {"?", ":"}) && questions >= 0;
+    if (!is_in_arguments) return at;
+  }
+}
+
+size_t OwnCode::after_template_arguments(size_t at) const {
+  size_t result = at;
+  for (const size_t end = end_of_head(at); at < end; at = after(at)) {
+    if (is_any(at, {">"})) result = at + 1;
+  }
+  return result;
 }
 
 std::string_view OwnCode::between(size_t first, size_t last) const {

@@ -37,6 +37,11 @@ class OwnCode {
   size_t after(size_t at) const { return at < size() ? tokens_[at].last + 1 : size(); }
   /// The first of `words` from `at` on, outside inner brackets; or else the end of the enclosing bracket.
   size_t find(size_t at, std::initializer_list<std::string_view> words) const;
+  /// Where the types and names that begin at `at` end: at an initialiser, a body, a colon or the like.
+  size_t end_of_head(size_t at) const;
+  /// What follows the last `>` before that, or else `at`. Brackets are not counted, since only a compiler
+  /// knows whether a `<` opens one.
+  size_t after_template_arguments(size_t at) const;
   /// The text from one token to another, with both.
   std::string_view between(size_t first, size_t last) const;
   bool is_included(size_t at) const { return tokens_[at].file != main_file_; }

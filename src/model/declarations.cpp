@@ -1,0 +1,87 @@
+#include "model/declarations.hpp"
+
+#include <algorithm>
+
+namespace halo {
+namespace {
+
+/// As in `double (*law)(double)` and `double (Cell::*law)()`.
+bool opens_pointer(const OwnCode& code, size_t bracket) {
+  size_t at = bracket + 1;
+  while (code.is_word(at) && code[at + 1] == "::") at += 2;
+  return code.is_any(at, {"*", "&"}) && code.is_any(code.after(bracket), {"(", "["});
+}
+
+/// The last word before any parameters or arguments, outside attributes.
+size_t last_name(const OwnCode& code, size_t at, size_t end) {
+  size_t name = OwnCode::none;
+  for (; at < end; at = code.after(at)) {
+    if (code.is_any(at, {"alignas", "decltype", "__attribute__", "explicit"}) && code[at + 1] == "(") {
+      ++at;
+    } else if (code[at] == "(") {
+      return opens_pointer(code, at) ? last_name(code, at + 1, code.token(at).last) : name;
+    } else if (code.is_word(at)) {
+      name = at;
+    }
+  }
+  return name;
+}
+
+/// Whether all from `first` up to `name` can be a type. It is not in an expression, or in `unsigned int : 4`.
+bool follows_type(const OwnCode& code, size_t first, size_t name) {
+  if (name == first || code.is_any(name - 1, {"::", "struct", "class", "union", "enum"}) ||
+      code.is_any(name, {"bool", "char", "short", "int", "long", "signed", "unsigned"}))
+    return false;
+  for (size_t at = first; at < name; at = code.after(at)) {
+    if (code[at] == "<") return code.after_template_arguments(at) != at;
+    if (!code.is_word(at) && !code.is_any(at, {"::", "*", "&", "(", "["})) return false;
+  }
+  return true;
+}
+
+/// What follows the body in `struct Inner : Base {} inner;`, or else `first`.
+size_t after_defined_type(const OwnCode& code, size_t first) {
+  size_t body = code.end_of_head(first);
+  if (code[body] == ":") body = code.end_of_head(body + 1);
+  return code[body] == "{" && !code.is_block(body) ? code.after(body) : first;
+}
+
+}  // namespace
+
+std::vector<Declarator> declarators_at(const OwnCode& code, size_t first) {
+  if (code.is_any(first, {"using",  "typedef", "friend", "template", "namespace", "return", "throw", "delete",
+                          "new",    "goto",    "case",   "if",       "else",      "for",    "while", "do",
+                          "switch", "try",     "catch",  "asm",      "*",         "("}))
+    return {};
+  const bool is_local = code.is_block(code.token(first).parent);
+  const size_t semicolon = code.find(first, {";"});
+  std::vector<Declarator> found;
+  size_t start = after_defined_type(code, first), at = code.after_template_arguments(start);
+  while (start < semicolon && code[semicolon] == ";") {
+    const size_t head_end = std::min(code.end_of_head(at), code.find(at, {",", ";"}));
+    const size_t name = last_name(code, at, head_end);
+    const bool is_named = name != OwnCode::none && (start != first || follows_type(code, first, name));
+    const bool has_arguments = name != OwnCode::none && code[name + 1] == "(";
+    if (code.is_any(head_end, {"->", "operator", "requires"}) || (has_arguments && !is_local) ||
+        (!is_named && (is_local || code[head_end] != ":")))
+      break;
+    // A comma in an initialiser is between template arguments if a `>` follows it.
+    size_t end = code.find(head_end, {",", ";"});
+    while (end < semicolon && code.after_template_arguments(end) != end)
+      end = code.find(code.after_template_arguments(end), {",", ";"});
+    if (is_named)
+      found.push_back({start, name, end, has_arguments || code.find(head_end, {"=", "{", ";"}) < end});
+    start = at = end + 1;
+  }
+  return found;
+}
+
+bool begins_statement(const OwnCode& code, size_t at) {
+  if (!code.is_block(code.token(at).parent)) return false;
+  if (code[at - 1] != ":") return code.is_any(at - 1, {";", "{", "}"});
+  size_t before = at - 1;
+  while (!code.is_any(before, {";", "{", "?"})) --before;
+  return code[before] != "?";
+}
+
+}  // namespace halo
