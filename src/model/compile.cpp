@@ -14,6 +14,7 @@
 
 #include "base/checksum.hpp"
 #include "base/scratch_folder.hpp"
+#include "model/complex_arithmetic.hpp"
 #include "model/cpp_library.hpp"
 #include "model/files.hpp"
 #include "model/included_data.hpp"
@@ -89,7 +90,7 @@ Bytes preprocess(const Compiler& compiler, const std::string& flags, const fs::p
   run_compiler(compiler.command,
                fmt::format("{} -isystem {} -E -x c++ {} -o {}", flags, for_shell(installation().headers),
                            for_shell(absolute_without_dots(source)), for_shell(text)));
-  Bytes whole = bytes_of(with_sound_initialisation(text_of(read_file(text))));
+  Bytes whole = bytes_of(with_plain_complex_arithmetic(with_sound_initialisation(text_of(read_file(text)))));
   whole.append(view_of(mark_for_waiting(text_of(whole))));
   write_file(text, view_of(without_optimiser_settings(text_of(whole))));
   return whole;

@@ -10,6 +10,7 @@
 #include <sstream>
 
 #include "base/error.hpp"
+#include "model/complex_arithmetic.hpp"
 #include "model/files.hpp"
 #include "model/included_data.hpp"
 #include "model/initialisation.hpp"
@@ -81,7 +82,8 @@ std::string compile_plainly(std::vector<std::string> command, const std::string&
   run_compiler(compile, fmt::format("-w -E {} -o {}", for_shell(source), for_shell(text)));
   const std::string written(text_of(read_file(text)));
   refuse_misread_data(written);
-  write_file(text, view_of(without_optimiser_settings(is_c ? written : with_sound_initialisation(written))));
+  write_file(text, view_of(without_optimiser_settings(
+                       is_c ? written : with_plain_complex_arithmetic(with_sound_initialisation(written)))));
   if (!is_c && !is_clang(compile)) keep_zero_subtractions(compile, text);
   const std::string compile_text = fmt::format("{} -w {}", compile, for_shell(text));
   if (last_flags.find("-DHALO_PLAIN_BUILD") != std::string::npos) {

@@ -40,6 +40,9 @@ const Names without_twin = {"sincos", "exp10", "asinh", "acosh", "atanh", "erfc"
 const Names sign_dependent = {"fmax", "fmin", "copysign", "signbit"};
 const Names generators = {"rand",    "rand_r",  "srand",   "random",    "srandom",    "drand48",   "erand48",
                           "lrand48", "mrand48", "srand48", "getrandom", "getentropy", "arc4random"};
+/// See complex_arithmetic.hpp.
+const Names complex_helpers = {"__mulsc3", "__muldc3", "__mulxc3", "__multc3",
+                               "__divsc3", "__divdc3", "__divxc3", "__divtc3"};
 const Names clocks = {"time", "clock", "clock_gettime", "gettimeofday", "timespec_get", "times"};
 
 constexpr std::string_view use_own_numbers =
@@ -156,6 +159,9 @@ std::optional<Offence> judge(const Symbol& symbol) {
     if (listed(generators, symbol.name)) return {{symbol.name, std::string(use_own_numbers)}};
     if (symbol.name.starts_with("__cpu_"))
       return {{"__builtin_cpu_supports or target_clones", "the same code on every processor"}};
+    if (listed(complex_helpers, symbol.name))
+      return {{"the compiler's own product or quotient of complex numbers",
+               "std::complex, in a model that halo or halo_add_model builds"}};
     if (listed(clocks, symbol.name)) return {{symbol.name, std::string(use_step)}};
     if (auto offence = judge_maths(symbol.name)) return offence;
   }
