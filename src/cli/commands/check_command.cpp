@@ -70,8 +70,7 @@ struct Result {
 std::vector<Result> expected_results(const Submission& submission, uint64_t most_agents,
                                      EventPrinter& printer) {
   const RunDefinition& definition = submission.definition;
-  Reference reference(load_for_reference(submission.plugin, settings_of(definition), printer),
-                      definition.seed());
+  Reference reference(load_plain_build(submission.plugin, settings_of(definition)), definition.seed());
   reference.generate(true, most_agents);
   std::vector<Result> results;
   SavedStep first;

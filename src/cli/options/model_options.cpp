@@ -109,10 +109,18 @@ ModelPtr ModelOptions::load(const BuiltModel& built) const {
   return load_model(built.plugin, settings(), datasets());
 }
 
-ModelPtr load_for_reference(ByteView plugin, const Settings& settings, EventPrinter& printer,
-                            const Datasets& datasets) {
+ModelPtr load_plain_build(ByteView plugin, const Settings& settings, const Datasets& datasets) {
   if (const std::optional<Bytes> plain = plain_build_in(plugin))
     return load_model(*plain, settings, datasets_in(plugin, datasets));
+  throw BadInput(
+      "the model's plug-in has no plain build, so its arithmetic could only be compared with itself. Build "
+      "it "
+      "with `halo compile` or halo_add_model");
+}
+
+ModelPtr load_for_reference(ByteView plugin, const Settings& settings, EventPrinter& printer,
+                            const Datasets& datasets) {
+  if (plain_build_in(plugin)) return load_plain_build(plugin, settings, datasets);
   ModelPtr model = load_model(plugin, settings, datasets);
   printer.warning(
       "the model's plug-in has no plain build, so the reference runs the same machine code as a run, and "

@@ -43,7 +43,10 @@ struct ModelOptions {
   ModelPtr load(const BuiltModel& built) const;
 };
 
-/// Loads the plug-in's plain build. If it has none, warns, and loads the plug-in itself.
+/// For a command that vouches for a run. Throws BadInput if the plug-in has no plain build.
+ModelPtr load_plain_build(ByteView plugin, const Settings& settings, const Datasets& datasets = {});
+
+/// The same, but if it has none, warns, and loads the plug-in itself.
 ModelPtr load_for_reference(ByteView plugin, const Settings& settings, EventPrinter& printer,
                             const Datasets& datasets = {});
 

@@ -100,7 +100,7 @@ void SampleOptions::check(SavedRun& run, std::optional<uint64_t> step, bool json
   EventPrinter printer(json);
   const std::optional<Bytes> renewed = renewed_model(run.stored_model(), run.definition(), model, printer);
   const ModelPtr rules =
-      load_for_reference(renewed ? *renewed : run.stored_model(), settings_of(run.definition()), printer);
+      load_plain_build(renewed ? *renewed : run.stored_model(), settings_of(run.definition()));
   check_sample(run, rules, complete, [&](const SampledWindow& sampled) {
     fmt::print("{}\n", json ? event_of(sampled) : sentence_of(sampled));
     std::fflush(stdout);
