@@ -117,21 +117,25 @@ class Image {
     const int64_t way = end > start ? 1 : -1;
     const Vec3 half_width{gap / 2, gap / 2, gap / 2};
     Index low = index_of(place - half_width), high = index_of(place + half_width);
+    low[axis] = high[axis] = index_of(place)[axis];
     const auto last = int64_t(std::floor(end + double(way) * gap));
-    for (int64_t next = index_of(place)[axis] + way; way * next <= way * last; next += way) {
-      low[axis] = high[axis] = next;
-      if (has_solid(low, high, is_solid))
+    for (int64_t next = low[axis] + way; way * next <= way * last; next += way) {
+      if (meets_solid(low, high, axis, next, is_solid))
         return way > 0 ? std::max(start, double(next) - gap) : std::min(start, double(next + 1) + gap);
     }
     return end;
   }
 
+  /// Whether any of these voxels is free, but solid in the layer `next` along `axis`. One that is solid
+  /// already is a surface that the agent stands on.
   template <class IsSolid>
-  bool has_solid(Index low, Index high, const IsSolid& is_solid) const {
+  bool meets_solid(Index low, Index high, size_t axis, int64_t next, const IsSolid& is_solid) const {
     for (int64_t x = low[0]; x <= high[0]; ++x) {
       for (int64_t y = low[1]; y <= high[1]; ++y) {
         for (int64_t z = low[2]; z <= high[2]; ++z) {
-          if (is_solid(value(inside({x, y, z})))) return true;
+          Index ahead{x, y, z};
+          ahead[axis] = next;
+          if (is_solid(value(inside(ahead))) && !is_solid(value(inside({x, y, z})))) return true;
         }
       }
     }

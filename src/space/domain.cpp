@@ -30,7 +30,7 @@ Domain::Domain(const World& world)
       walls_(world.walls),
       radius_(world.radius),
       resolution_(world.fixed_point_bits == 0 ? 0 : std::ldexp(1.0, -world.fixed_point_bits)),
-      slack_(0x1p-44 * std::max({size_.x, size_.y, size_.z, radius_})),
+      slack_(0x1p-44 * std::max({size_.x, size_.y, size_.z})),
       longest_move_(with_allowance(world.longest_move)) {
   for (const detail::LongMove& move : world.long_moves)
     longest_move_ = std::max(longest_move_, with_allowance(move.distance));

@@ -281,7 +281,9 @@ bool measure_pairs(const PairGeometry& geometry, const uint32_t* self, const uin
                    PairColumns& pairs) {
   if (geometry.self.positions.resolution == 0)
     return measure_vectors<Point, tested, false>(geometry, self, other, count, pairs);
-  if (geometry.as_floats && geometry.direct > 2 * geometry.range)
+  // The square of a range of less than one unit may vanish as a float.
+  if (geometry.as_floats && geometry.direct > 2 * geometry.range &&
+      geometry.range >= geometry.self.positions.resolution)
     return measure_vectors<FixedPoint, tested, true>(geometry, self, other, count, pairs);
   return measure_vectors<FixedPoint, tested, false>(geometry, self, other, count, pairs);
 }
