@@ -5,6 +5,7 @@
 
 #include <cmath>
 #include <cstdint>
+#include <optional>
 
 #include "halo/detail/errors.hpp"
 #include "halo/fields.hpp"
@@ -51,15 +52,16 @@ struct Sum {
 
 /// Which neighbours give a term.
 struct TermRange {
-  double range = 0;  ///< those nearer than this; 0 for the radius
+  std::optional<double> range;  ///< those nearer than this; the radius if not given
   /// Of those, only the ones that are nearer than the sum of the two extents: see World::extent.
   bool in_contact = false;
 
-  constexpr TermRange(double nearer_than = 0) : range(nearer_than) {}  // NOLINT(google-explicit-constructor)
+  constexpr TermRange() = default;
+  constexpr TermRange(double nearer_than) : range(nearer_than) {}  // NOLINT(google-explicit-constructor)
 };
 
 /// For World::add_term: only neighbours that touch give a term, or are counted. The others cost much less.
-/// No two agents touch if they are `range` or more apart; 0 stands for the radius.
+/// No two agents touch if they are `range` or more apart.
 constexpr TermRange in_contact_within(double range) {
   TermRange touching(range);
   touching.in_contact = true;

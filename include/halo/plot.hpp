@@ -35,6 +35,7 @@ class Plot : public Random {
       : Random(owner, key),
         whole_(plots.whole),
         box_(plots.box(index)),
+        ends_at_wall_(plots.ends_at_wall),
         seed_(owner.high),
         index_(index),
         count_(plots.count()),
@@ -45,8 +46,8 @@ class Plot : public Random {
   const Box& box() const { return box_; }
   uint64_t seed() const { return seed_; }
 
-  /// True for exactly one plot, if the point is in the populated part of the world and not on its
-  /// upper faces. On a flat axis only 0 is inside.
+  /// True for exactly one plot, if the point is in the populated part of the world. An upper face of that
+  /// counts only if it is a closed or absorbing wall. On a flat axis only 0 is inside.
   bool contains(Vec3 point) const { return spans(0, point.x) && spans(1, point.y) && spans(2, point.z); }
 
   /// This plot's part of `total`. The parts differ by at most one, and add up to `total` exactly.
@@ -114,6 +115,7 @@ class Plot : public Random {
   };
 
   bool spans(size_t axis, double at) const {
+    if (at == whole_.high[axis] && ends_at_wall_[axis]) return at == box_.high[axis];
     return at == box_.low[axis] || (box_.low[axis] < at && at < box_.high[axis]);
   }
 
@@ -158,6 +160,7 @@ class Plot : public Random {
   }
 
   Box whole_, box_;
+  std::array<bool, 3> ends_at_wall_;
   uint64_t seed_, index_, count_, first_owner_, share_key_;
   detail::Nursery& nursery_;
 };

@@ -50,9 +50,14 @@ struct Trigger {
 
   /// The same, so many steps later.
   Trigger after(uint64_t steps) const { return {condition, saturated(delay, steps), period, times}; }
-  /// Fires again every so many steps, `count` times in all.
+  /// Fires again every so many steps, `count` times in all. Throws if it repeats already.
   Trigger every(uint64_t steps, uint64_t count = never) const {
     if (steps == 0) throw std::invalid_argument("a trigger cannot fire every 0 steps; give 1 or more");
+    if (times > 1) {
+      throw std::invalid_argument(
+          "a trigger that repeats already cannot take a second every(); make one trigger for each cycle, as "
+          "in course.after(70 * cycle)");
+    }
     return {condition, delay, steps, times == 0 ? 0 : count};
   }
 

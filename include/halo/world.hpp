@@ -129,6 +129,8 @@ struct Hold {
 struct Plots {
   Box whole;
   double longest_side = 0;
+  /// For each axis: whether the upper face of `whole` is a wall that an agent can stand on.
+  std::array<bool, 3> ends_at_wall{};
 
   [[gnu::noinline]] uint64_t along(size_t axis) const {
     return static_cast<uint64_t>(std::max(1.0, std::ceil(whole.size()[axis] / longest_side)));
@@ -211,9 +213,9 @@ struct World {
     return {static_cast<uint32_t>(pair_sums.size() - 1), quantum};
   }
 
-  /// Says what a neighbour nearer than `range` (0 for the radius), or one in_contact_within(range), adds to
-  /// `sum`. `term` takes a `const Pair<Self, Other>&`, returns a number or a vector, and does nothing else.
-  /// A sum has at most one term for each two kinds; if antisymmetric, in either order.
+  /// Says what a neighbour nearer than `range` (by default the radius), or one in_contact_within(range), adds
+  /// to `sum`. `term` takes a `const Pair<Self, Other>&`, returns a number or a vector, and does nothing
+  /// else. A sum has at most one term for each two kinds; if antisymmetric, in either order.
   template <class Term>
   HALO_DETAIL_ONLY_IN_SETUP void add_term(PairSum sum, Term term, TermRange range = {}) {
     detail::PairTerm& added =
@@ -337,7 +339,13 @@ struct World {
     return sizeof(detail::AgentMessage) + (longest + 7) / 8 * 8;
   }
 
-  detail::Plots plots() const { return {populated, plot_side}; }
+  detail::Plots plots() const { return plots_of(populated); }
+  detail::Plots plots_of(const Box& box) const {
+    const auto is_wall = [&](size_t axis) {
+      return box.high[axis] == size[axis] && walls[axis] != Wall::periodic;
+    };
+    return {box, plot_side, {is_wall(0), is_wall(1), is_wall(2)}};
+  }
 
  private:
   using Type = detail::ObservableSpec::Type;

@@ -2,12 +2,31 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <cstring>
 
 namespace halo::on_lanes {
 
 using detail::lanes::Action;
 using detail::lanes::Question;
+
+namespace {
+
+/// The lanes whose deposit the host might refuse. It must do so within their rule, which may catch that.
+Bits doubtful_deposits(const World& world, const GroupServer::HeldAction& held) {
+  constexpr double most = 1e100;
+  const bool is_substance = std::ranges::any_of(
+      world.substances, [&](const detail::SubstanceSpec& one) { return one.handle.index == held.index; });
+  const double least = is_substance ? 0 : -most;
+  Bits usual = 0;
+  for (size_t lane = 0; lane < width; ++lane) {
+    const double amount = held.first[lane], uptake = held.second[lane];
+    usual |= Bits{amount >= least && amount <= most && uptake >= 0 && uptake <= most} << lane;
+  }
+  return held.lanes & ~usual;
+}
+
+}  // namespace
 
 void GroupServer::begin_batch(const World& world, const detail::Batch& batch, const KindOnLanes& kind,
                               const Plan& plan, const Kernels& kernels, Frame& frame) {
@@ -30,7 +49,8 @@ void GroupServer::begin_batch(const World& world, const detail::Batch& batch, co
   const double near_units =
       space.resolution == 0 ? near : std::min(near / space.resolution, UINT32_MAX - side / space.resolution);
   constexpr double rounding = 1e-5;  // of a few operations on floats
-  const auto plainly_near = static_cast<float>((1 - rounding) * near_units * std::max(near_units, 0.0));
+  const auto square = static_cast<float>((1 - rounding) * near_units * std::max(near_units, 0.0));
+  const float plainly_near = std::isnormal(square) ? square : 0;  // otherwise doubles decide for every link
   for (const Plan::Follow& follow : plan.follows) {
     const auto& choices = kind.guesses[0].kinds;
     const auto choice = static_cast<uint32_t>(std::ranges::find(choices, follow.kind) - choices.begin());
@@ -157,6 +177,7 @@ void GroupServer::act(Action action, uint32_t index, const Cell* first, const Ce
     HeldAction& held = actions_.emplace_back(HeldAction{action, index, frame_->active});
     std::memcpy(held.first.data(), first, sizeof held.first);
     std::memcpy(held.second.data(), second, sizeof held.second);
+    if (action == Action::deposit) frame_->live &= ~doubtful_deposits(*world_, held);
   } catch (...) {
     failure_ = std::current_exception();
   }

@@ -10,10 +10,10 @@
 namespace halo::on_lanes {
 namespace {
 
-/// Of skipped bodies, that a trace tries: all, for a rule with up to 12 and up to 4 bodies.
-constexpr uint64_t combinations_at_setup = 4096, combinations_in_a_step = 16;
 /// A field is hot if the lanes touch it in one of so many first steps. Any other still works, more slowly.
 constexpr uint64_t steps_to_judge_by = 64;
+/// A long rule is judged by fewer.
+constexpr uint64_t operations_to_judge_by = 10'000'000;
 
 std::atomic<uint64_t> next_serial = 1;
 
@@ -34,10 +34,36 @@ std::vector<LinkField> links_with_words(const CellMap& map, const Trace& usual) 
   return links;
 }
 
+/// Traces the first steps of a run with the seed 0, for as long as all that the rule can read is known.
+Trace trace_first_steps(const detail::lanes::Rule& rule, const CellMap& map, const World& world,
+                        uint32_t kind) {
+  std::vector<double> readings;
+  uint64_t known_steps = steps_to_judge_by;
+  for (const detail::ReadingSpec& reading : world.readings) {
+    readings.push_back(reading.at_first);
+    known_steps = std::min<uint64_t>(known_steps, reading.lag);
+  }
+  const std::vector<uint64_t> met_in(world.conditions.size(), Trigger::never);
+  detail::Batch batch{.kind = kind, .readings = readings.data(), .met_in = met_in.data()};
+  Trace usual = trace_rule(rule, map, world, batch);
+  if (!usual.uses_clock || !usual.fits_lanes) return usual;
+  while (++batch.step < known_steps && usual.operations < operations_to_judge_by) {
+    Trace later = trace_rule(rule, map, world, batch);
+    std::ranges::transform(usual.uses, later.uses, usual.uses.begin(), std::ranges::max);
+    usual.followed.merge(later.followed);
+    usual.operations += later.operations;
+  }
+  if (batch.step < steps_to_judge_by) {  // too few to tell what is seldom used
+    std::ranges::replace(usual.uses, Use::none, Use::read);
+    for (const LinkField& link : map.links) usual.followed.insert(link.cell);
+  }
+  return usual;
+}
+
 }  // namespace
 
 std::unique_ptr<const KindOnLanes> KindOnLanes::make(const detail::Plugin& rules, const World& world,
-                                                     uint32_t kind) {
+                                                     uint32_t kind, const WhileFrozen& while_frozen) {
   const detail::lanes::Rule* const rule = rules.rule_on_lanes(kind);
   if (rule == nullptr || rule->traced == nullptr) return nullptr;
   *rule->frame_source = current_frame;
@@ -50,15 +76,8 @@ std::unique_ptr<const KindOnLanes> KindOnLanes::make(const detail::Plugin& rules
   CellMap map(fields, detail::lanes::own::id, detail::lanes::own::fields);
   if (map.end != rule->cells || !map.is_aligned) return nullptr;
 
-  const std::vector<double> readings(world.readings.size());
-  const std::vector<uint64_t> met_in(world.conditions.size());
-  detail::Batch batch{.kind = kind, .readings = readings.data(), .met_in = met_in.data()};
-  Trace usual = trace_rule(*rule, map, world, batch, combinations_at_setup);
-  while (usual.uses_clock && ++batch.step < steps_to_judge_by) {
-    Trace later = trace_rule(*rule, map, world, batch, 0);
-    std::ranges::transform(usual.uses, later.uses, usual.uses.begin(), std::ranges::max);
-    usual.followed.merge(later.followed);
-  }
+  Trace usual;
+  while_frozen([&] { usual = trace_first_steps(*rule, map, world, kind); });
   if (rule->in(detail::widest_simd()) == nullptr || !usual.fits_lanes) return nullptr;
   return std::unique_ptr<const KindOnLanes>(new KindOnLanes(rules, world, kind, std::move(map), usual));
 }
@@ -125,7 +144,7 @@ const Plan& KindOnLanes::plan_for(const World& world, const detail::Batch& batch
   thread_local std::vector<uint64_t> moment;
   Remembered& remembered = plans[serial % plans.size()][batch.step % plans[0].size()];
   if (remembered.moment != describe_moment(serial, world, batch, moment))
-    remembered = {moment, plan(world, trace_rule(rule, map, world, batch, combinations_in_a_step))};
+    remembered = {moment, plan(world, trace_rule(rule, map, world, batch))};
   return remembered.plan;
 }
 

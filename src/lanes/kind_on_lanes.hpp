@@ -26,9 +26,9 @@ struct Plan {
 
 class KindOnLanes {
  public:
-  /// Null if the kind's struct cannot go on lanes. Throws BadInput for a rule that would go wrong on them.
+  /// Null if the kind cannot go on lanes. Throws BadInput for a rule that would go wrong on them.
   static std::unique_ptr<const KindOnLanes> make(const detail::Plugin& rules, const World& world,
-                                                 uint32_t kind);
+                                                 uint32_t kind, const WhileFrozen& while_frozen);
 
   detail::SlotLayout layout() const;
   void to_slot(const std::byte* record, const detail::Columns& columns, size_t slot) const;

@@ -64,7 +64,7 @@ struct TermOnLanes {
 
 }  // namespace
 
-void put_term_on_lanes(detail::PairTerm& term, const World& world) {
+void put_term_on_lanes(detail::PairTerm& term, const World& world, const WhileFrozen& while_frozen) {
   if (!term.on_lanes || term.on_lanes->in(detail::widest_simd()) == nullptr) return;
   const Term& code = *term.on_lanes;
   *code.frame_source = current_frame;
@@ -74,7 +74,9 @@ void put_term_on_lanes(detail::PairTerm& term, const World& world) {
   if (selves.end != code.other_fields || others.end != code.cells || !selves.is_aligned || !others.is_aligned)
     return;
 
-  const Trace trace = trace_term(code, world);
+  Trace trace;
+  while_frozen([&] { trace = trace_term(code, world); });
+  if (!trace.fits_lanes) return;
   uint32_t cells = others.end;
   Moves of_selves = plan_transfer(selves, trace.uses, self.visible_bytes, {}, cells).in;
   Moves of_others = plan_transfer(others, trace.uses, other.visible_bytes, {}, cells).in;

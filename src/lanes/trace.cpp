@@ -8,7 +8,9 @@
 #include <functional>
 #include <optional>
 #include <unordered_map>
+#include <utility>
 
+#include "base/attempt.hpp"
 #include "base/error.hpp"
 #include "lanes/frame.hpp"
 
@@ -22,10 +24,23 @@ using detail::lanes::Symbol;
 
 /// A rule with so many is run singly, with no proof.
 constexpr size_t most_bodies = 1024;
+/// Each takes another run of the whole rule.
+constexpr size_t most_suspects = 16;
+
+/// Since the trace began, apart from the bodies that have ended.
+thread_local bool has_allocated = false;
 
 uint64_t mixed(uint64_t hash, uint64_t value) {
   hash = (hash ^ hash >> 31) * 0x9e3779b97f4a7c15 + value + 1;
   return (hash ^ hash >> 29) * 0xbf58476d1ce4e5b9;
+}
+
+/// Of the stack from `low` up to `high`. Any change of one word changes it.
+__attribute__((no_sanitize("address", "thread"))) uint64_t hash_of_stack(const void* low, const void* high) {
+  uint64_t hash = 0;
+  for (const auto* word = static_cast<const volatile uint64_t*>(low); word < high; ++word)
+    hash = mixed(hash, *word);
+  return hash;
 }
 
 const Symbol& symbol_in(const Cell& cell) { return reinterpret_cast<const Symbol&>(cell); }
@@ -46,7 +61,7 @@ class SymbolicRun final : public detail::lanes::Tracer {
         uses_(1 + cells) {}
 
   /// With no choice, this is the first run. Returns false if a later one does not agree with that.
-  bool run(const detail::Batch* batch, Choice choice = {}) {
+  [[gnu::noinline]] bool run(const detail::Batch* batch, Choice choice = {}) {
     choice_ = std::move(choice);
     agrees_ = true;
     frame_.group = this;
@@ -54,10 +69,20 @@ class SymbolicRun final : public detail::lanes::Tracer {
     open_ = {{}};
     if (!choice_) bodies_.emplace_back();
     name_cells({frame_.cells(), cells_}, 1);
-    code_();
+    has_allocated = false;
+    stack_top_ = __builtin_frame_address(0);
+    if (!attempt(code_)) {
+      trace_.fits_lanes = false;
+      suspects_.clear();
+      return true;
+    }
     leave();
     return agrees_;
   }
+
+  /// The bodies that may have changed a plain variable in the first run. An inner one precedes the one round
+  /// it.
+  std::vector<size_t> suspects() const { return suspects_; }
 
   /// Those of `when`s, which count from 1.
   size_t bodies() const { return bodies_.size() - 1; }
@@ -93,28 +118,21 @@ class SymbolicRun final : public detail::lanes::Tracer {
     }
   }
 
-  bool enter(const Symbol& condition, Site site) noexcept override {
-    const uint64_t name = note(entry, &condition, nullptr).name;
-    // A body may set the plain flag of a loop round it, which then never ends if the body is always entered,
-    // or never. So after a disagreement, or too many bodies, coins decide.
-    if (bodies() == most_bodies) agrees_ = trace_.fits_lanes = false;
-    if (!choice_ && agrees_) {
-      numbers_[name] = bodies_.size();
-      bodies_.push_back({site});
+  // The plug-in's compiler cannot see through this call, so all that the body can change is in memory by now.
+  // Assigning to a symbol writes nothing.
+  void visit(const Symbol& condition, Site site, void (*body)(const void*) noexcept,
+             const void* argument) noexcept override {
+    if (!enter(condition, site)) return;
+    const void* const callers = __builtin_dwarf_cfa();
+    const uint64_t before = hash_of_stack(callers, stack_top_);
+    const bool reaches_heap = has_allocated;
+    body(argument);
+    has_allocated = reaches_heap;
+    if (!choice_ && (reaches_heap || hash_of_stack(callers, stack_top_) != before)) {
+      trace_.fits_lanes = false;
+      if (suspects_.size() < most_suspects) suspects_.push_back(open_.back().body);
     }
-    const auto known = numbers_.find(name);
-    agrees_ &= known != numbers_.end();
-    if (agrees_ ? choice_ && !choice_(known->second) : mixed(0, ++coins_) >> 63 == 0) return false;
-    open_.push_back({agrees_ ? known->second : 0, ~name});
-    trace_.deepest = std::max(trace_.deepest, static_cast<uint32_t>(open_.size() - 1));
-    return true;
-  }
-
-  void leave() noexcept override {
-    const auto [body, hash] = open_.back();
-    open_.pop_back();
-    if (!choice_) bodies_[body].hash = hash;
-    agrees_ &= bodies_[body].hash == hash;
+    leave();
   }
 
   void note_use_of_clock() noexcept override { trace_.uses_clock = true; }
@@ -161,7 +179,34 @@ class SymbolicRun final : public detail::lanes::Tracer {
     uint64_t hash = 0;
   };
 
-  uint64_t add(uint64_t value) { return open_.back().hash = mixed(open_.back().hash, value); }
+  bool enter(const Symbol& condition, Site site) noexcept {
+    const uint64_t name = note(entry, &condition, nullptr).name;
+    // A body may set the plain flag of a loop round it, which then never ends if the body is always entered,
+    // or never. So after a disagreement, or too many bodies, coins decide.
+    if (bodies() == most_bodies) agrees_ = trace_.fits_lanes = false;
+    if (!choice_ && agrees_) {
+      numbers_[name] = bodies_.size();
+      bodies_.push_back({site});
+    }
+    const auto known = numbers_.find(name);
+    agrees_ &= known != numbers_.end();
+    if (agrees_ ? choice_ && !choice_(known->second) : mixed(0, ++coins_) >> 63 == 0) return false;
+    open_.push_back({agrees_ ? known->second : 0, ~name});
+    trace_.deepest = std::max(trace_.deepest, static_cast<uint32_t>(open_.size() - 1));
+    return true;
+  }
+
+  void leave() noexcept {
+    const auto [body, hash] = open_.back();
+    open_.pop_back();
+    if (!choice_) bodies_[body].hash = hash;
+    agrees_ &= bodies_[body].hash == hash;
+  }
+
+  uint64_t add(uint64_t value) {
+    ++trace_.operations;
+    return open_.back().hash = mixed(open_.back().hash, value);
+  }
 
   /// `source` is 0 if it does not matter which of them are read.
   void name_cells(std::span<Cell> cells, uint32_t source) {
@@ -195,6 +240,9 @@ class SymbolicRun final : public detail::lanes::Tracer {
   std::vector<Body> bodies_;                      ///< the first is the whole rule
   std::unordered_map<uint64_t, size_t> numbers_;  ///< of the bodies, by the hash at which they are entered
 
+  std::vector<size_t> suspects_;
+  const void* stack_top_ = nullptr;  ///< above the frames of the traced code
+
   Choice choice_;
   bool agrees_ = true;
   uint32_t coins_ = 0;
@@ -214,25 +262,23 @@ class SymbolicRun final : public detail::lanes::Tracer {
 }  // namespace
 
 Trace trace_rule(const detail::lanes::Rule& rule, const CellMap& map, const World& world,
-                 const detail::Batch& batch, uint64_t combinations) {
+                 const detail::Batch& batch) {
   SymbolicRun symbolic(world, rule.cells, map.links, [&] { rule.traced(rule.subject); });
   symbolic.run(&batch);
   const std::string& kind = world.kinds[batch.kind].name;
-  const size_t bodies = symbolic.bodies();
-  if (bodies == most_bodies) return symbolic.result();
-  for (size_t skipped = bodies; skipped != 0; --skipped) {  // an inner body before the one round it
+  Trace trace = symbolic.result();
+  const std::vector<size_t> suspects = symbolic.suspects();
+  if (suspects.empty() || symbolic.bodies() == most_bodies) return trace;
+  // It would be stepped singly, and rightly so. But its author should hear of a plain mistake.
+  for (const size_t skipped : suspects) {
     if (!symbolic.run(&batch, [&](size_t body) { return body != skipped; }))
       throw_unmasked_change(kind, symbolic.site(skipped));
   }
-  const bool tries_all = bodies < 64 && uint64_t{1} << bodies <= combinations;
-  for (uint64_t set = 0; bodies > 1 && set < (tries_all ? uint64_t{1} << bodies : combinations); ++set) {
-    const auto is_in_set = [&](size_t body) {
-      return set != 0 && (tries_all ? set >> (body - 1) : mixed(set, body) >> 63) % 2 != 0;
-    };
-    if (!symbolic.run(&batch, is_in_set)) throw_unmasked_change(kind, std::nullopt);
-  }
-  return symbolic.result();
+  if (!symbolic.run(&batch, [](size_t) { return false; })) throw_unmasked_change(kind, std::nullopt);
+  return trace;
 }
+
+void note_allocation() { has_allocated = true; }
 
 Trace trace_term(const detail::lanes::Term& term, const World& world) {
   bool has_bad_terms = false;

@@ -1,10 +1,13 @@
 // Runs code that is written for lanes with symbols in place of numbers.
 //
 // Such code cannot branch on an agent's values, except through `when`. So one run that enters every body
-// shows every field that it can touch. And runs that skip some bodies show whether a body changes anything
-// that lanes cannot mask, such as a plain variable: the operations outside that body would then differ.
+// shows every field that it can touch. That run also proves that no body changes what lanes cannot mask, such
+// as a plain variable: shared memory is read-only, nothing is allocated, and each body leaves the stack as it
+// found it. Code without that proof, or whose trace crashes or would initialise a static, is run singly.
+// See journal/proving-lanes.md.
 #pragma once
 
+#include <functional>
 #include <set>
 #include <vector>
 
@@ -24,16 +27,22 @@ struct Trace {
   std::set<uint32_t> followed;  ///< the cells of link words
   uint32_t deepest = 0;         ///< nesting of bodies
   bool uses_clock = false;      ///< if not, this holds for every step of every run
-  /// False if it follows another agent's link, for which there is no link word, or if it may draw on
-  /// both sides of an operator.
+  uint64_t operations = 0;
+  /// False if it follows another agent's link, for which there is no link word, or if there is no proof.
   bool fits_lanes = true;
 };
 
-/// For the step of `batch`, of which only the clock is read. After the run that enters all bodies it skips
-/// each alone, and then up to `combinations` sets of them. Throws BadInput if what remains is ever different.
+/// Runs a function while the model that is being loaded is read-only.
+using WhileFrozen = std::function<void(const std::function<void()>&)>;
+
+/// For the step of `batch`, of which only the clock is read. Throws BadInput if a body changes a plain
+/// variable, and the rest of the rule is then seen to differ.
 Trace trace_rule(const detail::lanes::Rule& rule, const CellMap& map, const World& world,
-                 const detail::Batch& batch, uint64_t combinations);
+                 const detail::Batch& batch);
 
 Trace trace_term(const detail::lanes::Term& term, const World& world);
+
+/// Call it whenever a model's code allocates.
+void note_allocation();
 
 }  // namespace halo::on_lanes

@@ -9,14 +9,15 @@ namespace {
 
 class RulesWithLanes final : public ForwardingRules {
  public:
-  RulesWithLanes(std::unique_ptr<detail::Plugin> rules, World& world)
+  RulesWithLanes(std::unique_ptr<detail::Plugin> rules, World& world,
+                 const on_lanes::WhileFrozen& while_frozen)
       : ForwardingRules(*rules), rules_(std::move(rules)) {
     for (uint32_t kind = 0; kind < world.kinds.size(); ++kind) {
-      kinds_.push_back(on_lanes::KindOnLanes::make(*rules_, world, kind));
+      kinds_.push_back(on_lanes::KindOnLanes::make(*rules_, world, kind, while_frozen));
       if (kinds_.back()) world.slot_layouts[kind] = kinds_.back()->layout();
     }
     for (detail::PairSumSpec& sum : world.pair_sums) {
-      for (detail::PairTerm& term : sum.terms) on_lanes::put_term_on_lanes(term, world);
+      for (detail::PairTerm& term : sum.terms) on_lanes::put_term_on_lanes(term, world, while_frozen);
     }
   }
 
@@ -54,8 +55,9 @@ class RulesWithLanes final : public ForwardingRules {
 
 }  // namespace
 
-std::unique_ptr<detail::Plugin> with_lanes(std::unique_ptr<detail::Plugin> rules, World& world) {
-  return std::make_unique<RulesWithLanes>(std::move(rules), world);
+std::unique_ptr<detail::Plugin> with_lanes(std::unique_ptr<detail::Plugin> rules, World& world,
+                                           const on_lanes::WhileFrozen& while_frozen) {
+  return std::make_unique<RulesWithLanes>(std::move(rules), world, while_frozen);
 }
 
 }  // namespace halo

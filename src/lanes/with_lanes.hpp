@@ -7,11 +7,13 @@
 #include <memory>
 
 #include "agents/model.hpp"
+#include "lanes/trace.hpp"
 
 namespace halo {
 
 /// Call it after `setup`, while the plug-in's memory can still be written. It changes the slot layouts and
 /// the terms of `world`. Throws BadInput for a rule that would go wrong on lanes.
-std::unique_ptr<detail::Plugin> with_lanes(std::unique_ptr<detail::Plugin> rules, World& world);
+std::unique_ptr<detail::Plugin> with_lanes(std::unique_ptr<detail::Plugin> rules, World& world,
+                                           const on_lanes::WhileFrozen& while_frozen);
 
 }  // namespace halo

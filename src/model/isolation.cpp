@@ -65,6 +65,7 @@ const Names outside_in_cpp = {"std::basic_ifstream",
                               "std::cin",
                               "std::wcin",
                               "std::locale::global",
+                              "std::pmr::set_default_resource",
                               "std::locale::locale(char const*)",
                               "std::thread::hardware_concurrency"};
 
@@ -247,6 +248,25 @@ void refuse_thread_locals(ByteView plugin) {
       "it has thread_local variables{}{}. What they hold depends on which agents a thread has stepped: use a "
       "field or a local variable, or `static const` for a table. {}",
       names.empty() ? "" : ": ", fmt::join(names, ", "), how_to_go_on));
+}
+
+std::vector<PluginVariable> variables_of(ByteView plugin) {
+  std::vector<GElf_Shdr> writable;
+  for (const uint32_t type : {SHT_PROGBITS, SHT_NOBITS}) {
+    for_each_section(plugin, type, [&](Elf*, const GElf_Shdr& header, Elf_Data*) {
+      if (header.sh_flags == (SHF_WRITE | SHF_ALLOC)) writable.push_back(header);
+    });
+  }
+  std::vector<PluginVariable> variables;
+  for_each_symbol(plugin, SHT_SYMTAB, [&](const char* name, const GElf_Sym& symbol, size_t) {
+    const auto holds_it = [&](const GElf_Shdr& section) {
+      return symbol.st_value - section.sh_addr < section.sh_size;
+    };
+    if (GELF_ST_TYPE(symbol.st_info) == STT_OBJECT && symbol.st_size != 0 &&
+        std::ranges::any_of(writable, holds_it))
+      variables.push_back({name, symbol.st_value, symbol.st_size});
+  });
+  return variables;
 }
 
 Bytes isolated(ByteView plugin, const void* (*replacement_for)(std::string_view symbol)) {

@@ -2,7 +2,9 @@
 // no variable with a model that was loaded before it.
 #pragma once
 
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/bytes.hpp"
 
@@ -26,6 +28,13 @@ bool declares_shared_writes(ByteView plugin);
 
 /// Throws BadInput, which names them, if it has thread_local variables and does not declare that.
 void refuse_thread_locals(ByteView plugin);
+
+struct PluginVariable {
+  std::string symbol;
+  uint64_t address = 0, bytes = 0;
+};
+/// The globals and statics that are not constant, as far as its table of symbols names them.
+std::vector<PluginVariable> variables_of(ByteView plugin);
 
 /// The plug-in as this process is to load it. It uses its own functions, though another library may have the
 /// same templates, and its own "unique" symbols, which g++ makes of an inline variable that is not hidden.

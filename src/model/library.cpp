@@ -74,7 +74,7 @@ Library::Library(ByteView plugin) {
     const ModelTeardown teardown;
     dlclose(all.unused.front());
   }
-  if (!is_sanitized && !declares_shared_writes(plugin)) memory_.emplace();
+  if (!is_sanitized && !declares_shared_writes(plugin)) memory_.emplace(plugin);
   file_ = memfd_create("halo-model", MFD_CLOEXEC);
   if (file_ < 0) throw std::system_error(errno, std::generic_category(), "cannot hold the model in memory");
   try {
@@ -85,6 +85,16 @@ Library::Library(ByteView plugin) {
     close(file_);
     throw;
   }
+}
+
+void Library::set_up(const std::function<void()>& setup) { memory_ ? memory_->set_up(setup) : setup(); }
+
+void Library::while_frozen(const std::function<void()>& work) {
+  if (!memory_) return work();
+  freeze();
+  const std::unique_ptr<ModelMemory, void (*)(ModelMemory*)> undo(
+      &*memory_, [](ModelMemory* memory) { memory->fill_again(); });
+  work();
 }
 
 void Library::freeze() {

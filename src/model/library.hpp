@@ -26,7 +26,16 @@ class Library {
   /// For dlsym.
   void* handle() const { return handle_; }
 
-  /// Once its model is set up, and before that is destroyed. See model_memory.hpp.
+  // For the rest, see model_memory.hpp.
+  /// A T that is frozen with the model.
+  template <class T>
+  std::unique_ptr<T> make() {
+    return memory_ ? std::unique_ptr<T>(new (memory_->allocate(sizeof(T))) T) : std::make_unique<T>();
+  }
+  void set_up(const std::function<void()>& setup);
+  /// Freezes the memory only while `work` runs.
+  void while_frozen(const std::function<void()>& work);
+  /// Once its model is set up, and before that is destroyed.
   void freeze();
   void thaw();
 

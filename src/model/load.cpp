@@ -58,46 +58,52 @@ std::set<uint32_t> unseen_kinds(const detail::Plugin& rules, const World& world)
   return unseen;
 }
 
-Model instantiate(void* library, const Settings& settings, const Datasets& datasets) {
-  BoundDatasets bound;
-  std::unique_ptr<detail::Plugin> rules = make_plugin(library);
-  const std::string name = rules->name();
+/// A model may keep references to what `parameters` and `setup` are given, so those are never moved.
+struct ModelState {
   Parameters parameters;
-  World world;
-  try {
-    rules->parameters(parameters);
-    validate_parameters(parameters.list);
-    bound = apply_settings(settings, parameters.list, datasets);
-    rules->setup(world);
-    bound.place_images(world);
-    check_float_mode();
-    validate_world(world);
-    rules = with_lanes(std::move(rules), world);
-    add_contact_tests(world);
-  } catch (const std::exception& error) {
-    throw BadInput(fmt::format("{}: {}", name, error.what()));
-  }
-  const Domain domain(world);
-  const std::set<uint32_t> unseen = unseen_kinds(*rules, world);
-  return {.datasets = std::move(bound.datasets),
-          .images = std::move(bound.images),
-          .rules = std::move(rules),
-          .parameters = std::move(parameters.list),
-          .world = std::move(world),
-          .domain = domain,
-          .unseen_kinds = unseen};
+  Model model{.domain = Domain(World())};
+};
+
+void set_up(ModelState& state, const Settings& settings, const Datasets& datasets) {
+  auto& [parameters, model] = state;
+  model.rules->parameters(parameters);
+  validate_parameters(parameters.list);
+  const BoundDatasets bound = apply_settings(settings, parameters.list, datasets);
+  model.datasets = bound.datasets;
+  model.images = bound.images;
+  model.parameters = parameters.list;
+  model.rules->setup(model.world);
+  bound.place_images(model.world);
+  check_float_mode();
+  validate_world(model.world);
+  for (detail::PairSumSpec& sum : model.world.pair_sums)
+    std::erase_if(sum.terms, [](const detail::PairTerm& term) { return term.range == 0; });
 }
 
 struct LoadedModel {
-  LoadedModel(ByteView plugin, const Settings& settings, const Datasets& datasets)
-      : library(plugin), model(instantiate(library.handle(), settings, datasets)) {
+  LoadedModel(ByteView plugin, const Settings& settings, const Datasets& datasets) : library(plugin) {
+    Model& model = state->model;
+    model.rules = make_plugin(library.handle());
+    const std::string name = model.rules->name();
+    try {
+      library.set_up([&] { set_up(*state, settings, datasets); });
+      // Only read-only memory keeps a trace from leaving something behind.
+      if (!declares_shared_writes(plugin))
+        model.rules = with_lanes(std::move(model.rules), model.world,
+                                 std::bind_front(&Library::while_frozen, &library));
+      add_contact_tests(model.world);
+    } catch (const std::exception& error) {
+      throw BadInput(fmt::format("{}: {}", name, error.what()));
+    }
+    model.domain = Domain(model.world);
+    model.unseen_kinds = unseen_kinds(*model.rules, model.world);
     library.freeze();
   }
   LoadedModel(const LoadedModel&) = delete;
   ~LoadedModel() { library.thaw(); }
 
   Library library;
-  Model model;
+  std::unique_ptr<ModelState> state = library.make<ModelState>();
 };
 
 ModelPtr load(ByteView plugin, const Settings& settings, const Datasets& datasets) {
@@ -108,7 +114,7 @@ ModelPtr load(ByteView plugin, const Settings& settings, const Datasets& dataset
     delete model;
   };
   const std::shared_ptr<const LoadedModel> loaded(new LoadedModel(plugin, settings, datasets), destroy);
-  return {loaded, &loaded->model};
+  return {loaded, &loaded->state->model};
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <dlfcn.h>
 #include <fmt/format.h>
 #include <link.h>
+#include <malloc.h>
 #include <pthread.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -18,8 +19,10 @@
 #include <map>
 #include <set>
 
+#include "base/attempt.hpp"
 #include "base/bytes.hpp"
 #include "base/error.hpp"
+#include "lanes/trace.hpp"
 
 namespace halo {
 namespace {
@@ -45,12 +48,11 @@ Registry& registry() {
 }
 
 /// The loader has already made the first part of such a segment read-only, up to a whole page.
-std::vector<std::span<std::byte>> writable_segments_of(void* library) {
+std::vector<std::span<std::byte>> writable_segments_of(const link_map* library) {
   struct Search {
-    link_map* wanted = nullptr;
+    const link_map* wanted = nullptr;
     std::span<const ElfW(Phdr)> headers;
-  } search;
-  HALO_CHECK(dlinfo(library, RTLD_DI_LINKMAP, &search.wanted) == 0);
+  } search{library, {}};
   dl_iterate_phdr(
       [](dl_phdr_info* object, size_t, void* data) {
         auto& [wanted, headers] = *static_cast<Search*>(data);
@@ -74,11 +76,13 @@ std::vector<std::span<std::byte>> writable_segments_of(void* library) {
 
 // All give zeros, so that no result can depend on what was there before.
 void* allocate_aligned(size_t bytes, std::align_val_t alignment) {
+  on_lanes::note_allocation();
   if (filling != nullptr) return filling->allocate(bytes, static_cast<size_t>(alignment));
   return std::memset(operator new(bytes, alignment), 0, bytes);
 }
 
-void* allocate(size_t bytes) {
+void* allocate_zeros(size_t bytes) {
+  on_lanes::note_allocation();
   if (filling != nullptr) return filling->allocate(bytes, 1);
   // calloc does not use the thread's cache of small blocks, but leaves fresh pages untouched.
   constexpr size_t most_cached_bytes = 1024;
@@ -86,9 +90,16 @@ void* allocate(size_t bytes) {
   return zeros != nullptr ? zeros : std::memset(operator new(bytes), 0, bytes);
 }
 
+/// The C library's blocks may be longer than was asked for, and realloc keeps that part.
+[[gnu::noinline]] void* with_zeros_from(size_t start, void* block) {
+  if (block != nullptr && ModelHeap::of_block(block) == nullptr)
+    std::memset(static_cast<std::byte*>(block) + start, 0, malloc_usable_size(block) - start);
+  return block;
+}
+
 void* allocate_or_null(size_t bytes) noexcept {
   try {
-    return allocate(bytes);
+    return with_zeros_from(bytes, allocate_zeros(bytes));
   } catch (const std::bad_alloc&) {
     return nullptr;
   }
@@ -100,7 +111,8 @@ void* allocate_array(size_t count, size_t each) noexcept {
 
 void* aligned_or_null(size_t alignment, size_t bytes) noexcept {
   try {
-    return std::has_single_bit(alignment) ? allocate_aligned(bytes, std::align_val_t{alignment}) : nullptr;
+    if (!std::has_single_bit(alignment)) return nullptr;
+    return with_zeros_from(bytes, allocate_aligned(bytes, std::align_val_t{alignment}));
   } catch (const std::bad_alloc&) {
     return nullptr;
   }
@@ -116,7 +128,10 @@ void release(void* block) noexcept { operator delete(block); }
 void* resize(void* block, size_t bytes) noexcept {
   if (block == nullptr) return allocate_or_null(bytes);
   ModelHeap* const heap = ModelHeap::of_block(block);
-  if (heap == nullptr) return std::realloc(block, bytes);
+  if (heap == nullptr) {
+    const size_t kept = std::min(bytes, malloc_usable_size(block));
+    return with_zeros_from(kept, std::realloc(block, bytes));
+  }
   void* const moved = allocate_or_null(bytes);
   if (moved == nullptr) return nullptr;
   std::memcpy(moved, block, std::min(bytes, ModelHeap::size_of_block(block)));
@@ -126,6 +141,35 @@ void* resize(void* block, size_t bytes) noexcept {
 
 void* resize_array(void* block, size_t count, size_t each) noexcept {
   return __builtin_mul_overflow(count, each, &each) ? nullptr : resize(block, each);
+}
+
+template <class Letter>
+Letter* copy_of_text(std::basic_string_view<Letter> text) noexcept {
+  auto* const copy = static_cast<Letter*>(allocate_array(text.size() + 1, sizeof(Letter)));
+  if (copy != nullptr) text.copy(copy, text.size());
+  return copy;
+}
+
+template <class Letter>
+Letter* duplicate(const Letter* text) noexcept {
+  return copy_of_text<Letter>(text);
+}
+
+char* duplicate_at_most(const char* text, size_t most) noexcept {
+  return copy_of_text<char>({text, strnlen(text, most)});
+}
+
+/// The C++ library's own would allocate inside that library, where nothing is replaced.
+std::pmr::memory_resource* resource_of_models() noexcept {
+  struct Resource final : std::pmr::memory_resource {
+    void* do_allocate(size_t bytes, size_t alignment) override {
+      return allocate_aligned(bytes, std::align_val_t{alignment});
+    }
+    void do_deallocate(void* block, size_t, size_t) override { release(block); }
+    bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
+  };
+  static auto* const the_one = new Resource;
+  return the_one;
 }
 
 }  // namespace
@@ -140,7 +184,9 @@ struct ModelMemory::Hooks {
              std::less<const void*>()(address, segment.data() + segment.size());
     };
     for (ModelMemory* memory : registry().frozen) {
-      if (std::ranges::any_of(memory->segments_, holds) || memory->heap_->contains(address)) return memory;
+      if (std::ranges::any_of(memory->segments_, holds) ||
+          std::ranges::any_of(memory->heaps_, [&](const auto& heap) { return heap->contains(address); }))
+        return memory;
     }
     return nullptr;
   }
@@ -153,7 +199,9 @@ struct ModelMemory::Hooks {
   }
 
   /// Returns 1 if this thread is to run the initialiser, and then to call end().
+  template <bool is_static>
   static int begin(uint8_t* has_run) {
+    abandon_attempt();  // a trace of a rule on lanes must leave nothing behind
     Registry& all = registry();
     std::unique_lock lock(all.mutex);
     all.initialiser_ended.wait(lock, [&] { return !all.running.contains(has_run); });
@@ -161,21 +209,41 @@ struct ModelMemory::Hooks {
     ModelMemory* const memory = frozen_owner_of(has_run);
     all.running[has_run] = {memory, filling};
     if (memory == nullptr) return 1;
-    if (memory->initialisers_++ == 0) memory->set_writable(true);
-    filling = memory->heap_.get();
+    if (memory->initialisers_++ == 0) {
+      memory->heaps_.push_back(std::make_shared<ModelHeap>());
+      memory->watch_.begin();
+      memory->set_segments_writable(true);
+    }
+    if (is_static) {
+      memory->watch_.allow_static_of(has_run);
+    } else {
+      memory->watch_.allow_all();
+      memory->set_writable(true);
+    }
+    filling = memory->heaps_.back().get();
     return 1;
   }
 
   template <bool succeeded>
   static void end(uint8_t* has_run) noexcept {
     Registry& all = registry();
-    const std::scoped_lock lock(all.mutex);
-    const auto [memory, filled_before] = all.running.extract(has_run).mapped();
+    std::unique_lock lock(all.mutex);
+    const auto [memory, filled_before] = all.running.at(has_run);
     filling = filled_before;
+    const bool is_frozen = all.frozen.contains(memory);
+    if (is_frozen && memory->watch_.has_seen_change()) {
+      // It is reported as any other write is, by a fault. Those who wait for the static never get it.
+      memory->set_writable(false);
+      lock.unlock();
+      *static_cast<volatile uint8_t*>(has_run) = 0;
+      std::abort();
+    }
+    all.running.erase(has_run);
     if (succeeded) std::atomic_ref<uint8_t>(*has_run).store(1);
-    if (all.frozen.contains(memory)) {
-      thaw_before_destructors(memory);
-      if (--memory->initialisers_ == 0) memory->set_writable(false);
+    if (is_frozen) thaw_before_destructors(memory);
+    if (is_frozen && --memory->initialisers_ == 0) {
+      if (memory->heaps_.back().use_count() == 1) memory->heaps_.pop_back();  // it has no blocks
+      memory->set_writable(false);
     }
     all.initialiser_ended.notify_all();
   }
@@ -190,7 +258,7 @@ struct ModelMemory::Hooks {
     };
     const auto is_constant = [&](const void* address) {
       Dl_info library;
-      return is_frozen(address) || dladdr(address, &library) != 0;
+      return address == nullptr || is_frozen(address) || dladdr(address, &library) != 0;
     };
     if (!is_frozen(first)) return false;
     if (std::memcmp(first, now, bytes) == 0 && std::all_of(now, now + bytes / sizeof *now, is_constant))
@@ -205,7 +273,7 @@ struct ModelMemory::Hooks {
 
   /// In place of pthread_once, whose flag starts as 0 too.
   static int once(uint8_t* has_run, void (*initialise)()) {
-    if (std::atomic_ref(*has_run) != 0 || begin(has_run) == 0) return 0;
+    if (std::atomic_ref(*has_run) != 0 || begin<false>(has_run) == 0) return 0;
     try {
       initialise();
     } catch (...) {
@@ -220,8 +288,8 @@ struct ModelMemory::Hooks {
 const void* ModelMemory::replacement_for(std::string_view symbol) {
   const auto address = [](auto function) { return reinterpret_cast<const void*>(function); };
   static const auto* const replacements = new std::map<std::string_view, const void*>{
-      {"_Znwm", address(allocate)},  // operator new
-      {"_Znam", address(allocate)},
+      {"_Znwm", address(allocate_zeros)},  // operator new
+      {"_Znam", address(allocate_zeros)},
       {"_ZnwmSt11align_val_t", address(allocate_aligned)},
       {"_ZnamSt11align_val_t", address(allocate_aligned)},
       {"_ZdaPv", address(release)},  // operator delete[], which a preloaded allocator may define
@@ -235,7 +303,13 @@ const void* ModelMemory::replacement_for(std::string_view symbol) {
       {"realloc", address(resize)},
       {"reallocarray", address(resize_array)},
       {"free", address(release)},
-      {"__cxa_guard_acquire", address(Hooks::begin)},
+      {"strdup", address(&duplicate<char>)},
+      {"wcsdup", address(&duplicate<wchar_t>)},
+      {"strndup", address(duplicate_at_most)},
+      {"memalign", address(aligned_or_null)},
+      {"_ZNSt3pmr20get_default_resourceEv", address(resource_of_models)},
+      {"_ZNSt3pmr19new_delete_resourceEv", address(resource_of_models)},
+      {"__cxa_guard_acquire", address(&Hooks::begin<true>)},
       {"__cxa_guard_release", address(&Hooks::end<true>)},
       {"__cxa_guard_abort", address(&Hooks::end<false>)},
       {"halo_check_static", address(Hooks::check_static)},
@@ -244,36 +318,59 @@ const void* ModelMemory::replacement_for(std::string_view symbol) {
   return found != replacements->end() ? found->second : nullptr;
 }
 
-ModelMemory::ModelMemory() { filling = heap_.get(); }
+ModelMemory::ModelMemory(ByteView plugin) : watch_(plugin) { filling = heaps_.front().get(); }
 
 ModelMemory::~ModelMemory() {
   thaw();
   abi::__cxa_finalize(this);
 }
 
+void ModelMemory::set_up(const std::function<void()>& setup) {
+  setup_stack_.run(setup);
+  setup_stack_.close();
+}
+
 void ModelMemory::freeze(void* library) {
   filling = nullptr;
-  segments_ = writable_segments_of(library);
+  link_map* loaded = nullptr;
+  HALO_CHECK(dlinfo(library, RTLD_DI_LINKMAP, &loaded) == 0);
+  segments_ = writable_segments_of(loaded);
+  watch_.place_at(loaded->l_addr);
   const std::scoped_lock lock(registry().mutex);
   registry().frozen.insert(this);
   Hooks::thaw_before_destructors(this);
   set_writable(false);
 }
 
+void ModelMemory::fill_again() {
+  thaw();
+  filling = heaps_.front().get();
+}
+
 void ModelMemory::thaw() {
-  if (filling == heap_.get()) filling = nullptr;
   const std::scoped_lock lock(registry().mutex);
+  if (filling == heaps_.front().get()) filling = nullptr;
   if (registry().frozen.erase(this) != 0) set_writable(true);
 }
 
-void ModelMemory::set_writable(bool writable) {
+void ModelMemory::set_segments_writable(bool writable) {
   for (const std::span<std::byte> segment : segments_)
     HALO_CHECK(mprotect(segment.data(), segment.size(), writable ? PROT_READ | PROT_WRITE : PROT_READ) == 0);
-  heap_->set_writable(writable);
+}
+
+void ModelMemory::set_writable(bool writable) {
+  set_segments_writable(writable);
+  for (const auto& heap : heaps_) heap->set_writable(writable);
 }
 
 const char* ModelMemory::explain_fault(const void* address) {
   const std::scoped_lock lock(registry().mutex);
+  if (std::ranges::any_of(registry().frozen, [&](const ModelMemory* memory) {
+        return memory->setup_stack_.contains(address);
+      })) {
+    return "used a local variable of setup, which has ended (a lambda that setup stores must capture such a "
+           "variable by value, as in [&, width])";
+  }
   if (Hooks::frozen_owner_of(address) == nullptr) return nullptr;
   return "changed what all agents share (a static or global variable, a member of the model, or what one of "
          "them points to; only setup may: use a field, a local variable or an observable, and take a "

@@ -151,9 +151,9 @@ void validate_pair_sum(const World& world, size_t index) {
   for (const detail::PairTerm& term : sum.terms) {
     require(term.self_kind < world.kinds.size() && term.other_kind < world.kinds.size(),
             "pair sum {}: a term uses a kind that HALO_MODEL does not name", index);
-    require(term.range >= 0 && term.range <= world.radius,
-            "pair sum {}: a term's range, {}, must be within world.radius = {}", index, term.range,
-            world.radius);
+    const double range = term.range_or(world.radius);
+    require(range >= 0 && range <= world.radius,
+            "pair sum {}: a term's range, {}, must be within world.radius = {}", index, range, world.radius);
     require(!term.gives_integers || sum.quantum <= 1,
             "pair sum {}: a term gives integers, which are exact only if largest_term is at most 2^30",
             index);

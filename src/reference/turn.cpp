@@ -184,7 +184,7 @@ const detail::ExactSum* Reference::Turn::pair_sums(uint32_t sum) {
 
 void Reference::Turn::add_terms(const detail::PairSumSpec& spec, const detail::PairTerm& term,
                                 uint32_t other_kind, detail::ExactSum& total) {
-  const double range = term.range == 0 ? model_.world.radius : term.range;
+  const double range = term.range.value_or(model_.world.radius);
   const Member self{crowds_[self_.kind], index_};
   for (const CellList::Sighting& seen : within_radius(other_kind)) {
     if (!(dot(seen.offset, seen.offset) < range * range)) continue;

@@ -177,6 +177,19 @@ HALO_DETAIL_ONLY_IN_SETUP inline void add_slot_layout(World& world, uint32_t byt
   world.slot_layouts.push_back({bytes, 0, std::vector(chosen == 0 ? 0 : guesses, word)});
 }
 
+// An overloaded function or a template has no address, and one with a wrong signature cannot be called.
+// Either test is enough, so that such a mistake does not compile.
+template <class Model>
+concept HasParameters = requires {
+  &Model::parameters;
+}
+|| requires(Model& model, Parameters& list) { model.parameters(list); };
+template <class Model>
+concept HasPopulate = requires {
+  &Model::populate;
+}
+|| requires(Model& model, Plot& plot) { model.populate(plot); };
+
 template <class Model, class... Kinds>
 class PluginOf final : public Plugin {
  public:
@@ -208,7 +221,7 @@ class PluginOf final : public Plugin {
   }
 
   HALO_DETAIL_ONLY_IN_SETUP void parameters(Parameters& parameters) override {
-    if constexpr (requires { &Model::parameters; }) model_.parameters(parameters);
+    if constexpr (HasParameters<Model>) model_.parameters(parameters);
   }
 
   HALO_DETAIL_ONLY_IN_SETUP void setup(World& world) override {
@@ -222,7 +235,7 @@ class PluginOf final : public Plugin {
   }
 
   void populate(const World& world, uint64_t seed, uint64_t index, Nursery& nursery) const override {
-    if constexpr (requires { &Model::populate; }) {
+    if constexpr (HasPopulate<Model>) {
       Plot plot(world.plots(), index, {seed, index}, step_key(seed, 0), nursery);
       model_.populate(plot);
     }
@@ -232,7 +245,7 @@ class PluginOf final : public Plugin {
                   Nursery& nursery) const override {
     const Addition& added = world.additions[addition];
     const Id owner{seed, index + ((uint64_t{addition} + 1) << 40)};
-    Plot plot({added.box, world.plot_side}, index, owner, step_key(seed, step + 1), nursery);
+    Plot plot(world.plots_of(added.box), index, owner, step_key(seed, step + 1), nursery);
     added.fill(plot);
   }
 

@@ -42,7 +42,7 @@ struct Extents {
 
 struct PairTerm {
   uint32_t self_kind = 0, other_kind = 0;
-  double range = 0;  ///< 0 for the radius
+  std::optional<double> range;  ///< the radius if not given. The loader drops a term whose range is 0
   bool gives_integers = false;
   bool takes_floats = false;
   /// A pair counts only if its distance, as the term sees it, is less than the two extents added as floats.
@@ -53,7 +53,7 @@ struct PairTerm {
   std::function<void(const PairBatch&, Simd)> evaluate;
   std::shared_ptr<const lanes::Term> on_lanes;  ///< null unless the term is generic
 
-  double range_or(double radius) const { return range > 0 ? range : radius; }
+  double range_or(double radius) const { return range.value_or(radius); }
 };
 
 struct PairSumSpec {
@@ -68,6 +68,14 @@ struct SubpopulationSpec {
   std::function<void(const std::byte* visible, size_t count, uint16_t* bits)> members;
   /// Runs the test for each, in order, so that it throws what it has to.
   std::function<void(const std::byte* visible, std::span<const uint32_t> slots)> test_again;
+};
+
+/// A std::function holds a small, trivial closure in itself, wherever the engine moves that. One with this
+/// inside stays in the model's heap, and so is read-only after `setup`.
+template <class Function>
+struct InModelHeap {
+  Function call;
+  ~InModelHeap() {}  // NOLINT(modernize-use-equals-default): it must not be trivial
 };
 
 template <class Kind>
@@ -175,7 +183,7 @@ Vector<Real> offset_in_batch(const PairBatch& batch, size_t pair) {
 }
 
 template <class SelfKind, class OtherKind, class Real, class Function>
-[[gnu::flatten]] void evaluate_pairs(const Function function, const PairBatch batch, Simd simd) {
+[[gnu::flatten]] void evaluate_pairs(const Function& function, const PairBatch batch, Simd simd) {
   using Given = Pair<SelfKind, OtherKind, Real>;
   using Result = decltype(as_vector(function(std::declval<Given>())).x);
   static constexpr Vector<Result> bad{std::numeric_limits<Result>::quiet_NaN(), 0, 0};
@@ -208,8 +216,8 @@ PairTerm make_term(Function function, TermRange range,
   term.gives_integers = std::is_integral_v<Result>;
   term.takes_floats = std::is_same_v<Real, float>;
   term.in_contact = range.in_contact;
-  term.evaluate = [function](const PairBatch& batch, Simd simd) {
-    evaluate_pairs<SelfKind, OtherKind, Real>(function, batch, simd);
+  term.evaluate = [kept = InModelHeap<Function>{function}](const PairBatch& batch, Simd simd) {
+    evaluate_pairs<SelfKind, OtherKind, Real>(kept.call, batch, simd);
   };
   if constexpr (requires { function.halo_on_lanes(); }) term.on_lanes = function.halo_on_lanes();
   return term;
@@ -217,10 +225,10 @@ PairTerm make_term(Function function, TermRange range,
 
 template <class Kind>
 Extents make_extents(auto function) {
-  return {[function](const std::byte* visible, const uint32_t* slots, size_t count,
-                     float* __restrict extents) {
+  return {[kept = InModelHeap<decltype(function)>{function}](const std::byte* visible, const uint32_t* slots,
+                                                             size_t count, float* __restrict extents) {
     const auto of = [&](size_t slot) {
-      return unless_it_throws([&] { return static_cast<float>(function(visible_at<Kind>(visible, slot))); },
+      return unless_it_throws([&] { return static_cast<float>(kept.call(visible_at<Kind>(visible, slot))); },
                               std::numeric_limits<float>::quiet_NaN());
     };
     if (slots != nullptr) {

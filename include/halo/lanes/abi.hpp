@@ -84,9 +84,9 @@ class Tracer : public Group {
   virtual Symbol note(uint64_t operation, const Symbol* first, const Symbol* second) noexcept = 0;
   virtual Symbol copy(const Symbol& from) noexcept = 0;
   virtual void assign(Symbol& to, const Symbol& from) noexcept = 0;
-  /// Whether to run the body of a `when`. If so, call `leave` after it.
-  virtual bool enter(const Symbol& condition, Site site) noexcept = 0;
-  virtual void leave() noexcept = 0;
+  /// Runs the body of a `when`, as body(argument), or skips it.
+  virtual void visit(const Symbol& condition, Site site, void (*body)(const void*) noexcept,
+                     const void* argument) noexcept = 0;
   virtual void note_use_of_clock() noexcept = 0;
 
  protected:

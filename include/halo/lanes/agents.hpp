@@ -37,6 +37,10 @@ struct Sums {
   Vector<Lanes<double, Target>> vector;
   Lanes<double, Target> number;
   Lanes<int64_t, Target> count;
+
+  Lanes<int64_t, Target> integer() const {
+    return detail::lanes::lane_by_lane([](double one) { return Sum{{}, one}.integer(); }, number);
+  }
 };
 
 template <class Kind, class Target>
@@ -66,9 +70,10 @@ class AgentsOnLanes : public Clock<AgentsOnLanes<Kind, Target>> {
   /// Runs `body` for those for which the condition holds. It must not change any plain variable.
   void when(const Condition& condition, const auto& body, [[maybe_unused]] Site site = Site::here()) const {
     if constexpr (detail::lanes::is_traced<Target>) {
-      if (!Target::tracer().enter(condition.held.symbol, site)) return;
-      set_aside_if_it_throws(body);
-      Target::tracer().leave();
+      const auto run = [&] { set_aside_if_it_throws(body); };
+      Target::tracer().visit(
+          condition.held.symbol, site, [](const void* it) noexcept { (*static_cast<decltype(&run)>(it))(); },
+          &run);
     } else {
       detail::lanes::Frame& frame = detail::lanes::frame();
       const detail::lanes::Bits outer = frame.active, inner = outer & condition.held.all & frame.live;

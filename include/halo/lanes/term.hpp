@@ -49,7 +49,7 @@ struct GenericTerm {
 
   template <class Target>
   static void run(const void* subject, const PairBatch& given, size_t stride, bool& has_bad_terms) {
-    const Function function = *static_cast<const Function*>(subject);
+    const Function& function = *static_cast<const Function*>(subject);
     const PairBatch batch = given;
     const Cell* cells = frame().cells();
     for (size_t first = 0; first < batch.count; first += width, cells += stride) {

@@ -204,7 +204,7 @@ TEST(KeptPairs, AreSharedByTermsOfOneRangeUnlessOnlyOneIsInContact) {
   Model model = toy_model({8, 8, 8}, Wall::closed, 16);
   model.world.pair_sums = {{1, true, {make_toy_term(1, 1, 1, true, true)}},
                            {1, true, {make_toy_term(1, 1, 1, true, false)}},
-                           {1, false, {make_toy_term(1, 1, 0, false, false)}}};
+                           {1, false, {make_toy_term(1, 1, std::nullopt, false, false)}}};
   const SearchRules rules(model, Simd::avx512, true);
   ToyWorld world(rules, {1, 1, 1});
   world.agents = {{1, {1, 1}, {4, 4, 4}}, {1, {2, 2}, {4.9, 4, 4}}};

@@ -27,8 +27,8 @@ inline Vector<int32_t> toy_term(Vec3 offset, bool in_contact, const ToyFields& s
           static_cast<int32_t>(self_id.low >> 40)};
 }
 
-inline detail::PairTerm make_toy_term(uint32_t self_kind, uint32_t other_kind, double range, bool floats,
-                                      bool in_contact) {
+inline detail::PairTerm make_toy_term(uint32_t self_kind, uint32_t other_kind, std::optional<double> range,
+                                      bool floats, bool in_contact) {
   const auto evaluate = [=](const detail::PairBatch& batch, Simd) {
     for (size_t i = 0; i < batch.count; ++i) {
       const Vec3 offset = floats ? widen(detail::offset_in_batch<float>(batch, i))
@@ -67,7 +67,7 @@ inline Model toy_model(Vec3 size, Wall walls, int fixed_point_bits) {
   world.pair_sums.push_back({1,
                              true,
                              {make_toy_term(0, 0, 0.7, true, true), make_toy_term(1, 0, 0.9, false, true),
-                              make_toy_term(1, 1, 0, false, false)}});
+                              make_toy_term(1, 1, std::nullopt, false, false)}});
   world.pair_sums.push_back(
       {1, false, {make_toy_term(0, 0, 0.8, true, false), make_toy_term(0, 1, 0.75, true, false)}});
   return {.world = world, .domain = Domain(world)};
