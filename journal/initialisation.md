@@ -38,7 +38,26 @@ That takes reading a class from tokens. As a check, libstdc++, four parts of Boo
 Two forms broke the build at first: `result<Name(U)>` passed for a constructor, and a member alias hid a name in a base's spelling. Now all compile, with both compilers.
 A third was found later: the type of an unnamed bit-field passed for a member.
 
+## After 0.2.0: ten more forms
+
+An independent test of the engine found ten forms that were misread. All came from deciding by tokens what only names can tell: whether a `<` opens template arguments, what a word refers to, and what `const` applies to.
+
+| Option | |
+| --- | --- |
+| libclang | Exact. But it brings LLVM into a wheel whose compiler is g++, and would have to parse text that g++ has preprocessed |
+| The debugging data of a further build | Exact for members' names, but it does not say which have defaults, or what a constructor lists. That build would have to end before the others could begin |
+| A first base or member that zeroes the object | A member breaks structured bindings, and a base must spell the class's own type. Both change whether the class is trivial |
+| Zero each temporary in LLVM's text | Only for clang++ |
+| **Ask of tokens only what the grammar settles, and leave names to the compiler** | Chosen |
+
+Only the last was built, so a reader of tokens remains, and a form that it misreads can still exist.
+
+- A declaration's type ends at the last `>` before the first lone `=`, `{` or `;`. No angle brackets are counted for members or for the heads of classes (`declarations.cpp`).
+- Constants are no longer copied into a static's lambda. Each gets a lambda of its own where it is declared, and the check follows addresses from closure to closure. So the compiler resolves every name, and `decltype` says what is constant.
+- A constructor with no list to add to, because it is inherited or defaulted outside its class, gives the members `{}`.
+- A declaration that a `case` skips is moved before the `switch`. At first it was refused, but libstdc++, taken as a user's file, has a sound one. One that a `goto` skips is refused if the variable may then be read.
+
 ## What is left
 
-Members stay unset in a union, in a declarator with parentheses, as a pointer to a function has, and if the list lends them to another member. So do those of a constructor with a `requires` clause, or one that is defined outside a class whose name is not unique.
-A base stays unset if the constructor is defined outside its class, lists another base, or could not spell it. System headers, linked libraries and plug-ins that are built by hand are not rewritten.
+Members stay unset in a union or an unnamed struct, and if the list lends them to another member. So do those of a template that has specialisations, if its constructor is defined outside and does not spell the arguments as the head of one of those does.
+A base stays unset if its constructor is inherited, is that of a template and defined outside it, lists a base under another name, or could not spell it. System headers, linked libraries and plug-ins that are built by hand are not rewritten.

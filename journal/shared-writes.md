@@ -47,6 +47,18 @@ symbol of its own, and not `halo_outside_calls_change_no_result`: a model that w
 - Memory from `mmap`, or from a thread that `setup` started.
 - Everything, in a build of halo with a sanitizer, which needs its own heap.
 
+## After 0.2.0: one home for a model's state
+
+An independent test of the engine found state outside that heap, and state that moved.
+
+- **The `World` and the `Parameters`** are now made in the model's heap, and never moved. A `[&]` lambda can read them, and cannot write them.
+- **`setup` runs on a stack of its own,** which is then made unreadable. A lambda that holds one of its locals by reference cannot be made to work, but now faults and is told why. Searching the heap for addresses on the stack would also have refused stale bytes that nothing reads. It costs 17 MB of address space, and no memory.
+- **Terms are called in place.** They were copied to the stack for each batch.
+- **A static's initialiser gets a new heap,** and the earlier ones stay read-only. Its own bytes share pages with other variables, so those are compared by checksum before and after, by the plug-in's table of symbols.
+  A variable of more than 8 bytes that is still all zeros may be filled, as in `static bool done = fill(table);`. A rule that no two initialisers change the same byte was rejected, since two nodes may each meet only one.
+  `std::call_once` names no object of its own, and may still change anything.
+- **`std::pmr`'s default resource, `strdup` and its kin** allocate in the model's heap, and `realloc` zeroes what it adds.
+
 ## Uninitialised variables
 
 Both builds get `-ftrivial-auto-var-init=zero`. clang++ 14 wants a second flag with it, which clang 18 has removed, so it goes through `-Xclang`. The bound allocators give zeros too.
