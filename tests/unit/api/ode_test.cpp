@@ -45,5 +45,111 @@ TEST(Integrate, WhatHasNoAnswerIsRefused) {
   EXPECT_THROW(from_one(-1, [](double y) { return y; }), std::invalid_argument);
 }
 
+/// Calls check(power) with each of 200 seeds. power(low, high) draws 10 to a power between those.
+void for_many_settings(auto check) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(seed);
+    Random dice({seed, 0}, 0);
+    EXPECT_NO_THROW(check([&](double low, double high) { return std::pow(10, dice.uniform(low, high)); }));
+  }
+}
+
+TEST(Integrate, ASubstrateThatRunsOutStaysAtZero) {
+  for_many_settings([](auto power) {
+    const double first = power(-2, 6), half = first * power(-9, -2), rate = first * power(0.2, 4);
+    std::array state{first, 0.0};
+    for (int step = 0; step < 3; ++step) {
+      integrate(state, 1, [&](const auto& y) {
+        return std::array{-rate * y[0] / (half + y[0]), rate * y[0] / (half + y[0])};
+      });
+    }
+    EXPECT_NEAR(state[0], 0, 1e-8);
+    EXPECT_NEAR(state[1], first, 1e-4 * first);
+  });
+}
+
+TEST(Integrate, ASubstrateThatIsSuppliedStaysWhereItsUseBalancesThat) {
+  for_many_settings([](auto power) {
+    const double half = power(-9, -2), supply = power(-3, -0.5);
+    std::array state{0.0};
+    integrate(state, power(1, 3), [&](const auto& y) { return std::array{supply - y[0] / (half + y[0])}; });
+    EXPECT_NEAR(state[0], half * supply / (1 - supply), 2e-9 + 1e-4 * half);
+  });
+}
+
+TEST(Integrate, APulseCountsWheneverItComesAndHoweverHighItIs) {
+  for_many_settings([](auto power) {
+    const double duration = power(-1, 2), now = power(-2, 7), height = power(-2, 12);
+    const double begin = now + duration * power(-2, -0.3), width = duration * power(-0.95, -0.4);
+    std::array state{0.0, now};
+    integrate(state, duration, [&](const auto& y) {
+      return std::array{y[1] >= begin && y[1] < begin + width ? height : 0, 1.0};
+    });
+    EXPECT_NEAR(state[0] / (height * width), 1, 5e-3);
+    EXPECT_NEAR(state[1], now + duration, 1e-12 * (now + duration));
+  });
+}
+
+TEST(Integrate, AStiffVariableFollowsARhythmAtAnyTime) {
+  for_many_settings([](auto power) {
+    const double rate = power(1, 8), pace = power(-1, 1), now = power(0, 7);
+    const auto exact = [&](double time) {
+      return 2 + rate * (rate * std::sin(pace * time) - pace * std::cos(pace * time)) /
+                     (rate * rate + pace * pace);
+    };
+    std::array state{exact(now), now};
+    integrate(state, 10, [&](const auto& y) {
+      return std::array{rate * (2 + std::sin(pace * y[1]) - y[0]), 1.0};
+    });
+    EXPECT_NEAR(state[0], exact(now + 10), 2e-4);
+  });
+}
+
+TEST(Integrate, AFastDecayMayFeedAPowerThatIsNotWhole) {
+  for_many_settings([](auto power) {
+    const double rate = power(1, 12), exponent = power(0, 0.7);
+    std::array state{1.0, 0.0};
+    for (int step = 0; step < 3; ++step) {
+      integrate(state, 60, [&](const auto& y) {
+        return std::array{-rate * y[0], rate * std::pow(y[0], exponent)};
+      });
+    }
+    EXPECT_TRUE(state[0] >= 0 && state[0] < 1e-9);
+    EXPECT_NEAR(state[1], 1 / exponent, 2e-4);
+  });
+}
+
+TEST(Integrate, NoNumberOfPolesIsPassed) {
+  for (const double shift : {0.0, -5.0, 1000.0}) {
+    const auto square = [&](double y) { return (y - shift) * (y - shift); };
+    std::array two{shift + 1, shift + 1};
+    EXPECT_THROW(integrate(two, 2,
+                           [&](const auto& y) {
+                             return std::array{square(y[0]), square(y[1])};
+                           }),
+                 std::range_error);
+  }
+  std::array four{1.0, 1.0, 1.0, 1.0};
+  const auto crosswise = [](const auto& y) {
+    return std::array{y[1] * y[1], y[0] * y[0], y[3] * y[3], y[2] * y[2]};
+  };
+  EXPECT_THROW(integrate(four, 2, crosswise), std::range_error);
+}
+
+TEST(Integrate, AFastVariableThatExcitesItselfMayBeHeldByAnother) {
+  std::array state{1.0, 1.0};
+  integrate(state, 100, [](const auto& y) {
+    return std::array{1e7 * (1 + y[0] - y[1]), 1e7 * (6 * y[0] - 3 * y[1])};
+  });
+  EXPECT_NEAR(state[0], 1, 1e-4);
+  EXPECT_NEAR(state[1], 2, 1e-4);
+}
+
+TEST(Integrate, AnOscillatorPassesZeroHundredsOfTimes) {
+  std::array state{1.0, 0.0};
+  integrate(state, 200 * pi, [](const auto& y) { return std::array{y[1], -y[0]}; });
+  EXPECT_LT(std::hypot(state[0] - 1, state[1]), 0.01);
+}
+
 }  // namespace
 }  // namespace halo

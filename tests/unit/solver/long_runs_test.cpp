@@ -1,0 +1,195 @@
+// Errors must not add up over a run. The truth here is a direct solution of each step, or a closed form.
+#include "dish.hpp"
+
+namespace halo::dishes {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+/// Steps a world on two nodes, of which the first few steps must have the reference's bits.
+class Trial {
+ public:
+  explicit Trial(const World& world)
+      : model_(model_of(world)), nodes_(model_, halved(model_->domain, 1)), plain_(*model_) {
+    nodes_.generate();
+  }
+
+  Trial& step(int count, const std::vector<AgentDeposit>& agents = {}) {
+    while (count-- > 0) {
+      nodes_.step(agents);
+      if (nodes_.state > 3) continue;
+      plain_.step(nodes_.state - 1, agents);
+      EXPECT_EQ(nodes_.digest(), plain_.digest());
+    }
+    return *this;
+  }
+
+  /// Voxels have sides of 1.
+  std::vector<double> values(uint32_t grid = 0) const {
+    const Dish empty{grid_rule(model_->world, grid).voxels};
+    std::vector<double> all(empty.count());
+    nodes_.for_each_value(grid, [&](Vec3 at, double value) { all[empty.index(at)] = value; });
+    return all;
+  }
+
+ private:
+  ModelPtr model_;
+  Nodes nodes_;
+  PlainGrids plain_;
+};
+
+class WanderingSinks : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(WanderingSinks, LeaveWhatADirectSolverLeavesAfterAThousandSteps) {
+  Random dice({GetParam(), 0}, 0);
+  const auto power = [&](double low, double high) { return std::pow(10, dice.uniform(low, high)); };
+  Dish dish{{64, 3, 2},
+            {.diffusion = power(-2, 3),
+             .decay = GetParam() % 2 == 0 ? 0 : power(-6, -3),
+             .tolerance = power(-2, -1),
+             .faces = {{Face::x_low, GridWall::fixed, 38}},
+             .initial = [](Vec3) { return 1; }}};
+  const double clearance = dish.settings.diffusion * power(0, 5);
+  Trial trial(dish.model()->world);
+  std::vector<double> truth(dish.count(), 1);
+  dish.settings.initial = [&](Vec3 at) { return truth[dish.index(at)]; };
+  for (int step = 0; step < 1000; ++step) {
+    dish.agents.clear();
+    while (dish.agents.size() < 8)
+      dish.agents.push_back({0, {dice.uniform(0, 8), dice.uniform(0, 3), dice.uniform(0, 2)}, 0, clearance});
+    truth = eliminated(dish);
+    trial.step(1, dish.agents);
+  }
+  EXPECT_THAT(trial.values(), testing::Pointwise(testing::DoubleNear(1e-8), truth));
+}
+
+INSTANTIATE_TEST_SUITE_P(LongRuns, WanderingSinks, testing::Range<uint64_t>(0, 4));
+
+TEST(Meters, EachSinkIsToldWhatItTookHoweverStrongItIs) {
+  for (int form = 0; form < 6; ++form) {
+    for (const double clearance : {1.0, 1e2, 1e3, 1e4, 1e5, 1e9, 1e13, 1e16, 1e40, 1e100}) {
+      Dish dish{{12, 9, 8},
+                {.name = "drug",
+                 .voxels = {12, 9, 8},
+                 .diffusion = 2.5,
+                 .steady = form % 2 == 1,
+                 .sub_steps = 1,
+                 .faces = {{Face::x_low, GridWall::fixed, 1}},
+                 .metered = true}};
+      if (form >= 2)
+        dish.settings.relative_diffusion = [=](Vec3 at) { return at.y > 1 ? 1 : form < 4 ? 0.1 : 0; };
+      for (const double x : {1, 4, 7, 10}) dish.agents.push_back({0, {x, 4, 4}, 0, clearance});
+      World world{.size = {12, 9, 8}, .longest_move = 1};
+      const Substance drug = world.substance(dish.settings);
+      const std::vector<double> means = Trial(world).step(1, dish.agents).values(drug.mean);
+      const std::vector<double> truth = eliminated(dish);
+      for (const AgentDeposit& sink : dish.agents) {
+        const size_t at = dish.index(sink.position);
+        EXPECT_NEAR(means[at] / truth[at], 1, 1e-7) << "form " << form << ", clearance " << clearance;
+      }
+    }
+  }
+}
+
+/// Logistic growth, from 1 in the first five voxels of a channel.
+World front(int length, double rate, SubstanceSettings settings) {
+  World world{.size = {1.0 * length, 1, 1}};
+  settings.name = std::string("a");
+  settings.voxels = {length, 1, 1};
+  if (!settings.initial) settings.initial = [](Vec3 at) { return at.x < 5 ? 1 : 0; };
+  const Substance a = world.substance(settings);
+  world.reaction({.name = "birth", .reactants = {a}, .products = {a, a}, .rate = rate});
+  world.reaction({.name = "crowding", .reactants = {a, a}, .products = {a}, .rate = rate});
+  return world;
+}
+
+TEST(Fronts, TravelAtFishersSpeedHoweverTheirDiffusionIsGiven) {
+  for (const double factor : {1.0, 1e-4, 1e4}) {
+    // The last voxel is fast, so that no one length of diffusion holds for the whole channel.
+    const auto relative = [=](Vec3 at) { return at.x < 699 ? factor : 1e4 * factor; };
+    Trial trial(front(700, 0.1, {.diffusion = 0.625 / factor, .relative_diffusion = relative}));
+    const std::vector<double> values = trial.step(1000).values();
+    EXPECT_NEAR(std::accumulate(values.begin(), values.end(), 0.0), 2 * std::sqrt(0.0625) * 1000, 30);
+    EXPECT_LT(values.back(), 1e-30);
+  }
+}
+
+TEST(Fronts, DoNotPassVoxelsThatAreHeldAtZero) {
+  const auto wall = [](Vec3 at) { return at.x == 21.5 ? std::optional(0.0) : std::nullopt; };
+  const std::vector<double> values =
+      Trial(front(64, 0.4, {.diffusion = 10, .fixed = wall})).step(200).values();
+  EXPECT_GT(values.front(), 0.9);
+  EXPECT_EQ(values.back(), 0);
+}
+
+TEST(Reactions, FastLogisticGrowthSettlesOrFailsAsUnstable) {
+  for (const double rate : {0.5, 1.9, 2.1, 2.8, 30.0}) {
+    SubstanceSettings settings{.initial = [](Vec3) { return 0.1; }};
+    EXPECT_NEAR(Trial(front(8, rate, settings)).step(60).values()[0], 1, 1e-9) << rate;
+    if (rate < 1) continue;
+    settings.sub_steps = static_cast<int>(std::ceil(rate / 3));
+    const ModelPtr model = model_of(front(8, rate, settings));
+    const auto is_unstable = ThrowsMessage<ModelFailure>(HasSubstr("'crowding' is unstable"));
+    EXPECT_THAT([&] { Trial(model->world).step(60); }, is_unstable);
+    const auto run_plainly = [&] {
+      PlainGrids plain(*model);
+      for (uint64_t state = 0; state < 60; ++state) plain.step(state, {});
+    };
+    EXPECT_THAT(run_plainly, is_unstable);
+  }
+}
+
+/// It takes 0.7 of the level at which it balances the source, but three times that share of a disturbance.
+TEST(Reactions, OneOfThirdOrderIsUnstableSooner) {
+  const auto level_with = [](int sub_steps) {
+    World world{.size = {8, 1, 1}};
+    const Substance a = world.substance({.name = "a",
+                                         .voxels = {8, 1, 1},
+                                         .sub_steps = sub_steps,
+                                         .initial = [](Vec3) { return 0.999; },
+                                         .source = [](Vec3) { return 0.7; }});
+    world.reaction({.name = "trimer", .reactants = {a, a, a}, .products = {a, a}, .rate = 0.7});
+    return Trial(world).step(20).values()[0];
+  };
+  EXPECT_THAT([&] { level_with(1); }, ThrowsMessage<ModelFailure>(HasSubstr("sub_steps to at least 3")));
+  EXPECT_NEAR(level_with(3), 1, 1e-9);
+}
+
+TEST(Reactions, AChainOfSteadySubstancesIsSteadyAfterOneAdvanceAndALoopIsRefused) {
+  World world{.size = {8, 1, 1}};
+  std::vector<Substance> chain;
+  for (const char* name : {"a", "b", "c", "d"}) {
+    SubstanceSettings settings{.name = name, .voxels = {8, 1, 1}, .diffusion = 1, .decay = 1, .steady = true};
+    if (chain.empty()) settings.source = [](Vec3) { return 1; };
+    chain.push_back(world.substance(settings));
+  }
+  const auto makes = [&](const char* name, Substance from, Substance to) {
+    world.reaction({.name = name, .reactants = {from}, .products = {from, to}, .rate = 2});
+  };
+  makes("third", chain[2], chain[3]), makes("second", chain[1], chain[2]), makes("first", chain[0], chain[1]);
+  EXPECT_NEAR(Trial(world).step(1).values(chain[3].index)[0], 8, 1e-9);
+  makes("back", chain[3], chain[1]);
+  EXPECT_THAT([&] { substance_rules(world); }, ThrowsMessage<BadInput>(HasSubstr("'b': it is steady")));
+}
+
+TEST(Grids, APuffIsAGaussianWhateverTheDiffusion) {
+  for (const double diffusion : {0.2, 0.249, 0.25, 0.5, 0.74, 1.0}) {
+    World world{.size = {80, 80, 1}};
+    world.grid({.name = "signal", .voxels = {80, 80, 1}, .diffusion = diffusion, .initial = [](Vec3 at) {
+                  return at.x == 40.5 && at.y == 40.5 ? 1 : 0;
+                }});
+    const ModelPtr model = model_of(world);
+    PlainGrids plain(*model);
+    for (uint64_t state = 0; state < 50; ++state) plain.step(state, {});
+    const double spread = 4 * diffusion * 50;
+    for (const double x : {0, 1, 2, 3}) {
+      EXPECT_NEAR(plain.grids[0].concentration({40.5 + x, 40.5, 0.5}) * pi * spread,
+                  std::exp(-x * x / spread), 0.02)
+          << diffusion;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace halo::dishes
