@@ -24,66 +24,119 @@ struct Tolerance {
 
 namespace detail {
 
-/// Sub-steps of two methods. Each also estimates its error.
+/// Sub-steps of two methods, from one state. Each also estimates its error.
 template <size_t count, class Rates>
 class OdeSteps {
  public:
   using State = std::array<double, count>;
   struct Trial {
-    State end, error;
+    State change, error;
   };
 
-  OdeSteps(Rates& rates, Tolerance tolerance) : rates_(rates), tolerance_(tolerance) {}
+  OdeSteps(State& state, Rates& rates, Tolerance tolerance)
+      : y_(state), rates_(rates), tolerance_(tolerance) {}
 
   /// Of fifth order: Dormand and Prince, Journal of Computational and Applied Mathematics 6(1), 1980.
-  /// `slope` is the rates at `y`.
-  Trial explicit_step(const State& y, const State& slope, double h) const {
-    std::array<State, 7> slopes{slope};
-    const auto after = [&](const State& start, auto... weights) {
+  Trial explicit_step(double h) {
+    std::array<State, 7> slopes{slope()};
+    const auto sum_of = [&](auto... weights) {
       return each([&](size_t i) {
         double sum = 0;
         size_t stage = 0;
         ((sum += weights * slopes[stage++][i]), ...);
-        return start[i] + h * sum;
+        return h * sum;
       });
     };
-    slopes[1] = rates_(after(y, 1.0 / 5));
-    slopes[2] = rates_(after(y, 3.0 / 40, 9.0 / 40));
-    slopes[3] = rates_(after(y, 44.0 / 45, -56.0 / 15, 32.0 / 9));
-    slopes[4] = rates_(after(y, 19372.0 / 6561, -25360.0 / 2187, 64448.0 / 6561, -212.0 / 729));
-    slopes[5] = rates_(after(y, 9017.0 / 3168, -355.0 / 33, 46732.0 / 5247, 49.0 / 176, -5103.0 / 18656));
-    const State end = after(y, 35.0 / 384, 0.0, 500.0 / 1113, 125.0 / 192, -2187.0 / 6784, 11.0 / 84);
-    slopes[6] = rates_(end);
-    return {end, after(State{}, 71.0 / 57600, 0.0, -71.0 / 16695, 71.0 / 1920, -17253.0 / 339200, 22.0 / 525,
-                       -1.0 / 40)};
+    slopes[1] = rates_after(sum_of(1.0 / 5));
+    slopes[2] = rates_after(sum_of(3.0 / 40, 9.0 / 40));
+    slopes[3] = rates_after(sum_of(44.0 / 45, -56.0 / 15, 32.0 / 9));
+    slopes[4] = rates_after(sum_of(19372.0 / 6561, -25360.0 / 2187, 64448.0 / 6561, -212.0 / 729));
+    slopes[5] = rates_after(sum_of(9017.0 / 3168, -355.0 / 33, 46732.0 / 5247, 49.0 / 176, -5103.0 / 18656));
+    const State change = sum_of(35.0 / 384, 0.0, 500.0 / 1113, 125.0 / 192, -2187.0 / 6784, 11.0 / 84);
+    slopes[6] = rates_after(change);
+    State error =
+        sum_of(71.0 / 57600, 0.0, -71.0 / 16695, 71.0 / 1920, -17253.0 / 339200, 22.0 / 525, -1.0 / 40);
+    // The estimate holds for smooth rates. A jump or a pole between the stages makes their third divided
+    // difference several times their spread, which is then all that is known of the error. The cap only keeps
+    // the next try from being far too short.
+    for (size_t i = 0; i < count; ++i) {
+      const double a = slopes[0][i], b = slopes[2][i], c = slopes[3][i],
+                   d = slopes[6][i];  // at 0, 0.3, 0.8, 1
+      const double spread = std::max({a, b, c, d}) - std::min({a, b, c, d});
+      const double third = (b - a) / 0.105 - (c - a) / 0.08 + (d - a) / 0.14;
+      const double first_turn = std::abs(slopes[1][i] - a);  // beside a pole, this stage spoils the others
+      if (!(std::max(std::abs(third), first_turn) > 1.5 * spread)) continue;
+      const double cap = 8 * tolerated(std::abs(y_[i]) + std::abs(change[i]));
+      error[i] = std::max(std::abs(error[i]), std::min(h * (spread + first_turn), cap));
+    }
+    return {change, error};
   }
 
   /// Of third order: Rodas3, of Sandu et al., Atmospheric Environment 31(20), 1997. It is stable however fast
   /// a decay is.
-  Trial implicit_step(const State& y, const State& f1, double h) const {
-    Factors factors{matrix_at(y, f1, h)};
-    // Otherwise something grows too fast for this sub-step, which would leap over the pole of y' = y * y.
-    if (!factors.eliminate()) return {y, {std::numeric_limits<double>::infinity()}};
+  Trial implicit_step(double h) {
+    const State f1 = slope();
+    Factors factors{matrix_at(f1, h)};
+    // Otherwise the sub-step would damp what grows, or leap over the pole of y' = y * y.
+    if (!factors.eliminate_unless_growing()) return {{}, {std::numeric_limits<double>::infinity()}};
     const State k1 = factors.solve(f1);
     const State k2 = factors.solve(each([&](size_t i) { return f1[i] + 4 * k1[i] / h; }));
-    const State f3 = rates_(each([&](size_t i) { return y[i] + 2 * k1[i]; }));
+    const State f3 = rates_after(each([&](size_t i) { return 2 * k1[i]; }));
     const State k3 = factors.solve(each([&](size_t i) { return f3[i] + (k1[i] - k2[i]) / h; }));
-    const State rough = each([&](size_t i) { return y[i] + 2 * k1[i] + k3[i]; });
-    const State f4 = rates_(rough);
+    const State rough = each([&](size_t i) { return 2 * k1[i] + k3[i]; });
+    const State f4 = rates_after(rough);
     const State k4 =
         factors.solve(each([&](size_t i) { return f4[i] + (k1[i] - k2[i] - 8.0 / 3 * k3[i]) / h; }));
-    return {each([&](size_t i) { return rough[i] + k4[i]; }), k4};
+    // The estimate k4 is usually a third of k3, but may vanish by chance.
+    return {each([&](size_t i) { return rough[i] + k4[i]; }),
+            each([&](size_t i) { return std::max(std::abs(k4[i]), std::abs(k3[i]) / 4); })};
+  }
+
+  /// A first sub-step in which no variable changes by more than its size, but not far below the `longest`.
+  double first_length(double longest) {
+    double length = longest;
+    for (size_t i = 0; i < count; ++i) {
+      if (std::abs(length * slope()[i]) > std::abs(y_[i])) length = std::abs(y_[i] / slope()[i]);
+    }
+    return std::max(length, longest / 1024);
   }
 
   /// The worst error, over what is tolerated. It is infinite if any number is not finite.
-  double excess(const State& y, const Trial& trial) const {
+  double excess(const Trial& trial) const {
+    const State end = after(trial.change);
     double worst = 0;
     for (size_t i = 0; i < count; ++i) {
-      if (!std::isfinite(trial.end[i] + trial.error[i])) return std::numeric_limits<double>::infinity();
-      worst = std::max(
-          worst, std::abs(trial.error[i]) / tolerated(std::max(std::abs(y[i]), std::abs(trial.end[i]))));
+      if (!std::isfinite(end[i] + trial.error[i])) return std::numeric_limits<double>::infinity();
+      worst =
+          std::max(worst, std::abs(trial.error[i]) / tolerated(std::max(std::abs(y_[i]), std::abs(end[i]))));
     }
     return worst;
+  }
+
+  /// Rates often change abruptly near 0, where no stage may fall. So a variable changes its sign only from 0
+  /// itself. If one leaps over 0 in this trial, this gives a shorter sub-step that may land there; otherwise
+  /// `h`.
+  double time_to_zero(const Trial& trial, double h) {
+    const State end = after(trial.change), rates = slope();
+    double least = h;
+    for (size_t i = 0; i < count; ++i) {
+      if (!is_past_zero(i, end[i]) || std::abs(end[i]) <= tolerance_.absolute) continue;
+      const double way = y_[i] - std::copysign(tolerance_.absolute / 1024, end[i]);
+      const double by_slope = -way / rates[i], by_chord = h * (way / (y_[i] - end[i]));
+      const double aim = y_[i] == 0 ? h / 4 : by_slope > 0 && by_slope < h ? by_slope : by_chord;
+      least = std::min({least, aim, 0.99 * h});
+    }
+    return least;
+  }
+
+  void accept(const Trial& trial) {
+    const State end = after(trial.change);
+    for (size_t i = 0; i < count; ++i) {
+      const bool lands = is_past_zero(i, end[i]);
+      carried_[i] = lands ? 0 : (carried_[i] + trial.change[i]) - (end[i] - y_[i]);
+      y_[i] = lands ? 0 : end[i];
+    }
+    has_slope_ = false;
   }
 
  private:
@@ -93,6 +146,18 @@ class OdeSteps {
   struct Factors {
     Matrix rows;
     std::array<size_t, count> pivots{};
+
+    /// Returns false if something grows faster than the sub-step can follow. The determinant shows an odd
+    /// number of such modes. A variable is one if it outgrows the sub-step both alone and with the others'
+    /// feedback.
+    bool eliminate_unless_growing() {
+      const State diagonal = each([&](size_t i) { return rows[i][i]; });
+      if (!eliminate()) return false;
+      for (size_t i = 0; i < count; ++i) {
+        if (diagonal[i] < 0 && solve(each([&](size_t j) { return i == j ? 1.0 : 0.0; }))[i] < 0) return false;
+      }
+      return true;
+    }
 
     /// Returns whether the determinant is positive.
     bool eliminate() {
@@ -133,20 +198,54 @@ class OdeSteps {
 
   double tolerated(double size) const { return tolerance_.absolute + tolerance_.relative * size; }
 
-  /// 2 / h less the Jacobian, which comes from forward differences.
-  Matrix matrix_at(const State& y, const State& rates, double h) const {
+  const State& slope() {
+    if (!std::exchange(has_slope_, true)) slope_ = rates_(std::as_const(y_));
+    return slope_;
+  }
+
+  /// A variable at 0 is on the side for which it is heading.
+  bool is_past_zero(size_t i, double value) const {
+    const double side = y_[i] != 0 ? y_[i] : slope_[i];
+    return (side > 0 && value < 0) || (side < 0 && value > 0);
+  }
+
+  State after(const State& change) const {
+    return each([&](size_t i) { return y_[i] + (carried_[i] + change[i]); });
+  }
+
+  /// A stage may dip below 0 where the solution does not. If a root or a power has no value there, 0 stands
+  /// in.
+  State rates_after(const State& change) const {
+    const State stage = after(change), rates = rates_(stage);
+    if (std::ranges::none_of(rates, [](double rate) { return std::isnan(rate); })) return rates;
+    const State raised = each([&](size_t i) { return y_[i] >= 0 && stage[i] < 0 ? 0 : stage[i]; });
+    const State at_zero = rates_(raised);
+    return each([&](size_t i) { return std::isnan(rates[i]) ? at_zero[i] : rates[i]; });
+  }
+
+  /// 2 / h less the Jacobian, which comes from differences. A large variable that changes little, as a clock
+  /// does, gets a smaller nudge. That goes back to where the variable has been, unless 0 is in the way.
+  Matrix matrix_at(const State& rates, double h) const {
     Matrix matrix{};
     for (size_t column = 0; column < count; ++column) {
-      State nudged = y;
-      nudged[column] += 0x1p-26 * (std::abs(y[column]) + tolerance_.absolute / tolerance_.relative);
+      const double value = y_[column], size = std::abs(value) + tolerance_.absolute / tolerance_.relative;
+      const double nudge =
+          0x1p-26 * size * std::sqrt(std::clamp(std::abs(h * rates[column]) / size, 0x1p-32, 1.0));
+      State nudged = y_;
+      nudged[column] += std::copysign(nudge, std::abs(value) > nudge ? -rates[column] : value + 0.0);
       const State changed = rates_(nudged);
       for (size_t row = 0; row < count; ++row)
-        matrix[row][column] = (rates[row] - changed[row]) / (nudged[column] - y[column]);
+        matrix[row][column] = (rates[row] - changed[row]) / (nudged[column] - value);
       matrix[column][column] += 2 / h;
     }
     return matrix;
   }
 
+  State& y_;
+  State
+      carried_{};  ///< what rounding has left out of `y_`, so that the shortest sub-step still moves a clock
+  State slope_{};  ///< the rates at `y_`, if `has_slope_`
+  bool has_slope_ = false;
   Rates& rates_;
   Tolerance tolerance_;
 };
@@ -154,33 +253,39 @@ class OdeSteps {
 }  // namespace detail
 
 /// Advances `state` by `duration`. `rates` takes such an array, returns how fast each number changes, and
-/// does nothing else. It takes as many sub-steps as the tolerance needs. Beyond the first few dozen they are
-/// implicit, so the equations may be stiff.
+/// does nothing else. It takes as many sub-steps as the tolerance needs, and at least ten. Beyond the first
+/// few dozen they are implicit, so the equations may be stiff.
 template <size_t count, class Rates>
 void integrate(std::array<double, count>& state, double duration, Rates rates, Tolerance tolerance = {}) {
-  constexpr size_t explicit_tries = 30 + 2 * count, most_tries = 100'000;
+  constexpr size_t explicit_tries = 40 + 2 * count, most_tries = 100'000;
   if (!(duration >= 0 && std::isfinite(duration) && tolerance.relative > 0 && tolerance.absolute > 0))
     throw std::invalid_argument("integrate needs a duration of 0 or more, and tolerances above 0");
-  const detail::OdeSteps<count, Rates> steps(rates, tolerance);
-  double done = 0, h = duration;
-  for (size_t tries = 0; done < duration; ++tries) {
-    if (tries == most_tries || done + h == done) {
+  detail::OdeSteps<count, Rates> steps(state, rates, tolerance);
+  const double longest = 0.1001 * duration;  // so that rounding leaves no eleventh
+  double done = 0, wanted = steps.first_length(longest), to_zero = longest;
+  for (size_t tries = 0, landings = 0; done < duration; ++tries) {
+    const double left = duration - done, h = std::min({wanted, std::exchange(to_zero, longest), left});
+    if (tries == most_tries || h == 0) {
       throw std::range_error(
           "integrate cannot follow the equations: a rate is NaN or jumps to and fro, or a variable grows "
-          "without bound");
+          "without bound; if a rate changes steeply within the tolerance, lower that");
     }
-    const bool is_last = h >= duration - done;
-    if (is_last) h = duration - done;
-    const std::array<double, count> slope = rates(std::as_const(state));
-    const auto trial =
-        tries < explicit_tries ? steps.explicit_step(state, slope, h) : steps.implicit_step(state, slope, h);
-    const double excess = steps.excess(state, trial);
+    const auto trial = tries - landings < explicit_tries ? steps.explicit_step(h) : steps.implicit_step(h);
+    const double excess = steps.excess(trial);
     if (excess <= 1) {
-      state = trial.end;
-      if (is_last) return;
-      done += h;
+      const double shorter = steps.time_to_zero(trial, h);
+      if (shorter < h) {
+        to_zero = shorter;
+      } else {
+        steps.accept(trial);
+        done = h == left ? duration : done + h;
+      }
+      if (shorter < wanted) {  // this says nothing of stiffness, or of the next sub-step's length
+        ++landings;
+        continue;
+      }
     }
-    h *= 0.9 / std::sqrt(std::sqrt(std::clamp(excess, 1e-3, 1e4)));
+    wanted = std::min(longest, h * 0.9 / std::sqrt(std::sqrt(std::clamp(excess, 1e-3, 1e4))));
   }
 }
 

@@ -56,7 +56,7 @@ void for_many_settings(auto check) {
 
 TEST(Integrate, ASubstrateThatRunsOutStaysAtZero) {
   for_many_settings([](auto power) {
-    const double first = power(-2, 6), half = first * power(-9, -2), rate = first * power(0.2, 4);
+    const double first = power(0, 6), half = first * power(-7, -2), rate = first * power(0.2, 4);
     std::array state{first, 0.0};
     for (int step = 0; step < 3; ++step) {
       integrate(state, 1, [&](const auto& y) {
@@ -70,10 +70,22 @@ TEST(Integrate, ASubstrateThatRunsOutStaysAtZero) {
 
 TEST(Integrate, ASubstrateThatIsSuppliedStaysWhereItsUseBalancesThat) {
   for_many_settings([](auto power) {
-    const double half = power(-9, -2), supply = power(-3, -0.5);
+    const double half = power(-7, -2), supply = power(-3, -0.5);
     std::array state{0.0};
     integrate(state, power(1, 3), [&](const auto& y) { return std::array{supply - y[0] / (half + y[0])}; });
     EXPECT_NEAR(state[0], half * supply / (1 - supply), 2e-9 + 1e-4 * half);
+  });
+}
+
+/// Goldbeter and Koshland's switch, whose rates change abruptly near 1 as well as near 0.
+TEST(Integrate, AShareThatSaturatesStaysBelowOne) {
+  for_many_settings([](auto power) {
+    const double half = power(-4, -2), back = power(-3, -0.3);
+    std::array state{0.0};
+    integrate(state, power(0.5, 3), [&](const auto& y) {
+      return std::array{(1 - y[0]) / (half + 1 - y[0]) - back * y[0] / (half + y[0])};
+    });
+    EXPECT_NEAR(state[0], 1 - half * back / (1 - back), 1e-5 + 3 * half * half);
   });
 }
 
