@@ -40,10 +40,9 @@ void check_settings(const World& world, const GridSettings& grid) {
   }
 }
 
-/// The largest share of its value that a voxel loses in unit time. A sub-step that takes no more than all
-/// of it is a weighted mean of old values, which can neither grow nor turn negative.
+/// The largest share of its value that a voxel loses by diffusion in unit time.
 double fastest_loss(const GridSettings& grid, const GridRule& rule) {
-  double loss = grid.decay;
+  double loss = 0;
   for (size_t axis = 0; axis < 3; ++axis) {
     if (rule.spacing[axis] == 0) continue;
     const bool single = rule.voxels[axis] == 1;
@@ -54,7 +53,9 @@ double fastest_loss(const GridSettings& grid, const GridRule& rule) {
 }
 
 int choose_sub_steps(const GridSettings& grid, const GridRule& rule) {
-  const double needed = std::max(1.0, std::ceil(fastest_loss(grid, rule) * grid.time_step));
+  // Diffusion may take its share only of what decay leaves, or the shortest waves would outlast the longest.
+  const double rate = grid.decay + fastest_loss(grid, rule) / GridRule::most_taken;
+  const double needed = std::max(1.0, std::ceil(rate * grid.time_step));
   const std::string_view remedies = "use fewer voxels, or lower diffusion, decay or time_step";
   require(needed <= most_sub_steps, grid,
           fmt::format("it is unstable with fewer than {:g} sub-steps; {}", needed, remedies));

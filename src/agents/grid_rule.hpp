@@ -16,6 +16,9 @@ struct GridRule {
   /// After each sub-step a smaller magnitude becomes 0. The edge of a spreading substance would otherwise
   /// be a shell of subnormal numbers, which processors are slow at.
   static constexpr double negligible = 0x1p-900;
+  /// The largest share of a voxel's value that an explicit sub-step may take. Two values that exchange all
+  /// that they have would swap it for ever. With this share, their difference falls to 0.6 of what it was.
+  static constexpr double most_taken = 0.8;
 
   Voxel voxels{};
   Vec3 spacing;                     ///< a voxel's sides; 0 on a flat axis

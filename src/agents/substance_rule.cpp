@@ -5,7 +5,10 @@
 #include <algorithm>
 #include <cmath>
 #include <halo/math.hpp>
+#include <map>
+#include <set>
 #include <stdexcept>
+#include <utility>
 
 #include "agents/feedback.hpp"
 #include "agents/model_call.hpp"
@@ -108,6 +111,11 @@ void add_yields(const World& world, size_t index, std::vector<SubstanceRule>& ru
   require(usable(reaction.rate), reaction, "rate must be from 0 to 1e100");
   require(!reaction.law || reaction.rate == 0, reaction, "give either a rate or a law");
   const std::vector<SubstanceRule*> parties = parties_to(reaction, rules);
+  int falling = 0;
+  for (const SubstanceRule* rule : parties) {
+    const int used = units_in(reaction.reactants, *rule);
+    if (used > units_in(reaction.products, *rule)) falling += used;
+  }
   for (SubstanceRule* rule : parties) {
     const SubstanceSettings &own = *rule->settings, &first = *parties[0]->settings;
     require(own.voxels == first.voxels && own.time_step == first.time_step && own.every == first.every,
@@ -119,29 +127,81 @@ void add_yields(const World& world, size_t index, std::vector<SubstanceRule>& ru
     require(
         units >= 0 || !own.steady, reaction,
         fmt::format("it uses up '{}', which is steady and so has no store; set .steady = false", own.name));
-    if (units != 0) rule->yields.push_back({index, units});
+    if (units != 0)
+      rule->yields.push_back({index, units, std::max(-units, 0) * std::max(1.0, falling / 2.0)});
+    rule->keeps_errors = true;
   }
 }
 
-/// Reactions are explicit, so none may take all that a voxel holds in one sub-step. Only for those of first
-/// order is that known in advance.
+/// For each grid, the most reactions in a row by which `from` leads to the making of its substance, or 0.
+/// Chains pass only through substances that `counts` accepts. The number for `from` is above 0 if it is on a
+/// loop.
+std::vector<size_t> chains_from(const World& world, const std::vector<SubstanceRule>& rules,
+                                const SubstanceRule& from, const auto& counts) {
+  std::vector<size_t> lengths(world.grids.size());
+  std::set<uint32_t> ends{from.handle.index};
+  for (size_t length = 1; length <= rules.size() && !ends.empty(); ++length) {
+    const auto is_end = [last = std::exchange(ends, {})](Substance one) { return last.contains(one.index); };
+    for (const SubstanceRule& rule : rules) {
+      for (const SubstanceRule::Yield& yield : rule.yields) {
+        if (yield.units < 0 || !counts(rule)) continue;
+        if (std::ranges::none_of(world.reactions[yield.reaction].reactants, std::cref(is_end))) continue;
+        lengths[rule.handle.index] = length;
+        ends.insert(rule.handle.index);
+      }
+    }
+  }
+  return lengths;
+}
+
+void mark_seeds_of_growth(const World& world, std::vector<SubstanceRule>& rules) {
+  std::map<uint32_t, std::vector<size_t>> chains;
+  for (const SubstanceRule& rule : rules)
+    chains[rule.handle.index] = chains_from(world, rules, rule, [](const SubstanceRule&) { return true; });
+  for (SubstanceRule& rule : rules) {
+    for (const auto& [grid, onwards] : chains)
+      rule.seeds_growth |= chains[rule.handle.index][grid] != 0 && onwards[grid] != 0;
+  }
+}
+
+/// Reactions read the values at a sub-step's start, so each link in a chain of steady substances takes one
+/// more.
+int sub_steps_to_settle(const World& world, const std::vector<SubstanceRule>& rules,
+                        const SubstanceRule& rule) {
+  const auto is_steady = [](const SubstanceRule& one) { return one.settings->steady; };
+  if (!is_steady(rule)) return 1;
+  const std::vector<size_t> lengths = chains_from(world, rules, rule, is_steady);
+  require(
+      lengths[rule.handle.index] == 0, *rule.settings,
+      "it is steady, but reactions make it from itself, directly or through other steady substances, so it "
+      "may have several steady states or none; set .steady = false");
+  return 1 + static_cast<int>(std::ranges::max(lengths));
+}
+
+/// Reactions are explicit, so they may take only part of what a voxel holds in one sub-step. Only for those
+/// of first order is that known in advance. Growth needs as many sub-steps, since what stops it must be as
+/// fast.
 int choose_sub_steps(const World& world, const SubstanceRule& rule) {
   const SubstanceSettings& settings = *rule.settings;
-  double taken = 0;
+  double taken = 0, grown = 0;
   for (const SubstanceRule::Yield& yield : rule.yields) {
     const Reaction& reaction = world.reactions[yield.reaction];
-    if (yield.units < 0 && reaction.reactants.size() == 1) taken += reaction.rate * rule.handle.advance_time;
+    if (reaction.reactants.size() == 1 && units_in(reaction.reactants, rule) == 1)
+      (yield.units < 0 ? taken : grown) += std::abs(yield.units) * reaction.rate * rule.handle.advance_time;
   }
-  require(2 * taken <= most_substance_sub_steps, settings,
-          fmt::format("its reactions are unstable unless a step has more than {} sub-steps; lower their "
-                      "rates, or time_step",
-                      std::floor(taken)));
-  require(settings.sub_steps == 0 || settings.sub_steps > taken, settings,
+  const double least = std::floor(taken / GridRule::most_taken) + 1;
+  const double enough = std::ceil(2 * std::max(taken, grown));
+  require(
+      enough <= most_substance_sub_steps, settings,
+      fmt::format("its reactions need {} sub-steps, and are unstable with far fewer; lower their rates, or "
+                  "time_step",
+                  enough));
+  require(settings.sub_steps == 0 || settings.sub_steps >= least, settings,
           fmt::format("its reactions are unstable with sub_steps = {}; set at least {}, or 0 to have them "
                       "chosen, or lower their rates",
-                      settings.sub_steps, std::floor(taken) + 1));
+                      settings.sub_steps, least));
   if (settings.sub_steps != 0) return settings.sub_steps;
-  return settings.steady ? 1 : std::max(sub_steps_for_accuracy(world, rule), int(std::ceil(2 * taken)));
+  return settings.steady ? 1 : std::max(sub_steps_for_accuracy(world, rule), static_cast<int>(enough));
 }
 
 /// Substances that are linked by reactions all take the most sub-steps that any of them needs.
@@ -206,6 +266,7 @@ std::vector<SubstanceRule> substance_rules(const World& world) {
     const bool has_barriers = settings.relative_diffusion || settings.diffusion == 0;
     rule.surveyed = has_barriers || (settings.steady && settings.decay == 0);
     rule.allowed_error = has_barriers ? 0 : settings.tolerance / 2;
+    rule.keeps_errors = !settings.steady || settings.metered;
     // Local corrections travel one voxel in a cycle.
     rule.most_cycles += 100 * (rule.grid.voxels[0] + rule.grid.voxels[1] + rule.grid.voxels[2]);
     double volume = 1;
@@ -219,9 +280,14 @@ std::vector<SubstanceRule> substance_rules(const World& world) {
     rule.per_volume = 1 / volume;
   }
   for (size_t reaction = 0; reaction < world.reactions.size(); ++reaction) add_yields(world, reaction, rules);
-  for (SubstanceRule& rule : rules) rule.sub_steps = choose_sub_steps(world, rule);
+  mark_seeds_of_growth(world, rules);
+  for (SubstanceRule& rule : rules) {
+    rule.sub_steps = sub_steps_to_settle(world, rules, rule);
+    rule.sub_steps = std::max(rule.sub_steps, choose_sub_steps(world, rule));
+  }
   share_sub_steps(world, rules);
   for (SubstanceRule& rule : rules) {
+    if (rule.keeps_errors) rule.allowed_error = 0;
     rule.storage = rule.settings->steady ? 0 : rule.sub_steps / rule.handle.advance_time;
     // Where diffusion varies, nothing bounds it in advance.
     const double least_loss = rule.settings->relative_diffusion ? 0 : rule.storage + rule.settings->decay;
@@ -321,7 +387,7 @@ void SubstanceRule::fail_as_unstable(const World& world, uint64_t state, Voxel v
                               std::ceil(2 * loss * handle.advance_time / value))
                 : "a law must give 0 where a substance that it uses up is 0";
   throw ModelFailure(
-      fmt::format("step {}: reaction '{}' is unstable: in one sub-step it takes more '{}' than there is at "
+      fmt::format("step {}: reaction '{}' is unstable: in one sub-step it takes too much of the '{}' at "
                   "({:g}, {:g}, {:g}); {}",
                   state + 1, fmt::join(names, "' or '"), settings->name, at.x, at.y, at.z, advice));
 }

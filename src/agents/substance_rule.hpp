@@ -2,6 +2,7 @@
 // engine and the reference share these, and no arithmetic on voxels.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 #include <string>
@@ -38,6 +39,9 @@ struct SubstanceRule {
   struct Yield {
     size_t reaction = 0;
     int units = 0;
+    /// The units that count towards the limit of stability: those that it uses up, and more in proportion if
+    /// over two of its reactants fall with it, since it then overshoots sooner.
+    double taken = 0;
   };
 
   const SubstanceSettings* settings = nullptr;
@@ -52,8 +56,13 @@ struct SubstanceRule {
   bool varying = false;  ///< it has fixed voxels, or diffusion that varies
   /// Some voxels may be cut off from others, or from any way out, so each sub-step begins with a survey.
   bool surveyed = false;
-  /// The error, as a share of the largest value, that a voxel's residual may stand for. It is 0 where
-  /// diffusion varies, since behind a barrier the errors of all steps would add up.
+  /// Its errors outlast a sub-step: in its own store, in a reaction's products or in agents' meters.
+  bool keeps_errors = false;
+  /// Reactions may multiply the least trace of it, so all corrections are local. Multigrid would leave traces
+  /// where diffusion does not reach.
+  bool seeds_growth = false;
+  /// The error, as a share of the largest value, that a voxel's residual may stand for. It is 0 if the
+  /// substance keeps its errors, or has barriers.
   double allowed_error = 0;
   /// A residual of some share of each voxel's diagonal stands for an error of at most that share times the
   /// *amplification*, which is the largest x for which A(x) is the diagonal. This is a bound on it that the
@@ -70,6 +79,17 @@ struct SubstanceRule {
   /// With more, rounding could hide too much of an iteration's error, and the equations are eliminated
   /// instead.
   double most_amplification() const { return settings->tolerance / (rounding / 2) / 4; }
+
+  /// The share by which supply and demand may differ in a result, given a `bound` on the amplification. Only
+  /// this tests the flow into a strong sink, whose value is far below the rounding error of the others.
+  double allowed_imbalance(double bound, bool has_enclosure) const {
+    return std::min(settings->tolerance / 2, keeps_errors && !has_enclosure ? 4 * rounding * bound : 1);
+  }
+
+  /// Whether reactions that take `loss` for each unit of time take too much of `value` in a sub-step.
+  bool is_unstable(double value, double loss) const {
+    return loss > GridRule::most_taken * (storage * value);
+  }
 
   // Each calls the model's function at the voxel's centre, and throws ModelFailure if that throws or gives
   // what is negative or not finite.

@@ -32,6 +32,11 @@ double grid_sum(Voxel voxels, Term term) {
   return total.rounded();
 }
 
+/// What reactions add for each unit of time, and what they take, as the limit of stability counts that.
+struct Reacted {
+  Cells net, taken;
+};
+
 /// One substance in one advance.
 class Advance {
  public:
@@ -64,14 +69,13 @@ class Advance {
     });
   }
 
-  /// `reacted` is what reactions add for each unit of time.
-  Cells sub_step(const World& world, const Cells& start, const Cells& reacted) const {
+  Cells sub_step(const World& world, const Cells& start, const Reacted& reacted) const {
     Cells gain(voxels_);
     for_each_voxel(all(), [&](Voxel voxel) {
       if (is_fixed(voxel)) return;
-      const double kept = rule_.storage * start[voxel] + reacted[voxel];
-      if (reacted[voxel] < 0 && kept < 0)
-        rule_.fail_as_unstable(world, state_, voxel, start[voxel], -reacted[voxel]);
+      const double kept = rule_.storage * start[voxel] + reacted.net[voxel];
+      if (rule_.is_unstable(start[voxel], reacted.taken[voxel]))
+        rule_.fail_as_unstable(world, state_, voxel, start[voxel], reacted.taken[voxel]);
       const double from_walls = equations_.over_faces(
           voxel, [](const AxisCell& constants, size_t side, Voxel) { return constants.inflow[side]; });
       gain[voxel] = ((kept + source_[voxel]) + production_[voxel]) + from_walls;
@@ -201,7 +205,7 @@ class Advance {
     return next;
   }
 
-  bool is_solved(const Candidate& next, double scale, double amplification) const {
+  bool is_solved(const Candidate& next, double scale, double amplification, bool has_enclosure) const {
     const double tolerance = rule_.settings->tolerance;
     if (next.last_change >
         tolerance * (rule_.varying ? std::max(next.change, next.largest / 1024) : next.largest))
@@ -212,7 +216,8 @@ class Advance {
         (next.excess * (rule_.allowed_error + hidden) + hidden * (next.size / 2 + next.last_change)) +
         (next.supply > 0 ? std::abs(scale - 1) * next.highest : 0);
     if (!(error <= tolerance * next.size)) return false;
-    return std::abs(next.supply - next.demand) <= tolerance / 2 * next.demand ||
+    return std::abs(next.supply - next.demand) <=
+               rule_.allowed_imbalance(amplification, has_enclosure) * next.demand ||
            next.supply <= SubstanceRule::negligible_supply;
   }
 
@@ -273,7 +278,7 @@ class Advance {
           left(voxels_);
     double curvature = 0, length = 0, magnifier = 1, fresh_excess = 0, drift = 0, direction_drift = 0;
     found.is_sealed &= rule_.surveyed;
-    bool is_local = found.is_sealed, is_fresh = true;
+    bool is_local = found.is_sealed || (rule_.seeds_growth && amplification), is_fresh = true;
     for (int cycle = 0; cycle < rule_.most_cycles; ++cycle) {
       if (cycle == SubstanceRule::most_multigrid_cycles && !is_local) {
         found = survey(gain);
@@ -305,7 +310,7 @@ class Advance {
         const double unmet = SubstanceRule::rounding * (next.excess + reach / 2);
         if (is_fresh && next.excess <= next.size && unmet < 0.5)
           return Cells({1, 1, 1}, next.highest / (1 - unmet));
-      } else if (is_fresh && is_solved(next, scale, *amplification)) {
+      } else if (is_fresh && is_solved(next, scale, *amplification, found.enclosed > 0)) {
         Cells result = finished(next.values, scale);
         if (found.enclosed == 0) return result;
         const double error = largest_jump(result, found) * static_cast<double>(all().count()) + drift;
@@ -344,9 +349,9 @@ class Advance {
   bool has_wall_ = false;  ///< some voxel lets nothing through
 };
 
-Cells reacted(const World& world, const SubstanceRule& rule, uint64_t state,
-              const std::vector<Cells>& values) {
-  Cells net(rule.grid.voxels);
+Reacted reacted(const World& world, const SubstanceRule& rule, uint64_t state,
+                const std::vector<Cells>& values) {
+  Cells net(rule.grid.voxels), taken(rule.grid.voxels);
   std::vector<double> reactants;
   for (const SubstanceRule::Yield& yield : rule.yields) {
     const Reaction& reaction = world.reactions[yield.reaction];
@@ -355,10 +360,12 @@ Cells reacted(const World& world, const SubstanceRule& rule, uint64_t state,
       for (const Substance& reactant : reaction.reactants) reactants.push_back(values[reactant.index][voxel]);
       double speed = reaction.rate;
       for (const double value : reactants) speed *= value;
-      net[voxel] += yield.units * (reaction.law ? rule.law(reaction, reactants, state, voxel) : speed);
+      if (reaction.law) speed = rule.law(reaction, reactants, state, voxel);
+      net[voxel] += yield.units * speed;
+      if (yield.units < 0) taken[voxel] += yield.taken * speed;
     });
   }
-  return net;
+  return {net, taken};
 }
 
 }  // namespace

@@ -142,10 +142,11 @@ void Equations::react(const World& world, uint64_t state, const std::vector<Shar
       return (*values[substance.index])[tile].at(first);
     };
     processors_.for_each_slab(reacted_[tile].range(), [&](const VoxelRange& slab, size_t) {
-      std::vector<double> speeds, reactants;
+      std::vector<double> speeds, reactants, taken;
       for_each_row(slab, [&](Voxel first, size_t width) {
         double* const net = reacted_[tile].at(first);
         std::fill_n(net, width, 0.0);
+        taken.assign(width, 0.0);
         for (const SubstanceRule::Yield yield : rule_.yields) {
           const Reaction& reaction = world.reactions[yield.reaction];
           speeds.assign(width, reaction.rate);
@@ -161,12 +162,13 @@ void Equations::react(const World& world, uint64_t state, const std::vector<Shar
             speeds[i] = rule_.law(reaction, reactants, state, mesh_.wrap(voxel));
           }
           for (size_t i = 0; i < width; ++i) net[i] += yield.units * speeds[i];
+          for (size_t i = 0; yield.units < 0 && i < width; ++i) taken[i] += yield.taken * speeds[i];
         }
         const double* start = row_of(rule_.handle, first);
         for (size_t i = 0; i < width; ++i, ++first[0]) {
-          if (net[i] >= 0 || rule_.storage * start[i] + net[i] >= 0) continue;
+          if (!rule_.is_unstable(start[i], taken[i])) continue;
           if (!rule_.varying || *fixed_[tile].at(first) < 0)
-            rule_.fail_as_unstable(world, state, mesh_.wrap(first), start[i], -net[i]);
+            rule_.fail_as_unstable(world, state, mesh_.wrap(first), start[i], taken[i]);
         }
       });
     });

@@ -74,7 +74,7 @@ Task ImplicitGrid::iterate(Mail& mail, uint64_t state, Goal goal, const TileArra
   const TileArrays& first = probes ? zeros : start;
   const bool is_sealed = rule_.surveyed && findings_.maxima[Findings::sealed] != 0;
   search_ = {.is_sealed = is_sealed,
-             .is_local = is_sealed,
+             .is_local = is_sealed || (rule_.seeds_growth && !probes),
              .scales = {.allowed_error = probes ? 0 : rule_.allowed_error,
                         .enclosed = findings_.maxima[Findings::enclosed]}};
   for (int cycle = 0; cycle < rule_.most_cycles; ++cycle) {
@@ -202,7 +202,8 @@ bool ImplicitGrid::is_solved(const Totals& totals, double scale) const {
   const double error = (excess * (rule_.allowed_error + hidden) + hidden * (size / 2 + last_change)) +
                        (supply > 0 ? std::abs(scale - 1) * highest : 0);
   if (!(error <= tolerance * size)) return false;
-  return std::abs(supply - demand) <= tolerance / 2 * demand || supply <= SubstanceRule::negligible_supply;
+  const double imbalance = rule_.allowed_imbalance(amplification_, search_.scales.enclosed > 0);
+  return std::abs(supply - demand) <= imbalance * demand || supply <= SubstanceRule::negligible_supply;
 }
 
 /// Moves the guess to the least error along the part of the correction that is conjugate to the last move.

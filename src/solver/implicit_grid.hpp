@@ -1,6 +1,7 @@
 // One node's part in a substance's sub-steps: flexible conjugate gradients, preconditioned by a multigrid
-// cycle, or by local corrections where that would cross a wall or is too slow. Each cycle ends with one round
-// that carries both the correction's margins and the totals, from which every node comes to the same verdict.
+// cycle, or by local corrections where that would cross a wall, seed a reaction or be too slow. Each cycle
+// ends with one round that carries both the correction's margins and the totals, from which every node comes
+// to the same verdict.
 //
 // A result is accepted only with a bound on its error, which needs one on the amplification
 // (substance_rule.hpp). If neither the settings nor the survey give that, a *probe* does: the same iteration,

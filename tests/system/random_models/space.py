@@ -114,10 +114,10 @@ def random_grid(dice, name, space, scope):
     mesh = Mesh.random(dice, space)
     settings = {
         "voxels": braces(mesh.voxels),
-        "diffusion": mesh.spacing**2 * dice.one_of(0, 0.05, 0.1, 0.4, 2),  # up to 18 sub-steps
+        "diffusion": mesh.spacing**2 * dice.one_of(0, 0.05, 0.1, 0.4, 2),  # up to 23 sub-steps
         "decay": dice.one_of(0, 0.1),
         "time_step": mesh.time_step,
-        "sub_steps": dice.one_of(0, 0, 0, 20),
+        "sub_steps": dice.one_of(0, 0, 0, 25),
         "walls": mesh.wall_list(),
         "wall_value": dice.one_of(0, -1.5, 2),
         "initial": function_of_place(dice, scope, "$", 0.7),
