@@ -1,0 +1,123 @@
+"""The libraries mean what their settings say, far from the defaults too, and pair agents fairly."""
+
+import pytest
+
+from checks import check_equals_reference, joined
+from harness import Scenario, halo, plugin_for_tests, reference, run
+
+PARTNERS, SPROUTS = plugin_for_tests("partners"), plugin_for_tests("sprouts")
+NEURONS = 36
+CROWD = "spacing=14 height=10 reach=30 speed=1"
+
+
+def series(model, steps: int, settings: str) -> dict[str, list[float]]:
+    events = reference(Scenario(model, steps, settings)).events("state")
+    return joined(events, "observables") | {"agents": [row["agents"] for row in joined(events, "ledger")]}
+
+
+def last(model, steps: int, settings: str) -> dict[str, float]:
+    return {name: values[-1] for name, values in series(model, steps, settings).items()}
+
+
+@pytest.mark.parametrize("rate", [0.1, 0.5, 100])
+def test_a_cell_takes_hold_of_any_of_six_neighbours_alike(rate):
+    seen = last(PARTNERS, 1, f"rate={rate}")
+    assert seen["holders"] == pytest.approx(1000 * (1 - max(1 - rate, 0) ** 6), abs=50)
+    assert seen["ranks"] / seen["holders"] == pytest.approx(2.5, abs=0.2)
+
+
+@pytest.mark.parametrize("rate", [0.05, 0.5, 100])
+def test_cells_that_eat_each_other_keep_their_volume(rate):
+    seen = last(PARTNERS, 63, f"eats=true rate={rate}")
+    assert seen["agents"] < 500
+    assert seen["volume"] == pytest.approx(1000 * 2494, rel=1e-6)
+
+
+@pytest.mark.parametrize(
+    "history",
+    [
+        "dendrites_at=1",
+        "dendrites_at=60",
+        "dendrites_at=1 retract_from=18 retract_until=34",
+        "dendrites_at=40 retract_from=58 retract_until=74 dendrites_retract=true",
+    ],
+)
+def test_no_free_axon_is_left_beside_a_free_dendrite(history):
+    seen = last(SPROUTS, 181, f"{CROWD} {history}")
+    assert seen["waiting"] == 0
+    assert seen["synapses"] == seen["taken_axons"] > 40
+
+
+def test_the_chance_of_a_synapse_does_not_add_up_with_time():
+    few, most = (last(SPROUTS, 181, f"{CROWD} dendrites_at=1 chance={p}")["synapses"] for p in (0.2, 1))
+    assert 0.1 * most < few < 0.5 * most
+
+
+def test_the_neurites_setup_only_raises_limits():
+    low, high = (last(SPROUTS, 1, f"first_radius={limit} first_move={limit}") for limit in (1, 27))
+    assert (low["radius"], low["longest_move"], high["radius"], high["longest_move"]) == (8, 2, 27, 27)
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        "link_stiffness=0.6",
+        "link_stiffness=50 contact_stiffness=20",
+        "link_stiffness=0.45 forking=0.015",
+        "contact_stiffness=3",
+        "segment_length=0.5",
+        "segment_length=0.25 speed=0.25",
+        "segment_length=1 tip_diameter=1.5",
+        "tip_diameter=3 thickest_segment=3",
+        "diameter=20 largest_soma=20",
+        "height=0 forking=0.015",
+        "height=0 absorbing=true",
+    ],
+)
+def test_a_lone_neurite_ends_at_its_reach_and_rests(settings):
+    seen = series(SPROUTS, 241, f"reach=30 {settings}")
+    paths = [seen["paths"][step] / seen["tips"][step] for step in (220, 240)]
+    assert paths[1] == pytest.approx(30, rel=0.1)
+    assert paths[0] == pytest.approx(paths[1], abs=0.02)
+
+
+@pytest.mark.parametrize("height", [0, 400])
+@pytest.mark.parametrize("speed", [0.3, 0.9, 1.5, 1.9])
+def test_neurites_grow_and_retract_at_their_speed(speed, height):
+    settings = f"height={height} speed={speed} retraction={speed} reach=1000 retract_from=81 retract_until=999"
+    seen = series(SPROUTS, 141, settings)
+    for measure in (seen["lengths"], seen["paths"]) if speed < 0.5 else (seen["lengths"],):
+        assert (measure[80] - measure[20]) / (60 * NEURONS) == pytest.approx(speed, rel=0.03)
+    assert (seen["lengths"][100] - seen["lengths"][140]) / (40 * NEURONS) == pytest.approx(speed, rel=0.04)
+
+
+def test_neurons_stop_at_absorbing_walls():
+    assert last(SPROUTS, 201, "height=12 spacing=30 absorbing=true reach=30")["agents"] > 12 * NEURONS
+
+
+@pytest.mark.parametrize(
+    ("settings", "name"),
+    [
+        ("diameter=20", "largest_soma"),
+        ("speed=3", "longest_move"),
+        ("speed=-0.5", "speed"),
+        ("link_stiffness=-0.1", "link_stiffness"),
+        ("tip_diameter=2", "thickest_segment"),
+        ("retraction=3 retract_from=30 retract_until=40", "segment_length"),
+    ],
+)
+def test_a_setting_that_cannot_work_is_named(settings, name):
+    code = 2 if name in ("link_stiffness", "thickest_segment") else 1
+    assert name in halo("reference", *Scenario(SPROUTS, 40, settings).arguments(), code=code).errors
+
+
+@pytest.mark.parametrize(
+    "scenario",
+    [
+        Scenario(PARTNERS, 12, "eats=true rate=0.2"),
+        Scenario(SPROUTS, 60, f"{CROWD} absorbing=true dendrites_at=1 retract_from=18 retract_until=34"),
+    ],
+    ids=["partners", "sprouts"],
+)
+def test_nodes_pair_agents_as_the_reference_does(scenario, run_dir):
+    check_equals_reference(scenario, run(scenario, run_dir, "--nodes", 3, "--random-layout-every", 3))
