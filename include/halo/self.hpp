@@ -147,13 +147,15 @@ class Agent : public Random, public Clock<Agent<Kind>> {
 
   /// A vector of length 1 in which the agent can move: uniform over the sphere, or in a flat world the
   /// circle.
-  Vec3 random_heading() {
-    Vec3 direction = random_direction();
+  Vec3 random_heading() { return unit(flattened(random_direction())); }
+  /// For the libraries: `direction` without its parts along flat axes, and the world's settings.
+  Vec3 flattened(Vec3 direction) const {
     for (size_t axis = 0; axis < 3; ++axis) {
       if (world_.size[axis] == 0) direction[axis] = 0;
     }
-    return unit(direction);
+    return direction;
   }
+  const World& world() const { return world_; }
 
   /// Moves add up, and take effect when the step ends.
   void move_by(Vec3 offset) { move_to(target() + offset); }
@@ -187,6 +189,12 @@ class Agent : public Random, public Clock<Agent<Kind>> {
   void send(const Neighbour<Other>& to, Message message) {
     batch_.host->send({to.id(), id(), to.position(), sent_++, detail::listed_message_index<Message>()},
                       detail::ZeroPadded(message).bytes);
+  }
+
+  /// For the libraries: a message that the agent itself gets in the next step.
+  template <class Message>
+  void send_to_self(Message message) {
+    send(Neighbour<Kind>(batch_.space, cache_.own, static_cast<uint32_t>(index_), {}), message);
   }
 
   /// Of any type.

@@ -67,7 +67,7 @@ struct Arbors {
       if (fate == Fate::churn && cone.chance(cone->retracts ? 0.2 : 0.05)) cone->retracts = !cone->retracts;
       return cone->retracts ? neurite::retract<Neuron>(cone, 0.5F) : dendrite.grow(cone);
     });
-    neurite::Synaptogenesis{}.connect(
+    neurite::Synaptogenesis{.chance = fate == Fate::release && self.step() > turn ? 0.0 : 1.0}.connect(
         self, [](halo::Self<Neurite> one, Synapse synapse) { one.give_birth(synapse); });
     self.rarely(self.each(self.every(10)), [&](halo::Self<Neurite> one) { decide_and_observe(one); });
   }

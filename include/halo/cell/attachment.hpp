@@ -3,6 +3,7 @@
 #pragma once
 
 #include "halo/cell/mechanics.hpp"
+#include "halo/detail/lottery.hpp"
 
 namespace halo::cell {
 
@@ -26,12 +27,13 @@ struct AttachmentModel {
       attachment = {};
       return {};
     }
+    detail::Lottery<Neighbour<Other>> chosen;
     for (const Neighbour<Other> other : self.template neighbours<Other>(range)) {
-      if (!suits(other) || !self.chance(minutes * rate)) continue;
-      attachment.partner = other.id();
-      return self.template find<Other>(other.id());
+      if (suits(other) && self.chance(minutes * rate)) chosen.enter(self, other);
     }
-    return {};
+    if (!chosen.winner()) return {};
+    attachment.partner = chosen.winner()->id();
+    return self.template find<Other>(attachment.partner);
   }
 };
 

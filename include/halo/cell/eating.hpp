@@ -4,13 +4,16 @@
 //   2. The prey sends its body, as a Meal, to one of the biters that are still beside it, and is gone.
 //   3. That eater adds the meal to its own body. If it is eaten in this step, the meal goes with it.
 //
-// The total volume is conserved, unless the eater is itself removed in the second of these steps.
+// A cell takes one role at a time: one that has bitten is not eaten in the second of these steps, when a meal
+// may be on its way. So eating conserves the total volume.
 #pragma once
 
 #include "halo/cell/body.hpp"
+#include "halo/detail/lottery.hpp"
 
 namespace halo::cell {
 
+/// An eater also sends one to itself, to remember that it has bitten.
 struct Bite {};
 
 struct Meal {
@@ -46,10 +49,24 @@ struct EatingModel {
   template <class Prey, class Kind>
   int eat(Agent<Kind>& self, Body& body, double minutes, auto edible) const {
     const int meals = swallow(self, body);
+    // A bitten cell that has escaped may pause, or one that bites in every step could never be eaten.
+    if (is_bitten(self) && self.chance(0.5)) return meals;
+    bool has_bitten = false;
     for (const Neighbour<Prey> prey : self.template neighbours<Prey>(range)) {
-      if (edible(prey) && self.chance(minutes * rate)) self.send(prey, Bite{});
+      if (!edible(prey) || !self.chance(minutes * rate)) continue;
+      self.send(prey, Bite{});
+      has_bitten = true;
     }
+    if (has_bitten) self.send_to_self(Bite{});
     return meals;
+  }
+
+ private:
+  static bool is_bitten(const auto& self) {
+    for (const auto bite : self.template messages<Bite>()) {
+      if (bite.sender() != self.id()) return true;
+    }
+    return false;
   }
 };
 
@@ -57,16 +74,15 @@ struct EatingModel {
 /// its rule should return.
 template <class Eater, class Kind>
 [[nodiscard]] bool is_eaten(Agent<Kind>& self, const Body& body) {
-  Found<Eater> winner;
-  uint64_t biters = 0;
+  detail::Lottery<Neighbour<Eater>> biters;
   for (const auto bite : self.template messages<Bite>()) {
-    const Found<Eater> biter = self.template find<Eater>(bite.sender());
-    if (biter && self.pick(++biters) == 0) winner = biter;  // so that each has the same chance
+    if (bite.sender() == self.id()) return false;
+    if (const Found<Eater> biter = self.template find<Eater>(bite.sender())) biters.enter(self, *biter);
   }
-  if (!winner) return false;
+  if (!biters.winner()) return false;
   Meal meal{body};
   swallow(self, meal.body);
-  self.send(*winner, meal);
+  self.send(*biters.winner(), meal);
   self.die();
   return true;
 }

@@ -111,6 +111,7 @@ struct Growth {
                         .path = segment.path,
                         .order = static_cast<uint16_t>(segment.order + orders)};
     daughter.cone = {unit(self->cone.heading + turn), segment_length, new_reach};
+    if constexpr (requires { daughter.site.used; }) daughter.site.used = false;
     const Vec3 offset = advance(daughter);
     segment.daughters[segment.daughters[0] ? 1 : 0] = self.give_birth(daughter, offset);
     segment.is_cone = false;

@@ -102,12 +102,13 @@ void release(Agent<Kind>& self, const Synapse& synapse) {
 }
 
 /// In place of follow_dendrite. The synapse ends if either of its segments has gone, or the axon's is no
-/// longer a neighbour. Returns whether it lasts.
+/// longer a neighbour. The segment that is left can then make another. Returns whether it lasts.
 template <class SegmentKind, class Kind>
 bool tend_synapse(Agent<Kind>& self, const Synapse& synapse) {
-  const bool lasts =
-      self.template find<SegmentKind>(synapse.axon) && self.template find<SegmentKind>(synapse.dendrite);
+  const Found<SegmentKind> axon = self.template find<SegmentKind>(synapse.axon);
+  const bool lasts = axon && self.template find<SegmentKind>(synapse.dendrite);
   lasts ? follow_dendrite<SegmentKind>(self, synapse) : release<SegmentKind>(self, synapse);
+  if (axon && !lasts) self.send(*axon, Notice{Notice::Of::ended_synapse});
   return lasts;
 }
 

@@ -86,12 +86,14 @@ struct Mechanics {
   float cylinder_length = 0;
   PairSum contact;
 
-  /// Call it once the settings above are final. It sets world.radius and world.longest_move.
+  /// Call it once the settings above are final. It raises world.radius and world.longest_move to what neurons
+  /// need, and sets the latter if the model has not.
   void setup(World& world) {
-    world.radius = largest_soma + clearance;
-    if (cylinder_length > 0) world.radius = std::max(world.radius, cylinder_range());
-    world.longest_move = longest_move;
-    contact = world.pair_sum({.largest_term = world.radius * contact_stiffness, .antisymmetric = true});
+    const double range =
+        std::max<double>(largest_soma + clearance, cylinder_length > 0 ? cylinder_range() : 0);
+    world.radius = std::max(world.radius, range);
+    world.longest_move = std::max(std::isfinite(world.longest_move) ? world.longest_move : 0, longest_move);
+    contact = world.pair_sum({.largest_term = range * contact_stiffness, .antisymmetric = true});
     const auto models_own = world.extents;  // ours are for these three terms alone
     declare_extent<SomaKind>(world);
     declare_extent<SegmentKind>(world);
@@ -105,9 +107,12 @@ struct Mechanics {
   /// Moves a cell body by the forces on it and by `crawl`. Call it in every step.
   void move(Agent<SomaKind>& self, Vec3 crawl = {}) const {
     Links links;
-    visit_children<SegmentKind>(self, self->soma.neurites,
-                                [&](auto root) { links.add(root.offset(), root->segment.shaft); });
-    self.move_by(allowed(links, crawl + soma_mobility * force(self, links)));
+    double link_count = 0;
+    visit_children<SegmentKind>(self, self->soma.neurites, [&](auto root) {
+      links.add(root.offset(), root->segment.shaft);
+      ++link_count;
+    });
+    self.move_by(allowed(links, crawl + drift(self, links, link_count, soma_mobility)));
   }
 
   /// Moves a segment by the forces on it, and a growth cone also by what `grow` returns. Call it in every
@@ -120,10 +125,12 @@ struct Mechanics {
     self.when(!has_parent, [] { throw std::logic_error("a link has broken"); });
 
     auto tips = self.each(0);
+    auto link_count = self.each(1.0);
     const auto follow_daughter = [&](const auto& id) {
       return self.follow(lanes::link_to<SegmentKind>(id), [&](const auto& daughter) {
         springs.add(daughter.offset(), daughter->segment.shaft);
         tips += daughter->segment.tips;
+        link_count += 1.0;
       });
     };
     self.when(follow_daughter(segment.daughters[0]), [&] { follow_daughter(segment.daughters[1]); });
@@ -138,7 +145,7 @@ struct Mechanics {
     }
     const Vec3 growth =
         self.rarely(segment.is_cone, [&](Agent<SegmentKind>& cone) { return growth_of(cone, grow); });
-    self.move_by(allowed(springs, growth + force(self, springs)));
+    self.move_by(allowed(springs, growth + drift(self, springs, link_count, 1)));
   }
 
  private:
@@ -225,8 +232,16 @@ struct Mechanics {
               [&] { segment.shaft = at_most(segment.shaft + 0.05F * displacement, segment.length); });
   }
 
-  auto force(const auto& self, const auto& springs) const {
-    return springs.pull(link_stiffness) + self.sum(contact).vector;
+  /// The move that the forces make. Where links and contacts are so stiff or so many that it would overshoot,
+  /// the agent gives way more slowly. It comes to rest in the same place.
+  auto drift(const auto& self, const auto& springs, const auto& link_count, double mobility) const {
+    constexpr double most_relaxed = 0.8;  // of a displacement, in one step
+    constexpr double most_in_line = 4;    // a contact resists along one line only
+    const auto contacts = self.sum(contact);
+    const auto stiffness =
+        link_stiffness * link_count +
+        double{contact_stiffness} * lanes::min(lanes::convert<double>(contacts.count), most_in_line);
+    return lanes::min(most_relaxed / stiffness, mobility) * (springs.pull(link_stiffness) + contacts.vector);
   }
 
   auto allowed(const auto& springs, const auto& move) const {

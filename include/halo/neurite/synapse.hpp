@@ -1,17 +1,18 @@
 // Synapses, from a segment of an axon to a segment of another neuron's dendrite. The segments' kind needs a
 // visible field `site`.
 //
-// When its growth cone has moved on, an axon's segment makes one offer, to the nearest free dendrite. That
-// takes one of the offers that it gets. So a segment has at most one synapse, and only one agent decides on
-// each.
+// Every few steps, each finished segment of an axon that has no synapse makes an offer to the nearest free
+// dendrite. That takes one of its offers at random, and sends it back. So a segment has at most one synapse,
+// and only one agent decides on each.
 #pragma once
 
+#include "halo/detail/lottery.hpp"
 #include "halo/neurite/segment.hpp"
 
 namespace halo::neurite {
 
 struct Site {
-  bool used = false;  ///< an axon's segment has had its chance, or a dendrite's has its synapse
+  bool used = false;  ///< the segment has its synapse, or is an axon's that has released one
   HALO_VISIBLE(used)
 };
 
@@ -32,29 +33,37 @@ struct Offer {
 
 struct Synaptogenesis {
   double range = 2.5;  ///< between the segments' far ends; at most world.radius
-  double chance = 1;   ///< that an axon's segment makes its offer
+  double chance = 1;   ///< that an axon's segment makes offers at all
+  /// An answer takes two steps, and a search costs far more than the rest of a segment's rule.
+  static constexpr uint64_t steps_between_offers = 4;
 
   /// A segment calls it in every step. A dendrite's gets the synapse that it has just made, to give birth to.
   template <class Kind>
   std::optional<Synapse> connect(Agent<Kind>& self) const {
     const Segment& segment = self->segment;
+    const Inbox<Offer> offers = self.template messages<Offer>();
+    if (segment.type == Type::axon && !offers.empty()) self->site.used = true;
     if (segment.is_cone || self->site.used) return {};
     if (segment.type == Type::axon) {
-      self->site.used = true;
-      if (self.chance(chance)) offer(self);
+      // The draw depends only on the id and the seed, so it is the same in every step.
+      if (self.every(steps_between_offers) && Random(self.id(), self.seed()).chance(chance)) offer(self);
       return {};
     }
-    const Inbox<Offer> offers = self.template messages<Offer>();
-    if (offers.empty()) return {};
-    const Received<Offer> taken = *offers.begin();
+    detail::Lottery<Received<Offer>> in_reach;
+    for (const Received<Offer> offer : offers) {
+      if (self.find(offer.sender())) in_reach.enter(self, offer);
+    }
+    if (!in_reach.winner()) return {};
+    const Received<Offer> taken = *in_reach.winner();
     self->site.used = true;
+    self.send(*self.find(taken.sender()), Offer{taken->neuron, taken->path});
     return Synapse{taken->neuron, segment.neuron, taken.sender(), self.id(), taken->path, segment.path};
   }
 
   /// The same for a rule on lanes. It calls made(the dendrite's Self, synapse).
   void connect(auto& self, auto made) const {
-    const auto is_free = (!self->segment.is_cone) & (!self->site.used);
-    self.rarely(is_free & ((self->segment.type == Type::axon) | self.has_messages()), [&](auto& one) {
+    const auto may_offer = (self->segment.type == Type::axon) & self.each(self.every(steps_between_offers));
+    self.rarely((!self->site.used) & (may_offer | self.has_messages()), [&](auto& one) {
       if (const auto synapse = connect(one)) made(one, *synapse);
     });
   }
@@ -62,13 +71,16 @@ struct Synaptogenesis {
  private:
   template <class Kind>
   void offer(Agent<Kind>& self) const {
-    std::optional<Neighbour<Kind>> nearest;
+    detail::Lottery<Neighbour<Kind>> nearest;
+    double least = range;
     for (const Neighbour<Kind> other : self.neighbours(range)) {
       const bool free = other->segment.type != Type::axon && !other->segment.is_cone && !other->site.used;
-      if (!free || other->segment.neuron == self->segment.neuron) continue;
-      if (!nearest || other.distance() < nearest->distance()) nearest = other;
+      if (!free || other->segment.neuron == self->segment.neuron || other.distance() > least) continue;
+      if (other.distance() < least) nearest = {};
+      least = other.distance();
+      nearest.enter(self, other);
     }
-    if (nearest) self.send(*nearest, Offer{self->segment.neuron, self->segment.path});
+    if (nearest.winner()) self.send(*nearest.winner(), Offer{self->segment.neuron, self->segment.path});
   }
 };
 
