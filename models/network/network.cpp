@@ -24,7 +24,7 @@ struct Network {
   static constexpr double area_per_neuron = 200, height = 240, lower_layer = 45, upper_layer = 175;
 
   int neurons = 400, dendrites = 5;
-  double attraction = 0.15, side = 0;
+  double attraction = 0.15, side = 0, secretion = 0;
   neurite::Growth dendrite{.reach = 40, .forking = 0.012};
   neurite::Growth axon{.type = neurite::Type::axon, .speed = 1, .reach = 220};
   neurite::Growth arbor{.type = neurite::Type::axon, .speed = 1, .waver = 0.3, .forking = 0.015};
@@ -53,6 +53,7 @@ struct Network {
     mechanics.setup(world);
     world.message<neurite::Offer>();
     const int across = static_cast<int>(side / 20);
+    secretion = 20 / ((side / across) * (side / across));  // a mass of 400, in voxels that are 20 high
     cue =
         world.grid({.name = "cue",
                     .voxels = {across, across, 12},
@@ -74,7 +75,7 @@ struct Network {
 
   void step(halo::Self<Neuron> self) const {
     mechanics.move(self);
-    if (self->upper) self.secrete(cue, 0.05);
+    if (self->upper) self.secrete(cue, secretion);
     if (self.step() != 0) return;
     for (int count = 0; count < dendrites; ++count) dendrite.start<Neurite>(self, self.random_direction());
     if (!self->upper) axon.start<Neurite>(self, self.random_direction());

@@ -1,6 +1,5 @@
 // A tumour grows on oxygen and dies at its core, until immune cells come. In micrometres, minutes and mmHg.
 #include <halo/cell.hpp>
-
 using namespace halo::cell;
 
 struct Tumour {
@@ -27,6 +26,8 @@ struct Spheroid {
   Oxygen oxygen;
   halo::Substance scent;
   halo::Observable living, necrotic, radius;
+  halo::Trigger therapy;
+  halo::Vec3 centre() const { return {side / 2, side / 2, side / 2}; }
 
   void parameters(halo::Parameters& parameters) {
     parameters.add("side", side, {100, 1e5}, "of the cube, whose walls supply the oxygen");
@@ -58,11 +59,11 @@ struct Spheroid {
     living = world.count("living");
     necrotic = world.count("necrotic");
     radius = world.max("radius");
-    const halo::Trigger therapy = world.when(world.reading(radius, slow) >= therapy_radius);
+    therapy = world.when(world.reading(radius, slow) >= therapy_radius);
     world.add_agents(therapy, {{}, world.size}, [this](halo::Plot& plot) {
       for (auto left = plot.share(immune_cells); left > 0; --left) {
-        const halo::Vec3 position = plot.random_position();
-        if (length(position - centre()) > therapy_radius + 20) plot.add(Immune{}, position);
+        const halo::Vec3 at = plot.random_position();
+        if (length(at - centre()) > std::max(therapy_radius, first_radius) + 20) plot.add(Immune{}, at);
       }
     });
   }
@@ -86,14 +87,13 @@ struct Spheroid {
   }
 
   void step(halo::Self<Immune> self) const {
+    if (self.steps_since(therapy) == 1 && !self.neighbours<Tumour>(14).empty()) return self.die();  // inside
     const auto lives = [](auto other) { return is_alive(other->death); };
     const auto prey = AttachmentModel{}.advance<Tumour>(self, self->attachment, dt, lives);
     if (prey) AttackModel{}.attack(self, *prey, dt);
     const halo::Vec3 crawl = prey ? halo::Vec3{} : crawling.chemotaxis(self, self->motility, dt, scent);
     self.move_by(at_most(dt * (crawl + mechanics.velocity(self)), 5));
   }
-
-  halo::Vec3 centre() const { return {side / 2, side / 2, side / 2}; }
 };
 
 HALO_MODEL(Spheroid, Tumour, Immune)

@@ -96,11 +96,13 @@ struct Sprouts {
   void observe(halo::Self<Twig> self) const {
     const Segment& own = self->segment;
     self.observe(lengths, own.length);
-    if (!own.daughters[0]) self.observe(tips), self.observe(paths, own.path);
+    if (!own.daughters[0] || self.has_just_made(own.daughters[0]))
+      self.observe(tips), self.observe(paths, own.path);
     if (own.type != Type::axon) return;
     if (self->site.used) return self.observe(taken_axons);
     for (const auto other : self.neighbours(wiring.range)) {
-      if (other->segment.type != Type::axon && !other->site.used && other->segment.neuron != own.neuron)
+      if (other->segment.type != Type::axon && !other->site.used && other->segment.neuron != own.neuron &&
+          !own.is_cone && !other->segment.is_cone)
         self.observe(waiting);
     }
   }

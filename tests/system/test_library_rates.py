@@ -84,10 +84,13 @@ def test_a_lone_neurite_ends_at_its_reach_and_rests(settings):
 @pytest.mark.parametrize("height", [0, 400])
 @pytest.mark.parametrize("speed", [0.3, 0.9, 1.5, 1.9])
 def test_neurites_grow_and_retract_at_their_speed(speed, height):
-    settings = f"height={height} speed={speed} retraction={speed} reach=1000 retract_from=81 retract_until=999"
+    settings = (
+        f"height={height} speed={speed} retraction={speed} reach=1000 retract_from=81 retract_until=999"
+    )
     seen = series(SPROUTS, 141, settings)
-    for measure in (seen["lengths"], seen["paths"]) if speed < 0.5 else (seen["lengths"],):
-        assert (measure[80] - measure[20]) / (60 * NEURONS) == pytest.approx(speed, rel=0.03)
+    for measure, count in (("lengths", [NEURONS] * 81), ("paths", seen["tips"])):
+        grown = seen[measure][80] / count[80] - seen[measure][20] / count[20]
+        assert grown / 60 == pytest.approx(speed, rel=0.03)
     assert (seen["lengths"][100] - seen["lengths"][140]) / (40 * NEURONS) == pytest.approx(speed, rel=0.04)
 
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <limits>
+#include <stdexcept>
 
 #include "halo/cell/cell_line.hpp"
 #include "halo/cell/responses.hpp"
@@ -15,6 +16,7 @@ struct Oxygen {
   double voxel = 20;
   double uptake = 10, dead_uptake = 1;  ///< in cell volumes a minute
 
+  // Two equal levels make a sharp threshold.
   double cycle_stops = 5, cycle_saturates = 38;
   double necrosis_starts = 5, necrosis_saturates = 2.5;
   /// A rate. If it is infinite, a cell dies as soon as necrosis starts; the paper's slower model has 1.0 /
@@ -28,10 +30,16 @@ struct Oxygen {
   /// Call it after setting world.size. Oxygen settles within a minute, so it is kept at the steady state,
   /// which is worked out again in one step of `every`. A step lasts `minutes`.
   void setup(World& world, double minutes, int every) {
+    if (!(cycle_stops <= cycle_saturates))
+      throw std::invalid_argument("Oxygen's cycle_stops may not be above its cycle_saturates");
+    if (!(necrosis_saturates <= necrosis_starts))
+      throw std::invalid_argument("Oxygen's necrosis_saturates may not be above its necrosis_starts");
+    if (!(voxel > 0)) throw std::invalid_argument("Oxygen's voxel must be above 0");
     const auto voxels = [&](size_t axis) {
       return std::max(1, static_cast<int>(std::lround(world.size[axis] / voxel)));
     };
-    thickness = world.size.x == 0 || world.size.y == 0 || world.size.z == 0 ? voxel : 1;
+    thickness = 1;
+    for (size_t axis = 0; axis < 3; ++axis) thickness *= world.size[axis] == 0 ? voxel : 1;
     substance = world.substance({.name = "oxygen",
                                  .voxels = {voxels(0), voxels(1), voxels(2)},
                                  .diffusion = diffusion,
@@ -54,7 +62,7 @@ struct Oxygen {
   template <class Kind>
   Cues cues(const Agent<Kind>& self) const {
     const double level = self.concentration(substance);
-    const double starved = ramp(level, necrosis_starts, necrosis_saturates);
+    const double starved = ramp(-level, -necrosis_starts, -necrosis_saturates);
     return {.cycle_entry = ramp(level, cycle_stops, cycle_saturates),
             .necrosis = starved > 0 ? starved * fastest_necrosis : 0};
   }

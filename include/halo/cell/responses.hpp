@@ -6,7 +6,9 @@
 namespace halo::cell {
 
 /// 0 at `none`, 1 at `full`, a straight line between them, and level beyond. Either may be the larger.
+/// If they are equal, it is 1 above them and otherwise 0.
 inline double ramp(double signal, double none, double full) {
+  if (none == full) return signal > full ? 1 : 0;
   return std::clamp((signal - none) / (full - none), 0.0, 1.0);
 }
 

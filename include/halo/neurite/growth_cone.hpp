@@ -36,9 +36,9 @@ struct Growth {
     const auto slot = std::ranges::find(self->soma.neurites, Id{});
     if (slot == self->soma.neurites.end()) throw std::length_error("a cell body can have 8 neurites at most");
     root.segment = {.neuron = self.id(), .type = type, .parent = self.id()};
-    root.cone = {narrow(unit(direction)), self->soma.diameter / 2 + segment_length, drawn(self, reach)};
-    const Vec3 offset = advance(root);
-    return *slot = self.give_birth(root, offset);
+    root.cone = {narrow(unit(self.flattened(direction))), self->soma.diameter / 2 + segment_length,
+                 drawn(self, reach)};
+    return *slot = give_birth(self, root);
   }
 
   /// One step of a growth cone. `guidance` is added to its heading, whose length is 1.
@@ -46,7 +46,8 @@ struct Growth {
   template <class Kind>
   Vec3 grow(Agent<Kind>& self, Vec3 guidance = {}) const {
     const double progress = give_back_lost_growth(*self);
-    self->cone.heading = narrow(unit(widen(self->cone.heading) + guidance + self.jitter(waver)));
+    self->cone.heading =
+        narrow(unit(self.flattened(widen(self->cone.heading) + guidance + self.jitter(waver))));
     if (self->cone.reach <= 0) {
       self->segment.is_cone = false;
     } else if (self.chance(progress * forking)) {
@@ -89,10 +90,16 @@ struct Growth {
 
   /// A random direction at right angles to the cone's heading.
   static Vec3f sideways(auto& self) {
-    return unit(cross(self->cone.heading, narrow(self.random_direction())));
+    return unit(narrow(self.flattened(widen(cross(self->cone.heading, narrow(self.random_direction()))))));
+  }
+
+  Id give_birth(auto& self, auto cone) const {
+    const Vec3 offset = AbsorbingWalls(self.world()).stopped(self, advance(cone));
+    return self.give_birth(cone, offset);
   }
 
   Vec3 advance(auto& agent) const {
+    if (!(speed >= 0)) throw std::range_error("a Growth's speed may not be negative: use retract");
     const Vec3f growth = speed * agent.cone.heading;
     agent.segment.shaft += growth;
     agent.segment.length += speed;
@@ -112,8 +119,7 @@ struct Growth {
                         .order = static_cast<uint16_t>(segment.order + orders)};
     daughter.cone = {unit(self->cone.heading + turn), segment_length, new_reach};
     if constexpr (requires { daughter.site.used; }) daughter.site.used = false;
-    const Vec3 offset = advance(daughter);
-    segment.daughters[segment.daughters[0] ? 1 : 0] = self.give_birth(daughter, offset);
+    segment.daughters[segment.daughters[0] ? 1 : 0] = give_birth(self, daughter);
     segment.is_cone = false;
   }
 };

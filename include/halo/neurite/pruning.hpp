@@ -40,7 +40,12 @@ void remove_tip(Agent<Kind>& self, Notice::Of cause) {
 template <class SomaKind, class Kind>
 Vec3 retract(Agent<Kind>& self, float speed) {
   Segment& segment = self->segment;
-  if (segment.length <= speed) {
+  if (self->cone.full_length > 0 && speed > std::max(self->cone.full_length, 1.001F * segment.length))
+    throw std::range_error(
+        "a neurite retracts by at most a segment in a step: lower the speed, or raise segment_length");
+  // A segment goes in a whole step. What is left after its last full one takes another by chance, so that the
+  // mean speed is right.
+  if (segment.length <= speed || (segment.length < 2 * speed && self.chance(2 - segment.length / speed))) {
     remove_tip<SomaKind>(self, Notice::Of::retracted_child);
     return {};
   }

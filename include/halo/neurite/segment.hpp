@@ -8,6 +8,7 @@
 
 #include "halo/neurite/cylinders.hpp"
 #include "halo/neurite/links.hpp"
+#include "halo/neurite/walls.hpp"
 
 namespace halo::neurite {
 
@@ -84,13 +85,17 @@ struct Mechanics {
   /// If above 0, segments of different neurons push as cylinders of up to this length, and not as beads. Give
   /// the greatest segment_length.
   float cylinder_length = 0;
+  // Set by setup.
   PairSum contact;
+  AbsorbingWalls walls;
 
-  /// Call it once the settings above are final. It raises world.radius and world.longest_move to what neurons
-  /// need, and sets the latter if the model has not.
+  /// Call it once the settings above, world.size and world.walls are final. It raises world.radius and
+  /// world.longest_move to what neurons need, and sets the latter if the model has not.
   void setup(World& world) {
-    const double range =
-        std::max<double>(largest_soma + clearance, cylinder_length > 0 ? cylinder_range() : 0);
+    check_settings();
+    walls = AbsorbingWalls(world);
+    const double range = std::max<double>(std::max(largest_soma, thickest_segment) + clearance,
+                                          cylinder_length > 0 ? cylinder_range() : 0);
     world.radius = std::max(world.radius, range);
     world.longest_move = std::max(std::isfinite(world.longest_move) ? world.longest_move : 0, longest_move);
     contact = world.pair_sum({.largest_term = range * contact_stiffness, .antisymmetric = true});
@@ -106,13 +111,17 @@ struct Mechanics {
 
   /// Moves a cell body by the forces on it and by `crawl`. Call it in every step.
   void move(Agent<SomaKind>& self, Vec3 crawl = {}) const {
+    if (self->soma.diameter > largest_soma)
+      throw std::range_error("a cell body is too wide for the range of contact: raise largest_soma");
+    if (walls != AbsorbingWalls(self.world()))
+      throw std::logic_error("set world.size and world.walls before the neurites' Mechanics::setup");
     Links links;
     double link_count = 0;
     visit_children<SegmentKind>(self, self->soma.neurites, [&](auto root) {
       links.add(root.offset(), root->segment.shaft);
       ++link_count;
     });
-    self.move_by(allowed(links, crawl + drift(self, links, link_count, soma_mobility)));
+    self.move_by(allowed(self, links, crawl + drift(self, links, link_count, soma_mobility)));
   }
 
   /// Moves a segment by the forces on it, and a growth cone also by what `grow` returns. Call it in every
@@ -122,7 +131,9 @@ struct Mechanics {
     Springs<lanes::Each<decltype(self), double>> springs;
     const auto has_parent = self.follow(lanes::link_to<SegmentKind, SomaKind>(segment.parent),
                                         [&](const auto& parent) { follow_parent(self, parent, springs); });
-    self.when(!has_parent, [] { throw std::logic_error("a link has broken"); });
+    self.when(!has_parent, [] {
+      throw std::logic_error("a link has broken: its parent is gone, or is too far for largest_soma");
+    });
 
     auto tips = self.each(0);
     auto link_count = self.each(1.0);
@@ -145,10 +156,23 @@ struct Mechanics {
     }
     const Vec3 growth =
         self.rarely(segment.is_cone, [&](Agent<SegmentKind>& cone) { return growth_of(cone, grow); });
-    self.move_by(allowed(springs, growth + drift(self, springs, link_count, 1)));
+    self.move_by(allowed(self, springs, growth + drift(self, springs, link_count, 1)));
   }
 
  private:
+  void check_settings() const {
+    const auto require = [](bool holds, const char* advice) {
+      if (!holds) throw std::invalid_argument(advice);
+    };
+    require(link_stiffness >= 0 && contact_stiffness > 0,
+            "link_stiffness may not be negative, and contact_stiffness must be above 0");
+    require(clearance >= 0 && soma_mobility >= 0 && yield_strain >= 0,
+            "clearance, soma_mobility and yield_strain may not be negative");
+    require(largest_soma > 0 && longest_move > 0, "largest_soma and longest_move must be above 0");
+    require(!tapers || (tip_diameter >= 0 && tip_diameter <= thickest_segment),
+            "tip_diameter must be from 0 to thickest_segment");
+  }
+
   template <class Kind>
   static auto diameter_of(const auto& agent) {
     if constexpr (std::is_same_v<Kind, SomaKind>) {
@@ -160,11 +184,16 @@ struct Mechanics {
 
   Vec3 growth_of(Agent<SegmentKind>& cone, auto& grow) const {
     if constexpr (requires { cone->cone.full_length; }) fit_link(cone->segment, cone->cone.full_length);
+    const float before = cone->segment.length;
+    Vec3 growth;
     if constexpr (requires { grow(); }) {
-      return grow();
+      growth = grow();
     } else {
-      return grow(cone);
+      growth = grow(cone);
     }
+    if (cone->segment.length > before && length(growth) > 1.001 * longest_move)
+      throw std::range_error("a growth cone's speed is above Mechanics::longest_move: raise that");
+    return growth;
   }
 
   double longest_link() const { return (largest_soma + clearance) * 15 / 16; }
@@ -189,10 +218,29 @@ struct Mechanics {
         [gap = clearance](const auto& agent) { return extent(diameter_of<Kind>(agent), gap); });
   }
 
+  /// How near two parts may come. Those that follow each other along a neurite overlap by design, and would
+  /// stretch their links by pushing. They keep only as far apart as those hold them.
+  template <class Kind, class Other>
+  static auto touching(const auto& pair, float gap, float farthest) {
+    const auto apart =
+        lanes::min((diameter_of<Kind>(pair.self) + diameter_of<Other>(pair.other)) / 2, farthest) + gap;
+    if constexpr (std::is_same_v<Other, SomaKind>) {
+      return apart;
+    } else if constexpr (std::is_same_v<Kind, SomaKind>) {
+      const auto& other = pair.other.segment;
+      return lanes::where(other.neuron == pair.self_id, lanes::min(apart, other.path), apart);
+    } else {
+      const auto &own = pair.self.segment, &other = pair.other.segment;
+      const auto follows = (own.neuron == other.neuron) & (lanes::abs(own.path - other.path) < 2 * apart);
+      const auto link = lanes::sqrt(lanes::min(dot(own.shaft, own.shaft), dot(other.shaft, other.shaft)));
+      return lanes::where(follows, lanes::min(apart, link), apart);
+    }
+  }
+
   template <class Kind, class Other>
   void add_contact(World& world, float farthest) const {
-    const auto term = [gap = clearance, stiffness = contact_stiffness](const auto& pair) {
-      return push(pair, (diameter_of<Kind>(pair.self) + diameter_of<Other>(pair.other)) / 2 + gap, stiffness);
+    const auto term = [gap = clearance, stiffness = contact_stiffness, farthest](const auto& pair) {
+      return push(pair, touching<Kind, Other>(pair, gap, farthest), stiffness);
     };
     world.add_term(contact, lanes::term<Kind, Other, float>(term), in_contact_within(farthest + clearance));
   }
@@ -201,7 +249,7 @@ struct Mechanics {
 
   /// The whole push acts on a segment's far end, and reaches its parent through the link.
   void add_cylinders(World& world) const {
-    const auto term = [gap = clearance, stiffness = contact_stiffness,
+    const auto term = [gap = clearance, stiffness = contact_stiffness, farthest = thickest_segment,
                        longest = cylinder_length](const Pair<SegmentKind, SegmentKind, float>& pair) {
       const auto &own = pair.self.segment, &other = pair.other.segment;
       struct {
@@ -210,7 +258,7 @@ struct Mechanics {
       } nearest{own.neuron == other.neuron ? pair.offset
                                            : shortest_offset(-at_most(own.shaft, longest), pair.offset,
                                                              -at_most(other.shaft, longest))};
-      return push(nearest, (own.diameter + other.diameter) / 2 + gap, stiffness);
+      return push(nearest, touching<SegmentKind, SegmentKind>(pair, gap, farthest), stiffness);
     };
     world.add_term(contact, term, cylinder_range());
   }
@@ -244,8 +292,8 @@ struct Mechanics {
     return lanes::min(most_relaxed / stiffness, mobility) * (springs.pull(link_stiffness) + contacts.vector);
   }
 
-  auto allowed(const auto& springs, const auto& move) const {
-    return springs.allowed(move, longest_link(), longest_move);
+  auto allowed(const auto& self, const auto& springs, const auto& move) const {
+    return walls.stopped(self, springs.allowed(move, longest_link(), longest_move));
   }
 };
 

@@ -87,7 +87,8 @@ struct Synaptogenesis {
 /// Keeps a synapse on its dendrite. It is one step behind, so it moves no farther than a segment does.
 template <class SegmentKind, class Kind>
 void follow_dendrite(Agent<Kind>& self, const Synapse& synapse) {
-  self.move_by(linked<SegmentKind>(self, synapse.dendrite).offset());
+  const Vec3 offset = linked<SegmentKind>(self, synapse.dendrite).offset();
+  self.move_by(AbsorbingWalls(self.world()).stopped(self, offset));
 }
 
 }  // namespace halo::neurite
