@@ -160,7 +160,8 @@ void mark_seeds_of_growth(const World& world, std::vector<SubstanceRule>& rules)
     chains[rule.handle.index] = chains_from(world, rules, rule, [](const SubstanceRule&) { return true; });
   for (SubstanceRule& rule : rules) {
     for (const auto& [grid, onwards] : chains)
-      rule.seeds_growth |= chains[rule.handle.index][grid] != 0 && onwards[grid] != 0;
+      rule.seeds_growth |= rule.varying && chains[rule.handle.index][grid] != 0 && onwards[grid] != 0;
+    rule.surveyed |= rule.seeds_growth;
   }
 }
 
@@ -250,6 +251,14 @@ double amplification_of(const SubstanceRule& rule) {
   return 1 + diffusive * longest_stay;
 }
 
+[[noreturn]] void fail_as_lost(const SubstanceRule& rule, uint64_t state, uint64_t steps_since,
+                               std::string_view fate) {
+  throw ModelFailure(
+      fmt::format("step {}: a hold of substance '{}' would be lost: it began {} steps ago, and {}, but the "
+                  "substance advances only once in {} steps; lower its `every`",
+                  state + 1, rule.settings->name, steps_since, fate, rule.handle.every));
+}
+
 }  // namespace
 
 std::vector<SubstanceRule> substance_rules(const World& world) {
@@ -311,6 +320,15 @@ const SubstanceRule* substance_of(const std::vector<SubstanceRule>& rules, uint3
   return found != rules.end() ? &*found : nullptr;
 }
 
+std::optional<SubstanceRule::Stride> SubstanceRule::safe_stride(double bound, bool has_enclosure,
+                                                                const Stride* last) const {
+  if (!seeds_growth || has_enclosure || 50 * std::sqrt(bound) > most_cycles) return std::nullopt;
+  if (last == nullptr) return Stride{};
+  const double reach = (1 - 1 / std::max(bound, 1.0)) * last->length;
+  const double kept = reach * reach / (last->kept == 0 ? 2 : 4);
+  return Stride{kept, 1 / (1 - kept / last->length)};
+}
+
 double SubstanceRule::initial(Voxel voxel) const {
   if (const std::optional<double> held = fixed(voxel)) return *held;
   return settings->initial ? evaluate(*this, "initial", voxel, settings->initial).value_or(0) : 0;
@@ -325,13 +343,33 @@ double SubstanceRule::relative_diffusion(Voxel voxel) const {
   return evaluate(*this, "relative_diffusion", voxel, settings->relative_diffusion).value_or(1);
 }
 
+double SubstanceRule::relative_diffusion_to_read(Voxel voxel) const {
+  try {
+    return relative_diffusion(voxel);
+  } catch (const ModelFailure&) {
+    return 1;
+  }
+}
+
 std::optional<double> SubstanceRule::fixed(Voxel voxel) const {
   return settings->fixed ? evaluate(*this, "fixed", voxel, settings->fixed) : std::nullopt;
 }
 
 double SubstanceRule::held(Voxel voxel, const Holding& holding) const {
-  const auto value = [&](Vec3 at) { return holding.hold->value(holding.steps_since, at); };
-  return evaluate(*this, "the value of world.hold at ", voxel, value, holding.state + 1).value_or(0);
+  const auto after = [&](uint64_t steps) {
+    const auto value = [&](Vec3 at) { return holding.hold->value(steps, at); };
+    return evaluate(*this, "the value of world.hold at ", voxel, value, holding.state + 1).value_or(0);
+  };
+  const double now = after(holding.steps_since);
+  for (uint64_t steps = 0; steps + holding.steps_since < holding.steps_since_unseen; ++steps) {
+    if (after(steps) != now)
+      fail_as_lost(*this, holding.state, holding.steps_since_unseen, "has begun again");
+  }
+  for (uint64_t steps = 0; now == 0 && holding.steps_since < handle.every && steps < holding.steps_since;
+       ++steps) {
+    if (after(steps) != 0) fail_as_lost(*this, holding.state, holding.steps_since, "is over");
+  }
+  return now;
 }
 
 Holding SubstanceRule::holding(const World& world, const Moment& moment) const {
@@ -343,11 +381,14 @@ Holding SubstanceRule::holding(const World& world, const Moment& moment) const {
     if (latest.hold == nullptr || *since <= latest.steps_since) latest = {&hold, moment.step, *since};
     if (*since < handle.every) unused = std::max(unused, since);
   }
-  if (unused <= latest.steps_since) return latest;
-  throw ModelFailure(
-      fmt::format("step {}: a hold of substance '{}' would be lost: it began {} steps ago, and another has "
-                  "replaced it, but the substance advances only once in {} steps; lower its `every`",
-                  moment.step + 1, settings->name, *unused, handle.every));
+  if (unused > latest.steps_since)
+    fail_as_lost(*this, moment.step, unused.value_or(0), "another has replaced it");
+  if (latest.hold == nullptr || latest.steps_since >= moment.step) return latest;
+  const uint64_t gap = latest.steps_since + 1;
+  const std::optional<uint64_t> before =
+      latest.hold->trigger.steps_since(moment.step - gap, moment.met_in.data());
+  if (before && gap + *before < handle.every) latest.steps_since_unseen = gap + *before;
+  return latest;
 }
 
 void SubstanceRule::check_change(uint64_t state, double in_fixed, double in_others) const {

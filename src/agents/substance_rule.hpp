@@ -20,6 +20,7 @@ struct Holding {
   const detail::Hold* hold = nullptr;
   uint64_t state = 0;  ///< that the advance reads
   uint64_t steps_since = 0;
+  uint64_t steps_since_unseen = 0;  ///< an earlier firing of it, if no advance has seen that; otherwise 0
 };
 
 struct SubstanceRule {
@@ -58,8 +59,8 @@ struct SubstanceRule {
   bool surveyed = false;
   /// Its errors outlast a sub-step: in its own store, in a reaction's products or in agents' meters.
   bool keeps_errors = false;
-  /// Reactions may multiply the least trace of it, so all corrections are local. Multigrid would leave traces
-  /// where diffusion does not reach.
+  /// It is `varying`, and reactions may multiply the least trace of it, so all corrections are local.
+  /// Multigrid would leave traces where diffusion does not reach.
   bool seeds_growth = false;
   /// The error, as a share of the largest value, that a voxel's residual may stand for. It is 0 if the
   /// substance keeps its errors, or has barriers.
@@ -86,10 +87,24 @@ struct SubstanceRule {
     return std::min(settings->tolerance / 2, keeps_errors && !has_enclosure ? 4 * rounding * bound : 1);
   }
 
+  /// How much of the last direction a cycle keeps, and how far it goes along the new one.
+  struct Stride {
+    double kept = 0, length = 1;
+  };
+  /// Conjugate gradients suit the places with the most substance, and can magnify a trace elsewhere. So one
+  /// that seeds growth gets Chebyshev's strides, which magnify nothing, unless the `bound` on the
+  /// amplification calls for too many. `last` is null at a start.
+  std::optional<Stride> safe_stride(double bound, bool has_enclosure, const Stride* last) const;
+
   /// Whether reactions that take `loss` for each unit of time take too much of `value` in a sub-step.
   bool is_unstable(double value, double loss) const {
     return loss > GridRule::most_taken * (storage * value);
   }
+
+  /// Whether readings heed `relative_diffusion`, among voxels where it has these extremes.
+  static bool is_barrier(double least, double most) { return least <= most / 2; }
+  /// Its value for a reading. That is 1 if the model's function fails, which the next advance reports.
+  double relative_diffusion_to_read(Voxel voxel) const;
 
   // Each calls the model's function at the voxel's centre, and throws ModelFailure if that throws or gives
   // what is negative or not finite.
@@ -97,7 +112,8 @@ struct SubstanceRule {
   double source(Voxel voxel) const;
   double relative_diffusion(Voxel voxel) const;
   std::optional<double> fixed(Voxel voxel) const;
-  /// The same for a voxel that is fixed, under a hold.
+  /// The same for a voxel that is fixed, under a hold. It also throws if a dose there has come and gone
+  /// unseen.
   double held(Voxel voxel, const Holding& holding) const;
   /// Likewise, for a reaction that changes the substance.
   double law(const Reaction& reaction, std::span<const double> reactants, uint64_t state, Voxel voxel) const;

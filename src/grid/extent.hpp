@@ -18,7 +18,9 @@ struct Spot {
 
   Spot(const GridRule& rule, Vec3 position) {
     for (size_t axis = 0; axis < 3; ++axis) {
-      const double place = rule.spacing[axis] == 0 ? 0.5 : position[axis] / rule.spacing[axis];
+      const double place = rule.spacing[axis] == 0
+                               ? 0.5
+                               : std::min<double>(position[axis] / rule.spacing[axis], rule.voxels[axis]);
       voxel[axis] = std::min(static_cast<int32_t>(place), rule.voxels[axis] - 1);
       fraction[axis] = place - voxel[axis];
     }

@@ -32,6 +32,8 @@ PlainGrid::PlainGrid(const World& world, uint32_t index, const std::vector<Box>&
   }
   for_each_held([&](Voxel voxel) { sources_.push_back(source_value(*settings_, rule_, voxel)); });
   values_.resize(sources_.size());
+  if (substance != nullptr && !holds_means() && substance->settings->relative_diffusion)
+    for_each_held([&](Voxel voxel) { relative_.push_back(substance->relative_diffusion_to_read(voxel)); });
 }
 
 template <class Visit>
@@ -65,17 +67,23 @@ void PlainGrid::load(const GridPart& part) {
   });
 }
 
+Voxel PlainGrid::within(Voxel voxel) const {
+  for (size_t axis = 0; axis < 3; ++axis) {
+    const int32_t last = rule_.voxels[axis] - 1;
+    if (voxel[axis] < 0 || voxel[axis] > last)
+      voxel[axis] = (voxel[axis] < 0) == (rule_.walls[axis] == GridWall::periodic) ? last : 0;
+  }
+  return voxel;
+}
+
 double PlainGrid::value(Voxel voxel) const {
   std::array<FaceRule, 3> crossed{};
   for (size_t axis = 0; axis < 3; ++axis) {
-    const int32_t last = rule_.voxels[axis] - 1;
-    if (voxel[axis] >= 0 && voxel[axis] <= last) continue;
-    const bool periodic = rule_.walls[axis] == GridWall::periodic;
+    if (voxel[axis] >= 0 && voxel[axis] < rule_.voxels[axis]) continue;
     crossed[axis] = substance_ != nullptr ? substance_->faces[axis][voxel[axis] < 0 ? 0 : 1]
                                           : FaceRule{rule_.walls[axis], rule_.wall_value};
-    voxel[axis] = (voxel[axis] < 0) == periodic ? last : 0;
   }
-  const size_t at = slot(voxel);
+  const size_t at = slot(within(voxel));
   double result = at == not_held ? 0 : values_[at];
   for (const FaceRule& face : crossed) {
     if (face.wall == GridWall::fixed) result = 2 * face.value - result;
@@ -86,11 +94,50 @@ double PlainGrid::value(Voxel voxel) const {
 PlainGrid::Location PlainGrid::locate(Vec3 position) const {
   Location at;
   for (size_t axis = 0; axis < 3; ++axis) {
-    const double place = rule_.spacing[axis] == 0 ? 0.5 : position[axis] / rule_.spacing[axis];
+    const double place = rule_.spacing[axis] == 0
+                             ? 0.5
+                             : std::min<double>(position[axis] / rule_.spacing[axis], rule_.voxels[axis]);
     at.voxel[axis] = std::min(static_cast<int32_t>(place), rule_.voxels[axis] - 1);
     at.fraction[axis] = place - at.voxel[axis];
   }
+  if (relative_.empty()) return at;
+  std::vector<double> near;
+  for_each_voxel({{-1, -1, -1}, {2, 2, 2}}, [&](Voxel off) {
+    const Voxel other{at.voxel[0] + off[0], at.voxel[1] + off[1], at.voxel[2] + off[2]};
+    near.push_back(weight_in_reading(other, other));
+  });
+  at.has_barrier = SubstanceRule::is_barrier(std::ranges::min(near), std::ranges::max(near));
   return at;
+}
+
+double PlainGrid::weight_in_reading(Voxel own, Voxel other) const {
+  const size_t at = slot(within(other));
+  const double relative = at == not_held ? 1 : relative_[at];
+  std::vector<double> ways;
+  for (size_t axis = 0; axis < 3; ++axis) {
+    if (other[axis] != own[axis])
+      ways.push_back(weight_in_reading(own, moved(other, axis, own[axis] - other[axis])));
+  }
+  return ways.size() < 2 ? relative : std::min(relative, std::ranges::max(ways));
+}
+
+/// How far above `own` the voxel `other` counts, so that a reading where they meet is the weighted mean
+/// there.
+double PlainGrid::rise_in_reading(Voxel own, Voxel other) const {
+  VoxelRange box;
+  for (size_t axis = 0; axis < 3; ++axis) box.high[axis] = other[axis] == own[axis] ? 1 : 2;
+  double weights = 0, sum = 0, counted = 0;
+  for_each_voxel(box, [&](Voxel voxel) {
+    for (size_t axis = 0; axis < 3; ++axis) voxel[axis] = voxel[axis] == 0 ? own[axis] : other[axis];
+    weights += weight_in_reading(own, voxel);
+    sum += weight_in_reading(own, voxel) * (value(voxel) - value(own));
+    if (voxel != other) counted += rise_in_reading(own, voxel);
+  });
+  return static_cast<double>(box.count()) * (weight_in_reading(own, own) > 0 ? sum / weights : 0) - counted;
+}
+
+double PlainGrid::read_from(const Location& at, Voxel voxel) const {
+  return at.has_barrier ? value(at.voxel) + rise_in_reading(at.voxel, voxel) : value(voxel);
 }
 
 /// Blends what `read` gives for `from`, and for the next voxel on the side where the position lies.
@@ -103,10 +150,11 @@ double PlainGrid::blend_along(size_t axis, const Location& at, Voxel from, Read 
 double PlainGrid::concentration(Vec3 position) const {
   if (holds_means()) return value(locate(position).voxel);
   const Location at = locate(position);
-  const auto on_point = [&](Voxel voxel) { return value(voxel); };
+  const auto on_point = [&](Voxel voxel) { return read_from(at, voxel); };
   const auto on_line = [&](Voxel voxel) { return blend_along(0, at, voxel, on_point); };
   const auto on_plane = [&](Voxel voxel) { return blend_along(1, at, voxel, on_line); };
-  return blend_along(2, at, at.voxel, on_plane);
+  const double blended = blend_along(2, at, at.voxel, on_plane);
+  return at.has_barrier ? std::max(0.0, blended) : blended;
 }
 
 Vec3 PlainGrid::gradient(Vec3 position) const {
@@ -115,8 +163,8 @@ Vec3 PlainGrid::gradient(Vec3 position) const {
   for (size_t axis = 0; axis < 3; ++axis) {
     if (rule_.spacing[axis] == 0) continue;
     const auto on_line = [&](Voxel voxel) {
-      const double own = value(voxel);
-      return blend(own - value(moved(voxel, axis, -1)), value(moved(voxel, axis, 1)) - own,
+      const double own = read_from(at, voxel);
+      return blend(own - read_from(at, moved(voxel, axis, -1)), read_from(at, moved(voxel, axis, 1)) - own,
                    at.fraction[axis]);
     };
     const auto on_plane = [&](Voxel voxel) { return blend_along(axis == 0 ? 1 : 0, at, voxel, on_line); };

@@ -41,6 +41,7 @@ class PlainGrid {
   struct Location {
     Voxel voxel;
     Vec3 fraction;  ///< of the way through the voxel
+    bool has_barrier = false;
   };
   struct Deposits {
     std::vector<double> amounts, uptakes;
@@ -54,6 +55,11 @@ class PlainGrid {
   void for_each_held(Visit visit) const;
   template <class Read>
   double blend_along(size_t axis, const Location& at, Voxel from, Read read) const;
+  /// The voxel between the walls for which this one stands.
+  Voxel within(Voxel voxel) const;
+  double weight_in_reading(Voxel own, Voxel other) const;
+  double rise_in_reading(Voxel own, Voxel other) const;
+  double read_from(const Location& at, Voxel voxel) const;
   double diffused(Voxel voxel) const;
   void change(const World& world, const Moment& moment);
 
@@ -64,6 +70,7 @@ class PlainGrid {
   std::array<std::vector<int32_t>, 3> held_;  ///< the coordinates held on each axis, rising
   std::array<std::vector<size_t>, 3> ranks_;  ///< each coordinate's place in `held_`
   std::vector<double> values_, sources_;
+  std::vector<double> relative_;  ///< a substance's `relative_diffusion`, if it has that
   std::map<size_t, Deposits> deposits_;
 };
 

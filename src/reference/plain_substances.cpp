@@ -277,6 +277,7 @@ class Advance {
     Cells values = start, direction(voxels_), residual(voxels_), correction(voxels_), response(voxels_),
           left(voxels_);
     double curvature = 0, length = 0, magnifier = 1, fresh_excess = 0, drift = 0, direction_drift = 0;
+    SubstanceRule::Stride stride;
     found.is_sealed &= rule_.surveyed;
     bool is_local = found.is_sealed || (rule_.seeds_growth && amplification), is_fresh = true;
     for (int cycle = 0; cycle < rule_.most_cycles; ++cycle) {
@@ -320,11 +321,14 @@ class Advance {
       const auto product = [&](const Cells& a, const Cells& b) {
         return grid_sum(voxels_, [&](Voxel at) { return (magnifier * a[at]) * (magnifier * b[at]); });
       };
+      const auto safe = rule_.safe_stride(amplification.value_or(INFINITY), found.enclosed > 0,
+                                          curvature > 0 ? &stride : nullptr);
       const double overlap = product(direction, response);
       double kept = curvature > 0 ? overlap / curvature : 0;
       curvature = product(correction, response) - kept * overlap;
       length = product(correction, residual) / curvature;
       if (!(curvature > 0 && std::isfinite(length))) kept = curvature = 0, length = 1;
+      if (safe) stride = *safe, kept = stride.kept, length = stride.length, curvature = 1;
       for_each_voxel(all(), [&](Voxel at) {
         direction[at] = correction[at] - kept * direction[at];
         values[at] += length * direction[at];

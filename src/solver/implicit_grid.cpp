@@ -75,6 +75,7 @@ Task ImplicitGrid::iterate(Mail& mail, uint64_t state, Goal goal, const TileArra
   const bool is_sealed = rule_.surveyed && findings_.maxima[Findings::sealed] != 0;
   search_ = {.is_sealed = is_sealed,
              .is_local = is_sealed || (rule_.seeds_growth && !probes),
+             .bound = probes ? INFINITY : amplification_,
              .scales = {.allowed_error = probes ? 0 : rule_.allowed_error,
                         .enclosed = findings_.maxima[Findings::enclosed]}};
   for (int cycle = 0; cycle < rule_.most_cycles; ++cycle) {
@@ -88,7 +89,7 @@ Task ImplicitGrid::iterate(Mail& mail, uint64_t state, Goal goal, const TileArra
     if (search_.is_fresh) {
       equations_.set_residual(start, guess, probes ? &survey_.scales() : nullptr);
     } else {
-      equations_.move_residual(start, search_.length, direction_);
+      equations_.move_residual(start, search_.stride.length, direction_);
     }
     if (search_.is_local) {
       survey_.correct(*partition_, processors_, multigrid_.finest().residual, correction);
@@ -208,6 +209,8 @@ bool ImplicitGrid::is_solved(const Totals& totals, double scale) const {
 
 /// Moves the guess to the least error along the part of the correction that is conjugate to the last move.
 void ImplicitGrid::descend(const Totals& totals, const TileArrays& from, const TileArrays& correction) {
+  const std::optional<SubstanceRule::Stride> safe = rule_.safe_stride(
+      search_.bound, search_.scales.enclosed > 0, search_.curvature > 0 ? &search_.stride : nullptr);
   const double overlap = totals.sums[Totals::overlap].rounded();
   double kept = search_.curvature > 0 ? overlap / search_.curvature : 0;
   search_.curvature = totals.sums[Totals::curvature].rounded() - kept * overlap;
@@ -216,7 +219,12 @@ void ImplicitGrid::descend(const Totals& totals, const TileArrays& from, const T
     kept = search_.curvature = 0;
     length = 1;
   }
-  search_.length = length;
+  if (safe) {
+    kept = safe->kept;
+    length = safe->length;
+    search_.curvature = 1;
+  }
+  search_.stride = {kept, length};
   search_.direction_drift =
       SubstanceRule::rounding * totals.maxima[Totals::largest] + std::abs(kept) * search_.direction_drift;
   search_.drift += std::abs(length) * search_.direction_drift;

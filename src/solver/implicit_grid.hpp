@@ -47,10 +47,11 @@ class ImplicitGrid {
     bool is_fresh = true;     ///< the residual is computed from the guess. Only then can that be accepted
     double fresh_excess = 0;  ///< of the last such residual
     double curvature = 0;     ///< along `direction_`; 0 to forget that
-    double length = 0;        ///< of the last move along it
+    SubstanceRule::Stride stride;  ///< the last
     /// Bounds on what rounding has added to the guess and to the direction, in the mean of a place with no
     /// way out.
     double drift = 0, direction_drift = 0;
+    double bound = 0;  ///< on the amplification; infinite in a probe
     Equations::Scales scales;
   };
 

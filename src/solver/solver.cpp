@@ -122,7 +122,23 @@ Task Solver::fill_margins() {
     const std::shared_ptr<TileArrays> arrays = std::move(workspaces_[shapes_[i].grid].next);
     transfers[i].receive(mail_, *arrays);
     next_.grids_[shapes_[i].grid].partition->fill_beyond_walls(*arrays, processors_.workers);
+    map_barriers(next_.grids_[shapes_[i].grid]);
   }
+}
+
+void Solver::map_barriers(Values::Entry& entry) const {
+  if (entry.substance == nullptr || entry.means || !entry.substance->settings->relative_diffusion) return;
+  const Mesh& mesh = entry.partition->shape.mesh;
+  TileArrays arrays = arrays_for(mesh, entry.partition->held, mail_.self());
+  for (VoxelArray& array : arrays) {
+    Processors{processors_.workers, Simd::scalar}.for_each_slab(
+        array.range(), [&](const VoxelRange& slab, size_t) {
+          for_each_voxel(slab, [&](Voxel at) {
+            *array.at(at) = entry.substance->relative_diffusion_to_read(mesh.wrap(at));
+          });
+        });
+  }
+  entry.relative = std::make_shared<const TileArrays>(std::move(arrays));
 }
 
 bool Solver::acts_in(const Moment& moment, const Layout& before, const Layout& after) const {
@@ -158,6 +174,7 @@ Task Solver::hand_over(const Layout& after) {
     transfer.receive(mail_, *arrays);
     entry.partition->fill_beyond_walls(*arrays, processors_.workers);
     entry.arrays = arrays;
+    map_barriers(entry);
   }
 }
 
@@ -187,6 +204,7 @@ uint64_t Solver::memory_bytes() const {
     const Values::Entry& entry = next_.grids_[shape.grid];
     const Workspace& workspace = workspaces_[shape.grid];
     bytes += memory_bytes_of(*entry.arrays) + entry.partition->spare_bytes();
+    if (entry.relative) bytes += memory_bytes_of(*entry.relative);
     if (workspace.explicit_grid) bytes += workspace.explicit_grid->memory_bytes();
     if (workspace.implicit_grid) bytes += workspace.implicit_grid->memory_bytes();
   }

@@ -77,6 +77,7 @@ class Solver {
   bool is_due(const GridShape& shape, uint64_t step) const;
 
   Task fill_margins();
+  void map_barriers(Values::Entry& entry) const;
   Task step(Moment moment, const Layout& before, const Layout& after, StripedDeposits& deposits);
   Task share_deposits(uint64_t step, StripedDeposits& deposits);
   Task hold_fixed_voxels(const Moment& moment);

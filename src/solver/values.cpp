@@ -7,18 +7,26 @@
 #include "grid/reading.hpp"
 
 namespace halo {
-const VoxelArray& Values::Entry::array_near(Voxel voxel) const {
+size_t Values::Entry::tile_near(Voxel voxel) const {
   size_t tile = 0;
   while (tile + 1 < arrays->size() && !contains(grown(partition->own[tile], Partition::agent_margin), voxel))
     ++tile;
-  return (*arrays)[tile];
+  return tile;
+}
+
+std::optional<StandIns> Values::Entry::stand_ins_at(size_t tile, Voxel voxel) const {
+  if (!relative) return std::nullopt;
+  return stand_ins(partition->shape.mesh, (*arrays)[tile], (*relative)[tile], voxel);
 }
 
 double Values::concentration(uint32_t grid, const Vec3& position) const {
   const Entry& entry = grids_[grid];
   if (entry.means) return mean_at(entry, position);
   const Spot spot(entry.partition->shape.rule, position);
-  const VoxelArray& array = entry.array_near(spot.voxel);
+  const size_t tile = entry.tile_near(spot.voxel);
+  if (const std::optional<StandIns> near = entry.stand_ins_at(tile, spot.voxel))
+    return std::max(0.0, read_concentration(spot, &near->values[StandIns::middle], StandIns::strides));
+  const VoxelArray& array = (*entry.arrays)[tile];
   return read_concentration(spot, array.at(spot.voxel), array.strides());
 }
 
@@ -26,7 +34,10 @@ Vec3 Values::gradient(uint32_t grid, const Vec3& position) const {
   const Entry& entry = grids_[grid];
   const GridRule& rule = entry.partition->shape.rule;
   const Spot spot(rule, position);
-  const VoxelArray& array = entry.array_near(spot.voxel);
+  const size_t tile = entry.tile_near(spot.voxel);
+  if (const std::optional<StandIns> near = entry.stand_ins_at(tile, spot.voxel))
+    return read_gradient(spot, &near->values[StandIns::middle], StandIns::strides, rule.spacing);
+  const VoxelArray& array = (*entry.arrays)[tile];
   return read_gradient(spot, array.at(spot.voxel), array.strides(), rule.spacing);
 }
 

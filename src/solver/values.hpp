@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "agents/substance_rule.hpp"
+#include "solver/barrier_reading.hpp"
 #include "solver/partition.hpp"
 #include "solver/striped_deposits.hpp"
 
@@ -36,8 +37,10 @@ class Values {
     SharedArrays arrays;  ///< null for a grid that the solver does not step
     const SubstanceRule* substance = nullptr;
     bool means = false;
+    SharedArrays relative;  ///< the substance's `relative_diffusion`, if it has that
 
-    const VoxelArray& array_near(Voxel voxel) const;
+    size_t tile_near(Voxel voxel) const;
+    std::optional<StandIns> stand_ins_at(size_t tile, Voxel voxel) const;
   };
 
   double mean_at(const Entry& entry, const Vec3& position) const;

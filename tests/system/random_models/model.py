@@ -157,10 +157,10 @@ class RandomModel:
         return lines + self.holds()
 
     def holds(self):
-        """A substance that advances seldom could lose one of several."""
-        curve = "[](uint64_t steps, halo::Vec3 at) { return (1 + at.y) / double(1 + steps); }"
+        """A substance that advances seldom could lose one of several, or a curve that soon begins again."""
+        curve = "[](uint64_t steps, halo::Vec3 at) {{ return (1 + at.y) / double(1 + steps / {every}); }}"
         return [
-            f"world.hold({trigger}, {signal.name}, {'0.5' if index % 2 else curve});"
+            f"world.hold({trigger}, {signal.name}, {0.5 if index % 2 else curve.format(**signal.settings)});"
             for signal in self.signals
             if signal.settings.get("fixed")
             for index, trigger in enumerate(self.triggers[: None if signal.settings["every"] == 1 else 1])

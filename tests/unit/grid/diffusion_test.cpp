@@ -71,10 +71,10 @@ class OneGrid {
 };
 
 TEST(Diffusion, SpreadsADepositIntoAGaussianInAFlatWorld) {
-  OneGrid grid(world_with({.name = "spot", .voxels = {101, 101, 1}, .diffusion = 0.225}, {101, 101, 0}));
+  OneGrid grid(world_with({.name = "spot", .voxels = {101, 101, 1}, .diffusion = 0.2}, {101, 101, 0}));
   grid.step({{{50.5, 50.5, 0}, 1, 0}});
-  for (int step = 0; step < 240; ++step) grid.step();
-  const double spread = 4 * 0.225 * 240;
+  for (int step = 0; step < 270; ++step) grid.step();
+  const double spread = 4 * 0.2 * 270;
   for (const double away : {0.0, 5.0, 12.3, 25.0}) {
     const double exact = std::exp(-away * away / spread) / (pi * spread);
     EXPECT_NEAR(grid.set().concentration(0, {50.5 + away, 50.5, 0}), exact, 0.01 * exact);

@@ -338,7 +338,13 @@ TEST(Solver, ThreadsThatFollowEachOtherThroughAnExplicitGridGiveTheReferencesBit
 }
 
 TEST(Solver, ACycleTakesFourRoundsOnEightNodesAndNoneOnOne) {
-  const ModelPtr model = model_of(oxygen_world({48, 48, 48}));
+  World world = oxygen_world({48, 48, 48});
+  // Only a steady substance can be done in one cycle. These are the same equations.
+  SubstanceSettings& settings = world.substances[0].settings;
+  settings.steady = true;
+  settings.decay = 10;
+  settings.source = [](Vec3) { return 380; };
+  const ModelPtr model = model_of(world);
   for (const auto& [cuts, depth] : {std::pair(0, 0U), std::pair(3, 4U), std::pair(6, 6U)}) {
     Nodes nodes(model, halved(model->domain, cuts));
     nodes.generate();

@@ -64,7 +64,8 @@ TEST_P(WanderingSinks, LeaveWhatADirectSolverLeavesAfterAThousandSteps) {
   EXPECT_THAT(trial.values(), testing::Pointwise(testing::DoubleNear(1e-8), truth));
 }
 
-INSTANTIATE_TEST_SUITE_P(LongRuns, WanderingSinks, testing::Range<uint64_t>(0, 4));
+INSTANTIATE_TEST_SUITE_P(LongRuns, WanderingSinks,
+                         testing::Range<uint64_t>(0, std::getenv("HALO_LONG") != nullptr ? 30 : 3));
 
 TEST(Meters, EachSinkIsToldWhatItTookHoweverStrongItIs) {
   for (int form = 0; form < 6; ++form) {
@@ -104,16 +105,34 @@ World front(int length, double rate, SubstanceSettings settings) {
   return world;
 }
 
-TEST(Fronts, TravelAtFishersSpeedHoweverTheirDiffusionIsGiven) {
-  for (const double factor : {1.0, 1e-4, 1e4}) {
-    // The last voxel is fast, so that no one length of diffusion holds for the whole channel.
-    const auto relative = [=](Vec3 at) { return at.x < 699 ? factor : 1e4 * factor; };
-    Trial trial(front(700, 0.1, {.diffusion = 0.625 / factor, .relative_diffusion = relative}));
-    const std::vector<double> values = trial.step(1000).values();
-    EXPECT_NEAR(std::accumulate(values.begin(), values.end(), 0.0), 2 * std::sqrt(0.0625) * 1000, 30);
-    EXPECT_LT(values.back(), 1e-30);
+class RandomFronts : public testing::TestWithParam<uint64_t> {};
+
+/// Growth multiplies the leading edge by e^60, so the least trace that runs ahead shows.
+TEST_P(RandomFronts, StandWhereADirectSolverHasThem) {
+  Random dice({GetParam(), 1}, 0);
+  const double rate = dice.uniform(0.1, 0.5), diffusion = std::pow(10, dice.uniform(-1, 0.5));
+  const int length = 20 + static_cast<int>(180 * std::sqrt(diffusion / rate));
+  const double factor = std::pow(10, dice.uniform(-4, 4)), at_the_end = std::pow(10, dice.uniform(-1, 1.3));
+  Dish dish{{length, 1, 1}, {.diffusion = diffusion}};
+  if (GetParam() % 3 != 0) {
+    dish.settings.diffusion /= factor;
+    dish.settings.relative_diffusion = [=](Vec3 at) {
+      return at.x < length - 9 ? factor : at_the_end * factor;
+    };
   }
+  const int steps = static_cast<int>(60 / rate);
+  const std::vector<double> values = Trial(front(length, rate, dish.settings)).step(steps).values();
+  std::vector<double> truth(length);
+  std::fill_n(truth.begin(), 5, 1);
+  dish.settings.initial = [&](Vec3 at) {
+    return truth[dish.index(at)] * (1 + rate * (1 - truth[dish.index(at)]));
+  };
+  for (int step = 0; step < steps; ++step) truth = eliminated(dish);
+  EXPECT_THAT(values, testing::Pointwise(testing::DoubleNear(0.01), truth));
 }
+
+INSTANTIATE_TEST_SUITE_P(LongRuns, RandomFronts,
+                         testing::Range<uint64_t>(0, std::getenv("HALO_LONG") != nullptr ? 60 : 3));
 
 TEST(Fronts, DoNotPassVoxelsThatAreHeldAtZero) {
   const auto wall = [](Vec3 at) { return at.x == 21.5 ? std::optional(0.0) : std::nullopt; };
