@@ -121,7 +121,7 @@ class OdeSteps {
     double least = h;
     for (size_t i = 0; i < count; ++i) {
       if (!is_past_zero(i, end[i]) || std::abs(end[i]) <= tolerance_.absolute) continue;
-      const double way = y_[i] - std::copysign(tolerance_.absolute / 1024, end[i]);
+      const double way = y_[i] - halo::copysign(tolerance_.absolute / 1024, end[i]);
       const double by_slope = -way / rates[i], by_chord = h * (way / (y_[i] - end[i]));
       const double aim = y_[i] == 0 ? h / 4 : by_slope > 0 && by_slope < h ? by_slope : by_chord;
       least = std::min({least, aim, 0.99 * h});
@@ -232,7 +232,7 @@ class OdeSteps {
       const double nudge =
           0x1p-26 * size * std::sqrt(std::clamp(std::abs(h * rates[column]) / size, 0x1p-32, 1.0));
       State nudged = y_;
-      nudged[column] += std::copysign(nudge, std::abs(value) > nudge ? -rates[column] : value + 0.0);
+      nudged[column] += halo::copysign(nudge, std::abs(value) > nudge ? -rates[column] : value + 0.0);
       const State changed = rates_(nudged);
       for (size_t row = 0; row < count; ++row)
         matrix[row][column] = (rates[row] - changed[row]) / (nudged[column] - value);

@@ -320,15 +320,6 @@ const SubstanceRule* substance_of(const std::vector<SubstanceRule>& rules, uint3
   return found != rules.end() ? &*found : nullptr;
 }
 
-std::optional<SubstanceRule::Stride> SubstanceRule::safe_stride(double bound, bool has_enclosure,
-                                                                const Stride* last) const {
-  if (!seeds_growth || has_enclosure || 50 * std::sqrt(bound) > most_cycles) return std::nullopt;
-  if (last == nullptr) return Stride{};
-  const double reach = (1 - 1 / std::max(bound, 1.0)) * last->length;
-  const double kept = reach * reach / (last->kept == 0 ? 2 : 4);
-  return Stride{kept, 1 / (1 - kept / last->length)};
-}
-
 double SubstanceRule::initial(Voxel voxel) const {
   if (const std::optional<double> held = fixed(voxel)) return *held;
   return settings->initial ? evaluate(*this, "initial", voxel, settings->initial).value_or(0) : 0;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <optional>
 #include <span>
 #include <string>
@@ -87,14 +88,19 @@ struct SubstanceRule {
     return std::min(settings->tolerance / 2, keeps_errors && !has_enclosure ? 4 * rounding * bound : 1);
   }
 
-  /// How much of the last direction a cycle keeps, and how far it goes along the new one.
-  struct Stride {
-    double kept = 0, length = 1;
-  };
-  /// Conjugate gradients suit the places with the most substance, and can magnify a trace elsewhere. So one
-  /// that seeds growth gets Chebyshev's strides, which magnify nothing, unless the `bound` on the
-  /// amplification calls for too many. `last` is null at a start.
-  std::optional<Stride> safe_stride(double bound, bool has_enclosure, const Stride* last) const;
+  /// Conjugate gradients suit the places with the most substance, and can magnify a trace elsewhere. So each
+  /// voxel of a substance that seeds growth goes at its own pace, unless the `bound` on the amplification
+  /// calls for too many cycles of that.
+  bool has_momentum(double bound, bool has_enclosure) const {
+    return seeds_growth && !has_enclosure && 50 * std::sqrt(bound) <= most_cycles;
+  }
+  /// The share of its last move that such a voxel repeats. Errors then fade with distance as the substance
+  /// does.
+  static double momentum(double removal, double diagonal, double bound) {
+    const double lost = removal < diagonal ? std::max(removal / diagonal, 1 / bound) : 1;
+    const double damping = std::sqrt(lost * (2 - lost));
+    return (1 - damping) / (1 + damping);
+  }
 
   /// Whether reactions that take `loss` for each unit of time take too much of `value` in a sub-step.
   bool is_unstable(double value, double loss) const {

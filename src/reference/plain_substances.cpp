@@ -277,9 +277,15 @@ class Advance {
     Cells values = start, direction(voxels_), residual(voxels_), correction(voxels_), response(voxels_),
           left(voxels_);
     double curvature = 0, length = 0, magnifier = 1, fresh_excess = 0, drift = 0, direction_drift = 0;
-    SubstanceRule::Stride stride;
     found.is_sealed &= rule_.surveyed;
     bool is_local = found.is_sealed || (rule_.seeds_growth && amplification), is_fresh = true;
+    const bool has_momentum = amplification && rule_.has_momentum(*amplification, found.enclosed > 0);
+    Cells momenta(voxels_);
+    if (has_momentum) {
+      for_each_voxel(all(), [&, bound = amplification.value_or(1)](Voxel at) {
+        momenta[at] = SubstanceRule::momentum(removal(at), equations_.diagonal(at), bound);
+      });
+    }
     for (int cycle = 0; cycle < rule_.most_cycles; ++cycle) {
       if (cycle == SubstanceRule::most_multigrid_cycles && !is_local) {
         found = survey(gain);
@@ -292,6 +298,9 @@ class Advance {
       });
       if (is_local) {
         for_each_voxel(all(), [&](Voxel at) { correction[at] = found.inverse[at] * residual[at]; });
+        if (has_momentum && !is_fresh)
+          for_each_voxel(all(),
+                         [&](Voxel at) { correction[at] += momenta[at] * (correction[at] + direction[at]); });
       } else {
         correction = plain_cycle(rule_.levels, 0, equations_, residual);
       }
@@ -321,14 +330,11 @@ class Advance {
       const auto product = [&](const Cells& a, const Cells& b) {
         return grid_sum(voxels_, [&](Voxel at) { return (magnifier * a[at]) * (magnifier * b[at]); });
       };
-      const auto safe = rule_.safe_stride(amplification.value_or(INFINITY), found.enclosed > 0,
-                                          curvature > 0 ? &stride : nullptr);
       const double overlap = product(direction, response);
       double kept = curvature > 0 ? overlap / curvature : 0;
       curvature = product(correction, response) - kept * overlap;
       length = product(correction, residual) / curvature;
-      if (!(curvature > 0 && std::isfinite(length))) kept = curvature = 0, length = 1;
-      if (safe) stride = *safe, kept = stride.kept, length = stride.length, curvature = 1;
+      if (has_momentum || !(curvature > 0 && std::isfinite(length))) kept = curvature = 0, length = 1;
       for_each_voxel(all(), [&](Voxel at) {
         direction[at] = correction[at] - kept * direction[at];
         values[at] += length * direction[at];

@@ -73,9 +73,12 @@ Task ImplicitGrid::iterate(Mail& mail, uint64_t state, Goal goal, const TileArra
   const TileArrays zeros = probes ? new_zeros() : TileArrays();
   const TileArrays& first = probes ? zeros : start;
   const bool is_sealed = rule_.surveyed && findings_.maxima[Findings::sealed] != 0;
+  const bool has_momentum =
+      !probes && rule_.has_momentum(amplification_, findings_.maxima[Findings::enclosed] > 0);
+  if (has_momentum) survey_.set_momenta(*partition_, equations_, start, amplification_);
   search_ = {.is_sealed = is_sealed,
              .is_local = is_sealed || (rule_.seeds_growth && !probes),
-             .bound = probes ? INFINITY : amplification_,
+             .has_momentum = has_momentum,
              .scales = {.allowed_error = probes ? 0 : rule_.allowed_error,
                         .enclosed = findings_.maxima[Findings::enclosed]}};
   for (int cycle = 0; cycle < rule_.most_cycles; ++cycle) {
@@ -89,10 +92,11 @@ Task ImplicitGrid::iterate(Mail& mail, uint64_t state, Goal goal, const TileArra
     if (search_.is_fresh) {
       equations_.set_residual(start, guess, probes ? &survey_.scales() : nullptr);
     } else {
-      equations_.move_residual(start, search_.stride.length, direction_);
+      equations_.move_residual(start, search_.length, direction_);
     }
     if (search_.is_local) {
       survey_.correct(*partition_, processors_, multigrid_.finest().residual, correction);
+      if (has_momentum && !search_.is_fresh) survey_.add_momentum(processors_, direction_, correction);
     } else {
       for (Task task = multigrid_.cycle(mail, correction); task.run();) co_yield next_round;
     }
@@ -209,22 +213,15 @@ bool ImplicitGrid::is_solved(const Totals& totals, double scale) const {
 
 /// Moves the guess to the least error along the part of the correction that is conjugate to the last move.
 void ImplicitGrid::descend(const Totals& totals, const TileArrays& from, const TileArrays& correction) {
-  const std::optional<SubstanceRule::Stride> safe = rule_.safe_stride(
-      search_.bound, search_.scales.enclosed > 0, search_.curvature > 0 ? &search_.stride : nullptr);
   const double overlap = totals.sums[Totals::overlap].rounded();
   double kept = search_.curvature > 0 ? overlap / search_.curvature : 0;
   search_.curvature = totals.sums[Totals::curvature].rounded() - kept * overlap;
   double length = totals.sums[Totals::slope].rounded() / search_.curvature;
-  if (!(search_.curvature > 0 && std::isfinite(length))) {
+  if (search_.has_momentum || !(search_.curvature > 0 && std::isfinite(length))) {
     kept = search_.curvature = 0;
     length = 1;
   }
-  if (safe) {
-    kept = safe->kept;
-    length = safe->length;
-    search_.curvature = 1;
-  }
-  search_.stride = {kept, length};
+  search_.length = length;
   search_.direction_drift =
       SubstanceRule::rounding * totals.maxima[Totals::largest] + std::abs(kept) * search_.direction_drift;
   search_.drift += std::abs(length) * search_.direction_drift;

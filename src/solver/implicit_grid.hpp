@@ -42,16 +42,16 @@ class ImplicitGrid {
  private:
   /// What one cycle of a sub-step leaves to the next. It is the same on all nodes.
   struct Search {
-    bool is_sealed = false;   ///< see Findings
-    bool is_local = false;    ///< corrections are the survey's, and not the multigrid's
-    bool is_fresh = true;     ///< the residual is computed from the guess. Only then can that be accepted
-    double fresh_excess = 0;  ///< of the last such residual
-    double curvature = 0;     ///< along `direction_`; 0 to forget that
-    SubstanceRule::Stride stride;  ///< the last
+    bool is_sealed = false;     ///< see Findings
+    bool is_local = false;      ///< corrections are the survey's, and not the multigrid's
+    bool has_momentum = false;  ///< see SubstanceRule. Each correction is then taken as it is
+    bool is_fresh = true;       ///< the residual is computed from the guess. Only then can that be accepted
+    double fresh_excess = 0;    ///< of the last such residual
+    double curvature = 0;       ///< along `direction_`; 0 to forget that
+    double length = 0;          ///< of the last move along it
     /// Bounds on what rounding has added to the guess and to the direction, in the mean of a place with no
     /// way out.
     double drift = 0, direction_drift = 0;
-    double bound = 0;  ///< on the amplification; infinite in a probe
     Equations::Scales scales;
   };
 

@@ -25,6 +25,8 @@ class Trial {
     return *this;
   }
 
+  size_t rounds() const { return nodes_.traffic.depth; }
+
   /// Voxels have sides of 1.
   std::vector<double> values(uint32_t grid = 0) const {
     const Dish empty{grid_rule(model_->world, grid).voxels};
@@ -112,7 +114,7 @@ TEST_P(RandomFronts, StandWhereADirectSolverHasThem) {
   Random dice({GetParam(), 1}, 0);
   const double rate = dice.uniform(0.1, 0.5), diffusion = std::pow(10, dice.uniform(-1, 0.5));
   const int length = 20 + static_cast<int>(180 * std::sqrt(diffusion / rate));
-  const double factor = std::pow(10, dice.uniform(-4, 4)), at_the_end = std::pow(10, dice.uniform(-1, 1.3));
+  const double factor = std::pow(10, dice.uniform(-4, 4)), at_the_end = std::pow(10, dice.uniform(-1, 2));
   Dish dish{{length, 1, 1}, {.diffusion = diffusion}};
   if (GetParam() % 3 != 0) {
     dish.settings.diffusion /= factor;
@@ -128,11 +130,20 @@ TEST_P(RandomFronts, StandWhereADirectSolverHasThem) {
     return truth[dish.index(at)] * (1 + rate * (1 - truth[dish.index(at)]));
   };
   for (int step = 0; step < steps; ++step) truth = eliminated(dish);
-  EXPECT_THAT(values, testing::Pointwise(testing::DoubleNear(0.01), truth));
+  EXPECT_THAT(values, testing::Pointwise(testing::DoubleNear(1e-3), truth));
 }
 
 INSTANTIATE_TEST_SUITE_P(LongRuns, RandomFronts,
                          testing::Range<uint64_t>(0, std::getenv("HALO_LONG") != nullptr ? 60 : 3));
+
+/// An iteration that diverged would still end with the right answer, by elimination.
+TEST(Fronts, TakeCyclesInProportionToTheirLengthOfDiffusion) {
+  for (const double diffusion : {2.5, 100.0}) {
+    const World world =
+        front(200, 0.1, {.diffusion = diffusion, .relative_diffusion = [](Vec3) { return 1; }});
+    EXPECT_LT(Trial(world).step(5).rounds(), 45 * std::sqrt(1 + 2 * diffusion));
+  }
+}
 
 TEST(Fronts, DoNotPassVoxelsThatAreHeldAtZero) {
   const auto wall = [](Vec3 at) { return at.x == 21.5 ? std::optional(0.0) : std::nullopt; };
