@@ -2,6 +2,8 @@
 // engine and the reference share these, and no arithmetic on voxels.
 #pragma once
 
+#include <algorithm>
+#include <cmath>
 #include <optional>
 #include <span>
 #include <string>
@@ -19,6 +21,7 @@ struct Holding {
   const detail::Hold* hold = nullptr;
   uint64_t state = 0;  ///< that the advance reads
   uint64_t steps_since = 0;
+  uint64_t steps_since_unseen = 0;  ///< an earlier firing of it, if no advance has seen that; otherwise 0
 };
 
 struct SubstanceRule {
@@ -38,6 +41,9 @@ struct SubstanceRule {
   struct Yield {
     size_t reaction = 0;
     int units = 0;
+    /// The units that count towards the limit of stability: those that it uses up, and more in proportion if
+    /// over two of its reactants fall with it, since it then overshoots sooner.
+    double taken = 0;
   };
 
   const SubstanceSettings* settings = nullptr;
@@ -52,8 +58,13 @@ struct SubstanceRule {
   bool varying = false;  ///< it has fixed voxels, or diffusion that varies
   /// Some voxels may be cut off from others, or from any way out, so each sub-step begins with a survey.
   bool surveyed = false;
-  /// The error, as a share of the largest value, that a voxel's residual may stand for. It is 0 where
-  /// diffusion varies, since behind a barrier the errors of all steps would add up.
+  /// Its errors outlast a sub-step: in its own store, in a reaction's products or in agents' meters.
+  bool keeps_errors = false;
+  /// It is `varying`, and reactions may multiply the least trace of it, so all corrections are local.
+  /// Multigrid would leave traces where diffusion does not reach.
+  bool seeds_growth = false;
+  /// The error, as a share of the largest value, that a voxel's residual may stand for. It is 0 if the
+  /// substance keeps its errors, or has barriers.
   double allowed_error = 0;
   /// A residual of some share of each voxel's diagonal stands for an error of at most that share times the
   /// *amplification*, which is the largest x for which A(x) is the diagonal. This is a bound on it that the
@@ -71,13 +82,44 @@ struct SubstanceRule {
   /// instead.
   double most_amplification() const { return settings->tolerance / (rounding / 2) / 4; }
 
+  /// The share by which supply and demand may differ in a result, given a `bound` on the amplification. Only
+  /// this tests the flow into a strong sink, whose value is far below the rounding error of the others.
+  double allowed_imbalance(double bound, bool has_enclosure) const {
+    return std::min(settings->tolerance / 2, keeps_errors && !has_enclosure ? 4 * rounding * bound : 1);
+  }
+
+  /// Conjugate gradients suit the places with the most substance, and can magnify a trace elsewhere. So each
+  /// voxel of a substance that seeds growth goes at its own pace, unless the `bound` on the amplification
+  /// calls for too many cycles of that.
+  bool has_momentum(double bound, bool has_enclosure) const {
+    return seeds_growth && !has_enclosure && 50 * std::sqrt(bound) <= most_cycles;
+  }
+  /// The share of its last move that such a voxel repeats. Errors then fade with distance as the substance
+  /// does.
+  static double momentum(double removal, double diagonal, double bound) {
+    const double lost = removal < diagonal ? std::max(removal / diagonal, 1 / bound) : 1;
+    const double damping = std::sqrt(lost * (2 - lost));
+    return (1 - damping) / (1 + damping);
+  }
+
+  /// Whether reactions that take `loss` for each unit of time take too much of `value` in a sub-step.
+  bool is_unstable(double value, double loss) const {
+    return loss > GridRule::most_taken * (storage * value);
+  }
+
+  /// Whether readings heed `relative_diffusion`, among voxels where it has these extremes.
+  static bool is_barrier(double least, double most) { return least <= most / 2; }
+  /// Its value for a reading. That is 1 if the model's function fails, which the next advance reports.
+  double relative_diffusion_to_read(Voxel voxel) const;
+
   // Each calls the model's function at the voxel's centre, and throws ModelFailure if that throws or gives
   // what is negative or not finite.
   double initial(Voxel voxel) const;
   double source(Voxel voxel) const;
   double relative_diffusion(Voxel voxel) const;
   std::optional<double> fixed(Voxel voxel) const;
-  /// The same for a voxel that is fixed, under a hold.
+  /// The same for a voxel that is fixed, under a hold. It also throws if a dose there has come and gone
+  /// unseen.
   double held(Voxel voxel, const Holding& holding) const;
   /// Likewise, for a reaction that changes the substance.
   double law(const Reaction& reaction, std::span<const double> reactants, uint64_t state, Voxel voxel) const;

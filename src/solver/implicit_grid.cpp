@@ -73,8 +73,12 @@ Task ImplicitGrid::iterate(Mail& mail, uint64_t state, Goal goal, const TileArra
   const TileArrays zeros = probes ? new_zeros() : TileArrays();
   const TileArrays& first = probes ? zeros : start;
   const bool is_sealed = rule_.surveyed && findings_.maxima[Findings::sealed] != 0;
+  const bool has_momentum =
+      !probes && rule_.has_momentum(amplification_, findings_.maxima[Findings::enclosed] > 0);
+  if (has_momentum) survey_.set_momenta(*partition_, equations_, start, amplification_);
   search_ = {.is_sealed = is_sealed,
-             .is_local = is_sealed,
+             .is_local = is_sealed || (rule_.seeds_growth && !probes),
+             .has_momentum = has_momentum,
              .scales = {.allowed_error = probes ? 0 : rule_.allowed_error,
                         .enclosed = findings_.maxima[Findings::enclosed]}};
   for (int cycle = 0; cycle < rule_.most_cycles; ++cycle) {
@@ -92,6 +96,7 @@ Task ImplicitGrid::iterate(Mail& mail, uint64_t state, Goal goal, const TileArra
     }
     if (search_.is_local) {
       survey_.correct(*partition_, processors_, multigrid_.finest().residual, correction);
+      if (has_momentum && !search_.is_fresh) survey_.add_momentum(processors_, direction_, correction);
     } else {
       for (Task task = multigrid_.cycle(mail, correction); task.run();) co_yield next_round;
     }
@@ -202,7 +207,8 @@ bool ImplicitGrid::is_solved(const Totals& totals, double scale) const {
   const double error = (excess * (rule_.allowed_error + hidden) + hidden * (size / 2 + last_change)) +
                        (supply > 0 ? std::abs(scale - 1) * highest : 0);
   if (!(error <= tolerance * size)) return false;
-  return std::abs(supply - demand) <= tolerance / 2 * demand || supply <= SubstanceRule::negligible_supply;
+  const double imbalance = rule_.allowed_imbalance(amplification_, search_.scales.enclosed > 0);
+  return std::abs(supply - demand) <= imbalance * demand || supply <= SubstanceRule::negligible_supply;
 }
 
 /// Moves the guess to the least error along the part of the correction that is conjugate to the last move.
@@ -211,7 +217,7 @@ void ImplicitGrid::descend(const Totals& totals, const TileArrays& from, const T
   double kept = search_.curvature > 0 ? overlap / search_.curvature : 0;
   search_.curvature = totals.sums[Totals::curvature].rounded() - kept * overlap;
   double length = totals.sums[Totals::slope].rounded() / search_.curvature;
-  if (!(search_.curvature > 0 && std::isfinite(length))) {
+  if (search_.has_momentum || !(search_.curvature > 0 && std::isfinite(length))) {
     kept = search_.curvature = 0;
     length = 1;
   }

@@ -1,6 +1,7 @@
 // One node's part in a substance's sub-steps: flexible conjugate gradients, preconditioned by a multigrid
-// cycle, or by local corrections where that would cross a wall or is too slow. Each cycle ends with one round
-// that carries both the correction's margins and the totals, from which every node comes to the same verdict.
+// cycle, or by local corrections where that would cross a wall, seed a reaction or be too slow. Each cycle
+// ends with one round that carries both the correction's margins and the totals, from which every node comes
+// to the same verdict.
 //
 // A result is accepted only with a bound on its error, which needs one on the amplification
 // (substance_rule.hpp). If neither the settings nor the survey give that, a *probe* does: the same iteration,
@@ -41,12 +42,13 @@ class ImplicitGrid {
  private:
   /// What one cycle of a sub-step leaves to the next. It is the same on all nodes.
   struct Search {
-    bool is_sealed = false;   ///< see Findings
-    bool is_local = false;    ///< corrections are the survey's, and not the multigrid's
-    bool is_fresh = true;     ///< the residual is computed from the guess. Only then can that be accepted
-    double fresh_excess = 0;  ///< of the last such residual
-    double curvature = 0;     ///< along `direction_`; 0 to forget that
-    double length = 0;        ///< of the last move along it
+    bool is_sealed = false;     ///< see Findings
+    bool is_local = false;      ///< corrections are the survey's, and not the multigrid's
+    bool has_momentum = false;  ///< see SubstanceRule. Each correction is then taken as it is
+    bool is_fresh = true;       ///< the residual is computed from the guess. Only then can that be accepted
+    double fresh_excess = 0;    ///< of the last such residual
+    double curvature = 0;       ///< along `direction_`; 0 to forget that
+    double length = 0;          ///< of the last move along it
     /// Bounds on what rounding has added to the guess and to the direction, in the mean of a place with no
     /// way out.
     double drift = 0, direction_drift = 0;

@@ -40,7 +40,12 @@ void remove_tip(Agent<Kind>& self, Notice::Of cause) {
 template <class SomaKind, class Kind>
 Vec3 retract(Agent<Kind>& self, float speed) {
   Segment& segment = self->segment;
-  if (segment.length <= speed) {
+  if (self->cone.full_length > 0 && speed > std::max(self->cone.full_length, 1.001F * segment.length))
+    throw std::range_error(
+        "a neurite retracts by at most a segment in a step: lower the speed, or raise segment_length");
+  // A segment goes in a whole step. What is left after its last full one takes another by chance, so that the
+  // mean speed is right.
+  if (segment.length <= speed || (segment.length < 2 * speed && self.chance(2 - segment.length / speed))) {
     remove_tip<SomaKind>(self, Notice::Of::retracted_child);
     return {};
   }
@@ -102,12 +107,13 @@ void release(Agent<Kind>& self, const Synapse& synapse) {
 }
 
 /// In place of follow_dendrite. The synapse ends if either of its segments has gone, or the axon's is no
-/// longer a neighbour. Returns whether it lasts.
+/// longer a neighbour. The segment that is left can then make another. Returns whether it lasts.
 template <class SegmentKind, class Kind>
 bool tend_synapse(Agent<Kind>& self, const Synapse& synapse) {
-  const bool lasts =
-      self.template find<SegmentKind>(synapse.axon) && self.template find<SegmentKind>(synapse.dendrite);
+  const Found<SegmentKind> axon = self.template find<SegmentKind>(synapse.axon);
+  const bool lasts = axon && self.template find<SegmentKind>(synapse.dendrite);
   lasts ? follow_dendrite<SegmentKind>(self, synapse) : release<SegmentKind>(self, synapse);
+  if (axon && !lasts) self.send(*axon, Notice{Notice::Of::ended_synapse});
   return lasts;
 }
 

@@ -71,10 +71,10 @@ class OneGrid {
 };
 
 TEST(Diffusion, SpreadsADepositIntoAGaussianInAFlatWorld) {
-  OneGrid grid(world_with({.name = "spot", .voxels = {101, 101, 1}, .diffusion = 0.225}, {101, 101, 0}));
+  OneGrid grid(world_with({.name = "spot", .voxels = {101, 101, 1}, .diffusion = 0.2}, {101, 101, 0}));
   grid.step({{{50.5, 50.5, 0}, 1, 0}});
-  for (int step = 0; step < 240; ++step) grid.step();
-  const double spread = 4 * 0.225 * 240;
+  for (int step = 0; step < 270; ++step) grid.step();
+  const double spread = 4 * 0.2 * 270;
   for (const double away : {0.0, 5.0, 12.3, 25.0}) {
     const double exact = std::exp(-away * away / spread) / (pi * spread);
     EXPECT_NEAR(grid.set().concentration(0, {50.5 + away, 50.5, 0}), exact, 0.01 * exact);
@@ -88,12 +88,12 @@ TEST(Diffusion, AddsSecretionAndThenDividesByUptake) {
   EXPECT_EQ(grid.total(), 2);
 }
 
-TEST(Diffusion, ChoosesAsFewSubStepsAsKeepValuesPositive) {
+TEST(Diffusion, ChoosesAsFewSubStepsAsDampTheShortestWave) {
   const GridSettings grid{.name = "cue", .voxels = 10, .diffusion = 0.01, .decay = 0.5};
-  EXPECT_EQ(grid_rule(world_with(grid), 0).sub_steps, 7);
+  EXPECT_EQ(grid_rule(world_with(grid), 0).sub_steps, 8);
   GridSettings fixed = grid;
   fixed.walls = GridWall::fixed;
-  EXPECT_EQ(grid_rule(world_with(fixed), 0).sub_steps, 10);
+  EXPECT_EQ(grid_rule(world_with(fixed), 0).sub_steps, 12);
 }
 
 TEST(Diffusion, RefusesSettingsThatCannotWork) {
@@ -101,7 +101,7 @@ TEST(Diffusion, RefusesSettingsThatCannotWork) {
     EXPECT_THAT([&] { grid_rule(world, 0); },
                 ThrowsMessage<BadInput>(AllOf(HasSubstr("'cue'"), HasSubstr(text))));
   };
-  refuses(world_with({.name = "cue", .voxels = 10, .diffusion = 0.011, .sub_steps = 6}), "at least 7");
+  refuses(world_with({.name = "cue", .voxels = 10, .diffusion = 0.011, .sub_steps = 8}), "at least 9");
   refuses(world_with({.name = "cue", .voxels = 1000, .diffusion = 1e6}), "unstable");
   refuses(world_with({.name = "cue", .diffusion = -1}), "diffusion");
   refuses(world_with({.name = "cue", .voxels = 0}), "voxels");
