@@ -35,6 +35,17 @@ def is_private(file):
 def test_only_its_owner_can_read_a_key_whatever_the_umask(tmp_path):
     halo("cluster", "init", "a", "b", "c", "--out", tmp_path / "cluster.toml", prefix=PERMISSIVE)
     assert is_private(tmp_path / "keys/cluster.key")
+    assert [file for file in tmp_path.rglob("*") if file.stat().st_mode & 0o022] == []
+
+
+def test_only_ordinary_outputs_follow_the_umask(tmp_path):
+    rows, out = tmp_path / "rows", tmp_path / "out"
+    words = Scenario("spheres", 2, "side=6").arguments()
+    halo("reference", *words, "--frames=every=1", "--record-to", rows, prefix=PERMISSIVE)
+    assert [file for file in (rows, *rows.rglob("*")) if not is_private(file)] == []
+    halo("export", rows, "--table=frames", "--format=csv", "--out", out / "a.csv", prefix=PERMISSIVE)
+    halo("new", out / "a.cpp", prefix=PERMISSIVE)
+    assert [stat.S_IMODE(file.stat().st_mode) for file in (out, *out.iterdir())] == [0o777, 0o666, 0o666]
 
 
 def test_a_local_run_listens_on_loopback_only_and_keeps_its_key_private(run_dir):

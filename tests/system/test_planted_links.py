@@ -61,6 +61,18 @@ def test_root_writes_no_result_through_another_users_link(finished, secret, tmp_
 
 
 @as_root
+def test_root_writes_through_no_link_of_another_user_among_the_folders_above(finished, secret, tmp_path):
+    plant(link := tmp_path / "results", tmp_path)
+    for command in (
+        ["export", finished, "--format=csv", "--out", link / secret.name],
+        ["archive", finished, "--out", link / "new/archive"],
+        ["run", *SMALL.arguments(), "--dir", link / "new/run"],
+    ):
+        assert "another user" in halo(*command, code=2).errors
+    assert not (tmp_path / "new").exists()
+
+
+@as_root
 def test_nor_if_its_own_link_leads_to_that_one(finished, secret, tmp_path):
     plant(tmp_path / "planted", secret)
     (tmp_path / "own").symlink_to("planted")
@@ -181,6 +193,7 @@ def test_standard_output_is_written_in_place_though_it_is_a_file(finished, tmp_p
     with (tmp_path / "out").open("w+") as out:
         command = [HALO, "export", finished, "--format=observables", "--out=/dev/stdout"]
         subprocess.run(command, stdout=out, check=True, timeout=120)
+        out.seek(0)
         assert out.read().startswith("step,")
 
 

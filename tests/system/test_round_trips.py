@@ -413,3 +413,12 @@ def test_a_sweep_outlives_a_run_that_fails(model):
     assert ["it went wrong" in reason for reason in runs.failure.values] == [False, True, False]
     with pytest.raises(halosim.RunFailed, match="it went wrong"):
         halosim.sweep(model, parameters={"fails_with": 0}, **job)
+
+
+def test_a_provenance_may_be_long_and_no_depth_of_it_crashes_the_import(dish, imported, tmp_path):
+    """A parser that searched a list after each item would take hours."""
+    right = digest(imported(file := export(dish, tmp_path / "a.csv")))
+    provenance = file.with_suffix(".provenance.json")
+    notes = f'{{"deep": {"[" * 10**6}{"]" * 10**6}, "long": {json.dumps([{}] * 3 * 10**6)},'
+    provenance.write_text(provenance.read_text().replace("{", notes, 1))
+    assert digest(imported(file)) == right
