@@ -10,11 +10,11 @@ from typing import Any
 import h5py
 import numpy as np
 import pandas as pd
-import xarray as xr
 from numpy.typing import ArrayLike, NDArray
 
 from halosim.errors import BadInput
-from halosim.tables import AXES, is_text, numbers_of_ids, with_index_as_columns
+from halosim.labelled import by_labels, columns_in
+from halosim.tables import is_text, numbers_of_ids
 
 MASKED: Any = np.ma  # which some versions of NumPy leave untyped
 
@@ -28,12 +28,13 @@ class FirstState:
     """Takes the place of a model's `populate`.
 
     `agents` has a DataFrame or arrays for each kind, as a Run gives them. Only positions are needed. Fields
-    that are left out get the model's defaults, and agents without ids are numbered from 1. An id may be one
-    number, and a flat axis needs no column. `grids` has arrays indexed [x, y, z], or DataArrays with those
-    dimensions in any order; grids that are left out start as the model says. A value that is masked, None or
-    pandas's NA is left out, like an empty cell of a CSV file, and so is a voxel that is NaN.
+    that are left out get the model's defaults, and agents without ids are numbered from 1, in the order
+    given. An id may be one number, and a flat axis needs no column. `grids` has arrays indexed [x, y, z],
+    or DataArrays with those dimensions in any order and case; grids that are left out start as the model
+    says. A value that is masked, None or pandas's NA is left out, like an empty cell of a CSV file, and so
+    is a voxel that is NaN.
     Beside an id in full, a floating-point number that is left out may be a lost NaN, and is refused.
-    Of a DataFrame's index, only levels called id, x, y or z are read.
+    Of a DataFrame's index, only levels called id, x, y or z, in any case, are read.
     """
 
     agents: Mapping[str, pd.DataFrame | Mapping[str, ArrayLike]]
@@ -64,34 +65,20 @@ def column_of(values: Any, name: str) -> NDArray[Any]:
     if data.dtype.kind in "biuf" and not gaps.any():
         return data.astype(np.uint8) if data.dtype.kind == "b" else data
     try:
-        text = (data.astype(float) if data.dtype.kind == "f" else data).astype("S")
-    except ValueError as error:  # such as a list, or a letter beyond ASCII
+        text = data.astype(float) if data.dtype.kind == "f" else data
+        text = np.char.encode(text.astype(str), "utf-8") if is_text(text) else text.astype("S")
+    except ValueError as error:  # such as a list
         raise BadInput(f"{name} must hold numbers or ids: {error}") from error
     return np.where(gaps, b"", text)
 
 
 def voxels_of(grid: Any, name: str) -> NDArray[Any]:
     """As a file has them: indexed [z, y, x], and NaN where they are left out."""
-    data, gaps = array_of(by_labels(grid), name)
+    data, gaps = array_of(by_labels(grid, name), name)
     try:
         return np.asarray(np.where(gaps, np.nan, data), dtype=float).T
     except (TypeError, ValueError) as error:
         raise BadInput(f"{name} must hold numbers: {error}") from error
-
-
-def columns_in(fields: pd.DataFrame | Mapping[str, ArrayLike]) -> list[tuple[str, Any]]:
-    if not hasattr(fields, "items"):
-        raise BadInput("agents must have arrays for each kind, such as {'Cell': {'position': array}}")
-    if isinstance(fields, pd.DataFrame):
-        fields = with_index_as_columns(fields)
-    return [(str(name), values) for name, values in fields.items()]
-
-
-def by_labels(grid: ArrayLike) -> Any:
-    """Arithmetic with xarray changes the order of dimensions, and only the labels tell."""
-    if not isinstance(grid, xr.DataArray) or set(grid.dims) != set(AXES):
-        return grid
-    return grid.transpose(*AXES).sortby([axis for axis in AXES if axis in grid.coords])
 
 
 def escaped(name: str) -> str:
@@ -99,13 +86,18 @@ def escaped(name: str) -> str:
     return "%2E" if name == "." else name.replace("%2", "%252").replace("/", "%2F")
 
 
+def unescaped(name: str) -> str:
+    return "." if name == "%2E" else name.replace("%2F", "/").replace("%252", "%2")
+
+
 def write_first_state(state: FirstState, path: Path) -> None:
     """Only the command knows the rules for names, shapes and values. Equal arrays give equal files."""
     with h5py.File(path, "w", locking=False) as file:
         kinds = file.create_group("agents")
-        for kind, fields in state.agents.items():
+        for place, (kind, fields) in enumerate(state.agents.items()):
             group = kinds.create_group(kind)
-            for name, values in columns_in(fields):
+            group.attrs["place"] = np.int64(place)
+            for name, values in columns_in(fields, kind):
                 if not name or escaped(name) in group:
                     raise BadInput(f"each of {kind}'s columns needs a name of its own, not {name!r}")
                 group.create_dataset(
@@ -154,14 +146,31 @@ def sorted_by_id(agents: Agents) -> Agents:
     return {name: values.take(order, axis=0) for name, values in agents.items()}
 
 
+def holds_text(ids: NDArray[Any]) -> bool:
+    return is_text(ids) and (ids.size == 0 or any(isinstance(one, str) for one in ids.flat))
+
+
+def halves_of(ids: NDArray[Any], are_plain: bool) -> NDArray[Any]:
+    """Two numbers for each id. A plain number that is missing gets a high half that no plain id has."""
+    if holds_text(ids):
+        return numbers_of_ids(ids)
+    if not are_plain:
+        return ids
+    gaps = np.asarray(pd.isna(ids))
+    numbers = np.where(gaps, np.uint8(0), ids)
+    gaps = gaps | (numbers < 0)
+    return np.stack([gaps.astype(np.uint64), np.abs(numbers).astype(np.uint64)], axis=-1)
+
+
 def rows_of(ids: ArrayLike, agents: Agents | pd.DataFrame) -> NDArray[np.intp]:
     """Follows links: the row of `agents` that has each of `ids`, or -1 where there is none.
 
     parents = halosim.rows_of(segments["parent"], segments)
     """
-    arrays = [np.asarray(ids), np.asarray(agents["id"])]
-    numbers = [numbers_of_ids(each) if is_text(each) else each for each in arrays]
-    if numbers[0].shape[-1:] != (2,):
+    given, own = np.asarray(ids), np.asarray(agents["id"])
+    are_plain = own.ndim == 1 and not holds_text(own)  # one number each, as a FirstState may have them
+    numbers = [halves_of(given, are_plain), halves_of(own, are_plain)]
+    if any(each.shape[-1:] != (2,) or each.dtype.kind not in "iu" for each in numbers):
         raise BadInput("ids must be a field of type halo::Id")
     wanted, present = (each.astype(np.uint64, copy=False).reshape(-1, 2) for each in numbers)
     rows = np.full(len(wanted), -1, np.intp)

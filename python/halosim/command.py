@@ -18,6 +18,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import IO, Any
 
+from halosim.children import adopt
 from halosim.display import say
 from halosim.errors import BadInput, HaloError, HaloWarning, RunFailed
 
@@ -203,6 +204,7 @@ class Background:
             text=True,
             errors="replace",
         )
+        adopt(self._process)
         self._show_prints = show_prints
         self._events: list[Event] = []
         self._warned = 0  # how many events have been looked at for warnings and prints

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import csv
 import math
 from collections import defaultdict
 from typing import Any
@@ -22,19 +23,36 @@ Row = dict[str, Any]
 
 def points_in(path: PathLike) -> list[Row]:
     try:
-        table = pd.read_csv(
-            path,
-            sep=r"\s+",
-            comment="#",
-            header=None,
-            encoding_errors="replace",
-            float_precision="round_trip",
-        ).astype(float)
+        lines = pd.read_csv(
+            path, sep="\x1f", header=None, dtype=str, quoting=csv.QUOTE_NONE, encoding_errors="replace"
+        )[0]
+        rows = [words for line in lines if (words := str(line).partition("#")[0].split())]
+        table = pd.DataFrame([list(map(float, words)) for words in rows])
     except (OSError, ValueError) as error:
         raise BadInput(f"{path} cannot be read as SWC: {error}") from None
     if table.shape[1] < len(COLUMNS) or not np.isfinite(table.iloc[:, : len(COLUMNS)]).all(axis=None):
         raise BadInput(f"each line of {path} must have the numbers {', '.join(COLUMNS)}")
     return [dict(zip(COLUMNS, row), position=row[2:5]) for row in table.to_numpy()]
+
+
+def root_at_somata(points: list[Row], path: PathLike) -> None:
+    """Turns round the links between a cell body and a root of another type."""
+    by_id = {point["id"]: point for point in points}
+    somata = [point for point in points if point["type"] == SOMA]
+    seen = set()
+    for soma in somata:
+        way = [soma]
+        while way[-1]["id"] not in seen and way[-1]["parent"] in by_id:
+            seen.add(way[-1]["id"])
+            way.append(by_id[way[-1]["parent"]])
+        if way[-1]["parent"] == -1 and way[-1]["type"] != SOMA:
+            for point, parent in zip(way, [-1, *(point["id"] for point in way)]):
+                point["parent"] = parent
+    for point in points if somata else ():
+        if point["parent"] == -1 and point["type"] != SOMA:
+            raise BadInput(
+                f"in {path}, the tree from point {point['id']:.0f} joins no cell body; give it a parent"
+            )
 
 
 class Forest:
@@ -51,11 +69,12 @@ class Forest:
     def add_file(self, path: PathLike, shift: NDArray[np.float64]) -> None:
         points = points_in(path)
         children: dict[float, list[Row]] = defaultdict(list)
+        if len({point["id"] for point in points}) != len(points):
+            raise BadInput(f"{path} has two points with one id")
+        root_at_somata(points, path)
         for point in points:
             point["position"] = point["position"] + shift
             children[point["parent"]].append(point)
-        if len({point["id"] for point in points}) != len(points):
-            raise BadInput(f"{path} has two points with one id")
         for root in children.pop(-1, []):
             self._add_neuron(root, children, path)
         if children:
@@ -79,6 +98,10 @@ class Forest:
         waiting = [(soma, point, 0) for point in firsts]
         while waiting:
             parent, point, order = waiting.pop()
+            if point["type"] == SOMA:
+                raise BadInput(
+                    f"in {path}, point {point['id']:.0f} is of type 1, but apart from its cell body"
+                )
             pieces = max(math.ceil(math.dist(parent["position"], point["position"]) / self._longest), 1)
             for position in np.linspace(parent["position"], point["position"], pieces + 1)[1:]:
                 parent = self._add_segment(soma, parent, point, position, order)
@@ -127,7 +150,8 @@ def read_swc(
 ) -> tuple[Agents, Agents]:
     """The cell bodies and the segments, for a FirstState of kinds with the fields `soma` and `segment`.
 
-    A root and the points of type 1 that join it become one ball. No tip is a growth cone.
+    The points of type 1 in a tree become one ball, or its root does if the file has none.
+    No tip is a growth cone.
     shift: is added to the positions; one vector for all files, or one for each.
     longest_segment: longer ones are cut into equal parts, since a link must be within the world's radius.
     """

@@ -66,6 +66,10 @@ def flags(**values: Any) -> list[str]:
         items = value if isinstance(value, Iterable) and not isinstance(value, str) else [value]
         if text := ",".join(text_of(item, name) for item in items):
             words.append(f"--{name.replace('_', '-')}={text}")
+        elif name == "fields":  # To the command, no choice means all.
+            words.append("--fields=position")
+        elif name in ("kinds", "step"):
+            raise BadInput(f"{name} must not be empty; leave it out for the default")
     return words
 
 
@@ -99,8 +103,6 @@ def frames_flag(frames: Any) -> str:
     if isinstance(frames, str):
         return f"--frames={frames}"
     values = dict(frames) if isinstance(frames, Mapping) else {"every": frames}
-    if values.get("fields") is not None and len(values["fields"]) == 0:
-        values["fields"] = "position"
     return "--frames=" + ",".join(word.removeprefix("--") for word in flags(**values))
 
 

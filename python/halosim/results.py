@@ -6,10 +6,10 @@ import contextlib
 import json
 import operator
 import tempfile
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal
+from typing import TYPE_CHECKING, Any, Literal, TypeVar
 
 import h5py
 import numpy as np
@@ -19,10 +19,10 @@ from numpy.typing import ArrayLike
 from typing_extensions import Unpack
 
 from halosim import films, pictures
-from halosim.arrays import Agents, names_in, only_name, read_rows, sorted_by_id
+from halosim.arrays import Agents, names_in, only_name, read_rows, sorted_by_id, unescaped
 from halosim.command import call, warn
 from halosim.connectomes import Connectome
-from halosim.errors import BadInput
+from halosim.errors import BadInput, HaloError
 from halosim.frames import Frame
 from halosim.labels import Labels, unit_attributes
 from halosim.options import PathLike, flags
@@ -35,6 +35,7 @@ from halosim.tables import AXES, AgentFrame
 if TYPE_CHECKING:
     from matplotlib.axes import Axes
 
+T = TypeVar("T")
 NO_AGENTS = 1e-30  # as a sample
 NOWHERE = [0, 0, 0, 1e-30, 1e-30, 1e-30]  # as a box
 
@@ -84,11 +85,25 @@ def labels_in(file: h5py.File) -> Labels:
     return Labels(**json.loads(file["provenance"][:].tobytes()).get("labels", {}))
 
 
+def grid_in(file: h5py.File, name: str | None) -> xr.DataArray:
+    dataset = only_name(list(file["grids"]), name, "grid")
+    values, name, labels = np.transpose(file["grids"][dataset][...]), unescaped(dataset), labels_in(file)
+    centres = {
+        axis: (axis, (np.arange(count) + 0.5) * side / count, unit_attributes(labels.length_unit))
+        for axis, count, side in zip(AXES, values.shape, file.attrs["size"])
+    }
+    coordinates = {**centres, "step": int(np.ravel(file.attrs["step"])[0])}
+    if labels.time is not None:
+        coordinates["time"] = ((), labels.time, unit_attributes(labels.time_unit))
+    return xr.DataArray(values, coordinates, AXES, name, unit_attributes(labels.units.get(name)))
+
+
 class Results:
     """The part of Run that only reads."""
 
-    path: Path
-    _id: int | None
+    def __init__(self, path: PathLike, number: int | None = None) -> None:
+        self.path = Path(path).absolute()  #: the run's folder, or the cluster file
+        self._id = number
 
     def _where(self) -> list[str]:
         return [str(self.path), *flags(run=self._id)]
@@ -111,6 +126,22 @@ class Results:
         )
         phase = run["phase"].removeprefix("RUN_").lower()
         return Status(phase, run["reason"], saved, [int(step) for step in run["kept_steps"]])
+
+    def _read_latest(self, read: Callable[[Results, int], T], status: Status | None = None) -> T:
+        """For several commands that must see one step: the latest, or the one that was so in `status`.
+
+        If the run deletes it meanwhile, they read a copy of the one that is then the latest.
+        """
+        if (saved := (status or self.status()).saved) is None:
+            raise BadInput("the run has saved no step yet")
+        try:
+            return read(self, saved.step)
+        except HaloError:
+            if self.status().saved == saved:
+                raise
+        with tempfile.TemporaryDirectory(prefix="halosim-") as folder:
+            call("archive", *self._where(), *flags(out=Path(folder, "step")))
+            return Results(Path(folder, "step"))._read_latest(read)
 
     def observables(self) -> pd.DataFrame:
         """A row for each step up to the latest saved one: agents, births, deaths and the model's observables.
@@ -190,17 +221,7 @@ class Results:
             self._exported("hdf5", step=step, sample=NO_AGENTS) as path,
             h5py.File(path, locking=False) as file,
         ):
-            grid = file["grids"][only_name(list(file["grids"]), name, "grid")]
-            values = np.transpose(grid[...])
-            name, labels = name or grid.name.rpartition("/")[2], labels_in(file)
-            centres = {
-                axis: (axis, (np.arange(count) + 0.5) * side / count, unit_attributes(labels.length_unit))
-                for axis, count, side in zip(AXES, values.shape, file.attrs["size"])
-            }
-            coordinates = {**centres, "step": int(np.ravel(file.attrs["step"])[0])}
-            if labels.time is not None:
-                coordinates["time"] = ((), labels.time, unit_attributes(labels.time_unit))
-            return xr.DataArray(values, coordinates, AXES, name, unit_attributes(labels.units.get(name)))
+            return grid_in(file, name)
 
     def table(
         self,
@@ -219,7 +240,6 @@ class Results:
         Each row has the agent's kind, id and position, and the step. They are in order of step, kind and id.
         The other arguments are as for `agents`.
         """
-        fields = None if fields is None else fields or ["id"]
         chosen = flags(kinds=kinds, fields=fields, box=box_numbers(box), sample=sample)
         steps = flags(first_step=first_step, last_step=last_step)
         with agent_stream(*self._where(), "--table", name, *chosen, *steps) as stream:
@@ -230,21 +250,33 @@ class Results:
 
         Its columns are kind, parent, the steps `born` and `died`, the `founder` of its family, and its
         `generation`, which is 0 for a founder. What is not known, or has not happened, is missing.
-        So is the kind of an agent of the first state that still lives.
+        So are the founder and the generation of a family that begins with a kind that is not recorded.
         """
-        saved = self.status().saved  # so that both tables end at one step, even if the run goes on
-        last_step = saved.step if saved else 0
-        return lineage_of(
-            *(self.table(name, kinds=kinds, last_step=last_step) for name in ("births", "deaths"))
-        )
+        run = self._record()
+        with contextlib.ExitStack() as stack:
+            state = None
+            if "saved_step" in run:
+                state = stack.enter_context(agent_stream(*self._where(), *flags(fields=[])))
+            # Both tables end at one step, even if the run goes on.
+            last_step = state.head["step"] if state else None if run["phase"] == "RUN_DONE" else 0
+            births, deaths = (self.table(name, last_step=last_step) for name in ("births", "deaths"))
+            lineage = lineage_of(births, deaths, state, run["definition"]["recording"]["lineage"]["kinds"])
+        if kinds is None:
+            return lineage
+        chosen = self.table("births", kinds=kinds, last_step=0)["kind"].cat.categories
+        return lineage[lineage["kind"].isin(chosen)]
 
     def connectome(
         self, neurons: str = "Neuron", synapses: str = "Synapse", *, step: int | None = None
     ) -> Connectome:
         """The neurons and synapses of these kinds. A synapse needs the ids `pre` and `post`."""
-        if step is None and (saved := self.status().saved):
-            step = saved.step  # so that both are of one step, even if the run goes on
-        return Connectome.of(*(self.agents(kind, step=step, names=True) for kind in (neurons, synapses)))
+
+        def read(source: Results, step: int) -> Connectome:
+            return Connectome.of(
+                *(source.agents(kind, step=step, names=True) for kind in (neurons, synapses))
+            )
+
+        return self._read_latest(read) if step is None else read(self, step)
 
     def frames(
         self,
@@ -260,7 +292,8 @@ class Results:
         Of a kept step only what `style` needs is read: of over 300,000 agents a slice, as thick as `cut`.
         """
         check_style(style)
-        name = self._film_name(recorded, style)
+        steps = None if steps is None else list(steps)
+        name = self._film_name(recorded, style, steps or ())
         if name is None:
             yield from self._kept_frames(steps, style)
             return
@@ -269,15 +302,22 @@ class Results:
         with agent_stream(*self._where(), f"--table={name}", *between) as stream:
             yield from frames_in(stream, wanted)
 
-    def _film_name(self, recorded: bool | str | None, style: Style) -> str | None:
+    def _film_name(self, recorded: bool | str | None, style: Style, steps: Sequence[int] = ()) -> str | None:
+        """By default, the first film that has all of `steps`."""
         if recorded is False or (recorded is None and "grid" in style):
             return None
-        names = [film["name"] for film in self._record()["definition"].get("recording", {}).get("frames", [])]
-        if recorded and (not names or recorded not in (True, *names)):
-            raise BadInput(f"the run has recorded no such frames; it has {', '.join(names) or 'none'}")
-        return recorded if isinstance(recorded, str) else next(iter(names), None)
+        every = {
+            film["name"]: int(film["every"])
+            for film in self._record()["definition"].get("recording", {}).get("frames", [])
+        }
+        if recorded and (not every or recorded not in (True, *every)):
+            raise BadInput(f"the run has recorded no such frames; it has {', '.join(every) or 'none'}")
+        if isinstance(recorded, str):
+            return recorded
+        return min(every, key=lambda name: sum(step % every[name] != 0 for step in steps), default=None)
 
-    def _kept_frames(self, steps: Iterable[int] | None, style: Style) -> Iterator[Frame]:
+    def _kept_frames(self, steps: Sequence[int | None] | None, style: Style) -> Iterator[Frame]:
+        """A step that is None is the latest."""
         status = self.status()
         if status.saved is None:
             raise BadInput("the run has saved no step yet")
@@ -286,15 +326,19 @@ class Results:
             periodic = tuple(map(bool, file.attrs["periodic"]))
             fields = fields_to_draw([names_in(kind, "fields") for kind in file["agents"].values()], style)
         box, note = slice_to_read(size, status.saved.agents, style)
-        for step in status.kept_steps if steps is None else steps:
+
+        def read(source: Results, step: int) -> Frame:
             with (
-                self._exported("hdf5", step=step, fields=fields, box=box) as path,
+                source._exported("hdf5", step=step, fields=fields, box=box) as path,
                 h5py.File(path, locking=False) as file,
             ):
                 agents = {kind: sorted_by_id(read_rows(group)) for kind, group in file["agents"].items()}
                 labels = labels_in(file)
-            grids = {style["grid"]: self.grid(style["grid"], step=step).values} if "grid" in style else {}
-            yield Frame(step, size, agents, grids, periodic, note, labels)
+            grids = {style["grid"]: source.grid(style["grid"], step=step).values} if "grid" in style else {}
+            return Frame(step, size, agents, grids, periodic, note, labels)
+
+        for step in [*status.kept_steps[:-1], None] if steps is None else steps:
+            yield self._read_latest(read, status) if step is None else read(self, step)
 
     def picture(
         self,
@@ -308,9 +352,11 @@ class Results:
 
         The options, which halosim.Style explains: color, kinds, view, cut, at, grid, diameter, lines, cmap.
         """
-        kept = self.status().kept_steps
-        recorded = False if step is None or step in kept else None
-        (frame,) = self.frames(kept[-1:] if step is None else [step], recorded=recorded, **style)
+        check_style(style)
+        is_kept = step in self.status().kept_steps
+        (frame,) = (
+            self._kept_frames([step], style) if step is None or is_kept else self.frames([step], **style)
+        )
         return pictures.picture(frame, out, ax=ax, **style)
 
     def animation(
@@ -351,7 +397,6 @@ class Results:
         sample: float | None,
         part: tuple[int, int] | None,
     ) -> contextlib.AbstractContextManager[AgentStream]:
-        fields = None if fields is None else fields or ["id"]
         selection = {"kinds": kind, "step": step, "fields": fields, "box": box_numbers(box), "sample": sample}
         return agent_stream(*self._where(), *flags(**selection, part=part_text(part)))
 

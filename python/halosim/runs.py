@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import contextlib
 from collections.abc import Generator, Iterator
-from pathlib import Path
+from dataclasses import replace
 from typing import Any
 
 from typing_extensions import Self
@@ -21,6 +21,17 @@ BEFORE_THE_RUN = ("folder", "node", "print", "submitted", "warning")  # events
 
 def saved_step_of(event: Event) -> SavedStep:
     return SavedStep(event["step"], event["agents"], event["digest"])
+
+
+def require_shared_end(runs: list[Any]) -> None:
+    """Branches hold the step that they began with, and are equal there whatever has become of them."""
+    shorter, longer = sorted(runs, key=lambda run: int(run.get("saved_step", 0)))
+    end, later = shorter.get("saved_step"), longer.get("saved_step")
+    if end != later and (end not in longer["kept_steps"] or end == longer["definition"]["first_step"]):
+        raise BadInput(
+            f"one run ends at step {end} and the other at step {later}, and they are equal at the latest "
+            "that both hold; name the steps to compare, with step and other_step"
+        )
 
 
 class Run(Results):
@@ -42,14 +53,13 @@ class Run(Results):
         submitted_steps: int | None = None,
         found_id: int | None = None,
     ) -> None:
-        self.path = Path(path).absolute()  #: the run's folder, or the cluster file
+        # A folder's run has a number too, which tells it from a run that overwrites it.
+        super().__init__(path, found_id or number)
         self.number = number  #: among a cluster's runs; None for a folder
         self.reused = reused  #: whether `start` or `run` found it finished, and computed nothing
         self._process = process
         self._last_step = last_step  # for the progress bar
         self._submitted_steps = submitted_steps  # until this object resumes the run
-        # A folder's run has a number too, which tells it from a run that overwrites it.
-        self._id = found_id or number
         if number is None:
             try:
                 with contextlib.suppress(HaloError):  # the first use reports it
@@ -203,7 +213,8 @@ class Run(Results):
         from halosim import launch  # which imports this module
 
         origin = self.origin(step, past_treatments=past_treatments, stored_model=stored_model)
-        others |= {"steps": steps, "parameters": parameters, "first_state": origin}
+        # The command finds the latest step itself, since a run that goes on soon deletes this one.
+        others |= {"steps": steps, "parameters": parameters, "first_state": replace(origin, step=step)}
         if self.number is not None and "dir" not in others:
             others.setdefault("cluster", self.path)
         if "cluster" not in others:
@@ -223,12 +234,19 @@ class Run(Results):
         return verdict("verify", *self._where(), *switches(sample=sample))
 
     def diff(self, other: Run, *, step: int | None = None, other_step: int | None = None) -> str:
-        """Names the first agent and field in which two saved steps differ. It is empty if they are equal."""
+        """Names the first agent and field in which two saved steps differ. It is empty if they are equal.
+
+        With no step, it compares the latest that both runs hold. If they are equal there, it raises BadInput
+        unless one of them ends at that step, and the other has computed it or ends there too.
+        """
+        runs = [run._record() for run in (self, other) if step is None and other_step is None]
         options = flags(run=self._id, other_run=other._id, step=step, other_step=other_step)
         done = completed("diff", str(self.path), str(other.path), *options)
         pass_on(done.stderr)
         if done.returncode != 0 and not done.stdout:
             raise failure(done.returncode, done.stderr)
+        if done.returncode == 0 and runs:
+            require_shared_end(runs)
         return done.stdout.rstrip() if done.returncode != 0 else ""
 
     def forget(self) -> None:

@@ -8,7 +8,7 @@ import os
 import shutil
 import tempfile
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, Protocol, Union, runtime_checkable
 
@@ -17,10 +17,10 @@ import pandas as pd
 import xarray as xr
 from numpy.typing import NDArray
 
-from halosim.arrays import FirstState, array_of, by_labels, write_first_state
+from halosim.arrays import FirstState, array_of, write_first_state
 from halosim.errors import BadInput
+from halosim.labelled import by_labels, flat_table, table_if_labelled
 from halosim.options import PathLike, flags, model_argument, switches, text_of
-from halosim.tables import AXES
 
 #: A table is a DataFrame or a CSV file. An image is an array that is indexed [x, y, z], or a .npy file.
 Value = Union[bool, int, float, str, "os.PathLike[str]", pd.DataFrame, xr.DataArray, NDArray[Any]]
@@ -33,7 +33,7 @@ class Origin:
 
     path: Path
     number: int | None
-    step: int
+    step: int | None  #: None is the latest when the other run starts
     seed: int
     past_treatments: bool = False
     stored_model: bool = False
@@ -74,9 +74,7 @@ def file_named_by(value: Any) -> Path | None:
 
 
 def numbers_of(image: xr.DataArray | NDArray[Any], name: str) -> NDArray[Any]:
-    if isinstance(image, xr.DataArray) and set(image.dims) <= set(AXES):
-        image = by_labels(image.expand_dims([axis for axis in AXES if axis not in image.dims]))
-    numbers, gaps = array_of(image, name)
+    numbers, gaps = array_of(by_labels(image, name), name)
     if gaps.any() or numbers.dtype.kind not in "biuf":
         raise BadInput(f"{name} must hold only numbers, with none masked")
     return numbers.astype(np.float32) if numbers.dtype == np.float16 else numbers
@@ -89,10 +87,10 @@ def setting_of(key: str, value: Any, scratch: Scratch, *, copy_files: bool = Fal
         value = value.item()
     if isinstance(value, np.ndarray) and value.dtype.names:
         value = pd.DataFrame(value)
+    if isinstance(value, xr.DataArray):
+        value = table_if_labelled(value)
     if isinstance(value, pd.DataFrame):
-        levels = [level for level in value.index.names if level is not None and level not in value.columns]
-        path = scratch.path("table.csv")
-        table = value.reset_index(levels) if levels else value
+        path, table = scratch.path("table.csv"), flat_table(value, name)
         # Without na_rep, a row of NaN would be blank, and be passed over.
         table.to_csv(path, index=False, quoting=csv.QUOTE_ALL, na_rep="NA")
     elif isinstance(value, (np.ndarray, xr.DataArray)):
@@ -118,10 +116,10 @@ def stored(first_state: Start | None, scratch: Scratch) -> Origin | Path | None:
     if isinstance(first_state, FirstState):
         write_first_state(first_state, path := scratch.path("first_state"))
         return path
-    if isinstance(first_state, (str, Path)):
+    if isinstance(first_state, (str, os.PathLike)):
         return Path(first_state)
     if isinstance(first_state, HasOrigin):
-        return first_state.origin()
+        return replace(first_state.origin(), step=None)  # A run that goes on soon deletes this one.
     if first_state is None or isinstance(first_state, Origin):
         return first_state
     raise BadInput(

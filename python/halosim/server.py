@@ -8,6 +8,7 @@ import subprocess
 import threading
 import weakref
 
+from halosim.children import adopt
 from halosim.command import find_halo
 from halosim.errors import BadInput
 
@@ -29,6 +30,7 @@ class Server:
         self.owner = owner
         command = [find_halo(), "--commands-from-input"]
         self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        adopt(self._process)
         weakref.finalize(self, close, self._process)
 
     @property

@@ -124,9 +124,10 @@ def starts_of(arrays: Agents, everyone: Agents | None, frame: Frame) -> Floats:
 
 
 def diameters_of(arrays: Agents, style: Style) -> Floats:
-    for name, factor in (("diameter", 1), ("radius", 2)):
+    own = [name for name in ("diameter", "radius") if name in arrays]  # which come before a part's
+    for name in own or ("diameter", "radius"):
         if field := field_named(arrays, name):
-            return np.asarray(factor * np.asarray(arrays[field], dtype=float))
+            return np.asarray((2 if name == "radius" else 1) * np.asarray(arrays[field], dtype=float))
     return np.full(len(arrays["position"]), style.get("diameter", np.nan))
 
 

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from halosim.children import as_children_of
 from halosim.command import advice_in, failure
 from halosim.errors import BadInput, HaloError, RunFailed
 from halosim.launch import run, submit
@@ -55,7 +56,8 @@ def check(case: Case) -> None:
     """Raises BadInput if the model refuses the settings. If it crashes on them, its run will say so."""
     assert case.shared.model
     words = ["describe", case.shared.model, *setting_flags(case.settings, Scratch())]
-    done = call_in_fork(case.shared.sweep, *words)
+    with as_children_of(case.shared.sweep):
+        done = call_in_fork(case.shared.sweep, *words)
     if done.returncode != 0 and isinstance(error := failure(done.returncode, done.stderr), BadInput):
         raise case.blamed(error)
 
@@ -83,6 +85,11 @@ def run_unsaved(case: Case) -> Outcome:
 
 
 def compute(case: Case) -> Outcome:
+    with as_children_of(case.shared.sweep):
+        return outcome_of(case)
+
+
+def outcome_of(case: Case) -> Outcome:
     shared = case.shared
     job: dict[str, Any] = {"seed": case.seed, "steps": shared.steps, "parameters": case.settings}
     job |= {"first_state": shared.start, **shared.options}

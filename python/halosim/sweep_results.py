@@ -3,11 +3,11 @@
 from __future__ import annotations
 
 import math
-import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
+import pandas as pd
 import xarray as xr
 
 from halosim.errors import HaloError
@@ -17,18 +17,28 @@ from halosim.series import Series
 VARIABLE: Callable[..., xr.Variable] = xr.Variable  # which some versions leave untyped
 
 
-def variables_in(columns: Iterable[str]) -> dict[str, list[str]]:
-    """The columns of each variable. Only NAME.0, NAME.1 and so on, without a gap, are a histogram's bins."""
-    groups: dict[str, list[str]] = {}
-    for column in columns:
-        groups.setdefault(re.sub(r"\.\d+$", "", column), []).append(column)
+def variables_in(runs: Iterable[Series]) -> dict[str, list[str]]:
+    """The columns of each variable. A histogram has those of the run in which it has the most bins."""
     variables: dict[str, list[str]] = {}
-    for name, group in groups.items():
-        numbered = set(group) - {name}
-        bins = [f"{name}.{number}" for number in range(len(numbered))]
-        is_histogram = len(bins) > 1 and numbered == set(bins)
-        variables |= {name: bins} if is_histogram else {column: [column] for column in group}
+    for run in runs:
+        own: dict[str, list[str]] = {}
+        for column in run.names:
+            stem, _, number = column.rpartition(".")
+            is_bin = stem in run.labels.histograms and number.isdecimal()
+            own.setdefault(stem if is_bin else column, []).append(column)
+        variables |= {name: max(variables.get(name, []), own[name], key=len) for name in own}
     return variables
+
+
+def array_of_labels(labels: Sequence[Any]) -> Any:
+    """NumPy by itself would round 64-bit numbers, make text of numbers beside text, and spread out tuples."""
+    are_text = [isinstance(label, str) for label in labels]
+    if all(isinstance(label, (int, np.integer)) for label in labels):
+        if all(0 <= label < 2**64 for label in labels) and max(labels) >= 2**63:
+            return np.array(labels, np.uint64)
+    elif any(are_text) != all(are_text) or any(map(pd.api.types.is_list_like, labels)):
+        return np.fromiter(labels, object, len(labels))
+    return list(labels)
 
 
 def dataset_of(
@@ -42,7 +52,7 @@ def dataset_of(
     `points` has their labels, and each parameter's value at each of them.
     """
     series = {place: outcome for place, outcome in enumerate(outcomes) if isinstance(outcome, Series)}
-    bins = variables_in(dict.fromkeys(name for one in series.values() for name in one.names))
+    bins = variables_in(series.values())
     columns = {part: place for place, part in enumerate(part for parts in bins.values() for part in parts)}
     steps = np.unique(np.concatenate([one.steps for one in series.values()]))
     table = np.full((len(outcomes), len(steps), len(columns)), np.nan)
@@ -62,9 +72,9 @@ def dataset_of(
 
     coordinates: dict[str, Any] = {}
     if points is not None:
-        coordinates[unused("point")] = list(points[0])
-    coordinates |= {coordinate(name): list(values) for name, values in axes.items()}
-    coordinates |= {"seed": list(seeds), "step": steps}
+        coordinates[unused("point")] = array_of_labels(points[0])
+    coordinates |= {coordinate(name): array_of_labels(values) for name, values in axes.items()}
+    coordinates |= {"seed": array_of_labels(seeds), "step": steps}
     dimensions, shape = list(coordinates), [len(values) for values in coordinates.values()]
     if points is not None:
         coordinates |= {coordinate(name): (dimensions[0], values) for name, values in points[1].items()}

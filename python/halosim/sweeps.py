@@ -6,7 +6,6 @@ import contextlib
 import hashlib
 import itertools
 import os
-import uuid
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import CancelledError, ThreadPoolExecutor
 from pathlib import Path
@@ -17,15 +16,17 @@ import pandas as pd
 import xarray as xr
 from typing_extensions import Unpack
 
+from halosim.children import Children
 from halosim.command import pass_on, warn
 from halosim.display import progress_bar
 from halosim.errors import BadInput, HaloError, RunFailed
 from halosim.launch import build
 from halosim.options import Options, PathLike, model_argument, option_flags
-from halosim.scenario import Origin, Parameters, Scratch, Start, Value, setting_of, stored
+from halosim.scenario import Origin, Parameters, Scratch, Start, Value, setting_of
 from halosim.series import Series
 from halosim.sweep_cases import Case, Outcome, Shared, check, compute
 from halosim.sweep_results import dataset_of
+from halosim.sweep_starts import frozen_start
 
 Values = Union[Value, Iterable[Value], Mapping[Any, Value]]
 LONGEST_LABEL = 240  # bytes, since it may name a folder
@@ -161,12 +162,22 @@ def report_failures(outcomes: Sequence[Series | HaloError]) -> None:
         )
 
 
+def whole_seed(seed: Any) -> int:
+    """A floating-point number must be whole, and too small to have lost digits."""
+    if isinstance(seed, (float, np.floating)):
+        if float(seed).is_integer() and np.spacing(seed) <= 1:
+            return int(seed)
+    elif isinstance(seed, (int, np.integer)) or (isinstance(seed, str) and seed.isdecimal()):
+        return int(seed)
+    raise BadInput(f"a seed must be a whole number, not {seed!r}")
+
+
 def seeds_in(seeds: Iterable[int] | None, start: Origin | Path | None) -> list[int]:
     if seeds is None and isinstance(start, Origin):
         return [start.seed]
     if not isinstance(seeds, Iterable):
         raise BadInput(f"seeds must be a list or a range, such as range(20), not {seeds!r}")
-    return [int(seed) for seed in distinct(values_in(seeds), "seeds")]
+    return distinct(list(map(whole_seed, values_in(seeds))), "seeds")
 
 
 def sweep(
@@ -234,12 +245,12 @@ def sweep(
         scratch = stack.enter_context(Scratch(None if executor is None else dir or os.curdir))
         settings = Settings(scratch)
         axes = {name: settings.axis(name, given) for name, given in (parameters or {}).items()}
-        first = stored(first_state if start is None else start, scratch)
+        first = frozen_start(first_state if start is None else start, scratch)
         seed_list = seeds_in(seeds, first)
         plugin = None if model is None else frozen(model, scratch)
-        first = first.absolute() if isinstance(first, Path) else first
+        children = Children()
         shared = Shared(
-            uuid.uuid4().hex, plugin, steps, first, absolute(dir), absolute(cluster), overwrite, options
+            children.name, plugin, steps, first, absolute(dir), absolute(cluster), overwrite, options
         )
         cases: list[Case] = []
         for row in rows:
@@ -248,6 +259,7 @@ def sweep(
                 for seed in seed_list:
                     cases.append(Case(shared, settings.label(chosen, seed), chosen, seed, not cases))
         pool = stack.enter_context(ThreadPoolExecutor(max(at_once or 1, 1)))
+        stack.callback(children.end)  # before the pool waits for its threads
         if points is None and plugin is not None and len(cases) > len(seed_list):
             list(pool.map(check, cases[:: len(seed_list)]))
         outcomes = results_of(cases, executor or pool, progress)

@@ -120,7 +120,13 @@ def arrays_to_draw(frame: pd.DataFrame) -> dict[str, NDArray[Any]]:
     return arrays
 
 
+def gives_id_or_axis(label: Any, columns: Iterable[Any]) -> bool:
+    """For a level of an index, or a coordinate. It may be in any case, and a column comes first."""
+    given = {str(column).lower() for column in columns}
+    return str(label).lower() in {"id", *(() if "position" in given else AXES)} - given
+
+
 def with_index_as_columns(frame: pd.DataFrame) -> pd.DataFrame:
     """Only the levels that are called id, x, y or z."""
-    levels = [name for name in frame.index.names if name in ("id", *AXES) and name not in frame.columns]
+    levels = [name for name in frame.index.names if gives_id_or_axis(name, frame.columns)]
     return frame.reset_index(levels) if levels else frame

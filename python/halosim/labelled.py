@@ -1,0 +1,121 @@
+"""The labels of pandas and xarray, on the way in. Each that could change a meaning is used or refused."""
+
+from __future__ import annotations
+
+from collections.abc import Hashable, Iterable
+from typing import Any
+
+import numpy as np
+import pandas as pd
+import xarray as xr
+
+from halosim.errors import BadInput
+from halosim.tables import AXES, gives_id_or_axis, with_index_as_columns
+
+ROW_NUMBERS = "Unnamed: 0"  # The command ignores such a column, unless links may mean its numbers.
+
+
+def has_text_labels(array: xr.DataArray, dimension: Hashable) -> bool:
+    return dimension in array.coords and any(
+        isinstance(label, (str, bytes)) for label in array[dimension].values
+    )
+
+
+def with_numbers_for_text(array: xr.DataArray) -> xr.DataArray:
+    """pandas reads the names of a file's columns as text, in which "10" comes before "2"."""
+    for dimension in array.dims:
+        if has_text_labels(array, dimension):
+            numbers = pd.to_numeric(array[dimension].values.astype(str), errors="coerce")
+            array = array if np.isnan(numbers).any() else array.assign_coords({dimension: numbers})
+    return array
+
+
+def by_labels(grid: Any, name: str) -> Any:
+    """Indexed [x, y, z]. Arithmetic with xarray changes the order of dimensions, and only the labels tell."""
+    if not isinstance(grid, xr.DataArray):
+        return grid
+    if set(grid.dims) == {f"dim_{number}" for number in range(grid.ndim)}:  # which means unnamed
+        return grid
+    axes = [str(dimension).lower() for dimension in grid.dims]
+    if len(set(axes) & set(AXES)) != grid.ndim:
+        raise BadInput(
+            f"{name} has the dimensions {grid.dims}; rename them to x, y and z, or give a plain array"
+        )
+    grid = with_numbers_for_text(grid)
+    for dimension in grid.dims:
+        if has_text_labels(grid, dimension):
+            raise BadInput(f"the coordinate {dimension!r} of {name} is text; give numbers, or drop it")
+    values = grid.sortby([dimension for dimension in grid.dims if dimension in grid.coords]).values
+    axes += [axis for axis in AXES if axis not in axes]
+    return values.reshape(values.shape + (1,) * (3 - grid.ndim)).transpose(*map(axes.index, AXES))
+
+
+def table_if_labelled(array: xr.DataArray) -> xr.DataArray | pd.DataFrame:
+    """An array whose columns have names is a table."""
+    if array.ndim == 2 and not any(str(dimension).lower() in AXES for dimension in array.dims):
+        for columns in reversed(array.dims):
+            if has_text_labels(with_numbers_for_text(array), columns):
+                return pd.DataFrame(array.transpose(..., columns).to_pandas())
+    return array
+
+
+def flat_table(table: pd.DataFrame, name: str) -> pd.DataFrame:
+    """With the named levels of its index as columns."""
+    if table.columns.nlevels != 1:
+        raise BadInput(f"{name} has several levels of columns; keep one, as `droplevel(axis=1)` does")
+    levels = [level for level in table.index.names if level is not None and level not in table.columns]
+    return table.reset_index(levels) if levels else table
+
+
+def in_order_of_axes(values: Any) -> Any:
+    """For a vector whose three columns are labelled."""
+    if isinstance(values, xr.DataArray) and values.ndim == 2:
+        values = table_if_labelled(values)
+    if isinstance(values, pd.DataFrame):
+        labels = [str(label).lower().rpartition(".")[2] for label in values.columns]
+        if sorted(labels) == list(AXES):
+            return values.iloc[:, [labels.index(axis) for axis in AXES]]
+    return values
+
+
+def shared_index(columns: Iterable[Any], kind: str) -> pd.Index | None:
+    """Rows are paired by their places, so no column may have the same labels in another order."""
+    indexes = [values.index for values in columns if isinstance(values, (pd.Series, pd.DataFrame))]
+    others = [index for index in indexes if not index.equals(indexes[0])]
+    if any(set(index) == set(indexes[0]) for index in others):
+        raise BadInput(f"{kind}'s columns have their rows in different orders; join them in a DataFrame")
+    return indexes[0] if indexes and not others else None
+
+
+def may_hold_ids(index: pd.Index) -> bool:
+    """Whether links may mean its numbers, and not those from 1 that agents without ids get."""
+    is_default = index.name is None and index.equals(pd.RangeIndex(len(index)))
+    levels = map(index.get_level_values, range(index.nlevels))
+    has_numbers = any(map(pd.api.types.is_numeric_dtype, levels)) or index.name is not None
+    return (
+        has_numbers
+        and index.is_unique
+        and not is_default
+        and not index.equals(pd.RangeIndex(1, len(index) + 1))
+    )
+
+
+def columns_in(fields: Any, kind: str) -> list[tuple[str, Any]]:
+    """Of a DataFrame, a Dataset or a dict."""
+    if not hasattr(fields, "items"):
+        raise BadInput("agents must have arrays for each kind, such as {'Cell': {'position': array}}")
+    if isinstance(fields, pd.DataFrame):
+        fields = with_index_as_columns(fields)
+    columns = [(str(name), in_order_of_axes(values)) for name, values in fields.items()]
+    names = [name for name, _ in columns]
+    if isinstance(fields, xr.Dataset):
+        labels = {name: one.values for name, one in fields.coords.items() if one.ndim == 1}
+        rows = [one.dims[0] for one in fields.values() if one.ndim == 1]
+        index = fields.indexes.get(rows[0]) if rows else None
+    else:
+        index = shared_index((values for _, values in columns), kind)
+        labels = {} if index is None else {name: index.get_level_values(name) for name in index.names if name}
+    columns += [(str(name), values) for name, values in labels.items() if gives_id_or_axis(name, names)]
+    if index is not None and ROW_NUMBERS not in names and "id" not in names and may_hold_ids(index):
+        columns.append((ROW_NUMBERS, []))
+    return columns
