@@ -14,6 +14,7 @@
 #include "cli/local/command_server.hpp"
 #include "cli/local/crash_report.hpp"
 #include "cli/local/load_trial.hpp"
+#include "cli/local/private_files.hpp"
 #include "model/parameters.hpp"
 #include "output/export/part_writer.hpp"
 
@@ -96,7 +97,9 @@ int run_command(int count, char** arguments) {
 
 int run_program(int count, char** arguments) {
   try {
-    std::signal(SIGPIPE, [](int) {});  // Unlike SIG_IGN, this is not passed on to the compiler.
+    // The write then fails with an error. Unlike SIG_IGN, a handler is not passed on to the compiler.
+    for (const int signal : {SIGPIPE, SIGXFSZ}) std::signal(signal, [](int) {});
+    create_only_private_files();
     log_to_standard_error();
     if (count > 1 && arguments[1] == trial_option) be_load_trial({arguments + 2, arguments + count});
     if (count > 1 && arguments[1] == part_writer_option) be_part_writer();

@@ -5,6 +5,7 @@
 
 #include "cli/local/run_folder.hpp"
 #include "cli/opened_run.hpp"
+#include "cli/shown_status.hpp"
 #include "output/archive.hpp"
 
 namespace halo::cli {
@@ -52,6 +53,10 @@ void read_at_rest(const ClusterOptions& source, web::Bulletin& bulletin) {
   ClusterStatus cluster;
   RunStatus& status = *cluster.add_runs() = status_of(run->metadata());
   if (status.phase() == RUN_ACTIVE) status.set_phase(RUN_STOPPED);
+  if (is_archive(source.cluster)) {
+    status.set_phase(status_of_archive(run->metadata()).phase());
+    status.clear_figures();  // An archive does not say what its steps cost.
+  }
   bulletin.post(cluster);
   const uint64_t heard = events_heard(bulletin);
   if (heard >= status.announcements()) return;

@@ -100,11 +100,26 @@ void add_table_row(Parameter& table, int64_t row, const auto& cell) {
   table.add_row();
 }
 
+/// A table holds each number in its shortest spelling, so a choice that looks like one is found by its value.
+std::string_view spelt_as_choice(const Parameter& column, std::string_view cell) {
+  const std::optional<double> number = column.type == Type::choice ? parse_number(cell) : std::nullopt;
+  if (!number) return cell;
+  const auto is_same = [&](const std::string& choice) { return parse_number(choice) == number; };
+  if (std::ranges::count_if(column.choices, is_same) > 1) {
+    throw BadInput(fmt::format("'{}' has several names that are the number {}; rename them in the model",
+                               column.name, cell));
+  }
+  const auto choice = std::ranges::find_if(column.choices, is_same);
+  return choice == column.choices.end() ? cell : std::string_view(*choice);
+}
+
 void assign_rows(Parameter& table, const TextTable& given) {
+  const std::vector<std::string> declared = names_of(table.columns);
   std::vector<size_t> places;
   for (const Parameter& column : table.columns) {
     const std::optional<size_t> place = place_among(given.names, column.name);
-    if (!place) {
+    if (!place ||
+        (given.names[*place] != column.name && place_among(declared, given.names[*place]) != places.size())) {
       const std::string names = fmt::to_string(fmt::join(given.names, ", "));
       throw BadInput(fmt::format("'{}' needs one column '{}', but the table's first line has: {}", table.name,
                                  column.name, printable(names, 1000)));
@@ -118,7 +133,9 @@ void assign_rows(Parameter& table, const TextTable& given) {
       cell = rest.substr(0, rest.find('\0'));
       rest.remove_prefix(cell.size() + 1);
     }
-    add_table_row(table, row++, [&](size_t column) { return cells[places[column]]; });
+    add_table_row(table, row++, [&](size_t column) {
+      return spelt_as_choice(table.columns[column], cells[places[column]]);
+    });
   }
 }
 

@@ -14,22 +14,35 @@
 namespace halo {
 namespace {
 
-/// An observable whose name is taken, or could be taken for a histogram's bin, gets underscores after it.
-std::string observables_header(const SavedStep& saved, bool has_time) {
+std::set<std::string> reserved_names(bool has_time) {
   std::set<std::string> reserved{"step", "agents", "births", "deaths", "seed"};
   if (has_time) reserved.insert("time");
+  return reserved;
+}
+
+/// An observable whose name is taken, or could be taken for a histogram's bin, gets underscores after it.
+std::vector<std::string> final_names(const SavedStep& saved, bool has_time) {
+  const std::set<std::string> reserved = reserved_names(has_time);
   std::set<std::string> taken = reserved;
   for (const SavedStep::Observable& observable : saved.observables()) taken.insert(observable.name());
-  std::string text = "step,agents,births,deaths";
+  std::vector<std::string> names;
   for (const SavedStep::Observable& observable : saved.observables()) {
-    std::string name = observable.name();
+    std::string& name = names.emplace_back(observable.name());
     const size_t stem = name.find_last_not_of("0123456789");
     if (reserved.contains(name) ||
         (stem < name.size() - 1 && name[stem] == '.' && taken.contains(name.substr(0, stem)))) {
       while (!taken.insert(name).second) name += '_';
     }
-    for (uint32_t bin = 0; bin < observable.numbers(); ++bin)
-      (text += ',') += csv_cell(observable.numbers() == 1 ? name : fmt::format("{}.{}", name, bin));
+  }
+  return names;
+}
+
+std::string observables_header(const SavedStep& saved, bool has_time) {
+  std::string text = "step,agents,births,deaths";
+  for (int index = 0; const std::string& name : final_names(saved, has_time)) {
+    const uint32_t numbers = saved.observables(index++).numbers();
+    for (uint32_t bin = 0; bin < numbers; ++bin)
+      (text += ',') += csv_cell(numbers == 1 ? name : fmt::format("{}.{}", name, bin));
   }
   return text + (has_time ? ",time\n" : "\n");
 }
@@ -93,7 +106,24 @@ SavedStep past_for(const World& world, SavedRun& origin, uint64_t step, size_t m
   return past;
 }
 
-void ObservablesCsv::add_labels(const World& world) { write_("# " + json_line(labels_of(world))); }
+void ObservablesCsv::add_labels(const World& world) {
+  SavedStep observables;
+  name_observables(world, observables);
+  nlohmann::ordered_json labels = labels_of(world);
+  for (const char* part : {"units", "histograms"}) {
+    if (!labels.contains(part)) continue;
+    nlohmann::ordered_json& by_name = labels[part];
+    for (int index = 0; const std::string& name : final_names(observables, time_.has_unit())) {
+      const std::string& declared = observables.observables(index++).name();
+      if (name == declared || !by_name.contains(declared)) continue;
+      nlohmann::ordered_json label = by_name[declared];
+      by_name.erase(declared);
+      by_name[name] = std::move(label);
+    }
+    for (const std::string& name : reserved_names(time_.has_unit())) by_name.erase(name);  // a field's
+  }
+  write_("# " + json_line(labels));
+}
 
 void ObservablesCsv::add(const SavedStep& rows, uint64_t last_step) {
   std::string text;

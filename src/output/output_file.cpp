@@ -35,7 +35,27 @@ void pass_on_mode(const fs::path& from, const fs::path& temporary) {
   if (file.is_open()) fchmod(file.number(), (earlier.st_mode & ACCESSPERMS) | S_IRUSR);  // Syncing reads.
 }
 
+/// Opening /dev/fd/N anew would give a file a position of its own, and fails for a socket. A pipe or a device
+/// is opened anew, since the descriptor that was given may be one that does not wait.
+std::FILE* open_in_place(const fs::path& path) {
+  std::error_code unknown;
+  const bool is_own = fs::canonical(path.parent_path(), unknown) == fs::canonical("/proc/self/fd", unknown);
+  if (!is_own || unknown || !(fs::is_regular_file(path, unknown) || fs::is_socket(path, unknown)))
+    return std::fopen(path.c_str(), fs::is_regular_file(path, unknown) ? "abe" : "wbe");
+  const int copy = fcntl(std::stoi(path.filename()), F_DUPFD_CLOEXEC, 0);
+  std::FILE* const file = fdopen(copy, "wb");  // which does not truncate
+  if (file == nullptr) close(copy);
+  return file;
+}
+
 }  // namespace
+
+bool is_stream(const fs::path& path) {
+  std::error_code absent;
+  const std::string whole = fs::absolute(path).lexically_normal();
+  return fs::is_other(path, absent) || whole.starts_with("/proc/") || whole.starts_with("/dev/std") ||
+         whole.starts_with("/dev/fd/");
+}
 
 fs::path end_of_links(fs::path path) {
   struct stat link {};
@@ -53,6 +73,7 @@ fs::path end_of_links(fs::path path) {
 }
 
 void make_folder_for(const fs::path& path) {
+  refuse_root_foreign_links_above(path);
   try {
     make_folders(path.parent_path());
   } catch (const std::system_error& error) {
@@ -137,12 +158,15 @@ const fs::path& PendingPath::commit(bool syncs_folder) {
   return temporary_ = path_;
 }
 
-void PendingPath::make_way(std::span<PendingPath* const> files, std::span<PendingPath* const> replaced) {
+void PendingPath::make_way(std::span<PendingPath* const> files, std::span<const fs::path> superseded) {
   try {
     for (PendingPath* file : files) file->sync();
     const PendingPath* removed = nullptr;
-    for (const PendingPath* file : replaced) {
+    for (const PendingPath* file : files) {
       if (!file->is_direct() && fs::remove(file->path_)) removed = file;
+    }
+    for (const fs::path& file : superseded) {
+      if (fs::remove(file)) removed = files.front();
     }
     if (removed != nullptr) sync_name(removed->temporary_);  // All are in the same folder.
   } catch (const std::system_error& error) {
@@ -150,18 +174,18 @@ void PendingPath::make_way(std::span<PendingPath* const> files, std::span<Pendin
   }
 }
 
-std::vector<fs::path> PendingPath::commit_together(const std::vector<PendingPath*>& files) {
-  PendingPath& first = *files.at(0);
-  std::vector<fs::path> paths{first.path_};
-  if (files.size() > 1 && !first.is_direct()) make_way(files, std::span(files).first(1));
-  for (PendingPath* other : std::span(files).subspan(1)) paths.push_back(other->commit());
-  first.commit();
+std::vector<fs::path> PendingPath::commit_together(const std::vector<PendingPath*>& files,
+                                                   std::span<const fs::path> superseded) {
+  if (files.size() + superseded.size() > 1) make_way(files, superseded);
+  std::vector<fs::path> paths(files.size());
+  for (size_t index = files.size(); index-- > 0;) paths[index] = files[index]->commit();
   return paths;
 }
 
 OutputFile::OutputFile(const fs::path& path, bool is_behind_link)
     : path_(path, is_behind_link),
-      file_(std::fopen(path_.temporary().c_str(), path_.is_direct() ? "wbe" : "wbxe")) {
+      file_(path_.is_direct() ? open_in_place(end_of_links(path))
+                              : std::fopen(path_.temporary().c_str(), "wbxe")) {
   if (file_ == nullptr)
     throw BadInput(fmt::format("cannot write {}: {}", path.string(), std::strerror(errno)));
 }

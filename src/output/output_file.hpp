@@ -16,6 +16,9 @@ namespace halo {
 /// user's link.
 std::filesystem::path end_of_links(std::filesystem::path path);
 
+/// Such as a pipe or /dev/stdout, beside which no file belongs.
+bool is_stream(const std::filesystem::path& path);
+
 /// Makes the folders above `path`, durably. Throws BadInput.
 void make_folder_for(const std::filesystem::path& path);
 
@@ -48,17 +51,21 @@ class PendingPath {
   void sync();
   /// Syncs and renames. Of many files in one folder, only the last need sync the folder.
   const std::filesystem::path& commit(bool syncs_folder = true);
-  /// Syncs all of `files`, and then removes those that `replaced` are to replace.
-  static void make_way(std::span<PendingPath* const> files, std::span<PendingPath* const> replaced);
-  /// For files that are read together, by the name of the first. That is missing while the others are
-  /// renamed, so that it is never found beside files of another time. Returns their paths.
-  static std::vector<std::filesystem::path> commit_together(const std::vector<PendingPath*>& files);
+  /// Syncs all of `files`, and then removes those that they are to replace, and the `superseded`.
+  static void make_way(std::span<PendingPath* const> files,
+                       std::span<const std::filesystem::path> superseded = {});
+  /// For files that are read together, by the name of the first. The earlier files go in this order, and the
+  /// new ones come in the opposite. So each is only ever found beside all that follow it, and none beside a
+  /// file of another time. Returns their paths.
+  static std::vector<std::filesystem::path> commit_together(
+      const std::vector<PendingPath*>& files, std::span<const std::filesystem::path> superseded);
 
  private:
   std::filesystem::path path_, temporary_;
   bool is_synced_ = false;
 };
 
+/// An open file, such as /dev/stdout, is written from where its descriptor stands.
 /// Throws BadInput if it cannot be made, and std::system_error if it cannot be written.
 class OutputFile {
  public:

@@ -80,6 +80,7 @@ CloudSampler::Fields CloudSampler::fields_of(const Table& table) {
   for (const auto& [name, diameters] : {std::pair{"radius", 2}, std::pair{"diameter", 1}}) {
     const Field* size = table.find_in_parts(name);
     if (size == nullptr || size->count != 1) continue;
+    if (size->name != name && fields.size && fields.size->name == "radius") continue;  // A part's gives way.
     fields.size = Column{size->name, size->scalar, size->offset};
     fields.diameters_per_size = diameters;
   }

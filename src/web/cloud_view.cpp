@@ -168,6 +168,26 @@ Json regions_of(const PointCloud& cloud) {
   return regions;
 }
 
+/// Of the chosen kinds' agents in the section. The last rank tells it only if many ranks are independent, and
+/// a tree's are not. Null if it is not known.
+Json share_shown(const PointCloud& cloud, const PointCloud::Section& section, const CloudView& view,
+                 const Shown& shown) {
+  constexpr size_t enough_trees = 100;
+  const double by_rank = static_cast<double>(shown.last_rank) * 0x1p-64;
+  if (shown.last_rank == UINT64_MAX || !has_trees(cloud)) return by_rank;
+  uint64_t chosen = cloud.agents;
+  bool is_counted = section.cut.empty();
+  for (uint32_t kind = 0; kind < cloud.kinds.size(); ++kind) {
+    if (!view.hidden_kinds.contains(cloud.kinds[kind].name)) continue;
+    chosen -= section.kinds[kind].points.size();
+    is_counted &= section.kinds[kind].last_rank == UINT64_MAX;
+  }
+  if (is_counted) return static_cast<double>(shown.agents.size()) / static_cast<double>(chosen);
+  std::set<uint64_t> trees;
+  for (const Agent& agent : shown.agents) trees.insert(agent.point->rank & ~rank_in_tree);
+  return trees.size() >= enough_trees ? Json(by_rank) : Json();
+}
+
 }  // namespace
 
 std::string to_json(const PointCloud& cloud, const CloudView& view) {
@@ -177,11 +197,12 @@ std::string to_json(const PointCloud& cloud, const CloudView& view) {
   const Box box = intersection(section.box, cloud.model->domain.box());
   const std::vector<std::string> colours = colours_of(cloud);
   const std::string colour = std::ranges::count(colours, view.colour) != 0 ? view.colour : colours.front();
-  const auto [agents, last_rank] = choose(cloud, section, view);
+  const Shown shown = choose(cloud, section, view);
+  const std::vector<Agent>& agents = shown.agents;
 
   Json all = {{"run", cloud.run},        {"step", cloud.step},
               {"agents", cloud.agents},  {"world_size", json_of(world.size)},
-              {"cut", section.cut},      {"share", static_cast<double>(last_rank) * 0x1p-64},
+              {"cut", section.cut},      {"share", share_shown(cloud, section, view, shown)},
               {"low", json_of(box.low)}, {"high", json_of(box.high)},
               {"owners", cloud.owners},  {"colour", colour}};
   all["film"] = cloud.film;

@@ -5,6 +5,7 @@
 #include "base/utf8.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/connection.hpp"
+#include "cli/local/private_files.hpp"
 #include "keeper/recovery.hpp"
 
 namespace halo::cli {
@@ -29,6 +30,8 @@ std::string with_brackets(const std::string& word) {
 }
 
 void init(const InitOptions& options) {
+  create_ordinary_files(S_IWGRP |
+                        S_IWOTH);  // Others may read the cluster's file, but not swap it or the key.
   ClusterPlan plan = options.plan;
   plan.encrypt_bulk = !options.plain_bulk;
   for (Address& node : plan.nodes) {

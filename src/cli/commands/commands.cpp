@@ -5,11 +5,8 @@
 #include <charconv>
 #include <cmath>
 
-#include <fmt/format.h>
-
-#include <charconv>
-
 #include "agents/model_output.hpp"
+#include "output/tables/scalars.hpp"
 
 namespace halo::cli {
 
@@ -24,6 +21,15 @@ CLI::Validator whole_number(uint64_t least, uint64_t most) {
     return {};
   };
   return {check, ""};
+}
+
+CLI::Validator nearest_double() {
+  const auto spell_exactly = [](std::string& text) -> std::string {
+    if (const std::optional<double> number = parse_real(CLI::detail::trim_copy(text)))
+      text = fmt::format("{:a}", *number);
+    return {};
+  };
+  return {spell_exactly, ""};
 }
 
 namespace {

@@ -56,6 +56,9 @@ std::pair<CLI::App&, Options&> add_command(CLI::App& parent, const std::string& 
 /// Accepts only decimal digits, and a value in this range.
 CLI::Validator whole_number(uint64_t least, uint64_t most);
 
+/// For `transform`. CLI11 by itself reads a double by way of long double, and so rounds it twice.
+CLI::Validator nearest_double();
+
 /// CLI11 by itself would take -1 for a very large number.
 template <class Number>
 CLI::Option* add_number(CLI::App& command, const std::string& name, Number& value, const std::string& help,

@@ -6,6 +6,8 @@
 #include "base/presence.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/machine.hpp"
+#include "cli/local/own_files.hpp"
+#include "cli/local/private_files.hpp"
 #include "cli/opened_run.hpp"
 #include "output/export/export.hpp"
 #include "output/output_file.hpp"
@@ -152,6 +154,11 @@ void export_series(const ExportOptions& options) {
 }
 
 void export_run(const ExportOptions& options) {
+  create_ordinary_files();
+  refuse_to_replace_stored(options.out);
+  if (std::error_code absent; fs::is_regular_file(options.out, absent) &&
+                              fs::equivalent(options.out, options.source.place.cluster, absent))
+    throw BadInput(options.out + " is the cluster's file; choose another --out");
   if (options.table) return export_series(options);
   const Selection selection = selection_of(options);
   OpenedRun run(options.source, /*with_history=*/options.format == "observables");
@@ -189,9 +196,12 @@ void add_selection(CLI::App& command, ExportOptions& options) {
                "NAME,..."),
            as_list(command.add_option("--box", options.box,
                                       "Only what is in this box; for swc, the trees whose roots are"),
-                   "X,Y,Z,X,Y,Z"),
-           command.add_option("--sample", selection.sample,
-                              "Only this share of the agents, the same at every step"),
+                   "X,Y,Z,X,Y,Z")
+               ->transform(nearest_double()),
+           command
+               .add_option("--sample", selection.sample,
+                           "Only this share of the agents, the same at every step")
+               ->transform(nearest_double()),
            as_list(add_number(command, "--part", options.part,
                               "Only one of N shares, so that N processes can export at once", 0, 1 << 20),
                    "I/N", '/'),

@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 
 #include "cli/commands/commands.hpp"
+#include "cli/local/own_files.hpp"
+#include "cli/local/private_files.hpp"
 #include "cli/local/run_folder.hpp"
 #include "cli/opened_run.hpp"
 #include "cli/options/model_options.hpp"
@@ -23,6 +25,8 @@ namespace {
 namespace fs = std::filesystem;
 
 void write_whole(ByteView content, const fs::path& to) {
+  refuse_to_replace_stored(to);
+  create_ordinary_files();
   OutputFile copy(to);
   copy.write(text_of(content));
   copy.commit();
@@ -164,10 +168,12 @@ struct LauncherOptions {
 };
 
 void launch_compiler(const LauncherOptions& options) {
+  create_ordinary_files();
   fmt::print(stderr, "{}", compile_plainly(options.command, options.last_flags));
 }
 
 void launch_linker(const LauncherOptions& options) {
+  create_ordinary_files();
   std::string command;
   for (const std::string& word : options.command) command += for_shell(word) + " ";
   fmt::print(stderr, "{}", run_compiler(command, flags_for_own_cpp_library(command)));

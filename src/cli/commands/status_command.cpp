@@ -7,6 +7,7 @@
 #include "cli/connection.hpp"
 #include "cli/local/run_folder.hpp"
 #include "cli/opened_run.hpp"
+#include "cli/shown_status.hpp"
 #include "output/archive.hpp"
 
 namespace halo::cli {
@@ -51,17 +52,12 @@ void print_nodes(const ClusterStatus& cluster) {
   }
 }
 
-ClusterStatus status_of_archive(const ClusterOptions& options) {
-  const std::shared_ptr<SavedRun> archive = OpenedRun({.place = options}).saved();
-  ClusterStatus status;
-  RunStatus& run = *status.add_runs() = status_of(archive->metadata());
-  run.set_phase(run.saved_step() == run.definition().steps() ? RUN_DONE : RUN_STOPPED);
-  run.clear_reason();
-  return status;
-}
-
 ClusterStatus find_status(ClusterOptions options) {
-  if (is_archive(options.cluster)) return status_of_archive(options);
+  if (is_archive(options.cluster)) {
+    ClusterStatus archived;
+    *archived.add_runs() = status_of_archive(OpenedRun({.place = options}).saved()->metadata());
+    return archived;
+  }
   options.timeout_s = options.patience().count();  // Whoever asks this wants to know why it waits.
   try {
     EventPrinter printer(false);
@@ -78,7 +74,8 @@ ClusterStatus find_status(ClusterOptions options) {
 }
 
 void print_status(const StatusOptions& options) {
-  const ClusterStatus cluster = find_status(options.cluster);
+  ClusterStatus cluster = find_status(options.cluster);
+  if (!is_archive(options.cluster.cluster)) std::ranges::for_each(*cluster.mutable_runs(), list_first_state);
   if (options.json) return fmt::print("{}\n", json_of(cluster));
   if (cluster.runs().empty()) fmt::print("There is no run yet.\n");
   std::ranges::for_each(cluster.runs(), print_run);

@@ -78,6 +78,37 @@ void refuse_early_exit() {
   _exit(EXIT_FAILURE);
 }
 
+std::terminate_handler earlier_terminate = nullptr;
+
+/// TBB starts its threads late, and from one another, so nothing can catch what it throws if that fails.
+/// Any thread may also find no memory. Neither is a crash.
+[[noreturn]] void report_lack_of_resources() {
+  const ThreadCalls* call = ThreadCalls::own();
+  const bool is_in_model =
+      (call != nullptr && call->progress().subject != nullptr) || other_code_of_model() != nullptr;
+  bool is_lack = false;
+  try {
+    if (!is_in_model && std::current_exception()) throw;
+  } catch (const std::bad_alloc&) {
+    is_lack = true;
+  } catch (const std::exception& error) {
+    const std::string_view what = error.what();
+    is_lack = what.starts_with("pthread_create") || what == std::strerror(EAGAIN);
+  } catch (...) {
+    is_lack = false;
+  }
+  if (!is_lack) {
+    earlier_terminate();
+    std::abort();
+  }
+  constexpr std::string_view text =
+      "halo: the system gives no more threads or memory; give fewer --threads, or raise `ulimit -v` or "
+      "`ulimit -u`\n";
+  if (reporting.exchange(true)) sleep(patience_s);
+  std::ignore = write(STDERR_FILENO, text.data(), text.size());
+  _exit(EXIT_FAILURE);
+}
+
 }  // namespace
 
 std::string describe_crash(const ThreadCalls& call, int signal, const void* address) {
@@ -87,6 +118,7 @@ std::string describe_crash(const ThreadCalls& call, int signal, const void* addr
 
 void report_crashes_in_models() {
   std::atexit(refuse_early_exit);
+  earlier_terminate = std::set_terminate(report_lack_of_resources);
   ensure_signal_stack();
   struct sigaction action {};
   action.sa_sigaction = on_crash;

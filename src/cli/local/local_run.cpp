@@ -61,11 +61,19 @@ void LocalRun::follow(const RunStatus& run, uint64_t from_event) {
                         .saved = saved,
                         .progress = [this](uint64_t step) { cluster_.note_progress(step); }},
                        &run.definition());
-  } catch (const std::exception&) {
+  } catch (const std::exception& error) {
+    const auto* failed_call = dynamic_cast<const std::system_error*>(&error);
+    if (failed_call != nullptr && failed_call->code() == std::errc::broken_pipe) save_for_lost_reader();
     show_printed();  // the last lines before a failure matter most
     throw;
   }
   lock_.expect_in_place();  // or the result is not where it will be looked for
+}
+
+/// The program that started this one may have been killed. The first connection was left in mid-watch.
+void LocalRun::save_for_lost_reader() {
+  Connection last(cluster_.file(), {.patience = std::chrono::seconds(30)}, printer_);
+  last.ask<RunStatus>([](Client& client, auto done) { client.stop(0, done); });
 }
 
 void LocalRun::show_printed() {

@@ -22,6 +22,7 @@ class LocalRun {
   Connection& connection() { return connection_; }
 
  private:
+  void save_for_lost_reader();
   void show_printed();
   void keep_showing_printed();
   void interrupt();

@@ -14,6 +14,7 @@
 #include "cli/event_printer.hpp"
 #include "cli/local/folder_lock.hpp"
 #include "cli/local/offline_copies.hpp"
+#include "cli/local/own_files.hpp"
 #include "cli/options/record_options.hpp"
 #include "cluster/client/model_replacer.hpp"
 #include "cluster/metadata_merge.hpp"
@@ -50,6 +51,18 @@ size_t number_at(const std::string& text) {
 void rename_durably(const fs::path& from, const fs::path& to) {
   fs::rename(from, to);
   sync_path(to.parent_path());
+}
+
+/// If `removed` is a node's folder, what a user has put in it moves to `kept`.
+void remove_in_favour_of(const fs::path& kept, const fs::path& removed) {
+  remove_but_for_users_files(removed);
+  for (const fs::path& file : paths_in(removed)) {
+    make_folders(kept);
+    fs::path to = kept / file.filename();
+    while (fs::exists(fs::symlink_status(to))) to += '~';
+    rename_durably(file, to);
+  }
+  fs::remove(removed);
 }
 
 /// The last step that was asked for, those that are kept, and what is recorded.
@@ -109,7 +122,8 @@ std::vector<fs::path> RunFolder::data_folders(size_t nodes) const {
   }
   for (const fs::path& metadata_file : paths_in(path_ / "nodes")) {
     const size_t index = number_at(metadata_file.filename());
-    if (metadata_file == data_folder(index)) nodes = std::max(nodes, index + 1);
+    if (metadata_file == data_folder(index) && !holds_only_users_files(metadata_file))
+      nodes = std::max(nodes, index + 1);
   }
   std::vector<fs::path> folders(nodes);
   for (size_t node = 0; node < nodes; ++node) folders[node] = data_folder(node);
@@ -220,6 +234,10 @@ Submission RunFolder::read_definition() const {
       !status.ok()) {
     throw BadInput(fmt::format("{} is damaged: {}", definition_file().string(), status.ToString()));
   }
+  if (submission.definition.engine_version().empty()) {
+    throw BadInput(fmt::format("halo has not written {}, so the folder holds no run; choose another folder",
+                               definition_file().string()));
+  }
   return submission;
 }
 
@@ -309,7 +327,7 @@ void RunFolder::shrink_to(size_t nodes) const {
         replace_file(folders[0] / metadata_file_path(metadata_file.head().run()),
                      encode_metadata_file(metadata_file), only_owner);
     }
-    if (all_moved) fs::remove_all(folders[node]);
+    if (all_moved) remove_but_for_users_files(folders[node]);
   }
 }
 
@@ -352,8 +370,9 @@ std::vector<fs::path> RunFolder::own_files(const std::string& suffix) const {
   for (const fs::path& own : {definition_file(), plugin(), path_ / stamp_name}) {
     if (is_there(own.string() + suffix)) files.push_back(own);
   }
-  for (const fs::path& found : paths_in(path_ / "nodes"))
-    add_if(found, data_folder(number_at(found.filename())));
+  for (const fs::path& found : paths_in(path_ / "nodes")) {
+    if (!fs::is_regular_file(found)) add_if(found, data_folder(number_at(found.filename())));
+  }
   for (const fs::path& found : paths_in(path_ / "logs")) {
     const std::string name = found.filename();
     if (name.starts_with("node")) add_if(found, log_file(number_at(name.substr(4))));
@@ -365,7 +384,7 @@ std::vector<fs::path> RunFolder::own_files(const std::string& suffix) const {
 void RunFolder::remove_files() const {
   const std::vector<fs::path> files = own_files();
   remove_local_cluster(cluster_file());
-  for (const fs::path& file : files) fs::remove_all(file);
+  for (const fs::path& file : files) remove_but_for_users_files(file);
   // These stay if the user has put files in them, or made them links.
   for (const char* name : {"nodes", "logs"}) rmdir((path_ / name).c_str());
 }
@@ -388,7 +407,7 @@ void RunFolder::remove_what_is_aside() const {
   std::vector<fs::path> files = own_files(aside);
   std::ranges::reverse(files);
   for (const fs::path& file : files) {
-    fs::remove_all(file.string() + aside);
+    remove_in_favour_of(file, file.string() + aside);
     sync_path(file.parent_path());
   }
 }
@@ -407,7 +426,10 @@ bool RunFolder::settle(const FolderLock& lock) const {
     puts_back = !all_are_aside || !locked.metadata();
     if (!puts_back) return locked.remove_what_is_aside();
     if (all_are_aside) locked.remove_files();
-    for (const fs::path& file : files) rename_durably(file.string() + aside, file);
+    for (const fs::path& file : files) {
+      if (all_are_aside) remove_in_favour_of(file.string() + aside, file);
+      rename_durably(file.string() + aside, file);
+    }
   });
   return puts_back;
 }

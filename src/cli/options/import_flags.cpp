@@ -65,6 +65,7 @@ void add_import_flags(CLI::App& command, ImportOptions& options) {
   finish(command.add_option_function<std::vector<double>>(
              "--origin", set_origin,
              "Where the world's low corner is in the file; it is subtracted from positions"))
+      ->transform(nearest_double())
       ->type_name("X,Y,Z")
       ->delimiter(',')
       ->allow_extra_args(false);

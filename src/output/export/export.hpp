@@ -6,6 +6,7 @@
 
 #include <filesystem>
 
+#include "output/export/files_beside.hpp"
 #include "output/recorded/series.hpp"
 
 namespace halo {
@@ -32,13 +33,6 @@ struct ExportOrder {
 };
 
 using Written = std::vector<std::filesystem::path>;
-
-/// For a file that would pass for a part of the export, and that the export does not replace.
-[[noreturn]] inline void refuse_leftover(const std::filesystem::path& path) {
-  throw BadInput(
-      path.string() +
-      " is not of this export, and would be taken for a part of it; remove it, or choose another --out");
-}
 
 /// Agents in `out`, with messages, grids and the provenance beside it, or beside the file that it leads to.
 Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers);

@@ -83,14 +83,6 @@ class Sheet {
   std::vector<Part> parts_;
 };
 
-/// Such as a pipe or /dev/stdout, beside which no file belongs.
-bool is_stream(const std::filesystem::path& path) {
-  std::error_code absent;
-  const std::string whole = std::filesystem::absolute(path).lexically_normal();
-  return std::filesystem::is_other(path, absent) || whole.starts_with("/proc/") ||
-         whole.starts_with("/dev/std") || whole.starts_with("/dev/fd/");
-}
-
 /// The other files are named after the file of agents itself, so that an import finds them through any link.
 std::filesystem::path name_of_export(const std::filesystem::path& out) {
   std::filesystem::path target = end_of_links(out);
@@ -126,6 +118,18 @@ Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers) {
   const bool is_linked = name != order.out;
   const bool is_streamed = is_stream(order.out) || is_stream(name);
   if (is_streamed) refuse_files_beside_stream(order.out, name, tables);
+  std::vector<Table::Group> emptied;  // An earlier export's file would pass for a part of this one.
+  Written superseded;
+  if (!is_streamed) {
+    std::set<std::filesystem::path> others{provenance_beside(name)};
+    for (const Table::Group group : {Table::Group::messages, Table::Group::grids}) {
+      if (tables_of(world, group).empty()) continue;
+      const std::filesystem::path& path = *others.insert(beside(name, name_of(group))).first;
+      if (std::ranges::count(tables, group, &Table::group) == 0 && std::filesystem::exists(path))
+        emptied.push_back(group);
+    }
+    superseded = check_files_beside(order.out, FileFamily::csv, others);
+  }
   std::list<Sheet> sheets;
   for (size_t number = 0; number < tables.size(); ++number) {
     const Table::Group group = tables[number].group;
@@ -135,15 +139,9 @@ Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers) {
     }
     sheets.back().add(tables[number], number, order.with_labels);
   }
-  for (const Table::Group group : {Table::Group::messages, Table::Group::grids}) {
-    if (is_streamed) break;
-    const std::filesystem::path path = beside(name, name_of(group));
-    if (std::ranges::count(tables, group, &Table::group) != 0 || !std::filesystem::exists(path)) continue;
-    // Its name would pass it for a part of this export.
-    const std::vector<Table> left_out = tables_of(world, group);
-    if (left_out.empty()) refuse_leftover(path);
-    Sheet& empty = sheets.emplace_back(group, path, is_linked);
-    for (const Table& table : left_out) empty.add(table, std::nullopt);
+  for (const Table::Group group : emptied) {
+    Sheet& empty = sheets.emplace_back(group, beside(name, name_of(group)), is_linked);
+    for (const Table& table : tables_of(world, group)) empty.add(table, std::nullopt);
   }
   Provenance provenance = Provenance::of(run, *order.states.at(0));
   provenance.export_name = "state_" + provenance.digest.substr(0, 8);
@@ -172,10 +170,11 @@ Written export_csv(SavedRun& run, const ExportOrder& order, Workers& workers) {
     provenance_file->write(provenance.json());
     files.push_back(&provenance_file->close());
   }
-  return PendingPath::commit_together(files);
+  return PendingPath::commit_together(files, superseded);
 }
 
 Written export_series_csv(const RecordedSeries& series, const ExportOrder& order, Workers& workers) {
+  const Written superseded = check_files_beside(order.out);
   Sheet sheet(Table::Group::agents, order.out, /*is_behind_link=*/false);
   for (size_t number = 0; const Table& table : series.tables()) sheet.add(table, number++, order.with_labels);
   sheet.write(sheet.header());
@@ -186,17 +185,18 @@ Written export_series_csv(const RecordedSeries& series, const ExportOrder& order
                      [&](size_t step, size_t) { texts[step] = sheet.lines(steps[step].second); });
     for (const std::string& text : texts) sheet.write(text);
   });
-  return PendingPath::commit_together({&sheet.close()});
+  return PendingPath::commit_together({&sheet.close()}, superseded);
 }
 
 Written export_observables(SavedRun& run, const ExportOrder& order, Workers&) {
+  const Written superseded = check_files_beside(order.out);
   OutputFile file(order.out);
   ObservablesCsv csv([&](std::string_view text) { file.write(text); }, run.time_axis());
   if (order.with_labels) csv.add_labels(run.model()->world);
   if (order.with_past) csv.add(past_in(run.stored_model()));
   run.for_each_saved_step([&](const SavedStep& saved) { csv.add(saved, order.states.at(0)->id.step); });
   csv.finish();
-  return {file.commit()};
+  return PendingPath::commit_together({&file.close()}, superseded);
 }
 
 }  // namespace halo

@@ -113,6 +113,7 @@ std::unique_ptr<RowWriter> hdf5_part_writer(const std::filesystem::path& file, c
 Written export_hdf5(SavedRun& run, const ExportOrder& order, Workers& workers) {
   const World& world = run.model()->world;
   std::vector<Table> tables = chosen_tables(world, order.selection);
+  const Written superseded = check_files_beside(order.out);
   PendingPath path(order.out);
   std::optional<PartFiles> parts;
   Selection own = order.selection;
@@ -129,7 +130,7 @@ Written export_hdf5(SavedRun& run, const ExportOrder& order, Workers& workers) {
     file.close();
   }
   if (parts) parts->publish();
-  return {path.commit()};
+  return PendingPath::commit_together({&path}, superseded);
 }
 
 }  // namespace halo

@@ -48,6 +48,7 @@ Written export_stream(SavedRun& run, const ExportOrder& order, Workers& workers)
   selection.groups = {Table::Group::agents};
   const std::vector<Table> kinds = chosen_tables(run.model()->world, selection);
   const Manifest& state = *order.states.at(0);
+  const Written superseded = check_files_beside(order.out);
   OutputFile file(order.out);
   file.write(json_line({{"step", state.id.step},
                         {"kinds", describe_kinds(kinds)},
@@ -56,7 +57,7 @@ Written export_stream(SavedRun& run, const ExportOrder& order, Workers& workers)
     return [&file, batches = batches_of(kinds, rows)] { file.write(text_of(batches)); };
   });
   file.write(json_line({{"end", true}}));
-  return {file.commit()};
+  return PendingPath::commit_together({&file.close()}, superseded);
 }
 
 Written export_series_stream(const RecordedSeries& series, const ExportOrder& order, Workers&) {
@@ -70,6 +71,7 @@ Written export_series_stream(const RecordedSeries& series, const ExportOrder& or
     head.update({{"steps", series.steps()}, {"times", std::vector<double>()}});
     for (const uint64_t step : series.steps()) head["times"].push_back(series.time_axis().at(step));
   }
+  const Written superseded = check_files_beside(order.out);
   OutputFile file(order.out);
   file.write(json_line(head));
   series.scan([&](const Rows& rows, uint64_t last_step) {
@@ -77,7 +79,7 @@ Written export_series_stream(const RecordedSeries& series, const ExportOrder& or
     file.write(json_line({{"through_step", last_step}}));
   });
   file.write(json_line({{"end", true}}));
-  return {file.commit()};
+  return PendingPath::commit_together({&file.close()}, superseded);
 }
 
 }  // namespace halo

@@ -3,6 +3,7 @@
 
 #include <cmath>
 #include <deque>
+#include <fstream>
 #include <optional>
 #include <set>
 
@@ -24,6 +25,15 @@ bool is_tree(const std::filesystem::path& file) {
   const std::string id = file.stem();
   return file.extension() == ".swc" &&
          is_hexadecimal(id.substr(id.starts_with(id_prefix) ? id_prefix.size() : 0), 32);
+}
+
+constexpr std::string_view start_of_heading = "# halo: ";
+
+void require_exported_if_there(const std::filesystem::path& tree) {
+  if (std::error_code absent; !std::filesystem::is_regular_file(end_of_links(tree), absent)) return;
+  std::string start(start_of_heading.size(), '\0');
+  std::ifstream(tree).read(start.data(), std::ssize(start));
+  if (start != start_of_heading) refuse_to_replace(tree);
 }
 
 /// `joints` are sorted by parent.
@@ -88,8 +98,9 @@ Written export_swc(SavedRun& run, const ExportOrder& order, Workers& workers) {
       std::filesystem::remove(file);
   }
 
-  const std::string heading = fmt::format("# halo: {}, seed {}, step {}\n", run.definition().model_name(),
-                                          run.definition().seed(), order.states.at(0)->id.step);
+  const std::string heading =
+      fmt::format("{}{}, seed {}, step {}\n", start_of_heading, run.definition().model_name(),
+                  run.definition().seed(), order.states.at(0)->id.step);
   const auto path_of = [&](const std::vector<Joint>& tree) {
     return order.out / (text_of_id(tree[0].id) + ".swc");
   };
@@ -106,6 +117,7 @@ Written export_swc(SavedRun& run, const ExportOrder& order, Workers& workers) {
       if (std::ranges::any_of(tree, [](const Joint& joint) { return std::isnan(joint.diameter); }))
         refuse_unsized(model.world, order);
       std::ranges::sort(tree, {}, [](const Joint& joint) { return std::pair(joint.parent, joint.id); });
+      require_exported_if_there(path_of(tree));
       OutputFile& file = files[first + index].emplace(path_of(tree));
       file.write(heading);
       file.write(swc_of(tree, model.domain));
@@ -122,7 +134,7 @@ Written export_swc(SavedRun& run, const ExportOrder& order, Workers& workers) {
   write_batch();
   if (!leftovers.empty()) refuse_leftover(*leftovers.begin());
 
-  PendingPath::make_way(pending, pending);  // so that no tree is ever found beside one of another step
+  PendingPath::make_way(pending);  // so that no tree is ever found beside one of another step
   Written written;
   for (PendingPath* file : pending) written.push_back(file->commit(/*syncs_folder=*/file == pending.back()));
   return written;

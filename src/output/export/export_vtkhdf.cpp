@@ -133,17 +133,8 @@ void add_lines(SavedRun& run, const Manifest& state, const ExportOrder& order, W
   file.end_step(run.time_axis().at(state.id.step));
 }
 
-void refuse_other_grids(const std::filesystem::path& out, const World& world) {
-  const std::string start = out.stem().string() + ".grid.";
-  for (const std::filesystem::path& file :
-       std::filesystem::directory_iterator(std::filesystem::absolute(out).parent_path())) {
-    const auto is_its_file = [&](const GridSettings& grid) {
-      return beside(out, "grid." + hdf5::escaped(grid.name)).filename() == file.filename();
-    };
-    if (file.filename().string().starts_with(start) && file.extension() == out.extension() &&
-        std::ranges::none_of(world.grids, is_its_file))
-      refuse_leftover(file);
-  }
+std::filesystem::path file_of_grid(const std::filesystem::path& out, const GridSettings& grid) {
+  return beside(out, "grid." + hdf5::escaped(grid.name));
 }
 
 }  // namespace
@@ -156,6 +147,7 @@ Written export_series_vtkhdf(const RecordedSeries& series, const ExportOrder& or
   const std::vector<uint64_t> steps = series.steps();
   if (steps.empty()) throw BadInput("none of those steps has been recorded and saved");
   const AgentArrays arrays(series.tables());
+  const Written superseded = check_files_beside(order.out);
   VtkCells file(order.out, steps.size(), VtkCells::Cell::vertex, arrays.fields());
   auto open = steps.begin();
   const auto end_steps_before = [&](uint64_t step) {
@@ -168,13 +160,24 @@ Written export_series_vtkhdf(const RecordedSeries& series, const ExportOrder& or
     }
   });
   end_steps_before(UINT64_MAX);
-  return PendingPath::commit_together({&file.close()});
+  return PendingPath::commit_together({&file.close()}, superseded);
 }
 
 Written export_vtkhdf(SavedRun& run, const ExportOrder& order, Workers& workers) {
   const World& world = run.model()->world;
   const size_t steps = order.states.size();
   const AgentArrays arrays(chosen_tables(world, order.selection));
+  const bool has_lines = has_links(world, order.links) && order.selection.sample >= 1;
+  std::set<std::filesystem::path> others;
+  if (has_lines) others.insert(beside(order.out, "lines"));
+  for (const GridSettings& grid : world.grids) others.insert(file_of_grid(order.out, grid));
+  if (is_stream(order.out) && !others.empty()) {
+    throw BadInput(
+        fmt::format("{} takes only one file, and this export also has lines or grids; give --out the "
+                    "name of a file",
+                    order.out.string()));
+  }
+  const Written superseded = check_files_beside(order.out, FileFamily::vtkhdf, others);
   std::optional<VtkCells> agents;
   std::deque<PartFiles> parts;
   VtkJoinedPoints::Partitions partitions;
@@ -189,17 +192,10 @@ Written export_vtkhdf(SavedRun& run, const ExportOrder& order, Workers& workers)
     own.groups.insert(Table::Group::agents);
   }
   std::optional<VtkCells> lines;
-  if (has_links(world, order.links) && order.selection.sample >= 1) {
-    lines.emplace(beside(order.out, "lines"), steps, VtkCells::Cell::line, line_fields);
-  } else if (std::filesystem::exists(beside(order.out, "lines"))) {
-    refuse_leftover(beside(order.out, "lines"));
-  }
-  refuse_other_grids(order.out, world);
+  if (has_lines) lines.emplace(beside(order.out, "lines"), steps, VtkCells::Cell::line, line_fields);
   std::deque<VtkImage> grids;
-  for (uint32_t grid = 0; grid < world.grids.size(); ++grid) {
-    grids.emplace_back(beside(order.out, "grid." + hdf5::escaped(world.grids[grid].name)), steps, world,
-                       grid);
-  }
+  for (uint32_t grid = 0; grid < world.grids.size(); ++grid)
+    grids.emplace_back(file_of_grid(order.out, world.grids[grid]), steps, world, grid);
 
   for (const Manifest* state : order.states) {
     for (VtkImage& grid : grids) grid.begin_step(run.time_axis().at(state->id.step));
@@ -219,7 +215,7 @@ Written export_vtkhdf(SavedRun& run, const ExportOrder& order, Workers& workers)
   if (lines) files.push_back(&lines->close());
   for (VtkImage& grid : grids) files.push_back(&grid.close());
   for (PartFiles& of_step : parts) of_step.publish();
-  return PendingPath::commit_together(files);
+  return PendingPath::commit_together(files, superseded);
 }
 
 }  // namespace halo

@@ -26,7 +26,7 @@ class ApartOutput {
 
 /// Waits for a child process to do `work`, and returns a temporary file with its output. Passes on what it
 /// throws, and throws BadInput about `file` if it crashes or loops. The child has a copy of this process's
-/// memory, so call this before any key is read.
+/// memory, so call this before any key is read if the output has bytes of the file.
 std::shared_ptr<std::FILE> read_apart(const std::string& file, const std::function<void(ApartOutput&)>& work);
 
 /// All of such a file.

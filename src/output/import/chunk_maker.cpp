@@ -84,7 +84,7 @@ void ChunkMaker::take_agent(const RowSource::Row& row) {
     if (position[axis] >= -margin && position[axis] <= size + margin) continue;
     fail(origin, fmt::format("{} is {}, which is not from 0 to {}. {}", "xyz"[axis], position[axis], size,
                              size > 0 ? "If the file's world begins elsewhere, give --origin"
-                                      : "The world is flat, so --ignore that column"));
+                                      : "The world is flat, so leave out or --ignore that column"));
   }
   held_.push_back({model_.domain.place(position).value(), row.table, rows_.size()});
   rows_.append(row.bytes);

@@ -59,10 +59,6 @@ std::optional<File> find_beside(const fs::path& agents,
   return found;
 }
 
-Provenance read_provenance(const fs::path& path) {
-  return Provenance::parse(std::string(std::istreambuf_iterator<char>(*open_input(path)), {}), path);
-}
-
 /// Each provenance of that name in the agents' folder.
 std::map<fs::path, Provenance> exports_beside(const fs::path& agents, const std::string& export_name) {
   std::map<fs::path, Provenance> found;
@@ -221,7 +217,8 @@ std::vector<CsvInput> CsvFiles::open() const {
     if (!tables.contains(group)) continue;
     const File& file = tables.at(group);
     CsvInput& input = inputs.emplace_back(CsvInput{group, file.path, open_text(file.path), export_name});
-    input.options.dialect = {options.dialect.separator, options.dialect.decimal_comma};
+    input.options.dialect = {options.dialect.separator, options.dialect.decimal_comma,
+                             options.dialect.skipped_lines};
     if (group == Group::agents) input.options = options;
     // An export does not quote a name for a semicolon in it.
     if (provenance && provenance->checksum_of(group) == file.checksum)
@@ -236,6 +233,10 @@ std::shared_ptr<std::istream> open_input(const fs::path& path) {
   if (fs::is_regular_file(path, error)) file->open(path, std::ios::binary);
   if (!file->is_open()) throw BadInput(fmt::format("cannot read the file {}", path.string()));
   return file;
+}
+
+Provenance read_provenance(const fs::path& path) {
+  return Provenance::parse(std::string(std::istreambuf_iterator<char>(*open_input(path)), {}), path);
 }
 
 std::string checksum_of_file(const fs::path& path) {

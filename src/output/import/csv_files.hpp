@@ -24,7 +24,7 @@ struct CsvFiles {
   /// In the order of RowSource.
   std::vector<CsvInput> open() const;
 
-  ImportOptions options;  ///< for the agents; the other files share only its separator and decimal mark
+  ImportOptions options;  ///< for the agents; the other files share its dialect, but for the names
   std::map<Table::Group, File> tables;
   std::optional<File> provenance_file;
   std::optional<Provenance> provenance;
@@ -34,8 +34,9 @@ struct CsvFiles {
   std::string doubt;
 };
 
-/// Both throw BadInput if the file cannot be read.
+/// These throw BadInput if the file cannot be read.
 std::shared_ptr<std::istream> open_input(const std::filesystem::path& path);
+Provenance read_provenance(const std::filesystem::path& path);
 std::string checksum_of_file(const std::filesystem::path& path);
 
 }  // namespace halo

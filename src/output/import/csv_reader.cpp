@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
+#include <functional>
 
 #include "output/import/columns.hpp"
 
@@ -41,12 +42,12 @@ std::string separator_name(char separator) {
   return separator == '\t' ? "tabs" : separator == ';' ? "semicolons" : "commas";
 }
 
-bool is_number(std::string_view text) {
-  double number = 0;
-  return parse_scalar(text, Scalar::f64, reinterpret_cast<std::byte*>(&number));
-}
-
 }  // namespace
+
+std::optional<std::string> with_decimal_point(std::string text) {
+  for (char& letter : text) letter = letter == ',' ? '.' : letter == '.' ? ',' : letter;
+  return parse_real(text) ? std::optional(std::move(text)) : std::nullopt;
+}
 
 std::shared_ptr<std::istream> open_text(const std::filesystem::path& path) {
   std::error_code error;
@@ -80,23 +81,56 @@ CsvReader::CsvReader(std::string name, std::shared_ptr<std::istream> text, CsvDi
   names_ = dialect_.names;
   if (names_.empty() && next_filled_record()) names_.assign(cells().begin(), cells().end());
   while (!names_.empty() && names_.back().empty()) names_.pop_back();
+  filled_ = names_.size();
+  fit_names_to_first_row();
+}
+
+void CsvReader::fit_names_to_first_row() {
+  if (names_.empty()) return;
+  const bool has_quoted_names = dialect_.names.empty() && count_ == names_.size() && text_.starts_with('"');
+  const uint64_t line = line_;
+  const bool has_row = next_filled_record();
+  line_of_names_ = line;
+  if (!has_row) return;
+  first_row_line_ = line_;
+  if (has_quoted_names && count_ == names_.size() + 1 && !names_[0].empty() && begins_with_row_number())
+    names_.emplace(names_.begin());
+  filled_ = dialect_.names.empty() ? std::min(count_, names_.size()) : names_.size();
+}
+
+/// R quotes the number of a row, and no other number.
+bool CsvReader::begins_with_row_number() const {
+  const std::string& first = cells_[0];
+  const auto values = std::ranges::count_if(cells(), std::not_fn(&std::string::empty));
+  return !first.empty() && first.find_first_not_of("0123456789") == std::string::npos &&
+         text_.starts_with('"') && std::ranges::count(text_, '"') < 2 * values;
 }
 
 bool CsvReader::next() {
-  if (!next_filled_record()) return false;
+  const bool is_first = std::exchange(line_of_names_, std::nullopt).has_value();
+  if (is_first ? first_row_line_ == 0 : !next_filled_record()) return false;
   while (count_ > names_.size() && cells_[count_ - 1].empty()) --count_;
-  if (count_ != names_.size()) {
-    fail(fmt::format("it has {} values for {} columns{}", count_, names_.size(),
-                     names_.size() == 1 ? ". If the file begins with a title, give --skip-lines; if its "
-                                          "numbers are written 1,5, --decimal-comma"
-                                        : ""));
+  if (count_ != filled_) {
+    if (filled_ < count_ && count_ <= names_.size()) {  // So it is the first row that is short.
+      line_ = first_row_line_;
+      count_ = filled_;
+    }
+    const char* advice = "";
+    if (count_ == names_.size() + 1)
+      advice = ". If the first is a row name of R's, save with row.names=FALSE";
+    if (names_.size() == 1)
+      advice =
+          ". If the file begins with a title, give --skip-lines; if its numbers are written 1,5, "
+          "--decimal-comma";
+    fail(fmt::format("it has {} values for {} columns{}", count_, names_.size(), advice));
   }
+  while (count_ < names_.size()) add_cell({});
   if (dialect_.decimal_comma) use_decimal_points();
   return true;
 }
 
 void CsvReader::fail(const std::string& what) const {
-  throw BadInput(fmt::format("{}, line {}: {}", name_, line_, what));
+  throw BadInput(fmt::format("{}, line {}: {}", name_, line(), what));
 }
 
 /// A line ends with LF, CR LF or CR. libcsv takes each for the end of a record, so it gets one at a time.
@@ -118,6 +152,7 @@ bool CsvReader::next_line() {
 bool CsvReader::next_record() {
   count_ = ended_cells_ = 0;
   for (complete_ = false; !complete_ && next_line();) {
+    if (names_.empty() && count_ == 0 && text_.starts_with("# ")) text_.remove_prefix(2);
     if (csv_parse(
             parser_.get(), text_.data(), text_.size(),
             [](void* text, size_t size, void* self) {
@@ -139,7 +174,7 @@ bool CsvReader::next_record() {
 }
 
 bool CsvReader::next_filled_record() {
-  for (follows_blank_ = false; next_record(); follows_blank_ = true) {
+  for (follows_empty_row_ = false; next_record(); follows_empty_row_ |= count_ > 1 || names_.size() == 1) {
     if (!std::ranges::all_of(cells(), &std::string::empty)) return true;
   }
   return false;
@@ -152,6 +187,7 @@ void CsvReader::add_cell(std::string_view text) {
 
 /// `letter` has ended a stretch of cells with libcsv's own delimiter between them.
 void CsvReader::end_cells(int letter) {
+  if (complete_) return;  // by the CR before this LF
   const auto note = [this](int separator) {
     if (separators_.find(static_cast<char>(separator)) == std::string::npos)
       separators_ += static_cast<char>(separator);
@@ -164,11 +200,9 @@ void CsvReader::end_cells(int letter) {
 
 void CsvReader::use_decimal_points() {
   for (std::string& cell : std::span(cells_).first(count_)) {
-    std::string swapped = cell;
-    for (char& letter : swapped) letter = letter == ',' ? '.' : letter == '.' ? ',' : letter;
-    if (is_number(swapped)) {
-      cell = std::move(swapped);
-    } else if (is_number(cell)) {
+    if (std::optional<std::string> number = with_decimal_point(cell)) {
+      cell = std::move(*number);
+    } else if (parse_real(cell)) {
       fail(fmt::format("'{}' has a point, which beside decimal commas may mark thousands; write it without",
                        printable(cell)));
     }

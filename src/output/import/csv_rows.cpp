@@ -3,6 +3,7 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/predicate.hpp>
+#include <regex>
 #include <set>
 
 #include "model/parameters.hpp"
@@ -59,8 +60,15 @@ class Sheet {
           {&table, defused(table.name), Columns(tables.model->world, table), tables.default_row(table)});
     }
     for (const ImportOptions::FileColumn& column : columns_) {
-      roles_.push_back(column.name ? match_column(*column.name, column.may_be_unknown) : Role::ignored);
-      for (Kind& kind : kinds_) kind.targets.resize(roles_.size());
+      const bool is_filled = roles_.size() < reader_.filled_columns();
+      roles_.push_back(column.name ? match_column(*column.name, column.may_be_unknown || !is_filled)
+                                   : Role::ignored);
+      for (Kind& kind : kinds_) {
+        kind.targets.resize(roles_.size());
+        const std::optional<Target>& target = kind.targets.back();
+        if ((target && target->needed) || roles_.back() == Role::kind || roles_.back() == Role::export_name)
+          reader_.require_filled(roles_.size() - 1);
+      }
     }
     if (std::ranges::count(roles_, Role::kind) > 1) throw BadInput("column 'kind' is there twice");
     kind_column_ = std::ranges::find(roles_, Role::kind) - roles_.begin();
@@ -77,8 +85,22 @@ class Sheet {
       throw BadInput("add a column 'kind', with one of " + kind_names() + "; or name one with --kind-column");
   }
 
+  /// For the next column. R's read.csv calls a column without a name X, and further ones X.1, X.2 and so on.
+  bool is_row_number_of_r(const std::string& name) const {
+    static const std::regex numbered(R"(X\.\d{1,3})");
+    const auto has_it = [&](const Kind& kind) {
+      const std::optional<Target> target = kind.columns.column(name);
+      return target && target->field.name != "x";
+    };
+    const auto is_x = [](const ImportOptions::FileColumn& column) { return column.name == "x"; };
+    return std::ranges::count(roles_, Role::row_number) == std::ssize(roles_) &&
+           std::ranges::none_of(kinds_, has_it) &&
+           (name == "X" ? std::ranges::any_of(columns_, is_x) : std::regex_match(name, numbered));
+  }
+
   /// A name that is spelt as any kind's column, or as the file's own, is no other name in another case.
   Role match_column(const std::string& name, bool may_be_unknown) {
+    if (is_row_number_of_r(name)) return Role::row_number;
     bool is_exact = name == "kind" || name == export_column, is_known = false;
     for (Kind& kind : kinds_) {
       const std::optional<Target>& target = kind.targets.emplace_back(kind.columns.column(name));
@@ -134,11 +156,7 @@ class Sheet {
     row.bytes = row_;
   }
 
-  const std::string& cell(size_t index) const {
-    const std::string& text = reader_.cells()[index];
-    const auto* values = columns_[index].new_values;
-    return values != nullptr && values->contains(text) ? values->at(text) : text;
-  }
+  const std::string& cell(size_t index) const { return columns_[index].recoded(reader_.cells()[index]); }
 
   const Kind& kind_of_row() const {
     if (kind_column_ == columns_.size()) return kinds_[0];

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string/predicate.hpp>
+#include <cmath>
 #include <regex>
 
 #include "model/files.hpp"
@@ -52,6 +53,7 @@ template <class To, class From>
 bool fits_exactly(From value) {
   const auto number = static_cast<double>(value);
   using Limits = std::numeric_limits<To>;
+  if (!std::isfinite(number)) return Limits::has_infinity;
   return number >= Limits::lowest() && number <= Limits::max() && static_cast<To>(number) == number;
 }
 
@@ -82,7 +84,8 @@ bool convert_values(const NpyFile& npy, NumberArray::Type type, NumberArray& arr
   }
   array.type = type;
   const auto copy = [values, out = array.values.extend(count * sizeof(To))](size_t to, size_t from) {
-    store(out + to * sizeof(To), static_cast<To>(load<From>(values + from * sizeof(From))));
+    const auto value = static_cast<To>(load<From>(values + from * sizeof(From)));
+    store(out + to * sizeof(To), std::isnan(value) ? std::numeric_limits<To>::quiet_NaN() : value);
   };
   if (npy.is_fortran && count != 0) {
     for_each_transposed(npy.shape, copy);
@@ -115,8 +118,8 @@ TextTable read_text_table(const std::filesystem::path& path, const CsvDialect& d
   std::ranges::remove_copy_if(reader.names(), std::back_inserter(table.names), is_index_column);
   if (table.names.empty()) reader.fail("the file must start with the names of its columns");
   while (reader.next()) {
-    // With one column, an empty cell is a blank line. To pass over it would move every later row up.
-    if (reader.names().size() == 1 && reader.follows_blank())
+    // To pass over it would move every later row up.
+    if (reader.follows_empty_row())
       reader.fail("the value above this one is empty; fill it in, or remove its line");
     for (size_t column = 0; const std::string& cell : reader.cells()) {
       if (is_index_column(reader.names()[column++])) continue;
@@ -135,12 +138,15 @@ TextTable read_text_table(const std::filesystem::path& path, const CsvDialect& d
 
 NumberArray parse_npy(ByteView file) {
   NpyFile npy = split_npy(file);
-  Bytes swapped;
-  if (npy.is_big_endian) {
-    swapped.append(npy.values);
+  Bytes plain;
+  if (npy.is_big_endian || npy.type == "b1") {
+    plain.append(npy.values);
     const size_t width = npy.type[1] - '0';
-    for (size_t at = 0; at < swapped.size(); at += width) std::reverse(&swapped[at], &swapped[at] + width);
-    npy.values = swapped;
+    for (size_t at = 0; at < plain.size(); at += width) std::reverse(&plain[at], &plain[at] + width);
+    npy.values = plain;
+  }
+  if (npy.type == "b1") {  // NumPy takes any byte but 0 for True.
+    for (std::byte& flag : plain) flag = std::min(flag, std::byte{1});
   }
   static const std::map<std::string, NumberArray (*)(const NpyFile&)> readers = {
       {"b1", narrowest_array<uint8_t>},  {"u1", narrowest_array<uint8_t>},  {"u2", narrowest_array<uint16_t>},

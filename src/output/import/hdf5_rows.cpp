@@ -28,6 +28,10 @@ struct RowHead {
 
 std::string path_of(const Table& table) { return fmt::format("/{}/{}", name_of(table.group), table.name); }
 
+bool has_named_values(const Field& field) {
+  return !field.value_names.empty() || field.scalar == Scalar::boolean;
+}
+
 class Hdf5Reader {
  public:
   using Take = RowSource::Take;
@@ -46,6 +50,8 @@ class Hdf5Reader {
         if (std::ranges::count(present, name_of(group)) != 0) open(group, root.open_group(name_of(group)));
       }
     });
+    are_kinds_ordered_ |=
+        std::ranges::count_if(inputs_, [](const Input& one) { return one.numbered && one.rows != 0; }) < 2;
   }
 
   bool read(const Take& take) {
@@ -100,8 +106,22 @@ class Hdf5Reader {
     }
   }
 
+  /// HDF5 lists groups by name. An attribute `place` on each gives the order in which agents are numbered.
+  void sort_kinds(std::vector<std::string>& names, const hdf5::Group& parent) {
+    std::map<std::string, uint64_t> places;
+    for (const std::string& name : names) {
+      place_ = "/agents/" + name;
+      are_kinds_ordered_ &= parse_scalar(parent.open_group(name).attribute("place"), Scalar::u64,
+                                         reinterpret_cast<std::byte*>(&places[name]));
+    }
+    if (are_kinds_ordered_)
+      std::ranges::sort(names, {}, [&](const std::string& name) { return std::pair(places[name], name); });
+  }
+
   void open(Table::Group group, const hdf5::Group& parent) {
-    for (const std::string& name : parent.names()) {
+    std::vector<std::string> names = parent.names();
+    if (group == Table::Group::agents) sort_kinds(names, parent);
+    for (const std::string& name : names) {
       place_ = fmt::format("/{}/{}", name_of(group), name);
       std::vector<std::string> known;
       const size_t before = inputs_.size();
@@ -253,6 +273,15 @@ class Hdf5Reader {
         const std::string_view text = std::string_view(texts).substr(index * bytes, bytes);
         return text.substr(0, text.find_last_not_of(std::string_view("\0 ", 2)) + 1);
       });
+    } else if (const auto names = source.dataset.enum_names();
+               !names.empty() && has_named_values(source.target.field)) {
+      std::vector<int64_t> codes(values);
+      source.dataset.read_as(Scalar::i64, batch.first, rows, codes.data());
+      read_cells(source.target, batch, [&](size_t index) -> std::string_view {
+        if (const auto name = names.find(codes[index]); name != names.end()) return name->second;
+        throw BadInput(fmt::format("column '{}' has {}, for which its enum type has no name",
+                                   source.target.field.name, codes[index]));
+      });
     } else if (!copy_numbers(source, batch)) {
       std::vector<double> numbers(values);
       source.dataset.read_as(Scalar::f64, batch.first, rows, numbers.data());
@@ -277,6 +306,12 @@ class Hdf5Reader {
       batch.rows.append(row);
     }
     for (Source& source : input.sources) read_source(source, batch);
+    if (!are_kinds_ordered_ && std::ranges::any_of(batch.spellings, &Spelling::has_numbered_link)) {
+      place_ = path_of(table);
+      fail(
+          "its links are numbers, but several kinds have no ids, and HDF5 gives them no order; add a dataset "
+          "'id' to each");
+    }
     for (uint64_t index = 0; index < count; ++index) {
       const ByteView bytes(&batch.rows[index * table.row_bytes], table.row_bytes);
       take({&table, bytes, input.next++, batch.spellings[index]});
@@ -303,6 +338,7 @@ class Hdf5Reader {
   std::string place_ = "/";  ///< what is being read, for a message
   std::deque<Input> inputs_;
   uint64_t numbered_agents_ = 0;
+  bool are_kinds_ordered_ = true;  ///< so that the user can know which number an agent without an id gets
 };
 
 /// The rows that a child process has left in a file.

@@ -21,9 +21,9 @@ void IdCheck::add(const RowSource::Row& row) {
   if (spelling.float_gap != 0 && is_exported) refuse_lost_nan(here, spelling.float_gap);
   if (!is_agent) return;
   if (spelling.has_row_number && spelling.has_numbered_link) {
-    throw BadInput(
-        where(here) +
-        ": its links may mean the row numbers in the column without a name; call that 'id', or drop it");
+    throw BadInput(where(here) +
+                   ": its links may mean the row numbers in the index, or the column without a name; call "
+                   "that 'id', or drop it");
   }
   const Id id = load<AgentHead>(row.bytes.data()).id;
   if (!id) {

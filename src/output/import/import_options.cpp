@@ -7,6 +7,7 @@
 #include "base/checksum.hpp"
 #include "base/utf8.hpp"
 #include "model/parameters.hpp"
+#include "output/tables/scalars.hpp"
 
 namespace halo {
 
@@ -33,11 +34,35 @@ std::vector<ImportOptions::FileColumn> ImportOptions::apply_to(const CsvReader& 
     if (!has_matched) columns[place_of(pattern)].name.reset();
   }
   for (const auto& [name, new_name] : new_names) columns[place_of(name)] = {new_name};
-  for (const auto& [name, values] : new_values) {
-    if (std::exchange(columns[place_of(name)].new_values, &values) != nullptr)
-      file.fail(fmt::format("--recode spells the column '{}' in two ways", name));
+  std::map<size_t, std::string> spellings;
+  for (const auto& [start, values] : new_values) {
+    for (const auto& [rest, new_value] : values) {
+      const std::string both = fmt::format("{}:{}", start, rest);
+      size_t colon = both.rfind(':');
+      while (colon > start.size() && !place_among(names, both.substr(0, colon)))
+        colon = both.rfind(':', colon - 1);
+      const std::string name = both.substr(0, colon);
+      const size_t place = place_of(name);
+      if (spellings.emplace(place, name).first->second != name)
+        file.fail(fmt::format("--recode spells the column '{}' in two ways", name));
+      std::string old_value = both.substr(colon + 1);
+      if (dialect.decimal_comma) old_value = with_decimal_point(old_value).value_or(old_value);
+      columns[place].new_values.emplace(old_value, new_value);
+    }
   }
   return columns;
+}
+
+const std::string& ImportOptions::FileColumn::recoded(const std::string& cell) const {
+  if (const auto exact = new_values.find(cell); exact != new_values.end()) return exact->second;
+  const std::string* found = &cell;
+  for (const auto& [old_value, new_value] : new_values) {
+    if (!spell_same_number(old_value, cell)) continue;
+    if (found != &cell && *found != new_value)
+      throw BadInput(fmt::format("--recode makes {} both '{}' and '{}'", cell, *found, new_value));
+    found = &new_value;
+  }
+  return *found;
 }
 
 bool ImportOptions::concern_csv() const {

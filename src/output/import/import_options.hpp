@@ -14,15 +14,19 @@ namespace halo {
 struct ImportOptions {
   CsvDialect dialect;
   std::map<std::string, std::string> new_names;
-  std::map<std::string, std::map<std::string, std::string>> new_values;  ///< by column, then by the old value
-  std::vector<std::string> ignored;                                      ///< names, or a shell's patterns
-  bool ignores_unknown = false;                                          ///< columns that the model lacks
-  Vec3 origin;  ///< where the world's low corner is, in the file's coordinates
+  /// By the two parts of COLUMN:OLD, cut at its first colon. `apply_to` finds where the column's name ends.
+  std::map<std::string, std::map<std::string, std::string>> new_values;
+  std::vector<std::string> ignored;  ///< names, or a shell's patterns
+  bool ignores_unknown = false;      ///< columns that the model lacks
+  Vec3 origin;                       ///< where the world's low corner is, in the file's coordinates
 
   struct FileColumn {
     std::optional<std::string> name;  ///< for the model; nothing if it is ignored
-    const std::map<std::string, std::string>* new_values = nullptr;
+    std::map<std::string, std::string> new_values;
     bool may_be_unknown = false;  ///< it is ignored if the model lacks it
+
+    /// What a cell is read as. An old value that is a number stands for all its spellings. Throws BadInput.
+    const std::string& recoded(const std::string& cell) const;
   };
   /// What becomes of each of a file's columns. Throws BadInput if an option names one that is not there.
   std::vector<FileColumn> apply_to(const CsvReader& file) const;

@@ -9,10 +9,16 @@ namespace {
 
 using Group = Table::Group;
 
+/// The signature is at the start, or after a user block of 512 bytes or a larger power of two. The library is
+/// not asked, since it reads a stranger's file only in a child process.
 bool is_hdf5(const std::filesystem::path& path) {
+  const std::shared_ptr<std::istream> file = open_input(path);
   std::string start(4, '\0');
-  open_input(path)->read(start.data(), std::ssize(start));
-  return start == "\x89HDF";
+  for (std::streamoff at = 0; file->seekg(at).read(start.data(), std::ssize(start));
+       at = std::max<std::streamoff>(512, 2 * at)) {
+    if (start == "\x89HDF") return true;
+  }
+  return false;
 }
 
 uint64_t voxels_in(const World& world) {
@@ -22,17 +28,22 @@ uint64_t voxels_in(const World& world) {
   return voxels;
 }
 
-/// The same rows, with `origin` subtracted from each agent's position.
+/// The same rows, with `origin` subtracted from each agent's position. On a flat axis, 0 stays 0.
 class ShiftedRows final : public RowSource {
  public:
-  ShiftedRows(std::unique_ptr<RowSource> rows, Vec3 origin) : rows_(std::move(rows)), origin_(origin) {}
+  ShiftedRows(std::unique_ptr<RowSource> rows, Vec3 origin, Vec3 size)
+      : rows_(std::move(rows)), origin_(origin), size_(size) {}
 
   bool read(const Take& take) override {
     return rows_->read([&](Row row) {
       if (row.table->group == Table::Group::agents) {
         shifted_.clear();
         shifted_.append(row.bytes);
-        store(&shifted_[offsetof(AgentHead, position)], load<AgentHead>(shifted_.data()).position - origin_);
+        Vec3 position = load<AgentHead>(shifted_.data()).position;
+        for (size_t axis = 0; axis < 3; ++axis) {
+          if (size_[axis] > 0 || position[axis] != 0) position[axis] -= origin_[axis];
+        }
+        store(&shifted_[offsetof(AgentHead, position)], position);
         row.bytes = shifted_;
       }
       take(row);
@@ -44,7 +55,7 @@ class ShiftedRows final : public RowSource {
 
  private:
   std::unique_ptr<RowSource> rows_;
-  Vec3 origin_;
+  Vec3 origin_, size_;
   Bytes shifted_;
 };
 
@@ -75,7 +86,7 @@ InputFiles::InputFiles(const ModelPtr& model, const std::filesystem::path& path,
 std::unique_ptr<RowSource> InputFiles::rows() const {
   std::unique_ptr<RowSource> rows = csv_ ? csv_rows(tables_, csv_->open()) : hdf5_rows_();
   if (origin_ == Vec3()) return rows;
-  return std::make_unique<ShiftedRows>(std::move(rows), origin_);
+  return std::make_unique<ShiftedRows>(std::move(rows), origin_, tables_.model->world.size);
 }
 
 void InputFiles::check_unchanged() const {

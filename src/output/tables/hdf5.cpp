@@ -7,6 +7,7 @@
 #include <zlib.h>
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 namespace halo::hdf5 {
@@ -86,12 +87,31 @@ Handle within_file(hid_t kind, bool& met_link) {
   return access;
 }
 
+/// With none, chunks without filters are read straight from the file, whatever size their index claims.
+struct ChunkCache {
+  size_t slots = 1, bytes = 0;
+};
+
+/// Rows are read a few at a time. This holds the chunks that one row lies in, so that each is inflated once.
+ChunkCache cache_for_filtered(hid_t dataset, hid_t creation, const Shape& shape) {
+  constexpr double most_bytes = 0x1p32, most_slots = 0x1p20;
+  Extent sides(shape.size());
+  if (H5Pget_chunk(creation, static_cast<int>(sides.size()), sides.data()) != std::ssize(sides)) return {};
+  double chunks = 1, bytes = static_cast<double>(H5Tget_size(Handle(H5Dget_type(dataset))));
+  for (size_t axis = 0; axis < sides.size(); ++axis) {
+    const double side = std::max(1.0, static_cast<double>(sides[axis]));
+    bytes *= side;
+    if (axis != 0) chunks *= std::ceil(static_cast<double>(shape[axis]) / side);
+  }
+  return {static_cast<size_t>(std::min(most_slots, 8 * chunks + 1)),
+          static_cast<size_t>(std::min(most_bytes, chunks * bytes))};
+}
+
 Handle open_within_file(hid_t (*open)(hid_t, const char*, hid_t), hid_t kind, hid_t parent,
-                        const std::string& name) {
+                        const std::string& name, ChunkCache cache = {}) {
   bool met_link = false;
   const Handle access = within_file(kind, met_link);
-  // Chunks without filters are then read straight from the file, whatever size their index claims.
-  if (kind == H5P_DATASET_ACCESS) checked(H5Pset_chunk_cache(access, 1, 0, 0));
+  if (kind == H5P_DATASET_ACCESS) checked(H5Pset_chunk_cache(access, cache.slots, cache.bytes, 0));
   const hid_t opened = open(parent, name.c_str(), access);
   if (met_link) throw Elsewhere(name + " is a link to another file");
   return Handle(opened);
@@ -115,6 +135,25 @@ Handle native_type_of(hid_t dataset) {
     throw Error("it does not hold plain numbers");
   }
   return Handle(H5Tget_native_type(type, H5T_DIR_ASCEND));
+}
+
+std::map<int64_t, std::string> members_of(hid_t dataset) {
+  std::map<int64_t, std::string> members;
+  const Handle type(H5Dget_type(dataset));
+  if (H5Tget_class(type) != H5T_ENUM) return members;
+  const Handle base(H5Tget_super(type)), sound = native_type_of(dataset);
+  for (int member = 0; member < checked(H5Tget_nmembers(type)); ++member) {
+    std::array<int64_t, 2> code{};  // room for any sound type
+    checked(H5Tget_member_value(type, member, code.data()));
+    checked(H5Tconvert(base, H5T_NATIVE_INT64, 1, code.data(), nullptr, H5P_DEFAULT));
+    const std::unique_ptr<char, herr_t (*)(void*)> name(H5Tget_member_name(type, member), H5free_memory);
+    if (!name || !members.emplace(code[0], name.get()).second) throw Error("its enum type is damaged");
+  }
+  return members;
+}
+
+bool are_of_bool(const std::map<int64_t, std::string>& members) {
+  return members == std::map<int64_t, std::string>{{0, "FALSE"}, {1, "TRUE"}};
 }
 
 /// Fails unless the file says what is in the parts of a dataset that were never written.
@@ -265,6 +304,9 @@ void Dataset::read_as(Scalar scalar, uint64_t first_row, uint64_t rows, void* va
   std::vector<std::byte> numbers(count * std::max(H5Tget_size(native), H5Tget_size(wanted)));
   if (numbers.empty()) return;
   read_stored(native, first_row, rows, numbers.data());
+  if (H5Tget_size(native) == 1 && are_of_bool(members_of(handle_))) {  // NumPy takes any byte but 0 for True.
+    for (std::byte& flag : numbers) flag = std::min(flag, std::byte{1});
+  }
   checked(H5Tconvert(native, wanted, count, numbers.data(), nullptr, lossless_transfer()));
   std::copy_n(numbers.data(), count * H5Tget_size(wanted), static_cast<std::byte*>(values));
 }
@@ -275,6 +317,12 @@ void Dataset::read_text(uint64_t first_row, uint64_t rows, char* texts) {
 
 bool Dataset::holds_floats() const { return H5Tget_class(Handle(H5Dget_type(handle_))) == H5T_FLOAT; }
 
+std::map<int64_t, std::string> Dataset::enum_names() const {
+  std::map<int64_t, std::string> members = members_of(handle_);
+  if (are_of_bool(members)) members.clear();
+  return members;
+}
+
 size_t Dataset::text_bytes() const {
   const Handle type(H5Dget_type(handle_));
   return H5Tget_class(type) == H5T_STRING && H5Tis_variable_str(type) == 0 ? H5Tget_size(type) : 0;
@@ -282,6 +330,11 @@ size_t Dataset::text_bytes() const {
 
 Group Group::create_file(const PendingPath& path) {
   set_up_library();
+  if (std::error_code no_file;
+      path.is_direct() && std::filesystem::file_size(path.temporary(), no_file) != 0 && !no_file) {
+    throw BadInput(path.temporary().string() +
+                   " is a file that is not empty, and HDF5 cannot be added to one; give --out a file's name");
+  }
   const unsigned access = path.is_direct() ? H5F_ACC_TRUNC : H5F_ACC_EXCL;
   const Handle properties(H5Pcreate(H5P_FILE_ACCESS));
   // 1.8 is for attributes over 64 KB. Only virtual datasets take the format of 1.10.
@@ -411,12 +464,20 @@ Group Group::open_group(const std::string& name) const {
 }
 
 Dataset Group::open_dataset(const std::string& name, Scalar scalar) const {
-  Handle dataset = open_within_file(H5Dopen2, H5P_DATASET_ACCESS, handle_, name);
-  // Before its shape is asked for, which would already open a virtual dataset's sources.
-  const Handle storage(H5Dget_create_plist(dataset));
-  if (checked(H5Pget_layout(storage)) == H5D_VIRTUAL) throw Elsewhere(name + " is a virtual dataset");
-  if (checked(H5Pget_external_count(storage)) != 0) throw Elsewhere(name + " has external storage");
-  return {std::move(dataset), scalar};
+  ChunkCache cache;
+  {
+    Handle handle = open_within_file(H5Dopen2, H5P_DATASET_ACCESS, handle_, name);
+    const hid_t id = handle;
+    Dataset dataset(std::move(handle), scalar);
+    // Before its shape is asked for, which would already open a virtual dataset's sources.
+    const Handle storage(H5Dget_create_plist(id));
+    if (checked(H5Pget_layout(storage)) == H5D_VIRTUAL) throw Elsewhere(name + " is a virtual dataset");
+    if (checked(H5Pget_external_count(storage)) != 0) throw Elsewhere(name + " has external storage");
+    if (checked(H5Pget_nfilters(storage)) == 0) return dataset;
+    cache = cache_for_filtered(id, storage, dataset.shape());
+  }
+  // Only a dataset that is not open takes another cache.
+  return {open_within_file(H5Dopen2, H5P_DATASET_ACCESS, handle_, name, cache), scalar};
 }
 
 Bytes gather(ByteView rows, size_t row_bytes, const Field& field) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -63,6 +64,9 @@ class Dataset {
   void read_text(uint64_t first_row, uint64_t rows, char* texts);
 
   bool holds_floats() const;
+  /// The names of an enum type, by their codes. Empty for any other type, and for the bool of h5py, which
+  /// is read as 0 and 1.
+  std::map<int64_t, std::string> enum_names() const;
   /// 0 unless it holds texts of a fixed length.
   size_t text_bytes() const;
 

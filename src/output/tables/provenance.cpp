@@ -25,7 +25,7 @@ std::string as_text(Number number) {
 }
 
 template <class Number>
-Number number_at(const Json& object, const char* key) {
+Number number_at(const nlohmann::json& object, const char* key) {
   Number number{};
   if (!parse_scalar(object.at(key).get<std::string>(), scalar_of<Number>,
                     reinterpret_cast<std::byte*>(&number))) {
@@ -159,10 +159,8 @@ Provenance Provenance::parse(std::string_view json, const std::string& file) {
     return BadInput(fmt::format("{} is not as an export wrote it: {}", file, why));
   };
   try {
-    const Json all = Json::parse(json, [](int depth, auto, const Json&) {
-      if (depth > 8) throw BadInput("it is nested too deeply");
-      return true;
-    });
+    // Not ordered_json, which copies nested values by recursion as an object grows.
+    const auto all = nlohmann::json::parse(json);
     Provenance provenance{.seed = number_at<uint64_t>(all, "seed"), .step = number_at<uint64_t>(all, "step")};
     if (all.contains("salt")) provenance.salt = number_at<uint64_t>(all, "salt");
     all.at("digest").get_to(provenance.digest);
@@ -170,18 +168,18 @@ Provenance Provenance::parse(std::string_view json, const std::string& file) {
     provenance.export_name = all.value("export", "");
     for (const Table::Group group : all_groups) {
       if (!all.contains("files") || !all.at("files").contains(name_of(group))) continue;
-      const Json& listed = all.at("files").at(name_of(group));
+      const auto& listed = all.at("files").at(name_of(group));
       const File file{listed.at("name").get<std::string>(), listed.at("checksum").get<std::string>()};
       if (file.name.find('/') != std::string::npos) throw BadInput("it lists a file of another folder");
       provenance.files.emplace(group, file);
     }
     if (all.contains("meter_reach")) provenance.meter_reach = number_at<double>(all, "meter_reach");
     all.at("messages").get_to(provenance.messages);
-    for (const Json& one : all.at("observed")) {
+    for (const auto& one : all.at("observed")) {
       provenance.observed.push_back({one.at("name").get<std::string>(), number_at<uint64_t>(one, "step"),
                                      number_at<double>(one, "value")});
     }
-    for (const Json& one : all.at("conditions")) {
+    for (const auto& one : all.at("conditions")) {
       provenance.conditions.push_back(
           {one.at("test").get<std::string>(), one.at("numbers").get<std::string>()});
       if (one.contains("met_in")) provenance.conditions.back().met_in = number_at<uint64_t>(one, "met_in");

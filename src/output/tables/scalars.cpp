@@ -32,12 +32,25 @@ bool parse_from_double(std::string_view text, Whole& whole) {
   return true;
 }
 
+/// from_chars refuses a number that rounds to zero as it does one that is too large.
+template <class Real>
+bool parse_as_zero(std::string_view text, Real& real) {
+  if (text.empty() || std::from_chars(text.begin(), text.end(), real).ptr != text.end()) return false;
+  const double number = std::strtod(std::string(text).c_str(), nullptr);
+  if (!(std::abs(number) < 1)) return false;
+  real = static_cast<Real>(number);
+  return true;
+}
+
 template <class Number>
 bool parse(std::string_view text, Number& number) {
   if (text.starts_with('+') && !text.starts_with("+-")) text.remove_prefix(1);
   if (parse_all(text, number)) return true;
-  if constexpr (std::is_integral_v<Number>) return parse_from_double(text, number);
-  return false;
+  if constexpr (std::is_integral_v<Number>) {
+    return parse_from_double(text, number);
+  } else {
+    return parse_as_zero(text, number);
+  }
 }
 
 bool parse(std::string_view text, bool& flag) {
@@ -87,6 +100,17 @@ bool parse_scalar(std::string_view text, detail::Scalar scalar, std::byte* value
     store(value, number);
     return true;
   });
+}
+
+std::optional<double> parse_real(std::string_view text) {
+  double number = 0;
+  return parse(text, number) ? std::optional(number) : std::nullopt;
+}
+
+bool spell_same_number(std::string_view one, std::string_view other) {
+  const std::optional<double> number = parse_real(one);
+  // Whole numbers that differ may be one double from there on.
+  return number && std::abs(*number) < 0x1p53 && number == parse_real(other);
 }
 
 std::string describe_scalar(detail::Scalar scalar) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <halo/fields.hpp>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -52,6 +53,11 @@ void append_scalar(std::string& out, detail::Scalar scalar, const std::byte* val
 /// Also takes a leading plus, "true" and "false" for a bool, an id in any spelling, and "7.0" or "1e+05" for
 /// a whole number unless digits may have been lost. False unless all of `text` is such a value.
 bool parse_scalar(std::string_view text, detail::Scalar scalar, std::byte* value);
+
+/// The same for a double.
+std::optional<double> parse_real(std::string_view text);
+/// As "1", "1.0" and "1e0" do.
+bool spell_same_number(std::string_view one, std::string_view other);
 
 /// What parse_scalar takes, such as "a whole number from 0 to 255".
 std::string describe_scalar(detail::Scalar scalar);

@@ -116,7 +116,8 @@ function caption() {
   const count = `${whole(cloud.x.length)} of the ${whole(cloud.agents)} agents ${source} step ${whole(cloud.step)}`;
   const axis = cloud.cut ? "xyz".indexOf(cloud.cut) : -1;
   const where = cloud.cut ? ` with ${cloud.cut} from ${brief(cloud.low[axis])} to ${brief(cloud.high[axis])}` : "";
-  const share = cloud.share < 1 ? `a random ${brief(100 * cloud.share)}%` : "all";
+  const amount = cloud.share === null ? "sample" : `${brief(100 * cloud.share)}%`;
+  const share = cloud.share === 1 ? "all" : `a random ${amount}`;
   return `${count}: ${share} of the chosen kinds${where}.`;
 }
 
