@@ -44,9 +44,10 @@ void measure_run(const Meter& meter, const RunStatus& run) {
     meter.with("phase", name).gauge("run_phase", "1 for the phase that the run is in", run.phase() == phase);
   meter.gauge("step", "Provisional: it may go back", std::max(run.step(), run.saved_step()));
   meter.gauge("last_step", "Where the run ends", run.definition().steps());
-  if (run.digest().empty()) return;  // It holds no state.
+  if (!run.has_saved_step()) return;
   const Figures& figures = run.figures();
   meter.gauge("saved_step", "The last saved step", run.saved_step());
+  if (!run.has_figures() && run.digest().empty()) return;  // an archive of only a recording
   meter.gauge("agents", "In the last saved step", run.agents());
   meter.gauge("copies", "The fewest that any kept shard has on live nodes", run.copies());
   if (!run.has_figures()) return;
