@@ -132,7 +132,7 @@ def test_sonata_has_numbers_as_numbers_and_text_as_text(tmp_path):
 
 def test_neurons_that_were_numbered_anew_are_not_joined_wrongly(tmp_path):
     net = small_connectome()
-    net.neurons.sort_values("id", ascending=False, ignore_index=True, inplace=True)
+    net = halosim.Connectome(net.neurons[::-1].reset_index(drop=True), net.synapses)
     for call in (net.graph, lambda: net.to_sonata(tmp_path)):
         with pytest.raises(halosim.BadInput, match="sorted"):
             call()

@@ -1,5 +1,7 @@
 """halo deletes and replaces only files that it made."""
 
+import shutil
+
 import pytest
 
 from harness import ROOT, Scenario, halo, run, wait_until
@@ -184,3 +186,16 @@ def test_threads_that_cannot_start_end_no_command_by_a_signal(megabytes):
     words = Scenario("epidemic", 2, "scale=50").arguments()
     ended = halo("observe", *words, "--threads=256", prefix=limits, code=None)
     assert ended.code in (0, 1), ended.errors
+
+
+@pytest.mark.parametrize(
+    "options", [[], ["--keep=40"], ["--frames=every=20"]], ids=["steps", "keep", "frames"]
+)
+def test_a_run_that_is_copied_over_its_shorter_trial_is_not_read_as_the_trial(run_dir, tmp_path, options):
+    run(SMALL, run_dir, "--nodes=3")
+    halo("resume", run_dir, "--steps=20", "--threads=1")
+    backup = shutil.copytree(run_dir, tmp_path / "backup")
+    done = run(Scenario("epidemic", 60, "scale=0.1"), run_dir, "--overwrite", *options).done
+    shutil.copytree(run_dir, backup, dirs_exist_ok=True)
+    status = halo("status", backup, code=None)
+    assert done["digest"] in status.output if status.code == 0 else "different runs" in status.errors
