@@ -43,10 +43,12 @@ class FirstState:
 
 def array_of(values: Any, name: str) -> tuple[NDArray[Any], NDArray[np.bool_]]:
     """The values, and which of them are left out. NaN among floating-point numbers is a value."""
+    if isinstance(getattr(values, "dtype", None), pd.SparseDtype):
+        values = np.asarray(values)
     if pd.api.types.is_extension_array_dtype(values) and not pd.isna(values).any():
         values = np.asarray(values, getattr(values.dtype, "numpy_dtype", None))
     elif pd.api.types.is_extension_array_dtype(values):
-        values = np.asarray(values.astype(object))
+        values = np.where(pd.isna(values), np.array(None), values.astype(object))
     try:
         array = MASKED.asarray(
             values if isinstance(values, (np.ndarray, list, tuple)) else np.asarray(values)
@@ -56,7 +58,13 @@ def array_of(values: Any, name: str) -> tuple[NDArray[Any], NDArray[np.bool_]]:
     if array.dtype.kind not in "biufOUS":
         raise BadInput(f"{name} must hold numbers, not {array.dtype}")
     data, gaps = MASKED.getdata(array), MASKED.getmaskarray(array)
-    return data, gaps | pd.isna(data) if data.dtype.kind == "O" else gaps
+    if data.dtype.kind != "O":
+        return data, gaps
+    missing = np.array(pd.isna(data))
+    marked = missing.copy()  # pandas also marks gaps among objects with NaN, but not beside None or NA.
+    marked[missing] = [not isinstance(value, (float, np.floating)) for value in data[missing]]
+    has_nan_as_value = marked.any() and not any(isinstance(value, (str, bytes)) for value in data.flat)
+    return data, gaps | (marked if has_nan_as_value else missing)
 
 
 def column_of(values: Any, name: str) -> NDArray[Any]:

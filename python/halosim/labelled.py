@@ -64,7 +64,9 @@ def flat_table(table: pd.DataFrame, name: str) -> pd.DataFrame:
     if table.columns.nlevels != 1:
         raise BadInput(f"{name} has several levels of columns; keep one, as `droplevel(axis=1)` does")
     levels = [level for level in table.index.names if level is not None and level not in table.columns]
-    return table.reset_index(levels) if levels else table
+    table = table.reset_index(levels) if levels else table
+    # The shortest digits of a float32 are those of another double.
+    return table.astype({column: float for column, type in table.dtypes.items() if type.kind == "f"})
 
 
 def in_order_of_axes(values: Any) -> Any:

@@ -139,8 +139,10 @@ void ObservablesCsv::add(const SavedStep& rows, uint64_t last_step) {
   write_(text);
 }
 
-void ObservablesCsv::finish() {
-  if (!has_header_) write_(observables_header({}, time_.has_unit()));
+void ObservablesCsv::finish(const World& world) {
+  SavedStep observables;
+  name_observables(world, observables);
+  if (!has_header_) write_(observables_header(observables, time_.has_unit()));
 }
 
 }  // namespace halo

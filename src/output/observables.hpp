@@ -26,8 +26,8 @@ class ObservablesCsv {
   /// Writes a line of "# " and JSON. Call it first, or never.
   void add_labels(const World& world);
   void add(const SavedStep& rows, uint64_t last_step = UINT64_MAX);
-  /// Writes the ledger's names if there has been no row.
-  void finish();
+  /// Writes the columns' names if there has been no row.
+  void finish(const World& world);
 
  private:
   std::function<void(std::string_view)> write_;

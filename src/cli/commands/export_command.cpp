@@ -125,6 +125,20 @@ fs::path main_file_of_split(const ExportOptions& options) {
   return folder / (options.format == "hdf5" ? "all.h5" : "all.vtkhdf");
 }
 
+/// A model's field that is called like one of a series' own columns, such as `step`, is `field.step` there.
+Selection selection_in_series(const ExportOptions& options, SavedRun& run, StepRange steps) {
+  Selection selection = selection_of(options);
+  for (const RecordedSeries whole(run, *options.table, {.kinds = selection.kinds}, steps);
+       const Table& table : whole.tables()) {
+    for (const std::string& name : options.selection.fields) {
+      if (name != "id" && name != "position" && table.find(name) != nullptr &&
+          table.find("field." + name) != nullptr)
+        selection.fields.push_back("field." + name);
+    }
+  }
+  return selection;
+}
+
 void export_series(const ExportOptions& options) {
   const std::map writers{std::pair{std::string("csv"), &export_series_csv},
                          {"vtkhdf", &export_series_vtkhdf},
@@ -137,7 +151,8 @@ void export_series(const ExportOptions& options) {
   if (steps.first > steps.last) throw BadInput("--first-step must not be after --last-step");
   const OpenedRun run(options.source);
   run.saved()->use_threads(options.threads);
-  const RecordedSeries series(*run.saved(), *options.table, selection_of(options), steps);
+  const RecordedSeries series(*run.saved(), *options.table, selection_in_series(options, *run.saved(), steps),
+                              steps);
   if (!options.steps.empty() && series.steps().empty())
     throw BadInput(fmt::format("'{}' was not recorded at step {}, or no later step is saved", *options.table,
                                steps.first));
@@ -159,6 +174,9 @@ void export_run(const ExportOptions& options) {
   if (std::error_code absent; fs::is_regular_file(options.out, absent) &&
                               fs::equivalent(options.out, options.source.place.cluster, absent))
     throw BadInput(options.out + " is the cluster's file; choose another --out");
+  if (std::set<fs::path>{".gz", ".bz2", ".xz", ".zst", ".zip"}.contains(fs::path(options.out).extension()))
+    throw BadInput(options.out +
+                   " is the name of a compressed file, which an export is not; choose another --out");
   if (options.table) return export_series(options);
   const Selection selection = selection_of(options);
   OpenedRun run(options.source, /*with_history=*/options.format == "observables");

@@ -39,7 +39,7 @@ void observe(const ObserveOptions& options) {
     if (!rows.ledger().empty()) printer.warn_of_result(rows);
     csv.add(rows);
   });
-  csv.finish();
+  csv.finish(scenario.model->world);
 }
 
 }  // namespace

@@ -65,10 +65,14 @@ void remove_in_favour_of(const fs::path& kept, const fs::path& removed) {
   fs::remove(removed);
 }
 
-/// The last step that was asked for, those that are kept, and what is recorded.
-std::string steps_text(const RunDefinition& run) {
+/// The steps that are kept, and what is recorded. No command changes those.
+std::string kept_text(const RunDefinition& run) {
   const std::set<uint64_t> kept(run.keep_steps().begin(), run.keep_steps().end());
-  return fmt::format("{} {} {}{}", asked_steps_of(run), kept, run.keep_every(), record_flags_of(run));
+  return fmt::format("{} {}{}", kept, run.keep_every(), record_flags_of(run));
+}
+
+std::string steps_text(const RunDefinition& run) {
+  return fmt::format("{} {}", asked_steps_of(run), kept_text(run));
 }
 
 /// What makes the states of two runs of one model differ, in words.
@@ -161,14 +165,17 @@ std::optional<RunMetadata> RunFolder::metadata() const {
 void RunFolder::require_one_run(const Metadata& metadata) const {
   const RunDefinition& latest = find_run(metadata)->definition();
   const auto is_another = [&](const RunMetadata& run) {
-    return run.definition().model_hash() != latest.model_hash() ||
+    const bool goes_further = last_saved_step(run) > asked_steps_of(latest) && &run != find_run(metadata);
+    return goes_further || run.definition().model_hash() != latest.model_hash() ||
+           kept_text(run.definition()) != kept_text(latest) ||
            !differences_between(run.definition(), latest).empty();
   };
   RunDefinition written;
   const bool is_written = is_there(definition_file()) &&
                           google::protobuf::util::JsonStringToMessage(definition_text(), &written).ok();
   if (std::ranges::none_of(metadata.runs(), is_another) &&
-      (!is_written || differences_between(written, latest).empty()))
+      (!is_written ||
+       (differences_between(written, latest).empty() && kept_text(written) == kept_text(latest))))
     return;
   throw BadInput(
       fmt::format("{} holds files of different runs, as after copying one run's folder over another's: copy "

@@ -254,11 +254,13 @@ Submission ScenarioOptions::prepare(EventPrinter& printer, Purpose purpose) cons
     if (!past_treatments) check_treatments(submission, *origin, built, state, import);
     if (import.saved_state) import.saved_state->is_on_nodes = from_own_cluster;
     start_from(std::move(import), state.id.step, origin.get(), submission, printer);
-    if (purpose == Purpose::run) keep_past(submission, *origin, definition.first_step(), printer);
+    if (purpose == Purpose::run || definition.has_recording())
+      keep_past(submission, *origin, definition.first_step(), printer);
   } else if (!import_path.empty()) {
     const uint64_t step = from_step.value_or(0);
     start_from(import_file(submission.model, import_path, definition.seed(), step,
-                           as_is ? Incomplete::take_as_is : Incomplete::refuse, import_options()),
+                           as_is ? Incomplete::take_as_is : Incomplete::refuse, import_options(),
+                           settings_of(definition)),
                step, nullptr, submission, printer);
   }
   return submission;

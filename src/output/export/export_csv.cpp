@@ -195,7 +195,7 @@ Written export_observables(SavedRun& run, const ExportOrder& order, Workers&) {
   if (order.with_labels) csv.add_labels(run.model()->world);
   if (order.with_past) csv.add(past_in(run.stored_model()));
   run.for_each_saved_step([&](const SavedStep& saved) { csv.add(saved, order.states.at(0)->id.step); });
-  csv.finish();
+  csv.finish(run.model()->world);
   return PendingPath::commit_together({&file.close()}, superseded);
 }
 

@@ -73,18 +73,19 @@ class AgentArrays {
 
 class VtkPart final : public RowWriter {
  public:
-  VtkPart(const std::filesystem::path& path, std::vector<Table> tables)
-      : arrays_(std::move(tables)), file_(path, 1, VtkCells::Cell::vertex, arrays_.fields()) {}
+  VtkPart(const std::filesystem::path& path, std::vector<Table> tables, double time)
+      : arrays_(std::move(tables)), file_(path, 1, VtkCells::Cell::vertex, arrays_.fields()), time_(time) {}
 
   std::function<void()> convert(const Rows& rows) override { return arrays_.convert(rows, file_); }
   void close() override {
-    file_.end_step(0);
+    file_.end_step(time_);
     file_.close();
   }
 
  private:
   AgentArrays arrays_;
   VtkCells file_;
+  double time_;
 };
 
 const std::vector<Field> line_fields = {{.name = "id", .scalar = Scalar::id},
@@ -139,8 +140,9 @@ std::filesystem::path file_of_grid(const std::filesystem::path& out, const GridS
 
 }  // namespace
 
-std::unique_ptr<RowWriter> vtkhdf_part_writer(const std::filesystem::path& file, std::vector<Table> tables) {
-  return std::make_unique<VtkPart>(file, std::move(tables));
+std::unique_ptr<RowWriter> vtkhdf_part_writer(const std::filesystem::path& file, std::vector<Table> tables,
+                                              double time) {
+  return std::make_unique<VtkPart>(file, std::move(tables), time);
 }
 
 Written export_series_vtkhdf(const RecordedSeries& series, const ExportOrder& order, Workers&) {

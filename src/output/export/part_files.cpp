@@ -18,7 +18,9 @@ std::vector<std::filesystem::path> paths_of_parts(const Manifest& state, const s
 
 PartFiles::PartFiles(SavedRun& run, const Manifest& state, const ExportOrder& order, PartFormat format)
     : paths_(paths_of_parts(state, order.out)),
-      files_(run, state, paths_, conversion_for(run.model()->world, order.selection, format)) {}
+      files_(run, state, paths_,
+             conversion_for(run.model()->world, order.selection, format, run.time_axis().at(state.id.step))) {
+}
 
 std::vector<hdf5::Source> PartFiles::sources_of(const std::string& dataset) const {
   std::vector<hdf5::Source> sources;

@@ -15,6 +15,7 @@ namespace {
 struct PartOrder {
   PartFormat format = PartFormat::hdf5;
   Selection selection;
+  double time = 0;
 
   /// In CBOR, since a box may be infinite.
   std::string encode() const {
@@ -24,7 +25,8 @@ struct PartOrder {
                              {"box", {low.x, low.y, low.z, high.x, high.y, high.z}},
                              {"kinds", selection.kinds},
                              {"fields", selection.fields},
-                             {"sample", selection.sample}},
+                             {"sample", selection.sample},
+                             {"time", time}},
                             bytes);
     return bytes;
   }
@@ -38,7 +40,8 @@ struct PartOrder {
              .kinds = json.at("kinds"),
              .fields = json.at("fields"),
              .sample = json.at("sample"),
-             .groups = {Table::Group::agents, Table::Group::messages}}};
+             .groups = {Table::Group::agents, Table::Group::messages}},
+            json.value("time", 0.0)};
   }
 };
 
@@ -115,9 +118,9 @@ std::shared_ptr<ChunkConverter> make_part_converter(ModelPtr model, std::string 
   return std::make_shared<PartConverter>(std::move(model), std::move(conversion));
 }
 
-Conversion conversion_for(const World& world, Selection selection, PartFormat format) {
+Conversion conversion_for(const World& world, Selection selection, PartFormat format, double time) {
   selection.box = box_of_part(world, selection);
-  return {PartOrder{format, std::move(selection)}.encode(), make_part_converter};
+  return {PartOrder{format, std::move(selection), time}.encode(), make_part_converter};
 }
 
 void be_part_writer() {
@@ -129,7 +132,7 @@ void be_part_writer() {
     const PartOrder order = PartOrder::decode(string_of(receive_frame(STDIN_FILENO)));
     const std::vector<Table> tables = chosen_tables(model->world, order.selection);
     const char* const file = "/proc/self/fd/1";
-    writer = order.format == PartFormat::vtkhdf ? vtkhdf_part_writer(file, tables)
+    writer = order.format == PartFormat::vtkhdf ? vtkhdf_part_writer(file, tables, order.time)
                                                 : hdf5_part_writer(file, model->world, tables);
     for (Bytes chunk; !(chunk = receive_frame(STDIN_FILENO)).empty();) {
       if (const std::optional<Rows> rows = rows_in(model->world, tables, order.selection, chunk))

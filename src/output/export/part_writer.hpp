@@ -21,11 +21,12 @@ class RowWriter {
 };
 std::unique_ptr<RowWriter> hdf5_part_writer(const std::filesystem::path& file, const World& world,
                                             std::vector<Table> tables);
-std::unique_ptr<RowWriter> vtkhdf_part_writer(const std::filesystem::path& file, std::vector<Table> tables);
+std::unique_ptr<RowWriter> vtkhdf_part_writer(const std::filesystem::path& file, std::vector<Table> tables,
+                                              double time);
 
 /// For CheckpointSettings::make_converter.
 std::shared_ptr<ChunkConverter> make_part_converter(ModelPtr model, std::string conversion);
-Conversion conversion_for(const World& world, Selection selection, PartFormat format);
+Conversion conversion_for(const World& world, Selection selection, PartFormat format, double time);
 
 /// A program that uses that converter must call `be_part_writer` if this is its first argument.
 inline constexpr std::string_view part_writer_option = "--write-part";

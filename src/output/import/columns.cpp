@@ -48,8 +48,10 @@ void Target::read(std::string_view text, size_t index, std::byte* row, Spelling&
   std::byte* const value = row + field.offset + index * (field.bytes / field.count);
   std::string number;
   if (const auto name = std::ranges::find(field.value_names, text);
-      name != field.value_names.end() && !text.empty())
+      name != field.value_names.end() && !text.empty()) {
     text = number = std::to_string(name - field.value_names.begin());
+    spelling.has_named_value = true;
+  }
   if (is_gap(text) && takes_gaps) {
     spelling.has_gap = true;
     const bool is_float = field.scalar == Scalar::f32 || field.scalar == Scalar::f64;

@@ -16,7 +16,8 @@ struct Spelling {
   bool has_bare_id = false;        ///< any id is IdSpelling::bare
   bool has_gap = false;            ///< a cell is empty, and its field has the default
   bool has_row_number = false;     ///< in a column without a name, which is ignored, and there is no id
-  std::array<uint8_t, 3> unused{};
+  bool has_named_value = false;    ///< an enum is given by its name
+  std::array<uint8_t, 2> unused{};
   /// The offset of a floating-point number that is left out, and whose default is not NaN; or else 0.
   uint32_t float_gap = 0;
 };

@@ -1,6 +1,7 @@
 #include "output/import/csv_files.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <fstream>
@@ -59,25 +60,6 @@ std::optional<File> find_beside(const fs::path& agents,
   return found;
 }
 
-/// Each provenance of that name in the agents' folder.
-std::map<fs::path, Provenance> exports_beside(const fs::path& agents, const std::string& export_name) {
-  std::map<fs::path, Provenance> found;
-  for (const fs::path& name : names_of(agents)) {
-    std::error_code unlisted;
-    for (const fs::path& entry : fs::directory_iterator(fs::absolute(name).parent_path(), unlisted)) {
-      if (!entry.native().ends_with(".provenance.json") && entry.extension() != ".provenance") continue;
-      try {
-        Provenance provenance = read_provenance(entry);
-        if (provenance.export_name == export_name)
-          found.emplace(name.parent_path() / entry.filename(), std::move(provenance));
-      } catch (const BadInput&) {
-        continue;  // Another program's file, or another user's.
-      }
-    }
-  }
-  return found;
-}
-
 class Finder {
  public:
   Finder(const World& world, CsvFiles& files)
@@ -102,6 +84,7 @@ class Finder {
     } else {
       check_export_without_list();
     }
+    check_voxels();
     files_.export_name = head_.export_name;
     const std::string exported = files_.provenance ? files_.provenance->checksum_of(Group::agents) : "";
     files_.are_agents_edited = !exported.empty() && exported != agents_.checksum;
@@ -163,7 +146,8 @@ class Finder {
     const auto listed = files_.provenance->files.find(group);
     auto file = files_.tables.find(group);
     if (listed == files_.provenance->files.end()) {
-      if (file != files_.tables.end() && !head_.export_name.empty())
+      const bool is_left_out = group == Group::messages && !files_.provenance->messages.empty();
+      if (file != files_.tables.end() && (is_left_out || !head_.export_name.empty()))
         doubt("{} is not among the files that {} lists. Remove it", file->second.path.string(),
               list.string());
       return;
@@ -177,6 +161,21 @@ class Finder {
     } else if (file->second.checksum != listed->second.checksum) {
       doubt("{} is not the file that {} lists: it is of another export, cut short or edited. Copy it again",
             file->second.path.string(), list.string());
+    }
+  }
+
+  /// CSV has only the indices of voxels, which are other places in another grid.
+  void check_voxels() {
+    if (!files_.provenance || !files_.tables.contains(Group::grids)) return;
+    const File& file = files_.tables.at(Group::grids);
+    if (file.checksum != files_.provenance->checksum_of(Group::grids)) return;  // It is the user's own.
+    for (const GridSettings& grid : world_.grids) {
+      const auto exported = files_.provenance->voxels.find(grid.name);
+      if (exported == files_.provenance->voxels.end() || std::ranges::equal(exported->second, grid.voxels))
+        continue;
+      throw BadInput(fmt::format("{}: '{}' has ({}) voxels along x, y and z, and needs ({})",
+                                 file.path.string(), grid.name, fmt::join(exported->second, ", "),
+                                 fmt::join(grid.voxels, ", ")));
     }
   }
 
@@ -205,6 +204,24 @@ class Finder {
 };
 
 }  // namespace
+
+std::map<fs::path, Provenance> exports_beside(const fs::path& agents, const std::string& export_name) {
+  std::map<fs::path, Provenance> found;
+  for (const fs::path& name : names_of(agents)) {
+    std::error_code unlisted;
+    for (const fs::path& entry : fs::directory_iterator(fs::absolute(name).parent_path(), unlisted)) {
+      if (!entry.native().ends_with(".provenance.json") && entry.extension() != ".provenance") continue;
+      try {
+        Provenance provenance = read_provenance(entry);
+        if (export_name.empty() || provenance.export_name == export_name)
+          found.emplace(name.parent_path() / entry.filename(), std::move(provenance));
+      } catch (const BadInput&) {
+        continue;  // Another program's file, or another user's.
+      }
+    }
+  }
+  return found;
+}
 
 CsvFiles::CsvFiles(const World& world, const fs::path& agents, ImportOptions given)
     : options(std::move(given)), tables{{Group::agents, {agents, checksum_of_file(agents)}}} {

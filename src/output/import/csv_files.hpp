@@ -34,6 +34,10 @@ struct CsvFiles {
   std::string doubt;
 };
 
+/// Each provenance in the agents' folder with that name, or with any if it is empty.
+std::map<std::filesystem::path, Provenance> exports_beside(const std::filesystem::path& agents,
+                                                           const std::string& export_name);
+
 /// These throw BadInput if the file cannot be read.
 std::shared_ptr<std::istream> open_input(const std::filesystem::path& path);
 Provenance read_provenance(const std::filesystem::path& path);

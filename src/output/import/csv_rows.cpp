@@ -55,7 +55,7 @@ class Sheet {
   void match_header(const ImportTables& tables) {
     for (const Table& table : tables.tables) {
       if (table.group != input_.group) continue;
-      kind_names_.push_back(table.name);
+      kind_names_.push_back(tables.declared_name(table));
       kinds_.push_back(
           {&table, defused(table.name), Columns(tables.model->world, table), tables.default_row(table)});
     }

@@ -84,8 +84,9 @@ bool convert_values(const NpyFile& npy, NumberArray::Type type, NumberArray& arr
   }
   array.type = type;
   const auto copy = [values, out = array.values.extend(count * sizeof(To))](size_t to, size_t from) {
-    const auto value = static_cast<To>(load<From>(values + from * sizeof(From)));
-    store(out + to * sizeof(To), std::isnan(value) ? std::numeric_limits<To>::quiet_NaN() : value);
+    const auto value = load<From>(values + from * sizeof(From));
+    store(out + to * sizeof(To),
+          std::isnan(value) ? std::numeric_limits<To>::quiet_NaN() : static_cast<To>(value));
   };
   if (npy.is_fortran && count != 0) {
     for_each_transposed(npy.shape, copy);

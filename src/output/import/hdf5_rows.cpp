@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <cmath>
 #include <deque>
 #include <numeric>
 #include <set>
@@ -127,7 +128,9 @@ class Hdf5Reader {
       const size_t before = inputs_.size();
       for (const Table& table : tables_.tables) {
         if (table.group == group) known.push_back(table.name);
-        if (table.group != group || hdf5::escaped(table.name) != name) continue;
+        if (table.group != group ||
+            (hdf5::escaped(table.name) != name && hdf5::escaped(tables_.declared_name(table)) != name))
+          continue;
         inputs_.push_back(group == Table::Group::grids ? open_grid(table, parent)
                                                        : open_table(table, parent.open_group(name)));
       }
@@ -206,6 +209,12 @@ class Hdf5Reader {
     source.plain_ids = field.scalar == Scalar::id && width == field.count;
     if (width != hdf5::width_of(field) && !source.plain_ids)
       fail(fmt::format("it has {} numbers in a row, and needs {}", width, hdf5::width_of(field)));
+    const uint64_t innermost = field.vector ? 3 : field.scalar == Scalar::id && !source.plain_ids ? 2 : 1;
+    if (const auto side =
+            std::find_if(shape.rbegin(), shape.rend() - 1, [](uint64_t one) { return one != 1; });
+        width != 1 && *side % innermost != 0)
+      fail(fmt::format("its shape is ({}), but the {} numbers of each item must be its last axis",
+                       fmt::join(shape, ", "), innermost));
     if (source.dataset.text_bytes() > most_text_bytes) fail("its texts are too long to be numbers or ids");
     if (field.scalar == Scalar::id && !source.plain_ids &&
         (source.dataset.holds_floats() || source.dataset.text_bytes() != 0))
@@ -288,7 +297,16 @@ class Hdf5Reader {
       std::string text;
       // With its point, a number that may have been rounded is refused as a whole number.
       const char* const form = source.dataset.holds_floats() ? "{:#}" : "{}";
+      const Field& field = source.target.field;
+      const bool is_whole = field.scalar != Scalar::f32 && field.scalar != Scalar::f64;
+      const double least_rounded = std::ldexp(1.0, source.dataset.exact_bits());
       read_cells(source.target, batch, [&](size_t index) -> std::string_view {
+        if (is_whole && least_rounded < 0x1p53 && std::abs(numbers[index]) >= least_rounded) {
+          throw BadInput(
+              fmt::format("column '{}' has {}, which has lost digits in so short a floating-point type; give "
+                          "whole numbers",
+                          field.name, numbers[index]));
+        }
         return text = fmt::format(fmt::runtime(form), numbers[index]);
       });
     }

@@ -19,6 +19,7 @@ void IdCheck::add(const RowSource::Row& row) {
   const bool is_agent = row.table->group == Table::Group::agents;
   const bool is_exported = !(is_agent ? spelling.has_numbered_id : spelling.has_numbered_link);
   if (spelling.float_gap != 0 && is_exported) refuse_lost_nan(here, spelling.float_gap);
+  if (!is_agent && spelling.has_numbered_link) add_links(row);
   if (!is_agent) return;
   if (spelling.has_row_number && spelling.has_numbered_link) {
     throw BadInput(where(here) +

@@ -5,6 +5,7 @@
 #include "agents/moves.hpp"
 #include "base/checksum.hpp"
 #include "output/import/chunk_maker.hpp"
+#include "output/import/meanings.hpp"
 #include "output/import/meters.hpp"
 #include "output/tables/provenance.hpp"
 
@@ -16,7 +17,8 @@ namespace fs = std::filesystem;
 /// Passes on the rows of the files, and learns of them what a run must know before it starts.
 class Survey final : public RowSource {
  public:
-  explicit Survey(const InputFiles& files) : rows_(files.rows()) {}
+  Survey(const World& world, const InputFiles& files)
+      : rows_(files.rows()), substances_(substance_rules(world)) {}
 
   bool read(const Take& take) override {
     return rows_->read([&](const Row& row) {
@@ -25,6 +27,12 @@ class Survey final : public RowSource {
         salt.add(load<AgentHead>(row.bytes.data()).id);
         has_id_in_full |= !row.spelling.has_numbered_id;
       }
+      salt_with_links(row);
+      has_named_value |= row.spelling.has_named_value;
+      if (row.table->group == Table::Group::grids && negative_substance.empty() &&
+          load<VoxelRow>(row.bytes.data()).value < 0 &&
+          substance_of(substances_, row.table->index) != nullptr)
+        negative_substance = where(*row.table, row.number);
       take(row);
     });
   }
@@ -34,20 +42,30 @@ class Survey final : public RowSource {
 
   InputFiles::Counts counts;
   FreshSalt salt;
-  bool has_id_in_full = false;
+  bool has_id_in_full = false, has_named_value = false;
+  std::string negative_substance;  ///< where the first such voxel is
 
  private:
+  /// The living may be the very agents that their run began with, and only their links tell of its dead.
+  void salt_with_links(const Row& row) {
+    for (const Field& field : row.table->fields) {
+      if (field.scalar != Scalar::id ||
+          (row.table->group == Table::Group::agents && field.offset == offsetof(AgentHead, id)))
+        continue;
+      for (size_t index = 0; index < field.count; ++index) {
+        if (const Id link = load<Id>(&row.bytes[field.offset + index * sizeof(Id)]); link.high != 0)
+          salt.add(link);
+      }
+    }
+  }
+
   std::unique_ptr<RowSource> rows_;
+  std::vector<SubstanceRule> substances_;
 };
 
 /// Agents that a user has taken out of an export lose their messages, as if they had died.
 ChunkMaker::Strays strays_of(const InputFiles& files) {
-  return files.are_agents_edited() ? ChunkMaker::Strays::drop : ChunkMaker::Strays::refuse;
-}
-
-void refuse_unless_as_is(Incomplete incomplete, const std::string& reason) {
-  if (incomplete == Incomplete::take_as_is) return;
-  throw BadInput(reason + ". Or give --as-is, to start a run of its own from the files as they are");
+  return files.may_lack_agents() ? ChunkMaker::Strays::drop : ChunkMaker::Strays::refuse;
 }
 
 /// For a run that starts at a later step than 0 from files that are not the whole state of that step. Returns
@@ -181,9 +199,10 @@ bool hold_exported_state(const ModelPtr& model, const std::shared_ptr<const Inpu
 }  // namespace
 
 Import import_file(const ModelPtr& model, const fs::path& path, uint64_t seed, uint64_t step,
-                   Incomplete incomplete, const ImportOptions& options) {
+                   Incomplete incomplete, const ImportOptions& options, const Settings& settings) {
   const World& world = model->world;
-  const auto files = std::make_shared<const InputFiles>(model, path, incomplete, options);
+  const auto files = std::make_shared<InputFiles>(model, path, incomplete, options);
+  files->find_provenance_by_digest(step, [&] { return digest_of(world, chunks_of(model, files)); });
   if (!files->doubt().empty() && incomplete == Incomplete::refuse && !hold_exported_state(model, files))
     refuse_unless_as_is(incomplete, files->doubt());
   const std::optional<Provenance>& origin = files->provenance();
@@ -197,7 +216,7 @@ Import import_file(const ModelPtr& model, const fs::path& path, uint64_t seed, u
   import.read_again = read;
   import.meter_reach = std::max(import.meter_reach, reach_of_meters(*model, chunks_of(model, files)));
 
-  Survey survey(*files);
+  Survey survey(world, *files);
   bool whole = false;
   if (of_this_step && origin->salt) {
     ChunkMaker maker(*model, survey, strays_of(*files));
@@ -205,6 +224,10 @@ Import import_file(const ModelPtr& model, const fs::path& path, uint64_t seed, u
         origin->digest == digest_of(world, with_globals(model, import.globals, [&] { return maker.next(); }));
   }
   while (survey.read([](const RowSource::Row&) {})) continue;
+  if (!whole && !survey.negative_substance.empty())
+    throw BadInput(survey.negative_substance + ": a substance's concentration must not be negative");
+  if (origin && !survey.has_named_value) require_same_enums(world, *origin, incomplete);
+  if (whole && step != 0) require_settings_given(*model, *origin, settings, incomplete);
   import.summary = files->describe(survey.counts);
   import.salt = whole ? *origin->salt : survey.salt.value();
   if (!whole && step != 0) import.warning = explain_new_start(world, *files, survey, path, step, incomplete);

@@ -50,7 +50,7 @@ struct Import {
 /// it before any key is read. Throws BadInput.
 Import import_file(const ModelPtr& model, const std::filesystem::path& path, uint64_t seed = 0,
                    uint64_t step = 0, Incomplete incomplete = Incomplete::refuse,
-                   const ImportOptions& options = {});
+                   const ImportOptions& options = {}, const Settings& settings = {});
 
 /// `model` may have other parameters or rules than the run's, and declare things in another order. Throws
 /// BadInput unless it has the same kinds, messages, grids and space.

@@ -83,6 +83,18 @@ InputFiles::InputFiles(const ModelPtr& model, const std::filesystem::path& path,
   if (!csv_) hdf5_rows_ = hdf5_rows(tables_, path);
 }
 
+void InputFiles::find_provenance_by_digest(uint64_t step, const std::function<std::string()>& digest) {
+  if (!csv_ || provenance_ || step == 0) return;
+  std::string own;
+  for (const auto& [path, provenance] : exports_beside(csv_->tables.at(Group::agents).path, "")) {
+    if (provenance.step != step || !provenance.salt) continue;
+    if (own.empty()) own = digest();
+    if (provenance.digest != own) continue;
+    if (provenance_ && provenance_->salt != provenance.salt) return provenance_.reset();
+    provenance_ = provenance;
+  }
+}
+
 std::unique_ptr<RowSource> InputFiles::rows() const {
   std::unique_ptr<RowSource> rows = csv_ ? csv_rows(tables_, csv_->open()) : hdf5_rows_();
   if (origin_ == Vec3()) return rows;

@@ -24,6 +24,12 @@ void ImportTables::number_messages_as(const std::vector<std::string>& types) {
   }
 }
 
+std::string ImportTables::declared_name(const Table& table) const {
+  if (table.group != Table::Group::messages) return table.name;
+  const std::string& name = model->world.messages[table.index].name;
+  return name.substr(name.find(' ') + 1);  // after "message "
+}
+
 Bytes ImportTables::default_row(const Table& table) const {
   Bytes row(table.row_bytes, std::byte{});
   if (table.group == Table::Group::grids) store(row.data(), VoxelRow{.value = NAN});  // not given

@@ -38,6 +38,9 @@ struct ImportTables {
   /// Names the messages' tables as an export did whose model had these types, in this order.
   void number_messages_as(const std::vector<std::string>& types);
 
+  /// That of its struct, which a file may give a table of messages in place of its number.
+  std::string declared_name(const Table& table) const;
+
   /// A row with every field at its default.
   Bytes default_row(const Table& table) const;
 

@@ -64,6 +64,8 @@ class Dataset {
   void read_text(uint64_t first_row, uint64_t rows, char* texts);
 
   bool holds_floats() const;
+  /// How many bits of a whole number its type keeps.
+  int exact_bits() const;
   /// The names of an enum type, by their codes. Empty for any other type, and for the bool of h5py, which
   /// is read as 0 and 1.
   std::map<int64_t, std::string> enum_names() const;

@@ -110,6 +110,9 @@ Provenance Provenance::of(SavedRun& run, const Manifest& state) {
                         .digest = state.digest.hex(),
                         .messages = names_in(world, Table::Group::messages),
                         .conditions = conditions_of(world)};
+  for (const auto& [key, value] : settings_of(run.definition())) provenance.settings[key] = value;
+  for (const GridSettings& grid : world.grids)
+    provenance.voxels[grid.name] = {grid.voxels[0], grid.voxels[1], grid.voxels[2]};
   Json labels = labels_of(world);
   if (run.time_axis().has_unit()) labels["time"] = run.time_axis().at(state.id.step);
   if (!labels.empty()) provenance.labels = json_line(labels);
@@ -142,6 +145,8 @@ std::string Provenance::json() const {
     all["files"][name_of(group)] = {{"name", file.name}, {"checksum", file.checksum}};
   if (!labels.empty()) all["labels"] = Json::parse(labels);
   if (meter_reach > 0) all["meter_reach"] = as_text(meter_reach);
+  if (!settings.empty()) all["settings"] = settings;
+  if (!voxels.empty()) all["voxels"] = voxels;
   all["messages"] = messages;
   all["observed"] = all["conditions"] = Json::array();
   for (const Observed& one : observed)
@@ -174,6 +179,10 @@ Provenance Provenance::parse(std::string_view json, const std::string& file) {
       provenance.files.emplace(group, file);
     }
     if (all.contains("meter_reach")) provenance.meter_reach = number_at<double>(all, "meter_reach");
+    if (all.contains("settings")) all.at("settings").get_to(provenance.settings);
+    if (all.contains("voxels")) all.at("voxels").get_to(provenance.voxels);
+    if (all.contains("labels") && all.at("labels").contains("enums"))
+      all.at("labels").at("enums").get_to(provenance.enums);
     all.at("messages").get_to(provenance.messages);
     for (const auto& one : all.at("observed")) {
       provenance.observed.push_back({one.at("name").get<std::string>(), number_at<uint64_t>(one, "step"),

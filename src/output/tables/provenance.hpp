@@ -43,8 +43,13 @@ struct Provenance {
   std::vector<Observed> observed;
   std::vector<Condition> conditions;
 
-  std::string labels;  ///< as JSON, with the state's time. They are for people and other programs, and are
-                       ///< never read back
+  std::string labels;  ///< as JSON, with the state's time. Only the `enums` are read back
+  /// By kind and field, the number for each name.
+  std::map<std::string, std::map<std::string, std::map<std::string, size_t>>> enums;
+
+  /// These two are not in an export of 0.2.0 or earlier.
+  std::map<std::string, std::string> settings;           ///< the parameters that the run was given
+  std::map<std::string, std::array<int32_t, 3>> voxels;  ///< by grid
 
   /// These two are only in a CSV export of 0.2.0 or later.
   std::string export_name;  ///< as in the `export_column`; all exports of one state have the same

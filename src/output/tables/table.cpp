@@ -168,6 +168,7 @@ void Column::append(std::string& out, const std::byte* row) const {
     out += value_names[static_cast<size_t>(value)];
   } else {
     append_scalar(out, scalar, row + offset);
+    if (out.ends_with("-0")) out += ".0";  // pandas would read a whole number, which has no such sign.
   }
 }
 
