@@ -47,8 +47,10 @@ void measure_run(const Meter& meter, const RunStatus& run) {
   if (!run.has_saved_step()) return;
   const Figures& figures = run.figures();
   meter.gauge("saved_step", "The last saved step", run.saved_step());
+  if (!run.has_figures() && run.digest().empty()) return;  // an archive of only a recording
   meter.gauge("agents", "In the last saved step", run.agents());
   meter.gauge("copies", "The fewest that any kept shard has on live nodes", run.copies());
+  if (!run.has_figures()) return;
   meter.gauge("imbalance", "The median of the slowest node's compute over the mean",
               figures.imbalance_median());
   meter.counter("updates", "Agent-updates that are saved", figures.updates());

@@ -6,6 +6,8 @@
 #include "base/presence.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/machine.hpp"
+#include "cli/local/own_files.hpp"
+#include "cli/local/private_files.hpp"
 #include "cli/opened_run.hpp"
 #include "output/export/export.hpp"
 #include "output/output_file.hpp"
@@ -123,6 +125,20 @@ fs::path main_file_of_split(const ExportOptions& options) {
   return folder / (options.format == "hdf5" ? "all.h5" : "all.vtkhdf");
 }
 
+/// A model's field that is called like one of a series' own columns, such as `step`, is `field.step` there.
+Selection selection_in_series(const ExportOptions& options, SavedRun& run, StepRange steps) {
+  Selection selection = selection_of(options);
+  for (const RecordedSeries whole(run, *options.table, {.kinds = selection.kinds}, steps);
+       const Table& table : whole.tables()) {
+    for (const std::string& name : options.selection.fields) {
+      if (name != "id" && name != "position" && table.find(name) != nullptr &&
+          table.find("field." + name) != nullptr)
+        selection.fields.push_back("field." + name);
+    }
+  }
+  return selection;
+}
+
 void export_series(const ExportOptions& options) {
   const std::map writers{std::pair{std::string("csv"), &export_series_csv},
                          {"vtkhdf", &export_series_vtkhdf},
@@ -135,7 +151,8 @@ void export_series(const ExportOptions& options) {
   if (steps.first > steps.last) throw BadInput("--first-step must not be after --last-step");
   const OpenedRun run(options.source);
   run.saved()->use_threads(options.threads);
-  const RecordedSeries series(*run.saved(), *options.table, selection_of(options), steps);
+  const RecordedSeries series(*run.saved(), *options.table, selection_in_series(options, *run.saved(), steps),
+                              steps);
   if (!options.steps.empty() && series.steps().empty())
     throw BadInput(fmt::format("'{}' was not recorded at step {}, or no later step is saved", *options.table,
                                steps.first));
@@ -152,6 +169,14 @@ void export_series(const ExportOptions& options) {
 }
 
 void export_run(const ExportOptions& options) {
+  create_ordinary_files();
+  refuse_to_replace_stored(options.out);
+  if (std::error_code absent; fs::is_regular_file(options.out, absent) &&
+                              fs::equivalent(options.out, options.source.place.cluster, absent))
+    throw BadInput(options.out + " is the cluster's file; choose another --out");
+  if (std::set<fs::path>{".gz", ".bz2", ".xz", ".zst", ".zip"}.contains(fs::path(options.out).extension()))
+    throw BadInput(options.out +
+                   " is the name of a compressed file, which an export is not; choose another --out");
   if (options.table) return export_series(options);
   const Selection selection = selection_of(options);
   OpenedRun run(options.source, /*with_history=*/options.format == "observables");
@@ -189,9 +214,12 @@ void add_selection(CLI::App& command, ExportOptions& options) {
                "NAME,..."),
            as_list(command.add_option("--box", options.box,
                                       "Only what is in this box; for swc, the trees whose roots are"),
-                   "X,Y,Z,X,Y,Z"),
-           command.add_option("--sample", selection.sample,
-                              "Only this share of the agents, the same at every step"),
+                   "X,Y,Z,X,Y,Z")
+               ->transform(nearest_double()),
+           command
+               .add_option("--sample", selection.sample,
+                           "Only this share of the agents, the same at every step")
+               ->transform(nearest_double()),
            as_list(add_number(command, "--part", options.part,
                               "Only one of N shares, so that N processes can export at once", 0, 1 << 20),
                    "I/N", '/'),

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <cmath>
 #include <deque>
 #include <numeric>
 #include <set>
@@ -28,6 +29,10 @@ struct RowHead {
 
 std::string path_of(const Table& table) { return fmt::format("/{}/{}", name_of(table.group), table.name); }
 
+bool has_named_values(const Field& field) {
+  return !field.value_names.empty() || field.scalar == Scalar::boolean;
+}
+
 class Hdf5Reader {
  public:
   using Take = RowSource::Take;
@@ -46,6 +51,8 @@ class Hdf5Reader {
         if (std::ranges::count(present, name_of(group)) != 0) open(group, root.open_group(name_of(group)));
       }
     });
+    are_kinds_ordered_ |=
+        std::ranges::count_if(inputs_, [](const Input& one) { return one.numbered && one.rows != 0; }) < 2;
   }
 
   bool read(const Take& take) {
@@ -100,14 +107,30 @@ class Hdf5Reader {
     }
   }
 
+  /// HDF5 lists groups by name. An attribute `place` on each gives the order in which agents are numbered.
+  void sort_kinds(std::vector<std::string>& names, const hdf5::Group& parent) {
+    std::map<std::string, uint64_t> places;
+    for (const std::string& name : names) {
+      place_ = "/agents/" + name;
+      are_kinds_ordered_ &= parse_scalar(parent.open_group(name).attribute("place"), Scalar::u64,
+                                         reinterpret_cast<std::byte*>(&places[name]));
+    }
+    if (are_kinds_ordered_)
+      std::ranges::sort(names, {}, [&](const std::string& name) { return std::pair(places[name], name); });
+  }
+
   void open(Table::Group group, const hdf5::Group& parent) {
-    for (const std::string& name : parent.names()) {
+    std::vector<std::string> names = parent.names();
+    if (group == Table::Group::agents) sort_kinds(names, parent);
+    for (const std::string& name : names) {
       place_ = fmt::format("/{}/{}", name_of(group), name);
       std::vector<std::string> known;
       const size_t before = inputs_.size();
       for (const Table& table : tables_.tables) {
         if (table.group == group) known.push_back(table.name);
-        if (table.group != group || hdf5::escaped(table.name) != name) continue;
+        if (table.group != group ||
+            (hdf5::escaped(table.name) != name && hdf5::escaped(tables_.declared_name(table)) != name))
+          continue;
         inputs_.push_back(group == Table::Group::grids ? open_grid(table, parent)
                                                        : open_table(table, parent.open_group(name)));
       }
@@ -186,6 +209,12 @@ class Hdf5Reader {
     source.plain_ids = field.scalar == Scalar::id && width == field.count;
     if (width != hdf5::width_of(field) && !source.plain_ids)
       fail(fmt::format("it has {} numbers in a row, and needs {}", width, hdf5::width_of(field)));
+    const uint64_t innermost = field.vector ? 3 : field.scalar == Scalar::id && !source.plain_ids ? 2 : 1;
+    if (const auto side =
+            std::find_if(shape.rbegin(), shape.rend() - 1, [](uint64_t one) { return one != 1; });
+        width != 1 && *side % innermost != 0)
+      fail(fmt::format("its shape is ({}), but the {} numbers of each item must be its last axis",
+                       fmt::join(shape, ", "), innermost));
     if (source.dataset.text_bytes() > most_text_bytes) fail("its texts are too long to be numbers or ids");
     if (field.scalar == Scalar::id && !source.plain_ids &&
         (source.dataset.holds_floats() || source.dataset.text_bytes() != 0))
@@ -253,13 +282,31 @@ class Hdf5Reader {
         const std::string_view text = std::string_view(texts).substr(index * bytes, bytes);
         return text.substr(0, text.find_last_not_of(std::string_view("\0 ", 2)) + 1);
       });
+    } else if (const auto names = source.dataset.enum_names();
+               !names.empty() && has_named_values(source.target.field)) {
+      std::vector<int64_t> codes(values);
+      source.dataset.read_as(Scalar::i64, batch.first, rows, codes.data());
+      read_cells(source.target, batch, [&](size_t index) -> std::string_view {
+        if (const auto name = names.find(codes[index]); name != names.end()) return name->second;
+        throw BadInput(fmt::format("column '{}' has {}, for which its enum type has no name",
+                                   source.target.field.name, codes[index]));
+      });
     } else if (!copy_numbers(source, batch)) {
       std::vector<double> numbers(values);
       source.dataset.read_as(Scalar::f64, batch.first, rows, numbers.data());
       std::string text;
       // With its point, a number that may have been rounded is refused as a whole number.
       const char* const form = source.dataset.holds_floats() ? "{:#}" : "{}";
+      const Field& field = source.target.field;
+      const bool is_whole = field.scalar != Scalar::f32 && field.scalar != Scalar::f64;
+      const double least_rounded = std::ldexp(1.0, source.dataset.exact_bits());
       read_cells(source.target, batch, [&](size_t index) -> std::string_view {
+        if (is_whole && least_rounded < 0x1p53 && std::abs(numbers[index]) >= least_rounded) {
+          throw BadInput(
+              fmt::format("column '{}' has {}, which has lost digits in so short a floating-point type; give "
+                          "whole numbers",
+                          field.name, numbers[index]));
+        }
         return text = fmt::format(fmt::runtime(form), numbers[index]);
       });
     }
@@ -277,6 +324,12 @@ class Hdf5Reader {
       batch.rows.append(row);
     }
     for (Source& source : input.sources) read_source(source, batch);
+    if (!are_kinds_ordered_ && std::ranges::any_of(batch.spellings, &Spelling::has_numbered_link)) {
+      place_ = path_of(table);
+      fail(
+          "its links are numbers, but several kinds have no ids, and HDF5 gives them no order; add a dataset "
+          "'id' to each");
+    }
     for (uint64_t index = 0; index < count; ++index) {
       const ByteView bytes(&batch.rows[index * table.row_bytes], table.row_bytes);
       take({&table, bytes, input.next++, batch.spellings[index]});
@@ -303,6 +356,7 @@ class Hdf5Reader {
   std::string place_ = "/";  ///< what is being read, for a message
   std::deque<Input> inputs_;
   uint64_t numbered_agents_ = 0;
+  bool are_kinds_ordered_ = true;  ///< so that the user can know which number an agent without an id gets
 };
 
 /// The rows that a child process has left in a file.
