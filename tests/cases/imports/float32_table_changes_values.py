@@ -12,7 +12,9 @@ struct Cell { double level = 0; HALO_PRIVATE(level) };
 struct Course {
   struct Dose { double level; };
   std::vector<Dose> doses;
-  void parameters(halo::Parameters& parameters) { parameters.add("doses", doses, {{"level", &Dose::level}}, "the course"); }
+  void parameters(halo::Parameters& parameters) {
+    parameters.add("doses", doses, {{"level", &Dose::level}}, "the course");
+  }
   void setup(halo::World& world) { world.size = {10, 10, 0}; }
   void populate(halo::Plot& plot) const {
     for (const Dose& dose : doses) plot.add(Cell{dose.level}, plot.random_position());
