@@ -45,7 +45,7 @@ def case():
     if sound:
         return f"ok: the job ended with {second.code}, and these archives are sound: {sound}"
     return (
-        f"BUG: the job was refused with {second.code}, but has deleted step-{earlier}, the only sound "
+        f"BUG: the job ended with {second.code}, and has deleted step-{earlier}, the only sound "
         f"archive: {second.last_words}"
     )
 

@@ -1,0 +1,64 @@
+"""A source is edited to give no pretreatment, and branched after that was given. It is accepted, and is its
+own control bit for bit.
+
+Class: wrong answer
+Promise: P169; archives.md: "If a treatment has acted before the branch, and parameters or sources differ,
+  halo refuses the branch unless it knows that the origin gave the same doses"; "Any of them, in an edited
+  source: the branch is refused"
+"""
+
+from _common import CONTROL, NoCase, attempt, main, model, must
+
+
+def case():
+    source = model("two_treatments.cpp")
+    whole = change = [
+        model(
+            "two_treatments.cpp",
+            "edited/two_treatments.cpp",
+            edit={"give(2, first);": "", "share(first)": "share(0)"},
+        )
+    ]
+    told, shown = [], False
+    for route in ("cells", "vessel", "bath"):
+        must(
+            "run",
+            source,
+            "--seed=1",
+            "--steps=6",
+            "--keep=2",
+            f"--set=route={route}",
+            "--threads=1",
+            f"--dir={route}",
+        )
+        branch = attempt(
+            "run",
+            *change,
+            f"--from={route}",
+            f"--from-step={2 if CONTROL else 6}",
+            "--steps=14",
+            "--threads=1",
+            f"--dir={route}-branch",
+            "--json",
+        )
+        if branch.code == 2 and "--past-treatments" in branch.err + branch.out and not CONTROL:
+            told.append(f"{route}: refused")
+            continue
+        if branch.code != 0:
+            raise NoCase(branch.why)
+        right = must("reference", *whole, "--seed=1", f"--set=route={route}", "--steps=14", "--json")
+        untouched = must("reference", f"--from={route}", "--steps=14", "--json").done["digest"]
+        got, wanted = branch.events("saved")[-1], right.events("state")[-1]
+        shown |= got["digest"] != wanted["digest"]
+        told.append(
+            "{}: the branch's exposure is {:.0f}{}, the reference's {:.0f}".format(
+                route,
+                got["observables"]["exposure"][-1],
+                " (the origin's very digest)" * (got["digest"] == untouched),
+                wanted["observables"]["exposure"][-1],
+            )
+        )
+    return shown, "; ".join(told)
+
+
+main(case)
