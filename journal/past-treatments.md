@@ -72,5 +72,9 @@ A change also takes the voxel's old value, which is gone, so it is always unknow
 **The cost.** A branch after any `change_grid` that alters any parameter needs `--past-treatments`, also one that only stops or extends the course. So does an edited source that keeps its past treatments.
 Four tests had required such branches to pass on the strength of the sample, and now require the question and then the same result. One had required a refusal of a dose of 0 that is moved within the past. That is now proved harmless, and is compared with the reference.
 
+**What the first form got wrong.** An independent test of it found five bugs, four of them new. A branch that dropped a pretreatment passed for one that stops a course, since the origin had a later dose; now it must drop the later ones too.
+Constant holds were compared by their level and not their voxels, and each arm's against its own `fixed`; now the fixed voxels and their levels must be equal wherever a dose was given.
+An edited source could drop a past treatment, since the origin then counted as having none; now its stored schedule counts, with unknown doses. And a parameter that was set to its own value counted as changed.
+
 **Rules are still sampled, and that is an open bug.** To ask whenever a rule can read the step would refuse every branch of `spheroid`, `network`, `tumour`, `jumpers`, `spheres` and `clustering`, which read it for other ends.
 Left to try: replay the origin's past where that is cheap, and ask beyond; or have a run record the first step in which each trigger that a rule asks about has fired.

@@ -160,7 +160,8 @@ def check_same_rows(a, b):
 
 
 def test_a_branch_may_declare_things_in_another_order(first, tmp_path, run_dir):
-    go_on(run_dir, FIRST.steps, REORDERED, "--from", first.folder, "--from-step", KEPT, nodes=2)
+    start = ["--from", first.folder, "--from-step", KEPT, "--past-treatments"]  # as both have added agents
+    go_on(run_dir, FIRST.steps, REORDERED, *start, nodes=2)
     check_same_rows(run_dir, export(first.folder, tmp_path / "first.csv"))
 
 

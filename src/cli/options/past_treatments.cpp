@@ -47,6 +47,8 @@ class Course {
 
   /// Whether it is the same in every step from 0 until `end`, as a vessel's oxygen is.
   virtual bool is_setting(uint64_t /*end*/) { return false; }
+  /// What the doses are reckoned against.
+  virtual Dose site() { return {}; }
 
  protected:
   /// Counts steps, voxels, plots and agents, so that no check takes more than some seconds.
@@ -92,22 +94,20 @@ class CourseOfAdditions final : public Course, detail::Nursery {
   Dose dose_;
 };
 
-/// What a change does depends on the values that the grid had then, and those are gone.
-class CourseOfChanges final : public Course {
+/// Treatments of which only the steps are known: all of another source's, and changes, since what those do
+/// depends on values that the grid no longer has.
+class UnknownCourse final : public Course {
  public:
-  CourseOfChanges(const Moment& moment, const World& world, uint32_t grid)
-      : Course(moment), world_(world), grid_(grid) {}
+  UnknownCourse(const Moment& moment, std::vector<Trigger> triggers)
+      : Course(moment), triggers_(std::move(triggers)) {}
 
  private:
   Dose compute(const Moment& moment) override {
-    const auto fires = [&](const detail::GridChange& change) {
-      return change.grid == grid_ && moment.fires(change.trigger);
-    };
-    return {std::ranges::any_of(world_.grid_changes, fires) ? Dose::Is::unknown : Dose::Is::none};
+    const auto fires = [&](const Trigger& trigger) { return moment.fires(trigger); };
+    return {std::ranges::any_of(triggers_, fires) ? Dose::Is::unknown : Dose::Is::none};
   }
 
-  const World& world_;
-  uint32_t grid_;
+  std::vector<Trigger> triggers_;
 };
 
 /// A hold gives a dose in each advance in which it puts a fixed voxel at another level than `fixed` does.
@@ -128,6 +128,11 @@ class CourseOfHolds final : public Course {
       if (!dose_in(step).is_surely(first)) return false;
     }
     return true;
+  }
+
+  Dose site() override {
+    if (!find_fixed_voxels()) return {Dose::Is::unknown};
+    return site_;
   }
 
  private:
@@ -162,6 +167,8 @@ class CourseOfHolds final : public Course {
     });
     if (!found.empty() && std::ranges::count(found, found[0].level, &Fixed::level) == std::ssize(found))
       only_level_ = found[0].level;
+    for (const auto& [voxel, level] : found)
+      site_.add({level, 1.0 * voxel[0], 1.0 * voxel[1], 1.0 * voxel[2]});
     fixed_ = std::move(found);
     return true;
   }
@@ -170,24 +177,36 @@ class CourseOfHolds final : public Course {
   std::vector<SubstanceRule> rules_;
   const SubstanceRule& rule_;
   std::optional<std::vector<Fixed>> fixed_;
+  Dose site_;                         ///< the fixed voxels, with their levels
   std::optional<double> only_level_;  ///< if all fixed voxels have the same
 };
 
 /// All of an arm's courses, by the words that name them to the user.
 class Regimen {
  public:
-  Regimen() = default;
   Regimen(const Arm& arm, const BranchPoint& point) {
     const World& world = arm.model->world;
     const Moment moment = Feedback(world, point.step, arm.globals).next_moment();
-    if (!world.additions.empty()) list<CourseOfAdditions>("world.add_agents", moment, *arm.model, point.seed);
-    for (const detail::GridChange& change : world.grid_changes) {
-      list<CourseOfChanges>(fmt::format("world.change_grid of '{}'", world.grids[change.grid].name), moment,
-                            world, change.grid);
+    std::map<std::string, std::vector<Trigger>> unknown;
+    for (const detail::Addition& addition : world.additions) {
+      if (arm.has_functions) {
+        list<CourseOfAdditions>("world.add_agents", moment, *arm.model, point.seed);
+      } else {
+        unknown["world.add_agents"].push_back(addition.trigger);
+      }
     }
-    for (const detail::Hold& hold : world.holds)
-      list<CourseOfHolds>(fmt::format("world.hold of '{}'", world.grids[hold.grid].name), moment, world,
-                          hold.grid);
+    for (const detail::GridChange& change : world.grid_changes)
+      unknown[fmt::format("world.change_grid of '{}'", world.grids[change.grid].name)].push_back(
+          change.trigger);
+    for (const detail::Hold& hold : world.holds) {
+      const std::string name = fmt::format("world.hold of '{}'", world.grids[hold.grid].name);
+      if (arm.has_functions) {
+        list<CourseOfHolds>(name, moment, world, hold.grid);
+      } else {
+        unknown[name].push_back(hold.trigger);
+      }
+    }
+    for (const auto& [name, triggers] : unknown) list<UnknownCourse>(name, moment, triggers);
   }
 
   void add_names_to(std::set<std::string>& names) const {
@@ -195,6 +214,11 @@ class Regimen {
   }
   Dose dose_in(const std::string& name, uint64_t step) {
     return courses_.contains(name) ? courses_[name]->dose_in(step) : Dose{};
+  }
+  /// Whether the two arms' doses go to the same place, so that they can be compared.
+  bool has_site_of(Regimen& other, const std::string& name) {
+    if (!courses_.contains(name) || !other.courses_.contains(name)) return true;
+    return courses_[name]->site().is_surely(other.courses_[name]->site());
   }
   bool is_setting(const std::string& name, uint64_t end) {
     return !courses_.contains(name) || courses_[name]->is_setting(end);
@@ -228,26 +252,26 @@ void refuse_missed_dose(const std::string& giver, uint64_t step, uint64_t first_
                  : "halo cannot rule out that this branch would not get its treatment in full"));
 }
 
-void refuse_past_treatment(const Arm& branch, const std::optional<Arm>& origin, const BranchPoint& point) {
+void refuse_past_treatment(const Arm& branch, const Arm& origin, const BranchPoint& point) {
   constexpr uint64_t most_steps_to_next_dose = 1 << 20;
-  Regimen ours(branch, point), theirs = origin ? Regimen(*origin, point) : Regimen();
-  // Other code need not repeat what led to its first state, so only its own courses count.
+  Regimen ours(branch, point), theirs(origin, point);
   std::set<std::string> names;
   ours.add_names_to(names), theirs.add_names_to(names);
   const uint64_t end = std::max(point.step + 1, point.last_step);
   const auto may_differ = [&](const std::string& name) {
     if (ours.is_setting(name, end) && theirs.is_setting(name, end)) return true;
     // A branch may stop a course that is under way.
-    return ours.gives_nothing(name, 0, point.step) &&
-           !theirs.gives_nothing(name, point.step, std::min(end, point.step + most_steps_to_next_dose));
+    const uint64_t horizon = std::min(end, point.step + most_steps_to_next_dose);
+    return ours.has_site_of(theirs, name) && ours.gives_nothing(name, 0, horizon) &&
+           !theirs.gives_nothing(name, point.step, horizon);
   };
   for (uint64_t step = 0; step < point.step && !names.empty(); ++step) {
     std::erase_if(names, [&](const std::string& name) {
       const Dose own = ours.dose_in(name, step), other = theirs.dose_in(name, step);
-      if (own.is_surely(other)) return false;
+      if (own.is_surely(other) && (own.is == Dose::Is::none || ours.has_site_of(theirs, name))) return false;
       if (may_differ(name)) return true;
       refuse_missed_dose(name, step, point.step,
-                         origin && own.is != Dose::Is::unknown && other.is != Dose::Is::unknown);
+                         own.is != Dose::Is::unknown && other.is != Dose::Is::unknown);
     });
   }
 }

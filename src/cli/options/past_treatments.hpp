@@ -5,7 +5,6 @@
 // whole, or else counts as unknown. See journal/past-treatments.md.
 #pragma once
 
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,6 +17,7 @@ namespace halo::cli {
 struct Arm {
   ModelPtr model;
   std::vector<GlobalValue> globals;  ///< of the branch's first state, as this model numbers them
+  bool has_functions = true;
 };
 
 struct BranchPoint {
@@ -26,8 +26,8 @@ struct BranchPoint {
 };
 
 /// Throws BadInput unless the branch's past would have had the origin's doses. `origin` is the branch's code
-/// with the origin's parameters, or nothing if the origin may have had other code.
-void refuse_past_treatment(const Arm& branch, const std::optional<Arm>& origin, const BranchPoint& point);
+/// with the origin's parameters, or only its stored schema if it may have had other code.
+void refuse_past_treatment(const Arm& branch, const Arm& origin, const BranchPoint& point);
 
 /// Throws BadInput. `giver` acts in `step`, before the branch's `first_step`.
 [[noreturn]] void refuse_missed_dose(const std::string& giver, uint64_t step, uint64_t first_step,

@@ -19,6 +19,7 @@
 #include "model/isolation.hpp"
 #include "model/load.hpp"
 #include "model/rebuild.hpp"
+#include "model/schema.hpp"
 #include "output/import/import.hpp"
 #include "output/observables.hpp"
 #include "output/tables/provenance.hpp"
@@ -133,19 +134,20 @@ void check_treatments(const Submission& branch, SavedRun& origin, const std::opt
   if (state.id.step == 0 || (has_same_code && settings == settings_of(branch.definition))) return;
   // A copy, so that a trial is never the first caller of a static of the model that runs.
   const Arm own{load_model(branch.plugin, settings_of(branch.definition)), import.globals};
-  std::optional<Arm> control;
-  if (has_same_code) {
-    const ModelPtr model = load_model(branch.plugin, settings, datasets_in(origin.stored_model()));
-    control = Arm{model, Provenance::of(origin, state).globals_in(model->world)};
-  }
+  const ModelPtr model = has_same_code
+                             ? load_model(branch.plugin, settings, datasets_in(origin.stored_model()))
+                             : origin.model();
+  if (has_same_code && schema_of(*model).SerializeAsString() == schema_of(*own.model).SerializeAsString())
+    return;  // The parameters were only given the values that they had.
+  const Arm control{model, Provenance::of(origin, state).globals_in(model->world), has_same_code};
   const BranchPoint point{.seed = {origin.definition().seed(), origin.definition().salt()},
                           .step = state.id.step,
                           .last_step = branch.definition.steps()};
   refuse_past_treatment(own, control, point);
   // The rules of a model that calls outside might write to a file.
-  if (!control || declares_outside_calls(branch.plugin)) return;
+  if (!has_same_code || declares_outside_calls(branch.plugin)) return;
   if (const auto step =
-          step_missed_by_rules(own.model, control->model, origin, state, import.globals, point.last_step))
+          step_missed_by_rules(own.model, control.model, origin, state, import.globals, point.last_step))
     refuse_missed_dose("a rule", *step, point.step);
 }
 
