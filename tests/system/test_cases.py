@@ -46,7 +46,7 @@ def build_releases():
     RELEASE_BUILDS.mkdir(exist_ok=True)
     with (RELEASE_BUILDS / "lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        for folder in (RELEASE_BUILDS / release for release in RELEASES):
+        for folder in (RELEASE_BUILDS / release for release in [*RELEASES, "3a395005"]):
             if not (folder / "build/bin/halo").exists():
                 shutil.rmtree(folder, ignore_errors=True)
                 subprocess.run(["git", "clone", "--quiet", "--no-checkout", ROOT, folder], check=True)

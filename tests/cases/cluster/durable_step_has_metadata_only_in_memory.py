@@ -26,7 +26,7 @@ def case(folder):
             *sets(nap_us=200000),
         )
         watcher = c.watch(run)
-        until(lambda: watcher.last("progress") >= 20, 60, "progress")
+        until(lambda watcher=watcher: watcher.last("progress") >= 20, 60, "progress")
         state = c.data(c.leader()) / "keeper" / "state"
         end = time.time() + 30
         while (
@@ -41,16 +41,16 @@ def case(folder):
         while state.stat().st_mtime_ns == before and time.time() < end:
             time.sleep(0.0002)
         if CONTROL:
-            until(lambda: watcher.of("done"), 30, "end")
+            until(lambda watcher=watcher: watcher.of("done"), 30, "end")
         for n in disks:
             c.procs[n].send_signal(signal.SIGSTOP)
         c.kill(*disks)
-        until(lambda: watcher.of("done"), 15)
+        until(lambda watcher=watcher: watcher.of("done"), 15)
 
         def size(n, name):
             return (c.data(n) / name).stat().st_size  # The step adds about 1,000 bytes to both files.
 
-        def noted():
+        def noted(run=run):
             return any(
                 size(n, name) > size(1, name) - 500
                 for n in disks

@@ -10,11 +10,26 @@ import os
 import shutil
 from pathlib import Path
 
-from _jobs import CONTROL, HALO, HERE, Process, cut_power, latest, main, need
+from _jobs import CONTROL, HALO, HERE, Process, add_tool, cut_power, latest, main, need
 from _package import package
+
+# The old script also needs ranks, and `scancel`.
+SRUN = """while [[ $1 == --* ]]; do shift; done
+echo $$ >srun.pid
+rank=-1
+for machine in $(scontrol); do
+  export SLURM_PROCID=$((++rank))
+  [[ " $ABSENT " == *" $machine "* ]] ||
+    { SLURMD_NODENAME=$machine $(cat "prefix-$machine" 2>/dev/null) "$@" --threads=1 & }
+done
+trap 'kill -USR1 $(jobs -p)' USR1
+trap 'kill $(jobs -p)' TERM
+until wait; do :; done"""
 
 
 def case():
+    add_tool("srun", SRUN)
+    add_tool("scancel", "kill $(<srun.pid)")
     shutil.copy(HERE / "walk.cpp", ".")
     old = Path(os.environ["HALO_RELEASES"], "ae355da/build")
     new = (HALO if CONTROL else package()).parents[1]

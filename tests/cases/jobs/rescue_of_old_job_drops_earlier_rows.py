@@ -14,7 +14,6 @@ from _jobs import (
     ENDLESS,
     HALO,
     JUMPERS,
-    NoCase,
     Process,
     cut_power,
     halo,
@@ -28,21 +27,17 @@ from _jobs import (
 )
 
 
-def earlier_release():
-    """The first that records rows."""
-    for old in [
-        os.environ.get("HALO_RELEASED"),
-        *sorted(Path(os.environ["HALO_RELEASES"]).glob("*/build/bin/halo")),
-    ]:
-        if old and "--frames" in Process(old, "job", "--help").finish(None).output:
-            return Path(old)
-    raise NoCase("no earlier release records rows: name the program of 0.2.0 in HALO_RELEASED")
-
-
 def case():
     set_machines(2)
     words = (*JUMPERS, "--frames=every=10,sample=0.05")
-    old = (HALO if CONTROL else earlier_release(), "job", "results", *words, "--save-every=20", "--json")
+    old = (
+        HALO if CONTROL else Path(os.environ["HALO_RELEASES"], "3a395005/build/bin/halo"),
+        "job",
+        "results",
+        *words,
+        "--save-every=20",
+        "--json",
+    )
     Process(*old, "--steps=40", SLURM_JOB_ID="76").finish()
     job = Process(*old, ENDLESS, SLURM_JOB_ID="77")
     wait_for("a save after an archive", lambda: "Archived step" in job.errors and job.told() > latest() > 40)

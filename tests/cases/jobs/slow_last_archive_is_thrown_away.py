@@ -25,7 +25,8 @@ FAULT = r"""
 #define WRAP(name) int name(int file) { \
   char link[64], path[4096] = ""; \
   sprintf(link, "/proc/self/fd/%d", file); \
-  if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "archive.record") && !access(getenv("BUSY"), F_OK)) \
+  if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "archive.record") && \
+      !access(getenv("BUSY"), F_OK)) \
     for (unsigned left = 21; left; left = sleep(left)) continue; \
   return ((int (*)(int))dlsym(RTLD_NEXT, #name))(file); }
 WRAP(fsync) WRAP(fdatasync)

@@ -10,23 +10,15 @@ Promise: P97; recording.md: only rows with "no sound copy in any of the folder's
 import os
 from pathlib import Path
 
-from _jobs import CONTROL, HALO, JUMPERS, NoCase, Process, halo, main, need, run_job, set_machines, table
-
-
-def earlier_release():
-    """The first that records rows."""
-    for old in [
-        os.environ.get("HALO_RELEASED"),
-        *sorted(Path(os.environ["HALO_RELEASES"]).glob("*/build/bin/halo")),
-    ]:
-        if old and "--frames" in Process(old, "job", "--help").finish(None).output:
-            return Path(old)
-    raise NoCase("no earlier release records rows: name the program of 0.2.0 in HALO_RELEASED")
+from _jobs import CONTROL, HALO, JUMPERS, Process, halo, main, need, run_job, set_machines, table
 
 
 def case():
     set_machines(2)
-    old, words = HALO if CONTROL else earlier_release(), (*JUMPERS, "--frames=every=5,sample=0.05")
+    old, words = (
+        HALO if CONTROL else Path(os.environ["HALO_RELEASES"], "3a395005/build/bin/halo"),
+        (*JUMPERS, "--frames=every=5,sample=0.05"),
+    )
     for steps in (20, 40):
         Process(
             old, "job", "results", *words, f"--steps={steps}", "--save-every=10", SLURM_JOB_ID=f"9{steps}"
