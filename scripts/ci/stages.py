@@ -13,6 +13,8 @@ TOOLS = "build/venv/bin"
 ALL = ("format", "unit", "system", "clang", "tidy", "asan", "fuzz", "tsan")
 QUICK = ("format", "unit", "sample")
 TYPED = ("bench/performance.py", "python/halosim", "scripts/ci", "scripts/site")
+# These also run with the packages that users of the wheel get.
+PYTHON_TESTS = ("test_labels.py", "test_python*.py", "test_random_round_trips.py", "test_sweeps.py")
 LONGEST_TEST_S = 1800
 # The last only tells a skipped test from one that has passed.
 CTEST_PROPERTIES = {"COST", "ENVIRONMENT", "PROCESSORS", "WORKING_DIRECTORY", "SKIP_REGULAR_EXPRESSION"}
@@ -116,7 +118,10 @@ class Stages:
         return self._ctest("unit", "release")
 
     def _system(self) -> Iterable[Job]:
-        return [self._pytest("system", "release", "", max(2, self._cores * 5 // 8), 1500)]
+        yield self._pytest("system", "release", "", max(2, self._cores * 5 // 8), 1500)
+        tests = [path for pattern in PYTHON_TESTS for path in files(pattern, "tests/system")]
+        command = ["build/newest/bin/python", "-m", "pytest", "--quiet", "--numprocesses=2", *tests]
+        yield Job("system", "Python with PyPI's packages", command, 200, 2)
 
     def _sample(self) -> Iterable[Job]:
         return [self._pytest("sample", "release", "smoke or sample", max(2, self._cores // 3), 1500)]

@@ -8,7 +8,6 @@ Promise: help(halosim.Connectome): "Add columns to either table ... and they are
 
 import os
 import subprocess
-import sys
 from pathlib import Path
 
 from _common import CONTROL, HALO, Bug, main
@@ -24,12 +23,9 @@ connectome.to_sonata("circuit")
 
 
 def case():
-    subprocess.run([sys.executable, "-m", "venv", "new"], check=True)
-    packages = ["pandas>=3", "h5py", "xarray", "tqdm", "typing-extensions"]
-    subprocess.run(["new/bin/python", "-m", "pip", "install", "-q", *packages], check=True, timeout=150)
     environment = os.environ | {"PYTHONPATH": str(Path(HALO).parents[2] / "python")}
     done = subprocess.run(
-        ["new/bin/python", "-B", "-c", STUDY, str(CONTROL)],
+        [Path(HALO).parents[1] / "newest/bin/python", "-B", "-c", STUDY, str(CONTROL)],
         env=environment,
         capture_output=True,
         text=True,
