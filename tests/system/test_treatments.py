@@ -195,8 +195,8 @@ VESSEL = """const halo::Substance drug = world.substance({.name = "drug", .voxel
     .fixed = [](halo::Vec3 at) { return at.x < 4 ? std::optional(0.0) : std::nullopt; }});"""
 # Each gives something in step 2 that few voxels, values, steps or seeds would show.
 HARD_TO_SEE = {
-    "one voxel of many": f"""world.change_grid(halo::at_step(2), world.grid({{.name = "drug", .voxels = 100}}),
-        {EVERYWHERE}, [this](double value, halo::Vec3 at) {{
+    "one voxel of many": f"""world.change_grid(halo::at_step(2),
+        world.grid({{.name = "drug", .voxels = 100}}), {EVERYWHERE}, [this](double value, halo::Vec3 at) {{
           return halo::length(at - halo::Vec3{{10.3, 10.1, 10.1}}) < 0.1 ? value + dose : value; }});""",
     "a narrow band of values": f"""world.change_grid(halo::at_step(2),
         world.grid({{.name = "drug", .initial = [](halo::Vec3) {{ return 0.3; }}}}), {EVERYWHERE},

@@ -56,7 +56,9 @@ def test_its_runs_are_read_and_go_on_and_then_outlive_its_metadata(stored, clust
     last = int(runs(cluster)[ids["cortex"]]["saved_step"]) + 10
     resumed = cluster.ask("resume", "--steps", last, "--watch", "--json")
     assert resumed.done["digest"] == cortex_digest(last)
-    assert resumed.events("recovery") == []
+    # The earlier releases' runs are stopped by their migration. This one goes on from its last saved step.
+    back_to = [event["from_step"] for event in resumed.events("recovery")]
+    assert back_to == [last - 10] * (stored.release == "3a395005")
     if stored.release == "ae355da":  # before which a drain ended with the node's process
         assert cluster.nodes[-1].shards(last) == [], "the drained node is given no copy"
     history = cluster.ask("watch", "--json").events("saved")
