@@ -11,6 +11,7 @@ constexpr int ticks_of_patience = 8;
 constexpr int ticks_with_no_other_hope = 4 * ticks_of_patience;
 constexpr int longest_call_ticks = 8 * ticks_of_patience;
 constexpr size_t most_senders_of_damage = 8;
+constexpr size_t long_blob_bytes = size_t{1} << 20;
 
 }  // namespace
 
@@ -30,12 +31,16 @@ void Calls::call(const Replica& replica, checkpoint_wire::Request request, Bytes
                  bool last_resort, std::shared_ptr<const bool> no_other_hope) {
   request.set_serial(new_serial());
   request.set_replica(replica.name);
+  // A blob comes in one message, however long it is.
+  const bool awaits_long_blob = is_blob(request.shard()) && request.read().entries_size() == 1 &&
+                                request.read().entries(0).stored_bytes() > long_blob_bytes;
   checkpoint_wire::Envelope envelope;
   *envelope.mutable_request() = std::move(request);
   Bytes bytes = encode(envelope, std::move(payload));
   const Address& address = replica.name == settings_.name ? network_.address() : replica.address;
   pending_.emplace(checkpoint_wire::checksum_in(bytes),
-                   Pending{address, std::move(answer), last_resort, std::move(no_other_hope)});
+                   Pending{address, std::move(answer), last_resort, std::move(no_other_hope),
+                           settings_.name.empty() || awaits_long_blob});
   network_.send(address, Lane::bulk, std::move(bytes));
   schedule_tick();
 }
@@ -112,7 +117,7 @@ void Calls::give_up_if(const std::function<bool(Pending&)>& hopeless, const std:
 
 /// Returns whether the call is to be given up.
 bool Calls::tick(Pending& call) const {
-  const size_t arriving = settings_.name.empty() ? network_.arriving_bytes(call.address, Lane::bulk) : 0;
+  const size_t arriving = call.counts_arriving_bytes ? network_.arriving_bytes(call.address, Lane::bulk) : 0;
   if (std::exchange(call.arriving_bytes, arriving) != arriving && arriving != 0)
     call.silent_ticks = call.ticks = 0;
   const int most_silent_ticks = call.insists() ? ticks_with_no_other_hope : ticks_of_patience;

@@ -54,6 +54,8 @@ class Calls {
     Answer answer;
     bool last_resort = false;
     std::shared_ptr<const bool> no_other_hope;
+    /// Any bytes that arrive from the replica may be the answer, which may be long in coming.
+    bool counts_arriving_bytes = false;
     int ticks = 0, silent_ticks = 0;
     size_t arriving_bytes = 0;  ///< from that address, at the last tick
 

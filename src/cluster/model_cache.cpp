@@ -20,8 +20,9 @@ bool ModelCache::choose(uint64_t run) {
   return run == run_;
 }
 
-void ModelCache::load(uint64_t run, std::string_view plugin, const RunDefinition& definition, Done done) {
-  request(run, plugin, definition).waiting.push_back(std::move(done));
+void ModelCache::load(uint64_t run, std::string_view plugin, const RunDefinition& definition, Done done,
+                      const wire::StoredPlugin& stored) {
+  request(run, plugin, stored, definition).waiting.push_back(std::move(done));
 }
 
 void ModelCache::try_out(const wire::LoadTrial& trial, bool may_keep, Loop::Task done) {
@@ -34,7 +35,7 @@ void ModelCache::try_out(const wire::LoadTrial& trial, bool may_keep, Loop::Task
     lock.unlock();
     return done();
   }
-  Request& asked = request(trial.run(), trial.plugin(), trial.definition());
+  Request& asked = request(trial.run(), trial.plugin(), trial.stored_plugin(), trial.definition());
   asked.trial = trial.serial();
   asked.waiting.emplace_back([done = std::move(done)](const ModelPtr&) { done(); });
 }
@@ -45,10 +46,11 @@ bool ModelCache::is_held_up() const {
 }
 
 ModelCache::Request& ModelCache::request(uint64_t run, std::string_view plugin,
-                                         const RunDefinition& definition) {
+                                         const wire::StoredPlugin& stored, const RunDefinition& definition) {
   const auto earlier = std::ranges::find(requests_, run, &Request::run);
   if (earlier != requests_.end()) return *earlier;
-  requests_.push_back({.run = run, .plugin = std::string(plugin), .definition = definition});
+  requests_.push_back(
+      {.run = run, .plugin = std::string(plugin), .stored = stored, .definition = definition});
   if (requests_.size() == 1) begin_first();
   return requests_.back();
 }
@@ -64,6 +66,14 @@ void ModelCache::begin_first() {
   {
     const std::scoped_lock lock(mutex_);
     loading_run_ = first.run;
+  }
+  if (!first.stored.blob().empty()) {
+    return fetcher_(std::exchange(requests_.front().stored, {}),
+                    lifetime_.guard([this](const std::string& failure, ByteView plugin) {
+                      if (!failure.empty()) return end_first(nullptr, fit_for_metadata(failure));
+                      requests_.front().plugin = text_of(plugin);
+                      begin_first();
+                    }));
   }
   runner_(
       [outcome, loader = loader_, watcher = watcher_, run = first.run, plugin = first.plugin,

@@ -31,6 +31,10 @@ Duration rule_timeout_of(const RunDefinition& definition);
 /// Runs `work` later, on any thread, and then `done` on the loop.
 using LoadRunner = std::function<void(Loop::Task work, Loop::Task done)>;
 
+/// Gives the plug-in, or else why it could not be fetched. It is asked for one at a time.
+using PluginFetcher = std::function<void(const wire::StoredPlugin&,
+                                         std::function<void(const std::string& failure, ByteView plugin)>)>;
+
 /// Holds the model of the latest run. A `setup` may take minutes, so loads run beside the loop, one at a
 /// time and in order. The loader and the watcher are called there. `load` and `try_out` are for the node's
 /// loop only, and any thread may call the rest.
@@ -39,8 +43,12 @@ class ModelCache {
   /// Is given the model, or null if this node cannot load it. `result` is then of this load.
   using Done = std::function<void(const ModelPtr&)>;
 
-  explicit ModelCache(ModelLoader loader, LoadWatcher watcher = {}, LoadRunner runner = {})
-      : loader_(std::move(loader)), watcher_(std::move(watcher)), runner_(std::move(runner)) {}
+  explicit ModelCache(ModelLoader loader, LoadWatcher watcher = {}, LoadRunner runner = {},
+                      PluginFetcher fetcher = {})
+      : loader_(std::move(loader)),
+        watcher_(std::move(watcher)),
+        runner_(std::move(runner)),
+        fetcher_(std::move(fetcher)) {}
 
   /// 0 if there is none.
   uint64_t run() const { return locked(run_); }
@@ -51,8 +59,10 @@ class ModelCache {
   /// Returns whether that run's model is the one held. From now on no load of another run replaces the model,
   /// not even one that is under way, until that run is chosen.
   bool choose(uint64_t run);
-  /// Call it if `choose` has returned false. A failure leaves the model that was held.
-  void load(uint64_t run, std::string_view plugin, const RunDefinition& definition, Done done);
+  /// Call it if `choose` has returned false. A failure leaves the model that was held. An empty `plugin` is
+  /// fetched from `stored`.
+  void load(uint64_t run, std::string_view plugin, const RunDefinition& definition, Done done,
+            const wire::StoredPlugin& stored = {});
   /// Finds out whether `load` would succeed. Chooses the run if the trial asks for that, and `may_keep`.
   /// If its model is the one held, calls `done` at once.
   void try_out(const wire::LoadTrial& trial, bool may_keep, Loop::Task done);
@@ -68,6 +78,7 @@ class ModelCache {
   struct Request {
     uint64_t run = 0;
     std::string plugin;
+    wire::StoredPlugin stored;  ///< until that is fetched
     RunDefinition definition;
     uint64_t trial = 0;
     std::vector<Done> waiting;
@@ -79,13 +90,15 @@ class ModelCache {
     return member;
   }
 
-  Request& request(uint64_t run, std::string_view plugin, const RunDefinition& definition);
+  Request& request(uint64_t run, std::string_view plugin, const wire::StoredPlugin& stored,
+                   const RunDefinition& definition);
   void begin_first();
   void end_first(ModelPtr model, const std::string& failure);
 
   ModelLoader loader_;
   LoadWatcher watcher_;
   LoadRunner runner_;
+  PluginFetcher fetcher_;
   mutable std::mutex mutex_;  ///< for the next six, of which other threads change only the first
   uint64_t chosen_run_ = 0;
   uint64_t loading_run_ = 0;

@@ -29,4 +29,14 @@ void ModelCopy::note(const IdSet& forgotten) {
   if (contains(forgotten, run_)) name_.clear();
 }
 
+PluginFetcher fetcher_from(CheckpointStore& store) {
+  return [&store, job = std::make_shared<CheckpointStore::JobPtr>()](const wire::StoredPlugin& stored,
+                                                                     auto done) {
+    *job = store.fetch_blob(parse_shard(view_of(stored.blob())), wire::decode(stored.replicas()),
+                            [done = std::move(done)](const RestoreResult& result, const Bytes& plugin) {
+                              done(result.failure, plugin);
+                            });
+  };
+}
+
 }  // namespace halo

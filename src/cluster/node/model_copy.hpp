@@ -26,4 +26,7 @@ class ModelCopy {
   CheckpointStore::JobPtr storing_;
 };
 
+/// Fetches such copies from other nodes. It must not outlive `store`.
+PluginFetcher fetcher_from(CheckpointStore& store);
+
 }  // namespace halo

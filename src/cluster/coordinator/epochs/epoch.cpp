@@ -22,7 +22,8 @@ wire::Begin common_begin(const Services& services, const RunMetadata& run, uint6
 }
 
 wire::Begin begin_message(wire::Begin begin, const Services& services, const Launch& launch) {
-  if (launch.send_plugin) begin.set_plugin(*services.models.plugin_of(begin.run()));
+  if (launch.stored_plugin) *begin.mutable_stored_plugin() = *launch.stored_plugin;
+  if (launch.send_plugin && !launch.stored_plugin) begin.set_plugin(*services.models.plugin_of(begin.run()));
   *begin.mutable_replicas() = wire::encode(*launch.replicas);
   begin.set_layout(string_of(launch.layout.serialise()));
   begin.set_copies(launch.redundancy.copies);

@@ -91,6 +91,7 @@ struct Launch {
   std::optional<MachineSpeeds> speeds;
   std::set<std::string> draining;  ///< of its nodes
   bool send_plugin = false;
+  std::optional<wire::StoredPlugin> stored_plugin;  ///< to send in its place
   std::optional<Manifest> source;
   std::vector<Shard> last_saved;  ///< see Source
   Ledger::Opening opening;

@@ -279,6 +279,7 @@ Launcher::Verdict Launcher::consider(const RunMetadata& run, const StoredState* 
     return verdict;
   }
   for (const Member* member : chosen.nodes) verdict.nodes[member->name()] = member->session;
+  if (launch.send_plugin) launch.stored_plugin = models_.stored_plugin_of(run);
   launch.single_steps = finding.single_steps;
   if (!launch.only_maps) shortage_.clear();
   shortages_.note_launch(room_bytes(run));

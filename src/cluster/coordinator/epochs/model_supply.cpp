@@ -8,7 +8,8 @@ constexpr Duration time_for_a_trial = 5s;
 constexpr Duration time_for_others_to_join = 15s;
 /// For which this node may fail to fetch the model, before another is to try.
 constexpr Duration time_to_fetch = 30s;
-/// Each carries the plug-in.
+constexpr uint64_t most_sent_plugin_bytes = uint64_t{2} << 20;
+/// Each may carry the plug-in.
 constexpr ptrdiff_t most_trials_under_way = 32;
 
 bool can_load(const Member& member, uint64_t run) {
@@ -97,6 +98,15 @@ void ModelSupply::fetch(const RunMetadata& run, std::string& waiting) {
       blob, replica_index_.replicas_of(blob));
 }
 
+std::optional<wire::StoredPlugin> ModelSupply::stored_plugin_of(const RunMetadata& run) const {
+  Shard blob = parse_shard(view_of(run.model()));
+  if (blob.bytes <= most_sent_plugin_bytes || !replica_index_.locate(blob)) return std::nullopt;
+  wire::StoredPlugin stored;
+  stored.set_blob(string_of(serialise(blob)));
+  *stored.mutable_replicas() = wire::encode(*replica_index_.replicas_of(blob));
+  return stored;
+}
+
 void ModelSupply::retry_members(const RunMetadata& run) {
   if (services_.models.run() == run.id())
     send_trials(run, *services_.models.plugin_of(run.id()), /*also_to_untried=*/false);
@@ -135,7 +145,8 @@ bool ModelSupply::send_trial(const RunMetadata& run, const std::string& plugin, 
   message.set_serial(trial.serial);
   message.set_run(run.id());
   *message.mutable_definition() = run.definition();
-  message.set_plugin(plugin);
+  const std::optional<wire::StoredPlugin> stored = stored_plugin_of(run);
+  stored ? message.mutable_stored_plugin()->CopyFrom(*stored) : message.set_plugin(plugin);
   message.set_keep(keep);
   wire::send(services_.network, member.address(), std::move(message));
   return true;

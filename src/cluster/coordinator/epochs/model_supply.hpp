@@ -32,6 +32,8 @@ class ModelSupply {
   void retry_members(const RunMetadata& run);
   /// Has members that are to join a running epoch load the model, unless they have been asked lately.
   void supply(const RunMetadata& run, const std::vector<const Member*>& members);
+  /// Nothing if the plug-in is to be sent along: it is small, or no member has a copy.
+  std::optional<wire::StoredPlugin> stored_plugin_of(const RunMetadata& run) const;
   /// Whether this node cannot load the model and another member can, or has long failed to fetch it.
   bool needs_other_coordinator() const { return needs_other_coordinator_; }
   void forget_run();
