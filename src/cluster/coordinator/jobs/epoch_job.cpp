@@ -28,7 +28,11 @@ void EpochJob::note_fault(const Epoch& epoch, const std::string& reporter, const
     if (report.step() == epoch.first_step() + 1) shortage.crowded_step = report.step();
     launcher_.note_shortage(run(), shortage, epoch.has_resized());
   }
-  if (report.kind() == wire::FaultReport::NOT_SAVED) launcher_.note_failed_save(epoch.save_bytes());
+  if (report.kind() == wire::FaultReport::NOT_SAVED) {
+    const std::optional<SaveId> segment = last_segment_of(run());
+    const uint64_t rows_bytes = segment ? replica_index_.bytes_of(*segment) * epoch.redundancy().copies : 0;
+    launcher_.note_failed_save(epoch.save_bytes() + rows_bytes);
+  }
   launcher_.note_fault(control_.nodes(), reporter, report);
 }
 
