@@ -8,6 +8,6 @@ A review of what the manual admits found it in 0.2.0.
 
 **The fix.** Such a `forget` waits until every node that the keepers list is there, drained or declared gone.
 
-**Tests.** `held_runs_test.cpp`.
+**Tests.** `held_runs_test.cpp`. The simulator's operator now names a destroyed machine to `recover` when it forgets an upload, as the message asks (seed 10000001181).
 
 **What it cost.** That wait.

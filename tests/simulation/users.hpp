@@ -25,7 +25,8 @@ class Users {
   /// As `halo cluster recover` does.
   void declare_gone(const sim::Machine& machine);
   /// Forgets the uploads that were cut short together with a store, whose files only an operator may delete.
-  void forget_inherited_uploads();
+  /// Returns whether there were any.
+  bool forget_inherited_uploads();
   bool has_run() const { return run_ != 0; }
   size_t saved_steps() const { return history_.size(); }
   size_t drains() const { return drains_; }
