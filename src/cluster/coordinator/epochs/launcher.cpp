@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "cluster/coordinator/facts/disk_room.hpp"
 #include "cluster/memory.hpp"
 
 namespace halo {
@@ -25,11 +26,6 @@ std::string subject_for(const std::vector<std::string>& nodes, const char* singu
   if (nodes.size() == 1) return fmt::format("node {} {}", nodes.front(), singular);
   if (nodes.size() > most_nodes_named) return fmt::format("{} nodes {}", nodes.size(), plural);
   return fmt::format("nodes {} {}", fmt::join(nodes, ", "), plural);
-}
-
-uint64_t usable_disk_bytes(const Member& member) {
-  const uint64_t free_bytes = member.status().free_disk_bytes();
-  return free_bytes - std::min(free_bytes, CheckpointSettings().reserve_bytes);
 }
 
 }  // namespace
@@ -103,8 +99,8 @@ void Launcher::note_failed_save(uint64_t bytes) {
   if (!unsaved_since_) unsaved_since_ = now;
   ++failed_saves_;
   try_full_disks_at_ = now + time_between_tries_of_full_disks;
-  uint64_t free_bytes = 0;
-  for (const auto& [name, member] : membership_.members()) free_bytes += usable_disk_bytes(member);
+  const uint64_t free_bytes = usable_disk_bytes(membership_);
+  try_with_free_bytes_ = free_bytes + std::max(bytes, free_bytes) / 2;
   if (free_bytes >= bytes || now - *unsaved_since_ < time_for_disks) return;
   disks_too_small_ = fmt::format(
       "the cluster's disks are too small: a save needs about {:.1f} MiB beside those that are "
@@ -427,7 +423,8 @@ bool Launcher::gathered(const RunMetadata& run, Verdict& verdict) {
 }
 
 bool Launcher::has_room(const WorkerSet& chosen, Verdict& verdict) const {
-  if (services_.loop.now() >= try_full_disks_at_) return true;
+  if (services_.loop.now() >= try_full_disks_at_ || usable_disk_bytes(membership_) > try_with_free_bytes_)
+    return true;
   const auto roomy = [this](const Member* member) {
     return usable_disk_bytes(*member) != 0 && (failed_saves_ < failed_saves_to_wait ||
                                                !(member->latest.disk_refuses() || member->has_suspect_disk));

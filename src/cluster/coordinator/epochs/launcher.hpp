@@ -146,6 +146,7 @@ class Launcher {
   std::optional<Blame::Evidence> link_fault_;  ///< from then until the links have been tested
   Sessions may_be_left_out_;                   ///< for the last fault, which clients are yet to be told
   std::string cause_;
+  uint64_t try_with_free_bytes_ = 0;  ///< with more than this, full disks are tried again at once
   bool has_launched_ = false;
   std::optional<uint64_t> unexplained_epoch_;         ///< the latest that has ended by an unexplained fault
   std::map<std::string, uint64_t> damaged_messages_;  ///< each member's count at the last launch

@@ -7,6 +7,17 @@ bool needs_previous_save(const RunMetadata& run, const std::function<bool(const 
          !is_whole(*last_save_of(run)) && !is_whole(*import_of(run));
 }
 
+uint64_t usable_disk_bytes(const Member& member) {
+  const uint64_t free_bytes = member.status().free_disk_bytes();
+  return free_bytes - std::min(free_bytes, CheckpointSettings().reserve_bytes);
+}
+
+uint64_t usable_disk_bytes(const Membership& membership) {
+  uint64_t bytes = 0;
+  for (const auto& [name, member] : membership.members()) bytes += usable_disk_bytes(member);
+  return bytes;
+}
+
 std::set<uint64_t> DiskRoom::runs_with_previous_saves(uint64_t except_run) const {
   std::set<uint64_t> runs;
   for (const RunMetadata& run : registry.metadata().runs()) {

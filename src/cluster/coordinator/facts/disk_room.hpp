@@ -8,6 +8,10 @@ namespace halo {
 /// Whether neither the run's last save nor its start is whole, so that its end hangs on its previous save.
 bool needs_previous_save(const RunMetadata& run, const std::function<bool(const SaveId&)>& is_whole);
 
+/// Free, beyond the reserve.
+uint64_t usable_disk_bytes(const Member& member);
+uint64_t usable_disk_bytes(const Membership& membership);
+
 struct DiskRoom {
   const Registry& registry;
   const Membership& membership;
