@@ -226,8 +226,15 @@ void Reconciler::tie(Survey& survey, const LocatedFile& file, const Member& memb
   // Shared storage may take the place of any number of disks, as it may in a cluster that never had them.
   const CopyCount elsewhere = count_of(file.holders);
   const bool has_all_places = elsewhere.durable_places >= want.durable_places;
+  // The extra copy of an import may be in memory.
+  const auto has_usual_places = [&] {
+    const RunMetadata* run = find_run(registry_.metadata(), want.id.run);
+    return run != nullptr && elsewhere.meets(want.redundancy()) &&
+           elsewhere.durable_places >= redundancy_of(run->definition(), want.copies).copies;
+  };
   const bool is_needed_place = holds && !(has_all_places && elsewhere.is_on_shared_storage) &&
-                               fills_lack(*own, staying_of(file.holders), want.redundancy());
+                               fills_lack(*own, staying_of(file.holders), want.redundancy()) &&
+                               !(has_all_places && has_usual_places());
   if (want.copies_among(file.holders) < want.copies || is_needed_place) {
     ties.needs_copies = true;
     if (has_all_places && elsewhere.meets(want.redundancy()))
