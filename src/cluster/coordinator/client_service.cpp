@@ -68,7 +68,10 @@ void ClientService::advance() {
       } catch (const Corrupt& error) {
         response.set_outcome(say(response, Response::BAD_INPUT, error.what()));
       }
-      if (response.outcome() == Response::NOT_YET && waited < longest_hold) return false;
+      // The client is to know the step of its stop at once, for the next coordinator.
+      const bool is_urgent =
+          held.request.has_stop() && !held.request.stop().has_step() && response.has_step();
+      if (response.outcome() == Response::NOT_YET && waited < longest_hold && !is_urgent) return false;
     } else {
       if (waited < time_to_prove_leadership) return false;
       response.set_outcome(Response::ELSEWHERE);
