@@ -37,6 +37,8 @@ Such rot is not found in the files that only an earlier kept step's archive has.
 
 The other failures were the schedules' own: they expected success of a job whose folder had failed for longer than its patience, or whose damaged archive was of a run that a client had forgotten.
 
+They missed one that an existing test on real processes found: after a fallback, the new run's first save waited for the old run's period.
+
 ## Costs
 
 - The job's first machine reads each archive once, and a chain's earlier rows once at its first archive and once at its last. No time was measured on a large run. The margin before the time limit counts the reading.

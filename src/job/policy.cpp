@@ -137,7 +137,7 @@ void Policy::take_archive(const Task& write, uint64_t step, Duration began) {
   series.changed = fresh_from_;
   last_archived_ = now_;
   longest_write_ = std::max(longest_write_, now_ - began);
-  if (write.kind != Task::write_periodic) return;
+  if (write.kind != Task::write_periodic || replaced_.contains(write.run)) return;
   const Duration usual = std::max(least_period, pauses_for_each_archive * (now_ - began + longest_check_));
   series.next_periodic = now_ + settings_.period.value_or(usual);
 }
@@ -230,6 +230,7 @@ void Policy::replace_own_run(const std::string& why) {
   setback_ = why;
   note_change();
   series_.at(own_series).changed = fresh_from_;
+  series_.at(own_series).next_periodic = {};
 }
 
 void Policy::update_ending() {

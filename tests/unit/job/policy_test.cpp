@@ -57,6 +57,15 @@ TEST_F(JobWithARun, GivesUpKeptStepsThatNoMachineHas) {
   EXPECT_LT(folder.latest, SimulatedJob::keep_every);
 }
 
+TEST_F(JobWithARun, ArchivesTheFirstSaveAfterAFallback) {
+  reach(40);
+  job.runs.clear();
+  await_fallback();
+  const std::optional<uint64_t> before = folder.latest;
+  reach(60);
+  EXPECT_GT(folder.latest, before);
+}
+
 TEST_F(JobWithARun, FallsBackEvenAfterItsLastStep) {
   reach(1000);
   job.runs[1].lost = {1000};
