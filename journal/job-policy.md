@@ -10,7 +10,7 @@ another for ending, and kept timers that outlived their run. It deleted the node
 
 | Question | Chosen | Lost |
 | --- | --- | --- |
-| When is an archive hung? | When its draft has not grown for 60 s, or 10 s at the end, doubling each time | A deadline for the whole. A first archive of ten minutes would have been begun five times |
+| When is an archive hung? | When its draft has not grown for 60 s, or 10 s at the end, doubling each time. If it was only slow, as in a long sync, it still counts when it is done | A deadline for the whole. A first archive of ten minutes would have been begun five times |
 | Threads or processes? | Threads, and `_Exit` if one is still stuck | Processes can be killed, but not in a hung system call, and each would read all earlier rows again |
 | Read back before the archive gets its name? | After. Nothing is deleted, and `latest` passes no kept step, until then | Before: a cancelled job has 30 s, and would more often have no last archive |
 | How is a late submission kept from being deleted? | The nodes end first, and each task lists what its metadata files have as saved | One more status, which only narrows the gap, and cannot see beyond a partition |
@@ -36,6 +36,8 @@ Such rot is not found in the files that only an earlier kept step's archive has.
 - A run stayed listed as settled after its archive was found damaged.
 
 The other failures were the schedules' own: they expected success of a job whose folder had failed for longer than its patience, or whose damaged archive was of a run that a client had forgotten.
+
+Twelve mistakes were then planted in the rules for deleting, one at a time, such as a stale status, no final check, an unread heir, and absent machines taken for present. These tests caught all twelve.
 
 They missed one that an existing test on real processes found: after a fallback, the new run's first save waited for the old run's period.
 

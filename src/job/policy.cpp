@@ -88,10 +88,10 @@ void Policy::note_lost_folder(const std::string& why) {
 }
 
 void Policy::note_outcome(const Task& task, const Outcome& outcome, Duration now) {
-  if (!awaits(task)) return;
+  if (!awaits(task) && !(task.writes() && outcome.failure.empty())) return;
   now_ = now;
-  const Duration began = attempts_.began(task.number);
-  attempts_.finish(task.number, outcome, now);
+  const Duration began = awaits(task) ? attempts_.began(task.number) : now;
+  if (awaits(task)) attempts_.finish(task.number, outcome, now);
   if (task.kind == Task::recover) {
     is_silent_ = false;
     attempts_.excuse_nodes();

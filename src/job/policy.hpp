@@ -51,7 +51,8 @@ class Policy {
   std::vector<Task> decide(Duration now);
   void note_progress(const Task& task, Duration now) { attempts_.note_progress(task.number, now); }
   void note_outcome(const Task& task, const Outcome& outcome, Duration now);
-  /// False once the task has been given up. It must then change nothing more.
+  /// False once the task has been given up. It must then change nothing more, unless it is a write:
+  /// that may only have been slow, and its archive still counts.
   bool awaits(const Task& task) const { return attempts_.is_running(task.number); }
 
   bool is_ending() const { return ending_.has_value(); }

@@ -8,8 +8,11 @@
 #include "output/archive.hpp"
 
 namespace halo {
+namespace {
 
 namespace fs = std::filesystem;
+
+}  // namespace
 
 std::string identity_of(const RunDefinition& run) {
   return fmt::format("model {}, seed {}, parameters {}, first state '{}' at step {}\n", run.model_hash(),

@@ -19,6 +19,7 @@ struct Attempt {
   void go_on() const;
 
   const job::Task task;
+  bool is_overdue = false;  ///< for the main thread only
   std::atomic<bool> is_given_up = false, has_progressed = false, is_being_measured = false;
   std::atomic<uint64_t> draft_bytes = 0;
   job::Outcome outcome;

@@ -16,6 +16,7 @@ using namespace std::chrono_literals;
 constexpr int most_submissions = 4;
 constexpr Duration round_period = 20ms;
 constexpr Duration measuring_period = 2s;
+constexpr Duration pause_after_failed_notice = 500ms;
 constexpr Duration time_for_last_events = 20s;
 
 job::Policy::Settings policy_for(const ArchiveTimes& times, std::optional<uint64_t> start) {
@@ -137,7 +138,7 @@ void BatchJob::advance() {
   collect_outcomes();
   const std::vector<job::Task> tasks = policy_.decide(now());
   if (std::exchange(told_trouble_, policy_.trouble()) != policy_.trouble()) print_warning(told_trouble_);
-  tell([this] { inform_clients(); });
+  inform_clients();
   for (const job::Task& task : tasks) begin(task);
 }
 
@@ -162,9 +163,9 @@ void BatchJob::collect_outcomes() {
   if (measures) next_measurement_ = now() + measuring_period;
   attempts_.remove_if([&](const std::shared_ptr<Attempt>& attempt) {
     const job::Task& task = attempt->task;
-    if (!policy_.awaits(task)) {
+    if (!policy_.awaits(task) && !std::exchange(attempt->is_overdue, true)) {
       tell_failure(task, job::hung_text);
-      return attempt->is_given_up = true;
+      if (!task.writes()) return attempt->is_given_up = true;
     }
     if (attempt->has_outcome) {
       tell_failure(task, attempt->outcome.failure);
@@ -172,7 +173,7 @@ void BatchJob::collect_outcomes() {
       return true;
     }
     if (attempt->has_progressed.exchange(false)) policy_.note_progress(task, now());
-    if (measures && task.writes() && !attempt->is_being_measured.exchange(true)) {
+    if (measures && task.writes() && !attempt->is_overdue && !attempt->is_being_measured.exchange(true)) {
       other_threads_.run([archiver = archiver_, attempt] {
         archiver->measure(*attempt);
         attempt->is_being_measured = false;
@@ -205,18 +206,27 @@ void BatchJob::tell_failure(const job::Task& task, const std::string& text) {
                    place_.cluster, cluster_.folder().rescue_note().string()));
 }
 
-/// See job_clients.hpp.
+/// See job_clients.hpp. Another thread writes, since the folder may hang.
 void BatchJob::inform_clients() {
-  const JobFolder& folder = cluster_.folder();
-  if (is_marked_as_ending_ != policy_.is_ending()) {
-    std::filesystem::remove(folder.ending_mark());
-    if (policy_.is_ending()) replace_file(folder.ending_mark(), {});
-    is_marked_as_ending_ = policy_.is_ending();
-  }
-  if (told_settled_ != policy_.settled()) {
-    write_coverage(folder.settled_list(), policy_.settled());
-    told_settled_ = policy_.settled();
-  }
+  if (notices_->is_being_written) return;
+  if (notices_->is_ending == policy_.is_ending() && notices_->settled == policy_.settled()) return;
+  notices_->is_being_written = true;
+  other_threads_.run([notices = notices_, folder = cluster_.folder(), is_ending = policy_.is_ending(),
+                      settled = policy_.settled()] {
+    try {
+      if (is_ending) {
+        replace_file(folder.ending_mark(), {});
+      } else {
+        std::filesystem::remove(folder.ending_mark());
+      }
+      write_coverage(folder.settled_list(), settled);
+      notices->is_ending = is_ending;
+      notices->settled = settled;
+    } catch (const std::exception&) {
+      std::this_thread::sleep_for(pause_after_failed_notice);
+    }
+    notices->is_being_written = false;
+  });
 }
 
 void BatchJob::fall_back(const job::Task& task) {

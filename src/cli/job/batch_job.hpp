@@ -48,6 +48,13 @@ class BatchJob {
   std::optional<std::filesystem::path> latest() { return archiver_->own_archive(policy_.latest_step()); }
 
  private:
+  /// What the job's folder tells clients.
+  struct Notices {
+    bool is_ending = false;
+    job::Coverage settled;
+    std::atomic<bool> is_being_written = false;
+  };
+
   Duration now() const { return Clock::now() - began_; }
   void advance();
   void heed_surroundings();
@@ -86,8 +93,8 @@ class BatchJob {
   // What has been told.
   std::optional<uint64_t> told_step_;
   std::string told_failure_, told_trouble_;
-  bool has_advised_ = false, is_marked_as_ending_ = false;
-  job::Coverage told_settled_;
+  bool has_advised_ = false;
+  const std::shared_ptr<Notices> notices_ = std::make_shared<Notices>();
 };
 
 }  // namespace halo::cli

@@ -108,6 +108,15 @@ TEST_F(JobWithARun, NeverGivesUpAnArchiveThatGrows) {
   EXPECT_LT(job.now, 22min);
 }
 
+TEST_F(JobWithARun, TakesAnArchiveThatOnlySeemedToHang) {
+  reach(40);
+  job.time_to_write = 25s;
+  job.shows_progress = false;
+  job.policy.cut_short();
+  EXPECT_TRUE(job.advance_until([&] { return folder.latest > 40; }, 40s));
+  EXPECT_EQ(job.finish(), "");
+}
+
 TEST_F(JobWithARun, EndsIfEveryArchiveIsDamaged) {
   job.spoilt_writes = 1000;
   EXPECT_THAT(job.finish(), HasSubstr("damaged"));

@@ -62,8 +62,8 @@ class SimulatedJob {
       if (!run.is_active || run.step % save_every == 0) save(id, run);
     }
     pending_.remove_if([this](Pending& pending) {
-      if (!policy.awaits(pending.task)) return true;
-      if (pending.due != Duration::max()) policy.note_progress(pending.task, now);
+      if (!policy.awaits(pending.task) && !pending.task.writes()) return true;
+      if (shows_progress && pending.due != Duration::max()) policy.note_progress(pending.task, now);
       if (now < pending.due) return false;
       if (pending.outcome.failure.empty()) complete(pending.task, pending.outcome);
       policy.note_outcome(pending.task, pending.outcome, now);
@@ -96,7 +96,7 @@ class SimulatedJob {
   std::map<uint64_t, Run> runs;
   std::map<uint64_t, Folder> folders;
   uint64_t own_run = 0;
-  bool is_silent = false, is_folder_full = false, lacks_machines = false;
+  bool is_silent = false, is_folder_full = false, lacks_machines = false, shows_progress = true;
   int hanging_tasks = 0, spoilt_writes = 0;  ///< the next so many
   int fallbacks = 0;
 
