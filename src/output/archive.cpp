@@ -68,10 +68,12 @@ void copy_history(SavedRun& run, const Manifest& state, ArchiveWriter& writer, H
     log_segment.Clear();
     bytes = 0;
   };
-  run.for_each_saved_step([&](const SavedStep& saved) {
-    if (saved.step() <= state.id.step) return add(saved);
-    if (saved.ledger_size() > 0 && saved.ledger(0).step() <= state.id.step) add(cut_back(saved, state));
-  });
+  run.for_each_saved_step(
+      [&](const SavedStep& saved) {
+        if (saved.step() <= state.id.step) return add(saved);
+        if (saved.ledger_size() > 0 && saved.ledger(0).step() <= state.id.step) add(cut_back(saved, state));
+      },
+      state.id.step);
   *history.mutable_recent() = log_segment.events();
 }
 

@@ -22,7 +22,7 @@ SavedRun open_archive(const std::filesystem::path& folder);
 /// Null if its record or its model cannot be read.
 std::unique_ptr<SavedRun> open_archive_if_readable(const std::filesystem::path& folder);
 
-/// Spares the writer of an archive some work. It changes nothing of what the archive holds.
+/// Where the writer of an archive looks first for earlier rows, and how it reads them.
 struct EarlierArchives {
   std::filesystem::path likeliest;  ///< as in ArchiveChain
   ArchiveChecker checker;

@@ -5,6 +5,9 @@
 
 #include <set>
 
+#include "model/description.hpp"
+#include "model/rebuild.hpp"
+#include "model/sources.hpp"
 #include "output/archive.hpp"
 
 namespace halo {
@@ -19,7 +22,11 @@ std::string identity_of(const RunDefinition& run) {
                      run.seed(), settings_of(run), run.job_origin().hash(), run.job_origin().step());
 }
 
-ArchiveChain::ArchiveChain(const RunMetadata& run, const fs::path& likeliest)
+fs::path latest_beside_job(const fs::path& cluster_file) {
+  return fs::canonical(cluster_file).parent_path().parent_path() / "latest";
+}
+
+ArchiveChain::ArchiveChain(SavedRun& run, const fs::path& likeliest)
     : run_(run), paths_{likeliest, run.definition().job_origin().continued_archive()} {
   std::erase(paths_, fs::path());
 }
@@ -32,7 +39,7 @@ bool ArchiveChain::any_of(const std::function<bool(SavedRun&)>& visit) {
     const auto [entry, is_new] = opened_.try_emplace(paths_[index]);
     std::unique_ptr<SavedRun>& archive = entry->second;
     if (is_new) archive = open_archive_if_readable(paths_[index]);
-    if (is_new && archive && !belongs(archive->metadata())) archive.reset();
+    if (is_new && archive && !belongs(*archive)) archive.reset();
     if (archive && visit(*archive)) return true;
     if (archive && index >= most_left_open) opened_.erase(entry);
   }
@@ -50,14 +57,23 @@ void ArchiveChain::add_neighbours() {
   paths_.insert(paths_.end(), found.rbegin(), found.rend());
 }
 
-/// The archive that the run continues has another identity if the model had to be built again.
-bool ArchiveChain::belongs(const RunMetadata& archive) const {
-  const RunDefinition &own = run_.definition(), &other = archive.definition();
-  const bool is_continued = archive.last_saved().step() == own.first_step() &&
-                            archive.last_saved().digest() == own.import_hash() &&
-                            other.seed() == own.seed() && settings_of(other) == settings_of(own);
-  return (is_continued || identity_of(other) == identity_of(own)) && other.has_recording() &&
-         other.recording().SerializeAsString() == own.recording().SerializeAsString();
+bool ArchiveChain::belongs(SavedRun& archive) const {
+  const RunDefinition& own = run_.definition();
+  RunDefinition other = archive.definition();
+  if (!other.has_recording() || other.recording().SerializeAsString() != own.recording().SerializeAsString())
+    return false;
+  if (other.model_hash() != own.model_hash()) {
+    // A chain's plug-in changes only when it has to be built again for a later release.
+    const stored::Description model = description_of_run(archive.stored_model());
+    const SavedStep& last = archive.metadata().last_saved();
+    const bool is_continued = last.step() == own.first_step() && last.digest() == own.import_hash();
+    if (is_for_this_release(model) ||
+        !(is_continued ||
+          differences_between(model.source(), description_of_run(run_.stored_model()).source()).empty()))
+      return false;
+    other.set_model_hash(own.model_hash());
+  }
+  return identity_of(other) == identity_of(own);
 }
 
 }  // namespace halo

@@ -12,21 +12,24 @@ namespace halo {
 /// The same for all jobs that go on with one run, and for no other run.
 std::string identity_of(const RunDefinition& run);
 
+/// `latest` of the folder whose job has this cluster file, wherever that folder has been moved.
+std::filesystem::path latest_beside_job(const std::filesystem::path& cluster_file);
+
 /// The archives that may have rows of one run. They are found through its definition, so every writer of an
 /// archive finds them, and are opened only as they are needed.
 class ArchiveChain {
  public:
   /// `likeliest` is tried first, unless it is empty. `run` must outlive this.
-  ArchiveChain(const RunMetadata& run, const std::filesystem::path& likeliest);
+  ArchiveChain(SavedRun& run, const std::filesystem::path& likeliest);
 
   /// Calls `visit` with each that can be opened, until it returns true. Returns whether it has.
   bool any_of(const std::function<bool(SavedRun&)>& visit);
 
  private:
   void add_neighbours();
-  bool belongs(const RunMetadata& archive) const;
+  bool belongs(SavedRun& archive) const;
 
-  const RunMetadata& run_;
+  SavedRun& run_;
   std::vector<std::filesystem::path> paths_;
   bool has_neighbours_ = false;
   std::map<std::filesystem::path, std::unique_ptr<SavedRun>> opened_;  ///< null for one that is of no use

@@ -89,7 +89,7 @@ SavedStep past_for(const World& world, SavedRun& origin, uint64_t step, size_t m
     }
   };
   add(past_in(origin.stored_model()));
-  origin.for_each_saved_step(add);
+  origin.for_each_saved_step(add, step);
   return past;
 }
 

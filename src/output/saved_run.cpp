@@ -223,7 +223,7 @@ RunEvents SavedRun::read_log_segment(const Shard& shard) {
   return log_segment;
 }
 
-void SavedRun::for_each_event(const std::function<void(const RunEvent&)>& visit) {
+void SavedRun::for_each_event(const std::function<void(const RunEvent&)>& visit, uint64_t through_step) {
   std::shared_ptr<SavedRun> later;
   RunEvents content;
   uint64_t content_end = 0, told = 0;  // numbers of events
@@ -253,14 +253,19 @@ void SavedRun::for_each_event(const std::function<void(const RunEvent&)>& visit)
     };
     if (later && entry(wanted.end() - 1).saved().step() != wanted.latest_step()) throw_other_history();
     for (; told < wanted.end(); ++told) visit(entry(told));
+    // A log segment that has only recoveries has step 0 too.
+    if (wanted.latest_step() >= std::max<uint64_t>(through_step, 1)) return;
   }
   std::ranges::for_each(metadata_.history().recent(), visit);
 }
 
-void SavedRun::for_each_saved_step(const std::function<void(const SavedStep&)>& visit) {
-  for_each_event([&](const RunEvent& event) {
-    if (event.has_saved()) visit(event.saved());
-  });
+void SavedRun::for_each_saved_step(const std::function<void(const SavedStep&)>& visit,
+                                   uint64_t through_step) {
+  for_each_event(
+      [&](const RunEvent& event) {
+        if (event.has_saved()) visit(event.saved());
+      },
+      through_step);
 }
 
 CheckResult SavedRun::verify(const std::vector<Shard>& shards) {

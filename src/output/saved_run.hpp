@@ -88,10 +88,11 @@ class SavedRun {
   void add_nodes(Replicas nodes);
 
   Bytes blob(const Shard& shard);
-  /// The whole history, in order.
-  void for_each_event(const std::function<void(const RunEvent&)>& visit);
+  /// The whole history, in order. It reads no log segment after one that reaches `through_step`.
+  void for_each_event(const std::function<void(const RunEvent&)>& visit, uint64_t through_step = UINT64_MAX);
   /// Calls `visit` for every step that was ever announced as saved, in order.
-  void for_each_saved_step(const std::function<void(const SavedStep&)>& visit);
+  void for_each_saved_step(const std::function<void(const SavedStep&)>& visit,
+                           uint64_t through_step = UINT64_MAX);
   /// Has every copy read. The shards are of one state, or all blobs.
   CheckResult verify(const std::vector<Shard>& shards);
 

@@ -257,3 +257,17 @@ def test_an_archive_that_was_killed_can_be_made_again(tmp_path, count):
     halo(*words)
     halo("verify", tmp_path / "archive")
     assert not list(tmp_path.glob("archive/**/*.partial"))
+
+
+def test_an_archive_from_before_the_first_save_has_the_frames_of_its_step(make_cluster, tmp_path):
+    halo("run", *sprouts(30).arguments(), *RECORD, "--threads=1", "--dir", tmp_path / "origin")
+    cluster = make_cluster(3)
+    for node in cluster.nodes:
+        node.start()
+    cluster.ask("submit", "--from", tmp_path / "origin", "--steps=60", *RECORD, "--nodes=4")
+    cluster.ask("archive", "--out", tmp_path / "archive")
+    for film in ("frames", "few"):
+        words = ("--table", film, "--step=30", "--format=csv", "--out=/dev/stdout")
+        frame, right = (halo("export", tmp_path / name, *words).output for name in ("archive", "origin"))
+        assert frame == right
+        assert frame.count("\n") > 1

@@ -7,6 +7,7 @@
 #include "cli/opened_run.hpp"
 #include "model/description.hpp"
 #include "output/archive.hpp"
+#include "output/archive_chain.hpp"
 #include "output/diff.hpp"
 #include "output/recorded/archived.hpp"
 #include "output/verify.hpp"
@@ -78,7 +79,10 @@ void archive(const ArchiveOptions& options) {
   create_only_private_files();
   OpenedRun run(options.source, /*with_history=*/true);
   const Manifest& state = run.saved()->state(options.step);
-  const RunMetadata written = write_archive(*run.saved(), state, options.out);
+  EarlierArchives earlier;
+  if (run.on_cluster() && run.saved()->definition().has_job_origin())
+    earlier.likeliest = latest_beside_job(options.source.place.cluster);
+  const RunMetadata written = write_archive(*run.saved(), state, options.out, earlier);
   fmt::print(
       "Archived step {0}: {1} agents, digest {2}\nGo on from it with `halo run --from {3}` or `halo submit "
       "--from {3}`.\n",

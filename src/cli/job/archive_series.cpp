@@ -55,6 +55,16 @@ bool has_only_own_files(const fs::path& archive) {
       });
 }
 
+/// Rows are also listed as lost if their archive only could not be read for a while.
+bool lacks_rows_of(const fs::path& archive, const fs::path& later) {
+  const auto lost_in = [](const fs::path& path) {
+    const std::unique_ptr<SavedRun> opened = open_archive_if_readable(path);
+    return opened ? steps_with_lost_rows(opened->metadata()) : "";
+  };
+  const std::string lost = lost_in(archive);
+  return !lost.empty() && lost != lost_in(later);
+}
+
 /// The one rule for deleting an archive: `heir`, which the caller has found sound, is a later one of the same
 /// run, and lists no rows as lost that `older` has.
 bool is_superseded(const fs::path& older, const fs::path& heir) {
@@ -153,7 +163,7 @@ void ArchiveSeries::publish(uint64_t step, const fs::path& draft, bool is_period
 std::optional<fs::path> ArchiveSeries::check(uint64_t step, const ArchiveChecker& checker) {
   std::optional<fs::path> archive = path_of(step);
   if (!archive) return std::nullopt;
-  if (checker.is_sound(*archive)) {
+  if (checker.is_sound(*archive) && !lacks_rows_of(*archive, newest())) {
     sync_path(folder_);
     return archive;
   }

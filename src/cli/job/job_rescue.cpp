@@ -44,8 +44,9 @@ class Rescue {
     const OpenedRun opened(
         {.place = {.cluster = job_.cluster_file(), .timeout_s = patience_s}, .run = run.run()},
         /*with_history=*/true);
-    const RunMetadata written =
-        write_archive(*opened.saved(), opened.saved()->state(step), out, {first_archive_, checker_});
+    const RunMetadata written = write_archive(
+        *opened.saved(), opened.saved()->state(step), out,
+        {first_archive_.empty() ? latest_beside_job(job_.cluster_file()) : first_archive_, checker_});
     if (!checker_.is_sound(out)) throw std::runtime_error(out.string() + " cannot be read back");
     if (first_archive_.empty()) first_archive_ = fs::absolute(out);
     fmt::print("Archived step {} of run {} as {}\n", step, run.run(), out.string());

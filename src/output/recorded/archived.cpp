@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 
+#include "agents/recorded/sample.hpp"
 #include "cluster/metadata_file.hpp"
 #include "output/archive_chain.hpp"
 #include "platform/real/files.hpp"
+#include "recording/options.hpp"
 
 namespace halo {
 namespace {
@@ -12,6 +14,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint64_t run_of_reference = 1;
+constexpr size_t chunks_in_a_shard = 256;
 /// As list_segment has it.
 constexpr uint64_t epoch_of_lost_rows = UINT64_MAX;
 
@@ -26,6 +29,30 @@ Manifest renamed(Manifest segment, const SaveId& id) {
 void add_manifest(const Manifest& segment, ArchiveWriter& writer) {
   const Bytes content = manifest_blob(segment);
   writer.add_shard(manifest_name(segment.id, content), {to_stored(content, everywhere)});
+}
+
+/// Adds none if there are no chunks.
+void add_shard_to(Manifest& segment, std::vector<CompressedChunk> chunks, ArchiveWriter& writer) {
+  std::vector<StoredEntry> entries;
+  for (CompressedChunk& chunk : chunks) {
+    segment.agents += chunk.agents;
+    segment.digest += chunk.digest;
+    entries.push_back(to_stored(std::move(chunk)));
+  }
+  if (!entries.empty())
+    segment.shards.push_back(writer.add_shard(shard_name(segment.id, segment.shards.size(), 0), entries));
+}
+
+void add_to_film(const World& world, const ChunkView& chunk, const RecordPlan& plan, uint32_t film,
+                 RecordedRows& rows) {
+  for (uint32_t kind = 0; kind < plan.kinds; ++kind) {
+    const AgentColumns& agents = chunk.kinds[kind];
+    for (size_t agent = 0; plan.series[film].has_kind[kind] && agent < agents.count; ++agent) {
+      if (!in_sample(agents.ids[agent], plan.series[film].sample)) continue;
+      rows.add_to_frame(film, kind, agents.ids[agent], agents.position(agent),
+                        agents.records + agent * world.kinds[kind].bytes);
+    }
+  }
 }
 
 void link_or_copy(const Shard& from, const fs::path& to) {
@@ -49,7 +76,7 @@ void take_from_archive(const SavedRun::State& from, const SaveId& id, ArchiveWri
 class SegmentCollector {
  public:
   SegmentCollector(SavedRun& run, const EarlierArchives& earlier, ArchiveWriter& writer)
-      : run_(run), writer_(writer), checker_(earlier.checker), chain_(run.metadata(), earlier.likeliest) {}
+      : run_(run), writer_(writer), checker_(earlier.checker), chain_(run, earlier.likeliest) {}
 
   /// For steps that only archives can have.
   void add_past(uint64_t first, uint64_t end) {
@@ -86,6 +113,33 @@ class SegmentCollector {
     throw LostRecording(error.what());
   }
 
+  /// A run stores the frames of an imported state only with its first save. Until then they are made here.
+  void add_frames_of(const Manifest& state) {
+    const World& world = run_.model()->world;
+    const RecordPlanPtr plan = plan_recording(world, run_.definition().recording());
+    std::vector<uint32_t> films;
+    for (uint32_t number = 0; number < plan->series.size(); ++number) {
+      const uint64_t every = plan->series[number].every;
+      if (every != 0 && state.id.step % every == 0) films.push_back(number);
+    }
+    if (films.empty()) return;
+    RecordedRows rows(plan.get(), state.id.step);
+    Manifest segment{archived_id(run_.metadata().id(), state.id.step)};
+    std::vector<CompressedChunk> chunks;
+    ChunkStream stream(run_, state.shards);
+    for (Bytes bytes; !(bytes = stream.next()).empty();) {
+      const ChunkView chunk = unpack(world, bytes);
+      for (const uint32_t film : films) add_to_film(world, chunk, *plan, film, rows);
+      std::ranges::move(rows.take_chunks(/*with_rest=*/false), std::back_inserter(chunks));
+      if (chunks.size() >= chunks_in_a_shard) add_shard_to(segment, std::exchange(chunks, {}), writer_);
+    }
+    std::ranges::move(rows.take_chunks(/*with_rest=*/true), std::back_inserter(chunks));
+    add_shard_to(segment, std::move(chunks), writer_);
+    if (segment.shards.empty()) return;
+    list(state.id.step);
+    add_manifest(segment, writer_);
+  }
+
   const std::vector<RecordedSegment>& segments() const { return segments_; }
 
  private:
@@ -118,7 +172,8 @@ class SegmentCollector {
     const RunMetadata& held = archive.metadata();
     const std::vector<RecordedSegment> parts =
         segments_in(held.recording(), held.id(), own.first_step, own.last_step + 1);
-    if (parts.empty() || parts[0].first_step != own.first_step) return false;
+    if (held.id() != run_.metadata().id() || parts.empty() || parts[0].first_step != own.first_step)
+      return false;
     std::vector<const SavedRun::State*> states;
     for (const RecordedSegment& part : parts) {
       if (states.emplace_back(checker_.sound_state(archive, part.id)) == nullptr) return false;
@@ -145,16 +200,23 @@ SegmentList archive_recording(SavedRun& run, uint64_t step, const EarlierArchive
   const uint64_t id = run.metadata().id();
   const SegmentList& own = run.metadata().recording();
   const JobOrigin& chain = run.definition().job_origin();
-  // The frames of an imported state are recorded only with the first save.
   uint64_t own_first = own.end_step() == 0 ? step + 1 : own.first_step();
   SegmentList list;
-  list.set_first_step(chain.has_recorded_from() ? std::min(chain.recorded_from(), own_first) : own_first);
+  // Release 0.2.0 did not note where a chain's rows begin. An archive of that release stays as it is.
+  const bool is_job = run.is_on_cluster() && run.definition().has_job_origin();
+  const uint64_t unnoted = is_job && chain.step() < run.definition().first_step() ? chain.step() : own_first;
+  list.set_first_step(std::min(chain.has_recorded_from() ? chain.recorded_from() : unnoted, own_first));
   list.set_end_step(step + 1);
   // Of its first step a run has only the frames. The events are with the job that made the step.
   if (list.first_step() < own_first) own_first = std::max(own_first, run.definition().first_step() + 1);
 
   SegmentCollector collector(run, earlier, writer);
-  collector.add_past(list.first_step(), own_first);
+  if (list.first_step() > step) {
+    list.set_first_step(step);
+    collector.add_frames_of(run.state(step));
+  } else {
+    collector.add_past(list.first_step(), own_first);
+  }
   for (const RecordedSegment& segment : segments_in(own, id, own_first, step + 1)) collector.add_own(segment);
   sync_path(writer.folder() / run_folder(id));
   set_segments(list, collector.segments());
@@ -174,11 +236,11 @@ std::string steps_with_lost_rows(const RunMetadata& archive) {
 void require_all_rows(const RunMetadata& archive) {
   const std::string lost = steps_with_lost_rows(archive);
   if (lost.empty()) return;
-  throw std::runtime_error(fmt::format(
-      "step {} is archived, but without the rows of steps {}: no archive in {} has a sound copy of them. To "
-      "record them again, link `latest` to an archive from before those steps, or remove it",
-      archive.last_saved().step(), lost,
-      fs::path(archive.definition().job_origin().continued_archive()).parent_path().string()));
+  throw std::runtime_error(
+      fmt::format("step {} is archived, but without the rows of steps {}: no archive of its chain has a "
+                  "sound copy of them. To "
+                  "record them again, link `latest` to an archive from before those steps, or remove it",
+                  archive.last_saved().step(), lost));
 }
 
 RecordingArchive::RecordingArchive(const fs::path& folder, const RunDefinition& definition,
@@ -191,29 +253,20 @@ RecordingArchive::RecordingArchive(const fs::path& folder, const RunDefinition& 
 }
 
 void RecordingArchive::add(uint64_t step, RecordedRows rows) {
-  constexpr size_t chunks_in_a_segment = 256;
   run_.mutable_last_saved()->set_step(step);
   rows_.merge(std::move(rows));
   std::ranges::move(rows_.take_chunks(/*with_rest=*/false), std::back_inserter(chunks_));
-  if (chunks_.size() >= chunks_in_a_segment) end_segment();
+  if (chunks_.size() >= chunks_in_a_shard) end_segment();
 }
 
 void RecordingArchive::end_segment() {
   const uint64_t last_step = run_.last_saved().step();
   Manifest segment{archived_id(run_of_reference, first_step_)};
   std::ranges::move(rows_.take_chunks(/*with_rest=*/true), std::back_inserter(chunks_));
-  std::vector<StoredEntry> entries;
-  for (CompressedChunk& chunk : std::exchange(chunks_, {})) {
-    segment.agents += chunk.agents;
-    segment.digest += chunk.digest;
-    entries.push_back(to_stored(std::move(chunk)));
-  }
-  if (!entries.empty()) {
-    segment.shards = {writer_.add_shard(shard_name(segment.id, 0, 0), entries)};
-    add_manifest(segment, writer_);
-  }
+  add_shard_to(segment, std::exchange(chunks_, {}), writer_);
+  if (!segment.shards.empty()) add_manifest(segment, writer_);
   list_segment(*run_.mutable_recording(), run_of_reference, {segment.id, first_step_, last_step},
-               !entries.empty());
+               !segment.shards.empty());
   first_step_ = last_step + 1;
 }
 
