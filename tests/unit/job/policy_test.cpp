@@ -57,6 +57,15 @@ TEST_F(JobWithARun, GivesUpKeptStepsThatNoMachineHas) {
   EXPECT_LT(folder.latest, SimulatedJob::keep_every);
 }
 
+TEST_F(JobWithARun, ArchivesTheFirstSaveAfterAFallback) {
+  reach(40);
+  job.runs.clear();
+  await_fallback();
+  const std::optional<uint64_t> before = folder.latest;
+  reach(60);
+  EXPECT_GT(folder.latest, before);
+}
+
 TEST_F(JobWithARun, FallsBackEvenAfterItsLastStep) {
   reach(1000);
   job.runs[1].lost = {1000};
@@ -97,6 +106,15 @@ TEST_F(JobWithARun, NeverGivesUpAnArchiveThatGrows) {
   job.policy.cut_short();
   EXPECT_EQ(job.finish(), "");
   EXPECT_LT(job.now, 22min);
+}
+
+TEST_F(JobWithARun, TakesAnArchiveThatOnlySeemedToHang) {
+  reach(40);
+  job.time_to_write = 25s;
+  job.shows_progress = false;
+  job.policy.cut_short();
+  EXPECT_TRUE(job.advance_until([&] { return folder.latest > 40; }, 40s));
+  EXPECT_EQ(job.finish(), "");
 }
 
 TEST_F(JobWithARun, EndsIfEveryArchiveIsDamaged) {
