@@ -4,6 +4,7 @@
     tests/system/compare_models.py 1..500 1000001..1000200
 
 Seeds from a million on are tissues, whose agents mostly rest. Runs sort at random, with audits on.
+Seeds from two million on also vary the C++.
 
 Exits with 1 if any differ. The source of such a model is kept, and the commands that show it are printed.
 """

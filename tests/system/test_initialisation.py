@@ -42,6 +42,7 @@ THE_SAME_FOR_ALL = [
     "self->value = x + (value - value);",
     "const auto twice = [&](double y) { return sigma * y; }; static double x = twice(2); self->value = x;",
     "const std::pair<int, double> b(2, sigma), &c = b; { static double x = 2 * c.second; self->value = x; }",
+    "const auto [a, b] = std::pair{1, 0}; static const auto x = 6; self->value = a * x + b;",
     "self->value = rates[1].first();",
     "self->value = primed(self.uniform());",
 ]

@@ -6,12 +6,13 @@ import pytest
 
 from compare_models import Comparison
 from harness import ROOT
-from random_models import FIRST_TISSUE, random_model
+from random_models import FIRST_CPP, FIRST_TISSUE, random_model
 
 # Each showed a bug of 1c83617 (journal/random-models.md). A change to the generator changes their models.
 SEEDS = [12, 17, 31, 38]
 # It catches five of the planted faults (journal/random-tissues.md).
 SEEDS += [FIRST_TISSUE + 17]
+SEEDS += [FIRST_CPP + 1]
 
 
 @pytest.mark.parametrize("seed", SEEDS)

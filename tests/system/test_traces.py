@@ -23,6 +23,8 @@ SOUND = [
     "self->value += self.sum(touching).integer();",
     # No agent enters the body.
     "self.when(self->value < 0, [&] { self->value += table[3]; });",
+    "self.when(self->value < 0, [] { std::exit(3); });",
+    "self.when(self->value < 0, [] { std::abort(); });",
     # Only one of 2^20 sets of bodies shows that a plain variable changes, and a few agents enter that set.
     "const auto is_odd = self.chance(0.02); int entered = 0;"
     "for (int n = 0; n < 20; ++n) self.when(is_odd & (n % 3 == 0), [&] { entered |= 1 << n; });"
