@@ -24,3 +24,14 @@ One run proves it for any number of bodies. Without that proof the rule is stepp
 ## What is left
 
 Code that tells one lane from 16, as by `sizeof`, is found only by the sampled check. A plain loop that never ends, or a wild write to the stack, in a body that no agent enters, still harms the trace.
+
+## Cost
+
+Seconds of processor time for short runs on one thread, alternately, on a machine with twice as much work as cores. They include calling terms in place. The digests are the same, and the noise is as large as the differences.
+
+| Model | 0.2.0 | Now |
+| --- | --- | --- |
+| `cortex`, scale 0.05, 900 steps | 1.38, 1.25, 1.28 | 1.36, 1.32, 1.41 |
+| `network`, 300 steps | 1.66, 1.92, 1.82 | 1.90, 1.83, 1.80 |
+| `spheres`, side 48, 100 steps | 1.14, 1.13, 1.26 | 1.21, 1.24, 1.15 |
+| `clustering`, 60 steps | 0.71, 0.69, 0.67 | 0.70, 0.72, 0.65 |

@@ -10,4 +10,4 @@ An independent test of the engine found it in 0.2.0.
 
 **Test.** `test_model_state.py`.
 
-**Cost.** A term's captures may be loaded again for each pair. That was not timed.
+**Cost.** A term's captures may be loaded again for each pair. [Short runs](../proving-lanes.md#cost) differ by up to 5%, which is within their noise.

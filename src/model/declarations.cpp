@@ -29,8 +29,10 @@ size_t last_name(const OwnCode& code, size_t at, size_t end) {
 
 /// Whether all from `first` up to `name` can be a type. It is not in an expression, or in `unsigned int : 4`.
 bool follows_type(const OwnCode& code, size_t first, size_t name) {
-  if (name == first || code.is_any(name - 1, {"::", "struct", "class", "union", "enum"}) ||
-      code.is_any(name, {"bool", "char", "short", "int", "long", "signed", "unsigned"}))
+  if (name == first ||
+      !code.is_any(name + 1, {",", ";", "=", ":", "{", "[", "(", ")", "alignas", "__attribute__"}) ||
+      code.is_any(name - 1, {"::", "struct", "class", "union", "enum"}) ||
+      code.is_any(name, {"auto", "const", "bool", "char", "short", "int", "long", "signed", "unsigned"}))
     return false;
   for (size_t at = first; at < name; at = code.after(at)) {
     if (code[at] == "<") return code.after_template_arguments(at) != at;

@@ -97,6 +97,8 @@ class StaticChecks {
       if (variables.empty() || code_.find(start, {"const", "constexpr"}) > variables[0].name ||
           code_.find(start, {"static", "extern"}) < variables[0].name)
         continue;
+      // Its type cannot be written again if it is defined here, or goes on after the name.
+      if (variables[0].first != start || code_[variables[0].name + 1] == ")") continue;
       for (size_t left = variables.size(); left != 0; --left) {
         const Declarator& variable = variables[left - 1];
         if (!words.contains(code_[variable.name])) continue;

@@ -159,8 +159,14 @@ char* duplicate_at_most(const char* text, size_t most) noexcept {
   return copy_of_text<char>({text, strnlen(text, most)});
 }
 
+/// A trace also enters bodies that no agent does.
+void exit_unless_traced(int code) {
+  abandon_attempt();
+  std::exit(code);
+}
+
 /// The C++ library's own would allocate inside that library, where nothing is replaced.
-std::pmr::memory_resource* resource_of_models() noexcept {
+std::pmr::memory_resource* resource_of_models() {
   struct Resource final : std::pmr::memory_resource {
     void* do_allocate(size_t bytes, size_t alignment) override {
       return allocate_aligned(bytes, std::align_val_t{alignment});
@@ -303,6 +309,7 @@ const void* ModelMemory::replacement_for(std::string_view symbol) {
       {"realloc", address(resize)},
       {"reallocarray", address(resize_array)},
       {"free", address(release)},
+      {"exit", address(exit_unless_traced)},
       {"strdup", address(&duplicate<char>)},
       {"wcsdup", address(&duplicate<wchar_t>)},
       {"strndup", address(duplicate_at_most)},

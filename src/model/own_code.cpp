@@ -52,7 +52,8 @@ OwnCode::OwnCode(std::string_view text) : text_(text) {
   }
   for (size_t at = 0; at < size(); ++at) {
     if (is_any(at, {"struct", "class", "union"}) && !is_any(at - 1, {"enum"})) read_class_head(at);
-    if (is_any(at, {"namespace", "enum"})) declaring_braces_.insert(find(at, {"{", ";"}));
+    if (is_any(at, {"namespace"})) declaring_braces_.insert(find(at, {"{", ";"}));
+    if (is_any(at, {"enum"})) declaring_braces_.insert(find(at, {"{", ";", "("}));
     if (is_any(at, {"extern"})) declaring_braces_.insert(at + 2);
   }
 }

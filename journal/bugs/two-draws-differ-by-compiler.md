@@ -1,0 +1,15 @@
+# Two draws in one expression differ by compiler
+
+An independent test of the engine showed this stated limit in 0.2.0. **It is not mended.**
+
+**How it shows.** `self.move_by(self.normal() * self.random_direction())` gives one digest with g++ and another with clang++. Each build equals its own reference, on every layout.
+
+**Cause.** C++ leaves the order of operands and of arguments open, and g++ has no flag that makes it left to right.
+
+| Option | Why not |
+| --- | --- |
+| Key each draw by its place in the source | Changes every model's bits, also whenever its source is reformatted. Two calls of one helper would still have an order |
+| Refuse two draws in one expression, by tokens | Misses a draw inside a helper, and refuses `uniform() + uniform()`, whose order changes nothing |
+| Put operands in order by rewriting | Needs every expression parsed, with its types |
+
+None was built. Both orders are fair samples of the same model, so no statistic is wrong. Only going on with another compiler changes a run's bits.
