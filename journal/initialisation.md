@@ -54,6 +54,8 @@ Only the last was built, so a reader of tokens remains, and a form that it misre
 
 - A declaration's type ends at the last `>` before the first lone `=`, `{` or `;`. No angle brackets are counted for members or for the heads of classes (`declarations.cpp`).
 - Constants are no longer copied into a static's lambda. Each gets a lambda of its own where it is declared, and the check follows addresses from closure to closure. So the compiler resolves every name, and `decltype` says what is constant.
+  A pointer counts while it has the value that it was declared with, and what a pointer or a smart pointer can write must be frozen. At first no pointer that could change was accepted, which an independent test of the fix showed to refuse `const double* data = weights.data();`.
+  The same test found draws passed through a `const` `unique_ptr`, and two new misreadings, of `enum Phase next() {` and of `const auto [x, y]`. All are mended, and are in `test_initialisation.py`.
 - A constructor with no list to add to, because it is inherited or defaulted outside its class, gives the members `{}`.
 - A declaration that a `case` skips is moved before the `switch`. At first it was refused, but libstdc++, taken as a user's file, has a sound one. One that a `goto` skips is refused if the variable may then be read.
 

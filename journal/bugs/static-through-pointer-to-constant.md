@@ -6,7 +6,7 @@ An independent test of the engine found it in 0.2.0.
 
 **Cause.** `const Line*` passed for a constant.
 
-**The fix.** The compiler says what is constant. [Ten more forms](../initialisation.md#after-020-ten-more-forms) has the mechanism.
+**The fix.** A pointer counts as constant only while it has the value that it was declared with. [Ten more forms](../initialisation.md#after-020-ten-more-forms) has the mechanism.
 
 **Test.** `test_initialisation.py`.
 

@@ -13,6 +13,8 @@ namespace {
 /// that the declaration uses, and `this` if it uses that. A local constant stands for what its own
 /// declaration uses. So the compiler says what each name means, and what is constant. ModelMemory supplies
 /// halo_check_static, except to a model that has declared its shared writes harmless.
+/// A pointer counts as a constant while it has its first value. What can be written through one must be
+/// frozen.
 constexpr std::string_view preamble = R"(
 # 1 "<halo>" 3
 #pragma GCC diagnostic ignored "-Wreorder"
@@ -21,9 +23,17 @@ bool halo_check_static(const void* first, const void* now, decltype(sizeof 0) by
 template <class T> constexpr bool halo_is_constant = false;
 template <class T> constexpr bool halo_is_constant<const T> = true;
 template <class T> constexpr bool halo_is_constant<const T&> = true;
-template <class Closure> struct halo_constant { const void* at; Closure uses; };
-template <class T, class Closure> constexpr halo_constant<Closure> halo_constant_of(const volatile void* at, Closure uses) {
-  return {halo_is_constant<T> ? const_cast<const void*>(at) : nullptr, uses};
+template <class T> constexpr bool halo_is_pointer = false;
+template <class T> constexpr bool halo_is_pointer<T*> = true;
+template <class Closure> struct halo_constant { const void *at, *writable, *held; bool is_pointer; Closure uses; };
+template <class T, class Variable, class Closure>
+constexpr halo_constant<Closure> halo_constant_of(Variable* at, Closure uses) {
+  halo_constant<Closure> constant{nullptr, nullptr, nullptr, halo_is_pointer<T>, uses};
+  if (halo_is_constant<T> || halo_is_pointer<T>) constant.at = (const void*)at;
+  if constexpr (halo_is_pointer<T>) constant.held = (const void*)*at;
+  if constexpr (requires(void* any) { any = *at; }) constant.writable = *at;
+  if constexpr (requires(void* any) { typename Variable::element_type; any = at->get(); }) constant.writable = at->get();
+  return constant;
 }
 template <class Closure, class... Constants>
 void halo_static_uses(Closure uses, const char* place, const Constants&... latest_first) {
@@ -35,10 +45,11 @@ void halo_static_uses(Closure uses, const char* place, const Constants&... lates
       count += sizeof closure / sizeof(void*);
     };
     [[maybe_unused]] const auto replace = [&](const auto& constant) {
+      if (constant.is_pointer && __builtin_memcmp(constant.at, &constant.held, sizeof(void*)) != 0) return;
       bool is_used = false;
       for (unsigned i = 0; i < count; ++i)
         if (constant.at && now.at[i] == constant.at) now.at[i] = nullptr, is_used = true;
-      if (is_used) add(constant.uses);
+      if (is_used) add(constant.uses), add(constant.writable);
     };
     (add(uses), ..., replace(latest_first));
     static auto first = now;

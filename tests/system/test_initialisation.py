@@ -22,8 +22,10 @@ FROM_THE_CALLER = [
     "const double y = 1; for (auto& y : {y * self.uniform()}) { static double x = y; self->value = x; }",
     "const Rate* r = rates; r += self.pick(2); static const double x = r->value; self->value = x;",
     "const Rate& r = rates[self.position().x > 99]; static const double x = r.value; self->value = x;",
+    "const auto p = std::make_unique<double>(); *p = self.uniform(); static double x = *p; self->value = x;",
     "self->value = scaled(self.uniform());",
     "self->value = self->first();",
+    "self->value = side_of(self.chance(0.5));",
     "self->value = rates[self.pick(2)].first();",
 ]
 THE_SAME_FOR_ALL = [
@@ -43,6 +45,7 @@ THE_SAME_FOR_ALL = [
     "const auto twice = [&](double y) { return sigma * y; }; static double x = twice(2); self->value = x;",
     "const std::pair<int, double> b(2, sigma), &c = b; { static double x = 2 * c.second; self->value = x; }",
     "const auto [a, b] = std::pair{1, 0}; static const auto x = 6; self->value = a * x + b;",
+    "const Rate* r = rates; static const double x = r[1].value; self->value = x;",
     "self->value = rates[1].first();",
     "self->value = primed(self.uniform());",
 ]
@@ -58,6 +61,8 @@ def test_a_static_that_would_keep_its_first_callers_value_fails_the_run(compiler
             static double scaled(double y) {{ static const double x = 2 * y; return x; }}
             namespace own {{ static double primed(double y) {{ static const double x = y; return x; }} }}
             using namespace own;
+            enum Side {{ near, far }};
+            enum Side side_of(bool is_far) {{ static const Side x = Side(is_far); return x; }}
             struct Rate {{ double value; {first} }};""",
         fields=f"double value = 0; HALO_PRIVATE(value) {first}",
         members="""int which = 0; double sigma = 3; Rate rates[2] = {{1}, {6}};
