@@ -55,7 +55,7 @@ An independent test of the engine found state outside that heap, and state that 
 - **`setup` runs on a stack of its own,** which is then made unreadable. A lambda that holds one of its locals by reference cannot be made to work, but now faults and is told why. Searching the heap for addresses on the stack would also have refused stale bytes that nothing reads. It costs 17 MB of address space, and no memory.
 - **Terms are called in place.** They were copied to the stack for each batch.
 - **A static's initialiser gets a new heap,** and the earlier ones stay read-only. Its own bytes share pages with other variables, so those are compared by checksum before and after, by the plug-in's table of symbols.
-  A variable of more than 8 bytes that is still all zeros may be filled, as in `static bool done = fill(table);`. A rule that no two initialisers change the same byte was rejected, since two nodes may each meet only one.
+  A variable of more than 8 bytes that is still all zeros may be filled, as in `static bool done = fill(table);`, but not with the address of a new block, as an empty vector would be. A rule that no two initialisers change the same byte was rejected, since two nodes may each meet only one.
   `std::call_once` names no object of its own, and may still change anything.
 - **`std::pmr`'s default resource, `strdup` and its kin** allocate in the model's heap, and `realloc` zeroes what it adds.
 

@@ -12,11 +12,15 @@ bool opens_pointer(const OwnCode& code, size_t bracket) {
   return code.is_any(at, {"*", "&"}) && code.is_any(code.after(bracket), {"(", "["});
 }
 
+bool is_specifier(const OwnCode& code, size_t at) {
+  return code.is_any(at, {"alignas", "decltype", "__attribute__", "explicit"});
+}
+
 /// The last word before any parameters or arguments, outside attributes.
 size_t last_name(const OwnCode& code, size_t at, size_t end) {
   size_t name = OwnCode::none;
   for (; at < end; at = code.after(at)) {
-    if (code.is_any(at, {"alignas", "decltype", "__attribute__", "explicit"}) && code[at + 1] == "(") {
+    if (is_specifier(code, at) && code[at + 1] == "(") {
       ++at;
     } else if (code[at] == "(") {
       return opens_pointer(code, at) ? last_name(code, at + 1, code.token(at).last) : name;
@@ -34,11 +38,16 @@ bool follows_type(const OwnCode& code, size_t first, size_t name) {
       code.is_any(name - 1, {"::", "struct", "class", "union", "enum"}) ||
       code.is_any(name, {"auto", "const", "bool", "char", "short", "int", "long", "signed", "unsigned"}))
     return false;
+  bool has_word = false;
   for (size_t at = first; at < name; at = code.after(at)) {
-    if (code[at] == "<") return code.after_template_arguments(at) != at;
-    if (!code.is_word(at) && !code.is_any(at, {"::", "*", "&", "(", "["})) return false;
+    if (code[at] == "<") return has_word && code.after_template_arguments(at) != at;
+    const bool is_attribute = (code[at] == "[" && code[at + 1] == "[") ||
+                              (code[at] == "(" && (is_specifier(code, at - 1) || code.token(at).last > name));
+    if (!is_attribute && !code.is_word(at) && code[at] != "::" && !(has_word && code.is_any(at, {"*", "&"})))
+      return false;
+    has_word |= code.is_word(at);
   }
-  return true;
+  return has_word;
 }
 
 /// What follows the body in `struct Inner : Base {} inner;`, or else `first`.
@@ -51,9 +60,12 @@ size_t after_defined_type(const OwnCode& code, size_t first) {
 }  // namespace
 
 std::vector<Declarator> declarators_at(const OwnCode& code, size_t first) {
-  if (code.is_any(first, {"using",  "typedef", "friend", "template", "namespace", "return", "throw", "delete",
-                          "new",    "goto",    "case",   "if",       "else",      "for",    "while", "do",
-                          "switch", "try",     "catch",  "asm",      "*",         "("}))
+  size_t keyword = first;
+  while (code[keyword] == "[" && code[keyword + 1] == "[") keyword = code.after(keyword);
+  if (code.is_any(keyword, {"using", "typedef", "friend", "template", "namespace", "asm", "try", "catch"}) ||
+      code.is_any(keyword, {"return", "goto", "case", "if", "else", "for", "while", "do", "switch"}) ||
+      code.is_any(keyword,
+                  {"throw", "delete", "new", "sizeof", "and", "or", "xor", "not", "bitand", "bitor"}))
     return {};
   const bool is_local = code.is_block(code.token(first).parent);
   const size_t semicolon = code.find(first, {";"});
@@ -81,8 +93,10 @@ std::vector<Declarator> declarators_at(const OwnCode& code, size_t first) {
 bool begins_statement(const OwnCode& code, size_t at) {
   if (!code.is_block(code.token(at).parent)) return false;
   if (code[at - 1] != ":") return code.is_any(at - 1, {";", "{", "}"});
+  const size_t block = code.token(at).parent;
   size_t before = at - 1;
-  while (!code.is_any(before, {";", "{", "?"})) --before;
+  while (before != block && (code.token(before).parent != block || !code.is_any(before, {";", "?"})))
+    --before;
   return code[before] != "?";
 }
 

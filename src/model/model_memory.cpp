@@ -237,7 +237,7 @@ struct ModelMemory::Hooks {
     const auto [memory, filled_before] = all.running.at(has_run);
     filling = filled_before;
     const bool is_frozen = all.frozen.contains(memory);
-    if (is_frozen && memory->watch_.has_seen_change()) {
+    if (is_frozen && memory->watch_.has_seen_change(*memory->heaps_.back())) {
       // It is reported as any other write is, by a fault. Those who wait for the static never get it.
       memory->set_writable(false);
       lock.unlock();

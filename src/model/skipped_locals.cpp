@@ -54,8 +54,9 @@ bool hoist(const OwnCode& code, const std::vector<Declarator>& locals, Insertion
   }
   if (!insertions.try_emplace(code.token(first).begin, "{ [[maybe_unused]] ").second) return true;
   insertions[code.token(semicolon).begin] += "; }";
-  insertions[code.token(keyword).begin] +=
-      fmt::format("{{ {}", without_warnings(code, keyword, code.between(first, semicolon)));
+  // Only a declaration compiles in a struct, so nothing else can be moved by mistake.
+  const std::string copy = fmt::format("struct halo_declared {{ {0} }}; {0}", code.between(first, semicolon));
+  insertions[code.token(keyword).begin] += fmt::format("{{ {}", without_warnings(code, keyword, copy));
   insertions[code.token(code.token(body).last).begin] += "}";
   return true;
 }
@@ -71,6 +72,8 @@ void zero_skipped_locals(const OwnCode& code, Insertions& insertions) {
         continue;
       const std::vector<Declarator> locals = declarators_at(code, at);
       for (const Declarator& local : locals) {
+        if (code[local.name - 1] == "&")
+          continue;  // a reference needs an initialiser, so this is an operator
         if (local.has_initialiser || !may_read_unset(code, local.name, label, block) ||
             hoist(code, locals, insertions))
           continue;

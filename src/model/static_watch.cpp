@@ -12,14 +12,18 @@ ByteView StaticWatch::bytes_in(const PluginVariable& variable) const {
 }
 
 void StaticWatch::begin() {
-  checksums_.clear();
+  allow_all();
   for (const PluginVariable& variable : variables_) {
     // The compiler's own: guards, and the temporaries that statics refer to.
     if (variable.symbol.starts_with("_ZG") || variable.symbol.starts_with('.')) continue;
     const ByteView bytes = bytes_in(variable);
     const bool is_empty_table = bytes.size() > sizeof(uint64_t) &&
                                 std::ranges::all_of(bytes, [](std::byte one) { return one == std::byte{}; });
-    if (!is_empty_table) checksums_[&variable] = checksum(bytes);
+    if (is_empty_table) {
+      empty_tables_.push_back(&variable);
+    } else {
+      checksums_[&variable] = checksum(bytes);
+    }
   }
 }
 
@@ -32,10 +36,17 @@ void StaticWatch::allow_static_of(const void* guard) {
     return variable.symbol.substr(0, variable.symbol.find('.'));
   };
   const std::string guarded = stem(*named).erase(2, 2);
+  std::erase_if(empty_tables_, [&](const PluginVariable* table) { return stem(*table) == guarded; });
   std::erase_if(checksums_, [&](const auto& watched) { return stem(*watched.first) == guarded; });
 }
 
-bool StaticWatch::has_seen_change() const {
+bool StaticWatch::has_seen_change(ModelHeap& new_blocks) const {
+  for (const PluginVariable* table : empty_tables_) {
+    for (size_t at = 0; at + sizeof(void*) <= table->bytes; at += sizeof(void*)) {
+      const auto* const word = load<const void*>(bytes_in(*table).data() + at);
+      if (word != nullptr && new_blocks.contains(word)) return true;
+    }
+  }
   return std::ranges::any_of(
       checksums_, [&](const auto& watched) { return checksum(bytes_in(*watched.first)) != watched.second; });
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "model/isolation.hpp"
+#include "model/model_heap.hpp"
 
 namespace halo {
 
@@ -16,12 +17,13 @@ class StaticWatch {
   /// `base` is what the loader has added to the plug-in's addresses.
   void place_at(uintptr_t base) { base_ = base; }
 
-  /// Notes what each variable holds. A table that is still all zeros may be filled.
+  /// Notes what each variable holds. A table that is still all zeros may be filled, but not with new blocks,
+  /// as an empty std::vector would be.
   void begin();
   /// Stops watching the static that has this guard variable.
   void allow_static_of(const void* guard);
-  void allow_all() { checksums_.clear(); }
-  bool has_seen_change() const;
+  void allow_all() { checksums_.clear(), empty_tables_.clear(); }
+  bool has_seen_change(ModelHeap& new_blocks) const;
 
  private:
   ByteView bytes_in(const PluginVariable& variable) const;
@@ -29,6 +31,7 @@ class StaticWatch {
   std::vector<PluginVariable> variables_;
   uintptr_t base_ = 0;
   std::map<const PluginVariable*, uint64_t> checksums_;
+  std::vector<const PluginVariable*> empty_tables_;
 };
 
 }  // namespace halo

@@ -187,7 +187,18 @@ def test_a_local_that_a_case_skips_starts_as_zero(compiler: str, tmp_path: Path)
         rule="""switch (self.pick(2)) {
               case 0: volatile double x[9]; x[3] = 7; break;
               default: self.observe(seen, x[3]);
-            }""",
+            }
+            int n = 0, two = 2;
+            switch (self.pick(4)) {
+              case 0: [[likely]] n++; break;
+              [[likely]] case 1: n = n > 0 ? int{} : two * n; ++n; break;
+              case 2: n = int{1} & n; ++n; break;
+              default: n += two / 2;
+            }
+            const auto chosen = [&](int k) {
+              switch (k) { case 0: [[likely]] return n; default: return n - 1; }
+            };
+            self.observe(seen, chosen(1));""",
     )
     ran = halo("reference", *Scenario(source, 1).arguments(), "--json", env={"HALO_CXX": compiler})
     assert ran.events("state")[-1]["observables"] == {"seen": [0]}

@@ -47,6 +47,7 @@ FAIL = [
     ("pooled.resize(9);", "value = ++pooled[3];", CHANGED),
     ("copied = strdup(world.kinds[0].name.c_str());", "value = ++copied[1];", CHANGED),
     ("", "static const int index = ++counter; value = index;", CHANGED),
+    ("", "static const int index = names.emplace_back(names.size()); value = index;", CHANGED),
     ("", "static const double drawn = generator(); value = drawn;", CHANGED),
     ("pooled.resize(9);", "static const int index = ++pooled[3]; value = index;", CHANGED),
     (
@@ -69,6 +70,7 @@ def plugin(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFact
             #include <memory_resource>
             #include <random>
             int counter = 0;
+            std::vector<int> names;
             std::mt19937 generator(7);
             struct Counting {
               mutable int calls = 0;
