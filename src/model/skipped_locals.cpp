@@ -35,6 +35,8 @@ bool may_read_unset(const OwnCode& code, size_t name, size_t label, size_t block
     const bool always_follows =
         code.token(at).parent == code.token(label).parent && begins_statement(code, at);
     if (always_follows && code[at] == "break") return false;
+    if (always_follows && code[at] == "for" && code[at + 2] == code[name] && code[at + 3] == "=")
+      return false;
     if (code[at] == code[name] && !code.is_any(at - 1, {".", "->", "::"}))
       return !(always_follows && code[at + 1] == "=");
   }

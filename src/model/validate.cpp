@@ -154,6 +154,9 @@ void validate_pair_sum(const World& world, size_t index) {
     const double range = term.range_or(world.radius);
     require(range >= 0 && range <= world.radius,
             "pair sum {}: a term's range, {}, must be within world.radius = {}", index, range, world.radius);
+    require(!term.in_contact || range > 0,
+            "pair sum {}: in_contact_within needs a range above 0: give world.radius, or leave the term out",
+            index);
     require(!term.gives_integers || sum.quantum <= 1,
             "pair sum {}: a term gives integers, which are exact only if largest_term is at most 2^30",
             index);

@@ -207,3 +207,5 @@ def test_a_local_that_a_case_skips_starts_as_zero(compiler: str, tmp_path: Path)
 def test_a_local_that_a_goto_leaves_unset_is_refused(tmp_path: Path) -> None:
     rule = "if (self.chance(0.5)) goto on; double x; x = 1; on: self.move_by({x, 0, 0});"
     assert "skips the declaration of 'x'" in halo("describe", write_model(tmp_path, rule=rule), code=2).errors
+    rule = "if (self.chance(0.5)) goto on; int i; on: for (i = 0; i < 2; ++i) self.uniform();"
+    halo("describe", write_model(tmp_path, rule=rule))

@@ -118,3 +118,8 @@ def test_what_setup_stores_can_be_read_and_not_changed(plugin: Path, tmp_path: P
 def test_a_trigger_cannot_repeat_twice(tmp_path: Path) -> None:
     source = write_model(tmp_path, setup="world.end_run(halo::at_step(0).every(10, 5).after(1).every(70));")
     assert "a second every()" in halo("describe", source, code=2).errors
+
+
+def test_contact_within_zero_is_refused(tmp_path: Path) -> None:
+    term = f"world.add_term(world.pair_sum({{}}), []({PAIR}) {{ return 1; }}, halo::in_contact_within(0));"
+    assert "a range above 0" in halo("describe", write_model(tmp_path, setup=term), code=2).errors
