@@ -52,7 +52,7 @@ struct Treatment {
     });
     world.change_grid(doses.after(2), drug, {{40, 0, 0}, {47, 12, 8}}, [](double, halo::Vec3) { return 0; });
     const halo::Box vessel{{20, 3, 2}, {flaw == addition_outside ? 97.0 : 96.0, 9, 6}};
-    for (const halo::Trigger arrival : {doses, doses.every(8, 2)}) {
+    for (const halo::Trigger arrival : {doses, grown.after(delay).every(8, 2)}) {
       world.add_agents(arrival, vessel, [this](halo::Plot& plot) {
         if (flaw == throws) throw std::runtime_error("no hunters today");
         for (auto left = plot.share(70); left > 0; --left) plot.add(Hunter{}, plot.random_position());
