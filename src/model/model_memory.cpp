@@ -159,8 +159,14 @@ char* duplicate_at_most(const char* text, size_t most) noexcept {
   return copy_of_text<char>({text, strnlen(text, most)});
 }
 
+/// A trace also enters bodies that no agent does.
+void exit_unless_traced(int code) {
+  abandon_attempt();
+  std::exit(code);
+}
+
 /// The C++ library's own would allocate inside that library, where nothing is replaced.
-std::pmr::memory_resource* resource_of_models() noexcept {
+std::pmr::memory_resource* resource_of_models() {
   struct Resource final : std::pmr::memory_resource {
     void* do_allocate(size_t bytes, size_t alignment) override {
       return allocate_aligned(bytes, std::align_val_t{alignment});
@@ -231,7 +237,7 @@ struct ModelMemory::Hooks {
     const auto [memory, filled_before] = all.running.at(has_run);
     filling = filled_before;
     const bool is_frozen = all.frozen.contains(memory);
-    if (is_frozen && memory->watch_.has_seen_change()) {
+    if (is_frozen && memory->watch_.has_seen_change(*memory->heaps_.back())) {
       // It is reported as any other write is, by a fault. Those who wait for the static never get it.
       memory->set_writable(false);
       lock.unlock();
@@ -303,6 +309,7 @@ const void* ModelMemory::replacement_for(std::string_view symbol) {
       {"realloc", address(resize)},
       {"reallocarray", address(resize_array)},
       {"free", address(release)},
+      {"exit", address(exit_unless_traced)},
       {"strdup", address(&duplicate<char>)},
       {"wcsdup", address(&duplicate<wchar_t>)},
       {"strndup", address(duplicate_at_most)},

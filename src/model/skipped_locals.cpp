@@ -35,6 +35,8 @@ bool may_read_unset(const OwnCode& code, size_t name, size_t label, size_t block
     const bool always_follows =
         code.token(at).parent == code.token(label).parent && begins_statement(code, at);
     if (always_follows && code[at] == "break") return false;
+    if (always_follows && code[at] == "for" && code[at + 2] == code[name] && code[at + 3] == "=")
+      return false;
     if (code[at] == code[name] && !code.is_any(at - 1, {".", "->", "::"}))
       return !(always_follows && code[at + 1] == "=");
   }
@@ -54,8 +56,9 @@ bool hoist(const OwnCode& code, const std::vector<Declarator>& locals, Insertion
   }
   if (!insertions.try_emplace(code.token(first).begin, "{ [[maybe_unused]] ").second) return true;
   insertions[code.token(semicolon).begin] += "; }";
-  insertions[code.token(keyword).begin] +=
-      fmt::format("{{ {}", without_warnings(code, keyword, code.between(first, semicolon)));
+  // Only a declaration compiles in a struct, so nothing else can be moved by mistake.
+  const std::string copy = fmt::format("struct halo_declared {{ {0} }}; {0}", code.between(first, semicolon));
+  insertions[code.token(keyword).begin] += fmt::format("{{ {}", without_warnings(code, keyword, copy));
   insertions[code.token(code.token(body).last).begin] += "}";
   return true;
 }
@@ -71,6 +74,8 @@ void zero_skipped_locals(const OwnCode& code, Insertions& insertions) {
         continue;
       const std::vector<Declarator> locals = declarators_at(code, at);
       for (const Declarator& local : locals) {
+        if (code[local.name - 1] == "&")
+          continue;  // a reference needs an initialiser, so this is an operator
         if (local.has_initialiser || !may_read_unset(code, local.name, label, block) ||
             hoist(code, locals, insertions))
           continue;

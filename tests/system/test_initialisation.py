@@ -22,8 +22,10 @@ FROM_THE_CALLER = [
     "const double y = 1; for (auto& y : {y * self.uniform()}) { static double x = y; self->value = x; }",
     "const Rate* r = rates; r += self.pick(2); static const double x = r->value; self->value = x;",
     "const Rate& r = rates[self.position().x > 99]; static const double x = r.value; self->value = x;",
+    "const auto p = std::make_unique<double>(); *p = self.uniform(); static double x = *p; self->value = x;",
     "self->value = scaled(self.uniform());",
     "self->value = self->first();",
+    "self->value = side_of(self.chance(0.5));",
     "self->value = rates[self.pick(2)].first();",
 ]
 THE_SAME_FOR_ALL = [
@@ -42,6 +44,8 @@ THE_SAME_FOR_ALL = [
     "self->value = x + (value - value);",
     "const auto twice = [&](double y) { return sigma * y; }; static double x = twice(2); self->value = x;",
     "const std::pair<int, double> b(2, sigma), &c = b; { static double x = 2 * c.second; self->value = x; }",
+    "const auto [a, b] = std::pair{1, 0}; static const auto x = 6; self->value = a * x + b;",
+    "const Rate* r = rates; static const double x = r[1].value; self->value = x;",
     "self->value = rates[1].first();",
     "self->value = primed(self.uniform());",
 ]
@@ -57,6 +61,8 @@ def test_a_static_that_would_keep_its_first_callers_value_fails_the_run(compiler
             static double scaled(double y) {{ static const double x = 2 * y; return x; }}
             namespace own {{ static double primed(double y) {{ static const double x = y; return x; }} }}
             using namespace own;
+            enum Side {{ near, far }};
+            enum Side side_of(bool is_far) {{ static const Side x = Side(is_far); return x; }}
             struct Rate {{ double value; {first} }};""",
         fields=f"double value = 0; HALO_PRIVATE(value) {first}",
         members="""int which = 0; double sigma = 3; Rate rates[2] = {{1}, {6}};
@@ -181,7 +187,18 @@ def test_a_local_that_a_case_skips_starts_as_zero(compiler: str, tmp_path: Path)
         rule="""switch (self.pick(2)) {
               case 0: volatile double x[9]; x[3] = 7; break;
               default: self.observe(seen, x[3]);
-            }""",
+            }
+            int n = 0, two = 2;
+            switch (self.pick(4)) {
+              case 0: [[likely]] n++; break;
+              [[likely]] case 1: n = n > 0 ? int{} : two * n; ++n; break;
+              case 2: n = int{1} & n; ++n; break;
+              default: n += two / 2;
+            }
+            const auto chosen = [&](int k) {
+              switch (k) { case 0: [[likely]] return n; default: return n - 1; }
+            };
+            self.observe(seen, chosen(1));""",
     )
     ran = halo("reference", *Scenario(source, 1).arguments(), "--json", env={"HALO_CXX": compiler})
     assert ran.events("state")[-1]["observables"] == {"seen": [0]}
@@ -190,3 +207,5 @@ def test_a_local_that_a_case_skips_starts_as_zero(compiler: str, tmp_path: Path)
 def test_a_local_that_a_goto_leaves_unset_is_refused(tmp_path: Path) -> None:
     rule = "if (self.chance(0.5)) goto on; double x; x = 1; on: self.move_by({x, 0, 0});"
     assert "skips the declaration of 'x'" in halo("describe", write_model(tmp_path, rule=rule), code=2).errors
+    rule = "if (self.chance(0.5)) goto on; int i; on: for (i = 0; i < 2; ++i) self.uniform();"
+    halo("describe", write_model(tmp_path, rule=rule))
