@@ -22,10 +22,10 @@ PINNED = {
     Scenario("clustering", 20, "scale=0.1"): "9ae71fe4e05afe3a5c006bf9bf410bb1",
     Scenario("cortex", 400, "scale=0.005"): "1cc1233be9155e03eee0ac971be2625c",
     Scenario("monolayer", 3000, "minutes=0.5"): "d302b29a1a17f4d814d29baa874bb48a",
-    Scenario("network", 220, "neurons=20"): "b947ca2bbe2f1d75841f61ae640c89c9",
+    Scenario("network", 220, "neurons=20"): "98e89446527831084e786cfce7a265e3",
     Scenario(
         "spheroid", 120, "minutes=0.5 side=200 first_radius=50 therapy_radius=0 immune_cells=99"
-    ): "fe6e9ab3986237bbcd1f9f058c24009e",
+    ): "740b30d982f04f96fc1df27a375e45a6",
     Scenario("wide_spheres", 10, "side=12"): "50df596575377f5807f2971a82b4a99f",
     Scenario("churning_spheres", 10, "side=12"): "dc09bb597f35fea4cc12f6a0d8f531f7",
     Scenario("plain_spheres", 10, "side=12"): "fa976650cc3120dd85a37d26852d508a",

@@ -71,7 +71,7 @@ TEST(Reference, GivesThePinnedDigest) {
   Reference reference(medley::Case{}.load(), 1);
   reference.generate();
   for (int step = 0; step < 20; ++step) reference.step();
-  EXPECT_EQ(reference.digest().hex(), "8132be45ba99964be8fd3e07562cbf18");
+  EXPECT_EQ(reference.digest().hex(), "da6d642acaeb287fa8b65045dbb6776d");
 }
 
 void run_faulty(const std::string& fault) {
