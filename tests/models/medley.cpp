@@ -59,7 +59,7 @@ struct Medley {
   enum Motion { drift, hop, still, jump, anywhere };
   Vec3 size{12, 10, 8};
   std::array<halo::Wall, 3> walls{halo::Wall::periodic, halo::Wall::closed, halo::Wall::absorbing};
-  double radius = 1, density = 1.5, spacing = 1, turnover = 0.03, voxel = 0.7, diffusion = 0.075;
+  double radius = 1, density = 1.5, spacing = 1, turnover = 0.03, voxel = 0.7, diffusion = 0.06;
   int piled = 2000, fixed_point_bits = 0;
   Start start = scattered;
   Motion motion = drift;

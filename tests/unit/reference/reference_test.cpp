@@ -71,7 +71,7 @@ TEST(Reference, GivesThePinnedDigest) {
   Reference reference(medley::Case{}.load(), 1);
   reference.generate();
   for (int step = 0; step < 20; ++step) reference.step();
-  EXPECT_EQ(reference.digest().hex(), "da6d642acaeb287fa8b65045dbb6776d");
+  EXPECT_EQ(reference.digest().hex(), "55f5f3752eeea89333cbf4d4e53d5812");
 }
 
 void run_faulty(const std::string& fault) {

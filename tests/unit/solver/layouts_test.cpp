@@ -276,6 +276,19 @@ TEST(Solver, FaintRatesGiveTheReferencesBitsUnderLayoutsThatChangeAtEveryStep) {
   }
 }
 
+TEST(Solver, GrowthGivesTheReferencesBitsUnderLayoutsThatChangeAtEveryStep) {
+  const auto growing_model = [](Dice& dice) {
+    World world = random_space(dice);
+    SubstanceSettings mesh = random_mesh(world, dice);
+    for (size_t axis = 0; axis < 3; ++axis) mesh.voxels[axis] = std::min(mesh.voxels[axis], 11);
+    mesh.relative_diffusion = [](Vec3 at) { return 0.001 + 0.01 * at.x; };
+    const Substance a = add_substance(world, mesh, false, dice);
+    world.reaction({.name = "growth", .reactants = {a}, .products = {a, a}, .rate = 0.1});
+    return model_of(world);
+  };
+  for (uint64_t seed = 0; seed < 8 && !HasFailure(); ++seed) compare_with_reference(seed, growing_model);
+}
+
 TEST(Solver, HoldsAndFewSubStepsGiveTheReferencesBitsUnderLayoutsThatChangeAtEveryStep) {
   const uint64_t worlds = std::getenv("HALO_LONG") != nullptr ? 1000 : 25;
   for (uint64_t seed = 0; seed < worlds && !HasFailure(); ++seed) {
