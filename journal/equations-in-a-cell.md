@@ -17,3 +17,22 @@ So nobody has to say whether their equations are stiff. No length of sub-step is
 **Two wrong answers that the tests found.** Bogacki and Shampine's estimate of the error is exactly 0 when a decay's rate times the sub-step is 1. With round numbers it gave 1/3 for 1/e, at a tolerance of 10^-5.
 Dormand and Prince's has no such root on the real axis. And Rodas3 solves y' = y² exactly, so it stepped over the pole and returned a finite number. A sub-step whose matrix has no positive determinant is now shortened.
 That cannot see two variables that pass their poles in the same sub-step.
+
+## Safeguards
+
+That controller began with the whole duration, and trusted its estimate. [Six bugs](bugs/integrate-leaps-past-zero.md) followed. Now:
+
+- A sub-step is at most a tenth of the duration, and the first lets no variable more than double.
+- A variable lands on 0 before it changes its sign. A stage that dips below 0 and gives NaN is tried at 0.
+- What rounding leaves out of a variable is carried on, so the shortest sub-step still moves a large clock. No sub-step is ever accepted beyond the tolerance.
+- The Jacobian's nudge follows a variable's change, and goes backwards, so that it does not reach over a jump ahead.
+- Beside the determinant, each variable is tested for outgrowing an implicit sub-step. The diagonal alone would refuse a fast spiral that is stable.
+- If the stages' rates are not smooth, their spread is the error.
+
+Landing on 0 did nothing for (1 - x) / (K + 1 - x): with K from 10^-4 to 10^-3, 91 of 100 calls still ran past 1. Judging smoothness by the estimate itself left 57, and by a third difference 6. Heeding the second
+stage, and Rodas3's third, left none of 1,000. With K below ten times `relative`, some still do.
+
+| Calls of the rates | Delta-Notch, for 0.1 | For 10 | Robertson, for 40 | Van der Pol with 1,000, for 3,000 |
+| --- | --- | --- | --- | --- |
+| Before | 7 | 161 | 636 | 12,500 |
+| Now, about | 70 | 150 | 840 | 19,300 |

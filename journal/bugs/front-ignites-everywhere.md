@@ -1,0 +1,11 @@
+# A front broke out everywhere at once
+
+**How it showed.** With a `relative_diffusion` of 1, Fisher's front filled 40,000 where it should have filled 19,090. An independent test of the solver and the libraries found it.
+
+**The cause.** Coarse corrections left a trace in every voxel, which the reaction multiplied.
+
+**The fix.** Such substances get local corrections, with a momentum for each voxel.
+
+**The test.** `RandomFronts` and `Fronts` in `long_runs_test.cpp`.
+
+**What it cost.** [Errors that add up](../errors-that-add-up.md) has what else was tried, and the cost.
