@@ -108,5 +108,13 @@ TEST(CellResponses, RiseFromNoneToFull) {
   EXPECT_DOUBLE_EQ(hill(30, 15, 4), 16.0 / 17);
 }
 
+TEST(Oxygen, ThresholdsMayBeEqualButNotInTheWrongOrder) {
+  World world{.size = {100, 100, 100}};
+  EXPECT_THROW(Oxygen{.necrosis_starts = 2}.setup(world, 1, 1), std::invalid_argument);
+  EXPECT_THROW(Oxygen{.cycle_stops = 40}.setup(world, 1, 1), std::invalid_argument);
+  EXPECT_NO_THROW(Oxygen{.necrosis_saturates = 5}.setup(world, 1, 1));
+  EXPECT_EQ((std::array{ramp(4, 5, 5), ramp(5, 5, 5), ramp(6, 5, 5)}), (std::array{0.0, 0.0, 1.0}));
+}
+
 }  // namespace
 }  // namespace halo::cell
