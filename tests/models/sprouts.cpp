@@ -1,115 +1,93 @@
-// Neurons on a lattice that each grow an axon, and perhaps later a dendrite. Either may retract for a while.
-#include <halo/neurite.hpp>
+// Records events in every way: from a plain rule and from `rarely` on lanes, several in a step, with and
+// without fields. Agents are born of others and of an addition, and die by their rule and at a wall.
+#include <halo/lanes.hpp>
 
-using namespace halo::neurite;
+namespace lanes = halo::lanes;
 
-struct Body {
-  Soma soma;
-  HALO_VISIBLE(soma)
+struct Sprout {
+  float size = 0;
+  int32_t generation = 0;
+  HALO_VISIBLE(size)
+  HALO_PRIVATE(generation)
 };
 
-struct Twig {
-  Segment segment;
-  Site site;
-  Cone cone;
-  Pruning pruning{};
-  HALO_VISIBLE(segment, site) HALO_PRIVATE(cone, pruning)
+struct Bee {
+  halo::Vec3 heading;
+  bool is_fed = false;
+  HALO_PRIVATE(heading, is_fed)
 };
+
+struct Bud {
+  halo::Id child;
+  int32_t generation = 0;
+  HALO_FIELDS(child, generation)
+};
+
+struct Visit {
+  halo::Id sprout;
+  bool is_ripe = false;
+  double step = 0;  ///< the distance, under a name that every table has already
+  HALO_FIELDS(sprout, is_ripe, step)
+};
+
+struct Buzz {};
 
 struct Sprouts {
-  double spacing = 400, height = 400, first_radius = 1, first_move = 1;
-  bool absorbing = false, dendrites_retract = false;
-  float diameter = 7.5, retraction = 0.5;
-  uint64_t dendrites_at = 100000, retract_from = 0, retract_until = 0;
-  Growth growth;
-  Synaptogenesis wiring;
-  Mechanics<Body, Twig> mechanics;
-  halo::Observable tips, paths, lengths, synapses, taken_axons, waiting, radius, longest_move;
+  int agents = 300;
+  halo::EventTable<Bud> buds;
+  halo::EventTable<Visit> visits;
+  halo::EventTable<Buzz> buzzes;
+  halo::Observable visit_count;
 
-  void parameters(halo::Parameters& add) {
-    add.add("spacing", spacing, {1, 1000}, "of the 6 by 6 cell bodies");
-    add.add("height", height, {0, 1000}, "of the world");
-    add.add("absorbing", absorbing, "the walls");
-    add.add("first_radius", first_radius, {1, 100}, "before the library's setup");
-    add.add("first_move", first_move, {1, 100}, "likewise");
-    add.add("diameter", diameter, {1, 100}, "of a cell body");
-    add.add("dendrites_at", dendrites_at, {0, 1e6}, "a step");
-    add.add("dendrites_retract", dendrites_retract, "or else axons do");
-    add.add("retraction", retraction, {0, 10}, "its speed");
-    add.add("retract_from", retract_from, {0, 1e6}, "a step");
-    add.add("retract_until", retract_until, {0, 1e6}, "a step");
-    add.add("speed", growth.speed, {-1, 10}, "");
-    add.add("segment_length", growth.segment_length, {0, 10}, "");
-    add.add("reach", growth.reach, {0, 1000}, "");
-    add.add("forking", growth.forking, {0, 1}, "");
-    add.add("chance", wiring.chance, {0, 1}, "");
-    add.add("largest_soma", mechanics.largest_soma, {1, 100}, "");
-    add.add("tip_diameter", mechanics.tip_diameter, {0, 10}, "");
-    add.add("thickest_segment", mechanics.thickest_segment, {0, 10}, "");
-    add.add("link_stiffness", mechanics.link_stiffness, {-1, 100}, "");
-    add.add("contact_stiffness", mechanics.contact_stiffness, {-1, 100}, "");
+  void parameters(halo::Parameters& parameters) {
+    parameters.add("agents", agents, {0, 1e7}, "how many sprouts there are at first");
   }
 
   void setup(halo::World& world) {
-    world.size = {6 * spacing, 6 * spacing, height};
-    if (absorbing) world.walls = halo::Wall::absorbing;
-    world.radius = first_radius;
-    world.longest_move = first_move;
-    world.plot_side = 3 * spacing;
-    mechanics.setup(world);
-    declare_pruning(world);
-    world.message<Offer>();
-    tips = world.count("tips"), paths = world.sum("paths"), lengths = world.sum("lengths");
-    synapses = world.count("synapses"), taken_axons = world.count("taken_axons");
-    waiting = world.count("waiting");
-    radius = world.max("radius"), longest_move = world.max("longest_move");
-    first_radius = world.radius, first_move = world.longest_move;
+    world.size = {20, 20, 20};
+    world.walls = {halo::Wall::absorbing, halo::Wall::periodic, halo::Wall::closed};
+    world.radius = 2;
+    world.longest_move = 1;
+    buds = world.table<Bud>("buds");
+    visits = world.table<Visit>("visits");
+    buzzes = world.table<Buzz>("buzzes");
+    visit_count = world.count("visits");
+    world.add_agents(halo::at_step(5).every(10), {{}, world.size}, [](halo::Plot& plot) {
+      for (auto left = plot.share(8); left > 0; --left) {
+        const Bee bee{plot.random_direction()};
+        plot.add(bee, plot.random_position());
+        plot.add(Sprout{}, plot.random_position());
+      }
+    });
   }
 
   void populate(halo::Plot& plot) const {
-    const halo::Vec3 first{spacing / 2, spacing / 2, height / 2};
-    for (const auto site : plot.lattice({.spacing = {spacing, spacing, 2000}, .origin = first}))
-      plot.add(Body{{.diameter = diameter}}, site.position);
-  }
-
-  void step(halo::Self<Body> self) const {
-    tend_neurites(self);
-    mechanics.move(self);
-    Growth sort = growth;
-    if (self.step() == 0) sort.type = Type::axon;
-    if (self.step() == 0 || self.step() == dendrites_at) sort.start<Twig>(self, self.random_direction());
-    self.observe(radius, first_radius), self.observe(longest_move, first_move);
-  }
-
-  void step(halo::lanes::Agents<Twig> auto& self) const {
-    tend_segment<Body>(self, [](auto&) {});
-    mechanics.move(self, [&](halo::Self<Twig> cone) {
-      const bool is_time = cone.step() >= retract_from && cone.step() < retract_until;
-      if (is_time && dendrites_retract == (cone->segment.type != Type::axon))
-        return retract<Body>(cone, retraction);
-      return growth.grow(cone);
-    });
-    wiring.connect(self, [](halo::Self<Twig> one, Synapse made) { one.give_birth(made); });
-    self.rarely(self.each(self.every(20)), [&](halo::Self<Twig> one) { observe(one); });
-  }
-
-  void observe(halo::Self<Twig> self) const {
-    const Segment& own = self->segment;
-    self.observe(lengths, own.length);
-    if (!own.daughters[0] || self.has_just_made(own.daughters[0]))
-      self.observe(tips), self.observe(paths, own.path);
-    if (own.type != Type::axon) return;
-    if (self->site.used) return self.observe(taken_axons);
-    for (const auto other : self.neighbours(wiring.range)) {
-      if (other->segment.type != Type::axon && !other->site.used && other->segment.neuron != own.neuron &&
-          !own.is_cone && !other->segment.is_cone)
-        self.observe(waiting);
+    for (auto left = plot.share(agents); left > 0; --left) {
+      const Sprout sprout{static_cast<float>(plot.uniform())};
+      plot.add(sprout, plot.random_position());
     }
   }
 
-  void step(halo::Self<Synapse> self) const {
-    if (tend_synapse<Twig>(self, *self)) self.observe(synapses);
+  void step(lanes::Agents<Sprout> auto& self) const {
+    self->size = self->size + 0.05F;
+    self.rarely(self->size > 1.0F, [this](halo::Self<Sprout> ripe) {
+      ripe->size = static_cast<float>(0.5 * ripe.uniform());
+      if (ripe.chance(0.5)) return ripe.die();
+      const Sprout child{.generation = ripe->generation + 1};
+      ripe.record(buds, {ripe.give_birth(child, 0.9 * ripe.random_direction()), child.generation});
+    });
+  }
+
+  void step(halo::Self<Bee> self) const {
+    self->is_fed = false;
+    for (const auto sprout : self.neighbours<Sprout>()) {
+      self.record(visits, {sprout.id(), sprout->size > 0.5F, sprout.distance()});
+      self.observe(visit_count);
+      self->is_fed = true;
+    }
+    if (self.chance(0.1)) self.record(buzzes);
+    self.move_by(0.9 * self->heading);
   }
 };
 
-HALO_MODEL(Sprouts, Body, Twig, Synapse)
+HALO_MODEL(Sprouts, Sprout, Bee)

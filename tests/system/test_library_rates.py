@@ -5,7 +5,7 @@ import pytest
 from checks import check_equals_reference, joined
 from harness import Scenario, halo, plugin_for_tests, reference, run
 
-PARTNERS, SPROUTS = plugin_for_tests("partners"), plugin_for_tests("sprouts")
+PARTNERS, TWIGS = plugin_for_tests("partners"), plugin_for_tests("twigs")
 NEURONS = 36
 CROWD = "spacing=14 height=10 reach=30 speed=1"
 
@@ -43,18 +43,18 @@ def test_cells_that_eat_each_other_keep_their_volume(rate):
     ],
 )
 def test_no_free_axon_is_left_beside_a_free_dendrite(history):
-    seen = series(SPROUTS, 181, f"{CROWD} {history}")
+    seen = series(TWIGS, 181, f"{CROWD} {history}")
     assert 0 in seen["waiting"][140::20]  # now and then two more creep into range
     assert seen["synapses"][-1] == seen["taken_axons"][-1] > 40
 
 
 def test_the_chance_of_a_synapse_does_not_add_up_with_time():
-    few, most = (last(SPROUTS, 181, f"{CROWD} dendrites_at=1 chance={p}")["synapses"] for p in (0.2, 1))
+    few, most = (last(TWIGS, 181, f"{CROWD} dendrites_at=1 chance={p}")["synapses"] for p in (0.2, 1))
     assert 0.1 * most < few < 0.5 * most
 
 
 def test_the_neurites_setup_only_raises_limits():
-    low, high = (last(SPROUTS, 1, f"first_radius={limit} first_move={limit}") for limit in (1, 27))
+    low, high = (last(TWIGS, 1, f"first_radius={limit} first_move={limit}") for limit in (1, 27))
     assert (low["radius"], low["longest_move"], high["radius"], high["longest_move"]) == (8, 2, 27, 27)
 
 
@@ -75,7 +75,7 @@ def test_the_neurites_setup_only_raises_limits():
     ],
 )
 def test_a_lone_neurite_ends_at_its_reach_and_rests(settings):
-    seen = series(SPROUTS, 241, f"reach=30 {settings}")
+    seen = series(TWIGS, 241, f"reach=30 {settings}")
     paths = [seen["paths"][step] / seen["tips"][step] for step in (220, 240)]
     assert paths[1] == pytest.approx(30, rel=0.1)
     assert paths[0] == pytest.approx(paths[1], abs=0.02)
@@ -87,7 +87,7 @@ def test_neurites_grow_and_retract_at_their_speed(speed, height):
     settings = (
         f"height={height} speed={speed} retraction={speed} reach=1000 retract_from=81 retract_until=999"
     )
-    seen = series(SPROUTS, 141, settings)
+    seen = series(TWIGS, 141, settings)
     for measure, count in (("lengths", [NEURONS] * 81), ("paths", seen["tips"])):
         grown = seen[measure][80] / count[80] - seen[measure][20] / count[20]
         assert grown / 60 == pytest.approx(speed, rel=0.03)
@@ -95,7 +95,7 @@ def test_neurites_grow_and_retract_at_their_speed(speed, height):
 
 
 def test_neurons_stop_at_absorbing_walls():
-    assert last(SPROUTS, 201, "height=12 spacing=30 absorbing=true reach=30")["agents"] > 12 * NEURONS
+    assert last(TWIGS, 201, "height=12 spacing=30 absorbing=true reach=30")["agents"] > 12 * NEURONS
 
 
 @pytest.mark.parametrize(
@@ -111,16 +111,16 @@ def test_neurons_stop_at_absorbing_walls():
 )
 def test_a_setting_that_cannot_work_is_named(settings, name):
     code = 2 if name in ("link_stiffness", "thickest_segment") else 1
-    assert name in halo("reference", *Scenario(SPROUTS, 40, settings).arguments(), code=code).errors
+    assert name in halo("reference", *Scenario(TWIGS, 40, settings).arguments(), code=code).errors
 
 
 @pytest.mark.parametrize(
     "scenario",
     [
         Scenario(PARTNERS, 12, "eats=true rate=0.2"),
-        Scenario(SPROUTS, 60, f"{CROWD} absorbing=true dendrites_at=1 retract_from=18 retract_until=34"),
+        Scenario(TWIGS, 60, f"{CROWD} absorbing=true dendrites_at=1 retract_from=18 retract_until=34"),
     ],
-    ids=["partners", "sprouts"],
+    ids=["partners", "twigs"],
 )
 def test_nodes_pair_agents_as_the_reference_does(scenario, run_dir):
     check_equals_reference(scenario, run(scenario, run_dir, "--nodes", 3, "--random-layout-every", 3))
