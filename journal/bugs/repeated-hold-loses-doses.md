@@ -9,3 +9,5 @@
 **The test.** `Holds` in `readings_test.cpp`.
 
 **What it cost.** More calls of the curve, in the advance after a firing.
+
+Random models keep a curve level within one advance if its trigger repeats, since they must not fail.

@@ -127,6 +127,7 @@ class RandomModel:
 
         triggers = dice.several(trigger, 0, 1, 2, 3)
         self.triggers = [f"trigger{index}" for index in range(len(triggers))]
+        self.repeating = {f"trigger{index}" for index, text in enumerate(triggers) if ".every(" in text}
         return [f"{name} = {text};" for name, text in zip(self.triggers, triggers, strict=True)]
 
     def draw_events(self):
@@ -158,9 +159,14 @@ class RandomModel:
 
     def holds(self):
         """A substance that advances seldom could lose one of several, or a curve that soon begins again."""
-        curve = "[](uint64_t steps, halo::Vec3 at) {{ return (1 + at.y) / double(1 + steps / {every}); }}"
+
+        def curve(trigger, every):
+            age = f"steps / {every}" if trigger in self.repeating else "steps"
+            return f"[](uint64_t steps, halo::Vec3 at) {{ return (1 + at.y) / double(1 + {age}); }}"
+
         return [
-            f"world.hold({trigger}, {signal.name}, {0.5 if index % 2 else curve.format(**signal.settings)});"
+            f"world.hold({trigger}, {signal.name}, "
+            f"{0.5 if index % 2 else curve(trigger, signal.settings['every'])});"
             for signal in self.signals
             if signal.settings.get("fixed")
             for index, trigger in enumerate(self.triggers[: None if signal.settings["every"] == 1 else 1])

@@ -366,6 +366,14 @@ TEST(Solver, ACycleTakesFourRoundsOnEightNodesAndNoneOnOne) {
   }
 }
 
+TEST(Solver, ASubstanceWithAStoreTakesNineCycles) {
+  const ModelPtr model = model_of(oxygen_world({48, 48, 48}));
+  Nodes eight(model, halved(model->domain, 3));
+  eight.generate();
+  eight.step({{0, {470, 470, 470}, 0, 1000}});
+  EXPECT_EQ(eight.traffic.depth, 1 + 3 * 9);
+}
+
 TEST(Solver, RestsBetweenAdvancesUnlessATileMoves) {
   const ModelPtr model = model_of(oxygen_world({16, 16, 16}, 10));
   const auto cut_at = [&](double x) {

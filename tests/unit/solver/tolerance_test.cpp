@@ -403,6 +403,7 @@ std::string digest_of(Dish (*make)(uint64_t), bool steady) {
 // Released runs go on with these bits. Do not compute the digest anew.
 TEST(Solver, OrdinaryDishesKeepTheirBits) {
   EXPECT_EQ(digest_of(random_dish, true), "9e441083d5b58a211ec3727615acb730");
+  // Up to 0.2.0, the errors of these added up, and their bits were others.
   EXPECT_EQ(digest_of(random_dish, false), "acfcfe8a8064f7239393c033c7035567");
 }
 
