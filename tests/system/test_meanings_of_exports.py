@@ -22,7 +22,7 @@ struct Cell {
   halo::Id firstborn;
   HALO_PRIVATE(got, zero, step, barcode, health, ends, firstborn)
 };
-struct Bud {};
+struct Bud { uint8_t barcode = 1; HALO_PRIVATE(barcode) };
 struct Dose { double amount = 0, potency = 1; halo::Id donor; HALO_FIELDS(amount, potency, donor) };
 struct Level { double level; };
 struct Post {
@@ -191,3 +191,19 @@ def test_an_export_has_the_columns_and_the_form_that_were_asked_for(start):
     assert list(run.table("frames", kinds="Cell", fields=["step"])["field.step"]) == [0.25, 0.25]
     with pytest.raises(halosim.BadInput, match="compressed"):
         run.export("a.csv.gz", "csv")
+
+
+@pytest.mark.parametrize(
+    "text", ["amount\n1,2,0,5\n", "amount,potency\n1,2,0,5,\n"], ids=["no_column", "gap"]
+)
+def test_a_field_that_a_message_leaves_out_has_its_default(start, text):
+    assert list(start(with_messages("to,from,sequence," + text)).agents("Cell").got) == [5, 0]
+
+
+def test_vtk_shows_no_kind_a_zero_for_a_field_that_it_has_in_another_type(start):
+    start().export("a.vtkhdf", "vtkhdf")
+    with h5py.File("a.vtkhdf") as file:
+        assert [name for name in file["VTKHDF/PointData"] if "barcode" in name] == [
+            "barcode_of_Bud",
+            "barcode_of_Cell",
+        ]

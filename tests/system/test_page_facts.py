@@ -21,3 +21,8 @@ def test_the_share_shown_of_one_large_neuron_is_counted(run_dir, tmp_path):
     run(Scenario(model, 1), run_dir, "--import", tmp_path / "a.csv")
     with Served(run_dir, "--points=100") as served:
         assert served.json("/cloud")["share"] == 0.05
+
+
+def test_the_share_shown_of_a_film_includes_its_own_sample(probe):
+    with Served(probe(frames={"every": 1, "sample": 0.25}).path) as served:
+        assert served.json("/cloud?film=frames")["share"] == 0.25

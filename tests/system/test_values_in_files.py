@@ -1,5 +1,6 @@
 """A file's values reach the model as their author meant them, or the file is refused."""
 
+import gzip
 import re
 
 import h5py
@@ -155,3 +156,21 @@ def test_a_box_begins_exactly_at_the_number_given(probe):
     cells = probe({"Tumour": {"x": [x], "y": [1]}})
     assert list(cells.agents("Tumour", box=((x, -1, -1), (13, 13, 13))).x) == [x]
     assert cells.agents("Tumour", box=((-1, -1, -1), (x, 13, 13))).empty
+
+
+def test_a_separator_at_the_end_passes_only_if_every_row_has_it(outcome):
+    head, first, second = "kind,x,y,tag,radius\n", "Tumour,1,1,9,4", "Tumour,2,2,1,200"
+    clean = outcome({"a.csv": f"{head}{first}\n{second}\n"}, "--import=a.csv")
+    assert outcome({"a.csv": f"{head}{first},\n{second},\n"}, "--import=a.csv") == clean
+    for line, rows in ((2, f"{second},\n{first}\n"), (3, f"{first}\n{second},\n")):
+        assert f"line {line}: it has 6 values" in outcome({"a.csv": head + rows}, "--import=a.csv", code=2)
+
+
+def test_every_member_of_a_gzip_file_is_read_or_the_file_is_refused(outcome, tmp_path):
+    rows = "".join(f"Tumour,{x},1,0\n" for x in np.random.default_rng(1).random(10_000))
+    first, second = gzip.compress(CLEAN.encode()), gzip.compress(rows.encode())
+    (file := tmp_path / "b.csv.gz").write_bytes(first + second + gzip.compress(b""))
+    assert outcome({}, "--import", file) == outcome({"a.csv": CLEAN + rows}, "--import=a.csv")
+    for rest in (b"\x1e" + second[1:], rows.encode(), second[:1], second[:-1]):
+        file.write_bytes(first + rest)
+        assert "damaged" in outcome({}, "--import", file, code=2)
