@@ -121,6 +121,7 @@ struct Schema {
   uint32_t bytes = 0;          ///< of the whole struct, with its padding
   uint32_t visible_bytes = 0;  ///< of the struct that neighbours read
   std::vector<Field> fields;
+  void (*make_default)(void* record) = nullptr;  ///< it is not stored
 };
 
 /// A struct's place in the world's list of kinds, and in that of messages. It may be in both. They are set
@@ -447,6 +448,10 @@ HALO_DETAIL_ONLY_IN_SETUP Schema schema_of(const std::string& name) {
   if constexpr (HasVisible<Record>) add_fields(typename Record::Visible{}, {}, shown);
   Schema schema{name, sizeof(Record), visible_bytes<Record>, {}};
   list_fields(all, shown, schema);
+  schema.make_default = [](void* record) {
+    const Record made{};
+    __builtin_memcpy(record, __builtin_addressof(made), sizeof made);
+  };
   return schema;
 }
 

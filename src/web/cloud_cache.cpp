@@ -104,6 +104,9 @@ PointCloud CloudCache::read_recorded(SavedRun& run, uint64_t step, const std::st
   cloud.run = run.metadata().id();
   cloud.step = step;
   cloud.agents = agents;
+  for (const RecordPlanPtr plan = record_plan_of(run); const RecordPlan::Series& one : plan->series) {
+    if (one.name == film) cloud.recorded_share = one.sample;
+  }
   cloud.film = film;
   return cloud;
 }

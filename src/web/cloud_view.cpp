@@ -173,7 +173,7 @@ Json regions_of(const PointCloud& cloud) {
 Json share_shown(const PointCloud& cloud, const PointCloud::Section& section, const CloudView& view,
                  const Shown& shown) {
   constexpr size_t enough_trees = 100;
-  const double by_rank = static_cast<double>(shown.last_rank) * 0x1p-64;
+  const double by_rank = cloud.recorded_share * static_cast<double>(shown.last_rank) * 0x1p-64;
   if (shown.last_rank == UINT64_MAX || !has_trees(cloud)) return by_rank;
   uint64_t chosen = cloud.agents;
   bool is_counted = section.cut.empty();
@@ -182,7 +182,8 @@ Json share_shown(const PointCloud& cloud, const PointCloud::Section& section, co
     chosen -= section.kinds[kind].points.size();
     is_counted &= section.kinds[kind].last_rank == UINT64_MAX;
   }
-  if (is_counted) return static_cast<double>(shown.agents.size()) / static_cast<double>(chosen);
+  if (is_counted)
+    return cloud.recorded_share * static_cast<double>(shown.agents.size()) / static_cast<double>(chosen);
   std::set<uint64_t> trees;
   for (const Agent& agent : shown.agents) trees.insert(agent.point->rank & ~rank_in_tree);
   return trees.size() >= enough_trees ? Json(by_rank) : Json();

@@ -42,7 +42,8 @@ struct PointCloud {
   };
 
   uint64_t run = 0, step = 0, agents = 0;
-  std::string film;  ///< the name of the recorded frames that it is of; empty for a saved step
+  std::string film;           ///< the name of the recorded frames that it is of; empty for a saved step
+  double recorded_share = 1;  ///< of the agents, which that film has
   ModelPtr model;
   uint64_t most_points = 0;  ///< in a sample, and in a picture
   std::vector<Kind> kinds;

@@ -51,6 +51,12 @@ class AgentArrays {
       return std::ranges::any_of(sources_.back(),
                                  [&](const auto& one) { return fields_[one.first].name == name; });
     };
+    // Under the plain name, the other kinds would seem to have the value 0.
+    const bool differs_by_kind = std::ranges::any_of(tables_, [&](const Table& other) {
+      const Field* namesake = other.find(field.name);
+      return namesake != nullptr && (namesake->scalar != field.scalar || namesake->count != field.count);
+    });
+    if (differs_by_kind) field.name = fmt::format("{}.of.{}", field.name, table.name);
     if (field.name.find('.') != std::string::npos) {
       std::ranges::replace(field.name, '.', '_');  // VTKHDF allows no dots in names
       while (table.find(field.name) != nullptr || is_taken(field.name)) field.name += '_';

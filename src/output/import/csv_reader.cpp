@@ -9,30 +9,48 @@
 #include <functional>
 
 #include "output/import/columns.hpp"
+#include "output/import/csv_files.hpp"
 
 namespace halo {
 namespace {
 
-/// zlib passes a file that is not compressed through as it is.
+/// Not gzread, which takes a damaged member, or other text after a member, for the end of the file.
 class GzipStream final : private std::streambuf, public std::istream {
  public:
-  explicit GzipStream(gzFile file) : std::istream(this), file_(file) {}
+  explicit GzipStream(std::shared_ptr<std::istream> file) : std::istream(this), file_(std::move(file)) {
+    constexpr int only_gzip = 16;
+    if (inflateInit2(&stream_, MAX_WBITS + only_gzip) != Z_OK) throw std::bad_alloc();
+  }
   GzipStream(const GzipStream&) = delete;
-  ~GzipStream() override { gzclose(file_); }
+  ~GzipStream() override { inflateEnd(&stream_); }
 
  private:
-  /// The stream turns an exception into its badbit.
-  int underflow() override {
-    const int count = gzread(file_, buffer_.data(), buffer_.size());
-    int status = Z_OK;
-    gzerror(file_, &status);
-    if (count < 0 || (count == 0 && status != Z_OK)) throw BadInput("the file is damaged");
-    setg(buffer_.data(), buffer_.data(), buffer_.data() + count);
-    return count == 0 ? EOF : static_cast<unsigned char>(buffer_[0]);
+  bool has_input() {
+    if (stream_.avail_in == 0) {
+      stream_.next_in = reinterpret_cast<Bytef*>(packed_.data());
+      stream_.avail_in = file_->read(packed_.data(), std::ssize(packed_)).gcount();
+    }
+    return stream_.avail_in != 0;
   }
 
-  gzFile file_;
-  std::array<char, size_t{1} << 16> buffer_{};
+  /// The stream turns an exception into its badbit.
+  int underflow() override {
+    stream_.next_out = reinterpret_cast<Bytef*>(plain_.data());
+    stream_.avail_out = plain_.size();
+    while (stream_.avail_out == plain_.size()) {
+      const bool is_between_members = stream_.total_in == 0;
+      if (!has_input() && is_between_members && !file_->bad()) return EOF;
+      const int status = inflate(&stream_, Z_NO_FLUSH);
+      if (status != Z_OK && status != Z_STREAM_END) throw BadInput("the file is damaged");
+      if (status == Z_STREAM_END) inflateReset(&stream_);
+    }
+    setg(plain_.data(), plain_.data(), reinterpret_cast<char*>(stream_.next_out));
+    return static_cast<unsigned char>(plain_[0]);
+  }
+
+  std::shared_ptr<std::istream> file_;
+  z_stream stream_{};
+  std::array<char, size_t{1} << 16> packed_{}, plain_{};
 };
 
 constexpr std::string_view not_text =
@@ -50,10 +68,10 @@ std::optional<std::string> with_decimal_point(std::string text) {
 }
 
 std::shared_ptr<std::istream> open_text(const std::filesystem::path& path) {
-  std::error_code error;
-  gzFile file = std::filesystem::is_regular_file(path, error) ? gzopen(path.c_str(), "rbe") : nullptr;
-  if (file == nullptr) throw BadInput(fmt::format("cannot read the file {}", path.string()));
-  return std::make_shared<GzipStream>(file);
+  constexpr int first_byte_of_gzip = 0x1f;
+  std::shared_ptr<std::istream> file = open_input(path);
+  if (file->peek() != first_byte_of_gzip) return file;
+  return std::make_shared<GzipStream>(std::move(file));
 }
 
 CsvReader::CsvReader(std::string name, std::shared_ptr<std::istream> text, CsvDialect dialect)
@@ -80,6 +98,7 @@ CsvReader::CsvReader(std::string name, std::shared_ptr<std::istream> text, CsvDi
   while (line_ < dialect_.skipped_lines && next_line()) continue;
   names_ = dialect_.names;
   if (names_.empty() && next_filled_record()) names_.assign(cells().begin(), cells().end());
+  cells_of_names_ = names_.size();
   while (!names_.empty() && names_.back().empty()) names_.pop_back();
   filled_ = names_.size();
   fit_names_to_first_row();
@@ -93,6 +112,7 @@ void CsvReader::fit_names_to_first_row() {
   line_of_names_ = line;
   if (!has_row) return;
   first_row_line_ = line_;
+  cells_of_first_row_ = count_;
   if (has_quoted_names && count_ == names_.size() + 1 && !names_[0].empty() && begins_with_row_number())
     names_.emplace(names_.begin());
   filled_ = dialect_.names.empty() ? std::min(count_, names_.size()) : names_.size();
@@ -109,7 +129,14 @@ bool CsvReader::begins_with_row_number() const {
 bool CsvReader::next() {
   const bool is_first = std::exchange(line_of_names_, std::nullopt).has_value();
   if (is_first ? first_row_line_ == 0 : !next_filled_record()) return false;
-  while (count_ > names_.size() && cells_[count_ - 1].empty()) --count_;
+  // Empty cells at the end pass if the names have them too, or every row. Otherwise a value has been split.
+  if (count_ <= cells_of_names_ || count_ == cells_of_first_row_) {
+    if (cells_of_first_row_ > std::max(count_, cells_of_names_) && count_ >= names_.size()) {
+      line_ = first_row_line_;
+      fail(fmt::format("it has {} values for {} columns", cells_of_first_row_, names_.size()));
+    }
+    while (count_ > names_.size() && cells_[count_ - 1].empty()) --count_;
+  }
   if (count_ != filled_) {
     if (filled_ < count_ && count_ <= names_.size()) {  // So it is the first row that is short.
       line_ = first_row_line_;
@@ -162,7 +189,7 @@ bool CsvReader::next_record() {
             this) != text_.size())
       fail("a quote is out of place, or the file is not UTF-8 text");
   }
-  if (input_->bad()) fail("the file cannot be read, or is cut short");
+  if (input_->bad()) fail("the file cannot be read, or is cut short or damaged");
   if (!complete_ && csv_fini(parser_.get(), nullptr, nullptr, nullptr) != 0) fail("a quote is never closed");
   if (separators_.size() > 1) {
     fail(fmt::format(

@@ -83,7 +83,8 @@ class CsvReader {
   std::string separators_;  ///< each that the file has used
   uint64_t line_ = 0;
   size_t filled_ = 0;
-  std::optional<uint64_t> line_of_names_;  ///< set while the first row has been read ahead
+  size_t cells_of_names_ = 0, cells_of_first_row_ = 0;  ///< with the empty ones at the end
+  std::optional<uint64_t> line_of_names_;               ///< set while the first row has been read ahead
   uint64_t first_row_line_ = 0;
   bool complete_ = false, follows_empty_row_ = false;
 };

@@ -32,11 +32,17 @@ std::string ImportTables::declared_name(const Table& table) const {
 
 Bytes ImportTables::default_row(const Table& table) const {
   Bytes row(table.row_bytes, std::byte{});
-  if (table.group == Table::Group::grids) store(row.data(), VoxelRow{.value = NAN});  // not given
-  if (table.group != Table::Group::agents) return row;
+  if (table.group == Table::Group::grids) {
+    store(row.data(), VoxelRow{.value = NAN});  // not given
+    return row;
+  }
   // Field by field, so that the padding stays zero and an import always gives the same bytes.
   Bytes made = row;
-  model->rules->make_default(table.index, made.data() + sizeof(AgentHead));
+  if (table.group == Table::Group::agents) {
+    model->rules->make_default(table.index, made.data() + sizeof(AgentHead));
+  } else if (const auto make_default = model->world.messages[table.index].make_default) {
+    make_default(made.data() + sizeof(AgentMessage));
+  }
   check_float_mode();
   for (const Field& field : table.fields) std::copy_n(&made[field.offset], field.bytes, &row[field.offset]);
   return row;
