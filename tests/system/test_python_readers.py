@@ -61,7 +61,9 @@ def test_all_runs_of_a_sweep_start_from_the_files_as_they_were(probe, probe_mode
 
 
 def test_the_latest_step_of_a_run_that_goes_on_can_be_drawn_and_branched():
-    with halosim.start("epidemic", seed=1, steps=10**9, save_every=1, threads=1) as run:
+    with halosim.start(
+        "epidemic", seed=1, steps=10**9, save_every=1, threads=1, parameters={"scale": 0.1}
+    ) as run:
         next(run.saved_steps())
 
         def two_saves_later(look=run.status):
@@ -73,7 +75,7 @@ def test_the_latest_step_of_a_run_that_goes_on_can_be_drawn_and_branched():
         assert run.picture().collections
         assert len(list(run.frames())) == 1
         with OneByOne(two_saves_later) as executor:
-            steps = run.status().saved.step + 5000
+            steps = run.status().saved.step + 50_000
             runs = halosim.sweep(start=run, seeds=[1, 2], steps=steps, executor=executor)
         assert "failure" not in runs.coords
 
