@@ -40,9 +40,9 @@ def case():
         "--dir",
         "run",
     )
-    format, lost = "csv" if CONTROL else "vtkhdf", []
+    first, lost = "csv" if CONTROL else "vtkhdf", []
     for number, (format, more) in enumerate(
-        [(format, []), (format, ["--table=frames"])] + ([] if CONTROL else [("swc", [])])
+        [(first, []), (first, ["--table=frames"])] + ([] if CONTROL else [("swc", [])])
     ):
         words = ["export", "run", "--format", format, "--out", out := Path(str(number), "t." + format)]
         halo(*words)
