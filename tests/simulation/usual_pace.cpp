@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration longest_run = 2h;
 
-UsualPace play_without_faults(const Scenario& scenario, const Truth& truth, Findings& findings) {
+UsualPace play_without_faults(const Scenario& scenario, const Truth& truth, Findings& findings, Drag drag) {
   Cluster cluster(scenario, truth, findings);
   Users users(scenario, cluster, truth, findings);
   for (sim::Machine* machine : cluster.machines) machine->start();
@@ -18,6 +18,7 @@ UsualPace play_without_faults(const Scenario& scenario, const Truth& truth, Find
     return cluster.world.now() - start;
   };
   UsualPace pace{.run = time_to_finish()};
+  put_under(drag, cluster, scenario);
   for (size_t encore = 0; encore < scenario.encores; ++encore) {
     users.ask_for_encore();
     pace.encore = std::max(pace.encore, time_to_finish());
@@ -27,14 +28,22 @@ UsualPace play_without_faults(const Scenario& scenario, const Truth& truth, Find
 
 }  // namespace
 
-UsualPace measure_usual_pace(const Scenario& scenario, const Truth& truth, Findings& findings) {
+void put_under(Drag drag, Cluster& cluster, const Scenario& scenario) {
+  for (sim::Machine* machine : cluster.machines) {
+    if (drag == Drag::frames) machine->faults.lag[static_cast<size_t>(Lane::halo)] = 1s;
+    if (drag == Drag::processors)
+      machine->faults.compute_slowdown = 1 / seconds_of(scenario.conditions.compute.most);
+  }
+}
+
+UsualPace measure_usual_pace(const Scenario& scenario, const Truth& truth, Findings& findings, Drag drag) {
   const spdlog::level::level_enum level = spdlog::get_level();
   spdlog::set_level(spdlog::level::off);
   Findings own;
   Scenario calm = scenario;
   calm.submitters = 1;
   calm.upload_mishaps = 0;
-  const UsualPace pace = play_without_faults(calm, truth, own);
+  const UsualPace pace = play_without_faults(calm, truth, own, drag);
   findings.expect(own.violation.empty(), "with no faults, {}", own.violation);
   spdlog::set_level(level);
   return pace;
