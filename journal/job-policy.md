@@ -24,8 +24,8 @@ The job has the nodes forget that run only on the same condition, and only after
 A later job's definition names the archive that it continues, and the chain's first recorded step. So `write_archive` finds the earlier rows whoever calls it. It takes each step from the first archive of the chain
 that has it sound, or lists it as lost. The run's own steps follow the nodes' segments: one that an earlier archive has sound and with the same digest is linked, and any other is copied.
 
-Reading all earlier rows for each archive would be quadratic, so a job remembers the files that it has read, by inode, length and time. The last archive is read anew, which also finds rot that changes none of those.
-Such rot is not found in the files that only an earlier kept step's archive has.
+Reading all earlier rows for each archive would be quadratic, so a job remembers the files that it has read, by inode, length and time. The last archive, and every archive's rows, are read anew at the end, which also finds rot that changes none of those.
+Such rot is not found in the state of an earlier kept step, since reading all those again could outlast the job's time.
 
 ## What the schedules found
 
@@ -53,5 +53,6 @@ They missed one that an existing test on real processes found: after a fallback,
 - A job that is killed still loses the steps since its last archive, unless the user gives the commands of `RESCUE.txt`.
 - A periodic archive does not make way for the last one in a full folder, since that would delete before the proof.
 - Runs of `--cluster-only` do not fall back. A job that has lost one now ends with code 1.
+- After failures, each kept step has its own pause, so they may not be archived oldest first.
 - Keepers that never start are still read from the text of the cluster's refusal, and a run's lack of a model or a first state from its `reason`.
 - A past of more than about two million observed numbers is still dropped with a warning. Each job's last archive keeps its own part.

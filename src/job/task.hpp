@@ -52,7 +52,7 @@ struct Task {
   std::optional<uint64_t> step;
   std::vector<uint64_t> steps;
   bool is_audit = false;     ///< a check of all archives of the series
-  bool reads_anew = false;   ///< a check that trusts no earlier reading of the archive of `step`
+  bool reads_anew = false;   ///< a check that trusts no earlier reading of `step`, or of any rows
   bool forgets_run = false;  ///< a fallback that then has the nodes delete `run`
   uint64_t number = 0;       ///< rises with each task that is begun
 

@@ -13,15 +13,17 @@ constexpr size_t shards_read_at_once = 16;
 /// `state` is null for blobs.
 bool are_shards_sound(const ArchiveChecker& checker, SavedRun& archive, const std::vector<Shard>& shards,
                       const Manifest* state) {
+  const bool has_rows = state != nullptr && state->id.is_recording;
   std::vector<SoundFiles::Key> files;
   for (const Shard& shard : shards) {
     struct stat file {};
     if (shard.replicas.empty() || stat((shard.replicas[0] + "/" + shard.name).c_str(), &file) != 0)
       return false;
     files.push_back({static_cast<int64_t>(file.st_dev), static_cast<int64_t>(file.st_ino), file.st_size,
-                     file.st_mtim.tv_sec, file.st_mtim.tv_nsec});
+                     file.st_mtim.tv_sec, file.st_mtim.tv_nsec, has_rows ? 1 : 0});
   }
-  if (checker.known != nullptr && !checker.reads_known_files && checker.known->has_all(files)) return true;
+  if (checker.known != nullptr && (has_rows || !checker.reads_known_files) && checker.known->has_all(files))
+    return true;
 
   archive.use_threads(checker.threads);
   bool are_sound = true;
@@ -50,6 +52,11 @@ void SoundFiles::note(const std::vector<Key>& files, bool are_sound) {
   const std::scoped_lock lock(mutex_);
   for (const Key& file : files) files_.erase(file);
   if (are_sound) files_.insert(files.begin(), files.end());
+}
+
+void SoundFiles::forget_rows() {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(files_, [](const Key& file) { return file.back() != 0; });
 }
 
 const SavedRun::State* ArchiveChecker::sound_state(SavedRun& archive, const SaveId& id) const try {

@@ -13,10 +13,12 @@ namespace halo {
 /// new archive would read all earlier rows. A file is forgotten when it changes. Any thread may use it.
 class SoundFiles {
  public:
-  using Key = std::array<int64_t, 5>;  ///< device, inode, length and time of the last change
+  using Key =
+      std::array<int64_t, 6>;  ///< device, inode, length, time of the last change, and whether it has rows
 
   bool has_all(const std::vector<Key>& files) const;
   void note(const std::vector<Key>& files, bool are_sound);
+  void forget_rows();
 
  private:
   mutable std::mutex mutex_;
@@ -26,7 +28,7 @@ class SoundFiles {
 /// Each `archive` must be from open_archive.
 struct ArchiveChecker {
   SoundFiles* known = nullptr;
-  bool reads_known_files = false;
+  bool reads_known_files = false;  ///< except those with rows
   size_t threads = 1;
   std::function<void()> after_each_read = [] {};  ///< may throw, to give up
 

@@ -27,6 +27,13 @@ def damage(file):
     file.write_bytes(content)
 
 
+def rot(file):
+    """As a disk does it, with no change to the file's time."""
+    before = file.stat()
+    damage(file)
+    os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
 def largest(folder, pattern):
     return max(folder.glob(f"vault/*/{pattern}.piece"), key=lambda file: file.stat().st_size)
 
@@ -80,7 +87,9 @@ def test_a_job_that_loses_its_folder_keeps_the_rows_of_earlier_jobs(queue):
 
 
 @pytest.mark.parametrize(
-    ("harm", "files"), [(damage, "r*"), (os.unlink, "r*"), (os.unlink, "20-*")], ids=["byte", "rows", "state"]
+    ("harm", "files"),
+    [(rot, "r*"), (damage, "r*"), (os.unlink, "r*"), (os.unlink, "20-*")],
+    ids=["rot", "byte", "rows", "state"],
 )
 def test_an_archive_that_is_harmed_during_the_job_is_made_again(queue, harm, files):
     (queue.held / "step-60").touch()
@@ -97,9 +106,7 @@ def test_an_archive_that_is_harmed_during_the_job_is_made_again(queue, harm, fil
 def test_rows_that_rot_with_no_change_to_their_file_are_fetched_again(queue):
     with queue.start(ENDLESS, "--frames=every=1000000000", *SELDOM) as job:
         wait_until(lambda: "Archived step" in job.errors, "an archive")
-        before = (file := largest(queue.results / "latest", "r*")).stat()
-        damage(file)
-        os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+        rot(largest(queue.results / "latest", "r*"))
         job.popen.send_signal(signal.SIGUSR1)
         job.finish()
     queue.require_right_latest(SHORT)
@@ -264,8 +271,8 @@ def test_an_archive_from_before_the_first_save_has_the_frames_of_its_step(make_c
     cluster = make_cluster(3)
     for node in cluster.nodes:
         node.start()
-    cluster.ask("submit", "--from", tmp_path / "origin", "--steps=60", *RECORD, "--nodes=4")
-    cluster.ask("archive", "--out", tmp_path / "archive")
+    cluster.ask("submit", "--from", tmp_path / "origin", f"--steps={10**9}", *RECORD, "--save-every=0")
+    cluster.ask("archive", "--step=30", "--out", tmp_path / "archive")
     for film in ("frames", "few"):
         words = ("--table", film, "--step=30", "--format=csv", "--out=/dev/stdout")
         frame, right = (halo("export", tmp_path / name, *words).output for name in ("archive", "origin"))

@@ -199,6 +199,7 @@ std::vector<uint64_t> Archiver::check(Attempt& attempt) {
   const job::Task& task = attempt.task;
   ArchiveSeries& series = series_of(task.series);
   ArchiveChecker checker = checker_for(attempt);
+  if (task.reads_anew) sound_files_.forget_rows();
   std::vector<uint64_t> damaged;
   for (const uint64_t step : task.steps) {
     checker.reads_known_files = task.reads_anew && step == task.step;
