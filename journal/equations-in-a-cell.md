@@ -25,7 +25,7 @@ That controller began with the whole duration, and trusted its estimate. [Six bu
 - A sub-step is at most a tenth of the duration, and the first lets no variable more than double.
 - A variable lands on 0 before it changes its sign. A stage that dips below 0 and gives NaN is tried at 0.
 - What rounding leaves out of a variable is carried on, so the shortest sub-step still moves a large clock. No sub-step is ever accepted beyond the tolerance.
-- The Jacobian's nudge follows a variable's change, and goes backwards, so that it does not reach over a jump ahead.
+- The Jacobian's nudge goes backwards, so that it does not reach over a jump ahead, and a clock's follows its change. At first every variable's did, and a second test found that an exchange at 10^10 then made 22% more mass.
 - Beside the determinant, each variable is tested for outgrowing an implicit sub-step. The diagonal alone would refuse a fast spiral that is stable.
 - If the stages' rates are not smooth, their spread is the error.
 

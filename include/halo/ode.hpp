@@ -223,17 +223,24 @@ class OdeSteps {
     return each([&](size_t i) { return std::isnan(rates[i]) ? at_zero[i] : rates[i]; });
   }
 
-  /// 2 / h less the Jacobian, which comes from differences. A large variable that changes little, as a clock
-  /// does, gets a smaller nudge. That goes back to where the variable has been, unless 0 is in the way.
+  /// 2 / h less the Jacobian, which comes from differences. A nudge goes back to where the variable has been,
+  /// unless 0 is in the way.
   Matrix matrix_at(const State& rates, double h) const {
     Matrix matrix{};
     for (size_t column = 0; column < count; ++column) {
       const double value = y_[column], size = std::abs(value) + tolerance_.absolute / tolerance_.relative;
-      const double nudge =
-          0x1p-26 * size * std::sqrt(std::clamp(std::abs(h * rates[column]) / size, 0x1p-32, 1.0));
       State nudged = y_;
-      nudged[column] += halo::copysign(nudge, std::abs(value) > nudge ? -rates[column] : value + 0.0);
-      const State changed = rates_(nudged);
+      const auto rates_with = [&](double nudge) -> State {
+        nudged[column] =
+            value + halo::copysign(nudge, std::abs(value) > nudge ? -rates[column] : value + 0.0);
+        return rates_(std::as_const(nudged));
+      };
+      State changed = rates_with(0x1p-26 * size);
+      // A clock's size says nothing of how fast the rates change with it, so its nudge follows its change.
+      // For any other variable, rounding in a fast exchange would swamp so small a nudge.
+      if (changed[column] == rates[column] && rates[column] != 0)
+        changed = rates_with(0x1p-26 * size *
+                             std::sqrt(std::clamp(std::abs(h * rates[column]) / size, 0x1p-32, 1.0)));
       for (size_t row = 0; row < count; ++row)
         matrix[row][column] = (rates[row] - changed[row]) / (nudged[column] - value);
       matrix[column][column] += 2 / h;

@@ -4,7 +4,7 @@
 
 **The cause.** Only each hold's latest firing was looked at, so none could be seen to replace itself.
 
-**The fix.** The step fails if an unseen firing had other values than the present one, or if a curve is back at 0 when an advance first sees it. A constant may repeat.
+**The fix.** The step fails if an unseen firing had other values than the present one, or if a curve is back at 0 in all voxels when an advance first sees it. A first form judged each voxel alone, and a second test showed that it failed a moving bolus. A constant may repeat.
 
 **The test.** `Holds` in `readings_test.cpp`.
 

@@ -54,8 +54,11 @@ double fastest_loss(const GridSettings& grid, const GridRule& rule) {
 
 int choose_sub_steps(const GridSettings& grid, const GridRule& rule) {
   // Diffusion may take its share only of what decay leaves, or the shortest waves would outlast the longest.
-  const double rate = grid.decay + fastest_loss(grid, rule) / GridRule::most_taken;
-  const double needed = std::max(1.0, std::ceil(rate * grid.time_step));
+  const auto to_take = [&](double share) {
+    return std::max(1.0, std::ceil((grid.decay + fastest_loss(grid, rule) / share) * grid.time_step));
+  };
+  // A model's own number may come nearer to the limit, as long as those waves still fade.
+  const double needed = to_take(grid.sub_steps == 0 ? GridRule::most_taken : 0.95);
   const std::string_view remedies = "use fewer voxels, or lower diffusion, decay or time_step";
   require(needed <= most_sub_steps, grid,
           fmt::format("it is unstable with fewer than {:g} sub-steps; {}", needed, remedies));

@@ -251,6 +251,21 @@ double amplification_of(const SubstanceRule& rule) {
   return 1 + diffusive * longest_stay;
 }
 
+/// Whether a hold has been above 0 in some voxel, and is back at 0 in all when an advance first sees it.
+bool is_over_unseen(const SubstanceRule& rule, const Holding& holding) {
+  if (holding.steps_since == 0 || holding.steps_since >= rule.handle.every) return false;
+  bool is_on = false, was_on = false;
+  for_each_row({{}, rule.grid.voxels}, [&](Voxel at, size_t) {
+    for (; !is_on && at[0] < rule.grid.voxels[0]; ++at[0]) {
+      if (!rule.fixed(at)) continue;
+      is_on = rule.held(at, holding) != 0;
+      for (uint64_t steps = 0; !is_on && !was_on && steps < holding.steps_since; ++steps)
+        was_on = rule.held(at, {holding.hold, holding.state, steps}) != 0;
+    }
+  });
+  return was_on && !is_on;
+}
+
 [[noreturn]] void fail_as_lost(const SubstanceRule& rule, uint64_t state, uint64_t steps_since,
                                std::string_view fate) {
   throw ModelFailure(
@@ -356,10 +371,6 @@ double SubstanceRule::held(Voxel voxel, const Holding& holding) const {
     if (after(steps) != now)
       fail_as_lost(*this, holding.state, holding.steps_since_unseen, "has begun again");
   }
-  for (uint64_t steps = 0; now == 0 && holding.steps_since < handle.every && steps < holding.steps_since;
-       ++steps) {
-    if (after(steps) != 0) fail_as_lost(*this, holding.state, holding.steps_since, "is over");
-  }
   return now;
 }
 
@@ -374,6 +385,8 @@ Holding SubstanceRule::holding(const World& world, const Moment& moment) const {
   }
   if (unused > latest.steps_since)
     fail_as_lost(*this, moment.step, unused.value_or(0), "another has replaced it");
+  if (latest.hold != nullptr && is_over_unseen(*this, latest))
+    fail_as_lost(*this, moment.step, latest.steps_since, "is over");
   if (latest.hold == nullptr || latest.steps_since >= moment.step) return latest;
   const uint64_t gap = latest.steps_since + 1;
   const std::optional<uint64_t> before =

@@ -157,6 +157,16 @@ TEST(Integrate, AFastVariableThatExcitesItselfMayBeHeldByAnother) {
   EXPECT_NEAR(state[1], 2, 1e-4);
 }
 
+TEST(Integrate, AFastExchangeKeepsItsMass) {
+  std::array state{1.0, 0.0, 0.0};
+  for (int step = 0; step < 100; ++step) {
+    integrate(state, 6, [](const auto& y) {
+      return std::array{1e10 * y[1] - 1e10 * y[0], 1e10 * y[0] - (1e10 + 1.0 / 128) * y[1], y[1] / 128};
+    });
+  }
+  EXPECT_NEAR(state[0] + state[1] + state[2], 1, 0.02);
+}
+
 TEST(Integrate, AnOscillatorPassesZeroHundredsOfTimes) {
   std::array state{1.0, 0.0};
   integrate(state, 200 * pi, [](const auto& y) { return std::array{y[1], -y[0]}; });

@@ -101,7 +101,7 @@ TEST(Diffusion, RefusesSettingsThatCannotWork) {
     EXPECT_THAT([&] { grid_rule(world, 0); },
                 ThrowsMessage<BadInput>(AllOf(HasSubstr("'cue'"), HasSubstr(text))));
   };
-  refuses(world_with({.name = "cue", .voxels = 10, .diffusion = 0.011, .sub_steps = 8}), "at least 9");
+  refuses(world_with({.name = "cue", .voxels = 10, .diffusion = 0.011, .sub_steps = 6}), "at least 7");
   refuses(world_with({.name = "cue", .voxels = 1000, .diffusion = 1e6}), "unstable");
   refuses(world_with({.name = "cue", .diffusion = -1}), "diffusion");
   refuses(world_with({.name = "cue", .voxels = 0}), "voxels");
