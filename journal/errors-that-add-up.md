@@ -22,7 +22,7 @@ The first form of Chebyshev's strides had a wrong sign, diverged, and passed nea
 **Cost.** Momentum takes cycles in proportion to the length of diffusion in voxels: about 50 where `diffusion` · time / side² is 2.5, in one dimension. A reversible binding is a loop too, and pays that though it multiplies nothing.
 Solving to 10^-9 in place of rounding was tried for substances without reactions. It left meters off by 10^-6, and did not bring the simulator's slowed runs within their time, so it was dropped.
 
-**Left.** If diffusion somewhere reaches across the whole grid in a sub-step, momentum would take too many cycles. Conjugate gradients then stand in, and a front in a far slower place may run ahead.
+**Left.** If diffusion somewhere reaches across the whole grid in a sub-step, momentum would take too many cycles. Conjugate gradients then stand in, and a front in a far slower place may run ahead. So may one that agents relay, and no reaction, in a substance with `relative_diffusion`.
 
 **Tests that changed.** `OrdinaryDishesKeepTheirBits` pinned one digest for steady and other substances. It now has one for each. That of the steady ones is 0.2.0's, as the same test linked with that release's solver showed.
 The test of a cycle's rounds now uses a steady substance, which can still end in one cycle, and a second pins the nine cycles of its former substance.

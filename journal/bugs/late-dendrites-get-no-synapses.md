@@ -8,6 +8,6 @@
 
 **The test.** `test_library_rates.py`.
 
-**What it cost.** Free axons keep searching, so `network` takes 5.2 s in place of 2.5 for 400 steps (one run each, on a loaded machine). It has 6,278 synapses in place of 4,527. Its lower layer gets more synapses: 78% now end on the upper one, where a test had asked for 80%.
+**What it cost.** Free axons keep searching, so `network` takes 5.2 s in place of 2.5 for 400 steps (one run each, on a loaded machine). It has 6,278 synapses in place of 4,527. Its lower layer gets more synapses: 78% now end on the upper one, where a test had asked for 80%. SciPy's largest matching of the same trees has 77.8% there, and halo 77.6%. A test now compares the two.
 
 In `arbors.cpp`, axons stop offering once all synapses are released. Other axons would otherwise take the dendrites, which the test expects to find free.

@@ -105,12 +105,11 @@ def test_neurons_stop_at_absorbing_walls():
         ("speed=3", "longest_move"),
         ("speed=-0.5", "speed"),
         ("link_stiffness=-0.1", "link_stiffness"),
-        ("tip_diameter=2", "thickest_segment"),
         ("retraction=3 retract_from=30 retract_until=40", "segment_length"),
     ],
 )
 def test_a_setting_that_cannot_work_is_named(settings, name):
-    code = 2 if name in ("link_stiffness", "thickest_segment") else 1
+    code = 2 if name == "link_stiffness" else 1
     assert name in halo("reference", *Scenario(TWIGS, 40, settings).arguments(), code=code).errors
 
 

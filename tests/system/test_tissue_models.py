@@ -12,6 +12,8 @@ import matplotlib.image
 import numpy as np
 import pandas as pd
 import pytest
+import scipy.sparse.csgraph
+import scipy.spatial
 
 import halosim
 from checks import check_equals_reference, joined
@@ -129,6 +131,24 @@ def test_each_synapse_joins_an_axon_to_another_neurons_dendrite(network):
     assert (pre != post).all()
     assert not neurons["upper"][pre].any()
     assert neurons["upper"][post].mean() == pytest.approx(0.78, abs=0.03)
+
+
+def test_the_layers_get_synapses_as_their_dendrites_meet_axons(network):
+    """The share of the upper layer is that of a largest matching, and hardly a free pair is left in range."""
+    saved = halosim.open_run(network)
+    neurons, segments, synapses = (saved.agents(kind) for kind in ("Neuron", "Neurite", "Synapse"))
+    owner = halosim.rows_of(segments["segment.neuron"], neurons)
+    upper, used = np.asarray(neurons["upper"], bool), np.asarray(segments["site.used"], bool)
+    is_axon = np.asarray(segments["segment.type"] == 2)
+    tree = scipy.spatial.KDTree(segments["position"], boxsize=(77, 77, 1000))
+    pairs = tree.query_pairs(2.5, output_type="ndarray")
+    axon, dendrite = np.concatenate([pairs, pairs[:, ::-1]]).T
+    meet = is_axon[axon] & ~is_axon[dendrite] & (owner[axon] != owner[dendrite])
+    assert (meet & ~used[axon] & ~used[dendrite]).sum() <= 2  # which have just crept into range
+    share = upper[halosim.rows_of(synapses["post"], neurons)].mean()
+    near = scipy.sparse.csr_matrix((np.ones(meet.sum()), (axon[meet], dendrite[meet])))
+    matched = np.flatnonzero(scipy.sparse.csgraph.maximum_bipartite_matching(near) >= 0)
+    assert share == pytest.approx(upper[owner[matched]].mean(), abs=0.03)
 
 
 def test_a_synapse_has_the_paths_that_its_segments_had_when_it_was_made(network):

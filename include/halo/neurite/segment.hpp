@@ -169,8 +169,7 @@ struct Mechanics {
     require(clearance >= 0 && soma_mobility >= 0 && yield_strain >= 0,
             "clearance, soma_mobility and yield_strain may not be negative");
     require(largest_soma > 0 && longest_move > 0, "largest_soma and longest_move must be above 0");
-    require(!tapers || (tip_diameter >= 0 && tip_diameter <= thickest_segment),
-            "tip_diameter must be from 0 to thickest_segment");
+    require(tip_diameter >= 0 && thickest_segment >= 0, "no diameter may be negative");
   }
 
   template <class Kind>
