@@ -107,7 +107,7 @@ def test_swc_has_the_branches_whose_parent_has_died(tmp_path, cut, first_parent,
     def exported(name, *options):
         """For each tree, the type of its root and its number of points."""
         halo(*words, tmp_path / name, "--diameter=1", *options)
-        files = [file.read_text().splitlines()[1:] for file in (tmp_path / name).iterdir()]
+        files = [file.read_text().splitlines()[2:] for file in (tmp_path / name).iterdir()]
         return sorted((int(lines[0].split()[1]), len(lines)) for lines in files)
 
     assert exported("all") == trees

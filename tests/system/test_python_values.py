@@ -54,9 +54,10 @@ def test_a_table_that_is_a_labelled_array_is_read_by_its_labels(probe):
         ROWS.set_index("ID"),
         ROWS.set_index("ID").to_xarray().set_coords("x"),
         dict(ROWS.set_index("ID").items()),
+        dict(ROWS.set_index("ID").to_xarray()),
         {"id": ROWS.ID, "link": ROWS.link, "position": ROWS.assign(z=0)[["z", "y", "x"]]},
     ],
-    ids=["index", "dataset", "series", "axes"],
+    ids=["index", "dataset", "series", "dataarrays", "axes"],
 )
 def test_ids_and_axes_among_the_labels_are_used(probe, agents):
     cells = probe({"Tumour": agents}).agents("Tumour")
@@ -69,6 +70,16 @@ def test_rows_that_may_be_meant_by_their_labels_are_refused(probe):
         probe({"Tumour": ROWS.rename(columns={"ID": "cell"}).set_index("cell")})
     with pytest.raises(halosim.BadInput, match="different orders"):
         probe({"Tumour": {"x": ROWS.x.sort_values(), "y": ROWS.y}})
+    with pytest.raises(halosim.BadInput, match="different orders"):
+        probe({"Tumour": {"x": ROWS.x.sort_values().to_xarray(), "y": ROWS.y.to_xarray()}})
+
+
+@pytest.mark.parametrize(
+    "links", [[None, 1, np.nan], pd.arrays.SparseArray([np.nan, 1, np.nan])], ids=["mixed", "sparse"]
+)
+def test_nan_among_other_gaps_is_a_gap_in_a_field_that_has_no_nan(probe, links):
+    cells = probe({"Tumour": {"x": [1, 2, 3], "y": [1, 1, 1], "link": links}}).agents("Tumour")
+    assert list(halosim.rows_of(cells.link, cells)) == [-1, 0, -1]
 
 
 def test_kinds_are_numbered_in_the_order_given(probe):

@@ -2,6 +2,7 @@
 
 import shutil
 
+import h5py
 import pytest
 
 from harness import ROOT, Scenario, halo, run, wait_until
@@ -199,3 +200,23 @@ def test_a_run_that_is_copied_over_its_shorter_trial_is_not_read_as_the_trial(ru
     shutil.copytree(run_dir, backup, dirs_exist_ok=True)
     status = halo("status", backup, code=None)
     assert done["digest"] in status.output if status.code == 0 else "different runs" in status.errors
+
+
+def test_an_edited_or_copied_grid_outlives_later_exports(cortex, tmp_path):
+    words = ["export", cortex, "--format=vtkhdf", "--out", tmp_path / "t.vtkhdf"]
+    halo(*words)
+    copy = shutil.copy(grid := tmp_path / "t.grid.cue.vtkhdf", tmp_path / "t.grid.cue.step40.vtkhdf")
+    with h5py.File(grid, "r+") as file:
+        file["VTKHDF/PointData/cue"][0] = 7
+    before = {file: file.read_bytes() for file in (grid, copy)}
+    halo(*words, "--table=frames")
+    halo(*words, code=2)
+    assert before.items() <= contents(tmp_path).items()
+
+
+def test_an_edited_tree_outlives_a_later_export(cortex, tmp_path):
+    halo(*(words := ["export", cortex, "--format=swc", "--out", tmp_path]))
+    tree = next(tmp_path.iterdir())
+    tree.write_text(edited := tree.read_text() + "99 3 1 1 1 1 1\n")
+    halo(*words, code=2)
+    assert tree.read_text() == edited

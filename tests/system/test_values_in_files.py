@@ -34,7 +34,7 @@ def outcome(probe_model, tmp_path):
     [
         ("# kind,x,y,phase\nTumour,1,2,0\nTumour,3,4,1\n", ""),
         ("kind,x,y,phase,radius,volume\nTumour,1,2,0\nTumour,3,4,1\n", ""),
-        ('"kind"\t"x"\t"y"\t"phase"\n"1"\t"Tumour"\t1\t2\t\n"2"\t"Tumour"\t3\t4\t1\n', ""),
+        ('"kind"\t"x"\t"y"\t"phase"\n"1"\t"Tumour"\t1\t2\tNA\n"2"\t"Tumour"\t3\t4\t1\n', ""),
         ('"","X.1","X","kind","x","y","phase"\n"1",1,1,Tumour,1,2,0\n"2",2,2,Tumour,3,4,1\n', ""),
         ("kind,x,y,phase\nTumour,1,2,1.0\nTumour,3,4,2e+00\n", "--recode=phase:1=resting --recode=phase:2=1"),
         ("kind;x;y;phase\nTumour;1;2;0\nTumour;3;4;2,50\n", "--decimal-comma --recode=phase:2,5=growing"),
@@ -83,7 +83,8 @@ def test_a_title_is_skipped_in_the_grids_too(outcome):
         ("time,T\n5,37\n", "needs one column 't'"),
         ("t,T\n,\n5,37\n", "above this one is empty"),
         ("t;T\r\n1;2\r\n;\r\n\r\n5;37\r\n", "above this one is empty"),
-        ("t,T\n5\n6\n", "column 'T' must be"),
+        ("t,T\n5\n6\n", "1 values for 2"),
+        ("time (h, from 0),t,T,ph\n0,1,2,7\n", "4 values for 5"),
     ],
 )
 def test_a_table_gets_no_value_from_another_column_or_row(outcome, text, words):
@@ -174,3 +175,13 @@ def test_every_member_of_a_gzip_file_is_read_or_the_file_is_refused(outcome, tmp
     for rest in (b"\x1e" + second[1:], rows.encode(), second[:1], second[:-1]):
         file.write_bytes(first + rest)
         assert "damaged" in outcome({}, "--import", file, code=2)
+
+
+def test_a_quoted_id_before_a_separator_too_many_is_no_row_number(outcome):
+    text = '"id","x","y","kind"\n"7",10,2,Tumour'
+    assert outcome({"a.csv": text + ","}, "--import=a.csv") == outcome({"a.csv": text}, "--import=a.csv")
+
+
+def test_a_name_too_many_before_the_models_columns_is_refused(outcome):
+    files = {"a.csv": "kind,x,y,note (a, b),tag,radius\nTumour,1,1,0,2,3\n"}
+    assert "6 values for 7" in outcome(files, "--import=a.csv", "--ignore-unknown", code=2)
