@@ -70,14 +70,17 @@ def array_of(values: Any, name: str) -> tuple[NDArray[Any], NDArray[np.bool_]]:
 def column_of(values: Any, name: str) -> NDArray[Any]:
     """Numbers, or else the text that a CSV file would have."""
     data, gaps = array_of(values, name)
-    if data.dtype.kind in "biuf" and not gaps.any():
+    may_mean_gaps = data.dtype.kind == "O" or pd.api.types.is_extension_array_dtype(values)
+    doubts = pd.isna(data) if may_mean_gaps else gaps
+    if data.dtype.kind in "biuf" and not gaps.any() and not doubts.any():
         return data.astype(np.uint8) if data.dtype.kind == "b" else data
     try:
         text = data.astype(float) if data.dtype.kind == "f" else data
         text = np.char.encode(text.astype(str), "utf-8") if is_text(text) else text.astype("S")
     except ValueError as error:  # such as a list
         raise BadInput(f"{name} must hold numbers or ids: {error}") from error
-    return np.where(gaps, b"", text)
+    # The command reads that as NaN in a floating-point field, and as a gap in any other.
+    return np.where(gaps, b"", np.where(doubts, b"nan(gap)", text))
 
 
 def voxels_of(grid: Any, name: str) -> NDArray[Any]:

@@ -80,9 +80,19 @@ def in_order_of_axes(values: Any) -> Any:
     return values
 
 
+def index_of(values: Any) -> pd.Index | None:
+    """The labels of its rows, if it has any."""
+    if isinstance(values, xr.DataArray) and values.ndim != 0:
+        for name, labels in values.coords.items():
+            if str(name).lower() == "id" and labels.dims == values.dims[:1]:
+                return pd.Index(labels.values, name=name)
+        return values.indexes.get(values.dims[0])
+    return values.index if isinstance(values, (pd.Series, pd.DataFrame)) else None
+
+
 def shared_index(columns: Iterable[Any], kind: str) -> pd.Index | None:
     """Rows are paired by their places, so no column may have the same labels in another order."""
-    indexes = [values.index for values in columns if isinstance(values, (pd.Series, pd.DataFrame))]
+    indexes = [index for index in map(index_of, columns) if index is not None]
     others = [index for index in indexes if not index.equals(indexes[0])]
     if any(set(index) == set(indexes[0]) for index in others):
         raise BadInput(f"{kind}'s columns have their rows in different orders; join them in a DataFrame")

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "agents/moves.hpp"
+#include "base/checksum.hpp"
 #include "output/export/trees.hpp"
 #include "output/output_file.hpp"
 #include "output/tables/scalars.hpp"
@@ -29,11 +30,20 @@ bool is_tree(const std::filesystem::path& file) {
 
 constexpr std::string_view start_of_heading = "# halo: ";
 
+/// The second line, by which a later export knows whether the tree has been edited.
+std::string seal_of(const std::string& points) {
+  return fmt::format("# checksum {:016x}\n", checksum(view_of(points)));
+}
+
 void require_exported_if_there(const std::filesystem::path& tree) {
   if (std::error_code absent; !std::filesystem::is_regular_file(end_of_links(tree), absent)) return;
-  std::string start(start_of_heading.size(), '\0');
-  std::ifstream(tree).read(start.data(), std::ssize(start));
-  if (start != start_of_heading) refuse_to_replace(tree);
+  std::ifstream file(tree);
+  std::string heading, seal;
+  std::getline(std::getline(file, heading), seal);
+  const std::string points(std::istreambuf_iterator<char>(file), {});
+  const bool is_sound =
+      seal.starts_with('#') ? seal + '\n' == seal_of(points) : seal.starts_with("1 ");  // as 0.2.0 wrote it
+  if (!heading.starts_with(start_of_heading) || !is_sound) refuse_to_replace(tree);
 }
 
 /// `joints` are sorted by parent.
@@ -120,7 +130,9 @@ Written export_swc(SavedRun& run, const ExportOrder& order, Workers& workers) {
       require_exported_if_there(path_of(tree));
       OutputFile& file = files[first + index].emplace(path_of(tree));
       file.write(heading);
-      file.write(swc_of(tree, model.domain));
+      const std::string points = swc_of(tree, model.domain);
+      file.write(seal_of(points));
+      file.write(points);
       pending[first + index] = &file.close();
       pending[first + index]->sync();
     });

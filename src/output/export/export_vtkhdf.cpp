@@ -220,8 +220,8 @@ Written export_vtkhdf(SavedRun& run, const ExportOrder& order, Workers& workers)
   std::optional<VtkJoinedPoints> joined;
   if (!agents) joined.emplace(order.out, arrays.fields(), partitions);
   std::vector<PendingPath*> files{agents ? &agents->close() : &joined->close()};
-  if (lines) files.push_back(&lines->close());
-  for (VtkImage& grid : grids) files.push_back(&grid.close());
+  if (lines) files.push_back(&lines->close_with_seal());
+  for (VtkImage& grid : grids) files.push_back(&grid.close_with_seal());
   for (PartFiles& of_step : parts) of_step.publish();
   return PendingPath::commit_together(files, superseded);
 }

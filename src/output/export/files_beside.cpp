@@ -1,7 +1,11 @@
 #include "output/export/files_beside.hpp"
 
+#include <boost/algorithm/string/replace.hpp>
+
+#include "output/export/vtk_series.hpp"
 #include "output/import/apart.hpp"
 #include "output/import/csv_files.hpp"
+#include "output/tables/file_checksum.hpp"
 #include "output/tables/hdf5.hpp"
 
 namespace halo {
@@ -23,13 +27,27 @@ bool is_listed(const fs::path& table, Table::Group group, const Provenance& prov
   return open_input(table)->read(start.data(), std::ssize(start)) && start == header;
 }
 
-/// Whether it has exactly the groups and arrays of an export's lines or grid. VTK's own writer makes others.
-bool is_exported_series(const fs::path& path) {
+bool has_sound_seal(const fs::path& path) {
+  std::string seal = FileChecksum().hex();
+  const uint64_t sealed_bytes = fs::file_size(path) - seal.size();
+  return open_input(path)
+             ->seekg(static_cast<std::streamoff>(sealed_bytes))
+             .read(seal.data(), std::ssize(seal)) &&
+         seal == checksum_of_file(path, sealed_bytes);
+}
+
+/// Whether it has exactly the groups and arrays of an export's lines, or of the grid whose name is escaped in
+/// `grid`. VTK's own writer makes others. Only a file of 0.2.0 or earlier has no seal.
+bool is_exported_series(const fs::path& path, std::string grid) {
+  for (const char* mark : {"%2F", "%2E", "."}) boost::replace_all(grid, mark, "_");
+  boost::replace_all(grid, "%252", "%2");
   const auto look = [&](ApartOutput& answer) {
     using Names = std::vector<std::string>;
-    const hdf5::Group root = hdf5::Group::open_file(path).open_group("VTKHDF");
+    const hdf5::Group file = hdf5::Group::open_file(path), root = file.open_group("VTKHDF");
+    if (file.names().size() != 1 || (!file.attribute(seal_attribute).empty() && !has_sound_seal(path)))
+      return;
     const Names arrays = root.open_group("PointData").names();
-    const bool is_grid = arrays.size() == 1 && root.names() == Names{"PointData", "Steps"};
+    const bool is_grid = arrays == Names{grid} && root.names() == Names{"PointData", "Steps"};
     if ((is_grid || arrays == Names{"diameter", "id", "type"}) &&
         root.open_group("Steps/PointDataOffsets").names() == arrays)
       answer.write("y", 1);
@@ -49,16 +67,18 @@ std::vector<FileBeside> files_named_after(const fs::path& out) {
     const fs::path table = beside(agents, name_of(group));
     files.push_back({table, FileFamily::csv, [=] { return is_listed(table, group, read_provenance(list)); }});
   }
-  const auto add_series = [&](const fs::path& path) {
-    files.push_back({path, FileFamily::vtkhdf, [=] { return is_exported_series(path); }});
+  const auto add_series = [&](const fs::path& path, const std::string& grid) {
+    files.push_back({path, FileFamily::vtkhdf, [=] { return is_exported_series(path, grid); }});
   };
-  add_series(beside(out, "lines"));
+  add_series(beside(out, "lines"), "");
+  const std::string start = out.stem().string() + ".grid.", end = out.extension();
   std::error_code unlisted;
   for (const fs::path& file : fs::directory_iterator(fs::absolute(out).parent_path(), unlisted)) {
     const std::string name = file.filename();
-    if (name.starts_with(out.stem().string() + ".grid.") &&
+    if (name.starts_with(start) &&
         (out.has_extension() ? file.extension() == out.extension() : file.extension() != ".vtkhdf"))
-      add_series(out.parent_path() / name);
+      add_series(out.parent_path() / name,
+                 name.substr(start.size(), name.size() - start.size() - end.size()));
   }
   return files;
 }

@@ -1,7 +1,12 @@
 #include "output/export/vtk_series.hpp"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <numeric>
+
+#include "output/import/csv_files.hpp"
 
 namespace halo {
 namespace {
@@ -37,6 +42,16 @@ VtkSeries::VtkSeries(const std::filesystem::path& path, const std::string& type,
 
 PendingPath& VtkSeries::close() {
   file_.close_file();
+  return path_;
+}
+
+PendingPath& VtkSeries::close_with_seal() {
+  if (path_.is_direct()) return close();
+  file_.set(seal_attribute, "yes");
+  const std::string seal = checksum_of_file(close().temporary());
+  const Descriptor file(open(path_.temporary().c_str(), O_WRONLY | O_APPEND | O_NOFOLLOW | O_CLOEXEC));
+  if (!file.is_open() || write(file.number(), seal.data(), seal.size()) != std::ssize(seal))
+    throw std::system_error(errno, std::generic_category(), "cannot write " + path_.temporary().string());
   return path_;
 }
 

@@ -8,10 +8,15 @@
 
 namespace halo {
 
+inline constexpr const char* seal_attribute = "ends_with_checksum";
+
 class VtkSeries {
  public:
   /// Leaves only the renaming to be done.
   PendingPath& close();
+  /// The same for a file beside `--out`. It gets the attribute `seal_attribute`, and after its end the
+  /// FileChecksum of all before, by which a later export knows whether it has been edited.
+  PendingPath& close_with_seal();
 
  protected:
   VtkSeries(const std::filesystem::path& path, const std::string& type, size_t steps);

@@ -9,6 +9,9 @@
 namespace halo {
 namespace {
 
+/// Python spells a NaN so if pandas may mean a gap by it, since only the field's type can tell.
+constexpr std::string_view nan_or_gap = "nan(gap)";
+
 std::string advice_on(std::string_view text, Scalar scalar) {
   double number = 0;
   if (text.find(',') != std::string_view::npos)
@@ -52,9 +55,9 @@ void Target::read(std::string_view text, size_t index, std::byte* row, Spelling&
     text = number = std::to_string(name - field.value_names.begin());
     spelling.has_named_value = true;
   }
-  if (is_gap(text) && takes_gaps) {
+  const bool is_float = field.scalar == Scalar::f32 || field.scalar == Scalar::f64;
+  if ((is_gap(text) || (text == nan_or_gap && !is_float)) && takes_gaps) {
     spelling.has_gap = true;
-    const bool is_float = field.scalar == Scalar::f32 || field.scalar == Scalar::f64;
     if (is_float && !std::isnan(number_in(field.scalar, value))) spelling.float_gap = value - row;
     return;
   }

@@ -256,12 +256,15 @@ Provenance read_provenance(const fs::path& path) {
   return Provenance::parse(std::string(std::istreambuf_iterator<char>(*open_input(path)), {}), path);
 }
 
-std::string checksum_of_file(const fs::path& path) {
+std::string checksum_of_file(const fs::path& path, uint64_t most_bytes) {
   const std::shared_ptr<std::istream> file = open_input(path);
   std::string block(size_t{1} << 20, '\0');
   FileChecksum sum;
-  while (file->read(block.data(), std::ssize(block)).gcount() != 0)
-    sum.add(std::string_view(block).substr(0, file->gcount()));
+  while (file->read(block.data(), std::ssize(block)).gcount() != 0) {
+    const auto count = std::min<uint64_t>(file->gcount(), most_bytes);
+    sum.add(std::string_view(block).substr(0, count));
+    most_bytes -= count;
+  }
   return sum.hex();
 }
 

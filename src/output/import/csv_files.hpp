@@ -41,6 +41,6 @@ std::map<std::filesystem::path, Provenance> exports_beside(const std::filesystem
 /// These throw BadInput if the file cannot be read.
 std::shared_ptr<std::istream> open_input(const std::filesystem::path& path);
 Provenance read_provenance(const std::filesystem::path& path);
-std::string checksum_of_file(const std::filesystem::path& path);
+std::string checksum_of_file(const std::filesystem::path& path, uint64_t most_bytes = UINT64_MAX);
 
 }  // namespace halo

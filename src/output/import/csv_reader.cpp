@@ -118,12 +118,12 @@ void CsvReader::fit_names_to_first_row() {
   filled_ = dialect_.names.empty() ? std::min(count_, names_.size()) : names_.size();
 }
 
-/// R quotes the number of a row, and no other number.
+/// R quotes the number of a row, and no other number. An empty cell at the end is a separator too many.
 bool CsvReader::begins_with_row_number() const {
   const std::string& first = cells_[0];
   const auto values = std::ranges::count_if(cells(), std::not_fn(&std::string::empty));
   return !first.empty() && first.find_first_not_of("0123456789") == std::string::npos &&
-         text_.starts_with('"') && std::ranges::count(text_, '"') < 2 * values;
+         text_.starts_with('"') && std::ranges::count(text_, '"') < 2 * values && !cells().back().empty();
 }
 
 bool CsvReader::next() {

@@ -59,14 +59,17 @@ class Sheet {
       kinds_.push_back(
           {&table, defused(table.name), Columns(tables.model->world, table), tables.default_row(table)});
     }
+    bool has_unused_name = false;  // among the filled. It may be the one too many, which shifts the others.
     for (const ImportOptions::FileColumn& column : columns_) {
       const bool is_filled = roles_.size() < reader_.filled_columns();
       roles_.push_back(column.name ? match_column(*column.name, column.may_be_unknown || !is_filled)
                                    : Role::ignored);
+      has_unused_name |= is_filled && (roles_.back() == Role::ignored || roles_.back() == Role::row_number);
       for (Kind& kind : kinds_) {
         kind.targets.resize(roles_.size());
         const std::optional<Target>& target = kind.targets.back();
-        if ((target && target->needed) || roles_.back() == Role::kind || roles_.back() == Role::export_name)
+        if ((target && (target->needed || has_unused_name)) || roles_.back() == Role::kind ||
+            roles_.back() == Role::export_name)
           reader_.require_filled(roles_.size() - 1);
       }
     }

@@ -118,6 +118,7 @@ TextTable read_text_table(const std::filesystem::path& path, const CsvDialect& d
   TextTable table;
   std::ranges::remove_copy_if(reader.names(), std::back_inserter(table.names), is_index_column);
   if (table.names.empty()) reader.fail("the file must start with the names of its columns");
+  reader.require_filled(reader.names().size() - 1);
   while (reader.next()) {
     // To pass over it would move every later row up.
     if (reader.follows_empty_row())
