@@ -136,6 +136,10 @@ def test_an_export_is_not_put_into_other_voxels_enums_or_parameters(model, start
     edited = halosim.build(SOURCE.replace("well, ill", "well, exposed, ill"), "edited.so")
     with pytest.raises(halosim.BadInput, match="'ill' is 1 in the export and 2"):
         halosim.reference(edited, seed=1, steps=0, first_state="a.csv")
+    pd.read_csv("a.csv").query("kind == 'Cell'").assign(health=["ill", 1]).to_csv("mixed.csv")
+    with pytest.raises(halosim.BadInput, match="'ill' is 1"):
+        halosim.reference(edited, seed=1, steps=0, first_state="mixed.csv")
+    halo("reference", edited, "--seed=1", "--steps=0", "--import=a.csv", "--ignore=health")
     run.export("a.csv", "csv", labels=True)
     again = halosim.run(edited, seed=1, steps=0, threads=1, first_state="a.csv")
     assert list(again.agents("Cell", names=True).health) == ["ill", "ill"]
@@ -207,3 +211,19 @@ def test_vtk_shows_no_kind_a_zero_for_a_field_that_it_has_in_another_type(start)
             "barcode_of_Bud",
             "barcode_of_Cell",
         ]
+
+
+def test_an_export_of_frames_through_a_link_leaves_no_grid_of_another_step(start):
+    (run := start(frames=1)).export("store/t.vtkhdf", "vtkhdf")
+    Path("latest.vtkhdf").symlink_to("store/t.vtkhdf")
+    with pytest.raises(halosim.BadInput, match="earlier export"):
+        run.export("latest.vtkhdf", "vtkhdf", table="frames", step=0)
+
+
+def test_the_settings_of_an_earlier_releases_hdf5_are_checked_too(model, start):
+    start(parameters={"minutes": 5}).export("a.h5", "hdf5")
+    with h5py.File("a.h5", "r+") as file:
+        text = file["provenance"][:].tobytes().replace(b"settings", b"unlisted")
+        file["provenance"][:] = np.frombuffer(text, np.uint8)
+    words = ["reference", model, "--seed=1", "--steps=2", "--from-step=1", "--import=a.h5"]
+    assert "--set minutes=5" in halo(*words, code=2).errors
