@@ -11,4 +11,4 @@ inherited, since an export holds no table or image.
 
 **Test.** `test_an_export_is_not_put_into_other_voxels_enums_or_parameters` in `tests/system/test_meanings_of_exports.py`.
 
-**Cost.** An export of 0.2.0 or earlier is not checked.
+**Cost.** A CSV export of 0.2.0 or earlier is not checked.

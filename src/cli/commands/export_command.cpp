@@ -177,6 +177,7 @@ void export_run(const ExportOptions& options) {
   if (std::set<fs::path>{".gz", ".bz2", ".xz", ".zst", ".zip"}.contains(fs::path(options.out).extension()))
     throw BadInput(options.out +
                    " is the name of a compressed file, which an export is not; choose another --out");
+  if (options.format != "csv") refuse_links_into_other_exports(options);
   if (options.table) return export_series(options);
   const Selection selection = selection_of(options);
   OpenedRun run(options.source, /*with_history=*/options.format == "observables");
@@ -188,7 +189,6 @@ void export_run(const ExportOptions& options) {
   if (options.split) order.out = main_file_of_split(options);
   // A state in which nothing is left has no parts to join.
   for (const Manifest* state : order.states) order.is_split &= !state->shards.empty();
-  if (options.format == "vtkhdf") refuse_links_into_other_exports(options);
   Workers workers(options.threads);
   run.saved()->use_threads(options.threads);
   const Written written = formats.at(options.format)(*run.saved(), order, workers);

@@ -51,10 +51,8 @@ void Target::read(std::string_view text, size_t index, std::byte* row, Spelling&
   std::byte* const value = row + field.offset + index * (field.bytes / field.count);
   std::string number;
   if (const auto name = std::ranges::find(field.value_names, text);
-      name != field.value_names.end() && !text.empty()) {
+      name != field.value_names.end() && !text.empty())
     text = number = std::to_string(name - field.value_names.begin());
-    spelling.has_named_value = true;
-  }
   const bool is_float = field.scalar == Scalar::f32 || field.scalar == Scalar::f64;
   if ((is_gap(text) || (text == nan_or_gap && !is_float)) && takes_gaps) {
     spelling.has_gap = true;
@@ -66,6 +64,7 @@ void Target::read(std::string_view text, size_t index, std::byte* row, Spelling&
                                describe_scalar(field.scalar), names_to_choose_from(field), printable(text),
                                advice_on(text, field.scalar)));
   }
+  if (number.empty() && !field.value_names.empty()) spelling.numbered_enums |= enum_bit(value - row);
   if (field.scalar != Scalar::id) return;
   if (spelling_of_id(text) == IdSpelling::number) note_numbered(load<Id>(value), spelling);
   spelling.has_bare_id |= spelling_of_id(text) == IdSpelling::bare;

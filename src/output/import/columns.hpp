@@ -16,11 +16,14 @@ struct Spelling {
   bool has_bare_id = false;        ///< any id is IdSpelling::bare
   bool has_gap = false;            ///< a cell is empty, and its field has the default
   bool has_row_number = false;     ///< in a column without a name, which is ignored, and there is no id
-  bool has_named_value = false;    ///< an enum is given by its name
-  std::array<uint8_t, 2> unused{};
+  std::array<uint8_t, 3> unused{};
+  uint32_t numbered_enums = 0;  ///< has the `enum_bit` of each enum that is given by its number
   /// The offset of a floating-point number that is left out, and whose default is not NaN; or else 0.
   uint32_t float_gap = 0;
 };
+
+/// For the offset of a value in its row. Two enums may share a bit, which only makes a check stricter.
+inline uint32_t enum_bit(size_t offset) { return uint32_t{1} << offset % 31; }
 
 /// The part of a row that one column of a file gives, or one dataset.
 struct Target {

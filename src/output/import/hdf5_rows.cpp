@@ -6,6 +6,7 @@
 #include <deque>
 #include <numeric>
 #include <set>
+#include <sstream>
 
 #include "output/import/apart.hpp"
 #include "output/import/row_source.hpp"
@@ -24,7 +25,6 @@ struct RowHead {
   uint64_t table = 0;  ///< in ImportTables::tables
   uint64_t number = 0;
   Spelling spelling;
-  uint32_t unused = 0;
 };
 
 std::string path_of(const Table& table) { return fmt::format("/{}/{}", name_of(table.group), table.name); }
@@ -245,6 +245,7 @@ class Hdf5Reader {
     if (field.scalar == Scalar::boolean && *std::ranges::max_element(values) > std::byte{1}) return false;
     for (size_t index = 0; index < count; ++index) {
       std::byte* const to = &batch.rows[index * batch.table.row_bytes + field.offset];
+      if (!field.value_names.empty()) batch.spellings[index].numbered_enums |= enum_bit(field.offset);
       if (!source.plain_ids) std::copy_n(&values[index * field.bytes], field.bytes, to);
       for (size_t item = 0; source.plain_ids && item < field.count; ++item) {
         const Id id{0, load<uint64_t>(&values[(index * field.count + item) * sizeof(uint64_t)])};
@@ -395,6 +396,25 @@ class SpilledRows final : public RowSource {
   Bytes row_;
 };
 
+/// Exports of 0.2.0 and earlier have them only as the attributes of /settings.
+std::map<std::string, std::string> settings_in(const std::filesystem::path& path, const Model& model) {
+  const auto copy = [&](ApartOutput& out) {
+    const hdf5::Group root = hdf5::Group::open_file(path);
+    if (std::ranges::count(root.names(), "settings") == 0) return;
+    for (const detail::Parameter& parameter : model.parameters) {
+      const std::string value = root.open_group("settings").attribute(parameter.name);
+      out.write(value.c_str(), std::min(value.find('\0'), value.size()) + 1);
+    }
+  };
+  std::istringstream values(text_in(read_apart(path, copy).get()));
+  std::map<std::string, std::string> settings;
+  for (const detail::Parameter& parameter : model.parameters) {
+    if (std::string value; std::getline(values, value, '\0') && !value.empty())
+      settings[parameter.name] = value;
+  }
+  return settings;
+}
+
 /// Empty if the file has none.
 std::string provenance_text(const hdf5::Group& root) {
   if (std::ranges::count(root.names(), "provenance") != 0) {
@@ -416,7 +436,7 @@ std::string provenance_text(const hdf5::Group& root) {
 
 }  // namespace
 
-std::optional<Provenance> hdf5_provenance(const std::filesystem::path& path) {
+std::optional<Provenance> hdf5_provenance(const std::filesystem::path& path, const Model& model) {
   const auto copy = [&](ApartOutput& out) {
     try {
       const std::string text = provenance_text(hdf5::Group::open_file(path));
@@ -427,7 +447,9 @@ std::optional<Provenance> hdf5_provenance(const std::filesystem::path& path) {
   };
   const std::string text = text_in(read_apart(path, copy).get());
   if (text.empty()) return std::nullopt;
-  return Provenance::parse(text, path.string() + ", /provenance");
+  Provenance provenance = Provenance::parse(text, path.string() + ", /provenance");
+  if (provenance.settings.empty()) provenance.settings = settings_in(path, model);
+  return provenance;
 }
 
 std::function<std::unique_ptr<RowSource>()> hdf5_rows(const ImportTables& tables,

@@ -25,10 +25,10 @@ class Survey final : public RowSource {
       counts.add(row);
       if (row.table->group == Table::Group::agents) {
         salt.add(load<AgentHead>(row.bytes.data()).id);
+        numbered_enums[row.table->index] |= row.spelling.numbered_enums;
         has_id_in_full |= !row.spelling.has_numbered_id;
       }
       salt_with_links(row);
-      has_named_value |= row.spelling.has_named_value;
       if (row.table->group == Table::Group::grids && negative_substance.empty() &&
           load<VoxelRow>(row.bytes.data()).value < 0 &&
           substance_of(substances_, row.table->index) != nullptr)
@@ -42,8 +42,9 @@ class Survey final : public RowSource {
 
   InputFiles::Counts counts;
   FreshSalt salt;
-  bool has_id_in_full = false, has_named_value = false;
-  std::string negative_substance;  ///< where the first such voxel is
+  bool has_id_in_full = false;
+  std::map<uint32_t, uint32_t> numbered_enums;  ///< by kind
+  std::string negative_substance;               ///< where the first such voxel is
 
  private:
   /// The living may be the very agents that their run began with, and only their links tell of its dead.
@@ -226,7 +227,7 @@ Import import_file(const ModelPtr& model, const fs::path& path, uint64_t seed, u
   while (survey.read([](const RowSource::Row&) {})) continue;
   if (!whole && !survey.negative_substance.empty())
     throw BadInput(survey.negative_substance + ": a substance's concentration must not be negative");
-  if (origin && !survey.has_named_value) require_same_enums(world, *origin, incomplete);
+  if (origin) require_same_enums(world, *origin, survey.numbered_enums, incomplete);
   if (whole && step != 0) require_settings_given(*model, *origin, settings, incomplete);
   import.summary = files->describe(survey.counts);
   import.salt = whole ? *origin->salt : survey.salt.value();

@@ -68,7 +68,7 @@ InputFiles::InputFiles(const ModelPtr& model, const std::filesystem::path& path,
     if (options.concern_csv())
       throw BadInput(path.string() + " is HDF5, and the options for columns are only for CSV");
     files_.push_back({path, checksum_of_file(path)});
-    provenance_ = hdf5_provenance(path);
+    provenance_ = hdf5_provenance(path, *model);
   } else {
     csv_.emplace(model->world, path, options);
     if (incomplete == Incomplete::take_as_is) csv_->export_name.clear();

@@ -12,12 +12,17 @@ void refuse_unless_as_is(Incomplete incomplete, const std::string& reason) {
   throw BadInput(reason + ". Or give --as-is, to start a run of its own from the files as they are");
 }
 
-void require_same_enums(const World& world, const Provenance& origin, Incomplete incomplete) {
+void require_same_enums(const World& world, const Provenance& origin,
+                        const std::map<uint32_t, uint32_t>& numbered, Incomplete incomplete) {
   for (const Table& kind : tables_of(world, Table::Group::agents)) {
-    if (!origin.enums.contains(kind.name)) continue;
+    if (!origin.enums.contains(kind.name) || !numbered.contains(kind.index)) continue;
     for (const auto& [field_name, numbers] : origin.enums.at(kind.name)) {
       const Field* field = kind.find(field_name);
-      for (size_t number = 0; field != nullptr && number < field->value_names.size(); ++number) {
+      uint32_t bits = 0;
+      for (size_t index = 0; field != nullptr && index < field->count; ++index)
+        bits |= enum_bit(field->offset + index * (field->bytes / field->count));
+      if (field == nullptr || (bits & numbered.at(kind.index)) == 0) continue;
+      for (size_t number = 0; number < field->value_names.size(); ++number) {
         const auto exported = numbers.find(field->value_names[number]);
         if (exported == numbers.end() || exported->second == number) continue;
         refuse_unless_as_is(

@@ -72,6 +72,6 @@ std::function<std::unique_ptr<RowSource>()> hdf5_rows(const ImportTables& tables
                                                       const std::filesystem::path& path);
 
 /// Nothing if the file is no export. Throws BadInput.
-std::optional<Provenance> hdf5_provenance(const std::filesystem::path& path);
+std::optional<Provenance> hdf5_provenance(const std::filesystem::path& path, const Model& model);
 
 }  // namespace halo
