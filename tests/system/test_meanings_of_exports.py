@@ -23,7 +23,13 @@ struct Cell {
   HALO_PRIVATE(got, zero, step, barcode, health, ends, firstborn)
 };
 struct Bud { uint8_t barcode = 1; HALO_PRIVATE(barcode) };
-struct Dose { double amount = 0, potency = 1; halo::Id donor; HALO_FIELDS(amount, potency, donor) };
+enum class Route : uint8_t { vein, gut };
+struct Dose {
+  double amount = 0, potency = 1;
+  halo::Id donor;
+  Route route = Route::vein;
+  HALO_FIELDS(amount, potency, donor, route)
+};
 struct Level { double level; };
 struct Post {
   int voxels = 2;
@@ -227,3 +233,9 @@ def test_the_settings_of_an_earlier_releases_hdf5_are_checked_too(model, start):
         file["provenance"][:] = np.frombuffer(text, np.uint8)
     words = ["reference", model, "--seed=1", "--steps=2", "--from-step=1", "--import=a.h5"]
     assert "--set minutes=5" in halo(*words, code=2).errors
+
+
+def test_the_enums_of_messages_are_not_given_other_meanings(start):
+    start(with_messages("to,from,sequence\n1,2,0\n"), steps=0).export("a.h5", "hdf5")
+    with pytest.raises(halosim.BadInput, match="'gut' is 1 in the export and 0"):
+        halosim.reference(SOURCE.replace("vein, gut", "gut, vein"), seed=1, steps=0, first_state="a.h5")

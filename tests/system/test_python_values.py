@@ -129,6 +129,7 @@ def test_sonata_has_numbers_as_numbers_and_text_as_text(tmp_path):
         "weight": (pd.array([0.5, None], "Float64"), [0.5, np.nan]),
         "unknown": (pd.array([None, None], "Int64"), [np.nan, np.nan]),
         "flag": (pd.array([True, False], "boolean"), [1, 0]),
+        "sparse": (pd.arrays.SparseArray([300, 0]), [300, 0]),
         "layer": (pd.Categorical([4, 5]), [4, 5]),
         "group": (["β", None], ["β".encode(), b""]),
     }
@@ -150,7 +151,7 @@ def test_neurons_that_were_numbered_anew_are_not_joined_wrongly(tmp_path):
 
 
 def test_a_morphology_is_rooted_at_its_soma_and_its_links_can_be_followed(tmp_path):
-    text = " # by hand\n1 3 0 0 0 1 -1\n\t# more\n2 3 1 0 0 1 1\n3 1 2 0 0 3 2\n4 3 1 1 0 1 2 # a tip\n"
+    text = " # by hand\n1 3 0 0 0 1 -1\n\t# more\n2 3 1 0 0 1 1\n3 1 2 0 0 3 2\n4 3 1 1 0 1 2 NA # a tip\n"
     (file := tmp_path / "a.swc").write_text(text)
     somata, segments = halosim.read_swc(file)
     assert (somata["position"].tolist(), somata["soma.diameter"].tolist()) == ([[2, 0, 0]], [6])
