@@ -102,11 +102,13 @@ def with_plain_types(table: pd.DataFrame) -> pd.DataFrame:
     """Only NumPy's numbers, and text. A missing number is NaN, and missing text is empty."""
     columns: dict[str, Any] = {}
     for name, given in table.items():
+        if isinstance(given.dtype, pd.SparseDtype):
+            given = given.sparse.to_dense()
         gaps = given.isna().to_numpy()
         known = np.asarray(given[~gaps])
         if known.dtype.kind == "O" or pd.api.types.is_extension_array_dtype(given):
             known = given[~gaps].astype(object).infer_objects().to_numpy()
-        if known.dtype.kind not in "biuf" and not pd.api.types.is_numeric_dtype(given):
+        if known.dtype.kind not in "biuf" and (len(known) or not pd.api.types.is_numeric_dtype(given)):
             values = np.where(gaps, "", given.astype(str).to_numpy(object))
         elif not gaps.any():
             values = known.astype(np.uint8) if known.dtype.kind in "bO" else known

@@ -27,7 +27,7 @@ def points_in(path: PathLike) -> list[Row]:
             path, sep="\x1f", header=None, dtype=str, quoting=csv.QUOTE_NONE, encoding_errors="replace"
         )[0]
         rows = [words for line in lines if (words := str(line).partition("#")[0].split())]
-        table = pd.DataFrame([list(map(float, words)) for words in rows])
+        table = pd.DataFrame([list(map(float, words[: len(COLUMNS)])) for words in rows])
     except (OSError, ValueError) as error:
         raise BadInput(f"{path} cannot be read as SWC: {error}") from None
     if table.shape[1] < len(COLUMNS) or not np.isfinite(table.iloc[:, : len(COLUMNS)]).all(axis=None):

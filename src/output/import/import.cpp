@@ -25,10 +25,10 @@ class Survey final : public RowSource {
       counts.add(row);
       if (row.table->group == Table::Group::agents) {
         salt.add(load<AgentHead>(row.bytes.data()).id);
-        numbered_enums[row.table->index] |= row.spelling.numbered_enums;
         has_id_in_full |= !row.spelling.has_numbered_id;
       }
       salt_with_links(row);
+      numbered_enums[{row.table->group, row.table->index}] |= row.spelling.numbered_enums;
       if (row.table->group == Table::Group::grids && negative_substance.empty() &&
           load<VoxelRow>(row.bytes.data()).value < 0 &&
           substance_of(substances_, row.table->index) != nullptr)
@@ -43,8 +43,8 @@ class Survey final : public RowSource {
   InputFiles::Counts counts;
   FreshSalt salt;
   bool has_id_in_full = false;
-  std::map<uint32_t, uint32_t> numbered_enums;  ///< by kind
-  std::string negative_substance;               ///< where the first such voxel is
+  NumberedEnums numbered_enums;
+  std::string negative_substance;  ///< where the first such voxel is
 
  private:
   /// The living may be the very agents that their run began with, and only their links tell of its dead.

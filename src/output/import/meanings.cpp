@@ -12,16 +12,18 @@ void refuse_unless_as_is(Incomplete incomplete, const std::string& reason) {
   throw BadInput(reason + ". Or give --as-is, to start a run of its own from the files as they are");
 }
 
-void require_same_enums(const World& world, const Provenance& origin,
-                        const std::map<uint32_t, uint32_t>& numbered, Incomplete incomplete) {
-  for (const Table& kind : tables_of(world, Table::Group::agents)) {
-    if (!origin.enums.contains(kind.name) || !numbered.contains(kind.index)) continue;
-    for (const auto& [field_name, numbers] : origin.enums.at(kind.name)) {
+void require_same_enums(const World& world, const Provenance& origin, const NumberedEnums& numbered,
+                        Incomplete incomplete) {
+  for (const auto& [place, given] : numbered) {
+    const Table kind = tables_of(world, place.first).at(place.second);
+    const std::string name = names_in(world, place.first).at(place.second);
+    if (!origin.enums.contains(name)) continue;
+    for (const auto& [field_name, numbers] : origin.enums.at(name)) {
       const Field* field = kind.find(field_name);
       uint32_t bits = 0;
       for (size_t index = 0; field != nullptr && index < field->count; ++index)
         bits |= enum_bit(field->offset + index * (field->bytes / field->count));
-      if (field == nullptr || (bits & numbered.at(kind.index)) == 0) continue;
+      if (field == nullptr || (bits & given) == 0) continue;
       for (size_t number = 0; number < field->value_names.size(); ++number) {
         const auto exported = numbers.find(field->value_names[number]);
         if (exported == numbers.end() || exported->second == number) continue;
@@ -29,7 +31,7 @@ void require_same_enums(const World& world, const Provenance& origin,
             incomplete,
             fmt::format("in {}'s field '{}', '{}' is {} in the export and {} in this model. Export "
                         "as CSV with --labels, whose names keep their meaning",
-                        kind.name, field_name, exported->first, exported->second, number));
+                        name, field_name, exported->first, exported->second, number));
       }
     }
   }

@@ -8,9 +8,10 @@ namespace halo {
 /// Throws `reason`, with advice, unless the files are taken as they are.
 void refuse_unless_as_is(Incomplete incomplete, const std::string& reason);
 
-/// `numbered` has, by kind, the Spelling::numbered_enums of all rows.
-void require_same_enums(const World& world, const Provenance& origin,
-                        const std::map<uint32_t, uint32_t>& numbered, Incomplete incomplete);
+/// For each table, the Spelling::numbered_enums of all its rows.
+using NumberedEnums = std::map<std::pair<Table::Group, uint32_t>, uint32_t>;
+void require_same_enums(const World& world, const Provenance& origin, const NumberedEnums& numbered,
+                        Incomplete incomplete);
 
 /// For a run that would pass for the continuation of the exported one. It may be given other values.
 void require_settings_given(const Model& model, const Provenance& origin, const Settings& given,

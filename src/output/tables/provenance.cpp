@@ -113,6 +113,14 @@ Provenance Provenance::of(SavedRun& run, const Manifest& state) {
   for (const auto& [key, value] : settings_of(run.definition())) provenance.settings[key] = value;
   for (const GridSettings& grid : world.grids)
     provenance.voxels[grid.name] = {grid.voxels[0], grid.voxels[1], grid.voxels[2]};
+  for (const Table& table : tables_of(world, Table::Group::messages)) {
+    for (const Field& field : table.fields) {
+      for (size_t number = 0; const std::string& name : field.value_names) {
+        if (!name.empty()) provenance.enums[provenance.messages[table.index]][field.name][name] = number;
+        ++number;
+      }
+    }
+  }
   Json labels = labels_of(world);
   if (run.time_axis().has_unit()) labels["time"] = run.time_axis().at(state.id.step);
   if (!labels.empty()) provenance.labels = json_line(labels);
@@ -148,6 +156,7 @@ std::string Provenance::json() const {
   if (!settings.empty()) all["settings"] = settings;
   if (!voxels.empty()) all["voxels"] = voxels;
   all["messages"] = messages;
+  if (!enums.empty()) all["message_enums"] = enums;  // The labels have those of kinds.
   all["observed"] = all["conditions"] = Json::array();
   for (const Observed& one : observed)
     all["observed"].push_back(
@@ -183,6 +192,7 @@ Provenance Provenance::parse(std::string_view json, const std::string& file) {
     if (all.contains("voxels")) all.at("voxels").get_to(provenance.voxels);
     if (all.contains("labels") && all.at("labels").contains("enums"))
       all.at("labels").at("enums").get_to(provenance.enums);
+    if (all.contains("message_enums")) provenance.enums.merge(all.at("message_enums").get<decltype(enums)>());
     all.at("messages").get_to(provenance.messages);
     for (const auto& one : all.at("observed")) {
       provenance.observed.push_back({one.at("name").get<std::string>(), number_at<uint64_t>(one, "step"),

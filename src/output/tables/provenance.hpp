@@ -44,7 +44,7 @@ struct Provenance {
   std::vector<Condition> conditions;
 
   std::string labels;  ///< as JSON, with the state's time. Only the `enums` are read back
-  /// By kind and field, the number for each name.
+  /// By kind or type of message, and by field, the number for each name.
   std::map<std::string, std::map<std::string, std::map<std::string, size_t>>> enums;
 
   /// These two are not in an export of 0.2.0 or earlier.
