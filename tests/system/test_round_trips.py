@@ -422,3 +422,9 @@ def test_a_provenance_may_be_long_and_no_depth_of_it_crashes_the_import(dish, im
     notes = f'{{"deep": {"[" * 10**6}{"]" * 10**6}, "long": {json.dumps([{}] * 3 * 10**6)},'
     provenance.write_text(provenance.read_text().replace("{", notes, 1))
     assert digest(imported(file)) == right
+
+
+def test_an_export_of_the_first_releases_may_be_replaced(dish, imported, tmp_path):
+    file = as_an_earlier_release_wrote(export(dish, tmp_path / "a.csv", "--step=0"))
+    file.with_suffix(".provenance.json").unlink()
+    assert imported(export(dish, file), step=STEP).events("warning") == []

@@ -19,9 +19,15 @@ struct FileBeside {
   std::function<bool()> is_exported;  ///< may throw BadInput if it is not
 };
 
-bool is_listed(const fs::path& table, Table::Group group, const Provenance& provenance) {
-  if (!provenance.files.empty()) return provenance.checksum_of(group) == checksum_of_file(table);
-  // Releases before 0.2.0 listed no files.
+bool is_exported_table(const fs::path& agents, Table::Group group) {
+  const fs::path table = beside(agents, name_of(group)), list = provenance_beside(agents);
+  // Releases before 0.2.0 listed no files. The first ones wrote no provenance, and are known by their ids.
+  if (fs::exists(list)) {
+    const Provenance provenance = read_provenance(list);
+    if (!provenance.files.empty()) return provenance.checksum_of(group) == checksum_of_file(table);
+  } else if (peek_at_csv({Table::Group::agents, agents, open_text(agents)}).first_id != IdSpelling::bare) {
+    return false;
+  }
   const std::string_view header = group == Table::Group::grids ? "kind,voxel.0," : "kind,to,from,";
   std::string start(header.size(), '\0');
   return open_input(table)->read(start.data(), std::ssize(start)) && start == header;
@@ -65,7 +71,7 @@ std::vector<FileBeside> files_named_after(const fs::path& out) {
                    }});
   for (const Table::Group group : {Table::Group::messages, Table::Group::grids}) {
     const fs::path table = beside(agents, name_of(group));
-    files.push_back({table, FileFamily::csv, [=] { return is_listed(table, group, read_provenance(list)); }});
+    files.push_back({table, FileFamily::csv, [=] { return is_exported_table(agents, group); }});
   }
   const auto add_series = [&](const fs::path& path, const std::string& grid) {
     files.push_back({path, FileFamily::vtkhdf, [=] { return is_exported_series(path, grid); }});
