@@ -9,6 +9,9 @@
 namespace halo {
 namespace {
 
+/// Python spells a NaN so if pandas may mean a gap by it, since only the field's type can tell.
+constexpr std::string_view nan_or_gap = "nan(gap)";
+
 std::string advice_on(std::string_view text, Scalar scalar) {
   double number = 0;
   if (text.find(',') != std::string_view::npos)
@@ -48,13 +51,11 @@ void Target::read(std::string_view text, size_t index, std::byte* row, Spelling&
   std::byte* const value = row + field.offset + index * (field.bytes / field.count);
   std::string number;
   if (const auto name = std::ranges::find(field.value_names, text);
-      name != field.value_names.end() && !text.empty()) {
+      name != field.value_names.end() && !text.empty())
     text = number = std::to_string(name - field.value_names.begin());
-    spelling.has_named_value = true;
-  }
-  if (is_gap(text) && takes_gaps) {
+  const bool is_float = field.scalar == Scalar::f32 || field.scalar == Scalar::f64;
+  if ((is_gap(text) || (text == nan_or_gap && !is_float)) && takes_gaps) {
     spelling.has_gap = true;
-    const bool is_float = field.scalar == Scalar::f32 || field.scalar == Scalar::f64;
     if (is_float && !std::isnan(number_in(field.scalar, value))) spelling.float_gap = value - row;
     return;
   }
@@ -63,6 +64,7 @@ void Target::read(std::string_view text, size_t index, std::byte* row, Spelling&
                                describe_scalar(field.scalar), names_to_choose_from(field), printable(text),
                                advice_on(text, field.scalar)));
   }
+  if (number.empty() && !field.value_names.empty()) spelling.numbered_enums |= enum_bit(value - row);
   if (field.scalar != Scalar::id) return;
   if (spelling_of_id(text) == IdSpelling::number) note_numbered(load<Id>(value), spelling);
   spelling.has_bare_id |= spelling_of_id(text) == IdSpelling::bare;

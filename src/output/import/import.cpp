@@ -28,7 +28,7 @@ class Survey final : public RowSource {
         has_id_in_full |= !row.spelling.has_numbered_id;
       }
       salt_with_links(row);
-      has_named_value |= row.spelling.has_named_value;
+      numbered_enums[{row.table->group, row.table->index}] |= row.spelling.numbered_enums;
       if (row.table->group == Table::Group::grids && negative_substance.empty() &&
           load<VoxelRow>(row.bytes.data()).value < 0 &&
           substance_of(substances_, row.table->index) != nullptr)
@@ -42,7 +42,8 @@ class Survey final : public RowSource {
 
   InputFiles::Counts counts;
   FreshSalt salt;
-  bool has_id_in_full = false, has_named_value = false;
+  bool has_id_in_full = false;
+  NumberedEnums numbered_enums;
   std::string negative_substance;  ///< where the first such voxel is
 
  private:
@@ -226,7 +227,7 @@ Import import_file(const ModelPtr& model, const fs::path& path, uint64_t seed, u
   while (survey.read([](const RowSource::Row&) {})) continue;
   if (!whole && !survey.negative_substance.empty())
     throw BadInput(survey.negative_substance + ": a substance's concentration must not be negative");
-  if (origin && !survey.has_named_value) require_same_enums(world, *origin, incomplete);
+  if (origin) require_same_enums(world, *origin, survey.numbered_enums, incomplete);
   if (whole && step != 0) require_settings_given(*model, *origin, settings, incomplete);
   import.summary = files->describe(survey.counts);
   import.salt = whole ? *origin->salt : survey.salt.value();
