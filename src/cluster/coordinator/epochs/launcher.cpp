@@ -250,6 +250,7 @@ Launcher::Verdict Launcher::consider(const RunMetadata& run, const StoredState* 
     if (!verdict.waiting.empty()) note_lack_of_nodes(true);
     return verdict;
   }
+  if (models_.awaits_retries(run)) return verdict;
   if (!bring_within_reach(run, unannounced_checkpoint, chosen, source, verdict) ||
       !may_fall_back(run, source, verdict))
     return verdict;

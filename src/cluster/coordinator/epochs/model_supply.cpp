@@ -112,6 +112,18 @@ void ModelSupply::retry_members(const RunMetadata& run) {
     send_trials(run, *services_.models.plugin_of(run.id()), /*also_to_untried=*/false);
 }
 
+/// No epoch begins with a model that the coordinator cannot load, so the others meet it only in trials.
+bool ModelSupply::awaits_retries(const RunMetadata& run) const {
+  return std::ranges::any_of(membership_.members(), [&](const auto& entry) {
+    const auto& [name, member] = entry;
+    if (load_failure(member, run.id()).empty()) return false;
+    if (member.latest.load_result().trial() == 0 && name != services_.name) return false;
+    const auto trial = trials_.find(name);
+    return trial == trials_.end() || (trial->second.is_first && !has_answered(member) &&
+                                      services_.loop.now() < trial->second.sent + time_for_a_trial);
+  });
+}
+
 void ModelSupply::supply(const RunMetadata& run, const std::vector<const Member*>& members) {
   if (services_.models.run() != run.id() || members.empty()) return;
   ptrdiff_t under_way = trials_under_way();
@@ -140,7 +152,7 @@ bool ModelSupply::send_trial(const RunMetadata& run, const std::string& plugin, 
   suspects.note_use(model, now);
   if (suspects.is_sentenced(model)) return false;
   suspects.sentence(model, now);
-  trial = {member.session, static_cast<uint64_t>(now.count()), now, keep};
+  trial = {member.session, static_cast<uint64_t>(now.count()), now, keep, trial.session != member.session};
   wire::LoadTrial message;
   message.set_serial(trial.serial);
   message.set_run(run.id());

@@ -30,6 +30,8 @@ class ModelSupply {
   bool load(const RunMetadata& run, std::string& waiting, std::string& fatal);
   /// Has those members try again that have failed, and are due.
   void retry_members(const RunMetadata& run);
+  /// Whether a member has yet to try again whose failure may be that of a model which has been replaced.
+  bool awaits_retries(const RunMetadata& run) const;
   /// Has members that are to join a running epoch load the model, unless they have been asked lately.
   void supply(const RunMetadata& run, const std::vector<const Member*>& members);
   /// Nothing if the plug-in is to be sent along: it is small, or no member has a copy.
@@ -44,6 +46,7 @@ class ModelSupply {
     uint64_t serial = 0;
     Duration sent{};
     bool keep = false;
+    bool is_first = false;  ///< of this model on that member
   };
 
   void begin_load(const RunMetadata& run);
