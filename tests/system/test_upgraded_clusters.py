@@ -64,7 +64,8 @@ def test_its_runs_are_read_and_go_on_and_then_outlive_its_metadata(stored, clust
     history = cluster.ask("watch", "--json").events("saved")
     assert {event["step"]: event["digest"] for event in history}[20] == cortex_digest(20)
 
-    assert "has been migrated" in cluster.ask("migrate").output
+    # The runs of 0.2.0 have today's format already.
+    assert ("has been migrated" in cluster.ask("migrate").output) == (stored.release != "3a395005")
     assert "has been migrated" not in cluster.ask("migrate").output
     source = stored / "sources/pond.cpp"
     halo("migrate", cluster.file, source, "--run", ids["pond"], prefix=cluster.network.client_prefix)
