@@ -202,6 +202,8 @@ std::string Drains::node_in_setup() {
 bool Drains::is_spare(const Member& member) {
   if (!membership_.roll_answered() || !member.leaving || !member.latest.released()) return false;
   const Reconciler::Ties ties = reconciler_.ties_of(member);
+  // A node that only has notice keeps its folder, and ends whether or not another disk comes.
+  if (ties.is_needed_disk && !leaves_unlisted(member)) return false;
   return member.name() != services_.name && !run_job_.needs(member) && !replay_job_.has_work() &&
          ties.is_known && !ties.needs_copies && replicator_.can_spare(member);
 }
@@ -241,7 +243,8 @@ bool Drains::shows_as_drained(const Member& member) {
 bool Drains::has_stand_ins(const Member& member) {
   if (!member.leaving) return false;
   const Reconciler::Ties ties = reconciler_.ties_of(member);
-  return ties.is_known && !ties.needs_copies && !ties.needs_reading;
+  return ties.is_known && !ties.needs_copies && !ties.needs_reading &&
+         (!ties.is_needed_disk || leaves_unlisted(member));
 }
 
 }  // namespace halo

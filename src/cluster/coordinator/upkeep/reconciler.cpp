@@ -88,7 +88,8 @@ void Reconciler::survey() {
              std::max(all.unreadable, ties.unreadable),
              std::max(all.failure, ties.failure),
              std::max(all.run_with_lost_file, ties.run_with_lost_file),
-             all.has_last_copy || ties.has_last_copy};
+             all.has_last_copy || ties.has_last_copy,
+             all.is_needed_disk || ties.is_needed_disk};
     }
   }
   surveyed_ = versions();
@@ -235,14 +236,16 @@ void Reconciler::tie(Survey& survey, const LocatedFile& file, const Member& memb
   const bool is_needed_place = holds && !(has_all_places && elsewhere.is_on_shared_storage) &&
                                fills_lack(*own, staying_of(file.holders), want.redundancy()) &&
                                !(has_all_places && has_usual_places());
-  if (want.copies_among(file.holders) < want.copies || is_needed_place) {
-    ties.needs_copies = true;
-    if (has_all_places && elsewhere.meets(want.redundancy()))
+  const bool lacks_copies = want.copies_among(file.holders) < want.copies;
+  if (lacks_copies || is_needed_place) {
+    const bool lacks_disks = has_all_places && elsewhere.meets(want.redundancy());
+    if (lacks_disks)
       ties.failure = "too few of the other nodes have a disk, and a power cut would empty their memory";
     ties.has_last_copy |= want.copies_among(file.holders) == 0;
     if (survey.attempts.contains(name))
       ties.failure = std::max(ties.failure, survey.attempts.at(name).failure);
-    return;
+    if (lacks_copies || !lacks_disks) return void(ties.needs_copies = true);
+    ties.is_needed_disk = true;
   }
   const auto reading = readings_.find(member.session);
   if (reading == readings_.end() || !reading->second.wants.contains(want.id)) return;

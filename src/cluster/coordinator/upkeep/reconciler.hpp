@@ -49,6 +49,7 @@ class Reconciler {
     std::string failure;              ///< why a file of it could not be copied
     uint64_t run_with_lost_file = 0;  ///< which only this member may have
     bool has_last_copy = false;
+    bool is_needed_disk = false;  ///< a file has its copies elsewhere, but too few other nodes have a disk
   };
   Ties ties_of(const Member& member) const;
   /// Begins that reading, for the files that there are now. Further calls do nothing.
