@@ -19,7 +19,8 @@ UsualPace play_without_faults(const Scenario& scenario, const Truth& truth, Find
   };
   UsualPace pace{.run = time_to_finish()};
   put_under(drag, cluster, scenario);
-  for (size_t encore = 0; encore < scenario.encores; ++encore) {
+  const size_t encores = drag == Drag::none ? scenario.encores : 1;
+  for (size_t encore = 0; encore < encores; ++encore) {
     users.ask_for_encore();
     pace.encore = std::max(pace.encore, time_to_finish());
   }

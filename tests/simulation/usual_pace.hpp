@@ -16,7 +16,7 @@ struct UsualPace {
   Duration encore{};  ///< the longest
 };
 
-/// Plays the scenario in a world of its own, and logs nothing. The drag holds for the encores.
+/// Plays the scenario in a world of its own, and logs nothing. Under a drag it plays one encore.
 UsualPace measure_usual_pace(const Scenario& scenario, const Truth& truth, Findings& findings,
                              Drag drag = Drag::none);
 

@@ -55,6 +55,7 @@ inline std::vector<Case> cases() {
       {"flat_and_periodic", with_walls("periodic", {{"x", "0"}, {"y", "16"}, {"z", "16"}})},
       {"line", {{"y", "0"}, {"z", "0"}, {"x", "60"}}},
       {"sparse", {{"x", "300"}, {"y", "200"}, {"z", "3"}, {"density", "0.01"}, {"voxel", "9"}}, 6},
+      {"near_the_limit", {{"diffusion", "0.075"}}},
       {"two_sub_steps", {{"diffusion", "0.12"}}},
       {"many_sub_steps", {{"diffusion", "2"}}, 5},
       {"one_voxel", {{"voxel", "100"}}},

@@ -122,6 +122,7 @@ def test_where_only_some_machines_have_a_disk_each_shard_is_on_one(make_cluster,
     assert places(outcome.events("saved")) == {(1, 1, "disk", True)}
     on_disk = {shard.name for shard in cluster.nodes[0].shards(10)}
     assert on_disk == {shard.name for node in cluster.nodes for shard in node.shards(10)}
+    assert on_disk == {shard.name for node in cluster.nodes[1:] for shard in node.shards(10)}
     assert json.dumps(cluster.status()["nodes"]).count("STORAGE_MEMORY") == 3
 
 
