@@ -20,7 +20,7 @@ def case(folder):
         "--seed=1",
         "--steps=900",
         "--nodes=3",
-        *sets(stones=10000, added=200, growing=800, nap_us=30000),
+        *sets(stones=10000, added=260, growing=800, nap_us=30000),
     )
     watcher = c.watch(run)
     until(lambda: watcher.last("progress") > 20, 60, "stepping run")
