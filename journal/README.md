@@ -34,6 +34,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [initialisation.md](initialisation.md) | Statics that keep their first caller's value, and members that a constructor leaves unset | Current |
 | [unrecorded-options.md](unrecorded-options.md) | Which of an old run's compiler options must be stated, and why recomputing proves nothing | Current |
 | [neurite-paths.md](neurite-paths.md) | A neurite's path is measured, not counted | Current |
+| [errors-that-add-up.md](errors-that-add-up.md) | Substances that keep their errors are solved to rounding | Current |
 
 ## One node's step
 
@@ -74,6 +75,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [subpopulations.md](subpopulations.md) | An index for the few agents that rules search for | Superseded in part: [rules-on-lanes](rules-on-lanes.md) |
 | [grids.md](grids.md) | Diffusion with margins, in place of an exchange for each sub-step | Superseded in part: [voxels-on-vectors](voxels-on-vectors.md) |
 | [substances.md](substances.md) | Fast diffusion by multigrid in four rounds, against stabilised explicit steps | Current |
+| [proving-lanes.md](proving-lanes.md) | A trace that leaves nothing behind, and a proof without samples | Current |
 
 ## Between nodes
 
@@ -155,6 +157,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [coordinator-thread.md](coordinator-thread.md) | What the coordinator's turns cost on 2,000 nodes, and a thread for them | Current |
 | [locks.md](locks.md) | `fcntl` locks for folders and outputs, and the mounts on which none holds | Current |
 | [shared-storage.md](shared-storage.md) | Nodes on a shared file system, or in memory | Current |
+| [what-fails-together.md](what-fails-together.md) | Copies are counted by what fails together | Current |
 
 ## Using it
 
@@ -193,6 +196,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [whole-trees.md](whole-trees.md) | SWC's radii, and `--box` by roots | Current |
 | [failed-runs-in-a-sweep.md](failed-runs-in-a-sweep.md) | NaN, a warning and the reason | Current |
 | [always-a-token.md](always-a-token.md) | `halo serve` on a shared machine | Current |
+| [job-policy.md](job-policy.md) | A job compares states, and deletes only on proof | Current |
 
 ## Checking it
 
@@ -215,6 +219,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [planted-bugs.md](planted-bugs.md) | Which check catches which bug, and which got away at first |
 | [bugs.md](bugs.md) | Every bug that a fault test or a simulation found: symptom, cause and fix |
 | [quick-ci.md](quick-ci.md) | All the tests in twenty minutes |
+| [independent-tests.md](independent-tests.md) | Each independent test since 0.2.0, its finds by class, and the tests that were replaced |
 
 ## Bugs
 

@@ -26,3 +26,16 @@ Solving to 10^-9 in place of rounding was tried for substances without reactions
 
 **Tests that changed.** `OrdinaryDishesKeepTheirBits` pinned one digest for steady and other substances. It now has one for each. That of the steady ones is 0.2.0's, as the same test linked with that release's solver showed.
 The test of a cycle's rounds now uses a steady substance, which can still end in one cycle, and a second pins the nine cycles of its former substance.
+
+## The cost on slow machines, and a limit that was wrong
+
+Some simulated encores drag every task or frame by up to a second, and then add a lasting fault. Their limit was three minutes and twice the pace *without* the drag. With ten cycles in a solve, three schedules passed it with no fault at all:
+
+| Seed | The limit | With the drag alone | With the drag and the fault |
+| --- | --- | --- | --- |
+| 5000036 | 193 s | 248 s | 203 s |
+| 10005000005 | 220 s | 253 s | 240 s |
+| 5000308 | 215 s | 346 s | 448 s |
+
+The drag alone is the longest of a schedule's encores. Solving only to 1e-9 did not help. So a model with a substance that passes the old limit is now held to its dragged pace and the same three minutes.
+An independent review found the first form weaker, since any slowdown would raise its own limit. As it asked, the dragged pace may be at most twice the old limit, and other models keep that limit.

@@ -117,3 +117,279 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [f5-two-unsteady-tests.md](f5-two-unsteady-tests.md) | Two more tests that failed now and then |
 | [f6-a-schedule-over-its-processor-time.md](f6-a-schedule-over-its-processor-time.md) | A schedule passes its processor time under the sanitizers |
 | [unsequenced-operands.md](unsequenced-operands.md) | Lanes drew in another order; a trace that never ended; a read past a row's end |
+| [absent-enum-refuses-import.md](absent-enum-refuses-import.md) | An enum that the file lacked refused the import |
+| [absorbing-wall-breaks-a-link.md](absorbing-wall-breaks-a-link.md) | An absorbing wall broke a link |
+| [archive-drops-rows-that-the-nodes-have.md](archive-drops-rows-that-the-nodes-have.md) | Later archives lacked rows that the nodes had |
+| [archive-links-damaged-rows.md](archive-links-damaged-rows.md) | Damaged rows were linked into every later archive |
+| [archive-of-first-state-lacks-its-frame.md](archive-of-first-state-lacks-its-frame.md) | An archive of an imported state lacked that step's frame |
+| [archive-takes-rows-of-another-model.md](archive-takes-rows-of-another-model.md) | An archive took rows of another model |
+| [archives-grow-with-copies-of-one-frame.md](archives-grow-with-copies-of-one-frame.md) | Each periodic archive added a copy of the last frame |
+| [attachment-prefers-low-ids.md](attachment-prefers-low-ids.md) | Attachment preferred low ids |
+| [bool-mask-is-255.md](bool-mask-is-255.md) | True in a mask was 255 |
+| [box-face-is-rounded-twice.md](box-face-is-rounded-twice.md) | A box could begin one bit too high |
+| [branch-after-washout.md](branch-after-washout.md) | A branch changed a level that a hold had washed out |
+| [branch-drops-past-pretreatment.md](branch-drops-past-pretreatment.md) | A branch dropped a pretreatment that was over |
+| [branch-misses-first-infusion.md](branch-misses-first-infusion.md) | An arm lacked an infusion that began at step 0 |
+| [branch-misses-injection.md](branch-misses-injection.md) | An arm that was branched after its injection was its own control |
+| [branch-misses-short-dose.md](branch-misses-short-dose.md) | A branch lengthened infusions that were over |
+| [branch-of-old-archive-misses-dose.md](branch-of-old-archive-misses-dose.md) | A branch of an old archive was not checked for missed doses |
+| [branch-widens-past-pulse.md](branch-widens-past-pulse.md) | A branch widened the vessel of a pulse that was over |
+| [capital-axes-are-transposed.md](capital-axes-are-transposed.md) | An image with the dimensions Z, Y and X was transposed |
+| [cell-drawn-at-size-of-nucleus.md](cell-drawn-at-size-of-nucleus.md) | A cell was drawn at the size of its nucleus |
+| [cells-that-eat-each-other-vanish.md](cells-that-eat-each-other-vanish.md) | Cells that ate each other vanished |
+| [check-vouched-without-a-plain-build.md](check-vouched-without-a-plain-build.md) | check vouched for a plug-in by itself |
+| [checkpoints-leave-superseded-rows.md](checkpoints-leave-superseded-rows.md) | Unannounced checkpoints left superseded rows |
+| [cluster-only-archives-are-open-to-others.md](cluster-only-archives-are-open-to-others.md) | The archives of `halo job --cluster-only` were open to other users |
+| [cluster-only-deletes-a-run-submitted-at-the-end.md](cluster-only-deletes-a-run-submitted-at-the-end.md) | A run submitted while a job ended was deleted |
+| [cluster-only-deletes-an-ended-runs-archive.md](cluster-only-deletes-an-ended-runs-archive.md) | The archive of a run's result was deleted after a resume |
+| [cluster-only-json-is-no-json.md](cluster-only-json-is-no-json.md) | `job --cluster-only --json` printed a sentence |
+| [cluster-only-misses-a-result.md](cluster-only-misses-a-result.md) | Runs were forgotten before their job had archived them |
+| [coarse-grid-lands-in-a-corner.md](coarse-grid-lands-in-a-corner.md) | An exported grid landed in a corner of a finer one |
+| [complex-arithmetic-differs-from-reference.md](complex-arithmetic-differs-from-reference.md) | std::complex differed from the reference |
+| [connectome-rewired-by-sort.md](connectome-rewired-by-sort.md) | Sorted neurons were joined wrongly |
+| [continuation-drops-parameters.md](continuation-drops-parameters.md) | An imported run went on with the model's defaults |
+| [control-arm-is-refused.md](control-arm-is-refused.md) | A control arm was refused after a change of a grid |
+| [copy-over-backup-gives-old-run.md](copy-over-backup-gives-old-run.md) | A run copied over its trial was read as the trial |
+| [csv-gz-is-plain-text.md](csv-gz-is-plain-text.md) | `--out cells.csv.gz` wrote plain text |
+| [dataarrays-are-paired-by-place.md](dataarrays-are-paired-by-place.md) | A dict of DataArrays was paired by place |
+| [dead-agents-id-comes-again.md](dead-agents-id-comes-again.md) | A newborn had a dead agent's id |
+| [diff-of-branches-is-empty.md](diff-of-branches-is-empty.md) | `diff` called two different branches equal |
+| [durable-step-deleted-for-one-in-memory.md](durable-step-deleted-for-one-in-memory.md) | A durable step was deleted for one in memory |
+| [durable-step-left-in-memory.md](durable-step-left-in-memory.md) | A durable step was left in memory |
+| [edited-branch-drops-past-dose.md](edited-branch-drops-past-dose.md) | An edited source dropped a dose that was over |
+| [edited-hdf5-keeps-stray-messages.md](edited-hdf5-keeps-stray-messages.md) | An edited HDF5 export was refused for its messages |
+| [empty-choice-gives-everything.md](empty-choice-gives-everything.md) | An empty list chose everything |
+| [empty-table-row-is-dropped.md](empty-table-row-is-dropped.md) | A table's empty row was dropped |
+| [export-deletes-copy-of-grid.md](export-deletes-copy-of-grid.md) | An export deleted a user's copy of a grid |
+| [export-destroys-edited-vtk-grid.md](export-destroys-edited-vtk-grid.md) | Edited grids and trees were replaced |
+| [export-destroys-the-archive-it-reads.md](export-destroys-the-archive-it-reads.md) | An export replaced its archive's record |
+| [export-empties-users-file.md](export-empties-users-file.md) | An export emptied a user's `cells.messages.csv` |
+| [export-of-0-1-cannot-be-replaced.md](export-of-0-1-cannot-be-replaced.md) | An export of the first releases could not be replaced |
+| [export-of-latest-fails-when-the-link-moves.md](export-of-latest-fails-when-the-link-moves.md) | An export of `latest` failed when the link moved |
+| [export-overwrites-files-beside-it.md](export-overwrites-files-beside-it.md) | An export replaced files beside it that no export wrote |
+| [failed-joiner-costs-earlier-steps.md](failed-joiner-costs-earlier-steps.md) | A joiner that failed cost the steps before it came |
+| [failures-to-load-outlive-a-replaced-model.md](failures-to-load-outlive-a-replaced-model.md) | Failures to load a model outlive its replacement |
+| [field-called-step-is-left-out.md](field-called-step-is-left-out.md) | `--fields step` left that field out of frames |
+| [file-size-limit-kills-commands.md](file-size-limit-kills-commands.md) | `ulimit -f` killed commands |
+| [flat-world-origin-advice.md](flat-world-origin-advice.md) | `--origin` moved agents out of a flat world |
+| [flipped-known-file-blocks-all-clients.md](flipped-known-file-blocks-all-clients.md) | One bit in one `known.toml` blocked all clients |
+| [flipped-stamp-stops-node.md](flipped-stamp-stops-node.md) | One bit in a stamp kept a node from starting |
+| [float32-table-changes-values.md](float32-table-changes-values.md) | A table of float32 reached the model with other values |
+| [float32-whole-numbers-lose-digits.md](float32-whole-numbers-lose-digits.md) | Whole numbers in float32 lost digits with no word |
+| [forecast-fails-run-that-fits.md](forecast-fails-run-that-fits.md) | A forecast failed a run that fitted |
+| [forget-deletes-run-of-absent-machine.md](forget-deletes-run-of-absent-machine.md) | Following the log could delete a confirmed run |
+| [forget-deletes-step-under-archive.md](forget-deletes-step-under-archive.md) | `forget` deleted a step under `archive` |
+| [forget-on-full-disks-silences-cluster.md](forget-on-full-disks-silences-cluster.md) | `forget` on full disks silenced the cluster |
+| [frames-row-numbers-rewire-links.md](frames-row-numbers-rewire-links.md) | A sorted frame's links led to other agents |
+| [front-ignites-everywhere.md](front-ignites-everywhere.md) | A front broke out everywhere at once |
+| [full-disks-beside-memory-roll-back-for-ever.md](full-disks-beside-memory-roll-back-for-ever.md) | Full disks beside memory rolled a run back for ever |
+| [gives-up-after-a-fallback.md](gives-up-after-a-fallback.md) | A job gave up for the failures of a run that it had replaced |
+| [going-run-cannot-be-drawn-or-branched.md](going-run-cannot-be-drawn-or-branched.md) | A run that went on could not be drawn or branched |
+| [greek-enum-name-is-refused.md](greek-enum-name-is-refused.md) | A name beyond ASCII was refused in a first state |
+| [grid-shows-a-checkerboard.md](grid-shows-a-checkerboard.md) | A grid showed a checkerboard |
+| [gzip-members-are-dropped.md](gzip-members-are-dropped.md) | Rows after a damaged gzip member were dropped |
+| [gzipped-messages-of-another-step.md](gzipped-messages-of-another-step.md) | An import delivered another step's messages |
+| [hdf5-enum-names-are-ignored.md](hdf5-enum-names-are-ignored.md) | An HDF5 enum was read by its codes |
+| [hdf5-in-one-chunk-is-slow.md](hdf5-in-one-chunk-is-slow.md) | A grid in one chunk was inflated for each plane |
+| [hdf5-with-user-block.md](hdf5-with-user-block.md) | HDF5 with a user block was taken for text |
+| [hung-archive-is-not-repeated.md](hung-archive-is-not-repeated.md) | An archive that hung was never begun again |
+| [hung-disk-rolls-large-run-back-twice.md](hung-disk-rolls-large-run-back-twice.md) | A hung disk rolled a large run back twice |
+| [image-with-nan-differs-by-type.md](image-with-nan-differs-by-type.md) | An image with NaN depended on its array's type |
+| [import-of-long-readings-stalls.md](import-of-long-readings-stalls.md) | Importing long readings took minutes |
+| [import-relabels-enum-of-message.md](import-relabels-enum-of-message.md) | An import gave a message's enum other meanings |
+| [import-relabels-enum.md](import-relabels-enum.md) | An import gave an extended enum other meanings |
+| [index-called-ID-is-dropped.md](index-called-ID-is-dropped.md) | An index called ID was dropped |
+| [integrate-fails-at-a-late-switch.md](integrate-fails-at-a-late-switch.md) | `integrate` failed at a late switch |
+| [integrate-fails-on-stiff-hill.md](integrate-fails-on-stiff-hill.md) | `integrate` failed on a fast decay and a power |
+| [integrate-fails-when-time-is-large.md](integrate-fails-when-time-is-large.md) | `integrate` failed when its clock was large |
+| [integrate-leaps-past-zero.md](integrate-leaps-past-zero.md) | `integrate` leapt past 0 |
+| [integrate-misses-a-pulse.md](integrate-misses-a-pulse.md) | `integrate` missed a pulse |
+| [integrate-passes-two-poles.md](integrate-passes-two-poles.md) | `integrate` passed two poles |
+| [interrupted-archive-blocks-repeat.md](interrupted-archive-blocks-repeat.md) | An interrupted `halo archive` could not be repeated |
+| [interrupted-sweep-hangs.md](interrupted-sweep-hangs.md) | An interrupted sweep waited for its runs |
+| [job-deletes-another-runs-only-archive.md](job-deletes-another-runs-only-archive.md) | A job deleted another run's only archive |
+| [job-deletes-users-files-in-archive.md](job-deletes-users-files-in-archive.md) | A job deleted a user's files with a periodic archive |
+| [job-folder-follows-the-umask.md](job-folder-follows-the-umask.md) | Other users could swap a job's key |
+| [joined-parts-cannot-go-on.md](joined-parts-cannot-go-on.md) | Joined parts with only agents could not go on |
+| [joiner-costs-earlier-steps-without-save-every.md](joiner-costs-earlier-steps-without-save-every.md) | A run with default saves stored nothing before a join |
+| [kept-archive-lacks-rows-after-a-read-error.md](kept-archive-lacks-rows-after-a-read-error.md) | A passing read error cost a kept step's archive its earlier rows |
+| [kept-last-save-is-not-recomputed.md](kept-last-save-is-not-recomputed.md) | An active run's lost last save was not recomputed |
+| [kept-step-shares-pair-with-next.md](kept-step-shares-pair-with-next.md) | A kept step shared a pair of machines with the next save |
+| [kept-steps-lack-first-state.md](kept-steps-lack-first-state.md) | A branch's first state was not among its kept steps |
+| [kept-steps-of-a-lost-run.md](kept-steps-of-a-lost-run.md) | A job asked its new run for the lost run's kept steps |
+| [kinds-are-numbered-alphabetically.md](kinds-are-numbered-alphabetically.md) | Kinds were numbered in alphabetical order |
+| [lanes-call-once-gets-seed-zero.md](lanes-call-once-gets-seed-zero.md) | A table on lanes got the seed 0 |
+| [lanes-cannot-catch-a-bad-deposit.md](lanes-cannot-catch-a-bad-deposit.md) | A rule on lanes could not catch a bad deposit |
+| [lanes-long-links-never-break.md](lanes-long-links-never-break.md) | Very long links never broke on lanes |
+| [lanes-many-draws-never-start.md](lanes-many-draws-never-start.md) | A rule with 1,000 draws never started |
+| [lanes-plain-variable-passed-a-sample.md](lanes-plain-variable-passed-a-sample.md) | A plain variable under a mask could pass |
+| [lanes-shared-write-is-let-through.md](lanes-shared-write-is-let-through.md) | A write on lanes was let through |
+| [lanes-static-constant-refused.md](lanes-static-constant-refused.md) | A static constant on lanes was refused |
+| [lanes-static-from-seed.md](lanes-static-from-seed.md) | A static on lanes got the seed 0 |
+| [lanes-sum-has-no-integer.md](lanes-sum-has-no-integer.md) | A sum on lanes had no integer() |
+| [lanes-traced-with-readings-zero.md](lanes-traced-with-readings-zero.md) | A trace divided by a reading of 0 |
+| [large-model-starves-heartbeats.md](large-model-starves-heartbeats.md) | A large model starved the heartbeats |
+| [large-radius-lets-long-moves-through.md](large-radius-lets-long-moves-through.md) | A huge radius let long moves through |
+| [large-radius-with-grid-crashes.md](large-radius-with-grid-crashes.md) | A huge radius crashed a grid |
+| [large-somata-do-not-push.md](large-somata-do-not-push.md) | Large cell bodies did not push |
+| [last-step-is-not-told.md](last-step-is-not-told.md) | A job did not tell of the step that it saved at its end |
+| [late-dendrites-get-no-synapses.md](late-dendrites-get-no-synapses.md) | Late dendrites got no synapses |
+| [later-crash-costs-kept-step.md](later-crash-costs-kept-step.md) | A crash in a later step cost a kept step |
+| [later-damage-blocks-earlier-archive.md](later-damage-blocks-earlier-archive.md) | Damage to a later part of the history blocked an earlier step's archive |
+| [later-job-changes-the-recording.md](later-job-changes-the-recording.md) | A later job could begin a recording |
+| [lineage-of-a-kind-wrong-founders.md](lineage-of-a-kind-wrong-founders.md) | The lineage of one kind had wrong founders |
+| [local-in-a-switch-is-not-zero.md](local-in-a-switch-is-not-zero.md) | A local in a switch was not zero |
+| [lock-removed-drops-earlier-rows.md](lock-removed-drops-earlier-rows.md) | A job that lost its folder archived without the earlier rows |
+| [long-row-is-shifted.md](long-row-is-shifted.md) | A row with a value too many was shifted |
+| [lost-kept-step-ends-all-archives.md](lost-kept-step-ends-all-archives.md) | One lost kept step ended all archives |
+| [memory-node-blocks-drain-of-third-disk.md](memory-node-blocks-drain-of-third-disk.md) | A node on tmpfs blocked the drain of a third disk |
+| [message-defaults-are-zero.md](message-defaults-are-zero.md) | A message's missing field was 0, and not its default |
+| [message-is-not-matched-by-name.md](message-is-not-matched-by-name.md) | A message's own name was refused |
+| [message-link-leads-nowhere.md](message-link-leads-nowhere.md) | A message's link to no agent was accepted |
+| [meters-misreport-strong-sinks.md](meters-misreport-strong-sinks.md) | Meters misreported strong sinks |
+| [moved-archive-ends-all-archives.md](moved-archive-ends-all-archives.md) | Moving an archive away ended all archives of a job that records |
+| [nan-beside-none-becomes-default.md](nan-beside-none-becomes-default.md) | NaN beside None became the default |
+| [necrosis-thresholds-invert.md](necrosis-thresholds-invert.md) | Oxygen's thresholds could invert |
+| [negative-substance-is-imported.md](negative-substance-is-imported.md) | A negative concentration was imported |
+| [network-depends-on-its-voxels.md](network-depends-on-its-voxels.md) | `network` depended on its voxels |
+| [neurite-setup-shrinks-the-radius.md](neurite-setup-shrinks-the-radius.md) | The neurites' setup shrank the radius |
+| [neurites-in-a-dish-grow-slowly.md](neurites-in-a-dish-grow-slowly.md) | Neurites in a dish grew slowly |
+| [no-fallback-after-the-last-step.md](no-fallback-after-the-last-step.md) | A job did not fall back once its run was done |
+| [no-steps-no-observables.md](no-steps-no-observables.md) | A run with no step lacked its observables' columns |
+| [nodes-option-counts-drained-node.md](nodes-option-counts-drained-node.md) | `--nodes` counted a drained node |
+| [none-and-nan-refused-in-whole-numbers.md](none-and-nan-refused-in-whole-numbers.md) | NaN beside None was refused in links and whole numbers |
+| [old-chain-lacks-past-silently.md](old-chain-lacks-past-silently.md) | A series of observables silently began late |
+| [one-failure-of-squeue-hides-a-short-limit.md](one-failure-of-squeue-hides-a-short-limit.md) | One failure of squeue hid a short time limit |
+| [one-folder-counts-as-two-machines.md](one-folder-counts-as-two-machines.md) | A job's one folder counted as two machines |
+| [one-name-lets-renumbered-enum-through.md](one-name-lets-renumbered-enum-through.md) | One name turned the check of enums off |
+| [one-table-column-fills-two.md](one-table-column-fills-two.md) | One column of a table filled two |
+| [open-export-mixes-steps.md](open-export-mixes-steps.md) | An opened export gave columns of two steps |
+| [overloaded-populate-is-ignored.md](overloaded-populate-is-ignored.md) | An overloaded populate was ignored |
+| [overwrite-deletes-files-of-no-run.md](overwrite-deletes-files-of-no-run.md) | `--overwrite` took a user's `run.json` for a run |
+| [page-calls-finished-archive-stopped.md](page-calls-finished-archive-stopped.md) | The page called a finished run's archive stopped |
+| [page-calls-sampled-film-all.md](page-calls-sampled-film-all.md) | The page called a sampled film all agents |
+| [page-share-wrong-for-large-neuron.md](page-share-wrong-for-large-neuron.md) | The caption's share was arbitrary for a large neuron |
+| [pandas-recipe-loses-negative-zero.md](pandas-recipe-loses-negative-zero.md) | A negative zero did not come through pandas |
+| [physicell-studio-cells.md](physicell-studio-cells.md) | PhysiCell Studio's cells were refused |
+| [picture-ignores-second-film.md](picture-ignores-second-film.md) | `picture` looked only in the first film |
+| [pivoted-table-gains-a-row.md](pivoted-table-gains-a-row.md) | A second level of columns became a row |
+| [pmr-vector-is-not-frozen.md](pmr-vector-is-not-frozen.md) | A std::pmr::vector was not frozen |
+| [point-on-the-far-wall-is-in-no-plot.md](point-on-the-far-wall-is-in-no-plot.md) | A point on a far wall had no plot |
+| [python-ends-and-run-is-not-saved.md](python-ends-and-run-is-not-saved.md) | A run was not saved when Python was killed |
+| [reader-runs-out-of-descriptors.md](reader-runs-out-of-descriptors.md) | A reader ran out of descriptors |
+| [reading-mixes-in-an-impermeable-wall.md](reading-mixes-in-an-impermeable-wall.md) | Readings mixed in an impermeable wall |
+| [reading-on-a-wall-is-negative.md](reading-on-a-wall-is-negative.md) | A reading on a wall was negative |
+| [realloc-is-not-zero.md](realloc-is-not-zero.md) | realloc gave old bytes |
+| [recode-column-with-colon.md](recode-column-with-colon.md) | `--recode` could not name a column with a colon |
+| [recode-misses-numbers.md](recode-misses-numbers.md) | `--recode` missed 1.0 for 1 |
+| [record-to-is-open-to-others.md](record-to-is-open-to-others.md) | The reference's recording was open to other users |
+| [recover-skips-node-after-sigterm.md](recover-skips-node-after-sigterm.md) | `recover` skipped a node that had once got SIGTERM |
+| [reference-of-branch-has-wrong-times.md](reference-of-branch-has-wrong-times.md) | The reference gave a branch's frames wrong times |
+| [reference-recording-has-no-agents.md](reference-recording-has-no-agents.md) | The reference's recording had a saved step with no agents |
+| [refused-job-deletes-only-sound-archive.md](refused-job-deletes-only-sound-archive.md) | A job deleted the only sound archive, and was then refused |
+| [regrown-axons-make-no-synapses.md](regrown-axons-make-no-synapses.md) | Regrown axons made no synapses |
+| [released-export-drops-parameters.md](released-export-drops-parameters.md) | An HDF5 export of 0.2.0 went on with the model's defaults |
+| [removed-latest-drops-earlier-rows.md](removed-latest-drops-earlier-rows.md) | Removing `latest` during a job dropped the earlier rows |
+| [repeated-hold-loses-doses.md](repeated-hold-loses-doses.md) | A repeated hold lost doses |
+| [rescue-drops-earlier-rows.md](rescue-drops-earlier-rows.md) | A rescued archive lacked the rows of earlier jobs |
+| [rescue-leaves-out-kept-steps.md](rescue-leaves-out-kept-steps.md) | The commands of RESCUE.txt fetched only the last step |
+| [rescue-of-old-job-drops-earlier-rows.md](rescue-of-old-job-drops-earlier-rows.md) | The rescue of a job of 0.2.0 dropped the earlier jobs' rows |
+| [resume-hides-hopeless-loss.md](resume-hides-hopeless-loss.md) | `resume` said "Done" over a step that was lost for good |
+| [resume-mends-no-damage.md](resume-mends-no-damage.md) | `resume` mended no damage |
+| [resume-on-fewer-nodes-deletes-users-files.md](resume-on-fewer-nodes-deletes-users-files.md) | Resuming on fewer nodes deleted a user's files |
+| [retraction-is-too-slow.md](retraction-is-too-slow.md) | Retraction was too slow |
+| [reuse-does-not-restore-first-state.md](reuse-does-not-restore-first-state.md) | `--reuse` did not restore a lost first state |
+| [row-numbers-of-r.md](row-numbers-of-r.md) | R's row numbers were refused |
+| [rows-announced-with-one-copy.md](rows-announced-with-one-copy.md) | A step was announced while its rows had one copy |
+| [rows-deleted-under-reader.md](rows-deleted-under-reader.md) | Recorded rows were deleted under a reader |
+| [rows-keep-going-to-nearly-full-disk.md](rows-keep-going-to-nearly-full-disk.md) | Recorded rows kept going to a nearly full disk |
+| [rows-of-misreads-swc-links.md](rows-of-misreads-swc-links.md) | `rows_of` took two plain ids for one |
+| [rows-that-fill-the-disks-never-end-the-run.md](rows-that-fill-the-disks-never-end-the-run.md) | Rows that filled the disks never ended the run |
+| [run-fails-while-node-is-off-after-sigterm.md](run-fails-while-node-is-off-after-sigterm.md) | A clean shutdown of one machine failed a run |
+| [run-waits-although-room-is-back.md](run-waits-although-room-is-back.md) | A run waited although its room was back |
+| [run-whose-etcd-cannot-start-never-ends.md](run-whose-etcd-cannot-start-never-ends.md) | A local run whose etcd could not start ignored its signal |
+| [saved-event-calls-mixed-storage-shared.md](saved-event-calls-mixed-storage-shared.md) | `saved` called mixed storage shared |
+| [saved-event-counts-memory-as-disk.md](saved-event-counts-memory-as-disk.md) | `saved` counted memory as a disk |
+| [savetxt-header.md](savetxt-header.md) | The header of `numpy.savetxt` was refused |
+| [scratch-in-memory-on-other-machines.md](scratch-in-memory-on-other-machines.md) | A job looked at only its first machine's scratch folder |
+| [second-every-drops-the-first.md](second-every-drops-the-first.md) | A second every dropped the first |
+| [second-job-overflows-planned-disks.md](second-job-overflows-planned-disks.md) | The second job of a chain overflowed the disks that `halo plan` gave |
+| [short-row-with-crlf.md](short-row-with-crlf.md) | A short row was accepted with CR LF |
+| [short-rows-shift-columns.md](short-rows-shift-columns.md) | A name too many shifted a table's columns |
+| [short-segments-double-the-reach.md](short-segments-double-the-reach.md) | Short segments doubled the reach |
+| [shutdown-of-all-nodes-saves-nothing.md](shutdown-of-all-nodes-saves-nothing.md) | SIGTERM to all nodes saved nothing |
+| [sigterm-beside-old-run-repeats-steps.md](sigterm-beside-old-run-repeats-steps.md) | SIGTERM beside an old run repeated steps |
+| [sigterm-of-disk-node-waits-whole-grace.md](sigterm-of-disk-node-waits-whole-grace.md) | A node with a disk sits out its grace period among nodes with tmpfs |
+| [sigterm-on-full-cluster-repeats-steps.md](sigterm-on-full-cluster-repeats-steps.md) | SIGTERM on a full cluster repeated steps |
+| [silent-loss-drops-unannounced-checkpoint.md](silent-loss-drops-unannounced-checkpoint.md) | A silent loss dropped the unannounced checkpoint |
+| [skip-lines-misses-grids.md](skip-lines-misses-grids.md) | `--skip-lines` did not reach the grids |
+| [slide-sticks-to-the-floor.md](slide-sticks-to-the-floor.md) | An agent stuck to an image's floor |
+| [slow-disk-holds-up-large-run.md](slow-disk-holds-up-large-run.md) | A slow disk held up every save of a large run |
+| [slow-last-archive-is-thrown-away.md](slow-last-archive-is-thrown-away.md) | A slow last archive was thrown away |
+| [slow-squeue-costs-the-last-archive.md](slow-squeue-costs-the-last-archive.md) | A slow squeue cost a job its last archive |
+| [solver-rescales-distant-tissue.md](solver-rescales-distant-tissue.md) | Sinks drained tissue that they could not reach |
+| [sonata-cuts-sparse-column-to-bytes.md](sonata-cuts-sparse-column-to-bytes.md) | SONATA had a sparse column as bytes |
+| [sonata-fails-on-missing-text.md](sonata-fails-on-missing-text.md) | `to_sonata` failed on missing text with pandas 3 |
+| [sonata-writes-numbers-as-text.md](sonata-writes-numbers-as-text.md) | SONATA had weights as text |
+| [sound-static-fails-for-a-name.md](sound-static-fails-for-a-name.md) | A sound static failed for a name |
+| [sound-switch-does-not-compile.md](sound-switch-does-not-compile.md) | A sound switch did not compile |
+| [specialisation-with-comparison-does-not-compile.md](specialisation-with-comparison-does-not-compile.md) | A specialisation with a comparison did not compile |
+| [spheroid-seeds-immune-cells-in-the-tumour.md](spheroid-seeds-immune-cells-in-the-tumour.md) | `spheroid` seeded immune cells in the tumour |
+| [split-job-deletes-confirmed-steps.md](split-job-deletes-confirmed-steps.md) | A job deleted steps that the other side of a partition had saved |
+| [split-part-has-time-zero.md](split-part-has-time-zero.md) | Each part of a split export had the time 0 |
+| [squeue-variables-hide-the-time-limit.md](squeue-variables-hide-the-time-limit.md) | The user's SQUEUE_ variables hid the time limit |
+| [statement-in-a-switch-is-run-before-it.md](statement-in-a-switch-is-run-before-it.md) | A statement in a switch was run before it |
+| [static-after-structured-binding-does-not-compile.md](static-after-structured-binding-does-not-compile.md) | A static after a structured binding did not compile |
+| [static-from-a-terms-capture-fails.md](static-from-a-terms-capture-fails.md) | A static from a term's capture failed |
+| [static-from-pointer-to-members-fails.md](static-from-pointer-to-members-fails.md) | A sound static failed for a pointer |
+| [static-in-function-returning-enum.md](static-in-function-returning-enum.md) | Statics were unchecked in a function that returns an enum |
+| [static-initialiser-fills-empty-global.md](static-initialiser-fills-empty-global.md) | A static's initialiser could append to an empty vector |
+| [static-initialiser-may-write-shared-memory.md](static-initialiser-may-write-shared-memory.md) | A static's initialiser could change anything |
+| [static-through-constant-owner.md](static-through-constant-owner.md) | A static kept draws that were made through a const unique_ptr |
+| [static-through-pointer-to-constant.md](static-through-pointer-to-constant.md) | A static kept its first caller's choice through a pointer |
+| [stdout-export-truncates-file.md](stdout-export-truncates-file.md) | `--out /dev/stdout >> FILE` emptied the file |
+| [steady-substance-with-a-reaction-is-not-steady.md](steady-substance-with-a-reaction-is-not-steady.md) | A steady substance with a reaction was not steady |
+| [stiff-links-never-rest.md](stiff-links-never-rest.md) | Stiff links never rested |
+| [stop-drops-unannounced-checkpoint.md](stop-drops-unannounced-checkpoint.md) | A fault turned `stop` into `stop --now` |
+| [stop-gives-steps-up-when-coordinator-dies.md](stop-gives-steps-up-when-coordinator-dies.md) | `stop` gave steps up if the coordinator died in its first second |
+| [stop-loses-steps-after-disk-was-full.md](stop-loses-steps-after-disk-was-full.md) | A stop lost all steps long after a disk had been full |
+| [swc-indented-comment.md](swc-indented-comment.md) | An indented comment in SWC was refused |
+| [swc-large-soma-fails-obscurely.md](swc-large-soma-fails-obscurely.md) | An imported large cell body failed obscurely |
+| [swc-root-is-not-the-soma.md](swc-root-is-not-the-soma.md) | A dendrite's tip became the cell body |
+| [swc-with-na-in-extra-column.md](swc-with-na-in-extra-column.md) | NA in an unused column of SWC was refused |
+| [sweep-merges-observables.md](sweep-merges-observables.md) | A sweep took two observables for a histogram |
+| [sweep-rereads-first-state-file.md](sweep-rereads-first-state-file.md) | A sweep's runs began with different files |
+| [sweep-rounds-64-bit-seeds.md](sweep-rounds-64-bit-seeds.md) | A sweep labelled its runs with rounded seeds |
+| [sweep-truncates-seeds.md](sweep-truncates-seeds.md) | A sweep cut its seeds to whole numbers |
+| [sweep-with-tuple-labels-loses-results.md](sweep-with-tuple-labels-loses-results.md) | Tuples as labels lost a sweep's results |
+| [table-export-leaves-other-steps-files.md](table-export-leaves-other-steps-files.md) | An export of a frame lay among another step's files |
+| [table-export-through-link-mixes-steps.md](table-export-through-link-mixes-steps.md) | Frames exported through a link lay beside another step's grid |
+| [table-name-taken-for-number.md](table-name-taken-for-number.md) | A name such as 9E10 was refused in a table |
+| [table-rounds-64-bit-fields.md](table-rounds-64-bit-fields.md) | `table` rounded 64-bit fields |
+| [term-range-of-zero-is-the-radius.md](term-range-of-zero-is-the-radius.md) | A range of 0 was the radius |
+| [term-with-mutable-member-is-let-through.md](term-with-mutable-member-is-let-through.md) | A term could change itself |
+| [term-with-shared-ptr-fails.md](term-with-shared-ptr-fails.md) | A term with a shared_ptr failed |
+| [text-coordinates-scramble-image.md](text-coordinates-scramble-image.md) | An image's columns were sorted as text |
+| [thread-limit-aborts-commands.md](thread-limit-aborts-commands.md) | A thread that could not start aborted the command |
+| [tiny-number-is-refused.md](tiny-number-is-refused.md) | 1e-50 was refused for a float |
+| [tiny-pair-range-loses-pairs.md](tiny-pair-range-loses-pairs.md) | A tiny range lost pairs |
+| [trailing-comma-shifts-columns.md](trailing-comma-shifts-columns.md) | A separator at the end shifted every column |
+| [two-draws-differ-by-compiler.md](two-draws-differ-by-compiler.md) | Two draws in one expression differ by compiler |
+| [two-machines-stand-still.md](two-machines-stand-still.md) | A job on two machines idled after the loss of one |
+| [unique-ptr-to-array-does-not-compile.md](unique-ptr-to-array-does-not-compile.md) | A unique_ptr to an array did not compile |
+| [unit-goes-to-ledger-column.md](unit-goes-to-ledger-column.md) | An observable's unit went to the ledger's column |
+| [unreadable-disk-keeps-rolling-large-run-back.md](unreadable-disk-keeps-rolling-large-run-back.md) | A disk that failed its reads rolled a large run back at every save |
+| [unset-member-named-like-a-function.md](unset-member-named-like-a-function.md) | A member named like a function stayed unset |
+| [unset-member-with-base-under-an-alias.md](unset-member-with-base-under-an-alias.md) | Members stayed unset beside a base under an alias |
+| [unset-member-with-comparison-in-its-type.md](unset-member-with-comparison-in-its-type.md) | A member with a comparison in its type stayed unset |
+| [unset-member-with-constructor-defaulted-outside.md](unset-member-with-constructor-defaulted-outside.md) | A constructor defaulted outside left members unset |
+| [unset-member-with-inherited-constructor.md](unset-member-with-inherited-constructor.md) | An inherited constructor left members unset |
+| [unstable-reaction-passes.md](unstable-reaction-passes.md) | An unstable reaction passed |
+| [upgraded-chain-overlooks-sound-rows.md](upgraded-chain-overlooks-sound-rows.md) | An upgraded chain overlooked sound rows |
+| [vectors-in-columns-are-scrambled.md](vectors-in-columns-are-scrambled.md) | Vectors that stood in columns were scrambled |
+| [verify-counts-two-copies-on-one-machine.md](verify-counts-two-copies-on-one-machine.md) | `verify` counted two copies on one machine |
+| [vtk-gives-other-kinds-a-zero.md](vtk-gives-other-kinds-a-zero.md) | VTKHDF showed one kind's field as 0 |
+| [waits-for-ever-for-lost-history.md](waits-for-ever-for-lost-history.md) | A job waited for ever for a lost history |
+| [watchers-fail-sound-run.md](watchers-fail-sound-run.md) | Watchers got a sound run failed |
+| [watchers-take-coordinator-past-memory-limit.md](watchers-take-coordinator-past-memory-limit.md) | Watchers took the coordinator past its memory limit |
+| [world-captured-in-setup-dangles.md](world-captured-in-setup-dangles.md) | A lambda read a World that had ended |

@@ -8,6 +8,6 @@ An independent test of the core found it in 0.2.0.
 
 **The fix.** Only a drain lowers that claim.
 
-**Tests.** The case `run_fails_while_node_is_off_after_sigterm`.
+**Tests.** The case `run_fails_while_node_is_off_after_sigterm`. Its run grows by 260 agents a step: with the first 200, only a forecast had outgrown two nodes, and no run ends on a forecast now.
 
 **What it cost.** None.

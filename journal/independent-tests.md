@@ -1,0 +1,34 @@
+# Independent tests since 0.2.0
+
+Each test had the code, the promises and the known bugs, and nothing from those who wrote the fixes. A find counts once it has repeated on the real programs, and passed without its trigger. Each is a script in [tests/cases](../tests/cases).
+
+| Part | Commit | Minutes | Lost data | Wrong answer | Hang or crash | Broken promise | Of those, made by a fix |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The cluster under faults, and storage | 3a395005 | 60 | 0 | 1 | 3 | 12 | |
+| Files in and out | 3a395005 | 60 | 0 | 15 | 0 | 10 | |
+| Backup and restore | 3a395005 | 60 | 4 | 3 | 1 | 7 | |
+| The fixes of the coordinator | 828c1c78 | 25 | 2 | 0 | 1 | 4 | 2 |
+| The fixes of batch jobs | 828c1c78 | 20 | 3 | 1 | 0 | 1 | 2 |
+| The fixes of models and of missed doses | 828c1c78 | 20 | 0 | 8 | 0 | 5 | 9 |
+| The fixes of the solver and the libraries | 828c1c78 | 15 | 0 | 3 | 0 | 2 | 3 |
+| The fixes of files and Python | 828c1c78 | 15 | 2 | 8 | 0 | 4 | 8 |
+
+Two bugs were found twice. The mends of what the last five found have had no independent test yet.
+
+The first also checked a record of 59 runs and 6,783 commands, under 226 faults, against the promises. All 24,778 digests were right, 11,665 `saved` events came in order, and none of 10,306 answers was stale.
+It did not check tmpfs, shared storage or most bounds on time.
+
+## Tests that were replaced
+
+Each was read by someone who had not changed it.
+
+| Test | Why | The review |
+| --- | --- | --- |
+| The limit of a dragged encore | It failed [with no fault](errors-that-add-up.md#the-cost-on-slow-machines-and-a-limit-that-was-wrong) | Weaker at first, and then bounded as asked |
+| `test_storage_kinds.py`, with one disk | It required memory to be counted as a disk | It had lost its check of the second copies, which is back |
+| `test_full_disks` | Its full disks were tmpfs, which now counts as memory | As strict, but a full tmpfs is no longer tried |
+| Four in `test_treatments.py`, and one in `test_continuing.py` | They required branches to pass [on a sample](past-treatments.md#declared-doses-are-computed-whole) | No wrong answer gets through, but those branches were harmless: a cost |
+| The upper layer's share of `network`'s synapses | Axons now also connect to late dendrites | One review called the new bound weaker. With an independent matching beside it, a second called it stricter |
+| The solver's pinned digest, `medley`'s grid, and counts of sub-steps and cycles | Results changed | Justified |
+| The random models' curves, and `arbors` | The old inputs now rightly fail, or pair again | Slightly narrower |
+| `migrate` of a cluster of 0.2.0, which is new | It has nothing to migrate | Not reviewed |
