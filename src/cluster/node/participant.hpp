@@ -8,6 +8,7 @@
 // coordinator ends the epoch.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -126,6 +127,7 @@ class Participant {
   Duration stepping_since_{};  ///< when a plan first told that
   std::optional<uint64_t> reached_step_;
   std::optional<Duration> stepped_at_;
+  mutable std::atomic<bool> has_new_frame_ = false;  ///< since the last heartbeat
   uint64_t memory_bytes_ = 0;
   uint64_t saved_memory_bytes_ = 0;  ///< at the step that is being saved
 
