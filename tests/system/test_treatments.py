@@ -170,8 +170,7 @@ def test_a_branch_that_would_miss_a_dose_of_a_rule_or_its_first_dose_is_refused(
     whole = reference(Scenario(ruled, 12, base.replace("dose=5", "") + " dose=10")).done["digest"]
     assert branch(run_dir, "dose=10", more=["--from-step", 3]).done["digest"] == whole
     assert branch(run_dir, "dose=10", more=["--past-treatments"]).done["digest"] != whole
-    branch(run_dir, "dose=10", "at=6")
-    for harmless in (["wander=1"], ["upkeep=2"]):
+    for harmless in (["dose=10", "at=6"], ["wander=1"], ["upkeep=2"]):
         harmless_branch(run_dir, *harmless, follows_change="route=2" in base)
     if "dose" not in base:
         assert "self.step() is 3" in branch(run_dir, "dose=10", "wander=1", code=2).errors
@@ -227,8 +226,10 @@ def test_no_declared_dose_is_too_small_to_be_missed(name, run_dir, tmp_path):
     assert branch(run_dir, "dose=10", more=["--from-step", 2]).done["digest"] == whole
 
     edited = dosed_model(tmp_path / "edited", HARD_TO_SEE[name], dose=10)
-    assert "self.step() is 2" in branch(run_dir, more=[edited], code=2).errors
-    assert branch(run_dir, more=[edited, "--from-step", 2]).done["digest"] == whole
+    begins = 0 if "at_step(0)" in HARD_TO_SEE[name] else 2  # Of another source, only the schedule is known.
+    assert f"self.step() is {begins}" in branch(run_dir, more=[edited], code=2).errors
+    in_time = [edited, "--from-step", 2, *["--past-treatments"] * (begins < 2)]
+    assert branch(run_dir, more=in_time).done["digest"] == whole
 
 
 @pytest.mark.parametrize("route", ["pulse", "curve", "cells"])
