@@ -202,7 +202,6 @@ TEST_F(TcpNetworkTest, ACallIsServedThoughManyHostsRepeatItBeforeItArrives) {
   });
 }
 
-/// Expected to fail: see S2 in the README's known issues.
 TEST_F(TcpNetworkTest, WhoeverListensAtAnotherAddressCannotHavePassesMadeForThisPort) {
   asio::ssl::context tls = make_tls_context(keys);
   PassChecker victim(tls);
@@ -225,8 +224,7 @@ TEST_F(TcpNetworkTest, WhoeverListensAtAnotherAddressCannotHavePassesMadeForThis
   TcpNetwork peer(loop(), {keys});
   peer.send("127.0.0.1:" + std::to_string(stranger.local_endpoint().port()), Lane::control, bytes_of("call"));
   ASSERT_EQ(next_call(), PassChecker::Pass::stale);
-  if (next_call() == PassChecker::Pass::fresh) GTEST_SKIP() << "S2: the caller signed another port's ticket";
-  ADD_FAILURE() << "this part of S2 no longer shows: take the skip off";
+  EXPECT_EQ(next_call(), PassChecker::Pass::stale);
 }
 
 /// More true callers than a port has places. They have a loop of their own, so either side can be late.
@@ -387,6 +385,14 @@ TEST_F(TcpNetworkTest, RefusesAnOversizedMessage) {
   });
   EXPECT_THAT(log.str(), HasSubstr("too long"));
   EXPECT_EQ(at_node.broken, std::vector<Address>{"x:1"});
+}
+
+TEST_F(TcpNetworkTest, OnlyHalosGoInTheClearAndNeverAModel) {
+  for (const Lane lane : {Lane::control, Lane::halo, Lane::bulk, Lane::keeper}) {
+    call(keys, [&](RawCaller& caller) {
+      EXPECT_EQ(caller.greet({.lane = lane, .in_clear = true, .address = "x:1"}).in_clear, lane == Lane::halo);
+    });
+  }
 }
 
 TEST_F(TcpNetworkTest, RefusesWhatWasDamagedBeforeItWasEncrypted) {
