@@ -90,12 +90,20 @@ It holds nobody for that round trip, which was the objection to a challenge. Nod
 
 **Cost.** When over 32 call a port at once, or over 128 in a second, the others need a second connection. Callers through NAT are now protected from their first call, unless each connection comes from another address.
 
+## A ticket for one address
+
+**How it showed.** An independent test of the tickets listened at a stopped node's address, and answered each call with a ticket that another port had given to it. The callers made fresh passes with those, and about 420 for each node kept `halo status` out.
+
+**The fix.** The caller hashes the ticket with the address that it called, and the port with the one that it advertises.
+We had turned that down, since a port cannot know all its addresses behind NAT. It need not: nodes and clients learn each other's advertised addresses, and call those.
+
+**Tests.** `TcpNetworkTest.WhoeverListensAtAnotherAddress...` failed before. `PassTest.IsStaleIfItsTicketWasPassedOnFromAnotherAddress`.
+
+**Cost.** Two more hashes for each call. A caller that uses another name for a port, as through a tunnel, shares the quarter of the places that stale passes have.
+
 ## What is not mended
 
 - **A flood that is faster than the machine** fills the kernel's queue or the link before any byte of a caller can be seen, and the kernel then drops calls at random. The last row above is near that. A TCP signature (`TCP_MD5SIG`) would move the check into
   the kernel, and was not tried: it fails behind NAT, hashes every byte of every save, and makes a wrong key look like a dead node. It would not help a full link either.
-- **A stranger who listens at a stopped node's address** can answer each call with a ticket that another port gave to him, and the caller makes a fresh pass with it. An independent tester of the tickets kept `halo status` out
-  with about 420 such passes for each node. `TcpNetworkTest.WhoeverListensAtAnotherAddress...` is expected to fail. A pass could name the address called again, but a port cannot know all its addresses behind NAT, and if it learns them
-  from calls that prove the key, the stranger need only relay one. No fix has been built.
 - **A copy from the caller's own address** that arrives before the call itself uses up its pass. The call is then turned away with a ticket, like any stale one in a crowd, and tries again. To do that to every call,
   a stranger must share the caller's address, as behind one NAT, or forge it and see the answers, and could then as well reset the connection. Both calls have the same bytes and host, so only holding each for a round trip could tell them apart.

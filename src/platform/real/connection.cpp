@@ -120,7 +120,7 @@ void Connection::shake_hands(TlsStream::handshake_type role, void (Connection::*
   TlsStream& tls = tls_.emplace(socket_, tls_context_);
   if (role == TlsStream::client) show_pass(tls, ticket_);
   const auto shaken = [this, go_on = then([this, next] { (this->*next)(); })](SocketError error) {
-    const std::string ticket = error && is_calling_ && !closed_ ? ticket_in(*tls_) : "";
+    const std::string ticket = error && is_calling_ && !closed_ ? ticket_in(*tls_, peer_) : "";
     if (ticket.empty()) return go_on(error);
     dial_again(std::exchange(ticket_, ticket).empty() ? Duration{} : redial_delay);
   };

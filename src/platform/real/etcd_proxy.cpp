@@ -87,9 +87,9 @@ Tcp::acceptor listen_at(asio::io_context& context, const std::string& host, uint
 /// One TCP port, and the member's socket behind it.
 class Entrance {
  public:
-  Entrance(Tcp::acceptor acceptor, asio::ssl::context& tls, std::filesystem::path socket,
+  Entrance(Tcp::acceptor acceptor, Address address, asio::ssl::context& tls, std::filesystem::path socket,
            Duration link_timeout)
-      : port_(std::move(acceptor), tls, 10s, std::bind_front(&Entrance::answer, this)),
+      : port_(std::move(acceptor), std::move(address), tls, 10s, std::bind_front(&Entrance::answer, this)),
         tls_(tls),
         path_(std::move(socket)),
         link_timeout_(link_timeout) {}
@@ -149,28 +149,29 @@ class Exit {
     close_on_exec(member.native_handle());
     const auto relay = std::make_shared<Relay>(Tcp::socket(acceptor_.get_executor()), std::move(member));
     relay->close_if_silent(longest_silence_);
-    connect_socket(relay->outside, peer_, [relay, &tls = tls_, ticket = ticket_](SocketError refusal) {
-      if (refusal) return relay->close();
-      tune_socket(relay->outside, client_timeout);
-      const std::string pass = pass_for(tls, *ticket);
-      std::ranges::copy(pass, relay->outward.begin());
-      asio::async_write(relay->outside, asio::buffer(relay->outward, pass.size()),
-                        [relay, ticket](SocketError error, size_t) {
-                          if (error) return relay->close();
-                          relay->pump(relay->member, relay->outside, relay->outward);
-                          relay->outside.async_wait(Tcp::socket::wait_read, [relay, ticket](SocketError) {
-                            hear_answer(*relay, *ticket);
-                          });
-                        });
-    });
+    connect_socket(
+        relay->outside, peer_, [relay, &tls = tls_, ticket = ticket_, peer = peer_](SocketError refusal) {
+          if (refusal) return relay->close();
+          tune_socket(relay->outside, client_timeout);
+          const std::string pass = pass_for(tls, *ticket);
+          std::ranges::copy(pass, relay->outward.begin());
+          asio::async_write(relay->outside, asio::buffer(relay->outward, pass.size()),
+                            [relay, ticket, peer](SocketError error, size_t) {
+                              if (error) return relay->close();
+                              relay->pump(relay->member, relay->outside, relay->outward);
+                              relay->outside.async_wait(
+                                  Tcp::socket::wait_read,
+                                  [relay, ticket, peer](SocketError) { hear_answer(*relay, peer, *ticket); });
+                            });
+        });
   }
 
   /// If a crowded port turns the call away, the member soon makes another, and that has the ticket.
-  static void hear_answer(Relay& relay, std::string& ticket) {
+  static void hear_answer(Relay& relay, const Address& peer, std::string& ticket) {
     std::array<char, 64> first{};
     const ssize_t count =
         ::recv(relay.outside.native_handle(), first.data(), first.size(), MSG_PEEK | MSG_DONTWAIT);
-    const std::string given = count > 0 ? ticket_in({first.data(), static_cast<size_t>(count)}) : "";
+    const std::string given = count > 0 ? ticket_in({first.data(), static_cast<size_t>(count)}, peer) : "";
     if (given.empty()) return relay.pump(relay.outside, relay.member, relay.inward);
     ticket = given;
     relay.close();
@@ -206,10 +207,12 @@ class EtcdProxy::State {
       : tls_(tls_for_members(options.keys)),
         folder_(pin(options.folder)),
         longest_silence_(options.longest_silence),
-        clients_(listen_at(context_, options.listen_host, options.client_port), tls_,
+        clients_(listen_at(context_, options.listen_host, options.client_port),
+                 fmt::format("{}:{}", options.host, options.client_port), tls_,
                  options.folder / client_socket, client_timeout),
-        peers_(listen_at(context_, options.listen_host, options.peer_port), tls_,
-               options.folder / peer_socket, options.peer_timeout) {
+        peers_(listen_at(context_, options.listen_host, options.peer_port),
+               fmt::format("{}:{}", options.host, options.peer_port), tls_, options.folder / peer_socket,
+               options.peer_timeout) {
     keep_exits(options.peers);
     thread_ = std::thread([this] { context_.run(); });
     pthread_setname_np(thread_.native_handle(), "halo-etcd-proxy");

@@ -38,6 +38,7 @@ class EtcdProxy {
     Duration peer_timeout{};
     /// A call of the member's ends when it has carried nothing for this long, as it would without the proxy.
     Duration longest_silence = std::chrono::seconds(5);
+    std::string host = listen_host;  ///< by which callers know the member
   };
 
   /// Throws if the keys cannot be read or a port cannot be bound.

@@ -22,10 +22,11 @@ constexpr Duration wait_after_error = 100ms;
 
 }  // namespace
 
-GuardedPort::GuardedPort(Tcp::acceptor acceptor, asio::ssl::context& tls, Duration patience, Answer answer)
+GuardedPort::GuardedPort(Tcp::acceptor acceptor, std::string address, asio::ssl::context& tls,
+                         Duration patience, Answer answer)
     : acceptor_(std::move(acceptor)),
       pause_(acceptor_.get_executor()),
-      passes_(tls),
+      passes_(tls, std::move(address)),
       patience_(patience),
       answer_(std::move(answer)),
       room_(std::min(most_strangers, allow_many_sockets() / 8)) {

@@ -22,8 +22,9 @@ class GuardedPort {
   /// holds its place until `admit` or `release`, or until the port has broken it off.
   using Answer = std::function<Loop::Task(Tcp::socket, Place)>;
 
-  /// `patience` is for the whole handshake.
-  GuardedPort(Tcp::acceptor acceptor, asio::ssl::context& tls, Duration patience, Answer answer);
+  /// Callers know the port by `address`. `patience` is for the whole handshake.
+  GuardedPort(Tcp::acceptor acceptor, std::string address, asio::ssl::context& tls, Duration patience,
+              Answer answer);
 
   /// The stranger has proved the key.
   void admit(Place place);

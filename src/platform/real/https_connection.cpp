@@ -39,7 +39,7 @@ struct HttpsConnection::State : std::enable_shared_from_this<State> {
                      show_pass(tls.emplace(socket, keys), ticket);
                      tls->async_handshake(
                          TlsStream::client, then([this, is_first = ticket.empty(), done](bool succeeded) {
-                           const std::string given = !succeeded && is_first ? ticket_in(*tls) : "";
+                           const std::string given = !succeeded && is_first ? ticket_in(*tls, endpoint) : "";
                            given.empty() ? done(succeeded) : connect(given, done);
                          }));
                    }));

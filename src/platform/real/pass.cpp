@@ -44,9 +44,17 @@ uint64_t random_number() {
   return number;
 }
 
+std::string valid_at(std::string_view address, std::string_view ticket) {
+  return fmt::format("ticket {} of {}", ticket, address);
+}
+
+std::string as_shown(const Secret& secret, std::string_view ticket) {
+  return keyed_hash(secret, ticket).substr(0, ticket_digits);
+}
+
 std::string make_pass(const SSL_CTX* tls, std::string_view ticket) {
   Secret secret = secret_of(tls);
-  std::string pass = fmt::format("{}{:0>{}}{:016x}", mark, ticket, ticket_digits, random_number());
+  std::string pass = fmt::format("{}{}{:016x}", mark, as_shown(secret, ticket), random_number());
   pass += keyed_hash(secret, pass);
   OPENSSL_cleanse(secret.data(), secret.size());
   return pass;
@@ -64,26 +72,27 @@ void show_pass(TlsStream& tls, std::string_view ticket) {
   SSL_ctrl(tls.native_handle(), SSL_CTRL_SET_TLSEXT_HOSTNAME, TLSEXT_NAMETYPE_host_name, pass.data());
 }
 
-std::string ticket_in(std::string_view answer) {
+std::string ticket_in(std::string_view answer, std::string_view called) {
   const size_t start = answer.find(mark);
   if (start == std::string_view::npos) return {};
   const std::string_view ticket = answer.substr(start + mark.size());
   const bool is_sound = ticket.size() == ticket_digits &&
                         ticket.find_first_not_of("0123456789abcdef") == std::string_view::npos;
-  return is_sound ? std::string(ticket) : "";
+  return is_sound ? valid_at(called, ticket) : "";
 }
 
 /// TLS has read no further than the alert.
-std::string ticket_in(TlsStream& tls) {
+std::string ticket_in(TlsStream& tls, std::string_view called) {
   std::array<char, 64> rest{};
   size_t count = 0;
   BIO_read_ex(SSL_get_rbio(tls.native_handle()), rest.data(), rest.size(), &count);
-  return ticket_in({rest.data(), count});
+  return ticket_in({rest.data(), count}, called);
 }
 
 PassChecker::Period::Period() : salt(random_number()) {}
 
-PassChecker::PassChecker(asio::ssl::context& tls) : secret_(secret_of(tls.native_handle())) {}
+PassChecker::PassChecker(asio::ssl::context& tls, std::string address)
+    : secret_(secret_of(tls.native_handle())), address_(std::move(address)) {}
 
 PassChecker::Verdict PassChecker::check(std::string_view first_bytes, const asio::ip::address& host) {
   const size_t start = first_bytes.find(mark);
@@ -95,7 +104,10 @@ PassChecker::Verdict PassChecker::check(std::string_view first_bytes, const asio
   const std::string_view ticket = pass.substr(mark.size(), ticket_digits);
   uint64_t number = 0;
   std::from_chars(&pass[hashed_bytes - number_digits], &pass[hashed_bytes], number, 16);
-  const bool has_ticket = ticket == ticket_for(host, latest_) || ticket == ticket_for(host, earlier_);
+  const auto is_of = [&](const Period& period) {
+    return ticket == as_shown(secret_, valid_at(address_, ticket_for(host, period)));
+  };
+  const bool has_ticket = is_of(latest_) || is_of(earlier_);
   return {has_ticket && is_new(number) ? Pass::fresh : Pass::stale, start == 0 ? pass_bytes : 0};
 }
 

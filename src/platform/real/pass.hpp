@@ -6,7 +6,8 @@
 //
 // A pass is *fresh* if the port has not seen its number, and gave its *ticket* to the caller's host. A ticket
 // lasts only as long as the port remembers the numbers that came with it. So an overheard pass is of no use
-// later, nor from another host, and no clock is involved.
+// later, nor from another host, and no clock is involved. The caller hashes the ticket with the address that
+// it called, so whoever listens at one address cannot have passes made for another.
 //
 // A first call has no ticket. A port that is crowded turns it away with one, and keeps nothing of it.
 #pragma once
@@ -23,10 +24,11 @@ std::string pass_for(asio::ssl::context& tls, std::string_view ticket = {});
 /// Or call this before the handshake, which any server of TLS then accepts.
 void show_pass(TlsStream& tls, std::string_view ticket = {});
 
-/// The ticket for the next call, if these first bytes from a port turn the caller away. Otherwise empty.
-std::string ticket_in(std::string_view answer);
+/// The ticket for the next call to `called`, if these first bytes from it turn the caller away. Otherwise
+/// empty.
+std::string ticket_in(std::string_view answer, std::string_view called);
 /// The same, once a handshake has failed.
-std::string ticket_in(TlsStream& tls);
+std::string ticket_in(TlsStream& tls, std::string_view called);
 
 /// One port's memory of the passes that it has been shown.
 class PassChecker {
@@ -44,7 +46,8 @@ class PassChecker {
     size_t bytes_before_tls = 0;
   };
 
-  explicit PassChecker(asio::ssl::context& tls);
+  /// `address` is the one by which callers know the port.
+  PassChecker(asio::ssl::context& tls, std::string address);
 
   /// Uses up the pass, if it is fresh.
   Verdict check(std::string_view first_bytes, const asio::ip::address& host);
@@ -63,6 +66,7 @@ class PassChecker {
   bool is_new(uint64_t number);
 
   const std::array<unsigned char, 128> secret_;
+  const std::string address_;
   Period latest_, earlier_;
 };
 

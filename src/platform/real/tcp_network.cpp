@@ -45,8 +45,9 @@ class TcpNetwork::Links final : Connection::Owner {
         halo_threads_(options_.halo_threads),
         compute_sockets_(options_.halo_threads == 1 ? &loop.compute_context() : nullptr) {
     allow_many_sockets();
-    address = options_.listen.empty() ? fmt::format("client-{:016x}", process_) : bind();
-    if (!options_.advertise.empty()) address = options_.advertise;
+    address = options_.advertise;
+    if (!options_.listen.empty()) bind();
+    if (address.empty()) address = fmt::format("client-{:016x}", process_);
     if (address.size() > max_address_bytes) throw BadInput("the address " + address + " is too long");
     part_from_idle_peers();
   }
@@ -121,7 +122,7 @@ class TcpNetwork::Links final : Connection::Owner {
     if (link.lane() == Lane::halo) halo_->streams.erase(link.peer());
   }
 
-  Address bind() {
+  void bind() {
     const std::optional<HostAndPort> parts = split_address(options_.listen);
     if (!parts) throw BadInput("cannot listen on '" + options_.listen + "': write it as HOST:PORT");
     Tcp::acceptor acceptor(loop_.context());
@@ -139,8 +140,10 @@ class TcpNetwork::Links final : Connection::Owner {
     }
     close_on_exec(acceptor.native_handle());
     const uint16_t port = acceptor.local_endpoint().port();
-    port_.emplace(std::move(acceptor), tls_, options_.connect_timeout, std::bind_front(&Links::answer, this));
-    return options_.listen.substr(0, options_.listen.rfind(':') + 1) + std::to_string(port);
+    if (address.empty())
+      address = options_.listen.substr(0, options_.listen.rfind(':') + 1) + std::to_string(port);
+    port_.emplace(std::move(acceptor), address, tls_, options_.connect_timeout,
+                  std::bind_front(&Links::answer, this));
   }
 
   Loop::Task answer(Tcp::socket socket, GuardedPort::Place place) {

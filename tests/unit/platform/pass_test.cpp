@@ -9,10 +9,10 @@ using Pass = PassChecker::Pass;
 
 struct PassTest : testing::Test, RealRig {
   bool is_fresh(const std::string& words) { return checker.check(words, host).pass == Pass::fresh; }
-  std::string new_pass() { return pass_for(tls, ticket_in(checker.refusal_for(host))); }
+  std::string new_pass() { return pass_for(tls, ticket_in(checker.refusal_for(host), "a:1")); }
 
   asio::ssl::context tls = make_tls_context(keys);
-  PassChecker checker{tls};
+  PassChecker checker{tls, "a:1"};
   const asio::ip::address host = asio::ip::make_address("127.0.0.1");
 };
 
@@ -33,13 +33,19 @@ TEST_F(PassTest, CannotBeAlteredCutOrMadeWithAnotherKey) {
     EXPECT_EQ(checker.check(pass.substr(0, index), host).pass, Pass::none) << index;
   }
   asio::ssl::context other = make_tls_context(generate_keys(folder / "other"));
-  EXPECT_EQ(checker.check(pass_for(other, ticket_in(checker.refusal_for(host))), host).pass, Pass::none);
+  EXPECT_EQ(checker.check(pass_for(other, ticket_in(checker.refusal_for(host), "a:1")), host).pass,
+            Pass::none);
   EXPECT_TRUE(is_fresh(pass));
 }
 
 TEST_F(PassTest, IsStaleWithoutATicketAtAnotherPortAndAfterARestart) {
   EXPECT_EQ(checker.check(pass_for(tls), host).pass, Pass::stale);
   EXPECT_EQ(PassChecker(tls).check(new_pass(), host).pass, Pass::stale);
+}
+
+TEST_F(PassTest, IsStaleIfItsTicketWasPassedOnFromAnotherAddress) {
+  EXPECT_EQ(checker.check(pass_for(tls, ticket_in(checker.refusal_for(host), "b:1")), host).pass,
+            Pass::stale);
 }
 
 TEST_F(PassTest, ACopyThatComesFirstFromAnotherHostGainsNothingAndTakesNothing) {
@@ -63,7 +69,7 @@ TEST_F(PassTest, IsNeverFreshAgainAndOnlyFreshOnesUseUpTheMemory) {
 
 TEST_F(PassTest, NothingElseThatAPortSaysIsATicket) {
   for (const char* answer : {"", "halo-", "halo-0123456", "halo-012345678", "halo-0123456\n", "01234567"})
-    EXPECT_EQ(ticket_in(answer), "") << answer;
+    EXPECT_EQ(ticket_in(answer, "a:1"), "") << answer;
 }
 
 }  // namespace

@@ -61,7 +61,7 @@ std::string fetch_ticket(RealRig& rig, const Network& node) {
     }
     return false;
   });
-  return ticket_in(answer);
+  return ticket_in(answer, node.address());
 }
 
 struct TcpNetworkTest : testing::Test, RealRig {
@@ -204,7 +204,7 @@ TEST_F(TcpNetworkTest, ACallIsServedThoughManyHostsRepeatItBeforeItArrives) {
 
 TEST_F(TcpNetworkTest, WhoeverListensAtAnotherAddressCannotHavePassesMadeForThisPort) {
   asio::ssl::context tls = make_tls_context(keys);
-  PassChecker victim(tls);
+  PassChecker victim(tls, node.address());
   const asio::ip::address host = asio::ip::address_v4::loopback();
   asio::io_context never_run;
   Tcp::acceptor stranger(never_run, {host, 0});
@@ -390,7 +390,8 @@ TEST_F(TcpNetworkTest, RefusesAnOversizedMessage) {
 TEST_F(TcpNetworkTest, OnlyHalosGoInTheClearAndNeverAModel) {
   for (const Lane lane : {Lane::control, Lane::halo, Lane::bulk, Lane::keeper}) {
     call(keys, [&](RawCaller& caller) {
-      EXPECT_EQ(caller.greet({.lane = lane, .in_clear = true, .address = "x:1"}).in_clear, lane == Lane::halo);
+      EXPECT_EQ(caller.greet({.lane = lane, .in_clear = true, .address = "x:1"}).in_clear,
+                lane == Lane::halo);
     });
   }
 }
