@@ -30,7 +30,7 @@ struct ClusterFile {
   /// The other nodes that `halo cluster init` was given. The cluster calls on them if its keepers are gone.
   std::vector<Address> other_nodes;
   size_t etcd_members = 3;     ///< how many nodes run etcd, when there are that many
-  bool encrypt_bulk = true;    ///< halos and checkpoints; all else is always encrypted
+  bool encrypt_bulk = true;    ///< halos; all else is always encrypted
   std::filesystem::path keys;  ///< the folder of the cluster's keys
   KnownCluster known;          ///< from the file beside the keys
   std::vector<Address> via;    ///< from the command line

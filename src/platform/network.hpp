@@ -25,7 +25,7 @@ using Address = std::string;
 enum class Lane : uint8_t {
   control,  ///< epochs, reports, clients; always encrypted
   halo,     ///< the frames of a step
-  bulk,     ///< checkpoints, models, imports
+  bulk,     ///< checkpoints, models, imports; always encrypted, since nodes run the models
   keeper,   ///< looking after the agreed store; always encrypted
 };
 

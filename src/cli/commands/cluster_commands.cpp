@@ -107,12 +107,11 @@ void add_init_command(CLI::App& cluster) {
              "7410 unless given; 0 for any free port", 0, UINT16_MAX);
   add_number(command, "--etcd-peer-port", options.plan.etcd.peer, "7411 unless given; 0 for any free port", 0,
              UINT16_MAX);
-  // Off, since anyone on the network could then read the agents. It spares encryption: on 8 real machines a
-  // save took 6.7 s against 9.2, and stepping gained nothing (72% of the lone rates against 75%). Since TLS
-  // records were batched, 4 MB take 41.7 ms against 42.5, and the gain for saves has not been measured again.
-  // Turn it on only on a private network, if saves are too slow. See journal/scaling.md.
+  // Off, since anyone on the network could then read and alter the agents at the cuts. On 8 real machines
+  // stepping gained nothing (72% of the lone rates against 75%). Turn it on only on a private network, if
+  // encryption shows in a profile of the nodes. See journal/scaling.md.
   command.add_flag("--plain-bulk", options.plain_bulk,
-                   "Authenticate halos and checkpoints, but do not encrypt them");
+                   "Send halos in the clear, once their connection has proved the key");
 }
 
 void add_recover_command(CLI::App& cluster) {

@@ -163,7 +163,7 @@ class TcpNetwork::Links final : Connection::Owner {
   }
 
   Greeting greet(Lane lane) override {
-    const bool in_clear = !options_.encrypt_bulk && (lane == Lane::halo || lane == Lane::bulk);
+    const bool in_clear = !options_.encrypt_bulk && lane == Lane::halo;
     return {
         .lane = lane, .in_clear = in_clear, .process = process_, .serial = ++greetings_, .address = address};
   }

@@ -15,7 +15,7 @@ class TcpNetwork final : public Network {
     Keys keys;
     Address listen;     ///< "host:port" to bind; port 0 takes a free one; empty for a client
     Address advertise;  ///< how peers reach this process; by default, what was bound
-    /// If false at both ends, the halo and bulk lanes go on in the clear once TLS has authenticated them.
+    /// If false at both ends, the halo lane goes on in the clear once TLS has authenticated it.
     bool encrypt_bulk = true;
     /// For the peer's kernel to take a call, and for a caller to prove the key once it has a place. The whole
     /// call may take six times as long, since either end may be busy with hundreds of others.
