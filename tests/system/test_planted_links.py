@@ -205,6 +205,25 @@ def test_a_new_file_is_not_made_through_a_dangling_link(command, tmp_path):
 
 
 @as_root
+@pytest.mark.parametrize("place", ["theirs/roots", "theirs/new", "link", "sticky/theirs"])
+def test_root_writes_in_no_folder_that_another_user_can_replace(place, finished, tmp_path, monkeypatch):
+    for folder in "theirs/roots", "sticky/theirs":
+        (tmp_path / folder).mkdir(parents=True)
+    for folder in "theirs", "sticky/theirs":
+        os.chown(tmp_path / folder, OTHER_USER, OTHER_USER)
+    (tmp_path / "sticky").chmod(0o1777)
+    (tmp_path / "link").symlink_to("theirs/roots")
+    before = sorted(tmp_path.rglob("*"))
+    there = tmp_path / place / "out"
+    assert "another user" in halo("export", finished, "--format=csv", "--out", there, code=2).errors
+    assert "another user" in halo("archive", finished, "--out", there, code=2).errors
+    assert "another user" in halo("run", "spheres", "--steps=1", "--dir", there, code=2).errors
+    monkeypatch.setenv("HALO_CACHE", str(there))
+    assert "another user" in halo("describe", ROOT / "share/halo/starter.cpp", code=2).errors
+    assert sorted(tmp_path.rglob("*")) == before
+
+
+@as_root
 def test_root_starts_no_node_in_another_users_folder(secret, tmp_path):
     host = f"127.0.0.1:{free_port()}"
     halo("cluster", "init", host, "--out", tmp_path / "cluster.toml")
