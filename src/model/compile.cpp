@@ -13,6 +13,7 @@
 #include <system_error>
 
 #include "base/checksum.hpp"
+#include "base/ownership.hpp"
 #include "base/scratch_folder.hpp"
 #include "model/complex_arithmetic.hpp"
 #include "model/cpp_library.hpp"
@@ -209,6 +210,7 @@ fs::path cache_folder() {
 
 ScratchFolder scratch_in_cache() {
   const fs::path cache = cache_folder();
+  refuse_root_foreign_folders_above(cache / ".");
   try {
     if (fs::create_directories(cache)) fs::permissions(cache, fs::perms::owner_all);
     refuse_shared_cache(cache);

@@ -73,7 +73,7 @@ fs::path end_of_links(fs::path path) {
 }
 
 void make_folder_for(const fs::path& path) {
-  refuse_root_foreign_links_above(path);
+  refuse_root_foreign_folders_above(path);
   try {
     make_folders(path.parent_path());
   } catch (const std::system_error& error) {

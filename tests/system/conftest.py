@@ -2,6 +2,7 @@ import contextlib
 import os
 import shutil
 import subprocess
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -12,7 +13,11 @@ pytest.register_assert_rewrite("checks", "cluster")
 
 
 def pytest_configure():
-    os.environ["HALO_CACHE"] = str(BUILD / "model-cache")
+    # halo refuses root a cache in another user's checkout.
+    if all(folder.stat().st_uid in (0, os.geteuid()) for folder in [BUILD, *BUILD.parents]):
+        os.environ["HALO_CACHE"] = str(BUILD / "model-cache")
+    else:
+        os.environ["HALO_CACHE"] = f"{tempfile.gettempdir()}/halo-model-cache-{os.geteuid()}"
     os.environ.pop("HALO_CLUSTER", None)
 
 

@@ -39,7 +39,7 @@ bool mark_in_use(const Descriptor& folder, int kind) {
 FolderLock::FolderLock(const std::filesystem::path& folder)
     : path_(std::filesystem::absolute(folder.empty() ? "." : folder)) {
   try {
-    refuse_root_foreign_links_above(folder);
+    refuse_root_foreign_folders_above(folder / lock_file);
     make_folders(folder);
     // Whoever made it may not have synced it.
     if (access((folder / "..").c_str(), R_OK | W_OK) == 0) sync_name(folder);
