@@ -40,7 +40,7 @@ TEST_F(PassTest, CannotBeAlteredCutOrMadeWithAnotherKey) {
 
 TEST_F(PassTest, IsStaleWithoutATicketAtAnotherPortAndAfterARestart) {
   EXPECT_EQ(checker.check(pass_for(tls), host).pass, Pass::stale);
-  EXPECT_EQ(PassChecker(tls).check(new_pass(), host).pass, Pass::stale);
+  EXPECT_EQ(PassChecker(tls, "a:1").check(new_pass(), host).pass, Pass::stale);
 }
 
 TEST_F(PassTest, IsStaleIfItsTicketWasPassedOnFromAnotherAddress) {
