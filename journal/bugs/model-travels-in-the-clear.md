@@ -7,6 +7,6 @@ A review of the documents found it: SECURITY.md admitted it.
 **Fix.** Only the halo lane can go in the clear. Saves and imports are then safe too.
 A hash of the model in the run's definition would have covered the model alone, and no run of an earlier release. A keyed tag on each message would cost most of what AES-GCM does, in a second mechanism.
 
-**Test.** `TcpNetworkTest.OnlyHalosGoInTheClearAndNeverAModel`.
+**Test.** `TcpNetworkTest.GoesInTheClearOnlyWithHalosAndIfBothWish`, which replaces one that required the bug.
 
 **Cost.** Such clusters, and local runs, encrypt their saves. With TLS records in batches, 4 MB took 42.5 ms against 41.7 in the clear.

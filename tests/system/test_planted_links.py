@@ -217,7 +217,7 @@ def test_root_writes_in_no_folder_that_another_user_can_replace(place, finished,
     there = tmp_path / place / "out"
     assert "another user" in halo("export", finished, "--format=csv", "--out", there, code=2).errors
     assert "another user" in halo("archive", finished, "--out", there, code=2).errors
-    assert "another user" in halo("run", "spheres", "--steps=1", "--dir", there, code=2).errors
+    assert "another user" in halo("run", "spheres", "--seed=1", "--steps=1", "--dir", there, code=2).errors
     monkeypatch.setenv("HALO_CACHE", str(there))
     assert "another user" in halo("describe", ROOT / "share/halo/starter.cpp", code=2).errors
     assert sorted(tmp_path.rglob("*")) == before

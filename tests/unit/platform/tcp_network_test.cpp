@@ -387,15 +387,6 @@ TEST_F(TcpNetworkTest, RefusesAnOversizedMessage) {
   EXPECT_EQ(at_node.broken, std::vector<Address>{"x:1"});
 }
 
-TEST_F(TcpNetworkTest, OnlyHalosGoInTheClearAndNeverAModel) {
-  for (const Lane lane : {Lane::control, Lane::halo, Lane::bulk, Lane::keeper}) {
-    call(keys, [&](RawCaller& caller) {
-      EXPECT_EQ(caller.greet({.lane = lane, .in_clear = true, .address = "x:1"}).in_clear,
-                lane == Lane::halo);
-    });
-  }
-}
-
 TEST_F(TcpNetworkTest, RefusesWhatWasDamagedBeforeItWasEncrypted) {
   for (const Lane lane : {Lane::control, Lane::keeper}) {
     std::optional<Recorder> at_keeper;
@@ -427,7 +418,7 @@ TEST_F(TcpNetworkTest, RefusesWhatDoesNotDecrypt) {
   EXPECT_THAT(log.str(), HasSubstr("does not decrypt"));
 }
 
-TEST_F(TcpNetworkTest, GoesInTheClearOnlyOnBulkLanesAndIfBothWish) {
+TEST_F(TcpNetworkTest, GoesInTheClearOnlyWithHalosAndIfBothWish) {
   const auto in_clear = [&](Lane lane, bool wish) {
     bool granted = false;
     call(keys, [&](RawCaller& caller) {
@@ -436,7 +427,8 @@ TEST_F(TcpNetworkTest, GoesInTheClearOnlyOnBulkLanesAndIfBothWish) {
     return granted;
   };
   EXPECT_TRUE(in_clear(Lane::halo, true));
-  EXPECT_TRUE(in_clear(Lane::bulk, true));
+  EXPECT_FALSE(in_clear(Lane::halo, false));
+  EXPECT_FALSE(in_clear(Lane::bulk, true));
   EXPECT_FALSE(in_clear(Lane::bulk, false));
   EXPECT_FALSE(in_clear(Lane::control, true));
   EXPECT_FALSE(in_clear(Lane::keeper, true));
