@@ -1,6 +1,7 @@
 // Runs without faults, as clients see them.
 #include <set>
 
+#include "cluster/wire.hpp"
 #include "small_cluster.hpp"
 
 namespace halo {
@@ -100,6 +101,28 @@ TEST(Clients, ARepeatedSubmissionIsTheSameRunAndAnotherMustWait) {
   EXPECT_NE(cluster.submit(gossips(20)).value.run(), first);
   cluster.expect_right_ending(cluster.watch());
   EXPECT_THAT(steps_on_disk(cluster, 3), ElementsAre(20, 60));
+}
+
+TEST(Clients, ARequestThatIsHeldLapsesWhenItsClientEnds) {
+  SmallCluster cluster(3);
+  const ClientOptions options{.nodes = {cluster.coordinator().address()}};
+  sim::Machine &late = *cluster.followers().front(), &user = cluster.world.add_client("quitter");
+  bool is_handed_in = false;
+  cluster.world.on_send = [&](sim::Machine& from, const Address& /*to*/, Lane lane, ByteView message) {
+    is_handed_in |= &from == &user && lane == Lane::control && wire::open(message).request().has_submit();
+  };
+  sim::Process& process = user.process();
+  process.emplace<Client>(process.loop(), process.network(), options)
+      .submit({gossips(10'000), bytes_of("gossips")}, [](const auto&) {});
+  cluster.await([&] { return is_handed_in; });
+  late.pause();  // The coordinator holds the request until every node has listed its files.
+  cluster.world.run_for(100ms);
+  user.crash();
+  cluster.world.run_for(100ms);
+  ASSERT_TRUE(cluster.status().runs().empty());
+  late.resume();
+  cluster.world.run_for(5s);
+  EXPECT_TRUE(cluster.status().runs().empty());
 }
 
 TEST(Clients, AStopSavesFirstAndARunCanBeResumedAndExtended) {

@@ -315,5 +315,21 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Combine(testing::Bool(), testing::Values(Victim::mover, Victim::bystander, Victim::coordinator),
                      testing::Values(0, 12)));
 
+TEST_F(Resizing, ADrainGoesByTheClockThoughSavesTakeNearlyAllOfIt) {
+  seconds_per_agent = 1e-6;
+  RunDefinition definition = gossips(100'000);
+  definition.set_save_every(1);
+  begin(6, definition);
+  cluster->world.conditions().compute = {20us, 50us};
+  cluster->world.conditions().latency = {10us, 20us};
+  cluster->world.conditions().disk = {20ms, 40ms};
+  cluster->await([&] { return told->progress > 100; });
+  for (int node = 0; node < 3; ++node) {
+    const uint64_t first_step = told->progress;
+    drain({cluster->followers().back()});
+    EXPECT_LT(told->progress - first_step, 40);
+  }
+}
+
 }  // namespace
 }  // namespace halo::resizing

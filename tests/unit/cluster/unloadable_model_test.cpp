@@ -43,6 +43,20 @@ TEST_F(UnloadableModel, AJoinerIsSetAsideUntilItCanLoadIt) {
   EXPECT_THAT(told.rollbacks, IsEmpty());
 }
 
+TEST_F(UnloadableModel, AResumedRunBeginsOnTheNodesThatHaveBeenMendedMeanwhile) {
+  const Transcript& told = cluster.run_until_saved(gossips(1000), 20);
+  lacking.insert("m4:1");
+  cluster.add_node();
+  cluster.expect_right_ending(told);
+  lacking.clear();
+  cluster.ask<RunStatus>([](Client& client, auto done) { client.resume(0, 2000, done); });
+  const auto is_stepping = [](const NodeStatus& node) { return node.state() == NodeStatus::STEPPING; };
+  cluster.world.conditions().compute = {1s, 2s};  // so that a later join could not pass for this
+  ClusterStatus status;
+  while (std::ranges::count_if((status = cluster.status()).nodes(), is_stepping) < 4) cluster.world.run_for(200ms);
+  EXPECT_THAT(status.nodes(4).state(), testing::AnyOf(NodeStatus::RESTORING, NodeStatus::STEPPING));
+}
+
 TEST_F(UnloadableModel, ACoordinatorMakesWayForANodeThatCanLoadIt) {
   cluster.status();
   spoil_all_but({cluster.followers()[1], cluster.followers()[2]});

@@ -213,5 +213,29 @@ TEST(Memory, ANodeThatEqualBoxesOutgrowIsLeftOut) {
   cluster.expect_right_ending(told);
 }
 
+TEST(StoppedNode, ThatLosesSecondsAtATimeIsLeftOutWithNoRollbackUntilThatEnds) {
+  for (const auto& [stopped, running] : {std::pair{2000ms, 300ms}, {3000ms, 500ms}, {900ms, 150ms}}) {
+    SmallCluster cluster(4);
+    const Transcript& told = cluster.run_until_saved(gossips(100'000), 20);
+    sim::Machine& victim = *cluster.followers().back();
+    const auto state = [&] {
+      const ClusterStatus status = cluster.status();
+      return std::ranges::find(status.nodes(), victim.address(), &NodeStatus::address)->state();
+    };
+    for (const Duration end = cluster.world.now() + 1min; state() != NodeStatus::SET_ASIDE;) {
+      ASSERT_LT(cluster.world.now(), end) << stopped.count();
+      victim.pause();
+      cluster.world.run_for(stopped);
+      victim.resume();
+      cluster.world.run_for(running);
+    }
+    for (const Duration end = cluster.world.now() + 2min; state() != NodeStatus::STEPPING;) {
+      ASSERT_LT(cluster.world.now(), end);
+      cluster.world.run_for(1s);
+    }
+    EXPECT_THAT(told.rollbacks, testing::IsEmpty());
+  }
+}
+
 }  // namespace
 }  // namespace halo
