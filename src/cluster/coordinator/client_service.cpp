@@ -56,7 +56,11 @@ void ClientService::receive(const Address& client, Request request) {
   held_.push_back({client, std::move(request), services_.loop.now()});
 }
 
-void ClientService::broken(const Address& peer) { admission_.broken(peer); }
+/// A client that lives asks again. The request of one that has given up must not overtake its user's next.
+void ClientService::broken(const Address& peer) {
+  admission_.broken(peer);
+  held_.remove_if([&](const Held& held) { return held.client == peer; });
+}
 
 void ClientService::advance() {
   held_.remove_if([&](Held& held) {
@@ -234,7 +238,7 @@ Response::Outcome ClientService::attempt_on_unknown_run(Held& held, Response& re
     if (registry_.idle()) registry_.change([&](Metadata& metadata) { forget_run(metadata, id); });
     return Response::NOT_YET;
   }
-  if (request.watch().has_cursor_progress() && !forgotten) {
+  if (request.watch().has_cursor_progress() && !forgotten && !is_lost) {
     return say(response, Response::NOT_YET,
                fmt::format("the metadata has lost run {}: waiting for a machine that holds it", id));
   }
