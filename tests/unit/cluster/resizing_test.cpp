@@ -316,7 +316,7 @@ INSTANTIATE_TEST_SUITE_P(
                      testing::Values(0, 12)));
 
 TEST_F(Resizing, ADrainGoesByTheClockThoughSavesTakeNearlyAllOfIt) {
-  seconds_per_agent = 1e-6;
+  seconds_per_agent = 2e-5;
   RunDefinition definition = gossips(100'000);
   definition.set_save_every(1);
   begin(6, definition);

@@ -60,6 +60,7 @@ class BalanceControl {
   const Balancer& balancer() const { return balancer_; }
   /// Whether the balancer is pressed, and it is the balancer that moves the cuts.
   bool is_pressed() const { return balancer_.is_pressed() && random_every_ == 0 && !is_resizing(); }
+  bool is_resizing() const { return resize_ || !leaving_.empty(); }
   /// If not 0, no layout fits any longer; see Advice.
   uint64_t bytes_needed() const { return bytes_needed_; }
   /// The bytes of state that the nodes can hold which are not leaving.
@@ -72,7 +73,6 @@ class BalanceControl {
   };
 
   void add_random_layouts(uint64_t from_step, uint64_t through_step);
-  bool is_resizing() const { return resize_ || !leaving_.empty(); }
   void review_resize(const LoadReport& load_report);
   Advice advise(const LoadReport& load_report, uint64_t planned_step);
   uint64_t steps_between_load_reports(double step_seconds) const;

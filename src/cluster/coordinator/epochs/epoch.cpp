@@ -384,7 +384,11 @@ wire::Plan Epoch::next_plan() {
   plan.set_through_step(planned_step_);
   plan.set_hurry_step(hurry_step_);
   add_feedback(plan);
-  balance_control_.add_to(plan, from_step, final_step_, run_ahead_window_.step_seconds());
+  // Someone waits for a join or a drain, so its load reports go by the clock, which counts the saves too.
+  const double clock_seconds =
+      balance_control_.is_resizing() ? seconds_of(run_ahead_window_.time_between_steps()) : 0;
+  balance_control_.add_to(plan, from_step, final_step_,
+                          std::max(run_ahead_window_.step_seconds(), clock_seconds));
   return plan;
 }
 
