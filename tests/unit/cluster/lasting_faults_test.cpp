@@ -1,4 +1,4 @@
-// Faults that do not pass. The sound machines do the run, or it ends and says why. All times are simulated.
+// Faults that do not pass. The sound machines do the run, or it waits and says why. All times are simulated.
 #include "small_cluster.hpp"
 
 namespace halo {
@@ -20,6 +20,12 @@ const Transcript& begin_slow_run(SmallCluster& cluster, uint64_t steps) {
 
 Ticker every(SmallCluster& cluster, Duration period, Loop::Task task) {
   return {cluster.world.add_client("timer").process().loop(), period, std::move(task)};
+}
+
+bool waits_for_mending(SmallCluster& cluster, const char* cause = "checksum is wrong") {
+  return std::ranges::any_of(cluster.reasons_to_wait, [&](const std::string& reason) {
+    return reason.find("has come back") != reason.npos && reason.find(cause) != reason.npos;
+  });
 }
 
 bool is_shard(const std::string& path) { return path.find(".piece") != std::string::npos; }
@@ -120,7 +126,7 @@ TEST(LastingFaults, SoAreAnyTwoThatDamageWhatTheySend) {
   }
 }
 
-TEST(LastingFaults, ARunThatNeedsSuchNodesForItsCopiesEnds) {
+TEST(LastingFaults, ARunThatNeedsSuchNodesForItsCopiesWaitsUntilTheyAreMended) {
   SmallCluster cluster(4);
   cluster.world.conditions().compute = {50ms, 150ms};
   RunDefinition definition = gossips(160);
@@ -132,14 +138,15 @@ TEST(LastingFaults, ARunThatNeedsSuchNodesForItsCopiesEnds) {
     for (const size_t node : {2, 3}) cluster.machine(node).faults.messages_to_garble = garbled;
   });
   cluster.world.run_for(30min);
-  ASSERT_TRUE(told.ending) << "it is still trying, after " << told.rollbacks.size() << " rollbacks";
-  EXPECT_EQ(told.ending->phase(), RUN_FAILED);
-  EXPECT_THAT(told.ending->reason(), HasSubstr("checksum is wrong"));
+  ASSERT_TRUE(waits_for_mending(cluster))
+      << "it is still trying, after " << told.rollbacks.size() << " rollbacks";
+  const size_t rollbacks = told.rollbacks.size();
+  cluster.world.run_for(30min);
+  EXPECT_THAT(told.rollbacks, SizeIs(Le(rollbacks + 8)));
 
   garbled = 0;
   cluster.world.run_for(2s);
-  cluster.ask<RunStatus>([&](Client& client, auto done) { client.resume(told.ending->run(), 0, done); });
-  cluster.expect_right_ending(cluster.watch());
+  cluster.expect_right_ending(told);
 }
 
 bool another_coordinates(SmallCluster& cluster, const sim::Machine& first) {
@@ -150,30 +157,27 @@ bool another_coordinates(SmallCluster& cluster, const sim::Machine& first) {
   return false;
 }
 
-TEST(LastingFaults, OneThatComesBackOnAllNodesFailsTheRunWhichCanBeResumed) {
+TEST(LastingFaults, OneThatComesBackOnAllNodesMakesTheRunWaitAndSayWhy) {
   SmallCluster cluster(4);
   const Transcript& told = begin_slow_run(cluster, 80);
   const sim::Machine& first_coordinator = cluster.coordinator();
   bool was_handed_on = false;  // It may come back.
-  const auto has_ended = [&] {
+  const auto is_waiting = [&] {
     was_handed_on |= another_coordinates(cluster, first_coordinator);
-    return told.ending.has_value();
+    return waits_for_mending(cluster);
   };
   size_t damaged_epochs = 0;
-  while (!has_ended()) {
-    cluster.await([&] { return has_ended() || told.progress > 45; });
+  while (!is_waiting()) {
+    cluster.await([&] { return is_waiting() || told.progress > 45; });
     for (size_t node = 0; node < 4; ++node) cluster.machine(node).faults.messages_to_garble = 1;
     ASSERT_LT(++damaged_epochs, 20);
     cluster.world.run_for(1s);
     for (size_t node = 0; node < 4; ++node) cluster.machine(node).faults = {};
-    cluster.await([&] { return has_ended() || told.progress <= 45; });
+    cluster.await([&] { return is_waiting() || told.progress <= 45; });
   }
-  EXPECT_EQ(told.ending->phase(), RUN_FAILED);
-  EXPECT_THAT(told.ending->reason(), HasSubstr("checksum is wrong"));
   EXPECT_TRUE(was_handed_on);
 
-  cluster.ask<RunStatus>([&](Client& client, auto done) { client.resume(told.ending->run(), 0, done); });
-  cluster.expect_right_ending(cluster.watch());
+  cluster.expect_right_ending(told);
 }
 
 TEST(LastingFaults, SoDoesOneThatAlsoSpoilsTheRestores) {
@@ -189,29 +193,24 @@ TEST(LastingFaults, SoDoesOneThatAlsoSpoilsTheRestores) {
   bool was_handed_on = false;  // It may come back.
   cluster.await([&] {
     was_handed_on |= another_coordinates(cluster, first_coordinator);
-    return told.ending.has_value();
+    return waits_for_mending(cluster);
   });
-  EXPECT_EQ(told.ending->phase(), RUN_FAILED);
-  EXPECT_THAT(told.ending->reason(), HasSubstr("checksum is wrong"));
   EXPECT_TRUE(was_handed_on);
 
   garbled = 0;
   cluster.world.run_for(2s);
-  cluster.ask<RunStatus>([&](Client& client, auto done) { client.resume(told.ending->run(), 0, done); });
-  cluster.expect_right_ending(cluster.watch());
+  cluster.expect_right_ending(told);
 }
 
 TEST(LastingFaults, AndOneThatSpoilsEveryMessageAboutShards) {
   SmallCluster cluster(4);
   const Transcript& told = begin_slow_run(cluster, 80);
   for (size_t node = 0; node < 4; ++node) cluster.machine(node).faults.messages_to_garble = SIZE_MAX;
-  cluster.await([&] { return told.ending.has_value(); });
-  EXPECT_EQ(told.ending->phase(), RUN_FAILED);
+  cluster.await([&] { return waits_for_mending(cluster, ""); });
   EXPECT_THAT(told.rollbacks, SizeIs(Le(11)));
 
   for (size_t node = 0; node < 4; ++node) cluster.machine(node).faults = {};
-  cluster.ask<RunStatus>([&](Client& client, auto done) { client.resume(told.ending->run(), 0, done); });
-  cluster.expect_right_ending(cluster.watch());
+  cluster.expect_right_ending(told);
 }
 
 TEST(LastingFaults, RestoresThatOnlyBrokenConnectionsSpoilFailNoRun) {

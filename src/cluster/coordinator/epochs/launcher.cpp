@@ -18,7 +18,8 @@ constexpr Duration time_for_old_coordinator = 1s;
 constexpr Duration longest_lack_of_nodes = 20s;
 constexpr uint32_t failed_saves_to_wait = 3;
 /// A round under each of two coordinators. The fault at which the first passes its role on is not recorded.
-constexpr uint32_t unexplained_faults_to_fail = 2 * Blame::trials_in_a_round - 1;
+constexpr uint32_t most_unexplained_faults = 2 * Blame::trials_in_a_round - 1;
+constexpr Duration pause_after_faults = 30s, longest_pause_after_faults = 5min;
 constexpr size_t most_nodes_named = 4;
 
 /// Such as "node a was" or "nodes a, b were".
@@ -204,7 +205,7 @@ Launcher::Verdict Launcher::consider(const RunMetadata& run, const StoredState* 
   if (fault_) judge(*std::exchange(fault_, std::nullopt));
   if (link_fault_ && links_.is_testing()) return verdict;
   if (link_fault_) judge_link(*std::exchange(link_fault_, std::nullopt));
-  if (is_hopeless(run, verdict)) return verdict;
+  if (holds_back_for_faults(run, verdict)) return verdict;
   if (!has_launched_) earlier_rollbacks_ = rollbacks_in_a_row(run.history());
   const auto has_returned = [this](const std::string& name) {
     return membership_.find(name) != nullptr && membership_.find(name)->has_returned;
@@ -334,6 +335,7 @@ Blame::Evidence Launcher::evidence_of(const Fault& fault) const {
 }
 
 void Launcher::judge(const Fault& fault) {
+  judged_at_ = services_.loop.now();
   const Blame::Evidence evidence = evidence_of(fault);
   const Blame::Finding finding = blame_.judge(evidence, services_.loop.now());
   cause_ = evidence.lost.empty() || evidence.kind == wire::FaultReport::CRASH
@@ -359,14 +361,23 @@ void Launcher::judge_link(const Blame::Evidence& fault) {
   set_aside(blame_.judge_link(fault, is_shown, services_.loop.now()), /*tell_clients=*/false);
 }
 
-bool Launcher::is_hopeless(const RunMetadata& run, Verdict& verdict) const {
+/// A cluster may be mended, so its run is tried again, ever more rarely. A recomputing is put off instead,
+/// and a run on one machine ends, since a command waits for each of those.
+bool Launcher::holds_back_for_faults(const RunMetadata& run, Verdict& verdict) const {
   const uint32_t faults = run.unexplained_faults() + 1;
-  if (unexplained_epoch_ != registry_.metadata().epoch() || faults < unexplained_faults_to_fail) return false;
-  verdict.fatal = fmt::format(
+  if (unexplained_epoch_ != registry_.metadata().epoch() || faults < most_unexplained_faults) return false;
+  const std::string text = fmt::format(
       "{}: such a fault has come back {} times with no step saved, also on other nodes where there were "
-      "any; "
-      "check the machines and their network, and the model with `halo check`, then resume",
+      "any; check the machines and their network, and the model with `halo check`",
       cause_, faults);
+  if (&run != registry_.active_run() || run.definition().share_machines()) {
+    verdict.fatal = text + ", then resume";
+    return true;
+  }
+  const Duration pause = std::min<Duration>(pause_after_faults * (1 + faults - most_unexplained_faults),
+                                            longest_pause_after_faults);
+  if (services_.loop.now() >= judged_at_ + pause) return false;
+  verdict.waiting = fmt::format("waiting {:.0f} s to try again: {}", seconds_of(pause), text);
   return true;
 }
 

@@ -113,7 +113,7 @@ class Launcher {
   bool takes_draining_nodes(const RunMetadata& run);
   void judge(const Fault& fault);
   Blame::Evidence evidence_of(const Fault& fault) const;
-  bool is_hopeless(const RunMetadata& run, Verdict& verdict) const;
+  bool holds_back_for_faults(const RunMetadata& run, Verdict& verdict) const;
   void judge_link(const Blame::Evidence& fault);
   void tell_of_left_out(const Sessions& nodes);
   void note_lack_of_nodes(bool lacks);
@@ -148,6 +148,7 @@ class Launcher {
   std::string cause_;
   uint64_t try_with_free_bytes_ = 0;  ///< with more than this, full disks are tried again at once
   bool has_launched_ = false;
+  Duration judged_at_{};                              ///< the latest fault
   std::optional<uint64_t> unexplained_epoch_;         ///< the latest that has ended by an unexplained fault
   std::map<std::string, uint64_t> damaged_messages_;  ///< each member's count at the last launch
   int64_t earlier_rollbacks_ = 0;                     ///< since the last save, under other coordinators
