@@ -74,9 +74,11 @@ std::vector<const Manifest*> states_of(const ExportOptions& options, SavedRun& r
   if ((options.all_steps || options.steps.size() > 1) && options.format != "vtkhdf") {
     throw BadInput("only --format vtkhdf holds several steps; give one --step");
   }
-  std::vector<const Manifest*> states{&run.state()};
-  if (options.all_steps) return run.states();
-  if (!options.steps.empty()) states.clear();
+  if (options.all_steps || options.steps.empty()) {
+    const Manifest& last = run.state();  // Without it, the steps would not be all.
+    return options.all_steps ? run.states() : std::vector{&last};
+  }
+  std::vector<const Manifest*> states;
   for (const uint64_t step : std::set(options.steps.begin(), options.steps.end()))
     states.push_back(&run.state(step));
   return states;
