@@ -11,13 +11,21 @@ UsualPace play_without_faults(const Scenario& scenario, const Truth& truth, Find
   Cluster cluster(scenario, truth, findings);
   Users users(scenario, cluster, truth, findings);
   for (sim::Machine* machine : cluster.machines) machine->start();
+  Duration gap{}, saved_at{};
+  size_t saved = 0;
+  const auto is_finished = [&] {
+    if (std::exchange(saved, users.saved_steps()) != users.saved_steps())
+      gap = std::max(gap, cluster.world.now() - std::exchange(saved_at, cluster.world.now()));
+    return users.are_satisfied();
+  };
   const auto time_to_finish = [&] {
     const Duration start = cluster.world.now();
-    const bool finished = cluster.world.run_until([&] { return users.are_satisfied(); }, longest_run);
+    const bool finished = cluster.world.run_until(is_finished, longest_run);
     findings.expect(finished, "the run never finished");
     return cluster.world.now() - start;
   };
   UsualPace pace{.run = time_to_finish()};
+  pace.gap = gap;
   put_under(drag, cluster, scenario);
   const size_t encores = drag == Drag::none ? scenario.encores : 1;
   for (size_t encore = 0; encore < encores; ++encore) {

@@ -14,6 +14,7 @@ void put_under(Drag drag, Cluster& cluster, const Scenario& scenario);
 struct UsualPace {
   Duration run{};     ///< from the cluster's start
   Duration encore{};  ///< the longest
+  Duration gap{};     ///< the longest between two saved steps of the run
 };
 
 /// Plays the scenario in a world of its own, and logs nothing. Under a drag it plays one encore.
