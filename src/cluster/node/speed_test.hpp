@@ -1,7 +1,9 @@
-// Times a fixed piece of work when the coordinator asks: see coordinator/suspects/slow_nodes.hpp.
+// Times a fixed piece of work when the coordinator asks, and notes how much this process is stopped: see
+// coordinator/suspects/slow_nodes.hpp.
 #pragma once
 
 #include "cluster/services.hpp"
+#include "cluster/timing.hpp"
 
 namespace halo {
 
@@ -35,18 +37,32 @@ class SpeedTest {
   void describe(wire::Heartbeat& heartbeat) const {
     heartbeat.set_speed_test(ended_);
     heartbeat.set_speed_test_seconds(seconds_);
+    heartbeat.set_stopped_share(std::min(last_share_, share_before_));
   }
 
  private:
   /// The whole run waits for a slow node, so its time is judged from the slices that it has done by then.
   static constexpr Duration longest_test = std::chrono::milliseconds(350);
   static constexpr int slices = 50;
+  /// Stops count only if they fill two such periods in a row, so a single one never does.
+  static constexpr Duration period_of_stops = 6s;
+
+  void note_stop() {
+    const Duration gap = loop_.now() - std::exchange(ticked_, loop_.now());
+    if (gap > 2 * tick_period) stopped_ += gap - tick_period / 2;
+    if ((period_ += gap) < period_of_stops) return;
+    share_before_ = std::exchange(last_share_, seconds_of(stopped_) / seconds_of(period_));
+    stopped_ = period_ = {};
+  }
 
   Loop& loop_;
   uint64_t rounds_;
   std::function<void()> finished_;
   uint64_t begun_ = 0, ended_ = 0;
   double seconds_ = 0;
+  Duration ticked_ = loop_.now(), period_{}, stopped_{};
+  double last_share_ = 0, share_before_ = 0;
+  Ticker ticker_{loop_, tick_period, [this] { note_stop(); }};
   Lifetime lifetime_;
 };
 

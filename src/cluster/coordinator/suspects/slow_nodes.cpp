@@ -42,13 +42,18 @@ void SlowNodes::choose_candidates(std::span<const Pace> nodes, Duration now) {
   };
   for (const Pace* node : stepping) waiting_threads += waiting_of(*node);
   if (stepping.empty()) return;
-  std::ranges::stable_sort(stepping, {}, &Pace::cost);
+  std::ranges::stable_sort(stepping, {},
+                           [](const Pace* node) { return node->cost() * node->stops_slowness; });
   const size_t median = (stepping.size() - 1) / 2;
   controls_ = {stepping[median]->name};
   if (median > 0) controls_.push_back(stepping[median - 1]->name);
 
   std::erase_if(tested_, [&](const auto& entry) { return now - entry.second.time > time_to_test_again; });
   for (const Pace* node : stepping) {
+    if (node->stops_slowness >= slowness_to_fail * stepping[median]->stops_slowness) {
+      candidates_.push_back(node->name);
+      continue;
+    }
     const double slowness = node->cost() / stepping[median]->cost();
     const bool costs_more_than_it_gives = waiting_threads - waiting_of(*node) > node->threads / slowness;
     if (slowness < slowness_to_test || node->busy_seconds < least_busy_share * step_seconds ||
@@ -74,8 +79,9 @@ bool SlowNodes::judge_tests(std::span<const Pace> nodes, Duration now, Orders& o
     const bool is_control = std::ranges::binary_search(controls_, node.name);
     if (!is_control && !std::ranges::binary_search(candidates_, node.name)) continue;
     if (!node.test_seconds) return false;
-    if (is_control) usual_seconds = std::max(usual_seconds, *node.test_seconds);
-    if (!is_control) results[node.name] = *node.test_seconds;
+    const double seconds = *node.test_seconds * node.stops_slowness;
+    if (is_control) usual_seconds = std::max(usual_seconds, seconds);
+    if (!is_control) results[node.name] = seconds;
   }
   candidates_.clear();
   std::erase_if(controls_,

@@ -21,6 +21,7 @@ class SlowNodes {
     double threads = 1, agents = 0;
     double busy_seconds = 0, step_seconds = 0;  ///< of a recent step; 0 if the node does not step
     std::optional<double> test_seconds = {};    ///< nothing while it owes a speed test
+    double stops_slowness = 1;  ///< from long stops, which its steps and its tests may both miss
 
     double cost() const { return busy_seconds * threads / (agents + 1); }
   };
