@@ -18,7 +18,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import IO, Any
 
-from halosim.children import adopt
+from halosim.children import adopt, ask_to_end
 from halosim.display import say
 from halosim.errors import BadInput, HaloError, HaloWarning, RunFailed
 
@@ -203,6 +203,8 @@ class Background:
             stderr=self._errors,
             text=True,
             errors="replace",
+            # Terminals and notebooks signal a whole group. The command saves when its output loses its reader.
+            start_new_session=True,
         )
         adopt(self._process)
         self._show_prints = show_prints
@@ -273,7 +275,14 @@ class Background:
         told = (event["step"] for event in self._events if event["event"] in ("saved", "stopped", "done"))
         return bool(self._events) and max(told, default=-1) < step
 
+    def ask_to_end(self) -> None:
+        ask_to_end(self._process)
+
     def end(self) -> None:
         """Asks the command to end, and waits until it has. A run saves the step that it has reached."""
-        self._process.terminate()
-        self._reader.join()
+        self.ask_to_end()
+        try:
+            self._reader.join()
+        except KeyboardInterrupt:  # the user will not wait for that save
+            self._process.terminate()
+            raise

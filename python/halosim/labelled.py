@@ -69,14 +69,26 @@ def flat_table(table: pd.DataFrame, name: str) -> pd.DataFrame:
     return table.astype({column: float for column, type in table.dtypes.items() if type.kind == "f"})
 
 
+def stem_and_place(label: Hashable) -> tuple[str, tuple[int, ...]]:
+    """The numbers and the axis that end a column's label give its place in a field. A bare number does not."""
+    words = str(label).lower().split(".")
+    place: list[int] = []
+    while words and (words[-1] in AXES or (words[-1].isdecimal() and len(words) > 1)):
+        word = words.pop()
+        place.insert(0, AXES.index(word) if word in AXES else int(word))
+    return ".".join(words), tuple(place)
+
+
 def in_order_of_axes(values: Any) -> Any:
-    """For a vector whose three columns are labelled."""
+    """For a vector or an array whose columns are labelled, as with x, genes.10 or corners.2.y."""
     if isinstance(values, xr.DataArray) and values.ndim == 2:
         values = table_if_labelled(values)
     if isinstance(values, pd.DataFrame):
-        labels = [str(label).lower().rpartition(".")[2] for label in values.columns]
-        if sorted(labels) == list(AXES):
-            return values.iloc[:, [labels.index(axis) for axis in AXES]]
+        stems = {stem for stem, _ in map(stem_and_place, values.columns)}
+        places = [place for _, place in map(stem_and_place, values.columns)]
+        is_vector = sorted(places) == [(0,), (1,), (2,)]
+        if all(places) and len(set(places)) == len(places) and (is_vector or len(stems) == 1):
+            return values.iloc[:, sorted(range(len(places)), key=places.__getitem__)]
     return values
 
 
@@ -96,7 +108,10 @@ def shared_index(columns: Iterable[Any], kind: str) -> pd.Index | None:
     others = [index for index in indexes if not index.equals(indexes[0])]
     if any(set(index) == set(indexes[0]) for index in others):
         raise BadInput(f"{kind}'s columns have their rows in different orders; join them in a DataFrame")
-    return indexes[0] if indexes and not others else None
+    ids = [index for index in indexes if any(str(name).lower() == "id" for name in index.names)]
+    if not all(index.equals(ids[0]) for index in ids):
+        raise BadInput(f"{kind}'s columns have the rows of different ids; join them in a DataFrame")
+    return next(iter(ids or ([] if others else indexes)), None)
 
 
 def may_hold_ids(index: pd.Index) -> bool:

@@ -325,9 +325,14 @@ class Results:
             size = tuple(map(float, file.attrs["size"]))
             periodic = tuple(map(bool, file.attrs["periodic"]))
             fields = fields_to_draw([names_in(kind, "fields") for kind in file["agents"].values()], style)
-        box, note = slice_to_read(size, status.saved.agents, style)
+        counts = {status.saved.step: status.saved.agents}
 
         def read(source: Results, step: int) -> Frame:
+            if step not in counts:
+                ledger = source.observables()
+                counts.update(zip(ledger.index - 1, ledger["agents"] + ledger["deaths"] - ledger["births"]))
+                counts.update(zip(ledger.index, ledger["agents"]))
+            box, note = slice_to_read(size, counts.get(step, 0), style)
             with (
                 source._exported("hdf5", step=step, fields=fields, box=box) as path,
                 h5py.File(path, locking=False) as file,

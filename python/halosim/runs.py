@@ -97,6 +97,15 @@ class Run(Results):
             return False
         return not ended.has_failed or (now.phase == "done" and self._last_step in (None, now.saved.step))
 
+    @contextlib.contextmanager
+    def _stopped_by_interrupt(self) -> Iterator[None]:
+        try:
+            yield
+        except KeyboardInterrupt:
+            if self._process:
+                self._process.ask_to_end()
+            raise
+
     def _events(self) -> Generator[Event, None, None]:
         if self._process and self._process.has_ended:
             with contextlib.suppress(HaloError):  # its own events then tell what there is to tell
@@ -104,7 +113,8 @@ class Run(Results):
                     self._process = None  # somebody else has resumed the run
         process = self._process or Background("watch", *self._where())
         try:
-            yield from process.events()
+            with self._stopped_by_interrupt():
+                yield from process.events()
         finally:
             if process is not self._process:
                 process.end()
@@ -117,6 +127,7 @@ class Run(Results):
         if self._last_step is None and is_watched(progress):
             self._last_step = int(self._record()["definition"]["steps"])
         with (
+            self._stopped_by_interrupt(),
             contextlib.closing(self._events()) as events,
             progress_bar(progress, self._last_step, "step") as bar,
         ):

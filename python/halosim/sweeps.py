@@ -17,7 +17,7 @@ import xarray as xr
 from typing_extensions import Unpack
 
 from halosim.children import Children
-from halosim.command import pass_on, warn
+from halosim.command import call, pass_on, warn
 from halosim.display import progress_bar
 from halosim.errors import BadInput, HaloError, RunFailed
 from halosim.launch import build
@@ -90,8 +90,23 @@ def distinct(values: list[Any], name: str) -> list[Any]:
     return values
 
 
-def points_in(points: pd.DataFrame | Iterable[Parameters]) -> tuple[list[Any], list[Parameters]]:
-    """Their labels, and their parameters."""
+def parameters_among(names: list[str], model_or_run: str) -> list[str]:
+    """All of them if that cannot be described, so that the runs refuse those that are none."""
+    with contextlib.suppress(HaloError):
+        lines = call("describe", model_or_run) if names else ""
+        return [name for name in names if f"\nparameter {name} = " in lines]
+    return names
+
+
+def points_in(
+    points: pd.DataFrame | Iterable[Parameters], model_or_run: str
+) -> tuple[list[Any], list[Parameters]]:
+    """Their labels, and their parameters, some of which may be in the index."""
+    if isinstance(points, pd.DataFrame):
+        levels = [name for name in points.index.names if isinstance(name, str) and name not in points.columns]
+        points = points.assign(
+            **{name: points.index.get_level_values(name) for name in parameters_among(levels, model_or_run)}
+        )
     rows = points.to_dict("records") if isinstance(points, pd.DataFrame) else list(points)
     if not rows or not all(isinstance(row, Mapping) for row in rows):
         raise BadInput("points must be a DataFrame with a row for each, or a list of dicts, and not empty")
@@ -235,9 +250,6 @@ def sweep(
         at_once = at_once or len(os.sched_getaffinity(0)) // cores
         if dir is None:
             options["threads"] = cores  # since a run that is not saved is one process
-    labels, rows = ([], [{}]) if points is None else points_in(points)
-    if twice := {name for row in rows for name in row} & set(parameters or {}):
-        raise BadInput(f"{', '.join(sorted(twice))} must be in either points or parameters, not in both")
     if executor is not None and dir is not None:
         os.makedirs(dir, exist_ok=True)
 
@@ -248,6 +260,10 @@ def sweep(
         first = frozen_start(first_state if start is None else start, scratch)
         seed_list = seeds_in(seeds, first)
         plugin = None if model is None else frozen(model, scratch)
+        described = plugin or str(first.path if isinstance(first, Origin) else first)
+        labels, rows = ([], [{}]) if points is None else points_in(points, described)
+        if twice := {name for row in rows for name in row} & set(parameters or {}):
+            raise BadInput(f"{', '.join(sorted(twice))} must be in either points or parameters, not in both")
         children = Children()
         shared = Shared(
             children.name, plugin, steps, first, absolute(dir), absolute(cluster), overwrite, options

@@ -131,6 +131,13 @@ PendingPath::PendingPath(fs::path path, bool is_behind_link) : path_(std::move(p
   }
 }
 
+fs::path drafted_by(const fs::path& draft) {
+  const std::string tag = draft.stem().extension();
+  const bool is_draft = draft.extension() == ".partial" && tag.size() == 17 &&
+                        tag.find_first_not_of("0123456789abcdef", 1) == std::string::npos;
+  return is_draft ? draft.parent_path() / draft.stem().stem() : fs::path();
+}
+
 PendingPath::~PendingPath() {
   std::error_code ignored;
   if (temporary_ != path_) fs::remove(temporary_, ignored);

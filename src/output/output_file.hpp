@@ -65,6 +65,9 @@ class PendingPath {
   bool is_synced_ = false;
 };
 
+/// The file for which a PendingPath wrote `draft`, or an empty path if it is no such temporary.
+std::filesystem::path drafted_by(const std::filesystem::path& draft);
+
 /// An open file, such as /dev/stdout, is written from where its descriptor stands.
 /// Throws BadInput if it cannot be made, and std::system_error if it cannot be written.
 class OutputFile {

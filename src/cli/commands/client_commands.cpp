@@ -9,8 +9,10 @@
 #include "cli/local/run_folder.hpp"
 #include "cli/opened_run.hpp"
 #include "cli/options/run_options.hpp"
+#include "cli/shown_status.hpp"
 #include "keeper/cluster_file.hpp"
 #include "model/description.hpp"
+#include "output/archive.hpp"
 
 namespace halo::cli {
 namespace {
@@ -133,7 +135,8 @@ void watch_at_rest(const ChosenRunOptions& options, Told told, const RunDefiniti
     if (step < options.from_step || !told.is_news(news.has_saved(), step)) return;
     news.has_saved() ? printer.saved(news.saved()) : printer.recovery(news.recovery());
   });
-  const RunStatus status = status_of(run->metadata());
+  const RunStatus status =
+      is_archive(options.cluster.cluster) ? status_of_archive(run->metadata()) : status_of(run->metadata());
   if (asked != nullptr) require_asked_end(status, *asked);
   printer.ended(status);
 }
@@ -141,6 +144,7 @@ void watch_at_rest(const ChosenRunOptions& options, Told told, const RunDefiniti
 void watch_until(ChosenRunOptions options, const RunDefinition* asked) {
   EventPrinter printer(options.json, /*timed=*/false);
   Told told;
+  if (is_archive(options.cluster.cluster)) return watch_at_rest(options, told, asked, printer);
   try {
     ask_whichever_cluster(options.cluster, printer, [&](Connection& connection) {
       const RunStatus run = connection.status_of_run(options.run);

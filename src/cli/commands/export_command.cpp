@@ -122,6 +122,10 @@ fs::path main_file_of_split(const ExportOptions& options) {
   if (options.format != "hdf5" && options.format != "vtkhdf")
     throw BadInput("--split needs --format hdf5 or vtkhdf");
   const fs::path folder = options.out;
+  const auto is_draft = [](const fs::path& file) { return !drafted_by(file).empty(); };
+  if (fs::is_directory(folder) && std::ranges::all_of(fs::directory_iterator(folder), is_draft)) {
+    for (const fs::path& file : fs::directory_iterator(folder)) fs::remove(file);  // of an interrupted export
+  }
   if (is_there(folder) && !(fs::is_directory(folder) && fs::is_empty(folder)))
     throw BadInput(fmt::format("{} is not an empty folder; choose another for a split export", options.out));
   return folder / (options.format == "hdf5" ? "all.h5" : "all.vtkhdf");

@@ -35,6 +35,12 @@ LocalRun::LocalRun(const RunFolder& folder, const FolderLock& lock, LocalResourc
   }
   cluster_.supervise(connection_.loop());
   for (const int signal : {SIGINT, SIGTERM}) connection_.loop().on_signal(signal, [this] { interrupt(); });
+  struct sigaction at_hangup {};
+  sigaction(SIGHUP, nullptr, &at_hangup);
+  if (at_hangup.sa_handler == SIG_IGN) return;  // under nohup
+  connection_.loop().on_signal(SIGHUP, [this] {
+    if (!interrupted_at_) interrupt();
+  });
 }
 
 RunStatus LocalRun::submit(Submission submission) {
@@ -64,7 +70,10 @@ void LocalRun::follow(const RunStatus& run, uint64_t from_event) {
                        &run.definition());
   } catch (const std::exception& error) {
     const auto* failed_call = dynamic_cast<const std::system_error*>(&error);
-    if (failed_call != nullptr && failed_call->code() == std::errc::broken_pipe) save_for_lost_reader();
+    // A terminal that has closed gives the second.
+    if (failed_call != nullptr &&
+        (failed_call->code() == std::errc::broken_pipe || failed_call->code() == std::errc::io_error))
+      save_for_lost_reader();
     show_printed();  // the last lines before a failure matter most
     throw;
   }

@@ -102,10 +102,7 @@ Written export_swc(SavedRun& run, const ExportOrder& order, Workers& workers) {
   std::set<std::filesystem::path> leftovers;
   for (const std::filesystem::path& file : std::filesystem::directory_iterator(order.out)) {
     if (is_tree(file)) leftovers.insert(file);
-    const std::filesystem::path draft = file.stem();  // of an export that was killed
-    if (file.extension() == ".partial" && is_tree(draft.stem()) &&
-        is_hexadecimal(draft.extension().string().substr(1), 16))
-      std::filesystem::remove(file);
+    if (is_tree(drafted_by(file).filename())) std::filesystem::remove(file);  // of an export that was killed
   }
 
   const std::string heading =
