@@ -203,7 +203,7 @@ class Background:
             stderr=self._errors,
             text=True,
             errors="replace",
-            # Terminals and notebooks signal a whole group. The command saves when its output loses its reader.
+            # Terminals and notebooks signal a whole group. The command saves when it loses its reader.
             start_new_session=True,
         )
         adopt(self._process)

@@ -70,7 +70,7 @@ def flat_table(table: pd.DataFrame, name: str) -> pd.DataFrame:
 
 
 def stem_and_place(label: Hashable) -> tuple[str, tuple[int, ...]]:
-    """The numbers and the axis that end a column's label give its place in a field. A bare number does not."""
+    """The numbers and the axis that end a label give its place in a field. A bare number does not."""
     words = str(label).lower().split(".")
     place: list[int] = []
     while words and (words[-1] in AXES or (words[-1].isdecimal() and len(words) > 1)):

@@ -315,7 +315,7 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Combine(testing::Bool(), testing::Values(Victim::mover, Victim::bystander, Victim::coordinator),
                      testing::Values(0, 12)));
 
-TEST_F(Resizing, ADrainGoesByTheClockThoughSavesTakeNearlyAllOfIt) {
+TEST_F(Resizing, ADrainBeginsAtOnceThoughSavesTakeNearlyAllTheTime) {
   seconds_per_agent = 2e-5;
   RunDefinition definition = gossips(100'000);
   definition.set_save_every(1);
@@ -326,8 +326,15 @@ TEST_F(Resizing, ADrainGoesByTheClockThoughSavesTakeNearlyAllOfIt) {
   cluster->await([&] { return told->progress > 100; });
   for (int node = 0; node < 3; ++node) {
     const uint64_t first_step = told->progress;
+    std::optional<uint64_t> first_move;
+    cluster->world.on_send = [&](sim::Machine& /*from*/, const Address& /*to*/, Lane lane, ByteView message) {
+      if (!first_move && lane == Lane::control && !wire::open(message).plan().layouts().empty())
+        first_move = told->progress;
+    };
     drain({cluster->followers().back()});
-    EXPECT_LT(told->progress - first_step, 40);
+    cluster->world.on_send = nullptr;
+    EXPECT_LT(first_move.value() - first_step, 8);
+    cluster->world.run_for(20s);
   }
 }
 
