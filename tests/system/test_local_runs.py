@@ -203,3 +203,21 @@ def test_a_terminal_shows_rate_and_time_left(run_dir):
             process.kill()
     assert b"steps/s" in seen
     wait_until(lambda: not processes_using(run_dir), "the node to end")
+
+
+def test_a_run_saves_when_its_terminal_closes(run_dir):
+    screen, terminal = pty.openpty()
+    words = [HALO, "run", *ENDLESS.arguments(), "--threads=1", "--save-every=0", "--dir", run_dir]
+    command = ["env", "--default-signal=HUP", "setsid", "--ctty", *map(str, words)]
+    with subprocess.Popen(command, stdin=terminal, stdout=terminal, stderr=terminal) as process:
+        os.close(terminal)
+        try:
+            with open(screen, "rb", 0) as shown:
+                seen = b""
+                while b" left" not in seen:
+                    seen += shown.read(4096)
+            assert process.wait(120) == 1
+        finally:
+            process.kill()
+    (status,) = json.loads(halo("status", run_dir, "--json").output)["runs"]
+    assert status["phase"] == "RUN_STOPPED" and int(status["saved_step"]) > 0

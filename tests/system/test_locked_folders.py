@@ -177,3 +177,14 @@ def test_hdf5_is_written_and_read_where_flock_fails(run_dir, tmp_path, odd_disk)
     run(SMALL, run_dir)
     halo("export", run_dir, "--format=hdf5", "--out", tmp_path / "a.h5", env=env)
     halo("reference", *SMALL.arguments(), "--import", tmp_path / "a.h5", env=env)
+
+
+def test_a_lock_that_only_a_stale_cache_of_names_leads_to_is_not_taken(run_dir, odd_disk):
+    """On NFS, a name can go on leading to its old file, while another host has locked a new one."""
+    with start_run(ENDLESS, run_dir, env=odd_disk("nfs")) as first:
+        first.wait_for("progress")
+        with (run_dir / "halo.lock").open("rb") as old:
+            first.popen.terminate()
+            first.finish(code=1)
+            (run_dir / "halo.lock").write_bytes(old.read())
+    assert "another halo process" in run(SMALL, run_dir, "--overwrite", code=2, env=odd_disk("nfs")).errors
