@@ -26,7 +26,6 @@ Lustre must show `flock`; the absence of `localflock` is not enough.
 - That a lock's file can always be made. A node whose disk is full or read-only must still start and serve its copies. On storage that no other host reaches, the mark is then enough.
 - That HDF5's lock is useless on reading. It tells of a program that is still writing the file, so it is dropped only where `flock` fails.
 
-**What remains.** The holder removes the file, and a newcomer checks that its locked file still has the name. On NFS that check rests on the client's cache of names, so two could get in at the moment when a third lets go;
-the one whose file has lost its name notices once the cache has caught up, and ends.
+**Removing the file.** The holder removes it, and a newcomer checks that its locked file still has the name. On NFS [that is not enough](bugs/two-holders-of-a-lock-on-nfs.md).
 
 **The tests.** `test_locked_folders.py`.
