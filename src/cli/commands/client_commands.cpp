@@ -91,7 +91,7 @@ void submit(const SubmitOptions& given) {
   if (!options.scenario.from.empty()) submission.command = fingerprint_of(options, submission);
 
   Connection connection(options.cluster, printer);
-  if (options.forget_earlier) await_archives_of_job(options.cluster, connection, 0);
+  if (options.forget_earlier) heed_archives_of_job(options.cluster, connection);
   require_open_job(options.cluster);
   const auto run = connection.ask<RunStatus>(
       [&](Client& client, auto done) { client.submit(std::move(submission), done); });
@@ -180,7 +180,7 @@ void stop(const ChosenRunOptions& options) {
 void forget(const ChosenRunOptions& options) {
   EventPrinter printer(false);
   Connection connection(options.cluster, printer);
-  await_archives_of_job(options.cluster, connection, options.run);
+  heed_archives_of_job(options.cluster, connection);
   connection.ask<ClusterStatus>([&](Client& client, auto done) { client.forget(options.run, done); });
   fmt::print("Run {} and its saved steps are deleted.\n", options.run);
 }

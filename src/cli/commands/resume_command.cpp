@@ -159,7 +159,7 @@ void resume_on_cluster(const ResumeOptions& options) {
   EventPrinter printer(options.json);
   Connection connection(options.cluster, printer);
   const RunStatus before = connection.status_of_run(options.run);
-  await_archives_of_job(options.cluster, connection, before.run());
+  heed_archives_of_job(options.cluster, connection);
   require_open_job(options.cluster);
   const SourceOptions place{.place = options.cluster, .run = before.run()};
   if (std::optional<Bytes> renewed = settle_model(place, before, options, printer)) {

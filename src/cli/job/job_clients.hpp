@@ -9,8 +9,9 @@ namespace halo::cli {
 /// Throws if the job is ending, and so would not archive further work.
 void require_open_job(const ClusterOptions& cluster);
 
-/// Comes before a command that deletes the last step of a run at rest, or goes on from it. Waits until the
-/// job has archived that run, or with 0 every such run.
-void await_archives_of_job(const ClusterOptions& cluster, Connection& connection, uint64_t run);
+/// Comes before a command that deletes the last step of a run at rest, or goes on from it. The coordinator
+/// then holds that back until the job has archived the step. A client could not: the run may end at any
+/// moment.
+void heed_archives_of_job(const ClusterOptions& cluster, Connection& connection);
 
 }  // namespace halo::cli

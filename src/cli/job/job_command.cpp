@@ -79,8 +79,13 @@ void report_cut(Interruption cause, std::optional<uint64_t> archived, EventPrint
   printer.note(text);
 }
 
+/// With no final slash, also if the folder is new, so that it is the parent of the paths in it.
+fs::path results_of(const Options& options) {
+  return (fs::weakly_canonical(fs::absolute(options.results)) / "").parent_path();
+}
+
 void keep_cluster_up(const Options& options, Allocation& allocation, EventPrinter& printer) {
-  const JobFolder folder{fs::absolute(options.results)};
+  const JobFolder folder{results_of(options)};
   if (options.steps->count() != 0 || !options.scenario.model.model.empty())
     throw BadInput("--cluster-only takes no model: submit runs with `halo submit`");
   if (!paths_in(folder.path).empty())
@@ -100,7 +105,7 @@ void run_job(const Options& options) {
   if (options.cluster_only) return keep_cluster_up(options, allocation, printer);
   if (options.steps->count() == 0) throw BadInput("--steps is required");
 
-  const fs::path results = fs::weakly_canonical(fs::absolute(options.results));
+  const fs::path results = results_of(options);
   wait_for_other_job(results, options, printer);
   const auto owner = std::make_shared<const FolderLock>(results);
   const std::optional<fs::path> latest = latest_archive_in(results);

@@ -1,5 +1,8 @@
 // halo job-rescue: archives all that a job has left with its nodes.
 #include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <thread>
 
 #include "base/presence.hpp"
 #include "cli/commands/commands.hpp"
@@ -67,17 +70,51 @@ class Rescue {
   bool has_failed_ = false;
 };
 
+constexpr auto time_for_machines = std::chrono::minutes(1);
+
+/// Those that are absent, if they may have saved more than the others know of. One that has not listed its
+/// steps cannot have done that alone.
+std::vector<std::string> machines_to_wait_for(const JobFolder& job, const ClusterStatus& cluster) {
+  job::Coverage offered;
+  for (const RunStatus& run : cluster.runs()) {
+    if (!run.has_saved_step()) continue;
+    uint64_t& step = offered[run.definition().has_job_origin() ? job::own_series : run.run()];
+    step = std::max(step, run.saved_step());
+  }
+  std::vector<std::string> ahead, unheard;
+  for (const auto& [machine, address] : job.read_addresses()) {
+    if (std::ranges::count(cluster.nodes(), machine, &NodeStatus::machine) != 0) continue;
+    const auto held = read_holdings(job.holdings_of(machine));
+    if (!held) unheard.push_back(machine);
+    if (held && !std::ranges::all_of(*held, std::bind_front(job::covers, offered))) ahead.push_back(machine);
+  }
+  if (unheard.size() > 1) std::ranges::copy(unheard, std::back_inserter(ahead));
+  return ahead;
+}
+
 void rescue_job(const RescueOptions& options) {
   if (!is_there(JobFolder{options.folder}.cluster_file()))
     throw BadInput(fmt::format("{} is no job's folder: name the one that has RESCUE.txt", options.folder));
   create_only_private_files();
   Rescue rescue(options);
   EventPrinter printer(false);
-  const auto cluster =
-      Connection({.cluster = rescue.job().cluster_file()}, printer).ask<ClusterStatus>(&Client::status);
+  ClusterStatus cluster;
+  std::vector<std::string> absent;
+  for (const auto deadline = std::chrono::steady_clock::now() + time_for_machines;;
+       std::this_thread::sleep_for(std::chrono::seconds(1))) {
+    cluster =
+        Connection({.cluster = rescue.job().cluster_file()}, printer).ask<ClusterStatus>(&Client::status);
+    absent = machines_to_wait_for(rescue.job(), cluster);
+    if (absent.empty() || std::chrono::steady_clock::now() > deadline) break;
+  }
+  // A run that the job had given up may have come further than the one that replaced it.
+  std::vector<RunStatus> runs(cluster.runs().begin(), cluster.runs().end());
+  std::ranges::stable_sort(runs, {}, [](const RunStatus& run) {
+    return run.definition().has_job_origin() ? run.saved_step() : 0;
+  });
   const fs::path out = options.out;
   bool is_first = true;
-  for (auto run = cluster.runs().rbegin(); run != cluster.runs().rend(); ++run) {
+  for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
     if (!run->has_saved_step()) continue;
     std::vector<uint64_t> steps = kept_steps_of(*run);
     std::erase(steps, run->saved_step());
@@ -92,7 +129,10 @@ void rescue_job(const RescueOptions& options) {
     }
   }
   if (is_first) fmt::print("The nodes that answer have no saved step.\n");
-  if (rescue.has_failed()) throw std::runtime_error("not all was fetched, so keep the nodes' data");
+  if (!absent.empty())
+    print_warning(fmt::format("{} did not answer, and may have later steps", fmt::join(absent, ", ")));
+  if (rescue.has_failed() || !absent.empty())
+    throw std::runtime_error("not all was fetched, so keep the nodes' data");
 }
 
 }  // namespace

@@ -141,6 +141,10 @@ void Client::make_latest(uint64_t run, Done<RunStatus> done) {
   parts_->order(std::move(request), std::move(done));
 }
 
+void Client::amend_requests(std::function<void(wire::Request&)> amend) {
+  parts_->caller.amend = std::move(amend);
+}
+
 void Client::forget(uint64_t run, Done<ClusterStatus> done) {
   // Repeating "the latest" could delete more than one run.
   if (run == 0) {

@@ -13,6 +13,7 @@
 
 #include "checkpoint/transfer/order.hpp"
 #include "cluster/metadata.hpp"
+#include "cluster/wire.pb.h"
 #include "keeper/known_cluster.hpp"
 
 namespace halo {
@@ -118,6 +119,8 @@ class Client {
   void make_latest(uint64_t run, Done<RunStatus> done);
   /// Deletes a run that is not active, with its saved steps.
   void forget(uint64_t run, Done<ClusterStatus> done);
+  /// From now on, `amend` adds to each request, each time that it is sent.
+  void amend_requests(std::function<void(wire::Request&)> amend);
   /// Answers once the node with this name or address has no region, and no copy that is needed.
   /// To be done within `seconds_left`, the drain may hold the run up.
   void drain(const std::string& node, Done<ClusterStatus> done, std::optional<double> seconds_left = {});

@@ -31,6 +31,24 @@ Response::Outcome hold_out(const ReplayJob::Prospect& prospect, Response& respon
   return say(response, prospect.hopeless ? Response::REFUSED : Response::NOT_YET, prospect.text);
 }
 
+/// A run at rest that the request would delete or take further, and that the client's job has yet to archive.
+const RunMetadata* unarchived_run(const Request& request, const Metadata& metadata) {
+  if (!request.has_archived()) return nullptr;
+  const Request::Archived& archived = request.archived();
+  for (const RunMetadata& run : metadata.runs()) {
+    const bool is_at_stake =
+        request.has_submit()
+            ? request.submit().forget_earlier_runs() && request.submit().run().id() != run.id()
+            : (request.has_forget() || request.has_resume()) && request.run() == run.id();
+    const std::optional<uint64_t> step = last_saved_step(run);
+    if (!is_at_stake || run.phase() == RUN_ACTIVE || !step) continue;
+    if (archived.by_run().contains(run.id()) && archived.by_run().at(run.id()) >= *step) continue;
+    if (!run.definition().has_job_origin() || !archived.has_of_chain() || archived.of_chain() < *step)
+      return &run;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 ClientService::ClientService(const Services& services, Registry& registry, Membership& membership,
@@ -164,6 +182,8 @@ Response::Outcome ClientService::attempt(Held& held, Response& response) {
   response.set_metadata_version(registry_.metadata().version());
   if (!metadata_repairer_.is_metadata_current()) return Response::NOT_YET;
   if (const std::string why = why_stale(held); !why.empty()) return say(response, Response::NOT_YET, why);
+  if (const RunMetadata* run = unarchived_run(request, registry_.metadata()))
+    return say(response, Response::NOT_YET, fmt::format("the job has yet to archive run {}", run->id()));
   const std::vector<uint64_t> latest = latest_runs(registry_.metadata());
   switch (request.what_case()) {
     case Request::kPrepare: {
