@@ -110,6 +110,7 @@ stored::Source source_of_objects(const std::vector<std::string>& objects) {
     add_source(part, whole);
   }
   if (!is_complete) whole.clear_units();
+  whole.clear_text_checksum();  // The linker may be given more than these objects.
   return whole;
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/erase.hpp>
 #include <map>
 #include <optional>
 #include <regex>
@@ -152,13 +153,40 @@ void add_shipped(const fs::path& name, stored::Source& source) {
     add_shipped(name.parent_path() / found->str(1), source);
 }
 
-std::vector<std::string> options_of(const stored::Source& source) {
-  std::vector<std::string> options;
-  for (const stored::Unit& unit : source.units()) {
-    options.insert(options.end(), unit.macros().begin(), unit.macros().end());
-    options.insert(options.end(), unit.flags().begin(), unit.flags().end());
+/// halo's headers include these, and a package has them beside its own.
+constexpr std::array packaged_libraries = {"Random123", "hwy"};
+
+bool is_of_halo(const fs::path& file) {
+  const auto has_it = [&](const char* folder) { return lies_in(file, installation().headers / folder); };
+  return has_it("halo") || std::ranges::any_of(packaged_libraries, has_it);
+}
+
+/// The packages of earlier releases listed their libraries' headers among a model's files.
+std::vector<stored::File> users_files(const stored::Source& source) {
+  std::vector<stored::File> files(source.files().begin(), source.files().end());
+  for (const char* library : packaged_libraries) {
+    const std::string folder = fmt::format("/include/{}/", library);
+    std::erase_if(files,
+                  [&](const stored::File& file) { return file.path().find(folder) != std::string::npos; });
   }
-  return options;
+  return files;
+}
+
+/// A path is in the markers, and wherever a file says __FILE__.
+uint64_t checksum_without_paths(ByteView text) {
+  std::string kept;
+  std::set<std::string> paths;
+  for (std::string& line : text_lines(text_of(text))) {
+    if (marker_in(line)) {
+      paths.insert(line.substr(0, line.rfind('"') + 1).substr(line.find('"')));
+    } else if (!line.empty()) {
+      if (line.find('"') != std::string::npos) {
+        for (const std::string& path : paths) boost::erase_all(line, path);
+      }
+      (kept += line) += '\n';
+    }
+  }
+  return checksum(view_of(kept));
 }
 
 }  // namespace
@@ -169,6 +197,7 @@ stored::Source read_source(const std::string& command, const fs::path& file, Byt
   const std::string version = run_compiler(command, "--version");
   source.set_compiler(version.substr(0, version.find('\n')));
   source.set_compiler_command(command);
+  source.set_text_checksum(checksum_without_paths(text));
   stored::Unit& unit = *source.add_units();
   unit.set_path(absolute_without_dots(file));
 
@@ -180,8 +209,7 @@ stored::Source read_source(const std::string& command, const fs::path& file, Byt
     if (!marker || !marker->enters || marker->file.starts_with('<')) continue;
     const fs::path path = absolute_without_dots(marker->file);
     const auto [known, is_new] = is_system_folder.try_emplace(path.parent_path());
-    if (is_new)
-      known->second = lies_in(path, installation().headers / "halo") || is_of_system(path, folders, system);
+    if (is_new) known->second = is_of_halo(path) || is_of_system(path, folders, system);
     if (!known->second && own.insert(path).second) add_file(path, path, source);
   }
   for (const fs::path& folder : folders) {
@@ -199,6 +227,8 @@ void add_source(const stored::Source& part, stored::Source& whole) {
     whole.set_compiler(part.compiler());
     whole.set_compiler_command(part.compiler_command());
   }
+  const std::array texts{whole.text_checksum(), part.text_checksum()};
+  whole.set_text_checksum(checksum(std::as_bytes(std::span(texts))));
   whole.mutable_units()->MergeFrom(part.units());
   for (const stored::File& file : part.files()) {
     const auto is_same = [&](const stored::File& other) {
@@ -244,9 +274,29 @@ std::vector<std::string> edited_files(const stored::Source& source) {
       return;  // A file that is not here offers no other model.
     }
   };
-  std::ranges::for_each(source.files(), look_at);
+  std::ranges::for_each(users_files(source), look_at);
   look_at(source.given_plugin());
   return edited;
+}
+
+std::vector<uint64_t> checksums_of(const stored::Source& source) {
+  std::vector<uint64_t> checksums;
+  std::ranges::transform(users_files(source), std::back_inserter(checksums), &stored::File::checksum);
+  return checksums;
+}
+
+std::vector<std::string> options_of(const stored::Source& source) {
+  std::vector<std::string> options;
+  for (const stored::Unit& unit : source.units()) {
+    options.insert(options.end(), unit.macros().begin(), unit.macros().end());
+    options.insert(options.end(), unit.flags().begin(), unit.flags().end());
+  }
+  return options;
+}
+
+// g++ begins the line with that name.
+std::string compiler_version_of(const stored::Source& source) {
+  return source.compiler().substr(source.compiler().find(' ') + 1);
 }
 
 std::vector<std::string> differences_between(const stored::Source& then, const stored::Source& now) {
@@ -255,16 +305,15 @@ std::vector<std::string> differences_between(const stored::Source& then, const s
   const auto lacks = [](const stored::Source& source, const stored::File& file) {
     return std::ranges::count(source.files(), file.checksum(), &stored::File::checksum) == 0;
   };
-  for (const stored::File& file : now.files()) {
+  for (const stored::File& file : users_files(now)) {
     if (lacks(then, file)) differences.push_back(name_of(file) + " differs");
   }
-  for (const stored::File& file : then.files()) {
+  for (const stored::File& file : users_files(then)) {
     if (differences.empty() && lacks(now, file)) differences.push_back(name_of(file) + " is no longer read");
   }
   if (then.units().empty() || now.units().empty()) return differences;  // Nothing more was recorded.
 
-  const auto sum = &stored::File::checksum;
-  if (differences.empty() && !std::ranges::equal(then.files(), now.files(), {}, sum, sum))
+  if (differences.empty() && checksums_of(then) != checksums_of(now))
     differences.emplace_back("its files are read in another order");
   const std::vector<std::string> before = options_of(then), after = options_of(now);
   for (const std::string& option : after) {

@@ -32,6 +32,13 @@ std::vector<std::string> edited_files(const stored::Source& source);
 /// Whether anything is known of the files, with their content or without.
 inline bool has_files(const stored::Source& source) { return !source.files().empty(); }
 
+/// In the order of reading.
+std::vector<uint64_t> checksums_of(const stored::Source& source);
+/// The macros and flags of all units.
+std::vector<std::string> options_of(const stored::Source& source);
+/// The same, by whichever name the compiler was called.
+std::string compiler_version_of(const stored::Source& source);
+
 /// A phrase for each file, macro or flag in which `now` is not `then`. Where the files lie does not matter,
 /// and neither does the compiler. Both must have files.
 std::vector<std::string> differences_between(const stored::Source& then, const stored::Source& now);
