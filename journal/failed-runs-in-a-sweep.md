@@ -12,3 +12,8 @@ The danger of NaN is an average that skips it, so the warning says so, and the r
 
 A value that the model refuses should be an error and no NaN. So each combination is first given to `halo describe`. For 8 runs of 2 steps, the worst case, processor time went from
 2.18, 2.15, 2.12 s to 2.45, 2.37, 2.46 s.
+
+## A warning was not enough
+
+A batch script ends with 0 after a warning, and its averages lack the runs that failed, which are seldom a random few. The sweep now raises, and the objection to that is met by writing the result to a file in halo's cache first.
+The old behaviour is `allow_failures=True`.

@@ -76,5 +76,26 @@ Four tests had required such branches to pass on the strength of the sample, and
 Constant holds were compared by their level and not their voxels, and each arm's against its own `fixed`; now the fixed voxels and their levels must be equal wherever a dose was given.
 An edited source could drop a past treatment, since the origin then counted as having none; now its stored schedule counts, with unknown doses. And a parameter that was set to its own value counted as changed.
 
-**Rules are still sampled, and that is an open bug.** To ask whenever a rule can read the step would refuse every branch of `spheroid`, `network`, `tumour`, `jumpers`, `spheres` and `clustering`, which read it for other ends.
+**Rules were still sampled then.** To ask whenever a rule can read the step would refuse every branch of `spheroid`, `network`, `tumour`, `jumpers`, `spheres` and `clustering`, which read it for other ends.
 Left to try: replay the origin's past where that is cheap, and ask beyond; or have a run record the first step in which each trigger that a rule asks about has fired.
+
+## Rules need a proof
+
+The sample missed a rule that dosed the cells that were still small in step 3: none was small at the branch.
+
+| Option | |
+| --- | --- |
+| Try every agent in every past state, at two step numbers | Costs a replay, and still takes a repeated dose of another size for an upkeep |
+| Have a run record when its triggers fired | Says nothing of the branch's triggers, nor of `self.step() == 3` |
+| Search the sources for `step()` and `fires` | A plug-in may have no sources, and `every` is a trigger's method too |
+| **Let the accessors leave a mark in the plug-in, and replay the past if there is one** | Chosen |
+
+The clock's accessors are members of a template, so only a model that calls one has its mark. halo's own headers pace their work by an accessor without one.
+With no mark, a rule is the same in every step. With marks of triggers only, and no `at_step`, nothing has fired until a condition is met.
+Otherwise the reference computes the past with the branch's model. If that gives the origin's states, the branch is exactly the run that had those parameters from step 0. If not, or if the past is too large, halo asks.
+
+**The cost.** A new `wander` in a model that reads the step for another end now needs `--past-treatments`, as in `jumpers`, `spheres`, `clustering`, `network`, `tumour` and `monolayer`. So does an arm of a rule's `at_step` whose past has over 2^24 updates.
+Three tests had required such branches to pass on the strength of the sample, and now require the question.
+
+**What is left.** A dose that goes only by an agent's own state, such as its age, is no treatment in this sense: nothing tells it from any other parameter.
+Plug-ins of earlier releases have no marks, so where the source is edited as well, only the new source's rules count.

@@ -33,7 +33,10 @@ template <class Self>
 class Clock {
  public:
   /// The number of the state that is being read: 0 in the first step.
-  uint64_t step() const { return now().step; }
+  uint64_t step() const {
+    HALO_LEAVE_MARK(HALO_READS_STEP);
+    return now().step;
+  }
   /// The run's, for what all agents must agree on, such as a random landscape.
   uint64_t seed() const { return now().seed; }
 
@@ -44,10 +47,14 @@ class Clock {
   double read(Reading reading) const { return now().readings[detail::checked_handle(reading.index)]; }
   /// How long ago the trigger last fired: 0 if it fires in this step, and nothing if it has not yet.
   std::optional<uint64_t> steps_since(const Trigger& trigger) const {
+    HALO_LEAVE_MARK(HALO_READS_TRIGGER);
     return trigger.steps_since(now().step, now().met_in);
   }
   bool fires(const Trigger& trigger) const { return steps_since(trigger) == 0; }
   bool has_fired(const Trigger& trigger) const { return steps_since(trigger).has_value(); }
+
+  /// For halo's own headers, which only pace their work by the step, and give no treatment by it.
+  uint64_t step_for_pacing() const { return now().step; }
 
  private:
   const detail::Batch& now() const { return static_cast<const Self&>(*this).batch(); }

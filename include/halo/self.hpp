@@ -49,6 +49,7 @@ template <class Kind>
 class Agent : public Random, public Clock<Agent<Kind>> {
  public:
   using Clock<Agent>::step;
+  using Clock<Agent>::step_for_pacing;
 
   Agent(const World& world, const detail::Batch& batch, detail::BatchCache& cache, size_t index, Kind& fields)
       : Random(cache.own.ids, index, batch.key, cache.first_words, &batch.is_trial),
@@ -67,7 +68,7 @@ class Agent : public Random, public Clock<Agent<Kind>> {
   Vec3 position() const { return batch_.space.position(cache_.own, index_); }
   /// True once in `steps` steps too, but each agent has its own turn, so all steps cost the same.
   bool every_staggered(uint64_t steps) const {
-    const uint64_t turn = step() % detail::checked_period(steps);
+    const uint64_t turn = step_for_pacing() % detail::checked_period(steps);
     return turn == id().low % steps;
   }
 
@@ -239,8 +240,8 @@ class Agent : public Random, public Clock<Agent<Kind>> {
   double produce_towards(Substance substance, double clearance, double saturation, Meter& meter) {
     const double given = read_meter(substance, meter);
     produce_towards(substance, clearance, saturation);
-    meter = substance.advances_in(step()) && clearance != 0
-                ? Meter{position(), clearance, saturation, step() + 1, id().low}
+    meter = substance.advances_in(step_for_pacing()) && clearance != 0
+                ? Meter{position(), clearance, saturation, step_for_pacing() + 1, id().low}
                 : Meter{};
     return given;
   }
@@ -286,7 +287,7 @@ class Agent : public Random, public Clock<Agent<Kind>> {
   }
 
   void set_rates(Substance substance, double mass_per_time, double clearance) {
-    if (substance.advances_in(step()))
+    if (substance.advances_in(step_for_pacing()))
       batch_.host->deposit(detail::checked_handle(substance.index), position(), mass_per_time, clearance);
   }
 
@@ -294,7 +295,7 @@ class Agent : public Random, public Clock<Agent<Kind>> {
     if (substance.mean == detail::unlisted)
       throw std::logic_error("a meter was used on a substance that is not metered; set .metered = true");
     if (meter.due == 0 || meter.owner != id().low) return 0;
-    if (meter.due != step()) {
+    if (meter.due != step_for_pacing()) {
       throw std::logic_error(
           "a meter was used twice in a step, or not in the step after its last use; use each meter once in "
           "every step, with a clearance of 0 for no exchange");

@@ -10,6 +10,13 @@
 
 #include "halo/fields.hpp"
 
+// A template leaves such a mark in the plug-in of a model that uses it. By these halo knows whether a rule
+// can have given a treatment before a branch.
+#define HALO_READS_STEP "halo: a rule reads the step"
+#define HALO_READS_TRIGGER "halo: a rule reads a trigger"
+#define HALO_NAMES_STEP "halo: a trigger names its step"
+#define HALO_LEAVE_MARK(text) [[gnu::used, gnu::retain]] static constexpr char mark[] = text
+
 namespace halo {
 
 /// Names an observable as it was some steps ago. World::reading makes one.
@@ -77,6 +84,10 @@ struct Trigger {
 };
 
 /// Fires once, in the step in which `self.step()` is `step`.
-inline Trigger at_step(uint64_t step) { return {.delay = step, .times = 1}; }
+template <class = void>
+Trigger at_step(uint64_t step) {
+  HALO_LEAVE_MARK(HALO_NAMES_STEP);
+  return {.delay = step, .times = 1};
+}
 
 }  // namespace halo

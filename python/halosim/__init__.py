@@ -12,7 +12,7 @@ from halosim.arrays import Agents, FirstState, rows_of
 from halosim.clusters import Cluster
 from halosim.connectomes import Connectome
 from halosim.display import ipython
-from halosim.errors import BadInput, HaloError, HaloWarning, RunFailed
+from halosim.errors import BadInput, HaloError, HaloWarning, RunFailed, SweepFailed
 from halosim.exports import Column, open_export
 from halosim.films import Animation, animation
 from halosim.frames import Frame
@@ -50,6 +50,7 @@ __all__ = [
     "Origin",
     "Run",
     "RunFailed",
+    "SweepFailed",
     "SavedStep",
     "Status",
     "Style",

@@ -1,5 +1,7 @@
 """What can go wrong."""
 
+from typing import Any
+
 
 class HaloError(Exception):
     """The base of every error of this package."""
@@ -15,6 +17,12 @@ class BadInput(HaloError, ValueError):
 
 class RunFailed(HaloError, RuntimeError):
     """The input was accepted, but the work could not be finished. Saved steps are intact."""
+
+
+class SweepFailed(RunFailed):
+    """Some runs of a sweep have failed. The others' values are in `result`."""
+
+    result: Any = None
 
 
 class HaloWarning(UserWarning):

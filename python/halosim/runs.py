@@ -179,19 +179,28 @@ class Run(Results):
         return self
 
     def origin(
-        self, step: int | None = None, *, past_treatments: bool = False, stored_model: bool = False
+        self,
+        step: int | None = None,
+        *,
+        past_treatments: bool = False,
+        stored_model: bool = False,
+        other_compiler: bool = False,
+        without_past: bool = False,
     ) -> Origin:
         """A saved step, as the `first_state` of another run or the `start` of a sweep.
 
         past_treatments: lets a branch differ in treatments that are over by then, which it does not give.
         stored_model: as for `resume`.
+        other_compiler: lets clang++ build a model that g++ built for this run, or the reverse.
+        without_past: goes on without this run's observables, if they are unreadable or too many.
         """
         run = self._record()
         if step is None and "saved_step" not in run:
             raise BadInput("the run has saved no step yet")
         step = int(run["saved_step"]) if step is None else step
+        seed = int(run["definition"]["seed"])
         return Origin(
-            self.path, self._id, step, int(run["definition"]["seed"]), past_treatments, stored_model
+            self.path, self._id, step, seed, past_treatments, stored_model, other_compiler, without_past
         )
 
     def branch(
@@ -207,12 +216,13 @@ class Run(Results):
     ) -> Run:
         """Runs from a saved step to `steps` in all, with these parameters changed, and returns that run.
 
-        others: those of halosim.run, such as `model`, `seed` and `dir`; or `cluster`, and those of submit.
+        others: of `origin` and halosim.run, as `model`, `seed` and `dir`; or `cluster`, and those of submit.
             A branch of a cluster's run is on that cluster, unless it has a `dir`.
         """
         from halosim import launch  # which imports this module
 
-        origin = self.origin(step, past_treatments=past_treatments, stored_model=stored_model)
+        words = {name: others.pop(name, False) for name in ("other_compiler", "without_past")}
+        origin = self.origin(step, past_treatments=past_treatments, stored_model=stored_model, **words)
         # The command finds the latest step itself, since a run that goes on soon deletes this one.
         others |= {"steps": steps, "parameters": parameters, "first_state": replace(origin, step=step)}
         if self.number is not None and "dir" not in others:

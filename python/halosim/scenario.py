@@ -37,6 +37,8 @@ class Origin:
     seed: int
     past_treatments: bool = False
     stored_model: bool = False
+    other_compiler: bool = False
+    without_past: bool = False
 
 
 @runtime_checkable
@@ -141,6 +143,7 @@ def scenario_flags(
     if isinstance(start, Origin):
         words += [f"--from={start.path}", *flags(from_run=start.number, from_step=start.step)]
         words += switches(past_treatments=start.past_treatments, stored_model=start.stored_model)
+        words += switches(other_compiler=start.other_compiler, without_past=start.without_past)
     elif model is None:
         raise BadInput("give a shipped model's name, a file's path or C++ source; or a run to start from")
     elif start is not None:

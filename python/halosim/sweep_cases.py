@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import signal
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -54,8 +54,14 @@ class Outcome:
 
 def check(case: Case) -> None:
     """Raises BadInput if the model refuses the settings. If it crashes on them, its run will say so."""
-    assert case.shared.model
-    words = ["describe", case.shared.model, *setting_flags(case.settings, Scratch())]
+    shared = case.shared
+    if isinstance(shared.start, Origin):  # which has the other parameters
+        start = replace(shared.start, past_treatments=True)  # Those are its run's to check.
+        given = scenario_flags(shared.model, case.seed, shared.steps, case.settings, start, False, Scratch())
+        words = ["observe", "--only-check", *given]
+    else:
+        assert shared.model
+        words = ["describe", shared.model, *setting_flags(case.settings, Scratch())]
     with as_children_of(case.shared.sweep):
         done = call_in_fork(case.shared.sweep, *words)
     if done.returncode != 0 and isinstance(error := failure(done.returncode, done.stderr), BadInput):

@@ -6,6 +6,8 @@ import contextlib
 import hashlib
 import itertools
 import os
+import pickle
+import tempfile
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import CancelledError, ThreadPoolExecutor
 from pathlib import Path
@@ -17,9 +19,9 @@ import xarray as xr
 from typing_extensions import Unpack
 
 from halosim.children import Children
-from halosim.command import pass_on, warn
+from halosim.command import cache_folder, pass_on, warn
 from halosim.display import progress_bar
-from halosim.errors import BadInput, HaloError, RunFailed
+from halosim.errors import BadInput, HaloError, RunFailed, SweepFailed
 from halosim.launch import build
 from halosim.options import Options, PathLike, model_argument, option_flags
 from halosim.scenario import Origin, Parameters, Scratch, Start, Value, setting_of
@@ -150,16 +152,35 @@ def results_of(cases: Sequence[Case], executor: Executor, progress: bool | None)
     return [results[case.label] for case in cases]
 
 
-def report_failures(outcomes: Sequence[Series | HaloError]) -> None:
-    """Raises only if there is no result to lose."""
+def rescue(result: xr.Dataset) -> str:
+    """A script that does not catch the error would lose the finished runs. Returns where they are, in words."""
+    try:
+        os.makedirs(cache_folder(), mode=0o700, exist_ok=True)
+        with tempfile.NamedTemporaryFile(
+            dir=cache_folder(), prefix="sweep-", suffix=".pickle", delete=False
+        ) as file:
+            pickle.dump(result, file)
+    except OSError:
+        return "this error's `result`"
+    return f"this error's `result`, and pandas.read_pickle({file.name!r})"
+
+
+def report_failures(outcomes: Sequence[Series | HaloError], result: xr.Dataset, are_allowed: bool) -> None:
     failures = [outcome for outcome in outcomes if isinstance(outcome, HaloError)]
-    if len(failures) == len(outcomes):
-        raise failures[0]
-    if failures:
-        warn(
-            f"{len(failures)} of the sweep's {len(outcomes)} runs failed. Their values are NaN, which "
-            f"averages skip, and the coordinate `failure` has each reason. The first failed {failures[0]}"
+    if not failures:
+        return
+    count, first = (
+        f"{len(failures)} of the sweep's {len(outcomes)} runs failed.",
+        f"The first failed {failures[0]}",
+    )
+    meaning = "Their values are NaN, which averages skip, and the coordinate `failure` has each reason."
+    if not are_allowed:
+        error = SweepFailed(
+            f"{count} The others are in {rescue(result)}. To accept such a result, give allow_failures=True. {first}"
         )
+        error.result = result
+        raise error
+    warn(f"{count} {meaning} {first}")
 
 
 def whole_seed(seed: Any) -> int:
@@ -196,6 +217,9 @@ def sweep(
     # Off, since it deletes runs. It only spares clearing a folder by hand; nothing was measured. Turn it on
     # when the run there is not wanted. See journal/notebooks.md.
     overwrite: bool = False,
+    # Off, since an average skips a failed run unseen. It changes no speed. Turn it on where some points are
+    # expected to fail, as in a search. See journal/failed-runs-in-a-sweep.md.
+    allow_failures: bool = False,
     progress: bool | None = None,
     **options: Unpack[Options],
 ) -> xr.Dataset:
@@ -206,9 +230,10 @@ def sweep(
     early, its values are NaN. `to_dataframe()` gives a DataFrame. What the model prints is shown for the
     first run only.
 
-    A run that fails does not end the others. Its values are NaN, a HaloWarning names it, and the result has
-    a coordinate "failure", with the reason for each such run and "" for the rest. If all fail, the first
-    one's error is raised. Without `points`, a value that `model` refuses raises BadInput before any run.
+    A run that fails does not end the others. Its values are NaN, and the result has a coordinate "failure",
+    with the reason for each such run and "" for the rest. That result is raised in a SweepFailed, or with
+    `allow_failures` returned with a HaloWarning. If all fail, the first one's error is raised. Without
+    `points`, a value that the model refuses raises BadInput before any run.
 
     parameters: for each, one value, a list of them, or a dict that labels them, as tables need.
     points: a DataFrame with a column for each of some other parameters, or a list of dicts.
@@ -260,11 +285,18 @@ def sweep(
                     cases.append(Case(shared, settings.label(chosen, seed), chosen, seed, not cases))
         pool = stack.enter_context(ThreadPoolExecutor(max(at_once or 1, 1)))
         stack.callback(children.end)  # before the pool waits for its threads
-        if points is None and plugin is not None and len(cases) > len(seed_list):
+        if (
+            points is None
+            and (plugin is not None or isinstance(first, Origin))
+            and len(cases) > len(seed_list)
+        ):
             list(pool.map(check, cases[:: len(seed_list)]))
         outcomes = results_of(cases, executor or pool, progress)
-    report_failures(outcomes)
+    if isinstance(outcomes[0], HaloError) and all(isinstance(outcome, HaloError) for outcome in outcomes):
+        raise outcomes[0]
     coordinates = {name: list(axis) for name, axis in axes.items()}
-    return dataset_of(
+    result = dataset_of(
         outcomes, coordinates, seed_list, None if points is None else (labels, plain_columns(rows))
     )
+    report_failures(outcomes, result, allow_failures)
+    return result

@@ -8,6 +8,7 @@
 #include "cluster/metadata.hpp"
 #include "model/description.hpp"
 #include "model/sources.hpp"
+#include "recording/options.hpp"
 
 namespace halo {
 namespace {
@@ -72,7 +73,9 @@ class DifferenceFinder {
       case IdentityPart::recording:
         break;
     }
-    return another("recording", {"it has other frames or lineage to record"});
+    const std::string flags = record_flags_of(held_.recording);
+    return another("recording",
+                   {"it has " + (flags.empty() ? "none, beyond any tables of the model" : flags)});
   }
 
  private:

@@ -92,6 +92,8 @@ struct LoadedModel {
         model.rules = with_lanes(std::move(model.rules), model.world,
                                  std::bind_front(&Library::while_frozen, &library));
       add_contact_tests(model.world);
+    } catch (const UnknownParameter& error) {
+      throw UnknownParameter(fmt::format("{}: {}", name, error.what()), error.key);
     } catch (const std::exception& error) {
       throw BadInput(fmt::format("{}: {}", name, error.what()));
     }

@@ -70,12 +70,14 @@ std::vector<std::string> names_of(const std::vector<Parameter>& parameters) {
 }
 
 [[noreturn]] void refuse_key(const std::string& key, const std::vector<Parameter>& parameters) {
-  if (parameters.empty()) throw BadInput(fmt::format("unknown parameter '{}': the model has none", key));
+  if (parameters.empty())
+    throw UnknownParameter(fmt::format("unknown parameter '{}': the model has none", key), key);
   const std::vector<std::string> names = names_of(parameters);
   const std::string near = nearest_name(key, names);
-  throw BadInput(fmt::format("unknown parameter '{}'{} The model has: {}", key,
-                             near.empty() ? "." : fmt::format("; did you mean '{}'?", near),
-                             fmt::join(names, ", ")));
+  throw UnknownParameter(
+      fmt::format("unknown parameter '{}'{} The model has: {}", key,
+                  near.empty() ? "." : fmt::format("; did you mean '{}'?", near), fmt::join(names, ", ")),
+      key);
 }
 
 /// The message of what this and the next four throw lacks its first word, "parameter" or "column".

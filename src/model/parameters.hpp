@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "agents/model.hpp"
+#include "base/error.hpp"
 
 namespace halo {
 
@@ -17,6 +18,11 @@ struct BoundDatasets {
 
   /// Makes each image fill the world. Throws BadInput if one has several layers along a flat axis.
   void place_images(const World& world) const;
+};
+
+struct UnknownParameter : BadInput {
+  UnknownParameter(const std::string& text, std::string its_key) : BadInput(text), key(std::move(its_key)) {}
+  std::string key;
 };
 
 /// Throws BadInput, naming the key, for a setting that is unknown, malformed or out of range.

@@ -1,6 +1,7 @@
 #include "recording/options.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <charconv>
 #include <sstream>
@@ -156,6 +157,19 @@ RecordOptions::Frames parse_frames(const std::string& text) {
     }
   }
   return frames;
+}
+
+std::string record_flags_of(const RecordOptions& options) {
+  std::vector<std::string> flags;
+  for (const RecordOptions::Frames& frames : options.frames()) {
+    std::string& flag = flags.emplace_back(
+        fmt::format("--frames name={},every={},sample={}", frames.name(), frames.every(), frames.sample()));
+    if (!frames.kinds().empty()) flag += fmt::format(",kinds={}", fmt::join(frames.kinds(), ","));
+    if (!frames.fields().empty()) flag += fmt::format(",fields={}", fmt::join(frames.fields(), ","));
+  }
+  if (const auto& kinds = options.lineage().kinds(); options.has_lineage())
+    flags.push_back(kinds.empty() ? "--lineage" : fmt::format("--lineage-of {}", fmt::join(kinds, ",")));
+  return fmt::to_string(fmt::join(flags, " "));
 }
 
 RecordPlanPtr plan_recording(const World& world, const RecordOptions& options) {

@@ -13,4 +13,7 @@ RecordOptions::Frames parse_frames(const std::string& text);
 /// Throws BadInput for a kind or field that the model lacks, or a name that is used twice.
 RecordPlanPtr plan_recording(const World& world, const RecordOptions& options);
 
+/// As a user would give them. Empty for none.
+std::string record_flags_of(const RecordOptions& options);
+
 }  // namespace halo

@@ -43,9 +43,6 @@ class Reference {
   /// The same, but agents outside `boxes` are only seen: they do not act, and are gone afterwards.
   /// A part cannot know what the whole world observes in the step, so `observed` gives the ledger's numbers.
   void step_within(const std::vector<Box>& boxes, std::span<const double> observed = {});
-  /// Runs one agent's rule on this state as if self.step() were each step from `first` to `last`, always
-  /// with the same random numbers. Returns a hash of what it did in each. To fail counts as to die.
-  std::vector<uint64_t> try_rule(uint32_t kind, Id id, uint64_t first, uint64_t last) &&;
   /// Whether the model has ended the run with this state.
   bool ended() const { return ended_; }
 

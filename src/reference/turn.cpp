@@ -243,8 +243,7 @@ Vec3 Reference::Turn::gradient(uint32_t grid, const Vec3& position) {
 }
 
 void Reference::Turn::deposit(uint32_t grid, const Vec3& position, double amount, double uptake) {
-  if (!tried_deposits_) return reference_.grids_[grid].deposit(position, amount, uptake);
-  if (amount != 0 || uptake != 0) put(*tried_deposits_, std::array{1.0 * grid, amount, uptake});
+  reference_.grids_[grid].deposit(position, amount, uptake);
 }
 
 void Reference::Turn::observe(uint32_t observable, double value) {

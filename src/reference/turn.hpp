@@ -17,8 +17,6 @@ class Reference::Turn final : public detail::Host {
 
   /// Changes the agent's fields in place, which no other agent can see, and keeps all else for finish().
   void run_rule(uint32_t kind, uint32_t agent);
-  /// Runs the rule and undoes it. Returns a hash of all that it did to the state.
-  uint64_t try_rule(uint32_t kind, uint32_t agent);
   /// Moves, removes and adds agents, and replaces the agent messages.
   void finish();
 
@@ -59,7 +57,6 @@ class Reference::Turn final : public detail::Host {
   std::vector<Kind> kinds_;
   std::vector<detail::Crowd> crowds_;
   Bytes sent_;
-  std::optional<Bytes> tried_deposits_;  ///< in a trial, takes them in place of the grids
 
   // Of the agent whose rule is running.
   Culprit self_;

@@ -408,7 +408,9 @@ def test_python_is_refused_what_a_file_is(model, cells, others, advice):
 def test_a_sweep_outlives_a_run_that_fails(model):
     job = {"seeds": [1], "steps": 3, "at_once": 1}
     with pytest.warns(halosim.HaloWarning, match="1 of the sweep's 3 runs failed.*fails_with=1,"):
-        runs = halosim.sweep(model, parameters={"fails_with": [-1, 1, 9], "plain": True}, **job).squeeze()
+        runs = halosim.sweep(
+            model, parameters={"fails_with": [-1, 1, 9], "plain": True}, allow_failures=True, **job
+        ).squeeze()
     np.testing.assert_array_equal(runs["=1+1"], [[1] * 3, [np.nan] * 3, [1] * 3])
     assert ["it went wrong" in reason for reason in runs.failure.values] == [False, True, False]
     with pytest.raises(halosim.RunFailed, match="it went wrong"):

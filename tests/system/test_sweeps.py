@@ -1,6 +1,7 @@
 """Runs that save nothing, and sweeps over points, tables and executors."""
 
 import os
+import re
 import signal
 import subprocess
 from concurrent.futures import Future, ProcessPoolExecutor
@@ -76,7 +77,9 @@ def test_arms_begin_with_the_run_that_they_start_from():
         with pytest.warns(
             halosim.HaloWarning, match="1 of the sweep's 3 runs failed(.|\n)*past_treatments=True"
         ):
-            runs = halosim.sweep(start=base, steps=10, parameters={"doses": arms}, at_once=2, **where)
+            runs = halosim.sweep(
+                start=base, steps=10, parameters={"doses": arms}, at_once=2, allow_failures=True, **where
+            )
         for arm in ("low", "high"):
             whole = halosim.observe(BIOPSY, steps=10, parameters={"doses": arms[arm]}, **QUICK)
             assert runs.exposure.sel(doses=arm, seed=3).values.tolist() == whole.exposure.tolist()
@@ -84,16 +87,18 @@ def test_arms_begin_with_the_run_that_they_start_from():
     assert late.observables().exposure.tolist() == [0] * 10
 
 
-def test_a_branch_warns_if_it_must_go_without_its_past():
+def test_a_branch_goes_without_its_past_only_if_told_to():
     base = halosim.run("epidemic", steps=5000, save_every=100, parameters={"scale": 0.1}, **QUICK)
     log_segments = [file for file in base.path.rglob("*.blob") if file.name.split("-")[1] != "0"]
     assert log_segments
     for file in log_segments:
         file.unlink()
+    with pytest.raises(halosim.BadInput, match="observables up to step 5000(.|\n)*without_past=True"):
+        base.branch(steps=5001, threads=1)
     with pytest.warns(halosim.HaloWarning, match="observables up to step 5000"):
-        assert base.branch(steps=5001, threads=1).observables().index.tolist() == [5001]
+        assert base.branch(steps=5001, threads=1, without_past=True).observables().index.tolist() == [5001]
     with pytest.warns(halosim.HaloWarning, match="observables up to step 5000"):
-        halosim.sweep(start=base, steps=5001)
+        halosim.sweep(start=base.origin(without_past=True), steps=5001)
 
 
 def test_points_go_to_other_processes_and_one_may_be_refused():
@@ -103,13 +108,31 @@ def test_points_go_to_other_processes_and_one_may_be_refused():
         ProcessPoolExecutor(2, get_context("spawn")) as pool,
         pytest.warns(halosim.HaloWarning, match="2 of the sweep's 8 runs failed.*from 0 to 1"),
     ):
-        runs = halosim.sweep("epidemic", points=points, executor=pool, **job).squeeze("scale")
+        runs = halosim.sweep("epidemic", points=points, executor=pool, allow_failures=True, **job).squeeze(
+            "scale"
+        )
     assert runs.infected.dims == ("point", "seed", "step") and runs.speed.values.tolist() == [1, 2, 3, 1]
     for label in "acd":
         alone = halosim.observe("epidemic", seed=2, steps=20, parameters={"scale": 0.5, **points.loc[label]})
         assert runs.infected.sel(point=label, seed=2).values.tolist() == alone.infected.tolist()
     assert runs.infected.sel(point="b").isnull().all()
     assert not os.listdir()
+
+
+def test_a_sweep_with_a_failed_run_raises_and_loses_no_other():
+    with pytest.raises(halosim.SweepFailed, match="1 of the sweep's 2 runs failed") as raised:
+        halosim.sweep("epidemic", seeds=[1], steps=3, points=[{"infection": 0.1}, {"infection": 7}])
+    file = re.search(r"read_pickle\('(.*?)'\)", str(raised.value))[1]
+    assert pd.read_pickle(file).identical(raised.value.result)
+    os.unlink(file)
+    assert raised.value.result.agents.notnull().all(["step", "seed"]).values.tolist() == [True, False]
+
+
+def test_a_sweep_from_a_run_refuses_a_bad_value_before_any_arm():
+    base = halosim.run("epidemic", steps=2, **QUICK)
+    with pytest.raises(halosim.BadInput, match="infection=7"):
+        halosim.sweep(start=base, steps=4, parameters={"infection": [0.1, 7]}, dir="arms")
+    assert not os.path.exists("arms")
 
 
 def test_a_sweep_outlives_lost_workers_and_a_killed_process():
@@ -129,7 +152,7 @@ def test_a_sweep_outlives_lost_workers_and_a_killed_process():
             return future
 
     with pytest.warns(halosim.HaloWarning, match="2 of the sweep's 6 runs failed"):
-        runs = halosim.sweep("epidemic", seeds=range(6), steps=3, executor=Unlucky())
+        runs = halosim.sweep("epidemic", seeds=range(6), steps=3, executor=Unlucky(), allow_failures=True)
     assert runs.agents.notnull().all("step").values.tolist() == [True, True, True, False, False, True]
     undisturbed = halosim.observe("epidemic", seed=1, steps=3, threads=1)
     assert runs.infected.sel(seed=1).values.tolist() == undisturbed.infected.tolist()
@@ -150,7 +173,9 @@ def test_a_sweep_outlives_rules_that_crash_hang_or_hoard():
     reasons = {"segfault": "crashed", "loop": "has not returned", "memory": "of memory", "killed": "SIGKILL"}
     job = {"seeds": [1], "steps": 3, "parameters": {"fault": [*reasons, "none"], "at": 2}, "at_once": 1}
     with pytest.warns(halosim.HaloWarning, match="4 of the sweep's 5 runs failed"):
-        runs = halosim.sweep(plugin_for_tests("runaway"), rule_timeout=2, memory_limit="200MiB", **job)
+        runs = halosim.sweep(
+            plugin_for_tests("runaway"), rule_timeout=2, memory_limit="200MiB", allow_failures=True, **job
+        )
     for fault, reason in reasons.items():
         assert reason in runs.failure.sel(fault=fault).item()
     assert runs.agents.sel(fault="none").notnull().all()

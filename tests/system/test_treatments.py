@@ -61,11 +61,11 @@ def branch(origin, *settings, more=(), code=0):
     return halo("reference", *more, "--from", origin, "--steps", 12, *changes, "--json", code=code)
 
 
-def harmless_branch(origin, *settings, follows_change):
-    """After a change_grid, halo cannot know that it is harmless, and asks."""
-    if follows_change:
+def harmless_branch(origin, *settings, is_unknown):
+    """After a change_grid, or another past of a rule that reads the clock, halo cannot know, and asks."""
+    if is_unknown:
         assert "cannot rule out" in branch(origin, *settings, code=2).errors
-    return branch(origin, *settings, more=["--past-treatments"] * follows_change)
+    return branch(origin, *settings, more=["--past-treatments"] * is_unknown)
 
 
 @pytest.mark.parametrize("base", ["route=everywhere", "route=cells reacts=true at=4", "route=pulse at=3"])
@@ -76,7 +76,7 @@ def test_a_branch_that_would_miss_its_treatment_is_refused(base, run_dir):
         assert "would not get its treatment" in branch(run_dir, *settings, code=2).errors
     control = branch(run_dir).done["digest"]
     assert branch(run_dir, "dose=10", more=["--past-treatments"]).done["digest"] == control
-    harmless = functools.partial(harmless_branch, run_dir, follows_change="everywhere" in base)
+    harmless = functools.partial(harmless_branch, run_dir, is_unknown="everywhere" in base)
     moved = reference(Scenario(DOSED, 12, f"{base.split(' at=')[0]} dose=0 at=2"))
     assert harmless("at=2").done["digest"] == moved.done["digest"]
     assert harmless("wander=0.5").done["digest"] != control
@@ -113,7 +113,7 @@ def test_a_branch_may_stop_a_treatment_that_has_begun(base, run_dir):
     run(Scenario(DOSED, 6, base), run_dir)
     arms = [
         branch(run_dir, "route=none"),
-        harmless_branch(run_dir, "dose=0", follows_change="everywhere" in base),
+        harmless_branch(run_dir, "dose=0", is_unknown="everywhere" in base),
     ]
     stopped = {arm.done["digest"] for arm in arms}
     assert len(stopped) == 1 and branch(run_dir).done["digest"] not in stopped
@@ -170,23 +170,26 @@ def test_a_branch_that_would_miss_a_dose_of_a_rule_or_its_first_dose_is_refused(
     whole = reference(Scenario(ruled, 12, base.replace("dose=5", "") + " dose=10")).done["digest"]
     assert branch(run_dir, "dose=10", more=["--from-step", 3]).done["digest"] == whole
     assert branch(run_dir, "dose=10", more=["--past-treatments"]).done["digest"] != whole
-    for harmless in (["dose=10", "at=6"], ["wander=1"], ["upkeep=2"]):
-        harmless_branch(run_dir, *harmless, follows_change="route=2" in base)
+    harmless_branch(run_dir, "dose=10", "at=6", is_unknown="route=2" in base or "dose" in base)
+    for changes_the_past in ("wander=1", "upkeep=2"):
+        harmless_branch(run_dir, changes_the_past, is_unknown=True)
     if "dose" not in base:
-        assert "self.step() is 3" in branch(run_dir, "dose=10", "wander=1", code=2).errors
+        parting = 3 if "route=2" in base else 0
+        assert f"self.step() is {parting}" in branch(run_dir, "dose=10", "wander=1", code=2).errors
 
 
 @pytest.mark.parametrize("route", [0, 2])
 def test_a_branch_may_change_the_rest_of_a_course(route, ruled, run_dir):
     run(Scenario(ruled, 6, f"route={route} dose=5 times=2"), run_dir)
     for setting in ("times=1", "times=3", "period=5", "dose=0"):
-        harmless_branch(run_dir, setting, follows_change=route == 2)
+        harmless_branch(run_dir, setting, is_unknown=route == 2 or setting == "dose=0")
 
 
 @pytest.mark.parametrize("ages", [1, 2])
 def test_a_rule_that_crashes_or_loops_in_a_step_before_its_agents_own_stops_no_branch(ages, ruled, run_dir):
     run(Scenario(ruled, 6, f"ages={ages}"), run_dir)
-    branch(run_dir, "wander=1")
+    branch(run_dir, "dose=10", "at=6")
+    harmless_branch(run_dir, "wander=1", is_unknown=True)
 
 
 EVERYWHERE = "{{}, world.size}"
@@ -211,9 +214,9 @@ HARD_TO_SEE = {
 }
 
 
-def dosed_model(folder, setup, dose=0):
+def dosed_model(folder, setup, dose=0, members="", **parts):
     parameters = 'void parameters(halo::Parameters& list) { list.add("dose", dose, {0, 99}, ""); }'
-    return write_model(folder, members=f"double dose = {dose}; {parameters}", setup=setup)
+    return write_model(folder, members=f"double dose = {dose}; {parameters} {members}", setup=setup, **parts)
 
 
 @pytest.mark.parametrize("name", HARD_TO_SEE)
@@ -238,3 +241,41 @@ def test_arms_that_share_a_first_course_need_no_word(route, run_dir):
     whole = reference(Scenario(DOSED, 12, f"route={route} at=2 again=5"))
     assert branch(run_dir, "again=5").done["digest"] == whole.done["digest"]
     branch(run_dir, "wander=0.5", more=["--seed", 9])
+
+
+# Each first acts in step 2, on agents that would not get it again as they are at step 6.
+BY_A_RULE = {
+    "by the agent's state": "self.step() == 2 && self->age < 3",
+    "for few agents": "self.fires(halo::at_step(2)) && self->age < 3 && self.position().x < 0.5",
+    "periodic": "self.every(2) && self->age == 2",
+    "from then on": "self.has_fired(halo::at_step(2)) && self->age < 4",
+}
+AGEING = {"fields": "int age = 0; double drug = 0; HALO_PRIVATE(age, drug)"}
+
+
+@pytest.mark.parametrize("name", BY_A_RULE)
+def test_no_dose_of_a_rule_is_too_rare_to_be_missed(name, run_dir, tmp_path):
+    parts = AGEING | {"rule": f"if ({BY_A_RULE[name]}) self->drug += dose; ++self->age;"}
+    source = dosed_model(tmp_path / "first", "", dose=1, **parts)
+    run(Scenario(source, 6), run_dir, "--keep", 2)
+    whole = reference(Scenario(source, 12, "dose=10")).done["digest"]
+    assert branch(run_dir).done["digest"] != whole
+    assert "self.step() is 2" in branch(run_dir, "dose=10", code=2).errors
+    assert branch(run_dir, "dose=10", more=["--from-step", 2]).done["digest"] == whole
+
+    edited = dosed_model(tmp_path / "edited", "", dose=10, **parts)
+    assert "cannot rule out" in branch(run_dir, more=[edited], code=2).errors
+    assert branch(run_dir, more=[edited, "--from-step", 2]).done["digest"] == whole
+
+
+def test_a_rule_whose_condition_is_not_yet_met_has_given_no_dose(run_dir, tmp_path):
+    source = dosed_model(
+        tmp_path / "model",
+        'oldest = world.max("oldest"); late = world.when(world.reading(oldest, 1) > 3);',
+        members="halo::Observable oldest; halo::Trigger late;",
+        rule="self.observe(oldest, ++self->age); self->drug += dose * (1 + self.fires(late));",
+        **AGEING,
+    )
+    run(Scenario(source, 10), run_dir, "--keep", 2)
+    branch(run_dir, "dose=10", more=["--from-step", 2])
+    assert "cannot rule out" in branch(run_dir, "dose=10", code=2).errors

@@ -55,7 +55,7 @@ struct Oxygen {
   /// Call it in every step.
   template <class Kind>
   void breathe(Agent<Kind>& self) const {
-    if (!substance.advances_in(self.step())) return;
+    if (!substance.advances_in(self.step_for_pacing())) return;
     self.consume(substance, (is_alive(self->death) ? uptake : dead_uptake) * self->body.volume() / thickness);
   }
 

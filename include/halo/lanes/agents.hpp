@@ -221,7 +221,7 @@ class AgentsOnLanes : public Clock<AgentsOnLanes<Kind, Target>> {
     act(detail::lanes::Action::deposit, grid, amount, uptake);
   }
   void set_rates(Substance substance, const Real& mass_per_time, const Real& clearance) {
-    if (substance.every == 1 || substance.advances_in(this->step()))
+    if (substance.every == 1 || substance.advances_in(this->step_for_pacing()))
       deposit(substance.index, mass_per_time, clearance);
   }
 

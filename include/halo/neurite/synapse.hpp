@@ -46,7 +46,9 @@ struct Synaptogenesis {
     if (segment.is_cone || self->site.used) return {};
     if (segment.type == Type::axon) {
       // The draw depends only on the id and the seed, so it is the same in every step.
-      if (self.every(steps_between_offers) && Random(self.id(), self.seed()).chance(chance)) offer(self);
+      if (self.step_for_pacing() % halo::detail::checked_period(steps_between_offers) == 0 &&
+          Random(self.id(), self.seed()).chance(chance))
+        offer(self);
       return {};
     }
     detail::Lottery<Received<Offer>> in_reach;
@@ -62,7 +64,9 @@ struct Synaptogenesis {
 
   /// The same for a rule on lanes. It calls made(the dendrite's Self, synapse).
   void connect(auto& self, auto made) const {
-    const auto may_offer = (self->segment.type == Type::axon) & self.each(self.every(steps_between_offers));
+    const auto may_offer =
+        (self->segment.type == Type::axon) &
+        self.each(self.step_for_pacing() % halo::detail::checked_period(steps_between_offers) == 0);
     self.rarely((!self->site.used) & (may_offer | self.has_messages()), [&](auto& one) {
       if (const auto synapse = connect(one)) made(one, *synapse);
     });

@@ -9,8 +9,8 @@
 #include "cli/local/run_folder.hpp"
 #include "cli/opened_run.hpp"
 #include "cli/options/run_options.hpp"
+#include "cluster/identity.hpp"
 #include "keeper/cluster_file.hpp"
-#include "model/description.hpp"
 
 namespace halo::cli {
 namespace {
@@ -39,17 +39,19 @@ std::string place_of_origin(const ScenarioOptions& scenario) {
 }
 
 /// Of all that the command gives, and nothing that it takes from the run that --from names.
-uint64_t fingerprint_of(const SubmitOptions& options, const Submission& submission) {
-  const ScenarioOptions& scenario = options.scenario;
-  const auto text = [](std::optional<uint64_t> number) { return number ? fmt::to_string(*number) : "-"; };
-  RunDefinition engine;
-  options.engine.write_to(engine);
-  const std::string given =
-      fmt::format("{} {} {} {} {} {} {} {} {}",
-                  scenario.model.model.empty() ? "-" : sha256_hex(plugin_in(submission.plugin)),
-                  scenario.model.settings(), text(scenario.seed), text(scenario.from_step), scenario.steps,
-                  text(scenario.save_every), options.wait_for_nodes, canonical_bytes(engine), options.name);
-  return checksum(view_of(given + '\0' + place_of_origin(scenario))) | 1;
+uint64_t fingerprint_of_command(const ScenarioOptions& scenario, const Submission& submission) {
+  RunIdentity given(submission.plugin, submission.definition);
+  RunIdentity::Parts parts{RunIdentity::Part::values, RunIdentity::Part::recording};
+  if (!scenario.model.model.empty()) parts.insert({RunIdentity::Part::code, RunIdentity::Part::build});
+  if (scenario.seed) parts.insert(RunIdentity::Part::seed);
+  std::erase_if(given.values,
+                [&](const auto& value) { return !scenario.model.settings().contains(value.first); });
+  RunDefinition rest = without_identity(submission.definition);
+  rest.clear_meter_reach();
+  const std::string text =
+      fmt::format("{} {} {} {}", fingerprint_of(given, parts), checksum(view_of(canonical_bytes(rest))),
+                  scenario.from_step ? fmt::to_string(*scenario.from_step) : "-", place_of_origin(scenario));
+  return checksum(view_of(text)) | 1;
 }
 
 /// The cluster answers a repeated submission with the run that it made, whatever has been done with that
@@ -86,7 +88,8 @@ void submit(const SubmitOptions& given) {
   submission.definition.set_name(options.name);
   submission.definition.set_wait_for_nodes(options.wait_for_nodes);
   submission.forget_earlier_runs = options.forget_earlier;
-  if (!options.scenario.from.empty()) submission.command = fingerprint_of(options, submission);
+  if (!options.scenario.from.empty())
+    submission.command = fingerprint_of_command(options.scenario, submission);
 
   Connection connection(options.cluster, printer);
   if (options.forget_earlier) await_archives_of_job(options.cluster, connection, 0);

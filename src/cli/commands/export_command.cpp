@@ -157,6 +157,13 @@ void export_series(const ExportOptions& options) {
     throw BadInput(fmt::format("'{}' was not recorded at step {}, or no later step is saved", *options.table,
                                steps.first));
   const std::optional<uint64_t> saved = last_saved_step(run.saved()->metadata());
+  const RunDefinition& definition = run.saved()->definition();
+  const bool has_ended =
+      definition.has_asked_steps() && saved == definition.steps();  // so no later row exists
+  if (steps.last != UINT64_MAX && steps.last > saved.value_or(0) && !has_ended) {
+    throw BadInput(fmt::format("--last-step is {}, but no step after {} is saved, so rows would be missing",
+                               steps.last, saved.value_or(0)));
+  }
   if ((steps.last == UINT64_MAX ? steps.first : steps.last) > saved) {
     print_warning(saved ? fmt::format("there are no rows after step {}, the last that is saved", *saved)
                         : "there are no rows, since no step is saved yet");

@@ -15,7 +15,7 @@ struct ObserveOptions {
   size_t threads = 0;
   uint64_t memory_limit_bytes = 0;
   uint32_t rule_timeout_seconds = 0;
-  bool with_labels = false;
+  bool with_labels = false, only_checks = false;
 };
 
 void observe(const ObserveOptions& options) {
@@ -23,6 +23,7 @@ void observe(const ObserveOptions& options) {
   EventPrinter printer(/*json=*/false);
   const ReportedPrinting printing(printer);
   Submission scenario = options.scenario.prepare(printer);
+  if (options.only_checks) return;
   scenario.definition.set_rule_timeout_seconds(options.rule_timeout_seconds);
   NodeOptions node;
   node.threads = options.threads != 0 ? options.threads : usable_cores();
@@ -56,6 +57,8 @@ void add_observe_command(CLI::App& app) {
   // Off, since most readers of CSV take the first line for the columns' names. It changes no speed. Turn it
   // on to label a plot. See journal/units-and-names.md.
   command.add_flag("--labels", options.with_labels, "Begin with a line that has the units");
+  // For halosim.sweep, which refuses bad values before it begins any run.
+  command.add_flag("--only-check", options.only_checks)->group("");
 }
 
 }  // namespace halo::cli

@@ -9,10 +9,13 @@
 #include "cli/opened_run.hpp"
 #include "cli/stored_model.hpp"
 #include "cluster/client/model_replacer.hpp"
+#include "cluster/identity.hpp"
 #include "model/description.hpp"
+#include "model/load.hpp"
 #include "model/rebuild.hpp"
 #include "model/sources.hpp"
 #include "output/import/input_files.hpp"
+#include "platform/real/files.hpp"
 
 namespace halo::cli {
 namespace {
@@ -36,9 +39,30 @@ JobOrigin origin_of_import(const RunDefinition& run) {
   return origin;
 }
 
-void add_what_is_inherited(const RunDefinition& parent, JobOrigin& origin) {
-  origin.set_model_hash(parent.model_hash());
-  *origin.mutable_settings() = parent.settings();
+void add_what_is_inherited(SavedRun& parent, const Submission& run, JobOrigin& origin) {
+  const RunIdentity identity(parent.stored_model(), parent.definition());
+  origin.set_model_hash(identity.plugin_hash);
+  *origin.mutable_settings() = parent.definition().settings();
+  origin.set_seed(identity.seed);
+  origin.set_run(parent.metadata().id());
+  origin.mutable_values()->insert(identity.values.begin(), identity.values.end());
+  origin.set_has_other_code(
+      compare(identity, RunIdentity(run.plugin, run.definition), {RunIdentity::Part::code}).is_different());
+}
+
+/// The run that --from names, or null once it is gone. A cluster's file outlives the cluster and its runs.
+std::shared_ptr<SavedRun> parent_if_there(const ScenarioOptions& asked) {
+  constexpr uint64_t patience_with_cluster_s = 10;
+  if (asked.from.empty() || !is_there(asked.from)) return nullptr;
+  try {
+    auto parent = OpenedRun({.place = {.cluster = asked.from, .timeout_s = patience_with_cluster_s},
+                             .run = asked.from_run})
+                      .saved();
+    parent->stored_model();
+    return parent;
+  } catch (const std::runtime_error&) {
+    return nullptr;
+  }
 }
 
 /// The archives of release 0.1 name only the state that their own job began with. That is an earlier archive
@@ -79,76 +103,98 @@ stored::Source sources_listed_in(const fs::path& folder) {
 bool leaves_the_rest(const ScenarioOptions& asked) { return asked.model.model.empty() && asked.from.empty(); }
 
 /// Those of the engine's options that decide what is kept, and whether the run can go on.
-void inherit_options(const RunDefinition& earlier, RunDefinition& run) {
+void inherit_options(const RunDefinition& earlier, const EngineOptions& given, RunDefinition& run) {
   if (!run.has_save_every() && earlier.has_save_every()) run.set_save_every(earlier.save_every());
   if (run.keep_steps().empty()) *run.mutable_keep_steps() = earlier.keep_steps();
-  if (run.keep_every() == 0) run.set_keep_every(earlier.keep_every());
+  if (!given.keep_every) run.set_keep_every(earlier.keep_every());
   if (run.rule_timeout_seconds() == 0) run.set_rule_timeout_seconds(earlier.rule_timeout_seconds());
 }
 
-class Comparison {
+/// What a job's words mean for the chain whose latest archive it has found.
+class ChainRequest {
  public:
-  Comparison(const ScenarioOptions& asked, const fs::path& latest, EventPrinter& printer)
+  using Part = RunIdentity::Part;
+
+  ChainRequest(const ScenarioOptions& asked, const fs::path& latest)
       : asked_(asked),
         latest_(latest),
-        printer_(printer),
         archive_(open(latest)),
-        description_(description_of_run(archive_->stored_model())),
         origin_(origin_of(archive_->definition(), latest.parent_path())),
-        parent_(asked.from.empty() || !is_there(asked.from) ? nullptr : open(asked.from, asked.from_run)) {}
+        parent_(parent_if_there(asked)),
+        held_(archive_->stored_model(), archive_->definition()) {
+    if (!has_files(held_.source))
+      *held_.source.mutable_files() = sources_listed_in(latest.parent_path()).files();
+  }
 
   const JobOrigin& origin() const { return origin_; }
   /// False if the archive is of another release, and lacks the sources of its model.
   bool has_own_model() const {
-    return is_for_this_release(description_) || can_rebuild(description_.source());
+    return is_for_this_release(description_of_run(archive_->stored_model())) || can_rebuild(held_.source);
   }
 
-  void require_same_model() const {
-    if (!asked_.model.model.empty()) {
-      const BuiltModel built = asked_.model.build(printer_);
-      auto differences = differences_in_model(*archive_, built).value_or(std::vector<std::string>());
-      if (const stored::Source listed = sources_listed_in(latest_.parent_path());
-          differences.empty() && !has_files(description_.source()) && has_files(listed) &&
-          has_files(built.source))
-        differences = differences_between(listed, built.source);
-      if (!differences.empty()) refuse("another model", fmt::to_string(fmt::join(differences, ", ")));
-    } else if (parent_ && !origin_.model_hash().empty() &&
-               parent_->definition().model_hash() != origin_.model_hash()) {
-      refuse("another model", "it did not begin with that of " + asked_.from);
-    }
+  /// Where the sources cannot be compared, to name a model is to say that it is the chain's.
+  void require_named_model(EventPrinter& printer) const {
+    if (asked_.model.model.empty()) return;
+    const BuiltModel built = asked_.model.build(printer);
+    const Likeness likeness =
+        compare(held_, RunIdentity(read_file(built.plugin), built.source), {Part::code});
+    if (likeness.is_different()) refuse(likeness.text());
   }
 
-  void require_same_seed() const {
-    const uint64_t seed = archive_->definition().seed();
-    if (asked_.seed.value_or(parent_ ? parent_->definition().seed() : seed) != seed)
-      refuse("another seed", fmt::format("its seed is {}", seed));
+  /// `rest` is the chain's run as it would go on.
+  void require_same_run(const Submission& rest) const {
+    require_same_first_state(rest.model);
+    RunIdentity wanted = with_asked_values(rest);
+    wanted.seed =
+        asked_.seed.value_or(asked_.from.empty() ? held_.seed : parents_seed().value_or(held_.seed));
+    Likeness likeness = compare(held_, wanted, {Part::values, Part::seed, Part::recording});
+    if (!asked_.from.empty()) add_what_from_leaves_open(likeness);
+    if (!likeness.is_same()) refuse(likeness.text() + (asked_.from.empty() ? "" : how_to_go_on));
   }
+
+ private:
+  static constexpr const char* how_to_go_on =
+      ". To go on with it all the same, leave out --import, --from and --from-step";
 
   /// A parameter that is left out is the model's default, or what --from gave the first job.
-  void require_same_settings() const {
-    const Settings held = settings_of(archive_->definition());
-    Settings wanted = asked_.model.settings();
-    const auto& inherited = parent_ ? parent_->definition().settings() : origin_.settings();
-    if (leaves_the_rest(asked_)) wanted.insert(held.begin(), held.end());
-    wanted.insert(inherited.begin(), inherited.end());
-    std::vector<std::string> differences;
-    for (const auto& [key, value] : held) {
-      if (!wanted.contains(key) || wanted[key] != value)
-        differences.push_back(fmt::format("{}={}", key, value));
+  RunIdentity with_asked_values(const Submission& rest) const {
+    Settings settings = asked_.model.settings();
+    if (leaves_the_rest(asked_)) settings.merge(settings_of(archive_->definition()));
+    for (const auto& [name, value] : parent_ ? parent_->definition().settings() : origin_.settings()) {
+      if (held_.values.contains(name)) settings.emplace(name, value);
     }
-    for (const auto& [key, value] : wanted) {
-      if (!held.contains(key)) differences.push_back("the default " + key);
-    }
-    if (!differences.empty())
-      refuse("another set of parameters", fmt::format("it has {}", fmt::join(differences, ", ")));
+    if (settings == settings_of(rest.definition)) return {rest.plugin, rest.definition};
+    RunDefinition run = rest.definition;
+    *run.mutable_settings() = {settings.begin(), settings.end()};
+    return {model_to_store(rest.plugin, held_.source,
+                           *load_model(rest.plugin, settings, asked_.model.datasets())),
+            run};
   }
 
-  /// Each archive has all that was recorded before it, in one layout.
-  void require_same_recording(const RunDefinition& run) const {
-    const std::string held = record_flags_of(archive_->definition());
-    const char* otherwise = archive_->definition().has_recording() ? "only the model's tables" : "none";
-    if (held != record_flags_of(run))
-      refuse("another recording", "it has " + (held.empty() ? otherwise : held));
+  std::optional<uint64_t> parents_seed() const {
+    if (parent_) return parent_->definition().seed();
+    return origin_.has_seed() ? std::optional(origin_.seed()) : std::nullopt;
+  }
+
+  /// --from means its run's model and seed, unless others are given.
+  void add_what_from_leaves_open(Likeness& likeness) const {
+    const auto add = [&](Part part, const char* what, bool is_certain) {
+      likeness.differences.push_back(
+          {part, what,
+           fmt::format("it {} with that of {}", is_certain ? "did not begin" : "is not known to have begun",
+                       asked_.from),
+           is_certain});
+    };
+    if (!asked_.seed && !parents_seed()) add(Part::seed, "seed", false);
+    if (!asked_.model.model.empty()) return;
+    const bool was_noted = origin_.has_seed();
+    Likeness::Is code = Likeness::Is::unknown;
+    if (parent_)
+      code =
+          compare(held_, RunIdentity(parent_->stored_model(), parent_->definition()), {Part::code}).verdict();
+    if (code == Likeness::Is::different || origin_.has_other_code()) return add(Part::code, "model", true);
+    if (code == Likeness::Is::unknown && !was_noted && origin_.model_hash() != held_.plugin_hash)
+      add(Part::code, "model", false);
   }
 
   /// By its contents, or by its name once it is gone.
@@ -157,48 +203,82 @@ class Comparison {
     if (path.empty()) return;
     std::string why = fmt::format("it is not known to have begun with {} as that is now", path.string());
     try {
-      if (is_there(path)
-              ? is_origin(model)
-              : path == origin_.path() && asked_.from_step.value_or(origin_.step()) == origin_.step())
-        return;
+      if (is_origin(path, model)) return;
     } catch (const BadInput& error) {
       why = error.what();
     }
-    refuse("another first state",
-           why + ". To go on with it all the same, leave out --import, --from and --from-step");
+    refuse("another first state: " + why + how_to_go_on);
   }
 
- private:
-  bool is_origin(const ModelPtr& model) const {
+  bool is_origin(const fs::path& path, const ModelPtr& model) const {
     if (parent_) {
       const Manifest& state = parent_->state(asked_.from_step);
-      return state.id.step == origin_.step() && state.digest.hex() == origin_.hash();
+      // Two runs may come to one state with other observables.
+      const RunIdentity now(parent_->stored_model(), parent_->definition());
+      RunIdentity then = now;
+      for (const auto& [name, value] : origin_.values()) then.values[name] = value;
+      return state.id.step == origin_.step() && state.digest.hex() == origin_.hash() &&
+             compare(then, now).is_same();
+    }
+    if (!asked_.from.empty() || !is_there(path)) {
+      return path == origin_.path() && asked_.from_step.value_or(origin_.step()) == origin_.step() &&
+             (asked_.from_run == 0 || origin_.run() == 0 || asked_.from_run == origin_.run());
     }
     return asked_.from_step.value_or(0) == origin_.step() &&
            InputFiles(model, asked_.import_path, Incomplete::take_as_is, asked_.import_options()).hash() ==
                origin_.hash();
   }
 
-  [[noreturn]] void refuse(const std::string& what, const std::string& detail) const {
-    throw BadInput(fmt::format("{} is of a run with {}: {}. For a new run, name another folder",
-                               latest_.string(), what, detail));
+  [[noreturn]] void refuse(const std::string& difference) const {
+    throw BadInput(fmt::format("{} is of a run with {}. For a new run, name another folder", latest_.string(),
+                               difference));
   }
 
   const ScenarioOptions& asked_;
   const fs::path latest_;
-  EventPrinter& printer_;
   const std::shared_ptr<SavedRun> archive_;
-  const stored::Description description_;
   const JobOrigin origin_;
-  const std::shared_ptr<SavedRun> parent_;  ///< the run that --from names, while it is there
+  const std::shared_ptr<SavedRun> parent_;
+  RunIdentity held_;
 };
 
 Submission begin_run(const ScenarioOptions& asked, EventPrinter& printer) {
   Submission submission = asked.prepare(printer);
   JobOrigin& origin = *submission.definition.mutable_job_origin() = origin_of_import(submission.definition);
   origin.set_path(first_state_in(asked).string());
-  if (!asked.from.empty()) add_what_is_inherited(open(asked.from, asked.from_run)->definition(), origin);
+  if (!asked.from.empty()) add_what_is_inherited(*open(asked.from, asked.from_run), submission, origin);
   submission.origin = 0;  // a run of another cluster
+  return submission;
+}
+
+fs::path kept_model(const JobFolder& folder) { return folder.path / "model.so"; }
+fs::path kept_definition(const JobFolder& folder) { return folder.path / "definition"; }
+
+/// The run that `start` began, and has left no archive of.
+Submission begin_again(ScenarioOptions asked, const JobFolder& start, EventPrinter& printer) {
+  RunDefinition began;
+  if (!began.ParseFromString(string_of(read_file(kept_definition(start)))))
+    throw BadInput(fmt::format("{} is damaged: submit the job anew", kept_definition(start).string()));
+  asked.model.model = kept_model(start);
+  asked.model.given = {.settings = settings_of(began)};
+  asked.seed = began.seed();
+  asked.past_treatments = asked.other_compiler = true;  // The first start has settled those.
+  if (!first_state_in(asked).empty()) asked.from_step = began.first_step();
+  if (fs::is_regular_file(asked.from)) asked.from_run = began.job_origin().run();
+  Submission submission = asked.prepare(printer);
+  Bytes model = read_file(kept_model(start));
+  const Likeness likeness =
+      compare(RunIdentity(model, began), RunIdentity(submission.plugin, submission.definition));
+  if (!likeness.is_same()) {
+    throw BadInput(
+        fmt::format("before it was requeued, this job had begun a run with {}. Put back the files that it "
+                    "named, or submit it anew",
+                    likeness.text()));
+  }
+  submission.plugin = std::move(model);
+  submission.definition.set_model_name(began.model_name());
+  *submission.definition.mutable_job_origin() = began.job_origin();
+  submission.origin = 0;
   return submission;
 }
 
@@ -222,20 +302,19 @@ void note_earlier_rows(const fs::path& archive, RunDefinition& run) {
 /// What `named` names must be so of the archive. The rest is from `asked`.
 Submission continue_run(const ScenarioOptions& asked, const ScenarioOptions& named, const fs::path& latest,
                         EventPrinter& printer) {
-  const Comparison comparison(named, latest, printer);
-  comparison.require_same_model();
-  comparison.require_same_seed();
-  comparison.require_same_settings();
+  const ChainRequest request(named, latest);
+  request.require_named_model(printer);
 
   ScenarioOptions rest = going_on_from(latest, asked.steps);
-  if (!comparison.has_own_model()) rest.model.model = named.model.model;
+  if (!request.has_own_model()) rest.model.model = named.model.model;
+  rest.other_compiler = asked.other_compiler;
+  rest.without_past = asked.without_past;
   rest.save_every = asked.save_every;
   rest.record = asked.record;
   rest.record.continues_origin = true;
   Submission submission = rest.prepare(printer);
-  comparison.require_same_first_state(submission.model);
-  comparison.require_same_recording(submission.definition);
-  *submission.definition.mutable_job_origin() = comparison.origin();
+  request.require_same_run(submission);
+  *submission.definition.mutable_job_origin() = request.origin();
   note_earlier_rows(latest, submission.definition);
   return submission;
 }
@@ -243,19 +322,34 @@ Submission continue_run(const ScenarioOptions& asked, const ScenarioOptions& nam
 }  // namespace
 
 Submission prepare_job(const ScenarioOptions& asked, const EngineOptions& engine,
-                       const std::optional<fs::path>& latest, const std::set<std::string>& own_runs,
+                       const std::optional<fs::path>& latest, const std::vector<JobFolder>& earlier_starts,
                        EventPrinter& printer) {
   const RunDefinition earlier = latest ? open(*latest)->definition() : RunDefinition();
-  const ScenarioOptions named = own_runs.contains(identity_of(earlier)) ? ScenarioOptions() : asked;
-  Submission submission = latest ? continue_run(asked, named, *latest, printer) : begin_run(asked, printer);
+  bool is_own_run = false;
+  const JobFolder* beginner = nullptr;
+  for (const JobFolder& start : earlier_starts) {
+    is_own_run |= string_of(read_if_there(start.run_note()).value_or(Bytes())) == identity_of(earlier);
+    if (is_there(kept_definition(start))) beginner = &start;
+  }
+  Submission submission = latest
+                              ? continue_run(asked, is_own_run ? ScenarioOptions() : asked, *latest, printer)
+                          : beginner != nullptr ? begin_again(asked, *beginner, printer)
+                                                : begin_run(asked, printer);
   engine.write_to(submission.definition);
-  if (leaves_the_rest(asked)) inherit_options(earlier, submission.definition);
+  if (leaves_the_rest(asked)) inherit_options(earlier, engine, submission.definition);
   note_model(submission.plugin, submission.definition);
   return submission;
 }
 
+void keep_for_requeue(const Submission& submission, const JobFolder& folder) {
+  replace_file(kept_model(folder), submission.plugin);
+  replace_file(kept_definition(folder), view_of(submission.definition.SerializeAsString()));
+}
+
 Submission continue_from(const fs::path& archive, const RunDefinition& run, EventPrinter& printer) {
-  Submission submission = going_on_from(archive, run.steps()).prepare(printer);
+  ScenarioOptions options = going_on_from(archive, run.steps());
+  options.without_past = true;  // Nobody can be asked in the middle of a job.
+  Submission submission = options.prepare(printer);
   const RunDefinition start = std::exchange(submission.definition, run);
   RunDefinition& rest = submission.definition;
   rest.clear_meter_reach();

@@ -3,8 +3,9 @@
 
 #include <filesystem>
 #include <optional>
-#include <set>
+#include <vector>
 
+#include "cli/job/job_folder.hpp"
 #include "cli/options/run_options.hpp"
 #include "output/archive_chain.hpp"
 
@@ -13,11 +14,15 @@ namespace halo::cli {
 /// With a `latest` archive, the run goes on from there with the archive's own model, seed and parameters.
 /// Throws BadInput if `asked` names others, or another first state. Only what archives store decides that.
 ///
-/// `own_runs` are the identities that this same job had before it was requeued. It goes on with such a run
-/// whatever has since become of the files that it names.
+/// `earlier_starts` are the folders that this same job had before it was requeued. It goes on with their run
+/// whatever has since become of the files that it names. Only a first state that no archive has yet must
+/// still be there.
 Submission prepare_job(const ScenarioOptions& asked, const EngineOptions& engine,
                        const std::optional<std::filesystem::path>& latest,
-                       const std::set<std::string>& own_runs, EventPrinter& printer);
+                       const std::vector<JobFolder>& earlier_starts, EventPrinter& printer);
+
+/// For a job that begins a run, in case it is requeued before its first archive.
+void keep_for_requeue(const Submission& submission, const JobFolder& folder);
 
 /// For a job whose nodes have lost `run`: the rest of that run from its `archive`, with the same options.
 Submission continue_from(const std::filesystem::path& archive, const RunDefinition& run,

@@ -58,12 +58,10 @@ void tidy_up_after_earlier_jobs(const fs::path& results, EventPrinter& printer) 
   }
 }
 
-std::set<std::string> runs_before_requeues(const fs::path& results, const Allocation& allocation) {
-  std::set<std::string> runs;
-  for (const std::string& name : allocation.earlier_names()) {
-    if (const auto note = read_if_there(JobFolder{results / name}.run_note())) runs.emplace(text_of(*note));
-  }
-  return runs;
+std::vector<JobFolder> earlier_starts(const fs::path& results, const Allocation& allocation) {
+  std::vector<JobFolder> folders;
+  for (const std::string& name : allocation.earlier_names()) folders.push_back({results / name});
+  return folders;
 }
 
 RunMetadata metadata_of_archive(const fs::path& archive) {
@@ -105,8 +103,8 @@ void run_job(const Options& options) {
   const auto owner = std::make_shared<const FolderLock>(results);
   const std::optional<fs::path> latest = latest_archive_in(results);
   catch_interruptions();
-  Submission submission = prepare_job(options.scenario, options.engine, latest,
-                                      runs_before_requeues(results, allocation), printer);
+  Submission submission =
+      prepare_job(options.scenario, options.engine, latest, earlier_starts(results, allocation), printer);
   RunDefinition& definition = submission.definition;
   definition.set_name(options.name);
   definition.set_wait_for_nodes(options.wait_for_nodes);
@@ -128,6 +126,7 @@ void run_job(const Options& options) {
   BatchJob job({folder, results, owner, start}, options.times, allocation, options.machines,
                options.timeout_s, printer);
   create_only_private_files();
+  if (!latest) keep_for_requeue(submission, folder);
   try {
     job.submit(std::move(submission));
   } catch (const Cut& cut) {

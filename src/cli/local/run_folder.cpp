@@ -15,7 +15,6 @@
 #include "cli/local/folder_lock.hpp"
 #include "cli/local/offline_copies.hpp"
 #include "cli/local/own_files.hpp"
-#include "cli/options/record_options.hpp"
 #include "cluster/client/model_replacer.hpp"
 #include "cluster/metadata_merge.hpp"
 #include "keeper/keepers.hpp"
@@ -65,25 +64,20 @@ void remove_in_favour_of(const fs::path& kept, const fs::path& removed) {
   fs::remove(removed);
 }
 
-/// The steps that are kept, and what is recorded. No command changes those.
+/// The steps that are kept. No command changes those.
 std::string kept_text(const RunDefinition& run) {
   const std::set<uint64_t> kept(run.keep_steps().begin(), run.keep_steps().end());
-  return fmt::format("{} {}{}", kept, run.keep_every(), record_flags_of(run));
+  return fmt::format("{} {}", kept, run.keep_every());
 }
 
 std::string steps_text(const RunDefinition& run) {
   return fmt::format("{} {}", asked_steps_of(run), kept_text(run));
 }
 
-/// What makes the states of two runs of one model differ, in words.
-std::vector<std::string> differences_between(const RunDefinition& one, const RunDefinition& other) {
-  std::vector<std::string> differences;
-  if (settings_of(one) != settings_of(other)) differences.emplace_back("choice of parameters");
-  if (one.seed() != other.seed()) differences.emplace_back("seed");
-  if (one.import_hash() != other.import_hash() || one.first_step() != other.first_step() ||
-      (one.has_salt() && other.has_salt() && one.salt() != other.salt()))
-    differences.emplace_back("first state");
-  return differences;
+/// For copies of one definition, whose models are not at hand.
+bool is_same_definition(const RunDefinition& one, const RunDefinition& other) {
+  return compare(RunIdentity({}, one), RunIdentity({}, other)).is_same() &&
+         kept_text(one) == kept_text(other);
 }
 
 }  // namespace
@@ -167,15 +161,13 @@ void RunFolder::require_one_run(const Metadata& metadata) const {
   const auto is_another = [&](const RunMetadata& run) {
     const bool goes_further = last_saved_step(run) > asked_steps_of(latest) && &run != find_run(metadata);
     return goes_further || run.definition().model_hash() != latest.model_hash() ||
-           kept_text(run.definition()) != kept_text(latest) ||
-           !differences_between(run.definition(), latest).empty();
+           !is_same_definition(run.definition(), latest);
   };
   RunDefinition written;
   const bool is_written = is_there(definition_file()) &&
                           google::protobuf::util::JsonStringToMessage(definition_text(), &written).ok();
   if (std::ranges::none_of(metadata.runs(), is_another) &&
-      (!is_written ||
-       (differences_between(written, latest).empty() && kept_text(written) == kept_text(latest))))
+      (!is_written || is_same_definition(written, latest)))
     return;
   throw BadInput(
       fmt::format("{} holds files of different runs, as after copying one run's folder over another's: copy "
@@ -257,31 +249,29 @@ std::string RunFolder::advice() const {
   return fmt::format("`halo resume {}` goes on with it.", path_.string());
 }
 
-std::vector<std::string> RunFolder::differences_from(const Submission& wanted) const {
-  const Submission held = read_definition();
-  const std::optional<RunMetadata> run = metadata();
-  std::vector<std::string> differences = differences_between(held.definition, wanted.definition);
-  if ((run ? run->definition().model_hash() : sha256_hex(plugin_in(held.plugin))) !=
-      sha256_hex(plugin_in(wanted.plugin)))
-    differences.emplace(differences.begin(), "model or version of it");
-  if (differences.empty() && !is_for_this_release(description_of_run(held.plugin)))
-    differences.emplace_back("version of halo");
-  return differences;
+Likeness RunFolder::likeness_to(const Submission& wanted) const {
+  const Submission written = read_definition();
+  RunIdentity held(written.plugin, written.definition);
+  if (const auto run = metadata(); run && run->definition().model_hash() != held.plugin_hash) {
+    held.plugin_hash =
+        run->definition().model_hash();  // model.so is not the run's, and neither are its sources
+    held.source.Clear();
+  }
+  return compare(held, RunIdentity(wanted.plugin, wanted.definition));
 }
 
 // The metadata has the last step, since `halo resume` may have changed that.
 bool RunFolder::holds_same(const Submission& wanted) const {
-  if (!differences_from(wanted).empty()) return false;
+  if (!likeness_to(wanted).is_same()) return false;
   const RunDefinition held = status_at_rest().definition();
   return steps_text(held) == steps_text(wanted.definition) && !held.has_passed_ending();
 }
 
 void RunFolder::refuse(const Submission& wanted) const {
-  const std::vector<std::string> differences = differences_from(wanted);
-  std::string state = fmt::format(", with another {}.", fmt::join(differences, " and another "));
-  if (differences.empty())
-    state = (holds_same(wanted) ? ". " : ", with another last step or other steps to keep or record. ") +
-            advice();
+  const Likeness likeness = likeness_to(wanted);
+  std::string state = fmt::format(", with {}.", likeness.text());
+  if (likeness.is_same())
+    state = (holds_same(wanted) ? ". " : ", with another last step or other steps to keep. ") + advice();
   throw BadInput(
       fmt::format("{} already holds a run{} To start anew, choose another --dir, or give --overwrite.",
                   path_.string(), state));
@@ -290,9 +280,14 @@ void RunFolder::refuse(const Submission& wanted) const {
 fs::path RunFolder::named_after(const Submission& wanted, const fs::path& parent) {
   const RunDefinition& run = wanted.definition;
   const std::string identity =
-      fmt::format("{} {} {} {} {} {}", checksum(plugin_in(wanted.plugin)), settings_of(run), run.seed(),
-                  run.import_hash(), run.first_step(), steps_text(run));
-  const std::string name = fmt::format("{}-{:08x}", run.model_name(), checksum(view_of(identity)) >> 32);
+      fmt::format("{} {}", fingerprint_of(RunIdentity(wanted.plugin, run)), steps_text(run));
+  const std::string suffix = fmt::format("-{:08x}", checksum(view_of(identity)) >> 32);
+  std::string name = run.model_name() + suffix;
+  if (!is_there(parent / name)) {  // The model's file may have had another name.
+    for (const fs::path& path : paths_in(parent)) {
+      if (path.native().ends_with(suffix) && holds_run(path)) name = path.filename();
+    }
+  }
   for (size_t number = 1;; ++number) {
     fs::path path = parent / (number == 1 ? name : fmt::format("{}-{}", name, number));
     settle(path);

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "cluster/client/client.hpp"
+#include "cluster/identity.hpp"
 
 namespace halo::cli {
 
@@ -96,8 +97,7 @@ class RunFolder {
  private:
   explicit RunFolder(const std::filesystem::path& path) : path_(std::filesystem::absolute(path)) {}
   void require_one_run(const Metadata& metadata) const;
-  /// What makes the results of `wanted` differ from those of the run that is here, in words.
-  std::vector<std::string> differences_from(const Submission& wanted) const;
+  Likeness likeness_to(const Submission& wanted) const;
   /// The run's files and its nodes' folders, with run.json first: those that exist with this suffix.
   std::vector<std::filesystem::path> own_files(const std::string& suffix = "") const;
   std::string definition_text() const;

@@ -109,6 +109,18 @@ ModelPtr ModelOptions::load(const BuiltModel& built) const {
   return load_model(built.plugin, settings(), datasets());
 }
 
+void refuse_other_compiler(const stored::Source& then, const stored::Source& now) {
+  const auto family_of = [](const stored::Source& source) -> std::string_view {
+    return source.compiler().find("clang") == std::string::npos ? "g++" : "clang++";
+  };
+  if (!then.shipped().empty() || now.compiler().empty() || family_of(then) == family_of(now)) return;
+  throw BadInput(
+      fmt::format("{0} built the run's model, and {1} may give it other bits, as where one expression has "
+                  "two random draws. "
+                  "Install {0} and set HALO_CXX to it, or give --other-compiler to go on with {1}",
+                  family_of(then), family_of(now)));
+}
+
 ModelPtr load_plain_build(ByteView plugin, const Settings& settings, const Datasets& datasets) {
   if (const std::optional<Bytes> plain = plain_build_in(plugin))
     return load_model(*plain, settings, datasets_in(plugin, datasets));

@@ -43,6 +43,10 @@ struct ModelOptions {
   ModelPtr load(const BuiltModel& built) const;
 };
 
+/// Throws BadInput if g++ has built one of the two, and clang++ the other. They may give one source other
+/// bits.
+void refuse_other_compiler(const stored::Source& then, const stored::Source& now);
+
 /// For a command that vouches for a run. Throws BadInput if the plug-in has no plain build.
 ModelPtr load_plain_build(ByteView plugin, const Settings& settings, const Datasets& datasets = {});
 

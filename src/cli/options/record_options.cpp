@@ -1,8 +1,5 @@
 #include "cli/options/record_options.hpp"
 
-#include <fmt/format.h>
-#include <fmt/ranges.h>
-
 #include "cli/commands/commands.hpp"
 #include "recording/options.hpp"
 
@@ -28,7 +25,7 @@ void RecordFlags::add_to(CLI::App& command) {
 
 void RecordFlags::write_to(RunDefinition& run, const World& world, const RunDefinition* origin) const {
   const bool inherits =
-      continues_origin && !is_given() && origin != nullptr && !record_flags_of(*origin).empty();
+      continues_origin && !is_given() && origin != nullptr && !record_flags_of(origin->recording()).empty();
   if (!is_given() && !inherits && world.event_tables.empty()) return;
   RecordOptions& options = *run.mutable_recording();
   if (inherits) options = origin->recording();
@@ -36,19 +33,6 @@ void RecordFlags::write_to(RunDefinition& run, const World& world, const RunDefi
   const std::set kinds(lineage_kinds.begin(), lineage_kinds.end());
   if (lineage || !kinds.empty()) options.mutable_lineage()->mutable_kinds()->Add(kinds.begin(), kinds.end());
   plan_recording(world, options);
-}
-
-std::string record_flags_of(const RunDefinition& run) {
-  std::vector<std::string> flags;
-  for (const RecordOptions::Frames& frames : run.recording().frames()) {
-    std::string& flag = flags.emplace_back(
-        fmt::format("--frames name={},every={},sample={}", frames.name(), frames.every(), frames.sample()));
-    if (!frames.kinds().empty()) flag += fmt::format(",kinds={}", fmt::join(frames.kinds(), ","));
-    if (!frames.fields().empty()) flag += fmt::format(",fields={}", fmt::join(frames.fields(), ","));
-  }
-  if (const auto& kinds = run.recording().lineage().kinds(); run.recording().has_lineage())
-    flags.push_back(kinds.empty() ? "--lineage" : fmt::format("--lineage-of {}", fmt::join(kinds, ",")));
-  return fmt::to_string(fmt::join(flags, " "));
 }
 
 }  // namespace halo::cli

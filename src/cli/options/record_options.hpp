@@ -18,7 +18,4 @@ struct RecordFlags {
   void write_to(RunDefinition& run, const World& world, const RunDefinition* origin) const;
 };
 
-/// The flags that give the run's recording; empty if it needs none.
-std::string record_flags_of(const RunDefinition& run);
-
 }  // namespace halo::cli

@@ -1,6 +1,7 @@
 #include "cli/options/run_options.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <map>
 
@@ -14,12 +15,14 @@
 #include "cli/options/past_treatments.hpp"
 #include "cli/stored_model.hpp"
 #include "cluster/history_size.hpp"
+#include "cluster/identity.hpp"
 #include "model/description.hpp"
 #include "model/files.hpp"
 #include "model/isolation.hpp"
 #include "model/load.hpp"
+#include "model/parameters.hpp"
 #include "model/rebuild.hpp"
-#include "model/schema.hpp"
+#include "model/resolve.hpp"
 #include "output/import/import.hpp"
 #include "output/observables.hpp"
 #include "output/tables/provenance.hpp"
@@ -45,11 +48,11 @@ std::optional<BuiltModel> build_model(const ScenarioOptions& options, SavedRun* 
         description,
         "Name the model's file to go on with it as it is now, or give --stored-model for the run's own");
   }
-  if (is_for_this_release(description))
-    return is_named ? std::optional(options.model.build(printer)) : std::nullopt;
-  BuiltModel built = is_named ? options.model.build(printer, compiler_for(description.source()))
+  if (!is_named && is_for_this_release(description)) return std::nullopt;
+  const std::string compiler = is_source(options.model.model) ? compiler_for(description.source()) : "";
+  BuiltModel built = is_named ? options.model.build(printer, compiler)
                               : rebuild(description, "`halo run MODEL --from ...`", printer);
-  check_rebuilt_model(origin->stored_model(), built, printer);
+  if (!is_for_this_release(description)) check_rebuilt_model(origin->stored_model(), built, printer);
   return built;
 }
 
@@ -58,17 +61,23 @@ Submission with_model(const ScenarioOptions& options, SavedRun* origin,
                       const std::optional<BuiltModel>& built, ScenarioOptions::Purpose purpose,
                       EventPrinter& printer) {
   Settings settings = options.model.settings();
-  if (origin != nullptr) settings.merge(settings_of(origin->definition()));
   const Bytes plugin = built ? read_file(built->plugin) : origin->stored_model();
+  if (origin != nullptr) settings.merge(settings_of(origin->definition()));
   const Datasets datasets = datasets_in(origin != nullptr ? ByteView(origin->stored_model()) : ByteView(),
                                         options.model.datasets());
   Submission submission;
-  if (purpose == ScenarioOptions::Purpose::reference) {
-    submission.model = load_for_reference(plugin, settings, printer, datasets);
-  } else {
-    submission.model = load_model(plugin, settings, datasets);
-    require_savable(submission.model->world);
+  const bool is_reference = purpose == ScenarioOptions::Purpose::reference;
+  while (!submission.model) {
+    try {
+      submission.model = is_reference ? load_for_reference(plugin, settings, printer, datasets)
+                                      : load_model(plugin, settings, datasets);
+    } catch (const UnknownParameter& error) {  // A branch's model need not have all of its origin's.
+      if (options.model.settings().contains(error.key) || settings.erase(error.key) == 0) throw;
+      printer.warning(
+          fmt::format("the origin has set '{}', but this model has no such parameter.", error.key));
+    }
   }
+  if (!is_reference) require_savable(submission.model->world);
   submission.plugin =
       model_to_store(plugin, built ? built->source : description_of_run(plugin).source(), *submission.model);
   const std::filesystem::path named = options.model.model;
@@ -78,10 +87,20 @@ Submission with_model(const ScenarioOptions& options, SavedRun* origin,
   return submission;
 }
 
-/// The plug-in's hash is no sign of a branch, since each job may compile the same source anew.
-bool branches_from(const RunDefinition& origin, const RunDefinition& run) {
-  return run.seed() != origin.seed() || settings_of(run) != settings_of(origin) ||
-         run.model_name() != origin.model_name();
+/// How a run differs from its origin. Throws BadInput for a difference that the user has not asked for.
+/// Where the sources cannot be compared, to name a model is to say that it is the origin's.
+Likeness compare_with_origin(const ScenarioOptions& options, const Submission& run, SavedRun& origin) {
+  const RunIdentity held(origin.stored_model(), origin.definition()), wanted(run.plugin, run.definition);
+  if (!compare(held, wanted, {RunIdentity::Part::code}).is_different()) {
+    if (const std::vector<std::string> changes = changed_defaults(held, wanted); !changes.empty()) {
+      throw BadInput(
+          fmt::format("this is not the run's model: {}. Give each with --set: the old value to continue the "
+                      "run, or the new one to branch",
+                      fmt::join(changes, ", ")));
+    }
+    if (!options.other_compiler) refuse_other_compiler(held.source, wanted.source);
+  }
+  return compare(held, wanted, RunIdentity::course());
 }
 
 /// For a step at which the model ends a run. Only a branch begins there without being ended.
@@ -91,15 +110,13 @@ bool began_as_branch_at(const RunDefinition& run, uint64_t step) {
 
 /// A run that continues from a state at which the model ends it makes no step. A branch goes on, and so does
 /// a run that continues that branch from its first state.
-/// The state itself tells, so it does not matter what wrote it. `origin` is null for an imported file.
-void heed_ending(Submission& submission, const SavedRun* origin, const std::vector<GlobalValue>& globals,
+/// The state itself tells, so it does not matter what wrote it.
+void heed_ending(Submission& submission, bool branches, const std::vector<GlobalValue>& globals,
                  EventPrinter& printer) {
   const World& world = submission.model->world;
   RunDefinition& run = submission.definition;
   const uint64_t step = run.first_step();
   if (!is_last_state(world, step, globals)) return;
-  const bool branches = origin != nullptr && (branches_from(origin->definition(), run) ||
-                                              began_as_branch_at(origin->definition(), step));
   if (run.steps() > step) {
     printer.warning(fmt::format("the model ends the run at step {}, where this one starts, {}.", step,
                                 branches ? "but this is a branch, and goes on past that"
@@ -108,8 +125,7 @@ void heed_ending(Submission& submission, const SavedRun* origin, const std::vect
   if (!branches) end_at(run, step);
 }
 
-void start_from(Import import, uint64_t step, const SavedRun* origin, Submission& submission,
-                EventPrinter& printer) {
+void start_from(Import import, uint64_t step, bool branches, Submission& submission, EventPrinter& printer) {
   if (submission.definition.steps() < step) {
     throw BadInput(fmt::format("--steps is the last step, counted from 0, so it must be at least {}", step));
   }
@@ -123,44 +139,43 @@ void start_from(Import import, uint64_t step, const SavedRun* origin, Submission
   submission.saved_state = std::move(import.saved_state);
   if (!import.summary.empty()) printer.note(import.summary);
   if (!import.warning.empty()) printer.warning(import.warning);
-  heed_ending(submission, origin, import.globals, printer);
+  heed_ending(submission, branches, import.globals, printer);
 }
 
-/// `built` is the model, unless that is the origin's own.
-void check_treatments(const Submission& branch, SavedRun& origin, const std::optional<BuiltModel>& built,
+void check_treatments(const Submission& branch, SavedRun& origin, const Likeness& likeness,
                       const Manifest& state, const Import& import) {
+  if (state.id.step == 0 || likeness.is_same()) return;
   const Settings settings = settings_of(origin.definition());
-  const bool has_same_code = !built || differences_in_model(origin, *built) == std::vector<std::string>();
-  if (state.id.step == 0 || (has_same_code && settings == settings_of(branch.definition))) return;
+  const auto differs_in = [&](RunIdentity::Part part) {
+    return std::ranges::count(likeness.differences, part, &Likeness::Difference::part) != 0;
+  };
+  const bool has_same_code = !differs_in(RunIdentity::Part::code);
+  if (has_same_code && !differs_in(RunIdentity::Part::values)) return;
   // A copy, so that a trial is never the first caller of a static of the model that runs.
   const Arm own{load_model(branch.plugin, settings_of(branch.definition)), import.globals};
   const ModelPtr model = has_same_code
                              ? load_model(branch.plugin, settings, datasets_in(origin.stored_model()))
                              : origin.model();
-  if (has_same_code && schema_of(*model).SerializeAsString() == schema_of(*own.model).SerializeAsString())
-    return;  // The parameters were only given the values that they had.
   const Arm control{model, Provenance::of(origin, state).globals_in(model->world), has_same_code};
   const BranchPoint point{.seed = {origin.definition().seed(), origin.definition().salt()},
                           .step = state.id.step,
                           .last_step = branch.definition.steps()};
   refuse_past_treatment(own, control, point);
-  // The rules of a model that calls outside might write to a file.
-  if (!has_same_code || declares_outside_calls(branch.plugin)) return;
-  if (const auto step =
-          step_missed_by_rules(own.model, control.model, origin, state, import.globals, point.last_step))
-    refuse_missed_dose("a rule", *step, point.step);
+  if (likeness.is_different()) refuse_past_rules(branch.plugin, own, control, origin, state);
 }
 
-/// Stores the origin's times and observables with the branch. A branch is worth more than observables, so it
-/// goes without them if need be.
-void keep_past(Submission& branch, SavedRun& origin, uint64_t step, EventPrinter& printer) {
-  constexpr size_t most_bytes = size_t{16} << 20;
-  const size_t room = max_blob_bytes - std::min(max_blob_bytes, branch.plugin.size());
+/// Stores the origin's times and observables with the branch.
+void keep_past(Submission& branch, SavedRun& origin, uint64_t step, bool may_go_without,
+               EventPrinter& printer) {
+  constexpr size_t most_plain_bytes = size_t{256} << 20;
   stored::Description description = description_of_run(branch.plugin);
   origin.time_axis().continue_in(description, step);
   try {
-    const SavedStep past = past_for(branch.model->world, origin, step, std::min(most_bytes, room / 2));
+    const SavedStep past = past_for(branch.model->world, origin, step, most_plain_bytes);
     description.set_past(past.SerializeAsString());
+    Bytes whole = with_description(branch.plugin, description);
+    if (whole.size() > max_blob_bytes) throw std::length_error("there are too many to store with the run");
+    branch.plugin = std::move(whole);
     const uint64_t last_lacking =
         past.ledger().empty() ? step : std::max<uint64_t>(past.ledger(0).step(), 1) - 1;
     if (last_lacking > origin.definition().job_origin().step()) {
@@ -168,10 +183,13 @@ void keep_past(Submission& branch, SavedRun& origin, uint64_t step, EventPrinter
           "this run goes without the observables up to step {}: its origin lacks them.", last_lacking));
     }
   } catch (const std::exception& error) {
-    printer.warning(
-        fmt::format("this run goes without the observables up to step {}: {}.", step, error.what()));
+    const std::string loss = fmt::format("without the observables up to step {}: {}.", step, error.what());
+    if (!may_go_without)
+      throw BadInput(fmt::format("this run would go {} To go on so, give --without-past", loss));
+    printer.warning("this run goes " + loss);
+    description.clear_past();
+    branch.plugin = with_description(branch.plugin, description);
   }
-  branch.plugin = with_description(branch.plugin, description);
 }
 
 std::string refuse_empty(const std::string& path) { return path.empty() ? "the path is empty" : ""; }
@@ -216,6 +234,16 @@ void ScenarioOptions::add_to(CLI::App& command) {
                 "With --from: branch even if the only treatments that differ are over by then")
       ->needs("--from")
       ->group(start);
+  // These two are off, since each gives up a promise: the same bits, or the whole series. They change no
+  // speed. Turn one on when halo asks for it, and its loss is acceptable. See journal/one-identity.md.
+  command
+      .add_flag("--other-compiler", other_compiler,
+                "Go on with clang++ though g++ built the run's model, or the reverse")
+      ->group(start);
+  command
+      .add_flag("--without-past", without_past,
+                "Go on even if the earlier observables are unreadable or too many")
+      ->group(start);
   add_number(command, "--from-run", from_run, "Which of a cluster's runs --from means (default: the latest)",
              1)
       ->needs("--from")
@@ -256,17 +284,20 @@ Submission ScenarioOptions::prepare(EventPrinter& printer, Purpose purpose) cons
   if (origin) {
     const Manifest& state = origin->state(from_step);
     Import import = import_state(submission.model, origin, state, definition.seed());
-    if (!past_treatments) check_treatments(submission, *origin, built, state, import);
+    const Likeness likeness = compare_with_origin(*this, submission, *origin);
+    submission.continues_origin = likeness.is_same() && !origin->definition().has_passed_ending();
+    if (!past_treatments) check_treatments(submission, *origin, likeness, state, import);
     if (import.saved_state) import.saved_state->is_on_nodes = from_own_cluster;
-    start_from(std::move(import), state.id.step, origin.get(), submission, printer);
+    const bool branches = likeness.is_different() || began_as_branch_at(origin->definition(), state.id.step);
+    start_from(std::move(import), state.id.step, branches, submission, printer);
     if (purpose == Purpose::run || definition.has_recording())
-      keep_past(submission, *origin, definition.first_step(), printer);
+      keep_past(submission, *origin, definition.first_step(), without_past, printer);
   } else if (!import_path.empty()) {
     const uint64_t step = from_step.value_or(0);
     start_from(import_file(submission.model, import_path, definition.seed(), step,
                            as_is ? Incomplete::take_as_is : Incomplete::refuse, import_options(),
                            settings_of(definition)),
-               step, nullptr, submission, printer);
+               step, /*branches=*/false, submission, printer);
   }
   return submission;
 }
@@ -307,7 +338,7 @@ void EngineOptions::write_to(RunDefinition& definition) const {
   definition.set_copies(copies);
   definition.set_rule_timeout_seconds(rule_timeout_seconds);
   definition.mutable_keep_steps()->Add(keep_steps.begin(), keep_steps.end());
-  definition.set_keep_every(keep_every);
+  definition.set_keep_every(keep_every.value_or(0));
 }
 
 }  // namespace halo::cli

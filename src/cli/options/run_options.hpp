@@ -25,6 +25,8 @@ struct ScenarioOptions {
   bool as_is = false;            ///< `import_path` need not be one whole export
   bool stored_model = false;     ///< that run's own model is meant, even if its source has been edited
   bool past_treatments = false;  ///< a branch may differ from that run in treatments that are over
+  bool other_compiler = false;   ///< that run's model may be built by clang++ in place of g++, or the reverse
+  bool without_past = false;     ///< that run's observables are left out if they cannot be stored
   /// `from` is the cluster that is given the run, which will itself refuse if another run may be meant.
   bool from_own_cluster = false;
   std::vector<Address> from_via;  ///< this and the next: as in ClusterOptions, if `from` is a cluster
@@ -53,7 +55,7 @@ struct EngineOptions {
   uint32_t copies = 2;
   uint32_t rule_timeout_seconds = 0;
   std::vector<uint64_t> keep_steps;
-  uint64_t keep_every = 0;
+  std::optional<uint64_t> keep_every;
 
   void add_to(CLI::App& command);
   void write_to(RunDefinition& definition) const;

@@ -43,6 +43,7 @@ struct Submission {
   /// If the first state is that of whichever run of a cluster is the latest: that run, and see
   /// RunMetadata::command.
   uint64_t origin = 0, command = 0;
+  bool continues_origin = false;  ///< it has the same states from whichever step of that run it starts
   /// A saved step that is the first state just as it is. Its shards are then copied, and no chunk is asked
   /// for.
   std::optional<TransferSource> saved_state;

@@ -4,6 +4,7 @@
 
 #include "base/checksum.hpp"
 #include "cluster/client/model_replacer.hpp"
+#include "cluster/identity.hpp"
 
 namespace halo {
 namespace {
@@ -26,8 +27,9 @@ Submitter::Submitter(Loop& loop, Caller& caller, CheckpointStore& checkpoint_sto
       done_(std::move(done)) {
   RunDefinition& definition = *run_.mutable_definition() = submission_.definition;
   note_model(submission_.plugin, definition);
-  run_.set_fingerprint(
-      submission_.repeats.value_or(checksum(view_of(canonical_bytes(definition))) + submission_.replaces));
+  const uint64_t fingerprint = fingerprint_of(RunIdentity(submission_.plugin, definition)) +
+                               checksum(view_of(canonical_bytes(without_identity(definition))));
+  run_.set_fingerprint(submission_.repeats.value_or(fingerprint + submission_.replaces));
   run_.set_command(submission_.command);
   run_.set_origin(submission_.origin);
   loop_.after({}, lifetime_.guard([this] { prepare(); }));
@@ -58,6 +60,7 @@ void Submitter::ask_for_places(std::function<void()> next) {
   request.mutable_prepare()->set_fingerprint(run_.fingerprint());
   request.mutable_prepare()->set_command(run_.command());
   request.mutable_prepare()->set_origin(submission_.origin);
+  request.mutable_prepare()->set_continues_origin(submission_.continues_origin);
   request.mutable_prepare()->mutable_supplied()->Add(supplied_.begin(), supplied_.end());
   request.mutable_prepare()->set_withdrawn(withdrawn_);
   caller_.call(std::move(request),
@@ -110,16 +113,37 @@ void Submitter::show_life() {
 /// Some run has this model too, and has lost it. That may be the very run that is being submitted.
 void Submitter::restore_model(const wire::Response& response) {
   const Redundancy redundancy{response.copies(), run_.definition().share_machines()};
+  const auto stored = [this, response](const SaveResult& result) {
+    if (!result.failure.empty()) return try_again(result.failure);
+    const Shard& blob = result.part.shards.front();
+    const bool is_other_blob = !response.lost_model().empty() && response.lost_model() != blob.name;
+    is_other_blob ? replace_model(response, blob) : go_on_after_model_of(response.run());
+  };
   job_ = checkpoint_store_.store_blob({response.run(), 0, 0}, submission_.plugin,
-                                      wire::decode(response.replicas()), redundancy,
-                                      [this, run = response.run()](const SaveResult& result) {
-                                        if (!result.failure.empty()) return try_again(result.failure);
-                                        // With an id, this was a sign of life, and the next may find it lost
-                                        // again.
-                                        if (run_.id() != 0) return void(awaits_renewal_ = false);
-                                        supplied_.push_back(run);
-                                        prepare();
-                                      });
+                                      wire::decode(response.replicas()), redundancy, stored);
+}
+
+/// The same model has other bytes if its files lie elsewhere.
+void Submitter::replace_model(const wire::Response& response, Shard blob) {
+  blob.replicas.clear();
+  wire::Request request;
+  request.set_run(response.run());
+  wire::Request::ReplaceModel& change = *request.mutable_replace_model();
+  change.set_replaced(response.lost_model());
+  change.set_model(string_of(serialise(blob)));
+  change.set_model_hash(run_.definition().model_hash());
+  change.set_compiler(run_.definition().compiler());
+  caller_.call(std::move(request),
+               lifetime_.guard([this, run = response.run()](const Answer<wire::Response>& answer) {
+                 answer.refusal ? end({answer.refusal}) : go_on_after_model_of(run);
+               }));
+}
+
+void Submitter::go_on_after_model_of(uint64_t run) {
+  // With an id, this was a sign of life, and the next may find it lost again.
+  if (run_.id() != 0) return void(awaits_renewal_ = false);
+  supplied_.push_back(run);
+  prepare();
 }
 
 void Submitter::store_model() {

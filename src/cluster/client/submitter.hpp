@@ -19,6 +19,8 @@ class Submitter {
   void start_again();
   void show_life();
   void restore_model(const wire::Response& response);
+  void replace_model(const wire::Response& response, Shard blob);
+  void go_on_after_model_of(uint64_t run);
   void store_model();
   void store_import();
   void copy_saved_state();

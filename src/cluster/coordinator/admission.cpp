@@ -35,14 +35,6 @@ const RunMetadata* made_by(const Metadata& metadata, uint64_t command) {
   return command == 0 || found == metadata.runs().rend() ? nullptr : &*found;
 }
 
-/// If so, the run has the same states from whichever step of the origin it starts.
-bool continues(const RunMetadata& run, const RunMetadata& origin) {
-  const RunDefinition &later = run.definition(), &earlier = origin.definition();
-  return run.origin() == origin.id() && later.model_hash() == earlier.model_hash() &&
-         later.seed() == earlier.seed() && settings_of(later) == settings_of(earlier) &&
-         !earlier.has_passed_ending();
-}
-
 /// A repeat must make no second run, and whoever means the new state must not be given the old run.
 Response::Outcome refuse_repeat(const RunMetadata& made, Response& response) {
   return say(
@@ -100,22 +92,25 @@ const RunMetadata* Admission::find_same(const Request::Prepare& request) const {
   const RunMetadata* origin =
       request.origin() == 0 ? nullptr : find_run(registry_.metadata(), request.origin());
   const RunMetadata* made = made_by(registry_.metadata(), request.command());
-  return origin && made && (made == origin || continues(*made, *origin)) ? made
-                                                                         : find_same(request.fingerprint());
+  const bool is_repeat =
+      origin && made && (made == origin || (made->origin() == origin->id() && request.continues_origin()));
+  return is_repeat ? made : find_same(request.fingerprint());
 }
 
 bool Admission::ask_for_model(const Request::Prepare& request, Response& response) {
   for (const RunMetadata& run : registry_.metadata().runs()) {
-    if (run.definition().model_hash() != request.definition().model_hash() ||
-        settings_of(run.definition()) != settings_of(request.definition()) ||
-        std::ranges::count(request.supplied(), run.id()) != 0)
-      continue;
+    // Another run can be given its model only byte for byte.
+    const bool is_same = run.fingerprint() == request.fingerprint();
+    const bool may_have_same_blob = run.definition().model_hash() == request.definition().model_hash() &&
+                                    settings_of(run.definition()) == settings_of(request.definition());
+    if (!(is_same || may_have_same_blob) || std::ranges::count(request.supplied(), run.id()) != 0) continue;
     Shard model = parse_shard(view_of(run.model()));
     if (replica_index_.locate(model)) continue;
     const WorkerSet worker_set = choose_worker_set(membership_, run.definition());
     if (!worker_set.lack.empty()) continue;
     offer_places(worker_set, run.id(), response);
     response.set_lacks_model(true);
+    if (is_same) response.set_lost_model(model.name);
     return true;
   }
   return false;

@@ -48,6 +48,19 @@ void for_each_voxel_row(const GridPart& part, const std::function<void(const std
   });
 }
 
+/// An enum may gain or lose values, but a number that both name must mean the same in both.
+bool same_meanings(const Field& a, const Field& b) {
+  const auto agree = [](const std::string& x, const std::string& y) {
+    return x == y || x.empty() || y.empty();
+  };
+  const auto [in_a, in_b] = std::ranges::mismatch(a.value_names, b.value_names, agree);
+  for (size_t value = 0; value < a.value_names.size(); ++value) {
+    const size_t other = std::ranges::find(b.value_names, a.value_names[value]) - b.value_names.begin();
+    if (!a.value_names[value].empty() && other != b.value_names.size() && other != value) return false;
+  }
+  return in_a == a.value_names.end() || in_b == b.value_names.end();
+}
+
 /// Their order does not count: it changes when a field is made visible, which moves no byte of a record.
 bool same_fields(const Table& a, const Table& b) {
   const auto shape = [](const Field& field) {
@@ -145,6 +158,13 @@ std::string match_tables(const World& a, const World& b, Renumbering& numbers) {
       if (!twin) return fmt::format("their {} differ in name: only one has '{}'", name_of(group), name);
       if (!same_fields(table, there[*twin]))
         return fmt::format("their {} differ in the fields of '{}'", name_of(group), name);
+      for (const Field& field : table.fields) {
+        if (same_meanings(field, *there[*twin].find(field.name))) continue;
+        return fmt::format(
+            "their {} differ in what the values of '{}' mean in '{}': keep each name's number, and add new "
+            "names at the end",
+            name_of(group), field.name, name);
+      }
       if (group == Table::Group::grids && a.grids[table.index].voxels != b.grids[*twin].voxels)
         return fmt::format("their grids differ in the voxels of '{}'", name);
       numbers[static_cast<size_t>(group)].push_back(*twin);

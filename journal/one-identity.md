@@ -1,0 +1,24 @@
+# One identity for a run
+
+**The problem.** Folders, clusters, jobs, branches, `submit --from` and `resume` each had their own list of what makes two runs the same. Independent tests found some twenty cases in which a list
+took two runs for one, or one for two. They compared file names, plug-ins' bytes and settings as typed, and none had the past.
+
+| Option | |
+| --- | --- |
+| Mend each list | The next option is forgotten in one of them again |
+| Store a hash with each run | Earlier runs have none, and a hash cannot say what differs, or that it cannot tell |
+| Rewrite settings to one spelling | Misses a default that is spelt out, and needs a migration |
+| Build plug-ins without paths | A crash report needs them |
+| **Derive the identity from what every run stores: its definition and its model's description** | Chosen |
+
+The stored schema has each parameter's value in force, also for 0.1.0, whose schema is read from its plug-in. So no stored run changes.
+Each part has one text. Equal texts are the same, and make the fingerprint by which clusters and `--dir-in` find a run. Unequal texts are examined, since an earlier release may only have recorded less.
+
+**Sources alone would not do** in place of the plug-in's bytes: a system header may change, and CMake may link a library. So the build is a part too: a checksum of the preprocessed text where halo built the plug-in, and the bytes elsewhere.
+A job does not compare it, since it goes on with the archive's own plug-in.
+
+**When it cannot tell,** the user decides. To name a model for an archive without sources says that it is the run's, though a changed default is still refused. A job whose `--from` is gone, and was not noted, must leave that option out.
+
+**Another compiler** needs the user's word only between g++ and clang++, which are known to differ. To ask at every new version would stop each chain of jobs at a system's update.
+
+**What stays apart.** The archives of one chain are matched by their definitions as written, since each job copies those from the one before.

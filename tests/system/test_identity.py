@@ -1,0 +1,172 @@
+"""Every way in agrees on what the same run is: each part of an identity is changed, and is respelt."""
+
+import dataclasses
+import random
+import shutil
+
+import halosim
+import pytest
+
+from harness import halo
+from networks import needs_root
+from small_model import write_model
+
+PARTS = {
+    "head": "enum class Health : uint8_t { well, ill };",
+    "fields": "Health health = Health::ill; HALO_PRIVATE(health)",
+    "members": """double speed = 0.25, line = 10; bool still = false; halo::Observable beyond;
+        void parameters(halo::Parameters& list) {
+          list.add("speed", speed, {0, 0.5}, ""); list.add("line", line, {0, 20}, "");
+          list.add("still", still, ""); }""",
+    "setup": 'beyond = world.count("beyond"); world.end_run(halo::at_step(5));',
+    "rule": "if (self.position().x > line) self.observe(beyond); if (!still) self.move_by(self.jitter(speed));",
+}
+
+
+@dataclasses.dataclass(frozen=True)
+class Request:
+    """A run from step 2 of an origin. By default it continues the first origin."""
+
+    model: str = "first/cells.cpp"
+    settings: tuple = ("speed=0.5", "line=10")
+    seed: int | None = 1
+    origin: str = "origin"
+    step: int = 2
+    frames: str = "every=2"
+
+    def words(self, files, step=None):
+        words = [files / self.model, "--from", files / self.origin, "--from-step", step or self.step]
+        words += [f"--set={setting}" for setting in self.settings] + ["--frames", self.frames]
+        return words + ([] if self.seed is None else ["--seed", self.seed])
+
+
+def requests(seed):
+    """Each with the part in which it differs from the default, or with None; in a random order."""
+    draw = random.Random(seed)
+    speed = draw.choice(["0.50", "5e-1", "+.5"])
+    found = [
+        (None, Request(model="elsewhere/copy.cpp")),
+        (None, Request(settings=(f"speed={speed}", draw.choice(["still=off", "still=0", "line=1e1"])))),
+        (None, Request(seed=None)),
+        (None, Request(origin="twin")),
+        (None, Request(frames="name=frames,sample=1.0,every=2")),
+        ("code", Request(model="edited/cells.cpp")),
+        ("values", Request(settings=(f"speed={draw.uniform(0.1, 0.4)}", "line=10"))),
+        ("seed", Request(seed=draw.randrange(2, 1000))),
+        ("first state", Request(step=1)),
+        ("past", Request(origin="other_past")),
+        ("recording", Request(frames=f"every={draw.choice([1, 3])}")),
+    ]
+    draw.shuffle(found)
+    return found
+
+
+@pytest.fixture(scope="module")
+def files(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("identity")
+    source = write_model(folder / "first", **PARTS)
+    write_model(folder / "edited", **PARTS | {"rule": PARTS["rule"].replace("(speed)", "(speed / 2)")})
+    (folder / "elsewhere").mkdir()
+    shutil.copy(source, folder / "elsewhere/copy.cpp")
+    for name, line in {"origin": "10", "twin": "10.0", "other_past": "3"}.items():
+        settings = ["--set=speed=0.5", f"--set=line={line}", "--keep=1,2", "--threads=1"]
+        halo("run", source, "--seed=1", "--steps=9", *settings, "--dir", folder / name)
+    return folder
+
+
+def test_a_folder_is_reused_for_the_same_run_only(files, run_dir):
+    def run(request, code):
+        halo("run", *request.words(files), "--steps=4", "--threads=1", "--dir", run_dir, "--reuse", code=code)
+
+    run(Request(), 0)
+    for part, request in requests(seed=1):
+        run(request, 2 if part else 0)
+
+
+def test_python_returns_an_earlier_run_only_if_it_is_the_same(files, run_dir, monkeypatch):
+    def folder_of(request):
+        frames = dict(item.split("=") for item in request.frames.split(","))
+        return (
+            halosim.open(files / request.origin)
+            .branch(
+                model=files / request.model,
+                seed=request.seed,
+                step=request.step,
+                steps=4,
+                frames=frames,
+                threads=1,
+                parameters=dict(setting.split("=") for setting in request.settings),
+            )
+            .path
+        )
+
+    run_dir.mkdir(exist_ok=True)
+    monkeypatch.chdir(run_dir)
+    first = folder_of(Request())
+    for part, request in requests(seed=2):
+        assert (folder_of(request) == first) == (part is None), request
+
+
+def test_a_cluster_answers_with_an_earlier_run_only_if_it_is_the_same(files, make_cluster):
+    cluster = make_cluster(3)
+    for node in cluster.nodes:
+        node.start()
+
+    def number_of(request):
+        told = cluster.ask("submit", *request.words(files), "--steps=4", "--watch", "--json")
+        return told.events("submitted")[0]["run"]
+
+    first = number_of(Request())
+    for part, request in requests(seed=3):
+        assert (number_of(request) == first) == (part is None), request
+
+
+@needs_root
+def test_a_job_goes_on_with_the_same_run_only(files, queue):
+    queue.run(None, *Request().words(files), "--steps=4")
+    for part, request in requests(seed=4):
+        queue.run(None, *request.words(files), "--steps=4", code=2 if part else 0)
+
+
+def test_only_a_branch_goes_past_the_ending_of_its_origin(files):
+    for part, request in requests(seed=5):
+        end = halo("reference", *request.words(files, step=6), "--steps=9", "--json").done["step"]
+        assert end == (9 if part in ("code", "values", "seed", "past") else 6), request
+
+
+@pytest.mark.parametrize(
+    ("names", "code"),
+    [("well, ill, immune", 0), ("well, exposed, ill", 2), ("well, ill = 3", 2), ("fit, ill", 2)],
+)
+def test_a_branch_gives_no_value_of_an_enum_another_meaning(names, code, files, tmp_path):
+    source = write_model(tmp_path, **PARTS | {"head": PARTS["head"].replace("well, ill", names)})
+    errors = halo("reference", source, "--from", files / "origin", "--steps=7", code=code).errors
+    assert ("values of 'health'" in errors) == (code != 0)
+
+
+@pytest.mark.skipif(not shutil.which("clang++"), reason="it needs both compilers")
+def test_going_on_with_another_compiler_needs_the_users_word(files):
+    words, env = ["reference", *Request().words(files), "--steps=4"], {"HALO_CXX": "clang++"}
+    assert "--other-compiler" in halo(*words, env=env, code=2).errors
+    halo(*words, "--other-compiler", env=env)
+
+
+@needs_root
+def test_a_job_that_is_requeued_before_its_first_archive_begins_its_own_run_again(queue):
+    source, agents = write_model(queue.folder / "model", **PARTS), queue.folder / "agents.csv"
+    config, again = queue.folder / "settings.toml", {"SLURM_JOB_ID": "1", "SLURM_RESTART_COUNT": "1"}
+    config.write_text("speed = 0.5\n")
+    agents.write_text("x,y,z\n1,2,3\n")
+    words = (source, "--seed=1", "--steps=4", "--config", config, "--import", agents)
+    queue.run(None, *words)
+    right = queue.held_by("latest")
+    (queue.results / "latest").unlink()
+    shutil.rmtree(queue.results / "step-4")
+    source.unlink()
+    config.write_text("speed = 0.1\n")
+
+    agents.write_text("x,y,z\n3,2,1\n")
+    assert "another first state" in queue.run(None, *words, code=2, **again).errors
+    agents.write_text("x,y,z\n1,2,3\n")
+    queue.run(None, *words, **again)
+    assert queue.held_by("latest") == right
