@@ -12,6 +12,7 @@ import xarray as xr
 from halosim.errors import BadInput
 from halosim.tables import AXES, gives_id_or_axis, with_index_as_columns
 
+MOST_UNEVEN = 1.5  # Coordinates may have been rounded. A missing voxel doubles a gap.
 ROW_NUMBERS = "Unnamed: 0"  # The command ignores such a column, unless links may mean its numbers.
 
 
@@ -45,6 +46,13 @@ def by_labels(grid: Any, name: str) -> Any:
     for dimension in grid.dims:
         if has_text_labels(grid, dimension):
             raise BadInput(f"the coordinate {dimension!r} of {name} is text; give numbers, or drop it")
+        places = grid[dimension].values
+        gaps = np.diff(np.sort(places.astype(float))) if places.dtype.kind in "iuf" else np.empty(0)
+        if len(gaps) != 0 and not gaps.max() < MOST_UNEVEN * gaps.min():
+            raise BadInput(
+                f"the coordinate {dimension!r} of {name} is uneven, but voxels have one size; "
+                "use `reindex` or `interp`"
+            )
     values = grid.sortby([dimension for dimension in grid.dims if dimension in grid.coords]).values
     axes += [axis for axis in AXES if axis not in axes]
     return values.reshape(values.shape + (1,) * (3 - grid.ndim)).transpose(*map(axes.index, AXES))

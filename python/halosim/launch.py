@@ -134,7 +134,7 @@ def open_run(path: PathLike, number: int | None = None) -> Run:
     if not Path(path).exists():
         raise BadInput(f"there is no {path}; give a run's folder, or a cluster file")
     if Path(path).is_file() and number is None:
-        latest = events_of("status", str(path))[0].get("latest_runs", [])
+        latest = events_of("status", os.fspath(path))[0].get("latest_runs", [])
         if len(latest) > 1:
             raise BadInput(f"any of the runs {', '.join(latest)} may be meant by the latest; give a number")
         number = int(latest[0]) if latest else None

@@ -50,6 +50,8 @@ class Options(TypedDict, total=False):
 def text_of(value: Any, name: str) -> str:
     if isinstance(value, (bool, np.bool_)):
         return "true" if value else "false"
+    if isinstance(value, np.floating):  # The shortest digits of a float32 are those of another double.
+        return str(float(value))
     if isinstance(value, (int, float, str, np.number)):
         return str(value)
     raise BadInput(f"{name} must be a number, a string or a bool, not {value!r}")

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import contextlib
 from collections.abc import Generator, Iterator
-from dataclasses import replace
 from typing import Any
 
 from typing_extensions import Self
@@ -210,8 +209,9 @@ class Run(Results):
             raise BadInput("the run has saved no step yet")
         step = int(run["saved_step"]) if step is None else step
         seed = int(run["definition"]["seed"])
+        words = (past_treatments, stored_model, other_compiler, without_past)
         return Origin(
-            self.path, self._id, step, seed, past_treatments, stored_model, other_compiler, without_past
+            self.path, self._id, step, seed, *words, is_passing=run.get("phase", "RUN_ACTIVE") == "RUN_ACTIVE"
         )
 
     def branch(
@@ -234,8 +234,8 @@ class Run(Results):
 
         words = {name: others.pop(name, False) for name in ("other_compiler", "without_past")}
         origin = self.origin(step, past_treatments=past_treatments, stored_model=stored_model, **words)
-        # The command finds the latest step itself, since a run that goes on soon deletes this one.
-        others |= {"steps": steps, "parameters": parameters, "first_state": replace(origin, step=step)}
+        origin = origin.as_latest() if step is None else origin
+        others |= {"steps": steps, "parameters": parameters, "first_state": origin}
         if self.number is not None and "dir" not in others:
             others.setdefault("cluster", self.path)
         if "cluster" not in others:

@@ -8,7 +8,7 @@ import os
 import shutil
 import tempfile
 from collections.abc import Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any, Protocol, Union, runtime_checkable
 
@@ -39,6 +39,12 @@ class Origin:
     stored_model: bool = False
     other_compiler: bool = False
     without_past: bool = False
+    #: whether the run was going on, and so will soon delete the step unless it is kept
+    is_passing: bool = field(default=False, compare=False, repr=False)
+
+    def as_latest(self) -> Origin:
+        """If the step is passing, the command is to find the latest itself."""
+        return replace(self, step=None) if self.is_passing else self
 
 
 @runtime_checkable
@@ -121,7 +127,7 @@ def stored(first_state: Start | None, scratch: Scratch) -> Origin | Path | None:
     if isinstance(first_state, (str, os.PathLike)):
         return Path(first_state)
     if isinstance(first_state, HasOrigin):
-        return replace(first_state.origin(), step=None)  # A run that goes on soon deletes this one.
+        return first_state.origin().as_latest()
     if first_state is None or isinstance(first_state, Origin):
         return first_state
     raise BadInput(

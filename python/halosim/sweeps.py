@@ -10,6 +10,7 @@ import pickle
 import tempfile
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import CancelledError, ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, Protocol, Union
 
@@ -293,6 +294,10 @@ def sweep(
         shared = Shared(
             children.name, plugin, steps, first, absolute(dir), absolute(cluster), overwrite, options
         )
+        if isinstance(first, Origin) and plugin is None and not first.stored_model:
+            # An edit of its source is refused now, and means nothing later.
+            check(Case(shared, "the origin's parameters", {}, first.seed, False))
+            shared = replace(shared, start=replace(first, stored_model=True))
         cases: list[Case] = []
         for row in rows:
             for texts in itertools.product(*(axis.values() for axis in axes.values())):

@@ -57,6 +57,8 @@ void read_at_rest(const ClusterOptions& source, web::Bulletin& bulletin) {
     status.set_phase(status_of_archive(run->metadata()).phase());
     status.clear_figures();  // An archive does not say what its steps cost.
   }
+  // The path may now lead to an earlier step of the same run, whose story is then told anew.
+  if (status.saved_step() + 1 < progress_heard(bulletin)) bulletin.post(ClusterStatus());
   bulletin.post(cluster);
   const uint64_t heard = events_heard(bulletin);
   if (heard >= status.announcements()) return;

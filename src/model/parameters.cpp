@@ -60,6 +60,9 @@ std::optional<double> parse_value(const Parameter& parameter, std::string_view t
   const std::optional<double> number = parse_number(text);
   if (!number || !(*number >= parameter.range.lowest && *number <= parameter.range.highest)) return {};
   if (parameter.type == Type::integer && *number != std::floor(*number)) return std::nullopt;
+  // The range of a 64-bit parameter ends at 2^53, and the next number is rounded to that.
+  if (parameter.type == Type::integer && std::abs(std::strtold(std::string(text).c_str(), nullptr)) > 0x1p53L)
+    return std::nullopt;
   return number;
 }
 

@@ -28,6 +28,10 @@ std::shared_ptr<const PointCloud> CloudCache::find(std::optional<uint64_t> step,
       bulletin_.read([](const News& news) { return news.run() ? *news.run() : RunStatus(); });
   const std::vector<uint64_t> frames = frames_of(run, film);
   const std::unique_lock reading(reading_, std::try_to_lock);
+  if (run.phase() != RUN_ACTIVE) {  // Its path may now lead to an earlier step.
+    const std::lock_guard lock(holding_);
+    std::erase_if(clouds_, [&](const auto& cloud) { return cloud->step > run.saved_step(); });
+  }
   std::shared_ptr<const PointCloud> held = held_of(run.run(), step, film);
   const bool lacking = step ? !held && std::ranges::binary_search(frames, *step)
                             : !frames.empty() && (!held || held->step < frames.back());

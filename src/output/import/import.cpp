@@ -228,7 +228,7 @@ Import import_file(const ModelPtr& model, const fs::path& path, uint64_t seed, u
   if (!whole && !survey.negative_substance.empty())
     throw BadInput(survey.negative_substance + ": a substance's concentration must not be negative");
   if (origin) require_same_enums(world, *origin, survey.numbered_enums, incomplete);
-  if (whole && step != 0) require_settings_given(*model, *origin, settings, incomplete);
+  if (of_this_step && step != 0) require_settings_given(*model, *origin, settings, incomplete);
   import.summary = files->describe(survey.counts);
   import.salt = whole ? *origin->salt : survey.salt.value();
   if (!whole && step != 0) import.warning = explain_new_start(world, *files, survey, path, step, incomplete);
