@@ -130,6 +130,9 @@ def test_the_model_of_the_guide_runs(tmp_path, run_dir):
     check_equals_reference(scenario, outcome)
     assert outcome.done["agents"] > 1000
     assert outcome.events("warning") == []
+    assert [
+        line for line in outcome.errors.splitlines() if not line.startswith(("All nodes share", "Compiling"))
+    ] == []
 
 
 SPENDERS = """#include <halo/lanes.hpp>

@@ -196,6 +196,13 @@ TEST_F(DrainThatWaitsForMemory, GoesOnWaitingAfterASecondFaultJustAfterARollback
   EXPECT_TRUE(goes_on_waiting());
 }
 
+TEST_F(DrainThatWaitsForMemory, GoesOnWaitingAfterASecondFaultDuringARollback) {
+  other->restart();
+  cluster->await([&] { return !told->rollbacks.empty(); });
+  other->restart();
+  EXPECT_TRUE(goes_on_waiting());
+}
+
 TEST_F(DrainThatWaitsForMemory, GoesOnWaitingAfterAFaultThatNoLostNodeExplains) {
   Bytes damaged;
   cluster->world.on_send = [&](sim::Machine& from, const Address& to, Lane lane, ByteView message) {
@@ -208,6 +215,21 @@ TEST_F(DrainThatWaitsForMemory, GoesOnWaitingAfterAFaultThatNoLostNodeExplains) 
   cluster->world.on_send = nullptr;
   ASSERT_TRUE(goes_on_waiting());
   expect_end_with_another_machine();
+}
+
+TEST_F(Resizing, ADrainThatBeginsDuringARecoveryWaitsForMemory) {
+  begin(3, tissue(400), {.memory_limit_bytes = 8 << 20});
+  const std::vector<sim::Machine*> followers = cluster->followers();
+  for (sim::Machine* machine : followers) machine->faults.lag[static_cast<size_t>(Lane::halo)] = 2s;
+  followers[1]->restart();
+  cluster->await([&] { return !told->rollbacks.empty(); });
+  start_draining({followers[0]});
+  cluster->world.run_for(500ms);
+  followers[1]->restart();
+  for (sim::Machine* machine : followers) machine->faults = {};
+  cluster->await([&] { return draining == 0 || told->progress > 80; });
+  EXPECT_EQ(draining, 1);
+  EXPECT_GT(agents_on(*followers[0]), 3000);
 }
 
 TEST_F(Resizing, ADrainThatBeginsDuringAnotherNodesSetupWaitsForMemory) {

@@ -218,6 +218,11 @@ TEST(PreviousSave, AFirstSaveThatDoesNotFitOneDiskCostsOneTry) {
     EXPECT_LE(rollbacks_of_a_larger_run("5000", full).size(), 1) << full[0] << ' ' << full[1];
 }
 
+TEST(PreviousSave, AndSoDoesOneThatOnlyJustFitsThemAll) {
+  for (const char* agents : {"5220", "5280", "5400", "5490"})
+    EXPECT_LE(rollbacks_of_a_larger_run(agents).size(), 1) << agents;
+}
+
 TEST(PreviousSave, ThoseOfEarlierRunsTakeNoMoreRoomThanIsLeft) {
   SmallCluster cluster(4);
   const std::vector all{&cluster.machine(0), &cluster.machine(1), &cluster.machine(2), &cluster.machine(3)};
