@@ -4,9 +4,9 @@ import dataclasses
 import random
 import shutil
 
-import halosim
 import pytest
 
+import halosim
 from harness import halo
 from networks import needs_root
 from small_model import write_model
@@ -19,7 +19,8 @@ PARTS = {
           list.add("speed", speed, {0, 0.5}, ""); list.add("line", line, {0, 20}, "");
           list.add("still", still, ""); }""",
     "setup": 'beyond = world.count("beyond"); world.end_run(halo::at_step(5));',
-    "rule": "if (self.position().x > line) self.observe(beyond); if (!still) self.move_by(self.jitter(speed));",
+    "rule": """if (self.position().x > line) self.observe(beyond);
+        if (!still) self.move_by(self.jitter(speed));""",
 }
 
 
@@ -87,7 +88,7 @@ def test_python_returns_an_earlier_run_only_if_it_is_the_same(files, run_dir, mo
     def folder_of(request):
         frames = dict(item.split("=") for item in request.frames.split(","))
         return (
-            halosim.open(files / request.origin)
+            halosim.open_run(files / request.origin)
             .branch(
                 model=files / request.model,
                 seed=request.seed,

@@ -256,7 +256,7 @@ AGEING = {"fields": "int age = 0; double drug = 0; HALO_PRIVATE(age, drug)"}
 @pytest.mark.parametrize("name", BY_A_RULE)
 def test_no_dose_of_a_rule_is_too_rare_to_be_missed(name, run_dir, tmp_path):
     parts = AGEING | {"rule": f"if ({BY_A_RULE[name]}) self->drug += dose; ++self->age;"}
-    source = dosed_model(tmp_path / "first", "", dose=1, **parts)
+    source = dosed_model(tmp_path / name, "", dose=1, **parts)
     run(Scenario(source, 6), run_dir, "--keep", 2)
     whole = reference(Scenario(source, 12, "dose=10")).done["digest"]
     assert branch(run_dir).done["digest"] != whole

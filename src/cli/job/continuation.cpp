@@ -143,19 +143,21 @@ class ChainRequest {
 
   /// `rest` is the chain's run as it would go on.
   void require_same_run(const Submission& rest) const {
-    require_same_first_state(rest.model);
     RunIdentity wanted = with_asked_values(rest);
     wanted.seed =
         asked_.seed.value_or(asked_.from.empty() ? held_.seed : parents_seed().value_or(held_.seed));
     Likeness likeness = compare(held_, wanted, {Part::values, Part::seed, Part::recording});
-    if (!asked_.from.empty()) add_what_from_leaves_open(likeness);
-    if (!likeness.is_same()) refuse(likeness.text() + (asked_.from.empty() ? "" : how_to_go_on));
+    if (const std::string why = why_another_first_state(rest.model); !why.empty()) {
+      likeness.differences.push_back({Part::first_state, "first state", why});
+    } else if (!asked_.from.empty()) {
+      add_what_from_leaves_open(likeness);
+    }
+    if (likeness.is_same()) return;
+    refuse(likeness.text() + ". To go on with it all the same, " +
+           (has_own_model() ? "give only --steps" : "leave out --import, --from and --from-step"));
   }
 
  private:
-  static constexpr const char* how_to_go_on =
-      ". To go on with it all the same, leave out --import, --from and --from-step";
-
   /// A parameter that is left out is the model's default, or what --from gave the first job.
   RunIdentity with_asked_values(const Submission& rest) const {
     Settings settings = asked_.model.settings();
@@ -198,16 +200,14 @@ class ChainRequest {
   }
 
   /// By its contents, or by its name once it is gone.
-  void require_same_first_state(const ModelPtr& model) const {
+  std::string why_another_first_state(const ModelPtr& model) const {
     const fs::path path = first_state_in(asked_);
-    if (path.empty()) return;
-    std::string why = fmt::format("it is not known to have begun with {} as that is now", path.string());
     try {
-      if (is_origin(path, model)) return;
+      if (path.empty() || is_origin(path, model)) return "";
     } catch (const BadInput& error) {
-      why = error.what();
+      return error.what();
     }
-    refuse("another first state: " + why + how_to_go_on);
+    return fmt::format("it is not known to have begun with {} as that is now", path.string());
   }
 
   bool is_origin(const fs::path& path, const ModelPtr& model) const {

@@ -3,6 +3,7 @@
 //   cluster.toml, keys/   for clients and nodes
 //   hosts, addresses      the machines; and those that have a node, each with its address
 //   run                   which run the job began or went on with
+//   model.so, definition  of a run that it began, in case it is requeued before any archive
 //   RESCUE.txt            is there for as long as the nodes may hold a step that has no archive
 //   *.log                 of each node, and of the launcher
 //   drafts/               archives that are being written or deleted

@@ -76,11 +76,19 @@ class PastReplay {
     for (const Bytes& chunk : *import_) run.load(unpack(world, chunk));
   }
 
+  /// With the global values that the branch takes over.
+  Digest digest_of_state(const Reference& run) const {
+    ChunkView state = run.state();
+    state.globals = branch_.globals;
+    return digest_of(branch_.model->world, state);
+  }
+
   uint64_t replay() const {
     ApartOutput::show_progress();
     Reference ours(branch_.model, seed_);
     begin(ours, branch_.model->world);
-    std::optional<Reference> theirs;  // tells the step at which the two part
+    ours.meet_conditions_as_in(branch_.globals);  // They stay met in a branch, whatever its thresholds.
+    std::optional<Reference> theirs;              // tells the step at which the two part
     if (control_.has_functions && has_true_start_)
       begin(theirs.emplace(control_.model, seed_), control_.model->world);
     for (uint64_t step = 0, updates = 0; step < state_.id.step; ++step) {
@@ -90,9 +98,9 @@ class PastReplay {
       ours.step();
       if (!theirs) continue;
       theirs->step();
-      if (ours.digest() != theirs->digest()) return step;
+      if (digest_of_state(ours) != digest_of_state(*theirs)) return step;
     }
-    return theirs || ours.digest() == state_.digest ? state_.id.step : 0;
+    return theirs || digest_of_state(ours) == state_.digest ? state_.id.step : 0;
   }
 
   const Arm &branch_, &control_;
@@ -114,7 +122,7 @@ void refuse_past_rules(ByteView plugin, const Arm& branch, const Arm& control, S
   const uint64_t shared =
       declares_outside_calls(plugin) ? 0 : PastReplay(branch, control, origin, state).shared_steps();
   if (shared < step)
-    refuse_missed_dose("a rule that reads the step or a trigger perhaps", shared, step, /*is_certain=*/false);
+    refuse_missed_dose("a rule reads the clock, and perhaps", shared, step, /*is_certain=*/false);
 }
 
 }  // namespace halo::cli
