@@ -83,7 +83,9 @@ const RunMetadata* find_run(const Metadata& metadata, uint64_t id) {
   return found == runs.rend() ? nullptr : &*found;
 }
 
-Seed seed_of(const RunDefinition& definition) { return {definition.seed(), definition.salt()}; }
+Seed seed_of(const RunDefinition& definition) {
+  return {definition.seed(), definition.salt(), definition.first_salted_step()};
+}
 
 Settings settings_of(const RunDefinition& definition) {
   return {definition.settings().begin(), definition.settings().end()};
@@ -97,7 +99,9 @@ Redundancy redundancy_of(const RunDefinition& definition, size_t nodes) {
 
 bool keeps(const RunDefinition& definition, uint64_t step) {
   return (definition.keep_every() != 0 && step % definition.keep_every() == 0) ||
-         std::ranges::find(definition.keep_steps(), step) != definition.keep_steps().end();
+         std::ranges::find(definition.keep_steps(), step) != definition.keep_steps().end() ||
+         // No earlier step need lead to the later ones.
+         std::ranges::count(definition.upgrades(), step + 1, &Upgrade::first_step) != 0;
 }
 
 uint32_t most_shards_of(const RunDefinition& definition, uint64_t step, size_t nodes) {

@@ -17,6 +17,8 @@ ModelReplacer::ModelReplacer(Caller& caller, CheckpointStore& checkpoint_store, 
   request.mutable_replace_model()->set_model_hash(definition.model_hash());
   request.mutable_replace_model()->set_compiler(definition.compiler());
   if (run.run.definition().has_salt()) request.mutable_replace_model()->set_salt(run.run.definition().salt());
+  request.mutable_replace_model()->set_first_salted_step(run.run.definition().first_salted_step());
+  request.mutable_replace_model()->set_release(description_of_run(model).release().version());
   const auto stored = [this, &caller, request](const SaveResult& result) mutable {
     if (!result.failure.empty()) return end({Refusal{false, "the model was not stored: " + result.failure}});
     Shard blob = result.part.shards.front();

@@ -4,6 +4,7 @@
 #include "cluster/orders.hpp"
 #include "cluster/run_ids.hpp"
 #include "cluster/timeline.hpp"
+#include "cluster/upgrades.hpp"
 
 namespace halo {
 namespace {
@@ -51,11 +52,15 @@ Response::Outcome ClientService::replace_model(const Request::ReplaceModel& requ
   if (!registry_.idle()) return Response::NOT_YET;
   registry_.change([&, id = run.id()](Metadata& metadata) {
     RunMetadata& changed = *std::ranges::find(*metadata.mutable_runs(), id, &RunMetadata::id);
+    if (request.model_hash() != changed.definition().model_hash() ||
+        request.release() != release_of_step(changed.definition(), UINT64_MAX))
+      note_upgrade(changed, fit_for_metadata(request.release()));
     changed.set_model(request.model());
     changed.mutable_definition()->set_model_hash(fit_for_metadata(request.model_hash()));
     changed.mutable_definition()->set_compiler(fit_for_metadata(request.compiler()));
-    if (request.has_salt() && !changed.definition().has_salt())
-      changed.mutable_definition()->set_salt(request.salt());
+    if (!request.has_salt() || changed.definition().has_salt()) return;
+    changed.mutable_definition()->set_salt(request.salt());
+    changed.mutable_definition()->set_first_salted_step(request.first_salted_step());
   });
   return Response::NOT_YET;
 }
