@@ -1,0 +1,120 @@
+"""An upgrade keeps what made a run's earlier steps, and never passes off its own arithmetic as theirs."""
+
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+
+from harness import BUILD, halo
+from release_data import Stored, needs_x86, verified
+from test_stored_models import EARLIER, MODEL, VERSION, earlier, write  # noqa: F401
+
+SAME = "self->value += 1;"
+CHANGED = "\n#ifdef HALO_OLD_ARITHMETIC\nself->value += 2;\n#else\nself->value += 1;\n#endif\n"
+
+
+@pytest.fixture(scope="module")
+def old_program(earlier: Path, tmp_path_factory: pytest.TempPathFactory) -> Path:  # noqa: F811
+    """Another release, with whose headers the rule CHANGED gives other bits."""
+    root = tmp_path_factory.mktemp("old")
+    shutil.copytree(BUILD / "include", root / "include")
+    with (root / "include/halo/halo.hpp").open("a") as header:
+        header.write("#define HALO_OLD_ARITHMETIC\n")
+    (root / "bin").mkdir()
+    for part in ("lib", "share", "bin/etcd"):
+        (root / part).symlink_to(BUILD / part)
+    (root / "bin/halo").hardlink_to(earlier)
+    return root / "bin/halo"
+
+
+def old_run(program: Path, folder: Path, rule: str, *words: str) -> tuple[Path, list[str | Path]]:
+    source = write(folder / "dish.cpp", MODEL % ("", "", rule))
+    command = ["run", source, "--seed=1", "--steps=10", "--threads=1", "--dir", folder / "run", *words]
+    halo(*command, program=program)
+    return folder / "run", command
+
+
+def frames(run: Path) -> str:
+    halo("export", run, "--table=frames", "--format=csv", "--out", run.with_suffix(".csv"))
+    return run.with_suffix(".csv").read_text()
+
+
+def lose(run: Path, pattern: str) -> None:
+    files = list(run.glob(f"nodes/*/vault/*/{pattern}"))
+    assert files
+    for file in files:
+        file.unlink()
+
+
+def test_a_run_tells_which_release_made_each_step_and_keeps_the_last_old_one(
+    old_program: Path, tmp_path: Path
+) -> None:
+    run, _ = old_run(old_program, tmp_path, CHANGED, "--save-every=2")
+    halo("resume", run, "--steps=20", "--threads=1")
+    definition = json.loads(halo("status", run, "--json").output)["runs"][0]["definition"]
+    assert definition["engine_version"] == EARLIER
+    assert [(int(one["first_step"]), one["release"]) for one in definition["upgrades"]] == [(11, VERSION)]
+    assert list(verified(halo("verify", run, "--json"))) == [10, 20]
+    halo("verify", run, "--sample")
+    assert f"is of halo {EARLIER}" in halo("verify", run, "--sample", "--step=10", code=1).errors
+
+
+@pytest.mark.parametrize("rule", [SAME, CHANGED], ids=["same", "changed"])
+def test_lost_rows_are_recomputed_only_if_this_release_gives_the_old_bits(
+    old_program: Path, tmp_path: Path, rule: str
+) -> None:
+    run, _ = old_run(old_program, tmp_path, rule, "--frames=every=5")
+    before = frames(run)
+    lose(run, "r*")
+    resumed = halo("resume", run, "--threads=1", code=int(rule == CHANGED))
+    if rule == SAME:
+        assert frames(run) == before
+    else:
+        assert f"the results of halo {EARLIER}" in resumed.errors
+        halo("verify", run, code=1)
+
+
+@needs_x86
+@pytest.mark.parametrize("name", ["runs/pond", "runs/killed"])
+@pytest.mark.parametrize("release", ["02fc94b", "ae355da"])
+def test_a_folder_that_was_away_does_not_put_the_old_plugin_back(
+    release: str, name: str, tmp_path: Path
+) -> None:
+    stored = Stored(release, tmp_path)
+    run = stored / name
+    shutil.copytree(run / "nodes/0", stored / "away")
+    if not (run / "nodes/1").exists():
+        shutil.copytree(run / "nodes/0", run / "nodes/1")
+    halo("migrate", run, stored / "sources/pond.cpp" if name == "runs/pond" else "cortex")
+    built = (run / "model.so").read_bytes()
+    shutil.rmtree(run / "nodes/0")
+    (stored / "away").rename(run / "nodes/0")
+    halo("migrate", run)
+    assert (run / "model.so").read_bytes() == built
+
+
+@needs_x86
+def test_a_late_salt_leaves_the_saved_steps_as_they_were_computed(tmp_path: Path) -> None:
+    stored = Stored("1c83617", tmp_path)
+    run, source = stored / "runs/after_births", stored / "sources/dividing.cpp"
+    halo("resume", run, "--model", source, "--steps=12", "--threads=1")
+    definition = json.loads(halo("status", run, "--json").output)["runs"][0]["definition"]
+    assert int(definition["first_salted_step"]) == 9
+    halo("verify", run, "--sample")
+    halo("verify", stored / "runs/before_births", "--sample", "--model", source)
+
+
+@needs_x86
+def test_a_damaged_import_decides_no_salt(tmp_path: Path) -> None:
+    stored = Stored("1c83617", tmp_path)
+    run, source = stored / "runs/numbered", stored / "sources/dividing.cpp"
+    files = {file: file.read_bytes() for file in run.glob("nodes/*/vault/*/0-*.piece")}
+    lose(run, "0-*.piece")
+    halo("migrate", run, source)
+    for words in (["resume", run], ["reference", "--from", run]):
+        assert "first state cannot be read" in halo(*words, "--steps=16", code=2).errors
+    for file, content in files.items():
+        file.write_bytes(content)
+    resumed = halo("resume", run, "--steps=16", "--threads=1", "--json")
+    assert resumed.done["digest"] == stored.expected["runs/numbered"]["further"]
