@@ -15,6 +15,7 @@
 #include "cli/local/crash_report.hpp"
 #include "cli/local/load_trial.hpp"
 #include "cli/local/private_files.hpp"
+#include "migrate/schema_reader.hpp"
 #include "model/parameters.hpp"
 #include "output/export/part_writer.hpp"
 
@@ -103,6 +104,8 @@ int run_program(int count, char** arguments) {
     log_to_standard_error();
     if (count > 1 && arguments[1] == trial_option) be_load_trial({arguments + 2, arguments + count});
     if (count > 1 && arguments[1] == part_writer_option) be_part_writer();
+    if (count > 1 && arguments[1] == migrate::schema_reader_option)
+      migrate::be_schema_reader({arguments + 2, arguments + count});
     capture_model_output();
     report_crashes_in_models();
     allow_many_open_files();

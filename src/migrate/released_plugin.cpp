@@ -218,11 +218,16 @@ __attribute__((no_sanitize("undefined"))) ReleasedSchema read_schema(void* make,
 }  // namespace
 
 ReleasedSchema read_released_schema(ByteView plugin, const Settings& settings) {
+  std::optional<Library> library;
+  return schema_in_library([&] { return library.emplace(plugin).handle(); }, settings);
+}
+
+ReleasedSchema schema_in_library(const std::function<void*()>& load, const Settings& settings) {
   const ModelSetup setup;
   const FloatModeGuard float_mode;
-  const Library library(plugin);
-  const auto stamp = reinterpret_cast<uint32_t (*)()>(dlsym(library.handle(), "halo_abi_version"));
-  void* const make = dlsym(library.handle(), "halo_make_plugin");
+  void* const library = load();
+  const auto stamp = reinterpret_cast<uint32_t (*)()>(dlsym(library, "halo_abi_version"));
+  void* const make = dlsym(library, "halo_make_plugin");
   try {
     if (stamp != nullptr && make != nullptr && stamp() == Abi4::stamp)
       return read_schema<Abi4>(make, settings);

@@ -1,6 +1,7 @@
 // Reads the schema from a plug-in of a release that stored none. Its `setup` is run, and never its rules.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,8 @@ struct ReleasedSchema {
 
 /// Throws BadInput if the plug-in cannot be loaded here, is of no release, or refuses the settings.
 ReleasedSchema read_released_schema(ByteView plugin, const Settings& settings);
+/// The same for the plug-in whose handle `load` returns.
+ReleasedSchema schema_in_library(const std::function<void*()>& load, const Settings& settings);
 
 /// The name of the shipped model of which this is a release's build, or nothing. A model's name
 /// alone does not tell, since users edit copies of the shipped ones.
