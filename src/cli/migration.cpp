@@ -1,5 +1,7 @@
 #include "cli/migration.hpp"
 
+#include <fmt/format.h>
+
 #include "cli/options/model_options.hpp"
 #include "cli/stored_model.hpp"
 #include "migrate/folders.hpp"
@@ -10,10 +12,12 @@ namespace halo::cli {
 namespace {
 
 migrate::Clues clues_from(const std::string& model, EventPrinter& printer) {
-  if (model.empty()) return {};
-  return {.schema_from_source = [&](const Settings& settings) {
-    return schema_of(*load_model(ModelOptions{model}.build(printer).plugin, settings));
-  }};
+  if (model.empty()) return {.is_trusted = true};
+  return {.schema_from_source =
+              [&](const Settings& settings) {
+                return schema_of(*load_model(ModelOptions{model}.build(printer).plugin, settings));
+              },
+          .is_trusted = true};
 }
 
 /// The run at `place` with the model that it is to have. Nothing has been written yet.
@@ -23,7 +27,7 @@ OpenedRun open_with_new_model(SourceOptions place, const std::string& model, Eve
   SavedRun& run = *opened.saved();
   if (!model.empty()) {
     if (std::optional<Bytes> renewed = renewed_model(run.stored_model(), run.definition(), model, printer))
-      run.amend(std::move(*renewed), std::nullopt);
+      run.amend(std::move(*renewed));
   }
   if (run.is_amended()) migrate::require_recorded_digest(run);
   return opened;
@@ -59,22 +63,31 @@ void migrate_run_folder(const FolderLock& lock, const RunFolder& folder, const s
   });
 }
 
-bool migrate_run_on_cluster(const SourceOptions& run, const std::string& model, EventPrinter& printer) {
+ClusterMigration migrate_run_on_cluster(const SourceOptions& run, const std::string& model,
+                                        EventPrinter& printer) {
   const std::shared_ptr<SavedRun> saved = open_with_new_model(run, model, printer).saved();
-  if (!saved->is_amended()) return false;
+  const ClusterMigration done = saved->is_amended() ? ClusterMigration::converted : ClusterMigration::rebuilt;
+  if (model.empty()) {
+    try {
+      if (auto renewed = renewed_model(saved->stored_model(), saved->definition(), "", printer))
+        saved->amend(std::move(*renewed));
+    } catch (const BadInput& error) {
+      printer.warning(fmt::format("the cluster cannot recompute what run {} may lose, since {}",
+                                  saved->metadata().id(), error.what()));
+    }
+  }
+  if (!saved->is_amended()) return ClusterMigration::nothing;
   Connection connection(run.place, printer);
-  const RunDefinition& definition = saved->definition();
-  replace_model(connection, saved->metadata().id(), Bytes(saved->stored_model()),
-                definition.has_salt() ? std::optional(definition.salt()) : std::nullopt);
-  return true;
+  replace_model(connection, saved->metadata().id(), {saved->definition(), saved->stored_model()});
+  return done;
 }
 
-void replace_model(Connection& connection, uint64_t run, Bytes model, std::optional<uint64_t> salt) {
+void replace_model(Connection& connection, uint64_t run, Amendment amendment) {
   auto catalogue =
       connection.ask<RunCatalogue>([&](Client& client, auto done) { client.catalogue(run, done); });
-  if (salt) catalogue.run.mutable_definition()->set_salt(*salt);
+  *catalogue.run.mutable_definition() = amendment.definition;
   connection.ask<RunStatus>(
-      [&](Client& client, auto done) { client.replace_model(catalogue, std::move(model), done); });
+      [&](Client& client, auto done) { client.replace_model(catalogue, std::move(amendment.model), done); });
 }
 
 }  // namespace halo::cli

@@ -18,10 +18,19 @@ void migrate_archive(const FolderLock& lock, const std::filesystem::path& folder
 void migrate_run_folder(const FolderLock& lock, const RunFolder& folder, const std::string& model,
                         EventPrinter& printer);
 
-/// A run of a running cluster. Returns false if it needed nothing.
-bool migrate_run_on_cluster(const SourceOptions& run, const std::string& model, EventPrinter& printer);
+enum class ClusterMigration : uint8_t { nothing, rebuilt, converted };
 
-/// `model` takes the place of that of a run of a running cluster. A run with no salt gets any `salt`.
-void replace_model(Connection& connection, uint64_t run, Bytes model, std::optional<uint64_t> salt = {});
+/// A run of a running cluster. Its model is built again even if none is named, if it can be, since the nodes
+/// need that to recompute what the run loses.
+ClusterMigration migrate_run_on_cluster(const SourceOptions& run, const std::string& model,
+                                        EventPrinter& printer);
+
+struct Amendment {
+  RunDefinition definition;  ///< a run with no salt gets any that this has
+  Bytes model;
+};
+
+/// For a run of a running cluster.
+void replace_model(Connection& connection, uint64_t run, Amendment amendment);
 
 }  // namespace halo::cli

@@ -11,6 +11,7 @@
 #include "cli/commands/commands.hpp"
 #include "cli/local/machine.hpp"
 #include "cli/local/run_folder.hpp"
+#include "cluster/upgrades.hpp"
 #include "keeper/cluster_file.hpp"
 #include "migrate/folders.hpp"
 #include "output/archive.hpp"
@@ -178,8 +179,13 @@ OpenedRun::OpenedRun(const SourceOptions& options, bool with_history) {
   } else {
     saved_ = open_on_cluster(options, with_history);
     saved_->set_remedy(
-        ". Try again. If a kept step has lost its copies, the cluster now recomputes it, after 30 s in which "
-        "machines may return: `halo status` then shows copies of its run again, or says why it cannot");
+        awaits_upgrade(saved_->definition())
+            ? fmt::format(
+                  ". Try again. If a kept step has lost its copies, the cluster cannot recompute it: {}",
+                  words_for_awaited_upgrade(saved_->metadata()))
+            : ". Try again. If a kept step has lost its copies, the cluster now recomputes it, after 30 s in "
+              "which "
+              "machines may return: `halo status` then shows copies of its run again, or says why it cannot");
   }
   if (options.run != 0 && saved_->metadata().id() != options.run)
     throw BadInput(

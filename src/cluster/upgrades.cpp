@@ -1,5 +1,7 @@
 #include "cluster/upgrades.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "cluster/metadata.hpp"
@@ -30,6 +32,12 @@ bool awaits_upgrade(const RunDefinition& run) {
   return !release.empty() && release != halo_version;
 }
 
+std::string words_for_awaited_upgrade(const RunMetadata& run) {
+  return fmt::format(
+      "the run's plug-in is for halo {}, until `halo migrate CLUSTER_FILE --run {}` builds it again",
+      release_of_step(run.definition(), UINT64_MAX), run.id());
+}
+
 std::optional<uint64_t> last_step_before_upgrade(const RunDefinition& run) {
   if (run.upgrades().empty() || run.upgrades().rbegin()->first_step() == 0) return std::nullopt;
   return run.upgrades().rbegin()->first_step() - 1;
@@ -39,7 +47,10 @@ bool is_of_earlier_release(const RunDefinition& run, uint64_t step) {
   return awaits_upgrade(run) || step <= last_step_before_upgrade(run);
 }
 
-void note_upgrade(RunMetadata& run, const std::string& release) {
+void note_upgrade(RunMetadata& run, const std::string& model_hash, const std::string& release) {
+  if (model_hash == run.definition().model_hash() &&
+      (release != halo_version || !awaits_upgrade(run.definition())))
+    return;
   Upgrade& upgrade = *run.mutable_definition()->add_upgrades();
   upgrade.set_first_step(progress_of(run));
   upgrade.set_release(release);

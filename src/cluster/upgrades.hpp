@@ -13,6 +13,7 @@ const std::string& release_of_step(const RunDefinition& run, uint64_t step);
 
 /// Whether the run's plug-in is for another release, so that these nodes can compute none of its steps.
 bool awaits_upgrade(const RunDefinition& run);
+std::string words_for_awaited_upgrade(const RunMetadata& run);
 
 /// The last step that an earlier plug-in than the run's present one has saved, if any has.
 std::optional<uint64_t> last_step_before_upgrade(const RunDefinition& run);
@@ -21,9 +22,9 @@ std::optional<uint64_t> last_step_before_upgrade(const RunDefinition& run);
 /// irreplaceable as an import's.
 bool is_of_earlier_release(const RunDefinition& run, uint64_t step);
 
-/// Notes that the steps after the last saved one get a plug-in that is built for `release`. Call it before
-/// the definition names that plug-in.
-void note_upgrade(RunMetadata& run, const std::string& release);
+/// Call it before the definition names a plug-in that has this hash, and is built for `release`. If that is
+/// another than the run's, notes that it computes only the steps after the last saved one.
+void note_upgrade(RunMetadata& run, const std::string& model_hash, const std::string& release);
 
 /// Gives `run` the model that `other`, a copy of the same run, has, with its upgrades and its salt.
 void copy_model(RunMetadata& run, const RunMetadata& other);

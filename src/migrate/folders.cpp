@@ -6,8 +6,10 @@
 #include "base/presence.hpp"
 #include "cluster/client/model_replacer.hpp"
 #include "cluster/metadata_file.hpp"
+#include "cluster/upgrades.hpp"
 #include "migrate/metadata.hpp"
 #include "migrate/released_run.hpp"
+#include "model/description.hpp"
 #include "model/files.hpp"
 #include "output/stamp.hpp"
 #include "platform/real/files.hpp"
@@ -65,11 +67,18 @@ AmendRun store_model(SavedRun& run, const std::vector<fs::path>& folders) {
     blob.index_checksum = index.index_checksum();
     for (const fs::path& folder : folders) replace_if_other(folder / blob.name, file, folder / old_name);
   }
-  return [&run, listing = string_of(serialise(blob))](RunMetadata& copy) {
-    if (copy.id() != run.metadata().id()) return;
-    copy.set_model(listing);
-    note_model(run.stored_model(), *copy.mutable_definition());
-    if (run.definition().has_salt()) copy.mutable_definition()->set_salt(run.definition().salt());
+  RunMetadata amended = run.metadata();
+  amended.set_model(string_of(serialise(blob)));
+  note_upgrade(amended, sha256_hex(plugin_in(model)), description_of_run(model).release().version());
+  note_model(model, *amended.mutable_definition());
+  // So that a folder which is away now loses to the others when it returns.
+  uint64_t changes = (*amended.mutable_versions()->mutable_changes())[conversion_timeline];
+  if (amended.definition().upgrades_size() > run.definition().upgrades_size())
+    changes = std::max<uint64_t>(changes, 1) + 1;
+  return [amended, changes](RunMetadata& copy) {
+    if (copy.id() != amended.id()) return;
+    copy_model(copy, amended);
+    if (changes > 1) (*copy.mutable_versions()->mutable_changes())[conversion_timeline] = changes;
   };
 }
 

@@ -21,8 +21,6 @@ namespace {
 constexpr char released_format = 1;
 /// 02fc94b and 1c83617 had no timelines. A run of theirs counts the version of its metadata on this one.
 constexpr uint64_t without_timeline = 0;
-/// On which converted metadata counts the changes that its runs' metadata files lack. Real timelines are odd.
-constexpr uint64_t conversion_timeline = 2;
 constexpr uint64_t ids_per_submission = 1'000'000;
 
 bool is_released(const std::string& value) { return !value.empty() && value[0] == released_format; }
@@ -146,7 +144,7 @@ Converted convert(const std::string& value, uint64_t cluster_id, const AmendRun&
   const bool knows_latest = !old.runs().empty() && old.runs().rbegin()->rival() == 0;
   for (RunMetadata& run : *metadata.mutable_runs()) {
     if (knows_latest && &run != &*metadata.runs().rbegin()) run.clear_latest_at();
-    (*run.mutable_versions()->mutable_changes())[conversion_timeline] = 1;
+    run.mutable_versions()->mutable_changes()->insert({conversion_timeline, 1});
   }
   return converted;
 }

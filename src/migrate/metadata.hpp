@@ -17,6 +17,10 @@
 
 namespace halo::migrate {
 
+/// A run's changes by migrations are counted on this. The first is that which converted metadata has, and its
+/// metadata files lack. Real timelines are odd.
+inline constexpr uint64_t conversion_timeline = 2;
+
 /// Is applied to every copy of every run, also if that is converted already, so it must be deterministic and
 /// idempotent. A release's run still has the fields that today's messages do not know.
 using AmendRun = std::function<void(RunMetadata&)>;

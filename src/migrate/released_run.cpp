@@ -10,16 +10,15 @@
 #include "base/checksum.hpp"
 #include "base/presence.hpp"
 #include "migrate/released_plugin.hpp"
+#include "migrate/schema_reader.hpp"
 #include "model/description.hpp"
 #include "model/plain_build.hpp"
 #include "output/import/duplicate_finder.hpp"
 #include "output/import/import.hpp"
+#include "output/late_salt.hpp"
 
 namespace halo::migrate {
 namespace {
-
-/// All three releases called themselves so.
-constexpr std::string_view released_version = "0.1.0";
 
 /// For a plug-in that the user had built, the release listed that in place of its sources.
 void add_checksums_of_sources(const std::filesystem::path& folder, ByteView plugin, stored::Source& source) {
@@ -47,13 +46,14 @@ std::string clang_version_in(ByteView plugin) {
 
 ReleasedSchema schema_of_plugin(ByteView plugin, const Settings& settings, const Clues& clues) {
   try {
-    return read_released_schema(plugin, settings);
+    return clues.is_trusted ? read_released_schema(plugin, settings) : read_schema_confined(plugin, settings);
   } catch (const BadInput& error) {
     if (clues.schema_from_source) return {clues.schema_from_source(settings)};
-    throw BadInput(
-        fmt::format("the run is of halo {}, which stored no schema, and {}. Name the model's source: `halo "
-                    "migrate PATH MODEL`",
-                    released_version, error.what()));
+    throw BadInput(fmt::format(
+        "the run is of halo {}, which stored no schema, and {}. {} the model's source: `halo "
+        "migrate PATH MODEL`",
+        released_version, error.what(),
+        clues.is_trusted ? "Name" : "If you trust whoever made it, give `halo migrate PATH`, or name"));
   }
 }
 
@@ -74,41 +74,43 @@ bool for_each_id(SavedRun& run, const Manifest& state, const std::function<void(
   }
 }
 
-/// No run makes such ids, so a run that began with them needs no salt.
-bool began_with_plain_numbers(SavedRun& run) {
-  const std::optional<SaveId> import = import_of(run.metadata());
+/// Whether a state has only ids that no run makes. Nothing if it cannot be read.
+std::optional<bool> has_only_plain_numbers(SavedRun& run, const SaveId& state) try {
   FreshSalt salt;
-  return import && for_each_id(run, run.listing(*import).manifest, [&](Id id) { salt.add(id); }) &&
-         salt.value() == 0;
+  const bool is_whole = for_each_id(run, run.listing(state).manifest, [&](Id id) { salt.add(id); });
+  return is_whole || salt.value() != 0 ? std::optional(salt.value() == 0) : std::nullopt;
+} catch (const LostManifest&) {
+  return std::nullopt;
 }
 
-/// For a run that began with an import and no salt. Returns the salt with which it makes no id again.
-uint64_t examine_ids(SavedRun& run, stored::Description& description) {
-  if (began_with_plain_numbers(run)) return 0;
-  FreshSalt salt;
+/// For a run that began with an import and no salt. Nothing if a state that would tell is damaged. An archive
+/// has no first state, so there any may have been imported.
+std::optional<bool> needs_salt(SavedRun& run) {
+  const std::optional<SaveId> import = import_of(run.metadata());
+  const std::optional<bool> began_plain = import ? has_only_plain_numbers(run, *import) : false;
+  if (began_plain == true || has_only_plain_numbers(run, run.state_id()) == true) return false;
+  return began_plain.has_value() ? std::optional(true) : std::nullopt;
+}
+
+void examine_ids(SavedRun& run, stored::Description& description) {
   for (const Manifest* state : run.states()) {
     DuplicateFinder finder;
-    const auto take = [&](Id id) { salt.add(id), finder.add({id}); };
-    if (!for_each_id(run, *state, take)) salt.add({state->digest.high, state->digest.low});
+    for_each_id(run, *state, [&](Id id) { finder.add({id}); });
     if (const auto twice = std::move(finder).find()) {
       description.set_is_defective(true);
-      description.set_caution(fmt::format(
+      return description.set_caution(fmt::format(
           "two agents of step {} have the id {}, so the run's results are wrong. halo {} did that to runs "
           "that imported another run's agents. Run it again from the imported file",
           state->id.step, to_string(twice->first.id), released_version));
-      return salt.value();
     }
   }
-  if (salt.value() == 0 || description.is_defective()) return salt.value();
+  if (description.is_defective()) return;
   description.set_caution(fmt::format(
-      "halo {} began this run with another run's agents, and with no salt. It goes on with one, and "
-      "draws "
-      "other random numbers than that release would. No step that it holds has an id twice. But if it goes "
-      "back "
-      "to an --import of agents that had grown with the same seed, the steps between may have had: run it "
-      "again from that file",
-      released_version));
-  return salt.value();
+      "halo {} began this run with no salt, and {}with another run's agents. After step {} it has one, and "
+      "draws other random numbers than that release would. No step that it holds has an id twice. But if it "
+      "goes back to an --import of agents that had grown with the same seed, the steps between may have had: "
+      "run it again from that file",
+      released_version, run.metadata().has_imported() ? "" : "perhaps ", run.state_id().step));
 }
 
 }  // namespace
@@ -138,16 +140,21 @@ std::string describe(SavedRun& run, const Clues& clues) {
   const RunDefinition& definition = run.definition();
   if (definition.engine_version() != released_version) return "";
   try {
-    if (const auto description = description_in(run.stored_model())) return description->caution();
+    run.stored_model();
   } catch (const std::runtime_error&) {
     return "";  // Whoever needs the model meets this again, and can say more.
   }
-  run.amend(described(run.stored_model(), definition, clues), std::nullopt);
+  if (!description_in(run.stored_model())) run.amend(described(run.stored_model(), definition, clues));
   stored::Description description = description_of_run(run.stored_model());
-  if (!definition.import_hash().empty() && !definition.has_salt()) {
-    const uint64_t salt = examine_ids(run, description);
-    run.amend(with_description(run.stored_model(), description), salt);
-  }
+  const std::optional<bool> is_salted = lacks_salt(definition) ? needs_salt(run) : std::nullopt;
+  if (is_salted == false) run.give_salt(0, 0);
+  if (is_salted != true) return description.caution();
+  examine_ids(run, description);
+  run.amend(with_description(run.stored_model(), description));
+  const RunMetadata& metadata = run.metadata();
+  run.give_salt(
+      salt_from(metadata.has_last_saved() ? metadata.last_saved().digest() : metadata.imported().digest()),
+      run.state_id().step + 1);
   return description.caution();
 }
 

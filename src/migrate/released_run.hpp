@@ -18,6 +18,9 @@ struct Clues {
   std::filesystem::path folder;
   /// From the model's source, for a plug-in that cannot be loaded on this machine.
   std::function<stored::Schema(const Settings&)> schema_from_source;
+  /// Whether the user's command lets the run's code run, as `migrate` and `resume` do. If not, it is
+  /// confined.
+  bool is_trusted = false;
 };
 
 /// `model` itself if it has a description. Throws BadInput.

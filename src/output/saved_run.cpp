@@ -115,10 +115,15 @@ const Bytes& SavedRun::stored_model() {
   return stored_model_;
 }
 
-void SavedRun::amend(Bytes model, std::optional<uint64_t> salt) {
+void SavedRun::amend(Bytes model) {
   stored_model_ = std::move(model);
   model_.reset();
-  if (salt) metadata_.mutable_definition()->set_salt(*salt);
+  is_amended_ = true;
+}
+
+void SavedRun::give_salt(uint64_t salt, uint64_t first_step) {
+  metadata_.mutable_definition()->set_salt(salt);
+  metadata_.mutable_definition()->set_first_salted_step(first_step);
   is_amended_ = true;
 }
 

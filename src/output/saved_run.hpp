@@ -63,8 +63,9 @@ class SavedRun {
   std::shared_ptr<SavedRun> reopen_without(std::span<const Shard> log_segments) const;
   /// The plug-in with its description: see model/description.hpp.
   const Bytes& stored_model();
-  /// For a migration: from now on this object, and nothing that is stored, has that model, and any `salt`.
-  void amend(Bytes model, std::optional<uint64_t> salt);
+  /// For a migration: from now on this object, and nothing that is stored, has that model, or that salt.
+  void amend(Bytes model);
+  void give_salt(uint64_t salt, uint64_t first_step);
   bool is_amended() const { return is_amended_; }
   /// From the stored schema, so no code is loaded: see model_to_read.
   const ModelPtr& model();

@@ -74,8 +74,11 @@ void do_each(const std::vector<std::pair<std::string, std::function<void()>>>& t
 
 void migrate_cluster(const MigrateOptions& options, EventPrinter& printer) {
   const auto migrate_run = [&](uint64_t run) {
-    const bool changed = migrate_run_on_cluster({options.source.place, run}, options.model, printer);
-    fmt::print("Run {} {}\n", run, changed ? "has been migrated." : "is up to date.");
+    const ClusterMigration done = migrate_run_on_cluster({options.source.place, run}, options.model, printer);
+    fmt::print("Run {} {}\n", run,
+               done == ClusterMigration::converted ? "has been migrated."
+               : done == ClusterMigration::rebuilt ? "has had its model built again."
+                                                   : "is up to date.");
   };
   if (options.source.run != 0) return migrate_run(options.source.run);
   if (!options.model.empty())
@@ -129,7 +132,7 @@ void add_migrate_command(CLI::App& app) {
           "The folder of a run, an archive, a stopped node's data folder, a folder of those, or a running "
           "cluster's file");
   command.get_option("--run")->description("Only this one of a cluster's runs");
-  command.add_option("model", options.model, "The run's model, to be built again and stored with it");
+  command.add_option("model,--model", options.model, "The run's model, to be built again and stored with it");
 }
 
 }  // namespace halo::cli

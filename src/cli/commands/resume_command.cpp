@@ -13,6 +13,7 @@
 #include "cluster/model_cache.hpp"
 #include "keeper/real_etcd.hpp"
 #include "model/description.hpp"
+#include "output/late_salt.hpp"
 #include "output/verify.hpp"
 
 namespace halo::cli {
@@ -61,12 +62,14 @@ std::optional<Bytes> settle_model(ByteView stored, const RunStatus& run, const R
   return renewed_model(stored, run.definition(), options.model, printer);
 }
 
-/// The same for a run that its nodes have accepted.
-std::optional<Bytes> settle_model(const SourceOptions& place, const RunStatus& run,
-                                  const ResumeOptions& options, EventPrinter& printer) {
-  Bytes stored;
+/// The same for a run that its nodes have accepted. It may also be given its salt.
+std::optional<Amendment> settle_model(SourceOptions place, const RunStatus& run, const ResumeOptions& options,
+                                      EventPrinter& printer) {
+  place.clues.is_trusted = true;
+  std::shared_ptr<SavedRun> saved;
   try {
-    stored = OpenedRun(place).saved()->stored_model();
+    saved = OpenedRun(place).saved();
+    saved->stored_model();
   } catch (const BadInput&) {
     throw;
   } catch (const std::runtime_error& error) {
@@ -76,7 +79,12 @@ std::optional<Bytes> settle_model(const SourceOptions& place, const RunStatus& r
                     "--stored-model the run waits for it",
                     error.what()));
   }
-  return settle_model(stored, run, options, printer);
+  if (std::optional<Bytes> renewed = settle_model(saved->stored_model(), run, options, printer))
+    saved->amend(std::move(*renewed));
+  if (steps_on(run, options)) require_salt(saved->definition());
+  if (!saved->is_amended()) return std::nullopt;
+  if (saved->is_on_cluster()) migrate::require_recorded_digest(*saved);
+  return Amendment{saved->definition(), saved->stored_model()};
 }
 
 /// A user who hopes for a cure must hear that the model is the same.
@@ -113,8 +121,7 @@ void resume_here(const ResumeOptions& options) {
 
   EventPrinter printer(options.json);
   const RunStatus before = folder.status_at_rest();
-  const auto write_model = [&](const Bytes& model) {
-    const Submission renewed{.definition = before.definition(), .plugin = model};
+  const auto write_model = [&](const Submission& renewed) {
     folder.change(lock, [&](const RunFolder& locked) { locked.write_definition(renewed); });
   };
   // Only once the model is settled: until then the run's own release can still go on with it.
@@ -122,7 +129,7 @@ void resume_here(const ResumeOptions& options) {
     if (folder.needs_migration()) migrate_run_folder(lock, folder, "", printer);
   };
   if (const std::optional<RunMetadata> metadata = folder.metadata()) {
-    const std::optional<Bytes> renewed =
+    const std::optional<Amendment> renewed =
         settle_model({.place = {.cluster = options.folder}}, before, options, printer);
     migrate_if_needed();
     tell_what_resumes(before, printer);
@@ -132,17 +139,20 @@ void resume_here(const ResumeOptions& options) {
     LocalRun local(folder, lock, resources, options.json);
     if (renewed) {
       replace_model(local.connection(), metadata->id(), *renewed);
-      write_model(*renewed);
+      write_model({.definition = before.definition(), .plugin = renewed->model});
     }
     return local.follow(local.resume(options.steps, ending), status_of(*metadata).announcements());
   }
   Submission submission = from_the_start(folder, options.steps);
-  submission.plugin = migrate::described(submission.plugin, submission.definition, {.folder = folder.path()});
+  submission.plugin = migrate::described(submission.plugin, submission.definition,
+                                         {.folder = folder.path(), .is_trusted = true});
   std::optional<Bytes> renewed = settle_model(submission.plugin, before, options, printer);
   migrate_if_needed();
-  if (renewed) {
-    write_model(*renewed);
-    submission.plugin = std::move(*renewed);
+  if (renewed) submission.plugin = std::move(*renewed);
+  if (renewed || submission.definition.engine_version() != HALO_VERSION) {
+    submission.definition.set_engine_version(HALO_VERSION);  // which computes every step
+    submission.definition.clear_upgrades();
+    write_model(submission);
   }
   tell_what_resumes(before, printer);
   LocalRun local(folder, lock, resources, options.json);
@@ -162,10 +172,8 @@ void resume_on_cluster(const ResumeOptions& options) {
   await_archives_of_job(options.cluster, connection, before.run());
   require_open_job(options.cluster);
   const SourceOptions place{.place = options.cluster, .run = before.run()};
-  if (std::optional<Bytes> renewed = settle_model(place, before, options, printer)) {
-    migrate_run_on_cluster(place, "", printer);
+  if (std::optional<Amendment> renewed = settle_model(place, before, options, printer))
     replace_model(connection, before.run(), std::move(*renewed));
-  }
   if (!steps_on(before, options)) have_copies_read(place, printer);
   const uint64_t ending = warn_of_passed_ending(before.definition(), options.steps, printer);
   const auto run = connection.ask<RunStatus>(

@@ -8,6 +8,7 @@
 #include "cli/local/machine.hpp"
 #include "cli/options/model_options.hpp"
 #include "cli/stored_model.hpp"
+#include "cluster/upgrades.hpp"
 
 namespace halo::cli {
 namespace {
@@ -105,7 +106,11 @@ void SampleOptions::check(SavedRun& run, std::optional<uint64_t> step, bool json
     fmt::print("{}\n", json ? event_of(sampled) : sentence_of(sampled));
     std::fflush(stdout);
     if (sampled.result.difference.empty()) return;
-    failure = renewed ? "the saved step differs from what this version of halo computes"
+    failure = renewed || is_of_earlier_release(run.definition(), sampled.from_step + 1)
+                  ? fmt::format(
+                        "the saved step differs from what this version of halo computes. Step {} is of halo "
+                        "{}, and CHANGELOG.md lists the results that have changed since",
+                        sampled.from_step + 1, release_of_step(run.definition(), sampled.from_step + 1))
               : sampled.full_margin
                   ? "the saved step differs from the reference; try `halo check` on the model"
                   : "a window differs, which may be only because --margin is too narrow";

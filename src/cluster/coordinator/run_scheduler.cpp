@@ -1,6 +1,7 @@
 #include "cluster/coordinator/run_scheduler.hpp"
 
 #include "cluster/timeline.hpp"
+#include "cluster/upgrades.hpp"
 
 namespace halo {
 
@@ -67,8 +68,12 @@ void RunScheduler::launch(EpochJob& job) {
       [this, &job, launch = std::move(*verdict.launch)]() mutable {
         const uint64_t number = context_.registry.metadata().epoch();
         context_.services.log("epoch {} {}", number, job.describe_launch(launch));
-        launch.records_from = first_step_to_record(*find_run(context_.registry.metadata(), job.run().id()),
-                                                   launch.opening.step, context_.replica_index);
+        const RunMetadata& run = *find_run(context_.registry.metadata(), job.run().id());
+        // Rows have no digest, so those that may come of other arithmetic must replace no lost ones.
+        const bool may_differ = is_of_earlier_release(run.definition(), launch.opening.step + 1) &&
+                                !job.repeats_earlier_release();
+        launch.records_from = first_step_to_record(
+            run, may_differ ? run.last_saved().step() : launch.opening.step, context_.replica_index);
         epoch_.emplace(context_.services, job.run(), number, std::move(launch), context_.changed);
         job_ = &job;
         membership_version_ = unanswered_calls_ = 0;

@@ -7,6 +7,7 @@
 #include "output/import/chunk_maker.hpp"
 #include "output/import/meanings.hpp"
 #include "output/import/meters.hpp"
+#include "output/late_salt.hpp"
 #include "output/tables/provenance.hpp"
 
 namespace halo {
@@ -244,6 +245,7 @@ Import import_state(const ModelPtr& model, std::shared_ptr<SavedRun> run, const 
   if (!reason.empty())
     throw BadInput("this model and these settings cannot go on from the saved ones: " + reason);
 
+  require_salt(run->definition());
   const Provenance origin = Provenance::of(*run, state);
   Import import{.hash = origin.digest,
                 .globals = origin.globals_in(model->world),

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/checksum.hpp"
+#include "output/late_salt.hpp"
 #include "output/tables/scalars.hpp"
 
 namespace halo {
@@ -106,7 +107,7 @@ Provenance Provenance::of(SavedRun& run, const Manifest& state) {
   const World& world = run.model()->world;
   Provenance provenance{.seed = run.definition().seed(),
                         .step = state.id.step,
-                        .salt = run.definition().salt(),
+                        .salt = salt_after(run.definition(), state),
                         .digest = state.digest.hex(),
                         .messages = names_in(world, Table::Group::messages),
                         .conditions = conditions_of(world)};

@@ -15,6 +15,11 @@ Draft::Draft(const RunMetadata& run, Gap gap) : run_(run.id()), gap_(std::move(g
   skip_recoveries();
 }
 
+Draft::Draft(Gap gap, const TrialSteps& trial)
+    : run_(trial.run), gap_(std::move(gap)), trial_(trial), step_(trial.from) {
+  content_.add_events()->mutable_saved()->set_step(trial.to);
+}
+
 void Draft::skip_recoveries() {
   while (!is_complete() && content_.events(next_).has_recovery()) ++next_;
 }
@@ -34,7 +39,7 @@ RunMetadata Draft::as_run(const RunMetadata& run) const {
   std::erase_if(saves, [this](const SaveId& save) { return !can_follow(save.step); });
   set_saves(replay, saves);
   RunDefinition& definition = *replay.mutable_definition() = run.definition();
-  definition.set_steps(gap_.step);
+  definition.set_steps(trial_ ? trial_->to : gap_.step);
   definition.set_save_every(0);
   definition.clear_keep_every();
   definition.clear_keep_steps();
@@ -62,11 +67,11 @@ void Draft::take(StoredState& state) {
   skip_recoveries();
 }
 
-std::optional<Bytes> Draft::bytes() const {
-  Bytes bytes = bytes_of(content_.SerializeAsString());
+Bytes Draft::bytes() const { return bytes_of(content_.SerializeAsString()); }
+
+bool Draft::has_lost_checksum() const {
   const std::string name = parse_shard(view_of(gap_.listing)).name;
-  if (blob_name(id_in_name(name).value_or(SaveId{}), bytes) != name) return std::nullopt;
-  return bytes;
+  return blob_name(id_in_name(name).value_or(SaveId{}), bytes()) == name;
 }
 
 }  // namespace halo

@@ -16,12 +16,22 @@ struct Gap {
       recorded_from;  ///< for a segment of the recording: its first step, and `step` its last
 };
 
+/// Steps that an earlier release has computed, between two states whose digests are known.
+struct TrialSteps {
+  uint64_t run = 0, from = 0, to = 0;
+
+  auto operator<=>(const TrialSteps&) const = default;
+};
+
 class Draft {
  public:
   Draft(const RunMetadata& run, Gap gap);
+  /// Fills no gap, and only shows whether this release gives the bits that `gap` needs.
+  Draft(Gap gap, const TrialSteps& trial);
 
   uint64_t run() const { return run_; }
   const Gap& gap() const { return gap_; }
+  const std::optional<TrialSteps>& trial() const { return trial_; }
 
   /// Whether the rest can be computed from the state at this step.
   bool can_follow(uint64_t step) const;
@@ -31,14 +41,16 @@ class Draft {
   void take(StoredState& state);
 
   bool is_complete() const { return next_ == content_.events_size(); }
-  /// Once complete: the log segment, unless its checksum is not that of the lost one.
-  std::optional<Bytes> bytes() const;
+  /// Once complete: the log segment, and whether its checksum is that of the lost one.
+  Bytes bytes() const;
+  bool has_lost_checksum() const;
 
  private:
   void skip_recoveries();
 
   uint64_t run_;
   Gap gap_;
+  std::optional<TrialSteps> trial_;
   uint64_t step_;      ///< the ledger is whole up to this one
   RunEvents content_;  ///< for a save, just its step
   int next_ = 0;       ///< the first event that is not filled in

@@ -61,6 +61,9 @@ class EpochJob {
   /// What its epochs compute.
   virtual const RunMetadata& run() = 0;
 
+  /// Whether the run's plug-in is known to give the bits of an earlier release's steps that it repeats.
+  virtual bool repeats_earlier_release() const { return false; }
+
   /// Called also while the metadata is being changed. No node of the epoch has been lost.
   virtual void watch_members(Epoch& epoch) { end_if_held_up_by_draining_nodes(epoch); }
   virtual void steer(Epoch& /*epoch*/) {}

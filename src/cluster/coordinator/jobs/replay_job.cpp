@@ -1,5 +1,7 @@
 #include "cluster/coordinator/jobs/replay_job.hpp"
 
+#include "cluster/upgrades.hpp"
+
 namespace halo {
 namespace {
 
@@ -16,6 +18,13 @@ constexpr int growth_of_pause = 4;
 constexpr Duration longest_pause = 10min;
 constexpr size_t most_losses_named = 8;
 constexpr const char* impure = "the model does not give the same results again";
+
+std::string words_for_other_bits(const RunMetadata& run, uint64_t step) {
+  const std::optional<uint64_t> last = last_step_before_upgrade(run.definition());
+  if (!last) return impure;
+  return fmt::format("this release does not give the results of halo {}, which computed step {}",
+                     release_of_step(run.definition(), std::min(step, *last)), std::min(step, *last));
+}
 
 std::string words_for(const Gap& gap) {
   if (gap.recorded_from) return fmt::format("part of what was recorded up to step {}", gap.step);
@@ -114,6 +123,7 @@ bool ReplayJob::may_interrupt_for(uint64_t run, const Gap& gap) const {
 
 /// What any replay of the run would wait for, as far as is known without trying.
 std::string ReplayJob::lack_of(const RunMetadata& run) {
+  if (awaits_upgrade(run.definition())) return words_for_awaited_upgrade(run);
   const WorkerSet worker_set = worker_set_without(membership_, run.definition(), {});
   if (!worker_set.lack.empty()) return worker_set.lack;
   Shard model = parse_shard(view_of(run.model()));
@@ -174,9 +184,50 @@ void ReplayJob::look_for_losses() {
   if (now < losses_.at(next->gap.listing).due + time_for_salvage &&
       may_be_salvaged(next->gap, replica_index_))
     return;
-  draft_.emplace(*next->run, next->gap);
-  unhindered_ = now;
+  begin_draft(*next->run, next->gap);
+}
+
+/// Nothing if the gap has a digest of its own, or can be recomputed from a state that the present plug-in has
+/// gone on from.
+std::optional<TrialSteps> ReplayJob::trial_for(const RunMetadata& run, const Gap& gap) {
+  const std::optional<uint64_t> last = last_step_before_upgrade(run.definition());
+  if (!last || !(gap.log_segment || gap.recorded_from)) return std::nullopt;
+  TrialSteps trial{run.id(), run.definition().first_step()};
+  for (const SaveId& save : saves_of(Draft(run, gap).as_run(run))) {
+    if (replica_index_.is_whole(save)) trial.from = save.step;
+  }
+  const std::vector<SaveId> saves = saves_of(run);
+  const auto later = std::ranges::lower_bound(
+      saves, std::clamp(gap.step, std::min(trial.from + 1, *last), *last), {}, &SaveId::step);
+  if (trial.from >= *last || later == saves.end()) return std::nullopt;
+  trial.to = later->step;
+  return trial;
+}
+
+void ReplayJob::begin_draft(const RunMetadata& run, const Gap& gap) {
+  const std::optional<TrialSteps> trial = trial_for(run, gap);
+  const auto tried = trial ? trials_.find(*trial) : trials_.end();
+  const bool is_tried = tried != trials_.end();
+  trial && !is_tried ? draft_.emplace(gap, *trial) : draft_.emplace(run, gap);
+  is_proven_ = is_tried && tried->second;
+  unhindered_ = services_.loop.now();
   if (!follows_unannounced_checkpoint(*draft_)) set_unannounced_checkpoint(std::nullopt);
+  // A log segment may yet come out with its checksum, if the results differ only after it.
+  if (is_tried && !is_proven_ && gap.recorded_from) put_off(words_for_other_bits(run, gap.step), true);
+}
+
+void ReplayJob::end_trial(const RunMetadata& run) {
+  const TrialSteps trial = *draft_->trial();
+  const std::vector<SaveId> saves = saves_of(run);
+  if (const auto save = std::ranges::find(saves, trial.to, &SaveId::step); save != saves.end()) {
+    // The digest may be only in the log segment that is lost.
+    const std::optional<std::string> digest = history_.digest_of(run, *save);
+    if (!digest && services_.loop.now() - unhindered_ <= longest_wait) return;
+    trials_[trial] = digest == ending_->manifest.digest.hex();
+  }
+  drop_draft();
+  set_unannounced_checkpoint(std::nullopt);
+  next_look_ = {};
 }
 
 bool ReplayJob::prepare() {
@@ -188,7 +239,9 @@ bool ReplayJob::prepare() {
   }
   if (!draft_->is_complete()) return true;
   const RunMetadata& run = *find_run(registry_.metadata(), draft_->run());
-  if (draft_->gap().recorded_from) {
+  if (draft_->trial()) {
+    end_trial(run);
+  } else if (draft_->gap().recorded_from) {
     commit([](RunMetadata&) {});  // The scheduler has listed the segment.
   } else {
     draft_->gap().log_segment ? store_log_segment(run) : replace_save(run);
@@ -245,8 +298,8 @@ void ReplayJob::take(Epoch& epoch, StoredState state) {
 void ReplayJob::store_log_segment(const RunMetadata& run) {
   if (storing_ && !stored_) return;
   if (!storing_) {
-    std::optional<Bytes> bytes = draft_->bytes();
-    if (!bytes || !ending_) return put_off(impure, true);
+    if (!ending_ || !(is_proven_ || draft_->has_lost_checksum()))
+      return put_off(words_for_other_bits(run, draft_->gap().step), true);
     const WorkerSet worker_set = launcher_.worker_set(run);
     if (!worker_set.lack.empty()) return put_off(worker_set.lack, false);
     storing_since_ = services_.loop.now();
@@ -256,7 +309,7 @@ void ReplayJob::store_log_segment(const RunMetadata& run) {
           stored_ = std::move(result);
           changed_();
         },
-        ending_->manifest.id, std::move(*bytes), worker_set.replicas, worker_set.redundancy);
+        ending_->manifest.id, draft_->bytes(), worker_set.replicas, worker_set.redundancy);
     return;
   }
   if (!stored_->failure.empty()) return put_off(std::string(stored_->failure), false);
@@ -277,7 +330,8 @@ void ReplayJob::replace_save(const RunMetadata& run) {
   if (!digest && services_.loop.now() - unhindered_ > longest_wait)
     return put_off("the history, which has its digest, cannot be read", false);
   if (!digest) return;
-  if (!digest->empty() && *digest != ending_->manifest.digest.hex()) return put_off(impure, true);
+  if (!digest->empty() && *digest != ending_->manifest.digest.hex())
+    return put_off(words_for_other_bits(run, lost->step), true);
   if (!manifest_writer_) {
     const WorkerSet worker_set = launcher_.worker_set(run);
     manifest_writer_.emplace(services_, replica_index_, ending_->manifest, ending_->ownership,
@@ -330,6 +384,7 @@ void ReplayJob::start_afresh() {
   set_unannounced_checkpoint(std::nullopt);
   losses_.clear();
   failures_.clear();
+  trials_.clear();
 }
 
 void ReplayJob::log_obstacle(uint64_t run, const Gap& gap, const std::string& obstacle) const {
@@ -362,6 +417,7 @@ void ReplayJob::put_off(const std::string& obstacle, bool hopeless) {
   if (run && run->replay_faults() != 0)
     registry_.change([&](Metadata& metadata) { forget_faults(run_in(metadata, draft_->run())); });
   drop_draft();
+  if (hopeless) set_unannounced_checkpoint(std::nullopt);  // It may be no state of the run.
 }
 
 void ReplayJob::drop_draft() {

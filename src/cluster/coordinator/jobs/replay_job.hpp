@@ -3,6 +3,9 @@
 // Its epochs announce nothing: they step from an earlier state, and store the lost
 // step, or each that a log segment's outline names. The result must have the lost one's digest or checksum.
 //
+// Recorded rows have neither, and an earlier release may have written other bytes for the same history. So
+// if such a release has computed those steps, a *trial* first shows that this one reaches a digest of theirs.
+//
 // A run needs neither to go on, so this waits for an idle cluster unless a client is waiting for it.
 // (The step from which an active run must go on is RunJob's.) If the copies turn up, the work is
 // dropped.
@@ -62,6 +65,7 @@ class ReplayJob final : public EpochJob {
   void metadata_launch(Metadata& metadata, uint64_t step, const std::string& rollback) override;
   std::string describe_launch(const Launch& launch) override;
   const RunMetadata& run() override { return replay_; }
+  bool repeats_earlier_release() const override { return is_proven_; }
   void take(Epoch& epoch, StoredState state) override;
   void note_fault(const Epoch& epoch, const std::string& reporter, const wire::FaultReport& report) override;
   void epoch_ends(const Epoch& epoch) override;
@@ -75,6 +79,10 @@ class ReplayJob final : public EpochJob {
   bool may_interrupt_for(uint64_t run, const Gap& gap) const;
   std::string lack_of(const RunMetadata& run);
   bool follows_unannounced_checkpoint(const Draft& draft) const;
+  std::optional<TrialSteps> trial_for(const RunMetadata& run, const Gap& gap);
+  void begin_draft(const RunMetadata& run, const Gap& gap);
+  std::optional<std::string> saved_digest(const RunMetadata& run, const SaveId& save);
+  void end_trial(const RunMetadata& run);
   void review();
   void look_for_losses();
   void store_log_segment(const RunMetadata& run);
@@ -89,9 +97,11 @@ class ReplayJob final : public EpochJob {
   std::map<std::string, Loss> losses_;    ///< by listing
   std::map<uint64_t, Duration> asked_;    ///< when, by run
   std::map<uint64_t, Failure> failures_;  ///< by run, until one of its gaps is recomputed
+  std::map<TrialSteps, bool> trials_;     ///< whether each has given the saved digest
   Duration next_look_{};
 
   std::optional<Draft> draft_;
+  bool is_proven_ = false;             ///< by a trial of the draft's steps
   RunMetadata replay_;                 ///< the rest of the draft, as of the last launch
   uint32_t unexplained_faults_ = 0;    ///< of the launch that is beginning
   std::optional<StoredState> ending_;  ///< the state that completed it
