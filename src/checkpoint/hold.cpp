@@ -15,20 +15,27 @@ void refuse(const Address&, const checkpoint_wire::Request&, const Bytes&, const
 
 }  // namespace
 
-Hold::Hold(Loop& loop, Network& network, ReplicasPtr nodes, const SaveId& save, std::function<void()> placed)
-    : calls_(loop, network, {}, refuse), nodes_(std::move(nodes)), placed_(std::move(placed)) {
+Hold::Hold(Loop& loop, Network& network, const ReplicasPtr& nodes, const SaveId& save,
+           std::function<void()> placed)
+    : calls_(loop, network, {}, refuse), placed_(std::move(placed)) {
   request_.set_shard(shard_name(save, 0, 0));
   request_.mutable_hold();
-  for (const Replica& node : *nodes_) tell(node);
-  if (nodes_->empty()) loop.after({}, lifetime_.guard(std::exchange(placed_, nullptr)));
+  add(*nodes);
+  if (nodes_.empty()) loop.after({}, lifetime_.guard(std::exchange(placed_, nullptr)));
+}
+
+void Hold::add(const Replicas& nodes) {
+  for (const Replica& node : nodes) {
+    if (const auto [known, is_new] = nodes_.insert_or_assign(node.address, node); is_new) tell(known->second);
+  }
 }
 
 void Hold::tell(const Replica& node) {
   calls_.call(node, request_, {}, lifetime_.guard([this, &node](const Reply& reply, const Bytes&) {
     calls_.loop().after(renewal_period, lifetime_.guard([this, &node] { tell(node); }));
-    tried_.insert(node.name);
+    tried_.insert(node.address);
     if (reply.status() == Reply::DONE) holding_.insert(node.name);
-    if (placed_ && (holding_.size() >= enough_nodes || tried_.size() == nodes_->size()))
+    if (placed_ && (holding_.size() >= enough_nodes || tried_.size() == nodes_.size()))
       std::exchange(placed_, nullptr)();
   }));
 }

@@ -5,6 +5,8 @@
 // connection that breaks is made again. The nodes also tell the coordinator, which tells those that restart.
 #pragma once
 
+#include <map>
+
 #include "checkpoint/calls.hpp"
 
 namespace halo {
@@ -17,13 +19,17 @@ class Hold {
   /// `network` must be for nothing else, and ends the hold when it is destroyed. A connection on which the
   /// save is read would not do: it breaks when its reader takes nothing in for a while. `placed` is called
   /// once several nodes have the hold, or all have been tried.
-  Hold(Loop& loop, Network& network, ReplicasPtr nodes, const SaveId& save, std::function<void()> placed);
+  Hold(Loop& loop, Network& network, const ReplicasPtr& nodes, const SaveId& save,
+       std::function<void()> placed);
+
+  /// Tells those that are new, since a drain may move the save to them.
+  void add(const Replicas& nodes);
 
  private:
   void tell(const Replica& node);
 
   Calls calls_;
-  ReplicasPtr nodes_;
+  std::map<Address, Replica> nodes_;
   checkpoint_wire::Request request_;
   std::function<void()> placed_;
   std::set<std::string> tried_, holding_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/options/model_options.hpp"
+#include "cli/renewal.hpp"
 #include "cli/stored_model.hpp"
 #include "migrate/folders.hpp"
 #include "model/load.hpp"
@@ -27,7 +28,7 @@ OpenedRun open_with_new_model(SourceOptions place, const std::string& model, Eve
   SavedRun& run = *opened.saved();
   if (!model.empty()) {
     if (std::optional<Bytes> renewed = renewed_model(run.stored_model(), run.definition(), model, printer))
-      run.amend(std::move(*renewed));
+      adopt_model(run, std::move(*renewed));
   }
   if (run.is_amended()) migrate::require_recorded_digest(run);
   return opened;
@@ -70,7 +71,7 @@ ClusterMigration migrate_run_on_cluster(const SourceOptions& run, const std::str
   if (model.empty()) {
     try {
       if (auto renewed = renewed_model(saved->stored_model(), saved->definition(), "", printer))
-        saved->amend(std::move(*renewed));
+        adopt_model(*saved, std::move(*renewed));
     } catch (const BadInput& error) {
       printer.warning(fmt::format("the cluster cannot recompute what run {} may lose, since {}",
                                   saved->metadata().id(), error.what()));

@@ -21,6 +21,7 @@ namespace halo::cli {
 namespace {
 
 constexpr std::chrono::seconds time_for_news_of_a_loss{1};
+constexpr std::chrono::seconds look_for_nodes_period{2};
 
 bool has_all_copies(SavedRun& run, const std::optional<SaveId>& state) try {
   if (!state) return true;
@@ -61,19 +62,38 @@ size_t nodes_of(const RunFolder& folder, const SavedRun& run) {
 }
 
 /// A Hold with a thread of its own, which mends its connections while the command computes or waits for a
-/// disk.
+/// disk, and finds the nodes that join meanwhile.
 class HoldingThread {
  public:
-  HoldingThread(const ClusterFile& cluster, ReplicasPtr nodes, const SaveId& save)
-      : network_(loop_, {.keys = keys_in(cluster.keys), .encrypt_bulk = cluster.encrypt_bulk}),
-        hold_(loop_, network_, std::move(nodes), save, [this] { loop_.stop(); }) {
+  HoldingThread(const ClusterFile& cluster, const ReplicasPtr& nodes, const SaveId& save)
+      : connection_(cluster, {.nodes = addresses_in(*nodes)}, printer_),
+        network_(loop_, {.keys = keys_in(cluster.keys), .encrypt_bulk = cluster.encrypt_bulk}),
+        hold_(loop_, network_, nodes, save, [this] { loop_.stop(); }) {
     loop_.run();
+    look_for_nodes(save.run);
     thread_ = std::jthread([this] { loop_.run(); });
   }
   ~HoldingThread() { loop_.stop(); }
 
  private:
-  RealLoop loop_;
+  static std::vector<Address> addresses_in(const Replicas& nodes) {
+    std::vector<Address> addresses;
+    for (const Replica& node : nodes) addresses.push_back(node.address);
+    return addresses;
+  }
+
+  void look_for_nodes(uint64_t run) {
+    loop_.after(look_for_nodes_period, [this, run] {
+      connection_.client().catalogue(run, [this, run](const Answer<RunCatalogue>& answer) {
+        if (!answer.refusal) hold_.add(*answer.value.replicas);
+        look_for_nodes(run);
+      });
+    });
+  }
+
+  EventPrinter printer_{/*json=*/false};
+  Connection connection_;
+  RealLoop& loop_ = connection_.loop();
   TcpNetwork network_;
   Hold hold_;
   std::jthread thread_;

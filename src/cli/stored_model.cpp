@@ -6,6 +6,7 @@
 
 #include "checkpoint/shard_format.hpp"
 #include "cli/options/model_options.hpp"
+#include "cluster/identity.hpp"
 #include "model/description.hpp"
 #include "model/load.hpp"
 #include "model/rebuild.hpp"
@@ -18,19 +19,9 @@
 namespace halo::cli {
 namespace {
 
-/// Nothing if there is no way to tell.
-std::optional<std::vector<std::string>> compare(const stored::Description& description, ByteView plugin,
-                                                const BuiltModel& named) {
-  using Phrases = std::vector<std::string>;
-  const stored::Source &then = description.source(), &now = named.source;
-  if (!then.shipped().empty() && !now.shipped().empty())
-    return then.shipped() == now.shipped() ? Phrases() : Phrases{"the run's model is " + then.shipped()};
-  if (has_files(then) && has_files(now)) return differences_between(then, now);
-  if (std::ranges::equal(plugin_in(plugin), plugin_in(read_file(named.plugin)))) return Phrases();
-  if (is_for_this_release(description)) return Phrases{"its plug-in differs"};
-  if (!then.shipped().empty()) return Phrases{"the run's model is " + then.shipped()};
-  if (has_files(then) && !now.shipped().empty()) return Phrases{"the run's model is not a shipped one"};
-  return std::nullopt;
+Likeness compare_code(ByteView model, const BuiltModel& named) {
+  return compare(RunIdentity(model, RunDefinition()), RunIdentity(read_file(named.plugin), named.source),
+                 {RunIdentity::Part::code});
 }
 
 /// Why the saved steps and the history of one model cannot be those of another. Empty if they can.
@@ -45,17 +36,6 @@ std::string misfit(const stored::Schema& then, const stored::Schema& now) {
   if (!same(then.readings(), now.readings()) || !same(then.conditions(), now.conditions()))
     return "their readings or conditions differ";
   return "";
-}
-
-/// For two schemas with the same settings. This tells another model even where no source can be compared.
-std::vector<std::string> changed_defaults(const stored::Schema& then, const stored::Schema& now) {
-  std::vector<std::string> changes;
-  for (const stored::Parameter& was : then.parameters()) {
-    const auto is = std::ranges::find(now.parameters(), was.name(), &stored::Parameter::name);
-    if (is != now.parameters().end() && is->value() != was.value())
-      changes.push_back(fmt::format("its {} is {}, and was {}", was.name(), is->value(), was.value()));
-  }
-  return changes;
 }
 
 }  // namespace
@@ -85,8 +65,9 @@ Bytes model_to_store(ByteView plugin, const stored::Source& source, const Model&
 }
 
 std::optional<std::vector<std::string>> differences_in_model(SavedRun& run, const BuiltModel& named) {
-  const Bytes& model = run.stored_model();
-  return compare(description_of_run(model), model, named);
+  const Likeness likeness = compare_code(run.stored_model(), named);
+  if (likeness.is_same()) return std::vector<std::string>();
+  return likeness.is_different() ? std::optional(std::vector{likeness.differences[0].detail}) : std::nullopt;
 }
 
 void refuse_if_edited(const stored::Description& description, const std::string& choices) {
@@ -115,9 +96,7 @@ void check_rebuilt_model(ByteView model, const BuiltModel& built, EventPrinter& 
     require_stated_options(plugin_in(model), now);
     reasons.emplace_back("its compiler's options were not recorded");
   }
-  // g++ begins the line with the name by which it was called.
-  const auto version_in = [](const std::string& line) { return line.substr(line.find(' ') + 1); };
-  if (!then.compiler().empty() && version_in(then.compiler()) != version_in(now.compiler()))
+  if (!then.compiler().empty() && compiler_version_of(then) != compiler_version_of(now))
     reasons.push_back(fmt::format("the compiler was {}", then.compiler()));
   const std::string origin =
       fmt::format("the run's plug-in was for halo {}, so its model has been built again",
@@ -163,7 +142,8 @@ std::optional<Bytes> renewed_model(ByteView model, const RunDefinition& run, con
   std::optional<BuiltModel> built;
   if (!named.empty()) {
     built = ModelOptions{named}.build(printer, compiler_for(description.source()));
-    if (const auto differences = compare(description, model, *built)) refuse_any(*differences);
+    if (const Likeness code = compare_code(model, *built); code.is_different())
+      refuse_any({code.differences[0].detail});
   }
   if (is_for_this_release(description)) return std::nullopt;
   if (!built) built = rebuild(description, "give --model FILE", printer);
@@ -175,9 +155,10 @@ std::optional<Bytes> renewed_model(ByteView model, const RunDefinition& run, con
         "the model, as it is built now, does not fit the saved one: {}. Export the run, and --import that",
         why));
   }
-  refuse_any(changed_defaults(description.schema(), schema));
+  Bytes renewed = model_to_store(plugin, built->source, *loaded, description);
+  refuse_any(changed_defaults(RunIdentity(model, run), RunIdentity(renewed, run)));
   check_rebuilt_model(model, *built, printer);
-  return model_to_store(plugin, built->source, *loaded, description);
+  return renewed;
 }
 
 }  // namespace halo::cli

@@ -28,7 +28,7 @@ void refuse_if_edited(const stored::Description& description, const std::string&
 void refuse_if_defective(const stored::Description& description);
 
 /// Warns if `built` may compute other bits than the stored model would have. For a run of another release.
-/// Throws BadInput if it may lack an option that the release did not metadata.
+/// Throws BadInput if it may lack an option that the release did not record.
 void check_rebuilt_model(ByteView model, const BuiltModel& built, EventPrinter& printer);
 
 /// From the stored sources. If that fails, throws BadInput, which ends with `how_to_name`.

@@ -150,6 +150,8 @@ RunIdentity::RunIdentity(ByteView model, const RunDefinition& run)
   const stored::Description description = description_in(model).value_or(stored::Description());
   source = description.source();
   release = description.release();
+  // A model that is built again does not change what computed the first steps.
+  if (!run.engine_version().empty()) release.set_version(run.engine_version());
   for (const auto& [name, text] : values) given.insert(name);
   for (const stored::Parameter& parameter : description.schema().parameters())
     values[parameter.name()] = parameter.value();

@@ -47,10 +47,8 @@ bool is_of_earlier_release(const RunDefinition& run, uint64_t step) {
   return awaits_upgrade(run) || step <= last_step_before_upgrade(run);
 }
 
-void note_upgrade(RunMetadata& run, const std::string& model_hash, const std::string& release) {
-  if (model_hash == run.definition().model_hash() &&
-      (release != halo_version || !awaits_upgrade(run.definition())))
-    return;
+void note_upgrade(RunMetadata& run, const std::string& release) {
+  if (release != halo_version || !awaits_upgrade(run.definition())) return;
   Upgrade& upgrade = *run.mutable_definition()->add_upgrades();
   upgrade.set_first_step(progress_of(run));
   upgrade.set_release(release);

@@ -22,9 +22,9 @@ std::optional<uint64_t> last_step_before_upgrade(const RunDefinition& run);
 /// irreplaceable as an import's.
 bool is_of_earlier_release(const RunDefinition& run, uint64_t step);
 
-/// Call it before the definition names a plug-in that has this hash, and is built for `release`. If that is
-/// another than the run's, notes that it computes only the steps after the last saved one.
-void note_upgrade(RunMetadata& run, const std::string& model_hash, const std::string& release);
+/// Call it before the definition names a plug-in that is built for `release`. If that is the upgrade which
+/// the run awaits, notes that the plug-in computes only the steps after the last saved one.
+void note_upgrade(RunMetadata& run, const std::string& release);
 
 /// Gives `run` the model that `other`, a copy of the same run, has, with its upgrades and its salt.
 void copy_model(RunMetadata& run, const RunMetadata& other);

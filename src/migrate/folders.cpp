@@ -69,7 +69,7 @@ AmendRun store_model(SavedRun& run, const std::vector<fs::path>& folders) {
   }
   RunMetadata amended = run.metadata();
   amended.set_model(string_of(serialise(blob)));
-  note_upgrade(amended, sha256_hex(plugin_in(model)), description_of_run(model).release().version());
+  note_upgrade(amended, description_of_run(model).release().version());
   note_model(model, *amended.mutable_definition());
   // So that a folder which is away now loses to the others when it returns.
   uint64_t changes = (*amended.mutable_versions()->mutable_changes())[conversion_timeline];

@@ -79,7 +79,7 @@ def test_its_runs_are_read_and_go_on_and_then_outlive_its_metadata(stored, clust
     assert sorted(runs(cluster)) == sorted([ids["pond"], ids["cortex"]])
     assert cluster.ask("watch", "--run", ids["cortex"], "--json").events("saved") == history
     assert verified(cluster.ask("verify", "--run", ids["cortex"], "--json")) == {
-        step: cortex_digest(step) for step in (20, last)
+        step: cortex_digest(step) for step in (20, last - 10, last)
     }
     resumed = cluster.ask("resume", "--run", ids["pond"], "--steps=1510", "--watch", "--json")
     assert resumed.done["digest"] == stored.expected["runs/long"]["further"]

@@ -118,3 +118,31 @@ def test_a_damaged_import_decides_no_salt(tmp_path: Path) -> None:
         file.write_bytes(content)
     resumed = halo("resume", run, "--steps=16", "--threads=1", "--json")
     assert resumed.done["digest"] == stored.expected["runs/numbered"]["further"]
+
+
+@needs_x86
+def test_a_model_that_gives_other_steps_goes_on_only_once_its_options_are_stated(tmp_path: Path) -> None:
+    """The archive has no checksums, so the edit stands for a -D that has left no trace."""
+    stored = Stored("ae355da", tmp_path)
+    header = stored / "sources/pond_agents.hpp"
+    header.write_text(header.read_text().replace("0.8F", "0.9F"))
+    words = ["migrate", stored / "archives/pond", stored / "sources/pond.cpp"]
+    assert "gives another step" in halo(*words, code=2).errors
+    halo(*words, env={"HALO_CXX": "g++"})
+
+
+@needs_x86
+@pytest.mark.parametrize("release", ["1c83617", "ae355da"])
+def test_an_old_export_is_not_imported_with_the_grids_of_another_step(release: str, tmp_path: Path) -> None:
+    stored = Stored(release, tmp_path)
+    shutil.copy(stored / "exports/runs/long/state.grids.csv", stored / "exports/runs/pond")
+    words = [
+        "reference",
+        stored / "sources/pond.cpp",
+        "--seed=3",
+        "--steps=1",
+        "--import",
+        stored / "exports/runs/pond/state.csv",
+    ]
+    assert "of the same step" in halo(*words, code=2).errors
+    halo(*words, "--as-is")

@@ -9,6 +9,7 @@
 #include "cli/migration.hpp"
 #include "cli/opened_run.hpp"
 #include "cli/options/run_options.hpp"
+#include "cli/renewal.hpp"
 #include "cli/stored_model.hpp"
 #include "cluster/model_cache.hpp"
 #include "keeper/real_etcd.hpp"
@@ -80,7 +81,7 @@ std::optional<Amendment> settle_model(SourceOptions place, const RunStatus& run,
                     error.what()));
   }
   if (std::optional<Bytes> renewed = settle_model(saved->stored_model(), run, options, printer))
-    saved->amend(std::move(*renewed));
+    adopt_model(*saved, std::move(*renewed));
   if (steps_on(run, options)) require_salt(saved->definition());
   if (!saved->is_amended()) return std::nullopt;
   if (saved->is_on_cluster()) migrate::require_recorded_digest(*saved);
@@ -102,6 +103,17 @@ uint64_t warn_of_passed_ending(const RunDefinition& run, uint64_t steps, EventPr
   printer.warning(
       fmt::format("the model ended this run at step {}, and --steps goes on past that.", run.steps()));
   return run.steps();
+}
+
+/// Nodes recompute what is lost only once the run has ended, and these end with the command.
+void make_whole(LocalRun& local, EventPrinter& printer) {
+  if (local.connection().status_of_run(0).copies() > 0) return;
+  printer.note("Some of what the run has saved earlier is lost, and is now recomputed.");
+  const RunStatus resumed = local.resume(0);
+  const auto run = local.connection().ask<RunStatus>([&](Client& client, auto done) {
+    client.watch({.run = resumed.run(), .from_event = resumed.announcements(), .ended = done});
+  });
+  for (const std::string& loss : run.losses()) printer.warning(loss + ".");
 }
 
 void resume_here(const ResumeOptions& options) {
@@ -141,7 +153,9 @@ void resume_here(const ResumeOptions& options) {
       replace_model(local.connection(), metadata->id(), *renewed);
       write_model({.definition = before.definition(), .plugin = renewed->model});
     }
-    return local.follow(local.resume(options.steps, ending), status_of(*metadata).announcements());
+    local.follow(local.resume(options.steps, ending), status_of(*metadata).announcements());
+    if (steps_on(before, options)) make_whole(local, printer);
+    return;
   }
   Submission submission = from_the_start(folder, options.steps);
   submission.plugin = migrate::described(submission.plugin, submission.definition,

@@ -52,7 +52,7 @@ Response::Outcome ClientService::replace_model(const Request::ReplaceModel& requ
   if (!registry_.idle()) return Response::NOT_YET;
   registry_.change([&, id = run.id()](Metadata& metadata) {
     RunMetadata& changed = *std::ranges::find(*metadata.mutable_runs(), id, &RunMetadata::id);
-    note_upgrade(changed, request.model_hash(), fit_for_metadata(request.release()));
+    note_upgrade(changed, request.release());
     changed.set_model(request.model());
     changed.mutable_definition()->set_model_hash(fit_for_metadata(request.model_hash()));
     changed.mutable_definition()->set_compiler(fit_for_metadata(request.compiler()));

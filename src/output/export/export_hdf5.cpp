@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "cluster/upgrades.hpp"
 #include "output/export/part_files.hpp"
 #include "output/output_file.hpp"
 #include "output/tables/hdf5.hpp"
@@ -98,7 +99,7 @@ void describe(const RunDefinition& definition, const World& world, const Manifes
   root.set("model_hash", definition.model_hash());
   root.set("seed", std::to_string(definition.seed()));
   root.set("salt", std::to_string(definition.salt()));
-  root.set("engine_version", definition.engine_version());
+  root.set("engine_version", release_of_step(definition, state.id.step));
   hdf5::Group settings = root.create_group("settings");
   for (const auto& [key, value] : settings_of(definition)) settings.set(key, value);
 }
