@@ -45,7 +45,7 @@ every user of a tarball or a wheel: the packager edits a plug-in's symbol versio
 ## Ids
 
 Whether an unsalted run *will* repeat an id cannot be told from its ids ([w2-ids-after-an-import](bugs/w2-ids-after-an-import.md)). ae355da let the doubtful ones go on with a warning, and looked at their last step. It missed twins of which one had died.
-Now each gets a salt, a hash of all the ids that it holds, which goes into its definition. No other code then knows of the matter. The price is that a sound run which 1c83617 began with `--from` goes on with other random numbers. That is still a run of the model, which
+Now each gets a salt, at first a hash of all the ids that it holds and [now of its last digest](bugs/old-run-and-its-archive-diverge.md), which goes into its definition. No other code then knows of the matter. The price is that a sound run which 1c83617 began with `--from` goes on with other random numbers. That is still a run of the model, which
 one with twins is not. A run whose stored first state has only plain numbers keeps its bits. Twins in the past are looked for once, in every step that is held.
 
 ## Order of writes

@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "cli/options/model_options.hpp"
 #include "model/compile.hpp"
 #include "model/description.hpp"
-#include "model/plain_build.hpp"
 #include "reference/reference.hpp"
 
 namespace halo::cli {

@@ -13,7 +13,7 @@ PLUGIN = r"""
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <unistd.h>
-#define TRY(call) dprintf(2, "%s %s\n", (call) < 0 ? "denied" : "allowed", #call)
+#define TRY(call) fprintf(stderr, "%s %s\n", (call) < 0 ? "denied" : "allowed", #call)
 __attribute__((constructor)) static void probe() {
   TRY(mkdir("made", 0700));
   TRY(open("kept", O_RDONLY));

@@ -30,8 +30,8 @@ def further(stored, name):
     return ["--steps", max(stored.held(name)) + FURTHER_STEPS, "--json"]
 
 
-def resume(stored, name, *words, code=0):
-    return halo("resume", stored / name, *further(stored, name), "--threads=1", *words, code=code)
+def resume(stored, name, *words, code=0, env=None):
+    return halo("resume", stored / name, *further(stored, name), "--threads=1", *words, code=code, env=env)
 
 
 def rows_of(run, *words, table=""):
@@ -187,7 +187,9 @@ def test_a_bare_plugin_of_a_release_is_never_stepped(stored):
 def test_a_run_leaves_behind_the_mistakes_of_its_solver_and_its_vectoriser(stored):
     run = stored / "runs/chamber"
     assert float(rows_of(run, table=".grids")[0]["value"]) > 0.9
-    resumed = resume(stored, "runs/chamber", "--model", stored / "sources/chamber.cpp")
+    words = ("runs/chamber", "--model", stored / "sources/chamber.cpp")
+    assert "gives another step" in resume(stored, *words, code=2).errors
+    resumed = resume(stored, *words, env={"HALO_CXX": "g++"})
     assert any("may differ" in event["text"] for event in resumed.events("warning"))
     assert float(rows_of(run, table=".grids")[0]["value"]) == 0
     wrong = [int(row["wrong"]) for row in rows_of(run, "--format=observables")]
