@@ -11,6 +11,7 @@
 #include "cluster/node_table.hpp"
 #include "cluster/orders.hpp"
 #include "cluster/timeline.hpp"
+#include "cluster/upgrades.hpp"
 
 namespace halo {
 namespace {
@@ -128,6 +129,7 @@ struct Circumstances {
 void join_histories(const Metadata& metadata, RunMetadata& own, RunMetadata other,
                     const Circumstances& known) {
   if (rank_of(other) > rank_of(own)) own.Swap(&other);
+  take_later_model(own, other);
   std::vector<SaveId> saves = all_saves_of(own);
   std::ranges::copy(all_saves_of(other), std::back_inserter(saves));
   const std::map<std::optional<SaveId>, std::string> announced{

@@ -111,7 +111,7 @@ def test_a_damaged_import_decides_no_salt(tmp_path: Path) -> None:
     run, source = stored / "runs/numbered", stored / "sources/dividing.cpp"
     files = {file: file.read_bytes() for file in run.glob("nodes/*/vault/*/0-*.piece")}
     lose(run, "0-*.piece")
-    halo("migrate", run, source)
+    halo("migrate", run, source, env={"HALO_CXX": "g++"})
     for words in (["resume", run], ["reference", "--from", run]):
         assert "first state cannot be read" in halo(*words, "--steps=16", code=2).errors
     for file, content in files.items():

@@ -189,12 +189,7 @@ class Finder {
     if (head_.first_id != IdSpelling::bare) return;
     const bool is_alone = files_.tables.size() == 1 && !files_.provenance;
     const bool lacks_grids = !world_.grids.empty() && !files_.tables.contains(Group::grids);
-    if (files_.tables.contains(Group::grids)) {
-      doubt(
-          "{} is an export of halo 0.1.0, and no digest shows that {} is of the same step. Export the run "
-          "again",
-          agents_.path.string(), files_.tables.at(Group::grids).path.string());
-    }
+    files_.has_unlisted_grids = files_.tables.contains(Group::grids);
     if (!lacks_grids && (!is_alone || world_.messages.empty())) return;
     const char* const lacking = name_of(lacks_grids ? Group::grids : Group::messages);
     doubt("{} has the ids of an export, and this model has {}, but there is no {}. Copy that file there",

@@ -29,7 +29,8 @@ struct CsvFiles {
   std::optional<File> provenance_file;
   std::optional<Provenance> provenance;
   std::string export_name;  ///< that all agents must have, if they have one; empty if that is not checked
-  bool are_agents_edited = false;  ///< since the export that `provenance` lists
+  bool has_unlisted_grids = false;  ///< beside the agents of an export that lists no files
+  bool are_agents_edited = false;   ///< since the export that `provenance` lists
   /// Why these may not be the files of one export, and what to do; empty if there is no reason.
   std::string doubt;
 };

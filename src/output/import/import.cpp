@@ -233,6 +233,13 @@ Import import_file(const ModelPtr& model, const fs::path& path, uint64_t seed, u
   import.summary = files->describe(survey.counts);
   import.salt = whole ? *origin->salt : survey.salt.value();
   if (!whole && step != 0) import.warning = explain_new_start(world, *files, survey, path, step, incomplete);
+  if (files->has_unlisted_grids() && !whole && incomplete == Incomplete::refuse &&
+      !hold_exported_state(model, files)) {
+    digest_of(world, read());  // A mistake in a row is told first, since --as-is would not help with it.
+    refuse_unless_as_is(incomplete, path.string() +
+                                        " is an export of halo 0.1.0, and no digest shows that the grids "
+                                        "beside it are of the same step. Export the run again");
+  }
   return import;
 }
 

@@ -22,6 +22,7 @@ class InputFiles {
   }
   /// As in CsvFiles.
   std::string doubt() const { return csv_ ? csv_->doubt : ""; }
+  bool has_unlisted_grids() const { return csv_ && csv_->has_unlisted_grids; }
   bool are_agents_edited() const { return csv_ && csv_->are_agents_edited; }
   /// Whether a user may have taken agents out of an export. One in HDF5 has no checksum that would tell.
   bool may_lack_agents() const { return csv_ ? csv_->are_agents_edited : provenance_.has_value(); }

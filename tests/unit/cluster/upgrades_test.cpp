@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/coordinator/upkeep/copy_policy.hpp"
 #include "cluster/metadata.hpp"
 #include "model/installation.hpp"
 #include "recording/segments.hpp"
@@ -30,6 +31,18 @@ TEST(Upgrades, OnlyTheStepsAfterTheLastSaveBelongToTheNewRelease) {
   EXPECT_EQ(release_of_step(definition, 21), halo_version);
   EXPECT_TRUE(is_of_earlier_release(definition, 20) && keeps(definition, 20));
   EXPECT_FALSE(is_of_earlier_release(definition, 21) || keeps(definition, 21));
+}
+
+TEST(Upgrades, StepsOfAnEarlierReleaseGetAsManyCopiesAsAnImport) {
+  Metadata metadata;
+  RunMetadata& run = *metadata.add_runs() = run_of_earlier_release();
+  run.set_model(string_of(serialise(Shard{blob_name({7}, {}), 100, 0, everywhere})));
+  note_upgrade(run, halo_version);
+  set_saves(run, {{7, 20, 1}, {7, 40, 2}});
+  const std::vector<Want> wants =
+      wanted(metadata, {}, {.copies = 5, .machines = 5}, [](const SaveId&) { return true; });
+  EXPECT_EQ(wants.size(), 4);
+  for (const Want& want : wants) EXPECT_EQ(want.copies, want.id.step == 40 ? 2 : 3) << want.id.step;
 }
 
 TEST(Upgrades, RowsOfStepsThatWereNeverSavedAreRecordedAgain) {

@@ -2,6 +2,7 @@
 
 #include "base/checksum.hpp"
 #include "cluster/coordinator/facts/disk_room.hpp"
+#include "cluster/upgrades.hpp"
 
 namespace halo {
 namespace {
@@ -59,6 +60,8 @@ std::vector<Want> wanted(const Metadata& metadata, const std::set<SaveId>& in_us
     const uint32_t places = usual.share_machines ? room.copies : room.machines;
     std::set<SaveId> listed;
     const auto add = [&](const SaveId& id, Want::Worth worth, std::optional<SaveId> apart_from = {}) {
+      if (worth == kept && is_of_earlier_release(run->definition(), id.step == UINT64_MAX ? 0 : id.step))
+        worth = irreplaceable;
       const uint32_t copies =
           worth == irreplaceable ? halo::irreplaceable(usual, places).copies : usual.copies;
       if (room.machines < machines_for_other_pairs) apart_from.reset();
