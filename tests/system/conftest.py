@@ -2,6 +2,7 @@ import contextlib
 import os
 import shutil
 import subprocess
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -13,6 +14,8 @@ pytest.register_assert_rewrite("checks", "cluster")
 
 def pytest_configure():
     os.environ["HALO_CACHE"] = str(BUILD / "model-cache")
+    if subprocess.check_output(["stat", "-f", "-c%T", tempfile.gettempdir()], text=True).strip() == "tmpfs":
+        os.environ["HALO_ALLOW_MEMORY"] = "1"
     os.environ.pop("HALO_CLUSTER", None)
 
 

@@ -126,6 +126,22 @@ def test_where_only_some_machines_have_a_disk_each_shard_is_on_one(make_cluster,
     assert json.dumps(cluster.status()["nodes"]).count("STORAGE_MEMORY") == 3
 
 
+def test_a_cluster_in_memory_confirms_nothing_without_the_operators_word(make_cluster, memory, monkeypatch):
+    monkeypatch.delenv("HALO_ALLOW_MEMORY", raising=False)
+    cluster = make_cluster(3)
+    for node in cluster.nodes:
+        node.data = memory / node.name
+        node.start()
+    words = ["submit", *SMALL.arguments()]
+    wait_until(lambda: "--allow-memory" in cluster.ask(*words, "--timeout=5", code=1).errors, "the reason")
+    assert not cluster.status().get("runs")
+    for node in cluster.nodes:
+        node.kill()
+        node.options.append("--allow-memory")
+        node.start()
+    assert places(cluster.ask(*words, "--watch", "--json").events("saved")) == {(2, 2, "memory", False)}
+
+
 def test_the_doctor_names_the_storage(tmp_path, memory, odd_disk):
     assert "in memory (tmpfs)" in halo("doctor", "--data", memory).output
     assert "shared (GPFS)" in halo("doctor", "--data", tmp_path, env=odd_disk("gpfs")).output

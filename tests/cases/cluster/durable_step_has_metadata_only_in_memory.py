@@ -25,7 +25,7 @@ def case(folder):
             "--forget-earlier",
             *sets(nap_us=200000),
         )
-        watcher = c.watch(run)
+        watcher, logged = c.watch(run), {n: len(c.log(n)) for n in c.nodes}
         until(lambda watcher=watcher: watcher.last("progress") >= 20, 60, "progress")
         state = c.data(c.leader()) / "keeper" / "state"
         end = time.time() + 30
@@ -59,6 +59,10 @@ def case(folder):
 
         if watcher.of("done") and watcher.of("saved")[-1]["durable"] and (CONTROL or not noted()):
             break
+        is_committed = any("step 30 is saved" in c.log(n)[logged[n] :] for n in (1, 2, 3))
+        if is_committed and not watcher.of("saved") and not noted():
+            c.start(*disks), c.finish(run)
+            return "ok", "a step that only memory listed was not told until the disks were back"
         c.start(*disks), c.await_nodes(), c.call("stop", "--now")
     else:
         raise NotSetUp("the commit was never hit")

@@ -18,6 +18,7 @@ def case(folder):
             f"truncate -s 500M {folder}/image{n} && mkfs.ext4 -q -m0 {folder}/image{n} && mount -o "
             f"loop {folder}/image{n} {c.data(n).parent}"
         )
+    c.env["HALO_ALLOW_MEMORY"] = "1"
     c.start(), c.await_nodes()
     run = c.submit(compiled(folder), "--seed=1", "--steps=20", "--keep=20", "--nodes=5")
     c.finish(run)

@@ -21,6 +21,7 @@ def case(folder):
             f"truncate -s 400M {folder}/image{n} && mkfs.ext4 -q -m0 {folder}/image{n} && mount -o "
             f"loop {folder}/image{n} {c.data(n).parent}"
         )
+    c.env["HALO_ALLOW_MEMORY"] = "1"  # Without it, nothing is recomputed while the disks are away.
     c.start(), c.await_nodes()
     run = c.submit(
         compiled(folder), "--seed=1", "--steps=50", "--save-every=0", "--nodes=5", *sets(nap_us=200000)

@@ -1,6 +1,7 @@
 // What the real keepers and the coordinator make, together, of a node whose disk hangs or takes no writes.
 #include "cluster/metadata_file.hpp"
 #include "cluster/node/folder_id.hpp"
+#include "cluster/node_table.hpp"
 #include "keeper/protocol/register_state.hpp"
 #include "keeper/recovery.hpp"
 #include "small_cluster.hpp"
@@ -267,6 +268,25 @@ TEST_P(DrainWithoutMark, GivesNoSeatWhileMetadataThatHasGoneBackIsNotRepaired) {
   EXPECT_FALSE(is_voter());
 }
 
+TEST_P(DrainWithoutMark, GivesNoSeatToANodeWhoseRowHasLeftTheMetadata) {
+  drain_and_switch_off();
+  // Another node brings word of a thousand later drains.
+  sim::Machine& other = cluster.machine((GetParam() + 1) % nodes);
+  other.cut_power();
+  const std::string path = metadata_file_path(forgotten_list);
+  MetadataFile list = decode_metadata_file(*other.drive().find(path));
+  NodeTable table = list.nodes();
+  for (uint64_t id = 0; id < 1000; ++id)
+    raise_state(table, 1, new_folder_id(id), "other", NodeTable::DRAINED);
+  put_nodes(list, table);
+  ASSERT_FALSE(other.drive().replace(path, encode_metadata_file(list)));
+  other.start();
+  cluster.world.run_for(1min);
+  draining_node.faults.cut_from_store = true;
+  draining_node.start();
+  EXPECT_FALSE(cluster.world.run_until([&] { return is_voter(); }, 1min));
+}
+
 INSTANTIATE_TEST_SUITE_P(OfEachNode, DrainWithoutMark, testing::Range<size_t>(0, 4));
 
 /// Of five machines with a finished run, only 1 and 2 are left. The first `drained` of those had been
@@ -284,11 +304,16 @@ void recover_on_two_machines(SmallCluster& cluster, size_t drained) {
     cluster.machine(node).crash();
     gone.push_back(cluster.machine(node).address());
   }
-  bool works = false;
+  std::string obstacle = "none has been told";
   sim::Process& terminal = cluster.world.add_client("operator").process();
-  terminal.emplace<Recovery>(terminal.loop(), terminal.network(), survivors, gone,
-                             [&](const std::string& obstacle) { works = obstacle.empty(); });
-  ASSERT_TRUE(cluster.world.run_until([&] { return works; }, 3min));
+  auto& recovery = terminal.emplace<Recovery>(terminal.loop(), terminal.network(), survivors, gone,
+                                              [&](const std::string& latest) { obstacle = latest; });
+  if (drained == survivors.size()) {
+    cluster.world.run_for(3min);
+    ASSERT_THAT(obstacle, testing::HasSubstr("--seat-drained"));
+    recovery.seat_drained_nodes();
+  }
+  ASSERT_TRUE(cluster.world.run_until([&] { return obstacle.empty(); }, 3min));
   terminal.machine().crash();
 }
 

@@ -1,5 +1,6 @@
 // Clusters whose nodes have their data on disks, in memory and on shared storage. What clients are told is
 // held against the drives themselves.
+#include "checkpoint/server/intake.hpp"
 #include "cluster/metadata.hpp"
 #include "small_cluster.hpp"
 
@@ -13,8 +14,10 @@ using testing::HasSubstr;
 
 class MixedStorage : public testing::Test {
  protected:
-  void begin(const std::vector<Medium>& media) {
-    cluster.emplace(media.size());
+  enum class Memory : uint8_t { refused, allowed };
+
+  void begin(const std::vector<Medium>& media, Memory word = Memory::refused) {
+    cluster.emplace(media.size(), NodeOptions{.allows_memory = word == Memory::allowed});
     for (const Medium medium : media) cluster->machine(nodes++).faults.medium = medium;
   }
 
@@ -47,6 +50,14 @@ class MixedStorage : public testing::Test {
     };
   }
 
+  std::set<std::string> files_on(size_t node) {
+    std::set<std::string> names;
+    for (const auto& [name, bytes] : cluster->machine(node).drive().durable()) {
+      if (id_in_name(name)) names.insert(name);
+    }
+    return names;
+  }
+
   RunMetadata catalogue() {
     return cluster->ask<RunCatalogue>([](Client& client, auto done) { client.catalogue(0, done); }).value.run;
   }
@@ -76,7 +87,7 @@ INSTANTIATE_TEST_SUITE_P(Of, Mixtures,
                                          Mixture{{memory, memory, memory}, 2, STORAGE_MEMORY}));
 
 TEST_P(Mixtures, AStepIsAsSafeAsItCanBeAndNoSaferThanIsSaid) {
-  begin(GetParam().media);
+  begin(GetParam().media, GetParam().storage == STORAGE_MEMORY ? Memory::allowed : Memory::refused);
   const Transcript& told = cluster->run_until_saved(gossips(60), 10);
   for (size_t saves = 1; saves <= 5; ++saves) {
     cluster->await([&] { return told.saved.size() >= saves; });
@@ -91,7 +102,7 @@ TEST_P(Mixtures, AStepIsAsSafeAsItCanBeAndNoSaferThanIsSaid) {
 }
 
 TEST_F(MixedStorage, EachSaferStepStaysUntilALaterOneIsAsSafe) {
-  begin({disk, disk, memory, memory});
+  begin({disk, disk, memory, memory}, Memory::allowed);
   const Transcript& told = cluster->run_until_saved(gossips(100'000), 20);
   const auto last_on = [&](uint32_t disks) {
     return std::find_if(told.saved.rbegin(), told.saved.rend(),
@@ -120,7 +131,7 @@ TEST_F(MixedStorage, EachSaferStepStaysUntilALaterOneIsAsSafe) {
 }
 
 TEST_F(MixedStorage, RowsOnADiskAreNotReplacedByTheSameInMemory) {
-  begin({disk, memory, memory});
+  begin({disk, memory, memory}, Memory::allowed);
   RunDefinition definition = gossips(100'000);
   definition.mutable_recording()->mutable_lineage();
   const Transcript& told = cluster->run_until_saved(definition, 10);
@@ -133,7 +144,7 @@ TEST_F(MixedStorage, RowsOnADiskAreNotReplacedByTheSameInMemory) {
 }
 
 TEST_F(MixedStorage, AStepInMemoryIsCopiedToDisksThatJoin) {
-  begin({memory, memory, memory});
+  begin({memory, memory, memory}, Memory::allowed);
   cluster->expect_right_ending(cluster->run_until_saved(gossips(20), 20));
   for (const size_t disks : {1, 2}) {
     add_disk();
@@ -159,11 +170,117 @@ TEST_F(MixedStorage, ADrainDoesNotTradeADiskForMemory) {
 }
 
 TEST_F(MixedStorage, DisksThatRefuseShardsDoNotKeepARunFromMemory) {
-  begin({disk, disk, disk, memory, memory});
+  begin({disk, disk, disk, memory, memory}, Memory::allowed);
   const Transcript& told = cluster->run_until_saved(gossips(200), 20);
   for (const size_t node : {0, 1, 2}) refuse_shards(node);
   cluster->expect_right_ending(told);
   EXPECT_LE(told.rollbacks.size(), 1);
+}
+
+TEST_F(MixedStorage, NoRunIsConfirmedInMemoryUntilADiskJoins) {
+  begin({memory, memory, memory});
+  bool is_confirmed = false;
+  cluster->client().submit({gossips(20), bytes_of("gossips")},
+                           [&](const auto& answer) { is_confirmed = !answer.refusal; });
+  cluster->world.run_for(1min);
+  EXPECT_FALSE(is_confirmed);
+  EXPECT_THAT(cluster->reasons_to_wait, Contains(HasSubstr("--allow-memory")));
+  add_disk();
+  cluster->await([&] { return is_confirmed; });
+  cluster->expect_right_ending(cluster->watch());
+}
+
+TEST_F(MixedStorage, AStepWaitsForADiskThatRefusesItAndIsNotComputedAgain) {
+  begin({disk, disk, memory, memory});
+  const Transcript& told = cluster->run_until_saved(gossips(200), 20);
+  refuse_shards(1);
+  cluster->world.run_for(2min);
+  EXPECT_LE(told.saved.back().step(), 30);
+  EXPECT_THAT(cluster->status().runs(0).reason(), HasSubstr("--allow-memory"));
+  cluster->machine(1).faults.disk_fails = nullptr;
+  cluster->expect_right_ending(told);
+  for (const SavedStep& saved : told.saved) EXPECT_EQ(told_places(saved), 2);
+  EXPECT_THAT(told.rollbacks, testing::IsEmpty());
+}
+
+TEST_F(MixedStorage, ARunThatLosesOneOfItsTwoDisksWaitsForAnother) {
+  begin({memory, memory, disk, disk});
+  const Transcript& told = cluster->run_until_saved(gossips(200), 20);
+  const auto drain = [](Client& client, auto done) { client.drain("m3:1", done); };
+  EXPECT_TRUE(cluster->ask<ClusterStatus>(drain).refusal);
+  cluster->machine(3).cut_power();
+  cluster->world.run_for(2min);
+  EXPECT_FALSE(told.ending);
+  add_disk();
+  cluster->expect_right_ending(told);
+  for (const SavedStep& saved : told.saved) EXPECT_EQ(told_places(saved), 2);
+}
+
+TEST_F(MixedStorage, AStepIsNotCalledDurableWhileOnlyMemoryListsIt) {
+  begin({memory, memory, memory, disk, disk}, Memory::allowed);
+  const Transcript& told = cluster->run_until_saved(gossips(30), 10);
+  for (const size_t node : {3, 4})
+    cluster->machine(node).faults.disk_fails = [](const std::string& path) {
+      return path.starts_with("entries");
+    };
+  cluster->world.run_for(1min);
+  EXPECT_THAT(told.saved_steps(), ElementsAre(10));
+  cluster->coordinator().restart();
+  cluster->world.run_for(1min);
+  EXPECT_THAT(told.saved_steps(), ElementsAre(10));
+  for (const size_t node : {3, 4}) cluster->machine(node).faults.disk_fails = nullptr;
+  cluster->expect_right_ending(told);
+}
+
+TEST_F(MixedStorage, ANewCoordinatorTellsOfAConfirmedStepWhileItsDisksAreAway) {
+  begin({memory, memory, memory, disk, disk});
+  cluster->expect_right_ending(cluster->run_until_saved(gossips(20), 20));
+  for (const size_t node : {3, 4}) cluster->machine(node).crash();
+  for (const size_t node : {0, 1, 2}) cluster->machine(node).restart();
+  EXPECT_EQ(cluster->status().runs(0).saved_step(), 20);
+}
+
+TEST_F(MixedStorage, WhatIsRecomputedInMemoryLeavesTheCopiesOnDisks) {
+  begin({disk, disk}, Memory::allowed);
+  RunDefinition definition = gossips(3000);
+  (*definition.mutable_settings())["agents"] = "20";
+  definition.set_save_every(0);
+  definition.add_keep_steps(1000);
+  definition.mutable_recording()->mutable_lineage();
+  cluster->expect_right_ending(cluster->run_until_saved(definition, 3000));
+  cluster->world.run_for(10s);
+  const RunMetadata before = catalogue();
+  ASSERT_GT(before.history().log_segments_size(), 0);
+  const std::set<std::string> durable = files_on(0);
+
+  // Of the three that join, none gets more than the model.
+  for (; nodes < 5; ++nodes) {
+    cluster->add_node().faults.medium = memory;
+    cluster->machine(nodes).faults.disk_fails = [](const std::string& path) {
+      return id_in_name(final_path(path)).value_or(SaveId()).epoch != 0;
+    };
+  }
+  cluster->world.run_for(3min);
+  for (const size_t node : {0, 1}) cluster->machine(node).crash();
+  for (const size_t node : {2, 3, 4}) cluster->machine(node).faults.disk_fails = nullptr;
+  cluster->world.run_for(10min);
+  const RunMetadata recomputed = catalogue();
+  ASSERT_NE(saves_of(recomputed).back(), saves_of(before).back());
+  ASSERT_NE(segments_of(recomputed), segments_of(before));
+  ASSERT_NE(RunFiles::of(recomputed).log_segments[0].name, RunFiles::of(before).log_segments[0].name);
+
+  for (const size_t node : {0, 1}) {
+    cluster->machine(node).faults.disk_fails = [](const std::string& path) {
+      return path.starts_with(incoming_folder);
+    };
+    cluster->machine(node).start();
+  }
+  cluster->world.run_for(3min);
+  EXPECT_EQ(files_on(0), durable);
+  EXPECT_EQ(files_on(1), durable);
+  const RunStatus status = cluster->status().runs(0);
+  EXPECT_EQ(std::pair(status.storage(), status.machines()), std::pair(STORAGE_DISK, 2U));
+  EXPECT_THAT(files_on(2), testing::IsSubsetOf(durable));
 }
 
 }  // namespace
