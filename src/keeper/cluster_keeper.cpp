@@ -26,6 +26,9 @@ class ClusterKeeper final : public Keeper {
         protocol_(make_agreed_keeper(loop, network, disk_, etcd_, file, fresh_seed(), options.machine)) {}
 
   void know_folder(uint64_t key) override { protocol_->know_folder(key); }
+  void know_drained_folders(const std::vector<uint64_t>& keys) override {
+    protocol_->know_drained_folders(keys);
+  }
   void start(Listener listener) override {
     listener.learned = [this, also = std::move(listener.learned)](const KnownCluster& known) {
       write_down(known);

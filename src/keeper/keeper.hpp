@@ -54,6 +54,8 @@ class Keeper {
   /// This node gets no duty while a committed value has `key` in its `drained_folders`, or until it is given
   /// another.
   virtual void know_folder(uint64_t /*key*/) {}
+  /// The keys of the whole table, as this node has it. A committed value has only those of the latest rows.
+  virtual void know_drained_folders(const std::vector<uint64_t>& /*keys*/) {}
   virtual void start(Listener listener) = 0;
 
   /// Syncs `committed_value` on enough machines that every later generation starts from it or a newer one.

@@ -100,14 +100,14 @@ bool Recovery::is_awaited() const {
 
 /// They are chosen here, in one place, so that all candidates need a quorum of the same nodes. A node that is
 /// declared gone may be running with an empty disk, and is taken if there are too few others. A drained
-/// one may be wiped at any time, and is taken only if there is no other.
+/// one may be wiped at any time, and is taken only if there is no other, and the operator has said so.
 std::vector<Address> Recovery::stand_ins() const {
   std::vector<Address> nodes;
   for (const auto& [address, answer] : answers_) {
     if (is_fresh(answer)) nodes.push_back(address);
   }
   const auto is_leaving = [this](const Address& node) { return answers_.at(node).is_leaving; };
-  if (!std::ranges::all_of(nodes, is_leaving)) std::erase_if(nodes, is_leaving);
+  if (!seats_drained_nodes_ || !std::ranges::all_of(nodes, is_leaving)) std::erase_if(nodes, is_leaving);
   std::stable_partition(nodes.begin(), nodes.end(),
                         [&](const Address& node) { return !keeping::is_among(node, gone_); });
   nodes.resize(std::min(nodes.size(), keeping::max_voters));
@@ -134,6 +134,11 @@ void Recovery::heard(const Address& from, ByteView message) {
   const bool has_lasted = loop_.now() - answer.since >= time_to_notice;
   if (state != State::works) {
     if (is_held_back()) return;
+    if (stand_ins().empty() && loop_.now() - began_at_ >= time_to_notice) {
+      return report(
+          "only drained nodes answer. Start another node, or give --seat-drained and wipe none of them until "
+          "`halo status` calls it DRAINED again");
+    }
     if (state != State::hears_leader || !has_lasted) return report(view.waiting());
     return report(
         fmt::format("{} still hears the leader at {}, but commits nothing: a link may work only one way, or "

@@ -31,6 +31,9 @@ class Recovery {
            const std::vector<std::string>& gone, std::function<void(const std::string& obstacle)> progress,
            KnownCluster known = {});
 
+  /// The operator's word that drained nodes may become the voters, if no others answer.
+  void seat_drained_nodes() { seats_drained_nodes_ = true; }
+
   /// With the generation in which it has succeeded.
   const KnownCluster& known() const { return known_; }
 
@@ -78,6 +81,7 @@ class Recovery {
   std::optional<Duration> listening_at_;  ///< when a node last said that it was only listening
   std::map<Address, Answer> answers_;
   std::set<std::string> reported_;
+  bool seats_drained_nodes_ = false;
   Lifetime lifetime_;
 };
 

@@ -22,6 +22,7 @@ struct InitOptions {
 struct RecoverOptions {
   ClusterOptions cluster;
   std::vector<std::string> gone;
+  bool seats_drained_nodes = false;
 };
 
 /// CLI11 takes a word in brackets for a list, and so strips those of an IPv6 host that has no port.
@@ -72,6 +73,7 @@ void recover(const RecoverOptions& options) {
         fmt::print(stderr, "Waiting: {}\n", obstacle);
       },
       file.known);
+  if (options.seats_drained_nodes) recovery.seat_drained_nodes();
   std::string failure;
   recovery.give_up_after(options.cluster.patience(), [&](bool has_taken_effect) {
     failure = has_taken_effect
@@ -122,6 +124,10 @@ void add_recover_command(CLI::App& cluster) {
   options.cluster.add_to(command);
   command.add_option("--gone", options.gone, "What only they hold is missing until they return")
       ->type_name("HOST[:PORT]");
+  // Off, since a drained node may be wiped at any time. It brings back a cluster of which no other node is
+  // left. See journal/bugs/drained-node-gets-a-seat.md.
+  command.add_flag("--seat-drained", options.seats_drained_nodes,
+                   "Let drained nodes keep the metadata, if no others are left");
 }
 
 }  // namespace

@@ -25,6 +25,9 @@ class AgreedKeeper final : public Keeper {
         audience_(context_) {}
 
   void know_folder(uint64_t key) override { folder_key_ = key; }
+  void know_drained_folders(const std::vector<uint64_t>& keys) override {
+    context_.drained_folders = {keys.begin(), keys.end()};
+  }
 
   void start(Listener listener) override {
     follower_.emplace(context_, listener);

@@ -87,6 +87,7 @@ class Context {
   uint64_t bootstrapped = 0;  ///< as in Saved; only the Voter sets it
   Address former_address;     ///< as in Ask; only the Voter sets it
   bool leaving = false;
+  std::set<uint64_t> drained_folders;  ///< see Keeper::know_drained_folders
 };
 
 }  // namespace halo::keeping

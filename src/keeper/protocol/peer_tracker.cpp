@@ -80,7 +80,9 @@ bool PeerTracker::prompt(const Address& address) const {
 void PeerTracker::note_drained(const RegisterState& register_state) {
   drained_.clear();
   for (const auto& [address, peer] : peers_) {
-    if (std::ranges::count(register_state.committed_value().drained_folders(), peer.status.folder_key()) > 0)
+    const uint64_t key = peer.status.folder_key();
+    if (context_.drained_folders.contains(key) ||
+        std::ranges::count(register_state.committed_value().drained_folders(), key) > 0)
       drained_.insert(address);
   }
 }
