@@ -17,15 +17,24 @@ power cut: each machine's disk is one, all shared storage is one, and memory is 
 | A drain | Waits while the node is a durable place that a file needs |
 | The announcer | Tells the least of the state, its manifest, its new rows, the model and the history. Keeps each older save that is safer (`safer_steps`) |
 | Merges of rows and of history | Leave the older file in place if it is safer |
+| Whatever confirms | Waits for `Membership::disks_needed`: see below |
+| Whatever replaces a save, rows or history | Keeps the old files as spares until the new are as safe |
 | `verify` | Calls it a problem if the cluster has a durable place that a file lacks |
 
 A job's own folder is one file system whatever `statfs` says on each machine, so the job tells its nodes so (`--shared-data`).
+
+## Memory confirms nothing unasked
+
+At first a step that fell to memory was confirmed with a true event, `durable` false. But a script that waits for `saved` or `done` reads no such field, and the brief counts a step as saved only when it is durable.
+So a confirmation now takes as many disks as the members have, up to `--copies`; at least one; and no fewer than the run's last step had, so that a disk which is away lowers nothing. `--allow-memory` on any member lifts that.
+
+A step that lacks them waits at the coordinator, while the reconciler copies it from memory. Failing the save would have used the existing wait for room, but costs a rollback every 100 s.
 
 ## Options that lost
 
 | Option | Why not |
 | --- | --- |
-| Confirm nothing that is not on two disks, unless an operator allows it | Clusters with one disk or none would stop after an upgrade, and full disks would stall a run that memory can carry. With true events, and the safer step kept, nothing that was called durable is lost |
+| Confirm nothing that is not on two disks, unless an operator allows it | A head node with a disk beside diskless workers would stop after an upgrade. Its steps outlive a power cut, and the loss of any one machine, and are told as on one |
 | Keep the safer save as the save before the last | That one goes when room is short, which is just when saves fall to memory. It also holds one step, and there can be one on two disks and a later one on one |
 | Rank a disk that is a last resort above memory | Three full disks then take both copies of each try, and the run rolls back for ever. Memory goes first, and the disk is asked as well |
 

@@ -106,10 +106,12 @@ Medium CopyCount::medium() const {
 }
 
 CopyCount least_of(const CopyCount& one, const CopyCount& other) {
-  return {std::min(one.copies, other.copies), std::min(one.machines, other.machines),
+  return {std::min(one.copies, other.copies),
+          std::min(one.machines, other.machines),
           std::min(one.durable_copies, other.durable_copies),
           std::min(one.durable_places, other.durable_places),
-          one.is_on_shared_storage && other.is_on_shared_storage};
+          one.is_on_shared_storage && other.is_on_shared_storage,
+          std::min(one.disks, other.disks)};
 }
 
 void CopyCounter::add(uint64_t machine, Medium medium) { copies_.emplace_back(machine, medium); }
@@ -126,6 +128,7 @@ CopyCount CopyCounter::count() {
                                                        : copy == 0 || copies_[copy] != copies_[copy - 1];
     if (is_new_place) ++count.durable_places;
   }
+  count.disks = count.is_on_shared_storage ? count.machines : count.durable_places;
   return count;
 }
 

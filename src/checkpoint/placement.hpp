@@ -69,6 +69,8 @@ struct CopyCount {
   /// are one such place, all shared storage is one, and memory is none.
   uint32_t durable_copies = UINT32_MAX, durable_places = UINT32_MAX;
   bool is_on_shared_storage = true;
+  /// What is left of `machines` if memory does not count. Any machine can read a copy on shared storage.
+  uint32_t disks = UINT32_MAX;
 
   /// What users are told. Copies in memory count only if some shard has no other.
   Medium medium() const;

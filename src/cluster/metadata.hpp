@@ -50,6 +50,10 @@ Seed seed_of(const RunDefinition& definition);
 Settings settings_of(const RunDefinition& definition);
 /// What the run asks for when `nodes` nodes can hold copies.
 Redundancy redundancy_of(const RunDefinition& definition, size_t nodes);
+/// The durable places that clients are told the step is in.
+inline uint32_t told_places(const SavedStep& saved) {
+  return saved.storage() == STORAGE_MEMORY ? 0 : saved.machines();
+}
 bool keeps(const RunDefinition& definition, uint64_t step);
 /// Into which a node may cut its part of a step. Several restore faster, but the coordinator has every kept
 /// shard in its memory.

@@ -16,9 +16,11 @@ namespace halo {
 namespace {
 
 /// Of two histories that have saved the same step, the later command counts: a resume, or an ending. Then
-/// the one that has announced more steps does.
+/// the one that has announced more steps does. One that was rebuilt from a sketch has no times of steps, and
+/// knows least.
 auto rank_of(const RunMetadata& run) {
-  return std::tuple(progress_of(run), run.activation(), run.phase() != RUN_ACTIVE, run.costs().saves());
+  return std::tuple(progress_of(run), !run.costs().step_seconds().empty(), run.activation(),
+                    run.phase() != RUN_ACTIVE, run.costs().saves());
 }
 
 /// A step at which a user had the run end is a result, which the other history may have passed unsaved.
@@ -30,15 +32,14 @@ bool may_be_alike(const SaveId& one, const SaveId& other, const FindState& find)
   return one.step == other.step && (first == second || first.empty() || second.empty());
 }
 
-/// Of several saves of one step, any may be the one whose replicas return. See spare_saves.hpp.
+/// Of several saves of one step, any may be the safest, or the one whose replicas return. See
+/// spare_saves.hpp.
 void keep_spares(RunMetadata& winner, const std::vector<SaveId>& offered, const FindState& find) {
   const std::vector<SaveId> saves = saves_of(winner);
   std::set<SaveId> spares;
   for (const SaveId& spare : offered) {
     const auto save = std::ranges::lower_bound(saves, spare.step, {}, &SaveId::step);
-    if (winner.has_imported() && save != saves.end() && *save != spare && may_be_alike(*save, spare, find) &&
-        !find(*save).is_whole)
-      spares.insert(spare);
+    if (save != saves.end() && *save != spare && may_be_alike(*save, spare, find)) spares.insert(spare);
   }
   set_spares(winner, {spares.begin(), spares.end()});
 }
@@ -140,9 +141,13 @@ void join_histories(const Metadata& metadata, RunMetadata& own, RunMetadata othe
   own.mutable_manifests()->MergeFrom(other.manifests());
   take_saves(own, other, find);
   keep_spares(own, saves, find);
-  if (own.has_recording())
+  if (own.has_recording()) {
+    const SegmentList before = own.recording();
     take_lacking(*own.mutable_recording(), other.recording(), own.id(),
                  [&](const SaveId& id) { return find(id).is_whole; });
+    spare_displaced_segments(own, before);
+    spare_displaced_segments(own, other.recording());
+  }
   take_command(own, other, known.present_timeline);
   take_activation(own, other, known.present_timeline);
   join_latest_marks(own, other);

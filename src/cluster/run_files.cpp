@@ -53,7 +53,13 @@ std::optional<SaveId> last_save_of(const RunMetadata& run) {
 
 void replace_save(RunMetadata& run, const SaveId& save, const std::string& manifest) {
   std::vector<SaveId> saves = saves_of(run);
-  std::ranges::replace(saves, save.step, save, &SaveId::step);
+  const auto old = std::ranges::find(saves, save.step, &SaveId::step);
+  if (old != saves.end() && *old != save) {
+    std::vector<SaveId> spares = spares_of(run);
+    spares.push_back(std::exchange(*old, save));
+    std::ranges::sort(spares);
+    set_spares(run, spares);
+  }
   set_saves(run, saves);
   if (last_save_of(run) == save) run.set_last_manifest(manifest);
 }
@@ -77,6 +83,36 @@ void drop_previous_saves(Metadata& metadata, const std::set<uint64_t>& runs) {
 std::vector<SaveId> spares_of(const RunMetadata& run) { return saves_in(run.spare_saves(), run.id()); }
 void set_spares(RunMetadata& run, const std::vector<SaveId>& spares) {
   assign(*run.mutable_spare_saves(), spares);
+}
+
+std::vector<RecordedSegment> spare_segments_of(const RunMetadata& run) {
+  std::vector<RecordedSegment> spares;
+  for (const SpareSegment& spare : run.spare_segments()) {
+    spares.push_back({{run.id(), spare.step(), spare.epoch(), /*is_recording=*/true},
+                      spare.first_step(),
+                      spare.last_step()});
+  }
+  return spares;
+}
+
+void add_spare_segment(RunMetadata& run, const RecordedSegment& spare) {
+  SpareSegment& listed = *run.add_spare_segments();
+  listed.set_step(spare.id.step);
+  listed.set_epoch(spare.id.epoch);
+  listed.set_first_step(spare.first_step);
+  listed.set_last_step(spare.last_step);
+}
+
+void spare_displaced_segments(RunMetadata& run, const SegmentList& before) {
+  const std::vector<RecordedSegment> listed = segments_in(run.recording(), run.id());
+  for (const RecordedSegment& old : segments_in(before, run.id())) {
+    auto other = std::ranges::lower_bound(listed, old.first_step, {}, &RecordedSegment::last_step);
+    for (; other != listed.end() && other->first_step <= old.last_step; ++other) {
+      if (other->id == old.id) continue;
+      add_spare_segment(run, {old.id, std::max(old.first_step, other->first_step),
+                              std::min(old.last_step, other->last_step)});
+    }
+  }
 }
 
 std::vector<SaveId> all_saves_of(const RunMetadata& run) {
@@ -116,11 +152,12 @@ void set_import(RunMetadata& run, const Manifest& manifest, Shard blob) {
   listed.set_manifest(blob.name.empty() ? "" : string_of(serialise(blob)));
 }
 
-Bytes manifest_blob(Manifest manifest, const Ownership& ownership) {
+Bytes manifest_blob(Manifest manifest, const Ownership& ownership, const std::string& sketch) {
   for (Shard& shard : manifest.shards) shard.replicas.clear();
   StoredManifest stored;
   stored.set_manifest(string_of(manifest.serialise()));
   *stored.mutable_ownership() = ownership;
+  stored.set_run(sketch);
   return bytes_of(stored.SerializeAsString());
 }
 

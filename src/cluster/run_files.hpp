@@ -20,7 +20,7 @@ namespace halo {
 std::vector<SaveId> saves_of(const RunMetadata& run);
 void set_saves(RunMetadata& run, const std::vector<SaveId>& saves);
 std::optional<SaveId> last_save_of(const RunMetadata& run);
-/// In place of the one of the same step. `manifest` is its blob.
+/// In place of the one of the same step, which becomes a spare. `manifest` is its blob.
 void replace_save(RunMetadata& run, const SaveId& save, const std::string& manifest);
 
 /// The save before the last, if it is not among `saves_of`. It is only there to fall back on.
@@ -31,8 +31,12 @@ void drop_previous_saves(Metadata& metadata, const std::set<uint64_t>& runs);
 /// See coordinator/facts/spare_saves.hpp.
 std::vector<SaveId> spares_of(const RunMetadata& run);
 void set_spares(RunMetadata& run, const std::vector<SaveId>& spares);
+std::vector<RecordedSegment> spare_segments_of(const RunMetadata& run);
+void add_spare_segment(RunMetadata& run, const RecordedSegment& spare);
+/// The segments that served steps in `before` for which the run now has others become spares.
+void spare_displaced_segments(RunMetadata& run, const SegmentList& before);
 
-/// All of the three kinds above.
+/// The saves of all three kinds above.
 std::vector<SaveId> all_saves_of(const RunMetadata& run);
 inline std::vector<SaveId> segments_of(const RunMetadata& run) {
   return segment_ids_in(run.recording(), run.id());
@@ -51,7 +55,7 @@ std::vector<SaveId> saves_in(const SaveRanges& ranges, uint64_t run);
 void append(SaveRanges& ranges, const SaveId& save);
 
 /// What a manifest's blob holds. It names no replicas.
-Bytes manifest_blob(Manifest manifest, const Ownership& ownership = {});
+Bytes manifest_blob(Manifest manifest, const Ownership& ownership = {}, const std::string& sketch = {});
 
 /// The files that a run's metadata describes in full: the model, the history, and the states whose manifests
 /// are attached to it. The metadata of a cluster has none attached, that of an archive has all, and a

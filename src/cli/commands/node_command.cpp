@@ -166,6 +166,8 @@ void require_utf8(const std::string& name, const char* option) {
   migrate::migrate_data_folder_if_needed(lock.pinned());
 
   NodeOptions node_options = with_defaults(options.node);
+  // Whoever gives a local run a folder in memory has chosen that, and is warned.
+  node_options.allows_memory |= options.ends_with_folder;
   const RealDisk::Storage storage =
       divide_storage(lock.pinned(), node_options.memory_limit_bytes, options.has_shared_data);
   if (storage.medium == Medium::memory) {
@@ -281,6 +283,10 @@ void add_node_command(CLI::App& app) {
   // disk would count twice. `halo job` turns it on for its own folder. See journal/what-fails-together.md.
   command.add_flag("--shared-data", options.has_shared_data,
                    "--data is on a disk of this machine that other nodes mount for theirs");
+  // Off, since a power cut takes what is confirmed in memory. It lets a site that has no disks work, and one
+  // whose disks are full or away go on. See journal/what-fails-together.md.
+  command.add_flag("--allow-memory", node.allows_memory, "Confirm steps whose copies are in memory (tmpfs)")
+      ->envname("HALO_ALLOW_MEMORY");
   // Off, since such a node keeps the only copy of everything. It spares etcd: a short run took 0.35 s
   // on one such node, and 1.07 s on four with etcd; etcd's own share was not measured. `halo run` turns it on
   // for one node, and nobody else need. See journal/local-runs.md.

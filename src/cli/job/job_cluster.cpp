@@ -14,6 +14,7 @@
 #include "keeper/cluster_file.hpp"
 #include "model/installation.hpp"
 #include "model/run_compiler.hpp"
+#include "platform/real/file_systems.hpp"
 #include "platform/real/files.hpp"
 
 namespace halo::cli {
@@ -68,7 +69,14 @@ fs::path choose_scratch(const JobFolder& folder, const JobClusterOptions& option
   if (!fs::is_directory(scratch))
     throw BadInput(
         fmt::format("{} is no folder: name the machines' own disk with --scratch", scratch.string()));
-  return folder.usable_scratch(scratch);
+  fs::path usable = folder.usable_scratch(scratch);
+  if (file_system_of(usable).medium == Medium::memory && !options.allows_memory) {
+    throw BadInput(fmt::format(
+        "{} and the job's own folder are in memory, which a power cut empties: name a disk with --scratch, "
+        "or give --allow-memory if the site has nothing better",
+        scratch.string()));
+  }
+  return usable;
 }
 
 std::string advice_for(const JobFolder& folder, const fs::path& scratch, const Allocation& allocation) {
@@ -111,6 +119,11 @@ void JobClusterOptions::add_to(CLI::App& command) {
   command.add_option("--scratch", scratch, "A folder on each one's own disk (default: $TMPDIR)")
       ->envname("HALO_SCRATCH")
       ->type_name("DIR")
+      ->group(group);
+  // Off, for the same reason as that of `halo node`. See journal/what-fails-together.md.
+  command
+      .add_flag("--allow-memory", allows_memory, "Run even if neither that nor the job's folder is on a disk")
+      ->envname("HALO_ALLOW_MEMORY")
       ->group(group);
   resources.add_to(command);
 }

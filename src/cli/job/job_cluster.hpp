@@ -15,6 +15,7 @@ struct JobClusterOptions {
   std::vector<std::string> hosts;
   std::string interface, scratch;
   uint16_t port = 7400;
+  bool allows_memory = false;
   NodeResources resources;
 
   void add_to(CLI::App& command);

@@ -20,6 +20,7 @@
 #include "cli/local/private_files.hpp"
 #include "model/installation.hpp"
 #include "platform/real/child_process.hpp"
+#include "platform/real/file_systems.hpp"
 
 namespace halo::cli {
 namespace {
@@ -169,6 +170,8 @@ void be_task(const JobNodeOptions& options) {
   command.insert(command.end(), {"--data", data, "--address", addresses.at(machine), "--machine", machine});
   command.push_back(fmt::format("--expect-nodes={}", addresses.size()));
   if (folder.is_shared(scratch)) command.emplace_back("--shared-data");
+  // The job has begun with such a folder only on the operator's word.
+  if (file_system_of(scratch).medium == Medium::memory) command.emplace_back("--allow-memory");
   std::ranges::copy(options.resources.as_options(), std::back_inserter(command));
 
   prctl(PR_SET_CHILD_SUBREAPER, 1);  // etcd dies with its node, and this process can then wait for it

@@ -214,8 +214,11 @@ Response::Outcome ClientService::attempt_on_unknown_run(Held& held, Response& re
   const uint64_t id = request.run();
   if (id == 0) return say(response, Response::BAD_INPUT, "the cluster has no run");
   const bool forgotten = contains(registry_.metadata().forgotten(), id);
-  if (request.has_forget() && forgotten)
-    return replicator_.is_synced(forgotten_list) ? tell_of_cluster(response) : Response::NOT_YET;
+  if (request.has_forget() && forgotten) {
+    if (replicator_.is_synced(forgotten_list)) return tell_of_cluster(response);
+    const bool lacks_disks = membership_.room().disks < membership_.disks_needed(Redundancy());
+    return say(response, Response::NOT_YET, lacks_disks && membership_.settled() ? awaiting_disks : "");
+  }
   // Lost metadata may leave files of which there is no metadata file. Only an operator can name those.
   const bool is_lost = contains(registry_.metadata().lost_runs(), id) && !forgotten;
   if (request.has_forget() && (is_lost || run_search_.seeks(id) || collector_.unknown_runs().contains(id) ||
@@ -245,8 +248,9 @@ Response::Outcome ClientService::attempt_on_unknown_run(Held& held, Response& re
 }
 
 Response::Outcome ClientService::confirm_submission(const RunMetadata& run, Response& response) {
-  const bool may_tell =
-      replicator_.is_durable(run) && replicator_.guards_submitted_files(run, /*absent_too=*/true);
+  const bool may_tell = replicator_.is_durable(run) &&
+                        replicator_.guards_submitted_files(run, /*absent_too=*/true) &&
+                        replicator_.has_submission_on_disks(run);
   return may_tell ? tell(run, response) : await_metadata_file(run, response);
 }
 
@@ -266,7 +270,9 @@ Response::Outcome ClientService::await_metadata_file(const RunMetadata& run, Res
   if (!membership_.settled()) return Response::NOT_YET;
   if (run.phase() == RUN_ACTIVE && !run_job_.waiting().empty())
     return say(response, Response::NOT_YET, run_job_.waiting());
-  return say(response, Response::NOT_YET, awaiting_metadata_file);
+  const CopyCount room = membership_.room();
+  const bool lacks_disks = room.disks < std::min(room.machines, membership_.disks_needed(run));
+  return say(response, Response::NOT_YET, lacks_disks ? awaiting_disks : awaiting_metadata_file);
 }
 
 Response::Outcome ClientService::attempt_on_run(Held& held, const RunMetadata& run, Response& response) {

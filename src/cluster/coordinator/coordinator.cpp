@@ -117,7 +117,12 @@ void Coordinator::advance() {
   replica_index_.advance();
   reconciler_.survey();
   replicator_.advance();
-  if (registry_.ready()) metadata_repairer_.advance([this] { run_scheduler_.start_afresh(); });
+  if (registry_.ready()) {
+    const auto start_afresh = [this] { run_scheduler_.start_afresh(); };
+    metadata_repairer_.advance(start_afresh);
+    metadata_repairer_.rebuild(run_search_.runs_sought_in_vain(), start_afresh);
+    metadata_repairer_.note_safe_steps();
+  }
   if (metadata_repairer_.is_metadata_current()) drains_.advance();
   client_service_.advance();
   if (!metadata_repairer_.is_metadata_current()) return;

@@ -19,7 +19,16 @@ bool can_keep_metadata_without(const Membership& membership, const Member& drain
   return nodes >= 2 && (machines.size() >= 2 || machines.contains(draining_node.status().machine()));
 }
 
+/// Whether the others have too few disks for the run's next step to be confirmed.
+bool needs_disk_of(const RunMetadata& run, const Membership& membership, const Member& member) {
+  if (run.phase() != RUN_ACTIVE || member.medium() == Medium::memory) return false;
+  Holders others;
+  std::ranges::remove_copy(membership.sites(), std::back_inserter(others), membership.site(member.site));
+  return count_of(others).disks < membership.disks_needed(run);
+}
+
 bool needs_for_copies(const RunMetadata& run, const Membership& membership, const Member& member) {
+  if (needs_disk_of(run, membership, member)) return true;
   const auto is_it = [&](const std::string& name) { return name == member.name(); };
   return std::ranges::count(choose_worker_set(membership, run.definition(), is_it).nodes, &member) > 0;
 }

@@ -41,6 +41,8 @@ struct NodeOptions {
   /// If not 0, the cluster is known to start with this many nodes. Its first run waits for them, for a
   /// minute.
   size_t expected_nodes = 0;
+  /// The operator's word that copies in memory are enough to confirm a step. That of any member counts.
+  bool allows_memory = false;
   uint64_t incarnation = 0;  ///< differs each time that the node starts: give a random number
 
   CheckpointSettings checkpoint_store;    ///< the name is filled in

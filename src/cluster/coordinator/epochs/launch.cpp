@@ -119,9 +119,12 @@ WorkerSet worker_set_without(const Membership& membership, const RunDefinition& 
   worker_set.replicas = std::make_shared<const Replicas>(std::move(replicas));
   worker_set.redundancy = redundancy_of(definition, staying);
   const size_t places = worker_set.redundancy.share_machines ? staying : machines.size();
-  if (places >= worker_set.redundancy.copies) return worker_set;
-  worker_set.lack = fmt::format("waiting for machines: a saved step must be on {}, and there {} {}",
-                                worker_set.redundancy.copies, places == 1 ? "is" : "are", places);
+  if (places < worker_set.redundancy.copies) {
+    worker_set.lack = fmt::format("waiting for machines: a saved step must be on {}, and there {} {}",
+                                  worker_set.redundancy.copies, places == 1 ? "is" : "are", places);
+  } else if (membership.room().disks < membership.disks_needed(worker_set.redundancy)) {
+    worker_set.lack = awaiting_disks;
+  }
   return worker_set;
 }
 
@@ -150,6 +153,10 @@ Source choose_source(ReplicaIndex& replica_index, const RunMetadata& run,
   };
   std::vector<SaveId> saves = saves_of(run);
   if (run.has_previous_save() && !saves.empty()) saves.insert(saves.end() - 1, *previous_save_of(run));
+  for (const SaveId& spare : spares_of(run)) {
+    const auto listed = std::ranges::find(saves, spare.step, &SaveId::step);
+    if (listed != saves.end()) saves.insert(listed, spare);
+  }
   for (auto save = saves.rbegin(); save != saves.rend() && !source.manifest; ++save) {
     if (save != saves.rbegin() && !replica_index.is_complete()) return {.is_pending = true};
     if (save == saves.rbegin() || replica_index.is_whole(*save)) consider(*save);

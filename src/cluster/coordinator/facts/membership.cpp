@@ -241,15 +241,6 @@ ReplicasPtr Membership::replicas() const {
   return replicas;
 }
 
-CopyCount Membership::room() const {
-  if (std::exchange(room_.first, version_) == version_) return room_.second;
-  CopyCounter counter;
-  for (const Site* site : sites()) {
-    if (!site->leaving) counter.add(site->machine_key, site->medium);
-  }
-  return room_.second = counter.count();
-}
-
 std::vector<std::string> Membership::salvage_sources(const std::string& file) const {
   std::vector<std::string> sources;
   for (const std::string& name : with_unreadable_) {

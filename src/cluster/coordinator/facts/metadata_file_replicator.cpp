@@ -1,5 +1,6 @@
 #include "cluster/coordinator/facts/metadata_file_replicator.hpp"
 
+#include <bit>
 #include <unordered_set>
 
 #include "cluster/id_set.hpp"
@@ -69,6 +70,7 @@ void MetadataFileReplicator::replicate(const Metadata& metadata, std::function<v
     }
     if (is_new_timeline) target.last_durable.reset();
     target.wanted = redundancy_of(run.definition(), 2);
+    target.awaits_disks = run.awaits_disks();
   }
   if (!metadata.forgotten().ranges().empty() || metadata.has_nodes())
     targets_[forgotten_list] = {metadata_file_of_forgotten(metadata, cluster_id_), Redundancy{.copies = 1}};
@@ -116,8 +118,8 @@ void MetadataFileReplicator::advance() {
   if (has_waited_ || membership_.settled() || clock_.now() > longest_wait_for_metadata_files) {
     for (auto& [run, target] : targets_) {
       const uint64_t progress = target.metadata_file.head().progress();
-      if (run != forgotten_list && target.durable_progress != progress && has_enough_copies(target, true) &&
-          !awaits_replicas(target)) {
+      if (run != forgotten_list && target.durable_progress != progress && !target.awaits_disks &&
+          has_enough_copies(target, true) && !awaits_replicas(target)) {
         target.durable_progress = progress;
         target.last_durable.reset();
       }
@@ -168,21 +170,48 @@ bool MetadataFileReplicator::is_news(const MetadataFileHead& head) const {
          !contains(targets_.at(forgotten_list).metadata_file.head().forgotten(), head.run());
 }
 
-/// A local run has one machine, and counts nodes.
-bool MetadataFileReplicator::has_enough_copies(const Target& target, bool counts_draining_nodes) const {
-  const MetadataFileHead& head = target.metadata_file.head();
-  const size_t nodes = std::max<size_t>(membership_.members().size(), 1);
-  const size_t wanted = std::min<size_t>({2, target.wanted.copies, target.wanted.share_machines ? nodes : 2});
-  std::set<std::string_view> places;
+/// Stops counting once the copies are `enough`.
+bool MetadataFileReplicator::has_copies(const std::function<bool(const Member&)>& holds,
+                                        const std::function<bool(const CopyCount&)>& enough) const {
+  CopyCounter counter;
+  size_t copies = 0;
   for (const auto& [name, member] : membership_.members()) {
-    // One that the keepers have released may be wiped at any moment.
-    if ((member.leaving && !counts_draining_nodes) || member.latest.released() ||
-        !has_synced(member, head.run(), head.progress()))
-      continue;
-    places.insert(target.wanted.share_machines ? name : member.status().machine());
-    if (places.size() >= wanted) return true;
+    if (!holds(member)) continue;
+    counter.add(membership_.site(member.site)->machine_key, member.medium());
+    if (std::has_single_bit(++copies) && enough(counter.count())) return true;
   }
-  return false;
+  return enough(counter.count());
+}
+
+/// A local run has one machine, and counts nodes.
+bool MetadataFileReplicator::has_enough_copies(const Target& target, bool counts_draining_nodes,
+                                               uint32_t durable_places) const {
+  const MetadataFileHead& head = target.metadata_file.head();
+  const auto nodes = static_cast<uint32_t>(std::max<size_t>(membership_.members().size(), 1));
+  Redundancy wanted = target.wanted;
+  wanted.copies = std::min({2U, wanted.copies, wanted.share_machines ? nodes : 2});
+  const auto holds = [&](const Member& member) {
+    // One that the keepers have released may be wiped at any moment.
+    return (!member.leaving || counts_draining_nodes) && !member.latest.released() &&
+           has_synced(member, head.run(), head.progress());
+  };
+  return has_copies(holds, [&](const CopyCount& count) {
+    return count.meets(wanted) && count.durable_places >= durable_places;
+  });
+}
+
+bool MetadataFileReplicator::may_fall_short_of(const SavedStep& saved) const {
+  const uint32_t places = told_places(saved);
+  return std::ranges::any_of(membership_.members(), [&](const auto& entry) {
+    const Medium medium = entry.second.medium();
+    return medium != Medium::disk && places > (medium == Medium::shared ? 1 : 0);
+  });
+}
+
+bool MetadataFileReplicator::is_as_safe_as_told(const RunMetadata& run) const {
+  const auto target = targets_.find(run.id());
+  return target != targets_.end() && target->second.metadata_file.head().progress() == progress_of(run) &&
+         has_enough_copies(target->second, true, std::min(told_places(run.last_saved()), 2U));
 }
 
 /// The wait ends, since a disk that hangs soon lists no copies.
@@ -253,16 +282,35 @@ RunMetadata MetadataFileReplicator::without_undurable_step(const RunMetadata& ru
 bool MetadataFileReplicator::is_synced(uint64_t run, bool counts_draining_nodes) const {
   if (!targets_.contains(run)) return false;
   const MetadataFileHead& head = targets_.at(run).metadata_file.head();
-  std::set<std::string_view> machines, synced;
-  for (const auto& [name, member] : membership_.members()) {
-    if (member.leaving && !counts_draining_nodes) continue;
-    machines.insert(member.status().machine());
+  const auto counts = [&](const Member& member) { return !member.leaving || counts_draining_nodes; };
+  const auto holds = [&](const Member& member) {
     const wire::MetadataFileList::Item* item = item_of(member, run);
-    if (item != nullptr && item->synced() && covers(item->head(), head))
-      synced.insert(member.status().machine());
-    if (synced.size() >= 2) return true;
+    return counts(member) && item != nullptr && item->synced() && covers(item->head(), head);
+  };
+  const bool is_alone =
+      membership_.settled() && !has_copies(counts, [](const CopyCount& all) { return all.machines >= 2; });
+  const uint32_t disks = membership_.disks_needed(Redundancy());
+  return has_copies(holds, [&](const CopyCount& count) {
+    return count.machines >= (is_alone ? 1 : 2) && count.disks >= disks;
+  });
+}
+
+bool MetadataFileReplicator::has_submission_on_disks(const RunMetadata& run) const {
+  if (run.has_last_saved()) return true;
+  const uint32_t disks = membership_.disks_needed(run);
+  // Without a copy in memory, a file has had its disks when the run was admitted.
+  const auto leans_on_memory = [&](const Holders& file) {
+    const CopyCount count = count_of(file, /*with_draining=*/true);
+    return count.disks < std::min(disks, count.machines);
+  };
+  Holders of_metadata_file;
+  for (const auto& [name, member] : membership_.members()) {
+    if (has_synced(member, run.id(), 0)) of_metadata_file.push_back(membership_.site(member.site));
   }
-  return membership_.settled() && synced == machines;
+  return !leans_on_memory(of_metadata_file) &&
+         !holds_for_next_files(run, replica_index_, [&](const std::vector<Holders>& files) {
+           return std::ranges::any_of(files, leans_on_memory);
+         });
 }
 
 bool MetadataFileReplicator::guards_submitted_files(const RunMetadata& run, bool absent_too) const {
@@ -283,7 +331,10 @@ bool MetadataFileReplicator::guards_submitted_files(const RunMetadata& run, bool
 
 bool MetadataFileReplicator::can_spare(const Member& draining_node) const {
   const auto has_news = [this](const wire::MetadataFileList::Item& item) { return is_news(item.head()); };
-  const auto is_safe = [this](const auto& target) { return has_enough_copies(target.second, false); };
+  const auto is_safe = [this](const auto& target) {
+    return has_enough_copies(target.second, false,
+                             std::min(membership_.room().safety(target.second.wanted), 2U));
+  };
   return awaited_.empty() && std::ranges::none_of(draining_node.metadata_files.items(), has_news) &&
          std::ranges::all_of(targets_, is_safe);
 }

@@ -46,6 +46,12 @@ class MetadataFileReplicator {
   /// Whether a metadata file with the run's last saved step has been synced on two machines, and on every
   /// member that must be waited for.
   bool is_durable(const RunMetadata& run) const;
+  /// Whether two members could hold the step's metadata file in fewer durable places than its event says. The
+  /// step is then committed with RunMetadata::awaits_disks, and is not durable until a second commit has
+  /// ended that, once it `is_as_safe_as_told`. So a later coordinator knows which steps have passed this
+  /// test, and can tell of them while disks are away.
+  bool may_fall_short_of(const SavedStep& saved) const;
+  bool is_as_safe_as_told(const RunMetadata& run) const;
   /// The run as clients may see it: without a last saved step that this coordinator has committed, and that
   /// is not durable yet.
   RunMetadata without_undurable_step(const RunMetadata& run) const;
@@ -54,8 +60,11 @@ class MetadataFileReplicator {
   /// durable.
   bool may_tell_of(const RunMetadata& run) const;
   /// Whether two machines, or the only one, have synced the very latest metadata file of a run or
-  /// `forgotten_list`.
+  /// `forgotten_list`, and so have the disks that a confirmation takes.
   bool is_synced(uint64_t run, bool counts_draining_nodes = true) const;
+  /// Whether no copy in memory stands in for one of those disks, for the model, the import or the metadata
+  /// file.
+  bool has_submission_on_disks(const RunMetadata& run) const;
   /// Stale metadata may list the run as an upload and abandon that, and only its metadata file then keeps a
   /// node from deleting the run's files. So each shard of the model and the import needs a replica with the
   /// metadata file, before the submission is confirmed and before the run steps. A run that has saved a step
@@ -69,6 +78,7 @@ class MetadataFileReplicator {
   struct Target {
     MetadataFile metadata_file;
     Redundancy wanted;
+    bool awaits_disks = false;
     std::optional<uint64_t> durable_progress;
     std::optional<MetadataFile>
         last_durable;  ///< while `metadata_file` has a later step, of which no client has heard
@@ -80,7 +90,9 @@ class MetadataFileReplicator {
 
   std::vector<uint64_t> lacking_on(const Member& member, bool counts_unsynced) const;
   void chase_laggards();
-  bool has_enough_copies(const Target& target, bool counts_draining_nodes) const;
+  bool has_copies(const std::function<bool(const Member&)>& holds,
+                  const std::function<bool(const CopyCount&)>& enough) const;
+  bool has_enough_copies(const Target& target, bool counts_draining_nodes, uint32_t durable_places = 0) const;
   bool awaits_replicas(const Target& target) const;
   bool is_one_machine() const;
 

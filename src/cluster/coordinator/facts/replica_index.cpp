@@ -28,7 +28,8 @@ ListingPtr parse_listing(Shard blob, ByteView content) try {
   if (manifest_name(*id_in_name(blob.name), content) != blob.name) return nullptr;
   StoredManifest stored;
   if (!stored.ParseFromArray(content.data(), static_cast<int>(content.size()))) return nullptr;
-  Listing listing{Manifest::parse(view_of(stored.manifest())), stored.ownership(), std::move(blob)};
+  Listing listing{Manifest::parse(view_of(stored.manifest())), stored.ownership(), std::move(blob),
+                  stored.run()};
   if (listing.manifest.id != id_in_name(listing.blob.name)) return nullptr;
   return std::make_shared<const Listing>(std::move(listing));
 } catch (const Corrupt&) {

@@ -27,6 +27,7 @@ struct Listing {
   Manifest manifest;
   Ownership ownership;
   Shard blob;
+  std::string sketch;  ///< see history/run_sketch.hpp; may be empty
 };
 using ListingPtr = std::shared_ptr<const Listing>;
 

@@ -1,14 +1,17 @@
-// Two histories of a run may both have saved a step, and meet while replicas of both saves are away. The
-// metadata lists one, and names the other as a *spare* until it is clear which is there. Only a run that
-// began with an import has spares: any other can be recomputed.
+// A save, a segment of rows or a log segment may be replaced while machines that hold it are away: by one
+// that is recomputed, or by that of another history. Their disks may have its safest copies, or the only ones
+// that will be left. So the metadata names it as a *spare*, which nobody deletes, until what it lists is as
+// safe.
 #pragma once
 
 #include "cluster/coordinator/facts/replica_index.hpp"
 
 namespace halo {
 
-/// A spare that is whole changes places with a save that is not. A spare is given up once the save of its
-/// step has all its copies, or that step is no longer kept. Returns whether the run has changed.
+/// A whole spare changes places with what is listed, if that is not whole or is less safe. Otherwise it is
+/// given up once that has all its copies, in as many durable places as clients were told of, or once its step
+/// is no longer kept. Returns whether the run has changed.
 bool settle_spares(RunMetadata& run, ReplicaIndex& index, const CopyCount& room);
+bool has_spares(const RunMetadata& run);
 
 }  // namespace halo

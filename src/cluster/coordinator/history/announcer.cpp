@@ -23,26 +23,6 @@ size_t earlier_history_bytes(const Metadata& metadata) {
   return bytes;
 }
 
-/// The blob takes the place of the recent events, and of the log segments that were merged into it.
-void list_log_segment(RunMetadata& run, const LogSegmentWriter::Result& written, uint64_t step) {
-  History& history = *run.mutable_history();
-  const int first = history.log_segments_size() - written.merged;
-  RunEvents content;
-  for (int merged = first; merged < history.log_segments_size(); ++merged)
-    content.MergeFrom(read_outline(history.log_segments(merged), step_before_log_segment(run, merged)));
-  content.mutable_events()->MergeFrom(history.recent());
-
-  History::LogSegment log_segment;
-  log_segment.set_blob(string_of(serialise(written.blob)));
-  log_segment.set_plain_bytes(written.plain_bytes);
-  log_segment.set_end(events_in(history));
-  log_segment.set_latest_step(step);
-  write_outline(log_segment, step_before_log_segment(run, first), content.events());
-  history.mutable_log_segments()->DeleteSubrange(first, written.merged);
-  *history.add_log_segments() = std::move(log_segment);
-  history.clear_recent();
-}
-
 }  // namespace
 
 Announcer::Announcer(const Services& services, ReplicaIndex& replica_index, const Metadata& metadata,
@@ -53,9 +33,7 @@ Announcer::Announcer(const Services& services, ReplicaIndex& replica_index, cons
       replicas_(std::move(replicas)),
       redundancy_(std::move(redundancy)),
       changed_(std::move(changed)),
-      state_(std::move(state)),
-      manifest_writer_(services, replica_index, state_.manifest, state_.ownership, replicas_, redundancy_,
-                       changed_) {
+      state_(std::move(state)) {
   SavedStep& saved = *event_.mutable_saved() = std::move(state_.pages.told);
   saved.set_step(step());
   saved.set_agents(state_.agents);
@@ -65,6 +43,10 @@ Announcer::Announcer(const Services& services, ReplicaIndex& replica_index, cons
   tell(state_.manifest.shards.empty() ? least_of(of_nothing, room_on(*replicas_)) : state_.copies);
 
   const RunMetadata& run = *find_run(metadata);
+  RunMetadata with_step = run;
+  add_step(with_step, /*keeps_previous=*/true);
+  manifest_writer_.emplace(services, replica_index, state_.manifest, state_.ownership, replicas_, redundancy_,
+                           changed_, std::move(with_step));
   const size_t bytes = recent_history(run).size();
   // A log segment with no step in it could not be recomputed.
   const bool shares_room =
@@ -93,10 +75,21 @@ void Announcer::store_history(const RunMetadata& run) {
                   changed_);
 }
 
+bool Announcer::has_disks(uint32_t needed) {
+  disks_needed_ = needed;
+  if (!manifest_writer_->failure().value().empty()) return true;
+  if (!of_state_) of_state_ = least_of(state_.copies, manifest_writer_->copies());
+  if (of_state_->disks >= needed) return true;
+  const CopyCount present = index_.count(state_.manifest.id);
+  if (present.disks >= needed && present.meets(redundancy_)) of_state_ = present;
+  return of_state_->disks >= needed;
+}
+
 void Announcer::count_in(const CopyCount& other_files, const RunMetadata& run) {
   if (!failure().empty()) return;
-  CopyCount all = least_of(least_of(state_.copies, other_files), manifest_writer_.copies());
+  CopyCount all = least_of(of_state_.value(), other_files);
   if (writer_) all = least_of(all, writer_->result().value().copies);
+  of_state_ = all;
   const auto claim = [](const CopyCount& count) {
     return std::tuple(count.told_copies(), count.places(), count.medium());
   };
@@ -106,20 +99,31 @@ void Announcer::count_in(const CopyCount& other_files, const RunMetadata& run) {
 }
 
 std::string Announcer::failure() const {
-  if (const std::string& failure = manifest_writer_.failure().value(); !failure.empty())
+  if (const std::string& failure = manifest_writer_->failure().value(); !failure.empty())
     return "the manifest was not stored: " + failure;
-  const std::string failure = writer_ ? writer_->result().value().failure : "";
+  if (!writer_) return "";
+  const LogSegmentWriter::Result& written = writer_->result().value();
+  const bool lacks_disks = written.failure.empty() && written.copies.disks < disks_needed_;
+  const std::string failure = lacks_disks ? "too few disks have taken it" : written.failure;
   return failure.empty() ? "" : "the history was not stored: " + failure;
 }
 
 void Announcer::apply(RunMetadata& run, bool keeps_previous) const {
+  add_step(run, keeps_previous);
+  run.set_last_manifest(manifest_writer_->blob());
+  if (!writer_) return;
+  const LogSegmentWriter::Result& written = writer_->result().value();
+  list_log_segment(run, written.blob, written.plain_bytes, written.merged, step());
+}
+
+void Announcer::add_step(RunMetadata& run, bool keeps_previous) const {
   run.clear_previous_save();
   std::vector<SaveId> saves = saves_of(run);
   auto& safer = *run.mutable_safer_steps();
   const std::optional<SaveId> last = last_save_of(run);
   if (last) {
     // It may have got more copies since it was announced.
-    const uint32_t told = run.last_saved().storage() == STORAGE_MEMORY ? 0 : run.last_saved().machines();
+    const uint32_t told = told_places(run.last_saved());
     safer[last->step] = std::max(std::min(told, redundancy_.copies), index_.count(*last).safety(redundancy_));
   }
   std::erase_if(saves, [&](const SaveId& save) {
@@ -132,10 +136,8 @@ void Announcer::apply(RunMetadata& run, bool keeps_previous) const {
   });
   saves.push_back(state_.manifest.id);
   set_saves(run, saves);
-  run.set_last_manifest(manifest_writer_.blob());
 
   *run.mutable_history()->add_recent() = event_;
-  if (writer_) list_log_segment(run, writer_->result().value(), step());
   *run.mutable_last_saved() = event_.saved();
   run.mutable_last_saved()->clear_ledger();
   const auto& memory_bytes = state_.ownership.memory_bytes();
@@ -143,6 +145,7 @@ void Announcer::apply(RunMetadata& run, bool keeps_previous) const {
   add_costs(*run.mutable_costs(), state_.pages.costs);
   run.clear_unexplained_faults();
   excuse_deaths(run, state_.manifest.id.epoch - 1, step());
+  if (state_.ends_run) end_at(*run.mutable_definition(), step());
 }
 
 void announce_rollback(RunMetadata& run, uint64_t from_step, const std::string& reason) {

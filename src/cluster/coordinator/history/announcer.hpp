@@ -20,13 +20,14 @@ class Announcer {
             std::function<void()> changed);
 
   uint64_t step() const { return state_.manifest.id.step; }
-  bool ends_run() const { return state_.ends_run; }
   const Manifest& manifest() const { return state_.manifest; }
-  bool ready() const { return manifest_writer_.failure() && (!writer_ || writer_->result()); }
+  bool ready() const { return manifest_writer_->failure() && (!writer_ || writer_->result()); }
   /// Once ready: why the step cannot be announced, if that is so.
   std::string failure() const;
 
-  /// Once ready, the event says no more than holds of the manifest, the new history and the `other_files`
+  /// Once ready: whether the state and its manifest have that many CopyCount::disks, or have got them since.
+  bool has_disks(uint32_t needed);
+  /// Once they have, the event says no more than holds of the manifest, the new history and the `other_files`
   /// too. If that changes the event, the history may have to be stored again.
   void count_in(const CopyCount& other_files, const RunMetadata& run);
 
@@ -36,6 +37,7 @@ class Announcer {
   void apply(RunMetadata& run, bool keeps_previous) const;
 
  private:
+  void add_step(RunMetadata& run, bool keeps_previous) const;
   void tell(const CopyCount& count);
   Bytes recent_history(const RunMetadata& run) const;
   void store_history(const RunMetadata& run);
@@ -48,7 +50,9 @@ class Announcer {
   StoredState state_;
   RunEvent event_;
   std::optional<LogSegmentWriter> writer_;
-  ManifestWriter manifest_writer_;
+  std::optional<ManifestWriter> manifest_writer_;
+  std::optional<CopyCount> of_state_;  ///< and of the files that have been counted in
+  uint32_t disks_needed_ = 0;
 };
 
 void announce_rollback(RunMetadata& run, uint64_t from_step, const std::string& reason);

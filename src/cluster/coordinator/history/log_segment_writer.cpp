@@ -1,5 +1,7 @@
 #include "cluster/coordinator/history/log_segment_writer.hpp"
 
+#include "cluster/coordinator/history/outline.hpp"
+
 namespace halo {
 namespace {
 
@@ -32,7 +34,8 @@ LogSegmentWriter::LogSegmentWriter(const Services& services, ReplicaIndex& repli
   }
 }
 
-/// They follow the last that is long, of unknown length, or on no member.
+/// They follow the last that is long, of unknown length, on no member, or may have safer copies that are
+/// away.
 std::vector<Shard> LogSegmentWriter::log_segments_to_merge(const History& history) {
   std::vector<Shard> log_segments;
   uint64_t bytes = 0;
@@ -43,9 +46,14 @@ std::vector<Shard> LogSegmentWriter::log_segments_to_merge(const History& histor
     if (log_segment->plain_bytes() == 0 || log_segment->plain_bytes() >= long_log_segment_bytes ||
         !replica_index_.locate(blob))
       break;
+    const uint32_t safety =
+        count_of(replica_index_.holders_of(blob), /*with_draining=*/true).safety(order_.redundancy);
+    const uint32_t told = std::min(told_places(*log_segment), order_.redundancy.copies);
+    if (safety < told &&
+        (!log_segment->spare_blobs().empty() || room_on(*order_.replicas).durable_places < told))
+      break;
     bytes += log_segment->plain_bytes();
-    earlier_safety_ =
-        std::max(earlier_safety_, count_of(replica_index_.holders_of(blob)).safety(order_.redundancy));
+    earlier_safety_ = std::max({earlier_safety_, safety, told});
     log_segments.push_back(std::move(blob));
   }
   bytes += order_.content.size();

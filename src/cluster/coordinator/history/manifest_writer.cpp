@@ -1,10 +1,12 @@
 #include "cluster/coordinator/history/manifest_writer.hpp"
 
+#include "cluster/coordinator/history/run_sketch.hpp"
+
 namespace halo {
 
 ManifestWriter::ManifestWriter(const Services& services, ReplicaIndex& index, Manifest manifest,
                                Ownership ownership, ReplicasPtr replicas, Redundancy redundancy,
-                               std::function<void()> changed) {
+                               std::function<void()> changed, std::optional<RunMetadata> run) {
   const auto listing = std::make_shared<Listing>(Listing{std::move(manifest), std::move(ownership)});
   const auto stored = [this, &index, listing, replicas, changed = std::move(changed),
                        ordered = services.loop.now()](SaveResult result) {
@@ -25,8 +27,11 @@ ManifestWriter::ManifestWriter(const Services& services, ReplicaIndex& index, Ma
     storing_ = services.order(&CheckpointStore::store_manifest, stored, listing->manifest.id,
                               std::move(*content), first.replicas, replicas, redundancy);
   };
-  services.loop.background([=] { *content = manifest_blob(listing->manifest, listing->ownership); },
-                           lifetime_.guard(store));
+  const auto encode = [listing, content, run = std::move(run)] {
+    if (run) listing->sketch = sketch_of(*run, listing->manifest.id);
+    *content = manifest_blob(listing->manifest, listing->ownership, listing->sketch);
+  };
+  services.loop.background(encode, lifetime_.guard(store));
 }
 
 }  // namespace halo

@@ -7,8 +7,10 @@ namespace halo {
 
 class ManifestWriter {
  public:
+  /// That of a saved step gets a sketch of its `run`: see run_sketch.hpp.
   ManifestWriter(const Services& services, ReplicaIndex& index, Manifest manifest, Ownership ownership,
-                 ReplicasPtr replicas, Redundancy redundancy, std::function<void()> changed);
+                 ReplicasPtr replicas, Redundancy redundancy, std::function<void()> changed,
+                 std::optional<RunMetadata> run = {});
 
   /// Nothing until it has ended. Empty if the manifest is stored.
   const std::optional<std::string>& failure() const { return failure_; }

@@ -45,4 +45,43 @@ RunEvents read_outline(const History::LogSegment& log_segment, uint64_t step) {
   return content;
 }
 
+void list_log_segment(RunMetadata& run, const Shard& blob, uint64_t plain_bytes, int merged, uint64_t step) {
+  History& history = *run.mutable_history();
+  const int first = history.log_segments_size() - merged;
+  RunEvents content;
+  for (int old = first; old < history.log_segments_size(); ++old)
+    content.MergeFrom(read_outline(history.log_segments(old), step_before_log_segment(run, old)));
+  content.mutable_events()->MergeFrom(history.recent());
+
+  History::LogSegment log_segment;
+  log_segment.set_blob(string_of(serialise(blob)));
+  log_segment.set_plain_bytes(plain_bytes);
+  log_segment.set_end(events_in(history));
+  log_segment.set_latest_step(step);
+  write_outline(log_segment, step_before_log_segment(run, first), content.events());
+  history.mutable_log_segments()->DeleteSubrange(first, merged);
+  *history.add_log_segments() = std::move(log_segment);
+  history.clear_recent();
+}
+
+uint32_t told_places(const History::LogSegment& log_segment) {
+  uint32_t places = 0;
+  for (const History::Passage& passage : log_segment.outline()) {
+    if (!passage.has_recovery()) places = passage.storage() == STORAGE_MEMORY ? 0 : passage.machines();
+  }
+  return places;
+}
+
+uint32_t told_places_at(const RunMetadata& run, uint64_t step) {
+  const auto& listed = run.history().log_segments();
+  const auto found = std::ranges::lower_bound(listed, step, {}, &History::LogSegment::latest_step);
+  RunEvents older;
+  if (found != listed.end())
+    older = read_outline(*found, step_before_log_segment(run, static_cast<int>(found - listed.begin())));
+  for (const RunEvent& event : found != listed.end() ? older.events() : run.history().recent()) {
+    if (event.has_saved() && event.saved().step() >= step) return told_places(event.saved());
+  }
+  return told_places(run.last_saved());
+}
+
 }  // namespace halo

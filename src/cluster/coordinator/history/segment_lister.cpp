@@ -1,5 +1,7 @@
 #include "cluster/coordinator/history/segment_lister.hpp"
 
+#include "cluster/coordinator/facts/spare_saves.hpp"
+
 namespace halo {
 
 std::optional<uint64_t> first_step_to_record(const RunMetadata& run, uint64_t step, ReplicaIndex& index) {
@@ -11,7 +13,10 @@ std::optional<uint64_t> first_step_to_record(const RunMetadata& run, uint64_t st
 
 SegmentLister::SegmentLister(const Services& services, ReplicaIndex& index, const Epoch& epoch,
                              StoredState state, std::function<void()> changed)
-    : index_(index), redundancy_(epoch.redundancy()), state_(std::move(state)) {
+    : index_(index),
+      redundancy_(epoch.redundancy()),
+      room_(room_on(*epoch.replicas())),
+      state_(std::move(state)) {
   if (!state_.recorded || state_.recorded->shards.empty()) return;
   index.credit(state_.recorded->shards, services.loop.now());
   writer_.emplace(services, index, *state_.recorded, Ownership(), epoch.replicas(), epoch.redundancy(),
@@ -35,6 +40,9 @@ std::optional<StoredState> SegmentLister::advance(Registry& registry) {
   registry.change([&](Metadata& metadata) {
     RunMetadata& run = *std::ranges::find(*metadata.mutable_runs(), id.run, &RunMetadata::id);
     list_segment(*run.mutable_recording(), id.run, segment, /*has_rows=*/writer_.has_value());
+    if (!writer_) return;
+    spare_displaced_segments(run, list);
+    settle_spares(run, index_, room_);
   });
   return std::nullopt;
 }

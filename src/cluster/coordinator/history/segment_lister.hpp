@@ -23,6 +23,7 @@ class SegmentLister {
  private:
   ReplicaIndex& index_;
   Redundancy redundancy_;
+  CopyCount room_;
   StoredState state_;
   std::optional<ManifestWriter> writer_;
 };

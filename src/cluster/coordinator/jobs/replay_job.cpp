@@ -1,5 +1,7 @@
 #include "cluster/coordinator/jobs/replay_job.hpp"
 
+#include "cluster/coordinator/facts/spare_saves.hpp"
+
 namespace halo {
 namespace {
 
@@ -263,9 +265,8 @@ void ReplayJob::store_log_segment(const RunMetadata& run) {
   Shard& blob = stored_->part.shards.front();
   replica_index_.credit({&blob, 1}, storing_since_);
   commit([&](RunMetadata& mended) {
-    mended.mutable_history()
-        ->mutable_log_segments(*draft_->gap().log_segment)
-        ->set_blob(string_of(serialise(blob)));
+    auto& listed = *mended.mutable_history()->mutable_log_segments(*draft_->gap().log_segment);
+    listed.add_spare_blobs(std::exchange(*listed.mutable_blob(), string_of(serialise(blob))));
   });
 }
 
@@ -281,7 +282,7 @@ void ReplayJob::replace_save(const RunMetadata& run) {
   if (!manifest_writer_) {
     const WorkerSet worker_set = launcher_.worker_set(run);
     manifest_writer_.emplace(services_, replica_index_, ending_->manifest, ending_->ownership,
-                             worker_set.replicas, worker_set.redundancy, changed_);
+                             worker_set.replicas, worker_set.redundancy, changed_, run);
   }
   const std::optional<std::string> failure = manifest_writer_->failure();
   if (!failure) return;
@@ -296,6 +297,7 @@ void ReplayJob::commit(const std::function<void(RunMetadata&)>& mend) {
       [&](Metadata& metadata) {
         RunMetadata& run = run_in(metadata, draft_->run());
         mend(run);
+        settle_spares(run, replica_index_, membership_.room());
         forget_faults(run);
       },
       [this] {

@@ -1,6 +1,7 @@
 #include "cluster/coordinator/jobs/run_job.hpp"
 
 #include "cluster/coordinator/epochs/deaths.hpp"
+#include "cluster/coordinator/facts/spare_saves.hpp"
 #include "cluster/costs.hpp"
 #include "cluster/id_set.hpp"
 #include "cluster/orders.hpp"
@@ -207,7 +208,7 @@ void RunJob::take_recomputed(Epoch& epoch, StoredState state) {
   }
   recomputed_ = state.manifest.id;
   manifest_writer_.emplace(services_, replica_index_, std::move(state.manifest), std::move(state.ownership),
-                           epoch.replicas(), epoch.redundancy(), changed_);
+                           epoch.replicas(), epoch.redundancy(), changed_, run());
 }
 
 void RunJob::commit_recomputed() {
@@ -217,6 +218,7 @@ void RunJob::commit_recomputed() {
   registry_.change(
       [&](Metadata& metadata) {
         replace_save(latest_run(metadata), recomputed_, manifest_writer_->blob());
+        settle_spares(latest_run(metadata), replica_index_, membership_.room());
         latest_run(metadata).clear_unexplained_faults();
       },
       [this, step = recomputed_.step, caught_up = recomputed_.step == last_saved_step(run())] {
@@ -234,7 +236,10 @@ bool RunJob::commit_taken(Epoch& epoch) {
   }
   if (!announcer_ || !announcer_->ready()) return announcer_.has_value();
   const std::optional<CopyCount> other_files = reconciler_.insist_on_files(run(), announcer_->step());
-  if (!other_files) {
+  if (!announcer_->has_disks(membership_.disks_needed(run()))) {
+    reconciler_.insist_on_disks(announcer_->manifest().id);
+    waiting_ = awaiting_disks;
+  } else if (!other_files) {
     waiting_ =
         "copying the model and the history, or recorded rows, to another disk, before a step counts as saved";
   } else if (!replicator_.is_durable(run())) {
@@ -259,7 +264,7 @@ void RunJob::commit_event(Epoch& epoch) {
     if (!has_room) drop_previous_saves(metadata, disks_.runs_with_previous_saves());
     RunMetadata& run = latest_run(metadata);
     announcer_->apply(run, has_room);
-    if (announcer_->ends_run()) end_at(*run.mutable_definition(), step);
+    run.set_awaits_disks(replicator_.may_fall_short_of(run.last_saved()));
     if (step == run.definition().steps()) return end_latest_run(metadata, RUN_DONE, "");
     if (halted && (is_leaving() || membership_.any_ends_after_save())) run.set_stepping(false);
   };

@@ -115,6 +115,7 @@ void GarbageCollector::keep_house() {
     for (const SaveId& save : all_saves_of(run)) append(*keep.mutable_saves(), save);
     std::vector<std::optional<SaveId>> in_use{held_, replayed_};
     in_use.insert(in_use.end(), being_read_.begin(), being_read_.end());
+    for (const RecordedSegment& spare : spare_segments_of(run)) in_use.emplace_back(spare.id);
     for (const std::optional<SaveId>& save : in_use) {
       if (!save || save->run != run.id()) continue;
       if (save->is_recording) *keep.add_segments_being_read() = wire::encode(*save);
@@ -124,6 +125,10 @@ void GarbageCollector::keep_house() {
       if (save.run == run.id()) *keep.add_passed_unannounced_checkpoints() = wire::encode(save);
     }
     for (const Shard& log_segment : RunFiles::of(run).log_segments) keep.add_blobs(log_segment.name);
+    for (const History::LogSegment& log_segment : run.history().log_segments()) {
+      for (const std::string& spare : log_segment.spare_blobs())
+        keep.add_blobs(parse_shard(view_of(spare)).name);
+    }
   }
   membership_.publish(std::move(housekeeping));
 }

@@ -1,5 +1,6 @@
 #include "cluster/coordinator/upkeep/metadata_repairer.hpp"
 
+#include "cluster/coordinator/history/run_sketch.hpp"
 #include "cluster/metadata_merge.hpp"
 
 namespace halo {
@@ -81,6 +82,44 @@ void MetadataRepairer::advance(const std::function<void()>& before_commit) {
   fetched_.clear();
   before_commit();
   commit(std::move(metadata_files));
+}
+
+void MetadataRepairer::rebuild(const std::set<uint64_t>& runs, const std::function<void()>& before_commit) {
+  if (!is_metadata_current() || !registry_.idle() || !replica_index_.is_complete()) return;
+  std::vector<MetadataFile> metadata_files;
+  for (const uint64_t run : runs) {
+    std::vector<SaveId> states = replica_index_.stored_states(run);
+    for (; !states.empty() && !refused_.contains(run); states.pop_back()) {
+      if (replica_index_.awaits_listing(states.back())) break;
+      const ListingPtr listing = replica_index_.listing(states.back());
+      if (!listing || listing->sketch.empty()) continue;
+      try {
+        metadata_files.push_back(metadata_file_from(listing->sketch, states.back(), services_.random()));
+        services_.log("run {} has no metadata file, so one is made from step {}", run, states.back().step);
+      } catch (const Corrupt& error) {
+        MetadataFile damaged;
+        damaged.mutable_head()->set_run(run);
+        refuse(damaged, error.what());
+      }
+      break;
+    }
+  }
+  if (metadata_files.empty()) return;
+  before_commit();
+  commit(std::move(metadata_files));
+}
+
+void MetadataRepairer::note_safe_steps() {
+  if (!is_metadata_current() || !registry_.idle()) return;
+  const auto has_become_safe = [this](const RunMetadata& run) {
+    return run.awaits_disks() && replicator_.is_as_safe_as_told(run);
+  };
+  if (std::ranges::none_of(registry_.metadata().runs(), has_become_safe)) return;
+  registry_.change([&](Metadata& metadata) {
+    for (RunMetadata& run : *metadata.mutable_runs()) {
+      if (has_become_safe(run)) run.clear_awaits_disks();
+    }
+  });
 }
 
 /// One for each run. If others do not descend from it or lead to it, they have their turn in a further

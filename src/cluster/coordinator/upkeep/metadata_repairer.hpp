@@ -27,6 +27,10 @@ class MetadataRepairer {
 
   /// Call it after every change, and at every tick. `before_commit` must end all work on the old metadata.
   void advance(const std::function<void()>& before_commit);
+  /// Likewise. No metadata file of these runs is to be had, so each is taken from its latest saved step.
+  void rebuild(const std::set<uint64_t>& runs, const std::function<void()>& before_commit);
+  /// Likewise. Commits the end of RunMetadata::awaits_disks.
+  void note_safe_steps();
 
  private:
   struct Offer {

@@ -132,6 +132,7 @@ void Reconciler::list_wants() {
   order_.clear();
   for (Want& want : wanted(registry_.metadata(), in_use, membership_.room(),
                            std::bind_front(&ReplicaIndex::is_whole, &index_))) {
+    if (want.id == uncommitted_ && uncommitted_lacks_disks_) want.worth = Want::Worth::kept;
     order_.push_back(want.id);
     surveys_.insert(earlier.extract(want.id));
     Survey& survey = surveys_[want.id];
@@ -280,10 +281,12 @@ std::optional<CopyCount> Reconciler::insist_on_files(const RunMetadata& run, uin
   RunFiles files = RunFiles::of(run);
   const Redundancy wanted = redundancy_of(run.definition(), membership_.room().copies);
   CopyCount least{UINT32_MAX, UINT32_MAX};
+  const uint32_t disks = membership_.disks_needed(run);
   std::set<SaveId> urgent;
   const auto count = [&](const SaveId& want, const Holders& holders) {
-    least = least_of(least, count_of(holders));
-    if (!count_of(holders).meets(wanted)) urgent.insert(want);
+    const CopyCount copies = count_of(holders);
+    least = least_of(least, copies);
+    if (!copies.meets(wanted) || copies.disks < disks) urgent.insert(want);
   };
   // History and rows with no copy are recomputed. The model is stored again by the nodes, which have it
   // loaded.
@@ -299,7 +302,16 @@ std::optional<CopyCount> Reconciler::insist_on_files(const RunMetadata& run, uin
   return urgent.empty() ? std::optional(least) : std::nullopt;
 }
 
+void Reconciler::insist_on_disks(const SaveId& save) {
+  const bool is_news = !std::exchange(uncommitted_lacks_disks_, true) || uncommitted_ != save;
+  uncommitted_ = save;
+  if (!is_news) return;
+  next_look_ = {};
+  changed_();
+}
+
 bool Reconciler::insist_on_save(const SaveId& save) {
+  if (std::exchange(uncommitted_lacks_disks_, false)) uncommitted_.reset();
   if (leaving_.empty()) return true;
   if (std::exchange(uncommitted_, save) != save) {
     surveyed_.reset();
@@ -370,7 +382,7 @@ void Reconciler::settle_metadata() {
   for (const RunMetadata& run : registry_.metadata().runs()) {
     if (lacks_room_ && run.has_previous_save() && last_save_of(run) && index_.is_whole(*last_save_of(run)))
       making_room.insert(run.id());
-    if (run.spare_saves().empty()) continue;
+    if (!has_spares(run)) continue;
     RunMetadata settled = run;
     has_spares_to_settle |= settle(settled);
   }

@@ -29,6 +29,8 @@ class Reconciler {
   /// and of the rows that the step publishes. If any has too few, it gives nothing, and has them copied
   /// without the usual delay.
   std::optional<CopyCount> insist_on_files(const RunMetadata& run, uint64_t step);
+  /// That save has too few of its own copies on disks. Has them made, as those of a kept step are.
+  void insist_on_disks(const SaveId& save);
   /// A drain may have begun since that save was planned. Returns whether its copies have been moved, or
   /// cannot be.
   bool insist_on_save(const SaveId& save);
@@ -122,6 +124,7 @@ class Reconciler {
   std::map<uint64_t, Reading> readings_;       ///< by Member::session
   std::map<std::string, UnderWay> under_way_;  ///< by file
   std::optional<SaveId> uncommitted_;
+  bool uncommitted_lacks_disks_ = false;
   Duration next_look_{};
   bool is_looking_ = false;  ///< from a look until no task is left
   std::set<SaveId> urgent_;  ///< the wants for which a commit waits

@@ -71,6 +71,7 @@ void RunSearch::note_confirmed(const ToldState& told) {
 
 /// Files of another timeline come only with a node that joins.
 void RunSearch::note(const Member& member) {
+  has_found_no_metadata_ |= registry_.metadata().version() == 0 && services_.known.bootstrapped != 0;
   if (member.session <= latest_session_) return;
   latest_session_ = member.session;
   const auto note_file = [this](const std::string& name) {
@@ -170,6 +171,20 @@ std::vector<Address> RunSearch::absent_nodes(bool departed_too) const {
            (!departed_too && departed.contains(node));
   });
   return absent;
+}
+
+std::set<uint64_t> RunSearch::runs_sought_in_vain() const {
+  std::set<uint64_t> runs;
+  if (!membership_.settled()) return runs;
+  if (has_found_no_metadata_ && list_ && absent_nodes(/*departed_too=*/true).empty()) runs = sought();
+  for (const IdSet::Range& lost : registry_.metadata().lost_runs().ranges()) {
+    for (uint64_t offset = 0; offset <= lost.last() - lost.first(); ++offset) {
+      if (find_run(registry_.metadata(), lost.first() + offset) == nullptr)
+        runs.insert(lost.first() + offset);
+    }
+  }
+  std::erase_if(runs, [this](uint64_t run) { return contains(registry_.metadata().forgotten(), run); });
+  return runs;
 }
 
 std::string RunSearch::obstacle() const {

@@ -40,6 +40,9 @@ class RunSearch {
   bool seeks(uint64_t run) const { return sought().contains(run); }
   /// In words for the operator. Empty if nothing is sought.
   std::string obstacle() const;
+  /// The runs that the metadata lacks and that an operator has given up. The `halo cluster recover` that
+  /// replaces lost metadata counts as that word, if every node is here.
+  std::set<uint64_t> runs_sought_in_vain() const;
   /// Asks the keepers whether every node that has ever been listed is a member, so that there is no other
   /// side. Without `departed_too`, those that were drained or declared gone need not be.
   void ask_if_whole(bool departed_too, std::function<void(bool is_whole)> done);
@@ -74,6 +77,7 @@ class RunSearch {
       heard_;  ///< have been members since the latest sign, and the metadata has their metadata files
   uint64_t later_generation_ = 0;  ///< as in Metadata, where it may not be noted yet
   uint64_t latest_session_ = 0;
+  bool has_found_no_metadata_ = false;
   std::optional<NodeList> list_;                 ///< only during a search
   std::optional<Duration> ask_at_ = Duration();  ///< none while the keepers are being asked
   Lifetime lifetime_;
