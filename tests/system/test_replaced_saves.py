@@ -27,6 +27,7 @@ def test_cramped_disks_keep_the_announced_step_through_old_metadata_and_a_lost_d
     cluster = make_cluster(3)
     for node in cluster.nodes:
         on(node, f"mkdir {node.data} && mount -t tmpfs -o size=600m small {node.data}")
+        node.options.append("--allow-memory")
     cluster.begin(Scenario("jumpers", ENDLESS, "side=36 jump=2"), save_every=2)
     share = 54_000 * 250 * 2 // 3
     for node in cluster.nodes:

@@ -55,7 +55,7 @@ TEST_F(RunSketch, BringsAFinishedRunBackWithItsKeptStepsAndItsHistory) {
   EXPECT_THAT(told.ending->kept_steps(), ElementsAre(20, 50));
 }
 
-TEST_F(RunSketch, LeavesAnUnfinishedRunStoppedAndTheLatestRunTheLatest) {
+TEST_F(RunSketch, LeavesAnUnfinishedRunStoppedAndTheRunsInTheirOrder) {
   cluster.expect_right_ending(cluster.run_until_saved(gossips(10), 10));
   cluster.run_until_saved(gossips(100'000), 20);
   const RunStatus stopped =
@@ -68,7 +68,7 @@ TEST_F(RunSketch, LeavesAnUnfinishedRunStoppedAndTheLatestRunTheLatest) {
   recover();
   const ClusterStatus status = cluster.status();
   ASSERT_EQ(status.runs_size(), 2);
-  EXPECT_THAT(status.latest_runs(), ElementsAre(stopped.run()));
+  EXPECT_EQ(status.runs(1).run(), stopped.run());
   EXPECT_EQ(status.runs(1).phase(), RUN_STOPPED);
   EXPECT_EQ(status.runs(1).digest(), stopped.digest());
 }
