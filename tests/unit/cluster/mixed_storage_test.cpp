@@ -241,7 +241,13 @@ TEST_F(MixedStorage, ANewCoordinatorTellsOfAConfirmedStepWhileItsDisksAreAway) {
 }
 
 TEST_F(MixedStorage, WhatIsRecomputedInMemoryLeavesTheCopiesOnDisks) {
-  begin({disk, disk}, Memory::allowed);
+  begin({disk, disk, memory, memory, memory}, Memory::allowed);
+  // At first, memory takes no more than the model.
+  for (const size_t node : {2, 3, 4}) {
+    cluster->machine(node).faults.disk_fails = [](const std::string& path) {
+      return id_in_name(final_path(path)).value_or(SaveId()).epoch != 0;
+    };
+  }
   RunDefinition definition = gossips(3000);
   (*definition.mutable_settings())["agents"] = "20";
   definition.set_save_every(0);
@@ -253,14 +259,6 @@ TEST_F(MixedStorage, WhatIsRecomputedInMemoryLeavesTheCopiesOnDisks) {
   ASSERT_GT(before.history().log_segments_size(), 0);
   const std::set<std::string> durable = files_on(0);
 
-  // Of the three that join, none gets more than the model.
-  for (; nodes < 5; ++nodes) {
-    cluster->add_node().faults.medium = memory;
-    cluster->machine(nodes).faults.disk_fails = [](const std::string& path) {
-      return id_in_name(final_path(path)).value_or(SaveId()).epoch != 0;
-    };
-  }
-  cluster->world.run_for(3min);
   for (const size_t node : {0, 1}) cluster->machine(node).crash();
   for (const size_t node : {2, 3, 4}) cluster->machine(node).faults.disk_fails = nullptr;
   cluster->world.run_for(10min);
@@ -280,7 +278,7 @@ TEST_F(MixedStorage, WhatIsRecomputedInMemoryLeavesTheCopiesOnDisks) {
   EXPECT_EQ(files_on(1), durable);
   const RunStatus status = cluster->status().runs(0);
   EXPECT_EQ(std::pair(status.storage(), status.machines()), std::pair(STORAGE_DISK, 2U));
-  EXPECT_THAT(files_on(2), testing::IsSubsetOf(durable));
+  EXPECT_EQ(all_saves_of(catalogue()), all_saves_of(before));
 }
 
 }  // namespace
