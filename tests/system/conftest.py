@@ -18,6 +18,8 @@ def pytest_configure():
         os.environ["HALO_CACHE"] = str(BUILD / "model-cache")
     else:
         os.environ["HALO_CACHE"] = f"{tempfile.gettempdir()}/halo-model-cache-{os.geteuid()}"
+    if subprocess.check_output(["stat", "-f", "-c%T", tempfile.gettempdir()], text=True).strip() == "tmpfs":
+        os.environ["HALO_ALLOW_MEMORY"] = "1"
     os.environ.pop("HALO_CLUSTER", None)
 
 
