@@ -52,6 +52,14 @@ THE_SAME_FOR_ALL = [
 CASES = FROM_THE_CALLER + THE_SAME_FOR_ALL
 
 
+def observed_by_both(source: Path, run_dir: Path, compiler: str) -> dict[str, list[float]]:
+    """The observables of one step, on which a run and the reference must agree."""
+    scenario, env = Scenario(source, 1), {"HALO_CXX": compiler}
+    plain = halo("reference", *scenario.arguments(), "--json", env=env).events("state")[-1]["observables"]
+    assert run(scenario, run_dir, env=env).events("saved")[-1]["observables"] == plain
+    return plain
+
+
 @pytest.mark.parametrize("compiler", COMPILERS)
 def test_a_static_that_would_keep_its_first_callers_value_fails_the_run(compiler, run_dir, tmp_path):
     first = "double first() const { static const double x = value; return x; }"
@@ -204,8 +212,109 @@ def test_a_local_that_a_case_skips_starts_as_zero(compiler: str, tmp_path: Path)
     assert ran.events("state")[-1]["observables"] == {"seen": [0]}
 
 
-def test_a_local_that_a_goto_leaves_unset_is_refused(tmp_path: Path) -> None:
-    rule = "if (self.chance(0.5)) goto on; double x; x = 1; on: self.move_by({x, 0, 0});"
-    assert "skips the declaration of 'x'" in halo("describe", write_model(tmp_path, rule=rule), code=2).errors
-    rule = "if (self.chance(0.5)) goto on; int i; on: for (i = 0; i < 2; ++i) self.uniform();"
-    halo("describe", write_model(tmp_path, rule=rule))
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_a_local_that_any_jump_skips_is_zero_each_time(compiler: str, run_dir: Path, tmp_path: Path) -> None:
+    source = write_model(
+        tmp_path,
+        head="[[gnu::noinline]] double swap(double& x) { const double was = x; x = 7; return was; }",
+        members="halo::Observable seen;",
+        setup='seen = world.max("seen");',
+        rule="""for (int round = 0; round < 3; ++round) {
+              if (self.chance(0.5)) goto on;
+              double x, many[9];
+              on: self.observe(seen, x + swap(many[4]));
+              x = 7;
+              switch (self.pick(3)) {
+                case 0: {
+                  double x;
+                  union { double y; char letter; };
+                  [[fallthrough]];
+                  case 1: self.observe(seen, swap(x) + swap(y));
+                }
+              }
+            }
+            int kept;
+            again: if (++kept < 3) goto again;
+            self.observe(seen, kept != 3);""",
+    )
+    assert observed_by_both(source, run_dir, compiler) == {"seen": [0]}
+
+
+# Each type has `at`, which its constructor leaves unset.
+UNSET = {
+    "Either()": "union Either { Either() : first(0) {} char first; uint64_t at[16]; };",
+    "Unnamed()": "struct Unnamed { Unnamed() {} union { uint64_t at[16]; char first; }; };",
+    "Lending()": "struct Lending { Lending() : begin(at) {} uint64_t *begin, at[16]; };",
+    "Heir(1)": "struct Heir : Aim, Plain { using Aim::Aim; };",
+    "Later<Plain>()": "template <class T> struct Later : T { Later(); };"
+    "template <class U> Later<U>::Later() {}",
+    "Renamed()": "struct Renamed : Aim, Plain { using Base = Aim; Renamed() : Base(1) {} };",
+    "Hiding()": "struct Hiding : Plain { using Plain = int; Hiding() {} };",
+    "Pack<Plain>()": "template <class... T> struct Pack : T... { Pack() {} };",
+    "Picky(1)": "struct Picky { template <class T> requires requires(T t) { t + 1; } Picky(T) {}"
+    "uint64_t at[16]; };",
+    "Trying()": "struct Trying { Trying() try {} catch (...) {} uint64_t at[16]; };",
+    "OfLibrary()": "#include <library.hpp>",
+}
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_any_object_is_zero_as_its_constructor_begins(compiler: str, run_dir: Path, tmp_path: Path) -> None:
+    (tmp_path / "system").mkdir()
+    (tmp_path / "system/library.hpp").write_text("struct OfLibrary { OfLibrary() {} uint64_t at[16]; };\n")
+    source = write_model(
+        tmp_path,
+        head="struct Plain { uint64_t at[16]; }; struct Aim { Aim(int) {} };\n"
+        + "\n".join(UNSET.values())
+        + """
+            struct Shared : Aim, virtual Plain { Shared() : Aim(1) {} };
+            template <class T> [[gnu::noinline]] bool is_used(T&& object) {
+              volatile uint64_t* const at = object.at;
+              uint64_t any = 0;
+              for (int i = 0; i < 16; ++i) { any |= at[i]; at[i] = 7; }
+              return any != 0;
+            }""",
+        members=f"halo::Observable shared, wrong[{len(UNSET)}];",
+        setup='shared = world.count("shared");'
+        + "".join(f'wrong[{n}] = world.count("form_{n}");' for n in range(len(UNSET))),
+        rule="alignas(16) char room[256]; for (int round = 0; round < 3; ++round) {"
+        + "".join(
+            f"\nif (is_used({made}) || is_used(*new (room) {made})) self.observe(wrong[{n}]);"
+            for n, made in enumerate(UNSET)
+        )
+        + "\nif (is_used(Shared())) self.observe(shared); }",
+    )
+    counts = observed_by_both(source, run_dir, f"{compiler} -isystem {tmp_path / 'system'}")
+    assert counts == {"shared": [0]} | {f"form_{n}": [0] for n in range(len(UNSET))}
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_a_constructor_zeroes_no_bytes_of_another_object(compiler: str, run_dir: Path, tmp_path: Path) -> None:
+    source = write_model(
+        tmp_path,
+        head="""#include <optional>
+            #include <sstream>
+            #include <variant>
+            struct Empty { [[gnu::noinline]] Empty() {} };
+            struct Twice : Empty { Twice() {} [[no_unique_address]] Empty other; };
+            struct Number { int n = -1; };
+            struct OverEmpty : Number, Empty { [[no_unique_address]] Twice last; };
+            struct Padded { [[gnu::noinline]] Padded() {} double x; char end; };
+            struct Small { char c = 5; };
+            struct InPadding : Padded, virtual Small {};
+            struct Left : virtual Number { Left() : copy(n) {} int copy; };
+            struct Right : virtual Number { Right(int) {} };
+            struct Diamond : Left, Right { Diamond() : Right(0) {} };
+            struct Chooser { int Number::*which; std::string name; };
+            struct Choosers { Chooser two[2]; };
+            struct Itself { Itself() : Itself(3) { ++n; } Itself(int m) : n(m) {} int n; };""",
+        members="halo::Observable right;",
+        setup='right = world.min("right");',
+        rule="""std::stringstream words;
+            words << 12;
+            std::variant<int, std::string> either = words.str();
+            self.observe(right, (OverEmpty().n == -1) + (InPadding().c == 5) + (Diamond().copy == -1) +
+                (Diamond().n == -1) + (Chooser().which == nullptr) + (Choosers().two[1].which == nullptr) +
+                (Itself().n == 4) + (std::optional(std::get<1>(either)) == "12"));""",
+    )
+    assert observed_by_both(source, run_dir, compiler) == {"right": [8]}
