@@ -29,6 +29,7 @@
 #include "model/run_compiler.hpp"
 #include "model/sources.hpp"
 #include "model/zero_subtraction.hpp"
+#include "model/zeroing.hpp"
 
 namespace halo {
 namespace {
@@ -103,9 +104,8 @@ std::string link_flags(const std::string& linker, const fs::path& library) {
 
 void build_plain(const Compiler& compiler, const fs::path& text) {
   const fs::path assembly = fs::path(text).replace_extension(".s");
-  compile_and_inspect(
-      fmt::format("{} {} {} -w {}", compiler.command, compiler.plain_flags(), line_tables, for_shell(text)),
-      assembly);
+  compile_and_inspect(fmt::format("{} {} {} -w", compiler.command, compiler.plain_flags(), line_tables), text,
+                      assembly);
   run_linker(compiler.command, fmt::format("-gz -w -c {} -o plain.o", for_shell(assembly)),
              text.parent_path());
 }
@@ -114,11 +114,9 @@ void build_plain(const Compiler& compiler, const fs::path& text) {
 /// warnings.
 std::string build_both(const Compiler& compiler, const fs::path& source, const ScratchFolder& scratch) {
   auto plain = std::async(std::launch::async, build_plain, compiler, scratch / "plain.ii");
-  std::string warnings =
-      run_compiler(compiler.command,
-                   fmt::format("{} {} -Wall -c {} -o {}", compiler.fast_flags(), line_tables,
-                               for_shell(scratch / "model.ii"), for_shell(scratch / "model.o")),
-                   source);
+  std::string warnings = compile_with_zeroing(
+      fmt::format("{} {} {} -Wall", compiler.command, compiler.fast_flags(), line_tables),
+      scratch / "model.ii", "-c", scratch / "model.o", source);
   plain.get();
   return warnings;
 }
@@ -193,8 +191,9 @@ Bytes read_part(const Part& part, stored::Source& source) {
   add_source(read, source);
 
   identity.append(plain_text.get());
-  identity.append(view_of(fmt::format("{} {} {} {} {}", compiler.command, compiler.fast_flags(),
-                                      compiler.plain_flags(), line_tables, compiler.version)));
+  identity.append(
+      view_of(fmt::format("{} {} {} {} {} {}", halo_version, compiler.command, compiler.fast_flags(),
+                          compiler.plain_flags(), line_tables, compiler.version)));
   return identity;
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <map>
 #include <set>
 
 #include "model/declarations.hpp"
@@ -17,7 +18,6 @@ namespace {
 /// frozen.
 constexpr std::string_view preamble = R"(
 # 1 "<halo>" 3
-#pragma GCC diagnostic ignored "-Wreorder"
 extern "C" [[gnu::weak, gnu::visibility("default")]]
 bool halo_check_static(const void* first, const void* now, decltype(sizeof 0) bytes, const char* place);
 template <class T> constexpr bool halo_is_constant = false;
@@ -58,6 +58,15 @@ void halo_static_uses(Closure uses, const char* place, const Constants&... lates
       halo_check_static(&first, &now, sizeof now, place);
   }
 })";
+
+/// Text to insert, by its offset.
+using Insertions = std::map<size_t, std::string>;
+
+/// `text` as a system header's, to stand beside a token whose line keeps its number.
+std::string without_warnings(const OwnCode& code, size_t beside, std::string_view text) {
+  return fmt::format("\n# {0} \"{1}\" 3\n{2}\n# {0} \"{1}\"\n", code.token(beside).line,
+                     code.token(beside).file, text);
+}
 
 class StaticChecks {
  public:
@@ -162,25 +171,14 @@ class StaticChecks {
 
 }  // namespace
 
-std::string without_warnings(const OwnCode& code, size_t beside, std::string_view text) {
-  return fmt::format("\n# {0} \"{1}\" 3\n{2}\n# {0} \"{1}\"\n", code.token(beside).line,
-                     code.token(beside).file, text);
-}
-
-void check_static_initialisers(const OwnCode& code, Insertions& insertions) {
+std::string with_sound_initialisation(std::string_view text) {
+  const OwnCode code(text);
+  Insertions insertions;
   StaticChecks checks(code, insertions);
   for (size_t at = 0; at < code.size(); ++at) {
     if (code[at] == "static") checks.check_declaration(at);
     if (code[at] == "call_once") checks.check_call_once(at);
   }
-}
-
-std::string with_sound_initialisation(std::string_view text) {
-  const OwnCode code(text);
-  Insertions insertions;
-  zero_skipped_locals(code, insertions);
-  zero_unset_members(code, insertions);
-  check_static_initialisers(code, insertions);
   // The line marker that names the source must stay first.
   if (!insertions.empty()) insertions[text.find('\n')] = preamble;
   std::string result;

@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "model/files.hpp"
 #include "model/run_compiler.hpp"
+#include "model/zeroing.hpp"
 
 namespace halo {
 namespace {
@@ -75,16 +76,16 @@ void refuse_remaining_settings(std::string_view dump) {
 
 }  // namespace
 
-void compile_and_inspect(const std::string& compile, const fs::path& assembly) {
+void compile_and_inspect(const std::string& compile, const fs::path& text, const fs::path& assembly) {
   const fs::path dump = fs::path(assembly).replace_extension(".gimple");
   write_file(dump, {});  // g++ writes none for a file without functions
-  run_compiler(compile, fmt::format("-S -o {} {}", for_shell(assembly),
-                                    is_clang(compile) ? "" : "-fdump-tree-gimple=" + for_shell(dump)));
+  compile_with_zeroing(compile, text, is_clang(compile) ? "-S" : "-S -fdump-tree-gimple=" + for_shell(dump),
+                       assembly);
   refuse_remaining_settings(text_of(read_file(dump)));
   const Bytes code = read_file(assembly);
   refuse_instructions(text_of(code));
   if (find_instruction(text_of(code), x87_arithmetic))
-    refuse_x87_doubles(compile, fs::path(assembly).replace_extension(".128.s"));
+    refuse_x87_doubles(compile + " " + for_shell(text), fs::path(assembly).replace_extension(".128.s"));
 }
 
 }  // namespace halo

@@ -7,11 +7,11 @@
 
 namespace halo {
 
-/// `compile` is a command, with its flags and its input but no output. Compiles to `assembly`, and throws
-/// BadInput if the code
+/// `compile` is a compiler with its flags. Compiles `text` to `assembly`, and throws BadInput if the code
 /// - has an instruction that reads or sets the processor's floating-point mode, or that approximates,
 /// - computes anything but a long double with the x87, which has more digits than a double, or
 /// - has a function for which g++ still knows an `optimize` setting.
-void compile_and_inspect(const std::string& compile, const std::filesystem::path& assembly);
+void compile_and_inspect(const std::string& compile, const std::filesystem::path& text,
+                         const std::filesystem::path& assembly);
 
 }  // namespace halo

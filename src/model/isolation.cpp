@@ -105,13 +105,6 @@ void for_each_dynamic_symbol(ByteView library, const auto& visit) {
   for_each_symbol(library, SHT_DYNSYM, visit);
 }
 
-std::string demangled(const char* symbol) {
-  if (!std::string_view(symbol).starts_with("_Z")) return symbol;
-  const std::unique_ptr<char, void (*)(void*)> plain(abi::__cxa_demangle(symbol, nullptr, nullptr, nullptr),
-                                                     std::free);
-  return plain ? plain.get() : symbol;
-}
-
 std::set<std::string> foreign_libraries_of(ByteView plugin) {
   std::set<std::string> names;
   for_each_section(plugin, SHT_DYNAMIC, [&](Elf* elf, const GElf_Shdr& header, Elf_Data* table) {
@@ -181,6 +174,13 @@ bool defines(ByteView plugin, std::string_view wanted) {
 }
 
 }  // namespace
+
+std::string demangled(const char* symbol) {
+  if (!std::string_view(symbol).starts_with("_Z")) return symbol;
+  const std::unique_ptr<char, void (*)(void*)> plain(abi::__cxa_demangle(symbol, nullptr, nullptr, nullptr),
+                                                     std::free);
+  return plain ? plain.get() : symbol;
+}
 
 bool declares_outside_calls(ByteView plugin) { return defines(plugin, exemption); }
 

@@ -10,6 +10,9 @@
 
 namespace halo {
 
+/// The symbol itself, if it is no C++ name.
+std::string demangled(const char* symbol);
+
 /// Throws BadInput, which names the calls, if the plug-in can read files, the environment or anything else of
 /// the machine or the process, or needs a shared library of its own, unless it defines
 /// `halo_outside_calls_change_no_result`.

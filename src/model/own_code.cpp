@@ -70,9 +70,7 @@ void OwnCode::read_class_head(size_t keyword) {
   }
   if (is_any(at, {"final"})) ++at;
   if (is_any(at, {":"})) at = end_of_head(at + 1);
-  if (!is_any(at, {"{"})) return;
-  declaring_braces_.insert(at);
-  if (name != none && !is_any(keyword, {"union"})) class_names_[at] = name;
+  if (is_any(at, {"{"})) declaring_braces_.insert(at);
 }
 
 bool OwnCode::is_any(size_t at, std::initializer_list<std::string_view> words) const {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <initializer_list>
-#include <map>
 #include <set>
 #include <string>
 #include <string_view>
@@ -49,14 +48,11 @@ class OwnCode {
   std::string place(size_t at) const;
   /// Whether the token is a brace that opens neither a class nor a namespace.
   bool is_block(size_t at) const { return (*this)[at] == "{" && !declaring_braces_.contains(at); }
-  /// The name of each struct and class that has one, by the brace that opens it.
-  const std::map<size_t, size_t>& class_names() const { return class_names_; }
 
  private:
   void read_class_head(size_t keyword);
 
   std::set<size_t> declaring_braces_;
-  std::map<size_t, size_t> class_names_;
   std::string_view text_, main_file_;
   std::vector<Token> tokens_;
 };

@@ -20,6 +20,7 @@
 #include "model/run_compiler.hpp"
 #include "model/sources.hpp"
 #include "model/zero_subtraction.hpp"
+#include "model/zeroing.hpp"
 
 namespace halo {
 namespace {
@@ -85,19 +86,17 @@ std::string compile_plainly(std::vector<std::string> command, const std::string&
   write_file(text, view_of(without_optimiser_settings(
                        is_c ? written : with_plain_complex_arithmetic(with_sound_initialisation(written)))));
   if (!is_c && !is_clang(compile)) keep_zero_subtractions(compile, text);
-  const std::string compile_text = fmt::format("{} -w {}", compile, for_shell(text));
   if (last_flags.find("-DHALO_PLAIN_BUILD") != std::string::npos) {
     auto purity = std::async(std::launch::async, check_purity, compile, text, object + ".probe.o");
-    compile_and_inspect(compile_text + " -fno-lto", object + ".s");
+    compile_and_inspect(compile + " -w -fno-lto", text, object + ".s");
     purity.get();
   } else {
     write_file(object + source_suffix,
                view_of(read_source(as_given, source, view_of(written)).SerializeAsString()));
   }
   // Warnings are right only for the source, in which the compiler can tell what macros wrote.
-  const bool is_as_written = text_of(read_file(text)) == written;
-  return run_compiler(is_as_written ? compile + " " + for_shell(source) : compile_text,
-                      "-c -o " + for_shell(object));
+  if (text_of(read_file(text)) == written) return compile_with_zeroing(compile, source, "-c", object);
+  return compile_with_zeroing(compile + " -w", text, "-c", object);
 }
 
 stored::Source source_of_objects(const std::vector<std::string>& objects) {

@@ -1,6 +1,5 @@
 #include "model/purity.hpp"
 
-#include <cxxabi.h>
 #include <dlfcn.h>
 #include <fmt/format.h>
 #include <gelf.h>
@@ -15,6 +14,7 @@
 #include <vector>
 
 #include "model/files.hpp"
+#include "model/isolation.hpp"
 #include "model/run_compiler.hpp"
 
 namespace halo {
@@ -132,10 +132,8 @@ std::optional<Offence> judge_maths(std::string_view name) {
 }
 
 std::optional<Offence> judge_cpp(const std::string& mangled) {
-  const std::unique_ptr<char, void (*)(void*)> plain(
-      abi::__cxa_demangle(mangled.c_str(), nullptr, nullptr, nullptr), std::free);
-  if (!plain) return std::nullopt;
-  const std::string_view name = plain.get();
+  const std::string plain = demangled(mangled.c_str());
+  const std::string_view name = plain;
   const auto has = [&](std::string_view part) { return name.find(part) != std::string_view::npos; };
   for (const std::string_view function :
        sign_dependent) {  // inline overloads, which call no function of libm
