@@ -21,10 +21,21 @@ int plugin_is_GPL_compatible;
 
 namespace {
 
+/// With -flifetime-dse=2, a constructor begins by saying which bytes at `this` hold nothing yet. In g++ 16 a
+/// `new` says so instead, and temporaries are zero anyway.
+bool begins_object(gimple* statement) {
+  if (!gimple_clobber_p(statement) || TREE_CODE(gimple_get_lhs(statement)) != MEM_REF) return false;
+#if GCCPLUGIN_VERSION_MAJOR >= 16
+  return gimple_clobber_p(statement, CLOBBER_OBJECT_BEGIN);
+#else
+  return DECL_CXX_CONSTRUCTOR_P(current_function_decl);
+#endif
+}
+
 /// Statements are numbered in the order of the source.
 class Zeroing {
  public:
-  explicit Zeroing(function* owner) : in_constructor_(DECL_CXX_CONSTRUCTOR_P(owner->decl)) {
+  explicit Zeroing(function* owner) {
     walk<&Zeroing::note>(&owner->gimple_body);
     place_ = 0;
     walk<&Zeroing::zero>(&owner->gimple_body);
@@ -72,8 +83,7 @@ class Zeroing {
 
   bool zero(gimple_stmt_iterator* at) {
     gimple* const statement = gsi_stmt(*at);
-    // With -flifetime-dse=2, a constructor begins by saying which bytes at `this` hold nothing yet.
-    if (in_constructor_ && gimple_clobber_p(statement) && TREE_CODE(gimple_get_lhs(statement)) == MEM_REF)
+    if (begins_object(statement))
       gimple_assign_set_rhs_from_tree(at, build_zero_cst(TREE_TYPE(gimple_get_lhs(statement))));
     const std::vector<int> targets = targets_of(statement);
     if (targets.empty()) return false;
@@ -99,7 +109,6 @@ class Zeroing {
     return targets;
   }
 
-  bool in_constructor_;
   int place_ = 0;
   std::map<tree, int> labels_;
   std::vector<Local> locals_;
@@ -118,7 +127,10 @@ struct ZeroingPass final : gimple_opt_pass {
 }  // namespace
 
 int plugin_init(plugin_name_args* plugin, plugin_gcc_version* version) {
-  if (!plugin_default_version_check(version, &gcc_version)) return 1;
+  // plugin_default_version_check also compares paths, which conda changes as it installs a compiler.
+  if (strcmp(version->basever, gcc_version.basever) != 0 ||
+      strcmp(version->datestamp, gcc_version.datestamp) != 0)
+    return 1;
   register_pass_info pass{new ZeroingPass, "lower", 1, PASS_POS_INSERT_BEFORE};  // which flattens the scopes
   register_callback(plugin->base_name, PLUGIN_PASS_MANAGER_SETUP, nullptr, &pass);
   return 0;
