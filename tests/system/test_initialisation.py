@@ -289,7 +289,9 @@ def test_any_object_is_zero_as_its_constructor_begins(compiler: str, run_dir: Pa
 
 
 @pytest.mark.parametrize("compiler", COMPILERS)
-def test_a_constructor_zeroes_no_bytes_of_another_object(compiler: str, run_dir: Path, tmp_path: Path) -> None:
+def test_a_constructor_zeroes_no_bytes_of_another_object(
+    compiler: str, run_dir: Path, tmp_path: Path
+) -> None:
     source = write_model(
         tmp_path,
         head="""#include <optional>
@@ -318,3 +320,14 @@ def test_a_constructor_zeroes_no_bytes_of_another_object(compiler: str, run_dir:
                 (Itself().n == 4) + (std::optional(std::get<1>(either)) == "12"));""",
     )
     assert observed_by_both(source, run_dir, compiler) == {"right": [8]}
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_a_static_is_checked_in_a_library_that_counts_as_the_systems(compiler: str, tmp_path: Path) -> None:
+    """As CMake makes of an imported target's headers."""
+    (tmp_path / "system").mkdir()
+    (tmp_path / "system/library.hpp").write_text("double kept(double y) { static double x = y; return x; }\n")
+    source = write_model(tmp_path, head="#include <library.hpp>", rule="kept(self.uniform());")
+    env = {"HALO_CXX": f"{compiler} -isystem {tmp_path / 'system'}"}
+    errors = halo("reference", *Scenario(source, 1).arguments(), env=env, code=1).errors
+    assert "library.hpp:1 is initialised" in errors

@@ -1,8 +1,10 @@
 """Routes by which a model might loosen both its builds, so that the reference confirms a wrong digest."""
 
+from pathlib import Path
+
 import pytest
 
-from harness import Process
+from harness import Process, halo
 from test_plain_build import build_with_cmake
 from test_user_models import write_model
 
@@ -59,3 +61,26 @@ def test_the_reference_is_strict_whatever_flags_one_file_has(tmp_path, strict, f
         """,
     )
     assert reference_digest(plugin) in (strict, None)
+
+
+@pytest.mark.parametrize(
+    "compiler",
+    [
+        "g++ -fsingle-precision-constant",
+        "g++ -frounding-math",
+        "g++ -mlong-double-64",
+        "clang++ -cl-single-precision-constant",
+        "clang++ -Xclang -mreassociate",
+        "clang++ -Xclang -menable-no-nans",
+        "clang++ -Xclang -fno-signed-zeros",
+        "clang++ -Xclang -freciprocal-math",
+    ],
+)
+def test_a_flag_that_halo_cannot_override_is_refused(compiler: str, tmp_path: Path) -> None:
+    """For a file that does not include halo's headers, as halo_add_model compiles it."""
+    source = tmp_path / "rounded.cpp"
+    source.write_text(ROUNDED + "\n")
+    words = ["compile-plainly", "--last=-fno-fast-math -ffp-contract=off -DHALO_PLAIN_BUILD", "--"]
+    rest = [f"-I{Path(__file__).parents[2] / 'include'}", "-o", tmp_path / "rounded.o", "-c", source]
+    assert "results of arithmetic" in halo(*words, *compiler.split(), *rest, code=2).errors
+    halo(*words, compiler.split()[0], *rest)

@@ -1,5 +1,7 @@
 """No result depends on memory that a model's calls share, or leave uninitialised."""
 
+from pathlib import Path
+
 import pytest
 
 from harness import Scenario, halo, run
@@ -21,6 +23,12 @@ MISTAKES = {
     "large heap": "self->value = ++large.get()[2'000'000];",
     "malloc": "self->value = ++raw[1];",
     "aligned_alloc": "self->value = ++aligned[1];",
+    "mmap": "self->value = ++mapped[5000];",
+    "asprintf": "self->value = ++printed[1];",
+    "thread's heap": "self->value = ++from_thread[1];",
+    "pthread's heap": "self->value = ++*static_cast<int*>(from_pthread);",
+    "kept neighbour": "if (kept) self->value = int(kept->distance()); kept = self.neighbours().nearest();",
+    "kept neighbours": "for (auto other : self.neighbours()) all_kept.push_back(other);",
     "undone at once": "volatile int& scratch = counter; scratch = 1; scratch = 0;",
 }
 ELSEWHERE = {
@@ -41,6 +49,9 @@ def mistaken(tmp_path_factory):
         tmp_path_factory.mktemp("mistaken"),
         head="""#include <map>
             #include <memory>
+            #include <thread>
+            #include <sys/mman.h>
+            int* map() { return (int*)mmap(0, 1 << 16, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANON, -1, 0); }
             int counter = 0;
             std::vector<int> counts(9);
             std::string letters;""",
@@ -51,9 +62,20 @@ def mistaken(tmp_path_factory):
             std::unique_ptr<int[]> large{new int[3'000'000]};
             int* raw = static_cast<int*>(std::realloc(std::malloc(4), 64));
             int* aligned = static_cast<int*>(std::aligned_alloc(256, 256));
+            int* mapped = map();
+            char* printed = nullptr;
+            std::vector<int> from_thread;
+            void* from_pthread = nullptr;
+            mutable halo::Found<Cell> kept;
+            mutable std::vector<halo::Neighbour<Cell>> all_kept;
             halo::PairSum sum;
             void parameters(halo::Parameters& list) { list.add("mistake", mistake, {-1, 99}, ""); }""",
         setup=f"""letters.append(99, 'a');
+            if (munmap(map(), 1 << 16) != 0 || asprintf(&printed, "%d", 123) != 3) throw 1;
+            std::thread([&] { std::thread([&] { from_thread.resize(9); }).join(); }).join();
+            pthread_t thread;
+            pthread_create(&thread, nullptr, [](void*) -> void* { return new int; }, nullptr);
+            pthread_join(thread, &from_pthread);
             world.grid({{.name = "food", .initial = [this, owned = owned, n = 0](halo::Vec3) mutable {{
               {capture} ++n;
               return n;
@@ -170,3 +192,41 @@ def test_locals_with_a_constructor_and_returned_ones_start_as_zero(compiler, tmp
 def test_a_model_may_declare_that_its_shared_writes_change_no_result(tmp_path):
     rule = "thread_local std::vector<int> scratch; scratch.assign(9, 0); static int calls; ++calls;"
     halo("reference", *Scenario(write_model(tmp_path, head=MAY_WRITE, rule=rule), 2).arguments())
+
+
+def test_memory_from_new_is_zero_even_if_shared_writes_are_declared(tmp_path: Path) -> None:
+    source = write_model(
+        tmp_path,
+        head=MAY_WRITE,
+        members="halo::Observable seen;",
+        setup='seen = world.max("seen");',
+        rule="volatile int* const x = new int[16]; self.observe(seen, x[9] != 0); x[9] = 7; delete[] x;",
+    )
+    ran = halo("reference", *Scenario(source, 1).arguments(), "--json")
+    assert ran.events("state")[-1]["observables"] == {"seen": [0]}
+
+
+def test_rules_on_several_threads_may_each_use_strtok(run_dir: Path, tmp_path: Path) -> None:
+    source = write_model(
+        tmp_path,
+        head="#include <cstring>\n#include <thread>",
+        members="halo::Observable right;",
+        setup='right = world.min("right");',
+        populate=scattered(5),
+        rule="""char own[] = "a,b", other[] = "c,d";
+            std::strtok(own, ",");
+            std::thread([&] { std::strtok(other, ","); }).join();
+            self.observe(right, std::strtok(nullptr, ",") == own + 2);""",
+    )
+    assert run(Scenario(source, 1), run_dir).events("saved")[-1]["observables"] == {"right": [1]}
+
+
+def test_a_value_that_is_kept_for_each_thread_is_refused(tmp_path: Path) -> None:
+    source = write_model(
+        tmp_path,
+        head="#include <pthread.h>",
+        members="pthread_key_t key;",
+        setup="pthread_key_create(&key, nullptr);",
+        rule="pthread_setspecific(key, static_cast<char*>(pthread_getspecific(key)) + 1);",
+    )
+    assert "pthread_setspecific" in halo("describe", source, code=2).errors

@@ -5,8 +5,8 @@ from pathlib import Path
 import pytest
 
 from checks import check_equals_reference
-from harness import Scenario, halo, run
-from small_model import MAY_WRITE, write_model
+from harness import Scenario, halo, reference, run
+from small_model import MAY_WRITE, scattered, write_model
 
 FILLS_A_TABLE = (
     "std::call_once(once, [&] { table.assign(1, double(self.seed())); }); self->value += table[0];"
@@ -87,3 +87,22 @@ def test_a_link_breaks_though_its_limit_is_beyond_floats(tmp_path: Path, run_dir
 def test_nor_does_a_trace_fill_the_tables_of_a_model_that_may_write(tmp_path: Path, run_dir: Path) -> None:
     scenario = Scenario(build(tmp_path, [FILLS_A_TABLE], "g++", MAY_WRITE), 2)
     check_equals_reference(scenario, run(scenario, run_dir))
+
+
+@pytest.mark.parametrize("width", ["sizeof self->x", "bytes_of(self->x)", "alignof(decltype(self->x))"])
+def test_a_rule_that_can_tell_one_lane_from_16_is_stepped_singly(
+    width: str, run_dir: Path, tmp_path: Path
+) -> None:
+    """The few agents for which it matters would escape a sample."""
+    source = write_model(
+        tmp_path,
+        head="#include <halo/lanes.hpp>\ntemplate <class T> int bytes_of(const T&) { return sizeof(T); }",
+        fields="double x = 0; HALO_PRIVATE(x)",
+        populate=scattered(20_000),
+        rule=f"self->x = halo::lanes::where(self.position().x > 19.998, double({width}), self->x);",
+    )
+    source.write_text(
+        source.read_text().replace("halo::Self<Cell> self", "halo::lanes::Agents<Cell> auto& self")
+    )
+    scenario = Scenario(source, 1)
+    assert run(scenario, run_dir, "--threads=1").done["digest"] == reference(scenario).done["digest"]

@@ -27,5 +27,22 @@ TEST(IncludedData, IsTakenWhereItMeansWhatItSays) {
   EXPECT_NO_THROW(refuse_misread_data(including("int modes[] = {0644};", " 3")));
 }
 
+std::string filling(const std::string& variable, const std::string& table) {
+  return "# 1 \"model.cpp\"\n" + variable + " = {\n# 1 \"table\" 1\n" + table + "\n# 3 \"model.cpp\" 2\n};";
+}
+
+TEST(IncludedData, IsRefusedWhereAColumnOfRealsMayHaveDecimalCommas) {
+  for (const char* column : {"const double x[]", "std::vector<float> x", "std::array<double, 9> x",
+                             "using Real = double; Real x[]", "typedef float Real; Real x[9]"}) {
+    for (const char* table : {"1,5,\n2,5,", "-0,25,\n3,\n4,5", "1,5, 2,5", "1,5e-3,\n2,5E+2,"})
+      EXPECT_THROW(refuse_misread_data(filling(column, table)), BadInput) << column << table;
+    for (const char* table : {"1,\n2,", "1, 5,\n2, 5,", "1,5,\n2,5.5,", "1,2,3,\n4,5", "1,-5,\n2,5,"})
+      EXPECT_NO_THROW(refuse_misread_data(filling(column, table))) << column << table;
+  }
+  for (const char* pairs : {"int x[]", "double x[][2]", "Dose x[]", "std::pair<double, double> x[]",
+                            "std::vector<std::array<double, 2>> x", "struct { double a, b; } x[]"})
+    EXPECT_NO_THROW(refuse_misread_data(filling(pairs, "1,5,\n2,5,"))) << pairs;
+}
+
 }  // namespace
 }  // namespace halo
