@@ -11,10 +11,11 @@ class RulesWithLanes final : public ForwardingRules {
  public:
   RulesWithLanes(std::unique_ptr<detail::Plugin> rules, World& world,
                  const on_lanes::WhileFrozen& while_frozen)
-      : ForwardingRules(*rules), rules_(std::move(rules)) {
+      : ForwardingRules(*rules), rules_(std::move(rules)), kinds_(world.kinds.size()) {
+    if (!while_frozen) return;
     for (uint32_t kind = 0; kind < world.kinds.size(); ++kind) {
-      kinds_.push_back(on_lanes::KindOnLanes::make(*rules_, world, kind, while_frozen));
-      if (kinds_.back()) world.slot_layouts[kind] = kinds_.back()->layout();
+      kinds_[kind] = on_lanes::KindOnLanes::make(*rules_, world, kind, while_frozen);
+      if (kinds_[kind]) world.slot_layouts[kind] = kinds_[kind]->layout();
     }
     for (detail::PairSumSpec& sum : world.pair_sums) {
       for (detail::PairTerm& term : sum.terms) on_lanes::put_term_on_lanes(term, world, while_frozen);

@@ -13,6 +13,7 @@ namespace halo {
 
 /// Call it after `setup`, while the plug-in's memory can still be written. It changes the slot layouts and
 /// the terms of `world`. Throws BadInput for a rule that would go wrong on lanes.
+/// If `while_frozen` is empty, nothing is traced, and all agents are stepped singly.
 std::unique_ptr<detail::Plugin> with_lanes(std::unique_ptr<detail::Plugin> rules, World& world,
                                            const on_lanes::WhileFrozen& while_frozen);
 

@@ -22,6 +22,7 @@
 #include "model/inspect_build.hpp"
 #include "model/installation.hpp"
 #include "model/isolation.hpp"
+#include "model/lane_width.hpp"
 #include "model/library.hpp"
 #include "model/optimiser_settings.hpp"
 #include "model/plain_build.hpp"
@@ -93,6 +94,7 @@ Bytes preprocess(const Compiler& compiler, const std::string& flags, const fs::p
                            for_shell(absolute_without_dots(source)), for_shell(text)));
   Bytes whole = bytes_of(with_plain_complex_arithmetic(with_sound_initialisation(text_of(read_file(text)))));
   whole.append(view_of(mark_for_waiting(text_of(whole))));
+  whole.append(view_of(mark_for_single_steps(text_of(whole))));
   write_file(text, view_of(without_optimiser_settings(text_of(whole))));
   return whole;
 }

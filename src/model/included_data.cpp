@@ -43,6 +43,40 @@ bool joins_two_values(const OwnCode& code, size_t at) {
   return starts_row || (is_number(code, at + 1) && touches_next(code, at - 1) && touches_next(code, at));
 }
 
+bool names_a_real(const OwnCode& code, size_t name) {
+  const auto is_real = [&](size_t at) { return code.is_any(at, {"double", "float"}); };
+  for (size_t at = 0; at < name; ++at) {
+    if (code[at] == code[name] &&
+        ((code[at - 1] == "using" && is_real(at + 2)) || (code[at - 2] == "typedef" && is_real(at - 1))))
+      return true;
+  }
+  return is_real(name);
+}
+
+/// Whether the braces fill an array or a container of real numbers, and not of rows or pairs.
+bool fills_one_column(const OwnCode& code, size_t brace) {
+  int reals = 0, levels = 0;
+  for (size_t at = brace - 1; at < code.size() && !code.is_any(at, {";", "{", "}"}); --at) {
+    reals += int{code.is_word(at) && names_a_real(code, at)};
+    levels += int{code.is_any(at, {"[", "<"})};
+  }
+  return reals == 1 && levels == 1;
+}
+
+/// Whether all of the file that begins at `first` reads as `1,5, -2, 2,25`, with one such comma or more.
+bool may_have_decimal_commas(const OwnCode& code, size_t first) {
+  size_t latest = OwnCode::none;
+  for (size_t at = first; at < code.size() && code.token(at).file == code.token(first).file; ++at) {
+    if (is_number(code, at) ? code[at].find_first_not_of("0123456789eE") != std::string_view::npos
+                            : !code.is_any(at, {",", "-", "+"}))
+      return false;
+    if (code[at] != "," || at + 1 == code.size() || !touches_next(code, at)) continue;
+    if (!is_number(code, at + 1) || latest == at - 2) return false;
+    latest = at;
+  }
+  return latest != OwnCode::none;
+}
+
 }  // namespace
 
 void refuse_misread_data(std::string_view text) {
@@ -58,6 +92,9 @@ void refuse_misread_data(std::string_view text) {
   for (size_t at = 0; at < code.size(); ++at) {
     if (!code.is_included(at)) continue;
     const bool is_data = !with_statements.contains(code.token(at).file);
+    if (is_data && code[at - 1] == "{" && may_have_decimal_commas(code, at) && fills_one_column(code, at - 1))
+      refuse(at,
+             "read a number with a decimal comma as two: write 1.5, or if two are meant, 1, 5 with a space");
     if (is_changed_by_leading_zero(code[at]) && code[at - 1] != "." && !is_sign_of_exponent(code, at - 1) &&
         (is_data || is_item_of_list(code, at)))
       refuse(at, fmt::format("read {} as an octal number: remove the leading zeros, or write it with 0x",

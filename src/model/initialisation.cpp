@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
 #include <map>
 #include <set>
 
@@ -64,8 +66,17 @@ using Insertions = std::map<size_t, std::string>;
 
 /// `text` as a system header's, to stand beside a token whose line keeps its number.
 std::string without_warnings(const OwnCode& code, size_t beside, std::string_view text) {
-  return fmt::format("\n# {0} \"{1}\" 3\n{2}\n# {0} \"{1}\"\n", code.token(beside).line,
-                     code.token(beside).file, text);
+  return fmt::format("\n# {0} \"{1}\" 3\n{2}\n# {0} \"{1}\"{3}\n", code.token(beside).line,
+                     code.token(beside).file, text, code.token(beside).is_systems ? " 3" : "");
+}
+
+/// For a header that counts as the system's, as under -isystem: whether the user has brought it.
+bool is_users_library(std::string_view file) {
+  const auto is_in = [&](std::string_view folder) { return file.find(folder) != std::string_view::npos; };
+  return !file.starts_with('<') &&
+         std::ranges::none_of(std::array{"/usr/include/", "/c++/", "/lib/gcc/", "/lib/clang/",
+                                         "/include/halo/", "/hwy/", "/Random123/"},
+                              is_in);
 }
 
 class StaticChecks {
@@ -172,7 +183,7 @@ class StaticChecks {
 }  // namespace
 
 std::string with_sound_initialisation(std::string_view text) {
-  const OwnCode code(text);
+  const OwnCode code(text, is_users_library);
   Insertions insertions;
   StaticChecks checks(code, insertions);
   for (size_t at = 0; at < code.size(); ++at) {

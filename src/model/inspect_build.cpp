@@ -74,9 +74,32 @@ void refuse_remaining_settings(std::string_view dump) {
   }
 }
 
+/// The compiler says what its flags have done, however they are spelled.
+void refuse_loose_flags(const std::string& compile, const fs::path& probe) {
+  write_file(probe, view_of(std::string_view(R"(
+#if defined __GCC_IEC_559 && (__GCC_IEC_559 == 0 || __ROUNDING_MATH__)
+#error halo_loose_flag
+#endif
+#if defined __x86_64__ && __LDBL_MANT_DIG__ != 64
+#error halo_loose_flag
+#endif
+typedef char halo_loose_flag[sizeof 1.0 == 8 ? 1 : -1];
+)")));
+  try {
+    run_compiler(compile, "-MD -MF /dev/null -fsyntax-only " + for_shell(probe));
+  } catch (const BadInput& error) {
+    if (std::string_view(error.what()).find("halo_loose_flag") == std::string_view::npos) throw;
+    throw BadInput(
+        "a flag of its compiler changes the results of arithmetic: remove -fsingle-precision-constant, "
+        "-frounding-math, -mlong-double-64 and the like");
+  }
+}
+
 }  // namespace
 
 void compile_and_inspect(const std::string& compile, const fs::path& text, const fs::path& assembly) {
+  refuse_loose_flags(
+      compile, fs::path(assembly).replace_extension(text.extension() == ".i" ? ".flags.c" : ".flags.cpp"));
   const fs::path dump = fs::path(assembly).replace_extension(".gimple");
   write_file(dump, {});  // g++ writes none for a file without functions
   compile_with_zeroing(compile, text, is_clang(compile) ? "-S" : "-S -fdump-tree-gimple=" + for_shell(dump),

@@ -236,8 +236,11 @@ void refuse_thread_locals(ByteView plugin) {
       has_any |= (header.sh_flags & SHF_TLS) != 0;
     });
   }
-  if (!has_any || declares_shared_writes(plugin)) return;
   std::set<std::string> names;
+  for_each_dynamic_symbol(plugin, [&](std::string_view name, const GElf_Sym&, size_t) {
+    if (name == "pthread_setspecific") names.emplace("those of pthread_setspecific");
+  });
+  if ((!has_any && names.empty()) || declares_shared_writes(plugin)) return;
   for_each_symbol(plugin, SHT_SYMTAB, [&](const char* name, const GElf_Sym& symbol, size_t) {
     const std::string plain = demangled(name);
     if (GELF_ST_TYPE(symbol.st_info) == STT_TLS && symbol.st_shndx != SHN_UNDEF && symbol.st_size != 0 &&

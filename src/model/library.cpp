@@ -79,7 +79,7 @@ Library::Library(ByteView plugin) {
   if (file_ < 0) throw std::system_error(errno, std::generic_category(), "cannot hold the model in memory");
   try {
     const std::string path = unique_path_of(file_, all.loads++);
-    write_file(path, isolated(plugin, memory_ ? ModelMemory::replacement_for : nullptr));
+    write_file(path, isolated(plugin, is_sanitized ? nullptr : ModelMemory::replacement_for));
     handle_ = open_library(path);
   } catch (...) {
     close(file_);

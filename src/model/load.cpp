@@ -13,6 +13,7 @@
 #include "model/description.hpp"
 #include "model/files.hpp"
 #include "model/isolation.hpp"
+#include "model/lane_width.hpp"
 #include "model/library.hpp"
 #include "model/parameters.hpp"
 #include "model/validate.hpp"
@@ -88,9 +89,10 @@ struct LoadedModel {
     try {
       library.set_up([&] { set_up(*state, settings, datasets); });
       // Only read-only memory keeps a trace from leaving something behind.
-      if (!declares_shared_writes(plugin))
-        model.rules = with_lanes(std::move(model.rules), model.world,
-                                 std::bind_front(&Library::while_frozen, &library));
+      on_lanes::WhileFrozen while_frozen;
+      if (!declares_shared_writes(plugin) && dlsym(library.handle(), single_steps_mark) == nullptr)
+        while_frozen = std::bind_front(&Library::while_frozen, &library);
+      model.rules = with_lanes(std::move(model.rules), model.world, while_frozen);
       add_contact_tests(model.world);
     } catch (const std::exception& error) {
       throw BadInput(fmt::format("{}: {}", name, error.what()));

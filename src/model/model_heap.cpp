@@ -61,11 +61,14 @@ void ModelHeap::Pages::do_deallocate(void* start, size_t /*bytes*/, size_t /*ali
   munmap(start, mapping.mapped());
 }
 
+bool ModelHeap::is_in_any(const void* address) {
+  const size_t granule = reinterpret_cast<uintptr_t>(address) / granule_bytes;
+  return granule < granules &&
+         (is_mapped[granule / 64].load(std::memory_order_relaxed) >> granule % 64 & 1) != 0;
+}
+
 ModelHeap* ModelHeap::of_block(const void* block) {
-  const size_t granule = reinterpret_cast<uintptr_t>(block) / granule_bytes;
-  const bool is_ours = granule < granules &&
-                       (is_mapped[granule / 64].load(std::memory_order_relaxed) >> granule % 64 & 1) != 0;
-  return is_ours ? header_of(block).heap : nullptr;
+  return is_in_any(block) ? header_of(block).heap : nullptr;
 }
 
 size_t ModelHeap::size_of_block(const void* block) { return header_of(block).bytes; }
@@ -102,6 +105,11 @@ bool ModelHeap::contains(const void* address) {
   return std::ranges::any_of(pages_.mapped, [&](const auto& mapping) {
     return reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(mapping.first) < mapping.second;
   });
+}
+
+bool ModelHeap::is_writable() {
+  const std::scoped_lock lock(mutex_);
+  return writable_;
 }
 
 void ModelHeap::set_writable(bool writable) {

@@ -17,6 +17,7 @@ class ModelHeap : public std::enable_shared_from_this<ModelHeap> {
  public:
   /// The heap that has this address, if it is one that allocate() gave and that is not yet freed; or null.
   static ModelHeap* of_block(const void* block);
+  static bool is_in_any(const void* address);
   static size_t size_of_block(const void* block);
 
   /// Gives zeros. Only while it is writable. Throws std::bad_alloc.
@@ -25,6 +26,7 @@ class ModelHeap : public std::enable_shared_from_this<ModelHeap> {
   void free(void* block);
 
   bool contains(const void* address);
+  bool is_writable();
   void set_writable(bool writable);
 
  private:

@@ -4,15 +4,11 @@
 #include <dlfcn.h>
 #include <fmt/format.h>
 #include <link.h>
-#include <malloc.h>
-#include <pthread.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
-#include <bit>
-#include <cerrno>
 #include <condition_variable>
 #include <cstdlib>
 #include <cstring>
@@ -22,13 +18,10 @@
 #include "base/attempt.hpp"
 #include "base/bytes.hpp"
 #include "base/error.hpp"
-#include "lanes/trace.hpp"
+#include "model/model_allocation.hpp"
 
 namespace halo {
 namespace {
-
-/// What takes the allocations of this thread's model, if it is in a setup or an initialiser.
-thread_local ModelHeap* filling = nullptr;
 
 struct Registry {
   struct Initialiser {
@@ -74,108 +67,16 @@ std::vector<std::span<std::byte>> writable_segments_of(const link_map* library) 
   return segments;
 }
 
-// All give zeros, so that no result can depend on what was there before.
-void* allocate_aligned(size_t bytes, std::align_val_t alignment) {
-  on_lanes::note_allocation();
-  if (filling != nullptr) return filling->allocate(bytes, static_cast<size_t>(alignment));
-  return std::memset(operator new(bytes, alignment), 0, bytes);
-}
-
-void* allocate_zeros(size_t bytes) {
-  on_lanes::note_allocation();
-  if (filling != nullptr) return filling->allocate(bytes, 1);
-  // calloc does not use the thread's cache of small blocks, but leaves fresh pages untouched.
-  constexpr size_t most_cached_bytes = 1024;
-  void* const zeros = bytes > most_cached_bytes ? std::calloc(bytes, 1) : nullptr;
-  return zeros != nullptr ? zeros : std::memset(operator new(bytes), 0, bytes);
-}
-
-/// The C library's blocks may be longer than was asked for, and realloc keeps that part.
-[[gnu::noinline]] void* with_zeros_from(size_t start, void* block) {
-  if (block != nullptr && ModelHeap::of_block(block) == nullptr)
-    std::memset(static_cast<std::byte*>(block) + start, 0, malloc_usable_size(block) - start);
-  return block;
-}
-
-void* allocate_or_null(size_t bytes) noexcept {
-  try {
-    return with_zeros_from(bytes, allocate_zeros(bytes));
-  } catch (const std::bad_alloc&) {
-    return nullptr;
-  }
-}
-
-void* allocate_array(size_t count, size_t each) noexcept {
-  return __builtin_mul_overflow(count, each, &each) ? nullptr : allocate_or_null(each);
-}
-
-void* aligned_or_null(size_t alignment, size_t bytes) noexcept {
-  try {
-    if (!std::has_single_bit(alignment)) return nullptr;
-    return with_zeros_from(bytes, allocate_aligned(bytes, std::align_val_t{alignment}));
-  } catch (const std::bad_alloc&) {
-    return nullptr;
-  }
-}
-
-int store_aligned(void** block, size_t alignment, size_t bytes) noexcept {
-  *block = aligned_or_null(alignment, bytes);
-  return *block != nullptr ? 0 : ENOMEM;
-}
-
-void release(void* block) noexcept { operator delete(block); }
-
-void* resize(void* block, size_t bytes) noexcept {
-  if (block == nullptr) return allocate_or_null(bytes);
-  ModelHeap* const heap = ModelHeap::of_block(block);
-  if (heap == nullptr) {
-    const size_t kept = std::min(bytes, malloc_usable_size(block));
-    return with_zeros_from(kept, std::realloc(block, bytes));
-  }
-  void* const moved = allocate_or_null(bytes);
-  if (moved == nullptr) return nullptr;
-  std::memcpy(moved, block, std::min(bytes, ModelHeap::size_of_block(block)));
-  heap->free(block);
-  return moved;
-}
-
-void* resize_array(void* block, size_t count, size_t each) noexcept {
-  return __builtin_mul_overflow(count, each, &each) ? nullptr : resize(block, each);
-}
-
-template <class Letter>
-Letter* copy_of_text(std::basic_string_view<Letter> text) noexcept {
-  auto* const copy = static_cast<Letter*>(allocate_array(text.size() + 1, sizeof(Letter)));
-  if (copy != nullptr) text.copy(copy, text.size());
-  return copy;
-}
-
-template <class Letter>
-Letter* duplicate(const Letter* text) noexcept {
-  return copy_of_text<Letter>(text);
-}
-
-char* duplicate_at_most(const char* text, size_t most) noexcept {
-  return copy_of_text<char>({text, strnlen(text, most)});
-}
-
 /// A trace also enters bodies that no agent does.
 void exit_unless_traced(int code) {
   abandon_attempt();
   std::exit(code);
 }
 
-/// The C++ library's own would allocate inside that library, where nothing is replaced.
-std::pmr::memory_resource* resource_of_models() {
-  struct Resource final : std::pmr::memory_resource {
-    void* do_allocate(size_t bytes, size_t alignment) override {
-      return allocate_aligned(bytes, std::align_val_t{alignment});
-    }
-    void do_deallocate(void* block, size_t, size_t) override { release(block); }
-    bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
-  };
-  static auto* const the_one = new Resource;
-  return the_one;
+/// The C library's strtok keeps one place for all threads.
+char* next_word(char* text, const char* separators) noexcept {
+  thread_local char* rest = nullptr;
+  return strtok_r(text, separators, &rest);
 }
 
 }  // namespace
@@ -213,7 +114,7 @@ struct ModelMemory::Hooks {
     all.initialiser_ended.wait(lock, [&] { return !all.running.contains(has_run); });
     if (std::atomic_ref(*has_run) != 0) return 0;
     ModelMemory* const memory = frozen_owner_of(has_run);
-    all.running[has_run] = {memory, filling};
+    all.running[has_run] = {memory, filling_heap};
     if (memory == nullptr) return 1;
     if (memory->initialisers_++ == 0) {
       memory->heaps_.push_back(std::make_shared<ModelHeap>());
@@ -226,7 +127,7 @@ struct ModelMemory::Hooks {
       memory->watch_.allow_all();
       memory->set_writable(true);
     }
-    filling = memory->heaps_.back().get();
+    filling_heap = memory->heaps_.back().get();
     return 1;
   }
 
@@ -235,7 +136,7 @@ struct ModelMemory::Hooks {
     Registry& all = registry();
     std::unique_lock lock(all.mutex);
     const auto [memory, filled_before] = all.running.at(has_run);
-    filling = filled_before;
+    filling_heap = filled_before;
     const bool is_frozen = all.frozen.contains(memory);
     if (is_frozen && memory->watch_.has_seen_change(*memory->heaps_.back())) {
       // It is reported as any other write is, by a fault. Those who wait for the static never get it.
@@ -293,39 +194,19 @@ struct ModelMemory::Hooks {
 
 const void* ModelMemory::replacement_for(std::string_view symbol) {
   const auto address = [](auto function) { return reinterpret_cast<const void*>(function); };
-  static const auto* const replacements = new std::map<std::string_view, const void*>{
-      {"_Znwm", address(allocate_zeros)},  // operator new
-      {"_Znam", address(allocate_zeros)},
-      {"_ZnwmSt11align_val_t", address(allocate_aligned)},
-      {"_ZnamSt11align_val_t", address(allocate_aligned)},
-      {"_ZdaPv", address(release)},  // operator delete[], which a preloaded allocator may define
-      {"_ZdaPvm", address(release)},
-      {"malloc", address(allocate_or_null)},
-      {"_ZnwmRKSt9nothrow_t", address(allocate_or_null)},
-      {"_ZnamRKSt9nothrow_t", address(allocate_or_null)},
-      {"aligned_alloc", address(aligned_or_null)},
-      {"posix_memalign", address(store_aligned)},
-      {"calloc", address(allocate_array)},
-      {"realloc", address(resize)},
-      {"reallocarray", address(resize_array)},
-      {"free", address(release)},
-      {"exit", address(exit_unless_traced)},
-      {"strdup", address(&duplicate<char>)},
-      {"wcsdup", address(&duplicate<wchar_t>)},
-      {"strndup", address(duplicate_at_most)},
-      {"memalign", address(aligned_or_null)},
-      {"_ZNSt3pmr20get_default_resourceEv", address(resource_of_models)},
-      {"_ZNSt3pmr19new_delete_resourceEv", address(resource_of_models)},
-      {"__cxa_guard_acquire", address(&Hooks::begin<true>)},
-      {"__cxa_guard_release", address(&Hooks::end<true>)},
-      {"__cxa_guard_abort", address(&Hooks::end<false>)},
-      {"halo_check_static", address(Hooks::check_static)},
-      {"pthread_once", address(Hooks::once)}};
+  static const auto* const replacements =
+      new std::map<std::string_view, const void*>{{"exit", address(exit_unless_traced)},
+                                                  {"strtok", address(next_word)},
+                                                  {"__cxa_guard_acquire", address(&Hooks::begin<true>)},
+                                                  {"__cxa_guard_release", address(&Hooks::end<true>)},
+                                                  {"__cxa_guard_abort", address(&Hooks::end<false>)},
+                                                  {"halo_check_static", address(Hooks::check_static)},
+                                                  {"pthread_once", address(Hooks::once)}};
   const auto found = replacements->find(symbol);
-  return found != replacements->end() ? found->second : nullptr;
+  return found != replacements->end() ? found->second : allocator_for(symbol);
 }
 
-ModelMemory::ModelMemory(ByteView plugin) : watch_(plugin) { filling = heaps_.front().get(); }
+ModelMemory::ModelMemory(ByteView plugin) : watch_(plugin) { filling_heap = heaps_.front().get(); }
 
 ModelMemory::~ModelMemory() {
   thaw();
@@ -338,7 +219,7 @@ void ModelMemory::set_up(const std::function<void()>& setup) {
 }
 
 void ModelMemory::freeze(void* library) {
-  filling = nullptr;
+  filling_heap = nullptr;
   link_map* loaded = nullptr;
   HALO_CHECK(dlinfo(library, RTLD_DI_LINKMAP, &loaded) == 0);
   segments_ = writable_segments_of(loaded);
@@ -351,12 +232,12 @@ void ModelMemory::freeze(void* library) {
 
 void ModelMemory::fill_again() {
   thaw();
-  filling = heaps_.front().get();
+  filling_heap = heaps_.front().get();
 }
 
 void ModelMemory::thaw() {
   const std::scoped_lock lock(registry().mutex);
-  if (filling == heaps_.front().get()) filling = nullptr;
+  if (filling_heap == heaps_.front().get()) filling_heap = nullptr;
   if (registry().frozen.erase(this) != 0) set_writable(true);
 }
 

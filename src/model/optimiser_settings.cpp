@@ -77,4 +77,21 @@ void refuse_loose_arithmetic(std::string_view text) {
   }
 }
 
+void refuse_loose_instructions(std::string_view code) {
+  for (const char* licence : {"fast", "reassoc", "nnan", "ninf", "nsz", "arcp", "contract", "afn"}) {
+    const std::string word = fmt::format(" {} ", licence);
+    for (size_t at = 0; (at = code.find(word, at)) != std::string_view::npos; ++at) {
+      const auto precedes = [&](const char* operation) {
+        return code.substr(0, at).ends_with(fmt::format(" = {}", operation));
+      };
+      if (std::ranges::none_of(std::array{"fadd", "fsub", "fmul", "fdiv", "fcmp", "call"}, precedes))
+        continue;
+      throw BadInput(
+          fmt::format("a flag or a pragma lets clang++ change the results of arithmetic: remove what gives "
+                      "it LLVM's '{}'",
+                      licence));
+    }
+  }
+}
+
 }  // namespace halo

@@ -13,4 +13,7 @@ std::string without_optimiser_settings(std::string_view text);
 /// Throws BadInput if one of them, in preprocessed text, is known to change the results of arithmetic.
 void refuse_loose_arithmetic(std::string_view text);
 
+/// The same for the LLVM text that clang++ emits, in which all its flags and pragmas have had their effect.
+void refuse_loose_instructions(std::string_view code);
+
 }  // namespace halo

@@ -15,11 +15,11 @@ bool is_long_operator(std::string_view text) {
 
 }  // namespace
 
-OwnCode::OwnCode(std::string_view text) : text_(text) {
+OwnCode::OwnCode(std::string_view text, bool (*also_own)(std::string_view)) : text_(text) {
   // g++ also flags a user's file as the system's, for the length of a system macro's expansion.
   std::set<std::string_view> own_files;
   std::string_view file;
-  bool is_own = false;
+  bool is_own = false, is_systems = false;
   size_t line = 0, counted = 0, open = none;
   Tokens reader(text);
   for (std::string_view token; !(token = reader.take()).empty();) {
@@ -29,7 +29,8 @@ OwnCode::OwnCode(std::string_view text) : text_(text) {
       file = token.substr(name, flags - name);
       if (begin == 0) main_file_ = file;
       if (token.find('3', flags) == std::string_view::npos) own_files.insert(file);
-      is_own = own_files.contains(file);
+      is_systems = !own_files.contains(file);
+      is_own = !is_systems || (also_own != nullptr && also_own(file));
       std::from_chars(token.data() + 2, token.data() + token.size(), line);
       counted = begin + token.size() + 1;
     }
@@ -43,7 +44,7 @@ OwnCode::OwnCode(std::string_view text) : text_(text) {
       tokens_.back().text = between(at - 1, at - 1);
       continue;
     }
-    tokens_.push_back({token, file, line, begin, begin + token.size(), open, at});
+    tokens_.push_back({token, file, is_systems, line, begin, begin + token.size(), open, at});
     if (is_any(at, {"(", "[", "{"})) open = at;
     if (is_any(at, {")", "]", "}"}) && open != none) {
       tokens_[open].last = at;

@@ -16,14 +16,16 @@ class OwnCode {
   struct Token {
     std::string_view text;
     std::string_view file;  ///< as a line marker spells it
+    bool is_systems = false;
     size_t line = 0;
     size_t begin = 0, end = 0;  ///< offsets in the whole text
     size_t parent = none;       ///< the innermost bracket that is open here
     size_t last = 0;            ///< the bracket that closes this one; for any other token, itself
   };
 
-  /// `text` must outlive this.
-  explicit OwnCode(std::string_view text);
+  /// `text` must outlive this. `also_own` may choose among the files that the compiler takes for the
+  /// system's.
+  explicit OwnCode(std::string_view text, bool (*also_own)(std::string_view file) = nullptr);
 
   size_t size() const { return tokens_.size(); }
   const Token& token(size_t at) const { return tokens_[at]; }

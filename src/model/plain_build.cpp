@@ -15,6 +15,7 @@
 #include "model/included_data.hpp"
 #include "model/initialisation.hpp"
 #include "model/inspect_build.hpp"
+#include "model/lane_width.hpp"
 #include "model/optimiser_settings.hpp"
 #include "model/purity.hpp"
 #include "model/run_compiler.hpp"
@@ -84,7 +85,9 @@ std::string compile_plainly(std::vector<std::string> command, const std::string&
   const std::string written(text_of(read_file(text)));
   refuse_misread_data(written);
   write_file(text, view_of(without_optimiser_settings(
-                       is_c ? written : with_plain_complex_arithmetic(with_sound_initialisation(written)))));
+                       is_c ? written
+                            : with_plain_complex_arithmetic(with_sound_initialisation(written))
+                                  .append(mark_for_single_steps(written)))));
   if (!is_c && !is_clang(compile)) keep_zero_subtractions(compile, text);
   if (last_flags.find("-DHALO_PLAIN_BUILD") != std::string::npos) {
     auto purity = std::async(std::launch::async, check_purity, compile, text, object + ".probe.o");

@@ -6,6 +6,7 @@
 #include "model/files.hpp"
 #include "model/installation.hpp"
 #include "model/llvm_zeroing.hpp"
+#include "model/optimiser_settings.hpp"
 #include "model/run_compiler.hpp"
 
 namespace halo {
@@ -63,7 +64,9 @@ std::string compile_with_zeroing(const std::string& compile, const fs::path& inp
                    fmt::format("-Xclang -disable-llvm-passes -fno-discard-value-names -S -emit-llvm {} -o {}",
                                for_shell(input), for_shell(code)),
                    source);
-  write_file(code, view_of(with_zeroing(text_of(read_file(code)))));
+  const Bytes emitted = read_file(code);
+  refuse_loose_instructions(text_of(emitted));
+  write_file(code, view_of(with_zeroing(text_of(emitted))));
   return warnings + finish("-Qunused-arguments", code);
 }
 

@@ -51,7 +51,9 @@ def mistaken(tmp_path_factory):
             #include <memory>
             #include <thread>
             #include <sys/mman.h>
-            int* map() { return (int*)mmap(0, 1 << 16, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANON, -1, 0); }
+            int* map() {
+              return (int*)mmap(0, 1 << 16, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANON, -1, 0);
+            }
             int counter = 0;
             std::vector<int> counts(9);
             std::string letters;""",
@@ -64,7 +66,7 @@ def mistaken(tmp_path_factory):
             int* aligned = static_cast<int*>(std::aligned_alloc(256, 256));
             int* mapped = map();
             char* printed = nullptr;
-            std::vector<int> from_thread;
+            mutable std::vector<int> from_thread;
             void* from_pthread = nullptr;
             mutable halo::Found<Cell> kept;
             mutable std::vector<halo::Neighbour<Cell>> all_kept;
@@ -72,9 +74,9 @@ def mistaken(tmp_path_factory):
             void parameters(halo::Parameters& list) { list.add("mistake", mistake, {-1, 99}, ""); }""",
         setup=f"""letters.append(99, 'a');
             if (munmap(map(), 1 << 16) != 0 || asprintf(&printed, "%d", 123) != 3) throw 1;
-            std::thread([&] { std::thread([&] { from_thread.resize(9); }).join(); }).join();
+            std::thread([&] {{ std::thread([&] {{ from_thread.resize(9); }}).join(); }}).join();
             pthread_t thread;
-            pthread_create(&thread, nullptr, [](void*) -> void* { return new int; }, nullptr);
+            pthread_create(&thread, nullptr, [](void*) -> void* {{ return new int; }}, nullptr);
             pthread_join(thread, &from_pthread);
             world.grid({{.name = "food", .initial = [this, owned = owned, n = 0](halo::Vec3) mutable {{
               {capture} ++n;

@@ -105,4 +105,4 @@ def test_a_rule_that_can_tell_one_lane_from_16_is_stepped_singly(
         source.read_text().replace("halo::Self<Cell> self", "halo::lanes::Agents<Cell> auto& self")
     )
     scenario = Scenario(source, 1)
-    assert run(scenario, run_dir, "--threads=1").done["digest"] == reference(scenario).done["digest"]
+    assert run(scenario, run_dir).done["digest"] == reference(scenario).done["digest"]

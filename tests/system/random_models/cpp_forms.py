@@ -8,9 +8,14 @@ from .model import RandomModel
 from .records import Record
 
 PRELUDE = """#include <complex>
+#include <deque>
 #include <map>
 #include <memory_resource>
 #include <mutex>
+#include <numeric>
+#include <optional>
+#include <unordered_map>
+#include <variant>
 constexpr int axes = 3;
 struct Aim { explicit Aim(int) {} };
 struct Row { uint64_t at[12]; };
@@ -30,6 +35,9 @@ UNSET = [
     "std::array<uint64_t, axes < 3 ? 1 : 12> other, at;",
     "[[maybe_unused]] mutable std::conditional_t<(axes > 2), uint64_t, char> at[12];",
     "decltype(Row::at) at;",
+    "union { char letter; uint64_t at[12]; };",
+    "uint64_t *lent = at, (at)[12];",
+    "uint64_t before[4000], at[12];",
     "std::array<std::enable_if_t<axes >= 3, uint64_t>, size_t{12}> at;",
 ]
 OTHERS = [
@@ -62,6 +70,12 @@ CONSTRUCTORS = [
     ("", "int n; $() : n{axes > 2 ? 1 : 0} {} virtual ~$() = default;", "", "${}"),
     (": Aim", "using Aim::Aim;", "", "$(1)"),
     ("final : public Aim", "typedef Aim Base; $() : Base(1) {}", "", "$()"),
+    ("", "$() try {} catch (...) {}", "", "$()"),
+    ("", "$(std::initializer_list<int>) {}", "", "${1, 2}"),
+    ("", "$() {} $(const $&) {} static $ copy() { const $ first; return first; }", "", "$::copy()"),
+    (": std::less<>, Aim", "$(auto... n) : Aim(n...) {}", "", "*std::make_unique<$>(1)"),
+    (": std::vector<int>", "using vector::vector;", "", "$(size_t{3})"),
+    ("", "$() {}", "", "*std::optional<$>(std::in_place)"),
     (": virtual Aim", "$() : ::Aim(1) {}", "", "$()"),
 ]
 # Each sets `x` to twice the parameter `gain`.
@@ -74,6 +88,18 @@ TWICE_GAIN = [
     "static std::once_flag once; static double x; std::call_once(once, [&] { x = 2 * gain; });",
     "const double x = (std::complex(0.0, gain) * std::complex(0.0, -2.0)).real();",
     "const double x = stored();",
+    "double x; switch (int(gain > 1e300)) { case 1: double y; y = 7; [[fallthrough]];"
+    " default: x = 2 * gain + y; }",
+    "if (gain < 1e300) goto on; double y; y = 7; on: const double x = 2 * gain + y;",
+    "const std::deque<double> t(2, gain); const double x = std::accumulate(t.begin(), t.end(), 0.0);",
+    "std::unordered_map<int, double> t; t[1] += gain, t[1] += gain; const double x = t[1];",
+    "const double x = std::visit([](auto g) { return 2.0 * g; }, std::variant<int, double>(gain));",
+    "static const std::vector<double> t(3'000'000, gain); const double x = t.front() + t.back();",
+    "volatile double t[5000]; t[0] = gain; const double x = 2 * t[0] + t[4999];",
+    "const std::array<double, 0> t{}; const double x = std::accumulate(t.begin(), t.end(), 2 * gain);",
+    "struct Law { virtual double of(double g) const { return g; } };"
+    " struct Twice : Law { double of(double g) const override { return 2 * Law::of(g); } };"
+    " static const Twice law; const double x = static_cast<const Law&>(law).of(gain);",
 ]
 CAPTURES = [
     "[&] { return world.radius / world.radius * 2 * gain; }",
@@ -89,7 +115,7 @@ class RandomCpp(RandomModel):
         self.forms = Dice(f"forms {seed}")
         self.helpers: list[str] = []
         self.checks = [self.draw_class(f"Helper{number}") for number in range(12)]
-        for code in self.forms.sample(TWICE_GAIN, 4):
+        for code in self.forms.sample(TWICE_GAIN, 8):
             self.checks.append(f'{{ {code} if (x != 2 * gain) throw std::logic_error("{code}"); }}')
         super().__init__(seed, wraps_operands)
 
