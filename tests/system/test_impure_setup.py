@@ -3,13 +3,14 @@
 import dataclasses
 import re
 import subprocess
+from pathlib import Path
 
 import pytest
 
 from cluster import long
 from harness import ROOT, Scenario, halo, plugin_for_tests, reference, run, wait_until
-from known_bugs import expect
-from small_model import MAY_WRITE, write_model
+from known_bugs import expect, known_bug
+from small_model import MAY_WRITE, scattered, write_model
 
 REFUSED = 2
 EXEMPT = 'extern "C" [[gnu::visibility("default")]] void halo_outside_calls_change_no_result() {}\n'
@@ -373,3 +374,33 @@ def test_the_documented_way_to_a_table_keeps_its_numbers(tmp_path):
                     doses[1].dose != 1e-3) throw std::logic_error("misread");""",
     )
     halo("reference", source, "--set", f"doses=@{table}", "--seed=1", "--steps=1")
+
+
+@pytest.mark.parametrize("call", ["_exit", "quick_exit"])
+def test_a_rule_that_ends_its_process_at_once_is_named(call: str, run_dir: Path, tmp_path: Path) -> None:
+    head = EXEMPT + "#include <cstdlib>\n#include <sys/wait.h>\n#include <unistd.h>"
+    rule = f"""if (self.step() == 1) {call}(0);
+        int status = 0;
+        const int child = fork();
+        if (child == 0) _exit(7);
+        if (waitpid(child, &status, 0) == child && WEXITSTATUS(status) != 7) throw 1;"""
+    scenario = Scenario(write_model(tmp_path, head=head, rule=rule, populate=scattered(2)), 2)
+    for ran in (halo("reference", *scenario.arguments(), code=1), run(scenario, run_dir, code=1)):
+        assert re.search("step 2: agent .* called exit", ran.errors) and "memory" not in ran.errors
+
+
+@known_bug("a setup that gets its node killed")
+def test_a_node_outlives_a_setup_that_only_a_whole_node_is_killed_for(make_cluster, tmp_path: Path) -> None:
+    """Nothing starts these nodes again."""
+    setup = """
+        std::string program, command;
+        std::ifstream words("/proc/self/cmdline");
+        getline(getline(words, program, '\\0'), command, '\\0');
+        if (command == "node") std::raise(SIGKILL);"""
+    source = write_model(tmp_path, head=EXEMPT + "#include <csignal>\n#include <fstream>", setup=setup)
+    cluster = make_cluster(1)
+    (node,) = cluster.nodes
+    node.start()
+    with cluster.command("submit", *Scenario(source, 1).arguments(), "--watch") as client:
+        wait_until(lambda: client.popen.poll() is not None or not node.running(), "an end")
+    expect(node.running(), "the node has ended")
