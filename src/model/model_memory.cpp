@@ -15,6 +15,7 @@
 #include <map>
 #include <set>
 
+#include "agents/model_call.hpp"
 #include "base/attempt.hpp"
 #include "base/bytes.hpp"
 #include "base/error.hpp"
@@ -71,6 +72,18 @@ std::vector<std::span<std::byte>> writable_segments_of(const link_map* library) 
 void exit_unless_traced(int code) {
   abandon_attempt();
   std::exit(code);
+}
+
+const pid_t own_process = getpid();
+
+/// In a rule, `_exit` could not be told from a kill, and `exit` can. A child of the model's must have the
+/// real one.
+template <void (*real)(int)>
+void exit_by_name(int code) {
+  abandon_attempt();
+  const ThreadCalls* const thread = ThreadCalls::own();
+  if (getpid() == own_process && thread != nullptr && thread->progress().subject != nullptr) std::exit(code);
+  real(code);
 }
 
 /// The C library's strtok keeps one place for all threads.
@@ -196,6 +209,9 @@ const void* ModelMemory::replacement_for(std::string_view symbol) {
   const auto address = [](auto function) { return reinterpret_cast<const void*>(function); };
   static const auto* const replacements =
       new std::map<std::string_view, const void*>{{"exit", address(exit_unless_traced)},
+                                                  {"_exit", address(&exit_by_name<_exit>)},
+                                                  {"_Exit", address(&exit_by_name<_exit>)},
+                                                  {"quick_exit", address(&exit_by_name<std::quick_exit>)},
                                                   {"strtok", address(next_word)},
                                                   {"__cxa_guard_acquire", address(&Hooks::begin<true>)},
                                                   {"__cxa_guard_release", address(&Hooks::end<true>)},

@@ -125,7 +125,8 @@ bool is_language_flag(const std::string& flag) {
 std::string compiler_for(const stored::Source& source) {
   const std::string usual = usual_compiler();
   const bool was_clang = source.compiler().find("clang") != std::string::npos;
-  return is_compiler_chosen() || was_clang == is_clang(usual) ? usual : other_compiler().value_or(usual);
+  if (is_compiler_chosen() || was_clang == is_clang(usual)) return usual;
+  return was_clang ? "clang++" : "g++";  // even if it is missing, since the other may give other bits
 }
 
 bool can_rebuild(const stored::Source& source) {

@@ -9,7 +9,7 @@ namespace halo {
 /// the compiler, or have it write files.
 bool is_language_flag(const std::string& flag);
 
-/// The usual compiler, unless only the other is of the family that built the model: they order the arguments
+/// The usual compiler, unless the other is of the family that built the model: they order the arguments
 /// of a call differently.
 std::string compiler_for(const stored::Source& source);
 

@@ -35,7 +35,8 @@ std::string run(const std::string& before, const std::string& compiler, const st
   if (status == 0) return output;
   if (!WIFEXITED(status)) throw std::runtime_error("the compiler was interrupted");
   if (WEXITSTATUS(status) == command_not_found) {
-    throw BadInput(fmt::format("there is no compiler '{}': install g++, or set HALO_CXX", compiler));
+    throw BadInput(
+        fmt::format("there is no compiler '{}': install it, or name another in HALO_CXX", compiler));
   }
   throw BadInput("it does not compile:\n" + (source.empty() ? output : with_hints(output, source)));
 }

@@ -36,10 +36,10 @@ def test_each_such_line_is_named_and_no_other(tmp_path: Path) -> None:
 
 def test_a_run_goes_on_with_the_other_compiler_only_if_told_to(run_dir: Path, tmp_path: Path) -> None:
     source = write_model(tmp_path, rule=OPEN[0])
-    run(Scenario(source, 1), run_dir, env={"HALO_CXX": "clang++"})
+    run(Scenario(source, 2), run_dir, "--keep=1", env={"HALO_CXX": "clang++"})
     (tools := tmp_path / "tools").mkdir()
     for name in ("g++", "as", "ld"):
         (tools / name).symlink_to(shutil.which(name, path="/usr/bin") or name)
-    words = ["reference", source, "--from", run_dir, "--steps=2"]
+    words = ["verify", run_dir, "--sample", "--model", source]
     assert "no compiler 'clang++'" in halo(*words, env={"PATH": str(tools), "HALO_CXX": ""}, code=2).errors
     halo(*words, env={"PATH": str(tools), "HALO_CXX": "g++"})

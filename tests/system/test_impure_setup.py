@@ -403,4 +403,5 @@ def test_a_node_outlives_a_setup_that_only_a_whole_node_is_killed_for(make_clust
     node.start()
     with cluster.command("submit", *Scenario(source, 1).arguments(), "--watch") as client:
         wait_until(lambda: client.popen.poll() is not None or not node.running(), "an end")
+        assert not node.running() or "its setup" in client.finish(code=1).errors
     expect(node.running(), "the node has ended")

@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+import small_model
 from harness import Scenario, halo, run
 from known_bugs import expect, known_bug
 from test_loose_arithmetic import ROUNDED, RULE, reference_digest
@@ -23,7 +24,8 @@ def build_with_library(folder: Path, code: str, flags: str = "") -> Path:
 
 @known_bug("impurities that halo cannot see")
 def test_its_static_keeps_no_first_callers_value(run_dir: Path, tmp_path: Path) -> None:
-    write_model(tmp_path, "self->value = kept(self.uniform());", "double kept(double x);")
+    rule = "self.move_by({kept(self.uniform()), 0, 0});"
+    small_model.write_model(tmp_path, head="double kept(double x);", rule=rule).rename(tmp_path / "dots.cpp")
     plugin = build_with_library(tmp_path, "double kept(double x) { static double y = x; return y; }")
     alone = halo("reference", *Scenario(plugin, 1).arguments(), "--json", code=None)
     if alone.code == 0:
