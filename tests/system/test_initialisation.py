@@ -23,6 +23,12 @@ FROM_THE_CALLER = [
     "const Rate* r = rates; r += self.pick(2); static const double x = r->value; self->value = x;",
     "const Rate& r = rates[self.position().x > 99]; static const double x = r.value; self->value = x;",
     "const auto p = std::make_unique<double>(); *p = self.uniform(); static double x = *p; self->value = x;",
+    "const Noise own(self.pick(9)); static const double x = double(own.seed()); self->value = x;",
+    "const double y = self.uniform(); self->value = [&] { static const double x = y; return x; }();",
+    "auto draw = [&] { return self.uniform(); }; static const double x = draw(); self->value = x;",
+    "auto y = [] { return 1.0; }(); y += self.uniform(); static const double x = y; self->value = x;",
+    "auto next = [n = 0]() mutable { return ++n; }; if (self.chance(0.5)) next(); static int x = next();"
+    "self->value = x;",
     "self->value = scaled(self.uniform());",
     "self->value = self->first();",
     "self->value = side_of(self.chance(0.5));",
@@ -46,6 +52,16 @@ THE_SAME_FOR_ALL = [
     "const std::pair<int, double> b(2, sigma), &c = b; { static double x = 2 * c.second; self->value = x; }",
     "const auto [a, b] = std::pair{1, 0}; static const auto x = 6; self->value = a * x + b;",
     "const Rate* r = rates; static const double x = r[1].value; self->value = x;",
+    "static const Noise x(self.seed()); self->value = 5 + double(x.seed());",
+    "const Noise own(6); static const double x = double(own.seed()); self->value = x;",
+    "static const double x = [] { const Noise own(6); return double(own.seed()); }(); self->value = x;",
+    "constexpr double b[] = {1, 6}; self->value = [&](int) { static auto x = std::max(b[0], b[1]);"
+    "return x; }(1);",
+    "const double b = 2 * sigma; self->value = [&]() -> double { static double x = b; return x; }();",
+    "const double b = 2 * sigma; self->value = std::invoke([&] { static double x = b; return x; });",
+    "auto make = [] { return halo::exp(0) * 6; }; static const double x = make(); self->value = x;",
+    "auto make = [&] { return 2 * sigma; }; static const double x = make(); self->value = x;",
+    "self->value = stored();",
     "self->value = rates[1].first();",
     "self->value = primed(self.uniform());",
 ]
@@ -69,14 +85,21 @@ def test_a_static_that_would_keep_its_first_callers_value_fails_the_run(compiler
             static double scaled(double y) {{ static const double x = 2 * y; return x; }}
             namespace own {{ static double primed(double y) {{ static const double x = y; return x; }} }}
             using namespace own;
+            struct Noise {{
+              explicit Noise(uint64_t n) : own(n) {{}}
+              uint64_t own;
+              uint64_t seed() const {{ return own; }}
+            }};
             enum Side {{ near, far }};
             enum Side side_of(bool is_far) {{ static const Side x = Side(is_far); return x; }}
             struct Rate {{ double value; {first} }};""",
         fields=f"double value = 0; HALO_PRIVATE(value) {first}",
         members="""int which = 0; double sigma = 3; Rate rates[2] = {{1}, {6}};
             mutable std::once_flag once; mutable double late = 0; halo::Observable wrong;
+            std::function<double()> stored;
             void parameters(halo::Parameters& list) { list.add("which", which, {0, 99}, ""); }""",
-        setup='primed(6); wrong = world.count("wrong");',
+        setup="""primed(6); wrong = world.count("wrong"); constexpr int two = 2;
+            stored = [&] { static const double x = two * sigma; return x; };""",
         rule="".join(f"\nif (which == {number}) {{ {code} }}" for number, code in enumerate(CASES))
         + "\nif (self->value != 6) self.observe(wrong);",
     )

@@ -17,6 +17,8 @@ SOUND = [
     "static const halo::lanes::Each<decltype(self), double> x = 2;"
     "self.when(self.chance(0.5), [&] { self->value += x; });",
     "self->value += 5000 / static_cast<int>(self.read(population));",
+    "uint64_t n = self.seed(); volatile int turns = 0; while (n < 99) n *= 3, turns = turns + 1;"
+    "self->value += double(n);",
     "self->value += 5000 / (10 - self.step());",
     "if (self.step() < 9) for (int n = 0; n < 1000; ++n) self->value += self.normal();",
     "try { self.secrete(food, 1 / self->value); } catch (const std::exception&) {} self->value += 1;",
