@@ -12,4 +12,4 @@
 A file without a semicolon is data. There halo refuses a leading zero that changes the value, a quotient of integers, a date, and a row that C++ would join to the one before (`1,2` above `-3,4` is three numbers).
 In any other included file it refuses only the leading zero, and only in a list in braces, which is what `sed` makes of a table. The model's own `.cpp` file is taken to be written as C++.
 
-A decimal comma cannot be found: `1,5` is also two numbers. With libstdc++, parts of Boost and five other libraries taken as the user's files, nothing was refused.
+At first we held that a decimal comma cannot be found, since `1,5` is also two numbers. [What it fills tells more](bugs/decimal-comma-in-included-data.md). With libstdc++, parts of Boost and five other libraries taken as the user's files, nothing was refused.

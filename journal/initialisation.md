@@ -32,7 +32,7 @@ A branch's trial of `add_agents` ran with the seed 0 on the very model that `hal
 | `-Werror=maybe-uninitialized` | Misses arrays and calls, and refuses locals that are promised to be zero |
 | Clear the stack before each rule | Costs every agent of every model, and what a rule leaves there itself includes addresses |
 | Give each member a default `{}` | Changes whether a class is trivial, and does not compile for a member without a default constructor |
-| **Add `member()` to each constructor's list** | Chosen: it is valid wherever leaving the member out was |
+| **Add `member()` to each constructor's list** | Chosen at first: it is valid wherever leaving the member out was. [The compiler has since taken over](#zero-by-construction) |
 
 That takes reading a class from tokens. As a check, libstdc++, four parts of Boost, nlohmann/json, CLI11, spdlog, GoogleMock and protobuf were taken as the user's own files: up to 14 MB in a unit, with up to 436 constructors and 1,177 statics rewritten.
 Two forms broke the build at first: `result<Name(U)>` passed for a constructor, and a member alias hid a name in a base's spelling. Now all compile, with both compilers.
@@ -59,7 +59,32 @@ Only the last was built, so a reader of tokens remains, and a form that it misre
 - A constructor with no list to add to, because it is inherited or defaulted outside its class, gives the members `{}`.
 - A declaration that a `case` skips is moved before the `switch`. At first it was refused, but libstdc++, taken as a user's file, has a sound one. One that a `goto` skips is refused if the variable may then be read.
 
+## Zero by construction
+
+Members still stayed unset in unions, in six kinds of base, and in a library's headers. A further independent test found four more misreadings, two of them new: one cleared an array that the constructor's list had just filled.
+So the readers of members, constructors and jumps are deleted, and the zeros are added after the compiler has read the C++.
+
+| Option | |
+| --- | --- |
+| libclang | 141 MB with its LLVM, for a wheel of 48 MB |
+| `-Weffc++`, which names the members that a list omits | Only g++ has it, and it omits arrays and bases. Not tried |
+| A zeroed stack, or zeroed frames | The optimiser still takes an unset member for any value, and an object in a vector's used room is not zero. Not tried |
+| An empty first base that zeroes the object | Still needs heads and constructors from tokens, and a union can have no base. Not tried |
+| **A plug-in for g++, and an edit of LLVM's text for clang++** | Chosen |
+
+**g++** begins each constructor by marking the bytes that hold nothing yet. It knows about empty classes, shared padding and virtual bases. The plug-in turns that mark into zeros, and zeroes a local before each jump into its scope.
+It takes 31 kB. For another g++ it is built on the spot, in about 1.5 s, and that compiler's headers for plug-ins are needed. Without them the compiler is refused, where 0.2.0 took it.
+
+**clang++** has no such mark, but says how many bytes at `this` are the object's own. Two kinds of constructor must not zero them: that of a class which may be empty, and so lie on other data, and that of a class whose pointer to a member has
+been set to null, which is -1, beforehand. So temporaries are zeroed as well.
+
+`test_initialisation.py` passed with g++ 12, 14.4 and 16.2, and with clang++ 14 and 23, apart from one check of a static with g++ 14, which failed before too.
+
+Wrong guesses: `-iplugindir` is not passed on for preprocessed text. conda changes a compiler's recorded paths, so GCC's own check of versions refuses the compiler's own headers; it also has no `gmp.h`. g++ 16 moved the mark to the `new`.
+
 ## What is left
 
-Members stay unset in a union or an unnamed struct, and if the list lends them to another member. So do those of a template that has specialisations, if its constructor is defined outside and does not spell the arguments as the head of one of those does.
-A base stays unset if its constructor is inherited, is that of a template and defined outside it, lists a base under another name, or could not spell it. System headers, linked libraries and plug-ins that are built by hand are not rewritten.
+Linked libraries and plug-ins that are built by hand are not compiled by halo. With clang++, an object that is made in used room, as by `emplace`, keeps that room's bytes in an unset virtual base, or if its class has under ten
+one-byte members and no others, or holds a pointer to a member. Those bytes are the same on every layout.
+
+Statics are still found by their tokens, though the compiler resolves every name. Those in `/usr/include` are not checked: a library's static may use an argument that is always the same, and its user could not mend it.

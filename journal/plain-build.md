@@ -38,8 +38,8 @@ But a longer list of spellings would not have ended the matter: `target("no-sse2
 The plain build also gets `-mfpmath=sse` last. halo links the very assembly that it inspected. Under CMake each file is compiled once more for it, so that the project's own command still makes the object.
 On a busy machine, three first builds of the starter took 3.6-4.4 s, against 4.0 s before, and 9.6-11.6 s of CPU time, against 10.0-10.5 s. The check of the mode reads two registers twice in each call; we did not measure it.
 
-**What halo still cannot see:** inline assembly, apart from instructions that are laid out as a compiler would; the code of a linked library; a mode that either of those sets and restores between two checks; and
-flags that change the language, such as `-fsingle-precision-constant`. Only the plain build is inspected, so code under `#ifndef HALO_PLAIN_BUILD` is left to `halo check`.
+**What halo still cannot see:** inline assembly, apart from instructions that are laid out as a compiler would; the code of a linked library; a mode that either of those sets and restores between two checks.
+Flags such as `-fsingle-precision-constant` [are now refused](bugs/flags-that-loosen-the-reference.md). Only the plain build is inspected, so code under `#ifndef HALO_PLAIN_BUILD` is left to `halo check`.
 Instructions are inspected only on x86-64. The check of the mode has a form for AArch64, which we have not run.
 
 ## How it travels

@@ -23,7 +23,7 @@ One run proves it for any number of bodies. Without that proof the rule is stepp
 
 ## What is left
 
-Code that tells one lane from 16, as by `sizeof`, is found only by the sampled check. A plain loop that never ends, or a wild write to the stack, in a body that no agent enters, still harms the trace.
+Code that tells one lane from 16, as by a number's type, is found only by the sampled check. [With `sizeof` it is stepped singly](bugs/sizeof-on-lanes.md). A plain loop that never ends, or a wild write to the stack, in a body that no agent enters, still harms the trace.
 
 ## Cost
 

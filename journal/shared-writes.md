@@ -44,7 +44,7 @@ symbol of its own, and not `halo_outside_calls_change_no_result`: a model that w
 
 - A static that is initialised from its first caller: `static const double size = self.uniform();`. A search of the source for `self` in initialisers would miss a derived local, and refuse `landscape(self.seed())`, which is right. [It is now found](initialisation.md).
 - A write by another thread while an initialiser runs, if no thread makes such a write at any other time.
-- Memory from `mmap`, or from a thread that `setup` started.
+- Memory from `mmap`, or from a thread that `setup` started. [It is now covered](bugs/state-outside-the-models-heap.md).
 - Everything, in a build of halo with a sanitizer, which needs its own heap.
 
 ## After 0.2.0: one home for a model's state

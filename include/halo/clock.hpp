@@ -36,6 +36,7 @@ class Clock {
   uint64_t step() const { return now().step; }
   /// The run's, for what all agents must agree on, such as a random landscape.
   uint64_t seed() const { return now().seed; }
+  using HasSeedOfRun = void;  ///< so a static may be made from it
 
   /// For slow processes: true in steps 0, `steps`, 2 `steps` and so on, for all agents at once.
   bool every(uint64_t steps) const { return step() % detail::checked_period(steps) == 0; }

@@ -45,6 +45,7 @@ class Plot : public Random {
 
   const Box& box() const { return box_; }
   uint64_t seed() const { return seed_; }
+  using HasSeedOfRun = void;  ///< so a static may be made from it
 
   /// True for exactly one plot, if the point is in the populated part of the world. An upper face of that
   /// counts only if it is a closed or absorbing wall. On a flat axis only 0 is inside.

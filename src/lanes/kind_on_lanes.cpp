@@ -34,7 +34,7 @@ std::vector<LinkField> links_with_words(const CellMap& map, const Trace& usual) 
   return links;
 }
 
-/// Traces the first steps of a run with the seed 0, for as long as all that the rule can read is known.
+/// Traces the first steps of a run, for as long as all that the rule reads is known. The seed is not.
 Trace trace_first_steps(const detail::lanes::Rule& rule, const CellMap& map, const World& world,
                         uint32_t kind) {
   std::vector<double> readings;
@@ -45,10 +45,11 @@ Trace trace_first_steps(const detail::lanes::Rule& rule, const CellMap& map, con
   }
   const std::vector<uint64_t> met_in(world.conditions.size(), Trigger::never);
   detail::Batch batch{.kind = kind, .readings = readings.data(), .met_in = met_in.data()};
-  Trace usual = trace_rule(rule, map, world, batch);
+  Trace usual = trace_rule(rule, map, world, batch, /*knows_seed=*/false);
   if (!usual.uses_clock || !usual.fits_lanes) return usual;
-  while (++batch.step < known_steps && usual.operations < operations_to_judge_by) {
-    Trace later = trace_rule(rule, map, world, batch);
+  while (!usual.awaits_seed && ++batch.step < known_steps && usual.operations < operations_to_judge_by) {
+    Trace later = trace_rule(rule, map, world, batch, /*knows_seed=*/false);
+    usual.awaits_seed = later.awaits_seed;
     std::ranges::transform(usual.uses, later.uses, usual.uses.begin(), std::ranges::max);
     usual.followed.merge(later.followed);
     usual.operations += later.operations;

@@ -72,7 +72,7 @@ class SymbolicRun final : public detail::lanes::Tracer {
     has_allocated = false;
     stack_top_ = __builtin_frame_address(0);
     if (!attempt(code_)) {
-      trace_.fits_lanes = false;
+      trace_.fits_lanes &= trace_.awaits_seed;
       suspects_.clear();
       return true;
     }
@@ -96,6 +96,10 @@ class SymbolicRun final : public detail::lanes::Tracer {
   }
 
   Symbol note(uint64_t operation, const Symbol* first, const Symbol* second) noexcept override {
+    if (operation == seed_is_read && !knows_seed) {
+      trace_.uses_clock = trace_.awaits_seed = true;
+      abandon_attempt();
+    }
     add(operation);
     for (const Symbol* operand : {first, second}) {
       if (operand == nullptr) continue;
@@ -166,6 +170,8 @@ class SymbolicRun final : public detail::lanes::Tracer {
     name_cells(cells, follow_sources_[index]);
     return cells.data();
   }
+
+  bool knows_seed = true;
 
  private:
   static constexpr uint64_t assignment = ~uint64_t{0}, entry = assignment - 1;
@@ -262,8 +268,9 @@ class SymbolicRun final : public detail::lanes::Tracer {
 }  // namespace
 
 Trace trace_rule(const detail::lanes::Rule& rule, const CellMap& map, const World& world,
-                 const detail::Batch& batch) {
+                 const detail::Batch& batch, bool knows_seed) {
   SymbolicRun symbolic(world, rule.cells, map.links, [&] { rule.traced(rule.subject); });
+  symbolic.knows_seed = knows_seed;
   symbolic.run(&batch);
   const std::string& kind = world.kinds[batch.kind].name;
   Trace trace = symbolic.result();

@@ -27,6 +27,7 @@ struct Trace {
   std::set<uint32_t> followed;  ///< the cells of link words
   uint32_t deepest = 0;         ///< nesting of bodies
   bool uses_clock = false;      ///< if not, this holds for every step of every run
+  bool awaits_seed = false;     ///< it was cut short where the rule read a seed that is not known yet
   uint64_t operations = 0;
   /// False if it follows another agent's link, for which there is no link word, or if there is no proof.
   bool fits_lanes = true;
@@ -38,7 +39,7 @@ using WhileFrozen = std::function<void(const std::function<void()>&)>;
 /// For the step of `batch`, of which only the clock is read. Throws BadInput if a body changes a plain
 /// variable, and the rest of the rule is then seen to differ.
 Trace trace_rule(const detail::lanes::Rule& rule, const CellMap& map, const World& world,
-                 const detail::Batch& batch);
+                 const detail::Batch& batch, bool knows_seed = true);
 
 Trace trace_term(const detail::lanes::Term& term, const World& world);
 

@@ -7,9 +7,10 @@
 namespace halo {
 
 /// Throws BadInput if preprocessed text has, from one of the user's included files,
-/// - a number whose leading zero changes its value, in a list or in a file without statements, or
+/// - a number whose leading zero changes its value, in a list or in a file without statements,
 /// - in a file without statements, two values that C++ makes one of: 2024-11-12, 1/2, or rows with no comma
-///   between them.
+///   between them, or
+/// - a column of real numbers that may have decimal commas.
 void refuse_misread_data(std::string_view text);
 
 }  // namespace halo

@@ -17,7 +17,7 @@ namespace {
 /// declaration uses. So the compiler says what each name means, and what is constant. ModelMemory supplies
 /// halo_check_static, except to a model that has declared its shared writes harmless.
 /// A pointer counts as a constant while it has its first value. What can be written through one must be
-/// frozen.
+/// frozen. A constant that is not on this stack is not read: a lambda of `setup` may have outlived it.
 constexpr std::string_view preamble = R"(
 # 1 "<halo>" 3
 extern "C" [[gnu::weak, gnu::visibility("default")]]
@@ -27,6 +27,10 @@ template <class T> constexpr bool halo_is_constant<const T> = true;
 template <class T> constexpr bool halo_is_constant<const T&> = true;
 template <class T> constexpr bool halo_is_pointer = false;
 template <class T> constexpr bool halo_is_pointer<T*> = true;
+template <class Reference> Reference halo_some() { __builtin_trap(); }
+template <class T> constexpr const void* halo_source_of_seed(const T& source) {
+  return requires { typename T::HasSeedOfRun; } ? nullptr : __builtin_addressof(source);
+}
 template <class Closure> struct halo_constant { const void *at, *writable, *held; bool is_pointer; Closure uses; };
 template <class T, class Variable, class Closure>
 constexpr halo_constant<Closure> halo_constant_of(Variable* at, Closure uses) {
@@ -47,10 +51,14 @@ void halo_static_uses(Closure uses, const char* place, const Constants&... lates
       count += sizeof closure / sizeof(void*);
     };
     [[maybe_unused]] const auto replace = [&](const auto& constant) {
-      if (constant.is_pointer && __builtin_memcmp(constant.at, &constant.held, sizeof(void*)) != 0) return;
+      const auto distance = (long)&constant - (long)&count;
+      if (distance > 15 << 20 || distance < -(1 << 20) || !constant.at) return;
       bool is_used = false;
-      for (unsigned i = 0; i < count; ++i)
-        if (constant.at && now.at[i] == constant.at) now.at[i] = nullptr, is_used = true;
+      for (unsigned i = 0; i < count; ++i) {
+        if (now.at[i] != constant.at) continue;
+        if (constant.is_pointer && __builtin_memcmp(constant.at, &constant.held, sizeof(void*)) != 0) return;
+        now.at[i] = nullptr, is_used = true;
+      }
       if (is_used) add(constant.uses), add(constant.writable);
     };
     (add(uses), ..., replace(latest_first));
@@ -81,11 +89,7 @@ bool is_users_library(std::string_view file) {
 
 class StaticChecks {
  public:
-  StaticChecks(const OwnCode& code, Insertions& insertions) : code_(code), insertions_(insertions) {
-    for (size_t at = 0; at < code.size(); ++at)
-      has_own_seed_ |= code[at] == "seed" && code[at + 1] == "(" && code[at + 2] == ")" &&
-                       !code.is_any(at - 1, {".", "->"});
-  }
+  StaticChecks(const OwnCode& code, Insertions& insertions) : code_(code), insertions_(insertions) {}
 
   void check_declaration(size_t keyword) {
     const size_t scope = code_.token(keyword).parent, last = code_.find(keyword, {";"});
@@ -107,10 +111,9 @@ class StaticChecks {
  private:
   /// An expression that checks the statement from `first` to `last`, and is to stand beside token `beside`.
   std::string check(size_t first, size_t last, size_t beside) {
-    return without_warnings(
-        code_, beside,
-        fmt::format("::halo_static_uses([&] {{ {{ {}; }} }}, \"{}\"{})", without_seed(first, last),
-                    code_.place(first), constants_for(first, last)));
+    return without_warnings(code_, beside,
+                            fmt::format("::halo_static_uses({}, \"{}\"{})", lambda_of("", first, last),
+                                        code_.place(first), constants_for(first, last)));
   }
 
   /// Describes each earlier `const` variable of the function that the statement may need, where that is
@@ -122,12 +125,14 @@ class StaticChecks {
     size_t block = code_.token(first).parent;
     if (code_[block] == "(") block = code_.token(block).parent;
     for (size_t start = first - 1; code_.is_block(block); --start) {
-      if (start == block) block = is_inner_block(block) ? code_.token(block).parent : OwnCode::none;
+      if (start == block) block = block_round(block);
       if (code_.token(start).parent != block || !begins_statement(code_, start)) continue;
       const std::vector<Declarator> variables = declarators_at(code_, start);
-      if (variables.empty() || code_.find(start, {"const", "constexpr"}) > variables[0].name ||
+      if (variables.empty() ||
+          (code_.find(start, {"const", "constexpr"}) > variables[0].name && !is_fixed_lambda(variables[0])) ||
           code_.find(start, {"static", "extern"}) < variables[0].name)
         continue;
+      if (variables.back().end > first) continue;  // the statement is in its initialiser
       // Its type cannot be written again if it is defined here, or goes on after the name.
       if (variables[0].first != start || code_[variables[0].name + 1] == ")") continue;
       for (size_t left = variables.size(); left != 0; --left) {
@@ -149,9 +154,29 @@ class StaticChecks {
     insertions_[code_.token(all.back().end).end] += without_warnings(
         code_, all.back().end,
         fmt::format("const auto halo_constant_{0} = "
-                    "::halo_constant_of<decltype({1})>(__builtin_addressof({1}), [&] {{ {2} {3}; }});",
-                    variable.name, code_[variable.name], type,
-                    without_seed(variable.first, variable.end - 1)));
+                    "::halo_constant_of<{2} decltype({1})>(__builtin_addressof({1}), {3});",
+                    variable.name, code_[variable.name], is_fixed_lambda(variable) ? "const" : "",
+                    lambda_of(type, variable.first, variable.end - 1)));
+  }
+
+  /// Nothing can change `auto name = [...] {...}`, unless it is `mutable`.
+  bool is_fixed_lambda(const Declarator& variable) const {
+    return code_[variable.name - 1] == "auto" && code_[variable.name + 2] == "[" &&
+           code_[variable.end - 1] == "}" && code_.find(variable.name, {"mutable", ";"}) >= variable.end;
+  }
+
+  /// The next block outwards whose variables this one sees as they are, or else `none`.
+  size_t block_round(size_t block) const {
+    size_t outer = code_.token(block).parent;
+    if (is_inner_block(block)) return outer;
+    size_t captures = block - 1;
+    while (captures != outer &&
+           !(code_.token(captures).parent == outer && code_.is_any(captures, {"[", ";", "{"})))
+      --captures;
+    if (code_[captures] != "[" || code_[captures + 1] != "&" || !code_.is_any(captures + 2, {"]", ","}))
+      return OwnCode::none;
+    while (code_[outer] == "(") outer = code_.token(outer).parent;
+    return outer;
   }
 
   /// False for the body of a function or a lambda.
@@ -161,23 +186,31 @@ class StaticChecks {
                                                     {"if", "constexpr", "for", "while", "switch", "catch"}));
   }
 
-  /// All callers have the same `self.seed()`, so that does not count as a use of `self`.
-  std::string without_seed(size_t first, size_t last) const {
-    std::string text(code_.between(first, last));
-    for (size_t at = last; at >= first + 2 && !has_own_seed_; --at) {
-      if (code_[at] != "seed" || code_[at - 1] != "." || code_[at + 1] != "(" || code_[at + 2] != ")" ||
-          !code_.is_word(at - 2) || code_.is_any(at - 3, {".", "->", "::"}))
-        continue;
-      text.replace(code_.token(at - 2).begin - code_.token(first).begin, code_.between(at - 2, at + 2).size(),
-                   fmt::format("decltype({}.seed())()", code_[at - 2]));
+  /// A lambda of the tokens from `first` to `last`, after `type`. All callers have the same `self.seed()`, so
+  /// a name that is used for nothing else is captured only if it is not one of halo's.
+  std::string lambda_of(std::string_view type, size_t first, size_t last) const {
+    const auto gives_seed = [&](size_t at) {
+      return code_.is_word(at) && code_[at + 1] == "." && code_[at + 2] == "seed" && code_[at + 3] == "(" &&
+             code_[at + 4] == ")" && !code_.is_any(at - 1, {".", "->", "::"});
+    };
+    std::set<std::string_view> used_otherwise, captured;
+    for (size_t at = first; at <= last; ++at) {
+      if (!gives_seed(at) && code_[at - 2] != "decltype") used_otherwise.insert(code_[at]);
     }
-    return text;
+    std::string text(code_.between(first, last)), captures;
+    for (size_t at = last; at > first; --at) {
+      if (!gives_seed(at) || used_otherwise.contains(code_[at])) continue;
+      text.replace(code_.token(at).begin - code_.token(first).begin, code_.between(at, at + 4).size(),
+                   fmt::format("::halo_some<decltype(({}))>().seed()", code_[at]));
+      if (captured.insert(code_[at]).second)
+        captures += fmt::format(", halo_source_{} = ::halo_source_of_seed({})", at, code_[at]);
+    }
+    return fmt::format("[&{}] {{ {{ {} {}; }} }}", captures, type, text);
   }
 
   const OwnCode& code_;
   Insertions& insertions_;
   std::set<size_t> described_;
-  bool has_own_seed_ = false;  ///< the model declares a function of that name
 };
 
 }  // namespace

@@ -8,6 +8,7 @@
 namespace halo {
 
 /// `compile` is a compiler with its flags. Compiles `text` to `assembly`, and throws BadInput if the code
+/// - is compiled with a flag that changes arithmetic,
 /// - has an instruction that reads or sets the processor's floating-point mode, or that approximates,
 /// - computes anything but a long double with the x87, which has more digits than a double, or
 /// - has a function for which g++ still knows an `optimize` setting.

@@ -111,6 +111,12 @@ struct ModelMemory::Hooks {
     return nullptr;
   }
 
+  /// The caller holds the registry's mutex.
+  static bool was_local_of_setup(const void* address) {
+    return std::ranges::any_of(
+        registry().frozen, [&](const ModelMemory* memory) { return memory->setup_stack_.contains(address); });
+  }
+
   static void thaw_at_exit(void* memory) { static_cast<ModelMemory*>(memory)->thaw(); }
 
   /// `exit` runs the latest of such functions first, so this precedes the destructors of all statics so far.
@@ -174,7 +180,7 @@ struct ModelMemory::Hooks {
   static bool check_static(const void* first, const void* const* now, size_t bytes, const char* place) {
     const auto is_frozen = [](const void* address) {
       const std::scoped_lock lock(registry().mutex);
-      return frozen_owner_of(address) != nullptr;
+      return frozen_owner_of(address) != nullptr || was_local_of_setup(address);  // a true use of that faults
     };
     const auto is_constant = [&](const void* address) {
       Dl_info library;
@@ -269,9 +275,7 @@ void ModelMemory::set_writable(bool writable) {
 
 const char* ModelMemory::explain_fault(const void* address) {
   const std::scoped_lock lock(registry().mutex);
-  if (std::ranges::any_of(registry().frozen, [&](const ModelMemory* memory) {
-        return memory->setup_stack_.contains(address);
-      })) {
+  if (Hooks::was_local_of_setup(address)) {
     return "used a local variable of setup, which has ended (a lambda that setup stores must capture such a "
            "variable by value, as in [&, width])";
   }

@@ -398,10 +398,13 @@ def test_a_node_outlives_a_setup_that_only_a_whole_node_is_killed_for(make_clust
         getline(getline(words, program, '\\0'), command, '\\0');
         if (command == "node") std::raise(SIGKILL);"""
     source = write_model(tmp_path, head=EXEMPT + "#include <csignal>\n#include <fstream>", setup=setup)
-    cluster = make_cluster(1)
-    (node,) = cluster.nodes
-    node.start()
+    cluster = make_cluster(2)
+    for node in cluster.nodes:
+        node.start()
+
+    def all_run() -> bool:
+        return all(node.running() for node in cluster.nodes)
+
     with cluster.command("submit", *Scenario(source, 1).arguments(), "--watch") as client:
-        wait_until(lambda: client.popen.poll() is not None or not node.running(), "an end")
-        assert not node.running() or "its setup" in client.finish(code=1).errors
-    expect(node.running(), "the node has ended")
+        wait_until(lambda: client.popen.poll() is not None or not all_run(), "an end")
+    expect(all_run(), "a node has ended")

@@ -103,8 +103,5 @@ def test_a_rule_that_can_tell_one_lane_from_16_is_stepped_singly(
         populate=scattered(20_000),
         rule=f"self->x = halo::lanes::where(self.position().x > 19.998, double({width}), self->x);",
     )
-    source.write_text(
-        source.read_text().replace("halo::Self<Cell> self", "halo::lanes::Agents<Cell> auto& self")
-    )
-    scenario = Scenario(source, 1)
+    scenario = Scenario(on_lanes(source), 1)
     assert run(scenario, run_dir).done["digest"] == reference(scenario).done["digest"]

@@ -88,6 +88,8 @@ class Tracer : public Group {
   virtual void visit(const Symbol& condition, Site site, void (*body)(const void*) noexcept,
                      const void* argument) noexcept = 0;
   virtual void note_use_of_clock() noexcept = 0;
+  /// An operation for `note`.
+  static constexpr uint64_t seed_is_read = 255;
 
  protected:
   ~Tracer() = default;

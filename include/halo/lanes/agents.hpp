@@ -178,6 +178,12 @@ class AgentsOnLanes : public Clock<AgentsOnLanes<Kind, Target>> {
     act(detail::lanes::Action::observe, observable.index, value, value);
   }
 
+  uint64_t seed() const {
+    if constexpr (detail::lanes::is_traced<Target>)
+      Target::tracer().note(detail::lanes::Tracer::seed_is_read, nullptr, nullptr);
+    return Clock<AgentsOnLanes>::seed();
+  }
+
  private:
   friend Clock<AgentsOnLanes>;
   static const detail::Batch& batch() {
