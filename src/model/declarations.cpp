@@ -67,27 +67,33 @@ std::vector<Declarator> declarators_at(const OwnCode& code, size_t first) {
       code.is_any(keyword,
                   {"throw", "delete", "new", "sizeof", "and", "or", "xor", "not", "bitand", "bitor"}))
     return {};
-  const bool is_local = code.is_block(code.token(first).parent);
   const size_t semicolon = code.find(first, {";"});
   std::vector<Declarator> found;
+  if (const size_t bracket = code.find(keyword, {"[", "=", "{", ";"}); opens_bindings(code, bracket)) {
+    for (size_t name = bracket + 1; name < code.token(bracket).last; name += 2)
+      found.push_back({first, name, semicolon});
+    return found;
+  }
   size_t start = after_defined_type(code, first), at = code.after_template_arguments(start);
   while (start < semicolon && code[semicolon] == ";") {
     const size_t head_end = std::min(code.end_of_head(at), code.find(at, {",", ";"}));
     const size_t name = last_name(code, at, head_end);
     const bool is_named = name != OwnCode::none && (start != first || follows_type(code, first, name));
-    const bool has_arguments = name != OwnCode::none && code[name + 1] == "(";
-    if (code.is_any(head_end, {"->", "operator", "requires"}) || (has_arguments && !is_local) ||
-        (!is_named && (is_local || code[head_end] != ":")))
-      break;
+    if (code.is_any(head_end, {"->", "operator", "requires"}) || !is_named) break;
     // A comma in an initialiser is between template arguments if a `>` follows it.
     size_t end = code.find(head_end, {",", ";"});
     while (end < semicolon && code.after_template_arguments(end) != end)
       end = code.find(code.after_template_arguments(end), {",", ";"});
-    if (is_named)
-      found.push_back({start, name, end, has_arguments || code.find(head_end, {"=", "{", ";"}) < end});
+    found.push_back({start, name, end});
     start = at = end + 1;
   }
   return found;
+}
+
+bool opens_bindings(const OwnCode& code, size_t at) {
+  size_t before = at - 1;
+  while (code.is_any(before, {"&", "const"})) --before;
+  return code[at] == "[" && code[at + 1] != "[" && code[before] == "auto";
 }
 
 bool begins_statement(const OwnCode& code, size_t at) {

@@ -93,18 +93,27 @@ class StaticChecks {
 
   void check_declaration(size_t keyword) {
     const size_t scope = code_.token(keyword).parent, last = code_.find(keyword, {";"});
-    const bool is_in_if = code_[scope] == "(" && code_.is_any(scope - 1, {"if", "switch"});
-    if (!(is_in_if || code_.is_block(scope)) || code_[last] != ";") return;
+    const bool is_in_head = code_[scope] == "(" && code_.is_any(scope - 1, {"if", "switch", "for"});
+    if (!(is_in_head || code_.is_block(scope)) || code_[last] != ";") return;
     size_t first = keyword;
     while (code_.is_word(first - 1)) --first;
-    if (code_.find(first, {"constexpr", "constinit", ";"}) != last) return;
-    insertions_[code_.token(last).end] += check(first, last, last) + (is_in_if ? "," : ";");
+    if (code_.is_any(first - 1, {">", "::"}) && !is_in_head) {  // the type comes before `static`
+      while (code_.token(first).parent != scope || !begins_statement(code_, first)) --first;
+    }
+    if (code_.find(first, {"constexpr", "constinit", ";"}) < code_.find(keyword, {"=", ";"})) return;
+    const char* const end = !is_in_head ? ";" : code_[last + 1] == ";" ? ", true" : ",";
+    if (code_[scope - 1] == "for" && code_[code_.find(last + 1, {";"})] != ";") {  // it goes over a range
+      const size_t close = code_.token(scope).last;
+      insertions_[code_.token(close).end] += fmt::format("if ({}, false); else ", check(first, last, close));
+    } else {
+      insertions_[code_.token(last).end] += check(first, last, last) + end;
+    }
   }
 
   void check_call_once(size_t name) {
     size_t first = code_[name - 2] == "std" ? name - 2 : name;
     if (code_[first - 1] == "::") --first;
-    if (code_[name + 1] == "(" && code_.is_any(first - 1, {";", "{", "}", ")", ":", "else"}))
+    if (code_[name + 1] == "(" && code_.is_any(first - 1, {";", "{", "}", ")", ":", "else", "do", "return"}))
       insertions_[code_.token(first).begin] += check(first, code_.token(name + 1).last, first) + ",";
   }
 
@@ -150,7 +159,7 @@ class StaticChecks {
     size_t type_end = all[0].name - 1;
     while (code_.is_any(type_end, {"*", "&"}) || (code_[type_end] == "const" && code_[type_end - 1] == "*"))
       --type_end;
-    const std::string_view type = variable.name == all[0].name ? "" : code_.between(all[0].first, type_end);
+    const std::string_view type = variable.first == all[0].first ? "" : code_.between(all[0].first, type_end);
     insertions_[code_.token(all.back().end).end] += without_warnings(
         code_, all.back().end,
         fmt::format("const auto halo_constant_{0} = "
@@ -181,9 +190,22 @@ class StaticChecks {
 
   /// False for the body of a function or a lambda.
   bool is_inner_block(size_t block) const {
+    if (code_.is_any(block - 3, {"likely", "unlikely"}) && code_[block - 1] == "]") return true;
     return code_.is_any(block - 1, {"else", "do", "try", ";", "{", "}", ":"}) ||
            (code_[block - 1] == ")" && code_.is_any(code_.token(block - 1).parent - 1,
                                                     {"if", "constexpr", "for", "while", "switch", "catch"}));
+  }
+
+  /// The structured bindings of the function that are in scope at a token.
+  std::set<std::string_view> bindings_before(size_t first) const {
+    std::set<std::string_view> names;
+    size_t block = code_.token(first).parent;
+    for (size_t at = first - 1; code_.is_block(block); --at) {
+      if (at == block) block = is_inner_block(block) ? code_.token(block).parent : OwnCode::none;
+      if (code_.token(at).parent != block || !opens_bindings(code_, at)) continue;
+      for (size_t name = at + 1; name < code_.token(at).last; name += 2) names.insert(code_[name]);
+    }
+    return names;
   }
 
   /// A lambda of the tokens from `first` to `last`, after `type`. All callers have the same `self.seed()`, so
@@ -204,6 +226,10 @@ class StaticChecks {
                    fmt::format("::halo_some<decltype(({}))>().seed()", code_[at]));
       if (captured.insert(code_[at]).second)
         captures += fmt::format(", halo_source_{} = ::halo_source_of_seed({})", at, code_[at]);
+    }
+    for (const std::string_view name :
+         bindings_before(first)) {  // clang++ 14 cannot capture those by default
+      if (used_otherwise.contains(name)) captures += fmt::format(", &{0} = {0}", name);
     }
     return fmt::format("[&{}] {{ {{ {} {}; }} }}", captures, type, text);
   }

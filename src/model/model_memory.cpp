@@ -32,7 +32,8 @@ struct Registry {
   std::mutex mutex;  ///< also for the members of the frozen
   std::condition_variable initialiser_ended;
   std::set<ModelMemory*> frozen;
-  std::map<const void*, Initialiser> running;  ///< by the flag that says whether each has run
+  std::map<const void*, Initialiser> running;     ///< by the flag that says whether each has run
+  std::map<const void*, std::string> complaints;  ///< by the address at which a call has been made to fault
 };
 
 /// It is never destroyed, since a model may outlive main.
@@ -66,6 +67,17 @@ std::vector<std::span<std::byte>> writable_segments_of(const link_map* library) 
     segments.emplace_back(reinterpret_cast<std::byte*>(search.wanted->l_addr + start), end - start);
   }
   return segments;
+}
+
+/// Fails the call by a fault, since the model could catch an exception.
+[[noreturn]] void fail_call(const std::string& what_it_did) {
+  void* const page = mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  {
+    const std::scoped_lock lock(registry().mutex);
+    registry().complaints[page] = what_it_did;
+  }
+  *static_cast<volatile char*>(page) = 0;
+  std::abort();
 }
 
 /// A trace also enters bodies that no agent does.
@@ -176,7 +188,7 @@ struct ModelMemory::Hooks {
 
   /// `now` holds the addresses of the locals that a static's initialiser uses, and `first`, itself a static,
   /// those of its first caller: see initialisation.cpp. Returns false during setup, which is the same on all
-  /// nodes. After it, throws unless they are the same addresses, of what no rule can change.
+  /// nodes. After it, fails unless they are the same addresses, of what no rule can change.
   static bool check_static(const void* first, const void* const* now, size_t bytes, const char* place) {
     const auto is_frozen = [](const void* address) {
       const std::scoped_lock lock(registry().mutex);
@@ -189,12 +201,12 @@ struct ModelMemory::Hooks {
     if (!is_frozen(first)) return false;
     if (std::memcmp(first, now, bytes) == 0 && std::all_of(now, now + bytes / sizeof *now, is_constant))
       return true;
-    throw std::runtime_error(
-        fmt::format("the static or call_once at {} is initialised from an argument, a local variable or an "
-                    "object of its caller's. It would keep "
-                    "what its first caller gave it, and each node has another: remove `static`, or compute "
-                    "the value in setup",
-                    place));
+    fail_call(fmt::format(
+        "failed: the static or call_once at {} is initialised from an argument, a local variable or an "
+        "object of its caller's. It would keep "
+        "what its first caller gave it, and each node has another: remove `static`, or compute "
+        "the value in setup. It was",
+        place));
   }
 
   /// In place of pthread_once, whose flag starts as 0 too.
@@ -275,6 +287,7 @@ void ModelMemory::set_writable(bool writable) {
 
 const char* ModelMemory::explain_fault(const void* address) {
   const std::scoped_lock lock(registry().mutex);
+  if (registry().complaints.contains(address)) return registry().complaints[address].c_str();
   if (Hooks::was_local_of_setup(address)) {
     return "used a local variable of setup, which has ended (a lambda that setup stores must capture such a "
            "variable by value, as in [&, width])";

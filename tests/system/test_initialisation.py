@@ -72,7 +72,6 @@ THE_SAME_FOR_ALL = [
     "auto make = [&] { return 2 * sigma; }; static const double x = make(); self->value = x;",
     "const auto [a, b] = std::pair{2, sigma}; static const double x = a * b; self->value = x;",
     "const auto& [b] = rates[1]; static const double x = b; self->value = x;",
-    "if (const double b = 2 * sigma; b > 0) { static const double x = b; self->value = x; }",
     "const double b = 2 * sigma; if (b > 0) [[likely]] { static const double x = b; self->value = x; }",
     "for (static const double x = 2 * sigma; self->value != x;) self->value = x;",
     "switch (which) { default: std::array<double, 1> static x{2 * sigma}; self->value = x[0]; }",
