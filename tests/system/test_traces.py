@@ -5,8 +5,8 @@ from pathlib import Path
 import pytest
 
 from checks import check_equals_reference
-from harness import Scenario, halo, run
-from small_model import MAY_WRITE, write_model
+from harness import Scenario, halo, reference, run
+from small_model import MAY_WRITE, scattered, write_model
 
 FILLS_A_TABLE = (
     "std::call_once(once, [&] { table.assign(1, double(self.seed())); }); self->value += table[0];"
@@ -17,6 +17,8 @@ SOUND = [
     "static const halo::lanes::Each<decltype(self), double> x = 2;"
     "self.when(self.chance(0.5), [&] { self->value += x; });",
     "self->value += 5000 / static_cast<int>(self.read(population));",
+    "uint64_t n = self.seed(); volatile int turns = 0; while (n < 99) n *= 3, turns = turns + 1;"
+    "self->value += double(n);",
     "self->value += 5000 / (10 - self.step());",
     "if (self.step() < 9) for (int n = 0; n < 1000; ++n) self->value += self.normal();",
     "try { self.secrete(food, 1 / self->value); } catch (const std::exception&) {} self->value += 1;",
@@ -87,3 +89,19 @@ def test_a_link_breaks_though_its_limit_is_beyond_floats(tmp_path: Path, run_dir
 def test_nor_does_a_trace_fill_the_tables_of_a_model_that_may_write(tmp_path: Path, run_dir: Path) -> None:
     scenario = Scenario(build(tmp_path, [FILLS_A_TABLE], "g++", MAY_WRITE), 2)
     check_equals_reference(scenario, run(scenario, run_dir))
+
+
+@pytest.mark.parametrize("width", ["sizeof self->x", "bytes_of(self->x)", "alignof(decltype(self->x))"])
+def test_a_rule_that_can_tell_one_lane_from_16_is_stepped_singly(
+    width: str, run_dir: Path, tmp_path: Path
+) -> None:
+    """The few agents for which it matters would escape a sample."""
+    source = write_model(
+        tmp_path,
+        head="#include <halo/lanes.hpp>\ntemplate <class T> int bytes_of(const T&) { return sizeof(T); }",
+        fields="double x = 0; HALO_PRIVATE(x)",
+        populate=scattered(20_000),
+        rule=f"self->x = halo::lanes::where(self.position().x > 19.998, double({width}), self->x);",
+    )
+    scenario = Scenario(on_lanes(source), 1)
+    assert run(scenario, run_dir).done["digest"] == reference(scenario).done["digest"]
