@@ -153,6 +153,176 @@ TEST(Fronts, DoNotPassVoxelsThatAreHeldAtZero) {
   EXPECT_EQ(values.back(), 0);
 }
 
+/// A channel with one of the things that coarse levels do not see, or that make diffusion's reach uneven.
+Dish uneven_channel(Random& dice, uint64_t form, Voxel voxels) {
+  const auto power = [&](double low, double high) { return std::pow(10, dice.uniform(low, high)); };
+  Dish dish{voxels, {.diffusion = power(-1, 0.3), .tolerance = power(-4, -1)}};
+  const double end = voxels[0] - 9, fast = power(0, 6);
+  if (form == 1) dish.settings.relative_diffusion = [=](Vec3 at) { return at.x < end ? 1 : fast; };
+  if (form == 2)
+    dish.settings.relative_diffusion = [=](Vec3 at) { return at.x < end ? 1 : at.x < end + 8 ? 30 : 0; };
+  if (form == 3)
+    dish.settings.fixed = [](Vec3 at) { return at.x == 21.5 ? std::optional(0.0) : std::nullopt; };
+  if (form == 4) {
+    const double clearance = power(0, 4);
+    dish.settings.diffusion *= clearance;
+    dish.for_each_centre([&](Vec3 at) { dish.agents.push_back({0, at, 0, clearance}); });
+  }
+  return dish;
+}
+
+class RelayedFronts : public testing::TestWithParam<uint64_t> {};
+
+/// Agents make the growth, so nothing in the settings tells of it.
+TEST_P(RelayedFronts, StandWhereADirectSolverHasThem) {
+  Random dice({GetParam(), 2}, 0);
+  Dish dish = uneven_channel(dice, GetParam() % 5, {400, 1, 1});
+  dish.settings.steady = GetParam() % 2 == 1;
+  if (dish.settings.steady) dish.settings.decay = 1;
+  const std::vector<AgentDeposit> sinks = dish.agents;
+  const double removal = 1 + (sinks.empty() ? 0 : sinks[0].uptake), rate = dice.uniform(0.5, 0.9);
+  std::vector<double> truth(dish.count());
+  std::fill_n(truth.begin(), 5, 1);
+  dish.settings.initial = [&](Vec3 at) { return truth[dish.index(at)]; };
+  Trial trial(dish.model()->world);
+  const auto relays = [&](const std::vector<double>& values) {
+    std::vector<AgentDeposit> agents = sinks;
+    dish.for_each_centre([&](Vec3 at) {
+      const double c = values[dish.index(at)], stored = dish.settings.steady ? 0 : c;
+      agents.push_back({0, at, std::max(0.0, removal * c * (1 + rate * (1 - c)) - stored), 0});
+    });
+    return agents;
+  };
+  for (double growth = 1; growth < 1e26; growth *= 1 + rate) {
+    trial.step(1, relays(trial.values()));
+    dish.agents = relays(truth);
+    truth = eliminated(dish);
+  }
+  EXPECT_THAT(trial.values(), testing::Pointwise(testing::DoubleNear(1e-3), truth));
+}
+
+/// A source at one end, and far from it a seed that is much fainter.
+TEST_P(RelayedFronts, ATraceIsRightBesideItsOwnSize) {
+  Random dice({GetParam(), 3}, 0);
+  Dish dish = uneven_channel(dice, GetParam() % 5, {120, 5, 3});
+  dish.settings.steady = GetParam() % 2 == 1;
+  dish.settings.decay = 1;
+  const double unit = std::pow(10, dice.uniform(-150, 90)), seed = std::pow(10, dice.uniform(-28, -14));
+  dish.settings.source = [=](Vec3 at) {
+    return unit * (at.y > 1 ? 0 : at.x < 1 ? 1 : at.x == 90.5 ? seed : 0);
+  };
+  const std::vector<double> values = dish.after(1), truth = eliminated(dish);
+  const double least = 1e-30 * std::ranges::max(truth);
+  for (size_t i = 0; i < truth.size(); ++i) ASSERT_NEAR(values[i], truth[i], 1e-3 * truth[i] + least) << i;
+}
+
+INSTANTIATE_TEST_SUITE_P(LongRuns, RelayedFronts,
+                         testing::Range<uint64_t>(0, std::getenv("HALO_LONG") != nullptr ? 200 : 10));
+
+TEST(Fronts, TakeNoMoreCyclesWhereDiffusionReachesFar) {
+  for (const double diffusion : {0.1, 10.0, 1e3, 3e4}) {
+    const World world =
+        front(200, 0.1, {.diffusion = diffusion, .relative_diffusion = [](Vec3) { return 1; }});
+    EXPECT_LT(Trial(world).step(5).rounds(), 130) << diffusion;
+  }
+}
+
+/// Eight voxels that are all alike. `add` gets the substances, which start at `levels` and have `supplies`.
+World flask(const std::vector<double>& levels, const std::vector<double>& supplies, int sub_steps,
+            const std::function<void(World&, const std::vector<Substance>&)>& add) {
+  World world{.size = {8, 1, 1}};
+  std::vector<Substance> all;
+  for (size_t i = 0; i < levels.size(); ++i) {
+    all.push_back(world.substance({.name = std::string(1, static_cast<char>('a' + i)),
+                                   .voxels = {8, 1, 1},
+                                   .sub_steps = sub_steps,
+                                   .initial = [level = levels[i]](Vec3) { return level; },
+                                   .source = [supply = supplies[i]](Vec3) { return supply; }}));
+  }
+  add(world, all);
+  return world;
+}
+
+/// The first substance after 200 steps, with as many sub-steps as the failures on the way ask for.
+double level_as_advised(const std::function<World(int)>& world_with) {
+  for (int sub_steps = 0;;) {
+    const ModelPtr model = model_of(world_with(sub_steps));
+    const auto run_plainly = [&] {
+      PlainGrids plain(*model);
+      for (uint64_t state = 0; state < 200; ++state) plain.step(state, {});
+    };
+    try {
+      return Trial(model->world).step(200).values()[0];
+    } catch (const ModelFailure& failure) {
+      const std::string message = failure.what();
+      EXPECT_THAT(run_plainly, ThrowsMessage<ModelFailure>(HasSubstr(message.substr(0, message.find('(')))));
+      const int advised = std::stoi(message.substr(message.find("at least ") + 9));
+      if (std::exchange(sub_steps, advised) >= advised) throw;
+    }
+  }
+}
+
+class SteepReactions : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(SteepReactions, ALawSettlesOrFailsWithAdviceThatHelps) {
+  Random dice({GetParam(), 4}, 0);
+  const double supply = dice.uniform(0.05, 0.9), power = std::pow(10, dice.uniform(0, 2.5));
+  const double most = supply * dice.uniform(1.5, 4);
+  const double level = level_as_advised([&](int sub_steps) {
+    return flask({0}, {supply}, sub_steps, [&](World& world, const std::vector<Substance>& all) {
+      world.reaction({.name = "clearance", .reactants = all, .law = [=](std::span<const double> c) {
+                        return most / (1 + std::pow(c[0], -power));
+                      }});
+    });
+  });
+  EXPECT_NEAR(level / std::pow(most / supply - 1, -1 / power), 1, 0.01);
+}
+
+INSTANTIATE_TEST_SUITE_P(LongRuns, SteepReactions,
+                         testing::Range<uint64_t>(0, std::getenv("HALO_LONG") != nullptr ? 300 : 12));
+
+/// Its slope is 1.2 in each reactant, and so 2.4 as they fall together.
+TEST(Reactions, SlopesAddUpOverTheReactants) {
+  const double level = level_as_advised([&](int sub_steps) {
+    return flask({0, 0}, {0.6, 0.6}, sub_steps, [&](World& world, const std::vector<Substance>& all) {
+      world.reaction({.name = "pairing", .reactants = all, .law = [](std::span<const double> c) {
+                        return 1.2 / (1 + std::pow(c[0] * c[1], -4));
+                      }});
+    });
+  });
+  EXPECT_NEAR(level, 1, 1e-6);
+}
+
+TEST(Reactions, AStableOneMayTakeMostOfAVoxel) {
+  for (const double rate : {0.81, 0.9, 0.99}) {
+    const World binding =
+        flask({1, 1, 0}, {0, 0, 0}, 0, [&](World& world, const std::vector<Substance>& all) {
+          world.reaction({.name = "on", .reactants = {all[0], all[1]}, .products = {all[2]}, .rate = rate});
+          world.reaction({.name = "off", .reactants = {all[2]}, .products = {all[0], all[1]}, .rate = 0.1});
+        });
+    const double free = Trial(binding).step(60).values()[0];
+    EXPECT_NEAR(rate * free * free, 0.1 * (1 - free), 1e-9);
+
+    const World chain = flask({0, 0, 0}, {1, 0, 0}, 1, [&](World& world, const std::vector<Substance>& all) {
+      world.reaction({.name = "first", .reactants = {all[0]}, .products = {all[1]}, .rate = rate});
+      world.reaction({.name = "second", .reactants = {all[1]}, .products = {all[2]}, .rate = rate});
+    });
+    EXPECT_NEAR(Trial(chain).step(60).values(1)[0], 1 / rate, 1e-9);
+  }
+}
+
+/// The substrate rises slowly, and then falls fast, since its enzyme has passed a threshold.
+TEST(Reactions, ATurnThatAnotherSubstanceCausesIsNoSwing) {
+  const World switched =
+      flask({1, 0.9}, {0.02, 0.003}, 0, [](World& world, const std::vector<Substance>& all) {
+        world.reaction({.name = "cleavage",
+                        .reactants = all,
+                        .products = {all[1]},
+                        .law = [](std::span<const double> c) { return c[1] > 1 ? 0.5 * c[0] : 0; }});
+      });
+  EXPECT_NEAR(Trial(switched).step(100).values()[0], 0.04, 1e-9);
+}
+
 TEST(Reactions, FastLogisticGrowthSettlesOrFailsAsUnstable) {
   for (const double rate : {0.5, 1.9, 2.1, 2.8, 30.0}) {
     SubstanceSettings settings{.initial = [](Vec3) { return 0.1; }};

@@ -163,7 +163,7 @@ TEST(Substances, BadSettingsAreRefusedInWordsThatSayWhatToChange) {
   const auto decays_at = [](double rate) {
     return [rate](World& world, Substance a) { world.reaction({.reactants = {a}, .rate = rate}); };
   };
-  refuses({.sub_steps = 3}, "unstable with sub_steps = 3; set at least 10", decays_at(7.5));
+  refuses({.sub_steps = 3}, "unstable with sub_steps = 3; set at least 8", decays_at(7.5));
   refuses({}, "lower their rates, or time_step", decays_at(1e6));
   refuses({}, "rate must be from 0", decays_at(-1));
   refuses({.steady = true}, "set .steady = false", decays_at(1));
