@@ -89,6 +89,23 @@ TEST(Integrate, AShareThatSaturatesStaysBelowOne) {
   });
 }
 
+/// The rate has a pole just beyond the total, and is nearly the same on both sides of it.
+TEST(Integrate, AnAmountStaysBelowItsTotalHoweverNarrowThePoleThere) {
+  for_many_settings([](auto power) {
+    const double total = power(-2, 6), half = total * power(-11, -4), back = power(-3, -0.3);
+    const double follows = power(-1, 6), duration = power(0.5, 3);
+    std::array state{total * power(-3, -0.1), 0.0};
+    for (int step = 0; step < 3; ++step) {
+      integrate(state, duration, [&](const auto& y) {
+        const double left = total - y[0];
+        return std::array{total * (left / (half + left) - back * 2 * y[0] / (total + y[0])),
+                          follows * (y[0] - y[1])};
+      });
+    }
+    EXPECT_NEAR(state[0], total - half * back / (1 - back), 3e-5 * total) << half / total;
+  });
+}
+
 TEST(Integrate, APulseCountsWheneverItComesAndHoweverHighItIs) {
   for_many_settings([](auto power) {
     const double duration = power(-1, 2), now = power(-2, 7), height = power(-2, 12);
