@@ -30,9 +30,9 @@ That controller began with the whole duration, and trusted its estimate. [Six bu
 - If the stages' rates are not smooth, their spread is the error.
 
 Landing on 0 did nothing for (1 - x) / (K + 1 - x): with K from 10^-4 to 10^-3, 91 of 100 calls still ran past 1. Judging smoothness by the estimate itself left 57, and by a third difference 6. Heeding the second
-stage, and Rodas3's third, left none of 1,000. With K below ten times `relative`, some still do.
+stage, and Rodas3's third, left none of 1,000. With K below ten times `relative`, some still did, until [the way was searched for poles](bugs/integrate-passes-a-narrow-pole.md).
 
 | Calls of the rates | Delta-Notch, for 0.1 | For 10 | Robertson, for 40 | Van der Pol with 1,000, for 3,000 |
 | --- | --- | --- | --- | --- |
 | Before | 7 | 161 | 636 | 12,500 |
-| Now, about | 70 | 150 | 840 | 19,300 |
+| With these safeguards, about | 70 | 150 | 840 | 19,300 |

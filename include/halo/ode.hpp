@@ -11,6 +11,7 @@
 #include <limits>
 #include <stdexcept>
 #include <utility>
+#include <vector>
 
 #include "halo/halo.hpp"
 
@@ -129,6 +130,20 @@ class OdeSteps {
     return least;
   }
 
+  /// Whether a rate is far larger somewhere on the trial's way than it seems from afar. A narrow pole, as in
+  /// (1 - x) / (K + 1 - x), adds only about K to the estimate of the error, but no solution gets past it.
+  bool passes_pole(const Trial& trial, double h) {
+    Stretch whole{.width = 1, .rates = {slope()}};
+    for (size_t at = 1; at <= gaps; ++at) sample(trial.change, whole, at);
+    Search search{.change = trial.change, .highest = whole.highest()};
+    search.faintest = each([&](size_t i) {
+      return 0x1p-30 * tolerated(std::abs(y_[i])) / h + 0x1p-50 * (search.highest[i] + gross_rates_[i]);
+    });
+    const bool passes = has_pole(whole, search);
+    has_met_pole_ |= passes;
+    return passes;
+  }
+
   void accept(const Trial& trial) {
     const State end = after(trial.change);
     for (size_t i = 0; i < count; ++i) {
@@ -190,6 +205,68 @@ class OdeSteps {
     }
   };
 
+  /// The rates at even gaps, along a part of the straight line from `y_` to a trial's end.
+  static constexpr size_t gaps = 8;
+  struct Stretch {
+    double from = 0, width = 0;
+    std::array<State, gaps + 1> rates{};
+
+    State highest() const {
+      return each([&](size_t i) {
+        double most = 0;
+        for (const State& at : rates) most = std::max(most, std::abs(at[i]));
+        return most;
+      });
+    }
+
+    /// The largest difference of the highest order, over the `faintest` that counts. In half of the stretch
+    /// that of a smooth rate is 256 times smaller, and that of a pole twice as large.
+    double roughness(const State& faintest) const {
+      constexpr std::array<double, gaps + 1> weights{1, -8, 28, -56, 70, -56, 28, -8, 1};
+      double worst = 0;
+      for (size_t i = 0; i < count; ++i) {
+        double sum = 0;
+        for (size_t at = 0; at <= gaps; ++at) sum += weights[at] / 256 * rates[at][i];
+        worst = std::max(worst, std::abs(sum) / faintest[i]);
+      }
+      return worst;
+    }
+  };
+
+  struct Search {
+    State change{}, highest{}, faintest{};
+    int halvings_left = 256;
+  };
+
+  void sample(const State& change, Stretch& stretch, size_t at) const {
+    const double share = stretch.from + stretch.width * static_cast<double>(at) / gaps;
+    stretch.rates[at] = rates_after(each([&](size_t i) { return share * change[i]; }));
+  }
+
+  /// Halves the stretch until it is smooth, the rougher half first.
+  bool has_pole(const Stretch& stretch, Search& search) const {
+    const State highest = stretch.highest();
+    for (size_t i = 0; i < count; ++i) {
+      if (highest[i] >= 4 * search.highest[i] + search.faintest[i]) return true;
+    }
+    const double roughness = stretch.roughness(search.faintest);
+    if (roughness * stretch.width <= 1 || search.halvings_left-- <= 0) return false;
+    std::vector<Stretch> halves(2);
+    for (size_t side = 0; side < 2; ++side) {
+      Stretch& half = halves[side];
+      half.width = stretch.width / 2;
+      half.from = stretch.from + (side == 0 ? 0 : half.width);
+      for (size_t at = 0; at <= gaps; at += 2) half.rates[at] = stretch.rates[(side * gaps + at) / 2];
+      for (size_t at = 1; at < gaps; at += 2) sample(search.change, half, at);
+    }
+    if (halves[0].roughness(search.faintest) < halves[1].roughness(search.faintest))
+      std::swap(halves[0], halves[1]);
+    if (has_pole(halves[0], search)) return true;
+    // Only rounding error stays as rough in both.
+    const bool is_noise = stretch.width < 1 && 16 * halves[1].roughness(search.faintest) > roughness;
+    return !is_noise && has_pole(halves[1], search);
+  }
+
   static State each(const auto& value_of) {
     State state{};
     for (size_t i = 0; i < count; ++i) state[i] = value_of(i);
@@ -225,8 +302,9 @@ class OdeSteps {
 
   /// 2 / h less the Jacobian, which comes from differences. A nudge goes back to where the variable has been,
   /// unless 0 is in the way.
-  Matrix matrix_at(const State& rates, double h) const {
+  Matrix matrix_at(const State& rates, double h) {
     Matrix matrix{};
+    gross_rates_ = {};
     for (size_t column = 0; column < count; ++column) {
       const double value = y_[column], size = std::abs(value) + tolerance_.absolute / tolerance_.relative;
       State nudged = y_;
@@ -241,8 +319,21 @@ class OdeSteps {
       if (changed[column] == rates[column] && rates[column] != 0)
         changed = rates_with(0x1p-26 * size *
                              std::sqrt(std::clamp(std::abs(h * rates[column]) / size, 0x1p-32, 1.0)));
-      for (size_t row = 0; row < count; ++row)
-        matrix[row][column] = (rates[row] - changed[row]) / (nudged[column] - value);
+      // Beside a narrow pole, a variable's own rate bends within the nudge, which must then be shorter.
+      double moved = nudged[column] - value;
+      while (has_met_pole_ && changed[column] != rates[column] && std::abs(moved) > 0x1p-47 * size) {
+        const State nearer = rates_with(std::abs(moved) / 16);
+        const double expected = (changed[column] - rates[column]) * ((nudged[column] - value) / moved);
+        if (!(std::abs(nearer[column] - rates[column] - expected) >
+              std::abs(expected) / 64 + 0x1p-44 * std::abs(rates[column])))
+          break;
+        changed = nearer;
+        moved = nudged[column] - value;
+      }
+      for (size_t row = 0; row < count; ++row) {
+        matrix[row][column] = (rates[row] - changed[row]) / moved;
+        gross_rates_[row] += std::abs(matrix[row][column] * value);
+      }
       matrix[column][column] += 2 / h;
     }
     return matrix;
@@ -252,7 +343,8 @@ class OdeSteps {
   State
       carried_{};  ///< what rounding has left out of `y_`, so that the shortest sub-step still moves a clock
   State slope_{};  ///< the rates at `y_`, if `has_slope_`
-  bool has_slope_ = false;
+  State gross_rates_{};  ///< the size of the terms that cancel in each, as the last Jacobian shows them
+  bool has_slope_ = false, has_met_pole_ = false;
   Rates& rates_;
   Tolerance tolerance_;
 };
@@ -283,6 +375,9 @@ void integrate(std::array<double, count>& state, double duration, Rates rates, T
       const double shorter = steps.time_to_zero(trial, h);
       if (shorter < h) {
         to_zero = shorter;
+      } else if (steps.passes_pole(trial, h)) {
+        wanted = h / 4;
+        continue;
       } else {
         steps.accept(trial);
         done = h == left ? duration : done + h;
