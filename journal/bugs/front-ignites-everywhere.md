@@ -4,7 +4,7 @@
 
 **The cause.** Coarse corrections left a trace in every voxel, which the reaction multiplied.
 
-**The fix.** Such substances get local corrections, with a momentum for each voxel.
+**The fix.** Traces are solved for again, beside their own size. A first fix gave such substances local corrections, and [missed fronts that agents relay](relayed-front-ignites-everywhere.md).
 
 **The test.** `RandomFronts` and `Fronts` in `long_runs_test.cpp`.
 

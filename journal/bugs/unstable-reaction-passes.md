@@ -4,8 +4,8 @@
 
 **The cause.** Only the net sum of the reactions was tested, so what one made hid what another took.
 
-**The fix.** What they take is summed alone, weighted by their order, and may be 0.8 of a voxel. Growth of first order counts when sub-steps are chosen.
+**The fix.** A run fails [if a substance swings](steep-law-swings-for-ever.md). Growth of first order counts when sub-steps are chosen.
 
 **The test.** `Reactions` in `long_runs_test.cpp`.
 
-**What it cost.** Some runs near the old limit now fail, and say how many sub-steps they need. A `law` is judged by what it takes and not by its slope, so a very steep one can still swing.
+**What it cost.** Some runs near the old limit now fail, and say how many sub-steps they need.

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cmath>
 #include <halo/math.hpp>
-#include <map>
 #include <set>
 #include <stdexcept>
 #include <utility>
@@ -111,11 +110,6 @@ void add_yields(const World& world, size_t index, std::vector<SubstanceRule>& ru
   require(usable(reaction.rate), reaction, "rate must be from 0 to 1e100");
   require(!reaction.law || reaction.rate == 0, reaction, "give either a rate or a law");
   const std::vector<SubstanceRule*> parties = parties_to(reaction, rules);
-  int falling = 0;
-  for (const SubstanceRule* rule : parties) {
-    const int used = units_in(reaction.reactants, *rule);
-    if (used > units_in(reaction.products, *rule)) falling += used;
-  }
   for (SubstanceRule* rule : parties) {
     const SubstanceSettings &own = *rule->settings, &first = *parties[0]->settings;
     require(own.voxels == first.voxels && own.time_step == first.time_step && own.every == first.every,
@@ -127,24 +121,22 @@ void add_yields(const World& world, size_t index, std::vector<SubstanceRule>& ru
     require(
         units >= 0 || !own.steady, reaction,
         fmt::format("it uses up '{}', which is steady and so has no store; set .steady = false", own.name));
-    if (units != 0)
-      rule->yields.push_back({index, units, std::max(-units, 0) * std::max(1.0, falling / 2.0)});
+    if (units != 0) rule->yields.push_back({index, units});
     rule->keeps_errors = true;
   }
 }
 
 /// For each grid, the most reactions in a row by which `from` leads to the making of its substance, or 0.
-/// Chains pass only through substances that `counts` accepts. The number for `from` is above 0 if it is on a
-/// loop.
+/// Chains pass only through steady substances. The number for `from` is above 0 if it is on a loop.
 std::vector<size_t> chains_from(const World& world, const std::vector<SubstanceRule>& rules,
-                                const SubstanceRule& from, const auto& counts) {
+                                const SubstanceRule& from) {
   std::vector<size_t> lengths(world.grids.size());
   std::set<uint32_t> ends{from.handle.index};
   for (size_t length = 1; length <= rules.size() && !ends.empty(); ++length) {
     const auto is_end = [last = std::exchange(ends, {})](Substance one) { return last.contains(one.index); };
     for (const SubstanceRule& rule : rules) {
       for (const SubstanceRule::Yield& yield : rule.yields) {
-        if (yield.units < 0 || !counts(rule)) continue;
+        if (yield.units < 0 || !rule.settings->steady) continue;
         if (std::ranges::none_of(world.reactions[yield.reaction].reactants, std::cref(is_end))) continue;
         lengths[rule.handle.index] = length;
         ends.insert(rule.handle.index);
@@ -154,24 +146,12 @@ std::vector<size_t> chains_from(const World& world, const std::vector<SubstanceR
   return lengths;
 }
 
-void mark_seeds_of_growth(const World& world, std::vector<SubstanceRule>& rules) {
-  std::map<uint32_t, std::vector<size_t>> chains;
-  for (const SubstanceRule& rule : rules)
-    chains[rule.handle.index] = chains_from(world, rules, rule, [](const SubstanceRule&) { return true; });
-  for (SubstanceRule& rule : rules) {
-    for (const auto& [grid, onwards] : chains)
-      rule.seeds_growth |= rule.varying && chains[rule.handle.index][grid] != 0 && onwards[grid] != 0;
-    rule.surveyed |= rule.seeds_growth;
-  }
-}
-
 /// Reactions read the values at a sub-step's start, so each link in a chain of steady substances takes one
 /// more.
 int sub_steps_to_settle(const World& world, const std::vector<SubstanceRule>& rules,
                         const SubstanceRule& rule) {
-  const auto is_steady = [](const SubstanceRule& one) { return one.settings->steady; };
-  if (!is_steady(rule)) return 1;
-  const std::vector<size_t> lengths = chains_from(world, rules, rule, is_steady);
+  if (!rule.settings->steady) return 1;
+  const std::vector<size_t> lengths = chains_from(world, rules, rule);
   require(
       lengths[rule.handle.index] == 0, *rule.settings,
       "it is steady, but reactions make it from itself, directly or through other steady substances, so it "
@@ -190,7 +170,7 @@ int choose_sub_steps(const World& world, const SubstanceRule& rule) {
     if (reaction.reactants.size() == 1 && units_in(reaction.reactants, rule) == 1)
       (yield.units < 0 ? taken : grown) += std::abs(yield.units) * reaction.rate * rule.handle.advance_time;
   }
-  const double least = std::floor(taken / GridRule::most_taken) + 1;
+  const double least = std::floor(taken) + 1;
   const double enough = std::ceil(2 * std::max(taken, grown));
   require(
       enough <= most_substance_sub_steps, settings,
@@ -205,13 +185,15 @@ int choose_sub_steps(const World& world, const SubstanceRule& rule) {
   return settings.steady ? 1 : std::max(sub_steps_for_accuracy(world, rule), static_cast<int>(enough));
 }
 
-/// Substances that are linked by reactions all take the most sub-steps that any of them needs.
-void share_sub_steps(const World& world, std::vector<SubstanceRule>& rules) {
+/// Substances that are linked by reactions are one mixture, and take the most sub-steps that any of them
+/// needs.
+void form_mixtures(const World& world, std::vector<SubstanceRule>& rules) {
   for (size_t pass = 0; pass < rules.size(); ++pass) {
     for (const Reaction& reaction : world.reactions) {
       const std::vector<SubstanceRule*> parties = parties_to(reaction, rules);
       const int most = std::ranges::max(parties, {}, &SubstanceRule::sub_steps)->sub_steps;
-      for (SubstanceRule* rule : parties) rule->sub_steps = most;
+      const uint32_t first = std::ranges::min(parties, {}, &SubstanceRule::mixture)->mixture;
+      for (SubstanceRule* rule : parties) rule->sub_steps = most, rule->mixture = first;
     }
   }
 }
@@ -274,6 +256,24 @@ bool is_over_unseen(const SubstanceRule& rule, const Holding& holding) {
                   state + 1, rule.settings->name, steps_since, fate, rule.handle.every));
 }
 
+[[noreturn]] void fail_as_unstable(const World& world, const SubstanceRule& rule, uint64_t state, Voxel voxel,
+                                   std::string_view symptom, double sub_steps) {
+  const bool is_used_up =
+      std::ranges::any_of(rule.yields, [](SubstanceRule::Yield one) { return one.units < 0; });
+  std::vector<std::string> names;
+  for (const SubstanceRule::Yield& yield : rule.yields) {
+    if (yield.units < 0 || !is_used_up) names.push_back(world.reactions[yield.reaction].name);
+  }
+  const Vec3 at = rule.grid.centre(voxel);
+  const std::string advice =
+      std::isfinite(sub_steps)
+          ? fmt::format("set its sub_steps to at least {:g}, or lower the rate or time_step",
+                        std::ceil(sub_steps))
+          : "a law must give 0 where a substance that it uses up is 0";
+  throw ModelFailure(fmt::format("step {}: reaction '{}' is unstable: {} at ({:g}, {:g}, {:g}); {}",
+                                 state + 1, fmt::join(names, "' or '"), symptom, at.x, at.y, at.z, advice));
+}
+
 }  // namespace
 
 std::vector<SubstanceRule> substance_rules(const World& world) {
@@ -284,6 +284,7 @@ std::vector<SubstanceRule> substance_rules(const World& world) {
     rule.settings = &settings;
     rule.values = &world.grids[handle.index];
     rule.handle = handle;
+    rule.mixture = handle.index;
     rule.grid = grid_rule(world, handle.index);
     rule.faces = face_rules(world, settings, rule.grid);
     rule.varying = settings.fixed || settings.relative_diffusion;
@@ -304,12 +305,11 @@ std::vector<SubstanceRule> substance_rules(const World& world) {
     rule.per_volume = 1 / volume;
   }
   for (size_t reaction = 0; reaction < world.reactions.size(); ++reaction) add_yields(world, reaction, rules);
-  mark_seeds_of_growth(world, rules);
   for (SubstanceRule& rule : rules) {
     rule.sub_steps = sub_steps_to_settle(world, rules, rule);
     rule.sub_steps = std::max(rule.sub_steps, choose_sub_steps(world, rule));
   }
-  share_sub_steps(world, rules);
+  form_mixtures(world, rules);
   for (SubstanceRule& rule : rules) {
     if (rule.keeps_errors) rule.allowed_error = 0;
     rule.storage = rule.settings->steady ? 0 : rule.sub_steps / rule.handle.advance_time;
@@ -420,21 +420,18 @@ void SubstanceRule::check_rates(double mass_per_time, double clearance) const {
       settings->name, mass_per_time, clearance));
 }
 
-void SubstanceRule::fail_as_unstable(const World& world, uint64_t state, Voxel voxel, double value,
-                                     double loss) const {
-  std::vector<std::string> names;
-  for (const Yield& yield : yields) {
-    if (yield.units < 0) names.push_back(world.reactions[yield.reaction].name);
-  }
-  const Vec3 at = grid.centre(voxel);
-  const std::string advice =
-      value > 0 ? fmt::format("set its sub_steps to at least {:g}, or lower the rate or time_step",
-                              std::ceil(2 * loss * handle.advance_time / value))
-                : "a law must give 0 where a substance that it uses up is 0";
-  throw ModelFailure(
-      fmt::format("step {}: reaction '{}' is unstable: in one sub-step it takes too much of the '{}' at "
-                  "({:g}, {:g}, {:g}); {}",
-                  state + 1, fmt::join(names, "' or '"), settings->name, at.x, at.y, at.z, advice));
+void SubstanceRule::fail_as_overdrawn(const World& world, uint64_t state, Voxel voxel, double value,
+                                      double loss) const {
+  fail_as_unstable(world, *this, state, voxel,
+                   fmt::format("in one sub-step it takes more '{}' than there is", settings->name),
+                   value > 0 ? 2 * loss * handle.advance_time / value : INFINITY);
+}
+
+void SubstanceRule::fail_as_swinging(const World& world, uint64_t state, Voxel voxel, double factor) const {
+  fail_as_unstable(
+      world, *this, state, voxel,
+      fmt::format("it makes '{}' swing up and down from one sub-step to the next", settings->name),
+      factor * sub_steps);
 }
 
 void SubstanceRule::fail_as_unsolved(uint64_t state, bool had_demand) const {

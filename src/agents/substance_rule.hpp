@@ -36,14 +36,14 @@ struct SubstanceRule {
   static constexpr double probe_excess = 0.125 / rounding, probe_overshoot = 16;
   /// A smaller total supply need not balance, since its voxels may all be rounded to 0.
   static constexpr double negligible_supply = 0x1p-800;
+  /// Traces are solved for down to this share of the largest value, which is less than a molecule in a
+  /// million moles. Fainter ones do not diffuse.
+  static constexpr double faintest_trace = 0x1p-100;
 
   /// A reaction that changes the substance, and by how many units.
   struct Yield {
     size_t reaction = 0;
     int units = 0;
-    /// The units that count towards the limit of stability: those that it uses up, and more in proportion if
-    /// over two of its reactants fall with it, since it then overshoots sooner.
-    double taken = 0;
   };
 
   const SubstanceSettings* settings = nullptr;
@@ -60,9 +60,6 @@ struct SubstanceRule {
   bool surveyed = false;
   /// Its errors outlast a sub-step: in its own store, in a reaction's products or in agents' meters.
   bool keeps_errors = false;
-  /// It is `varying`, and reactions may multiply the least trace of it, so all corrections are local.
-  /// Multigrid would leave traces where diffusion does not reach.
-  bool seeds_growth = false;
   /// The error, as a share of the largest value, that a voxel's residual may stand for. It is 0 if the
   /// substance keeps its errors, or has barriers.
   double allowed_error = 0;
@@ -72,6 +69,7 @@ struct SubstanceRule {
   double amplification = 0;
   int most_cycles = 500;
   std::vector<Yield> yields;
+  uint32_t mixture = 0;  ///< the first grid among the substances that reactions link it to, and its own
   std::vector<Level> levels;
 
   /// The power of two by which factors are multiplied if the values are about `size`, lest products
@@ -88,24 +86,18 @@ struct SubstanceRule {
     return std::min(settings->tolerance / 2, keeps_errors && !has_enclosure ? 4 * rounding * bound : 1);
   }
 
-  /// Conjugate gradients suit the places with the most substance, and can magnify a trace elsewhere. So each
-  /// voxel of a substance that seeds growth goes at its own pace, unless the `bound` on the amplification
-  /// calls for too many cycles of that.
-  bool has_momentum(double bound, bool has_enclosure) const {
-    return seeds_growth && !has_enclosure && 50 * std::sqrt(bound) <= most_cycles;
-  }
-  /// The share of its last move that such a voxel repeats. Errors then fade with distance as the substance
-  /// does.
-  static double momentum(double removal, double diagonal, double bound) {
-    const double lost = removal < diagonal ? std::max(removal / diagonal, 1 / bound) : 1;
-    const double damping = std::sqrt(lost * (2 - lost));
-    return (1 - damping) / (1 + damping);
+  /// What stands for `allowed_error` after a candidate with these extremes. Agents may multiply the `lowest`
+  /// value, so errors must stay below it.
+  double error_allowed_by(double lowest, double size) const {
+    return std::min(allowed_error, lowest / size / 4);
   }
 
-  /// Whether reactions that take `loss` for each unit of time take too much of `value` in a sub-step.
-  bool is_unstable(double value, double loss) const {
-    return loss > GridRule::most_taken * (storage * value);
-  }
+  /// Values below this are *traces*: the rounding error of values of about `size` may be much of them, given
+  /// a `bound` on the amplification. Agents and reactions may multiply them, so they are solved for again.
+  static double trace_level(double size, double bound) { return size * std::min(0x1p-38 * bound, 0x1p-12); }
+
+  /// Whether reactions that add `net` for each unit of time would take more than `value` in a sub-step.
+  bool is_overdrawn(double value, double net) const { return net < 0 && storage * value + net < 0; }
 
   /// Whether readings heed `relative_diffusion`, among voxels where it has these extremes.
   static bool is_barrier(double least, double most) { return least <= most / 2; }
@@ -138,8 +130,10 @@ struct SubstanceRule {
 
   // All throw ModelFailure, for the step that reads `state`.
   /// Reactions take `loss` for each unit of time from a voxel that holds only `value`.
-  [[noreturn]] void fail_as_unstable(const World& world, uint64_t state, Voxel voxel, double value,
-                                     double loss) const;
+  [[noreturn]] void fail_as_overdrawn(const World& world, uint64_t state, Voxel voxel, double value,
+                                      double loss) const;
+  /// Its sub-steps should be shorter by that `factor`.
+  [[noreturn]] void fail_as_swinging(const World& world, uint64_t state, Voxel voxel, double factor) const;
   /// It piles up somewhere. `had_demand` says whether some of it is being removed elsewhere.
   [[noreturn]] void fail_as_unsolved(uint64_t state, bool had_demand) const;
   /// The equations need elimination, and are too many for it.

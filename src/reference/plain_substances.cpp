@@ -6,6 +6,7 @@
 
 #include "agents/elimination.hpp"
 #include "agents/exact_total.hpp"
+#include "agents/reaction_swings.hpp"
 #include "reference/plain_multigrid.hpp"
 
 namespace halo {
@@ -31,11 +32,6 @@ double grid_sum(Voxel voxels, Term term) {
   });
   return total.rounded();
 }
-
-/// What reactions add for each unit of time, and what they take, as the limit of stability counts that.
-struct Reacted {
-  Cells net, taken;
-};
 
 /// One substance in one advance.
 class Advance {
@@ -69,13 +65,13 @@ class Advance {
     });
   }
 
-  Cells sub_step(const World& world, const Cells& start, const Reacted& reacted) const {
+  Cells sub_step(const World& world, const Cells& start, const Cells& reacted) const {
     Cells gain(voxels_);
     for_each_voxel(all(), [&](Voxel voxel) {
       if (is_fixed(voxel)) return;
-      const double kept = rule_.storage * start[voxel] + reacted.net[voxel];
-      if (rule_.is_unstable(start[voxel], reacted.taken[voxel]))
-        rule_.fail_as_unstable(world, state_, voxel, start[voxel], reacted.taken[voxel]);
+      const double kept = rule_.storage * start[voxel] + reacted[voxel];
+      if (rule_.is_overdrawn(start[voxel], reacted[voxel]))
+        rule_.fail_as_overdrawn(world, state_, voxel, start[voxel], -reacted[voxel]);
       const double from_walls = equations_.over_faces(
           voxel, [](const AxisCell& constants, size_t side, Voxel) { return constants.inflow[side]; });
       gain[voxel] = ((kept + source_[voxel]) + production_[voxel]) + from_walls;
@@ -177,9 +173,16 @@ class Advance {
   struct Candidate {
     Cells values;
     double supply = 0, demand = 0, largest = 0, change = 0, last_change = 0, highest = 0;
-    double size = 0;    ///< the value of which errors are a share
-    double excess = 0;  ///< the least size for which every voxel's residual is small enough
+    double size = 0;           ///< the value of which errors are a share
+    double excess = 0;         ///< the least size for which every voxel's residual is small enough
+    double lowest = INFINITY;  ///< the least value that a voxel would have without its own sinks
   };
+
+  double faintness(Voxel voxel, double value) const {
+    const double diagonal = equations_.diagonal(voxel);
+    const double without_sinks = (rule_.storage + rule_.settings->decay) + equations_.diffusive_loss(voxel);
+    return diagonal > 0 ? (without_sinks / diagonal) / std::abs(value) : 0;
+  }
 
   /// `left` is the residual after the correction.
   Candidate candidate(const Cells& start, const Cells& gain, const Cells& values, const Cells& correction,
@@ -194,6 +197,7 @@ class Advance {
       next.change = std::max(next.change, std::abs(result - before));
       next.last_change = std::max(next.last_change, std::abs(correction[voxel]));
       next.highest = std::max(next.highest, result);
+      next.lowest = std::min(next.lowest, 1 / faintness(voxel, result));
       const double allowed = allowed_error * removal(voxel) +
                              SubstanceRule::rounding * std::max(equations_.diagonal(voxel), enclosed);
       if (left[voxel] != 0) next.excess = std::max(next.excess, std::abs(left[voxel]) / allowed);
@@ -202,18 +206,21 @@ class Advance {
     next.demand = grid_sum(voxels_, [&](Voxel voxel) { return removal(voxel) * next.values[voxel]; });
     next.size = std::max(next.supply <= SubstanceRule::negligible_supply ? next.largest : next.highest,
                          GridRule::negligible);
+    if (next.supply <= SubstanceRule::negligible_supply) next.lowest = INFINITY;
     return next;
   }
 
-  bool is_solved(const Candidate& next, double scale, double amplification, bool has_enclosure) const {
+  bool is_solved(const Candidate& next, double scale, double allowed_error, double amplification,
+                 bool has_enclosure) const {
     const double tolerance = rule_.settings->tolerance;
     if (next.last_change >
         tolerance * (rule_.varying ? std::max(next.change, next.largest / 1024) : next.largest))
       return false;
     if (next.excess > next.size) return false;
+    if (next.excess * allowed_error > next.lowest / 2 + SubstanceRule::rounding * next.size) return false;
     const double hidden = SubstanceRule::rounding * amplification;
     const double error =
-        (next.excess * (rule_.allowed_error + hidden) + hidden * (next.size / 2 + next.last_change)) +
+        (next.excess * (allowed_error + hidden) + hidden * (next.size / 2 + next.last_change)) +
         (next.supply > 0 ? std::abs(scale - 1) * next.highest : 0);
     if (!(error <= tolerance * next.size)) return false;
     return std::abs(next.supply - next.demand) <=
@@ -229,19 +236,60 @@ class Advance {
     return values;
   }
 
+  enum class Goal : uint8_t { amplification, values, traces };
+
+  /// What an iteration is given, and leaves to the next.
+  struct Search {
+    Survey found;
+    double amplification = 0;  ///< a bound on it
+    double size = 0;           ///< the value of which errors are a share
+    bool is_local = false, has_traces = false;
+  };
+
   Cells solve(const Cells& start, const Cells& gain) const {
     const double most = rule_.most_amplification();
     const bool surveys = rule_.surveyed || rule_.amplification > most;
     const Survey found = surveys ? survey(gain) : Survey{};
-    double amplification = surveys ? std::min(rule_.amplification, found.amplification) : rule_.amplification;
+    const double amplification =
+        surveys ? std::min(rule_.amplification, found.amplification) : rule_.amplification;
     if (found.is_uneven) return eliminated(start, gain);
+    Search search{.found = found, .amplification = amplification};
+    search.is_local = search.found.is_sealed &= rule_.surveyed;
     if (amplification > most) {
-      const std::optional<Cells> amplified = iterate(Cells(voxels_), found.scales, gain, found, std::nullopt);
-      if (amplified) amplification = std::ranges::max(amplified->values);
+      Search probe = search;
+      probe.size = SubstanceRule::probe_excess;
+      const std::optional<Cells> amplified =
+          iterate(Goal::amplification, Cells(voxels_), found.scales, gain, probe);
+      if (amplified) search.amplification = std::ranges::max(amplified->values);
     }
-    if (amplification > most) return eliminated(start, gain);
-    std::optional<Cells> values = iterate(start, gain, gain, found, amplification);
+    if (search.amplification > most) return eliminated(start, gain);
+    std::optional<Cells> values = iterate(Goal::values, start, gain, gain, search);
+    if (values && search.has_traces) values = with_traces_resolved(*std::move(values), gain, found, search);
     return values ? *std::move(values) : eliminated(start, gain);
+  }
+
+  std::optional<Cells> with_traces_resolved(Cells values, const Cells& gain, const Survey& found,
+                                            Search search) const {
+    const auto for_each_trace = [&](double level, const auto& visit) {
+      for_each_voxel(all(), [&](Voxel at) {
+        if ((found.enclosed == 0 || found.scales[at] != 0) && faintness(at, values[at]) * level > 1)
+          visit(at);
+      });
+    };
+    const double faintest = std::max(SubstanceRule::faintest_trace * search.size, GridRule::negligible);
+    while ((search.size = SubstanceRule::trace_level(search.size, search.amplification)) > faintest) {
+      Cells right(voxels_);
+      for_each_trace(search.size, [&](Voxel at) { right[at] = gain[at] - equations_.apply(values, at); });
+      const std::optional<Cells> lack = iterate(Goal::traces, Cells(voxels_), right, gain, search);
+      if (!lack) return std::nullopt;
+      if (!search.has_traces) return values;
+      for (size_t i = 0; i < values.values.size(); ++i) values.values[i] += lack->values[i];
+      values = finished(values, 1);
+    }
+    for_each_trace(faintest, [&](Voxel at) {
+      values[at] = std::min(gain[at] / (rule_.storage > 0 ? removal(at) : equations_.diagonal(at)), faintest);
+    });
+    return finished(values, 1);
   }
 
   double link(Voxel voxel, size_t axis) const {
@@ -271,36 +319,27 @@ class Advance {
   }
 
   /// Flexible conjugate gradients for A(x) = `right`, with a multigrid cycle or a local correction as the
-  /// preconditioner. Without an `amplification`, the largest value of the result is a bound on that.
-  std::optional<Cells> iterate(const Cells& start, const Cells& right, const Cells& gain, Survey found,
-                               std::optional<double> amplification) const {
+  /// preconditioner. If the goal is the amplification, the result's only value is a bound on that.
+  std::optional<Cells> iterate(Goal goal, const Cells& start, const Cells& right, const Cells& gain,
+                               Search& search) const {
+    Survey& found = search.found;
     Cells values = start, direction(voxels_), residual(voxels_), correction(voxels_), response(voxels_),
           left(voxels_);
     double curvature = 0, length = 0, magnifier = 1, fresh_excess = 0, drift = 0, direction_drift = 0;
-    found.is_sealed &= rule_.surveyed;
-    bool is_local = found.is_sealed || (rule_.seeds_growth && amplification), is_fresh = true;
-    const bool has_momentum = amplification && rule_.has_momentum(*amplification, found.enclosed > 0);
-    Cells momenta(voxels_);
-    if (has_momentum) {
-      for_each_voxel(all(), [&, bound = amplification.value_or(1)](Voxel at) {
-        momenta[at] = SubstanceRule::momentum(removal(at), equations_.diagonal(at), bound);
-      });
-    }
+    double allowed_error = goal == Goal::values ? rule_.allowed_error : 0;
+    bool is_fresh = true;
     for (int cycle = 0; cycle < rule_.most_cycles; ++cycle) {
-      if (cycle == SubstanceRule::most_multigrid_cycles && !is_local) {
+      if (cycle == SubstanceRule::most_multigrid_cycles && !search.is_local) {
         found = survey(gain);
-        is_local = true;
+        search.is_local = true;
         curvature = 0;
       }
       for_each_voxel(all(), [&](Voxel at) {
         residual[at] = is_fresh ? right[at] - equations_.apply(values, at)
                                 : residual[at] - length * equations_.apply(direction, at);
       });
-      if (is_local) {
+      if (search.is_local) {
         for_each_voxel(all(), [&](Voxel at) { correction[at] = found.inverse[at] * residual[at]; });
-        if (has_momentum && !is_fresh)
-          for_each_voxel(all(),
-                         [&](Voxel at) { correction[at] += momenta[at] * (correction[at] + direction[at]); });
       } else {
         correction = plain_cycle(rule_.levels, 0, equations_, residual);
       }
@@ -308,23 +347,32 @@ class Advance {
         response[at] = equations_.apply(correction, at);
         left[at] = residual[at] - response[at];
       });
-      Candidate next = candidate(start, gain, values, correction, left,
-                                 amplification ? rule_.allowed_error : 0, found.enclosed);
+      const Candidate next = candidate(start, gain, values, correction, left, allowed_error, found.enclosed);
       if (!std::isfinite(next.supply + next.demand)) break;
       drift += SubstanceRule::rounding * next.largest;
       const double scale = next.demand > 0 && !found.is_sealed ? next.supply / next.demand : 1;
-      if (!amplification) {
-        next.size = SubstanceRule::probe_excess;
+      if (goal == Goal::values) search.size = next.size;
+      if (goal == Goal::amplification) {
         const double reach = next.highest + 2 * next.last_change;
         if (reach > SubstanceRule::probe_overshoot * rule_.most_amplification()) return std::nullopt;
         const double unmet = SubstanceRule::rounding * (next.excess + reach / 2);
-        if (is_fresh && next.excess <= next.size && unmet < 0.5)
+        if (is_fresh && next.excess <= search.size && unmet < 0.5)
           return Cells({1, 1, 1}, next.highest / (1 - unmet));
-      } else if (is_fresh && is_solved(next, scale, *amplification, found.enclosed > 0)) {
+      } else if (goal == Goal::traces) {
+        search.has_traces = cycle > 0 || next.last_change > 0;
+        if (is_fresh && next.excess <= search.size) {
+          for_each_voxel(all(), [&](Voxel at) { values[at] += correction[at]; });
+          return values;
+        }
+      } else if (is_fresh &&
+                 is_solved(next, scale, allowed_error, search.amplification, found.enclosed > 0)) {
+        search.has_traces = next.lowest < SubstanceRule::trace_level(next.size, search.amplification);
         Cells result = finished(next.values, scale);
         if (found.enclosed == 0) return result;
         const double error = largest_jump(result, found) * static_cast<double>(all().count()) + drift;
         return error <= rule_.settings->tolerance * next.size ? std::optional(result) : std::nullopt;
+      } else {
+        allowed_error = rule_.error_allowed_by(next.lowest, next.size);
       }
 
       const auto product = [&](const Cells& a, const Cells& b) {
@@ -334,17 +382,18 @@ class Advance {
       double kept = curvature > 0 ? overlap / curvature : 0;
       curvature = product(correction, response) - kept * overlap;
       length = product(correction, residual) / curvature;
-      if (has_momentum || !(curvature > 0 && std::isfinite(length))) kept = curvature = 0, length = 1;
+      if (!(curvature > 0 && std::isfinite(length))) kept = curvature = 0, length = 1;
       for_each_voxel(all(), [&](Voxel at) {
         direction[at] = correction[at] - kept * direction[at];
         values[at] += length * direction[at];
       });
       direction_drift = SubstanceRule::rounding * next.largest + std::abs(kept) * direction_drift;
       drift += std::abs(length) * direction_drift;
-      if (std::exchange(magnifier, rule_.magnifier(next.size)) != rule_.magnifier(next.size)) curvature = 0;
-      if (!is_local) continue;
+      if (std::exchange(magnifier, rule_.magnifier(search.size)) != rule_.magnifier(search.size))
+        curvature = 0;
+      if (!search.is_local) continue;
       if (is_fresh) fresh_excess = next.excess;
-      is_fresh = next.excess <= std::min(fresh_excess, next.size) / 2;
+      is_fresh = next.excess <= std::min(fresh_excess, search.size) / 2;
       if (is_fresh) curvature = 0;
     }
     return std::nullopt;
@@ -359,9 +408,10 @@ class Advance {
   bool has_wall_ = false;  ///< some voxel lets nothing through
 };
 
-Reacted reacted(const World& world, const SubstanceRule& rule, uint64_t state,
-                const std::vector<Cells>& values) {
-  Cells net(rule.grid.voxels), taken(rule.grid.voxels);
+/// What reactions add for each unit of time.
+Cells reacted(const World& world, const SubstanceRule& rule, uint64_t state,
+              const std::vector<Cells>& values) {
+  Cells net(rule.grid.voxels);
   std::vector<double> reactants;
   for (const SubstanceRule::Yield& yield : rule.yields) {
     const Reaction& reaction = world.reactions[yield.reaction];
@@ -372,10 +422,22 @@ Reacted reacted(const World& world, const SubstanceRule& rule, uint64_t state,
       for (const double value : reactants) speed *= value;
       if (reaction.law) speed = rule.law(reaction, reactants, state, voxel);
       net[voxel] += yield.units * speed;
-      if (yield.units < 0) taken[voxel] += yield.taken * speed;
     });
   }
-  return {net, taken};
+  return net;
+}
+
+void check_swings(const World& world, const Mixture& mixture, uint64_t state, const std::vector<Cells>& start,
+                  const std::vector<Cells>& end) {
+  SwingTest test(world, mixture, state);
+  for_each_voxel({{}, mixture[0]->grid.voxels}, [&](Voxel voxel) {
+    std::vector<double> before, after;
+    for (const SubstanceRule* rule : mixture) {
+      before.push_back(start[rule->handle.index][voxel]);
+      after.push_back(end[rule->handle.index][voxel]);
+    }
+    test.check(voxel, before, after);
+  });
 }
 
 }  // namespace
@@ -396,12 +458,15 @@ void advance_substances(const World& world, const std::vector<SubstanceRule>& ru
   }
   for (int sub_step = 0; sub_step < most_sub_steps; ++sub_step) {
     const std::vector<Cells> start = values;
+    std::vector<const SubstanceRule*> stepped;
     for (const auto& [rule, advance] : due) {
       if (sub_step >= rule->sub_steps) continue;
       const uint32_t grid = rule->handle.index;
       values[grid] = advance.sub_step(world, start[grid], reacted(world, *rule, state, start));
       for (size_t i = 0; i < sums[grid].values.size(); ++i) sums[grid].values[i] += values[grid].values[i];
+      stepped.push_back(rule);
     }
+    for (const Mixture& mixture : mixtures_of(stepped)) check_swings(world, mixture, state, start, values);
   }
   for (const auto& [rule, advance] : due) {
     const uint32_t grid = rule->handle.index, mean = rule->handle.mean;

@@ -57,6 +57,11 @@ struct Equations::Row {
         (((storage * at(start) + at(reacted)) + at(source)) + at(production)) + stencil.gain_from_walls(at);
     return varying ? where(at(fixed) >= 0, 0, free) : free;
   }
+  /// 1 / what the voxel would hold without its own sinks, or 0 if it has no equation.
+  auto faintness(auto at, const auto& value) const {
+    const auto diffusive = stencil.diffusive_loss(at), diagonal = loss(at) + diffusive;
+    return where(diagonal > 0, ((least_loss + diffusive) / diagonal) / magnitude(value), 0);
+  }
 
   RowStencil<varying> stencil;
   double storage, least_loss;
@@ -142,11 +147,10 @@ void Equations::react(const World& world, uint64_t state, const std::vector<Shar
       return (*values[substance.index])[tile].at(first);
     };
     processors_.for_each_slab(reacted_[tile].range(), [&](const VoxelRange& slab, size_t) {
-      std::vector<double> speeds, reactants, taken;
+      std::vector<double> speeds, reactants;
       for_each_row(slab, [&](Voxel first, size_t width) {
         double* const net = reacted_[tile].at(first);
         std::fill_n(net, width, 0.0);
-        taken.assign(width, 0.0);
         for (const SubstanceRule::Yield yield : rule_.yields) {
           const Reaction& reaction = world.reactions[yield.reaction];
           speeds.assign(width, reaction.rate);
@@ -162,13 +166,12 @@ void Equations::react(const World& world, uint64_t state, const std::vector<Shar
             speeds[i] = rule_.law(reaction, reactants, state, mesh_.wrap(voxel));
           }
           for (size_t i = 0; i < width; ++i) net[i] += yield.units * speeds[i];
-          for (size_t i = 0; yield.units < 0 && i < width; ++i) taken[i] += yield.taken * speeds[i];
         }
         const double* start = row_of(rule_.handle, first);
         for (size_t i = 0; i < width; ++i, ++first[0]) {
-          if (!rule_.is_unstable(start[i], taken[i])) continue;
+          if (!rule_.is_overdrawn(start[i], net[i])) continue;
           if (!rule_.varying || *fixed_[tile].at(first) < 0)
-            rule_.fail_as_unstable(world, state, mesh_.wrap(first), start[i], taken[i]);
+            rule_.fail_as_overdrawn(world, state, mesh_.wrap(first), start[i], -net[i]);
         }
       });
     });
@@ -237,6 +240,7 @@ void Equations::measure_row(const Row<varying>& row, size_t width, const double*
     raise(Totals::change, at, magnitude(result - start));
     raise(Totals::last_change, at, magnitude(own));
     raise(Totals::highest, at, result);
+    raise(Totals::faintness, at, row.faintness(at, result));
   });
   const double allowed_error = scales.allowed_error, magnifier = scales.magnifier, enclosed = scales.enclosed;
   along_row(width, [&](auto at) {
@@ -303,6 +307,43 @@ void Equations::finish(const TileArrays& values, double scale, TileArrays& corre
       }
     });
   }
+}
+
+void Equations::for_each_trace(Traces traces, const TileArrays& start, const TileArrays& values,
+                               int32_t margin, const auto& visit) const {
+  for (size_t tile = 0; tile < tiles_.size(); ++tile) {
+    with_constant(rule_.varying, [&](auto varying) {
+      processors_.for_each_row(mesh_.widened(tiles_[tile], margin), [&](Voxel voxel, size_t width) {
+        const Row<varying()> row(*this, tile, voxel, start);
+        const double* const own = values[tile].at(voxel);
+        for (size_t i = 0; i < width; ++i, ++voxel[0]) {
+          if (traces.ways_out != nullptr && *(*traces.ways_out)[tile].at(voxel) == 0) continue;
+          if (row.faintness(OneVoxel{i}, own[i]) * traces.level > 1) visit(tile, voxel, row, OneVoxel{i});
+        }
+      });
+    });
+  }
+}
+
+void Equations::set_residual_of(Traces traces, const TileArrays& start, const TileArrays& values,
+                                TileArrays& right) {
+  set_residual(start, values, nullptr);
+  for (VoxelArray& array : right)
+    processors_.for_each_row(array.range(),
+                             [&](Voxel first, size_t width) { std::fill_n(array.at(first), width, 0.0); });
+  for_each_trace(traces, start, values, Multigrid::margin,
+                 [&](size_t tile, Voxel voxel, const auto& row, OneVoxel at) {
+                   *right[tile].at(voxel) = at(row.residual);
+                 });
+}
+
+/// A trace keeps its mass. That of a steady substance has none to keep, and loses what diffuses out.
+void Equations::isolate(Traces traces, const TileArrays& start, TileArrays& values) const {
+  for_each_trace(traces, start, values, 0, [&](size_t tile, Voxel voxel, const auto& row, OneVoxel at) {
+    const double lost = row.storage > 0 ? row.stencil.loss_to_walls(at) : row.stencil.diffusive_loss(at);
+    const double value = std::min(row.gain(at) / (row.loss(at) + lost), traces.level);
+    *values[tile].at(voxel) = value < GridRule::negligible ? 0 : value;
+  });
 }
 
 void Equations::for_each_equation(const TileArrays& start, size_t tile, const VoxelRange& range,

@@ -22,7 +22,7 @@ class Equations {
   uint64_t hold(const Holding& holding);
   /// The rates of one advance.
   void set_rates(const StripedDeposits& deposits);
-  /// Before a sub-step. `values` has each grid's. Throws ModelFailure if a reaction is unstable.
+  /// Before a sub-step. `values` has each grid's. Throws ModelFailure if reactions take more than there is.
   void react(const World& world, uint64_t state, const std::vector<SharedArrays>& values);
 
   /// `start` is where the sub-step began, and `values` are the latest guess at where it ends.
@@ -40,6 +40,16 @@ class Equations {
                  const TileArrays* direction, Scales scales) const;
   /// Turns the last correction into the sub-step's result, in all held voxels.
   void finish(const TileArrays& values, double scale, TileArrays& correction) const;
+
+  /// The voxels of a result whose values are below `level`, and would be without their own sinks.
+  struct Traces {
+    double level = 0;
+    const TileArrays* ways_out = nullptr;  ///< if given, a voxel with a 0 there is none of them
+  };
+  /// Sets `right` to the residual of `values` in the traces, and to 0 elsewhere.
+  void set_residual_of(Traces traces, const TileArrays& start, const TileArrays& values, TileArrays& right);
+  /// Gives the traces in our tiles the values that they would have with nothing from their neighbours.
+  void isolate(Traces traces, const TileArrays& start, TileArrays& values) const;
 
   /// One voxel's equation. For a fixed voxel the numbers are 0.
   struct Terms {
@@ -63,6 +73,9 @@ class Equations {
   struct Row;
 
   void open_faces(size_t tile, Voxel voxel, const auto& relative_at);
+  /// Calls visit(tile, voxel, its Row, its place in that), in our tiles and so far round them.
+  void for_each_trace(Traces traces, const TileArrays& start, const TileArrays& values, int32_t margin,
+                      const auto& visit) const;
   template <bool varying>
   void measure_row(const Row<varying>& row, size_t width, const double* values,
                    const RowAndNeighbours& correction, const double* direction, Scales scales,

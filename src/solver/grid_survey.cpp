@@ -113,30 +113,6 @@ Task GridSurvey::find_jump(Mail& mail, const Partition& partition, size_t fan_ou
   for (Task task = all_reduce(mail, partition.nodes, fan_out, findings); task.run();) co_yield next_round;
 }
 
-void GridSurvey::set_momenta(const Partition& partition, const Equations& equations, const TileArrays& start,
-                             double bound) {
-  momenta_.clear();
-  for (size_t tile = 0; tile < start.size(); ++tile) {
-    const Mesh& mesh = partition.shape.mesh;
-    VoxelArray& momenta = momenta_.emplace_back(mesh, mesh.widened(partition.own[tile], 1));
-    equations.for_each_equation(
-        start, tile, momenta.range(), [&](Voxel voxel, const Equations::Terms& terms) {
-          *momenta.at(voxel) = SubstanceRule::momentum(terms.removal, terms.diagonal, bound);
-        });
-  }
-}
-
-void GridSurvey::add_momentum(const Processors& processors, const TileArrays& last,
-                              TileArrays& correction) const {
-  for (size_t tile = 0; tile < momenta_.size(); ++tile) {
-    processors.for_each_row(momenta_[tile].range(), [&](Voxel first, size_t width) {
-      const double *shares = momenta_[tile].at(first), *moves = last[tile].at(first);
-      double* const to = correction[tile].at(first);
-      for (size_t i = 0; i < width; ++i) to[i] += shares[i] * (to[i] + moves[i]);
-    });
-  }
-}
-
 void GridSurvey::correct(const Partition& partition, const Processors& processors, const TileArrays& residual,
                          TileArrays& correction) const {
   for (size_t tile = 0; tile < factors_.size(); ++tile) {

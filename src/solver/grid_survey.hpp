@@ -22,12 +22,6 @@ class GridSurvey {
   void correct(const Partition& partition, const Processors& processors, const TileArrays& residual,
                TileArrays& correction) const;
 
-  /// See SubstanceRule::momentum. `bound` is on the amplification.
-  void set_momenta(const Partition& partition, const Equations& equations, const TileArrays& start,
-                   double bound);
-  /// After `correct`: adds each voxel's share of the `last` move.
-  void add_momentum(const Processors& processors, const TileArrays& last, TileArrays& correction) const;
-
   /// The scale of each residual's rounding error, or 0 for a voxel that is fixed or has no way out.
   const TileArrays& scales() const { return scales_; }
 
@@ -35,15 +29,13 @@ class GridSurvey {
   Task find_jump(Mail& mail, const Partition& partition, size_t fan_out, const Equations& equations,
                  const TileArrays& values, Findings& findings) const;
 
-  uint64_t memory_bytes() const {
-    return memory_bytes_of(factors_) + memory_bytes_of(scales_) + memory_bytes_of(momenta_);
-  }
+  uint64_t memory_bytes() const { return memory_bytes_of(factors_) + memory_bytes_of(scales_); }
 
  private:
   /// On the residuals. During a survey, 1 for each voxel that is known to have a way out, and 0 for the
   /// others.
   TileArrays factors_;
-  TileArrays scales_, momenta_;
+  TileArrays scales_;
 };
 
 }  // namespace halo

@@ -7,15 +7,33 @@
 namespace halo {
 namespace {
 
+bool is_supplied(const Totals& totals) {
+  return totals.sums[Totals::supply].rounded() > SubstanceRule::negligible_supply;
+}
+
 /// The value of which errors are a share: the candidate's largest, unless the answer is next to nothing.
 double size_of(const Totals& totals) {
-  const bool is_supplied = totals.sums[Totals::supply].rounded() > SubstanceRule::negligible_supply;
-  return std::max(totals.maxima[is_supplied ? Totals::highest : Totals::largest], GridRule::negligible);
+  return std::max(totals.maxima[is_supplied(totals) ? Totals::highest : Totals::largest],
+                  GridRule::negligible);
+}
+
+double lowest_of(const Totals& totals) {
+  return is_supplied(totals) ? 1 / totals.maxima[Totals::faintness] : INFINITY;
 }
 
 bool is_uneven(const Findings& findings, double tolerance) {
   const double contrast = findings.maxima[Findings::fastest] * findings.maxima[Findings::slowest];
   return SubstanceRule::rounding * contrast > tolerance;
+}
+
+void add_to(TileArrays& sums, const TileArrays& terms, const Processors& processors) {
+  for (size_t tile = 0; tile < sums.size(); ++tile) {
+    processors.for_each_row(sums[tile].range(), [&](Voxel first, size_t width) {
+      const double* const from = terms[tile].at(first);
+      double* const to = sums[tile].at(first);
+      for (size_t i = 0; i < width; ++i) to[i] += from[i];
+    });
+  }
 }
 
 }  // namespace
@@ -54,6 +72,9 @@ Task ImplicitGrid::sub_step(Mail& mail, uint64_t state, SharedArrays& values) {
   if (iterates && amplification_ <= most) {
     for (Task task = iterate(mail, state, Goal::values, *start, *result); task.run();) co_yield next_round;
   }
+  if (has_result_ && has_traces_) {
+    for (Task task = resolve_traces(mail, state, *start, *result); task.run();) co_yield next_round;
+  }
   if (!has_result_) {
     // A failed iteration may have left infinities, which would spoil even a product with 0.
     guess_.clear();
@@ -66,20 +87,37 @@ Task ImplicitGrid::sub_step(Mail& mail, uint64_t state, SharedArrays& values) {
   values = result;
 }
 
-/// Lowers `amplification_`, or turns `correction` into the result. It may fail to do either.
+Task ImplicitGrid::resolve_traces(Mail& mail, uint64_t state, const TileArrays& start, TileArrays& result) {
+  const double faintest = std::max(SubstanceRule::faintest_trace * size_, GridRule::negligible);
+  const TileArrays* const ways_out = search_.scales.enclosed > 0 ? &survey_.scales() : nullptr;
+  const std::shared_ptr<TileArrays> refined = partition_->new_arrays();
+  fit_arrays(trace_residual_, partition_->shape.mesh, partition_->held, partition_->self);
+  while ((size_ = SubstanceRule::trace_level(size_, amplification_)) > faintest) {
+    equations_.set_residual_of({size_, ways_out}, start, result, trace_residual_);
+    for (Task task = iterate(mail, state, Goal::traces, start, *refined); task.run();) co_yield next_round;
+    if (!has_result_) *refined = new_zeros();
+    if (!has_result_ || !has_traces_) co_return;
+    equations_.finish(result, 1, *refined);
+    std::swap(result, *refined);
+  }
+  equations_.isolate({faintest, ways_out}, start, result);
+  for (Task task = partition_->margins.run(mail, result, result); task.run();) co_yield next_round;
+}
+
+/// Lowers `amplification_`, or turns `correction` into the result, or into what the traces lack. It may fail.
 Task ImplicitGrid::iterate(Mail& mail, uint64_t state, Goal goal, const TileArrays& start,
                            TileArrays& correction) {
-  const bool probes = goal == Goal::amplification;
-  const TileArrays zeros = probes ? new_zeros() : TileArrays();
-  const TileArrays& first = probes ? zeros : start;
+  const TileArrays* const right = goal == Goal::values   ? nullptr
+                                  : goal == Goal::traces ? &trace_residual_
+                                                         : &survey_.scales();
+  const TileArrays zeros = right != nullptr ? new_zeros() : TileArrays();
+  const TileArrays& first = right != nullptr ? zeros : start;
   const bool is_sealed = rule_.surveyed && findings_.maxima[Findings::sealed] != 0;
-  const bool has_momentum =
-      !probes && rule_.has_momentum(amplification_, findings_.maxima[Findings::enclosed] > 0);
-  if (has_momentum) survey_.set_momenta(*partition_, equations_, start, amplification_);
+  has_result_ = false;
+  if (goal == Goal::amplification) size_ = SubstanceRule::probe_excess;
   search_ = {.is_sealed = is_sealed,
-             .is_local = is_sealed || (rule_.seeds_growth && !probes),
-             .has_momentum = has_momentum,
-             .scales = {.allowed_error = probes ? 0 : rule_.allowed_error,
+             .is_local = goal == Goal::traces ? search_.is_local : is_sealed,
+             .scales = {.allowed_error = goal == Goal::values ? rule_.allowed_error : 0,
                         .enclosed = findings_.maxima[Findings::enclosed]}};
   for (int cycle = 0; cycle < rule_.most_cycles; ++cycle) {
     if (cycle == SubstanceRule::most_multigrid_cycles && !search_.is_local) {
@@ -90,13 +128,12 @@ Task ImplicitGrid::iterate(Mail& mail, uint64_t state, Goal goal, const TileArra
     }
     const TileArrays& guess = cycle == 0 ? first : guess_;
     if (search_.is_fresh) {
-      equations_.set_residual(start, guess, probes ? &survey_.scales() : nullptr);
+      equations_.set_residual(start, guess, right);
     } else {
       equations_.move_residual(start, search_.length, direction_);
     }
     if (search_.is_local) {
       survey_.correct(*partition_, processors_, multigrid_.finest().residual, correction);
-      if (has_momentum && !search_.is_fresh) survey_.add_momentum(processors_, direction_, correction);
     } else {
       for (Task task = multigrid_.cycle(mail, correction); task.run();) co_yield next_round;
     }
@@ -114,14 +151,25 @@ Task ImplicitGrid::iterate(Mail& mail, uint64_t state, Goal goal, const TileArra
     search_.drift += SubstanceRule::rounding * totals.maxima[Totals::largest];
     // The factor makes the mass balance exactly, but would carry some across a wall.
     const double scale = demand > 0 && !search_.is_sealed ? supply / demand : 1;
-    if (probes && ends_probe(totals)) co_return;
-    if (!probes && search_.is_fresh && is_solved(totals, scale)) {
-      equations_.finish(guess, scale, correction);
-      for (Task task = check_levels(mail, correction, size_of(totals)); task.run();) co_yield next_round;
+    if (goal == Goal::amplification && ends_probe(totals)) co_return;
+    if (goal == Goal::traces && search_.is_fresh && totals.maxima[Totals::excess] <= size_) {
+      add_to(correction, guess, processors_);
+      has_result_ = true;
+      has_traces_ = cycle > 0 || totals.maxima[Totals::last_change] > 0;
       co_return;
     }
+    if (goal == Goal::values) {
+      size_ = size_of(totals);
+      if (search_.is_fresh && is_solved(totals, scale)) {
+        equations_.finish(guess, scale, correction);
+        has_traces_ = lowest_of(totals) < SubstanceRule::trace_level(size_, amplification_);
+        for (Task task = check_levels(mail, correction); task.run();) co_yield next_round;
+        co_return;
+      }
+      search_.scales.allowed_error = rule_.error_allowed_by(lowest_of(totals), size_);
+    }
     descend(totals, guess, correction);
-    plan_next_cycle(probes ? SubstanceRule::probe_excess : size_of(totals), totals.maxima[Totals::excess]);
+    plan_next_cycle(totals.maxima[Totals::excess]);
   }
 }
 
@@ -136,7 +184,7 @@ Task ImplicitGrid::survey(Mail& mail, uint64_t state, const TileArrays& start) {
 /// If A(x) falls short of each diagonal by at most a share `unmet`, the amplification is at most the largest
 /// x over 1 - `unmet`.
 bool ImplicitGrid::ends_probe(const Totals& totals) {
-  const auto [largest, change, last_change, highest, excess] = totals.maxima;
+  const auto [largest, change, last_change, highest, excess, faintness] = totals.maxima;
   const double reach = highest + 2 * last_change, unmet = SubstanceRule::rounding * (excess + reach / 2);
   if (reach > SubstanceRule::probe_overshoot * rule_.most_amplification()) return true;
   if (!(search_.is_fresh && excess <= SubstanceRule::probe_excess && unmet < 0.5)) return false;
@@ -145,14 +193,14 @@ bool ImplicitGrid::ends_probe(const Totals& totals) {
 }
 
 /// A place with no way out must be level, and have the mass that it had. No residual shows either.
-Task ImplicitGrid::check_levels(Mail& mail, const TileArrays& result, double size) {
+Task ImplicitGrid::check_levels(Mail& mail, const TileArrays& result) {
   has_result_ = true;
   if (search_.scales.enclosed == 0) co_return;
   for (Task task = survey_.find_jump(mail, *partition_, fan_out_, equations_, result, findings_); task.run();)
     co_yield next_round;
   const auto longest_path = static_cast<double>(VoxelRange{{}, rule_.grid.voxels}.count());
   has_result_ =
-      findings_.maxima[Findings::jump] * longest_path + search_.drift <= rule_.settings->tolerance * size;
+      findings_.maxima[Findings::jump] * longest_path + search_.drift <= rule_.settings->tolerance * size_;
 }
 
 /// The first node takes all equations, and gives each node the values that it holds.
@@ -199,12 +247,14 @@ Task ImplicitGrid::eliminate(Mail& mail, uint64_t state, const TileArrays& start
 /// fit too.
 bool ImplicitGrid::is_solved(const Totals& totals, double scale) const {
   const double supply = totals.sums[Totals::supply].rounded(), demand = totals.sums[Totals::demand].rounded();
-  const auto [largest, change, last_change, highest, excess] = totals.maxima;
+  const auto [largest, change, last_change, highest, excess, faintness] = totals.maxima;
   const double tolerance = rule_.settings->tolerance;
   if (last_change > tolerance * (rule_.varying ? std::max(change, largest / 1024) : largest)) return false;
   const double size = size_of(totals), hidden = SubstanceRule::rounding * amplification_;
-  if (excess > size) return false;
-  const double error = (excess * (rule_.allowed_error + hidden) + hidden * (size / 2 + last_change)) +
+  const double allowed = search_.scales.allowed_error;
+  if (excess > size || excess * allowed > lowest_of(totals) / 2 + SubstanceRule::rounding * size)
+    return false;
+  const double error = (excess * (allowed + hidden) + hidden * (size / 2 + last_change)) +
                        (supply > 0 ? std::abs(scale - 1) * highest : 0);
   if (!(error <= tolerance * size)) return false;
   const double imbalance = rule_.allowed_imbalance(amplification_, search_.scales.enclosed > 0);
@@ -217,7 +267,7 @@ void ImplicitGrid::descend(const Totals& totals, const TileArrays& from, const T
   double kept = search_.curvature > 0 ? overlap / search_.curvature : 0;
   search_.curvature = totals.sums[Totals::curvature].rounded() - kept * overlap;
   double length = totals.sums[Totals::slope].rounded() / search_.curvature;
-  if (search_.has_momentum || !(search_.curvature > 0 && std::isfinite(length))) {
+  if (!(search_.curvature > 0 && std::isfinite(length))) {
     kept = search_.curvature = 0;
     length = 1;
   }
@@ -243,12 +293,12 @@ void ImplicitGrid::descend(const Totals& totals, const TileArrays& from, const T
 /// Local corrections take many cycles, and the rounding error of a fresh residual in each would keep them
 /// from converging. So the residual is moved along with the guess until it is half of what is needed. Less
 /// would be within its own rounding error, which no guess can remove in a place with no way out.
-void ImplicitGrid::plan_next_cycle(double size, double excess) {
-  if (std::exchange(search_.scales.magnifier, rule_.magnifier(size)) != rule_.magnifier(size))
+void ImplicitGrid::plan_next_cycle(double excess) {
+  if (std::exchange(search_.scales.magnifier, rule_.magnifier(size_)) != rule_.magnifier(size_))
     search_.curvature = 0;
   if (!search_.is_local) return;
   if (search_.is_fresh) search_.fresh_excess = excess;
-  search_.is_fresh = excess <= std::min(search_.fresh_excess, size) / 2;
+  search_.is_fresh = excess <= std::min(search_.fresh_excess, size_) / 2;
   if (search_.is_fresh) search_.curvature = 0;
 }
 
@@ -258,7 +308,7 @@ TileArrays ImplicitGrid::new_zeros() const {
 
 uint64_t ImplicitGrid::memory_bytes() {
   return multigrid_.memory_bytes() + equations_.memory_bytes() + survey_.memory_bytes() +
-         memory_bytes_of(guess_) + memory_bytes_of(direction_);
+         memory_bytes_of(guess_) + memory_bytes_of(direction_) + memory_bytes_of(trace_residual_);
 }
 
 }  // namespace halo

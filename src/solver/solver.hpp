@@ -82,6 +82,8 @@ class Solver {
   Task share_deposits(uint64_t step, StripedDeposits& deposits);
   Task hold_fixed_voxels(const Moment& moment);
   Task advance_substances(uint64_t step);
+  void check_swings(const std::vector<const SubstanceRule*>& mixture, uint64_t step,
+                    const std::vector<SharedArrays>& start) const;
   Task finish_grid(const GridShape& shape, const Moment& moment, const StripedDeposits& deposits);
   /// Returns our tiles' part of the change, if the grid has fixed voxels.
   Dose change(const GridShape& shape, const detail::GridChange& change, uint64_t step,

@@ -1,6 +1,7 @@
 // The stages of a step, which solver.hpp lists.
 #include <cmath>
 
+#include "agents/reaction_swings.hpp"
 #include "grid/extent.hpp"
 #include "solver/solver.hpp"
 
@@ -166,6 +167,7 @@ Task Solver::advance_substances(uint64_t step) {
       tasks.push_back(grid.sub_step(mail_, step, next_.grids_[rule->handle.index].arrays));
     }
     while (run_all(tasks)) co_yield next_round;
+    for (const Mixture& mixture : mixtures_of(due)) check_swings(mixture, step, start);
 
     tasks.clear();
     for (const SubstanceRule* rule : due) {
@@ -178,6 +180,27 @@ Task Solver::advance_substances(uint64_t step) {
       if (sub_step + 1 == rule->sub_steps) tasks.push_back(partition.margins.run(mail_, *means, *means));
     }
     while (run_all(tasks)) co_yield next_round;
+  }
+}
+
+/// After a sub-step from the values `start`. Throws ModelFailure.
+void Solver::check_swings(const Mixture& mixture, uint64_t step,
+                          const std::vector<SharedArrays>& start) const {
+  const std::vector<VoxelRange>& tiles = next_.grids_[mixture[0]->handle.index].partition->own;
+  const Processors plain{processors_.workers, Simd::scalar};
+  for (size_t tile = 0; tile < tiles.size(); ++tile) {
+    plain.for_each_slab(tiles[tile], [&](const VoxelRange& slab, size_t) {
+      SwingTest test(world_, mixture, step);
+      std::vector<double> before(mixture.size()), after(mixture.size());
+      for_each_voxel(slab, [&](Voxel voxel) {
+        for (size_t i = 0; i < mixture.size(); ++i) {
+          const uint32_t grid = mixture[i]->handle.index;
+          before[i] = *(*start[grid])[tile].at(voxel);
+          after[i] = *(*next_.grids_[grid].arrays)[tile].at(voxel);
+        }
+        test.check(voxel, before, after);
+      });
+    });
   }
 }
 

@@ -13,7 +13,7 @@ namespace halo {
 /// docs/solver.md says what each is. None depends on the order in which parts are merged.
 struct Totals {
   enum Sum : uint8_t { supply, demand, slope, curvature, overlap, sum_count };
-  enum Maximum : uint8_t { largest, change, last_change, highest, excess, maximum_count };
+  enum Maximum : uint8_t { largest, change, last_change, highest, excess, faintness, maximum_count };
 
   std::array<ExactTotal, sum_count> sums;
   std::array<double, maximum_count> maxima{};
