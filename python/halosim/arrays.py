@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -13,7 +14,7 @@ import pandas as pd
 from numpy.typing import ArrayLike, NDArray
 
 from halosim.errors import BadInput
-from halosim.labelled import by_labels, columns_in
+from halosim.labelled import by_labels, columns_in, other_labels_in
 from halosim.tables import is_text, numbers_of_ids
 
 MASKED: Any = np.ma  # which some versions of NumPy leave untyped
@@ -34,7 +35,7 @@ class FirstState:
     says. A value that is masked, None or pandas's NA is left out, like an empty cell of a CSV file, and so
     is a voxel that is NaN.
     Beside an id in full, a floating-point number that is left out may be a lost NaN, and is refused.
-    Of a DataFrame's index, only levels called id, x, y or z, in any case, are read.
+    Of a DataFrame's index, levels called id, x, y, z or as a field, in any case, are read.
     """
 
     agents: Mapping[str, pd.DataFrame | Mapping[str, ArrayLike]]
@@ -116,6 +117,10 @@ def write_first_state(state: FirstState, path: Path) -> None:
                 group.create_dataset(
                     escaped(name), data=column_of(values, f"{kind}'s {name!r}"), track_times=False
                 )
+            for name, values in other_labels_in(fields, kind, map(unescaped, group)).items():
+                with contextlib.suppress(BadInput):  # such as dates, which no field can hold
+                    group.create_dataset(escaped(name), data=column_of(values, name), track_times=False)
+                    group.attrs[f"is_label {escaped(name)}"] = np.int64(1)
         for name, values in state.grids.items():
             file.create_dataset(
                 f"grids/{escaped(name)}", data=voxels_of(values, f"grid {name!r}"), track_times=False

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 from collections.abc import Hashable, Iterable
 from typing import Any
 
@@ -79,7 +80,7 @@ def flat_table(table: pd.DataFrame, name: str) -> pd.DataFrame:
 
 def stem_and_place(label: Hashable) -> tuple[str, tuple[int, ...]]:
     """The numbers and the axis that end a label give its place in a field. A bare number does not."""
-    words = str(label).lower().split(".")
+    words = re.split(r"\.|_(?=[xyz]$)", str(label).lower())
     place: list[int] = []
     while words and (words[-1] in AXES or (words[-1].isdecimal() and len(words) > 1)):
         word = words.pop()
@@ -154,3 +155,15 @@ def columns_in(fields: Any, kind: str) -> list[tuple[str, Any]]:
     if index is not None and ROW_NUMBERS not in names and "id" not in names and may_hold_ids(index):
         columns.append((ROW_NUMBERS, []))
     return columns
+
+
+def other_labels_in(fields: Any, kind: str, columns: Iterable[str]) -> dict[str, Any]:
+    """The levels of the rows' index, or their coordinates, that count only if the model has such a field."""
+    if isinstance(fields, xr.Dataset):
+        rows = {one.dims[:1] for one in fields.values()}
+        labels: dict[Any, Any] = {name: one.values for name, one in fields.coords.items() if one.dims in rows}
+    else:
+        index = shared_index((values for _, values in fields.items()), kind)
+        labels = {} if index is None else {name: index.get_level_values(name) for name in index.names if name}
+    taken = {"id", *AXES, *map(str.lower, columns)}
+    return {str(name): values for name, values in labels.items() if str(name).lower() not in taken}

@@ -7,7 +7,7 @@ import json
 import operator
 import tempfile
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, TypeVar
 
@@ -299,8 +299,12 @@ class Results:
             return
         wanted = None if steps is None else set(steps)
         between = flags(first_step=min(wanted), last_step=max(wanted)) if wanted else []
+        (film,) = (one for one in self._record()["definition"]["recording"]["frames"] if one["name"] == name)
+        share = f"a sample of {100 * film['sample']:.3g}%" if film.get("sample", 1) < 1 else ""
         with agent_stream(*self._where(), f"--table={name}", *between) as stream:
-            yield from frames_in(stream, wanted)
+            for frame in frames_in(stream, wanted):
+                notes = [share, slice_to_read(frame.size, 0, style)[1]]
+                yield replace(frame, note=", ".join(filter(None, notes)))
 
     def _film_name(self, recorded: bool | str | None, style: Style, steps: Sequence[int] = ()) -> str | None:
         """By default, the first film that has all of `steps`."""

@@ -163,6 +163,8 @@ class Hdf5Reader {
       place_ = fmt::format("{}/{}", path_of(table), name);
       std::optional<Target> target = columns.whole_field(name);
       if (!target) target = columns.column(name);
+      // The Python package marks the levels of an index, which need not be fields.
+      if (!target && !group.attribute("is_label " + name).empty()) continue;
       if (!target && may_be_index_column(name)) {
         input.has_index = true;
         continue;
