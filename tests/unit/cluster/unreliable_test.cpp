@@ -28,6 +28,19 @@ TEST_P(Restarting, ANodeIsLeftOutForLongerEachTime) {
 
 INSTANTIATE_TEST_SUITE_P(Every, Restarting, testing::Values(10, 30));
 
+TEST(RestartingCoordinator, CostsNoMoreRollbacksThanAnyOtherNode) {
+  SmallCluster cluster(5);
+  RunDefinition definition = gossips(3000);
+  definition.set_save_every(0);
+  cluster.submit(definition);
+  const Transcript& told = cluster.watch();
+  cluster.await([&] { return told.progress > 0; });
+  sim::Machine& victim = cluster.coordinator();
+  const Ticker restarts(cluster.world.add_client("timer").process().loop(), 10s, [&] { victim.restart(); });
+  cluster.expect_right_ending(told);
+  EXPECT_THAT(told.rollbacks, SizeIs(2));
+}
+
 /// Each lasts as long as the others, as rented machines do that are taken away.
 TEST(Replacements, ThatLastAsLongAsAnyNodeGetWorkAtOnce) {
   SmallCluster cluster(5);
