@@ -216,6 +216,12 @@ Launcher::Verdict Launcher::consider(const RunMetadata& run, const StoredState* 
     verdict.waiting = "a fault keeps coming back, so another node is to coordinate: " + cause_;
   if (passes_role_on_ || !gathered(run, verdict)) return verdict;
   recall_reached(run);
+  if (!has_launched_ && run.stepping()) {
+    // Nobody has counted the failure of the last coordinator.
+    const std::vector<std::string> lost = membership_.lost_from(registry_.metadata().epoch());
+    if (lost.size() == 1 && !membership_.suspects().remembers({Suspect::node, lost.front()}))
+      membership_.suspects().count_failure({Suspect::node, lost.front()}, services_.loop.now());
+  }
   VanishingWatch::Finding finding =
       vanishing_watch_.consider(registry_.metadata(), run, membership_, furthest_step_, services_.loop.now());
   verdict.fatal = finding.fatal;

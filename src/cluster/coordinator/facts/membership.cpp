@@ -260,6 +260,16 @@ std::vector<std::string> Membership::absent_from(uint64_t epoch) const {
   return absent;
 }
 
+std::vector<std::string> Membership::lost_from(uint64_t epoch) const {
+  std::vector<std::string> lost =
+      epoch == epoch_nodes_.epoch ? epoch_nodes_.names : std::vector<std::string>();
+  std::erase_if(lost, [&](const std::string& name) {
+    const Member* member = find(name);
+    return member && (member->latest.epoch() == epoch || member->latest.last_part().epoch() == epoch);
+  });
+  return lost;
+}
+
 void Membership::judge_disks() {
   const Duration now = services_.loop.now();
   std::vector<double> of_files, of_windows;

@@ -139,6 +139,8 @@ class Membership {
   void note_epoch(EpochNodes nodes) { epoch_nodes_ = std::move(nodes); }
   /// Those that are no members. None unless that epoch is the last that was noted.
   std::vector<std::string> absent_from(uint64_t epoch) const;
+  /// Those too that have restarted, and so know nothing of it.
+  std::vector<std::string> lost_from(uint64_t epoch) const;
 
   /// Rises with `version`, and when the peers change that a member cannot reach.
   uint64_t links_version() const { return version_ + link_reports_; }
