@@ -1,5 +1,5 @@
-"""A constructor leaves a flag of a class of a few bytes unset; with clang++, one that is made in a vector or an
-optional has the flag of the last one there, and with g++ it has 0, both with exit code 0.
+"""A constructor leaves a flag of a class of a few bytes unset; with clang++, one that is made in a vector
+or an optional has the flag of the last one there, and with g++ it has 0, both with exit code 0.
 
 Class: wrong answer
 Promise: P179 ("members that a constructor leaves unset are zero")
