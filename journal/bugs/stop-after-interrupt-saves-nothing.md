@@ -4,6 +4,6 @@ An independent test of Python found it. Ctrl-C ends `run.wait()`, and a second l
 
 **Cause.** The command had already had Ctrl-C, with Python's process group, or SIGTERM from another thread. It takes a second signal for an order to stop at once.
 
-**Fix.** Commands have a session of their own, and one function asks each to end, once. Only an interrupt of that wait sends a second signal.
+**Fix.** Python tells its commands that only a second SIGINT means that. We first had Python send one signal at most, but [a thread's command](interrupt-misses-runs-of-threads.md) must stay where others can signal it.
 
 **Test.** `clients/stop_after_interrupt_saves_nothing`. **Cost.** None.

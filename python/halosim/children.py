@@ -11,15 +11,6 @@ import weakref
 from collections.abc import Iterator
 from typing import Any
 
-ASKED_TO_END: weakref.WeakKeyDictionary[subprocess.Popen[Any], object] = weakref.WeakKeyDictionary()
-
-
-def ask_to_end(process: subprocess.Popen[Any]) -> None:
-    """Only the first call, from any thread, sends a signal: at a second, a run would give up its save."""
-    claim = object()
-    if ASKED_TO_END.setdefault(process, claim) is claim:
-        process.terminate()
-
 
 class Children:
     def __init__(self) -> None:
@@ -33,14 +24,14 @@ class Children:
         with self._lock:
             self._processes.add(process)
             if self._have_ended:
-                ask_to_end(process)
+                process.terminate()
 
     def end(self) -> None:
         """Asks all to end, also those that start later. A run saves the step that it has reached."""
         with self._lock:
             self._have_ended = True
             for process in self._processes:
-                ask_to_end(process)
+                process.terminate()
 
 
 BY_NAME: weakref.WeakValueDictionary[str, Children] = weakref.WeakValueDictionary()

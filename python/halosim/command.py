@@ -18,7 +18,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import IO, Any
 
-from halosim.children import adopt, ask_to_end
+from halosim.children import adopt
 from halosim.display import say
 from halosim.errors import BadInput, HaloError, HaloWarning, RunFailed
 
@@ -204,7 +204,9 @@ class Background:
             text=True,
             errors="replace",
             # Terminals and notebooks signal a whole group. The command saves when it loses its reader.
-            start_new_session=True,
+            # But only the main thread hears of an interrupt, so another's command must hear it itself.
+            start_new_session=threading.current_thread() is threading.main_thread(),
+            env=os.environ | {"HALO_PATIENT": "1"},
         )
         adopt(self._process)
         self._show_prints = show_prints
@@ -276,7 +278,7 @@ class Background:
         return bool(self._events) and max(told, default=-1) < step
 
     def ask_to_end(self) -> None:
-        ask_to_end(self._process)
+        self._process.terminate()
 
     def end(self) -> None:
         """Asks the command to end, and waits until it has. A run saves the step that it has reached."""
@@ -284,5 +286,5 @@ class Background:
         try:
             self._reader.join()
         except KeyboardInterrupt:  # the user will not wait for that save
-            self._process.terminate()
+            self._process.send_signal(signal.SIGINT)
             raise

@@ -78,23 +78,25 @@ def flat_table(table: pd.DataFrame, name: str) -> pd.DataFrame:
     return table.astype({column: float for column, type in table.dtypes.items() if type.kind == "f"})
 
 
-def stem_and_place(label: Hashable) -> tuple[str, tuple[int, ...]]:
+def stem_and_place(label: Hashable, field: str) -> tuple[str, tuple[int, ...]]:
     """The numbers and the axis that end a label give its place in a field. A bare number does not."""
     words = re.split(r"\.|_(?=[xyz]$)", str(label).lower())
     place: list[int] = []
     while words and (words[-1] in AXES or (words[-1].isdecimal() and len(words) > 1)):
         word = words.pop()
         place.insert(0, AXES.index(word) if word in AXES else int(word))
-    return ".".join(words), tuple(place)
+    stem = ".".join(words)
+    is_fraction = stem != field.lower() and re.fullmatch(r".*\d\.\d+", str(label)) and len(place) == 1
+    return stem, () if is_fraction else tuple(place)
 
 
-def in_order_of_axes(values: Any) -> Any:
+def in_order_of_axes(values: Any, field: str) -> Any:
     """For a vector or an array whose columns are labelled, as with x, genes.10 or corners.2.y."""
     if isinstance(values, xr.DataArray) and values.ndim == 2:
         values = table_if_labelled(values)
     if isinstance(values, pd.DataFrame):
-        stems = {stem for stem, _ in map(stem_and_place, values.columns)}
-        places = [place for _, place in map(stem_and_place, values.columns)]
+        labels = [stem_and_place(label, field) for label in values.columns]
+        stems, places = {stem for stem, _ in labels}, [place for _, place in labels]
         is_vector = sorted(places) == [(0,), (1,), (2,)]
         if all(places) and len(set(places)) == len(places) and (is_vector or len(stems) == 1):
             return values.iloc[:, sorted(range(len(places)), key=places.__getitem__)]
@@ -142,7 +144,7 @@ def columns_in(fields: Any, kind: str) -> list[tuple[str, Any]]:
         raise BadInput("agents must have arrays for each kind, such as {'Cell': {'position': array}}")
     if isinstance(fields, pd.DataFrame):
         fields = with_index_as_columns(fields)
-    columns = [(str(name), in_order_of_axes(values)) for name, values in fields.items()]
+    columns = [(str(name), in_order_of_axes(values, str(name))) for name, values in fields.items()]
     names = [name for name, _ in columns]
     if isinstance(fields, xr.Dataset):
         labels = {name: one.values for name, one in fields.coords.items() if one.ndim == 1}

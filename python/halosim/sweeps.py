@@ -11,6 +11,7 @@ import tempfile
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import CancelledError, ThreadPoolExecutor
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Any, Protocol, Union
 
@@ -20,7 +21,7 @@ import xarray as xr
 from typing_extensions import Unpack
 
 from halosim.children import Children
-from halosim.command import cache_folder, call, pass_on, warn
+from halosim.command import cache_folder, pass_on, warn
 from halosim.display import progress_bar
 from halosim.errors import BadInput, HaloError, RunFailed, SweepFailed
 from halosim.launch import build
@@ -93,22 +94,22 @@ def distinct(values: list[Any], name: str) -> list[Any]:
     return values
 
 
-def parameters_among(names: list[str], model_or_run: str) -> list[str]:
-    """All of them if that cannot be described, so that the runs refuse those that are none."""
-    with contextlib.suppress(HaloError):
-        lines = call("describe", model_or_run) if names else ""
-        return [name for name in names if f"\nparameter {name} = " in lines]
-    return names
+def is_parameter(shared: Shared, seed: int, name: str) -> bool:
+    try:
+        check(Case(shared, name, {name: "0"}, seed, False))
+    except BadInput as refusal:
+        return f"unknown parameter '{name}'" not in str(refusal)
+    return True
 
 
 def points_in(
-    points: pd.DataFrame | Iterable[Parameters], model_or_run: str
+    points: pd.DataFrame | Iterable[Parameters], is_known: Callable[[str], bool]
 ) -> tuple[list[Any], list[Parameters]]:
     """Their labels, and their parameters, some of which may be in the index."""
     if isinstance(points, pd.DataFrame):
         levels = [name for name in points.index.names if isinstance(name, str) and name not in points.columns]
         points = points.assign(
-            **{name: points.index.get_level_values(name) for name in parameters_among(levels, model_or_run)}
+            **{name: points.index.get_level_values(name) for name in filter(is_known, levels)}
         )
     rows = points.to_dict("records") if isinstance(points, pd.DataFrame) else list(points)
     if not rows or not all(isinstance(row, Mapping) for row in rows):
@@ -286,10 +287,6 @@ def sweep(
         first = frozen_start(first_state if start is None else start, scratch)
         seed_list = seeds_in(seeds, first)
         plugin = None if model is None else frozen(model, scratch)
-        described = plugin or str(first.path if isinstance(first, Origin) else first)
-        labels, rows = ([], [{}]) if points is None else points_in(points, described)
-        if twice := {name for row in rows for name in row} & set(parameters or {}):
-            raise BadInput(f"{', '.join(sorted(twice))} must be in either points or parameters, not in both")
         children = Children()
         shared = Shared(
             children.name, plugin, steps, first, absolute(dir), absolute(cluster), overwrite, options
@@ -298,6 +295,11 @@ def sweep(
             # An edit of its source is refused now, and means nothing later.
             check(Case(shared, "the origin's parameters", {}, first.seed, False))
             shared = replace(shared, start=replace(first, stored_model=True))
+        labels, rows = (
+            ([], [{}]) if points is None else points_in(points, partial(is_parameter, shared, seed_list[0]))
+        )
+        if twice := {name for row in rows for name in row} & set(parameters or {}):
+            raise BadInput(f"{', '.join(sorted(twice))} must be in either points or parameters, not in both")
         cases: list[Case] = []
         for row in rows:
             for texts in itertools.product(*(axis.values() for axis in axes.values())):

@@ -34,13 +34,16 @@ LocalRun::LocalRun(const RunFolder& folder, const FolderLock& lock, LocalResourc
     printer_.note("All nodes share this machine, so a saved step would not outlive the loss of its disk.");
   }
   cluster_.supervise(connection_.loop());
-  for (const int signal : {SIGINT, SIGTERM}) connection_.loop().on_signal(signal, [this] { interrupt(); });
+  const Loop::Task each_time = [this] { interrupt(); };
+  const Loop::Task only_once = [this] {
+    if (!interrupted_at_) interrupt();
+  };
+  connection_.loop().on_signal(SIGINT, each_time);
+  // The Python package sets that, since its threads and a notebook's kernel may each ask for the end.
+  connection_.loop().on_signal(SIGTERM, std::getenv("HALO_PATIENT") != nullptr ? only_once : each_time);
   struct sigaction at_hangup {};
   sigaction(SIGHUP, nullptr, &at_hangup);
-  if (at_hangup.sa_handler == SIG_IGN) return;  // under nohup
-  connection_.loop().on_signal(SIGHUP, [this] {
-    if (!interrupted_at_) interrupt();
-  });
+  if (at_hangup.sa_handler != SIG_IGN) connection_.loop().on_signal(SIGHUP, only_once);  // unless under nohup
 }
 
 RunStatus LocalRun::submit(Submission submission) {
