@@ -6,4 +6,4 @@ An independent test of Python found it. A sweep's `points` have a parameter in t
 
 **Fix.** A named level of the index is a parameter if the model has one of that name.
 
-**Test.** `clients/sweep_ignores_index_of_points`. **Cost.** One `describe`, if the index has a name.
+**Test.** `clients/sweep_ignores_index_of_points`. **Cost.** One check for each name of the index.

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "base/error.hpp"
+#include "base/ownership.hpp"
 #include "base/utf8.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/connection.hpp"
@@ -33,6 +34,7 @@ std::string with_brackets(const std::string& word) {
 void init(const InitOptions& options) {
   create_ordinary_files(S_IWGRP |
                         S_IWOTH);  // Others may read the cluster's file, but not swap it or the key.
+  refuse_root_foreign_folders_above(options.out);
   ClusterPlan plan = options.plan;
   plan.encrypt_bulk = !options.plain_bulk;
   for (Address& node : plan.nodes) {
