@@ -57,7 +57,9 @@ def array_of(values: Any, name: str) -> tuple[NDArray[Any], NDArray[np.bool_]]:
     except ValueError as error:
         raise BadInput(f"the rows of {name} must all have the same length") from error
     if isinstance(values, (list, tuple)) and array.dtype.kind == "f" and (abs(array) >= 2**53).any():
-        array = MASKED.asarray(values, dtype=object)  # NumPy has rounded any whole numbers among them
+        exact = MASKED.asarray(values, dtype=object)  # NumPy makes doubles of those on both sides of 2^63
+        if all(isinstance(value, (int, np.integer)) for value in exact.flat):
+            array = exact
     if array.dtype.kind not in "biufOUS":
         raise BadInput(f"{name} must hold numbers, not {array.dtype}")
     data, gaps = MASKED.getdata(array), MASKED.getmaskarray(array)
