@@ -1,5 +1,5 @@
-"""On `halo job --cluster-only`, a `halo resume` waits for its run's archive while the job begins to end; it is
-then accepted, and its run is stopped at once.
+"""On `halo job --cluster-only`, a `halo resume` waits for its run's archive while the job begins to end; it
+is then accepted, and its run is stopped at once.
 
 Class: lesser
 Promise: cluster.md: "no work is taken once the job is ending"
