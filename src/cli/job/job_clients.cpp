@@ -26,6 +26,7 @@ void heed_archives_of_job(const ClusterOptions& cluster, Connection& connection)
   connection.client().amend_requests([cluster](wire::Request& request) {
     const std::optional<JobFolder> folder = living_job_of(cluster);
     if (!folder) return;
+    if (request.has_resume() || request.has_submit()) require_open_job(cluster);  // It may have had to wait.
     wire::Request::Archived& archived = *request.mutable_archived();
     for (const auto& [series, step] : read_coverage(folder->settled_list()).value_or(job::Coverage())) {
       if (series == job::own_series) archived.set_of_chain(step);
