@@ -153,7 +153,7 @@ def results_of(cases: Sequence[Case], executor: Executor, progress: bool | None)
 
 
 def rescue(result: xr.Dataset) -> str:
-    """A script that does not catch the error would lose the finished runs. Returns where they are, in words."""
+    """A script that does not catch the error would lose the finished runs. Says where they are."""
     try:
         os.makedirs(cache_folder(), mode=0o700, exist_ok=True)
         with tempfile.NamedTemporaryFile(
@@ -176,7 +176,7 @@ def report_failures(outcomes: Sequence[Series | HaloError], result: xr.Dataset, 
     meaning = "Their values are NaN, which averages skip, and the coordinate `failure` has each reason."
     if not are_allowed:
         error = SweepFailed(
-            f"{count} The others are in {rescue(result)}. To accept such a result, give allow_failures=True. {first}"
+            f"{count} The others are in {rescue(result)}. To accept that, give allow_failures=True. {first}"
         )
         error.result = result
         raise error
