@@ -94,7 +94,7 @@ The clock's accessors are members of a template, so only a model that calls one 
 With no mark, a rule is the same in every step. With marks of triggers only, and no `at_step`, nothing has fired until a condition is met.
 Otherwise the reference computes the past with the branch's model. If that gives the origin's states, the branch is exactly the run that had those parameters from step 0. If not, or if the past is too large, halo asks.
 
-**The cost.** A new `wander` in a model that reads the step for another end now needs `--past-treatments`, as in `jumpers`, `spheres`, `clustering`, `network`, `tumour` and `monolayer`. So does an arm of a rule's `at_step` whose past has over 2^24 updates.
+**The cost.** A new `wander` in a model that reads the step for another end now needs `--past-treatments`, unless the model says so with `step_for_pacing`. The first form had that accessor only for halo's headers, and refused the manual's own branch of `spheres`. `network` and `tumour` do act by the step, and are asked. So does an arm of a rule's `at_step` whose past has over 2^24 updates.
 Three tests had required such branches to pass on the strength of the sample, and now require the question.
 
 **What is left.** A dose that goes only by an agent's own state, such as its age, is no treatment in this sense: nothing tells it from any other parameter.

@@ -85,7 +85,7 @@ struct Clustering {
     self.rarely(self->type > 1U,
                 [](halo::Self<Cell>) { throw std::out_of_range("a cell's type is 0 or 1"); });
     self.move_by(at_most(time_step / mass * self.sum(force).vector, longest_push));
-    if (self.step() % census_every == 0) count_pairs(self);
+    if (self.step_for_pacing() % census_every == 0) count_pairs(self);
   }
 
   /// Each of a pair's two cells counts half of it.

@@ -46,7 +46,8 @@ struct Jumpers : SphereBox<Sphere> {
 
   halo::Vec3 lured_jump(halo::Self<Sphere> self) const {
     self.observe(lured_jumps);
-    const double angle = 2 * halo::pi * static_cast<double>(self.step() % steps_per_lap) / steps_per_lap;
+    const double angle =
+        2 * halo::pi * static_cast<double>(self.step_for_pacing() % steps_per_lap) / steps_per_lap;
     const halo::Vec3 lure = side / 4.0 * halo::Vec3{2 + halo::cos(angle), 2 + halo::sin(angle), 2};
     halo::Vec3 way = lure + side / 4.0 * in_unit_ball(self) - self.position();
     for (size_t axis = 0; axis < 3; ++axis) way[axis] -= side * std::round(way[axis] / side);

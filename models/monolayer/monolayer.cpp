@@ -61,7 +61,7 @@ struct Monolayer {
     self.move_by(at_most(minutes * mechanics.velocity(self), longest_push));
     self.observe(radius, length(self.position() - centre()));
     self.observe(cells);
-    if (experiment == Experiment::growth && self.every(steps_per_growth)) grow(self);
+    if (experiment == Experiment::growth && self.step_for_pacing() % steps_per_growth == 0) grow(self);
   }
 
   void grow(halo::Self<Cell> self) const {

@@ -95,7 +95,7 @@ struct SphereBox {
   /// Rewrites this step's word, and returns the move that the neighbours and the noise ask for.
   auto jostle(lanes::Agents<Kind> auto& self) const {
     const auto pushed = self.sum(push);
-    auto& word = self->words[self.step() % self->words.size()];
+    auto& word = self->words[self.step_for_pacing() % self->words.size()];
     word = word * 2654435761U + lanes::convert<uint32_t>(pushed.count);
     return pushed.vector + self.jitter(noise);
   }

@@ -17,7 +17,8 @@ struct Spheres : SphereBox<Sphere> {
 
   void step(lanes::Agents<Sphere> auto& self) const {
     self.move_by(jostle(self));
-    if (self.step() == 100 || self.step() == 200) self.observe(energy, self.sum(overlap_energy).number);
+    if (self.step_for_pacing() == 100 || self.step_for_pacing() == 200)
+      self.observe(energy, self.sum(overlap_energy).number);
   }
 };
 

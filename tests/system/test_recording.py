@@ -282,4 +282,4 @@ def test_asking_for_what_was_not_recorded_is_refused(options, complaint, recorde
 
 
 def test_a_folder_is_not_reused_for_another_recording(recorded):
-    assert "to keep or record" in run(SPROUTS, recorded, "--keep=30", "--reuse", "--lineage", code=2).errors
+    assert "another recording" in run(SPROUTS, recorded, "--keep=30", "--reuse", "--lineage", code=2).errors
