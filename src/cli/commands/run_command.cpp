@@ -154,6 +154,13 @@ void refuse_to_overwrite_origin(const RunOptions& options, const std::filesystem
   }
 }
 
+/// The nodes' folders may only be away, and come back with the run as it was first spelt.
+void spell_as(Submission first, Submission& again) {
+  *again.definition.mutable_settings() = first.definition.settings();
+  if (RunIdentity(first.plugin, first.definition).plugin_hash == first.definition.model_hash())
+    again.plugin = std::move(first.plugin);
+}
+
 /// Returns false, having changed nothing, if another command has taken the folder first.
 bool run_in_folder(Submission& submission, const RunOptions& options, Looks& looks, EventPrinter& printer) {
   const bool is_named = options.parent.empty(), reuses = options.reuse || !is_named;
@@ -183,6 +190,7 @@ bool run_in_folder(Submission& submission, const RunOptions& options, Looks& loo
   if (replaces && !overwrites) {
     if (folder.metadata()) folder.refuse(submission);  // another command has got further meanwhile
     folder.refuse_if_saved_without_metadata();
+    spell_as(folder.read_definition(), submission);
     folder.change(lock, &RunFolder::remove_files);
   }
   try {
