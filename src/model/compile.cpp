@@ -13,15 +13,18 @@
 #include <system_error>
 
 #include "base/checksum.hpp"
+#include "base/ownership.hpp"
 #include "base/scratch_folder.hpp"
 #include "model/complex_arithmetic.hpp"
 #include "model/cpp_library.hpp"
+#include "model/draw_order.hpp"
 #include "model/files.hpp"
 #include "model/included_data.hpp"
 #include "model/initialisation.hpp"
 #include "model/inspect_build.hpp"
 #include "model/installation.hpp"
 #include "model/isolation.hpp"
+#include "model/lane_width.hpp"
 #include "model/library.hpp"
 #include "model/optimiser_settings.hpp"
 #include "model/plain_build.hpp"
@@ -29,6 +32,7 @@
 #include "model/run_compiler.hpp"
 #include "model/sources.hpp"
 #include "model/zero_subtraction.hpp"
+#include "model/zeroing.hpp"
 
 namespace halo {
 namespace {
@@ -92,6 +96,7 @@ Bytes preprocess(const Compiler& compiler, const std::string& flags, const fs::p
                            for_shell(absolute_without_dots(source)), for_shell(text)));
   Bytes whole = bytes_of(with_plain_complex_arithmetic(with_sound_initialisation(text_of(read_file(text)))));
   whole.append(view_of(mark_for_waiting(text_of(whole))));
+  whole.append(view_of(mark_for_single_steps(text_of(whole))));
   write_file(text, view_of(without_optimiser_settings(text_of(whole))));
   return whole;
 }
@@ -103,9 +108,8 @@ std::string link_flags(const std::string& linker, const fs::path& library) {
 
 void build_plain(const Compiler& compiler, const fs::path& text) {
   const fs::path assembly = fs::path(text).replace_extension(".s");
-  compile_and_inspect(
-      fmt::format("{} {} {} -w {}", compiler.command, compiler.plain_flags(), line_tables, for_shell(text)),
-      assembly);
+  compile_and_inspect(fmt::format("{} {} {} -w", compiler.command, compiler.plain_flags(), line_tables), text,
+                      assembly);
   run_linker(compiler.command, fmt::format("-gz -w -c {} -o plain.o", for_shell(assembly)),
              text.parent_path());
 }
@@ -114,11 +118,9 @@ void build_plain(const Compiler& compiler, const fs::path& text) {
 /// warnings.
 std::string build_both(const Compiler& compiler, const fs::path& source, const ScratchFolder& scratch) {
   auto plain = std::async(std::launch::async, build_plain, compiler, scratch / "plain.ii");
-  std::string warnings =
-      run_compiler(compiler.command,
-                   fmt::format("{} {} -Wall -c {} -o {}", compiler.fast_flags(), line_tables,
-                               for_shell(scratch / "model.ii"), for_shell(scratch / "model.o")),
-                   source);
+  std::string warnings = compile_with_zeroing(
+      fmt::format("{} {} {} -Wall", compiler.command, compiler.fast_flags(), line_tables),
+      scratch / "model.ii", "-c", scratch / "model.o", source);
   plain.get();
   return warnings;
 }
@@ -132,7 +134,8 @@ std::string build_objects(const Compiler& compiler, const fs::path& source, cons
       std::async(std::launch::async, check_purity, compile, scratch / "plain.ii", scratch / "probe.o");
   auto rewritten = std::async(std::launch::async,
                               [&] { return !compiler.is_clang() && keep_zero_subtractions(compile, copy); });
-  std::string warnings = build_both(compiler, source, scratch);
+  std::string warnings = warnings_of_unordered_draws(text_of(read_file(text)));
+  warnings += build_both(compiler, source, scratch);
   purity.get();
   if (rewritten.get()) {
     fs::rename(copy, text);
@@ -193,8 +196,9 @@ Bytes read_part(const Part& part, stored::Source& source) {
   add_source(read, source);
 
   identity.append(plain_text.get());
-  identity.append(view_of(fmt::format("{} {} {} {} {}", compiler.command, compiler.fast_flags(),
-                                      compiler.plain_flags(), line_tables, compiler.version)));
+  identity.append(
+      view_of(fmt::format("{} {} {} {} {} {}", halo_version, compiler.command, compiler.fast_flags(),
+                          compiler.plain_flags(), line_tables, compiler.version)));
   return identity;
 }
 
@@ -209,6 +213,7 @@ fs::path cache_folder() {
 
 ScratchFolder scratch_in_cache() {
   const fs::path cache = cache_folder();
+  refuse_root_foreign_folders_above(cache / ".");
   try {
     if (fs::create_directories(cache)) fs::permissions(cache, fs::perms::owner_all);
     refuse_shared_cache(cache);

@@ -105,13 +105,6 @@ void for_each_dynamic_symbol(ByteView library, const auto& visit) {
   for_each_symbol(library, SHT_DYNSYM, visit);
 }
 
-std::string demangled(const char* symbol) {
-  if (!std::string_view(symbol).starts_with("_Z")) return symbol;
-  const std::unique_ptr<char, void (*)(void*)> plain(abi::__cxa_demangle(symbol, nullptr, nullptr, nullptr),
-                                                     std::free);
-  return plain ? plain.get() : symbol;
-}
-
 std::set<std::string> foreign_libraries_of(ByteView plugin) {
   std::set<std::string> names;
   for_each_section(plugin, SHT_DYNAMIC, [&](Elf* elf, const GElf_Shdr& header, Elf_Data* table) {
@@ -182,6 +175,13 @@ bool defines(ByteView plugin, std::string_view wanted) {
 
 }  // namespace
 
+std::string demangled(const char* symbol) {
+  if (!std::string_view(symbol).starts_with("_Z")) return symbol;
+  const std::unique_ptr<char, void (*)(void*)> plain(abi::__cxa_demangle(symbol, nullptr, nullptr, nullptr),
+                                                     std::free);
+  return plain ? plain.get() : symbol;
+}
+
 bool declares_outside_calls(ByteView plugin) { return defines(plugin, exemption); }
 
 std::string_view mark_for_waiting(std::string_view text) {
@@ -236,8 +236,11 @@ void refuse_thread_locals(ByteView plugin) {
       has_any |= (header.sh_flags & SHF_TLS) != 0;
     });
   }
-  if (!has_any || declares_shared_writes(plugin)) return;
   std::set<std::string> names;
+  for_each_dynamic_symbol(plugin, [&](std::string_view name, const GElf_Sym&, size_t) {
+    if (name == "pthread_setspecific") names.emplace("those of pthread_setspecific");
+  });
+  if ((!has_any && names.empty()) || declares_shared_writes(plugin)) return;
   for_each_symbol(plugin, SHT_SYMTAB, [&](const char* name, const GElf_Sym& symbol, size_t) {
     const std::string plain = demangled(name);
     if (GELF_ST_TYPE(symbol.st_info) == STT_TLS && symbol.st_shndx != SHN_UNDEF && symbol.st_size != 0 &&

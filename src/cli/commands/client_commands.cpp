@@ -9,8 +9,10 @@
 #include "cli/local/run_folder.hpp"
 #include "cli/opened_run.hpp"
 #include "cli/options/run_options.hpp"
+#include "cli/shown_status.hpp"
 #include "cluster/identity.hpp"
 #include "keeper/cluster_file.hpp"
+#include "output/archive.hpp"
 
 namespace halo::cli {
 namespace {
@@ -92,7 +94,7 @@ void submit(const SubmitOptions& given) {
     submission.command = fingerprint_of_command(options.scenario, submission);
 
   Connection connection(options.cluster, printer);
-  if (options.forget_earlier) await_archives_of_job(options.cluster, connection, 0);
+  if (options.forget_earlier) heed_archives_of_job(options.cluster, connection);
   require_open_job(options.cluster);
   const auto run = connection.ask<RunStatus>(
       [&](Client& client, auto done) { client.submit(std::move(submission), done); });
@@ -136,7 +138,8 @@ void watch_at_rest(const ChosenRunOptions& options, Told told, const RunDefiniti
     if (step < options.from_step || !told.is_news(news.has_saved(), step)) return;
     news.has_saved() ? printer.saved(news.saved()) : printer.recovery(news.recovery());
   });
-  const RunStatus status = status_of(run->metadata());
+  const RunStatus status =
+      is_archive(options.cluster.cluster) ? status_of_archive(run->metadata()) : status_of(run->metadata());
   if (asked != nullptr) require_asked_end(status, *asked);
   printer.ended(status);
 }
@@ -144,6 +147,7 @@ void watch_at_rest(const ChosenRunOptions& options, Told told, const RunDefiniti
 void watch_until(ChosenRunOptions options, const RunDefinition* asked) {
   EventPrinter printer(options.json, /*timed=*/false);
   Told told;
+  if (is_archive(options.cluster.cluster)) return watch_at_rest(options, told, asked, printer);
   try {
     ask_whichever_cluster(options.cluster, printer, [&](Connection& connection) {
       const RunStatus run = connection.status_of_run(options.run);
@@ -179,7 +183,7 @@ void stop(const ChosenRunOptions& options) {
 void forget(const ChosenRunOptions& options) {
   EventPrinter printer(false);
   Connection connection(options.cluster, printer);
-  await_archives_of_job(options.cluster, connection, options.run);
+  heed_archives_of_job(options.cluster, connection);
   connection.ask<ClusterStatus>([&](Client& client, auto done) { client.forget(options.run, done); });
   fmt::print("Run {} and its saved steps are deleted.\n", options.run);
 }

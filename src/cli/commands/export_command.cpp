@@ -74,9 +74,11 @@ std::vector<const Manifest*> states_of(const ExportOptions& options, SavedRun& r
   if ((options.all_steps || options.steps.size() > 1) && options.format != "vtkhdf") {
     throw BadInput("only --format vtkhdf holds several steps; give one --step");
   }
-  std::vector<const Manifest*> states{&run.state()};
-  if (options.all_steps) return run.states();
-  if (!options.steps.empty()) states.clear();
+  if (options.all_steps || options.steps.empty()) {
+    const Manifest& last = run.state();  // Without it, the steps would not be all.
+    return options.all_steps ? run.states() : std::vector{&last};
+  }
+  std::vector<const Manifest*> states;
   for (const uint64_t step : std::set(options.steps.begin(), options.steps.end()))
     states.push_back(&run.state(step));
   return states;
@@ -120,6 +122,10 @@ fs::path main_file_of_split(const ExportOptions& options) {
   if (options.format != "hdf5" && options.format != "vtkhdf")
     throw BadInput("--split needs --format hdf5 or vtkhdf");
   const fs::path folder = options.out;
+  const auto is_draft = [](const fs::path& file) { return !drafted_by(file).empty(); };
+  if (fs::is_directory(folder) && std::ranges::all_of(fs::directory_iterator(folder), is_draft)) {
+    for (const fs::path& file : fs::directory_iterator(folder)) fs::remove(file);  // of an interrupted export
+  }
   if (is_there(folder) && !(fs::is_directory(folder) && fs::is_empty(folder)))
     throw BadInput(fmt::format("{} is not an empty folder; choose another for a split export", options.out));
   return folder / (options.format == "hdf5" ? "all.h5" : "all.vtkhdf");

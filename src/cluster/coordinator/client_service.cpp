@@ -31,6 +31,24 @@ Response::Outcome hold_out(const ReplayJob::Prospect& prospect, Response& respon
   return say(response, prospect.hopeless ? Response::REFUSED : Response::NOT_YET, prospect.text);
 }
 
+/// A run at rest that the request would delete or take further, and that the client's job has yet to archive.
+const RunMetadata* unarchived_run(const Request& request, const Metadata& metadata) {
+  if (!request.has_archived()) return nullptr;
+  const Request::Archived& archived = request.archived();
+  for (const RunMetadata& run : metadata.runs()) {
+    const bool is_at_stake =
+        request.has_submit()
+            ? request.submit().forget_earlier_runs() && request.submit().run().id() != run.id()
+            : (request.has_forget() || request.has_resume()) && request.run() == run.id();
+    const std::optional<uint64_t> step = last_saved_step(run);
+    if (!is_at_stake || run.phase() == RUN_ACTIVE || !step) continue;
+    if (archived.by_run().contains(run.id()) && archived.by_run().at(run.id()) >= *step) continue;
+    if (!run.definition().has_job_origin() || !archived.has_of_chain() || archived.of_chain() < *step)
+      return &run;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 ClientService::ClientService(const Services& services, Registry& registry, Membership& membership,
@@ -56,7 +74,11 @@ void ClientService::receive(const Address& client, Request request) {
   held_.push_back({client, std::move(request), services_.loop.now()});
 }
 
-void ClientService::broken(const Address& peer) { admission_.broken(peer); }
+/// A client that lives asks again. The request of one that has given up must not overtake its user's next.
+void ClientService::broken(const Address& peer) {
+  admission_.broken(peer);
+  held_.remove_if([&](const Held& held) { return held.client == peer; });
+}
 
 void ClientService::advance() {
   held_.remove_if([&](Held& held) {
@@ -160,6 +182,8 @@ Response::Outcome ClientService::attempt(Held& held, Response& response) {
   response.set_metadata_version(registry_.metadata().version());
   if (!metadata_repairer_.is_metadata_current()) return Response::NOT_YET;
   if (const std::string why = why_stale(held); !why.empty()) return say(response, Response::NOT_YET, why);
+  if (const RunMetadata* run = unarchived_run(request, registry_.metadata()))
+    return say(response, Response::NOT_YET, fmt::format("the job has yet to archive run {}", run->id()));
   const std::vector<uint64_t> latest = latest_runs(registry_.metadata());
   switch (request.what_case()) {
     case Request::kPrepare: {
@@ -214,8 +238,11 @@ Response::Outcome ClientService::attempt_on_unknown_run(Held& held, Response& re
   const uint64_t id = request.run();
   if (id == 0) return say(response, Response::BAD_INPUT, "the cluster has no run");
   const bool forgotten = contains(registry_.metadata().forgotten(), id);
-  if (request.has_forget() && forgotten)
-    return replicator_.is_synced(forgotten_list) ? tell_of_cluster(response) : Response::NOT_YET;
+  if (request.has_forget() && forgotten) {
+    if (replicator_.is_synced(forgotten_list)) return tell_of_cluster(response);
+    const bool lacks_disks = membership_.room().disks < membership_.disks_needed(Redundancy());
+    return say(response, Response::NOT_YET, lacks_disks && membership_.settled() ? awaiting_disks : "");
+  }
   // Lost metadata may leave files of which there is no metadata file. Only an operator can name those.
   const bool is_lost = contains(registry_.metadata().lost_runs(), id) && !forgotten;
   if (request.has_forget() && (is_lost || run_search_.seeks(id) || collector_.unknown_runs().contains(id) ||
@@ -234,7 +261,7 @@ Response::Outcome ClientService::attempt_on_unknown_run(Held& held, Response& re
     if (registry_.idle()) registry_.change([&](Metadata& metadata) { forget_run(metadata, id); });
     return Response::NOT_YET;
   }
-  if (request.watch().has_cursor_progress() && !forgotten) {
+  if (request.watch().has_cursor_progress() && !forgotten && !is_lost) {
     return say(response, Response::NOT_YET,
                fmt::format("the metadata has lost run {}: waiting for a machine that holds it", id));
   }
@@ -245,8 +272,9 @@ Response::Outcome ClientService::attempt_on_unknown_run(Held& held, Response& re
 }
 
 Response::Outcome ClientService::confirm_submission(const RunMetadata& run, Response& response) {
-  const bool may_tell =
-      replicator_.is_durable(run) && replicator_.guards_submitted_files(run, /*absent_too=*/true);
+  const bool may_tell = replicator_.is_durable(run) &&
+                        replicator_.guards_submitted_files(run, /*absent_too=*/true) &&
+                        replicator_.has_submission_on_disks(run);
   return may_tell ? tell(run, response) : await_metadata_file(run, response);
 }
 
@@ -266,7 +294,9 @@ Response::Outcome ClientService::await_metadata_file(const RunMetadata& run, Res
   if (!membership_.settled()) return Response::NOT_YET;
   if (run.phase() == RUN_ACTIVE && !run_job_.waiting().empty())
     return say(response, Response::NOT_YET, run_job_.waiting());
-  return say(response, Response::NOT_YET, awaiting_metadata_file);
+  const CopyCount room = membership_.room();
+  const bool lacks_disks = room.disks < std::min(room.machines, membership_.disks_needed(run));
+  return say(response, Response::NOT_YET, lacks_disks ? awaiting_disks : awaiting_metadata_file);
 }
 
 Response::Outcome ClientService::attempt_on_run(Held& held, const RunMetadata& run, Response& response) {

@@ -7,6 +7,7 @@
 #include "output/import/chunk_maker.hpp"
 #include "output/import/meanings.hpp"
 #include "output/import/meters.hpp"
+#include "output/late_salt.hpp"
 #include "output/tables/provenance.hpp"
 
 namespace halo {
@@ -228,10 +229,17 @@ Import import_file(const ModelPtr& model, const fs::path& path, uint64_t seed, u
   if (!whole && !survey.negative_substance.empty())
     throw BadInput(survey.negative_substance + ": a substance's concentration must not be negative");
   if (origin) require_same_enums(world, *origin, survey.numbered_enums, incomplete);
-  if (whole && step != 0) require_settings_given(*model, *origin, settings, incomplete);
+  if (of_this_step && step != 0) require_settings_given(*model, *origin, settings, incomplete);
   import.summary = files->describe(survey.counts);
   import.salt = whole ? *origin->salt : survey.salt.value();
   if (!whole && step != 0) import.warning = explain_new_start(world, *files, survey, path, step, incomplete);
+  if (files->has_unlisted_grids() && !whole && incomplete == Incomplete::refuse &&
+      !hold_exported_state(model, files)) {
+    digest_of(world, read());  // A mistake in a row is told first, since --as-is would not help with it.
+    refuse_unless_as_is(incomplete, path.string() +
+                                        " is an export of halo 0.1.0, and no digest shows that the grids "
+                                        "beside it are of the same step. Export the run again");
+  }
   return import;
 }
 
@@ -244,6 +252,7 @@ Import import_state(const ModelPtr& model, std::shared_ptr<SavedRun> run, const 
   if (!reason.empty())
     throw BadInput("this model and these settings cannot go on from the saved ones: " + reason);
 
+  require_salt(run->definition());
   const Provenance origin = Provenance::of(*run, state);
   Import import{.hash = origin.digest,
                 .globals = origin.globals_in(model->world),

@@ -28,6 +28,19 @@ TEST_P(Restarting, ANodeIsLeftOutForLongerEachTime) {
 
 INSTANTIATE_TEST_SUITE_P(Every, Restarting, testing::Values(10, 30));
 
+TEST(RestartingCoordinator, CostsNoMoreRollbacksThanAnyOtherNode) {
+  SmallCluster cluster(5);
+  RunDefinition definition = gossips(3000);
+  definition.set_save_every(0);
+  cluster.submit(definition);
+  const Transcript& told = cluster.watch();
+  cluster.await([&] { return told.progress > 0; });
+  sim::Machine& victim = cluster.coordinator();
+  const Ticker restarts(cluster.world.add_client("timer").process().loop(), 10s, [&] { victim.restart(); });
+  cluster.expect_right_ending(told);
+  EXPECT_THAT(told.rollbacks, SizeIs(2));
+}
+
 /// Each lasts as long as the others, as rented machines do that are taken away.
 TEST(Replacements, ThatLastAsLongAsAnyNodeGetWorkAtOnce) {
   SmallCluster cluster(5);
@@ -211,6 +224,30 @@ TEST(Memory, ANodeThatEqualBoxesOutgrowIsLeftOut) {
   cluster.await([&] { return told.ending || told.progress >= 35; });
   EXPECT_THAT(cluster.status().nodes(3).reason(), HasSubstr("too little memory"));
   cluster.expect_right_ending(told);
+}
+
+TEST(StoppedNode, ThatLosesSecondsAtATimeIsLeftOutWithNoRollbackUntilThatEnds) {
+  for (const auto& [stopped, running] : {std::pair{2000ms, 300ms}, {3000ms, 500ms}, {900ms, 150ms}}) {
+    SmallCluster cluster(4);
+    const Transcript& told = cluster.run_until_saved(gossips(100'000), 20);
+    sim::Machine& victim = *cluster.followers().back();
+    const auto state = [&] {
+      const ClusterStatus status = cluster.status();
+      return std::ranges::find(status.nodes(), victim.address(), &NodeStatus::address)->state();
+    };
+    for (const Duration end = cluster.world.now() + 1min; state() != NodeStatus::SET_ASIDE;) {
+      ASSERT_LT(cluster.world.now(), end) << stopped.count();
+      victim.pause();
+      cluster.world.run_for(stopped);
+      victim.resume();
+      cluster.world.run_for(running);
+    }
+    for (const Duration end = cluster.world.now() + 2min; state() != NodeStatus::STEPPING;) {
+      ASSERT_LT(cluster.world.now(), end);
+      cluster.world.run_for(1s);
+    }
+    EXPECT_THAT(told.rollbacks, testing::IsEmpty());
+  }
 }
 
 }  // namespace

@@ -241,15 +241,6 @@ ReplicasPtr Membership::replicas() const {
   return replicas;
 }
 
-CopyCount Membership::room() const {
-  if (std::exchange(room_.first, version_) == version_) return room_.second;
-  CopyCounter counter;
-  for (const Site* site : sites()) {
-    if (!site->leaving) counter.add(site->machine_key, site->medium);
-  }
-  return room_.second = counter.count();
-}
-
 std::vector<std::string> Membership::salvage_sources(const std::string& file) const {
   std::vector<std::string> sources;
   for (const std::string& name : with_unreadable_) {
@@ -267,6 +258,16 @@ std::vector<std::string> Membership::absent_from(uint64_t epoch) const {
     std::ranges::copy_if(epoch_nodes_.names, std::back_inserter(absent),
                          [this](const std::string& name) { return !find(name); });
   return absent;
+}
+
+std::vector<std::string> Membership::lost_from(uint64_t epoch) const {
+  std::vector<std::string> lost =
+      epoch == epoch_nodes_.epoch ? epoch_nodes_.names : std::vector<std::string>();
+  std::erase_if(lost, [&](const std::string& name) {
+    const Member* member = find(name);
+    return member && (member->latest.epoch() == epoch || member->latest.last_part().epoch() == epoch);
+  });
+  return lost;
 }
 
 void Membership::judge_disks() {
