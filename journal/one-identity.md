@@ -15,6 +15,7 @@ The stored schema has each parameter's value in force, also for 0.1.0, whose sch
 Each part has one text. Equal texts are the same, and make the fingerprint by which clusters and `--dir-in` find a run. Unequal texts are examined, since an earlier release may only have recorded less.
 
 **Sources alone would not do** in place of the plug-in's bytes: a system header may change, and CMake may link a library. So the build is a part too: a checksum of the preprocessed text where halo built the plug-in, and the bytes elsewhere.
+The first form forgot that `HALO_CXX` can link an object too, which an independent test found. Only a command that is a compiler with plain options gets the checksum.
 A job does not compare it, since it goes on with the archive's own plug-in.
 
 **When it cannot tell,** the user decides. To name a model for an archive without sources says that it is the run's, though a changed default is still refused. A job whose `--from` is gone, and was not noted, must leave that option out.

@@ -98,4 +98,4 @@ Otherwise the reference computes the past with the branch's model. If that gives
 Three tests had required such branches to pass on the strength of the sample, and now require the question.
 
 **What is left.** A dose that goes only by an agent's own state, such as its age, is no treatment in this sense: nothing tells it from any other parameter.
-Plug-ins of earlier releases have no marks, so where the source is edited as well, only the new source's rules count.
+Plug-ins of earlier releases have no marks, and the first form took that for a proof: an independent test found a control arm that kept its origin's dose. Their stored sources are now searched for the accessors' names, and without sources they count as reading the clock.

@@ -36,6 +36,7 @@ struct Parameter {
   std::vector<std::string> choices;
   double value = 0;
   std::function<void(double)> assign;
+  double (*as_read)(double) = nullptr;  ///< for a float: one value for all that give the same member
 
   /// Of a table. Each row is made by assigning all of them, and then calling `add_row`.
   std::vector<Parameter> columns;
@@ -58,6 +59,8 @@ class Parameters {
     range = {range.lowest < least ? least : range.lowest, range.highest > most ? most : range.highest};
     bind(std::move(name), member, std::is_integral_v<Number> ? Type::integer : Type::real, range,
          std::move(help));
+    if constexpr (std::is_same_v<Number, float>)
+      list.back().as_read = [](double value) { return as_written(static_cast<float>(value)); };
   }
 
   HALO_DETAIL_ONLY_IN_SETUP void add(std::string name, bool& member, std::string help) {

@@ -18,13 +18,14 @@ from typing_extensions import Unpack
 
 from halosim.command import call, events_of, verdict
 from halosim.display import is_watched, say
-from halosim.errors import BadInput
+from halosim.errors import BadInput, RunFailed
 from halosim.options import Options, PathLike, flags, model_argument, option_flags, switches
 from halosim.results import SavedStep
 from halosim.runs import BEFORE_THE_RUN, Run, saved_step_of, start_local
 from halosim.scenario import Parameters, Scratch, Start, scenario_flags, setting_flags
 from halosim.series import Series
 
+ABANDONED_MARK = "abandoned-by-its-reader"  # see run_folder.hpp
 RUNS_FOLDER = "runs"
 
 
@@ -100,8 +101,13 @@ def run(
     progress: whether to show a bar; by default only in a notebook or a terminal.
     """
     with start(model, seed=seed, steps=steps, **others) as going:
-        if not going.reused:
-            return going.finish(progress)
+        try:
+            if not going.reused:
+                return going.finish(progress)
+        except RunFailed:
+            if going._process or not (going.path / ABANDONED_MARK).exists():
+                raise
+            return run(model, seed=seed, steps=steps, progress=progress, **others)
     if is_watched(progress):
         say(f"Reusing the finished run in {os.path.relpath(going.path)}; overwrite=True computes it again.")
     return going

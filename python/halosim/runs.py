@@ -169,14 +169,16 @@ class Run(Results):
         nodes: int | None = None,
         model: PathLike | None = None,
         stored_model: bool = False,
+        other_compiler: bool = False,
     ) -> Self:
         """Goes on from the last saved step, in the background, to `steps` in all if that is given.
 
         stored_model: goes on with the run's own model, although its source has been edited since.
         model: the run's model, if it must be built again and the run holds no sources.
+        other_compiler: as for `origin`.
         """
         options = flags(steps=steps, model=model and model_argument(model))
-        options += switches(stored_model=stored_model)
+        options += switches(stored_model=stored_model, other_compiler=other_compiler)
         definition = self._record()["definition"]
         self._submitted_steps = None
         self._last_step = steps or int(definition["steps"])

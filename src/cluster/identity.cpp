@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <charconv>
+
 #include "base/checksum.hpp"
 #include "checkpoint/manifest.hpp"
 #include "cluster/metadata.hpp"
@@ -27,6 +29,31 @@ std::string build_text(const RunIdentity& run) {
   return fmt::format("{} {}", run.source.text_checksum(), compiler_version_of(run.source));
 }
 
+std::string values_text(const RunIdentity& run) {
+  Settings values = run.values;
+  for (auto& [name, value] : values) {
+    if (run.rows.contains(name)) value = fmt::format("rows {}", run.rows.at(name));
+  }
+  return fmt::format("{}", values);
+}
+
+/// Both must have the parameter.
+bool has_same_value(const RunIdentity& held, const RunIdentity& wanted, const std::string& name) {
+  const std::string &was = held.values.at(name), &is = wanted.values.at(name);
+  if (was == is) return true;
+  // Earlier releases stated a float as it was given.
+  if (held.release.results() < wanted.release.results() && held.given.contains(name) &&
+      wanted.given.contains(name) && held.given.at(name) == wanted.given.at(name))
+    return true;
+  if (held.rows.contains(name) && wanted.rows.contains(name))
+    return held.rows.at(name) == wanted.rows.at(name);
+  // The first release stated the default of a float with all the digits of a double.
+  float narrow = 0;
+  return held.release.results() == 0 && !held.given.contains(name) &&
+         std::from_chars(is.data(), is.data() + is.size(), narrow).ec == std::errc() &&
+         was == fmt::to_string(double{narrow});
+}
+
 /// Equal texts mean that the part is the same.
 std::string text_of_part(const RunIdentity& run, IdentityPart part) {
   switch (part) {
@@ -35,7 +62,7 @@ std::string text_of_part(const RunIdentity& run, IdentityPart part) {
     case IdentityPart::build:
       return run.release.SerializeAsString() + build_text(run);
     case IdentityPart::values:
-      return fmt::format("{}", run.values);
+      return values_text(run);
     case IdentityPart::seed:
       return fmt::to_string(run.seed);
     case IdentityPart::first_state:
@@ -115,11 +142,10 @@ class DifferenceFinder {
   Found in_values() const {
     std::vector<std::string> details;
     for (const auto& [name, value] : held_.values) {
-      const auto other = wanted_.values.find(name);
-      if (other == wanted_.values.end() ? held_.given.contains(name) : other->second != value)
+      if (wanted_.values.contains(name) ? !has_same_value(held_, wanted_, name) : held_.given.contains(name))
         details.push_back(fmt::format("it has {}={}", name, value));
     }
-    for (const std::string& name : wanted_.given) {
+    for (const auto& [name, text] : wanted_.given) {
       if (!held_.values.contains(name)) details.push_back("it has no " + name);
     }
     return another("choice of parameters", details);
@@ -146,6 +172,7 @@ RunIdentity::Parts RunIdentity::all_parts() {
 RunIdentity::RunIdentity(ByteView model, const RunDefinition& run)
     : plugin_hash(sha256_hex(plugin_in(model))),
       values(settings_of(run)),
+      given(values),
       seed(run.seed()),
       import_hash(run.import_hash()),
       first_step(run.first_step()),
@@ -155,9 +182,10 @@ RunIdentity::RunIdentity(ByteView model, const RunDefinition& run)
   release = description.release();
   // A model that is built again does not change what computed the first steps.
   if (!run.engine_version().empty()) release.set_version(run.engine_version());
-  for (const auto& [name, text] : values) given.insert(name);
-  for (const stored::Parameter& parameter : description.schema().parameters())
+  for (const stored::Parameter& parameter : description.schema().parameters()) {
     values[parameter.name()] = parameter.value();
+    if (parameter.has_rows_checksum()) rows[parameter.name()] = parameter.rows_checksum();
+  }
   if (run.has_salt()) salt = run.salt();
   std::string earlier = fmt::to_string(checksum(view_of(description.past())));
   for (const stored::TimeSpan& span : description.earlier_spans())
@@ -196,7 +224,7 @@ std::vector<std::string> changed_defaults(const RunIdentity& held, const RunIden
   std::vector<std::string> changes;
   for (const auto& [name, was] : held.values) {
     const auto is = wanted.values.find(name);
-    if (is != wanted.values.end() && is->second != was && !wanted.given.contains(name))
+    if (is != wanted.values.end() && !has_same_value(held, wanted, name) && !wanted.given.contains(name))
       changes.push_back(fmt::format("its {} is {}, and was {}", name, is->second, was));
   }
   return changes;

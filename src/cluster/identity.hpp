@@ -38,8 +38,10 @@ struct RunIdentity {
   stored::Source source;
   stored::Release release;
   std::string plugin_hash;
-  Settings values;              ///< of every parameter, as the model reads them
-  std::set<std::string> given;  ///< the parameters that a user has set
+  Settings values;  ///< of every parameter, as the model reads them
+  std::map<std::string, uint64_t>
+      rows;        ///< a checksum for each table, whose value only names its file's cells
+  Settings given;  ///< those that a user has set, as they were spelt
   uint64_t seed = 0;
   std::string import_hash;
   uint64_t first_step = 0;
@@ -56,7 +58,7 @@ struct Likeness {
     std::string detail;  ///< such as "cell.hpp differs"
     bool is_certain = true;
   };
-  std::vector<Difference> differences;
+  std::vector<Difference> differences;  ///< in the order of their parts
 
   /// Only the user can say that an `unknown` run is the same.
   Is verdict() const;

@@ -10,6 +10,7 @@
 #include <numeric>
 #include <optional>
 
+#include "base/checksum.hpp"
 #include "base/error.hpp"
 #include "base/utf8.hpp"
 #include "model/dataset.hpp"
@@ -90,7 +91,7 @@ void assign_text(Parameter& parameter, std::string_view text) {
     throw BadInput(
         fmt::format("'{}' must be {}, not '{}'", parameter.name, allowed_text(parameter), printable(text)));
   }
-  parameter.value = *value;
+  parameter.value = parameter.as_read != nullptr ? parameter.as_read(*value) : *value;
   parameter.assign(*value);
 }
 
@@ -227,6 +228,25 @@ std::string value_text(const Parameter& parameter) {
     return parameter.choices[static_cast<size_t>(value)];
   }
   return fmt::format("{}", value);
+}
+
+std::optional<uint64_t> checksum_of_rows(const Parameter& table, const Datasets& datasets) {
+  if (table.type != Type::table || !datasets.contains(table.dataset)) return std::nullopt;
+  uint64_t sum = 0;
+  // To copy one of the model's own functions would write to its memory, which is read-only by now.
+  Parameter listener{.name = table.name, .type = table.type};
+  listener.clear_rows = listener.add_row = [] {};
+  for (const Parameter& own : table.columns) {
+    Parameter& column = listener.columns.emplace_back(
+        Parameter{.name = own.name, .type = own.type, .range = own.range, .choices = own.choices});
+    column.assign = [&sum](double value) {
+      const std::array both{sum, std::bit_cast<uint64_t>(value)};
+      sum = checksum(std::as_bytes(std::span(both)));
+    };
+  }
+  BoundDatasets unused;
+  assign_dataset(listener, table.dataset, datasets, unused);
+  return sum;
 }
 
 std::string allowed_text(const Parameter& parameter) {

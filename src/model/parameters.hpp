@@ -32,6 +32,9 @@ BoundDatasets apply_settings(const Settings& settings, std::vector<detail::Param
 /// The parameter's value, written so that apply_settings reads back the same bits.
 std::string value_text(const detail::Parameter& parameter);
 
+/// Of the rows that a table has been given, as the model reads them. Nothing for any other parameter.
+std::optional<uint64_t> checksum_of_rows(const detail::Parameter& table, const Datasets& datasets);
+
 /// What the parameter accepts, such as "a whole number from 6 to 4092".
 std::string allowed_text(const detail::Parameter& parameter);
 

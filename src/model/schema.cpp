@@ -312,6 +312,7 @@ stored::Schema schema_of(const Model& model) {
     stored::Parameter& added = *schema.add_parameters();
     added.set_name(parameter.name);
     added.set_value(value_text(parameter));
+    if (const auto rows = checksum_of_rows(parameter, model.datasets)) added.set_rows_checksum(*rows);
   }
   return schema;
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/erase.hpp>
+#include <climits>
 #include <map>
 #include <optional>
 #include <regex>
@@ -11,6 +12,7 @@
 #include <sstream>
 
 #include "base/checksum.hpp"
+#include "model/compile.hpp"
 #include "model/files.hpp"
 #include "model/installation.hpp"
 #include "model/run_compiler.hpp"
@@ -172,6 +174,19 @@ std::vector<stored::File> users_files(const stored::Source& source) {
   return files;
 }
 
+/// Whether the preprocessed text and the recorded flags tell all. Another command may link other code in.
+bool only_compiles(const std::string& command) {
+  static const std::regex compiler(R"(\S*(g|c|clang)\+\+[-.0-9]*)"), option(R"(-([DUIfOg]|std=|W(?!l,))\S*)");
+  if (!is_compiler_chosen() && command == usual_compiler()) return true;
+  std::istringstream words(command);
+  bool is_first = true;
+  for (std::string word; words >> word;) {
+    if (word.size() > PATH_MAX || !std::regex_match(word, std::exchange(is_first, false) ? compiler : option))
+      return false;
+  }
+  return true;
+}
+
 /// A path is in the markers, and wherever a file says __FILE__.
 uint64_t checksum_without_paths(ByteView text) {
   std::string kept;
@@ -197,7 +212,7 @@ stored::Source read_source(const std::string& command, const fs::path& file, Byt
   const std::string version = run_compiler(command, "--version");
   source.set_compiler(version.substr(0, version.find('\n')));
   source.set_compiler_command(command);
-  source.set_text_checksum(checksum_without_paths(text));
+  if (only_compiles(command)) source.set_text_checksum(checksum_without_paths(text));
   stored::Unit& unit = *source.add_units();
   unit.set_path(absolute_without_dots(file));
 
@@ -228,7 +243,8 @@ void add_source(const stored::Source& part, stored::Source& whole) {
     whole.set_compiler_command(part.compiler_command());
   }
   const std::array texts{whole.text_checksum(), part.text_checksum()};
-  whole.set_text_checksum(checksum(std::as_bytes(std::span(texts))));
+  const bool tell_all = part.has_text_checksum() && (whole.units().empty() || whole.has_text_checksum());
+  tell_all ? whole.set_text_checksum(checksum(std::as_bytes(std::span(texts)))) : whole.clear_text_checksum();
   whole.mutable_units()->MergeFrom(part.units());
   for (const stored::File& file : part.files()) {
     const auto is_same = [&](const stored::File& other) {

@@ -7,7 +7,7 @@ import shutil
 import pytest
 
 import halosim
-from harness import halo
+from harness import HALO, halo
 from networks import needs_root
 from small_model import write_model
 
@@ -103,6 +103,7 @@ def test_python_returns_an_earlier_run_only_if_it_is_the_same(files, run_dir, mo
 
     run_dir.mkdir(exist_ok=True)
     monkeypatch.chdir(run_dir)
+    monkeypatch.setenv("HALO", str(HALO))
     first = folder_of(Request())
     for part, request in requests(seed=2):
         assert (folder_of(request) == first) == (part is None), request

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "cli/options/run_options.hpp"
 #include "platform/real/file_systems.hpp"
@@ -33,6 +34,7 @@ LocalRun::LocalRun(const RunFolder& folder, const FolderLock& lock, LocalResourc
   } else if (system.medium == Medium::disk) {
     printer_.note("All nodes share this machine, so a saved step would not outlive the loss of its disk.");
   }
+  std::filesystem::remove(lock.pinned() / abandoned_mark);
   cluster_.supervise(connection_.loop());
   for (const int signal : {SIGINT, SIGTERM}) connection_.loop().on_signal(signal, [this] { interrupt(); });
   struct sigaction at_hangup {};
@@ -83,6 +85,9 @@ void LocalRun::follow(const RunStatus& run, uint64_t from_event) {
 /// The program that started this one may have been killed. The first connection was left in mid-watch.
 void LocalRun::save_for_lost_reader() {
   Connection last(cluster_.file(), {.patience = std::chrono::seconds(30)}, printer_);
+  if (last.status_of_run(0).phase() == RUN_ACTIVE) {
+    const std::ofstream mark(lock_.pinned() / abandoned_mark);  // A failure must not prevent the save.
+  }
   last.ask<RunStatus>([](Client& client, auto done) { client.stop(0, done); });
 }
 

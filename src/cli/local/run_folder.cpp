@@ -369,7 +369,7 @@ std::vector<fs::path> RunFolder::own_files(const std::string& suffix) const {
   const auto add_if = [&](const fs::path& found, const fs::path& own) {
     if (found == own.string() + suffix) files.push_back(own);
   };
-  for (const fs::path& own : {definition_file(), plugin(), path_ / stamp_name}) {
+  for (const fs::path& own : {definition_file(), plugin(), path_ / stamp_name, path_ / abandoned_mark}) {
     if (is_there(own.string() + suffix)) files.push_back(own);
   }
   for (const fs::path& found : paths_in(path_ / "nodes")) {

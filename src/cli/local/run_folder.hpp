@@ -20,6 +20,10 @@ namespace halo::cli {
 
 class FolderLock;
 
+/// Is in the folder of a run that has stopped only because the program that began it was gone. halosim, if it
+/// has followed such a run, goes on with it.
+inline constexpr const char* abandoned_mark = "abandoned-by-its-reader";
+
 class RunFolder {
  public:
   /// These throw BadInput if the folder holds no run, or does hold one. Neither changes anything.

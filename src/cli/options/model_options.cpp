@@ -121,6 +121,17 @@ void refuse_other_compiler(const stored::Source& then, const stored::Source& now
                   family_of(then), family_of(now)));
 }
 
+// Off, since it gives up the run's own bits. It changes no speed. Turn it on where the run's compiler cannot
+// be had. See journal/one-identity.md.
+void add_other_compiler_flag(CLI::App& command, bool& is_given) {
+  const auto choose = [&is_given] {
+    is_given = true;
+    setenv("HALO_CXX", usual_compiler().c_str(), 1);
+  };
+  command.add_flag_callback("--other-compiler", choose,
+                            "Go on with clang++ though g++ built the run's model, or the reverse");
+}
+
 ModelPtr load_plain_build(ByteView plugin, const Settings& settings, const Datasets& datasets) {
   if (const std::optional<Bytes> plain = plain_build_in(plugin))
     return load_model(*plain, settings, datasets_in(plugin, datasets));

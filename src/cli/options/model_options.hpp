@@ -46,6 +46,8 @@ struct ModelOptions {
 /// Throws BadInput if g++ has built one of the two, and clang++ the other. They may give one source other
 /// bits.
 void refuse_other_compiler(const stored::Source& then, const stored::Source& now);
+/// With it, the command builds with the usual compiler, whichever has built the run's model.
+void add_other_compiler_flag(CLI::App& command, bool& is_given);
 
 /// For a command that vouches for a run. Throws BadInput if the plug-in has no plain build.
 ModelPtr load_plain_build(ByteView plugin, const Settings& settings, const Datasets& datasets = {});

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <halo/clock.hpp>
+#include <regex>
 
 #include "model/description.hpp"
 #include "model/isolation.hpp"
@@ -16,8 +17,20 @@ namespace {
 /// Of agents and voxels, over all steps. The reference takes up to about a minute for them.
 constexpr uint64_t most_replayed_updates = uint64_t{1} << 24;
 
+/// For a plug-in without marks. Only a source that names none of the accessors is known not to call them.
+bool may_name_clock(const stored::Source& source) {
+  static const std::regex accessor(R"(\b(step\s*\(\s*\)|every\s*\(|(fires|has_fired|steps_since)\b))");
+  return source.units().empty() || std::ranges::any_of(source.files(), [](const stored::File& file) {
+           return std::regex_search(file.content(), accessor);
+         });
+}
+
 /// Whether a rule may have seen the step's number, or a trigger that had fired, before `step`.
 bool may_have_read_clock(ByteView plugin, const Arm& arm, uint64_t step) {
+  constexpr uint32_t first_results_with_marks = 2;
+  if (const stored::Description model = description_of_run(plugin);
+      model.release().results() < first_results_with_marks)
+    return may_name_clock(model.source());
   const auto has = [&](std::string_view mark) {
     return text_of(plugin_in(plugin)).find(mark) != std::string::npos;
   };
@@ -28,13 +41,28 @@ bool may_have_read_clock(ByteView plugin, const Arm& arm, uint64_t step) {
   return has(HALO_NAMES_STEP) || std::ranges::any_of(moment.met_in, is_past);
 }
 
+/// As far as the run's own ledger tells. It only spares a replay that would be given up.
+uint64_t updates_through(SavedRun& run, uint64_t step) {
+  uint64_t updates = 0;
+  const auto add = [&](const SavedStep& saved) {
+    for (const LedgerRow& row : saved.ledger()) updates += row.step() <= step ? row.agents() : 0;
+  };
+  try {
+    run.for_each_saved_step(add, step);
+  } catch (const std::runtime_error&) {
+    return 0;
+  }
+  return updates;
+}
+
 /// The origin's steps, computed again with the branch's model.
 class PastReplay {
  public:
   PastReplay(const Arm& branch, const Arm& control, SavedRun& origin, const Manifest& state)
       : branch_(branch), control_(control), seed_(seed_of(origin.definition())), state_(state) {
     for (const GridSettings& grid : branch.model->world.grids) voxels_ += VoxelRange{{}, grid.voxels}.count();
-    is_possible_ = state.agents + voxels_ < most_replayed_updates / state.id.step;
+    is_possible_ = state.agents < most_replayed_updates && voxels_ < most_replayed_updates / state.id.step &&
+                   updates_through(origin, state.id.step) < most_replayed_updates;
     // A run that began at a later step may continue one that began with the model's own state.
     has_true_start_ = origin.definition().first_step() == 0;
     if (is_possible_ && has_true_start_ && !origin.definition().import_hash().empty()) read_import(origin);
@@ -114,10 +142,11 @@ class PastReplay {
 }  // namespace
 
 void refuse_past_rules(ByteView plugin, const Arm& branch, const Arm& control, SavedRun& origin,
-                       const Manifest& state) {
+                       const Manifest& state, bool is_edited) {
   const uint64_t step = state.id.step;
-  const ByteView origins = control.has_functions ? plugin : ByteView(origin.stored_model());
-  if (!may_have_read_clock(plugin, branch, step) && !may_have_read_clock(origins, control, step)) return;
+  if (!may_have_read_clock(plugin, branch, step) &&
+      !(is_edited && may_have_read_clock(origin.stored_model(), control, step)))
+    return;
   // The rules of a model that calls outside might write to a file.
   const uint64_t shared =
       declares_outside_calls(plugin) ? 0 : PastReplay(branch, control, origin, state).shared_steps();

@@ -10,7 +10,8 @@
 namespace halo::cli {
 
 /// Throws BadInput. `plugin` is the branch's, and `state` the step of `origin` at which it starts.
+/// `is_edited` if the origin is known to have had other code.
 void refuse_past_rules(ByteView plugin, const Arm& branch, const Arm& control, SavedRun& origin,
-                       const Manifest& state);
+                       const Manifest& state, bool is_edited);
 
 }  // namespace halo::cli

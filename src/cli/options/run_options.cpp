@@ -49,7 +49,9 @@ std::optional<BuiltModel> build_model(const ScenarioOptions& options, SavedRun* 
         "Name the model's file to go on with it as it is now, or give --stored-model for the run's own");
   }
   if (!is_named && is_for_this_release(description)) return std::nullopt;
-  const std::string compiler = is_source(options.model.model) ? compiler_for(description.source()) : "";
+  // If only one is installed, compare_with_origin decides whether that will do.
+  const bool has_choice = is_source(options.model.model) && other_compiler();
+  const std::string compiler = has_choice ? compiler_for(description.source()) : usual_compiler();
   BuiltModel built = is_named ? options.model.build(printer, compiler)
                               : rebuild(description, "`halo run MODEL --from ...`", printer);
   if (!is_for_this_release(description)) check_rebuilt_model(origin->stored_model(), built, printer);
@@ -161,7 +163,8 @@ void check_treatments(const Submission& branch, SavedRun& origin, const Likeness
                           .step = state.id.step,
                           .last_step = branch.definition.steps()};
   refuse_past_treatment(own, control, point);
-  if (likeness.is_different()) refuse_past_rules(branch.plugin, own, control, origin, state);
+  const bool is_edited = !has_same_code && likeness.differences.front().is_certain;
+  refuse_past_rules(branch.plugin, own, control, origin, state, is_edited);
 }
 
 /// Stores the origin's times and observables with the branch.
@@ -234,12 +237,9 @@ void ScenarioOptions::add_to(CLI::App& command) {
                 "With --from: branch even if the only treatments that differ are over by then")
       ->needs("--from")
       ->group(start);
-  // These two are off, since each gives up a promise: the same bits, or the whole series. They change no
-  // speed. Turn one on when halo asks for it, and its loss is acceptable. See journal/one-identity.md.
-  command
-      .add_flag("--other-compiler", other_compiler,
-                "Go on with clang++ though g++ built the run's model, or the reverse")
-      ->group(start);
+  add_other_compiler_flag(command, other_compiler);
+  // Off, since it gives up the whole series. It changes no speed. Turn it on when halo asks for it, and the
+  // loss is acceptable. See journal/bugs/long-past-is-dropped.md.
   command
       .add_flag("--without-past", without_past,
                 "Go on even if the earlier observables are unreadable or too many")
