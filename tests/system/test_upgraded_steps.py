@@ -1,5 +1,6 @@
 """An upgrade keeps what made a run's earlier steps, and never passes off its own arithmetic as theirs."""
 
+import itertools
 import json
 import shutil
 from pathlib import Path
@@ -7,7 +8,9 @@ from pathlib import Path
 import pytest
 
 from harness import BUILD, halo
+from release_bundles import RELEASES
 from release_data import Stored, needs_x86, verified
+from test_migrate import lasting_files
 from test_stored_models import EARLIER, MODEL, VERSION, earlier, write  # noqa: F401
 
 SAME = "self->value += 1;"
@@ -28,11 +31,11 @@ def old_program(earlier: Path, tmp_path_factory: pytest.TempPathFactory) -> Path
     return root / "bin/halo"
 
 
-def old_run(program: Path, folder: Path, rule: str, *words: str) -> tuple[Path, list[str | Path]]:
+def old_run(program: Path, folder: Path, rule: str, *words: str) -> Path:
     source = write(folder / "dish.cpp", MODEL % ("", "", rule))
     command = ["run", source, "--seed=1", "--steps=10", "--threads=1", "--dir", folder / "run", *words]
     halo(*command, program=program)
-    return folder / "run", command
+    return folder / "run"
 
 
 def frames(run: Path) -> str:
@@ -50,7 +53,7 @@ def lose(run: Path, pattern: str) -> None:
 def test_a_run_tells_which_release_made_each_step_and_keeps_the_last_old_one(
     old_program: Path, tmp_path: Path
 ) -> None:
-    run, _ = old_run(old_program, tmp_path, CHANGED, "--save-every=2")
+    run = old_run(old_program, tmp_path, CHANGED, "--save-every=2")
     halo("resume", run, "--steps=20", "--threads=1")
     definition = json.loads(halo("status", run, "--json").output)["runs"][0]["definition"]
     assert definition["engine_version"] == EARLIER
@@ -58,13 +61,15 @@ def test_a_run_tells_which_release_made_each_step_and_keeps_the_last_old_one(
     assert list(verified(halo("verify", run, "--json"))) == [10, 20]
     halo("verify", run, "--sample")
     assert f"is of halo {EARLIER}" in halo("verify", run, "--sample", "--step=10", code=1).errors
+    again = ["run", tmp_path / "dish.cpp", "--seed=1", "--steps=20", "--dir", run, "--reuse"]
+    assert "another version of halo" in halo(*again, code=2).errors
 
 
 @pytest.mark.parametrize("rule", [SAME, CHANGED], ids=["same", "changed"])
 def test_lost_rows_are_recomputed_only_if_this_release_gives_the_old_bits(
     old_program: Path, tmp_path: Path, rule: str
 ) -> None:
-    run, _ = old_run(old_program, tmp_path, rule, "--frames=every=5")
+    run = old_run(old_program, tmp_path, rule, "--frames=every=5")
     before = frames(run)
     lose(run, "r*")
     resumed = halo("resume", run, "--threads=1", code=int(rule == CHANGED))
@@ -146,3 +151,38 @@ def test_an_old_export_is_not_imported_with_the_grids_of_another_step(release: s
     ]
     assert "of the same step" in halo(*words, code=2).errors
     halo(*words, "--as-is")
+
+
+@needs_x86
+@pytest.mark.parametrize("release", [*RELEASES, "3a395005"])
+def test_an_upgrade_may_be_killed_at_any_write(release: str, tmp_path: Path) -> None:
+    stored, renames = Stored(release, tmp_path), "rename,renameat,renameat2"
+    for name in ("runs/cortex", "archives/cortex"):
+        clean, work = shutil.copytree(stored / name, stored / "clean"), stored / "work"
+        halo("migrate", clean, "cortex")
+        for call in itertools.count(1):
+            shutil.copytree(stored / name, work)
+            strace = [
+                "strace",
+                "-f",
+                "-o",
+                stored / "trace",
+                f"--trace={renames}",
+                f"--inject={renames}:signal=KILL:when={call}",
+            ]
+            halo("migrate", work, "cortex", prefix=strace, code=None, env={"ASAN_OPTIONS": "detect_leaks=0"})
+            assert verified(halo("verify", work, "--json")) == stored.held(name)
+            halo("migrate", work, "cortex")
+            assert lasting_files(work) == lasting_files(clean)
+            shutil.rmtree(work)
+            if "SIGKILL" not in (stored / "trace").read_text():
+                break
+        assert call > 2
+        shutil.rmtree(clean)
+
+
+def test_the_other_compiler_needs_the_users_word(old_program: Path, tmp_path: Path) -> None:
+    run = old_run(old_program, tmp_path, SAME)
+    words, clang = ["resume", run, "--steps=12", "--threads=1"], {"HALO_CXX": "clang++"}
+    assert "--other-compiler" in halo(*words, env=clang, code=2).errors
+    halo(*words, "--other-compiler", env=clang)

@@ -129,6 +129,17 @@ TEST_F(JobWithARun, FailsIfAKeptStepIsDamagedThatTheNodesHaveLost) {
   await_fallback();
   folder.archives.at(SimulatedJob::keep_every).is_sound = false;
   EXPECT_THAT(job.finish(), HasSubstr("kept step 70"));
+  EXPECT_LT(folder.latest, SimulatedJob::keep_every);
+}
+
+TEST_F(JobWithARun, WaitsForAClusterThatRecomputesAKeptStep) {
+  job.runs[1].lost = {SimulatedJob::keep_every};
+  job.is_mending = true;
+  reach(900);
+  job.runs[1].lost.clear();
+  job.is_mending = false;
+  EXPECT_EQ(job.finish(), "");
+  EXPECT_EQ(job.fallbacks, 0);
 }
 
 }  // namespace

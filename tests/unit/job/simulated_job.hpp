@@ -97,6 +97,7 @@ class SimulatedJob {
   std::map<uint64_t, Folder> folders;
   uint64_t own_run = 0;
   bool is_silent = false, is_folder_full = false, lacks_machines = false, shows_progress = true;
+  bool is_mending = false;
   int hanging_tasks = 0, spoilt_writes = 0;  ///< the next so many
   int fallbacks = 0;
 
@@ -120,6 +121,7 @@ class SimulatedJob {
             .is_active = run.is_active,
             .is_done = run.step == run.last_step,
             .is_whole = run.lost.empty(),
+            .is_being_mended = is_mending,
             .lacks_machines = lacks_machines,
             .saved_step = run.saved,
             .kept_steps = {run.kept.begin(), run.kept.end()}};

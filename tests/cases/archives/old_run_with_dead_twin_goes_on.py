@@ -1,0 +1,21 @@
+"""A run of 1c83617 had an id twice, but one of the two died before its next saved step; it goes on, with
+only a warning that this may have happened.
+
+Class: wrong answer
+Promise: P3, P83
+"""
+
+from _common import CONTROL, HERE, attempt, main, must, release
+
+
+def case():
+    source, old = HERE.parents[1] / "system/releases/sources/dividing.cpp", release("1c83617")
+    run = ("run", source, "--seed=1", "--threads=1")
+    must(*run, "--steps=6", "--dir=origin", program=old)
+    must("export", "origin", "--format=csv", "--out=grown.csv", program=old)
+    must(*run, "--import=grown.csv", f"--steps={6 if CONTROL else 8}", "--dir=run", program=old)
+    resumed = attempt("resume", "run", "--model", source, "--steps=12", "--threads=1")
+    return resumed.code == 0, f"step 6 had an id twice, and resume exits with {resumed.code}"
+
+
+main(case)

@@ -1,0 +1,85 @@
+"""A chain of jobs leaves no saved step behind that it can reach."""
+
+import dataclasses
+import os
+import shutil
+import signal
+from typing import Any
+
+import pytest
+
+from batch_queue import ENDLESS, SHORT, last_announced, result_of
+from harness import Scenario, halo, wait_until
+from networks import needs_root
+
+pytestmark = needs_root
+
+
+def kill_a_job(queue: Any, *words: str) -> int:
+    """Returns a step that it has announced, and not archived."""
+    with queue.start(
+        ENDLESS, "--save-every=20", "--archive-every=1000", "--nodes=3", "--json", *words
+    ) as job:
+        first = int(wait_until(queue.latest, "an archive").removeprefix("step-"))
+        wait_until(lambda: last_announced(job) > first + 40, "further saves")
+        announced = last_announced(job)
+    queue.wait_until_idle()
+    return announced
+
+
+@pytest.mark.parametrize("lost_disks", [0, 1])
+def test_the_next_job_goes_on_from_what_a_killed_one_has_left_on_its_nodes(
+    queue: Any, lost_disks: int
+) -> None:
+    announced = kill_a_job(queue, "--frames=every=10,sample=0.01")
+    for data in sorted(queue.scratch.iterdir())[:lost_disks]:
+        shutil.rmtree(data)
+    with queue.start(ENDLESS, "--save-every=20", "--json") as job:
+        assert job.wait_for("saved")["step"] > announced
+        job.popen.send_signal(signal.SIGUSR1)
+        job.finish()
+    queue.require_right_latest(SHORT)
+    halo(
+        "export", queue.results / "latest", "--table=frames", "--format=csv", "--out", queue.folder / "a.csv"
+    )
+    assert not list(queue.results.glob("job-*/drafts"))
+
+
+def test_what_is_fetched_takes_latest_past_no_step_that_the_next_job_is_to_keep(queue: Any) -> None:
+    kept = kill_a_job(queue) - 7
+    whole = dataclasses.replace(SHORT, steps=kept + 3)
+    queue.run(whole, f"--keep={kept}")
+    assert queue.held_by(f"step-{kept}") == result_of(dataclasses.replace(SHORT, steps=kept))
+    assert queue.held_by("latest") == result_of(whole)
+
+
+def test_a_periodic_archive_makes_way_for_the_result(queue: Any) -> None:
+    large = Scenario("spheres", 10**9, "side=60")
+    queue.run(dataclasses.replace(large, steps=4))
+    size = sum(file.stat().st_size for file in (queue.results / "step-4").rglob("*"))
+    queue.namespace.run(f"mount -t tmpfs -o size={size * 18 // 10} none {queue.results}")
+    with queue.start(
+        large, "--save-every=2", "--archive-every=1000", "--archive-patience=20", "--json"
+    ) as job:
+        wait_until(lambda: "Archived step" in job.errors, "a periodic archive")
+        archived = last_announced(job)
+        wait_until(lambda: last_announced(job) > archived, "a further save")
+        job.popen.send_signal(signal.SIGUSR1)
+        job.finish()
+    assert "No space left" in job.errors
+    with queue.process("halo", "verify", queue.results / "latest", "--json") as check:
+        assert check.finish().events("verified")[0]["step"] == last_announced(job)
+    assert not list(queue.scratch.iterdir())
+
+
+def test_a_kept_step_that_rots_with_no_change_to_its_file_is_archived_again(queue: Any) -> None:
+    with queue.start(ENDLESS, "--save-every=20", "--keep=3", "--json") as job:
+        wait_until(lambda: "Archived step 3 " in job.errors and last_announced(job) > 3, "the kept step")
+        file = max(queue.results.glob("step-3/vault/*/*.piece"), key=lambda one: one.stat().st_size)
+        before, content = file.stat(), bytearray(file.read_bytes())
+        content[len(content) // 2] ^= 1
+        file.write_bytes(content)
+        os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+        job.popen.send_signal(signal.SIGUSR1)
+        job.finish()
+    assert queue.held_by("step-3-job-1-0") == result_of(dataclasses.replace(SHORT, steps=3))
