@@ -100,6 +100,9 @@ void Policy::note_outcome(const Task& task, const Outcome& outcome, Duration now
   } else if (!outcome.failure.empty()) {
     is_silent_ |= task.kind == Task::look;
     note_change();
+    if (const auto series = series_.find(task.series);
+        outcome.is_crowded_out && series != series_.end() && series->second.periodic() == task.steps.at(0))
+      series->second.note_gone(series->second.making_way.emplace(task.steps[0]));
     if (task.kind == Task::fall_back && !is_cut_) cut_short(failed_fallback_ = outcome.failure);
   } else if (task.kind == Task::look) {
     take_view(task, outcome.view, began);
@@ -150,6 +153,9 @@ void Policy::take_upkeep(const Task& task, const Outcome& outcome, Duration bega
     if (!series.must_link) series.linked = task.step;
   } else if (task.kind == Task::keep) {
     if (has_archive) series.staying.insert(*task.step);
+  } else if (task.kind == Task::make_way) {
+    series.making_way.reset();
+    attempts_.forget_failures();
   } else if (task.kind == Task::remove) {
     if (outcome.damaged.empty())
       std::ranges::for_each(task.steps, [&](uint64_t step) { series.note_gone(step); });
@@ -158,7 +164,9 @@ void Policy::take_upkeep(const Task& task, const Outcome& outcome, Duration bega
       if (series.archives.contains(step)) series.archives[step] = true;
     }
     if (task.is_audit) series.audited = task.number;
-    longest_check_ = std::max(longest_check_, now_ - began);
+    if (!task.reads_anew) longest_check_ = std::max(longest_check_, now_ - began);
+    const auto is_kept = [&](uint64_t step) { return series.kept.contains(step); };
+    if (!task.is_audit && std::ranges::any_of(task.steps, is_kept)) reading_of_kept_ += now_ - began;
     series.damaged_in_a_row = outcome.damaged.empty() ? 0 : series.damaged_in_a_row + 1;
   }
   for (const uint64_t step : outcome.damaged) {
@@ -173,6 +181,7 @@ std::vector<Task> Policy::decide(Duration now) {
   attempts_.begin_round(now, std::max(ending_ ? stall_at_the_end : usual_stall, 2 * longest_archive()));
   judge_own_run();
   judge_failures();
+  judge_kept_steps();
   update_ending();
 
   want_view();
@@ -208,6 +217,7 @@ void Policy::judge_own_run() {
 }
 
 void Policy::judge_failures() {
+  if (const RunView* run = own_view(); run != nullptr && run->is_being_mended) attempts_.excuse_nodes();
   for (const auto& [key, failures] : attempts_.failures()) {
     if (!failures.task.writes()) continue;
     if (!failures.first_of_nodes) {
@@ -215,7 +225,6 @@ void Policy::judge_failures() {
         cut_short("the job ends, since it cannot write any archive");
     } else if (failures.task.run == own_run_ && is_view_fresh() &&
                failures.last - *failures.first_of_nodes > time_for_machines_to_return) {
-      // The cluster may yet recompute the step, but from no later a state than the archive has.
       replace_own_run("the nodes have lost a part of what the run has saved");
     }
   }
@@ -223,6 +232,22 @@ void Policy::judge_failures() {
     if (series.damaged_in_a_row > most_damaged_in_a_row)
       cut_short(fmt::format("the job ends, since {}", damage_text));
   }
+}
+
+/// Only a run from an earlier archive can make a kept step again that has lost both its archive and its
+/// copies.
+void Policy::judge_kept_steps() {
+  if (!has_folder_ || !is_view_fresh()) return;
+  Series& series = series_.at(own_series);
+  const auto is_lost = [&](uint64_t step) {
+    const auto offers = [&](const RunView& run) {
+      return run.is_of_chain && is_source(run) && std::ranges::count(run.kept_steps, step) != 0 &&
+             !attempts_.has_failed({Task::write_kept, own_series, run.id, step});
+    };
+    return step < series.linked && series.lacks_kept(step) && std::ranges::none_of(view_.runs, offers);
+  };
+  if (const auto lost = std::ranges::find_if(series.kept, is_lost); lost != series.kept.end())
+    series.link_before(series.lost_kept.emplace(*lost));
 }
 
 void Policy::replace_own_run(const std::string& why) {
@@ -273,12 +298,15 @@ bool Policy::tend(uint64_t id, Series& series) {
   const bool is_linking = !is_linked && attempts_.want({.kind = Task::link, .series = id, .step = head},
                                                        !is_running(Task::remove));
 
+  if (series.making_way)
+    attempts_.want({.kind = Task::make_way, .series = id, .step = series.making_way}, is_linked);
+
   Task check{.kind = Task::check, .series = id, .step = head};
   for (const auto& [step, is_checked] : series.archives) {
     if (!is_checked) check.steps.push_back(step);
   }
-  const bool has_work =
-      want_writes(id, series, !is_linking, !check.steps.empty() && !attempts_.has_failed(check));
+  const bool has_work = want_writes(id, series, !is_linking && !series.making_way,
+                                    !check.steps.empty() && !attempts_.has_failed(check));
   const bool may_move_on =
       head && !check.steps.empty() && check.steps.front() <= *head && series.archives.rbegin()->first > *head;
   const bool is_at_rest = !has_work && is_linked && !may_move_on && !is_running(Task::write_kept) &&
@@ -321,9 +349,13 @@ bool Policy::want_writes(uint64_t id, Series& series, bool may_begin, bool is_ch
     is_active |= run.is_active;
     if (!run.saved_step) continue;
     const uint64_t last = *run.saved_step;
-    const bool lacks_result = !run.is_active && series.lacks_last(last);
+    const bool is_passed =
+        replaced_.contains(run.id) && series.archives.upper_bound(last) != series.archives.end();
+    const bool lacks_result = !run.is_active && series.lacks_last(last) && !is_passed;
     if (!run.is_active && !replaced_.contains(run.id)) series.results.insert(last);
     if (lacks_result) writes.push_back({Task::write_last, id, run.id, last});
+    if (const auto periodic = series.periodic(); lacks_result && periodic && *periodic < last)
+      writes.back().steps = {*periodic};
     for (const uint64_t step : run.kept_steps) {
       if (series.lacks_kept(step) && !(lacks_result && step == last))
         writes.push_back({Task::write_kept, id, run.id, step});
@@ -389,6 +421,11 @@ Policy::Verdict Policy::final_verdict() const {
   for (const RunView& run : view_.runs) {
     if (is_source(run) && run.saved_step && !covers(settled_, {run.id, run.is_of_chain, *run.saved_step}))
       verdict.failure = fmt::format("a kept step before step {} has no sound archive", *run.saved_step);
+  }
+  if (const auto own = series_.find(own_series); own != series_.end()) {
+    if (const auto step = own->second.lost_kept; step && own->second.lacks_kept(*step))
+      verdict.failure =
+          fmt::format("the kept step {} has lost its archive, so the next job goes on from before it", *step);
   }
   for (const uint64_t run : replaced_) {
     if (are_all_here || forgotten_.contains(run)) verdict.coverage[run] = UINT64_MAX;

@@ -64,6 +64,9 @@ class Policy {
   const std::string& setback() const { return setback_; }
   /// With its reading back.
   Duration longest_archive() const { return longest_write_ + longest_check_; }
+  /// An archive may be under way when the last one is due, and the last save comes between them. Then the
+  /// kept steps are read again.
+  Duration time_to_end() const { return 3 * longest_archive() + reading_of_kept_; }
   std::optional<uint64_t> latest_step() const;
   /// Of the runs that are at rest, and have all their archives.
   const Coverage& settled() const { return settled_; }
@@ -89,6 +92,7 @@ class Policy {
 
   void judge_own_run();
   void judge_failures();
+  void judge_kept_steps();
   void update_ending();
   void want_view();
   void want_stops();
@@ -122,7 +126,7 @@ class Policy {
   bool is_cut_ = false;
   std::optional<Ending> ending_;
   std::optional<Duration> last_archived_;
-  Duration longest_write_{}, longest_check_{};
+  Duration longest_write_{}, longest_check_{}, reading_of_kept_{};
   Coverage settled_;
   std::optional<Verdict> verdict_;
 };

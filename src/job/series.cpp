@@ -30,8 +30,17 @@ Task Series::removal() const {
 void Series::note_gone(uint64_t step) {
   archives.erase(step);
   staying.erase(step);
-  if (step != linked) return;
-  const auto later = archives.upper_bound(step);
+  if (step == linked) link_before(step);
+}
+
+std::optional<uint64_t> Series::periodic() const {
+  if (archives.empty()) return std::nullopt;
+  const uint64_t step = archives.rbegin()->first;
+  return kept.contains(step) || results.contains(step) ? std::nullopt : std::optional(step);
+}
+
+void Series::link_before(uint64_t step) {
+  const auto later = archives.lower_bound(step);
   linked = later == archives.begin() ? start : std::prev(later)->first;
   must_link = true;
 }

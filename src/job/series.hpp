@@ -9,10 +9,12 @@ struct Series {
   std::optional<uint64_t> start;   ///< the step of the archive, of an earlier job, that the run goes on from
   std::optional<uint64_t> linked;  ///< the step of `latest`
   bool must_link = false;          ///< `latest` may lead to a damaged archive instead
-  std::map<uint64_t, bool> archives;  ///< those of this job, by step: whether each has been read back
-  std::set<uint64_t> kept;            ///< steps that some run has saved and kept
-  std::set<uint64_t> results;         ///< steps at which a run has come to rest, or from which one goes on
-  std::set<uint64_t> staying;         ///< results that are no longer marked as periodic
+  std::map<uint64_t, bool> archives;   ///< those of this job, by step: whether each has been read back
+  std::set<uint64_t> kept;             ///< steps that some run has saved and kept
+  std::set<uint64_t> results;          ///< steps at which a run has come to rest, or from which one goes on
+  std::set<uint64_t> staying;          ///< results that are no longer marked as periodic
+  std::optional<uint64_t> lost_kept;   ///< a kept step that `latest` has gone back for
+  std::optional<uint64_t> making_way;  ///< an archive that no longer counts, and has yet to be deleted
 
   Duration next_periodic{};
   uint64_t changed = 0, audited = 0;  ///< numbers of tasks: an audit counts if it began after the last change
@@ -27,6 +29,9 @@ struct Series {
   Task removal() const;
   /// The archive is deleted, or damaged.
   void note_gone(uint64_t step);
+  void link_before(uint64_t step);
+  /// The newest archive, unless it has to stay.
+  std::optional<uint64_t> periodic() const;
 };
 
 }  // namespace halo::job

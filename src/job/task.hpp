@@ -19,9 +19,10 @@ struct RunView {
   uint64_t id = 0;
   bool is_of_chain = false;  ///< the job itself has submitted it
   bool is_active = false, is_done = false;
-  bool is_whole = true;         ///< each of its files has a copy on a machine that is there
-  bool lacks_state = false;     ///< it waits for its model or its first state, which only a client can give
-  bool lacks_machines = false;  ///< for the copies of a save
+  bool is_whole = true;          ///< each of its files has a copy on a machine that is there
+  bool is_being_mended = false;  ///< the cluster is recomputing one that has none
+  bool lacks_state = false;      ///< it waits for its model or its first state, which only a client can give
+  bool lacks_machines = false;   ///< for the copies of a save
   std::optional<uint64_t> saved_step;
   std::vector<uint64_t> kept_steps;
 };
@@ -45,16 +46,17 @@ struct Task {
     check,           ///< reads back the archives of `steps`
     keep,            ///< makes the archive of `step` stay for good
     remove,          ///< deletes the archives of `steps`, provided that the one of `step` is still sound
+    make_way,        ///< deletes the periodic archive of `step`, whose room the last archive needs
   };
 
   Kind kind = look;
   uint64_t series = own_series, run = 0;
   std::optional<uint64_t> step;
-  std::vector<uint64_t> steps;
-  bool is_audit = false;     ///< a check of all archives of the series
-  bool reads_anew = false;   ///< a check that trusts no earlier reading of `step`, or of any rows
-  bool forgets_run = false;  ///< a fallback that then has the nodes delete `run`
-  uint64_t number = 0;       ///< rises with each task that is begun
+  std::vector<uint64_t> steps;  ///< for write_last: the periodic archive that could make way, if any
+  bool is_audit = false;        ///< a check of all archives of the series
+  bool reads_anew = false;      ///< a check that trusts no earlier reading of any file
+  bool forgets_run = false;     ///< a fallback that then has the nodes delete `run`
+  uint64_t number = 0;          ///< rises with each task that is begun
 
   bool writes() const { return kind == write_kept || kind == write_last || kind == write_periodic; }
   /// The others are requests to the cluster, which end by themselves when it is not at work on them.
@@ -64,10 +66,12 @@ struct Task {
 struct Outcome {
   std::string failure;             ///< empty for a success
   bool is_fault_of_nodes = false;  ///< a write could not read the step
-  ClusterView view;                ///< from a look. From a write, only its run, as that was when it was read
-  uint64_t run = 0;                ///< that a fallback has submitted
-  uint64_t step = 0;               ///< that a write has archived
-  std::vector<uint64_t> damaged;   ///< archives that a check or a removal has found so
+  bool is_crowded_out =
+      false;  ///< a last archive fits only in place of the periodic one, and the nodes have all of it sound
+  ClusterView view;               ///< from a look. From a write, only its run, as that was when it was read
+  uint64_t run = 0;               ///< that a fallback has submitted
+  uint64_t step = 0;              ///< that a write has archived
+  std::vector<uint64_t> damaged;  ///< archives that a check or a removal has found so
 };
 
 /// The last saved step of one run, as a node's own disk has it.

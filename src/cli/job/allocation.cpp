@@ -164,20 +164,18 @@ void Allocation::take_time_limit(const Inquiry::Reply& reply) {
   ends_at_ = time ? std::optional(asked_at_ + *time) : std::nullopt;
 }
 
-bool Allocation::is_end_near(Duration longest_archive) const {
-  // An archive may be under way when the last one is due, and the last save comes between them.
+bool Allocation::is_end_near(Duration needed) const {
   const Duration usual = std::clamp<Duration>(time_limit_ / 10, 30s, 10min);
-  return ends_at_ &&
-         Clock::now() + std::min(std::max(usual, 3 * longest_archive), time_limit_ / 2) >= *ends_at_;
+  return ends_at_ && Clock::now() + std::min(std::max(usual, needed), time_limit_ / 2) >= *ends_at_;
 }
 
-bool Allocation::is_time_to_end(Duration longest_archive) {
+bool Allocation::is_time_to_end(Duration needed) {
   if (!timed_job_) return false;
   if (const std::optional<Inquiry::Reply> reply = inquiry_ ? inquiry_->reply() : std::nullopt) {
     inquiry_.reset();
     take_time_limit(*reply);
   }
-  const bool is_near = is_end_near(longest_archive);
+  const bool is_near = is_end_near(needed);
   if (is_near ? Clock::now() - asked_at_ > fresh_answer : !inquiry_ && Clock::now() >= next_question_)
     ask_for_time_limit();
   return is_near && (!inquiry_ || Clock::now() - asked_at_ > time_for_last_answer);

@@ -37,12 +37,12 @@ class Allocation {
   /// process to archive them. If it has, this has it requeue the job, or else cancel it.
   static void requeue_if_first_machine_is_lost(const std::filesystem::path& folder);
 
-  /// Whether the time limit leaves only what the last save and its archive need, given the longest that an
-  /// archive has taken. Slurm is asked now and then, since a limit can be changed. This never waits for it.
-  bool is_time_to_end(Duration longest_archive);
+  /// Whether the time limit leaves only what the last save and its archive need, which is at least
+  /// `needed`. Slurm is asked now and then, since a limit can be changed. This never waits for it.
+  bool is_time_to_end(Duration needed);
 
  private:
-  bool is_end_near(Duration longest_archive) const;
+  bool is_end_near(Duration needed) const;
   void ask_for_time_limit();
   void take_time_limit(const Inquiry::Reply& reply);
 

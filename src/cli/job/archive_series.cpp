@@ -65,7 +65,7 @@ bool lacks_rows_of(const fs::path& archive, const fs::path& later) {
   return !lost.empty() && lost != lost_in(later);
 }
 
-/// The one rule for deleting an archive: `heir`, which the caller has found sound, is a later one of the same
+/// The rule for deleting an archive: `heir`, which the caller has found sound, is a later one of the same
 /// run, and lists no rows as lost that `older` has.
 bool is_superseded(const fs::path& older, const fs::path& heir) {
   if (!is_periodic(older) || !has_only_own_files(older)) return false;
@@ -158,6 +158,24 @@ void ArchiveSeries::publish(uint64_t step, const fs::path& draft, bool is_period
   if (archives_.try_emplace(step, archive).second) return;
   lock.unlock();
   fs::rename(archive, draft);  // Another thread has archived the same step.
+}
+
+void ArchiveSeries::adopt(uint64_t step, const fs::path& archive) {
+  const std::scoped_lock lock(mutex_);
+  archives_[step] = archive;
+}
+
+std::optional<fs::path> ArchiveSeries::expendable(uint64_t step) const {
+  std::optional<fs::path> archive = path_of(step);
+  return archive && is_periodic(*archive) && has_only_own_files(*archive) ? archive : std::nullopt;
+}
+
+void ArchiveSeries::make_way(uint64_t step, const fs::path& drafts) {
+  require_ownership();
+  const std::optional<fs::path> archive = expendable(step);
+  if (!archive) return;
+  delete_archive(*archive, drafts);
+  forget(step, *archive);
 }
 
 std::optional<fs::path> ArchiveSeries::check(uint64_t step, const ArchiveChecker& checker) {

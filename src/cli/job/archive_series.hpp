@@ -46,6 +46,8 @@ class ArchiveSeries {
 
   /// Gives a finished archive its name. All drafts must be on the folder's file system.
   void publish(uint64_t step, const std::filesystem::path& draft, bool is_periodic);
+  /// For one that an earlier job has published.
+  void adopt(uint64_t step, const std::filesystem::path& archive);
   /// Reads the archive back. If it is not sound, gives nothing, and the step can be published anew.
   std::optional<std::filesystem::path> check(uint64_t step, const ArchiveChecker& checker);
   /// Leaves a `latest` that somebody else has pointed at a later step. `at_last_moment` may throw.
@@ -55,6 +57,10 @@ class ArchiveSeries {
   /// Deletes those of `older` that are still marked as periodic, in favour of `step`.
   bool remove(const std::vector<uint64_t>& older, uint64_t step, const ArchiveChecker& checker,
               const std::filesystem::path& drafts);
+  /// The archive of `step`, if it is periodic and has no files of a user's.
+  std::optional<std::filesystem::path> expendable(uint64_t step) const;
+  /// Deletes such an archive though no later one is there yet.
+  void make_way(uint64_t step, const std::filesystem::path& drafts);
 
  private:
   void forget(uint64_t step, const std::filesystem::path& archive);

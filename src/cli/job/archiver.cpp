@@ -1,9 +1,11 @@
 #include "cli/job/archiver.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <regex>
 
+#include "base/descriptor.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/machine.hpp"
 #include "cli/opened_run.hpp"
@@ -11,6 +13,7 @@
 #include "cluster/coordinator/epochs/model_supply.hpp"
 #include "output/archive.hpp"
 #include "output/recorded/archived.hpp"
+#include "output/verify.hpp"
 
 namespace halo::cli {
 namespace {
@@ -28,6 +31,7 @@ job::RunView view_of_run(const RunStatus& run) {
           .is_active = run.phase() == RUN_ACTIVE,
           .is_done = run.phase() == RUN_DONE,
           .is_whole = run.copies() > 0,
+          .is_being_mended = run.is_being_mended(),
           .lacks_state = run.reason() == awaiting_import || run.reason() == awaiting_model,
           .saved_step = run.has_saved_step() ? std::optional(run.saved_step()) : std::nullopt,
           .kept_steps = kept_steps_of(run)};
@@ -59,6 +63,14 @@ struct DraftFolder {
   }
   fs::path path;
 };
+
+/// Only trying tells, since a quota shows in no count of free blocks.
+bool has_room_for(uint64_t bytes, const fs::path& folder) {
+  const DraftFolder probe{folder / "room"};
+  const Descriptor file(open(probe.path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  return file.is_open() && posix_fallocate(file.number(), 0, static_cast<off_t>(bytes)) == 0 &&
+         fsync(file.number()) == 0;
+}
 
 }  // namespace
 
@@ -108,6 +120,9 @@ job::Outcome Archiver::perform(Attempt& attempt) {
       is_sound = series_of(task.series).link(task.step, draft, [&] { attempt.go_on(); });
     } else if (task.kind == job::Task::keep) {
       is_sound = series_of(task.series).keep(task.step.value_or(0));
+    } else if (task.kind == job::Task::make_way) {
+      const DraftFolder drafts{drafts_of(task)};
+      series_of(task.series).make_way(task.step.value_or(0), drafts.path);
     } else {
       const DraftFolder drafts{drafts_of(task)};
       is_sound =
@@ -177,11 +192,28 @@ void Archiver::write(Attempt& attempt, job::Outcome& outcome) {
   } catch (const std::exception& error) {
     outcome.is_fault_of_nodes = dynamic_cast<const Corrupt*>(&error) != nullptr ||
                                 dynamic_cast<const LostRecording*>(&error) != nullptr;
+    std::error_code left_over;
+    fs::remove_all(draft, left_over);
+    outcome.is_crowded_out = !outcome.is_fault_of_nodes && fits_only_in_place_of(task, run, state);
     throw;
   }
   for (const CopyFault& fault : run.faults()) print_warning(fault.text() + "; another copy was read");
   attempt.go_on();
   series.publish(state.id.step, draft, /*is_periodic=*/!keeps(run.definition(), state.id.step));
+}
+
+bool Archiver::fits_only_in_place_of(const job::Task& write, SavedRun& run, const Manifest& state) {
+  const auto periodic =
+      write.steps.empty() ? std::nullopt : series_of(write.series).expendable(write.steps[0]);
+  const std::unique_ptr<SavedRun> older = periodic ? open_archive_if_readable(*periodic) : nullptr;
+  if (!older) return false;
+  uint64_t added = run.metadata().ByteSizeLong();
+  for (const Shard& log_segment : run.files().log_segments) added += log_segment.bytes;
+  for (const RecordedSegment& rows : segments_in(run.metadata().recording(), write.run, write.steps[0] + 1))
+    added += run.listing(rows.id).manifest.bytes();
+  const uint64_t growth = state.bytes() - std::min(state.bytes(), older->state().bytes());
+  return !has_room_for(state.bytes() + older->files().model.bytes + added, drafts_of(write)) &&
+         has_room_for(growth + added, drafts_of(write)) && is_intact(run);
 }
 
 void Archiver::measure(Attempt& attempt) const {
@@ -199,10 +231,10 @@ std::vector<uint64_t> Archiver::check(Attempt& attempt) {
   const job::Task& task = attempt.task;
   ArchiveSeries& series = series_of(task.series);
   ArchiveChecker checker = checker_for(attempt);
+  checker.reads_known_files = task.reads_anew;
   if (task.reads_anew) sound_files_.forget_rows();
   std::vector<uint64_t> damaged;
   for (const uint64_t step : task.steps) {
-    checker.reads_known_files = task.reads_anew && step == task.step;
     const std::optional<fs::path> archive = series.check(step, checker);
     attempt.has_progressed = true;
     if (!archive) {

@@ -53,6 +53,7 @@ class Archiver {
   void recover();
   void stop(const Attempt& attempt);
   void write(Attempt& attempt, job::Outcome& outcome);
+  bool fits_only_in_place_of(const job::Task& write, SavedRun& run, const Manifest& state);
   std::vector<uint64_t> check(Attempt& attempt);
   ArchiveChecker checker_for(Attempt& attempt);
   ArchiveSeries& series_of(uint64_t id);

@@ -151,7 +151,7 @@ void BatchJob::heed_surroundings() {
   }
   if (cut_ != Interruption::none) return;
   cut_ = interruption();
-  if (cut_ == Interruption::none && allocation_.is_time_to_end(policy_.longest_archive()))
+  if (cut_ == Interruption::none && allocation_.is_time_to_end(policy_.time_to_end()))
     cut_ = Interruption::time_is_up;
   if (cut_ == Interruption::none) return;
   note("The job is ending. It saves and archives first.");

@@ -140,6 +140,7 @@ JobCluster::JobCluster(JobFolder folder, const Allocation& allocation, const Job
   }
   init_cluster({.nodes = addresses_}, folder_.cluster_file());
   rescue_advice_ = advice_for(folder_, scratch_, allocation);
+  replace_file(folder_.scratch_note(), view_of(scratch_.native()));
   replace_file(folder_.rescue_note(), view_of(rescue_advice_));
 
   std::vector<std::string> task = {installation().program, "job-node", folder_.path, "--scratch", scratch_};

@@ -5,6 +5,7 @@
 #include "cli/commands/commands.hpp"
 #include "cli/job/batch_job.hpp"
 #include "cli/job/continuation.hpp"
+#include "cli/job/left_steps.hpp"
 #include "cli/local/machine.hpp"
 #include "cli/local/private_files.hpp"
 #include "cli/opened_run.hpp"
@@ -106,10 +107,17 @@ void run_job(const Options& options) {
   const fs::path results = results_of(options);
   wait_for_other_job(results, options, printer);
   const auto owner = std::make_shared<const FolderLock>(results);
-  const std::optional<fs::path> latest = latest_archive_in(results);
+  std::optional<fs::path> latest = latest_archive_in(results);
   catch_interruptions();
-  Submission submission =
-      prepare_job(options.scenario, options.engine, latest, earlier_starts(results, allocation), printer);
+  const auto prepare = [&] {
+    return prepare_job(options.scenario, options.engine, latest, earlier_starts(results, allocation),
+                       printer);
+  };
+  Submission submission = prepare();
+  if (fetch_left_steps(results, *owner, submission.definition, allocation, printer)) {
+    latest = latest_archive_in(results);
+    submission = prepare();
+  }
   RunDefinition& definition = submission.definition;
   definition.set_name(options.name);
   definition.set_wait_for_nodes(options.wait_for_nodes);

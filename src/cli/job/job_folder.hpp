@@ -5,6 +5,7 @@
 //   run                   which run the job began or went on with
 //   model.so, definition  of a run that it began, in case it is requeued before any archive
 //   RESCUE.txt            is there for as long as the nodes may hold a step that has no archive
+//   scratch               where they have their data, for a later job: see left_steps.hpp
 //   *.log                 of each node, and of the launcher
 //   drafts/               archives that are being written or deleted
 //   ending, settled       for clients: see job_clients.hpp
@@ -34,6 +35,8 @@ struct JobFolder {
   std::filesystem::path cluster_file() const { return path / "cluster.toml"; }
   std::filesystem::path rescue_note() const { return path / "RESCUE.txt"; }
   std::filesystem::path run_note() const { return path / "run"; }
+  std::filesystem::path scratch_note() const { return path / "scratch"; }
+  std::filesystem::path handed_in() const { return drafts() / "left"; }
   std::filesystem::path drafts() const { return path / "drafts"; }
   /// RESCUE.txt lies here once the data is released, for a task that must keep its own after all.
   std::filesystem::path withdrawn_rescue_note() const { return path / ".rescue"; }

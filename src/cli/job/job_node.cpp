@@ -16,6 +16,7 @@
 #include "cli/commands/commands.hpp"
 #include "cli/job/allocation.hpp"
 #include "cli/job/job_folder.hpp"
+#include "cli/job/left_steps.hpp"
 #include "cli/local/folder_lock.hpp"
 #include "cli/local/private_files.hpp"
 #include "model/installation.hpp"
@@ -38,6 +39,7 @@ constexpr int exit_bad_input = 2;
 
 struct JobNodeOptions {
   std::string folder, scratch, machine, interface;
+  std::optional<uint64_t> first_handed_in;
   NodeResources resources;
 };
 
@@ -151,10 +153,18 @@ bool await_release(const JobFolder& folder, const std::string& machine, const fs
 void be_task(const JobNodeOptions& options) {
   const JobFolder folder{fs::absolute(options.folder)};
   const std::string machine =
-      options.machine.empty() ? Allocation::own_machine(folder.path) : options.machine;
+      options.machine.empty()
+          ? Allocation::own_machine(options.first_handed_in ? folder.drafts() : folder.path)
+          : options.machine;
   if (!options.interface.empty())
     return fmt::print("{} {} {}\n", address_word, machine, ip_address_of(options.interface));
   if (options.scratch.empty()) throw BadInput("--scratch is required: the job's RESCUE.txt has the command");
+  if (options.first_handed_in) {
+    const fs::path data = folder.data_folder(options.scratch, machine);
+    if (data != folder.common_data_folder(options.scratch))
+      hand_in_files(folder, data, machine, *options.first_handed_in);
+    return;
+  }
   const JobFolder::Addresses addresses = folder.read_addresses();
   if (!addresses.contains(machine))
     throw BadInput(
@@ -204,6 +214,7 @@ void add_job_node_command(CLI::App& app) {
   command.add_option("--scratch", options.scratch, "Where the job's nodes had their data")->type_name("DIR");
   command.add_option("--machine", options.machine, "The job's name for this machine (default: Slurm's)");
   command.add_option("--show-address", options.interface)->group("");
+  add_number(command, "--hand-in", options.first_handed_in, "")->group("");
   options.resources.add_to(command);
 }
 

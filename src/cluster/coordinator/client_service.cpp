@@ -452,6 +452,7 @@ RunStatus ClientService::live_status(const RunMetadata& committed) {
   status.set_storage(static_cast<Storage>(count.medium()));
   if (count.copies == 0) {
     for (const std::string& loss : replay_job_.lasting_losses(run)) status.add_losses(loss);
+    if (replay_job_.is_mending(run)) status.set_is_being_mended(true);
     status.set_warning(irreplaceable_loss(run));
     if (status.warning().empty() && !status.losses().empty()) status.set_warning(status.losses(0));
   }

@@ -100,6 +100,13 @@ std::vector<std::string> ReplayJob::lasting_losses(const RunMetadata& run) {
   return texts;
 }
 
+bool ReplayJob::is_mending(const RunMetadata& run) {
+  return std::ranges::any_of(gaps_in(run, replica_index_), [&](const Gap& gap) {
+    return !gap.lacks_source && prospect_of(gap).is_under_way && may_work_on(run.id(), gap) &&
+           (!would_interrupt() || may_interrupt_for(run.id(), gap));
+  });
+}
+
 bool ReplayJob::may_work_on(uint64_t run, const Gap& gap) const {
   const auto asked = asked_.find(run);
   return !registry_.active_run() || asked_saves_.contains(gap.listing) ||

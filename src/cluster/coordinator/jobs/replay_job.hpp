@@ -43,6 +43,8 @@ class ReplayJob final : public EpochJob {
   /// Words for each gap that no waiting will fill.
   std::vector<std::string> lasting_losses(const RunMetadata& run);
 
+  /// Whether it is at work on a gap of the run, or will be once the copies have had their time to return.
+  bool is_mending(const RunMetadata& run);
   /// Whether it needs the nodes.
   bool has_work() const { return draft_.has_value(); }
 
