@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <CLI/CLI.hpp>
-
 #include "cli/options/model_options.hpp"
 #include "model/compile.hpp"
 #include "model/description.hpp"
@@ -60,17 +58,9 @@ std::string doubt_about(SavedRun& run, ByteView renewed) try {
 
 }  // namespace
 
-void Renewal::add_flag_to(CLI::App& command) {
-  // Off, since the run may then get other bits. It changes no speed. Turn it on if the run's compiler cannot
-  // be had. See journal/one-identity.md.
-  command.add_flag("--other-compiler", other_compiler,
-                   "Let clang++ build again a model that g++ has built, or the reverse");
-}
-
-void adopt_model(SavedRun& run, Bytes renewed, const Renewal& renewal) {
+void adopt_model(SavedRun& run, Bytes renewed) {
   const stored::Source then = description_of_run(run.stored_model()).source(),
                        now = description_of_run(renewed).source();
-  if (!renewal.other_compiler) refuse_other_compiler(then, now);
   const bool may_lack_options =
       then.shipped().empty() && then.units().empty() && now.shipped().empty() && !now.units().empty();
   if (const std::string doubt = may_lack_options && !is_compiler_chosen() ? doubt_about(run, renewed) : "";

@@ -20,12 +20,13 @@
 namespace halo::cli {
 namespace {
 
-struct ResumeOptions : Renewal {
+struct ResumeOptions {
   std::string folder;
   ClusterOptions cluster;
   LocalResources resources;
   uint64_t run = 0;
   uint64_t steps = 0;
+  std::string model;
   bool stored_model = false;
   bool watch = false;
   bool json = false;
@@ -80,7 +81,7 @@ std::optional<Amendment> settle_model(SourceOptions place, const RunStatus& run,
                     error.what()));
   }
   if (std::optional<Bytes> renewed = settle_model(saved->stored_model(), run, options, printer))
-    adopt_model(*saved, std::move(*renewed), options);
+    adopt_model(*saved, std::move(*renewed));
   if (steps_on(run, options)) require_salt(saved->definition());
   if (!saved->is_amended()) return std::nullopt;
   if (saved->is_on_cluster()) migrate::require_recorded_digest(*saved);
@@ -137,7 +138,7 @@ void resume_here(const ResumeOptions& options) {
   };
   // Only once the model is settled: until then the run's own release can still go on with it.
   const auto migrate_if_needed = [&] {
-    if (folder.needs_migration()) migrate_run_folder(lock, folder, {}, printer);
+    if (folder.needs_migration()) migrate_run_folder(lock, folder, "", printer);
   };
   if (const std::optional<RunMetadata> metadata = folder.metadata()) {
     const std::optional<Amendment> renewed =
@@ -224,7 +225,6 @@ void add_resume_command(CLI::App& app) {
       .add_flag("--stored-model", resumed.stored_model,
                 "Go on with the run's own model, though its source has been edited")
       ->excludes("--model");
-  resumed.add_flag_to(resumer);
   add_resources(resumer, resumed.resources, "as before");
   resumed.cluster.add_to(resumer);
   resumer.get_option("--cluster")->required(false);
