@@ -123,9 +123,14 @@ def pass_on(errors: str, show_prints: bool = True) -> None:
         say(line)
 
 
-def completed(*arguments: str) -> subprocess.CompletedProcess[str]:
+def completed(*arguments: str, env: dict[str, str] | None = None) -> subprocess.CompletedProcess[str]:
     return subprocess.run(
-        [find_halo(), *arguments], stdin=subprocess.DEVNULL, capture_output=True, text=True, errors="replace"
+        [find_halo(), *arguments],
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        text=True,
+        errors="replace",
+        env=env,
     )
 
 
@@ -138,9 +143,9 @@ def verdict(*arguments: str) -> str:
     return done.stdout.rstrip()
 
 
-def call(*arguments: str) -> str:
+def call(*arguments: str, env: dict[str, str] | None = None) -> str:
     """Runs a command to its end, and returns what it printed."""
-    done = completed(*arguments)
+    done = completed(*arguments, env=env)
     pass_on(done.stderr, show_prints=arguments[0] == "observe")
     if "--json" in arguments:
         for line in done.stdout.split("\n"):

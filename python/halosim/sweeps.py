@@ -7,6 +7,7 @@ import hashlib
 import itertools
 import os
 import pickle
+import shutil
 import tempfile
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import CancelledError, ThreadPoolExecutor
@@ -21,11 +22,11 @@ import xarray as xr
 from typing_extensions import Unpack
 
 from halosim.children import Children
-from halosim.command import cache_folder, pass_on, warn
+from halosim.command import cache_folder, call, pass_on, warn
 from halosim.display import progress_bar
 from halosim.errors import BadInput, HaloError, RunFailed, SweepFailed
-from halosim.launch import build
 from halosim.options import Options, PathLike, model_argument, option_flags
+from halosim.runs import Run
 from halosim.scenario import Origin, Parameters, Scratch, Start, Value, setting_of
 from halosim.series import Series
 from halosim.sweep_cases import Case, Outcome, Shared, check, compute
@@ -129,12 +130,19 @@ def plain_columns(rows: Sequence[Parameters]) -> dict[str, Any]:
     }
 
 
-def frozen(model: PathLike, scratch: Scratch) -> str:
+def frozen(model: PathLike, start: Origin | Path | None, scratch: Scratch) -> str:
     """The model as it is now, whatever becomes of its files. A shipped one keeps its name."""
     source = model_argument(model)
     if not source.endswith(".cpp") and not os.path.isfile(source):
         return source
-    return str(build(source, scratch.path(f"{Path(source).stem}.so")))
+    env = dict(os.environ)
+    if isinstance(start, Origin) and not (start.other_compiler or env.get("HALO_CXX")):
+        compiler = Run(start.path, start.number)._record()["definition"].get("compiler", "")
+        if "clang" in compiler and shutil.which("clang++"):
+            env["HALO_CXX"] = "clang++"
+    plugin = scratch.path(f"{Path(source).stem}.so")
+    call("compile", source, f"--out={plugin}", env=env)
+    return str(plugin)
 
 
 def absolute(path: PathLike | None) -> Path | None:
@@ -286,7 +294,7 @@ def sweep(
         axes = {name: settings.axis(name, given) for name, given in (parameters or {}).items()}
         first = frozen_start(first_state if start is None else start, scratch)
         seed_list = seeds_in(seeds, first)
-        plugin = None if model is None else frozen(model, scratch)
+        plugin = None if model is None else frozen(model, first, scratch)
         children = Children()
         shared = Shared(
             children.name, plugin, steps, first, absolute(dir), absolute(cluster), overwrite, options
