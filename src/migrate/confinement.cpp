@@ -13,36 +13,50 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <bit>
 #include <csignal>
 #include <cstring>
 #include <vector>
 
 #include "base/error.hpp"
 #include "model/files.hpp"
+#include "model/isolation.hpp"
 
 namespace halo::migrate {
 namespace {
 
 #ifdef __x86_64__
 constexpr uint32_t own_architecture = AUDIT_ARCH_X86_64;
+constexpr int access_call = SYS_access;
 auto& result_in(ucontext_t& call) { return call.uc_mcontext.gregs[REG_RAX]; }
 auto& second_argument_in(ucontext_t& call) { return call.uc_mcontext.gregs[REG_RSI]; }
 #else
 constexpr uint32_t own_architecture = AUDIT_ARCH_AARCH64;
+constexpr int access_call = SYS_faccessat;
 auto& result_in(ucontext_t& call) { return call.uc_mcontext.regs[0]; }
 auto& second_argument_in(ucontext_t& call) { return call.uc_mcontext.regs[1]; }
 #endif
 
 std::atomic<int> answer_to_open = -EACCES;
-std::atomic<bool> missed_file = false;
+std::atomic<bool> missed_input = false;
 
 /// Stands in for openat. The loader's call, which is the first, gets the plug-in. The C library and the
 /// sanitizers can do without the kernel's own files.
 void answer_open(int /*signal*/, siginfo_t* /*details*/, void* context) {
   ucontext_t& call = *static_cast<ucontext_t*>(context);
   const std::string_view path = std::bit_cast<const char*>(second_argument_in(call));
-  if (!path.starts_with("/proc/") && !path.starts_with("/sys/")) missed_file = true;
+  if (!path.starts_with("/proc/") && !path.starts_with("/sys/")) missed_input = true;
   result_in(call) = answer_to_open.exchange(-EACCES);
+}
+
+char* miss_variable(const char* /*name*/) {
+  missed_input = true;
+  return nullptr;
+}
+
+const void* stand_in_for(std::string_view import) {
+  if (import == "environ" || import == "__environ") missed_input = true;
+  return import == "getenv" || import == "secure_getenv" ? reinterpret_cast<void*>(miss_variable) : nullptr;
 }
 
 std::vector<sock_filter> confining_filter() {
@@ -65,6 +79,10 @@ std::vector<sock_filter> confining_filter() {
         SYS_mmap,           SYS_mprotect,     SYS_munmap,      SYS_mremap, SYS_brk,
         SYS_futex,          SYS_pipe2,        SYS_getpid,      SYS_gettid, SYS_clock_gettime,
         SYS_rt_sigprocmask, SYS_rt_sigreturn, SYS_sched_yield, SYS_exit,   SYS_exit_group})
+    answer_if(call, SECCOMP_RET_ALLOW);
+  // These change nothing, and a `setup` would take their failure for an answer.
+  for (const uint32_t call :
+       {access_call, SYS_getcwd, SYS_uname, SYS_getuid, SYS_geteuid, SYS_sched_getaffinity, SYS_sysinfo})
     answer_if(call, SECCOMP_RET_ALLOW);
   // The standard errors may be a terminal, which must not be read.
   skip(SYS_read, 2, 0);
@@ -100,13 +118,13 @@ void* load_confined(ByteView plugin) {
     dlopen(library, RTLD_NOW | RTLD_LOCAL);
   answer_to_open = memfd_create("halo-model", MFD_CLOEXEC);
   const std::string path = fmt::format("/proc/self/fd/{}", answer_to_open.load());
-  write_file(path, plugin);
+  write_file(path, isolated(plugin, stand_in_for));
   confine();
   void* const library = dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
   if (library == nullptr) throw BadInput(fmt::format("the model's plug-in cannot be loaded: {}", dlerror()));
   return library;
 }
 
-bool has_missed_a_file() { return missed_file; }
+bool has_missed_input() { return missed_input; }
 
 }  // namespace halo::migrate

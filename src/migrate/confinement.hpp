@@ -10,7 +10,8 @@ namespace halo::migrate {
 /// Throws BadInput, also if the kernel cannot do that.
 void* load_confined(ByteView plugin);
 
-/// Whether the plug-in has since been denied a file, so that it may have computed something else than usual.
-bool has_missed_a_file();
+/// Whether the plug-in has since been denied a file or a variable, so that it may have computed something
+/// else than usual.
+bool has_missed_input();
 
 }  // namespace halo::migrate

@@ -54,8 +54,9 @@ void be_schema_reader(std::span<char*> arguments) {
     *answer.mutable_schema() = std::move(read.schema);
     answer.set_abi_stamp(read.abi_stamp);
     answer.mutable_bit_fields()->Add(read.bit_fields.begin(), read.bit_fields.end());
-    if (has_missed_a_file())
-      answer.set_failure("the model's setup opens a file, which reading does not allow");
+    if (has_missed_input())
+      answer.set_failure(
+          "the model's setup needs a file or an environment variable, which a reader denies it");
   } catch (const BadInput& error) {
     answer.set_failure(error.what());
   }
