@@ -26,11 +26,13 @@ OpenedRun open_with_new_model(SourceOptions place, const std::string& model, Eve
   place.clues = clues_from(model, printer);
   OpenedRun opened(place);
   SavedRun& run = *opened.saved();
+  const bool was_checked = run.is_amended();
+  if (was_checked) migrate::require_recorded_digest(run);
   if (!model.empty()) {
     if (std::optional<Bytes> renewed = renewed_model(run.stored_model(), run.definition(), model, printer))
       adopt_model(run, std::move(*renewed));
   }
-  if (run.is_amended()) migrate::require_recorded_digest(run);
+  if (!was_checked && run.is_amended()) migrate::require_recorded_digest(run);
   return opened;
 }
 

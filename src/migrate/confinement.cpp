@@ -75,10 +75,11 @@ std::vector<sock_filter> confining_filter() {
   look_at(offsetof(seccomp_data, nr));
   answer_if(SYS_openat, SECCOMP_RET_TRAP);
   for (const uint32_t call :
-       {SYS_write,          SYS_writev,       SYS_close,       SYS_fstat,  SYS_newfstatat,
-        SYS_mmap,           SYS_mprotect,     SYS_munmap,      SYS_mremap, SYS_brk,
-        SYS_futex,          SYS_pipe2,        SYS_getpid,      SYS_gettid, SYS_clock_gettime,
-        SYS_rt_sigprocmask, SYS_rt_sigreturn, SYS_sched_yield, SYS_exit,   SYS_exit_group})
+       {SYS_write,          SYS_writev,       SYS_close,       SYS_fstat,       SYS_newfstatat,
+        SYS_mmap,           SYS_mprotect,     SYS_munmap,      SYS_mremap,      SYS_brk,
+        SYS_futex,          SYS_pipe2,        SYS_getpid,      SYS_gettid,      SYS_clock_gettime,
+        SYS_rt_sigprocmask, SYS_rt_sigreturn, SYS_sigaltstack, SYS_sched_yield, SYS_exit,
+        SYS_exit_group})
     answer_if(call, SECCOMP_RET_ALLOW);
   // These change nothing, and a `setup` would take their failure for an answer.
   for (const uint32_t call :
