@@ -12,25 +12,26 @@
 namespace halo::cli {
 namespace {
 
-migrate::Clues clues_from(const std::string& model, EventPrinter& printer) {
-  if (model.empty()) return {.is_trusted = true};
+migrate::Clues clues_from(const Renewal& renewal, EventPrinter& printer) {
+  if (renewal.model.empty()) return {.is_trusted = true};
   return {.schema_from_source =
               [&](const Settings& settings) {
-                return schema_of(*load_model(ModelOptions{model}.build(printer).plugin, settings));
+                return schema_of(*load_model(ModelOptions{renewal.model}.build(printer).plugin, settings));
               },
           .is_trusted = true};
 }
 
 /// The run at `place` with the model that it is to have. Nothing has been written yet.
-OpenedRun open_with_new_model(SourceOptions place, const std::string& model, EventPrinter& printer) {
-  place.clues = clues_from(model, printer);
+OpenedRun open_with_new_model(SourceOptions place, const Renewal& renewal, EventPrinter& printer) {
+  place.clues = clues_from(renewal, printer);
   OpenedRun opened(place);
   SavedRun& run = *opened.saved();
   const bool was_checked = run.is_amended();
   if (was_checked) migrate::require_recorded_digest(run);
-  if (!model.empty()) {
-    if (std::optional<Bytes> renewed = renewed_model(run.stored_model(), run.definition(), model, printer))
-      adopt_model(run, std::move(*renewed));
+  if (!renewal.model.empty()) {
+    if (std::optional<Bytes> renewed =
+            renewed_model(run.stored_model(), run.definition(), renewal.model, printer))
+      adopt_model(run, std::move(*renewed), renewal);
   }
   if (!was_checked && run.is_amended()) migrate::require_recorded_digest(run);
   return opened;
@@ -38,27 +39,28 @@ OpenedRun open_with_new_model(SourceOptions place, const std::string& model, Eve
 
 }  // namespace
 
-void migrate_archive(const FolderLock& lock, const std::filesystem::path& folder, const std::string& model,
+void migrate_archive(const FolderLock& lock, const std::filesystem::path& folder, const Renewal& renewal,
                      EventPrinter& printer) {
-  const OpenedRun opened = open_with_new_model({.place = {.cluster = folder}}, model, printer);
+  const OpenedRun opened = open_with_new_model({.place = {.cluster = folder}}, renewal, printer);
   lock.expect_in_place();
   migrate::migrate_archive(folder, *opened.saved());
 }
 
-void migrate_run_folder(const FolderLock& lock, const RunFolder& folder, const std::string& model,
+void migrate_run_folder(const FolderLock& lock, const RunFolder& folder, const Renewal& renewal,
                         EventPrinter& printer) {
   std::shared_ptr<SavedRun> run;
   Bytes stored;
   if (folder.metadata()) {
-    run = open_with_new_model({.place = {.cluster = folder.path()}}, model, printer).saved();
+    run = open_with_new_model({.place = {.cluster = folder.path()}}, renewal, printer).saved();
     stored = Bytes(run->stored_model());
   } else {
     const Submission unbegun = folder.read_definition();
-    migrate::Clues clues = clues_from(model, printer);
+    migrate::Clues clues = clues_from(renewal, printer);
     clues.folder = folder.path();
     stored = migrate::described(unbegun.plugin, unbegun.definition, clues);
-    if (auto renewed =
-            model.empty() ? std::nullopt : renewed_model(stored, unbegun.definition, model, printer))
+    if (auto renewed = renewal.model.empty()
+                           ? std::nullopt
+                           : renewed_model(stored, unbegun.definition, renewal.model, printer))
       stored = std::move(*renewed);
   }
   folder.change(lock, [&](const RunFolder& locked) {
@@ -66,14 +68,14 @@ void migrate_run_folder(const FolderLock& lock, const RunFolder& folder, const s
   });
 }
 
-ClusterMigration migrate_run_on_cluster(const SourceOptions& run, const std::string& model,
+ClusterMigration migrate_run_on_cluster(const SourceOptions& run, const Renewal& renewal,
                                         EventPrinter& printer) {
-  const std::shared_ptr<SavedRun> saved = open_with_new_model(run, model, printer).saved();
+  const std::shared_ptr<SavedRun> saved = open_with_new_model(run, renewal, printer).saved();
   const ClusterMigration done = saved->is_amended() ? ClusterMigration::converted : ClusterMigration::rebuilt;
-  if (model.empty()) {
+  if (renewal.model.empty()) {
     try {
       if (auto renewed = renewed_model(saved->stored_model(), saved->definition(), "", printer))
-        adopt_model(*saved, std::move(*renewed));
+        adopt_model(*saved, std::move(*renewed), renewal);
     } catch (const BadInput& error) {
       printer.warning(fmt::format("the cluster cannot recompute what run {} may lose, since {}",
                                   saved->metadata().id(), error.what()));

@@ -6,23 +6,24 @@
 #include "cli/local/folder_lock.hpp"
 #include "cli/local/run_folder.hpp"
 #include "cli/opened_run.hpp"
+#include "cli/renewal.hpp"
 
 namespace halo::cli {
 
-// `model` is empty, or what the user has named as the run's model. It is then built, compared with what the
+// A model that the user has named is built, compared with what the
 // run has stored of its sources, and stored. Each throws BadInput before it has changed anything.
 
-void migrate_archive(const FolderLock& lock, const std::filesystem::path& folder, const std::string& model,
+void migrate_archive(const FolderLock& lock, const std::filesystem::path& folder, const Renewal& renewal,
                      EventPrinter& printer);
 
-void migrate_run_folder(const FolderLock& lock, const RunFolder& folder, const std::string& model,
+void migrate_run_folder(const FolderLock& lock, const RunFolder& folder, const Renewal& renewal,
                         EventPrinter& printer);
 
 enum class ClusterMigration : uint8_t { nothing, rebuilt, converted };
 
 /// A run of a running cluster. Its model is built again even if none is named, if it can be, since the nodes
 /// need that to recompute what the run loses.
-ClusterMigration migrate_run_on_cluster(const SourceOptions& run, const std::string& model,
+ClusterMigration migrate_run_on_cluster(const SourceOptions& run, const Renewal& renewal,
                                         EventPrinter& printer);
 
 struct Amendment {

@@ -58,9 +58,10 @@ std::string doubt_about(SavedRun& run, ByteView renewed) try {
 
 }  // namespace
 
-void adopt_model(SavedRun& run, Bytes renewed) {
+void adopt_model(SavedRun& run, Bytes renewed, const Renewal& renewal) {
   const stored::Source then = description_of_run(run.stored_model()).source(),
                        now = description_of_run(renewed).source();
+  if (!renewal.other_compiler) refuse_other_compiler(then, now);
   const bool may_lack_options =
       then.shipped().empty() && then.units().empty() && now.shipped().empty() && !now.units().empty();
   if (const std::string doubt = may_lack_options && !is_compiler_chosen() ? doubt_about(run, renewed) : "";

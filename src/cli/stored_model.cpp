@@ -64,12 +64,6 @@ Bytes model_to_store(ByteView plugin, const stored::Source& source, const Model&
   return stored;
 }
 
-std::optional<std::vector<std::string>> differences_in_model(SavedRun& run, const BuiltModel& named) {
-  const Likeness likeness = compare_code(run.stored_model(), named);
-  if (likeness.is_same()) return std::vector<std::string>();
-  return likeness.is_different() ? std::optional(std::vector{likeness.differences[0].detail}) : std::nullopt;
-}
-
 void refuse_if_edited(const stored::Description& description, const std::string& choices) {
   const std::vector<std::string> edited = edited_files(description.source());
   if (edited.empty()) return;

@@ -16,11 +16,6 @@ namespace halo::cli {
 Bytes model_to_store(ByteView plugin, const stored::Source& source, const Model& model,
                      const stored::Description& replaced = {});
 
-/// How `named` differs from the run's model, as phrases such as "cell.hpp differs" or "-DRATE=2 is new".
-/// Parameters and the compiler do not count. Empty if it is the same. Nothing if the run, being of an old
-/// release, has nothing to compare with.
-std::optional<std::vector<std::string>> differences_in_model(SavedRun& run, const BuiltModel& named);
-
 /// Throws BadInput, which ends with `choices`, if the model's files have been edited on this machine.
 void refuse_if_edited(const stored::Description& description, const std::string& choices);
 

@@ -179,3 +179,10 @@ def test_an_upgrade_may_be_killed_at_any_write(release: str, tmp_path: Path) -> 
                 break
         assert call > 2
         shutil.rmtree(clean)
+
+
+def test_the_other_compiler_needs_the_users_word(old_program: Path, tmp_path: Path) -> None:
+    run = old_run(old_program, tmp_path, SAME)
+    words, clang = ["resume", run, "--steps=12", "--threads=1"], {"HALO_CXX": "clang++"}
+    assert "--other-compiler" in halo(*words, env=clang, code=2).errors
+    halo(*words, "--other-compiler", env=clang)

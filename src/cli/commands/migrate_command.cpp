@@ -4,6 +4,7 @@
 #include "base/presence.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/migration.hpp"
+#include "cli/options/model_options.hpp"
 #include "migrate/folders.hpp"
 #include "output/archive.hpp"
 #include "output/stamp.hpp"
@@ -15,7 +16,7 @@ namespace fs = std::filesystem;
 
 struct MigrateOptions {
   SourceOptions source;
-  std::string model;
+  Renewal renewal;
 };
 
 enum class Holding : uint8_t { nothing, archive, run, node };
@@ -29,16 +30,15 @@ Holding holding_of(const fs::path& folder) {
   return migrate::is_data_folder(folder) ? Holding::node : Holding::nothing;
 }
 
-void migrate_folder(const fs::path& folder, Holding holding, const std::string& model,
-                    EventPrinter& printer) {
+void migrate_folder(const fs::path& folder, Holding holding, const Renewal& renewal, EventPrinter& printer) {
   bool was_stamped = has_present_stamp(folder);
-  if (holding == Holding::node && !model.empty()) {
+  if (holding == Holding::node && !renewal.model.empty()) {
     throw BadInput(
         "a node's folder takes no MODEL: once the cluster runs, use `halo migrate CLUSTER_FILE MODEL --run "
         "N`");
   }
   const FolderLock lock(folder);
-  if (holding == Holding::archive) migrate_archive(lock, folder, model, printer);
+  if (holding == Holding::archive) migrate_archive(lock, folder, renewal, printer);
   if (holding == Holding::node) migrate::migrate_data_folder(lock.pinned());
   if (holding == Holding::run) {
     const RunFolder run = RunFolder::existing(folder);
@@ -47,10 +47,10 @@ void migrate_folder(const fs::path& folder, Holding holding, const std::string& 
         throw BadInput(fmt::format("{} is in use; stop its node", node.string()));
     }
     was_stamped = !run.needs_migration();
-    migrate_run_folder(lock, run, model, printer);
+    migrate_run_folder(lock, run, renewal, printer);
   }
   fmt::print("{} {}\n", folder.string(),
-             was_stamped && model.empty() ? "is up to date." : "has been migrated.");
+             was_stamped && renewal.model.empty() ? "is up to date." : "has been migrated.");
 }
 
 /// Does all of `tasks` that it can, and then fails if any has.
@@ -74,14 +74,15 @@ void do_each(const std::vector<std::pair<std::string, std::function<void()>>>& t
 
 void migrate_cluster(const MigrateOptions& options, EventPrinter& printer) {
   const auto migrate_run = [&](uint64_t run) {
-    const ClusterMigration done = migrate_run_on_cluster({options.source.place, run}, options.model, printer);
+    const ClusterMigration done =
+        migrate_run_on_cluster({options.source.place, run}, options.renewal, printer);
     fmt::print("Run {} {}\n", run,
                done == ClusterMigration::converted ? "has been migrated."
                : done == ClusterMigration::rebuilt ? "has had its model built again."
                                                    : "is up to date.");
   };
   if (options.source.run != 0) return migrate_run(options.source.run);
-  if (!options.model.empty())
+  if (!options.renewal.model.empty())
     throw BadInput("say with --run whose model that is; `halo status` lists the runs");
   const auto cluster = Connection(options.source.place, printer).ask<ClusterStatus>(&Client::status);
   std::vector<std::pair<std::string, std::function<void()>>> tasks;
@@ -97,7 +98,7 @@ void migrate_path(const MigrateOptions& options) {
   if (fs::is_regular_file(path, not_there)) return migrate_cluster(options, printer);
   if (options.source.run != 0) throw BadInput("--run is only for a cluster's file");
   if (const Holding holding = holding_of(path); holding != Holding::nothing)
-    return migrate_folder(path, holding, options.model, printer);
+    return migrate_folder(path, holding, options.renewal, printer);
 
   std::vector<std::pair<std::string, std::function<void()>>> tasks;
   for (const fs::path& inner : paths_in(path)) {
@@ -110,7 +111,7 @@ void migrate_path(const MigrateOptions& options) {
     };
     if (fs::is_symlink(inner) || !is_of_halo()) continue;
     tasks.emplace_back(inner,
-                       [&, inner] { migrate_folder(inner, holding_of(inner), options.model, printer); });
+                       [&, inner] { migrate_folder(inner, holding_of(inner), options.renewal, printer); });
   }
   if (tasks.empty()) {
     throw BadInput(fmt::format(
@@ -132,7 +133,9 @@ void add_migrate_command(CLI::App& app) {
           "The folder of a run, an archive, a stopped node's data folder, a folder of those, or a running "
           "cluster's file");
   command.get_option("--run")->description("Only this one of a cluster's runs");
-  command.add_option("model,--model", options.model, "The run's model, to be built again and stored with it");
+  add_other_compiler_flag(command, options.renewal.other_compiler);
+  command.add_option("model,--model", options.renewal.model,
+                     "The run's model, to be built again and stored with it");
 }
 
 }  // namespace halo::cli

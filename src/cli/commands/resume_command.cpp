@@ -8,6 +8,7 @@
 #include "cli/local/private_files.hpp"
 #include "cli/migration.hpp"
 #include "cli/opened_run.hpp"
+#include "cli/options/model_options.hpp"
 #include "cli/options/run_options.hpp"
 #include "cli/renewal.hpp"
 #include "cli/stored_model.hpp"
@@ -20,13 +21,12 @@
 namespace halo::cli {
 namespace {
 
-struct ResumeOptions {
+struct ResumeOptions : Renewal {
   std::string folder;
   ClusterOptions cluster;
   LocalResources resources;
   uint64_t run = 0;
   uint64_t steps = 0;
-  std::string model;
   bool stored_model = false;
   bool watch = false;
   bool json = false;
@@ -81,7 +81,7 @@ std::optional<Amendment> settle_model(SourceOptions place, const RunStatus& run,
                     error.what()));
   }
   if (std::optional<Bytes> renewed = settle_model(saved->stored_model(), run, options, printer))
-    adopt_model(*saved, std::move(*renewed));
+    adopt_model(*saved, std::move(*renewed), options);
   if (steps_on(run, options)) require_salt(saved->definition());
   if (!saved->is_amended()) return std::nullopt;
   if (saved->is_on_cluster()) migrate::require_recorded_digest(*saved);
@@ -138,7 +138,7 @@ void resume_here(const ResumeOptions& options) {
   };
   // Only once the model is settled: until then the run's own release can still go on with it.
   const auto migrate_if_needed = [&] {
-    if (folder.needs_migration()) migrate_run_folder(lock, folder, "", printer);
+    if (folder.needs_migration()) migrate_run_folder(lock, folder, {}, printer);
   };
   if (const std::optional<RunMetadata> metadata = folder.metadata()) {
     const std::optional<Amendment> renewed =
@@ -225,6 +225,7 @@ void add_resume_command(CLI::App& app) {
       .add_flag("--stored-model", resumed.stored_model,
                 "Go on with the run's own model, though its source has been edited")
       ->excludes("--model");
+  add_other_compiler_flag(resumer, resumed.other_compiler);
   add_resources(resumer, resumed.resources, "as before");
   resumed.cluster.add_to(resumer);
   resumer.get_option("--cluster")->required(false);
