@@ -153,13 +153,17 @@ def test_two_sides_that_both_went_on_become_one_cluster_with_the_runs_of_both(ma
         cluster.verify("--run", run_id)
 
 
-def test_files_without_a_metadata_file_repair_nothing_and_stay_until_they_are_forgotten(make_cluster):
+@pytest.mark.parametrize("has_manifests", [False, True])
+def test_files_without_a_metadata_file_stay_until_they_are_forgotten(make_cluster, has_manifests):
     cluster = make_cluster(3)
     start(cluster.nodes)
     first = run_to_end(cluster, "first")
     copies = copy_disks(cluster.nodes)
     bare = run_to_end(cluster, "bare")
     cluster.cut_all_power()
+    for file in files_of(cluster.nodes, bare):
+        if file.suffix == ".manifest" and not has_manifests:
+            file.unlink()
     files = files_of(cluster.nodes, bare)
     put_back_metadata(cluster.nodes, copies)
     for node in cluster.nodes:
@@ -171,10 +175,15 @@ def test_files_without_a_metadata_file_repair_nothing_and_stay_until_they_are_fo
         assert not client.output
         cluster.ask("cluster", "recover")
         client.finish()
-    run_to_end(cluster, "next", "--forget-earlier")
-    wait_until(lambda: not files_of(cluster.nodes, first), "the forgotten run to be deleted")
-    assert bare not in runs(cluster)
-    assert files_of(cluster.nodes, bare) == files
+    if has_manifests:
+        wait_until(lambda: bare in runs(cluster), "the run to be listed again")
+        assert cluster.ask("watch", "--run", bare, "--json").done
+        assert files_of(cluster.nodes, bare) >= files
+    else:
+        run_to_end(cluster, "next", "--forget-earlier")
+        wait_until(lambda: not files_of(cluster.nodes, first), "the forgotten run to be deleted")
+        assert bare not in runs(cluster)
+        assert files_of(cluster.nodes, bare) == files
 
     cluster.ask("forget", "--run", bare)
     wait_until(lambda: not files_of(cluster.nodes, bare), "its files to be deleted")

@@ -133,7 +133,8 @@ def test_a_cluster_in_memory_confirms_nothing_without_the_operators_word(make_cl
         node.data = memory / node.name
         node.start()
     words = ["submit", *SMALL.arguments()]
-    wait_until(lambda: "--allow-memory" in cluster.ask(*words, "--timeout=5", code=1).errors, "the reason")
+    with cluster.command(*words) as client:
+        wait_until(lambda: "--allow-memory" in client.errors, "the reason")
     assert not cluster.status().get("runs")
     for node in cluster.nodes:
         node.kill()
