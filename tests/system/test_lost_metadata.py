@@ -178,7 +178,7 @@ def test_files_without_a_metadata_file_stay_until_they_are_forgotten(make_cluste
     if has_manifests:
         wait_until(lambda: bare in runs(cluster), "the run to be listed again")
         assert cluster.ask("watch", "--run", bare, "--json").done
-        assert files_of(cluster.nodes, bare) >= files
+        cluster.verify("--run", bare)
     else:
         run_to_end(cluster, "next", "--forget-earlier")
         wait_until(lambda: not files_of(cluster.nodes, first), "the forgotten run to be deleted")
