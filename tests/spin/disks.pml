@@ -95,9 +95,16 @@ inline count(tally, n) {
 #else
 #define SEATED(set, seats, tally) ((set) & tally.heard & SAME_LIVES(seats, tally.lives))
 #endif
+#ifdef EMPTY_DISKS_OUTVOTE
+#define MAY_COUNT_EMPTY(set, seats, tally) true
+#else
+#define MAY_COUNT_EMPTY(set, seats, tally) \
+  (((set) & ~tally.heard) == 0 || SIZE((set) & tally.heard & ~tally.blank) <= SIZE(SEATED(set, seats, tally)))
+#endif
 #define QUORUM_OF(set, seats, tally) \
   (2 * SIZE(SEATED(set, seats, tally)) > SIZE(set) || \
-   SIZE((set) & tally.heard & ~tally.blank) + (((set) & tally.blank) != 0) >= DISK_QUORUM(SIZE(set)))
+   SIZE((set) & tally.heard & ~tally.blank) + (((set) & tally.blank) != 0 && MAY_COUNT_EMPTY(set, seats, tally)) >= \
+     DISK_QUORUM(SIZE(set)))
 #ifdef NO_JOINT_QUORUM
 #define QUORUM(register_state, tally) QUORUM_OF(register_state.voters, register_state.seats, tally)
 #else

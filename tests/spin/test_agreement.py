@@ -114,6 +114,12 @@ def test_without_the_search_a_stale_register_state_wins(case, tmp_path):
     assert not holds(case, tmp_path)
 
 
-def test_an_old_disk_beside_a_second_bad_one_is_beyond_the_register(tmp_path):
+def test_an_empty_disk_beside_an_old_one_outvotes_nobody(tmp_path):
+    case = "register NODES=4 FIRST=15 OLD=1 ONE_SNAPSHOT EMPTY=1 AT_ONCE=2 COMMITS=1"
+    assert holds(case, tmp_path)
+    assert not holds(f"{case} EMPTY_DISKS_OUTVOTE", tmp_path)
+
+
+def test_two_old_disks_are_beyond_the_register(tmp_path):
     """As docs/faults.md says."""
-    assert not holds("register NODES=4 FIRST=15 OLD=1 ONE_SNAPSHOT EMPTY=1 AT_ONCE=2 COMMITS=1", tmp_path)
+    assert not holds("register NODES=4 FIRST=15 OLD=2 AT_ONCE=2 COMMITS=1", tmp_path)

@@ -14,6 +14,8 @@ pytest.register_assert_rewrite("checks", "cluster")
 
 def pytest_configure():
     os.environ["HALO_CACHE"] = str(BUILD / "model-cache")
+    # The machines that a test stands for do not share their notes of clusters.
+    os.environ["XDG_STATE_HOME"] = os.devnull
     if subprocess.check_output(["stat", "-f", "-c%T", tempfile.gettempdir()], text=True).strip() == "tmpfs":
         os.environ["HALO_ALLOW_MEMORY"] = "1"
     os.environ.pop("HALO_CLUSTER", None)

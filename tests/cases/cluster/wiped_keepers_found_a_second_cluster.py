@@ -12,6 +12,7 @@ from _rig import CONTROL, Cluster, compiled, main
 
 def case(folder):
     c, model = Cluster(folder, 5), compiled(folder)
+    c.env["XDG_STATE_HOME"] = str(folder / "state")
     shutil.copytree(folder / "keys", folder / "unused")
     c.start(), c.await_nodes()
     c.finish(first := c.submit(model, "--seed=1", "--steps=10"))

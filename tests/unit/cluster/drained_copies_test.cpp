@@ -287,14 +287,28 @@ TEST_P(LastingDrain, OutlivesADiskThatGoesBackUnderAnotherName) {
 TEST_P(LastingDrain, OutlivesADiskThatGoesBackToBeforeFoldersHadIds) {
   drain_and_switch_off();
   in_service.erase(std::string(folder_id_path));
+  in_service.erase(std::string(folder_id_copy_path));
   EXPECT_EQ(state_with(*draining_node, in_service), NodeStatus::DRAINED);
   EXPECT_EQ(state_with(*draining_node, without_mark(*draining_node)), NodeStatus::IDLE);
 }
 
+TEST_P(LastingDrain, DoesNotPassToAReplacementWhoseIdIsDamagedOrLost) {
+  drain_and_switch_off();
+  ASSERT_EQ(state_with(*draining_node, {}), NodeStatus::IDLE);
+  for (const std::string_view path : {folder_id_path, folder_id_copy_path, folder_id_path}) {
+    ASSERT_FALSE(draining_node->drive().replace(std::string(path), bytes_of("rot")));
+    EXPECT_EQ(state_with(*draining_node, draining_node->drive().durable()), NodeStatus::IDLE);
+  }
+  draining_node->drive().remove(std::string(folder_id_path));
+  EXPECT_EQ(state_with(*draining_node, draining_node->drive().durable()), NodeStatus::IDLE);
+}
+
 TEST_P(LastingDrain, OfAFolderWhoseIdWasDamagedOutlivesAChangeOfName) {
   in_service.erase(std::string(folder_id_path));
+  in_service.erase(std::string(folder_id_copy_path));
   ASSERT_EQ(state_with(*draining_node, in_service), NodeStatus::IDLE);
   ASSERT_FALSE(draining_node->drive().replace(std::string(folder_id_path), bytes_of("rot")));
+  draining_node->drive().remove(std::string(folder_id_copy_path));
   ASSERT_EQ(state_with(*draining_node, draining_node->drive().durable()), NodeStatus::IDLE);
   in_service = draining_node->drive().durable();
   drain_and_switch_off();
@@ -360,6 +374,24 @@ TEST_F(DrainedCopies, ADrainThatARestartInterruptedOutlivesADiskThatGoesBack) {
   cluster.world.run_for(1min);
   const ClusterStatus status = cluster.status();
   EXPECT_EQ(std::ranges::count(status.nodes(), NodeStatus::DRAINED, &NodeStatus::state), 1);
+}
+
+TEST(DrainingNode, ThatAloneHasTheModelStoresItOnOthersAndNotOnItself) {
+  constexpr size_t nodes = 4;
+  SmallCluster cluster(nodes);
+  cluster.expect_right_ending(cluster.run_until_saved(gossips(10), 10));
+  sim::Machine& drained = *cluster.followers()[0];
+  cluster.ask<ClusterStatus>([&](Client& client, auto done) { client.drain(drained.address(), done); });
+  const auto catalogue =
+      cluster.ask<RunCatalogue>([](Client& client, auto done) { client.catalogue(0, done); });
+  const std::string model = parse_shard(view_of(catalogue.value.run.model())).name;
+  for (size_t node = 0; node < nodes; ++node) {
+    cluster.machine(node).drive().remove(model);
+    if (&cluster.machine(node) != &drained) cluster.machine(node).restart();
+  }
+  cluster.world.run_for(1min);
+  EXPECT_FALSE(drained.drive().find(model));
+  EXPECT_GE(cluster.status().runs(0).machines(), 2);
 }
 
 }  // namespace

@@ -249,6 +249,7 @@ TEST_P(DrainWithoutMark, GivesNoSeatToANodeWhoseIdIsMissing) {
   cluster.options.name = draining_node.address();
   sim::Drive::Image disk = draining_node.drive().durable();
   disk.erase(std::string(folder_id_path));
+  disk.erase(std::string(folder_id_copy_path));
   EXPECT_FALSE(gets_a_seat_at_a_new_address(disk));
 }
 
@@ -256,6 +257,7 @@ TEST_P(DrainWithoutMark, GivesNoSeatToANodeThatHasLostItsIdAndKeepsItsNameAtANew
   drain_and_switch_off();
   cluster.options.name = draining_node.address();
   ASSERT_FALSE(draining_node.drive().replace(std::string(folder_id_path), bytes_of("rot")));
+  draining_node.drive().remove(std::string(folder_id_copy_path));
   EXPECT_FALSE(gets_a_seat_at_a_new_address(draining_node.drive().durable()));
 }
 

@@ -15,6 +15,8 @@ struct HeldRuns : testing::Test {
     catalogue = cluster.ask<RunCatalogue>([](Client& client, auto done) { client.catalogue(0, done); }).value;
   }
 
+  ~HeldRuns() override { Hold::reader = 0; }
+
   void hold() {
     sim::Process& process = reader.process();
     bool is_placed = false;
@@ -55,7 +57,22 @@ TEST_F(HeldRuns, AForgetWaitsForAReader) {
   EXPECT_FALSE(has_files(catalogue.run.id()));
 }
 
+TEST_F(HeldRuns, ASubmissionThatForgetsWaitsForEveryReaderButItself) {
+  Hold::reader = 1;
+  hold();
+  reader.pause();
+  Hold::reader = 2;
+  const Submission next{
+      .definition = gossips(20), .plugin = bytes_of("gossips"), .forget_earlier_runs = true, .command = 1};
+  cluster.client().submit(next, [this](const auto& answer) { is_forgotten = !answer.refusal; });
+  cluster.world.run_for(10s);
+  EXPECT_FALSE(is_forgotten);
+  reader.crash();
+  cluster.await([&] { return is_forgotten; });
+}
+
 TEST_F(HeldRuns, TheFilesOfARunThatIsForgottenStayUntilItsReaderEnds) {
+  Hold::reader = 1;
   hold();
   const Submission next{
       .definition = gossips(20), .plugin = bytes_of("gossips"), .forget_earlier_runs = true, .command = 1};

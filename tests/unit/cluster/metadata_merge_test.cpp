@@ -39,6 +39,18 @@ TEST(Timelines, ShareNoRunIdAndNoEpoch) {
   }
 }
 
+TEST(Timelines, AStepOfAnotherHistoryBringsItsDigestThoughItsManifestIsLost) {
+  Line stopped;
+  stopped.submit();
+  Line further = stopped.fork();
+  stopped.save(10);
+  stopped.commit([](RunMetadata& run) { run.mutable_last_saved()->set_digest("of 10"); });
+  stopped.end(RUN_STOPPED);
+  further.save(20);
+  further.repair_from(stopped, [](const Manifest&) { return false; });
+  EXPECT_THAT(latest_run(further.metadata).merged_digests(), ElementsAre(testing::Pair(10, "of 10")));
+}
+
 TEST(Timelines, ForgottenRunsAreListedForEverInLittleRoom) {
   Line line;
   const uint64_t first = line.submit();

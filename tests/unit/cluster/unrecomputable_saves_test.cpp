@@ -401,6 +401,19 @@ TEST_P(ImportOnSixMachines, OutlivesAnyTwoBeforeAndAfterADiskIsReplaced) {
   }
 }
 
+TEST_P(ImportOnSixMachines, ItsLastTwoSavesShareNoneAfterADiskIsReplaced) {
+  run = finish_imported_run(30);
+  cluster.machine(GetParam()).cut_power();
+  cluster.machine(GetParam()).drive().restore({});
+  cluster.machine(GetParam()).start();
+  cluster.world.run_for(2min);
+  const auto states = replicas();
+  for (const auto& [shard, pair] : states.at(30)) {
+    if (pair.size() > 2) continue;
+    EXPECT_THAT(states.at(20), testing::Each(testing::Pair(testing::_, testing::Ne(pair)))) << shard;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(EachDisk, ImportOnSixMachines, testing::Range<size_t>(0, 6));
 
 /// Two saves take all the pairs that there are.

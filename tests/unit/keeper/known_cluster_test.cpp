@@ -20,6 +20,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+/// No test of this program reads or writes the notes of whoever runs it.
+[[maybe_unused]] const int has_no_notes = setenv("XDG_STATE_HOME", "/dev/null", 1);
+
 std::tuple<uid_t, gid_t, mode_t> access_to(const fs::path& path) {
   struct stat status {};
   EXPECT_EQ(stat(path.c_str(), &status), 0);

@@ -179,6 +179,24 @@ TEST_P(Scenario, OldDiskAndOneThatMissedTheCommittedValueWaitForTheThird) {
   EXPECT_EQ(cluster.nodes[node(0)].waiting, "");
 }
 
+TEST_P(Scenario, EmptyDiskBesideOldOnesWaitsForAnAbsentVoter) {
+  SimulatedCluster& cluster = begin(4 + GetParam() % 2);
+  std::vector<sim::Drive::Image> old;
+  for (size_t i = 0; i < cluster.nodes.size(); ++i) old.push_back(cluster[i].drive().durable());
+  old[node(1)].clear();
+  EXPECT_TRUE(cluster.progresses(0));
+  cluster.cut_all_power();
+  for (size_t i = 0; i < cluster.nodes.size(); ++i) {
+    if (i == node(0)) continue;
+    cluster[i].drive().restore(old[i]);
+    cluster[i].start();
+  }
+  EXPECT_FALSE(cluster.progresses(node(2), 180s));
+  EXPECT_THAT(cluster.nodes[node(2)].waiting, HasSubstr("no answer from " + cluster.address(node(0))));
+  cluster[node(0)].start();
+  EXPECT_TRUE(cluster.progresses(node(1)));
+}
+
 TEST_P(Scenario, TwoEmptyDisksOfThreeWaitForTheOperator) {
   SimulatedCluster& cluster = begin(3);
   cluster.cut_all_power();
