@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <sys/stat.h>
 #include <toml++/toml.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
@@ -12,6 +14,7 @@
 #include "base/error.hpp"
 #include "base/presence.hpp"
 #include "keeper/cluster_file.hpp"
+#include "keeper/protocol/register_state.hpp"
 #include "keeper/toml_text.hpp"
 #include "platform/real/files.hpp"
 #include "platform/real/keys.hpp"
@@ -61,33 +64,9 @@ uint64_t id_in(Value value) {
   return id;
 }
 
-}  // namespace
-
-void KnownCluster::update(const KnownCluster& news) {
-  if (bootstrapped != 0 && bootstrapped != news.bootstrapped) return;
-  bootstrapped = news.bootstrapped;
-  if (!news.voters.empty()) voters = news.voters;
-  if (bootstrapped != 0) generation = std::max(generation, news.generation);
-  for (const uint64_t run : news.runs) {
-    if (std::ranges::count(runs, run) > 0) continue;
-    if (runs.size() >= most_runs) runs.erase(runs.begin());
-    runs.push_back(run);
-  }
-  for (const auto& [run, told] : news.states) {
-    KnownState& own = states[run];
-    if (std::ranges::count(news.lost_orders, own.order) > 0) own = told;
-    if (told.order != 0 && (own.order == 0 || told.earlier_orders > own.earlier_orders)) own = told;
-    if (std::pair(told.losses, told.progress) > std::pair(own.losses, own.progress)) {
-      own.losses = told.losses;
-      own.progress = told.progress;
-    }
-  }
-  std::erase_if(states, [this](const auto& state) { return std::ranges::count(runs, state.first) == 0; });
-}
-
-KnownCluster read_known_cluster(const fs::path& keys, const std::string& identity) {
-  if (!is_there(keys / known_cluster_name) || !fs::is_regular_file(keys / known_cluster_name)) return {};
-  const Bytes text = read_if_there(keys / known_cluster_name).value_or(Bytes());
+KnownCluster read_known_file(const fs::path& file, const std::string& identity) {
+  if (!is_there(file) || !fs::is_regular_file(file)) return {};
+  const Bytes text = read_if_there(file).value_or(Bytes());
   try {
     const toml::table table = parse_toml(text_of(text));
     if (table["identity"].value<std::string>() != identity) return {};
@@ -115,7 +94,7 @@ KnownCluster read_known_cluster(const fs::path& keys, const std::string& identit
     static std::once_flag warned;
     std::call_once(warned, [&] {
       fmt::print(stderr, "Warning: {} is damaged. What it said is learnt from the cluster again.\n",
-                 (keys / known_cluster_name).string());
+                 file.string());
     });
     return {};
   } catch (const toml::parse_error&) {
@@ -125,14 +104,76 @@ KnownCluster read_known_cluster(const fs::path& keys, const std::string& identit
   }
 }
 
+/// Empty if this user has no place for it.
+fs::path bootstrap_note_of(const std::string& identity) {
+  const char *const state = std::getenv("XDG_STATE_HOME"), *const home = std::getenv("HOME");
+  const fs::path folder =
+      state != nullptr && *state != 0 ? state : fs::path(home ? home : "") / ".local/state";
+  return folder.is_absolute()
+             ? folder / fmt::format("halo/clusters/{:016x}.toml", checksum(view_of(identity)))
+             : "";
+}
+
+uint64_t noted_bootstrap(const std::string& identity) try {
+  return read_known_file(bootstrap_note_of(identity), identity).bootstrapped;
+} catch (const std::runtime_error&) {
+  return 0;
+}
+
+/// A service may well have no home that it can write to. Nor is another user's written to, as under sudo.
+void note_bootstrap(const std::string& identity, uint64_t bootstrapped) try {
+  const fs::path note = bootstrap_note_of(identity);
+  if (bootstrapped <= keeping::local_cluster_id || note.empty() || noted_bootstrap(identity) != 0) return;
+  fs::path above = note;
+  struct stat status {};
+  while (stat(above.c_str(), &status) != 0 && above.has_relative_path()) above = above.parent_path();
+  if (status.st_uid == geteuid())
+    replace_file(note, view_of(file_text(identity, {.bootstrapped = bootstrapped})), only_owner);
+} catch (const std::system_error&) {
+  return;
+}
+
+}  // namespace
+
+void KnownCluster::update(const KnownCluster& news) {
+  if (bootstrapped != 0 && bootstrapped != news.bootstrapped) return;
+  bootstrapped = news.bootstrapped;
+  if (!news.voters.empty()) voters = news.voters;
+  if (bootstrapped != 0) generation = std::max(generation, news.generation);
+  for (const uint64_t run : news.runs) {
+    if (std::ranges::count(runs, run) > 0) continue;
+    if (runs.size() >= most_runs) runs.erase(runs.begin());
+    runs.push_back(run);
+  }
+  for (const auto& [run, told] : news.states) {
+    KnownState& own = states[run];
+    if (std::ranges::count(news.lost_orders, own.order) > 0) own = told;
+    if (told.order != 0 && (own.order == 0 || told.earlier_orders > own.earlier_orders)) own = told;
+    if (std::pair(told.losses, told.progress) > std::pair(own.losses, own.progress)) {
+      own.losses = told.losses;
+      own.progress = told.progress;
+    }
+  }
+  std::erase_if(states, [this](const auto& state) { return std::ranges::count(runs, state.first) == 0; });
+}
+
+KnownCluster read_known_cluster(const fs::path& keys, const std::string& identity) {
+  KnownCluster known = read_known_file(keys / known_cluster_name, identity);
+  if (known.bootstrapped == 0) known.bootstrapped = noted_bootstrap(identity);
+  return known;
+}
+
 std::string update_known_cluster(const fs::path& keys, const std::string& identity,
                                  const KnownCluster& news) {
+  note_bootstrap(identity, news.bootstrapped);
   try {
     for (int attempt = 0; attempt < most_attempts; ++attempt) {
-      const KnownCluster before = read_known_cluster(keys, identity);
+      const KnownCluster before = read_known_file(keys / known_cluster_name, identity);
       KnownCluster after = before;
       after.update(news);
-      const auto is_unchanged = [&] { return read_known_cluster(keys, identity) == before; };
+      const auto is_unchanged = [&] {
+        return read_known_file(keys / known_cluster_name, identity) == before;
+      };
       // Whoever can use the cluster's key can read this file too.
       if (after == before ||
           replace_shared_file(keys / known_cluster_name, view_of(file_text(identity, after)),

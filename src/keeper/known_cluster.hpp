@@ -2,7 +2,8 @@
 //
 // It is kept beside the keys, in known.toml, and not in a data folder. So it outlives a wiped disk, and goes
 // along when the files are copied to a new machine. The file is a help and never needed: see
-// journal/founding.md for what holds without it.
+// journal/founding.md for what holds without it. The bootstrap is also noted in the user's folder of states,
+// which outlives a fresh copy of the keys.
 #pragma once
 
 #include <cstdint>
