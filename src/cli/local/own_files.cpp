@@ -24,7 +24,7 @@ namespace fs = std::filesystem;
 bool is_made_by_node(const fs::path& path) {
   constexpr auto names = std::to_array<std::string_view>(
       {checkpoint_store_folder, incoming_folder, metadata_files_folder, suspect_list_path, drain_mark_path,
-       folder_id_path, stamp_name, "keeper", "halo.lock"});
+       folder_id_path, folder_id_copy_path, stamp_name, "keeper", "halo.lock"});
   const std::string name = path.extension() == draft_suffix ? path.stem() : path.filename();
   return std::ranges::count(names, name) != 0;
 }

@@ -31,10 +31,13 @@ FolderFiles FolderFiles::open(const Read& read, const Write& write, bool has_met
   const std::optional<Bytes> mark = read(std::string(drain_mark_path));
   if (id_in(mark) != 0) return {true, id_in(mark)};
   const std::optional<Bytes> file = read(std::string(folder_id_path));
-  if (file || has_metadata_files) return {mark.has_value(), id_in(file)};
-  if (write(std::string(folder_id_path), new_folder_id_file(random_bits)))
-    return {mark.has_value(), new_folder_id(random_bits)};
-  return {.is_drained = mark.has_value(), .is_blank = !mark};
+  const uint64_t copied = id_in(read(std::string(folder_id_copy_path)));
+  const bool is_new = !file && !has_metadata_files;
+  const uint64_t id = is_new ? new_folder_id(random_bits) : id_in(file) != 0 ? id_in(file) : copied;
+  if (id != id_in(file) && !write(std::string(folder_id_path), bytes_of(line_of(id))) && is_new)
+    return {.is_drained = mark.has_value(), .is_blank = !mark};
+  if (id != copied) write(std::string(folder_id_copy_path), bytes_of(line_of(id)));
+  return {mark.has_value(), id};
 }
 
 FolderId::FolderId(const Services& services, Disk& disk, const FolderFiles& found, uint64_t random_bits)
@@ -63,11 +66,17 @@ void FolderId::write() {
                         error.message());
         services_.loop.after(pause_after_error, lifetime_.guard([this] { write(); }));
       });
-  if (!is_drained_) return disk_.replace(std::string(folder_id_path), bytes_of(line_of(id_)), done);
+  const auto write_id = [this, done](uint64_t id) {
+    disk_.replace(std::string(folder_id_path), bytes_of(line_of(id)),
+                  lifetime_.guard([this, done, id](std::error_code error) {
+                    error ? done(error)
+                          : disk_.replace(std::string(folder_id_copy_path), bytes_of(line_of(id)), done);
+                  }));
+  };
+  if (!is_drained_) return write_id(id_);
   disk_.replace(std::string(drain_mark_path), bytes_of(std::string(advice) + line_of(id_)),
-                lifetime_.guard([this, done](std::error_code error) {
-                  error ? done(error)
-                        : disk_.replace(std::string(folder_id_path), new_folder_id_file(spare_bits_), done);
+                lifetime_.guard([this, done, write_id](std::error_code error) {
+                  error ? done(error) : write_id(new_folder_id(spare_bits_));
                 }));
 }
 

@@ -14,6 +14,8 @@ namespace halo {
 
 /// Inside a node's data folder.
 inline constexpr std::string_view drain_mark_path = "drained", folder_id_path = "folder-id";
+/// Counts if that file is lost. A folder with no id at all is taken for any drained one of its node's name.
+inline constexpr std::string_view folder_id_copy_path = "folder-id-copy";
 
 /// The content of a file `folder-id`.
 Bytes new_folder_id_file(uint64_t random_bits);
