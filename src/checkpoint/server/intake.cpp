@@ -79,7 +79,7 @@ void Intake::write(const Address& from, const std::string& name, const checkpoin
   if (write.offset() == 0) {
     if (const auto earlier = arrivals_.find(key); earlier != arrivals_.end()) cancel(earlier);
     const bool is_repeat = local_store_.holds(name);
-    if (!is_repeat && room() < write.expected_bytes()) return answer(refuse(), {});
+    if (!is_repeat && room_for(name) < write.expected_bytes()) return answer(refuse(), {});
     ++serials_;
     arrivals_[key] = {serials_, is_repeat ? "" : temporary_path(name, serials_),
                       is_repeat ? 0 : write.expected_bytes()};
@@ -94,7 +94,8 @@ void Intake::write(const Address& from, const std::string& name, const checkpoin
     return answer(refusal("has missed a part of the shard"), {});
   }
   Arrival& arrival = found->second;
-  if (!arrival.temporary.empty() && write.offset() > arrival.expected_bytes && room() < payload.size()) {
+  if (!arrival.temporary.empty() && write.offset() > arrival.expected_bytes &&
+      room_for(name) < payload.size()) {
     cancel(found);
     return answer(refuse(), {});
   }
@@ -111,9 +112,11 @@ void Intake::write(const Address& from, const std::string& name, const checkpoin
 }
 
 /// Less the reserve, and what other uploads are still expected to bring, unless their senders are silent.
-uint64_t Intake::room() const {
+/// A model may take half of the reserve, since `--forget-earlier` makes room only once that is stored.
+uint64_t Intake::room_for(const std::string& name) const {
+  const bool is_model = is_blob(name) && !is_manifest(name) && id_in_name(name).value_or(SaveId()).epoch == 0;
   uint64_t bytes = disk_.free_bytes();
-  bytes -= std::min(bytes, calls_.settings().reserve_bytes);
+  bytes -= std::min(bytes, calls_.settings().reserve_bytes / (is_model ? 2 : 1));
   for (const auto& [key, arrival] : arrivals_) {
     if (calls_.loop().now() - arrival.heard > calls_.settings().patience) continue;
     bytes -= std::min(bytes, arrival.expected_bytes - std::min(arrival.expected_bytes, arrival.next_offset));

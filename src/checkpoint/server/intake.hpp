@@ -53,7 +53,7 @@ class Intake {
   void remove_leftovers();
   void sweep_later();
   void remove(const std::string& temporary);
-  uint64_t room() const;
+  uint64_t room_for(const std::string& name) const;
   /// Remembers that the disk has refused a shard: with `error`, or else for lack of room.
   checkpoint_wire::Reply refuse(std::error_code error = {});
   void complete(const Key& key, uint64_t offset, Bytes tail, const Calls::Answer& answer);
