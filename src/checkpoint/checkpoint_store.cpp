@@ -173,7 +173,9 @@ DiskHealth CheckpointStore::disk_health() const { return parts_->own_disk.health
 
 std::set<SaveId> CheckpointStore::saves_being_read() const { return parts_->server.value().holds().saves(); }
 
-std::set<uint64_t> CheckpointStore::runs_being_read() const { return parts_->server.value().holds().runs(); }
+std::set<std::pair<uint64_t, uint64_t>> CheckpointStore::runs_being_read() const {
+  return parts_->server.value().holds().runs();
+}
 
 void CheckpointStore::keep_only(const KeepOrder& order, std::function<void()> done) {
   parts_->server.value().keep_only(order, std::move(done));

@@ -258,8 +258,8 @@ class CheckpointStore {
 
   /// Those on which readers have placed a Hold here.
   std::set<SaveId> saves_being_read() const;
-  /// The runs of those whose readers are still connected.
-  std::set<uint64_t> runs_being_read() const;
+  /// The runs of those whose readers are still connected, each with its Hold's `reader`.
+  std::set<std::pair<uint64_t, uint64_t>> runs_being_read() const;
   /// Deletes from this node's disk what the run no longer needs, and no reader holds.
   void keep_only(const KeepOrder& order, std::function<void()> done);
   /// Deletes all of the runs that are `unwanted` from this node's disk, or later if they are being read.

@@ -24,6 +24,7 @@ Hold::Hold(Loop& loop, Network& network, ReplicasPtr nodes, const SaveId& save, 
 }
 
 void Hold::tell(const Replica& node) {
+  request_.mutable_hold()->set_reader(reader);
   calls_.call(node, request_, {}, lifetime_.guard([this, &node](const Reply& reply, const Bytes&) {
     calls_.loop().after(renewal_period, lifetime_.guard([this, &node] { tell(node); }));
     tried_.insert(node.name);

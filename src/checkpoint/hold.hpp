@@ -11,6 +11,10 @@ namespace halo {
 
 class Hold {
  public:
+  /// Names this process in its holds and its submissions, which do not wait for each other. Set it before
+  /// either.
+  static inline uint64_t reader = 0;
+
   /// A hold outlasts its connection by this long.
   static constexpr Duration grace = std::chrono::seconds(30);
 

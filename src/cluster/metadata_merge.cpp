@@ -76,6 +76,20 @@ void take_saves(RunMetadata& winner, const RunMetadata& loser, const FindState& 
     set_previous_save(winner, offered.back());
 }
 
+/// The winner's history may lack the loser's steps. If one is recomputed, it must be checked all the same.
+void take_digests(RunMetadata& winner, const std::vector<SaveId>& own_saves, const RunMetadata& loser,
+                  const FindState& find) {
+  std::map<uint64_t, std::string> told(loser.merged_digests().begin(), loser.merged_digests().end());
+  for (const RunEvent& event : loser.history().recent()) {
+    if (event.has_saved()) told[event.saved().step()] = event.saved().digest();
+  }
+  for (const SaveId& save : saves_of(winner)) {
+    if (std::ranges::binary_search(own_saves, save.step, {}, &SaveId::step)) continue;
+    const std::string digest = told.contains(save.step) ? told.at(save.step) : find(save).digest;
+    if (!digest.empty()) (*winner.mutable_merged_digests())[save.step] = digest;
+  }
+}
+
 /// Whether the last command that `run` was given counts as later than that of `other`. Of two that did not
 /// see each other, a resume on the present timeline does, then a stop, and then the higher activation.
 bool has_later_command(const RunMetadata& run, const RunMetadata& other, uint64_t present_timeline) {
@@ -139,7 +153,9 @@ void join_histories(const Metadata& metadata, RunMetadata& own, RunMetadata othe
     return found;
   };
   own.mutable_manifests()->MergeFrom(other.manifests());
+  const std::vector<SaveId> own_saves = saves_of(own);
   take_saves(own, other, find);
+  take_digests(own, own_saves, other, find);
   keep_spares(own, saves, find);
   if (own.has_recording()) {
     const SegmentList before = own.recording();

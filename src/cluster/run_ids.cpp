@@ -10,7 +10,7 @@
 namespace halo {
 namespace {
 
-constexpr uint64_t least_id = 100'000'000'000;
+constexpr uint64_t least_id = 100'000'000'000'000;
 constexpr int most_uploads = 64;
 constexpr uint64_t activations_per_generation = uint64_t{1} << 20;
 

@@ -2,7 +2,7 @@
 //
 // An id is first an *upload*, and then either a run or an *abandoned* upload. A run may later be *forgotten*.
 // The metadata lists abandoned and forgotten ids for ever, and nodes delete a whole run's files only for
-// those. Each timeline of the metadata counts ids from a random number of twelve digits, so stale metadata
+// those. Each timeline of the metadata counts ids from a random number of fifteen digits, so stale metadata
 // does not give out an id again. Only the timeline that gave an id out may make a run of it or abandon it.
 // That timeline may go on beside a later one, so nothing else keeps one from deleting what the other
 // confirms.

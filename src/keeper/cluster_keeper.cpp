@@ -6,6 +6,7 @@
 
 #include "keeper/keepers.hpp"
 #include "keeper/protocol/agreed_keeper.hpp"
+#include "keeper/protocol/register_state.hpp"
 #include "keeper/real_etcd.hpp"
 #include "platform/real/real_disk.hpp"
 
@@ -21,7 +22,7 @@ class ClusterKeeper final : public Keeper {
  public:
   ClusterKeeper(RealLoop& loop, Network& network, const ClusterFile& file, const KeeperOptions& options)
       : file_(file),
-        disk_(loop, options.pinned_folder),
+        disk_(loop, options.pinned_folder, {.reserved_file = keeping::saved_path}),
         etcd_(loop, network.address(), file, options),
         protocol_(make_agreed_keeper(loop, network, disk_, etcd_, file, fresh_seed(), options.machine)) {}
 
@@ -29,6 +30,7 @@ class ClusterKeeper final : public Keeper {
   void know_drained_folders(const std::vector<uint64_t>& keys) override {
     protocol_->know_drained_folders(keys);
   }
+  bool has_reserve() const override { return disk_.has_reserve(); }
   void start(Listener listener) override {
     listener.learned = [this, also = std::move(listener.learned)](const KnownCluster& known) {
       write_down(known);

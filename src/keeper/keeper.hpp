@@ -57,6 +57,8 @@ class Keeper {
   /// The keys of the whole table, as this node has it. A committed value has only those of the latest rows.
   virtual void know_drained_folders(const std::vector<uint64_t>& /*keys*/) {}
   virtual void start(Listener listener) = 0;
+  /// Whether it could sync a value that is no larger than the last, even if its disk were full.
+  virtual bool has_reserve() const { return false; }
 
   /// Syncs `committed_value` on enough machines that every later generation starts from it or a newer one.
   /// Always answers. Fails if too few can be reached, or if its generation has been fenced. A committed value

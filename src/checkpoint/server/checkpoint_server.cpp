@@ -79,7 +79,7 @@ void CheckpointServer::serve(const Address& from, Request request, Bytes payload
     case Request::kTransfer:  // The shard may be another cluster's, whose run ids say nothing here.
       return transfers_.serve(from, name, request.transfer(), model_in(request.schema()), std::move(answer));
     case Request::kHold:
-      holds_.add(from, *id);
+      holds_.add(from, *id, request.hold().reader());
       return answer(reply_of(Reply::DONE), {});
     case Request::ORDER_NOT_SET:
       return answer(reply_of(Reply::REFUSED, "does not take such requests"), {});
@@ -100,7 +100,7 @@ void CheckpointServer::keep_only(KeepOrder order, std::function<void()> done) {
 
 void CheckpointServer::forget(const std::function<bool(uint64_t run)>& unwanted, std::function<void()> done) {
   intake_.cancel_if([&](const std::string& name) { return unwanted(id_in_name(name)->run); });
-  for (const uint64_t run : holds_.runs()) {
+  for (const auto& [run, reader] : holds_.runs()) {
     if (unwanted(run)) awaiting_readers_.insert(run);
   }
   local_store_.remove_runs([&](uint64_t run) { return unwanted(run) && !awaiting_readers_.contains(run); },

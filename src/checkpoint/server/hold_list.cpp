@@ -4,9 +4,10 @@
 
 namespace halo {
 
-void HoldList::add(const Address& reader, const SaveId& save) {
+void HoldList::add(const Address& reader, const SaveId& save, uint64_t command) {
   Held& held = holds_[reader];
   held.saves.insert(save);
+  held.command = command;
   held.lapse.reset();
 }
 
@@ -16,11 +17,11 @@ std::set<SaveId> HoldList::saves() const {
   return saves;
 }
 
-std::set<uint64_t> HoldList::runs() const {
-  std::set<uint64_t> runs;
+std::set<std::pair<uint64_t, uint64_t>> HoldList::runs() const {
+  std::set<std::pair<uint64_t, uint64_t>> runs;
   for (const auto& [reader, held] : holds_) {
     if (held.lapse) continue;
-    for (const SaveId& save : held.saves) runs.insert(save.run);
+    for (const SaveId& save : held.saves) runs.emplace(save.run, held.command);
   }
   return runs;
 }

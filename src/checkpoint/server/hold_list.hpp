@@ -14,16 +14,17 @@ class HoldList {
  public:
   explicit HoldList(Loop& loop) : loop_(loop) {}
 
-  void add(const Address& reader, const SaveId& save);
+  void add(const Address& reader, const SaveId& save, uint64_t command = 0);
   /// Its holds end after Hold::grace, unless it adds one meanwhile.
   void broken(const Address& reader);
   std::set<SaveId> saves() const;
-  /// Those of the readers that are still connected.
-  std::set<uint64_t> runs() const;
+  /// The runs of the readers that are still connected, each with its reader's `command`.
+  std::set<std::pair<uint64_t, uint64_t>> runs() const;
 
  private:
   struct Held {
     std::set<SaveId> saves;
+    uint64_t command = 0;
     std::unique_ptr<Lifetime> lapse;  ///< null while the reader is connected
   };
 

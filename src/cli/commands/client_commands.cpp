@@ -2,7 +2,10 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <random>
+
 #include "base/checksum.hpp"
+#include "checkpoint/hold.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/connection.hpp"
 #include "cli/job/job_clients.hpp"
@@ -75,6 +78,8 @@ void make_latest(Connection& connection, uint64_t id, EventPrinter& printer) {
 }
 
 void submit(const SubmitOptions& given) {
+  std::random_device device;
+  Hold::reader = uint64_t{device()} << 32 | device();
   SubmitOptions options = given;
   options.scenario.from_own_cluster =
       are_files_of_one_cluster(options.scenario.from, options.cluster.cluster);

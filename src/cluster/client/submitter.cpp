@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/checksum.hpp"
+#include "checkpoint/hold.hpp"
 #include "cluster/client/model_replacer.hpp"
 
 namespace halo {
@@ -230,6 +231,7 @@ void Submitter::hand_in() {
   wire::Request request;
   *request.mutable_submit()->mutable_run() = run_;
   request.mutable_submit()->set_forget_earlier_runs(submission_.forget_earlier_runs);
+  request.mutable_submit()->set_reader(Hold::reader);
   caller_.call(std::move(request), lifetime_.guard([this](const Answer<wire::Response>& answer) {
     const wire::Response& response = answer.value;
     if (answer.refusal || response.has_run_status()) return end({answer.refusal, response.run_status()});

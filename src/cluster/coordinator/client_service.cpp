@@ -180,9 +180,8 @@ Response::Outcome ClientService::attempt(Held& held, Response& response) {
         const auto replacing = admission_.replace_import(*same, request.submit().run(), response);
         return replacing ? *replacing : confirm_submission(*same, response);
       }
-      // A command with --from may be that reader itself. The nodes then keep the files for any other.
-      if (request.submit().forget_earlier_runs() && request.submit().run().command() == 0) {
-        if (const std::string why = why_not_forgotten(0); !why.empty())
+      if (request.submit().forget_earlier_runs()) {
+        if (const std::string why = why_not_forgotten(0, request.submit().reader()); !why.empty())
           return say(response, Response::NOT_YET, why);
       }
       return admission_.submit(held.client, request.submit(), response);

@@ -142,22 +142,26 @@ Response::Outcome ClientService::stay_latest(Held& held, const RunMetadata& run,
                          run.id()));
 }
 
-/// Whether so many have no room for a commit that the others are no majority.
-bool ClientService::are_voters_full() const {
+/// Whether so many have no room for a commit that the others are no majority. Their reserves are for a commit
+/// that makes room, and for one that meets disks which have only just filled.
+bool ClientService::are_voters_full(bool may_use_reserves) const {
   // A voter's file holds the metadata twice, and the run's metadata file is written beside it.
   const uint64_t commit_bytes = 3 * std::min(registry_.metadata().ByteSizeLong(), max_stored_metadata_bytes);
   const std::vector<Address>& voters = services_.known.voters;
   const size_t full = std::ranges::count_if(voters, [&](const Address& voter) {
-    return membership_.at(voter) != nullptr &&
-           membership_.at(voter)->status().free_disk_bytes() < commit_bytes;
+    const Member* member = membership_.at(voter);
+    return member != nullptr && member->status().free_disk_bytes() < commit_bytes &&
+           !(may_use_reserves && member->latest.keeper_has_reserve());
   });
   return full != 0 && 2 * full >= voters.size();
 }
 
-/// Empty unless a client is reading that run, or any if it is 0.
-std::string ClientService::why_not_forgotten(uint64_t run) const {
+/// Empty unless a client is reading that run, or any if it is 0. The `asker` itself does not count.
+std::string ClientService::why_not_forgotten(uint64_t run, uint64_t asker) const {
   for (const auto& [name, member] : membership_.members()) {
-    for (const uint64_t read : member.latest.runs_being_read()) {
+    for (const wire::Heartbeat::Reading& reading : member.latest.readings()) {
+      const uint64_t read = reading.run();
+      if (asker != 0 && reading.reader() == asker) continue;
       if ((run == 0 || read == run) && find_run(registry_.metadata(), read) != nullptr)
         return fmt::format("run {} is being read, as by `halo archive`, and is forgotten when that has ended",
                            read);
@@ -168,7 +172,8 @@ std::string ClientService::why_not_forgotten(uint64_t run) const {
 
 Response::Outcome ClientService::forget(const RunMetadata& run, Response& response) {
   if (run.phase() == RUN_ACTIVE) return refuse_for(run, response);
-  if (are_voters_full()) return say(response, Response::NOT_YET, awaiting_room_on_voters);
+  if (are_voters_full(/*may_use_reserves=*/true))
+    return say(response, Response::NOT_YET, awaiting_room_on_voters);
   if (const std::string why = why_not_forgotten(run.id()); !why.empty())
     return say(response, Response::NOT_YET, why);
   if (registry_.idle()) registry_.change([&](Metadata& metadata) { forget_run(metadata, run.id()); });

@@ -164,10 +164,16 @@ void CoordinatorLink::beat() {
   if (tie_->padded && in_touch()) wire::pad(heartbeat);
   for (const SaveId& save : services_.checkpoint_store.saves_being_read())
     *heartbeat.add_held_saves() = wire::encode(save);
+  for (const auto& [run, reader] : services_.checkpoint_store.runs_being_read()) {
+    wire::Heartbeat::Reading& reading = *heartbeat.add_readings();
+    reading.set_run(run);
+    reading.set_reader(reader);
+  }
   const DamagedMessages& damaged = services_.checkpoint_store.damaged_messages();
   heartbeat.set_damaged_messages(damaged.count);
   heartbeat.mutable_damage_from()->Assign(damaged.latest_senders.begin(), damaged.latest_senders.end());
   hooks_.describe(heartbeat);
+  if (heartbeat.leaving()) model_copy_.leave();
   heartbeat.set_latest_epoch(std::max(heartbeat.latest_epoch(), latest_epoch_held_));
   wire::send(services_.network, tie_->coordinator, std::move(heartbeat));
 }
@@ -180,7 +186,7 @@ void CoordinatorLink::tidy(const wire::Housekeeping& housekeeping) {
     return contains(housekeeping.forgotten(), run) ||
            (contains(housekeeping.abandoned_uploads(), run) && !metadata_files_.may_have(run));
   };
-  model_copy_.note(housekeeping.forgotten());
+  model_copy_.note(housekeeping);
   if (services_.checkpoint_store.disk_hangs()) return;  // Orders would pile up, and they are repeated anyway.
   for (const auto& keep : housekeeping.keep()) {
     if (!knows_better(keep, housekeeping.timeline()))

@@ -15,18 +15,21 @@ void ModelCopy::tick() {
   if (std::exchange(run_, models.run()) != models.run())
     name_ = blob_name({run_}, view_of(*models.plugin_of(run_)));
   if (name_.empty() || storing_ || services_.loop.now() < not_before_ ||
-      services_.checkpoint_store.holds(name_))
+      services_.checkpoint_store.holds(name_) || (is_leaving_ && !others_))
     return;
   const auto here = std::make_shared<const Replicas>(Replicas{{services_.name, services_.network.address()}});
-  storing_ = services_.checkpoint_store.store_blob(
-      {run_}, bytes_of(*models.plugin_of(run_)), here, {.copies = 1}, [this](const auto&) {
-        not_before_ = services_.loop.now() + pause_between_attempts;
-        storing_.reset();
-      });
+  storing_ =
+      services_.checkpoint_store.store_blob({run_}, bytes_of(*models.plugin_of(run_)),
+                                            is_leaving_ ? others_ : here, {.copies = 1}, [this](const auto&) {
+                                              not_before_ = services_.loop.now() + pause_between_attempts;
+                                              storing_.reset();
+                                            });
 }
 
-void ModelCopy::note(const IdSet& forgotten) {
-  if (contains(forgotten, run_)) name_.clear();
+void ModelCopy::note(const wire::Housekeeping& housekeeping) {
+  if (contains(housekeeping.forgotten(), run_)) name_.clear();
+  const bool is_asked = std::ranges::count(housekeeping.lost_models(), services_.models.run()) > 0;
+  others_ = is_asked ? wire::decode(housekeeping.places()) : nullptr;
 }
 
 PluginFetcher fetcher_from(CheckpointStore& store) {

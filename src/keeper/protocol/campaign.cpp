@@ -209,6 +209,13 @@ std::optional<RegisterState> Campaign::count(const Address& from, const Vote& vo
 }
 
 std::string Campaign::obstacle() const {
+  // Such a voter does not answer even itself, and so would seem to be gone.
+  if (!voter_.disk_failed()) return lacking_answers();
+  return fmt::format("{} cannot write to its disk, which may be full, and no keeper answers until it can; {}",
+                     context_.address(), lacking_answers());
+}
+
+std::string Campaign::lacking_answers() const {
   const Answers heard = answers();
   std::vector<Address> silent;
   std::vector<Address> blank;

@@ -49,6 +49,7 @@ class Campaign {
     Duration heard_at{};
   };
 
+  std::string lacking_answers() const;
   void vote_request();
   void begin_round(std::optional<Ballot> ballot);
   void adopt(RegisterState register_state);

@@ -12,6 +12,7 @@
 #include <set>
 
 #include "platform/real/files.hpp"
+#include "platform/real/reserve_file.hpp"
 #include "platform/real/work_thread.hpp"
 
 namespace halo {
@@ -85,6 +86,7 @@ struct RealDisk::State {
   const Storage storage;
   /// With a capacity: what the counted files take. Writes add to it, and removals and listings measure it.
   std::atomic<uint64_t> used_bytes{};
+  std::atomic<bool> has_reserve{};
   /// Files with a failed write or sync. The kernel reports such a failure once, and then forgets it.
   std::set<std::string> spoilt{};
   /// Files written since their last sync. Only these have anything to lose in a sync that fails.
@@ -244,7 +246,11 @@ void RealDisk::sync(const std::string& path, Done done) {
 void RealDisk::replace(const std::string& path, Bytes bytes, Done done) {
   state_->run(
       [&disk = *state_, path, bytes = std::move(bytes)] {
-        replace_file(disk.locate(path), bytes);
+        if (path == disk.storage.reserved_file) {
+          disk.has_reserve = replace_reserved_file(disk.locate(path), bytes);
+        } else {
+          replace_file(disk.locate(path), bytes);
+        }
         disk.spoilt.erase(path);
         disk.sync_folders_above(fs::path(path).parent_path());
       },
@@ -327,5 +333,7 @@ uint64_t RealDisk::free_bytes() const {
 }
 
 Medium RealDisk::medium() const { return state_->storage.medium; }
+
+bool RealDisk::has_reserve() const { return state_->has_reserve; }
 
 }  // namespace halo

@@ -18,6 +18,7 @@ class RealDisk final : public Disk {
     /// If not 0, `free_bytes` is at most what the files in the folders `counted` leave of this.
     uint64_t capacity_bytes = 0;
     std::vector<std::string> counted;
+    std::string reserved_file = {};  ///< see reserve_file.hpp
   };
 
   /// Makes the folder if need be; throws BadInput if it cannot.
@@ -40,6 +41,8 @@ class RealDisk final : public Disk {
   void copy_from_neighbour(const std::string& path, size_t skipped, Done done) override;
   uint64_t free_bytes() const override;
   Medium medium() const override;
+  /// Whether the `reserved_file` could be replaced even if the disk were full.
+  bool has_reserve() const;
 
  private:
   struct State;

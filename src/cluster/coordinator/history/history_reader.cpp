@@ -12,19 +12,17 @@ constexpr uint64_t most_cached_bytes = uint64_t{24} << 20;
 /// A long log segment is told in parts, since the client's link may be slow.
 constexpr size_t full_answer_bytes = size_t{256} << 10;
 
-uint64_t step_of(const RunEvent& event) {
-  return event.has_saved() ? event.saved().step() : event.recovery().from_step();
-}
-
 using Events = google::protobuf::RepeatedPtrField<RunEvent>;
 
-/// `end` is how many events there are up to the last of `events`.
-void copy_events(const Events& events, uint64_t end, const wire::Request::Watch& watch,
+/// `end` is how many events there are up to the last of `events`, which follow saved step `step`. A recovery
+/// goes with the saved step before it, however far back it went.
+void copy_events(const Events& events, uint64_t step, uint64_t end, const wire::Request::Watch& watch,
                  wire::Response& response) {
   uint64_t number = end - events.size();
   size_t bytes = 0;
   for (const RunEvent& event : events) {
-    if (number++ < watch.next_event() || step_of(event) < watch.from_step()) continue;
+    if (event.has_saved()) step = event.saved().step();
+    if (number++ < watch.next_event() || step < watch.from_step()) continue;
     *response.add_events() = event;
     bytes += event.ByteSizeLong();
     if (bytes >= full_answer_bytes && event.has_saved()) break;
@@ -97,23 +95,27 @@ HistoryReader::Reading HistoryReader::read_from(const RunMetadata& run, const wi
     LogSegment* log_segment = open(listed);
     if (log_segment == nullptr || log_segment->fetching) return {};
     if (!log_segment->content) return {.lost_log_segment = number};
-    copy_events(log_segment->content->events(), listed.end(), watch, response);
+    copy_events(log_segment->content->events(), step_before_log_segment(run, number), listed.end(), watch,
+                response);
     log_segment->is_passed = response.next_event() >= listed.end();
     return {.done = true};
   }
-  copy_events(history.recent(), events_in(history), watch, response);
+  copy_events(history.recent(), step_before_log_segment(run, history.log_segments_size()), events_in(history),
+              watch, response);
   return {.done = true};
 }
 
 std::optional<std::string> HistoryReader::digest_of(const RunMetadata& run, const SaveId& save) {
   if (save.step == last_saved_step(run)) return run.last_saved().digest();
   if (std::string digest = replica_index_.digest_of(save); !digest.empty()) return digest;
+  if (run.merged_digests().contains(save.step)) return run.merged_digests().at(save.step);
   wire::Request::Watch watch;
   watch.set_from_step(save.step);
   wire::Response response;
   if (!read_from(run, watch, response).done) return std::nullopt;
   const auto saved = std::ranges::find_if(response.events(), &RunEvent::has_saved);
-  return saved != response.events().end() && step_of(*saved) == save.step ? saved->saved().digest() : "";
+  return saved != response.events().end() && saved->saved().step() == save.step ? saved->saved().digest()
+                                                                                : "";
 }
 
 bool HistoryReader::makes_room_for(uint64_t bytes) {

@@ -25,7 +25,8 @@ class HistoryReader {
   Reading read(const RunMetadata& run, const wire::Request::Watch& watch, wire::Response& response);
 
   /// With which the save was announced. Nothing while that part of the history is being fetched, or is lost.
-  /// Empty for a step that a merge has taken from another history, if its manifest is lost.
+  /// Empty for a step that a merge has taken from another history, if its manifest was lost even then, and
+  /// its event was no longer in the metadata.
   std::optional<std::string> digest_of(const RunMetadata& run, const SaveId& save);
 
  private:

@@ -66,6 +66,18 @@ std::set<SaveId> GarbageCollector::saves_being_read() {
   return saves;
 }
 
+/// Only those that a leaving member has loaded. Any other member stores its model unasked.
+std::set<uint64_t> GarbageCollector::runs_with_lost_models() const {
+  std::set<uint64_t> runs;
+  for (const auto& [name, member] : membership_.members()) {
+    if (!member.leaving || member.latest.loaded_run() == 0) continue;
+    const RunMetadata* run = find_run(registry_.metadata(), member.latest.loaded_run());
+    if (run != nullptr && index_.holders_of(parse_shard(view_of(run->model()))).empty())
+      runs.insert(run->id());
+  }
+  return runs;
+}
+
 /// An order carries an epoch and a step, and spares all that is begun after those. So a late order is safe.
 void GarbageCollector::keep_house() {
   report_unknown_runs();
@@ -76,6 +88,7 @@ void GarbageCollector::keep_house() {
   const std::set<SaveId> read_before = std::exchange(being_read_, saves_being_read());
   if (being_read_ != read_before) ++readers_version_;
   const bool unpinned = !std::ranges::includes(being_read_, read_before);
+  if (std::exchange(lost_models_, runs_with_lost_models()) != lost_models_) tidied_version_.reset();
   const bool changed = std::exchange(tidied_version_, metadata.version()) != metadata.version();
   if (!changed && !unpinned && now < tidied_at_ + tidying_period) return;
   tidied_at_ = now;
@@ -92,6 +105,8 @@ void GarbageCollector::keep_house() {
   housekeeping.set_timeline(metadata.timeline());
   *housekeeping.mutable_forgotten() = metadata.forgotten();
   *housekeeping.mutable_abandoned_uploads() = metadata.abandoned_uploads();
+  housekeeping.mutable_lost_models()->Assign(lost_models_.begin(), lost_models_.end());
+  if (!lost_models_.empty()) *housekeeping.mutable_places() = wire::encode(*membership_.replicas());
   for (const RunMetadata& run : metadata.runs()) {
     if (metadata.epoch() == 0) break;
     if (!replicator_.is_durable(run)) {

@@ -45,6 +45,7 @@ class GarbageCollector {
  private:
   void report_unknown_runs();
   std::set<SaveId> saves_being_read();
+  std::set<uint64_t> runs_with_lost_models() const;
 
   const Services& services_;
   const Registry& registry_;
@@ -66,7 +67,7 @@ class GarbageCollector {
   std::optional<uint64_t> tidied_version_;
   Duration tidied_at_ = -tick_period;
   Duration report_at_{};
-  std::set<uint64_t> reported_;
+  std::set<uint64_t> reported_, lost_models_;
 };
 
 }  // namespace halo
