@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 from collections.abc import Hashable, Iterable
 from typing import Any
 
@@ -12,6 +13,7 @@ import xarray as xr
 from halosim.errors import BadInput
 from halosim.tables import AXES, gives_id_or_axis, with_index_as_columns
 
+MOST_UNEVEN = 1.5  # Coordinates may have been rounded. A missing voxel doubles a gap.
 ROW_NUMBERS = "Unnamed: 0"  # The command ignores such a column, unless links may mean its numbers.
 
 
@@ -45,6 +47,13 @@ def by_labels(grid: Any, name: str) -> Any:
     for dimension in grid.dims:
         if has_text_labels(grid, dimension):
             raise BadInput(f"the coordinate {dimension!r} of {name} is text; give numbers, or drop it")
+        places = grid[dimension].values
+        gaps = np.diff(np.sort(places.astype(float))) if places.dtype.kind in "iuf" else np.empty(0)
+        if len(gaps) != 0 and not gaps.max() < MOST_UNEVEN * gaps.min():
+            raise BadInput(
+                f"the coordinate {dimension!r} of {name} is uneven, but voxels have one size; "
+                "use `reindex` or `interp`"
+            )
     values = grid.sortby([dimension for dimension in grid.dims if dimension in grid.coords]).values
     axes += [axis for axis in AXES if axis not in axes]
     return values.reshape(values.shape + (1,) * (3 - grid.ndim)).transpose(*map(axes.index, AXES))
@@ -69,14 +78,26 @@ def flat_table(table: pd.DataFrame, name: str) -> pd.DataFrame:
     return table.astype({column: float for column, type in table.dtypes.items() if type.kind == "f"})
 
 
+def stem_and_place(label: Hashable) -> tuple[str, tuple[int, ...]]:
+    """The numbers and the axis that end a label give its place in a field. A bare number does not."""
+    words = re.split(r"\.|_(?=[xyz]$)", str(label).lower())
+    place: list[int] = []
+    while words and (words[-1] in AXES or (words[-1].isdecimal() and len(words) > 1)):
+        word = words.pop()
+        place.insert(0, AXES.index(word) if word in AXES else int(word))
+    return ".".join(words), tuple(place)
+
+
 def in_order_of_axes(values: Any) -> Any:
-    """For a vector whose three columns are labelled."""
+    """For a vector or an array whose columns are labelled, as with x, genes.10 or corners.2.y."""
     if isinstance(values, xr.DataArray) and values.ndim == 2:
         values = table_if_labelled(values)
     if isinstance(values, pd.DataFrame):
-        labels = [str(label).lower().rpartition(".")[2] for label in values.columns]
-        if sorted(labels) == list(AXES):
-            return values.iloc[:, [labels.index(axis) for axis in AXES]]
+        stems = {stem for stem, _ in map(stem_and_place, values.columns)}
+        places = [place for _, place in map(stem_and_place, values.columns)]
+        is_vector = sorted(places) == [(0,), (1,), (2,)]
+        if all(places) and len(set(places)) == len(places) and (is_vector or len(stems) == 1):
+            return values.iloc[:, sorted(range(len(places)), key=places.__getitem__)]
     return values
 
 
@@ -96,7 +117,10 @@ def shared_index(columns: Iterable[Any], kind: str) -> pd.Index | None:
     others = [index for index in indexes if not index.equals(indexes[0])]
     if any(set(index) == set(indexes[0]) for index in others):
         raise BadInput(f"{kind}'s columns have their rows in different orders; join them in a DataFrame")
-    return indexes[0] if indexes and not others else None
+    ids = [index for index in indexes if any(str(name).lower() == "id" for name in index.names)]
+    if not all(index.equals(ids[0]) for index in ids):
+        raise BadInput(f"{kind}'s columns have the rows of different ids; join them in a DataFrame")
+    return next(iter(ids or ([] if others else indexes)), None)
 
 
 def may_hold_ids(index: pd.Index) -> bool:
@@ -131,3 +155,15 @@ def columns_in(fields: Any, kind: str) -> list[tuple[str, Any]]:
     if index is not None and ROW_NUMBERS not in names and "id" not in names and may_hold_ids(index):
         columns.append((ROW_NUMBERS, []))
     return columns
+
+
+def other_labels_in(fields: Any, kind: str, columns: Iterable[str]) -> dict[str, Any]:
+    """The levels of the rows' index, or their coordinates, that count only if the model has such a field."""
+    if isinstance(fields, xr.Dataset):
+        rows = {one.dims[:1] for one in fields.values()}
+        labels: dict[Any, Any] = {name: one.values for name, one in fields.coords.items() if one.dims in rows}
+    else:
+        index = shared_index((values for _, values in fields.items()), kind)
+        labels = {} if index is None else {name: index.get_level_values(name) for name in index.names if name}
+    taken = {"id", *AXES, *map(str.lower, columns)}
+    return {str(name): values for name, values in labels.items() if str(name).lower() not in taken}

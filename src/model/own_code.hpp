@@ -2,7 +2,6 @@
 #pragma once
 
 #include <initializer_list>
-#include <map>
 #include <set>
 #include <string>
 #include <string_view>
@@ -17,14 +16,16 @@ class OwnCode {
   struct Token {
     std::string_view text;
     std::string_view file;  ///< as a line marker spells it
+    bool is_systems = false;
     size_t line = 0;
     size_t begin = 0, end = 0;  ///< offsets in the whole text
     size_t parent = none;       ///< the innermost bracket that is open here
     size_t last = 0;            ///< the bracket that closes this one; for any other token, itself
   };
 
-  /// `text` must outlive this.
-  explicit OwnCode(std::string_view text);
+  /// `text` must outlive this. `also_own` may choose among the files that the compiler takes for the
+  /// system's.
+  explicit OwnCode(std::string_view text, bool (*also_own)(std::string_view file) = nullptr);
 
   size_t size() const { return tokens_.size(); }
   const Token& token(size_t at) const { return tokens_[at]; }
@@ -49,14 +50,11 @@ class OwnCode {
   std::string place(size_t at) const;
   /// Whether the token is a brace that opens neither a class nor a namespace.
   bool is_block(size_t at) const { return (*this)[at] == "{" && !declaring_braces_.contains(at); }
-  /// The name of each struct and class that has one, by the brace that opens it.
-  const std::map<size_t, size_t>& class_names() const { return class_names_; }
 
  private:
   void read_class_head(size_t keyword);
 
   std::set<size_t> declaring_braces_;
-  std::map<size_t, size_t> class_names_;
   std::string_view text_, main_file_;
   std::vector<Token> tokens_;
 };

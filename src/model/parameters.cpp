@@ -60,6 +60,9 @@ std::optional<double> parse_value(const Parameter& parameter, std::string_view t
   const std::optional<double> number = parse_number(text);
   if (!number || !(*number >= parameter.range.lowest && *number <= parameter.range.highest)) return {};
   if (parameter.type == Type::integer && *number != std::floor(*number)) return std::nullopt;
+  // The range of a 64-bit parameter ends at 2^53, and the next number is rounded to that.
+  if (parameter.type == Type::integer && std::abs(std::strtold(std::string(text).c_str(), nullptr)) > 0x1p53L)
+    return std::nullopt;
   return number;
 }
 
@@ -70,12 +73,14 @@ std::vector<std::string> names_of(const std::vector<Parameter>& parameters) {
 }
 
 [[noreturn]] void refuse_key(const std::string& key, const std::vector<Parameter>& parameters) {
-  if (parameters.empty()) throw BadInput(fmt::format("unknown parameter '{}': the model has none", key));
+  if (parameters.empty())
+    throw UnknownParameter(fmt::format("unknown parameter '{}': the model has none", key), key);
   const std::vector<std::string> names = names_of(parameters);
   const std::string near = nearest_name(key, names);
-  throw BadInput(fmt::format("unknown parameter '{}'{} The model has: {}", key,
-                             near.empty() ? "." : fmt::format("; did you mean '{}'?", near),
-                             fmt::join(names, ", ")));
+  throw UnknownParameter(
+      fmt::format("unknown parameter '{}'{} The model has: {}", key,
+                  near.empty() ? "." : fmt::format("; did you mean '{}'?", near), fmt::join(names, ", ")),
+      key);
 }
 
 /// The message of what this and the next four throw lacks its first word, "parameter" or "column".

@@ -73,7 +73,7 @@ fs::path end_of_links(fs::path path) {
 }
 
 void make_folder_for(const fs::path& path) {
-  refuse_root_foreign_links_above(path);
+  refuse_root_foreign_folders_above(path);
   try {
     make_folders(path.parent_path());
   } catch (const std::system_error& error) {
@@ -129,6 +129,13 @@ PendingPath::PendingPath(fs::path path, bool is_behind_link) : path_(std::move(p
   } else {
     refuse_root_if_foreign(target);
   }
+}
+
+fs::path drafted_by(const fs::path& draft) {
+  const std::string tag = draft.stem().extension();
+  const bool is_draft = draft.extension() == ".partial" && tag.size() == 17 &&
+                        tag.find_first_not_of("0123456789abcdef", 1) == std::string::npos;
+  return is_draft ? draft.parent_path() / draft.stem().stem() : fs::path();
 }
 
 PendingPath::~PendingPath() {

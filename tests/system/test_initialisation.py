@@ -23,6 +23,21 @@ FROM_THE_CALLER = [
     "const Rate* r = rates; r += self.pick(2); static const double x = r->value; self->value = x;",
     "const Rate& r = rates[self.position().x > 99]; static const double x = r.value; self->value = x;",
     "const auto p = std::make_unique<double>(); *p = self.uniform(); static double x = *p; self->value = x;",
+    "const Noise own(self.pick(9)); static const double x = double(own.seed()); self->value = x;",
+    "const double y = self.uniform(); self->value = [&] { static const double x = y; return x; }();",
+    "auto draw = [&] { return self.uniform(); }; static const double x = draw(); self->value = x;",
+    "auto y = [] { return 1.0; }(); y += self.uniform(); static const double x = y; self->value = x;",
+    "auto next = [n = 0]() mutable { return ++n; }; if (self.chance(0.5)) next(); static int x = next();"
+    "self->value = x;",
+    "try { static const double x = self.uniform(); self->value = x; } catch (...) {}",
+    "for (static const double x = self.uniform(); self->value != x;) self->value = x;",
+    "for (static const double x = self.uniform();;) { self->value = x; break; }",
+    "const double y = self.uniform(); static double x = [&]() constexpr { return y; }(); self->value = x;",
+    "[&] { return std::call_once(once, [&] { late = self.uniform(); }); }(); self->value = late;",
+    "std::array<double, 1> static x{self.uniform()}; self->value = x[0];",
+    "const auto [a, b] = std::pair{1, self.uniform()}; static const double x = a * b; self->value = x;",
+    "auto [a, b] = std::pair{1, 1.0}; b = self.uniform(); static const double x = a * b; self->value = x;",
+    "if (const double y = self.uniform(); y > 0) { static const double x = y; self->value = x; }",
     "self->value = scaled(self.uniform());",
     "self->value = self->first();",
     "self->value = side_of(self.chance(0.5));",
@@ -46,10 +61,33 @@ THE_SAME_FOR_ALL = [
     "const std::pair<int, double> b(2, sigma), &c = b; { static double x = 2 * c.second; self->value = x; }",
     "const auto [a, b] = std::pair{1, 0}; static const auto x = 6; self->value = a * x + b;",
     "const Rate* r = rates; static const double x = r[1].value; self->value = x;",
+    "static const Noise x(self.seed()); self->value = 5 + double(x.seed());",
+    "const Noise own(6); static const double x = double(own.seed()); self->value = x;",
+    "static const double x = [] { const Noise own(6); return double(own.seed()); }(); self->value = x;",
+    "constexpr double b[] = {1, 6}; self->value = [&](int) { static auto x = std::max(b[0], b[1]);"
+    "return x; }(1);",
+    "const double b = 2 * sigma; self->value = [&]() -> double { static double x = b; return x; }();",
+    "const double b = 2 * sigma; self->value = std::invoke([&] { static double x = b; return x; });",
+    "auto make = [] { return halo::exp(0) * 6; }; static const double x = make(); self->value = x;",
+    "auto make = [&] { return 2 * sigma; }; static const double x = make(); self->value = x;",
+    "const auto [a, b] = std::pair{2, sigma}; static const double x = a * b; self->value = x;",
+    "const auto& [b] = rates[1]; static const double x = b; self->value = x;",
+    "const double b = 2 * sigma; if (b > 0) [[likely]] { static const double x = b; self->value = x; }",
+    "for (static const double x = 2 * sigma; self->value != x;) self->value = x;",
+    "switch (which) { default: std::array<double, 1> static x{2 * sigma}; self->value = x[0]; }",
+    "self->value = stored();",
     "self->value = rates[1].first();",
     "self->value = primed(self.uniform());",
 ]
 CASES = FROM_THE_CALLER + THE_SAME_FOR_ALL
+
+
+def observed_by_both(source: Path, run_dir: Path, compiler: str) -> dict[str, list[float]]:
+    """The observables of one step, on which a run and the reference must agree."""
+    scenario, env = Scenario(source, 1), {"HALO_CXX": compiler}
+    plain = halo("reference", *scenario.arguments(), "--json", env=env).events("state")[-1]["observables"]
+    assert run(scenario, run_dir, env=env).events("saved")[-1]["observables"] == plain
+    return plain
 
 
 @pytest.mark.parametrize("compiler", COMPILERS)
@@ -61,14 +99,21 @@ def test_a_static_that_would_keep_its_first_callers_value_fails_the_run(compiler
             static double scaled(double y) {{ static const double x = 2 * y; return x; }}
             namespace own {{ static double primed(double y) {{ static const double x = y; return x; }} }}
             using namespace own;
+            struct Noise {{
+              explicit Noise(uint64_t n) : own(n) {{}}
+              uint64_t own;
+              uint64_t seed() const {{ return own; }}
+            }};
             enum Side {{ near, far }};
             enum Side side_of(bool is_far) {{ static const Side x = Side(is_far); return x; }}
             struct Rate {{ double value; {first} }};""",
         fields=f"double value = 0; HALO_PRIVATE(value) {first}",
         members="""int which = 0; double sigma = 3; Rate rates[2] = {{1}, {6}};
             mutable std::once_flag once; mutable double late = 0; halo::Observable wrong;
+            std::function<double()> stored;
             void parameters(halo::Parameters& list) { list.add("which", which, {0, 99}, ""); }""",
-        setup='primed(6); wrong = world.count("wrong");',
+        setup="""primed(6); wrong = world.count("wrong"); constexpr int two = 2;
+            stored = [&] { static const double x = two * sigma; return x; };""",
         rule="".join(f"\nif (which == {number}) {{ {code} }}" for number, code in enumerate(CASES))
         + "\nif (self->value != 6) self.observe(wrong);",
     )
@@ -204,8 +249,122 @@ def test_a_local_that_a_case_skips_starts_as_zero(compiler: str, tmp_path: Path)
     assert ran.events("state")[-1]["observables"] == {"seen": [0]}
 
 
-def test_a_local_that_a_goto_leaves_unset_is_refused(tmp_path: Path) -> None:
-    rule = "if (self.chance(0.5)) goto on; double x; x = 1; on: self.move_by({x, 0, 0});"
-    assert "skips the declaration of 'x'" in halo("describe", write_model(tmp_path, rule=rule), code=2).errors
-    rule = "if (self.chance(0.5)) goto on; int i; on: for (i = 0; i < 2; ++i) self.uniform();"
-    halo("describe", write_model(tmp_path, rule=rule))
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_a_local_that_any_jump_skips_is_zero_each_time(compiler: str, run_dir: Path, tmp_path: Path) -> None:
+    source = write_model(
+        tmp_path,
+        head="[[gnu::noinline]] double swap(double& x) { const double was = x; x = 7; return was; }",
+        members="halo::Observable seen;",
+        setup='seen = world.max("seen");',
+        rule="""for (int round = 0; round < 3; ++round) {
+              if (self.chance(0.5)) goto on;
+              double x, many[9];
+              on: self.observe(seen, x + swap(many[4]));
+              x = 7;
+              switch (self.pick(3)) {
+                case 0: {
+                  double x;
+                  union { double y; char letter; };
+                  [[fallthrough]];
+                  case 1: self.observe(seen, swap(x) + swap(y));
+                }
+              }
+            }
+            int kept;
+            again: if (++kept < 3) goto again;
+            self.observe(seen, kept != 3);""",
+    )
+    assert observed_by_both(source, run_dir, compiler) == {"seen": [0]}
+
+
+# Each type has `at`, which its constructor leaves unset.
+UNSET = {
+    "Either()": "union Either { Either() : first(0) {} char first; uint64_t at[16]; };",
+    "Unnamed()": "struct Unnamed { Unnamed() {} union { uint64_t at[16]; char first; }; };",
+    "Lending()": "struct Lending { Lending() : begin(at) {} uint64_t *begin, at[16]; };",
+    "Heir(1)": "struct Heir : Aim, Plain { using Aim::Aim; };",
+    "Later<Plain>()": "template <class T> struct Later : T { Later(); };"
+    "template <class U> Later<U>::Later() {}",
+    "Renamed()": "struct Renamed : Aim, Plain { using Base = Aim; Renamed() : Base(1) {} };",
+    "Hiding()": "struct Hiding : Plain { using Plain = int; Hiding() {} };",
+    "Pack<Plain>()": "template <class... T> struct Pack : T... { Pack() {} };",
+    "Picky(1)": "struct Picky { template <class T> requires requires(T t) { t + 1; } Picky(T) {}"
+    "uint64_t at[16]; };",
+    "Trying()": "struct Trying { Trying() try {} catch (...) {} uint64_t at[16]; };",
+    "OfLibrary()": "#include <library.hpp>",
+}
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_any_object_is_zero_as_its_constructor_begins(compiler: str, run_dir: Path, tmp_path: Path) -> None:
+    (tmp_path / "system").mkdir()
+    (tmp_path / "system/library.hpp").write_text("struct OfLibrary { OfLibrary() {} uint64_t at[16]; };\n")
+    source = write_model(
+        tmp_path,
+        head="struct Plain { uint64_t at[16]; }; struct Aim { Aim(int) {} };\n"
+        + "\n".join(UNSET.values())
+        + """
+            struct Shared : Aim, virtual Plain { Shared() : Aim(1) {} };
+            template <class T> [[gnu::noinline]] bool is_used(T&& object) {
+              volatile uint64_t* const at = object.at;
+              uint64_t any = 0;
+              for (int i = 0; i < 16; ++i) { any |= at[i]; at[i] = 7; }
+              return any != 0;
+            }""",
+        members=f"halo::Observable shared, wrong[{len(UNSET)}];",
+        setup='shared = world.count("shared");'
+        + "".join(f'wrong[{n}] = world.count("form_{n}");' for n in range(len(UNSET))),
+        rule="alignas(16) char room[256]; for (int round = 0; round < 3; ++round) {"
+        + "".join(
+            f"\nif (is_used({made}) || is_used(*new (room) {made})) self.observe(wrong[{n}]);"
+            for n, made in enumerate(UNSET)
+        )
+        + "\nif (is_used(Shared())) self.observe(shared); }",
+    )
+    counts = observed_by_both(source, run_dir, f"{compiler} -isystem {tmp_path / 'system'}")
+    assert counts == {"shared": [0]} | {f"form_{n}": [0] for n in range(len(UNSET))}
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_a_constructor_zeroes_no_bytes_of_another_object(
+    compiler: str, run_dir: Path, tmp_path: Path
+) -> None:
+    source = write_model(
+        tmp_path,
+        head="""#include <optional>
+            #include <sstream>
+            #include <variant>
+            struct Empty { [[gnu::noinline]] Empty() {} };
+            struct Twice : Empty { Twice() {} [[no_unique_address]] Empty other; };
+            struct Number { int n = -1; };
+            struct OverEmpty : Number, Empty { [[no_unique_address]] Twice last; };
+            struct Padded { [[gnu::noinline]] Padded() {} double x; char end; };
+            struct Small { char c = 5; };
+            struct InPadding : Padded, virtual Small {};
+            struct Left : virtual Number { Left() : copy(n) {} int copy; };
+            struct Right : virtual Number { Right(int) {} };
+            struct Diamond : Left, Right { Diamond() : Right(0) {} };
+            struct Chooser { int Number::*which; std::string name; };
+            struct Choosers { Chooser two[2]; };
+            struct Itself { Itself() : Itself(3) { ++n; } Itself(int m) : n(m) {} int n; };""",
+        members="halo::Observable right;",
+        setup='right = world.min("right");',
+        rule="""std::stringstream words;
+            words << 12;
+            std::variant<int, std::string> either = words.str();
+            self.observe(right, (OverEmpty().n == -1) + (InPadding().c == 5) + (Diamond().copy == -1) +
+                (Diamond().n == -1) + (Chooser().which == nullptr) + (Choosers().two[1].which == nullptr) +
+                (Itself().n == 4) + (std::optional(std::get<1>(either)) == "12"));""",
+    )
+    assert observed_by_both(source, run_dir, compiler) == {"right": [8]}
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_a_static_is_checked_in_a_library_that_counts_as_the_systems(compiler: str, tmp_path: Path) -> None:
+    """As CMake makes of an imported target's headers."""
+    (tmp_path / "system").mkdir()
+    (tmp_path / "system/library.hpp").write_text("double kept(double y) { static double x = y; return x; }\n")
+    source = write_model(tmp_path, head="#include <library.hpp>", rule="kept(self.uniform());")
+    env = {"HALO_CXX": f"{compiler} -isystem {tmp_path / 'system'}"}
+    errors = halo("reference", *Scenario(source, 1).arguments(), env=env, code=1).errors
+    assert "library.hpp:1 is initialised" in errors

@@ -13,6 +13,7 @@
 
 #include "checkpoint/transfer/order.hpp"
 #include "cluster/metadata.hpp"
+#include "cluster/wire.pb.h"
 #include "keeper/known_cluster.hpp"
 
 namespace halo {
@@ -43,6 +44,7 @@ struct Submission {
   /// If the first state is that of whichever run of a cluster is the latest: that run, and see
   /// RunMetadata::command.
   uint64_t origin = 0, command = 0;
+  bool continues_origin = false;  ///< it has the same states from whichever step of that run it starts
   /// A saved step that is the first state just as it is. Its shards are then copied, and no chunk is asked
   /// for.
   std::optional<TransferSource> saved_state;
@@ -118,6 +120,8 @@ class Client {
   void make_latest(uint64_t run, Done<RunStatus> done);
   /// Deletes a run that is not active, with its saved steps.
   void forget(uint64_t run, Done<ClusterStatus> done);
+  /// From now on, `amend` adds to each request, each time that it is sent.
+  void amend_requests(std::function<void(wire::Request&)> amend);
   /// Answers once the node with this name or address has no region, and no copy that is needed.
   /// To be done within `seconds_left`, the drain may hold the run up.
   void drain(const std::string& node, Done<ClusterStatus> done, std::optional<double> seconds_left = {});

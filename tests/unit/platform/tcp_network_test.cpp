@@ -61,7 +61,7 @@ std::string fetch_ticket(RealRig& rig, const Network& node) {
     }
     return false;
   });
-  return ticket_in(answer);
+  return ticket_in(answer, node.address());
 }
 
 struct TcpNetworkTest : testing::Test, RealRig {
@@ -202,10 +202,9 @@ TEST_F(TcpNetworkTest, ACallIsServedThoughManyHostsRepeatItBeforeItArrives) {
   });
 }
 
-/// Expected to fail: see S2 in the README's known issues.
 TEST_F(TcpNetworkTest, WhoeverListensAtAnotherAddressCannotHavePassesMadeForThisPort) {
   asio::ssl::context tls = make_tls_context(keys);
-  PassChecker victim(tls);
+  PassChecker victim(tls, node.address());
   const asio::ip::address host = asio::ip::address_v4::loopback();
   asio::io_context never_run;
   Tcp::acceptor stranger(never_run, {host, 0});
@@ -225,8 +224,7 @@ TEST_F(TcpNetworkTest, WhoeverListensAtAnotherAddressCannotHavePassesMadeForThis
   TcpNetwork peer(loop(), {keys});
   peer.send("127.0.0.1:" + std::to_string(stranger.local_endpoint().port()), Lane::control, bytes_of("call"));
   ASSERT_EQ(next_call(), PassChecker::Pass::stale);
-  if (next_call() == PassChecker::Pass::fresh) GTEST_SKIP() << "S2: the caller signed another port's ticket";
-  ADD_FAILURE() << "this part of S2 no longer shows: take the skip off";
+  EXPECT_EQ(next_call(), PassChecker::Pass::stale);
 }
 
 /// More true callers than a port has places. They have a loop of their own, so either side can be late.
@@ -420,7 +418,7 @@ TEST_F(TcpNetworkTest, RefusesWhatDoesNotDecrypt) {
   EXPECT_THAT(log.str(), HasSubstr("does not decrypt"));
 }
 
-TEST_F(TcpNetworkTest, GoesInTheClearOnlyOnBulkLanesAndIfBothWish) {
+TEST_F(TcpNetworkTest, GoesInTheClearOnlyWithHalosAndIfBothWish) {
   const auto in_clear = [&](Lane lane, bool wish) {
     bool granted = false;
     call(keys, [&](RawCaller& caller) {
@@ -429,7 +427,8 @@ TEST_F(TcpNetworkTest, GoesInTheClearOnlyOnBulkLanesAndIfBothWish) {
     return granted;
   };
   EXPECT_TRUE(in_clear(Lane::halo, true));
-  EXPECT_TRUE(in_clear(Lane::bulk, true));
+  EXPECT_FALSE(in_clear(Lane::halo, false));
+  EXPECT_FALSE(in_clear(Lane::bulk, true));
   EXPECT_FALSE(in_clear(Lane::bulk, false));
   EXPECT_FALSE(in_clear(Lane::control, true));
   EXPECT_FALSE(in_clear(Lane::keeper, true));
