@@ -98,8 +98,7 @@ inline count(tally, n) {
 #ifdef EMPTY_DISKS_OUTVOTE
 #define MAY_COUNT_EMPTY(set, seats, tally) true
 #else
-#define MAY_COUNT_EMPTY(set, seats, tally) \
-  (((set) & ~tally.heard) == 0 || SIZE((set) & tally.heard & ~tally.blank) <= SIZE(SEATED(set, seats, tally)))
+#define MAY_COUNT_EMPTY(set, seats, tally) (((set) & ~tally.heard) == 0)
 #endif
 #define QUORUM_OF(set, seats, tally) \
   (2 * SIZE(SEATED(set, seats, tally)) > SIZE(set) || \

@@ -100,10 +100,9 @@ bool is_quorum(const VoterIds& voters, const Answers& answers) {
     ++(found->second.blank ? blank : with_register_state);
   }
   // An empty disk is an old one that shows it. The quorum allows for one, so only one counts. It outvotes no
-  // absent voter beside a disk that may be old too.
+  // absent voter, since a disk beside it may be old too.
   const auto count = static_cast<size_t>(voters.size());
-  const bool counts_blank =
-      blank != 0 && (with_register_state + blank == count || with_register_state <= seated);
+  const bool counts_blank = blank != 0 && with_register_state + blank == count;
   return count > 0 &&
          (seated > count / 2 || with_register_state + (counts_blank ? 1 : 0) >= disk_quorum(count));
 }
