@@ -26,9 +26,12 @@ A job's own folder is one file system whatever `statfs` says on each machine, so
 ## Memory confirms nothing unasked
 
 At first a step that fell to memory was confirmed with a true event, `durable` false. But a script that waits for `saved` or `done` reads no such field, and the brief counts a step as saved only when it is durable.
-So a confirmation now takes as many disks as the members have, up to `--copies`; at least one; and no fewer than the run's last step had, so that a disk which is away lowers nothing. `--allow-memory` on any member lifts that.
+So a confirmation now takes as many disks as the members have, up to `--copies`; and at least one. A later step takes as many as the one before it had, so a disk that is away lowers nothing. `--allow-memory` on any member lifts that.
 
 A step that lacks them waits at the coordinator, while the reconciler copies it from memory. Failing the save would have used the existing wait for room, but costs a rollback every 100 s.
+
+An independent test broke the first version twice. It counted every member's disk for later steps too, so a joiner with a full disk stalled a run that was saving. And it took a log segment on too few disks for a fault,
+so a needed disk whose node was set aside rolled the run back for ever. That blob is now stored again, on any member, until it has its disks.
 
 ## Options that lost
 

@@ -50,6 +50,11 @@ Seed seed_of(const RunDefinition& definition);
 Settings settings_of(const RunDefinition& definition);
 /// What the run asks for when `nodes` nodes can hold copies.
 Redundancy redundancy_of(const RunDefinition& definition, size_t nodes);
+inline void copy_claim(const SavedStep& from, SavedStep& to) {
+  to.set_copies(from.copies());
+  to.set_machines(from.machines());
+  to.set_storage(from.storage());
+}
 /// The durable places that clients are told the step is in.
 inline uint32_t told_places(const SavedStep& saved) {
   return saved.storage() == STORAGE_MEMORY ? 0 : saved.machines();

@@ -24,7 +24,8 @@ bool needs_disk_of(const RunMetadata& run, const Membership& membership, const M
   if (run.phase() != RUN_ACTIVE || member.medium() == Medium::memory) return false;
   Holders others;
   std::ranges::remove_copy(membership.sites(), std::back_inserter(others), membership.site(member.site));
-  return count_of(others).disks < membership.disks_needed(run);
+  return count_of(others).disks <
+         std::min(membership.disks_needed(run), std::max(told_places(run.last_saved()), 1U));
 }
 
 bool needs_for_copies(const RunMetadata& run, const Membership& membership, const Member& member) {

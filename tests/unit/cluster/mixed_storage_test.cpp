@@ -50,6 +50,12 @@ class MixedStorage : public testing::Test {
     };
   }
 
+  void refuse_metadata_files(size_t node) {
+    cluster->machine(node).faults.disk_fails = [](const std::string& path) {
+      return path.starts_with("entries");
+    };
+  }
+
   std::set<std::string> files_on(size_t node) {
     std::set<std::string> names;
     for (const auto& [name, bytes] : cluster->machine(node).drive().durable()) {
@@ -217,12 +223,9 @@ TEST_F(MixedStorage, ARunThatLosesOneOfItsTwoDisksWaitsForAnother) {
 }
 
 TEST_F(MixedStorage, AStepIsNotCalledDurableWhileOnlyMemoryListsIt) {
-  begin({memory, memory, memory, disk, disk}, Memory::allowed);
+  begin({memory, memory, memory, disk, disk});
   const Transcript& told = cluster->run_until_saved(gossips(30), 10);
-  for (const size_t node : {3, 4})
-    cluster->machine(node).faults.disk_fails = [](const std::string& path) {
-      return path.starts_with("entries");
-    };
+  for (const size_t node : {3, 4}) refuse_metadata_files(node);
   cluster->world.run_for(1min);
   EXPECT_THAT(told.saved_steps(), ElementsAre(10));
   cluster->coordinator().restart();
@@ -230,6 +233,23 @@ TEST_F(MixedStorage, AStepIsNotCalledDurableWhileOnlyMemoryListsIt) {
   EXPECT_THAT(told.saved_steps(), ElementsAre(10));
   for (const size_t node : {3, 4}) cluster->machine(node).faults.disk_fails = nullptr;
   cluster->expect_right_ending(told);
+}
+
+TEST_F(MixedStorage, WhereMemoryIsAllowedSuchAStepIsToldAsHeldThere) {
+  begin({memory, memory, memory, disk, disk}, Memory::allowed);
+  const Transcript& told = cluster->run_until_saved(gossips(20), 10);
+  for (const size_t node : {3, 4}) refuse_metadata_files(node);
+  cluster->expect_right_ending(told);
+  EXPECT_EQ(told.saved.back().storage(), STORAGE_MEMORY);
+  EXPECT_THAT(told.ending->kept_steps(), ElementsAre(10, 20));
+}
+
+TEST_F(MixedStorage, SharedStorageCarriesARunWhoseOneDiskMissesACommit) {
+  begin({shared, shared, shared, disk});
+  const Transcript& told = cluster->run_until_saved(gossips(30), 10);
+  refuse_metadata_files(3);
+  cluster->expect_right_ending(told);
+  EXPECT_EQ(told.saved.back().machines(), 1);
 }
 
 TEST_F(MixedStorage, ANewCoordinatorTellsOfAConfirmedStepWhileItsDisksAreAway) {

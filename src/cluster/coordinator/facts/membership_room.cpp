@@ -19,7 +19,8 @@ uint32_t Membership::disks_needed(const Redundancy& wanted, const SavedStep& las
         std::ranges::any_of(members_, [](const auto& entry) { return entry.second.latest.allows_memory(); });
   }
   if (allows_memory_.second) return 0;
-  return std::clamp(std::max(room().disks, told_places(last)), 1U, wanted.share_machines ? 1 : wanted.copies);
+  return std::clamp(told_places(last) != 0 ? told_places(last) : room().disks, 1U,
+                    wanted.share_machines ? 1 : wanted.copies);
 }
 
 uint32_t Membership::disks_needed(const RunMetadata& run) const {

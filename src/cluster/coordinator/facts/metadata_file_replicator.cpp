@@ -208,10 +208,21 @@ bool MetadataFileReplicator::may_fall_short_of(const SavedStep& saved) const {
   });
 }
 
-bool MetadataFileReplicator::is_as_safe_as_told(const RunMetadata& run) const {
+std::optional<CopyCount> MetadataFileReplicator::copies_to_tell(const RunMetadata& run) const {
   const auto target = targets_.find(run.id());
-  return target != targets_.end() && target->second.metadata_file.head().progress() == progress_of(run) &&
-         has_enough_copies(target->second, true, std::min(told_places(run.last_saved()), 2U));
+  if (target == targets_.end() || target->second.metadata_file.head().progress() != progress_of(run) ||
+      !has_enough_copies(target->second, true))
+    return std::nullopt;
+  CopyCounter counter;
+  for (const auto& [name, member] : membership_.members()) {
+    if (!member.latest.released() && has_synced(member, run.id(), progress_of(run)))
+      counter.add(membership_.site(member.site)->machine_key, member.medium());
+  }
+  const CopyCount count = counter.count();
+  const bool will_do =
+      awaited_.empty() && membership_.settled() && count.disks >= std::min(membership_.disks_needed(run), 2U);
+  if (will_do || count.durable_places >= std::min(told_places(run.last_saved()), 2U)) return count;
+  return std::nullopt;
 }
 
 /// The wait ends, since a disk that hangs soon lists no copies.

@@ -48,10 +48,11 @@ class MetadataFileReplicator {
   bool is_durable(const RunMetadata& run) const;
   /// Whether two members could hold the step's metadata file in fewer durable places than its event says. The
   /// step is then committed with RunMetadata::awaits_disks, and is not durable until a second commit has
-  /// ended that, once it `is_as_safe_as_told`. So a later coordinator knows which steps have passed this
-  /// test, and can tell of them while disks are away.
+  /// ended that. So a later coordinator knows which steps it can tell of while disks are away.
   bool may_fall_short_of(const SavedStep& saved) const;
-  bool is_as_safe_as_told(const RunMetadata& run) const;
+  /// Those of that file, once they are as durable as the event says, or are all that will come and enough for
+  /// a confirmation.
+  std::optional<CopyCount> copies_to_tell(const RunMetadata& run) const;
   /// The run as clients may see it: without a last saved step that this coordinator has committed, and that
   /// is not durable yet.
   RunMetadata without_undurable_step(const RunMetadata& run) const;

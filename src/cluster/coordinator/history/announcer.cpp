@@ -13,6 +13,7 @@ namespace {
 constexpr size_t least_log_segment_bytes = 256;
 /// Recoveries with no save between them are not listed for ever.
 constexpr int most_rollbacks_in_a_row = 100;
+constexpr Duration pause_before_storing_again = 2s;
 
 /// Of all runs but the latest.
 size_t earlier_history_bytes(const Metadata& metadata) {
@@ -75,14 +76,23 @@ void Announcer::store_history(const RunMetadata& run) {
                   changed_);
 }
 
-bool Announcer::has_disks(uint32_t needed) {
-  disks_needed_ = needed;
-  if (!manifest_writer_->failure().value().empty()) return true;
+bool Announcer::has_disks(const Membership& membership, const RunMetadata& run) {
+  if (!failure().empty()) return true;
+  const uint32_t needed = membership.disks_needed(run);
   if (!of_state_) of_state_ = least_of(state_.copies, manifest_writer_->copies());
-  if (of_state_->disks >= needed) return true;
-  const CopyCount present = index_.count(state_.manifest.id);
-  if (present.disks >= needed && present.meets(redundancy_)) of_state_ = present;
-  return of_state_->disks >= needed;
+  if (of_state_->disks < needed) {
+    const CopyCount present = index_.count(state_.manifest.id);
+    if (present.disks < needed || !present.meets(redundancy_)) return false;
+    of_state_ = present;
+  }
+  if (!writer_ || writer_->result().value().copies.disks >= needed) return true;
+  if (services_.loop.now() < next_try_) return false;
+  // The disks may be those of nodes that the epoch has left out, or that have joined since.
+  next_try_ = services_.loop.now() + pause_before_storing_again;
+  replicas_ = membership.replicas();
+  redundancy_.used_pairs.reset();
+  store_history(run);
+  return false;
 }
 
 void Announcer::count_in(const CopyCount& other_files, const RunMetadata& run) {
@@ -101,10 +111,7 @@ void Announcer::count_in(const CopyCount& other_files, const RunMetadata& run) {
 std::string Announcer::failure() const {
   if (const std::string& failure = manifest_writer_->failure().value(); !failure.empty())
     return "the manifest was not stored: " + failure;
-  if (!writer_) return "";
-  const LogSegmentWriter::Result& written = writer_->result().value();
-  const bool lacks_disks = written.failure.empty() && written.copies.disks < disks_needed_;
-  const std::string failure = lacks_disks ? "too few disks have taken it" : written.failure;
+  const std::string failure = writer_ ? writer_->result().value().failure : "";
   return failure.empty() ? "" : "the history was not stored: " + failure;
 }
 

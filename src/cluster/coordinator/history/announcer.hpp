@@ -25,8 +25,9 @@ class Announcer {
   /// Once ready: why the step cannot be announced, if that is so.
   std::string failure() const;
 
-  /// Once ready: whether the state and its manifest have that many CopyCount::disks, or have got them since.
-  bool has_disks(uint32_t needed);
+  /// Once ready: whether the state, its manifest and the new history have got the disks that they need.
+  /// The history is stored again until it has.
+  bool has_disks(const Membership& membership, const RunMetadata& run);
   /// Once they have, the event says no more than holds of the manifest, the new history and the `other_files`
   /// too. If that changes the event, the history may have to be stored again.
   void count_in(const CopyCount& other_files, const RunMetadata& run);
@@ -52,7 +53,7 @@ class Announcer {
   std::optional<LogSegmentWriter> writer_;
   std::optional<ManifestWriter> manifest_writer_;
   std::optional<CopyCount> of_state_;  ///< and of the files that have been counted in
-  uint32_t disks_needed_ = 0;
+  Duration next_try_{};
 };
 
 void announce_rollback(RunMetadata& run, uint64_t from_step, const std::string& reason);

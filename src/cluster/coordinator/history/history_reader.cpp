@@ -78,6 +78,12 @@ HistoryReader::Reading HistoryReader::read(const RunMetadata& run, const wire::R
     place.set_from_step(std::max(watch.from_step(), heard));
   }
   Reading reading = read_from(run, place, response);
+  for (const SavedStep& lowered : run.lowered_claims()) {
+    for (RunEvent& event : *response.mutable_events()) {
+      if (event.has_saved() && event.saved().step() == lowered.step())
+        copy_claim(lowered, *event.mutable_saved());
+    }
+  }
   if (!fits) drop_rows_before(heard, response);
   reading.has_all = response.next_event() >= total;
   response.set_cursor_progress(progress_after(run, response.next_event()));

@@ -236,7 +236,7 @@ bool RunJob::commit_taken(Epoch& epoch) {
   }
   if (!announcer_ || !announcer_->ready()) return announcer_.has_value();
   const std::optional<CopyCount> other_files = reconciler_.insist_on_files(run(), announcer_->step());
-  if (!announcer_->has_disks(membership_.disks_needed(run()))) {
+  if (!announcer_->has_disks(membership_, run())) {
     reconciler_.insist_on_disks(announcer_->manifest().id);
     waiting_ = awaiting_disks;
   } else if (!other_files) {

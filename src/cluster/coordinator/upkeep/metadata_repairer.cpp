@@ -112,12 +112,32 @@ void MetadataRepairer::rebuild(const std::set<uint64_t>& runs, const std::functi
 void MetadataRepairer::note_safe_steps() {
   if (!is_metadata_current() || !registry_.idle()) return;
   const auto has_become_safe = [this](const RunMetadata& run) {
-    return run.awaits_disks() && replicator_.is_as_safe_as_told(run);
+    return run.awaits_disks() && replicator_.copies_to_tell(run);
   };
   if (std::ranges::none_of(registry_.metadata().runs(), has_become_safe)) return;
   registry_.change([&](Metadata& metadata) {
     for (RunMetadata& run : *metadata.mutable_runs()) {
-      if (has_become_safe(run)) run.clear_awaits_disks();
+      if (!has_become_safe(run)) continue;
+      const CopyCount count = replicator_.copies_to_tell(run).value();
+      run.clear_awaits_disks();
+      SavedStep& saved = *run.mutable_last_saved();
+      if (count.durable_places >= std::min(told_places(saved), 2U)) continue;
+      // The step before stays, if this one no longer counts as safe enough to supersede it.
+      if (const std::optional<SaveId> previous = previous_save_of(run)) {
+        std::vector<SaveId> saves = saves_of(run);
+        saves.insert(saves.end() - 1, *previous);
+        set_saves(run, saves);
+        run.clear_previous_save();
+        (*run.mutable_safer_steps())[previous->step] = told_places(saved);
+      }
+      const bool is_partly_shared = count.medium() == Medium::shared &&
+                                    !replica_index_.count(last_save_of(run).value()).is_on_shared_storage;
+      saved.set_copies(std::min(saved.copies(), count.told_copies()));
+      saved.set_machines(std::min(saved.copies(), count.places()));
+      saved.set_storage(is_partly_shared ? STORAGE_DISK : static_cast<Storage>(count.medium()));
+      SavedStep& lowered = *run.add_lowered_claims();
+      lowered.set_step(saved.step());
+      copy_claim(saved, lowered);
     }
   });
 }
