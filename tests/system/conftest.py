@@ -13,6 +13,8 @@ pytest.register_assert_rewrite("checks", "cluster")
 
 
 def pytest_configure():
+    # The machines that a test stands for do not share their notes of clusters.
+    os.environ["XDG_STATE_HOME"] = os.devnull
     # halo refuses root a cache in another user's checkout.
     if all(folder.stat().st_uid in (0, os.geteuid()) for folder in [BUILD, *BUILD.parents]):
         os.environ["HALO_CACHE"] = str(BUILD / "model-cache")
