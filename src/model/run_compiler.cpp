@@ -36,7 +36,7 @@ std::string run(const std::string& before, const std::string& compiler, const st
   if (!WIFEXITED(status)) throw std::runtime_error("the compiler was interrupted");
   if (WEXITSTATUS(status) == command_not_found) {
     throw BadInput(
-        fmt::format("there is no compiler '{}': install it, or name another in HALO_CXX", compiler));
+        fmt::format("there is no compiler '{}': install it, or set HALO_CXX to another", compiler));
   }
   throw BadInput("it does not compile:\n" + (source.empty() ? output : with_hints(output, source)));
 }

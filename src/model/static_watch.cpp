@@ -1,6 +1,7 @@
 #include "model/static_watch.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "base/checksum.hpp"
 
@@ -28,16 +29,21 @@ void StaticWatch::begin() {
 }
 
 // The guard of the symbol _ZNAME is _ZGVNAME. An optimiser may add to either, after a dot.
+// g++ may give both a second symbol, as its earlier versions would have spelled them.
 void StaticWatch::allow_static_of(const void* guard) {
-  const auto named = std::ranges::find_if(
-      variables_, [&](const PluginVariable& one) { return bytes_in(one).data() == guard; });
-  if (named == variables_.end() || !named->symbol.starts_with("_ZGV")) return allow_all();
   const auto stem = [](const PluginVariable& variable) {
     return variable.symbol.substr(0, variable.symbol.find('.'));
   };
-  const std::string guarded = stem(*named).erase(2, 2);
-  std::erase_if(empty_tables_, [&](const PluginVariable* table) { return stem(*table) == guarded; });
-  std::erase_if(checksums_, [&](const auto& watched) { return stem(*watched.first) == guarded; });
+  std::set<std::string> names;
+  for (const PluginVariable& one : variables_) {
+    if (bytes_in(one).data() == guard && one.symbol.starts_with("_ZGV")) names.insert(stem(one).erase(2, 2));
+  }
+  if (names.empty()) return allow_all();
+  for (const PluginVariable& one : variables_) {
+    if (!names.contains(stem(one))) continue;
+    std::erase_if(empty_tables_, [&](const PluginVariable* table) { return table->address == one.address; });
+    std::erase_if(checksums_, [&](const auto& watched) { return watched.first->address == one.address; });
+  }
 }
 
 bool StaticWatch::has_seen_change(ModelHeap& new_blocks) const {
