@@ -17,7 +17,8 @@ namespace {
 /// declaration uses. So the compiler says what each name means, and what is constant. ModelMemory supplies
 /// halo_check_static, except to a model that has declared its shared writes harmless.
 /// A pointer counts as a constant while it has its first value. What can be written through one must be
-/// frozen. A constant that is not on this stack is not read: a lambda of `setup` may have outlived it.
+/// frozen. A constant that is not on this stack is not read, not even ahead of time: a lambda of `setup` may
+/// have outlived it.
 constexpr std::string_view preamble = R"(
 # 1 "<halo>" 3
 extern "C" [[gnu::weak, gnu::visibility("default")]]
@@ -42,7 +43,7 @@ constexpr halo_constant<Closure> halo_constant_of(Variable* at, Closure uses) {
   return constant;
 }
 template <class Closure, class... Constants>
-void halo_static_uses(Closure uses, const char* place, const Constants&... latest_first) {
+void halo_static_uses(Closure uses, const char* place, const Constants*... latest_first) {
   if constexpr (!__is_empty(Closure)) {
     struct { const void* at[(sizeof(Closure) + ... + sizeof(Constants)) / sizeof(void*)]; } now{};
     unsigned count = 0;
@@ -50,16 +51,17 @@ void halo_static_uses(Closure uses, const char* place, const Constants&... lates
       if (!__is_empty(Other)) __builtin_memcpy(now.at + count, &closure, sizeof closure);
       count += sizeof closure / sizeof(void*);
     };
-    [[maybe_unused]] const auto replace = [&](const auto& constant) {
-      const auto distance = (long)&constant - (long)&count;
-      if (distance > 15 << 20 || distance < -(1 << 20) || !constant.at) return;
+    [[maybe_unused]] const auto replace = [&](const auto* constant) {
+      const auto distance = (long)constant - (long)&count;
+      if (distance > 15 << 20 || distance < -(1 << 20)) return;
+      __asm__ volatile("" : "+r"(constant));
       bool is_used = false;
       for (unsigned i = 0; i < count; ++i) {
-        if (now.at[i] != constant.at) continue;
-        if (constant.is_pointer && __builtin_memcmp(constant.at, &constant.held, sizeof(void*)) != 0) return;
+        if (!constant->at || now.at[i] != constant->at) continue;
+        if (constant->is_pointer && __builtin_memcmp(constant->at, &constant->held, sizeof(void*)) != 0) return;
         now.at[i] = nullptr, is_used = true;
       }
-      if (is_used) add(constant.uses), add(constant.writable);
+      if (is_used) add(constant->uses), add(constant->writable);
     };
     (add(uses), ..., replace(latest_first));
     static auto first = now;
@@ -148,7 +150,7 @@ class StaticChecks {
         const Declarator& variable = variables[left - 1];
         if (!words.contains(code_[variable.name])) continue;
         for (size_t at = variable.name; at < variable.end; ++at) words.insert(code_[at]);
-        arguments += fmt::format(", halo_constant_{}", variable.name);
+        arguments += fmt::format(", &halo_constant_{}", variable.name);
         if (described_.insert(variable.name).second) describe(variable, variables);
       }
     }
