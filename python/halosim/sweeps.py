@@ -6,8 +6,11 @@ import contextlib
 import hashlib
 import itertools
 import os
+import pickle
+import tempfile
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import CancelledError, ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, Protocol, Union
 
@@ -17,9 +20,9 @@ import xarray as xr
 from typing_extensions import Unpack
 
 from halosim.children import Children
-from halosim.command import pass_on, warn
+from halosim.command import cache_folder, call, pass_on, warn
 from halosim.display import progress_bar
-from halosim.errors import BadInput, HaloError, RunFailed
+from halosim.errors import BadInput, HaloError, RunFailed, SweepFailed
 from halosim.launch import build
 from halosim.options import Options, PathLike, model_argument, option_flags
 from halosim.scenario import Origin, Parameters, Scratch, Start, Value, setting_of
@@ -90,8 +93,23 @@ def distinct(values: list[Any], name: str) -> list[Any]:
     return values
 
 
-def points_in(points: pd.DataFrame | Iterable[Parameters]) -> tuple[list[Any], list[Parameters]]:
-    """Their labels, and their parameters."""
+def parameters_among(names: list[str], model_or_run: str) -> list[str]:
+    """All of them if that cannot be described, so that the runs refuse those that are none."""
+    with contextlib.suppress(HaloError):
+        lines = call("describe", model_or_run) if names else ""
+        return [name for name in names if f"\nparameter {name} = " in lines]
+    return names
+
+
+def points_in(
+    points: pd.DataFrame | Iterable[Parameters], model_or_run: str
+) -> tuple[list[Any], list[Parameters]]:
+    """Their labels, and their parameters, some of which may be in the index."""
+    if isinstance(points, pd.DataFrame):
+        levels = [name for name in points.index.names if isinstance(name, str) and name not in points.columns]
+        points = points.assign(
+            **{name: points.index.get_level_values(name) for name in parameters_among(levels, model_or_run)}
+        )
     rows = points.to_dict("records") if isinstance(points, pd.DataFrame) else list(points)
     if not rows or not all(isinstance(row, Mapping) for row in rows):
         raise BadInput("points must be a DataFrame with a row for each, or a list of dicts, and not empty")
@@ -150,16 +168,35 @@ def results_of(cases: Sequence[Case], executor: Executor, progress: bool | None)
     return [results[case.label] for case in cases]
 
 
-def report_failures(outcomes: Sequence[Series | HaloError]) -> None:
-    """Raises only if there is no result to lose."""
+def rescue(result: xr.Dataset) -> str:
+    """A script that does not catch the error would lose the finished runs. Returns where they are, in words."""
+    try:
+        os.makedirs(cache_folder(), mode=0o700, exist_ok=True)
+        with tempfile.NamedTemporaryFile(
+            dir=cache_folder(), prefix="sweep-", suffix=".pickle", delete=False
+        ) as file:
+            pickle.dump(result, file)
+    except OSError:
+        return "this error's `result`"
+    return f"this error's `result`, and pandas.read_pickle({file.name!r})"
+
+
+def report_failures(outcomes: Sequence[Series | HaloError], result: xr.Dataset, are_allowed: bool) -> None:
     failures = [outcome for outcome in outcomes if isinstance(outcome, HaloError)]
-    if len(failures) == len(outcomes):
-        raise failures[0]
-    if failures:
-        warn(
-            f"{len(failures)} of the sweep's {len(outcomes)} runs failed. Their values are NaN, which "
-            f"averages skip, and the coordinate `failure` has each reason. The first failed {failures[0]}"
+    if not failures:
+        return
+    count, first = (
+        f"{len(failures)} of the sweep's {len(outcomes)} runs failed.",
+        f"The first failed {failures[0]}",
+    )
+    meaning = "Their values are NaN, which averages skip, and the coordinate `failure` has each reason."
+    if not are_allowed:
+        error = SweepFailed(
+            f"{count} The others are in {rescue(result)}. To accept such a result, give allow_failures=True. {first}"
         )
+        error.result = result
+        raise error
+    warn(f"{count} {meaning} {first}")
 
 
 def whole_seed(seed: Any) -> int:
@@ -196,6 +233,9 @@ def sweep(
     # Off, since it deletes runs. It only spares clearing a folder by hand; nothing was measured. Turn it on
     # when the run there is not wanted. See journal/notebooks.md.
     overwrite: bool = False,
+    # Off, since an average skips a failed run unseen. It changes no speed. Turn it on where some points are
+    # expected to fail, as in a search. See journal/failed-runs-in-a-sweep.md.
+    allow_failures: bool = False,
     progress: bool | None = None,
     **options: Unpack[Options],
 ) -> xr.Dataset:
@@ -206,9 +246,10 @@ def sweep(
     early, its values are NaN. `to_dataframe()` gives a DataFrame. What the model prints is shown for the
     first run only.
 
-    A run that fails does not end the others. Its values are NaN, a HaloWarning names it, and the result has
-    a coordinate "failure", with the reason for each such run and "" for the rest. If all fail, the first
-    one's error is raised. Without `points`, a value that `model` refuses raises BadInput before any run.
+    A run that fails does not end the others. Its values are NaN, and the result has a coordinate "failure",
+    with the reason for each such run and "" for the rest. That result is raised in a SweepFailed, or with
+    `allow_failures` returned with a HaloWarning. If all fail, the first one's error is raised. Without
+    `points`, a value that the model refuses raises BadInput before any run.
 
     parameters: for each, one value, a list of them, or a dict that labels them, as tables need.
     points: a DataFrame with a column for each of some other parameters, or a list of dicts.
@@ -235,9 +276,6 @@ def sweep(
         at_once = at_once or len(os.sched_getaffinity(0)) // cores
         if dir is None:
             options["threads"] = cores  # since a run that is not saved is one process
-    labels, rows = ([], [{}]) if points is None else points_in(points)
-    if twice := {name for row in rows for name in row} & set(parameters or {}):
-        raise BadInput(f"{', '.join(sorted(twice))} must be in either points or parameters, not in both")
     if executor is not None and dir is not None:
         os.makedirs(dir, exist_ok=True)
 
@@ -248,10 +286,18 @@ def sweep(
         first = frozen_start(first_state if start is None else start, scratch)
         seed_list = seeds_in(seeds, first)
         plugin = None if model is None else frozen(model, scratch)
+        described = plugin or str(first.path if isinstance(first, Origin) else first)
+        labels, rows = ([], [{}]) if points is None else points_in(points, described)
+        if twice := {name for row in rows for name in row} & set(parameters or {}):
+            raise BadInput(f"{', '.join(sorted(twice))} must be in either points or parameters, not in both")
         children = Children()
         shared = Shared(
             children.name, plugin, steps, first, absolute(dir), absolute(cluster), overwrite, options
         )
+        if isinstance(first, Origin) and plugin is None and not first.stored_model:
+            # An edit of its source is refused now, and means nothing later.
+            check(Case(shared, "the origin's parameters", {}, first.seed, False))
+            shared = replace(shared, start=replace(first, stored_model=True))
         cases: list[Case] = []
         for row in rows:
             for texts in itertools.product(*(axis.values() for axis in axes.values())):
@@ -260,11 +306,18 @@ def sweep(
                     cases.append(Case(shared, settings.label(chosen, seed), chosen, seed, not cases))
         pool = stack.enter_context(ThreadPoolExecutor(max(at_once or 1, 1)))
         stack.callback(children.end)  # before the pool waits for its threads
-        if points is None and plugin is not None and len(cases) > len(seed_list):
+        if (
+            points is None
+            and (plugin is not None or isinstance(first, Origin))
+            and len(cases) > len(seed_list)
+        ):
             list(pool.map(check, cases[:: len(seed_list)]))
         outcomes = results_of(cases, executor or pool, progress)
-    report_failures(outcomes)
+    if isinstance(outcomes[0], HaloError) and all(isinstance(outcome, HaloError) for outcome in outcomes):
+        raise outcomes[0]
     coordinates = {name: list(axis) for name, axis in axes.items()}
-    return dataset_of(
+    result = dataset_of(
         outcomes, coordinates, seed_list, None if points is None else (labels, plain_columns(rows))
     )
+    report_failures(outcomes, result, allow_failures)
+    return result

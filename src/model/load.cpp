@@ -94,6 +94,8 @@ struct LoadedModel {
         while_frozen = std::bind_front(&Library::while_frozen, &library);
       model.rules = with_lanes(std::move(model.rules), model.world, while_frozen);
       add_contact_tests(model.world);
+    } catch (const UnknownParameter& error) {
+      throw UnknownParameter(fmt::format("{}: {}", name, error.what()), error.key);
     } catch (const std::exception& error) {
       throw BadInput(fmt::format("{}: {}", name, error.what()));
     }
