@@ -368,3 +368,32 @@ def test_a_static_is_checked_in_a_library_that_counts_as_the_systems(compiler: s
     env = {"HALO_CXX": f"{compiler} -isystem {tmp_path / 'system'}"}
     errors = halo("reference", *Scenario(source, 1).arguments(), env=env, code=1).errors
     assert "library.hpp:1 is initialised" in errors
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_tiny_classes_and_unreachable_locals_are_zero(compiler: str, run_dir: Path, tmp_path: Path) -> None:
+    source = write_model(
+        tmp_path,
+        head="""struct One { One() {} bool b; };
+            struct Two { Two() : a(true) {} bool a, b; };
+            struct Bare { bool a, b; };
+            struct Heir : Bare { Heir() {} };
+            struct Aimed { Aimed(int = 0) {} bool Bare::*which = nullptr; bool b; };
+            struct Aims { Aimed first; std::string name; };
+            [[gnu::noinline]] bool mark(bool& b) { return std::exchange(b, true); }
+            template <class T> bool is_used(void* room) {
+              mark((new (room) T)->b);
+              return mark((new (room) T)->b);
+            }
+            [[gnu::noinline]] bool skipping(int k) {
+              switch (k) { bool many[99]; default: return mark(many[50]); }
+            }""",
+        members="halo::Observable seen;",
+        setup='seen = world.max("seen");',
+        rule="""alignas(8) char room[16];
+            self.observe(seen, is_used<One>(room) + 2 * is_used<Two>(room) + 4 * is_used<Heir>(room));
+            self.observe(seen, 8 * is_used<Aimed>(room) + Aims().first.b);
+            const bool first = skipping(int(self.step())), second = skipping(int(self.step()));
+            self.observe(seen, 16 * (first || second));""",
+    )
+    assert observed_by_both(source, run_dir, compiler) == {"seen": [0]}
