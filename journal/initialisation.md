@@ -78,7 +78,7 @@ It takes 31 kB. For another g++ it is built on the spot, in about 1.5 s, and tha
 **clang++** has no such mark, but says how many bytes at `this` are the object's own. Two kinds of constructor must not zero them: that of a class which may be empty, and so lie on other data, and that of a class whose pointer to a member has
 been set to null, which is -1, beforehand. So temporaries are zeroed as well.
 
-`test_initialisation.py` passed with g++ 12, 14.4 and 16.2, and with clang++ 14 and 23.
+`test_initialisation.py` passed with g++ 12, 14.4 and 16.2, and with clang++ 14. With clang++ 23 it failed only for two [tiny classes](#what-is-left).
 
 The cost, in seconds of processor time on a very busy machine, for `cortex` compiled from its source, at scale 0.05 for 900 steps. The runs alternated, and all had one digest.
 
@@ -91,7 +91,7 @@ Wrong guesses: `-iplugindir` is not passed on for preprocessed text. conda chang
 
 ## What is left
 
-Linked libraries and plug-ins that are built by hand are not compiled by halo. With clang++, an object that is made in used room, as by `emplace`, keeps that room's bytes in an unset virtual base, or if its class has under ten
-one-byte members and no others, or holds a pointer to a member. Those bytes are the same on every layout.
+Linked libraries and plug-ins that are built by hand are not compiled by halo. With clang++, an object that is made in used room, as by `emplace`, keeps that room's bytes in an unset virtual base, or if it is default-constructed and holds a pointer to a member.
+So does a class of under ten bytes whose constructor sets no member, with a clang++ later than 14. A local whose declaration nothing can reach is zeroed once in each call, and not in each turn of a loop. All those bytes are the same on every layout.
 
 Statics are still found by their tokens, though the compiler resolves every name. Those in `/usr/include` are not checked: a library's static may use an argument that is always the same, and its user could not mend it.

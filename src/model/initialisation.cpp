@@ -21,6 +21,8 @@ namespace {
 /// have outlived it.
 constexpr std::string_view preamble = R"(
 # 1 "<halo>" 3
+#pragma GCC diagnostic push
+#pragma GCC diagnostic ignored "-Warray-bounds"
 extern "C" [[gnu::weak, gnu::visibility("default")]]
 bool halo_check_static(const void* first, const void* now, decltype(sizeof 0) bytes, const char* place);
 template <class T> constexpr bool halo_is_constant = false;
@@ -69,7 +71,8 @@ void halo_static_uses(Closure uses, const char* place, const Constants*... lates
     if (is_watched && __builtin_memcmp(&first, &now, sizeof now) != 0)
       halo_check_static(&first, &now, sizeof now, place);
   }
-})";
+}
+#pragma GCC diagnostic pop)";
 
 /// Text to insert, by its offset.
 using Insertions = std::map<size_t, std::string>;

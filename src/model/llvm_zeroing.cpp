@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "model/isolation.hpp"
+#include "model/tokens.hpp"
 
 namespace halo {
 namespace {
@@ -52,6 +53,7 @@ class LlvmZeroing {
       lines_.push_back({code.substr(0, code.find('\n')), ""});
       code.remove_prefix(std::min(lines_.back().text.size() + 1, code.size()));
     }
+    for (const Line& line : lines_) note_fields(line.text);
     for (auto line = lines_.begin(); line != lines_.end(); ++line) {
       if (line->text.starts_with('@') && has_text(line->text, "i64 -1")) {
         for (const View type : local_names(line->text)) {
@@ -90,6 +92,31 @@ class LlvmZeroing {
         added_++, type, name, bytes);
   }
 
+  /// A field's address has the field's name.
+  void note_fields(View line) {
+    if (line.starts_with('%') && has_text(line, " = type ")) definitions_[local_names(line)[0]] = line;
+    if (!has_text(line, " = getelementptr inbounds ") || !has_text(line, ", i32 0, i32 ")) return;
+    const std::vector<View> names = local_names(line);
+    if (names.size() > 2 && !is_digit(names[0][0]) && !has_text(names[0], ".")) with_fields_.insert(names[1]);
+  }
+
+  /// False for an empty class, and for one whose fields nothing uses.
+  bool has_fields(View type) const {
+    if (with_fields_.contains(type)) return true;
+    if (!definitions_.contains(type)) return false;
+    if (type.starts_with("union.") || type.starts_with("\"union.")) return true;
+    const std::vector<View> parts = local_names(definitions_.at(type));
+    return std::any_of(parts.begin() + 1, parts.end(), [&](View part) { return has_fields(part); });
+  }
+
+  /// Later versions of LLVM do not give the type of `this`.
+  bool constructs_fields(Function function, View parameter) const {
+    const std::vector<View> types = local_names(parameter);
+    if (!types.empty()) return has_fields(types[0]);
+    return std::ranges::any_of(function,
+                               [](const Line& line) { return has_text(line.text, " %this1, i32 0, i32 "); });
+  }
+
   void zero_this(Function function) {
     const View heading = function[0].text, parameter = text_between(heading, "(", " %this");
     View symbol = text_between(heading, "@", "(");
@@ -98,12 +125,16 @@ class LlvmZeroing {
     const View bytes = text_between(parameter, "dereferenceable(", ")");
     if (!has_text(heading, " %this") || bytes.empty() || !is_constructor(symbol)) return;
     // Such a small class may be an empty one, which shares its bytes with another object.
-    if (bytes == "1" || (bytes.size() == 1 && has_text(parameter, " align 1 "))) return;
+    if ((bytes == "1" || (bytes.size() == 1 && has_text(parameter, " align 1 "))) &&
+        !constructs_fields(function, parameter))
+      return;
     const auto has_null_member = [&](const Line& line) {
       return std::ranges::any_of(local_names(line.text),
                                  [&](View type) { return with_null_members_.contains(type); });
     };
-    if (std::ranges::any_of(function, has_null_member)) return;
+    if ((has_text(heading, " %this)") || has_text(heading, " %vtt)")) &&
+        std::ranges::any_of(function, has_null_member))
+      return;
     zero_before(function[2], "this",
                 parameter.starts_with("ptr ") ? "i8" : parameter.substr(0, parameter.rfind('*')), bytes);
   }
@@ -117,13 +148,16 @@ class LlvmZeroing {
     std::map<View, Local> locals;
     std::map<View, size_t> labels;
     std::vector<std::pair<size_t, View>> jumps;
+    size_t last_local = 0;
     for (size_t at = 1, instruction = 0; at < function.size(); ++at) {
       const View line = function[at].text;
       if (!line.starts_with(' ')) {
         labels[line.substr(0, line.find(':'))] = at;
       } else if (has_text(line, " = alloca ")) {
         const View type = text_between(line, " = alloca ", ", align ");
-        if (!has_text(type, ", i64 %")) locals[local_names(line)[0]].type = type;  // not of variable length
+        if (labels.size() > 1 || has_text(type, ", i64 %")) continue;  // it is of variable length
+        locals[local_names(line)[0]].type = type;
+        if (last_local == 0 || last_local + 1 == at) last_local = at;
       } else {
         if (!line.starts_with("    ")) instruction = at;
         const View whole = function[instruction].text;
@@ -147,7 +181,12 @@ class LlvmZeroing {
       const std::string bytes =
           fmt::format("ptrtoint ({0}* getelementptr ({0}, {0}* null, i32 1) to i64)", type);
       if (is_temporary) zero_before(function[is_marked ? birth + 1 : use], name, type, bytes);
-      if (is_marked || !(is_temporary || has_text(function[birth].text, "!annotation"))) continue;
+      if (is_marked) continue;
+      if (!is_temporary && !has_text(function[birth].text, "!annotation")) {
+        // A declaration that nothing reaches leaves no trace, so its scope is not known.
+        if (!has_text(name, ".")) zero_before(function[last_local + 1], name, type, bytes);
+        continue;
+      }
       for (const auto& [jump, label] : jumps) {
         if (jump < use && labels[label] > use) zero_before(function[jump], name, type, bytes);
       }
@@ -157,6 +196,8 @@ class LlvmZeroing {
   std::vector<Line> lines_;
   /// Types that may hold a pointer to a member. Its null is -1, and is set before an implicit constructor.
   std::set<View> with_null_members_;
+  std::set<View> with_fields_;
+  std::map<View, View> definitions_;
   size_t added_ = 0;
 };
 
