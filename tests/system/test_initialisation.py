@@ -75,6 +75,9 @@ THE_SAME_FOR_ALL = [
     "const double b = 2 * sigma; if (b > 0) [[likely]] { static const double x = b; self->value = x; }",
     "for (static const double x = 2 * sigma; self->value != x;) self->value = x;",
     "switch (which) { default: std::array<double, 1> static x{2 * sigma}; self->value = x[0]; }",
+    "const auto [value, y, z] = self.position(); static auto same = [](double y) { return y; };"
+    "static const Rate x{.value = rates[1].value}; self->value = same(x.value) + 0 * (value + y + z);",
+    "[&](auto) { const auto [b] = rates[1]; static double x = b; self->value = x; }(1);",
     "self->value = stored();",
     "self->value = rates[1].first();",
     "self->value = primed(self.uniform());",
@@ -319,7 +322,7 @@ def test_any_object_is_zero_as_its_constructor_begins(compiler: str, run_dir: Pa
             f"\nif (is_used({made}) || is_used(*new (room) {made})) self.observe(wrong[{n}]);"
             for n, made in enumerate(UNSET)
         )
-        + "\nif (is_used(Shared())) self.observe(shared); }",
+        + "\nif (is_used(Shared()) || is_used(*new (room) Shared)) self.observe(shared); }",
     )
     counts = observed_by_both(source, run_dir, f"{compiler} -isystem {tmp_path / 'system'}")
     assert counts == {"shared": [0]} | {f"form_{n}": [0] for n in range(len(UNSET))}
