@@ -91,7 +91,7 @@ Wrong guesses: `-iplugindir` is not passed on for preprocessed text. conda chang
 
 ## What is left
 
-Linked libraries and plug-ins that are built by hand are not compiled by halo. With clang++, an object that is made in used room, as by `emplace`, keeps that room's bytes in an unset virtual base, or if it is default-constructed and holds a pointer to a member.
-So does a class of under ten bytes whose constructor sets no member, with a clang++ later than 14. A local whose declaration nothing can reach is zeroed once in each call, and not in each turn of a loop. All those bytes are the same on every layout.
+Linked libraries and plug-ins that are built by hand are not compiled by halo. With clang++, an object that is made in used room, as by `emplace`, keeps that room's bytes if it is default-constructed and holds a pointer to a member.
+With a clang++ later than 14, so do an unset virtual base, and a class of under ten bytes whose constructor sets no member. A local whose declaration nothing can reach is zeroed once in each call, and not in each turn of a loop; with g++, the same goes for a coroutine's local that a `case` skips. All those bytes are the same on every layout.
 
 Statics are still found by their tokens, though the compiler resolves every name. Those in `/usr/include` are not checked: a library's static may use an argument that is always the same, and its user could not mend it.

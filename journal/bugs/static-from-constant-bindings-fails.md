@@ -6,7 +6,7 @@ An independent test of the engine found it.
 
 **Cause.** Bindings did not count as constants, and that compiler cannot capture one by default.
 
-**The fix.** They count, and are captured by name.
+**The fix.** They count, and a reference stands in for each.
 
 **Test.** The case of this name, and `test_initialisation.py`.
 

@@ -232,11 +232,15 @@ class StaticChecks {
       if (captured.insert(code_[at]).second)
         captures += fmt::format(", halo_source_{} = ::halo_source_of_seed({})", at, code_[at]);
     }
-    for (const std::string_view name :
-         bindings_before(first)) {  // clang++ 14 cannot capture those by default
-      if (used_otherwise.contains(name)) captures += fmt::format(", &{0} = {0}", name);
+    text = fmt::format("[&{}] {{ {{ {} {}; }} }}", captures, type, text);
+    // clang++ 14 cannot capture a structured binding, so a reference takes its name.
+    for (const std::string_view name : bindings_before(first)) {
+      if (used_otherwise.contains(name))
+        text = fmt::format(
+            "({{ auto& halo_bound = {0}; ({{ [[maybe_unused]] auto& {0} = halo_bound; {1}; }}); }})", name,
+            text);
     }
-    return fmt::format("[&{}] {{ {{ {} {}; }} }}", captures, type, text);
+    return text;
   }
 
   const OwnCode& code_;

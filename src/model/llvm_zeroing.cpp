@@ -38,12 +38,18 @@ std::vector<View> local_names(View line) {
 }
 
 /// Only a constructor's name means the same with C1 as with C2.
-bool is_constructor(View symbol) {
+/// Returns what follows that C, or nothing.
+View kind_of_constructor(View symbol) {
   for (size_t at = 0; (at = symbol.find('C', at)) != View::npos; ++at) {
     const std::string scope(symbol.substr(0, at));
-    if (demangled((scope + "C1Ev").c_str()) == demangled((scope + "C2Ev").c_str())) return true;
+    if (demangled((scope + "C1Ev").c_str()) == demangled((scope + "C2Ev").c_str()))
+      return symbol.substr(at + 1);
   }
-  return false;
+  return "";
+}
+
+std::string bytes_of_type(View type) {
+  return fmt::format("ptrtoint ({0}* getelementptr ({0}, {0}* null, i32 1) to i64)", type);
 }
 
 class LlvmZeroing {
@@ -123,7 +129,7 @@ class LlvmZeroing {
     if (symbol.starts_with('"')) symbol = text_between(symbol, "\"", "\"");
     // The bytes that are the object's own, even as a base.
     const View bytes = text_between(parameter, "dereferenceable(", ")");
-    if (!has_text(heading, " %this") || bytes.empty() || !is_constructor(symbol)) return;
+    if (!has_text(heading, " %this") || bytes.empty() || kind_of_constructor(symbol).empty()) return;
     // Such a small class may be an empty one, which shares its bytes with another object.
     if ((bytes == "1" || (bytes.size() == 1 && has_text(parameter, " align 1 "))) &&
         !constructs_fields(function, parameter))
@@ -135,8 +141,10 @@ class LlvmZeroing {
     if ((has_text(heading, " %this)") || has_text(heading, " %vtt)")) &&
         std::ranges::any_of(function, has_null_member))
       return;
-    zero_before(function[2], "this",
-                parameter.starts_with("ptr ") ? "i8" : parameter.substr(0, parameter.rfind('*')), bytes);
+    const View type = parameter.starts_with("ptr ") ? "i8" : parameter.substr(0, parameter.rfind('*'));
+    // That of a whole object also has the virtual bases.
+    const bool is_whole = type != "i8" && kind_of_constructor(symbol).starts_with('1');
+    zero_before(function[2], "this", type, is_whole ? bytes_of_type(type) : std::string(bytes));
   }
 
   /// A variable or a temporary begins its life where it is first named.
@@ -178,8 +186,7 @@ class LlvmZeroing {
       const bool is_temporary =
           name.starts_with("ref.tmp") || name.starts_with("agg.tmp") || name == "retval";
       const View type = local.type == "ptr" ? "i64" : local.type;
-      const std::string bytes =
-          fmt::format("ptrtoint ({0}* getelementptr ({0}, {0}* null, i32 1) to i64)", type);
+      const std::string bytes = bytes_of_type(type);
       if (is_temporary) zero_before(function[is_marked ? birth + 1 : use], name, type, bytes);
       if (is_marked) continue;
       if (!is_temporary && !has_text(function[birth].text, "!annotation")) {

@@ -79,6 +79,9 @@ std::string compile_plainly(std::vector<std::string> command, const std::string&
   for (const std::string& word : command) compile += for_shell(word) + " ";
   const std::string as_given = compile;
   compile += last_flags;
+  constexpr std::string_view only_for_cpp = " -fno-elide-constructors";
+  if (const size_t at = compile.find(only_for_cpp); is_c && at != std::string::npos)
+    compile.erase(at, only_for_cpp.size());
   // A model's other files need not include halo.hpp.
   if (!is_c && !is_clang(compile)) compile += " -include halo/detail/gcc_padding.hpp";
 

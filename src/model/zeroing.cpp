@@ -14,10 +14,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
+/// Without warnings, since the flags may be those of a file in C.
+constexpr const char* empty_input = " -w -fsyntax-only -x c++-cpp-output /dev/null";
+
 /// Flags for a zeroing_plugin.so in `folder`. Throws BadInput if that was built for another g++.
 std::string tried_plugin_flags(const std::string& gcc, const fs::path& folder) {
   const std::string flags = "-fplugin=" + for_shell(fs::absolute(folder / "zeroing_plugin.so"));
-  run_compiler(gcc, flags + " -fsyntax-only -x c++-cpp-output /dev/null");
+  run_compiler(gcc, flags + empty_input);
   return flags + " -flifetime-dse=2 -gno-record-gcc-switches";  // the folder stays out of the object
 }
 
@@ -26,7 +29,7 @@ std::string plugin_flags(const std::string& gcc, const fs::path& spare_folder) {
   try {
     return tried_plugin_flags(gcc, installation().libraries / "halo");
   } catch (const BadInput&) {
-    run_compiler(gcc, "-fsyntax-only -x c++-cpp-output /dev/null");  // its own flags may be at fault
+    run_compiler(gcc, empty_input);  // its own flags may be at fault
   }
   const std::string found = run_compiler(gcc, "-print-file-name=plugin");
   fs::create_directory(spare_folder);
@@ -34,11 +37,12 @@ std::string plugin_flags(const std::string& gcc, const fs::path& spare_folder) {
     // These undo what the model's own flags may ask for.
     const std::string plainly =
         gcc + " -w -O0 -fvisibility=default -fno-sanitize=all -fno-lto -MD -MF /dev/null";
-    run_compiler(plainly,
-                 fmt::format("-shared -fno-rtti -isystem {0} -idirafter {1} {1}/gcc_plugin.cpp -o {2}",
-                             for_shell(fs::path(found.substr(0, found.find('\n'))) / "include"),
-                             for_shell(installation().shared_files / "zeroing"),
-                             for_shell(spare_folder / "zeroing_plugin.so")));
+    run_compiler(
+        plainly,
+        fmt::format("-shared -fno-rtti -isystem {0} -idirafter {1} -x c++ {1}/gcc_plugin.cpp -lstdc++ -o {2}",
+                    for_shell(fs::path(found.substr(0, found.find('\n'))) / "include"),
+                    for_shell(installation().shared_files / "zeroing"),
+                    for_shell(spare_folder / "zeroing_plugin.so")));
     return tried_plugin_flags(gcc, spare_folder);
   } catch (const BadInput& error) {
     throw BadInput(fmt::format(
@@ -67,7 +71,7 @@ std::string compile_with_zeroing(const std::string& compile, const fs::path& inp
   const Bytes emitted = read_file(code);
   refuse_loose_instructions(text_of(emitted));
   write_file(code, view_of(with_zeroing(text_of(emitted))));
-  return warnings + finish("-Qunused-arguments", code);
+  return warnings + finish("-Qunused-arguments -x ir", code);
 }
 
 }  // namespace halo

@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from harness import Scenario, halo, run
+from known_bugs import expect, known_bug
 from small_model import MAY_WRITE, scattered, write_model
 
 COMPILERS = ["g++", "clang++"]
@@ -400,3 +401,17 @@ def test_tiny_classes_and_unreachable_locals_are_zero(compiler: str, run_dir: Pa
             self.observe(seen, 16 * (first || second));""",
     )
     assert observed_by_both(source, run_dir, compiler) == {"seen": [0]}
+
+
+@known_bug("clang++ leaves some members unset in used room")
+def test_a_class_with_a_pointer_to_a_member_is_zero_in_used_room(run_dir: Path, tmp_path: Path) -> None:
+    source = write_model(
+        tmp_path,
+        head="struct Aimed { Aimed() {} int Aimed::*which; int n; }; struct Outer { Aimed first; };",
+        members="halo::Observable seen;",
+        setup='seen = world.max("seen");',
+        rule="""alignas(8) char room[16];
+            (new (room) Aimed)->n = 7;
+            self.observe(seen, Outer().first.n + (new (room) Aimed)->n);""",
+    )
+    expect(observed_by_both(source, run_dir, "clang++") == {"seen": [0]}, "it kept the last one's value")
