@@ -78,13 +78,20 @@ It takes 31 kB. For another g++ it is built on the spot, in about 1.5 s, and tha
 **clang++** has no such mark, but says how many bytes at `this` are the object's own. Two kinds of constructor must not zero them: that of a class which may be empty, and so lie on other data, and that of a class whose pointer to a member has
 been set to null, which is -1, beforehand. So temporaries are zeroed as well.
 
-`test_initialisation.py` passed with g++ 12, 14.4 and 16.2, and with clang++ 14 and 23, apart from one check of a static with g++ 14, which failed before too.
+`test_initialisation.py` passed with g++ 12, 14.4 and 16.2, and with clang++ 14. With clang++ 23 it failed only for two [tiny classes](#what-is-left).
+
+The cost, in seconds of processor time on a very busy machine, for `cortex` compiled from its source, at scale 0.05 for 900 steps. The runs alternated, and all had one digest.
+
+| | Before | After | To compile it |
+| --- | --- | --- | --- |
+| g++ | 1.95, 1.88, 1.76 | 1.90, 1.88, 1.87 | 45.8, and now 46.1 |
+| clang++ | 3.99, 3.71, 3.85 | 4.46, 4.23, 4.49 | 30.8, and now 34.4 |
 
 Wrong guesses: `-iplugindir` is not passed on for preprocessed text. conda changes a compiler's recorded paths, so GCC's own check of versions refuses the compiler's own headers; it also has no `gmp.h`. g++ 16 moved the mark to the `new`.
 
 ## What is left
 
-Linked libraries and plug-ins that are built by hand are not compiled by halo. With clang++, an object that is made in used room, as by `emplace`, keeps that room's bytes in an unset virtual base, or if its class has under ten
-one-byte members and no others, or holds a pointer to a member. Those bytes are the same on every layout.
+Linked libraries and plug-ins that are built by hand are not compiled by halo. With clang++, an object that is made in used room, as by `emplace`, keeps that room's bytes if it is default-constructed and holds a pointer to a member.
+With a clang++ later than 14, so do an unset virtual base, and a class of under ten bytes whose constructor sets no member. A local whose declaration nothing can reach is zeroed once in each call, and not in each turn of a loop; with g++, the same goes for a coroutine's local that a `case` skips. All those bytes are the same on every layout.
 
 Statics are still found by their tokens, though the compiler resolves every name. Those in `/usr/include` are not checked: a library's static may use an argument that is always the same, and its user could not mend it.

@@ -17,9 +17,12 @@ namespace {
 /// declaration uses. So the compiler says what each name means, and what is constant. ModelMemory supplies
 /// halo_check_static, except to a model that has declared its shared writes harmless.
 /// A pointer counts as a constant while it has its first value. What can be written through one must be
-/// frozen. A constant that is not on this stack is not read: a lambda of `setup` may have outlived it.
+/// frozen. A constant that is not on this stack is not read, not even ahead of time: a lambda of `setup` may
+/// have outlived it.
 constexpr std::string_view preamble = R"(
 # 1 "<halo>" 3
+#pragma GCC diagnostic push
+#pragma GCC diagnostic ignored "-Warray-bounds"
 extern "C" [[gnu::weak, gnu::visibility("default")]]
 bool halo_check_static(const void* first, const void* now, decltype(sizeof 0) bytes, const char* place);
 template <class T> constexpr bool halo_is_constant = false;
@@ -42,7 +45,7 @@ constexpr halo_constant<Closure> halo_constant_of(Variable* at, Closure uses) {
   return constant;
 }
 template <class Closure, class... Constants>
-void halo_static_uses(Closure uses, const char* place, const Constants&... latest_first) {
+void halo_static_uses(Closure uses, const char* place, const Constants*... latest_first) {
   if constexpr (!__is_empty(Closure)) {
     struct { const void* at[(sizeof(Closure) + ... + sizeof(Constants)) / sizeof(void*)]; } now{};
     unsigned count = 0;
@@ -50,16 +53,17 @@ void halo_static_uses(Closure uses, const char* place, const Constants&... lates
       if (!__is_empty(Other)) __builtin_memcpy(now.at + count, &closure, sizeof closure);
       count += sizeof closure / sizeof(void*);
     };
-    [[maybe_unused]] const auto replace = [&](const auto& constant) {
-      const auto distance = (long)&constant - (long)&count;
-      if (distance > 15 << 20 || distance < -(1 << 20) || !constant.at) return;
+    [[maybe_unused]] const auto replace = [&](const auto* constant) {
+      const auto distance = (long)constant - (long)&count;
+      if (distance > 15 << 20 || distance < -(1 << 20)) return;
+      __asm__ volatile("" : "+r"(constant));
       bool is_used = false;
       for (unsigned i = 0; i < count; ++i) {
-        if (now.at[i] != constant.at) continue;
-        if (constant.is_pointer && __builtin_memcmp(constant.at, &constant.held, sizeof(void*)) != 0) return;
+        if (!constant->at || now.at[i] != constant->at) continue;
+        if (constant->is_pointer && __builtin_memcmp(constant->at, &constant->held, sizeof(void*)) != 0) return;
         now.at[i] = nullptr, is_used = true;
       }
-      if (is_used) add(constant.uses), add(constant.writable);
+      if (is_used) add(constant->uses), add(constant->writable);
     };
     (add(uses), ..., replace(latest_first));
     static auto first = now;
@@ -67,7 +71,8 @@ void halo_static_uses(Closure uses, const char* place, const Constants&... lates
     if (is_watched && __builtin_memcmp(&first, &now, sizeof now) != 0)
       halo_check_static(&first, &now, sizeof now, place);
   }
-})";
+}
+#pragma GCC diagnostic pop)";
 
 /// Text to insert, by its offset.
 using Insertions = std::map<size_t, std::string>;
@@ -148,7 +153,7 @@ class StaticChecks {
         const Declarator& variable = variables[left - 1];
         if (!words.contains(code_[variable.name])) continue;
         for (size_t at = variable.name; at < variable.end; ++at) words.insert(code_[at]);
-        arguments += fmt::format(", halo_constant_{}", variable.name);
+        arguments += fmt::format(", &halo_constant_{}", variable.name);
         if (described_.insert(variable.name).second) describe(variable, variables);
       }
     }
@@ -227,11 +232,15 @@ class StaticChecks {
       if (captured.insert(code_[at]).second)
         captures += fmt::format(", halo_source_{} = ::halo_source_of_seed({})", at, code_[at]);
     }
-    for (const std::string_view name :
-         bindings_before(first)) {  // clang++ 14 cannot capture those by default
-      if (used_otherwise.contains(name)) captures += fmt::format(", &{0} = {0}", name);
+    text = fmt::format("[&{}] {{ {{ {} {}; }} }}", captures, type, text);
+    // clang++ 14 cannot capture a structured binding, so a reference takes its name.
+    for (const std::string_view name : bindings_before(first)) {
+      if (used_otherwise.contains(name))
+        text = fmt::format(
+            "({{ auto& halo_bound = {0}; ({{ [[maybe_unused]] auto& {0} = halo_bound; {1}; }}); }})", name,
+            text);
     }
-    return fmt::format("[&{}] {{ {{ {} {}; }} }}", captures, type, text);
+    return text;
   }
 
   const OwnCode& code_;

@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from harness import Scenario, halo, run
+from known_bugs import expect, known_bug
 from small_model import MAY_WRITE, scattered, write_model
 
 COMPILERS = ["g++", "clang++"]
@@ -75,6 +76,9 @@ THE_SAME_FOR_ALL = [
     "const double b = 2 * sigma; if (b > 0) [[likely]] { static const double x = b; self->value = x; }",
     "for (static const double x = 2 * sigma; self->value != x;) self->value = x;",
     "switch (which) { default: std::array<double, 1> static x{2 * sigma}; self->value = x[0]; }",
+    "const auto [value, y, z] = self.position(); static auto same = [](double y) { return y; };"
+    "static const Rate x{.value = rates[1].value}; self->value = same(x.value) + 0 * (value + y + z);",
+    "[&](auto) { const auto [b] = rates[1]; static double x = b; self->value = x; }(1);",
     "self->value = stored();",
     "self->value = rates[1].first();",
     "self->value = primed(self.uniform());",
@@ -319,7 +323,7 @@ def test_any_object_is_zero_as_its_constructor_begins(compiler: str, run_dir: Pa
             f"\nif (is_used({made}) || is_used(*new (room) {made})) self.observe(wrong[{n}]);"
             for n, made in enumerate(UNSET)
         )
-        + "\nif (is_used(Shared())) self.observe(shared); }",
+        + "\nif (is_used(Shared()) || is_used(*new (room) Shared)) self.observe(shared); }",
     )
     counts = observed_by_both(source, run_dir, f"{compiler} -isystem {tmp_path / 'system'}")
     assert counts == {"shared": [0]} | {f"form_{n}": [0] for n in range(len(UNSET))}
@@ -368,3 +372,46 @@ def test_a_static_is_checked_in_a_library_that_counts_as_the_systems(compiler: s
     env = {"HALO_CXX": f"{compiler} -isystem {tmp_path / 'system'}"}
     errors = halo("reference", *Scenario(source, 1).arguments(), env=env, code=1).errors
     assert "library.hpp:1 is initialised" in errors
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_tiny_classes_and_unreachable_locals_are_zero(compiler: str, run_dir: Path, tmp_path: Path) -> None:
+    source = write_model(
+        tmp_path,
+        head="""struct One { One() {} bool b; };
+            struct Two { Two() : a(true) {} bool a, b; };
+            struct Bare { bool a, b; };
+            struct Heir : Bare { Heir() {} };
+            struct Aimed { Aimed(int = 0) {} bool Bare::*which = nullptr; bool b; };
+            struct Aims { Aimed first; std::string name; };
+            [[gnu::noinline]] bool mark(bool& b) { return std::exchange(b, true); }
+            template <class T> bool is_used(void* room) {
+              mark((new (room) T)->b);
+              return mark((new (room) T)->b);
+            }
+            [[gnu::noinline]] bool skipping(int k) {
+              switch (k) { bool many[99]; default: return mark(many[50]); }
+            }""",
+        members="halo::Observable seen;",
+        setup='seen = world.max("seen");',
+        rule="""alignas(8) char room[16];
+            self.observe(seen, is_used<One>(room) + 2 * is_used<Two>(room) + 4 * is_used<Heir>(room));
+            self.observe(seen, 8 * is_used<Aimed>(room) + Aims().first.b);
+            const bool first = skipping(int(self.step())), second = skipping(int(self.step()));
+            self.observe(seen, 16 * (first || second));""",
+    )
+    assert observed_by_both(source, run_dir, compiler) == {"seen": [0]}
+
+
+@known_bug("clang++ leaves some members unset in used room")
+def test_a_class_with_a_pointer_to_a_member_is_zero_in_used_room(run_dir: Path, tmp_path: Path) -> None:
+    source = write_model(
+        tmp_path,
+        head="struct Aimed { Aimed() {} int Aimed::*which; int n; }; struct Outer { Aimed first; };",
+        members="halo::Observable seen;",
+        setup='seen = world.max("seen");',
+        rule="""alignas(8) char room[16];
+            (new (room) Aimed)->n = 7;
+            self.observe(seen, Outer().first.n + (new (room) Aimed)->n);""",
+    )
+    expect(observed_by_both(source, run_dir, "clang++") == {"seen": [0]}, "it kept the last one's value")
