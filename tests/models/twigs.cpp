@@ -24,7 +24,7 @@ struct Twigs {
   Growth growth;
   Synaptogenesis wiring;
   Mechanics<Body, Twig> mechanics;
-  halo::Observable tips, paths, lengths, synapses, taken_axons, waiting, radius, longest_move;
+  halo::Observable tips, paths, lengths, synapses, taken_axons, waiting, piercing, radius, longest_move;
 
   void parameters(halo::Parameters& add) {
     add.add("spacing", spacing, {1, 1000}, "of the 6 by 6 cell bodies");
@@ -48,6 +48,7 @@ struct Twigs {
     add.add("thickest_segment", mechanics.thickest_segment, {0, 10}, "");
     add.add("link_stiffness", mechanics.link_stiffness, {-1, 100}, "");
     add.add("contact_stiffness", mechanics.contact_stiffness, {-1, 100}, "");
+    add.add("cylinder_length", mechanics.cylinder_length, {0, 10}, "");
   }
 
   void setup(halo::World& world) {
@@ -61,7 +62,7 @@ struct Twigs {
     world.message<Offer>();
     tips = world.count("tips"), paths = world.sum("paths"), lengths = world.sum("lengths");
     synapses = world.count("synapses"), taken_axons = world.count("taken_axons");
-    waiting = world.count("waiting");
+    waiting = world.count("waiting"), piercing = world.count("piercing");
     radius = world.max("radius"), longest_move = world.max("longest_move");
     first_radius = world.radius, first_move = world.longest_move;
   }
@@ -98,6 +99,10 @@ struct Twigs {
     self.observe(lengths, own.length);
     if (!own.daughters[0] || self.has_just_made(own.daughters[0]))
       self.observe(tips), self.observe(paths, own.path);
+    for (const auto body : self.neighbours<Body>()) {
+      const float apart = length(shortest_offset(-own.shaft, narrow(body.offset()), {}));
+      if (body.id() != own.neuron && apart < body->soma.diameter / 2 - 0.5F) self.observe(piercing);
+    }
     if (own.type != Type::axon) return;
     if (self->site.used) return self.observe(taken_axons);
     for (const auto other : self.neighbours(wiring.range)) {

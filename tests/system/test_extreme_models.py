@@ -192,15 +192,15 @@ def test_a_steady_chamber_is_within_the_tolerance_or_fails(
     expect(abs(level - answer) <= 0.005, f"the chamber is at {level}, and should be at {answer}")
 
 
-@known_bug("W4")
-def test_a_faint_leak_is_solved_on_a_large_grid_too(run_dir, tmp_path):
+@pytest.mark.parametrize("voxels", [64, pytest.param(130, marks=known_bug("W4"))])
+def test_a_faint_leak_is_solved_on_a_large_grid_too(voxels: int, run_dir: Path, tmp_path: Path) -> None:
     source = write_model(
         tmp_path,
         members="halo::Substance drug;",
-        setup="""drug = world.substance({
-                .name = "drug", .voxels = 64, .diffusion = 1, .steady = true,
-                .faces = {{halo::Face::x_high, halo::GridWall::fixed, 0.5}},
-                .relative_diffusion = [](halo::Vec3 at) { return int(at.x) == 10 ? 1e-15 : 1.0; }});""",
+        setup=f"""drug = world.substance({{
+                .name = "drug", .voxels = {voxels}, .diffusion = 1, .steady = true,
+                .faces = {{{{halo::Face::x_high, halo::GridWall::fixed, 0.5}}}},
+                .relative_diffusion = [](halo::Vec3 at) {{ return int(at.x) == 10 ? 1e-15 : 1.0; }}}});""",
     )
     expect_success(run(Scenario(source, 1), run_dir, code=None), "too many voxels to be solved directly")
     assert abs(first_voxel(run_dir, tmp_path) - 0.5) <= 0.005

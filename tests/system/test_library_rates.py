@@ -1,11 +1,14 @@
 """The libraries mean what their settings say, far from the defaults too, and pair agents fairly."""
 
+import math
+import random
+
 import pytest
 
 from checks import check_equals_reference, joined
 from harness import Scenario, halo, plugin_for_tests, reference, run
 
-PARTNERS, TWIGS = plugin_for_tests("partners"), plugin_for_tests("twigs")
+HEAPS, PARTNERS, TWIGS = (plugin_for_tests(name) for name in ("heaps", "partners", "twigs"))
 NEURONS = 36
 CROWD = "spacing=14 height=10 reach=30 speed=1"
 
@@ -31,6 +34,22 @@ def test_cells_that_eat_each_other_keep_their_volume(rate):
     seen = last(PARTNERS, 63, f"eats=true rate={rate}")
     assert seen["agents"] < 500
     assert seen["volume"] == pytest.approx(1000 * 2494, rel=1e-6)
+
+
+@pytest.mark.parametrize("springs", ["false", "true"])
+@pytest.mark.parametrize(("height", "along_x"), [(0, 2 / math.pi), (200, 0.5)])
+def test_cells_on_one_point_part_in_any_direction(springs: str, height: int, along_x: float) -> None:
+    settings = f"springs={springs} height={height}"
+    assert last(HEAPS, 300, f"{settings} cells=5")["nearest"] > 10
+    assert last(HEAPS, 5, settings)["along_x"] / 800 == pytest.approx(along_x, abs=0.06)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_damage_is_repaired_at_any_rate(seed: int) -> None:
+    dice = random.Random(seed)
+    minutes, share = 10 ** dice.uniform(-3, 1), 10 ** (dice.random() * 0.6 + seed * 0.6 - 7.8)
+    left = last(HEAPS, 1001, f"cells=1 minutes={minutes} repair_rate={share / minutes}")["damage"] / 400
+    assert -math.log(left) == pytest.approx(1000 * share, rel=0.01)
 
 
 @pytest.mark.parametrize(
@@ -94,6 +113,31 @@ def test_neurites_grow_and_retract_at_their_speed(speed, height):
     assert (seen["lengths"][100] - seen["lengths"][140]) / (40 * NEURONS) == pytest.approx(speed, rel=0.04)
 
 
+@pytest.mark.parametrize("seed", range(12))
+def test_a_neurite_with_drawn_settings_has_its_speed_and_its_reach(seed: int) -> None:
+    dice = random.Random(seed)
+    speed = 10 ** dice.uniform(-1, 0.3)
+    drawn = {
+        "speed": speed,
+        "segment_length": dice.uniform(max(speed, 0.25), 7.5),
+        "link_stiffness": 10 ** dice.uniform(-2, 2),
+        "contact_stiffness": 10 ** dice.uniform(-2, 2),
+        "tip_diameter": dice.uniform(0, 1.5),
+        "height": dice.choice([0, 400]),
+    }
+    settings = " ".join(f"{name}={value}" for name, value in drawn.items())
+    seen = series(TWIGS, 20 * math.ceil(8 / speed) + 1, f"reach=80 {settings}")
+    assert seen["paths"][-1] / NEURONS == pytest.approx(80, rel=0.1)
+    growing = 20 * math.floor(2.5 / speed)
+    assert seen["paths"][growing] / seen["tips"][growing] / growing == pytest.approx(speed, rel=0.08)
+
+
+def test_no_cylinder_rests_inside_a_cell_body() -> None:
+    settings = "spacing=10 height=4 reach=40 segment_length=7 dendrites_at=1 chance=0"
+    beads, cylinders = (last(TWIGS, 601, f"{settings} cylinder_length={length}") for length in (0, 7))
+    assert (beads["piercing"] > 5, cylinders["piercing"]) == (True, 0)
+
+
 def test_neurons_stop_at_absorbing_walls():
     assert last(TWIGS, 201, "height=12 spacing=30 absorbing=true reach=30")["agents"] > 12 * NEURONS
 
@@ -116,10 +160,11 @@ def test_a_setting_that_cannot_work_is_named(settings, name):
 @pytest.mark.parametrize(
     "scenario",
     [
+        Scenario(HEAPS, 12, "cells=3 repair_rate=1e-6"),
         Scenario(PARTNERS, 12, "eats=true rate=0.2"),
         Scenario(TWIGS, 60, f"{CROWD} absorbing=true dendrites_at=1 retract_from=18 retract_until=34"),
     ],
-    ids=["partners", "twigs"],
+    ids=["heaps", "partners", "twigs"],
 )
 def test_nodes_pair_agents_as_the_reference_does(scenario, run_dir):
     check_equals_reference(scenario, run(scenario, run_dir, "--nodes", 3, "--random-layout-every", 3))

@@ -100,6 +100,76 @@ TEST(CellDeath, ANecroticCellSwellsToTwiceItsVolumeAndThenDries) {
   EXPECT_TRUE(is_necrotic(death));
 }
 
+/// Each step here adds only a few units of a float's last place, or less than one.
+TEST(CellClocks, DoNotDriftWithVeryShortSteps) {
+  Random random({1, 2}, 3);
+  const CycleModel model{{{.minutes = 930, .fixed = true, .divides = true}}};
+  for (const double minutes : {2e-5, 1e-4, 4e-4}) {
+    Cycle cycle{.elapsed = 900};
+    int steps = 0;
+    while (steps * minutes < 60 && !model.advance(cycle, random, minutes)) ++steps;
+    EXPECT_NEAR(steps * minutes, 30, 0.15);
+  }
+  for (const double minutes : {0.01, 0.02, 0.1}) {
+    Body body;
+    Death death{.fate = Fate::burst, .elapsed = 86'400 - 3000};
+    int steps = 0;
+    while (!DeathModel{.smallest_volume = 0}.advance(death, body, minutes)) ++steps;
+    EXPECT_NEAR(steps * minutes, 3000, 15);
+  }
+}
+
+TEST(Oxygen, ComesFromNoPeriodicWall) {
+  World slab{.size = {100, 100, 100}, .walls = {Wall::periodic, Wall::periodic, Wall::closed}};
+  Oxygen{}.setup(slab, 1, 1);
+  EXPECT_EQ(slab.substances[0].settings.walls,
+            (std::array{GridWall::periodic, GridWall::periodic, GridWall::fixed}));
+  World sheet{.size = {100, 100, 0}, .walls = slab.walls};
+  EXPECT_THROW(Oxygen{}.setup(sheet, 1, 1), std::invalid_argument);
+}
+
+/// Calls check(dice, power) with each of 50 seeds. power(low, high) draws 10 to a power between those.
+void for_drawn_settings(auto check) {
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    SCOPED_TRACE(seed);
+    Random dice({seed, 0}, 0);
+    check(dice, [&](double low, double high) { return std::pow(10, dice.uniform(low, high)); });
+  }
+}
+
+TEST(CellCycle, AnyPhaseHasItsMeanLength) {
+  for_drawn_settings([](Random& dice, auto power) {
+    const double length = power(-1, 5), minutes = length * power(-2, 0), entry = power(-0.5, 0);
+    const CycleModel model{{{.minutes = length, .fixed = dice.chance(0.5), .divides = true}}};
+    Cycle cycle;
+    int steps = 0;
+    for (int divisions = 0; divisions < 2500; ++steps)
+      divisions += model.advance(cycle, dice, minutes, entry) ? 1 : 0;
+    EXPECT_NEAR(steps * minutes * entry / 2500 / length, 1, model.phases[0].fixed ? 1e-3 : 0.08);
+  });
+}
+
+TEST(CellVolume, AnyRatesGiveTheClosedForm) {
+  for_drawn_settings([](Random& dice, auto power) {
+    const VolumeModel model{dice.uniform(0, 0.99), power(1, 4),  power(1, 4),
+                            power(-4, 1),          power(-4, 0), power(-4, 0)};
+    const double time = power(0, 2), dry = 1 - model.fluid_fraction, pace = model.fluid_rate * dry;
+    Body body;
+    for (int step = 0; step < 1000; ++step) model.advance(body, time / 1000);
+    double fluid = Body{}.fluid * std::exp(-pace * time);
+    const auto solid = [&](double first, double target, double rate) {
+      fluid += model.fluid_fraction / dry *
+               (-target * std::expm1(-pace * time) +
+                (first - target) * pace / (pace - rate) * (std::exp(-rate * time) - std::exp(-pace * time)));
+      return target + (first - target) * std::exp(-rate * time);
+    };
+    EXPECT_NEAR(body.nuclear_solid / solid(135, model.nuclear_solid, model.nuclear_rate), 1, 1e-3);
+    EXPECT_NEAR(body.cytoplasmic_solid / solid(488.5, model.cytoplasmic_solid, model.cytoplasmic_rate), 1,
+                1e-3);
+    EXPECT_NEAR(body.fluid / fluid, 1, 1e-3);
+  });
+}
+
 TEST(CellResponses, RiseFromNoneToFull) {
   EXPECT_EQ(ramp(1, 5, 2.5), 1);
   EXPECT_EQ(ramp(4, 5, 2.5), 0.4);
