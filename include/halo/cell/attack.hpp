@@ -1,7 +1,7 @@
 // One cell damages another. The model decides what damage does, for example by a cue for apoptosis.
 #pragma once
 
-#include "halo/halo.hpp"
+#include "halo/cell/rounding.hpp"
 
 namespace halo::cell {
 
@@ -29,8 +29,14 @@ struct AttackModel {
   /// A cell that can be attacked calls this in every step, since a message lasts for only one.
   template <class Kind>
   void suffer(Agent<Kind>& self, Damage& damage, double minutes) const {
-    if (damage.level > 0) damage.level /= static_cast<float>(1 + repair_rate * minutes);
-    for (const auto hit : self.template messages<Hit>()) damage.level += hit->damage;
+    const double repaired = repair_rate * minutes;
+    if (damage.level > 0) {
+      damage.level = repaired < 0x1p-12
+                         ? add_without_drift(damage.level, -damage.level * repaired / (1 + repaired), self)
+                         : damage.level / static_cast<float>(1 + repaired);
+    }
+    for (const auto hit : self.template messages<Hit>())
+      damage.level = add_without_drift(damage.level, hit->damage, self);
   }
 };
 

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "halo/halo.hpp"
+#include "halo/cell/rounding.hpp"
 
 namespace halo::cell {
 
@@ -40,7 +40,8 @@ struct CycleModel {
   bool advance(Cycle& cycle, Random& random, double minutes, double entry = 1) const {
     const Phase& phase = phases.at(cycle.phase);
     const double progress = cycle.phase == 0 ? entry * minutes : minutes;
-    cycle.elapsed += static_cast<float>(progress);
+    cycle.elapsed = phase.fixed ? add_without_drift(cycle.elapsed, progress, random)
+                                : cycle.elapsed + static_cast<float>(progress);
     // A fixed phase ends at the step that is nearest to its length, and the next phase makes up the
     // difference.
     const bool ends = phase.fixed ? progress > 0 && cycle.elapsed + progress / 2 >= phase.minutes

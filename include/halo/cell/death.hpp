@@ -3,6 +3,7 @@
 #pragma once
 
 #include "halo/cell/body.hpp"
+#include "halo/cell/rounding.hpp"
 
 namespace halo::cell {
 
@@ -41,7 +42,8 @@ struct DeathModel {
   /// Returns true once a dead cell is to be removed.
   bool advance(Death& death, Body& body, double minutes) const {
     if (is_alive(death)) return false;
-    death.elapsed += static_cast<float>(minutes);
+    Random dice({std::bit_cast<uint32_t>(death.elapsed), std::bit_cast<uint64_t>(body.volume())}, 0);
+    death.elapsed = add_without_drift(death.elapsed, minutes, dice);
     if (death.fate == Fate::swelling) {
       swelling.advance(body, minutes);
       if (body.volume() >= bursting_size * death.volume_at_death)

@@ -46,17 +46,21 @@ class Mechanics {
 
   /// Says what acts between two kinds, equally and oppositely: a Contact, a Spring, or any function that
   /// takes a Pair<Kind, Other, float> and returns the velocity of its `self`. Call it once for each two
-  /// kinds.
+  /// kinds, after setting world.size.
   template <class Kind, class Other = Kind>
   void add(World& world, auto... forces) {
     if (sum_.index == detail::unlisted)
       sum_ = world.pair_sum({.largest_term = strongest, .antisymmetric = true});
+    const auto pace = [&](size_t axis) { return world.size[axis] > 0 ? 0x1p-14F : 0.0F; };
+    const Vec3f paces{pace(0), pace(1), pace(2)};
     if constexpr ((runs_on_lanes<decltype(forces)> && ...)) {
-      world.add_term(sum_, lanes::term<Kind, Other, float>(
-                               [forces...](const auto& pair) { return (forces(pair) + ...); }));
+      world.add_term(sum_, lanes::term<Kind, Other, float>([paces, forces...](const auto& pair) {
+                       return with_parting((forces(pair) + ...), pair, paces);
+                     }));
     } else {
-      world.add_term(sum_,
-                     [forces...](const Pair<Kind, Other, float>& pair) { return (forces(pair) + ...); });
+      world.add_term(sum_, [paces, forces...](const Pair<Kind, Other, float>& pair) {
+        return with_parting((forces(pair) + ...), pair, paces);
+      });
     }
   }
 
@@ -68,6 +72,19 @@ class Mechanics {
   }
 
  private:
+  /// No force has a direction between two cells on one point. Their ids give one, in which they drift apart
+  /// at up to 1,024 `paces`.
+  static auto with_parting(const auto& velocity, const auto& pair, Vec3f paces) {
+    const auto bits =
+        lanes::convert<int32_t>(lanes::convert<uint32_t>(pair.self_id.low ^ pair.other_id.low) >> 2);
+    const auto along = [&](const auto& given, int shift, float pace) {
+      const auto drift = pace * lanes::convert<float>(2 * ((bits >> shift) & 1023) - 1023);
+      return given + lanes::where(pair.distance > 0, 0.0F, drift);
+    };
+    return std::remove_cvref_t<decltype(velocity)>{
+        along(velocity.x, 0, paces.x), along(velocity.y, 10, paces.y), along(velocity.z, 20, paces.z)};
+  }
+
   PairSum sum_;
 };
 

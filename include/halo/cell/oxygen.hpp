@@ -27,8 +27,9 @@ struct Oxygen {
   Substance substance;
   double thickness = 1;  ///< a flat world stands for a slab of one voxel
 
-  /// Call it after setting world.size. Oxygen settles within a minute, so it is kept at the steady state,
-  /// which is worked out again in one step of `every`. A step lasts `minutes`.
+  /// Call it after setting world.size and world.walls. A periodic wall supplies none. Oxygen settles within a
+  /// minute, so it is kept at the steady state, which is worked out again in one step of `every`. A step
+  /// lasts `minutes`.
   void setup(World& world, double minutes, int every) {
     if (!(cycle_stops <= cycle_saturates))
       throw std::invalid_argument("Oxygen's cycle_stops may not be above its cycle_saturates");
@@ -39,7 +40,20 @@ struct Oxygen {
       return std::max(1, static_cast<int>(std::lround(world.size[axis] / voxel)));
     };
     thickness = 1;
-    for (size_t axis = 0; axis < 3; ++axis) thickness *= world.size[axis] == 0 ? voxel : 1;
+    PerAxis<GridWall> walls = GridWall::fixed;
+    bool is_supplied = false;
+    for (size_t axis = 0; axis < 3; ++axis) {
+      if (world.size[axis] == 0) {
+        thickness *= voxel;
+      } else if (world.walls[axis] == Wall::periodic) {
+        walls[axis] = GridWall::periodic;
+      } else {
+        is_supplied = true;
+      }
+    }
+    if (!is_supplied)
+      throw std::invalid_argument(
+          "Oxygen comes from the world's walls: give it a side whose walls are not periodic");
     substance = world.substance({.name = "oxygen",
                                  .voxels = {voxels(0), voxels(1), voxels(2)},
                                  .diffusion = diffusion,
@@ -47,7 +61,7 @@ struct Oxygen {
                                  .time_step = minutes,
                                  .every = every,
                                  .steady = true,
-                                 .walls = GridWall::fixed,
+                                 .walls = walls,
                                  .wall_value = at_walls,
                                  .initial = [level = at_walls](Vec3) { return level; }});
   }

@@ -82,7 +82,7 @@ struct Mechanics {
   bool tapers = true;
   // Off, since `network` takes 13 times as long with it. It left none of 108 overlaps between neurites. Turn
   // it on if those matter, as for a mesh of the membranes. See journal/pruning-and-cylinders.md.
-  /// If above 0, segments of different neurons push as cylinders of up to this length, and not as beads. Give
+  /// If above 0, segments push on other neurons as cylinders of up to this length, and not as beads. Give
   /// the greatest segment_length.
   float cylinder_length = 0;
   // Set by setup.
@@ -103,9 +103,13 @@ struct Mechanics {
     declare_extent<SomaKind>(world);
     declare_extent<SegmentKind>(world);
     add_contact<SomaKind, SomaKind>(world, largest_soma);
-    add_contact<SomaKind, SegmentKind>(world, (largest_soma + thickest_segment) / 2);
-    cylinder_length > 0 ? add_cylinders(world)
-                        : add_contact<SegmentKind, SegmentKind>(world, thickest_segment);
+    if (cylinder_length > 0) {
+      add_cylinders<SomaKind>(world, (largest_soma + thickest_segment) / 2);
+      add_cylinders<SegmentKind>(world, thickest_segment);
+    } else {
+      add_contact<SomaKind, SegmentKind>(world, (largest_soma + thickest_segment) / 2);
+      add_contact<SegmentKind, SegmentKind>(world, thickest_segment);
+    }
     world.extents = models_own;
   }
 
@@ -192,6 +196,12 @@ struct Mechanics {
     }
     if (cone->segment.length > before && length(growth) > 1.001 * longest_move)
       throw std::range_error("a growth cone's speed is above Mechanics::longest_move: raise that");
+    if constexpr (requires { cone->cone.full_length; }) {
+      // The link would hold back another such step, so a daughter takes over sooner.
+      const float grown = cone->segment.length;
+      if (grown > before && grown + 2 * length(growth) > 1.001 * longest_link())
+        cone->cone.full_length = std::min(cone->cone.full_length, grown);
+    }
     return growth;
   }
 
@@ -244,20 +254,30 @@ struct Mechanics {
     world.add_term(contact, lanes::term<Kind, Other, float>(term), in_contact_within(farthest + clearance));
   }
 
-  double cylinder_range() const { return 2 * cylinder_length + thickest_segment + clearance; }
+  double cylinder_range() const {
+    return std::max(2 * cylinder_length + thickest_segment,
+                    cylinder_length + (largest_soma + thickest_segment) / 2) +
+           clearance;
+  }
 
-  /// The whole push acts on a segment's far end, and reaches its parent through the link.
-  void add_cylinders(World& world) const {
-    const auto term = [gap = clearance, stiffness = contact_stiffness, farthest = thickest_segment,
-                       longest = cylinder_length](const Pair<SegmentKind, SegmentKind, float>& pair) {
-      const auto &own = pair.self.segment, &other = pair.other.segment;
+  /// The whole push acts on a segment's far end, and reaches its parent through the link. A cell body is a
+  /// cylinder of no length.
+  template <class Kind>
+  void add_cylinders(World& world, float farthest) const {
+    const auto term = [gap = clearance, stiffness = contact_stiffness, farthest,
+                       longest = cylinder_length](const Pair<Kind, SegmentKind, float>& pair) {
+      Id neuron = pair.self_id;
+      Vec3f shaft;
+      if constexpr (std::is_same_v<Kind, SegmentKind>)
+        neuron = pair.self.segment.neuron, shaft = pair.self.segment.shaft;
+      const auto& other = pair.other.segment;
       struct {
         Vec3f offset;
         float distance = length(offset);
-      } nearest{own.neuron == other.neuron ? pair.offset
-                                           : shortest_offset(-at_most(own.shaft, longest), pair.offset,
-                                                             -at_most(other.shaft, longest))};
-      return push(nearest, touching<SegmentKind, SegmentKind>(pair, gap, farthest), stiffness);
+      } nearest{neuron == other.neuron
+                    ? pair.offset
+                    : shortest_offset(-at_most(shaft, longest), pair.offset, -at_most(other.shaft, longest))};
+      return push(nearest, touching<Kind, SegmentKind>(pair, gap, farthest), stiffness);
     };
     world.add_term(contact, term, cylinder_range());
   }
