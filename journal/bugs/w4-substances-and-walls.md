@@ -76,6 +76,20 @@ ordinary walls on large grids. Twice the precision would only move the limit.
 
 **A second attack** held: 390 random dishes of up to 160 voxels on real nodes, against an elimination with 400 digits.
 
-**Still open.** Equations that need elimination fail on a grid of over about 50³ voxels, with the reason, though they have an answer. That includes a few for which the second solver's answer happened to be right. `test_extreme_models.py` has a test that is expected to fail.
+**What that left.** Equations that need elimination failed on a grid of over about 50³ voxels, with the reason, though they have an answer. That includes a few for which the second solver's answer happened to be right.
 
 **Not changed.** A plain grid takes secretion once a step, as it does uptake. That is its definition, which semantics.md gives, and what substances are for.
+
+## The third fix: an incomplete elimination
+
+**Fix.** Where elimination would make too many links, each neighbour of an eliminated voxel is linked to only one or two stronger ones, drawn from a fixed seed. Those factors correct a guess until each value changes by less than 2^-40 of itself.
+Residuals are kept as flows along links, so rounding within a chamber adds nothing to its total. That stopping test is no proof, as the multigrid's is, but it is a thousand times below the tightest tolerance.
+
+**What failed.** At first a new link took its whole flow, though a strong sink had made its rate tiny. Rounding then left 10^-27 where 10^-36 was right. The sink's part of the flow now goes with the removal.
+With one strand to a link, 82 of 300 dishes diverged at first and had to start again; with two, 27; with four, none, but in half as much memory again. Conjugate gradients were not tried, since their sums do not see a faint chamber.
+
+**Tests.** With `HALO_LONG=1`, `elimination_test.cpp` has 3,000 dishes with rates up to 10^100 apart. Each value is within 10^-9 of the whole elimination's, or within 10^-30 of the largest. `test_extreme_models.py` solves a leak of 10^-15 on 64³ voxels.
+
+**Cost.** No bits change. ELIM
+
+**Still open.** Over 2^21 voxels, which is 128³, the step fails as before, since one node would hold all equations in memory that no limit counts. `test_extreme_models.py` has a test that is expected to fail.

@@ -1,38 +1,45 @@
 #include "agents/elimination.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <utility>
 
 #include "agents/exact_total.hpp"
+#include "agents/incomplete_elimination.hpp"
 
 namespace halo {
 namespace {
 
 constexpr size_t most_voxels = size_t{1} << 21;
 constexpr size_t most_links = size_t{1} << 26;
-constexpr uint64_t most_products = uint64_t{1} << 36;
-/// Gains are scaled to about 1. What underflows is then negligible beside a pivot of this size.
-constexpr double least_pivot = 0x1p-500;
 constexpr double largest_result = 1e150;
 constexpr uint32_t none = UINT32_MAX;
 
 class Elimination {
  public:
-  Elimination(const SubstanceRule& rule, uint64_t state, std::span<const VoxelEquation> equations)
+  Elimination(const SubstanceRule& rule, uint64_t state, std::span<const VoxelEquation> equations,
+              uint64_t most_products)
       : rule_(rule),
         state_(state),
         voxels_(rule.grid.voxels),
         equations_(equations),
         values_(equations.size()),
         is_supplied_(equations.size()),
-        rank_(equations.size(), none) {}
+        rank_(equations.size(), none),
+        most_products_(most_products) {}
 
   std::vector<double> solve() && {
     settle_places_with_no_gain();
     dissect({{}, voxels_});
-    find_links();
-    eliminate();
+    static_cast<void>(std::frexp(std::ranges::max(equations_, {}, &VoxelEquation::gain).gain, &exponent_));
+    const std::vector<double> scaled =
+        find_links() ? eliminate() : solve_by_incomplete_elimination(rule_, state_, linked());
+    for (size_t voxel = 0; voxel < values_.size(); ++voxel) {
+      if (rank_[voxel] == none) continue;
+      values_[voxel] = std::max(std::ldexp(scaled[rank_[voxel]], exponent_), 0.0);
+      if (!(values_[voxel] <= largest_result)) rule_.fail_as_out_of_range(state_);
+    }
     return std::move(values_);
   }
 
@@ -109,8 +116,8 @@ class Elimination {
   }
 
   /// Eliminating a voxel links all its later neighbours to each other. It is enough to tell the first of
-  /// them.
-  void find_links() {
+  /// them. False if the links are too many.
+  bool find_links() {
     size_t links = 0;
     uint64_t products = 0;
     for (uint32_t own = 0; own < rows_.size(); ++own) {
@@ -123,16 +130,36 @@ class Elimination {
       later.shrink_to_fit();
       links += later.size();
       products += later.size() * later.size() / 2;
-      if (links > most_links || products > most_products) rule_.fail_as_too_large(state_);
+      if (links > most_links || products > most_products_) return false;
       if (later.empty()) continue;
       std::vector<uint32_t>& inherited = rows_[later[0]].later;
       inherited.insert(inherited.end(), later.begin() + 1, later.end());
     }
+    return true;
   }
 
-  void eliminate() {
-    int exponent = 0;
-    static_cast<void>(std::frexp(std::ranges::max(equations_, {}, &VoxelEquation::gain).gain, &exponent));
+  /// Takes the place of `rows_`, and ranks them anew: every other voxel first, on ever coarser lattices. An
+  /// incomplete elimination then has a third of the links.
+  LinkedEquations linked() {
+    std::ranges::stable_sort(rows_, {}, [](const Row& row) {
+      const auto [x, y, z] = row.voxel;
+      const int level = std::countr_zero(static_cast<uint32_t>(x | y | z | 1 << 30));
+      return 2 * level + 1 - ((x ^ y ^ z) >> level & 1);
+    });
+    for (uint32_t own = 0; own < rows_.size(); ++own) rank_[index(rows_[own].voxel)] = own;
+    LinkedEquations all;
+    for (const Row& row : std::exchange(rows_, {})) {
+      const uint32_t own = rank_[index(row.voxel)];
+      all.gains.push_back(std::ldexp(equations_[index(row.voxel)].gain, -exponent_));
+      all.removals.push_back(equations_[index(row.voxel)].removal);
+      for_each_link(row.voxel, [&](Voxel next, double link) {
+        if (rank_[index(next)] > own) all.links.push_back({own, rank_[index(next)], link});
+      });
+    }
+    return all;
+  }
+
+  std::vector<double> eliminate() {
     struct Link {
       uint32_t row, index;
     };
@@ -140,7 +167,7 @@ class Elimination {
     std::vector<double> links(rows_.size());
     for (uint32_t own = 0; own < rows_.size(); ++own) {
       Row& row = rows_[own];
-      row.gain = std::ldexp(equations_[index(row.voxel)].gain, -exponent);
+      row.gain = std::ldexp(equations_[index(row.voxel)].gain, -exponent_);
       row.removal = equations_[index(row.voxel)].removal;
       for_each_link(row.voxel, [&](Voxel next, double link) {
         if (rank_[index(next)] > own) links[rank_[index(next)]] += link;
@@ -166,9 +193,8 @@ class Elimination {
       scaled[own] = row.gain / row.pivot;
       for (size_t i = 0; i < row.later.size(); ++i)
         scaled[own] += (row.links[i] / row.pivot) * scaled[row.later[i]];
-      const double value = values_[index(row.voxel)] = std::ldexp(scaled[own], exponent);
-      if (!(value <= largest_result)) rule_.fail_as_out_of_range(state_);
     }
+    return scaled;
   }
 
   const SubstanceRule& rule_;
@@ -179,6 +205,8 @@ class Elimination {
   std::vector<bool> is_supplied_;  ///< the voxel's place has a gain
   std::vector<uint32_t> rank_;     ///< of each such voxel in `rows_`
   std::vector<Row> rows_;
+  uint64_t most_products_;
+  int exponent_ = 0;  ///< of the largest gain
 };
 
 }  // namespace
@@ -188,9 +216,9 @@ void require_few_voxels(const SubstanceRule& rule, uint64_t state) {
 }
 
 std::vector<double> solve_by_elimination(const SubstanceRule& rule, uint64_t state,
-                                         std::span<const VoxelEquation> equations) {
+                                         std::span<const VoxelEquation> equations, uint64_t most_products) {
   require_few_voxels(rule, state);
-  return Elimination(rule, state, equations).solve();
+  return Elimination(rule, state, equations, most_products).solve();
 }
 
 }  // namespace halo

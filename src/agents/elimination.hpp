@@ -22,9 +22,11 @@ struct VoxelEquation {
 /// Throws ModelFailure, for the step that reads `state`, if the equations are too many even to gather.
 void require_few_voxels(const SubstanceRule& rule, uint64_t state);
 
-/// Both have x running fastest. A place with no removal must have no gain. Throws ModelFailure if the work
-/// would take too long or too much memory, or if a number leaves the range of doubles.
+/// Both have x running fastest. A place with no removal must have no gain. If elimination would take more
+/// than `most_products`, or too much memory, an incomplete one stands in. Throws ModelFailure if the voxels
+/// are too many, or if a number leaves the range of doubles.
 std::vector<double> solve_by_elimination(const SubstanceRule& rule, uint64_t state,
-                                         std::span<const VoxelEquation> equations);
+                                         std::span<const VoxelEquation> equations,
+                                         uint64_t most_products = uint64_t{1} << 36);
 
 }  // namespace halo
