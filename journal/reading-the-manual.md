@@ -59,4 +59,5 @@ These left the manual, or lost their commits there.
 - At 6705fc0 a cycle took 11 to 16 ns a voxel on one core, or 24 to 52 with `fixed` or `relative_diffusion`. The counts of cycles are of 95c7100, and were not made again.
 - With 8 million voxels, 8 nodes on one machine were 4.4 to 5.0 times as fast as one at dd3347c, and 3.9 times in a draft of 3a68d03.
 - validation.md: the monolayer is of 0a39aaa and the spheroid of 661ab4e, both from before [the vectoriser went](bugs/w1-no-vectoriser.md), which made steps slower.
+  For 0.3.0, `bench/monolayer.py` and halo's half of `bench/spheroid_growth.py` and `bench/spheroid.py` ran again, once. The monolayer and the necrotic spheroid gave the same digits, and the growing one moved by under 0.3%. PhysiCell's source was not to be had, so its runs were not repeated.
 - Saves cost 6 to 10% on real machines at e77b436, and an open live page 1% at c100565.

@@ -90,6 +90,6 @@ With one strand to a link, 82 of 300 dishes diverged at first and had to start a
 
 **Tests.** With `HALO_LONG=1`, `elimination_test.cpp` has 3,000 dishes with rates up to 10^100 apart. Each value is within 10^-9 of the whole elimination's, or within 10^-30 of the largest. `test_extreme_models.py` solves a leak of 10^-15 on 64³ voxels.
 
-**Cost.** No bits change. ELIM
+**Cost.** No bits change. A sub-step took 14 s and 350 MB on 64³ voxels, and 124 s and 1.6 GB on 128³, with about 130 corrections. In the whole elimination's order of voxels, 64³ took 34 s, and 128³ over nine minutes and 3.9 GB.
 
 **Still open.** Over 2^21 voxels, which is 128³, the step fails as before, since one node would hold all equations in memory that no limit counts. `test_extreme_models.py` has a test that is expected to fail.
