@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import contextlib
 from collections.abc import Generator, Iterator
-from dataclasses import replace
 from typing import Any
 
 from typing_extensions import Self
@@ -97,6 +96,15 @@ class Run(Results):
             return False
         return not ended.has_failed or (now.phase == "done" and self._last_step in (None, now.saved.step))
 
+    @contextlib.contextmanager
+    def _stopped_by_interrupt(self) -> Iterator[None]:
+        try:
+            yield
+        except KeyboardInterrupt:
+            if self._process:
+                self._process.ask_to_end()
+            raise
+
     def _events(self) -> Generator[Event, None, None]:
         if self._process and self._process.has_ended:
             with contextlib.suppress(HaloError):  # its own events then tell what there is to tell
@@ -104,7 +112,8 @@ class Run(Results):
                     self._process = None  # somebody else has resumed the run
         process = self._process or Background("watch", *self._where())
         try:
-            yield from process.events()
+            with self._stopped_by_interrupt():
+                yield from process.events()
         finally:
             if process is not self._process:
                 process.end()
@@ -117,6 +126,7 @@ class Run(Results):
         if self._last_step is None and is_watched(progress):
             self._last_step = int(self._record()["definition"]["steps"])
         with (
+            self._stopped_by_interrupt(),
             contextlib.closing(self._events()) as events,
             progress_bar(progress, self._last_step, "step") as bar,
         ):
@@ -179,19 +189,29 @@ class Run(Results):
         return self
 
     def origin(
-        self, step: int | None = None, *, past_treatments: bool = False, stored_model: bool = False
+        self,
+        step: int | None = None,
+        *,
+        past_treatments: bool = False,
+        stored_model: bool = False,
+        other_compiler: bool = False,
+        without_past: bool = False,
     ) -> Origin:
         """A saved step, as the `first_state` of another run or the `start` of a sweep.
 
         past_treatments: lets a branch differ in treatments that are over by then, which it does not give.
         stored_model: as for `resume`.
+        other_compiler: lets clang++ build a model that g++ built for this run, or the reverse.
+        without_past: goes on without this run's observables, if they are unreadable or too many.
         """
         run = self._record()
         if step is None and "saved_step" not in run:
             raise BadInput("the run has saved no step yet")
         step = int(run["saved_step"]) if step is None else step
+        seed = int(run["definition"]["seed"])
+        words = (past_treatments, stored_model, other_compiler, without_past)
         return Origin(
-            self.path, self._id, step, int(run["definition"]["seed"]), past_treatments, stored_model
+            self.path, self._id, step, seed, *words, is_passing=run.get("phase", "RUN_ACTIVE") == "RUN_ACTIVE"
         )
 
     def branch(
@@ -207,14 +227,15 @@ class Run(Results):
     ) -> Run:
         """Runs from a saved step to `steps` in all, with these parameters changed, and returns that run.
 
-        others: those of halosim.run, such as `model`, `seed` and `dir`; or `cluster`, and those of submit.
+        others: of `origin` and halosim.run, as `model`, `seed` and `dir`; or `cluster`, and those of submit.
             A branch of a cluster's run is on that cluster, unless it has a `dir`.
         """
         from halosim import launch  # which imports this module
 
-        origin = self.origin(step, past_treatments=past_treatments, stored_model=stored_model)
-        # The command finds the latest step itself, since a run that goes on soon deletes this one.
-        others |= {"steps": steps, "parameters": parameters, "first_state": replace(origin, step=step)}
+        words = {name: others.pop(name, False) for name in ("other_compiler", "without_past")}
+        origin = self.origin(step, past_treatments=past_treatments, stored_model=stored_model, **words)
+        origin = origin.as_latest() if step is None else origin
+        others |= {"steps": steps, "parameters": parameters, "first_state": origin}
         if self.number is not None and "dir" not in others:
             others.setdefault("cluster", self.path)
         if "cluster" not in others:

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
+#include <map>
 #include <set>
 
 #include "model/declarations.hpp"
@@ -14,10 +17,9 @@ namespace {
 /// declaration uses. So the compiler says what each name means, and what is constant. ModelMemory supplies
 /// halo_check_static, except to a model that has declared its shared writes harmless.
 /// A pointer counts as a constant while it has its first value. What can be written through one must be
-/// frozen.
+/// frozen. A constant that is not on this stack is not read: a lambda of `setup` may have outlived it.
 constexpr std::string_view preamble = R"(
 # 1 "<halo>" 3
-#pragma GCC diagnostic ignored "-Wreorder"
 extern "C" [[gnu::weak, gnu::visibility("default")]]
 bool halo_check_static(const void* first, const void* now, decltype(sizeof 0) bytes, const char* place);
 template <class T> constexpr bool halo_is_constant = false;
@@ -25,6 +27,10 @@ template <class T> constexpr bool halo_is_constant<const T> = true;
 template <class T> constexpr bool halo_is_constant<const T&> = true;
 template <class T> constexpr bool halo_is_pointer = false;
 template <class T> constexpr bool halo_is_pointer<T*> = true;
+template <class Reference> Reference halo_some() { __builtin_trap(); }
+template <class T> constexpr const void* halo_source_of_seed(const T& source) {
+  return requires { typename T::HasSeedOfRun; } ? nullptr : __builtin_addressof(source);
+}
 template <class Closure> struct halo_constant { const void *at, *writable, *held; bool is_pointer; Closure uses; };
 template <class T, class Variable, class Closure>
 constexpr halo_constant<Closure> halo_constant_of(Variable* at, Closure uses) {
@@ -45,10 +51,14 @@ void halo_static_uses(Closure uses, const char* place, const Constants&... lates
       count += sizeof closure / sizeof(void*);
     };
     [[maybe_unused]] const auto replace = [&](const auto& constant) {
-      if (constant.is_pointer && __builtin_memcmp(constant.at, &constant.held, sizeof(void*)) != 0) return;
+      const auto distance = (long)&constant - (long)&count;
+      if (distance > 15 << 20 || distance < -(1 << 20) || !constant.at) return;
       bool is_used = false;
-      for (unsigned i = 0; i < count; ++i)
-        if (constant.at && now.at[i] == constant.at) now.at[i] = nullptr, is_used = true;
+      for (unsigned i = 0; i < count; ++i) {
+        if (now.at[i] != constant.at) continue;
+        if (constant.is_pointer && __builtin_memcmp(constant.at, &constant.held, sizeof(void*)) != 0) return;
+        now.at[i] = nullptr, is_used = true;
+      }
       if (is_used) add(constant.uses), add(constant.writable);
     };
     (add(uses), ..., replace(latest_first));
@@ -59,38 +69,60 @@ void halo_static_uses(Closure uses, const char* place, const Constants&... lates
   }
 })";
 
+/// Text to insert, by its offset.
+using Insertions = std::map<size_t, std::string>;
+
+/// `text` as a system header's, to stand beside a token whose line keeps its number.
+std::string without_warnings(const OwnCode& code, size_t beside, std::string_view text) {
+  return fmt::format("\n# {0} \"{1}\" 3\n{2}\n# {0} \"{1}\"{3}\n", code.token(beside).line,
+                     code.token(beside).file, text, code.token(beside).is_systems ? " 3" : "");
+}
+
+/// For a header that counts as the system's, as under -isystem: whether the user has brought it.
+bool is_users_library(std::string_view file) {
+  const auto is_in = [&](std::string_view folder) { return file.find(folder) != std::string_view::npos; };
+  return !file.starts_with('<') &&
+         std::ranges::none_of(std::array{"/usr/include/", "/c++/", "/lib/gcc/", "/lib/clang/",
+                                         "/include/halo/", "/hwy/", "/Random123/"},
+                              is_in);
+}
+
 class StaticChecks {
  public:
-  StaticChecks(const OwnCode& code, Insertions& insertions) : code_(code), insertions_(insertions) {
-    for (size_t at = 0; at < code.size(); ++at)
-      has_own_seed_ |= code[at] == "seed" && code[at + 1] == "(" && code[at + 2] == ")" &&
-                       !code.is_any(at - 1, {".", "->"});
-  }
+  StaticChecks(const OwnCode& code, Insertions& insertions) : code_(code), insertions_(insertions) {}
 
   void check_declaration(size_t keyword) {
     const size_t scope = code_.token(keyword).parent, last = code_.find(keyword, {";"});
-    const bool is_in_if = code_[scope] == "(" && code_.is_any(scope - 1, {"if", "switch"});
-    if (!(is_in_if || code_.is_block(scope)) || code_[last] != ";") return;
+    const bool is_in_head = code_[scope] == "(" && code_.is_any(scope - 1, {"if", "switch", "for"});
+    if (!(is_in_head || code_.is_block(scope)) || code_[last] != ";") return;
     size_t first = keyword;
     while (code_.is_word(first - 1)) --first;
-    if (code_.find(first, {"constexpr", "constinit", ";"}) != last) return;
-    insertions_[code_.token(last).end] += check(first, last, last) + (is_in_if ? "," : ";");
+    if (code_.is_any(first - 1, {">", "::"}) && !is_in_head) {  // the type comes before `static`
+      while (code_.token(first).parent != scope || !begins_statement(code_, first)) --first;
+    }
+    if (code_.find(first, {"constexpr", "constinit", ";"}) < code_.find(keyword, {"=", ";"})) return;
+    const char* const end = !is_in_head ? ";" : code_[last + 1] == ";" ? ", true" : ",";
+    if (code_[scope - 1] == "for" && code_[code_.find(last + 1, {";"})] != ";") {  // it goes over a range
+      const size_t close = code_.token(scope).last;
+      insertions_[code_.token(close).end] += fmt::format("if ({}, false); else ", check(first, last, close));
+    } else {
+      insertions_[code_.token(last).end] += check(first, last, last) + end;
+    }
   }
 
   void check_call_once(size_t name) {
     size_t first = code_[name - 2] == "std" ? name - 2 : name;
     if (code_[first - 1] == "::") --first;
-    if (code_[name + 1] == "(" && code_.is_any(first - 1, {";", "{", "}", ")", ":", "else"}))
+    if (code_[name + 1] == "(" && code_.is_any(first - 1, {";", "{", "}", ")", ":", "else", "do", "return"}))
       insertions_[code_.token(first).begin] += check(first, code_.token(name + 1).last, first) + ",";
   }
 
  private:
   /// An expression that checks the statement from `first` to `last`, and is to stand beside token `beside`.
   std::string check(size_t first, size_t last, size_t beside) {
-    return without_warnings(
-        code_, beside,
-        fmt::format("::halo_static_uses([&] {{ {{ {}; }} }}, \"{}\"{})", without_seed(first, last),
-                    code_.place(first), constants_for(first, last)));
+    return without_warnings(code_, beside,
+                            fmt::format("::halo_static_uses({}, \"{}\"{})", lambda_of("", first, last),
+                                        code_.place(first), constants_for(first, last)));
   }
 
   /// Describes each earlier `const` variable of the function that the statement may need, where that is
@@ -102,12 +134,14 @@ class StaticChecks {
     size_t block = code_.token(first).parent;
     if (code_[block] == "(") block = code_.token(block).parent;
     for (size_t start = first - 1; code_.is_block(block); --start) {
-      if (start == block) block = is_inner_block(block) ? code_.token(block).parent : OwnCode::none;
+      if (start == block) block = block_round(block);
       if (code_.token(start).parent != block || !begins_statement(code_, start)) continue;
       const std::vector<Declarator> variables = declarators_at(code_, start);
-      if (variables.empty() || code_.find(start, {"const", "constexpr"}) > variables[0].name ||
+      if (variables.empty() ||
+          (code_.find(start, {"const", "constexpr"}) > variables[0].name && !is_fixed_lambda(variables[0])) ||
           code_.find(start, {"static", "extern"}) < variables[0].name)
         continue;
+      if (variables.back().end > first) continue;  // the statement is in its initialiser
       // Its type cannot be written again if it is defined here, or goes on after the name.
       if (variables[0].first != start || code_[variables[0].name + 1] == ")") continue;
       for (size_t left = variables.size(); left != 0; --left) {
@@ -125,62 +159,96 @@ class StaticChecks {
     size_t type_end = all[0].name - 1;
     while (code_.is_any(type_end, {"*", "&"}) || (code_[type_end] == "const" && code_[type_end - 1] == "*"))
       --type_end;
-    const std::string_view type = variable.name == all[0].name ? "" : code_.between(all[0].first, type_end);
+    const std::string_view type = variable.first == all[0].first ? "" : code_.between(all[0].first, type_end);
     insertions_[code_.token(all.back().end).end] += without_warnings(
         code_, all.back().end,
         fmt::format("const auto halo_constant_{0} = "
-                    "::halo_constant_of<decltype({1})>(__builtin_addressof({1}), [&] {{ {2} {3}; }});",
-                    variable.name, code_[variable.name], type,
-                    without_seed(variable.first, variable.end - 1)));
+                    "::halo_constant_of<{2} decltype({1})>(__builtin_addressof({1}), {3});",
+                    variable.name, code_[variable.name], is_fixed_lambda(variable) ? "const" : "",
+                    lambda_of(type, variable.first, variable.end - 1)));
+  }
+
+  /// Nothing can change `auto name = [...] {...}`, unless it is `mutable`.
+  bool is_fixed_lambda(const Declarator& variable) const {
+    return code_[variable.name - 1] == "auto" && code_[variable.name + 2] == "[" &&
+           code_[variable.end - 1] == "}" && code_.find(variable.name, {"mutable", ";"}) >= variable.end;
+  }
+
+  /// The next block outwards whose variables this one sees as they are, or else `none`.
+  size_t block_round(size_t block) const {
+    size_t outer = code_.token(block).parent;
+    if (is_inner_block(block)) return outer;
+    size_t captures = block - 1;
+    while (captures != outer &&
+           !(code_.token(captures).parent == outer && code_.is_any(captures, {"[", ";", "{"})))
+      --captures;
+    if (code_[captures] != "[" || code_[captures + 1] != "&" || !code_.is_any(captures + 2, {"]", ","}))
+      return OwnCode::none;
+    while (code_[outer] == "(") outer = code_.token(outer).parent;
+    return outer;
   }
 
   /// False for the body of a function or a lambda.
   bool is_inner_block(size_t block) const {
+    if (code_.is_any(block - 3, {"likely", "unlikely"}) && code_[block - 1] == "]") return true;
     return code_.is_any(block - 1, {"else", "do", "try", ";", "{", "}", ":"}) ||
            (code_[block - 1] == ")" && code_.is_any(code_.token(block - 1).parent - 1,
                                                     {"if", "constexpr", "for", "while", "switch", "catch"}));
   }
 
-  /// All callers have the same `self.seed()`, so that does not count as a use of `self`.
-  std::string without_seed(size_t first, size_t last) const {
-    std::string text(code_.between(first, last));
-    for (size_t at = last; at >= first + 2 && !has_own_seed_; --at) {
-      if (code_[at] != "seed" || code_[at - 1] != "." || code_[at + 1] != "(" || code_[at + 2] != ")" ||
-          !code_.is_word(at - 2) || code_.is_any(at - 3, {".", "->", "::"}))
-        continue;
-      text.replace(code_.token(at - 2).begin - code_.token(first).begin, code_.between(at - 2, at + 2).size(),
-                   fmt::format("decltype({}.seed())()", code_[at - 2]));
+  /// The structured bindings of the function that are in scope at a token.
+  std::set<std::string_view> bindings_before(size_t first) const {
+    std::set<std::string_view> names;
+    size_t block = code_.token(first).parent;
+    for (size_t at = first - 1; code_.is_block(block); --at) {
+      if (at == block) block = is_inner_block(block) ? code_.token(block).parent : OwnCode::none;
+      if (code_.token(at).parent != block || !opens_bindings(code_, at)) continue;
+      for (size_t name = at + 1; name < code_.token(at).last; name += 2) names.insert(code_[name]);
     }
-    return text;
+    return names;
+  }
+
+  /// A lambda of the tokens from `first` to `last`, after `type`. All callers have the same `self.seed()`, so
+  /// a name that is used for nothing else is captured only if it is not one of halo's.
+  std::string lambda_of(std::string_view type, size_t first, size_t last) const {
+    const auto gives_seed = [&](size_t at) {
+      return code_.is_word(at) && code_[at + 1] == "." && code_[at + 2] == "seed" && code_[at + 3] == "(" &&
+             code_[at + 4] == ")" && !code_.is_any(at - 1, {".", "->", "::"});
+    };
+    std::set<std::string_view> used_otherwise, captured;
+    for (size_t at = first; at <= last; ++at) {
+      if (!gives_seed(at) && code_[at - 2] != "decltype") used_otherwise.insert(code_[at]);
+    }
+    std::string text(code_.between(first, last)), captures;
+    for (size_t at = last; at > first; --at) {
+      if (!gives_seed(at) || used_otherwise.contains(code_[at])) continue;
+      text.replace(code_.token(at).begin - code_.token(first).begin, code_.between(at, at + 4).size(),
+                   fmt::format("::halo_some<decltype(({}))>().seed()", code_[at]));
+      if (captured.insert(code_[at]).second)
+        captures += fmt::format(", halo_source_{} = ::halo_source_of_seed({})", at, code_[at]);
+    }
+    for (const std::string_view name :
+         bindings_before(first)) {  // clang++ 14 cannot capture those by default
+      if (used_otherwise.contains(name)) captures += fmt::format(", &{0} = {0}", name);
+    }
+    return fmt::format("[&{}] {{ {{ {} {}; }} }}", captures, type, text);
   }
 
   const OwnCode& code_;
   Insertions& insertions_;
   std::set<size_t> described_;
-  bool has_own_seed_ = false;  ///< the model declares a function of that name
 };
 
 }  // namespace
 
-std::string without_warnings(const OwnCode& code, size_t beside, std::string_view text) {
-  return fmt::format("\n# {0} \"{1}\" 3\n{2}\n# {0} \"{1}\"\n", code.token(beside).line,
-                     code.token(beside).file, text);
-}
-
-void check_static_initialisers(const OwnCode& code, Insertions& insertions) {
+std::string with_sound_initialisation(std::string_view text) {
+  const OwnCode code(text, is_users_library);
+  Insertions insertions;
   StaticChecks checks(code, insertions);
   for (size_t at = 0; at < code.size(); ++at) {
     if (code[at] == "static") checks.check_declaration(at);
     if (code[at] == "call_once") checks.check_call_once(at);
   }
-}
-
-std::string with_sound_initialisation(std::string_view text) {
-  const OwnCode code(text);
-  Insertions insertions;
-  zero_skipped_locals(code, insertions);
-  zero_unset_members(code, insertions);
-  check_static_initialisers(code, insertions);
   // The line marker that names the source must stay first.
   if (!insertions.empty()) insertions[text.find('\n')] = preamble;
   std::string result;

@@ -2,6 +2,7 @@ import contextlib
 import os
 import shutil
 import subprocess
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -12,7 +13,13 @@ pytest.register_assert_rewrite("checks", "cluster")
 
 
 def pytest_configure():
-    os.environ["HALO_CACHE"] = str(BUILD / "model-cache")
+    # halo refuses root a cache in another user's checkout.
+    if all(folder.stat().st_uid in (0, os.geteuid()) for folder in [BUILD, *BUILD.parents]):
+        os.environ["HALO_CACHE"] = str(BUILD / "model-cache")
+    else:
+        os.environ["HALO_CACHE"] = f"{tempfile.gettempdir()}/halo-model-cache-{os.geteuid()}"
+    if subprocess.check_output(["stat", "-f", "-c%T", tempfile.gettempdir()], text=True).strip() == "tmpfs":
+        os.environ["HALO_ALLOW_MEMORY"] = "1"
     os.environ.pop("HALO_CLUSTER", None)
 
 

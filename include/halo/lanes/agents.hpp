@@ -178,6 +178,12 @@ class AgentsOnLanes : public Clock<AgentsOnLanes<Kind, Target>> {
     act(detail::lanes::Action::observe, observable.index, value, value);
   }
 
+  uint64_t seed() const {
+    if constexpr (detail::lanes::is_traced<Target>)
+      Target::tracer().note(detail::lanes::Tracer::seed_is_read, nullptr, nullptr);
+    return Clock<AgentsOnLanes>::seed();
+  }
+
  private:
   friend Clock<AgentsOnLanes>;
   static const detail::Batch& batch() {
@@ -221,7 +227,7 @@ class AgentsOnLanes : public Clock<AgentsOnLanes<Kind, Target>> {
     act(detail::lanes::Action::deposit, grid, amount, uptake);
   }
   void set_rates(Substance substance, const Real& mass_per_time, const Real& clearance) {
-    if (substance.every == 1 || substance.advances_in(this->step()))
+    if (substance.every == 1 || substance.advances_in(this->step_for_pacing()))
       deposit(substance.index, mass_per_time, clearance);
   }
 

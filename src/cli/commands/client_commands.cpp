@@ -9,8 +9,10 @@
 #include "cli/local/run_folder.hpp"
 #include "cli/opened_run.hpp"
 #include "cli/options/run_options.hpp"
+#include "cli/shown_status.hpp"
+#include "cluster/identity.hpp"
 #include "keeper/cluster_file.hpp"
-#include "model/description.hpp"
+#include "output/archive.hpp"
 
 namespace halo::cli {
 namespace {
@@ -39,17 +41,19 @@ std::string place_of_origin(const ScenarioOptions& scenario) {
 }
 
 /// Of all that the command gives, and nothing that it takes from the run that --from names.
-uint64_t fingerprint_of(const SubmitOptions& options, const Submission& submission) {
-  const ScenarioOptions& scenario = options.scenario;
-  const auto text = [](std::optional<uint64_t> number) { return number ? fmt::to_string(*number) : "-"; };
-  RunDefinition engine;
-  options.engine.write_to(engine);
-  const std::string given =
-      fmt::format("{} {} {} {} {} {} {} {} {}",
-                  scenario.model.model.empty() ? "-" : sha256_hex(plugin_in(submission.plugin)),
-                  scenario.model.settings(), text(scenario.seed), text(scenario.from_step), scenario.steps,
-                  text(scenario.save_every), options.wait_for_nodes, canonical_bytes(engine), options.name);
-  return checksum(view_of(given + '\0' + place_of_origin(scenario))) | 1;
+uint64_t fingerprint_of_command(const ScenarioOptions& scenario, const Submission& submission) {
+  RunIdentity given(submission.plugin, submission.definition);
+  RunIdentity::Parts parts{RunIdentity::Part::values, RunIdentity::Part::recording};
+  if (!scenario.model.model.empty()) parts.insert({RunIdentity::Part::code, RunIdentity::Part::build});
+  if (scenario.seed) parts.insert(RunIdentity::Part::seed);
+  std::erase_if(given.values,
+                [&](const auto& value) { return !scenario.model.settings().contains(value.first); });
+  RunDefinition rest = without_identity(submission.definition);
+  rest.clear_meter_reach();
+  const std::string text =
+      fmt::format("{} {} {} {}", fingerprint_of(given, parts), checksum(view_of(canonical_bytes(rest))),
+                  scenario.from_step ? fmt::to_string(*scenario.from_step) : "-", place_of_origin(scenario));
+  return checksum(view_of(text)) | 1;
 }
 
 /// The cluster answers a repeated submission with the run that it made, whatever has been done with that
@@ -86,10 +90,11 @@ void submit(const SubmitOptions& given) {
   submission.definition.set_name(options.name);
   submission.definition.set_wait_for_nodes(options.wait_for_nodes);
   submission.forget_earlier_runs = options.forget_earlier;
-  if (!options.scenario.from.empty()) submission.command = fingerprint_of(options, submission);
+  if (!options.scenario.from.empty())
+    submission.command = fingerprint_of_command(options.scenario, submission);
 
   Connection connection(options.cluster, printer);
-  if (options.forget_earlier) await_archives_of_job(options.cluster, connection, 0);
+  if (options.forget_earlier) heed_archives_of_job(options.cluster, connection);
   require_open_job(options.cluster);
   const auto run = connection.ask<RunStatus>(
       [&](Client& client, auto done) { client.submit(std::move(submission), done); });
@@ -133,7 +138,8 @@ void watch_at_rest(const ChosenRunOptions& options, Told told, const RunDefiniti
     if (step < options.from_step || !told.is_news(news.has_saved(), step)) return;
     news.has_saved() ? printer.saved(news.saved()) : printer.recovery(news.recovery());
   });
-  const RunStatus status = status_of(run->metadata());
+  const RunStatus status =
+      is_archive(options.cluster.cluster) ? status_of_archive(run->metadata()) : status_of(run->metadata());
   if (asked != nullptr) require_asked_end(status, *asked);
   printer.ended(status);
 }
@@ -141,6 +147,7 @@ void watch_at_rest(const ChosenRunOptions& options, Told told, const RunDefiniti
 void watch_until(ChosenRunOptions options, const RunDefinition* asked) {
   EventPrinter printer(options.json, /*timed=*/false);
   Told told;
+  if (is_archive(options.cluster.cluster)) return watch_at_rest(options, told, asked, printer);
   try {
     ask_whichever_cluster(options.cluster, printer, [&](Connection& connection) {
       const RunStatus run = connection.status_of_run(options.run);
@@ -176,7 +183,7 @@ void stop(const ChosenRunOptions& options) {
 void forget(const ChosenRunOptions& options) {
   EventPrinter printer(false);
   Connection connection(options.cluster, printer);
-  await_archives_of_job(options.cluster, connection, options.run);
+  heed_archives_of_job(options.cluster, connection);
   connection.ask<ClusterStatus>([&](Client& client, auto done) { client.forget(options.run, done); });
   fmt::print("Run {} and its saved steps are deleted.\n", options.run);
 }

@@ -22,6 +22,7 @@ struct InitOptions {
 struct RecoverOptions {
   ClusterOptions cluster;
   std::vector<std::string> gone;
+  bool seats_drained_nodes = false;
 };
 
 /// CLI11 takes a word in brackets for a list, and so strips those of an IPv6 host that has no port.
@@ -72,6 +73,7 @@ void recover(const RecoverOptions& options) {
         fmt::print(stderr, "Waiting: {}\n", obstacle);
       },
       file.known);
+  if (options.seats_drained_nodes) recovery.seat_drained_nodes();
   std::string failure;
   recovery.give_up_after(options.cluster.patience(), [&](bool has_taken_effect) {
     failure = has_taken_effect
@@ -107,12 +109,11 @@ void add_init_command(CLI::App& cluster) {
              "7410 unless given; 0 for any free port", 0, UINT16_MAX);
   add_number(command, "--etcd-peer-port", options.plan.etcd.peer, "7411 unless given; 0 for any free port", 0,
              UINT16_MAX);
-  // Off, since anyone on the network could then read the agents. It spares encryption: on 8 real machines a
-  // save took 6.7 s against 9.2, and stepping gained nothing (72% of the lone rates against 75%). Since TLS
-  // records were batched, 4 MB take 41.7 ms against 42.5, and the gain for saves has not been measured again.
-  // Turn it on only on a private network, if saves are too slow. See journal/scaling.md.
+  // Off, since anyone on the network could then read and alter the agents at the cuts. On 8 real machines
+  // stepping gained nothing (72% of the lone rates against 75%). Turn it on only on a private network, if
+  // encryption shows in a profile of the nodes. See journal/scaling.md.
   command.add_flag("--plain-bulk", options.plain_bulk,
-                   "Authenticate halos and checkpoints, but do not encrypt them");
+                   "Send halos in the clear, once their connection has proved the key");
 }
 
 void add_recover_command(CLI::App& cluster) {
@@ -122,6 +123,10 @@ void add_recover_command(CLI::App& cluster) {
   options.cluster.add_to(command);
   command.add_option("--gone", options.gone, "What only they hold is missing until they return")
       ->type_name("HOST[:PORT]");
+  // Off, since a drained node may be wiped at any time. It brings back a cluster of which no other node is
+  // left. See journal/bugs/drained-node-gets-a-seat.md.
+  command.add_flag("--seat-drained", options.seats_drained_nodes,
+                   "Let drained nodes keep the metadata, if no others are left");
 }
 
 }  // namespace
