@@ -86,6 +86,7 @@ ordinary walls on large grids. Twice the precision would only move the limit.
 Residuals are kept as flows along links, so rounding within a chamber adds nothing to its total. That stopping test is no proof, as the multigrid's is, but it is a thousand times below the tightest tolerance.
 
 **What failed.** At first a new link took its whole flow, though a strong sink had made its rate tiny. Rounding then left 10^-27 where 10^-36 was right. The sink's part of the flow now goes with the removal.
+One dish in 3,000 never settled in a place that was 10^-17 of the largest value. After 1,000 corrections, 2^-40 of that largest is now enough.
 With one strand to a link, 82 of 300 dishes diverged at first and had to start again; with two, 27; with four, none, but in half as much memory again. Conjugate gradients were not tried, since their sums do not see a faint chamber.
 
 **Tests.** With `HALO_LONG=1`, `elimination_test.cpp` has 3,000 dishes with rates up to 10^100 apart. Each value is within 10^-9 of the whole elimination's, or within 10^-30 of the largest. `test_extreme_models.py` solves a leak of 10^-15 on 64³ voxels.

@@ -40,9 +40,11 @@ class IncompleteElimination {
     const double stride = 4 / ((high + low) * (high + low)), momentum = fading * fading;
     std::vector<double> values = correction_of(std::vector<double>(rows_.size())), moves(rows_.size());
     const double first_largest = std::ranges::max(values);
-    for (int count = 0; count < most_corrections * margin; ++count) {
+    for (int left = most_corrections * margin; left-- > 0;) {
       const std::vector<double> correction = correction_of(values);
-      const double negligible = SubstanceRule::faintest_trace / 1024 * std::ranges::max(values);
+      // A trace beside far larger values may never settle, for their rounding error. In the end it need not.
+      const double negligible =
+          (left > 0 ? SubstanceRule::faintest_trace / 1024 : last_share) * std::ranges::max(values);
       bool is_solved = true;
       for (size_t i = 0; i < values.size(); ++i) {
         if (!(std::abs(correction[i]) <= 0x1p16 * first_largest)) return std::nullopt;
