@@ -88,9 +88,11 @@ class OdeSteps {
     const State f4 = rates_after(rough);
     const State k4 =
         factors.solve(each([&](size_t i) { return f4[i] + (k1[i] - k2[i] - 8.0 / 3 * k3[i]) / h; }));
+    const State change = each([&](size_t i) { return rough[i] + k4[i]; });
     // The estimate k4 is usually a third of k3, but may vanish by chance.
-    return {each([&](size_t i) { return rough[i] + k4[i]; }),
-            each([&](size_t i) { return std::max(std::abs(k4[i]), std::abs(k3[i]) / 4); })};
+    Trial trial{change, each([&](size_t i) { return std::max(std::abs(k4[i]), std::abs(k3[i]) / 4); })};
+    if (excess(trial) <= 1) doubt_balances(trial, factors, h);
+    return trial;
   }
 
   /// A first sub-step in which no variable changes by more than its size, but not far below the `longest`.
@@ -204,6 +206,28 @@ class OdeSteps {
       return x;
     }
   };
+
+  /// A stiff variable's error is taken to be small, since the Jacobian has its rate balanced close by. If
+  /// twice that distance does not get beyond the balance, there may be none, and the error is raised.
+  void doubt_balances(Trial& trial, const Factors& factors, double h) const {
+    const auto imbalance_at = [&](const State& shift) {
+      const State rates = rates_after(each([&](size_t i) { return trial.change[i] + shift[i]; }));
+      return each([&](size_t i) { return rates[i] - (trial.change[i] + 2 * shift[i]) / h; });
+    };
+    const State imbalance = imbalance_at({}), way = factors.solve(imbalance);
+    const State held = each([&](size_t i) {
+      const double size = std::abs(y_[i]), distance = std::abs(way[i]);
+      return distance > 0x1p-44 * size && h * std::abs(imbalance[i]) > std::max(tolerated(size), 8 * distance)
+                 ? way[i]
+                 : 0;
+    });
+    if (held == State{}) return;
+    const State way_back = factors.solve(imbalance_at(each([&](size_t i) { return 2 * way[i]; })));
+    for (size_t i = 0; i < count; ++i) {
+      if (held[i] * way_back[i] > 0)
+        trial.error[i] = 8 * tolerated(std::abs(y_[i]) + std::abs(trial.change[i]));
+    }
+  }
 
   /// The rates at even gaps, along a part of the straight line from `y_` to a trial's end.
   static constexpr size_t gaps = 8;
@@ -319,20 +343,29 @@ class OdeSteps {
       if (changed[column] == rates[column] && rates[column] != 0)
         changed = rates_with(0x1p-26 * size *
                              std::sqrt(std::clamp(std::abs(h * rates[column]) / size, 0x1p-32, 1.0)));
-      // Beside a narrow pole, a variable's own rate bends within the nudge, which must then be shorter.
+      // Beside a narrow pole, a rate bends within the nudge, which must then be shorter.
       double moved = nudged[column] - value;
       while (has_met_pole_ && changed[column] != rates[column] && std::abs(moved) > 0x1p-47 * size) {
         const State nearer = rates_with(std::abs(moved) / 16);
-        const double expected = (changed[column] - rates[column]) * ((nudged[column] - value) / moved);
-        if (!(std::abs(nearer[column] - rates[column] - expected) >
-              std::abs(expected) / 64 + 0x1p-44 * std::abs(rates[column])))
-          break;
+        bool bends = false;
+        for (size_t row = 0; row < count; ++row) {
+          const double expected = (changed[row] - rates[row]) * ((nudged[column] - value) / moved);
+          bends |= std::abs(nearer[row] - rates[row] - expected) >
+                   std::abs(expected) / 512 + 0x1p-44 * std::abs(rates[row]);
+        }
+        if (!bends) break;
         changed = nearer;
         moved = nudged[column] - value;
       }
+      // A pole of several variables needs their slopes to agree closely, so the difference is then central.
+      nudged[column] = value - moved;
+      const bool is_central =
+          has_met_pole_ && changed[column] != rates[column] && std::abs(value) > std::abs(moved);
+      const State other = is_central ? rates_(std::as_const(nudged)) : rates;
+      if (is_central) moved += value - nudged[column];
       for (size_t row = 0; row < count; ++row) {
-        matrix[row][column] = (rates[row] - changed[row]) / moved;
-        gross_rates_[row] += std::abs(matrix[row][column] * value);
+        matrix[row][column] = (other[row] - changed[row]) / moved;
+        if (!has_met_pole_) gross_rates_[row] += std::abs(matrix[row][column] * value);
       }
       matrix[column][column] += 2 / h;
     }

@@ -16,4 +16,4 @@ These were worked through, and dropped:
 
 **The test.** `SteepReactions` and `Reactions` in `long_runs_test.cpp`. With `HALO_LONG=1`, 300 laws with powers up to 300 all end within 1%, once the advice is followed.
 
-**What it cost.** Each reaction's speed is computed twice more in each voxel and sub-step. No bits change. The test leaves out diffusion, so it can fail a swing in a few voxels that their neighbours would damp.
+**What it cost.** Each reaction's speed is computed twice more in each voxel and sub-step. No bits change. Its first form [failed stable runs](stable-feedback-fails-as-swinging.md), and [missed loops](feedback-loop-swings-for-ever.md).

@@ -14,6 +14,8 @@ namespace {
 constexpr double most_undone = 0.9;
 /// A smaller swing, as a share of the value, does no harm. A law with a jump has some at any sub-step.
 constexpr double harmless_swing = 1.0 / 128;
+/// In sub-steps, from one turn to the next. What is wrong in a slower oscillation is a matter of accuracy.
+constexpr int longest_swing = 8;
 
 /// How many times the move from `now` to `next` exceeds a harmless one, or 0 unless it turns back.
 double turn_of(double before, double now, double next) {
@@ -51,69 +53,116 @@ SwingTest::SwingTest(const World& world, const Mixture& mixture, uint64_t state)
   }
 }
 
-void SwingTest::check(Voxel voxel, const Levels& before, const Levels& after) {
-  if (before == after) return;
-  follow(voxel, before, after, next_);
-  for (size_t i = 0; i < mixture_.size(); ++i) {
-    if (!(turn_of(before[i], after[i], next_[i]) > 1) || mixture_[i]->fixed(voxel)) continue;
-    check_alone(voxel, i, before, after);
-    check_together(voxel, i, before, after);
+void SwingTest::check(Voxel voxel, std::span<const Move> moves) {
+  voxel_ = voxel;
+  for (Levels* levels : {&before_, &after_, &loss_}) levels->resize(moves.size());
+  for (size_t i = 0; i < moves.size(); ++i) {
+    const auto [before, after, gain, removal, is_fixed] = moves[i];
+    before_[i] = before, after_[i] = after;
+    // What diffuses out of the voxel, to walls or to sinks elsewhere, damps a swing as decay does.
+    loss_[i] = is_fixed ? 0
+                        : std::max({removal, after > 0 ? gain / after : 0,
+                                    mixture_[i]->storage + mixture_[i]->least_fading});
+  }
+  if (before_ == after_) return;
+  react(before_, supply_);
+  for (size_t i = 0; i < moves.size(); ++i)
+    supply_[i] = loss_[i] * after_[i] - (mixture_[i]->storage * before_[i] + supply_[i]);
+  follow(after_, 1, next_);
+  for (size_t i = 0; i < moves.size(); ++i) {
+    if (!(turn_of(before_[i], after_[i], next_[i]) > 1)) continue;
+    check_alone(i);
+    check_together(i);
   }
 }
 
-/// Sets what would come after `before` and `now`. A steady substance stays as it is.
-void SwingTest::follow(Voxel voxel, const Levels& before, const Levels& now, Levels& next) {
-  next.assign(now.size(), 0);
+void SwingTest::react(const Levels& levels, Levels& net) {
+  net.assign(levels.size(), 0);
   for (const Term& term : terms_) {
-    const double change = speed(term, voxel, now) - speed(term, voxel, before);
-    for (const auto& [substance, units] : term.yields) next[substance] += units * change;
+    const double own = speed(term, levels);
+    for (const auto& [substance, units] : term.yields) net[substance] += units * own;
   }
+}
+
+/// Sets what would come after `now`, in a sub-step that is so many times shorter.
+void SwingTest::follow(const Levels& now, double shortening, Levels& next) {
+  react(now, next);
   for (size_t i = 0; i < now.size(); ++i) {
-    const double storage = mixture_[i]->storage, loss = storage + mixture_[i]->settings->decay;
-    next[i] =
-        storage == 0 ? now[i] : std::max(now[i] + (storage * (now[i] - before[i]) + next[i]) / loss, 0.0);
+    const double storage = mixture_[i]->storage,
+                 gain = (shortening * storage * now[i] + next[i]) + supply_[i];
+    next[i] = loss_[i] == 0 ? now[i] : std::max(gain / (loss_[i] + (shortening - 1) * storage), 0.0);
   }
 }
 
 /// NaN where a law fails, which is no fault at values that the run may never have. No swing is then found.
-double SwingTest::speed(const Term& term, Voxel voxel, const Levels& levels) {
+double SwingTest::speed(const Term& term, const Levels& levels) {
   double product = term.reaction->rate;
   for (const size_t reactant : term.reactants) product *= levels[reactant];
   if (!term.reaction->law || std::isnan(product)) return product;
   reactants_.clear();
   for (const size_t reactant : term.reactants) reactants_.push_back(levels[reactant]);
   try {
-    return mixture_[term.yields[0].first]->law(*term.reaction, reactants_, state_, voxel);
+    return mixture_[term.yields[0].first]->law(*term.reaction, reactants_, state_, voxel_);
   } catch (const ModelFailure&) {
     return NAN;
   }
 }
 
 /// Fails if the substance's own move is enough to turn it back as far. Another's may well turn it, once.
-void SwingTest::check_alone(Voxel voxel, size_t substance, const Levels& before, const Levels& after) {
-  Levels unmoved = after, next;
-  const double from = unmoved[substance] = before[substance], now = after[substance];
-  follow(voxel, unmoved, after, next);
-  const double turn = turn_of(from, now, next[substance]), undone = (next[substance] - now) / (from - now);
+void SwingTest::check_alone(size_t substance) {
+  Levels unmoved = after_, net, net_of_unmoved;
+  const double from = unmoved[substance] = before_[substance], now = after_[substance];
+  react(after_, net);
+  react(unmoved, net_of_unmoved);
+  const double change = net[substance] - net_of_unmoved[substance];
+  const double move =
+      std::max((mixture_[substance]->storage * (now - from) + change) / loss_[substance], -now);
+  const double turn = turn_of(from, now, now + move), undone = move / (from - now);
   if (turn > 1 && undone > most_undone)
-    mixture_[substance]->fail_as_swinging(world_, state_, voxel, std::min(1 + undone, 2 * turn));
+    mixture_[substance]->fail_as_swinging(world_, state_, voxel_, std::min(1 + undone, 2 * turn));
 }
 
-/// Fails if the substance turns back in each of four sub-steps, in which all move, and that does not fade.
-void SwingTest::check_together(Voxel voxel, size_t substance, Levels before, Levels now) {
-  std::array<double, 4> moves{};
-  for (double& move : moves) {
-    Levels next;
-    follow(voxel, before, now, next);
-    for (size_t i = 0; i < mixture_.size(); ++i) {
-      if (mixture_[i]->fixed(voxel)) next[i] = now[i];
+/// Fails if, as all move, the substance makes four quick swings that do not fade, and that shorter sub-steps
+/// would not make.
+void SwingTest::check_together(size_t substance) {
+  std::array<double, 4> swings{};
+  Levels now = after_, next = next_;
+  for (double& swing : swings) {
+    const double from = now[substance];
+    const bool rises = next[substance] > from;
+    for (int count = 0; rises ? next[substance] >= now[substance] : next[substance] <= now[substance];
+         ++count) {
+      if (count == longest_swing) return;
+      now = next;
+      follow(now, 1, next);
     }
-    if (!(turn_of(before[substance], now[substance], next[substance]) > 1)) return;
-    move = next[substance] - now[substance];
-    before = std::exchange(now, next);
+    swing = std::abs(now[substance] - from);
+    if (!(swing > harmless_swing * std::max(from, now[substance]))) return;
   }
-  const double undone = std::sqrt(moves[3] / moves[1]);
-  if (undone > most_undone) mixture_[substance]->fail_as_swinging(world_, state_, voxel, 1 + undone);
+  const double undone = std::sqrt(swings[3] / swings[1]);
+  if (undone > most_undone && swing_with_short_steps(substance) < swings[3] / 2)
+    mixture_[substance]->fail_as_swinging(world_, state_, voxel_, 1 + undone);
+}
+
+/// How far the substance both rises and falls in the end, with sub-steps that are short beside any loss too.
+double SwingTest::swing_with_short_steps(size_t substance) {
+  constexpr int shorter = 16, count = 8 * longest_swing * shorter;
+  double shortening = shorter;
+  for (size_t i = 0; i < loss_.size(); ++i) {
+    if (mixture_[i]->storage > 0)
+      shortening = std::max(shortening, shorter * loss_[i] / mixture_[i]->storage);
+  }
+  Levels now = after_, next;
+  double lowest = INFINITY, highest = 0, rise = 0, fall = 0;
+  for (int done = 0; done < count; ++done) {
+    follow(now, shortening, next);
+    std::swap(now, next);
+    if (done < count / 2) continue;
+    const double value = now[substance];
+    lowest = std::min(lowest, value), highest = std::max(highest, value);
+    rise = std::max(rise, value - lowest), fall = std::max(fall, highest - value);
+  }
+  return std::min(rise, fall);
 }
 
 }  // namespace halo

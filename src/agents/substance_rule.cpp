@@ -66,9 +66,7 @@ FaceRules face_rules(const World& world, const SubstanceSettings& settings, cons
   return faces;
 }
 
-/// The fewest sub-steps with which the empty grid's slowest mode is off by at most a sixteenth of its
-/// amplitude after an advance. That is never more than five.
-int sub_steps_for_accuracy(const World& world, const SubstanceRule& rule) {
+double rate_of_slowest_mode(const World& world, const SubstanceRule& rule) {
   double rate = rule.settings->decay;
   for (size_t axis = 0; axis < 3; ++axis) {
     const auto fixed = std::ranges::count(rule.faces[axis], GridWall::fixed, &FaceRule::wall);
@@ -76,7 +74,13 @@ int sub_steps_for_accuracy(const World& world, const SubstanceRule& rule) {
     const double wave_number = pi / 2 * static_cast<double>(fixed) / world.size[axis];
     rate += rule.settings->diffusion * wave_number * wave_number;
   }
-  const double exponent = rate * rule.handle.advance_time;
+  return rate;
+}
+
+/// The fewest sub-steps with which the empty grid's slowest mode is off by at most a sixteenth of its
+/// amplitude after an advance. That is never more than five.
+int sub_steps_for_accuracy(const World& world, const SubstanceRule& rule) {
+  const double exponent = rate_of_slowest_mode(world, rule) * rule.handle.advance_time;
   for (int count = 1;; ++count) {
     if (!(halo::pow(1 + exponent / count, -count) - halo::exp(-exponent) > 1.0 / 16)) return count;
   }
@@ -317,6 +321,8 @@ std::vector<SubstanceRule> substance_rules(const World& world) {
     const double least_loss = rule.settings->relative_diffusion ? 0 : rule.storage + rule.settings->decay;
     rule.levels = multigrid_levels(rule.grid.voxels, rule.coupling, rule.faces, least_loss);
     rule.levels[0].background_loss = rule.storage + rule.settings->decay;
+    rule.least_fading =
+        rule.settings->relative_diffusion ? rule.settings->decay : rate_of_slowest_mode(world, rule);
     rule.amplification = amplification_of(rule);
   }
   return rules;
@@ -430,7 +436,7 @@ void SubstanceRule::fail_as_overdrawn(const World& world, uint64_t state, Voxel 
 void SubstanceRule::fail_as_swinging(const World& world, uint64_t state, Voxel voxel, double factor) const {
   fail_as_unstable(
       world, *this, state, voxel,
-      fmt::format("it makes '{}' swing up and down from one sub-step to the next", settings->name),
+      fmt::format("it makes '{}' swing up and down within a few sub-steps", settings->name),
       factor * sub_steps);
 }
 

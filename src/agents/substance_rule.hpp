@@ -54,8 +54,9 @@ struct SubstanceRule {
   Vec3 coupling;          ///< diffusion / spacing^2; 0 on a flat axis
   double per_volume = 0;  ///< of a voxel
   int sub_steps = 1;
-  double storage = 0;    ///< 1 / a sub-step's time, or 0 if the substance is steady
-  bool varying = false;  ///< it has fixed voxels, or diffusion that varies
+  double storage = 0;       ///< 1 / a sub-step's time, or 0 if the substance is steady
+  double least_fading = 0;  ///< a rate at which decay and fixed walls make any disturbance fade
+  bool varying = false;     ///< it has fixed voxels, or diffusion that varies
   /// Some voxels may be cut off from others, or from any way out, so each sub-step begins with a survey.
   bool surveyed = false;
   /// Its errors outlast a sub-step: in its own store, in a reaction's products or in agents' meters.

@@ -65,8 +65,8 @@ class Advance {
     });
   }
 
-  Cells sub_step(const World& world, const Cells& start, const Cells& reacted) const {
-    Cells gain(voxels_);
+  Cells sub_step(const World& world, const Cells& start, const Cells& reacted) {
+    Cells& gain = gain_ = Cells(voxels_);
     for_each_voxel(all(), [&](Voxel voxel) {
       if (is_fixed(voxel)) return;
       const double kept = rule_.storage * start[voxel] + reacted[voxel];
@@ -77,6 +77,10 @@ class Advance {
       gain[voxel] = ((kept + source_[voxel]) + production_[voxel]) + from_walls;
     });
     return solve(start, gain);
+  }
+
+  SwingTest::Move last_move(Voxel at, const Cells& start, const Cells& end) const {
+    return {start[at], end[at], gain_[at], removal(at), is_fixed(at)};
   }
 
  private:
@@ -404,7 +408,7 @@ class Advance {
   Voxel voxels_;
   PlainOperator equations_;
   Cells fixed_;  ///< -1 for an ordinary voxel
-  Cells source_, production_;
+  Cells source_, production_, gain_;
   bool has_wall_ = false;  ///< some voxel lets nothing through
 };
 
@@ -427,19 +431,6 @@ Cells reacted(const World& world, const SubstanceRule& rule, uint64_t state,
   return net;
 }
 
-void check_swings(const World& world, const Mixture& mixture, uint64_t state, const std::vector<Cells>& start,
-                  const std::vector<Cells>& end) {
-  SwingTest test(world, mixture, state);
-  for_each_voxel({{}, mixture[0]->grid.voxels}, [&](Voxel voxel) {
-    std::vector<double> before, after;
-    for (const SubstanceRule* rule : mixture) {
-      before.push_back(start[rule->handle.index][voxel]);
-      after.push_back(end[rule->handle.index][voxel]);
-    }
-    test.check(voxel, before, after);
-  });
-}
-
 }  // namespace
 
 void advance_substances(const World& world, const std::vector<SubstanceRule>& rules, const Moment& moment,
@@ -459,14 +450,25 @@ void advance_substances(const World& world, const std::vector<SubstanceRule>& ru
   for (int sub_step = 0; sub_step < most_sub_steps; ++sub_step) {
     const std::vector<Cells> start = values;
     std::vector<const SubstanceRule*> stepped;
-    for (const auto& [rule, advance] : due) {
+    for (auto& [rule, advance] : due) {
       if (sub_step >= rule->sub_steps) continue;
       const uint32_t grid = rule->handle.index;
       values[grid] = advance.sub_step(world, start[grid], reacted(world, *rule, state, start));
       for (size_t i = 0; i < sums[grid].values.size(); ++i) sums[grid].values[i] += values[grid].values[i];
       stepped.push_back(rule);
     }
-    for (const Mixture& mixture : mixtures_of(stepped)) check_swings(world, mixture, state, start, values);
+    for (const Mixture& mixture : mixtures_of(stepped)) {
+      SwingTest test(world, mixture, state);
+      for_each_voxel({{}, mixture[0]->grid.voxels}, [&](Voxel voxel) {
+        std::vector<SwingTest::Move> moves;
+        for (const auto& [rule, advance] : due) {
+          const uint32_t grid = rule->handle.index;
+          if (rule->mixture == mixture[0]->mixture)
+            moves.push_back(advance.last_move(voxel, start[grid], values[grid]));
+        }
+        test.check(voxel, moves);
+      });
+    }
   }
   for (const auto& [rule, advance] : due) {
     const uint32_t grid = rule->handle.index, mean = rule->handle.mean;

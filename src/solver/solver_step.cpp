@@ -191,14 +191,23 @@ void Solver::check_swings(const Mixture& mixture, uint64_t step,
   for (size_t tile = 0; tile < tiles.size(); ++tile) {
     plain.for_each_slab(tiles[tile], [&](const VoxelRange& slab, size_t) {
       SwingTest test(world_, mixture, step);
-      std::vector<double> before(mixture.size()), after(mixture.size());
-      for_each_voxel(slab, [&](Voxel voxel) {
+      std::vector<SwingTest::Move> moves;
+      for_each_row(slab, [&](Voxel first, size_t width) {
+        const VoxelRange row{first, {slab.high[0], first[1] + 1, first[2] + 1}};
+        moves.resize(width * mixture.size());
+        const auto moves_in = [&](Voxel at) {
+          return std::span(moves).subspan((at[0] - first[0]) * mixture.size(), mixture.size());
+        };
         for (size_t i = 0; i < mixture.size(); ++i) {
           const uint32_t grid = mixture[i]->handle.index;
-          before[i] = *(*start[grid])[tile].at(voxel);
-          after[i] = *(*next_.grids_[grid].arrays)[tile].at(voxel);
+          const VoxelArray &before = (*start[grid])[tile], &after = (*next_.grids_[grid].arrays)[tile];
+          const auto note = [&](Voxel at, const Equations::Terms& terms) {
+            moves_in(at)[i] = {*before.at(at), *after.at(at), terms.gain, terms.removal, terms.is_fixed};
+          };
+          workspaces_[grid].implicit_grid->equations().for_each_equation(*start[grid], tile, row,
+                                                                         std::cref(note));
         }
-        test.check(voxel, before, after);
+        for_each_voxel(row, [&](Voxel at) { test.check(at, moves_in(at)); });
       });
     });
   }

@@ -1,5 +1,5 @@
-"""A substance makes its own inhibitor; where the equations come to rest, it leaps between 0.1 and 10 for ever,
-with exit 0.
+"""A substance makes its own inhibitor; where the equations come to rest, it leaps between 0.1 and 10 for
+ever, with exit 0.
 
 Class: wrong answer
 Promise: P185: a run fails, with the sub-steps to set, if a reaction is unstable

@@ -1,5 +1,5 @@
-"""A saturated enzyme acts on what two forms of a protein leave of its total, 1 - x - y; `integrate` passes the
-pole, and makes 22 times the total, with exit 0.
+"""A saturated enzyme acts on what two forms of a protein leave of its total, 1 - x - y; `integrate` passes
+the pole, and makes 22 times the total, with exit 0.
 
 Class: wrong answer
 Promise: cells.md: "Nor does it pass a pole of its rate ... unless K is below 10^-10 of the variable"; P187

@@ -1,5 +1,5 @@
-"""A saturated switch is driven to and fro by a slow rhythm; `integrate` leaves it stuck beside its pole after the
-drive has turned, and is wrong by thousands of tolerances, with exit 0.
+"""A saturated switch is driven to and fro by a slow rhythm; `integrate` leaves it stuck beside its pole
+after the drive has turned, and is wrong by thousands of tolerances, with exit 0.
 
 Class: wrong answer
 Promise: cells.md: "It chooses its own sub-steps, and the equations may be stiff", within the tolerance

@@ -1,5 +1,5 @@
-"""A substance inhibits its own making, and cells or open walls remove it; it settles at once, but the run fails
-in step 1 and says that it swings.
+"""A substance inhibits its own making, and cells or open walls remove it; it settles at once, but the run
+fails in step 1 and says that it swings.
 
 Class: broken promise
 Promise: substances.md: "A swing passes if it fades by a tenth in each sub-step"; P184
