@@ -434,10 +434,9 @@ void SubstanceRule::fail_as_overdrawn(const World& world, uint64_t state, Voxel 
 }
 
 void SubstanceRule::fail_as_swinging(const World& world, uint64_t state, Voxel voxel, double factor) const {
-  fail_as_unstable(
-      world, *this, state, voxel,
-      fmt::format("it makes '{}' swing up and down within a few sub-steps", settings->name),
-      factor * sub_steps);
+  fail_as_unstable(world, *this, state, voxel,
+                   fmt::format("it makes '{}' swing up and down within a few sub-steps", settings->name),
+                   factor * sub_steps);
 }
 
 void SubstanceRule::fail_as_unsolved(uint64_t state, bool had_demand) const {
