@@ -213,6 +213,23 @@ TEST(LastingFaults, AndOneThatSpoilsEveryMessageAboutShards) {
   cluster.expect_right_ending(told);
 }
 
+TEST(LastingFaults, ButARunOnOneMachineEndsAndCanBeResumed) {
+  SmallCluster cluster(4);
+  cluster.world.conditions().compute = {50ms, 150ms};
+  RunDefinition definition = gossips(80);
+  definition.set_save_every(40);
+  definition.set_share_machines(true);
+  const Transcript& told = cluster.run_until_saved(definition, 40);
+  for (size_t node = 0; node < 4; ++node) cluster.machine(node).faults.messages_to_garble = SIZE_MAX;
+  cluster.await([&] { return told.ending.has_value(); });
+  EXPECT_EQ(told.ending->phase(), RUN_FAILED);
+  EXPECT_THAT(told.rollbacks, SizeIs(Le(11)));
+
+  for (size_t node = 0; node < 4; ++node) cluster.machine(node).faults = {};
+  cluster.ask<RunStatus>([&](Client& client, auto done) { client.resume(told.ending->run(), 0, done); });
+  cluster.expect_right_ending(cluster.watch());
+}
+
 TEST(LastingFaults, RestoresThatOnlyBrokenConnectionsSpoilFailNoRun) {
   SmallCluster cluster(4);
   const Transcript& told = begin_slow_run(cluster, 80);

@@ -53,7 +53,8 @@ TEST_F(UnloadableModel, AResumedRunBeginsOnTheNodesThatHaveBeenMendedMeanwhile) 
   const auto is_stepping = [](const NodeStatus& node) { return node.state() == NodeStatus::STEPPING; };
   cluster.world.conditions().compute = {1s, 2s};  // so that a later join could not pass for this
   ClusterStatus status;
-  while (std::ranges::count_if((status = cluster.status()).nodes(), is_stepping) < 4) cluster.world.run_for(200ms);
+  while (std::ranges::count_if((status = cluster.status()).nodes(), is_stepping) < 4)
+    cluster.world.run_for(200ms);
   EXPECT_THAT(status.nodes(4).state(), testing::AnyOf(NodeStatus::RESTORING, NodeStatus::STEPPING));
 }
 
