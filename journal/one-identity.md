@@ -23,3 +23,6 @@ A job does not compare it, since it goes on with the archive's own plug-in.
 **Another compiler** needs the user's word only between g++ and clang++, which are known to differ. To ask at every new version would stop each chain of jobs at a system's update.
 
 **What stays apart.** The archives of one chain are matched by their definitions as written, since each job copies those from the one before.
+
+**Still open.** A run with a default spelt out is reused as the run without it, but a branch inherits only what was set. So an edited source with another default can get other values after such a reuse.
+To inherit every value would ignore an edited default, and to ask would refuse an ordinary branch. And a job compares only the sources of a model that it names, so it misses a change in a linked library.
