@@ -6,8 +6,8 @@
 
 **Cause.** Where the sources could not be compared, rules were not checked.
 
-**Fix.** They are, as declared treatments were.
+**Fix.** They are, if the model's parameters differ in name or value. To check always refused an archive's own source, so with the same parameters halo still takes the user's word.
 
 **Test.** `tests/cases/archives/branch_of_old_archive_misses_dose_of_a_rule.py`.
 
-**Cost.** A model that reads the clock may need `--past-treatments` to continue an archive of 0.1.0.
+**Cost.** None for a run that only continues.

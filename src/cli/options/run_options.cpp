@@ -164,7 +164,12 @@ void check_treatments(const Submission& branch, SavedRun& origin, const Likeness
                           .last_step = branch.definition.steps()};
   refuse_past_treatment(own, control, point);
   const bool is_edited = !has_same_code && likeness.differences.front().is_certain;
-  refuse_past_rules(branch.plugin, own, control, origin, state, is_edited);
+  // A named model that cannot be compared is the origin's on the user's word, unless its parameters say
+  // otherwise.
+  const bool has_other_parameters = RunIdentity(origin.stored_model(), origin.definition()).values !=
+                                    RunIdentity(branch.plugin, branch.definition).values;
+  if (likeness.is_different() || has_other_parameters)
+    refuse_past_rules(branch.plugin, own, control, origin, state, is_edited);
 }
 
 /// Stores the origin's times and observables with the branch.
