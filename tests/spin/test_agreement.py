@@ -52,6 +52,7 @@ def holds(case, folder):
     [
         OLD_DISK,
         TWO_DISKS_AT_ONCE,
+        f"{TWO_DISKS_AT_ONCE} EMPTY_DISKS_OUTVOTE",
         DRAIN,
         f"{FORMER_VOTER} SEARCH",
         f"{RECOVER} SEARCH",
@@ -89,14 +90,15 @@ def test_nothing_confirmed_is_lost_or_contradicted(case, tmp_path):
         f"{OLD_DISK} TRUST_A_RETURNER_BESIDE_A_SURVIVOR",
         f"{OLD_DISK} BREAK_PROMISES",
         f"{OLD_DISK} ACCEPT_ENDED_GENERATIONS",
-        f"{TWO_DISKS_AT_ONCE} KEEP_EARLY_VOTES",
+        # Within these bounds, the wait for absent voters hides this mistake.
+        f"{TWO_DISKS_AT_ONCE} EMPTY_DISKS_OUTVOTE KEEP_EARLY_VOTES",
         f"{DRAIN} NO_JOINT_QUORUM",
         f"{DRAIN} FILL_EMPTY_DISKS_UNASKED",
         f"{FORMER_VOTER} SEARCH LEADER_TRUSTS_EMPTY_DISKS",
         f"{GUARD} TRUST_A_MAJORITY_OF_DISKS",
         *long(
             f"{TWO_DISKS_IN_TURN} KEEP_EARLY_VOTES",
-            f"{TWO_DISKS_AT_ONCE} IDLE_CALLS=1 FILL_WITHOUT_A_NEW_VERSION",
+            f"{TWO_DISKS_AT_ONCE} EMPTY_DISKS_OUTVOTE IDLE_CALLS=1 FILL_WITHOUT_A_NEW_VERSION",
         ),
     ],
 )
@@ -121,5 +123,5 @@ def test_an_empty_disk_beside_an_old_one_outvotes_nobody(tmp_path):
 
 
 def test_two_old_disks_are_beyond_the_register(tmp_path):
-    """As docs/faults.md says."""
+    """As docs/known-issues.md says."""
     assert not holds("register NODES=4 FIRST=15 OLD=2 AT_ONCE=2 COMMITS=1", tmp_path)
