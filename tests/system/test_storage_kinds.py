@@ -135,6 +135,10 @@ def test_a_cluster_in_memory_confirms_nothing_without_the_operators_word(make_cl
     words = ["submit", *SMALL.arguments()]
     with cluster.command(*words) as client:
         wait_until(lambda: "--allow-memory" in client.errors, "the reason")
+    refused = halo(
+        *words, f"--cluster={cluster.file}", "--timeout=5", code=1, prefix=cluster.network.client_prefix
+    )
+    assert "--allow-memory" in refused.errors
     assert not cluster.status().get("runs")
     for node in cluster.nodes:
         node.kill()

@@ -60,13 +60,15 @@ def case(folder):
         if watcher.of("done") and watcher.of("saved")[-1]["durable"] and (CONTROL or not noted()):
             break
         is_committed = any("step 30 is saved" in c.log(n)[logged[n] :] for n in (1, 2, 3))
-        if is_committed and not watcher.of("saved") and not noted():
-            c.start(*disks), c.finish(run)
-            return "ok", "a step that only memory listed was not told until the disks were back"
+        if is_committed and not watcher.of("saved") and not watcher.of("done") and not noted():
+            c.start(*disks)  # The step is rightly withheld until they are back.
+            until(lambda watcher=watcher: watcher.of("done"), 90, "end")
+            break
         c.start(*disks), c.await_nodes(), c.call("stop", "--now")
     else:
         raise NotSetUp("the commit was never hit")
     told = {key: watcher.of("saved")[-1][key] for key in ("step", "machines", "storage", "durable")}
+    earlier = len(watcher.of("recovery"))
     c.kill(1, 2, 3), c.wipe(1, 2, 3), c.start(), time.sleep(3)
     c.call(
         "cluster",
@@ -78,7 +80,7 @@ def case(folder):
         seconds=120,
         must=True,
     )
-    if recoveries := [event for event in c.finish(run) if event["event"] == "recovery"]:
+    if recoveries := [event for event in c.finish(run) if event["event"] == "recovery"][earlier:]:
         return (
             f"a client was told {told} and `done`; after a power cut, with both disks sound, the run "
             f"has {recoveries}"

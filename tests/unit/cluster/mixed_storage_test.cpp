@@ -242,6 +242,10 @@ TEST_F(MixedStorage, WhereMemoryIsAllowedSuchAStepIsToldAsHeldThere) {
   cluster->expect_right_ending(told);
   EXPECT_EQ(told.saved.back().storage(), STORAGE_MEMORY);
   EXPECT_THAT(told.ending->kept_steps(), ElementsAre(10, 20));
+  cluster->coordinator().restart();
+  const Transcript& again = cluster->watch();
+  cluster->expect_right_ending(again);
+  EXPECT_EQ(again.saved.back().storage(), STORAGE_MEMORY);
 }
 
 TEST_F(MixedStorage, SharedStorageCarriesARunWhoseOneDiskMissesACommit) {
