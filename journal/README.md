@@ -28,6 +28,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [shared-writes.md](shared-writes.md) | What rules share is read-only after `setup`, and locals start as zero | Current |
 | [deposits-in-sub-steps.md](deposits-in-sub-steps.md) | Each sub-step of a grid takes its share of secretion and uptake | Current |
 | [holds.md](holds.md) | Fixed voxels that change in time, and doses that would vanish | Current |
+| [one-identity.md](one-identity.md) | One identity for a run, and one comparison | Current |
 | [past-treatments.md](past-treatments.md) | A branch that would be its own control is refused | Current |
 | [cleared-padding.md](cleared-padding.md) | Told to zero locals, g++ 12 zeroed data in place of padding | Current |
 | [included-data.md](included-data.md) | What C++ misreads in an included table, and why clean ones are still taken | Current |
@@ -143,6 +144,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [draining.md](draining.md) | Releasing witnesses and etcd's members, and finding a cluster whose first machines are gone | Superseded in part: [node-table](node-table.md) |
 | [etcd-old-disks.md](etcd-old-disks.md) | What etcd does with an old disk, and the witnesses that make up for it | Current |
 | [self-describing-runs.md](self-describing-runs.md) | Where a run keeps its schema and sources, and how another release goes on | Current |
+| [who-made-a-step.md](who-made-a-step.md) | A run records which release made each step | Current |
 | [migration.md](migration.md) | Frozen readers for old plug-ins; reading converts in memory; a new salt in place of a warning | Current |
 | [record-schema.md](record-schema.md) | The record's schema, its one conversion, and how manifests will leave it | Superseded in part: [manifests-as-blobs](manifests-as-blobs.md) |
 | [room-in-the-record.md](room-in-the-record.md) | How many kept steps a run is admitted with | Superseded: [manifests-as-blobs](manifests-as-blobs.md) |

@@ -12,11 +12,21 @@ Each test had the code, the promises and the known bugs, and nothing from those 
 | The fixes of models and of missed doses | 828c1c78 | 20 | 0 | 8 | 0 | 5 | 9 |
 | The fixes of the solver and the libraries | 828c1c78 | 15 | 0 | 3 | 0 | 2 | 3 |
 | The fixes of files and Python | 828c1c78 | 15 | 2 | 8 | 0 | 4 | 8 |
+| Models, lanes, search and links | cac5c565 | 55 | 0 | 6 | 1 | 6 | 3 |
+| Python from the wheel, and files | cac5c565 | 55 | 2 | 11 | 0 | 9 | 1 |
+| Batch jobs, and the record of clients | cac5c565 | 55 | 2 | 2 | 1 | 2 | 2 |
+| The fixes of identity, upgrades and Python | 41b25b8e | 25 | 0 | 9 | 1 | 5 | 9 |
+| The fixes of storage, stalls and security | 41b25b8e | 25 | 0 | 0 | 3 | 4 | 4 |
+| The fixes of zeroing and of the solver | 41b25b8e | 25 | 0 | 7 | 0 | 4 | 5 |
 
-Two bugs were found twice. The mends of what the last five found have had no independent test yet.
+Two bugs were found twice. One broken promise of the last test of storage is of security. No fix since 41b25b8e has had an independent test.
 
 The first also checked a record of 59 runs and 6,783 commands, under 226 faults, against the promises. All 24,778 digests were right, 11,665 `saved` events came in order, and none of 10,306 answers was stale.
 It did not check tmpfs, shared storage or most bounds on time.
+
+The test of batch jobs did, with 88 runs, 13,604 commands and about 265 faults, against 119 of 205 promises, many only in part. No digest or row was wrong, no answer stale, and no bound passed.
+Of its 118 jobs under 176 faults, every archive was the reference's or had been damaged on purpose. Sixteen more ran under real Slurm.
+The test of models wrote thirty, of which 29 agreed everywhere and one was rightly refused. All its 515 random worlds equalled the reference.
 
 ## Tests that were replaced
 
@@ -31,4 +41,13 @@ Each was read by someone who had not changed it.
 | The upper layer's share of `network`'s synapses | Axons now also connect to late dendrites | One review called the new bound weaker. With an independent matching beside it, a second called it stricter |
 | The solver's pinned digest, `medley`'s grid, and counts of sub-steps and cycles | Results changed | Justified |
 | The random models' curves, and `arbors` | The old inputs now rightly fail, or pair again | Slightly narrower |
-| `migrate` of a cluster of 0.2.0, which is new | It has nothing to migrate | Not reviewed |
+| `migrate` of a cluster of 0.2.0, which is new | It has nothing to migrate | Stricter |
+| The dragged pace, from one encore | It took too long | As strict as from several. The allowance itself is looser than in 0.2.0 |
+| The growth in `run_fails_while_node_is_off_after_sigterm` | Only a forecast had outgrown the nodes | As strict |
+| The simulator's overtime | It failed [with no fault](bugs/ten-failing-schedules.md) | Weaker: two minutes for one, where rows take that long. The review asked for a fixed 90 s. The limit is now fixed, but one seed has gaps of 114 s |
+| Four of `LastingFaults` | They required a sound run to fail | As strict for clusters. A local run's failure has its test again |
+| `OrdinaryDishesKeepTheirBits` | 11 of 27 steady dishes have new bits | Weaker: those are no longer pinned |
+| Three tests of mixed storage | Steps in memory are now withheld | Weaker at first, and restored as asked |
+| Tests that were given `--allow-memory`, `--seat-drained`, `--past-treatments` or `allow_failures` | New refusals | As strict, or stricter |
+| Skipped locals, passes, lanes in the clear, lost metadata, and Spin's old and empty disks | They pinned bugs | Stricter |
+| Two planted mistakes for Spin, which keep the old quorum | The new one hides one of them | Not reviewed |

@@ -393,3 +393,149 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [watchers-fail-sound-run.md](watchers-fail-sound-run.md) | Watchers got a sound run failed |
 | [watchers-take-coordinator-past-memory-limit.md](watchers-take-coordinator-past-memory-limit.md) | Watchers took the coordinator past its memory limit |
 | [world-captured-in-setup-dangles.md](world-captured-in-setup-dangles.md) | A lambda read a World that had ended |
+| [archive-cannot-be-watched.md](archive-cannot-be-watched.md) | Archive cannot be watched |
+| [arm-of-grown-colony-is-refused.md](arm-of-grown-colony-is-refused.md) | The arm of a growing colony was refused |
+| [branch-cannot-drop-parameter.md](branch-cannot-drop-parameter.md) | A branch could not drop a parameter |
+| [branch-misses-dose-of-a-rule.md](branch-misses-dose-of-a-rule.md) | A branch missed a dose that a rule gave |
+| [branch-of-old-archive-misses-dose-of-a-rule.md](branch-of-old-archive-misses-dose-of-a-rule.md) | A branch of an old archive missed a rule's dose |
+| [branch-relabels-enum.md](branch-relabels-enum.md) | A branch gave an enum's values other meanings |
+| [branch-reuses-other-past.md](branch-reuses-other-past.md) | A branch was answered with another origin's |
+| [branchs-seed-passes-once-the-origin-is-gone.md](branchs-seed-passes-once-the-origin-is-gone.md) | A job went on with a branch's seed |
+| [c-source-with-werror-does-not-compile.md](c-source-with-werror-does-not-compile.md) | A C file with `-Werror` did not compile |
+| [catch-hides-the-check-of-a-static.md](catch-hides-the-check-of-a-static.md) | A `catch` hid the check of a static |
+| [cell-clocks-drift.md](cell-clocks-drift.md) | A cell's clocks drifted with short steps |
+| [cells-on-one-point-never-part.md](cells-on-one-point-never-part.md) | Cells on one point never parted |
+| [changed-continuation-drops-parameters.md](changed-continuation-drops-parameters.md) | Changed continuation drops parameters |
+| [clang-leaves-small-class-unset.md](clang-leaves-small-class-unset.md) | With clang++, a tiny class stayed unset in used room |
+| [clang-leaves-unreached-local-unset.md](clang-leaves-unreached-local-unset.md) | With clang++, a local that nothing reaches was not zero |
+| [closed-terminal-saves-nothing.md](closed-terminal-saves-nothing.md) | Closed terminal saves nothing |
+| [cluster-branch-reuses-other-past.md](cluster-branch-reuses-other-past.md) | A cluster answered a branch with another origin's |
+| [constructor-loses-what-its-list-has-filled.md](constructor-loses-what-its-list-has-filled.md) | A constructor lost what its list had filled |
+| [control-of-old-run-keeps-its-dose.md](control-of-old-run-keeps-its-dose.md) | The control arm of an old run kept its dose |
+| [cylinders-rest-in-cell-bodies.md](cylinders-rest-in-cell-bodies.md) | Cylinders rested inside cell bodies |
+| [damaged-id-drains-a-replacement.md](damaged-id-drains-a-replacement.md) | A damaged id drained a replacement |
+| [decimal-comma-in-included-data.md](decimal-comma-in-included-data.md) | A decimal comma in included data made two numbers |
+| [drained-node-gets-a-seat.md](drained-node-gets-a-seat.md) | A drained node could get a voter's seat |
+| [draining-node-writes-the-model.md](draining-node-writes-the-model.md) | A draining node wrote a new copy of the model |
+| [durable-step-has-metadata-only-in-memory.md](durable-step-has-metadata-only-in-memory.md) | A step was called durable while only memory listed it |
+| [edited-model-is-no-branch.md](edited-model-is-no-branch.md) | An edited model was taken for no branch |
+| [empty-disk-outvotes-absent-voter.md](empty-disk-outvotes-absent-voter.md) | An empty disk helped to outvote an absent voter |
+| [ending-job-takes-waiting-resume.md](ending-job-takes-waiting-resume.md) | Ending job takes waiting resume |
+| [exit-in-a-rule-blamed-memory.md](exit-in-a-rule-blamed-memory.md) | A rule's `_exit` got advice about memory |
+| [fallback-deletes-sound-confirmed-steps.md](fallback-deletes-sound-confirmed-steps.md) | A job gave up a run that the cluster was mending |
+| [faults-fail-a-sound-run.md](faults-fail-a-sound-run.md) | Eleven unexplained faults with no save between them failed a sound run |
+| [feedback-loop-swings-for-ever.md](feedback-loop-swings-for-ever.md) | A loop of two substances swung for ever |
+| [field-in-the-index-is-dropped.md](field-in-the-index-is-dropped.md) | Field in the index is dropped |
+| [flags-that-loosen-the-reference.md](flags-that-loosen-the-reference.md) | Flags could loosen the reference too |
+| [float-default-locks-old-run.md](float-default-locks-old-run.md) | A float parameter locked a run of 02fc94b |
+| [float32-parameter-has-two-values.md](float32-parameter-has-two-values.md) | Float32 parameter has two values |
+| [forget-earlier-frees-no-full-disk.md](forget-earlier-frees-no-full-disk.md) | `--forget-earlier` freed no full disk |
+| [fractions-as-labels-reorder-an-array.md](fractions-as-labels-reorder-an-array.md) | Fractions as labels reorder an array |
+| [frame-of-small-step-is-a-slice.md](frame-of-small-step-is-a-slice.md) | Frame of small step is a slice |
+| [from-forgets-run-under-reader.md](from-forgets-run-under-reader.md) | `--from` with `--forget-earlier` forgot a run under its reader |
+| [from-goes-on-with-a-branchs-model.md](from-goes-on-with-a-branchs-model.md) | A job went on with a branch's model |
+| [going-on-with-another-compiler.md](going-on-with-another-compiler.md) | Going on with another compiler only warned |
+| [import-stays-stored-twice.md](import-stays-stored-twice.md) | An import that is submitted again can stay stored twice |
+| [integrate-binds-more-than-there-is.md](integrate-binds-more-than-there-is.md) | `integrate` bound more than there was |
+| [integrate-misses-the-end-of-stiffness.md](integrate-misses-the-end-of-stiffness.md) | `integrate` missed the end of stiffness |
+| [integrate-passes-a-narrow-pole.md](integrate-passes-a-narrow-pole.md) | `integrate` passed a narrow pole |
+| [integrate-passes-a-pole-of-two-variables.md](integrate-passes-a-pole-of-two-variables.md) | `integrate` passed a pole of two variables |
+| [integrate-sticks-at-a-pole.md](integrate-sticks-at-a-pole.md) | `integrate` stuck beside a pole |
+| [interrupt-misses-runs-of-threads.md](interrupt-misses-runs-of-threads.md) | Interrupt misses runs of threads |
+| [interrupted-split-blocks-repeat.md](interrupted-split-blocks-repeat.md) | Interrupted split blocks repeat |
+| [items-of-an-array-are-taken-by-place.md](items-of-an-array-are-taken-by-place.md) | Items of an array are taken by place |
+| [keep-every-0-is-ignored.md](keep-every-0-is-ignored.md) | `--keep-every 0` was ignored |
+| [kept-archive-rots-unseen.md](kept-archive-rots-unseen.md) | A job did not see later damage to a kept step's archive |
+| [killed-job-drops-announced-steps.md](killed-job-drops-announced-steps.md) | The job after a killed one dropped announced steps |
+| [lanes-traced-with-seed-zero-never-start.md](lanes-traced-with-seed-zero-never-start.md) | A rule on lanes was traced with the seed 0, and never ended |
+| [list-of-64-bit-numbers-is-refused.md](list-of-64-bit-numbers-is-refused.md) | List of 64 bit numbers is refused |
+| [local-in-a-switch-is-added-to.md](local-in-a-switch-is-added-to.md) | A local that a `case` skipped was not zero if it was added to |
+| [long-past-is-dropped.md](long-past-is-dropped.md) | A long past was dropped |
+| [long-segments-slow-a-cone.md](long-segments-slow-a-cone.md) | Long segments slowed a fast cone |
+| [long-solve-taken-for-a-stall.md](long-solve-taken-for-a-stall.md) | A long solve on slow links was taken for a stall |
+| [memory-confirms-steps-unasked.md](memory-confirms-steps-unasked.md) | Steps were confirmed in memory unasked |
+| [merged-step-is-recomputed-unchecked.md](merged-step-is-recomputed-unchecked.md) | A step of another history was recomputed unchecked |
+| [migrate-puts-old-plugin-back.md](migrate-puts-old-plugin-back.md) | A second migration put the old plug-in back |
+| [model-travels-in-the-clear.md](model-travels-in-the-clear.md) | With `encrypt_bulk = false`, whoever could alter packets could alter a model |
+| [moved-package-makes-another-run.md](moved-package-makes-another-run.md) | A moved package made another run |
+| [nan-beside-infinity-becomes-default.md](nan-beside-infinity-becomes-default.md) | Nan beside infinity becomes default |
+| [old-archive-goes-on-as-another-model.md](old-archive-goes-on-as-another-model.md) | An old archive went on with another default |
+| [old-export-beside-other-grids.md](old-export-beside-other-grids.md) | An old export was imported with another step's grids |
+| [old-history-not-recomputed.md](old-history-not-recomputed.md) | An old run's history was never recomputed |
+| [old-rows-recomputed-with-other-bits.md](old-rows-recomputed-with-other-bits.md) | Lost rows came back with another release's arithmetic |
+| [old-run-and-its-archive-diverge.md](old-run-and-its-archive-diverge.md) | An old run and its archive went on differently |
+| [old-run-goes-on-without-its-options.md](old-run-goes-on-without-its-options.md) | An old run went on without its compiler's options |
+| [old-run-is-read-without-environment.md](old-run-is-read-without-environment.md) | An old run was read without its environment |
+| [open-run-refuses-a-cluster.md](open-run-refuses-a-cluster.md) | Open run refuses a cluster |
+| [order-of-columns-makes-another-run.md](order-of-columns-makes-another-run.md) | The order of a table's columns made another run |
+| [other-compiler-is-not-taken.md](other-compiler-is-not-taken.md) | `--other-compiler` did not choose it |
+| [other-interrupt-stops-background-run.md](other-interrupt-stops-background-run.md) | Other interrupt stops background run |
+| [oxygen-comes-from-periodic-walls.md](oxygen-comes-from-periodic-walls.md) | Oxygen came from periodic walls |
+| [package-asks-for-its-own-macros.md](package-asks-for-its-own-macros.md) | A package asked for its own macros |
+| [package-cannot-resume-old-run.md](package-cannot-resume-old-run.md) | A package could not resume an old run |
+| [package-refuses-old-chain-of-jobs.md](package-refuses-old-chain-of-jobs.md) | A package refused an old chain of jobs |
+| [page-keeps-later-step.md](page-keeps-later-step.md) | Page keeps later step |
+| [periodic-archive-takes-the-results-room.md](periodic-archive-takes-the-results-room.md) | A periodic archive took the result's room |
+| [picture-hides-that-it-is-a-sample.md](picture-hides-that-it-is-a-sample.md) | Picture hides that it is a sample |
+| [queued-job-hides-a-lost-kept-step.md](queued-job-hides-a-lost-kept-step.md) | A queued job hid a lost kept step |
+| [reading-old-archive-runs-code.md](reading-old-archive-runs-code.md) | Reading an old archive ran its code |
+| [relayed-front-ignites-everywhere.md](relayed-front-ignites-everywhere.md) | A front that cells relayed broke out everywhere at once |
+| [repeat-after-pythons-death-fails.md](repeat-after-pythons-death-fails.md) | A script failed if it was repeated at once after a kill |
+| [repeated-submit-restores-no-model.md](repeated-submit-restores-no-model.md) | A repeated submit restored no model |
+| [replaced-machines-drop-readers-step.md](replaced-machines-drop-readers-step.md) | A reader lost its step when all machines were replaced |
+| [requeued-job-takes-edited-files.md](requeued-job-takes-edited-files.md) | A requeued job took edited files |
+| [rescue-overlooks-machines-that-start-late.md](rescue-overlooks-machines-that-start-late.md) | Rescue overlooks machines that start late |
+| [restarting-coordinator-costs-a-third-rollback.md](restarting-coordinator-costs-a-third-rollback.md) | A node that kept restarting cost a third rollback if it had been the coordinator |
+| [resume-that-steps-recomputes-nothing.md](resume-that-steps-recomputes-nothing.md) | A resume that stepped left lost rows lost |
+| [retried-submit-forgets-unarchived-run.md](retried-submit-forgets-unarchived-run.md) | Retried submit forgets unarchived run |
+| [reuse-ignores-linked-library.md](reuse-ignores-linked-library.md) | `--reuse` ignored a linked object |
+| [reuse-takes-old-results.md](reuse-takes-old-results.md) | `--reuse` reported an earlier release's result |
+| [root-follows-a-folder-of-another-user.md](root-follows-a-folder-of-another-user.md) | Root wrote below a folder of another user, who could redirect it |
+| [root-inits-cluster-through-foreign-link.md](root-inits-cluster-through-foreign-link.md) | Root inits cluster through foreign link |
+| [rows-end-before-last-step.md](rows-end-before-last-step.md) | An export ended before `--last-step` |
+| [run-is-lost-with-its-metadata-files.md](run-is-lost-with-its-metadata-files.md) | A run was lost with its metadata files |
+| [salted-run-loses-step.md](salted-run-loses-step.md) | A late salt changed the past |
+| [same-float-passes-ending.md](same-float-passes-ending.md) | The same float made a branch |
+| [same-job-fails-once-its-source-cluster-is-gone.md](same-job-fails-once-its-source-cluster-is-gone.md) | A job failed once its source cluster was gone |
+| [same-number-is-another-run.md](same-number-is-another-run.md) | 1.0 made another run than 1 |
+| [same-run-passes-ending.md](same-run-passes-ending.md) | A continued run went past its ending |
+| [sample-fails-sound-old-run.md](sample-fails-sound-old-run.md) | `verify --sample` failed a sound old run |
+| [second-branch-is-taken-for-a-repeat.md](second-branch-is-taken-for-a-repeat.md) | Second branch is taken for a repeat |
+| [series-of-other-agents-are-paired.md](series-of-other-agents-are-paired.md) | Series of other agents are paired |
+| [sizeof-on-lanes.md](sizeof-on-lanes.md) | A rule could tell one lane from 16 by `sizeof` |
+| [sound-constructors-do-not-compile.md](sound-constructors-do-not-compile.md) | Sound constructors did not compile |
+| [sound-step-not-exported-while-last-is-lost.md](sound-step-not-exported-while-last-is-lost.md) | A sound step could not be exported while the last one was lost |
+| [source-with-a-language-does-not-compile.md](source-with-a-language-does-not-compile.md) | A source with a stated language did not compile |
+| [stable-feedback-fails-as-swinging.md](stable-feedback-fails-as-swinging.md) | Stable feedback failed as a swing |
+| [state-outside-the-models-heap.md](state-outside-the-models-heap.md) | Rules could change state outside the model's heap |
+| [static-constructed-from-the-seed-does-not-compile.md](static-constructed-from-the-seed-does-not-compile.md) | A static that was constructed from the seed did not compile |
+| [static-fails-for-the-name-of-a-binding.md](static-fails-for-the-name-of-a-binding.md) | A static failed for the name of a structured binding |
+| [static-from-constant-bindings-fails.md](static-from-constant-bindings-fails.md) | A static from constant structured bindings failed |
+| [static-from-the-seed-fails-beside-an-accessor.md](static-from-the-seed-fails-beside-an-accessor.md) | A static from the seed failed if any class had a `seed()` |
+| [static-in-a-for-keeps-its-first-caller.md](static-in-a-for-keeps-its-first-caller.md) | A static in a `for` kept its first caller's value |
+| [static-in-a-lambda-fails-for-a-constant.md](static-in-a-lambda-fails-for-a-constant.md) | A static in a lambda failed for a constant of the function round it |
+| [static-in-a-system-header.md](static-in-a-system-header.md) | A static from its caller passed in a header under `-isystem` |
+| [static-with-two-symbols-fails.md](static-with-two-symbols-fails.md) | A static with two symbols failed the run |
+| [steep-law-swings-for-ever.md](steep-law-swings-for-ever.md) | A steep law swung for ever, and a stable reaction was refused |
+| [step-recomputed-in-memory-replaces-durable.md](step-recomputed-in-memory-replaces-durable.md) | A step that was recomputed in memory replaced its durable copies |
+| [stop-after-interrupt-saves-nothing.md](stop-after-interrupt-saves-nothing.md) | Stop after interrupt saves nothing |
+| [stopped-node-is-never-left-out.md](stopped-node-is-never-left-out.md) | A node that was stopped for seconds at a time was never left out |
+| [submit-from-ignores-recording.md](submit-from-ignores-recording.md) | `submit --from` ignored its recording |
+| [sweep-checks-without-origins-parameters.md](sweep-checks-without-origins-parameters.md) | A sweep checked values without its origin's |
+| [sweep-hides-failed-runs.md](sweep-hides-failed-runs.md) | A sweep's failed runs only warned |
+| [sweep-ignores-index-of-points.md](sweep-ignores-index-of-points.md) | Sweep ignores index of points |
+| [sweep-ignores-origins-compiler.md](sweep-ignores-origins-compiler.md) | A sweep ignored its origin's compiler |
+| [sweep-of-branches-fails-after-edit.md](sweep-of-branches-fails-after-edit.md) | Sweep of branches fails after edit |
+| [sweep-refuses-named-points.md](sweep-refuses-named-points.md) | Sweep refuses named points |
+| [ten-failing-schedules.md](ten-failing-schedules.md) | Ten of 20,000 simulated schedules failed in 0.2.0 |
+| [trailing-slash-ties-latest-to-the-old-folder.md](trailing-slash-ties-latest-to-the-old-folder.md) | Trailing slash ties latest to the old folder |
+| [two-holders-of-a-lock-on-nfs.md](two-holders-of-a-lock-on-nfs.md) | On NFS, two processes could hold one lock |
+| [uneven-coordinates-are-ignored.md](uneven-coordinates-are-ignored.md) | Uneven coordinates are ignored |
+| [unreadable-import-gives-a-salt.md](unreadable-import-gives-a-salt.md) | Damage to an import changed a run's random numbers |
+| [unset-member-that-the-list-points-to.md](unset-member-that-the-list-points-to.md) | A member that the list pointed to stayed unset |
+| [unset-unions-and-bases.md](unset-unions-and-bases.md) | Unions, some bases and a library's classes stayed unset |
+| [upgraded-cluster-recomputes-nothing.md](upgraded-cluster-recomputes-nothing.md) | An upgraded cluster recomputed nothing |
+| [watch-from-hides-a-recovery.md](watch-from-hides-a-recovery.md) | `watch --from` hid a recovery |
+| [watch-of-a-lost-run-never-ends.md](watch-of-a-lost-run-never-ends.md) | The watch of a run that the cluster had given up waited for good |
+| [whole-parameter-is-rounded.md](whole-parameter-is-rounded.md) | Whole parameter is rounded |
+| [wiped-keepers-found-a-second-cluster.md](wiped-keepers-found-a-second-cluster.md) | Wiped keepers founded a second cluster |

@@ -216,12 +216,7 @@ Launcher::Verdict Launcher::consider(const RunMetadata& run, const StoredState* 
     verdict.waiting = "a fault keeps coming back, so another node is to coordinate: " + cause_;
   if (passes_role_on_ || !gathered(run, verdict)) return verdict;
   recall_reached(run);
-  if (!has_launched_ && run.stepping()) {
-    // Nobody has counted the failure of the last coordinator.
-    const std::vector<std::string> lost = membership_.lost_from(registry_.metadata().epoch());
-    if (lost.size() == 1 && !membership_.suspects().remembers({Suspect::node, lost.front()}))
-      membership_.suspects().count_failure({Suspect::node, lost.front()}, services_.loop.now());
-  }
+  count_last_coordinators_failure(run);
   VanishingWatch::Finding finding =
       vanishing_watch_.consider(registry_.metadata(), run, membership_, furthest_step_, services_.loop.now());
   verdict.fatal = finding.fatal;
@@ -299,6 +294,13 @@ Launcher::Verdict Launcher::consider(const RunMetadata& run, const StoredState* 
   blame_.note_launch([&](const std::string& name) { return verdict.nodes.contains(name); });
   chooser_.note_launch(chosen);
   return verdict;
+}
+
+void Launcher::count_last_coordinators_failure(const RunMetadata& run) {
+  if (has_launched_ || !run.stepping()) return;
+  const std::vector<std::string> lost = membership_.lost_from(registry_.metadata().epoch());
+  if (lost.size() == 1 && !membership_.suspects().remembers({Suspect::node, lost.front()}))
+    membership_.suspects().count_failure({Suspect::node, lost.front()}, services_.loop.now());
 }
 
 bool Launcher::recall_reached(const RunMetadata& run) {

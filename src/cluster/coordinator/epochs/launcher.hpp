@@ -111,6 +111,7 @@ class Launcher {
 
   double room_bytes(const RunMetadata& run) const;
   bool takes_draining_nodes(const RunMetadata& run);
+  void count_last_coordinators_failure(const RunMetadata& run);
   void judge(const Fault& fault);
   Blame::Evidence evidence_of(const Fault& fault) const;
   bool holds_back_for_faults(const RunMetadata& run, Verdict& verdict) const;
