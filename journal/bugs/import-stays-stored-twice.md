@@ -1,6 +1,6 @@
 # An import that is submitted again can stay stored twice
 
-**Open.** The simulator found it, with the seeds 110920585, 110920995 and 600920140, which now pass only because their schedules have shifted. It costs room until the run is forgotten, and nothing else.
+**Open.** The simulator found it, with the seeds 110920585, 110920995 and 600920140, which now pass only because their schedules have shifted. `cluster/import_stays_stored_twice` shows it. It costs room until the run is forgotten, and nothing else.
 
 **Cause.** If an import has lost every copy of a shard or of its manifest, the same `submit` stores all of it again, under new names. No order ever deletes a file of epoch 0, since it cannot be recomputed.
 So the old shards stay; or the new ones do, if the old import becomes whole before they are handed in.

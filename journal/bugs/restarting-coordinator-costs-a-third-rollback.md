@@ -5,6 +5,7 @@ The simulator found it, with seed 10005000308, once a new timer had shifted that
 **Cause.** A node is set aside at its second failure. The count died with the coordinator, and its successor did not count that death.
 
 **Fix.** If just one node of the last epoch is absent or has restarted, a new coordinator counts a failure of that node.
+At first that left out every node that joined it later, as a possible replacement of the failing one. `GoesOnWaitingUnderAnotherCoordinator` showed it.
 
 **Test.** `RestartingCoordinator`. **Cost.** None.
 

@@ -140,11 +140,15 @@ void require_utf8(const std::string& name, const char* option) {
     throw BadInput(fmt::format("'{}' is not UTF-8: give another {}", to_utf8(name), option));
 }
 
-[[noreturn]] void run_node(const NodeCommandOptions& options) {
+void require_utf8_names(const NodeCommandOptions& options) {
   require_utf8(options.node.name, "--name");
   require_utf8(options.node.machine, "--machine");
   require_utf8(options.node.rack, "--rack");
   require_utf8(options.address, "--address");
+}
+
+[[noreturn]] void run_node(const NodeCommandOptions& options) {
+  require_utf8_names(options);
   ClusterFile cluster = read_cluster_file(options.cluster_file);
   for (const Address& node : options.via) host_of(node);
   cluster.via = options.via;

@@ -105,7 +105,9 @@ WorkerSetChooser::Reasons WorkerSetChooser::with_sentenced(Reasons unfit) const 
       failing_nodes_heard = std::min(failing_nodes_heard, member.heard);
   }
   for (const auto& [name, member] : membership_.members()) {
-    if (member.is_stranger && member.arrived > failing_nodes_heard)
+    // To a new coordinator all are strangers, but a process that has been in an epoch is not new.
+    const bool is_new = member.is_stranger && member.latest.epoch() == 0 && !member.latest.has_last_part();
+    if (is_new && member.arrived > failing_nodes_heard)
       unfit.try_emplace(name, "it is new, and a node that has failed before has not been heard since");
     if (!member.counts(with_draining_)) continue;
     if (suspects_.is_sentenced({Suspect::processor, name}))
