@@ -11,3 +11,5 @@ An independent test of the cluster found it. 0.2.0 has it too.
 **Tests.** `HeldRuns`, and the case.
 
 **What it cost.** None.
+
+At first each process had a random name in its holds. A paused client of the very same command then held the other up for good, which `test_a_second_client_succeeds...` showed. The name now comes from the command.

@@ -2,8 +2,6 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include <random>
-
 #include "base/checksum.hpp"
 #include "checkpoint/hold.hpp"
 #include "cli/commands/commands.hpp"
@@ -82,11 +80,12 @@ void make_latest(Connection& connection, uint64_t id, EventPrinter& printer) {
 }
 
 void submit(const SubmitOptions& given) {
-  std::random_device device;
-  Hold::reader = uint64_t{device()} << 32 | device();
   SubmitOptions options = given;
   options.scenario.from_own_cluster =
       are_files_of_one_cluster(options.scenario.from, options.cluster.cluster);
+  // Clients that repeat one command do not wait for each other either: the first one's run is theirs too.
+  Hold::reader = checksum(view_of(
+      fmt::format("{} {} {}", options.scenario.steps, options.name, place_of_origin(options.scenario))));
   options.scenario.from_timeout_s = options.cluster.timeout_s;
   if (options.scenario.from_own_cluster) options.scenario.from_via = options.cluster.via;
   EventPrinter printer(options.json);

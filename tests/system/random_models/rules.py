@@ -22,7 +22,11 @@ class Rule:
         model, dice = self.model, self.dice
         given = [Value("self.position()[#]", "double", (3,)), Value("self.id()", "halo::Id")]
         scope = model.scope.inner(
-            [*self.own, *given, Value(dice.one_of("self.step()", "self.seed()"), "uint64_t")]
+            [
+                *self.own,
+                *given,
+                Value(dice.one_of("(self.step() & self.step_for_pacing())", "self.seed()"), "uint64_t"),
+            ]
         )
         # Most of what the model declares is used, and some of it only under a condition.
         uses = [(self.read_sum, one) for one in model.pair_sums] + [
