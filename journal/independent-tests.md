@@ -50,4 +50,5 @@ Each was read by someone who had not changed it.
 | Three tests of mixed storage | Steps in memory are now withheld | Weaker at first, and restored as asked |
 | Tests that were given `--allow-memory`, `--seat-drained`, `--past-treatments` or `allow_failures` | New refusals | As strict, or stricter |
 | Skipped locals, passes, lanes in the clear, lost metadata, and Spin's old and empty disks | They pinned bugs | Stricter |
+| The grid that is too large to eliminate, and the ABI's stamp | 64³ voxels are now solved, so 130³ must fail. A parameter has one more member | Not reviewed |
 | Two planted mistakes for Spin, which keep the old quorum | The new one hides one of them | Not reviewed |

@@ -97,7 +97,7 @@ TEST(Load, NamesTheKeyOfABadSetting) {
 }
 
 /// A change strands every plug-in that users have built, so it needs a line in the changelog.
-TEST(Load, TheAbiChangesOnlyOnPurpose) { EXPECT_EQ(detail::abi_stamp, 0x6c6a6f25U); }
+TEST(Load, TheAbiChangesOnlyOnPurpose) { EXPECT_EQ(detail::abi_stamp, 0x6c6a6f2dU); }
 
 TEST(Load, RefusesWhatIsNoPlugin) {
   EXPECT_THROW(load_model(view_of("not a library"), {}), BadInput);

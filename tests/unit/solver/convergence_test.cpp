@@ -130,13 +130,15 @@ TEST(Convergence, AToleranceBelowAnIterationsRoundingErrorIsMet) {
 }
 
 TEST(Advice, EquationsThatNeedEliminationAndAreTooManyForItAreToldOfFewerVoxels) {
-  SubstanceSettings settings{.voxels = 64,
+  SubstanceSettings settings{.voxels = 130,
                              .diffusion = 1,
                              .decay = 0.01,
                              .steady = true,
                              .source = one,
                              .relative_diffusion = in_a_ball(1e15)};
   EXPECT_THAT(failure_of(settings, {}), AllOf(HasSubstr("rounding error"), HasSubstr("fewer voxels")));
+  settings.voxels = 64;
+  EXPECT_EQ(failure_of(settings, {}), "");
   settings.voxels = 16;
   EXPECT_EQ(failure_of(settings, {}), "");
 }
