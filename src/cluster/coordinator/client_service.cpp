@@ -20,8 +20,8 @@ constexpr int most_named_runs = 4;
 /// A catalogue has the manifests of as many earlier states as so many shards allow.
 constexpr size_t most_unasked_shards = 256;
 
-/// A new coordinator reads every manifest before it knows what is whole.
-Response::Outcome await_manifests(Response& response) {
+/// For what ends by itself, such as a new coordinator's reading of every manifest.
+Response::Outcome await_work(Response& response) {
   response.set_is_at_work(true);
   return Response::NOT_YET;
 }
@@ -81,6 +81,7 @@ void ClientService::broken(const Address& peer) {
 }
 
 void ClientService::advance() {
+  seat_watch_.advance(membership_, services_.known.voters, services_.loop.now());
   held_.remove_if([&](Held& held) {
     const Duration waited = services_.loop.now() - held.since;
     Response response;
@@ -210,7 +211,7 @@ Response::Outcome ClientService::attempt(Held& held, Response& response) {
       }
       return admission_.submit(held.client, request.submit(), response);
     case Request::kStatus:
-      return tell_of_cluster(response);
+      return seat_watch_.waits(services_.loop.now()) ? await_work(response) : tell_of_cluster(response);
     case Request::kDrain: {
       const Outcome outcome = drains_.drain(request, response);
       if (outcome == Response::GRANTED) return tell_of_cluster(response);
@@ -340,7 +341,7 @@ Response::Outcome ClientService::watch(const Held& held, const RunMetadata& run,
   response.set_is_at_work(run.phase() == RUN_ACTIVE || !reading.done);
   if (!reading.done) return Response::NOT_YET;
   if (run.phase() != RUN_ACTIVE) return reading.has_all ? tell(run, response) : Response::GRANTED;
-  response.set_text(run_job_.waiting());
+  response.set_text(run_job_.reason());
   if (run_job_.step()) response.set_step(*run_job_.step());
   const bool moved =
       response.has_step() && (!watch.has_known_step() || response.step() != watch.known_step());
@@ -351,7 +352,7 @@ Response::Outcome ClientService::watch(const Held& held, const RunMetadata& run,
 }
 
 Response::Outcome ClientService::catalogue(const Held& held, const RunMetadata& run, Response& response) {
-  if (!replica_index_.is_complete()) return await_manifests(response);
+  if (!replica_index_.is_complete()) return await_work(response);
   RunMetadata listed = run;
   settle_spares(listed, replica_index_, membership_.room());  // The reconciler may have yet to commit that.
   if (least_copies(listed).copies == 0 && !(membership_.settled() && membership_.roll_answered()))
@@ -368,7 +369,7 @@ Response::Outcome ClientService::catalogue(const Held& held, const RunMetadata& 
     const bool is_first = shards == 0;
     shards += 1 + replica_index_.shards_of(states.back());
     if (!is_first && shards > most_unasked_shards) break;
-    if (replica_index_.awaits_listing(states.back())) return await_manifests(response);
+    if (replica_index_.awaits_listing(states.back())) return await_work(response);
     if (ListingPtr listing = replica_index_.listing(states.back())) listings.push_back(std::move(listing));
   }
 
@@ -400,7 +401,7 @@ Response::Outcome ClientService::catalogue(const Held& held, const RunMetadata& 
 
 Response::Outcome ClientService::tell(const RunMetadata& run, Response& response) {
   if (!replicator_.may_tell_of(run)) return await_metadata_file(run, response);
-  if (!replica_index_.is_complete()) return await_manifests(response);
+  if (!replica_index_.is_complete()) return await_work(response);
   *response.mutable_run_status() = live_status(run);
   if (const RunMetadata* latest = find_run(registry_.metadata()); latest != &run)
     response.mutable_run_status()->set_latest_run(latest->id());
@@ -463,7 +464,7 @@ RunStatus ClientService::live_status(const RunMetadata& committed) {
   if (hides_end && &committed == find_run(registry_.metadata())) status.set_phase(RUN_ACTIVE);
   if (run.phase() != RUN_ACTIVE) return status;
   status.set_epoch(registry_.metadata().epoch());
-  status.set_reason(run_job_.waiting());
+  status.set_reason(run_job_.reason());
   status.set_step(run_job_.step().value_or(status.step()));
   return status;
 }
@@ -474,7 +475,7 @@ Response::Outcome ClientService::tell_of_cluster(Response& response) {
     if (!membership_.settled()) return Response::NOT_YET;
     return say(response, Response::NOT_YET, fmt::format("run {}: {}", run.id(), awaiting_metadata_file));
   }
-  if (!replica_index_.is_complete()) return await_manifests(response);
+  if (!replica_index_.is_complete()) return await_work(response);
   ClusterStatus& cluster = *response.mutable_cluster_status();
   cluster.set_coordinator(services_.name);
   for (const RunMetadata& run : registry_.metadata().runs()) *cluster.add_runs() = live_status(run);

@@ -9,6 +9,7 @@
 
 #include "cluster/coordinator/admission.hpp"
 #include "cluster/coordinator/drains.hpp"
+#include "cluster/coordinator/facts/seat_watch.hpp"
 #include "cluster/coordinator/history/history_reader.hpp"
 #include "cluster/coordinator/jobs/run_job.hpp"
 #include "cluster/coordinator/upkeep/metadata_repairer.hpp"
@@ -86,6 +87,7 @@ class ClientService {
   Drains& drains_;
   Admission admission_;
   HistoryReader history_reader_;
+  SeatWatch seat_watch_;
   std::list<Held> held_;
   const uint64_t issuer_ = services_.random() | 1;  ///< of tickets
 };

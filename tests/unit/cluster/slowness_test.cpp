@@ -51,7 +51,7 @@ TEST(SlowLink, OfAFollowerDoesNotHoldUpTheRun) {
   SmallCluster cluster(4);
   const Transcript& told = cluster.run_until_saved(gossips(100'000), 20);
   const uint64_t usual = steps_in(cluster, told, 10s);
-  cluster.followers().back()->faults.delay = 500ms;
+  cluster.followers().back()->faults.per_byte_in = 40us;
   cluster.world.run_for(100s);
   EXPECT_GT(steps_in(cluster, told, 10s), usual / 2);
   EXPECT_THAT(told.rollbacks, IsEmpty());
@@ -70,6 +70,23 @@ TEST(SlowSave, ThatTheRunWaitsForIsGivenAsTheReason) {
   EXPECT_THAT(cluster.reasons_to_wait, Contains(HasSubstr("waiting for the save of step")));
   cluster.world.conditions().disk = usual;
   cluster.expect_right_ending(told);
+}
+
+TEST(AbsentMachines, AreNotAwaitedAnewByARunThatIsResumedLongAfter) {
+  SmallCluster cluster(8);
+  std::vector<uint64_t> runs;
+  for (const uint64_t steps : {20, 3000}) {
+    runs.push_back(cluster.submit(gossips(steps)).value.run());
+    const Transcript& told = cluster.watch();
+    cluster.await([&] { return told.ending || told.saved.size() > 2; });
+  }
+  while (cluster.followers().size() > 1) cluster.followers().back()->crash();
+  cluster.world.run_for(40s);
+  cluster.ask<RunStatus>([&](Client& client, auto done) { client.stop(runs[1], done, /*at_once=*/true); });
+  const Duration resumed = cluster.world.now();
+  cluster.ask<RunStatus>([&](Client& client, auto done) { client.resume(runs[0], 40, done); });
+  cluster.await([&, &told = cluster.watch(21)] { return !told.saved.empty(); });
+  EXPECT_LT(cluster.world.now() - resumed, 15s);
 }
 
 }  // namespace

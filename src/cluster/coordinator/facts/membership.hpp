@@ -152,6 +152,8 @@ class Membership {
   bool settled() const;
   Duration since_opening() const { return clock_.now() - opened_; }
   Duration since_last_arrival() const { return clock_.now() - last_arrival_; }
+  /// Every absent node has been away for so long.
+  Duration since_last_drop() const { return clock_.now() - std::max(opened_, last_drop_); }
   /// When the members last made a step of the run, as they tell it. A new coordinator has no other way to
   /// know.
   std::optional<Duration> last_step_time(uint64_t run) const;
@@ -166,6 +168,7 @@ class Membership {
 
   SpeedMemory& speeds() { return speeds_; }
   SuspectTable& suspects() { return suspects_; }
+  const SuspectTable& suspects() const { return suspects_; }
 
   void call_roll();
   /// Tells the members that the term is over, so that they look for a successor at once.
@@ -236,7 +239,7 @@ class Membership {
   uint64_t link_reports_ = 0;
   Duration opened_{};
   bool awaits_expected_ = false;  ///< no epoch has ever begun, and some expected nodes have yet to come
-  Duration last_arrival_{};
+  Duration last_arrival_{}, last_drop_{};
   Duration last_stranger_{};  ///< when it arrived
   Duration arriving_since_{};
 

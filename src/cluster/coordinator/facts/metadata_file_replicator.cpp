@@ -106,7 +106,8 @@ void MetadataFileReplicator::note(const Member& member) {
     chase_at_ = {};
   }
   const bool is_far_slower =
-      member.has_slow_disk && member.metadata_files.write_seconds() > longest_write_seconds;
+      (member.has_slow_disk && member.metadata_files.write_seconds() > longest_write_seconds) ||
+      membership_.suspects().is_sentenced({Suspect::processor, member.name()});
   if (!lags || member.metadata_files.disk_fails() || is_far_slower) awaited_.erase(member.name());
   if (awaited_.empty()) changed_();
 }

@@ -14,6 +14,7 @@ constexpr const char* mending_history = "a client is waiting for lost history, w
 /// Disks may have less room than they say.
 constexpr int most_failed_saves_despite_room = 3;
 constexpr Duration time_to_find_last_save = 10s;
+constexpr Duration unremarkable_save_time = 15s;
 
 bool has_just_announced(const RunMetadata& run, const Launcher::Verdict& verdict) {
   if (run.history().recent().empty()) return false;
@@ -62,7 +63,7 @@ Launcher::Verdict RunJob::consider_launch() {
   } else if (!verdict.fatal.empty()) {
     finish(RUN_FAILED, verdict.fatal);
   }
-  if (!registry_.idle() || !verdict.launch || (is_leaving() && !run.stepping())) return {};
+  if (!registry_.idle() || !verdict.launch || (gives_up_role() && !run.stepping())) return {};
 
   if (unannounced_checkpoint_ && unannounced_checkpoint_->manifest.id.step != verdict.launch->opening.step)
     set_unannounced_checkpoint(std::nullopt);
@@ -266,7 +267,7 @@ void RunJob::commit_event(Epoch& epoch) {
     announcer_->apply(run, has_room);
     run.set_awaits_disks(replicator_.may_fall_short_of(run.last_saved()));
     if (step == run.definition().steps()) return end_latest_run(metadata, RUN_DONE, "");
-    if (halted && (is_leaving() || membership_.any_ends_after_save())) run.set_stepping(false);
+    if (halted && (gives_up_role() || membership_.any_ends_after_save())) run.set_stepping(false);
   };
   const auto saved = [this, step, is_cramped = !has_room] {
     services_.log("step {} is saved", step);
@@ -424,9 +425,17 @@ void RunJob::set_unannounced_checkpoint(std::optional<StoredState> state) {
                                           : std::nullopt);
 }
 
-bool RunJob::is_leaving() const {
+bool RunJob::gives_up_role() const {
   const Member* self = membership_.find(services_.name);
-  return self && self->leaving;
+  return (self && self->leaving) || keeps_being_stopped();
+}
+
+std::string RunJob::reason() const {
+  const std::optional<uint64_t> save = epoch() ? epoch()->awaited_save() : std::nullopt;
+  if (!waiting().empty() || !save ||
+      services_.loop.now() - epoch()->last_step_time() < unremarkable_save_time)
+    return waiting();
+  return fmt::format("waiting for the save of step {} to be stored", *save);
 }
 
 bool RunJob::needs(const Member& member) const {
