@@ -24,6 +24,7 @@ struct ClusterOptions {
   std::string cluster;  ///< a cluster file, or the folder of a local run
   std::vector<Address> via;
   std::optional<uint64_t> timeout_s;  ///< without it, a watch never gives up
+  bool only_looks = false;            ///< as in wire::Request
 
   std::chrono::seconds patience() const { return std::chrono::seconds(timeout_s.value_or(60)); }
 

@@ -336,8 +336,11 @@ Response::Outcome ClientService::watch(const Held& held, const RunMetadata& run,
                            watch.cursor_progress() - 1));
   }
   const HistoryReader::Reading reading = history_reader_.read(run, watch, response);
-  if (reading.lost_log_segment)
-    return hold_out(replay_job_.ask_for(run, *reading.lost_log_segment), response);
+  if (const std::optional<int> lost = reading.lost_log_segment) {
+    return hold_out(
+        held.request.only_looks() ? replay_job_.prospect_of(run, *lost) : replay_job_.ask_for(run, *lost),
+        response);
+  }
   response.set_is_at_work(run.phase() == RUN_ACTIVE || !reading.done);
   if (!reading.done) return Response::NOT_YET;
   if (run.phase() != RUN_ACTIVE) return reading.has_all ? tell(run, response) : Response::GRANTED;
@@ -362,7 +365,7 @@ Response::Outcome ClientService::catalogue(const Held& held, const RunMetadata& 
   if (listed.has_imported()) states.insert(states.begin(), *import_of(listed));
   if (held.request.catalogue().has_state()) {
     states = {wire::decode(held.request.catalogue().state())};
-    if (!replica_index_.is_whole(states[0])) replay_job_.ask_for(states[0]);
+    if (!held.request.only_looks() && !replica_index_.is_whole(states[0])) replay_job_.ask_for(states[0]);
   }
   std::vector<ListingPtr> listings;
   for (size_t shards = 0; !states.empty(); states.pop_back()) {

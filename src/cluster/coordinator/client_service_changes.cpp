@@ -80,6 +80,7 @@ Response::Outcome ClientService::resume(Held& held, const RunMetadata& run, Resp
   const Request& request = held.request;
   if (!registry_.idle()) return Response::NOT_YET;
   const uint64_t steps = last_step_after(request.resume(), run.definition());
+  if (run.phase() == RUN_ACTIVE) run_job_.drop_stops();
   if (run.phase() == RUN_ACTIVE && steps == run.definition().steps())
     return bring_forward(held, run, response);
   if (const RunMetadata* active = registry_.active_run(); active && active != &run)

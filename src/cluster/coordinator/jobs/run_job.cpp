@@ -305,6 +305,12 @@ std::optional<uint64_t> RunJob::request_stop(uint64_t order, const wire::Request
   return stop_step_;
 }
 
+void RunJob::drop_stops() {
+  stop_orders_.clear();
+  stop_step_.reset();
+  stops_at_once_ = false;
+}
+
 /// Nothing if no step is left to save. If the stop finds the run waiting after a fault, the steps that are
 /// stored nowhere were lost before it came, as `halo status` has said.
 std::optional<uint64_t> RunJob::step_owed_to_stop() {
@@ -407,9 +413,8 @@ void RunJob::forget_run() {
   set_unannounced_checkpoint(std::nullopt);
   launcher_.forget_run();
   membership_.suspects().forget_run();
-  stop_orders_.clear();
-  stop_step_.reset();
-  orderly_ = recovering_ = stops_at_once_ = owes_save_ = false;
+  drop_stops();
+  orderly_ = recovering_ = owes_save_ = false;
   waiting_.clear();
   fatal_.clear();
   deaths_.clear();

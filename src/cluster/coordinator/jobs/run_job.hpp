@@ -25,6 +25,8 @@ class RunJob final : public EpochJob {
   /// The run stops once it has saved the step that it has reached, which it computes again after a fault.
   /// Only `at_once` gives steps up. The run lists `order` when it ends. Returns that step, if it is known.
   std::optional<uint64_t> request_stop(uint64_t order, const wire::Request::Stop& stop);
+  /// For a resume. A client that still waits for its stop asks again.
+  void drop_stops();
   void note_death(const Member& member);
 
   /// The provisional step, if an epoch has one.
