@@ -58,8 +58,10 @@ class SpeedTest {
     if (gap > 2 * tick_period) stopped_ += gap - tick_period / 2;
     if ((period_ += gap) < period_of_stops) return;
     share_before_ = std::exchange(last_share_, seconds_of(stopped_) / seconds_of(period_));
-    std::shift_left(past_round_trips_.begin(), past_round_trips_.end(), 1);
-    past_round_trips_.back() = stopped_ == Duration() ? longest_round_trip_ : Duration();
+    if (longest_round_trip_ != Duration()) {
+      std::shift_left(past_round_trips_.begin(), past_round_trips_.end(), 1);
+      past_round_trips_.back() = stopped_ == Duration() ? longest_round_trip_ : Duration();
+    }
     stopped_ = period_ = longest_round_trip_ = {};
   }
 

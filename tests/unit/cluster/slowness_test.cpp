@@ -41,8 +41,8 @@ TEST_P(StarvedNodes, ThatAllLoseSecondsAtATimeStillSave) {
   for (int index = 0; index < 5; ++index)
     keep_stopping(cluster, cluster.machine(index), GetParam() * 1s + index * 170ms, 1s);
   const size_t before = told.saved.size();
-  EXPECT_TRUE(cluster.world.run_until([&] { return told.saved.size() >= before + 3; }, 40min));
-  std::cout << seconds_of(cluster.world.now()) << " " << told.rollbacks.size() << "\n";
+  EXPECT_TRUE(cluster.world.run_until([&] { return told.saved.size() >= before + 3; }, 10min));
+  EXPECT_LE(told.rollbacks.size(), 2U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seconds, StarvedNodes, testing::Values(2, 4, 7));
