@@ -72,6 +72,26 @@ TEST(SlowSave, ThatTheRunWaitsForIsGivenAsTheReason) {
   cluster.expect_right_ending(told);
 }
 
+TEST(AbsentMachines, AStopThatWasGivenUpMeanwhileDoesNotOutlastAResume) {
+  SmallCluster cluster(2);
+  RunDefinition definition = gossips(300);
+  definition.set_save_every(300);
+  cluster.submit(definition);
+  const Transcript& told = cluster.watch();
+  cluster.await([&] { return told.progress > 5; });
+  sim::Machine &away = *cluster.followers().back(), &impatient = cluster.world.add_client("impatient");
+  const ClientOptions options{.nodes = {cluster.coordinator().address()}};
+  away.pause();
+  sim::Process& process = impatient.process();
+  process.emplace<Client>(process.loop(), process.network(), options).stop(0, [](const auto&) { FAIL(); });
+  cluster.world.run_for(8s);
+  impatient.crash();
+  cluster.world.run_for(2s);
+  ASSERT_FALSE(cluster.ask<RunStatus>([](Client& client, auto done) { client.resume(0, 0, done); }).refusal);
+  away.resume();
+  cluster.expect_right_ending(told);
+}
+
 TEST(AbsentMachines, AreNotAwaitedAnewByARunThatIsResumedLongAfter) {
   SmallCluster cluster(8);
   std::vector<uint64_t> runs;
