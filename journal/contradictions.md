@@ -16,7 +16,6 @@ Each has one of four ends. A promise's words changed only where keeping them was
 ## A page was wrong
 
 Y7, Y9, Y13, Y24, Y25 and Y35 were out of date, and are rewritten. In Y13 the promise was the milder, and P52 now asks for the token always.
-Y4's page advised fewer machines for regions that are too small. No run has been measured to slow down so, and the page now says only that more gain nothing.
 
 ## What no system can keep
 
@@ -50,5 +49,6 @@ Any node or client that knows better ends the stale answers.
 ## No contradiction
 
 Y12's five minutes are for a node that is present, where P17 speaks of absent ones. In Y21 an operator has removed a drained node's folder, which is no fault.
+In Y4, P43 speaks of the main job. A model whose step is shorter than a message's trip is slower on more machines in any system, so the advice to use fewer stays.
 In Y10 each archive has its own job's observables, and the earlier ones as its past. In Y31 a job that names no model is given no source, and one that names an edited source is refused.
 Y5, Y8 and Y36 are figures: 1,000 real machines were never run, the saves' share has not been measured on real machines with the present stepper, and known-issues.md lists the slower models.
