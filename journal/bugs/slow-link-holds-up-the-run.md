@@ -8,5 +8,6 @@ The journal of 0.2.0 admitted it. With a slow link to one node of four, the run 
 That is held against the median node's round trip and its work in a step, and enters the speed test as long stops do.
 
 **A wrong guess.** A period with no answer at first counted as quick. The node was dropped when its queue filled, came back, and passed.
+And of 80 nodes on one core, five were set aside. So a round trip counts only if it is far longer than the node's own timer was late.
 
 **Test.** `SlowLink`. **Cost.** Some 30 bytes in a heartbeat and its reply.

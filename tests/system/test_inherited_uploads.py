@@ -75,6 +75,10 @@ def test_forget_frees_an_upload_that_a_power_cut_interrupted(begin, then):
 
     attack.kill(nodes[1:])  # The id must outlive another store.
     attack.start(nodes[1:])
+    assert attack.gather(nodes)
+    assert clients.call("forget", "--run", upload, timeout_s=10).code == 1
+    assert files_of(nodes, upload)
+    assert attack.recover([node for node in attack.cluster.nodes if node not in nodes])
     assert clients.call("forget", "--run", upload, timeout_s=120).code == 0
     wait_until(lambda: not files_of(nodes, upload), "its files to be deleted")
     attack.finish()

@@ -56,13 +56,14 @@ class SpeedTest {
   void note_stop() {
     const Duration gap = loop_.now() - std::exchange(ticked_, loop_.now());
     if (gap > 2 * tick_period) stopped_ += gap - tick_period / 2;
+    lateness_ = std::max(lateness_, gap - tick_period);
     if ((period_ += gap) < period_of_stops) return;
     share_before_ = std::exchange(last_share_, seconds_of(stopped_) / seconds_of(period_));
     if (longest_round_trip_ != Duration()) {
       std::shift_left(past_round_trips_.begin(), past_round_trips_.end(), 1);
-      past_round_trips_.back() = stopped_ == Duration() ? longest_round_trip_ : Duration();
+      past_round_trips_.back() = longest_round_trip_ > 8 * lateness_ ? longest_round_trip_ : Duration();
     }
-    stopped_ = period_ = longest_round_trip_ = {};
+    stopped_ = period_ = longest_round_trip_ = lateness_ = {};
   }
 
   Loop& loop_;
@@ -72,8 +73,9 @@ class SpeedTest {
   double seconds_ = 0;
   Duration ticked_ = loop_.now(), period_{}, stopped_{};
   double last_share_ = 0, share_before_ = 0;
-  Duration longest_round_trip_{};
-  std::array<Duration, 3> past_round_trips_{};  ///< the longest of each period, unless a stop may explain it
+  Duration longest_round_trip_{}, lateness_{};
+  /// The longest of each period, unless this process was itself late enough to explain it.
+  std::array<Duration, 3> past_round_trips_{};
   Ticker ticker_{loop_, tick_period, [this] { note_stop(); }};
   Lifetime lifetime_;
 };
