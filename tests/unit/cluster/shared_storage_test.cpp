@@ -50,6 +50,13 @@ struct KeptStepOnSharedStorage : testing::Test {
 
 TEST_F(KeptStepOnSharedStorage, IsFoundByItsId) { EXPECT_EQ(restart(), kept); }
 
+TEST_F(KeptStepOnSharedStorage, IsNotShownToAReaderAsLostMeanwhile) {
+  for (size_t node = 0; node < nodes; ++node) cluster.machine(node).start();
+  const RunFiles files = RunFiles::of(catalogue());
+  ASSERT_EQ(files.saves.at(0).id, kept);
+  for (const Shard& shard : files.saves[0].shards) EXPECT_FALSE(shard.replicas.empty());
+}
+
 TEST_F(KeptStepOnSharedStorage, IsFoundBehindADamagedManifest) {
   damage_manifest(*gone[0]);
   EXPECT_EQ(restart(), kept);
