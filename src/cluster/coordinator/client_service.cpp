@@ -239,7 +239,7 @@ Response::Outcome ClientService::attempt_on_unknown_run(Held& held, Response& re
   const bool forgotten = contains(registry_.metadata().forgotten(), id);
   if (request.has_forget() && forgotten) {
     if (replicator_.is_synced(forgotten_list)) return tell_of_cluster(response);
-    const bool lacks_disks = membership_.room().disks < membership_.disks_needed(Redundancy());
+    const bool lacks_disks = membership_.room().disks < std::min(membership_.room().machines, 2U);
     return say(response, Response::NOT_YET, lacks_disks && membership_.settled() ? awaiting_disks : "");
   }
   // Lost metadata may leave files of which there is no metadata file. Only an operator can name those.
@@ -294,7 +294,7 @@ Response::Outcome ClientService::await_metadata_file(const RunMetadata& run, Res
   if (run.phase() == RUN_ACTIVE && !run_job_.waiting().empty())
     return say(response, Response::NOT_YET, run_job_.waiting());
   const CopyCount room = membership_.room();
-  const bool lacks_disks = room.disks < std::min(room.machines, membership_.disks_needed(run));
+  const bool lacks_disks = room.disks < std::min(room.machines, disks_needed(run));
   return say(response, Response::NOT_YET, lacks_disks ? awaiting_disks : awaiting_metadata_file);
 }
 

@@ -21,11 +21,10 @@ bool can_keep_metadata_without(const Membership& membership, const Member& drain
 
 /// Whether the others have too few disks for the run's next step to be confirmed.
 bool needs_disk_of(const RunMetadata& run, const Membership& membership, const Member& member) {
-  if (run.phase() != RUN_ACTIVE || member.medium() == Medium::memory) return false;
+  if (run.phase() != RUN_ACTIVE || !membership.site(member.site)->counts_as_disk()) return false;
   Holders others;
   std::ranges::remove_copy(membership.sites(), std::back_inserter(others), membership.site(member.site));
-  return count_of(others).disks <
-         std::min(membership.disks_needed(run), std::max(told_places(run.last_saved()), 1U));
+  return count_of(others).disks < disks_needed(run);
 }
 
 bool needs_for_copies(const RunMetadata& run, const Membership& membership, const Member& member) {

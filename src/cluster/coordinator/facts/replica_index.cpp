@@ -47,7 +47,7 @@ Shard LocatedFile::shard() const {
 CopyCount count_of(const Holders& holders, bool with_draining) {
   CopyCounter counter;
   for (const Site* site : holders) {
-    if (!site->leaving || (with_draining && site->is_draining)) counter.add(site->machine_key, site->medium);
+    if (!site->leaving || (with_draining && site->is_draining)) counter.add(site->machine_key, *site);
   }
   return counter.count();
 }

@@ -73,7 +73,8 @@ std::vector<Want> wanted(const Metadata& metadata, const std::set<SaveId>& in_us
                          std::min(places, copies + 1),
                          usual.share_machines,
                          apart_from,
-                         room.safety({copies})});
+                         room.safety({copies}),
+                         std::min(room.disks, usual.disks())});
     };
     RunFiles files = RunFiles::of(*run);
     add({run->id(), UINT64_MAX}, kept);
@@ -111,7 +112,7 @@ void SiteChoices::add_fatal_pair(const Holders& holders) {
 Lack lack_of(const Want& want, const LocatedFile& file, const SiteChoices& around) {
   const CopyCount count = count_of(file.holders);
   if (count.meets({std::min(want.copies, want.places), want.share_machines}) &&
-      count.durable_places >= want.durable_places)
+      want.has_durable_places(count))
     return weaknesses(want, file.tail, staying(file.holders), around) == 0 ? Lack::none : Lack::spread;
   if (want.worth == Want::Worth::optional) return Lack::spread;
   if (file.holders.size() > 1) return Lack::copies;
@@ -124,7 +125,7 @@ const Site* place(const Want& want, const LocatedFile& file, const SiteChoices& 
   Holders holders = staying(file.holders);
   const std::vector<const Replica*> present(holders.begin(), holders.end());
   const bool lacks_copies =
-      want.copies_among(holders) < want.copies || count_of(holders).durable_places < want.durable_places;
+      want.copies_among(holders) < want.copies || !want.has_durable_places(count_of(holders));
   const bool is_required =
       lacks_copies && (want.worth != Want::Worth::optional || holders.size() < file.holders.size());
   const uint64_t bytes = file.bytes + (is_required || is_blob(file.tail) ? 0 : around.ample_bytes);

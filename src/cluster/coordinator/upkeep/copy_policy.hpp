@@ -25,7 +25,11 @@ struct Want {
   /// The other of the run's last two saves. No two machines should take a shard of both with them.
   std::optional<SaveId> apart_from;
   uint32_t durable_places = 0;  ///< that the members have, counted up to `copies`
+  uint32_t disks = 0;           ///< likewise, up to those that a confirmation takes
 
+  bool has_durable_places(const CopyCount& count) const {
+    return count.durable_places >= durable_places && count.disks >= disks;
+  }
   Redundancy redundancy() const { return {copies, share_machines}; }
   uint32_t copies_among(const Holders& holders) const {
     return share_machines ? count_of(holders).copies : count_of(holders).machines;

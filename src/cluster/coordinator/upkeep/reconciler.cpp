@@ -227,15 +227,16 @@ void Reconciler::tie(Survey& survey, const LocatedFile& file, const Member& memb
   }
   // Shared storage may take the place of any number of disks, as it may in a cluster that never had them.
   const CopyCount elsewhere = count_of(file.holders);
-  const bool has_all_places = elsewhere.durable_places >= want.durable_places;
+  const bool has_all_places = want.has_durable_places(elsewhere);
   // The extra copy of an import may be in memory.
   const auto has_usual_places = [&] {
     const RunMetadata* run = find_run(registry_.metadata(), want.id.run);
-    return run != nullptr && elsewhere.meets(want.redundancy()) &&
+    if (run == nullptr) return false;
+    if (elsewhere.is_on_shared_storage) return elsewhere.disks >= disks_needed(*run);
+    return elsewhere.meets(want.redundancy()) &&
            elsewhere.durable_places >= redundancy_of(run->definition(), want.copies).copies;
   };
-  const bool is_needed_place = holds && !(has_all_places && elsewhere.is_on_shared_storage) &&
-                               fills_lack(*own, staying_of(file.holders), want.redundancy()) &&
+  const bool is_needed_place = holds && fills_lack(*own, staying_of(file.holders), want.redundancy()) &&
                                !(has_all_places && has_usual_places());
   const bool lacks_copies = want.copies_among(file.holders) < want.copies;
   if (lacks_copies || is_needed_place) {
@@ -281,7 +282,7 @@ std::optional<CopyCount> Reconciler::insist_on_files(const RunMetadata& run, uin
   RunFiles files = RunFiles::of(run);
   const Redundancy wanted = redundancy_of(run.definition(), membership_.room().copies);
   CopyCount least{UINT32_MAX, UINT32_MAX};
-  const uint32_t disks = membership_.disks_needed(run);
+  const uint32_t disks = disks_needed(run);
   std::set<SaveId> urgent;
   const auto count = [&](const SaveId& want, const Holders& holders) {
     const CopyCount copies = count_of(holders);
