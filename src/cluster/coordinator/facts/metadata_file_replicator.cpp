@@ -69,6 +69,8 @@ void MetadataFileReplicator::replicate(const Metadata& metadata, std::function<v
         target.last_durable = std::move(before);
     }
     if (is_new_timeline) target.last_durable.reset();
+    if (run.has_last_told() && !target.last_durable)
+      target.last_durable = metadata_file_of_run(metadata, run.last_told(), cluster_id_);
     target.wanted = redundancy_of(run.definition(), 2);
     target.awaits_disks = run.awaits_disks();
   }
@@ -280,6 +282,8 @@ RunMetadata MetadataFileReplicator::without_undurable_step(const RunMetadata& ru
   RunMetadata earlier = run_in(*target->second.last_durable);
   earlier.set_phase(run.phase() == RUN_DONE ? RUN_STOPPED : run.phase());
   earlier.set_reason(run.reason());
+  earlier.set_model(run.model());
+  if (run.has_imported()) *earlier.mutable_imported() = run.imported();
   // A resume since then counts, but not an ending at the step that is hidden.
   RunDefinition& definition = *earlier.mutable_definition() = run.definition();
   // One at the first step was known from the start, and tells the run from a timeline.

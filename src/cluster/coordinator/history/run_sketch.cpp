@@ -8,6 +8,7 @@ namespace halo {
 
 std::string sketch_of(RunMetadata run, const SaveId& save) {
   replace_save(run, save, "");
+  run.clear_last_told();
   run.mutable_costs()->clear_step_seconds();
   run.mutable_costs()->clear_imbalance();
   auto& recent = *run.mutable_history()->mutable_recent();

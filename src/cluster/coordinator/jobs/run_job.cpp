@@ -265,6 +265,7 @@ void RunJob::commit_event(Epoch& epoch) {
     RunMetadata& run = latest_run(metadata);
     announcer_->apply(run, has_room);
     run.set_awaits_disks(replicator_.may_fall_short_of(run.last_saved()));
+    if (run.awaits_disks()) *run.mutable_last_told() = this->run();
     if (step == run.definition().steps()) return end_latest_run(metadata, RUN_DONE, "");
     if (halted && (is_leaving() || membership_.any_ends_after_save())) run.set_stepping(false);
   };

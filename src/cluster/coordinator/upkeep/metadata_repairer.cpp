@@ -120,6 +120,7 @@ void MetadataRepairer::note_safe_steps() {
       if (!has_become_safe(run)) continue;
       const CopyCount count = replicator_.copies_to_tell(run).value();
       run.clear_awaits_disks();
+      run.clear_last_told();
       SavedStep& saved = *run.mutable_last_saved();
       if (count.durable_places >= std::min(told_places(saved), 2U)) continue;
       // The step before stays, if this one no longer counts as safe enough to supersede it.

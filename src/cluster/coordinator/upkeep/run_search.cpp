@@ -51,7 +51,7 @@ bool RunSearch::is_stray(uint64_t run) const {
 bool RunSearch::lacks(const ToldState& told) const {
   const RunMetadata* run = told.run() == 0 ? nullptr : find_run(registry_.metadata(), told.run());
   if (run == nullptr) return false;
-  if (!told.has_order()) return progress_of(*run) < told.progress();
+  if (!told.has_order()) return progress_of(run->has_last_told() ? run->last_told() : *run) < told.progress();
   return !has_obeyed(*run, told.order()) && !is_too_old(*run, told.order());
 }
 
