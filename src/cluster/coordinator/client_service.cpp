@@ -272,6 +272,7 @@ Response::Outcome ClientService::attempt_on_unknown_run(Held& held, Response& re
 
 Response::Outcome ClientService::confirm_submission(const RunMetadata& run, Response& response) {
   const bool may_tell = replicator_.is_durable(run) &&
+                        !run_job_.reconciler().sketches().awaits_first(run.id()) &&
                         replicator_.guards_submitted_files(run, /*absent_too=*/true) &&
                         replicator_.has_submission_on_disks(run);
   return may_tell ? tell(run, response) : await_metadata_file(run, response);

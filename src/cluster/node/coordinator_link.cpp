@@ -16,6 +16,7 @@ KeepOrder decode(const wire::Housekeeping::Keep& keep) {
   for (const SaveId& segment : segment_ids_in(keep.recording(), order.moment.run))
     order.saves.insert(segment);
   for (const wire::SaveId& segment : keep.segments_being_read()) order.saves.insert(wire::decode(segment));
+  order.replaced = {keep.replaced().begin(), keep.replaced().end()};
   std::set<SaveId> passed;
   for (const wire::SaveId& unannounced_checkpoint : keep.passed_unannounced_checkpoints())
     passed.insert(wire::decode(unannounced_checkpoint));

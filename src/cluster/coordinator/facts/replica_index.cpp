@@ -347,11 +347,25 @@ std::vector<SaveId> ReplicaIndex::stored_states(uint64_t run) const {
   return states;
 }
 
+std::vector<StoredSketch> ReplicaIndex::sketches_of(uint64_t run) const {
+  std::vector<StoredSketch> sketches;
+  const auto group = groups_.find({run});
+  if (group == groups_.end()) return sketches;
+  for (const auto& [tail, file] : group->second.blobs) {
+    if (!is_sketch(tail) || holders_of(file).empty()) continue;
+    const Shard blob =
+        LocatedFile{name_prefix({run}), tail, file.bytes, file.index_checksum, holders_of(file)}.shard();
+    sketches.push_back({std::strtoull(tail.c_str(), nullptr, 10), blob, holders_of(file)});
+  }
+  std::ranges::stable_sort(sketches, std::greater(), &StoredSketch::changes);
+  return sketches;
+}
+
 std::map<uint64_t, bool> ReplicaIndex::stored_runs() const {
   std::map<uint64_t, bool> runs;
   for (const auto& [id, group] : groups_)
     runs[id.run] |= id.epoch != 0 || std::ranges::any_of(group.blobs, [](const auto& file) {
-                      return is_manifest(file.first);
+                      return is_manifest(file.first) || is_sketch(file.first);
                     });
   return runs;
 }

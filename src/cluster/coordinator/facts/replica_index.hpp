@@ -44,6 +44,13 @@ struct LocatedFile {
   Shard shard() const;
 };
 
+/// A blob with a sketch of its run: see history/run_sketch.hpp.
+struct StoredSketch {
+  uint64_t changes = 0;  ///< that the run had had
+  Shard blob;
+  Holders holders;
+};
+
 /// Counts the holders that are staying and, `with_draining`, those that are not yet retired.
 CopyCount count_of(const Holders& holders, bool with_draining = false);
 
@@ -96,6 +103,8 @@ class ReplicaIndex {
   CopyCount count(const SaveId& state) { return summary_of(state).least; }
   /// The run's states of which members have shards.
   std::vector<SaveId> stored_states(uint64_t run) const;
+  /// Those that members have, the latest first.
+  std::vector<StoredSketch> sketches_of(uint64_t run) const;
   /// The runs of which members have files, each with whether those show that its upload had ended.
   std::map<uint64_t, bool> stored_runs() const;
 

@@ -7,6 +7,7 @@ namespace {
 
 /// A copy that was on its way may arrive after the order that would have deleted it.
 constexpr Duration tidying_period = 60s;
+constexpr Duration replaced_files_period = 2s;
 constexpr uint64_t every_step = std::numeric_limits<uint64_t>::max();
 
 }  // namespace
@@ -78,6 +79,27 @@ std::set<uint64_t> GarbageCollector::runs_with_lost_models() const {
   return runs;
 }
 
+std::vector<std::string> GarbageCollector::replaced_files_of(const RunMetadata& run) const {
+  std::vector<std::string> names;
+  const std::vector<StoredSketch> sketches = index_.sketches_of(run.id());
+  const auto safety = [](const StoredSketch& sketch) { return count_of(sketch.holders).safety({}); };
+  for (const StoredSketch& sketch : sketches) {
+    if (sketch.changes < sketches[0].changes && safety(sketch) <= safety(sketches[0]))
+      names.push_back(sketch.blob.name);
+  }
+  return names;
+}
+
+/// Returns whether they are others than before.
+bool GarbageCollector::look_for_replaced_files() {
+  const std::tuple moment(registry_.metadata().version(), index_.version_of_blobs(),
+                          services_.loop.now() / replaced_files_period);
+  if (std::exchange(replaced_at_, moment) == moment) return false;
+  const auto before = std::exchange(replaced_, {});
+  for (const RunMetadata& run : registry_.metadata().runs()) replaced_[run.id()] = replaced_files_of(run);
+  return replaced_ != before;
+}
+
 /// An order carries an epoch and a step, and spares all that is begun after those. So a late order is safe.
 void GarbageCollector::keep_house() {
   report_unknown_runs();
@@ -89,6 +111,7 @@ void GarbageCollector::keep_house() {
   if (being_read_ != read_before) ++readers_version_;
   const bool unpinned = !std::ranges::includes(being_read_, read_before);
   if (std::exchange(lost_models_, runs_with_lost_models()) != lost_models_) tidied_version_.reset();
+  if (look_for_replaced_files()) tidied_version_.reset();
   const bool changed = std::exchange(tidied_version_, metadata.version()) != metadata.version();
   if (!changed && !unpinned && now < tidied_at_ + tidying_period) return;
   tidied_at_ = now;
@@ -123,6 +146,7 @@ void GarbageCollector::keep_house() {
     }
     wire::Housekeeping::Keep& keep = *housekeeping.add_keep();
     *keep.mutable_versions() = run.versions();
+    keep.mutable_replaced()->Assign(replaced_[run.id()].begin(), replaced_[run.id()].end());
     keep.set_progress(progress_of(run));
     if (run.has_recording()) *keep.mutable_recording() = run.recording();
     *keep.mutable_closed_epochs() = run.closed_epochs();

@@ -5,6 +5,7 @@
 //   superseded   a save or a log segment that is not listed, of a step no later than the run's last saved one
 //   abandoned    the same of a later step, if its epoch is closed (timeline.hpp); or a file of an abandoned
 //                upload
+//   replaced     a sketch that a later one has replaced
 //
 // A node whose own metadata file knows better than the order does not obey it: see CoordinatorLink::tidy.
 // A save that a reader holds on any member is kept on all, since a node that restarts forgets its holds.
@@ -46,6 +47,8 @@ class GarbageCollector {
   void report_unknown_runs();
   std::set<SaveId> saves_being_read();
   std::set<uint64_t> runs_with_lost_models() const;
+  std::vector<std::string> replaced_files_of(const RunMetadata& run) const;
+  bool look_for_replaced_files();
 
   const Services& services_;
   const Registry& registry_;
@@ -67,6 +70,8 @@ class GarbageCollector {
   std::optional<uint64_t> tidied_version_;
   Duration tidied_at_ = -tick_period;
   Duration report_at_{};
+  std::map<uint64_t, std::vector<std::string>> replaced_;  ///< by run
+  std::tuple<uint64_t, uint64_t, int64_t> replaced_at_;    ///< two versions, and a time
   std::set<uint64_t> reported_, lost_models_;
 };
 

@@ -333,6 +333,7 @@ bool Reconciler::has_tried_all_copies(uint64_t run) {
 }
 
 void Reconciler::advance(Pace pace) {
+  sketches_.advance();
   const auto has_deadline = [](const Member* member) { return member->last_call.has_value(); };
   if (pace == Pace::gentle && std::ranges::any_of(leaving_, has_deadline)) pace = Pace::hurried;
   const auto may_run = [&](Lack lack) {

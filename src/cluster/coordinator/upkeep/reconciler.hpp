@@ -9,6 +9,7 @@
 
 #include "cluster/coordinator/upkeep/copy_policy.hpp"
 #include "cluster/coordinator/upkeep/garbage_collector.hpp"
+#include "cluster/coordinator/upkeep/sketch_writer.hpp"
 
 namespace halo {
 
@@ -37,6 +38,8 @@ class Reconciler {
 
   /// Whether each file of the run that lacks copies has failed to get them. Ask again until it is so.
   bool has_tried_all_copies(uint64_t run);
+
+  const SketchWriter& sketches() const { return sketches_; }
 
   /// Something that must be kept has found no room, so runs are to give up the save before their last: the
   /// active run only if no other can, and none that might have to fall back on it.
@@ -112,6 +115,7 @@ class Reconciler {
   ReplicaIndex& index_;
   const GarbageCollector& collector_;
   std::function<void()> changed_;
+  SketchWriter sketches_{services_, registry_, index_, changed_};
 
   std::map<SaveId, Survey> surveys_;
   std::vector<SaveId> order_;  ///< as `wanted` gave them

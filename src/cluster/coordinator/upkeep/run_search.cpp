@@ -76,16 +76,16 @@ void RunSearch::note(const Member& member) {
   latest_session_ = member.session;
   const auto note_file = [this](const std::string& name) {
     const SaveId id = id_in_name(name).value_or(SaveId{});
-    if (is_missing(id.run)) unjudged_[id.run] = std::max(unjudged_[id.run], id.epoch);
+    if (is_missing(id.run)) unjudged_[id.run] |= id.epoch != 0 || is_sketch(name);
   };
   std::ranges::for_each(member.inventory.copies(), note_file, &wire::Heartbeat::Copy::name);
   std::ranges::for_each(member.inventory.unreadable(), note_file);
 }
 
-/// A run has no epoch before it is confirmed.
+/// An upload has no epoch and no sketch.
 void RunSearch::judge_files() {
-  for (const auto& [run, epoch] : std::exchange(unjudged_, {})) {
-    if (epoch != 0) {
+  for (const auto& [run, was_admitted] : std::exchange(unjudged_, {})) {
+    if (was_admitted) {
       note_confirmed(run);
     } else if (is_stray(run) && stray_.insert(run).second) {
       heard_.clear();
