@@ -149,6 +149,13 @@ CheckpointStore::JobPtr CheckpointStore::copy(const Shard& shard, const Replicas
                                      std::make_shared<bool>(hurried), ended);
 }
 
+CheckpointStore::JobPtr CheckpointStore::delete_surplus(const Shard& shard, const Replicas& others,
+                                                        const Replica& target, Done<std::string> done) {
+  const auto ended = [done = std::move(done)](auto, std::string reason) { done(std::move(reason)); };
+  return std::make_unique<CopyOrder>(parts_->calls, shard, others, target, 0, std::make_shared<bool>(), ended,
+                                     /*is_surplus=*/true);
+}
+
 CheckpointStore::JobPtr CheckpointStore::verify(std::vector<Shard> shards, ModelPtr model,
                                                 ReplicasPtr replicas, Done<CheckResult> done) {
   Fetch::Order order{std::move(shards), std::move(replicas), Fetch::Want::digest};

@@ -236,6 +236,11 @@ class CheckpointStore {
   [[nodiscard]] JobPtr copy(const Shard& shard, const Replicas& sources, const Replica& target, bool hurried,
                             Done<std::string> done);
 
+  /// Has `target` delete its copy, but only if it finds those of all `others` sound: see server/copier.hpp.
+  /// Gives the reason why it has not, or an empty text.
+  [[nodiscard]] JobPtr delete_surplus(const Shard& shard, const Replicas& others, const Replica& target,
+                                      Done<std::string> done);
+
   /// Has every byte of every copy read, and the digest recomputed. `model` is null for blobs.
   [[nodiscard]] JobPtr verify(std::vector<Shard> shards, ModelPtr model, ReplicasPtr replicas,
                               Done<CheckResult> done);

@@ -72,6 +72,7 @@ void CheckpointServer::serve(const Address& from, Request request, Bytes payload
     case Request::kWrite:
       return intake_.write(from, name, request.write(), std::move(payload), std::move(answer));
     case Request::kReadIndex:
+      if (copier_.withholds(name)) return answer(reply_of(Reply::REFUSED, "is giving up its copy"), {});
       return local_store_.read_index(name, request.read_index(), std::move(answer));
     case Request::kRead:
       return local_store_.read(name, request.read(), model_for_reader(*id, request), std::move(answer));

@@ -347,20 +347,6 @@ std::vector<SaveId> ReplicaIndex::stored_states(uint64_t run) const {
   return states;
 }
 
-std::vector<StoredSketch> ReplicaIndex::sketches_of(uint64_t run) const {
-  std::vector<StoredSketch> sketches;
-  const auto group = groups_.find({run});
-  if (group == groups_.end()) return sketches;
-  for (const auto& [tail, file] : group->second.blobs) {
-    if (!is_sketch(tail) || holders_of(file).empty()) continue;
-    const Shard blob =
-        LocatedFile{name_prefix({run}), tail, file.bytes, file.index_checksum, holders_of(file)}.shard();
-    sketches.push_back({std::strtoull(tail.c_str(), nullptr, 10), blob, holders_of(file)});
-  }
-  std::ranges::stable_sort(sketches, std::greater(), &StoredSketch::changes);
-  return sketches;
-}
-
 std::map<uint64_t, bool> ReplicaIndex::stored_runs() const {
   std::map<uint64_t, bool> runs;
   for (const auto& [id, group] : groups_)
@@ -421,7 +407,10 @@ ReplicasPtr ReplicaIndex::replicas_of(const Shard& shard) const {
 
 bool ReplicaIndex::locate(Shard& shard, const std::set<std::string>& left_out) const {
   shard.replicas.clear();
-  for (const Site* holder : holders_of(shard)) {
+  const auto surplus = surplus_copies.find(shard.name);
+  const Holders holders = holders_of(shard);
+  for (const Site* holder : holders) {
+    if (surplus != surplus_copies.end() && surplus->second == holder->name && holders.size() > 1) continue;
     if (!left_out.contains(holder->name)) shard.replicas.push_back(holder->name);
   }
   std::ranges::sort(shard.replicas);

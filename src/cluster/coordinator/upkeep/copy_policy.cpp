@@ -58,7 +58,9 @@ std::vector<Want> wanted(const Metadata& metadata, const std::set<SaveId>& in_us
   for (auto run = metadata.runs().rbegin(); run != metadata.runs().rend(); ++run) {
     const Redundancy usual = redundancy_of(run->definition(), room.copies);
     const uint32_t places = usual.share_machines ? room.copies : room.machines;
-    std::set<SaveId> listed;
+    std::set<SaveId> listed, passing;
+    if (run->phase() == RUN_ACTIVE) passing = transient_files_of(*run);
+    if (run->phase() == RUN_ACTIVE && run->has_previous_save()) passing.insert(*previous_save_of(*run));
     const auto add = [&](const SaveId& id, Want::Worth worth, std::optional<SaveId> apart_from = {}) {
       if (worth == kept && is_of_earlier_release(run->definition(), id.step == UINT64_MAX ? 0 : id.step))
         worth = irreplaceable;
@@ -74,7 +76,8 @@ std::vector<Want> wanted(const Metadata& metadata, const std::set<SaveId>& in_us
                          usual.share_machines,
                          apart_from,
                          room.safety({copies}),
-                         std::min(room.disks, usual.disks())});
+                         std::min(room.disks, usual.disks()),
+                         passing.contains(id)});
     };
     RunFiles files = RunFiles::of(*run);
     add({run->id(), UINT64_MAX}, kept);
@@ -117,6 +120,29 @@ Lack lack_of(const Want& want, const LocatedFile& file, const SiteChoices& aroun
   if (want.worth == Want::Worth::optional) return Lack::spread;
   if (file.holders.size() > 1) return Lack::copies;
   return want.worth == Want::Worth::irreplaceable ? Lack::last_irreplaceable_copy : Lack::last_copy;
+}
+
+const Site* surplus_holder(const Want& want, const LocatedFile& file, const SiteChoices& around) {
+  if (want.is_passing || file.holders.size() <= want.copies) return nullptr;
+  const auto spans_racks = [](const Holders& sites) {
+    return std::any_of(sites.begin(), sites.end(),
+                       [&](const Site* site) { return site->rack != sites[0]->rack; });
+  };
+  // A copy goes first from a disk that is in doubt, then from memory, and then from the fullest disk.
+  const auto worth = [](const Site* site) {
+    return std::tuple(!site->last_resort, site->medium != Medium::memory, site->free_bytes, site->name_key);
+  };
+  const Holders holders = staying(file.holders);
+  const Site* least = nullptr;
+  for (const Site* site : holders) {
+    LocatedFile rest{file.prefix, file.tail};
+    std::remove_copy(holders.begin(), holders.end(), std::back_inserter(rest.holders), site);
+    const bool is_needed = want.copies_among(rest.holders) < want.copies ||
+                           lack_of(want, rest, around) != Lack::none || is_fatal_pair(rest.holders, around) ||
+                           spans_racks(rest.holders) != spans_racks(holders);
+    if (!is_needed && (least == nullptr || worth(site) < worth(least))) least = site;
+  }
+  return least;
 }
 
 const Site* place(const Want& want, const LocatedFile& file, const SiteChoices& around,

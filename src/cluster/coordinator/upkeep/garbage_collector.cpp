@@ -8,6 +8,8 @@ namespace {
 /// A copy that was on its way may arrive after the order that would have deleted it.
 constexpr Duration tidying_period = 60s;
 constexpr Duration replaced_files_period = 2s;
+/// Of one run in one order, which goes to every node. The rest follow when these have gone.
+constexpr size_t most_replaced_files = 256;
 constexpr uint64_t every_step = std::numeric_limits<uint64_t>::max();
 
 }  // namespace
@@ -67,6 +69,10 @@ std::set<SaveId> GarbageCollector::saves_being_read() {
   return saves;
 }
 
+bool GarbageCollector::has_readers(uint64_t run) const {
+  return std::ranges::count(being_read_, run, &SaveId::run) + std::ranges::count(newly_pinned_, run) != 0;
+}
+
 /// Only those that a leaving member has loaded. Any other member stores its model unasked.
 std::set<uint64_t> GarbageCollector::runs_with_lost_models() const {
   std::set<uint64_t> runs;
@@ -81,6 +87,12 @@ std::set<uint64_t> GarbageCollector::runs_with_lost_models() const {
 
 std::vector<std::string> GarbageCollector::replaced_files_of(const RunMetadata& run) const {
   std::vector<std::string> names;
+  if (run.has_imported() && !has_readers(run.id())) {
+    const CopyCount room = membership_.room();
+    names = index_.other_uploads_of(
+        run, irreplaceable(redundancy_of(run.definition(), room.copies), room.machines));
+    names.resize(std::min(names.size(), most_replaced_files));
+  }
   const std::vector<StoredSketch> sketches = index_.sketches_of(run.id());
   const auto safety = [](const StoredSketch& sketch) { return count_of(sketch.holders).safety({}); };
   for (const StoredSketch& sketch : sketches) {
@@ -108,6 +120,7 @@ void GarbageCollector::keep_house() {
   has_heard_members_ |= membership_.settled();
   if (!has_heard_members_ || now < tidied_at_ + tick_period) return;
   const std::set<SaveId> read_before = std::exchange(being_read_, saves_being_read());
+  newly_pinned_.clear();
   if (being_read_ != read_before) ++readers_version_;
   const bool unpinned = !std::ranges::includes(being_read_, read_before);
   if (std::exchange(lost_models_, runs_with_lost_models()) != lost_models_) tidied_version_.reset();
@@ -147,6 +160,7 @@ void GarbageCollector::keep_house() {
     wire::Housekeeping::Keep& keep = *housekeeping.add_keep();
     *keep.mutable_versions() = run.versions();
     keep.mutable_replaced()->Assign(replaced_[run.id()].begin(), replaced_[run.id()].end());
+    if (!keep.replaced().empty()) keep.set_import(run.imported().manifest());
     keep.set_progress(progress_of(run));
     if (run.has_recording()) *keep.mutable_recording() = run.recording();
     *keep.mutable_closed_epochs() = run.closed_epochs();
