@@ -141,8 +141,9 @@ std::shared_ptr<SavedRun> open_on_cluster(const SourceOptions& options, bool wit
     if (!cluster.runs().empty()) id = cluster.runs().rbegin()->run();
   }
   for (;; std::this_thread::sleep_for(time_for_news_of_a_loss)) {
-    const auto catalogue = connection.ask<RunCatalogue>(
-        [&](Client& client, auto done) { client.catalogue(id, done, with_history); });
+    const auto catalogue = connection.ask<RunCatalogue>([&](Client& client, auto done) {
+      client.catalogue(id, done, with_history, {}, options.with_copies);
+    });
     id = catalogue.run.id();
     const auto open = [&] {
       return std::make_shared<SavedRun>(

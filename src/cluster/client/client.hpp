@@ -129,8 +129,9 @@ class Client {
   /// This coordinator deletes no save that is listed while the client is connected. A Hold binds the next
   /// too. `with_history` waits until any part of the history that is lost has been recomputed.
   /// The manifests of the latest few states are attached, or that of `state`, unless no node has them.
+  /// On shared storage, `with_copies` waits until the copies of nodes that have gone are replaced.
   void catalogue(uint64_t run, Done<RunCatalogue> done, bool with_history = false,
-                 std::optional<SaveId> state = {});
+                 std::optional<SaveId> state = {}, bool with_copies = false);
   /// For a run whose plug-in is for another release, and so is loaded nowhere: `model` takes its place. If
   /// somebody else has replaced it since `run` was read, theirs stays. A run that has no salt gets that of
   /// `run`.

@@ -1,7 +1,6 @@
 #include "cluster/coordinator/client_service.hpp"
 
 #include "base/utf8.hpp"
-#include "cluster/coordinator/facts/spare_saves.hpp"
 #include "cluster/id_set.hpp"
 #include "cluster/latest_runs.hpp"
 #include "cluster/orders.hpp"
@@ -19,12 +18,6 @@ constexpr Duration time_to_prove_leadership = 3s;
 constexpr int most_named_runs = 4;
 /// A catalogue has the manifests of as many earlier states as so many shards allow.
 constexpr size_t most_unasked_shards = 256;
-
-/// A new coordinator reads every manifest before it knows what is whole.
-Response::Outcome await_manifests(Response& response) {
-  response.set_is_at_work(true);
-  return Response::NOT_YET;
-}
 
 Response::Outcome hold_out(const ReplayJob::Prospect& prospect, Response& response) {
   response.set_is_at_work(prospect.is_under_way);
@@ -351,52 +344,10 @@ Response::Outcome ClientService::watch(const Held& held, const RunMetadata& run,
   return news ? Response::GRANTED : Response::NOT_YET;
 }
 
-Response::Outcome ClientService::catalogue(const Held& held, const RunMetadata& run, Response& response) {
-  if (!replica_index_.is_complete()) return await_manifests(response);
-  RunMetadata listed = run;
-  settle_spares(listed, replica_index_, membership_.room());  // The reconciler may have yet to commit that.
-  if (least_copies(listed).copies == 0 && !(membership_.settled() && membership_.roll_answered()))
-    return Response::NOT_YET;
-
-  std::vector<SaveId> states = saves_of(listed);
-  if (listed.has_imported()) states.insert(states.begin(), *import_of(listed));
-  if (held.request.catalogue().has_state()) {
-    states = {wire::decode(held.request.catalogue().state())};
-    if (!replica_index_.is_whole(states[0])) replay_job_.ask_for(states[0]);
-  }
-  std::vector<ListingPtr> listings;
-  for (size_t shards = 0; !states.empty(); states.pop_back()) {
-    const bool is_first = shards == 0;
-    shards += 1 + replica_index_.shards_of(states.back());
-    if (!is_first && shards > most_unasked_shards) break;
-    if (replica_index_.awaits_listing(states.back())) return await_manifests(response);
-    if (ListingPtr listing = replica_index_.listing(states.back())) listings.push_back(std::move(listing));
-  }
-
-  // A drained node may have been switched off, and then stays a member for some seconds.
-  std::set<std::string> drained;
-  for (const auto& [name, member] : membership_.members()) {
-    if (drains_.has_stand_ins(member)) drained.insert(name);
-  }
-  for (const ListingPtr& listing : listings) {
-    if (!listing->manifest.id.is_recording) collector_.pin(held.client, listing->manifest.id);
-    *listed.add_manifests() = replica_index_.for_reader(*listing, drained);
-  }
-  if (const auto segment = last_segment_of(run); segment && !held.request.catalogue().has_state())
-    collector_.pin(held.client, *segment);
-  const auto fill_in = [&](std::string& listing) {
-    Shard blob = parse_shard(view_of(listing));
-    replica_index_.locate(blob, drained);
-    listing = string_of(serialise(blob));
-  };
-  fill_in(*listed.mutable_model());
-  for (auto& log_segment : *listed.mutable_history()->mutable_log_segments())
-    fill_in(*log_segment.mutable_blob());
-  *response.mutable_run_metadata() = std::move(listed);
-  *response.mutable_replicas() = wire::encode(*membership_.replicas());
-  // To a reader, a copy on a node that is being drained is as good as any.
-  for (wire::Replica& replica : *response.mutable_replicas()) replica.clear_leaving();
-  return Response::GRANTED;
+/// A new coordinator reads every manifest before it knows what is whole.
+Response::Outcome ClientService::await_manifests(Response& response) {
+  response.set_is_at_work(true);
+  return Response::NOT_YET;
 }
 
 Response::Outcome ClientService::tell(const RunMetadata& run, Response& response) {

@@ -67,8 +67,10 @@ class ClientService {
   bool are_voters_full(bool may_use_reserves = false) const;
   bool may_tell_last_step(const RunMetadata& run) const;
   Outcome await_metadata_file(const RunMetadata& run, wire::Response& response);
+  static Outcome await_manifests(wire::Response& response);
   Outcome tell(const RunMetadata& run, wire::Response& response);
   Outcome tell_of_cluster(wire::Response& response);
+  bool awaits_shared_folders(const RunMetadata& run, bool with_copies);
   CopyCount least_copies(const RunMetadata& run);
   std::string irreplaceable_loss(const RunMetadata& run);
   RunStatus live_status(const RunMetadata& committed);
