@@ -41,6 +41,13 @@ CopyCounter counter_of(const std::vector<const Replica*>& holders) {
   return counter;
 }
 
+bool adds_durable_place(const Replica& replica, const std::vector<const Replica*>& present) {
+  CopyCounter counter = counter_of(present);
+  const uint32_t before = counter.count().durable_places;
+  counter.add(checksum(view_of(replica.machine)), replica);
+  return counter.count().durable_places > before;
+}
+
 bool adds_disk(const Replica& replica, const std::vector<const Replica*>& present) {
   return replica.counts_as_disk() && std::ranges::none_of(present, [&](const Replica* other) {
            return other->counts_as_disk() && other->machine == replica.machine;
@@ -161,13 +168,6 @@ CopyCount room_on(const Replicas& replicas) {
   return count_of(staying);
 }
 
-bool adds_durable_place(const Replica& replica, const std::vector<const Replica*>& present) {
-  CopyCounter counter = counter_of(present);
-  const uint32_t before = counter.count().durable_places;
-  counter.add(checksum(view_of(replica.machine)), replica);
-  return counter.count().durable_places > before;
-}
-
 bool fills_lack(const Replica& replica, const std::vector<const Replica*>& present,
                 const Redundancy& wanted) {
   if (gain_of(replica, present) < (wanted.share_machines ? Gain::node : Gain::machine)) return false;
@@ -224,6 +224,21 @@ std::vector<uint32_t> place_by_room(const std::vector<uint64_t>& part_bytes, con
   return places;
 }
 
+bool BestPlaces::could_take(const Replica& replica) const {
+  return !replica.leaving && replica.free_bytes >= bytes_ && gain_of(replica, present_) >= least_gain_;
+}
+
+void BestPlaces::offer(const Replica& replica, Drawbacks drawbacks) {
+  // Only another machine is worth a last resort. That may refuse the copy, so it is asked after memory.
+  const bool is_last_resort = replica.last_resort || drawbacks.is_unfit;
+  const Gain gain = std::min(gain_of(replica, present_), is_last_resort ? Gain::machine : Gain::rack);
+  const std::tuple worth(gain >= Gain::machine, !is_last_resort, adds_durable_place(replica, present_),
+                         adds_disk(replica, present_), SIZE_MAX - drawbacks.weaknesses, gain);
+  if (worth > worth_) places_.clear();
+  worth_ = std::max(worth_, worth);
+  if (worth == worth_) places_.push_back(&replica);
+}
+
 const Replica* place_copy(const Shard& shard, const Replicas& replicas, const Redundancy& wanted,
                           uint32_t turn, const std::vector<std::string>& refused) {
   const std::vector<const Replica*> present = holders_of(shard, replicas);
@@ -232,27 +247,18 @@ const Replica* place_copy(const Shard& shard, const Replicas& replicas, const Re
 
   // The best places, in the order of the list, going round from the shard's first replica.
   const size_t home = present.empty() ? 0 : present.front() - replicas.data();
-  std::tuple<bool, bool, bool, bool, Gain> most_worth;
-  std::vector<const Replica*> places;
+  BestPlaces best(present, wanted, shard.bytes);
   for (size_t offset = 0; offset < replicas.size(); ++offset) {
     const Replica& replica = replicas[(home + offset) % replicas.size()];
-    if (replica.leaving || replica.free_bytes < shard.bytes || has(refused, replica.name) ||
-        !fills_lack(replica, present, wanted))
-      continue;
-    // Only another machine is worth a last resort. That may refuse the copy, so it is asked after memory.
-    const Gain gain = std::min(gain_of(replica, present), replica.last_resort ? Gain::machine : Gain::rack);
-    const std::tuple worth(gain >= Gain::machine, !replica.last_resort, adds_durable_place(replica, present),
-                           adds_disk(replica, present), gain);
-    if (worth > most_worth) places.clear();
-    most_worth = std::max(most_worth, worth);
-    if (worth == most_worth) places.push_back(&replica);
+    if (best.could_take(replica) && !has(refused, replica.name) && fills_lack(replica, present, wanted))
+      best.offer(replica);
   }
+  std::vector<const Replica*> places = best.places();
   if (places.empty()) return nullptr;
-  const Gain best = std::get<Gain>(most_worth);
 
   // Neighbours in one rack or machine all find the same places first, so each starts one further on.
   size_t rank = 0;
-  while (rank < home && gain_of(replicas[home - rank - 1], {present.front()}) < best) ++rank;
+  while (rank < home && gain_of(replicas[home - rank - 1], {present.front()}) < best.gain()) ++rank;
   if (!wanted.used_pairs || present.size() != 1) return places[(rank + turn) % places.size()];
   std::rotate(places.begin(), places.begin() + static_cast<ptrdiff_t>(rank % places.size()), places.end());
   return place_apart(*present.front(), std::move(places), replicas, wanted, turn);

@@ -10,6 +10,7 @@
 #include <memory>
 #include <set>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "checkpoint/manifest.hpp"
@@ -127,10 +128,37 @@ std::vector<const Replica*> holders_of(const Shard& shard, const Replicas& repli
 CopyCount count_of(const std::vector<const Replica*>& holders);
 /// The most that a shard could have on those that are not leaving.
 CopyCount room_on(const Replicas& replicas);
-/// Whether a copy on `replica` would be in a durable place that `present` have none in.
-bool adds_durable_place(const Replica& replica, const std::vector<const Replica*>& present);
 /// Whether the copies on `present` lack a machine, a disk or a durable place that `replica` would give them.
 bool fills_lack(const Replica& replica, const std::vector<const Replica*>& present, const Redundancy& wanted);
+
+/// What speaks against a place, beyond the copies that the file has. Only the coordinator knows any of it.
+struct Drawbacks {
+  bool is_unfit = false;  ///< it then ranks as a last resort
+  size_t weaknesses = 0;  ///< that the file would be left with
+};
+
+/// Is offered the places for one more copy of a file, and keeps the best. Saves, imports and repairs
+/// all place their copies with this.
+class BestPlaces {
+ public:
+  /// `present` are the holders that stay, and must outlive this.
+  BestPlaces(const std::vector<const Replica*>& present, const Redundancy& wanted, uint64_t bytes)
+      : present_(present), least_gain_(wanted.share_machines ? Gain::node : Gain::machine), bytes_(bytes) {}
+
+  bool could_take(const Replica& replica) const;
+  /// Only one that `could_take` the copy.
+  void offer(const Replica& replica, Drawbacks drawbacks = {});
+  /// They are equally good, and in the order in which they were offered.
+  const std::vector<const Replica*>& places() const { return places_; }
+  Gain gain() const { return std::get<Gain>(worth_); }
+
+ private:
+  const std::vector<const Replica*>& present_;
+  Gain least_gain_;
+  uint64_t bytes_;
+  std::tuple<bool, bool, bool, bool, size_t, Gain> worth_;
+  std::vector<const Replica*> places_;
+};
 
 /// The best place for one more copy of `shard`, or null if none fills a lack.
 /// Shards with the same replicas and consecutive `turn`s go to different places.

@@ -158,25 +158,24 @@ const Site* place(const Want& want, const LocatedFile& file, const SiteChoices& 
   const size_t before = weaknesses(want, file.tail, holders, around);
   const uint64_t lot = checksum(view_of(is_manifest(file.tail) ? around.first_shard.name : file.name()));
 
-  std::optional<std::pair<std::tuple<bool, bool, bool, size_t, bool, uint64_t>, const Site*>> best;
+  BestPlaces best(present, want.redundancy(), bytes);
   holders.push_back(nullptr);
   for (const Site* site : sites) {
-    const Gain gain = gain_of(*site, present);
-    if (site->leaving || site->free_bytes < bytes ||
-        gain < (want.share_machines ? Gain::node : Gain::machine) || refused.contains(site->name))
-      continue;
+    if (!best.could_take(*site) || refused.contains(site->name)) continue;
     holders.back() = site;
     const size_t after = weaknesses(want, file.tail, holders, around);
     // Only a node on shared storage can take a lost file from the folders there.
-    const bool is_unfit = site->last_resort || lost.contains(site->name) ||
-                          (file.holders.empty() && site->medium != Medium::shared);
-    // The last term spreads the files evenly over equally good sites, as rendezvous hashing does.
-    const std::tuple rank(gain == Gain::node, is_unfit, !adds_durable_place(*site, present), after,
-                          is_fatal_pair(holders, around), (lot ^ site->name_key) * 0x9e3779b97f4a7c15);
-    const bool helps = lacks_copies ? fills_lack(*site, present, want.redundancy()) : after < before;
-    if (helps && (!best || rank < best->first)) best = {rank, site};
+    const bool is_unfit =
+        lost.contains(site->name) || (file.holders.empty() && site->medium != Medium::shared);
+    if (lacks_copies ? fills_lack(*site, present, want.redundancy()) : after < before)
+      best.offer(*site, {is_unfit, 2 * after + (is_fatal_pair(holders, around) ? 1 : 0)});
   }
-  return best ? best->second : nullptr;
+  if (best.places().empty()) return nullptr;
+  // Spreads the files evenly over equally good sites, as rendezvous hashing does.
+  const auto site_of = [](const Replica* place) { return static_cast<const Site*>(place); };
+  return site_of(std::ranges::min(best.places(), {}, [&](const Replica* place) {
+    return (lot ^ site_of(place)->name_key) * 0x9e3779b97f4a7c15;
+  }));
 }
 
 }  // namespace halo
