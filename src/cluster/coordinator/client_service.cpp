@@ -16,8 +16,6 @@ using wire::Response;
 constexpr Duration progress_period = 200ms;
 constexpr Duration time_to_prove_leadership = 3s;
 constexpr int most_named_runs = 4;
-/// A catalogue has the manifests of as many earlier states as so many shards allow.
-constexpr size_t most_unasked_shards = 256;
 
 Response::Outcome hold_out(const ReplayJob::Prospect& prospect, Response& response) {
   response.set_is_at_work(prospect.is_under_way);

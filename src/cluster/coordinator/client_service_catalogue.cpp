@@ -3,8 +3,14 @@
 #include "cluster/coordinator/facts/spare_saves.hpp"
 
 namespace halo {
+namespace {
 
 using wire::Response;
+
+/// A catalogue has the manifests of as many earlier states as so many shards allow.
+constexpr size_t most_unasked_shards = 256;
+
+}  // namespace
 
 /// On shared storage, the files of a node that has gone are not lost, though no member lists them yet.
 bool ClientService::awaits_shared_folders(const RunMetadata& run, bool with_copies) {

@@ -1,6 +1,7 @@
 // A run that the voters and every metadata file have lost is listed again from its other files.
 #include "cluster/metadata_file.hpp"
 #include "keeper/recovery.hpp"
+#include "model/description.hpp"
 #include "small_cluster.hpp"
 
 namespace halo {
@@ -106,8 +107,10 @@ TEST_F(RunSketch, NamesTheModelThatHasReplacedThatOfTheLastStep) {
     return cluster.ask<RunCatalogue>([](Client& client, auto done) { client.catalogue(0, done); }).value;
   };
   const RunCatalogue first = catalogue();
-  cluster.ask<RunStatus>(
-      [&](Client& client, auto done) { client.replace_model(first, bytes_of("./gossips"), done); });
+  stored::Description description;
+  description.mutable_schema();
+  const Bytes other = with_description(bytes_of("gossips"), description);
+  cluster.ask<RunStatus>([&](Client& client, auto done) { client.replace_model(first, other, done); });
   const std::string model = RunFiles::of(catalogue().run).model.name;
   ASSERT_NE(model, RunFiles::of(first.run).model.name);
   cluster.world.run_for(5s);

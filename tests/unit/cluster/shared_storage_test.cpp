@@ -51,6 +51,8 @@ struct KeptStepOnSharedStorage : testing::Test {
 TEST_F(KeptStepOnSharedStorage, IsFoundByItsId) { EXPECT_EQ(restart(), kept); }
 
 TEST_F(KeptStepOnSharedStorage, IsNotShownToAReaderAsLostMeanwhile) {
+  cluster.world.conditions().disk = {1ms, 1ms};
+  cluster.world.conditions().neighbour_slowdown = 3000;
   for (size_t node = 0; node < nodes; ++node) cluster.machine(node).start();
   const RunFiles files = RunFiles::of(catalogue());
   ASSERT_EQ(files.saves.at(0).id, kept);
@@ -58,6 +60,7 @@ TEST_F(KeptStepOnSharedStorage, IsNotShownToAReaderAsLostMeanwhile) {
 }
 
 TEST_F(KeptStepOnSharedStorage, HasAllItsCopiesForAReaderThatCountsThem) {
+  cluster.world.conditions().disk = {50ms, 50ms};
   for (size_t node = 0; node < nodes; ++node) cluster.machine(node).start();
   const auto ask = [](Client& client, auto done) {
     client.catalogue(0, done, false, {}, /*with_copies=*/true);

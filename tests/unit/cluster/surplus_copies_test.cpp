@@ -52,8 +52,11 @@ TEST_F(SurplusCopies, GoWhenTheMachineThatWasAwayIsBack) {
   finish_imported_run(30);
   for (size_t node = 0; node < nodes; ++node) {
     take_away_for_a_minute(node);
-    const auto lacks_copies = [&] { return *copies_of(10).begin() < 2 || *copies_of(0).begin() < 3; };
-    EXPECT_FALSE(cluster.world.run_until(lacks_copies, 1min));
+    for (int look = 0; look < 200; ++look) {
+      cluster.world.run_for(500ms);
+      ASSERT_GE(*copies_of(0).begin(), 3);
+      ASSERT_GE(*copies_of(10).begin(), 2);
+    }
     EXPECT_THAT(copies_of(0), ElementsAre(3));
     EXPECT_THAT(copies_of(10), ElementsAre(2));
   }

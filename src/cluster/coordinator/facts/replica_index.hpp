@@ -48,7 +48,7 @@ struct LocatedFile {
 struct StoredSketch {
   uint64_t changes = 0;  ///< that the run had had
   Shard blob;
-  Holders holders;
+  std::vector<const Replica*> holders;
 };
 
 /// Counts the holders that are staying and, `with_draining`, those that are not yet retired.

@@ -8,10 +8,11 @@ std::vector<StoredSketch> ReplicaIndex::sketches_of(uint64_t run) const {
   const auto group = groups_.find({run});
   if (group == groups_.end()) return sketches;
   for (const auto& [tail, file] : group->second.blobs) {
-    if (!is_sketch(tail) || holders_of(file).empty()) continue;
+    const Holders holders = holders_of(file);
+    if (!is_sketch(tail) || holders.empty()) continue;
     const Shard blob =
-        LocatedFile{name_prefix({run}), tail, file.bytes, file.index_checksum, holders_of(file)}.shard();
-    sketches.push_back({std::strtoull(tail.c_str(), nullptr, 10), blob, holders_of(file)});
+        LocatedFile{name_prefix({run}), tail, file.bytes, file.index_checksum, holders}.shard();
+    sketches.push_back({std::strtoull(tail.c_str(), nullptr, 10), blob, {holders.begin(), holders.end()}});
   }
   std::ranges::stable_sort(sketches, std::greater(), &StoredSketch::changes);
   return sketches;

@@ -124,6 +124,8 @@ Lack lack_of(const Want& want, const LocatedFile& file, const SiteChoices& aroun
 
 const Site* surplus_holder(const Want& want, const LocatedFile& file, const SiteChoices& around) {
   if (want.is_passing || file.holders.size() <= want.copies) return nullptr;
+  // Every node that steps a run keeps its model: see node/model_copy.hpp.
+  if (!want.blobs.empty() && file.tail == want.blobs.front().name) return nullptr;
   const auto spans_racks = [](const Holders& sites) {
     return std::any_of(sites.begin(), sites.end(),
                        [&](const Site* site) { return site->rack != sites[0]->rack; });

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration look_at_sketches_period = 5s;
 constexpr Duration pause_after_refused_sketch = 60s;
 constexpr size_t most_sketches_at_once = 4;
+/// As many as there can be voters.
+constexpr size_t copies_of_a_sketch = 5;
 
 }  // namespace
 
@@ -32,28 +34,39 @@ void SketchWriter::advance() {
       writing.not_before = {};
     }
     if (!writing.job && now >= writing.not_before && under_way < most_sketches_at_once) {
-      Replicas targets = lacking(*run, writing.changes);
-      writing.is_tried |= targets.empty();
+      Replicas targets = targets_for(*run, writing.changes);
+      if (targets.empty() && !std::exchange(writing.is_tried, true)) changed_();
       if (!targets.empty()) write(*run, writing, std::move(targets));
     }
     under_way += writing.job ? 1 : 0;
   }
 }
 
-/// A disk that fails is not asked, since that would keep it a suspect. One that only takes no metadata files
-/// needs the sketch most.
-Replicas SketchWriter::lacking(const RunMetadata& run, uint64_t changes) const {
+/// None if the latest sketch has those `changes`, and no further place. Otherwise all that are to hold one,
+/// since the new sketch will replace it.
+Replicas SketchWriter::targets_for(const RunMetadata& run, uint64_t changes) const {
   if (run.definition().share_machines() || run.awaits_disks()) return {};
-  const std::vector<StoredSketch> sketches = index_.sketches_of(run.id());
-  Replicas targets;
+  // A disk that fails is not asked, since that would keep it a suspect. One that only takes no metadata files
+  // needs the sketch most.
+  std::vector<const Replica*> fit, chosen;
   for (const Site* site : index_.holders_of(parse_shard(view_of(run.model())))) {
-    const auto will_do = [&](const StoredSketch& sketch) {
-      return sketch.changes >= changes && std::count(sketch.holders.begin(), sketch.holders.end(), site) != 0;
-    };
-    if (!site->leaving && (!site->last_resort || site->lacks_metadata) &&
-        std::ranges::none_of(sketches, will_do))
-      targets.push_back(*site);
+    if (!site->leaving && (!site->last_resort || site->lacks_metadata)) fit.push_back(site);
   }
+  const std::vector<StoredSketch> sketches = index_.sketches_of(run.id());
+  if (!sketches.empty() && sketches[0].changes >= changes) chosen = sketches[0].holders;
+  std::erase_if(chosen, [&](const Replica* holder) { return std::ranges::count(fit, holder) == 0; });
+  const size_t present = chosen.size();
+  while (chosen.size() < copies_of_a_sketch) {
+    BestPlaces best(chosen, {}, 0);
+    for (const Replica* place : fit) {
+      if (best.could_take(*place)) best.offer(*place);
+    }
+    if (best.places().empty()) break;
+    chosen.push_back(best.places().front());
+  }
+  Replicas targets;
+  if (chosen.size() == present) return targets;
+  for (const Replica* place : chosen) targets.push_back(*place);
   return targets;
 }
 

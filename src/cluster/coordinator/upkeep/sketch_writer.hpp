@@ -1,4 +1,4 @@
-// Keeps a sketch of each run (history/run_sketch.hpp) beside every copy of its model.
+// Keeps a sketch of each run (history/run_sketch.hpp) beside its model, on up to five machines.
 //
 // That of a run at rest has all its changes. That of an active run is written again only for what its saved
 // steps may lack: a command, another model, or another import. A run whose nodes may share a machine has
@@ -29,7 +29,7 @@ class SketchWriter {
     bool is_tried = false;
   };
 
-  Replicas lacking(const RunMetadata& run, uint64_t changes) const;
+  Replicas targets_for(const RunMetadata& run, uint64_t changes) const;
   void write(const RunMetadata& run, Writing& writing, Replicas targets);
 
   const Services& services_;
