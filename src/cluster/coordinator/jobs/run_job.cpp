@@ -291,7 +291,8 @@ void RunJob::after_save(uint64_t step, bool is_cramped) {
     orderly_ = true;
     return;
   }
-  if (replay_job_.has_work()) return control_.fault(mending_history);
+  // An unannounced checkpoint would not outlive this coordinator, so the run gives way only at a saved step.
+  if (replay_job_.has_work() && step <= last_saved_step(run())) return control_.fault(mending_history);
   if (!is_cramped) return epoch->release(membership_);
   deletion_wait_ = {.until = services_.loop.now() + time_for_deletions};
 }
