@@ -97,6 +97,11 @@ void CheckpointServer::keep_only(KeepOrder order, std::function<void()> done) {
   order.saves.merge(holds_.saves());
   const auto unwanted = [&](const std::string& name) { return !still_needed(order, name); };
   intake_.cancel_if(unwanted);
+  // A sketch that cannot be read would keep the disk in doubt, and whoever gives this order can write
+  // another.
+  for (const std::string& name : local_store_.suspects()) {
+    if (is_sketch(name)) order.replaced.insert(name);
+  }
   local_store_.remove_if(order.moment.run, unwanted, std::move(done));
 }
 

@@ -100,6 +100,7 @@ void Intake::write(const Address& from, const std::string& name, const checkpoin
     cancel(found);
     return answer(refuse(), {});
   }
+  if (!arrival.temporary.empty()) free_bytes_ -= std::min<uint64_t>(free_bytes_, payload.size());
   arrival.next_offset += payload.size();
   arrival.heard = calls_.loop().now();
   if (write.last()) return complete(key, write.offset(), std::move(payload), answer);
@@ -113,23 +114,33 @@ void Intake::write(const Address& from, const std::string& name, const checkpoin
               }));
 }
 
-/// Less the reserve, and what uploads have yet to write, unless their senders are silent. A part of the
+/// The disk may or may not have counted a write that is under way. So between those bounds an own count
+/// holds.
+uint64_t Intake::free_after_writes() {
+  uint64_t under_way = 0;
+  for (const auto& [key, arrival] : arrivals_) {
+    if (!arrival.temporary.empty()) under_way += arrival.next_offset - arrival.written_bytes;
+  }
+  const uint64_t reported = disk_.free_bytes();
+  return free_bytes_ = std::clamp(free_bytes_, reported - std::min(reported, under_way), reported);
+}
+
+/// Less the reserve, and what uploads have yet to bring, unless their senders are silent. A part of the
 /// reserve is lent where a refusal would cost far more than it spares:
 /// - to a model, since `--forget-earlier` makes room only once that is stored;
 /// - to a manifest or a log segment, without which a save that has fitted is given up;
 /// - to the last quarter of a shard, so that a save fits disks whose room is not a whole number of shards.
-uint64_t Intake::room_for(const std::string& name, uint64_t file_bytes) const {
+uint64_t Intake::room_for(const std::string& name, uint64_t file_bytes) {
   const uint64_t reserve = calls_.settings().reserve_bytes;
   const bool is_model = is_blob(name) && !is_manifest(name) && id_in_name(name).value_or(SaveId()).epoch == 0;
   const uint64_t lent = is_model        ? reserve / 2
                         : is_blob(name) ? reserve / 4
                                         : std::min(reserve / 8, file_bytes / 4);
-  uint64_t bytes = disk_.free_bytes();
+  uint64_t bytes = free_after_writes();
   bytes -= std::min(bytes, reserve - lent);
   for (const auto& [key, arrival] : arrivals_) {
-    if (arrival.temporary.empty() || calls_.loop().now() - arrival.heard > calls_.settings().patience)
-      continue;
-    bytes -= std::min(bytes, std::max(arrival.expected_bytes, arrival.next_offset) - arrival.written_bytes);
+    if (calls_.loop().now() - arrival.heard > calls_.settings().patience) continue;
+    bytes -= std::min(bytes, arrival.expected_bytes - std::min(arrival.expected_bytes, arrival.next_offset));
   }
   return bytes;
 }

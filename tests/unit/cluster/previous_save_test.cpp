@@ -230,19 +230,8 @@ TEST(PreviousSave, AndSoDoesOneThatOnlyJustFitsThemAll) {
 }
 
 TEST(PreviousSave, ALargerOneCostsNoMoreOrEndsTheRunForLackOfRoom) {
-  for (const char* agents : {"5280", "5400", "5490"})
+  for (const char* agents : {"5280", "5400", "5490", "5600"})
     EXPECT_LE(rollbacks_of_a_larger_run(agents, {14, 14, 14, 14}, /*may_not_fit=*/true).size(), 1) << agents;
-}
-
-TEST(Sweep, Sizes) {
-  std::array<uint64_t, 4> e;
-  int a;
-  std::istringstream(getenv("AGENTS")) >> a >> e[0] >> e[1] >> e[2] >> e[3];
-  auto n = rollbacks_of_a_larger_run(std::to_string(a), e, true).size();
-  std::cout << "SWEEP " << getenv("AGENTS") << " -> " << n << std::endl;
-  return;
-  std::cout << "SWEEP " << getenv("AGENTS") << " "
-            << rollbacks_of_a_larger_run(getenv("AGENTS"), {14, 14, 14, 14}, true).size() << std::endl;
 }
 
 TEST(PreviousSave, ThoseOfEarlierRunsTakeNoMoreRoomThanIsLeft) {

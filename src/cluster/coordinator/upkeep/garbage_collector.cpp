@@ -184,6 +184,15 @@ void GarbageCollector::keep_house() {
     }
   }
   membership_.publish(std::move(housekeeping));
+  ++orders_;
+  if (first_orders_.first != metadata.epoch()) first_orders_ = {metadata.epoch(), orders_};
+}
+
+bool GarbageCollector::has_tidied_for(uint64_t epoch) const {
+  return first_orders_.first == epoch &&
+         std::ranges::all_of(membership_.members(), [this](const auto& entry) {
+           return entry.second.latest.housekeeping() >= first_orders_.second;
+         });
 }
 
 }  // namespace halo

@@ -48,6 +48,9 @@ class GarbageCollector {
 
   /// Gives the membership new orders for the nodes, if that is due.
   void keep_house();
+  /// Whether every member has taken the orders that followed the start of the epoch, and has been heard
+  /// since.
+  bool has_tidied_for(uint64_t epoch) const;
 
  private:
   void report_unknown_runs();
@@ -76,6 +79,8 @@ class GarbageCollector {
   std::optional<SaveId> replayed_;
   std::optional<uint64_t> tidied_version_;
   Duration tidied_at_ = -tick_period;
+  uint64_t orders_ = 0;                         ///< the version of the latest
+  std::pair<uint64_t, uint64_t> first_orders_;  ///< an epoch, and the first version in it
   Duration report_at_{};
   std::map<uint64_t, std::vector<std::string>> replaced_;  ///< by run
   std::tuple<uint64_t, uint64_t, int64_t> replaced_at_;    ///< two versions, and a time
