@@ -72,6 +72,7 @@ void ClientService::broken(const Address& peer) {
 }
 
 void ClientService::advance() {
+  seat_watch_.advance(membership_, services_.known.voters, services_.loop.now());
   held_.remove_if([&](Held& held) {
     const Duration waited = services_.loop.now() - held.since;
     Response response;
@@ -201,7 +202,7 @@ Response::Outcome ClientService::attempt(Held& held, Response& response) {
       }
       return admission_.submit(held.client, request.submit(), response);
     case Request::kStatus:
-      return tell_of_cluster(response);
+      return seat_watch_.waits(services_.loop.now()) ? await_work(response) : tell_of_cluster(response);
     case Request::kDrain: {
       const Outcome outcome = drains_.drain(request, response);
       if (outcome == Response::GRANTED) return tell_of_cluster(response);
@@ -327,12 +328,15 @@ Response::Outcome ClientService::watch(const Held& held, const RunMetadata& run,
                            watch.cursor_progress() - 1));
   }
   const HistoryReader::Reading reading = history_reader_.read(run, watch, response);
-  if (reading.lost_log_segment)
-    return hold_out(replay_job_.ask_for(run, *reading.lost_log_segment), response);
+  if (const std::optional<int> lost = reading.lost_log_segment) {
+    return hold_out(
+        held.request.only_looks() ? replay_job_.prospect_of(run, *lost) : replay_job_.ask_for(run, *lost),
+        response);
+  }
   response.set_is_at_work(run.phase() == RUN_ACTIVE || !reading.done);
   if (!reading.done) return Response::NOT_YET;
   if (run.phase() != RUN_ACTIVE) return reading.has_all ? tell(run, response) : Response::GRANTED;
-  response.set_text(run_job_.waiting());
+  response.set_text(run_job_.reason());
   if (run_job_.step()) response.set_step(*run_job_.step());
   const bool moved =
       response.has_step() && (!watch.has_known_step() || response.step() != watch.known_step());
@@ -342,15 +346,15 @@ Response::Outcome ClientService::watch(const Held& held, const RunMetadata& run,
   return news ? Response::GRANTED : Response::NOT_YET;
 }
 
-/// A new coordinator reads every manifest before it knows what is whole.
-Response::Outcome ClientService::await_manifests(Response& response) {
+/// For what ends by itself, such as a new coordinator's reading of every manifest.
+Response::Outcome ClientService::await_work(Response& response) {
   response.set_is_at_work(true);
   return Response::NOT_YET;
 }
 
 Response::Outcome ClientService::tell(const RunMetadata& run, Response& response) {
   if (!replicator_.may_tell_of(run)) return await_metadata_file(run, response);
-  if (!replica_index_.is_complete()) return await_manifests(response);
+  if (!replica_index_.is_complete()) return await_work(response);
   *response.mutable_run_status() = live_status(run);
   if (const RunMetadata* latest = find_run(registry_.metadata()); latest != &run)
     response.mutable_run_status()->set_latest_run(latest->id());
@@ -413,7 +417,7 @@ RunStatus ClientService::live_status(const RunMetadata& committed) {
   if (hides_end && &committed == find_run(registry_.metadata())) status.set_phase(RUN_ACTIVE);
   if (run.phase() != RUN_ACTIVE) return status;
   status.set_epoch(registry_.metadata().epoch());
-  status.set_reason(run_job_.waiting());
+  status.set_reason(run_job_.reason());
   status.set_step(run_job_.step().value_or(status.step()));
   return status;
 }
@@ -424,7 +428,7 @@ Response::Outcome ClientService::tell_of_cluster(Response& response) {
     if (!membership_.settled()) return Response::NOT_YET;
     return say(response, Response::NOT_YET, fmt::format("run {}: {}", run.id(), awaiting_metadata_file));
   }
-  if (!replica_index_.is_complete()) return await_manifests(response);
+  if (!replica_index_.is_complete()) return await_work(response);
   ClusterStatus& cluster = *response.mutable_cluster_status();
   cluster.set_coordinator(services_.name);
   for (const RunMetadata& run : registry_.metadata().runs()) *cluster.add_runs() = live_status(run);

@@ -22,7 +22,7 @@ bool ClientService::awaits_shared_folders(const RunMetadata& run, bool with_copi
 }
 
 Response::Outcome ClientService::catalogue(const Held& held, const RunMetadata& run, Response& response) {
-  if (!replica_index_.is_complete()) return await_manifests(response);
+  if (!replica_index_.is_complete()) return await_work(response);
   RunMetadata listed = run;
   settle_spares(listed, replica_index_, membership_.room());  // The reconciler may have yet to commit that.
   if (least_copies(listed).copies == 0 && !(membership_.settled() && membership_.roll_answered()))
@@ -37,14 +37,14 @@ Response::Outcome ClientService::catalogue(const Held& held, const RunMetadata& 
   if (listed.has_imported()) states.insert(states.begin(), *import_of(listed));
   if (held.request.catalogue().has_state()) {
     states = {wire::decode(held.request.catalogue().state())};
-    if (!replica_index_.is_whole(states[0])) replay_job_.ask_for(states[0]);
+    if (!held.request.only_looks() && !replica_index_.is_whole(states[0])) replay_job_.ask_for(states[0]);
   }
   std::vector<ListingPtr> listings;
   for (size_t shards = 0; !states.empty(); states.pop_back()) {
     const bool is_first = shards == 0;
     shards += 1 + replica_index_.shards_of(states.back());
     if (!is_first && shards > most_unasked_shards) break;
-    if (replica_index_.awaits_listing(states.back())) return await_manifests(response);
+    if (replica_index_.awaits_listing(states.back())) return await_work(response);
     if (ListingPtr listing = replica_index_.listing(states.back())) listings.push_back(std::move(listing));
   }
 
