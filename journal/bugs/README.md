@@ -435,6 +435,12 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [from-forgets-run-under-reader.md](from-forgets-run-under-reader.md) | `--from` with `--forget-earlier` forgot a run under its reader |
 | [from-goes-on-with-a-branchs-model.md](from-goes-on-with-a-branchs-model.md) | A job went on with a branch's model |
 | [going-on-with-another-compiler.md](going-on-with-another-compiler.md) | Going on with another compiler only warned |
+| [one-disk-confirms-steps.md](one-disk-confirms-steps.md) | One disk beside memory confirmed steps unasked |
+| [status-waits-for-a-lost-disk.md](status-waits-for-a-lost-disk.md) | `status` waited for a disk that was lost in a commit |
+| [surplus-copies-stay.md](surplus-copies-stay.md) | Copies that were made while a machine was away stayed |
+| [verify-fails-on-shared-storage-after-a-loss.md](verify-fails-on-shared-storage-after-a-loss.md) | On shared storage, `verify` failed for some seconds after a loss |
+| [two-placers-of-copies.md](two-placers-of-copies.md) | Saves and repairs ranked the places of copies apart |
+| [run-gives-way-at-a-checkpoint.md](run-gives-way-at-a-checkpoint.md) | A run gave way to a replay without a save |
 | [import-stays-stored-twice.md](import-stays-stored-twice.md) | An import that is submitted again can stay stored twice |
 | [integrate-binds-more-than-there-is.md](integrate-binds-more-than-there-is.md) | `integrate` bound more than there was |
 | [integrate-misses-the-end-of-stiffness.md](integrate-misses-the-end-of-stiffness.md) | `integrate` missed the end of stiffness |
