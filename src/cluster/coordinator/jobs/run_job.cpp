@@ -266,6 +266,7 @@ void RunJob::commit_event(Epoch& epoch) {
     RunMetadata& run = latest_run(metadata);
     announcer_->apply(run, has_room);
     run.set_awaits_disks(replicator_.may_fall_short_of(run.last_saved()));
+    if (run.awaits_disks()) *run.mutable_last_told() = this->run();
     if (step == run.definition().steps()) return end_latest_run(metadata, RUN_DONE, "");
     if (halted && (gives_up_role() || membership_.any_ends_after_save())) run.set_stepping(false);
   };
@@ -291,7 +292,8 @@ void RunJob::after_save(uint64_t step, bool is_cramped) {
     orderly_ = true;
     return;
   }
-  if (replay_job_.has_work()) return control_.fault(mending_history);
+  // An unannounced checkpoint would not outlive this coordinator, so the run gives way only at a saved step.
+  if (replay_job_.has_work() && step <= last_saved_step(run())) return control_.fault(mending_history);
   if (!is_cramped) return epoch->release(membership_);
   deletion_wait_ = {.until = services_.loop.now() + time_for_deletions};
 }
