@@ -1,13 +1,12 @@
 #include "output/archive_chain.hpp"
 
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 
 #include <set>
 
+#include "cluster/identity.hpp"
 #include "model/description.hpp"
 #include "model/rebuild.hpp"
-#include "model/sources.hpp"
 #include "output/archive.hpp"
 
 namespace halo {
@@ -18,8 +17,7 @@ namespace fs = std::filesystem;
 }  // namespace
 
 std::string identity_of(const RunDefinition& run) {
-  return fmt::format("model {}, seed {}, parameters {}, first state '{}' at step {}\n", run.model_hash(),
-                     run.seed(), settings_of(run), run.job_origin().hash(), run.job_origin().step());
+  return fmt::format("{:016x}\n", fingerprint_of(RunIdentity::of_chain(run), RunIdentity::chain()));
 }
 
 fs::path latest_beside_job(const fs::path& cluster_file) {
@@ -58,22 +56,20 @@ void ArchiveChain::add_neighbours() {
 }
 
 bool ArchiveChain::belongs(SavedRun& archive) const {
-  const RunDefinition& own = run_.definition();
-  RunDefinition other = archive.definition();
-  if (!other.has_recording() || other.recording().SerializeAsString() != own.recording().SerializeAsString())
-    return false;
-  if (other.model_hash() != own.model_hash()) {
-    // A chain's plug-in changes only when it has to be built again for a later release.
-    const stored::Description model = description_of_run(archive.stored_model());
-    const SavedStep& last = archive.metadata().last_saved();
-    const bool is_continued = last.step() == own.first_step() && last.digest() == own.import_hash();
-    if (is_for_this_release(model) ||
-        !(is_continued ||
-          differences_between(model.source(), description_of_run(run_.stored_model()).source()).empty()))
-      return false;
-    other.set_model_hash(own.model_hash());
-  }
-  return identity_of(other) == identity_of(own);
+  const RunDefinition &own = run_.definition(), &other = archive.definition();
+  if (!other.has_recording()) return false;
+  RunIdentity::Parts parts = RunIdentity::chain();
+  parts.insert(RunIdentity::Part::recording);
+  if (other.model_hash() == own.model_hash())
+    return compare(RunIdentity::of_chain(other), RunIdentity::of_chain(own), parts).is_same();
+  // A chain's plug-in changes only when it has to be built again for a later release.
+  if (is_for_this_release(description_of_run(archive.stored_model()))) return false;
+  const SavedStep& last = archive.metadata().last_saved();
+  if (last.step() == own.first_step() && last.digest() == own.import_hash())
+    parts.erase(RunIdentity::Part::code);  // The job that went on from it has settled that.
+  return compare(RunIdentity::of_chain(other, archive.stored_model()),
+                 RunIdentity::of_chain(own, run_.stored_model()), parts)
+      .is_same();
 }
 
 }  // namespace halo

@@ -9,7 +9,7 @@
 
 namespace halo {
 
-/// The same for all jobs that go on with one run, and for no other run.
+/// The fingerprint of RunIdentity::of_chain, as a line of text. It is the same for all jobs of one chain.
 std::string identity_of(const RunDefinition& run);
 
 /// `latest` of the folder whose job has this cluster file, wherever that folder has been moved.

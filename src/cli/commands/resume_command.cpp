@@ -81,7 +81,7 @@ std::optional<Amendment> settle_model(SourceOptions place, const RunStatus& run,
                     error.what()));
   }
   if (std::optional<Bytes> renewed = settle_model(saved->stored_model(), run, options, printer))
-    adopt_model(*saved, std::move(*renewed), options);
+    adopt_model(saved, std::move(*renewed), options, printer);
   if (steps_on(run, options)) require_salt(saved->definition());
   if (!saved->is_amended()) return std::nullopt;
   if (saved->is_on_cluster()) migrate::require_recorded_digest(*saved);

@@ -138,12 +138,17 @@ class ChainRequest {
     const BuiltModel built = asked_.model.build(printer);
     const Likeness likeness =
         compare(held_, RunIdentity(read_file(built.plugin), built.source), {Part::code});
-    if (likeness.is_different()) refuse(likeness.text());
+    if (!contradicts_stored_model(likeness, archive_->stored_model())) return;
+    refuse(likeness.text() +
+           (likeness.is_different() ? "" : ". To go on with it all the same, give only --steps"));
   }
 
   /// `rest` is the chain's run as it would go on.
-  void require_same_run(const Submission& rest) const {
+  void require_same_run(Submission& rest) const {
     RunIdentity wanted = with_asked_values(rest);
+    RunDefinition as_asked;
+    as_asked.mutable_settings()->insert(wanted.given.begin(), wanted.given.end());
+    for (const std::string& name : respelt_by(rest.definition, as_asked)) note_respelt(name, rest.definition);
     wanted.seed =
         asked_.seed.value_or(asked_.from.empty() ? held_.seed : parents_seed().value_or(held_.seed));
     Likeness likeness = compare(held_, wanted, {Part::values, Part::seed, Part::recording});
@@ -353,6 +358,7 @@ Submission continue_from(const fs::path& archive, const RunDefinition& run, Even
   const RunDefinition start = std::exchange(submission.definition, run);
   RunDefinition& rest = submission.definition;
   rest.clear_meter_reach();
+  rest.clear_respelt();
   rest.MergeFrom(start);
   note_earlier_rows(archive, rest);
   return submission;

@@ -68,6 +68,9 @@ class RunFolder {
   std::string advice() const;
   /// Whether the run that is here has, or will have, the same states as `wanted`, and keeps the same ones.
   bool holds_same(const Submission& wanted) const;
+  /// For a run that answers for `wanted`, and may be going on: see RunDefinition::respelt. Throws if there is
+  /// something to note, and the folder cannot be written.
+  void note_spelling(const RunMetadata& run, const RunDefinition& wanted) const;
   /// Throws BadInput that says how `wanted` differs from the run that is here, if it does.
   [[noreturn]] void refuse(const Submission& wanted) const;
 

@@ -135,9 +135,9 @@ void Client::resume(uint64_t run, uint64_t steps, Done<RunStatus> done, uint64_t
   parts_->order(std::move(request), std::move(done));
 }
 
-void Client::make_latest(uint64_t run, Done<RunStatus> done) {
+void Client::make_latest(uint64_t run, Done<RunStatus> done, const std::vector<std::string>& respelt) {
   wire::Request request = about(run);
-  request.mutable_make_latest();
+  request.mutable_make_latest()->mutable_respelt()->Add(respelt.begin(), respelt.end());
   parts_->order(std::move(request), std::move(done));
 }
 

@@ -117,7 +117,8 @@ class Client {
   /// only if `past_ending` is the step at which it did.
   void resume(uint64_t run, uint64_t steps, Done<RunStatus> done, uint64_t past_ending = 0);
   /// Makes this the run that 0 names, unless another is active: then 0 is refused. See latest_runs.hpp.
-  void make_latest(uint64_t run, Done<RunStatus> done);
+  /// `respelt` is added to that of its definition.
+  void make_latest(uint64_t run, Done<RunStatus> done, const std::vector<std::string>& respelt = {});
   /// Deletes a run that is not active, with its saved steps.
   void forget(uint64_t run, Done<ClusterStatus> done);
   /// From now on, `amend` adds to each request, each time that it is sent.

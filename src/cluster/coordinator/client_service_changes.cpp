@@ -1,5 +1,6 @@
 // The requests that change a run: stop, resume, forget, make it the latest, and replace its model.
 #include "cluster/coordinator/client_service.hpp"
+#include "cluster/identity.hpp"
 #include "cluster/latest_runs.hpp"
 #include "cluster/orders.hpp"
 #include "cluster/run_ids.hpp"
@@ -119,6 +120,8 @@ Response::Outcome ClientService::bring_forward(Held& held, const RunMetadata& ru
     RunMetadata& edited = *std::ranges::find(*metadata.mutable_runs(), run.id(), &RunMetadata::id);
     if (&edited != &latest_run(metadata)) mark_as_latest(metadata, edited);
     note_order(edited, request.order().id());
+    for (const std::string& name : request.make_latest().respelt())
+      note_respelt(fit_for_metadata(name), *edited.mutable_definition());
   });
   return Response::NOT_YET;
 }
