@@ -120,7 +120,7 @@ Words own_macros(const stored::Source& source) {
 }
 
 /// Where a file's tokens begin once it is preprocessed, as the releases compiled it. That keeps a line's
-/// indentation, and makes one blank of each later gap. What follows a macro in its line is unknown.
+/// indentation, and makes one blank of each later gap. A line with a macro is unknown.
 class TokenColumns {
  public:
   TokenColumns(std::string_view text, const Words& macros) : text_(text) {
@@ -134,7 +134,7 @@ class TokenColumns {
       if (follows_macro || macro_depth > 0)
         macro_depth = std::max(0, macro_depth + int{token == "("} - int{token == ")"});
       follows_macro = may_expand(token, macros);
-      if (follows_macro) line.known_through = std::min(line.known_through, column);
+      line.is_unknown |= follows_macro;
       is_joined_ = macro_depth > 0 || token == "\\" || token.find('\n') != std::string_view::npos;
       column += token.size();
       pass(token.size());
@@ -142,15 +142,15 @@ class TokenColumns {
   }
 
   bool fits(size_t line, size_t column) const {
+    if (line >= line_) return true;  // A release may have appended text of its own.
     const auto found = lines_.find(line);
-    return found != lines_.end() &&
-           (column > found->second.known_through || found->second.starts.contains(column));
+    return found != lines_.end() && (found->second.is_unknown || found->second.starts.contains(column));
   }
 
  private:
   struct Line {
     std::set<size_t> starts;
-    size_t known_through = SIZE_MAX;
+    bool is_unknown = false;
   };
 
   static bool may_expand(std::string_view token, const Words& macros) {
@@ -165,7 +165,7 @@ class TokenColumns {
     for (const char letter : text_.substr(at_, length)) {
       ++at_;
       line_ += size_t{letter == '\n'};
-      if (letter == '\n' && is_joined_) lines_[line_].known_through = 0;
+      if (letter == '\n' && is_joined_) lines_[line_].is_unknown = true;
     }
   }
 
