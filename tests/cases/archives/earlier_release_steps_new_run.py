@@ -1,6 +1,6 @@
-"""A run of this release is resumed once by 0.2.0, as by a script that still names that. The folder's stamp does
-not keep it out. This release then takes those steps for its own: `--reuse` reports their result, with exit
-code 0 and no warning, and it is not the reference's.
+"""A run of this release is resumed once by 0.2.0, as by a script that still names that. The folder's stamp
+does not keep it out. This release then takes those steps for its own: `--reuse` reports their result, with
+exit code 0 and no warning, and it is not the reference's.
 
 Class: wrong answer
 Promise: P1, P45, P175 ("A folder stamped by a later release is refused")

@@ -1,5 +1,5 @@
-"""A run of 0.2.0 has a table as a parameter. `halo resume`, `halo migrate DIR MODEL` and `halo verify --sample`
-build its model again, but give that none of the stored tables, and so refuse the run's own setting.
+"""A run of 0.2.0 has a table as a parameter. `halo resume`, `halo migrate DIR MODEL` and `halo verify
+--sample` build its model again, but give that none of the stored tables, and so refuse the run's own setting.
 
 Class: broken promise
 Promise: P76, P89, P176

@@ -1,5 +1,5 @@
-"""A job of 0.2.0 is killed after it has confirmed steps that have no archive. The next job, of this release, has
-the same machines and their data, but fetches nothing. It computes those steps again, so a step that was
+"""A job of 0.2.0 is killed after it has confirmed steps that have no archive. The next job, of this release,
+has the same machines and their data, but fetches nothing. It computes those steps again, so a step that was
 confirmed is announced a second time, with another digest.
 
 Class: lost data
