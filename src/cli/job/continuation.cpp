@@ -346,9 +346,10 @@ void keep_for_requeue(const Submission& submission, const JobFolder& folder) {
   replace_file(kept_definition(folder), view_of(submission.definition.SerializeAsString()));
 }
 
-Submission continue_from(const fs::path& archive, const RunDefinition& run, EventPrinter& printer) {
+Submission continue_from(const fs::path& archive, const RunDefinition& run, bool without_past,
+                         EventPrinter& printer) {
   ScenarioOptions options = going_on_from(archive, run.steps());
-  options.without_past = true;  // Nobody can be asked in the middle of a job.
+  options.without_past = without_past;
   Submission submission = options.prepare(printer);
   const RunDefinition start = std::exchange(submission.definition, run);
   RunDefinition& rest = submission.definition;

@@ -50,7 +50,7 @@ class JobCluster {
   std::filesystem::path scratch_;
   std::vector<Address> addresses_;
   std::string rescue_advice_;
-  std::vector<std::filesystem::path> given_up_data_;  ///< on shared storage
+  std::vector<std::filesystem::path> given_up_data_;  ///< on shared storage, and spare archives
   std::optional<ChildProcess> launcher_;
 };
 
