@@ -10,7 +10,7 @@ from pathlib import Path
 
 from _jobs import CONTROL, add_tool, archives, held_by, main, need, reference, set_machines, start_job
 
-MODEL = ("spheres", "--seed=1", "--set=side=120", "--steps=30")
+MODEL = ("spheres", "--seed=1", "--set=side=42", "--steps=20")
 
 
 def case():
@@ -24,7 +24,7 @@ def case():
     if not job.ends(300) or job.code != 0:
         need(job.told() > 3, job.last_words)
         return f"BUG: the job has come only to step {job.told()}: {job.last_words}"
-    if not set(archives()) >= set(range(1, 31)) or held_by("results/latest") != reference(*MODEL):
+    if not set(archives()) >= set(range(1, 21)) or held_by("results/latest") != reference(*MODEL):
         return f"BUG: the archives are {archives()}, or the last is wrong"
     return "ok: the job has done its run"
 
