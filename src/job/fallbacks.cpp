@@ -98,7 +98,8 @@ void Policy::take_fallback(const Task& task, const Outcome& outcome) {
     ++clients_runs_[task.run].fallbacks;
     clients_runs_[task.run].successor = outcome.run;
   } else if (outcome.failure.empty()) {
-    if (task.forgets_run || task.makes_room) forgotten_.insert(task.run);
+    replaced_.insert(task.run);
+    if (task.forgets_run) forgotten_.insert(task.run);
     ++fallbacks_[task.step];
     note_submitted(outcome.run);
   } else if (!is_cut_) {

@@ -1,5 +1,6 @@
 #include "cli/job/batch_job.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include "cli/commands/commands.hpp"
@@ -55,7 +56,8 @@ BatchJob::BatchJob(const Archiver::Plan& archives, const ArchiveTimes& times, Al
       place_{.cluster = archives.job.cluster_file(), .timeout_s = timeout_s},
       cluster_(archives.job, allocation, machines),
       policy_(policy_for(times, archives.start)),
-      archiver_(std::make_shared<Archiver>(archives, cluster_.addresses())) {}
+      archiver_(std::make_shared<Archiver>(archives, cluster_.addresses())),
+      told_note_(::open(archives.job.told_note().c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, only_owner)) {}
 
 BatchJob::~BatchJob() {
   for (const auto& attempt : attempts_) attempt->is_given_up = true;
@@ -319,7 +321,12 @@ void BatchJob::tell_saved(SavedStep saved) {
   rows.erase(rows.begin(), std::find_if(rows.begin(), rows.end(),
                                         [&](const LedgerRow& row) { return row.step() > told_step_; }));
   told_step_ = saved.step();
-  tell([&] { printer_.saved(saved); });
+  tell([&] {
+    printer_.saved(saved);
+    // If this is lost, a job that fetches the step only tells of it again.
+    const std::string note = std::to_string(saved.step());
+    std::ignore = pwrite(told_note_.number(), note.data(), note.size(), 0);
+  });
 }
 
 void BatchJob::note(const std::string& text) {

@@ -95,6 +95,7 @@ class BatchJob {
 
   // What has been told.
   std::optional<uint64_t> told_step_;
+  const Descriptor told_note_;
   std::string told_failure_, told_trouble_;
   bool has_advised_ = false;
   const std::shared_ptr<Notices> notices_ = std::make_shared<Notices>();

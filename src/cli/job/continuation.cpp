@@ -127,9 +127,11 @@ class ChainRequest {
   }
 
   const JobOrigin& origin() const { return origin_; }
-  /// False if the archive is of another release, and lacks the sources of its model.
+  /// False if the archive is of another release, and lacks the sources of its model, or the job names a
+  /// plug-in that was built for this one. That may link what the sources alone do not give.
   bool has_own_model() const {
-    return is_for_this_release(description_of_run(archive_->stored_model())) || can_rebuild(held_.source);
+    return is_for_this_release(description_of_run(archive_->stored_model())) ||
+           (can_rebuild(held_.source) && !asked_.model.model.ends_with(".so"));
   }
 
   /// Where the sources cannot be compared, to name a model is to say that it is the chain's.

@@ -114,7 +114,8 @@ void run_job(const Options& options) {
                        printer);
   };
   Submission submission = prepare();
-  if (fetch_left_steps(results, *owner, submission.definition, allocation, printer)) {
+  const bool has_fetched = fetch_left_steps(results, *owner, submission.definition, allocation, printer);
+  if (has_fetched) {
     latest = latest_archive_in(results);
     submission = prepare();
   }
@@ -144,7 +145,7 @@ void run_job(const Options& options) {
   try {
     job.submit(std::move(submission), options.scenario.without_past);
   } catch (const Cut& cut) {
-    return report_cut(cut.cause, std::nullopt, printer);
+    return report_cut(cut.cause, has_fetched ? start : std::nullopt, printer);
   }
   const Interruption cut = job.run_to_end();
   if (owner->is_displaced()) {

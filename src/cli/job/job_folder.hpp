@@ -7,6 +7,7 @@
 //   RESCUE.txt            is there for as long as the nodes may hold a step that has no archive
 //   scratch               where they have their data, for a later job: see left_steps.hpp
 //   spares                where the job puts the last archives if this folder takes none
+//   told                  the last saved step of which its events have told
 //   running               is there until the job ends, unless it is killed
 //   left/, cleared/       copies of the nodes' files after that; the machines whose data has since gone
 //   *.log                 of each node, and of the launcher
@@ -40,6 +41,7 @@ struct JobFolder {
   std::filesystem::path run_note() const { return path / "run"; }
   std::filesystem::path scratch_note() const { return path / "scratch"; }
   std::filesystem::path spares_note() const { return path / "spares"; }
+  std::filesystem::path told_note() const { return path / "told"; }
   std::filesystem::path running_mark() const { return path / "running"; }
   std::filesystem::path handed_in() const { return path / "left"; }
   std::filesystem::path cleared_mark(const std::string& machine) const { return path / "cleared" / machine; }

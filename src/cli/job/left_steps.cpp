@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
 #include <thread>
 
 #include "base/presence.hpp"
@@ -27,21 +28,32 @@ constexpr Duration time_to_hand_in = 15min;
 
 fs::path archived_list(const JobFolder& job) { return job.drafts() / "archived"; }
 
-/// The jobs of the chain that are over, and whose nodes may still have data.
-std::vector<JobFolder> jobs_with_data(const fs::path& results, const RunDefinition& chain) {
+/// The jobs that are over, and whose nodes may still have data.
+std::vector<JobFolder> jobs_with_data(const fs::path& results) {
   std::vector<JobFolder> jobs;
   for (const fs::path& path : paths_in(results)) {
     const JobFolder job{path};
     std::error_code no_job;
-    if (fs::exists(job.rescue_note(), no_job) && fs::exists(job.scratch_note(), no_job) &&
-        !FolderLock::is_held(path) &&
-        string_of(read_if_there(job.run_note()).value_or(Bytes())) == identity_of(chain))
+    if (fs::exists(job.rescue_note(), no_job) && fs::exists(job.run_note(), no_job) &&
+        !FolderLock::is_held(path))
       jobs.push_back(job);
   }
   return jobs;
 }
 
-fs::path scratch_of(const JobFolder& job) { return string_of(read_file(job.scratch_note())); }
+/// If not, it may still be of the chain, with the model as it was built for another release.
+bool has_noted(const JobFolder& job, const RunDefinition& chain) {
+  return string_of(read_if_there(job.run_note()).value_or(Bytes())) == identity_of(chain);
+}
+
+/// Release 0.2.0 named it only in RESCUE.txt.
+fs::path scratch_of(const JobFolder& job) {
+  if (const std::optional<Bytes> note = read_if_there(job.scratch_note())) return string_of(*note);
+  const std::string advice = string_of(read_file(job.rescue_note()));
+  const size_t start = advice.find('/'), end = advice.find(job.common_data_folder("/").native());
+  if (end == std::string::npos) throw Corrupt(job.rescue_note().string() + " names no data folder");
+  return advice.substr(start, end + 1 - start);
+}
 
 JobFolder::Addresses machines_with_data(const JobFolder& job) {
   JobFolder::Addresses machines = job.read_addresses();
@@ -95,29 +107,12 @@ bool is_same_chain(const RunDefinition& one, const RunDefinition& other) {
          canonical_bytes(one.recording()) == canonical_bytes(other.recording());
 }
 
-bool is_repeated_by(const RunMetadata& run, const RunDefinition& next) {
-  return is_same_chain(run.definition(), next) && run.definition().first_step() <= next.first_step() &&
-         last_saved_step(run) > next.first_step();
-}
-
 /// A run is there once for each folder that lists it.
 std::vector<RunMetadata> runs_listed_in(const std::vector<fs::path>& folders) {
   std::vector<RunMetadata> runs;
   for (const MetadataFile& file : metadata_files_in(folders)) {
     if (file.head().run() != forgotten_list) runs.push_back(run_in(file));
   }
-  return runs;
-}
-
-/// What the disks list of the runs that `next` would repeat, the furthest first.
-std::vector<RunMetadata> repeated_runs(const std::vector<fs::path>& folders, const RunDefinition& next) {
-  std::map<std::pair<uint64_t, uint64_t>, RunMetadata, std::greater<>> by_progress;
-  for (const RunMetadata& run : runs_listed_in(folders)) {
-    if (is_repeated_by(run, next)) by_progress.emplace(std::pair(progress_of(run), run.id()), run);
-  }
-  std::vector<RunMetadata> runs;
-  runs.reserve(by_progress.size());
-  for (auto& [key, run] : by_progress) runs.push_back(std::move(run));
   return runs;
 }
 
@@ -128,7 +123,41 @@ class LeftSteps {
         results_(job.path.parent_path()),
         next_(next),
         printer_(printer),
-        series_(results_, job.path.filename(), &owner) {}
+        series_(results_, job.path.filename(), &owner) {
+    if (const auto archive = open_archive_if_readable(results_ / "latest")) latest_ = archive->metadata();
+    linked_ = std::max(next.first_step(), latest_.last_saved().step());
+    std::ifstream(job.told_note()) >> told_;
+  }
+
+  /// Whether the next run would compute its steps again.
+  bool is_repeated(const RunMetadata& run) const {
+    const RunDefinition& chain = latest_.has_definition() ? latest_.definition() : next_;
+    RunDefinition own = run.definition();
+    // Two builds of a model may differ in their bits, so those of another must join on to `latest`.
+    const SavedStep& joint = latest_.last_saved();
+    if (latest_.has_definition() && (run.id() == latest_.id() || (own.first_step() == joint.step() &&
+                                                                  own.import_hash() == joint.digest())))
+      own.set_model_hash(chain.model_hash());
+    return is_same_chain(own, chain) && own.first_step() <= linked_ && last_saved_step(run) > linked_;
+  }
+
+  /// Such runs as the disks list them, the furthest first.
+  std::vector<RunMetadata> repeated_runs(const std::vector<fs::path>& folders) const {
+    std::map<std::pair<uint64_t, uint64_t>, RunMetadata, std::greater<>> by_progress;
+    for (const RunMetadata& run : runs_listed_in(folders)) {
+      if (is_repeated(run)) by_progress.emplace(std::pair(progress_of(run), run.id()), run);
+    }
+    std::vector<RunMetadata> runs;
+    for (auto& [key, run] : by_progress) {
+      // Release 0.2.0 did not note where a chain's rows begin.
+      JobOrigin& origin = *run.mutable_definition()->mutable_job_origin();
+      if (run.definition().has_recording() && !origin.has_recorded_from() &&
+          origin.step() < run.definition().first_step())
+        origin.set_recorded_from(origin.step());
+      runs.push_back(std::move(run));
+    }
+    return runs;
+  }
 
   uint64_t linked_step() const { return linked_; }
 
@@ -139,11 +168,24 @@ class LeftSteps {
       if (save.step <= linked_ || (save.step != last && !keeps(run.definition(), save.step))) continue;
       archive(run, run.state(save.step));
       if (save.step > next_stop_after(linked_)) continue;
+      tell_untold(run, save.step);
       series_.link(linked_ = save.step, job_.drafts() / "latest", [] {});
     }
   }
 
  private:
+  void tell_untold(SavedRun& run, uint64_t last) {
+    const auto tell = [&](SavedStep saved) {
+      const uint64_t told = std::max(told_, linked_);
+      if (saved.step() <= told || saved.step() > last) return;
+      auto& rows = *saved.mutable_ledger();
+      rows.erase(rows.begin(), std::find_if(rows.begin(), rows.end(),
+                                            [&](const LedgerRow& row) { return row.step() > told; }));
+      printer_.saved(saved);
+    };
+    if (last > told_) run.for_each_saved_step(tell, last);
+  }
+
   /// The first later step of which this job must leave an archive.
   uint64_t next_stop_after(uint64_t step) const {
     uint64_t stop = next_.steps();
@@ -173,7 +215,8 @@ class LeftSteps {
   const RunDefinition& next_;
   EventPrinter& printer_;
   ArchiveSeries series_;
-  uint64_t linked_ = next_.first_step();
+  RunMetadata latest_;  ///< as that was at first; empty if there was none
+  uint64_t linked_ = 0, told_ = 0;
   SoundFiles sound_files_;
   const ArchiveChecker checker_{.known = &sound_files_, .threads = usable_cores(), .after_each_read = [] {
                                   if (interruption() != Interruption::none)
@@ -327,7 +370,9 @@ bool fetch_left_steps(const fs::path& results, const FolderLock& owner, const Ru
                       Allocation& allocation, EventPrinter& printer) {
   if (next.first_step() == next.steps()) return false;
   const std::optional<fs::path> before = latest_archive_in(results);
-  for (const JobFolder& job : jobs_with_data(results, next)) {
+  std::vector<JobFolder> jobs = jobs_with_data(results);
+  std::ranges::stable_partition(jobs, [&](const JobFolder& job) { return has_noted(job, next); });
+  for (const JobFolder& job : jobs) {
     const auto attempt = [&](const std::function<void()>& work) {
       return try_or_warn(fmt::format("not all that {} has left can be fetched", job.path.filename().string()),
                          printer, work);
@@ -338,18 +383,21 @@ bool fetch_left_steps(const fs::path& results, const FolderLock& owner, const Ru
     attempt([&] {
       for (const auto& [step, path] : spare_archives_of(job)) {
         SavedRun spare = open_archive(path);
-        if (is_repeated_by(spare.metadata(), next)) steps.archive_all(std::move(spare));
+        if (steps.is_repeated(spare.metadata())) steps.archive_all(std::move(spare));
       }
     });
+    bool is_of_chain = has_noted(job, next);
     attempt([&] {
+      is_of_chain = is_of_chain || !steps.repeated_runs(gather_files(job, UINT64_MAX, allocation)).empty();
+      if (!is_of_chain) return;
       const std::vector<fs::path> folders = gather_files(job, steps.linked_step() + 1, allocation);
-      for (const RunMetadata& run : repeated_runs(folders, next)) {
+      for (const RunMetadata& run : steps.repeated_runs(folders)) {
         if (attempt([&] { steps.archive_all(SavedRun::in_folders(folders, run)); })) break;
       }
     });
     fs::remove_all(job.drafts(), left_over);
     // This job needs their room, to compute what they could not give.
-    if (interruption() == Interruption::none) fs::remove_all(job.handed_in(), left_over);
+    if (is_of_chain && interruption() == Interruption::none) fs::remove_all(job.handed_in(), left_over);
   }
   return latest_archive_in(results) != before;
 }
@@ -375,7 +423,8 @@ void clear_left_data(const fs::path& results, Allocation& allocation, EventPrint
   const std::unique_ptr<SavedRun> latest = open_archive_if_readable(results / "latest");
   if (!latest || interruption() != Interruption::none) return;
   Clearing clearing(fs::canonical(results / "latest"), latest->metadata(), allocation);
-  for (const JobFolder& job : jobs_with_data(results, latest->definition())) {
+  for (const JobFolder& job : jobs_with_data(results)) {
+    if (!has_noted(job, latest->definition()) && is_there(job.scratch_note())) continue;
     const std::string name = job.path.filename();
     try_or_warn(fmt::format("the data of {} stays", name), printer, [&] {
       if (!clearing.clear(job)) return;

@@ -19,7 +19,7 @@ void relay(const std::stop_token& stop, int buffer, const std::filesystem::path&
     is_last = stop.stop_requested();
     for (ssize_t count = 0; (count = pread(buffer, text.data(), text.size(), passed)) > 0;) {
       if (!file.is_open())
-        file = Descriptor(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+        file = Descriptor(::open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
       if (write(file.number(), text.data(), count) != count) file = Descriptor();
       passed += count;
       fallocate(buffer, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, passed);

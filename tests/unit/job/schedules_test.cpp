@@ -129,6 +129,7 @@ TEST_P(Schedules, AJobLosesNothingAndEnds) {
 }
 
 /// An archive was found damaged after its run had been listed as settled, and the listing stayed.
+/// In the last, a run that had made room for its successor came back with a kept step that it had lost.
 TEST(SchedulesThatFailed, AJobLosesNothingAndEnds) {
   for (const uint64_t seed : {177118, 197780, 1102241}) Schedule(seed).play();
 }
