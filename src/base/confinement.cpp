@@ -3,6 +3,7 @@
 #include <linux/audit.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
+#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -65,6 +66,14 @@ std::vector<sock_filter> confining_filter(std::initializer_list<int> further_cal
        {access_call, SYS_getcwd, SYS_uname, SYS_getuid, SYS_geteuid, SYS_sched_getaffinity, SYS_sysinfo})
     answer_if(call, SECCOMP_RET_ALLOW);
   for (const uint32_t call : further_calls) answer_if(call, SECCOMP_RET_ALLOW);
+  // A thread shares this filter. The C library falls back from clone3, whose flags no filter can see.
+  for (const uint32_t call : {SYS_rseq, SYS_set_robust_list}) answer_if(call, SECCOMP_RET_ALLOW);
+  answer_if(SYS_clone3, SECCOMP_RET_ERRNO | ENOSYS);
+  skip(SYS_clone, 0, 4);
+  look_at(offsetof(seccomp_data, args));
+  filter.push_back(BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, CLONE_THREAD, 0, 1));
+  answer(SECCOMP_RET_ALLOW);
+  answer(denied);
   // The standard errors may be a terminal, which must not be read.
   skip(SYS_read, 2, 0);
   skip(SYS_pread64, 1, 0);
