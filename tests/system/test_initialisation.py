@@ -1,5 +1,6 @@
 """No result depends on who first reaches a static, or on a member that a constructor leaves unset."""
 
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -415,3 +416,46 @@ def test_a_class_with_a_pointer_to_a_member_is_zero_in_used_room(run_dir: Path, 
             self.observe(seen, Outer().first.n + (new (room) Aimed)->n);""",
     )
     expect(observed_by_both(source, run_dir, "clang++") == {"seen": [0]}, "it kept the last one's value")
+
+
+def wrapped_gcc(folder: Path, script: str) -> str:
+    (folder / "g++").write_text(f'#!/bin/sh\n{script}\nexec g++ "$@"\n')
+    (folder / "g++").chmod(0o755)
+    return str(folder / "g++")
+
+
+def model_that_needs_the_plugin(folder: Path) -> Path:
+    return write_model(
+        folder,
+        head="struct Unset { Unset() {} int n; }; int first(int a, int) { return a; }",
+        members="halo::Observable seen;",
+        setup='seen = world.max("seen");',
+        rule="""int room = 7, count = 0;
+            const auto next = [&] { return count++; };
+            self.observe(seen, (new (&room) Unset)->n + first(next(), next()));""",
+    )
+
+
+def test_another_gcc_needs_no_headers_for_plugins(run_dir: Path, tmp_path: Path) -> None:
+    """It is this g++ with another number, which is all that a plug-in can tell."""
+    program, version = (
+        subprocess.check_output(["g++", flag], text=True).strip()
+        for flag in ("-print-prog-name=cc1plus", "-dumpfullversion")
+    )
+    other = Path(program).read_bytes().replace(f"{version}\0".encode(), f"{version[:-1]}9\0".encode())
+    (tmp_path / "cc1plus").write_bytes(other)
+    (tmp_path / "cc1plus").chmod(0o755)
+    script = f'case "$*" in *-print-file-name=plugin*) echo plugin; exit;; esac; set -- -B{tmp_path} "$@"'
+    source = model_that_needs_the_plugin(tmp_path)
+    assert observed_by_both(source, run_dir, wrapped_gcc(tmp_path, script)) == {"seen": [0]}
+
+
+@known_bug("a g++ that was built without support for plug-ins")
+def test_a_gcc_that_takes_no_plugins_zeroes_and_orders_too(run_dir: Path, tmp_path: Path) -> None:
+    """That it builds the model, and says what is missing, is no part of the expected failure."""
+    compiler = wrapped_gcc(
+        tmp_path, 'case "$*" in *-fplugin*) echo plugin support is disabled; exit 1;; esac'
+    )
+    source = model_that_needs_the_plugin(tmp_path)
+    assert "cannot load halo's plug-in" in halo("describe", source, env={"HALO_CXX": compiler}).errors
+    expect(observed_by_both(source, run_dir, compiler) == {"seen": [0]}, "it computes as a plain g++ does")
