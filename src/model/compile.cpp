@@ -17,7 +17,6 @@
 #include "base/scratch_folder.hpp"
 #include "model/complex_arithmetic.hpp"
 #include "model/cpp_library.hpp"
-#include "model/draw_order.hpp"
 #include "model/files.hpp"
 #include "model/included_data.hpp"
 #include "model/initialisation.hpp"
@@ -134,8 +133,7 @@ std::string build_objects(const Compiler& compiler, const fs::path& source, cons
       std::async(std::launch::async, check_purity, compile, scratch / "plain.ii", scratch / "probe.o");
   auto rewritten = std::async(std::launch::async,
                               [&] { return !compiler.is_clang() && keep_zero_subtractions(compile, copy); });
-  std::string warnings = warnings_of_unordered_draws(text_of(read_file(text)));
-  warnings += build_both(compiler, source, scratch);
+  std::string warnings = build_both(compiler, source, scratch);
   purity.get();
   if (rewritten.get()) {
     fs::rename(copy, text);

@@ -11,7 +11,6 @@
 
 #include "base/error.hpp"
 #include "model/complex_arithmetic.hpp"
-#include "model/draw_order.hpp"
 #include "model/files.hpp"
 #include "model/included_data.hpp"
 #include "model/initialisation.hpp"
@@ -93,20 +92,17 @@ std::string compile_plainly(std::vector<std::string> command, const std::string&
                             : with_plain_complex_arithmetic(with_sound_initialisation(written))
                                   .append(mark_for_single_steps(written)))));
   if (!is_c && !is_clang(compile)) keep_zero_subtractions(compile, text);
-  std::string warnings;
   if (last_flags.find("-DHALO_PLAIN_BUILD") != std::string::npos) {
     auto purity = std::async(std::launch::async, check_purity, compile, text, object + ".probe.o");
     compile_and_inspect(compile + " -w -fno-lto", text, object + ".s");
     purity.get();
   } else {
-    warnings = warnings_of_unordered_draws(written);
     write_file(object + source_suffix,
                view_of(read_source(as_given, source, view_of(written)).SerializeAsString()));
   }
   // Warnings are right only for the source, in which the compiler can tell what macros wrote.
-  if (text_of(read_file(text)) == written)
-    return warnings + compile_with_zeroing(compile, source, "-c", object);
-  return warnings + compile_with_zeroing(compile + " -w", text, "-c", object);
+  if (text_of(read_file(text)) == written) return compile_with_zeroing(compile, source, "-c", object);
+  return compile_with_zeroing(compile + " -w", text, "-c", object);
 }
 
 stored::Source source_of_objects(const std::vector<std::string>& objects) {
