@@ -40,6 +40,9 @@ FROM_THE_CALLER = [
     "const auto [a, b] = std::pair{1, self.uniform()}; static const double x = a * b; self->value = x;",
     "auto [a, b] = std::pair{1, 1.0}; b = self.uniform(); static const double x = a * b; self->value = x;",
     "if (const double y = self.uniform(); y > 0) { static const double x = y; self->value = x; }",
+    "double y = 6; if (self.position().x > 19) y = 7; static const double x = y; self->value = x;",
+    "double y = 0; y += self.uniform(); const double b = y; y = 0; static double x = b + y; self->value = x;",
+    "if (int n = 0; (n += 1 + self.pick(2))) { static const double x = n; self->value = x; }",
     "self->value = scaled(self.uniform());",
     "self->value = self->first();",
     "self->value = side_of(self.chance(0.5));",
@@ -74,6 +77,12 @@ THE_SAME_FOR_ALL = [
     "auto make = [&] { return 2 * sigma; }; static const double x = make(); self->value = x;",
     "const auto [a, b] = std::pair{2, sigma}; static const double x = a * b; self->value = x;",
     "const auto& [b] = rates[1]; static const double x = b; self->value = x;",
+    "if (const double b = 2 * sigma; b > 0) { static const double x = b; self->value = x; }",
+    "if (const double a = 2, b = a * sigma; b < 0) {} else { static const double x = b; self->value = x; }",
+    "if constexpr (const double b = 2 * sigma; true) { static const double x = b; self->value = x; }",
+    "switch (const double b = 2 * sigma; which) { default: static const double x = b; self->value = x; }",
+    "double b = 2 * sigma; static const double x = b; self->value = x;",
+    "auto n = size_t(sigma); static const std::vector<double> x(n, 6); self->value = x[--n];",
     "const double b = 2 * sigma; if (b > 0) [[likely]] { static const double x = b; self->value = x; }",
     "for (static const double x = 2 * sigma; self->value != x;) self->value = x;",
     "switch (which) { default: std::array<double, 1> static x{2 * sigma}; self->value = x[0]; }",
@@ -404,7 +413,6 @@ def test_tiny_classes_and_unreachable_locals_are_zero(compiler: str, run_dir: Pa
     assert observed_by_both(source, run_dir, compiler) == {"seen": [0]}
 
 
-@known_bug("clang++ leaves some members unset in used room")
 def test_a_class_with_a_pointer_to_a_member_is_zero_in_used_room(run_dir: Path, tmp_path: Path) -> None:
     source = write_model(
         tmp_path,
@@ -413,9 +421,10 @@ def test_a_class_with_a_pointer_to_a_member_is_zero_in_used_room(run_dir: Path, 
         setup='seen = world.max("seen");',
         rule="""alignas(8) char room[16];
             (new (room) Aimed)->n = 7;
-            self.observe(seen, Outer().first.n + (new (room) Aimed)->n);""",
+            self.observe(seen, Outer().first.n + (new (room) Aimed)->n);
+            self.observe(seen, Outer().first.which != nullptr);""",
     )
-    expect(observed_by_both(source, run_dir, "clang++") == {"seen": [0]}, "it kept the last one's value")
+    assert observed_by_both(source, run_dir, "clang++") == {"seen": [0]}
 
 
 def wrapped_gcc(folder: Path, script: str) -> str:
