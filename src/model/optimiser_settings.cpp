@@ -65,6 +65,18 @@ std::string without_optimiser_settings(std::string_view text) {
   return kept;
 }
 
+std::string with_regex_out_of_line(std::string text) {
+  for (const std::string_view entry : {" _M_compile(", " __regex_algo_impl("}) {
+    constexpr std::string_view attribute = " __attribute__((noinline))";
+    for (size_t at = 0; (at = text.find(entry, at)) != std::string::npos; at += attribute.size() + 1) {
+      const std::string_view before =
+          std::string_view(text).substr(0, text.find_last_not_of(" \t\n", at) + 1);
+      if (before.ends_with(" void") || before.ends_with(" bool")) text.insert(at, attribute);
+    }
+  }
+  return text;
+}
+
 void refuse_loose_arithmetic(std::string_view text) {
   static const std::regex loose(
       R"(["=, ](-?f)?(fast-math|(unsafe|associative|reciprocal|finite|no-trapping)-math|no-signed-zeros|)"

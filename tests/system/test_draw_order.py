@@ -32,6 +32,8 @@ OPEN = {
     "(n() <=> n()) < 0": 1,
     "n.count + 10 * n()": 10,
     "digits(n.count, n(), n.count)": 11,
+    "(__builtin_sub_overflow(n(), n(), table), *std::launder(table + n() - 3))": -1,
+    "__builtin_convertvector((Two{n(), 0} - Two{n(), 0}), Two)[0]": -1,
     "std::fmod(n(), n())": 1,
     "halo::pow(n(), n())": 1,
     "(table[n()] = n(), table[2])": 1,  # C++ begins an assignment on the right
@@ -48,6 +50,7 @@ HEAD = """#include <functional>
     };
     struct Heir : Pair { Heir(Counter& n) : Pair(n(), n()) {} };
     struct Holder { Counter& n; int value = digits(0, n(), n()); };
+    using Two [[gnu::vector_size(8)]] = int;
     Counter early;
     const int global = digits(0, early(), early());"""
 TWO_DRAWS = "self.move_by(0.1 * self.normal() * self.random_direction());"

@@ -50,7 +50,7 @@ KEEP_X = [
 ]
 SOUND = [
     "const double z = halo::exp(x - x); static const double y = z / 2; return y * x;",
-    "static const std::vector<std::pair<char, double>> padded{{1, 0.5}, {2, 0.25}}; return padded[1].second * x;",
+    "static const std::vector<std::pair<char, double>> gaps{{1, 0.5}, {2, 0.2}}; return gaps[1].second * x;",
     "static double sums[9]; static const bool done = (sums[3] += 0.5); return done * sums[3] * x;",
     "static double y; std::call_once(own->once, [] { y += 0.25, own->y += 0.25; }); return (y + own->y) * x;",
 ]

@@ -36,6 +36,7 @@ void order_operands(tree node) {
        "bit_and_expr", "bit_ior_expr", "bit_xor_expr", "lt_expr", "le_expr", "gt_expr", "ge_expr", "eq_expr",
        "ne_expr", "spaceship_expr", "pointer_plus_expr", "pointer_diff_expr", "complex_expr"});
   if (kind(node) == "call_expr" || kind(node) == "aggr_init_expr") {
+    if (operand(node, 1) == nullptr) return;  // one of g++'s own, whose number is in place of the flags
     uint8_t& flags = head(node).language_flags;
     const bool is_assignment = (flags & reversed_arguments_flag) != 0;
     if (!is_assignment) flags |= ordered_arguments_flag;
