@@ -16,6 +16,17 @@ bool is_asleep(const std::filesystem::path& folder) {
   return end_of_name != std::string::npos && line.substr(end_of_name).starts_with(") S");
 }
 
+bool are_all_asleep(const std::filesystem::path& process, std::string_view name) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(process / "task", error), end; thread != end;
+       thread.increment(error)) {
+    std::string own_name;
+    if (!name.empty()) std::getline(std::ifstream(thread->path() / "comm"), own_name);
+    if (own_name == name && !is_asleep(thread->path())) return false;
+  }
+  return !error;
+}
+
 void be_first_to_die_for_memory() {
   const int file = open("/proc/self/oom_score_adj", O_WRONLY | O_CLOEXEC);
   if (file < 0) return;
