@@ -221,6 +221,13 @@ struct ModelMemory::Hooks {
         place));
   }
 
+  /// In place of mprotect. What is frozen stays so.
+  static int protect(void* start, size_t bytes, int access) {
+    const std::scoped_lock lock(registry().mutex);
+    const bool is_new = filling_heap != nullptr && filling_heap->contains(start);
+    return !is_new && frozen_owner_of(start) != nullptr ? 0 : mprotect(start, bytes, access);
+  }
+
   /// In place of pthread_once, whose flag starts as 0 too.
   static int once(uint8_t* has_run, void (*initialise)()) {
     if (std::atomic_ref(*has_run) != 0 || begin<false>(has_run) == 0) return 0;
@@ -247,6 +254,7 @@ const void* ModelMemory::replacement_for(std::string_view symbol) {
                                                   {"__cxa_guard_release", address(&Hooks::end<true>)},
                                                   {"__cxa_guard_abort", address(&Hooks::end<false>)},
                                                   {"halo_check_static", address(Hooks::check_static)},
+                                                  {"mprotect", address(Hooks::protect)},
                                                   {"pthread_once", address(Hooks::once)}};
   const auto found = replacements->find(symbol);
   return found != replacements->end() ? found->second : allocator_for(symbol);
