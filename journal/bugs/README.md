@@ -374,7 +374,16 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [tiny-number-is-refused.md](tiny-number-is-refused.md) | 1e-50 was refused for a float |
 | [tiny-pair-range-loses-pairs.md](tiny-pair-range-loses-pairs.md) | A tiny range lost pairs |
 | [trailing-comma-shifts-columns.md](trailing-comma-shifts-columns.md) | A separator at the end shifted every column |
-| [two-draws-differ-by-compiler.md](two-draws-differ-by-compiler.md) | Two draws in one expression differ by compiler |
+| [two-draws-differ-by-compiler.md](two-draws-differ-by-compiler.md) | Two draws in one expression differed by compiler |
+| [another-gcc-was-refused.md](another-gcc-was-refused.md) | A g++ without its headers for plug-ins was refused |
+| [static-that-halo-does-not-compile.md](static-that-halo-does-not-compile.md) | A library's static kept its first caller's value |
+| [library-loosens-the-reference.md](library-loosens-the-reference.md) | A linked library loosened the reference's arithmetic |
+| [clang-member-pointer-keeps-old-bytes.md](clang-member-pointer-keeps-old-bytes.md) | With clang++, a class with a pointer to a member kept old bytes |
+| [static-from-a-head-or-a-number-fails.md](static-from-a-head-or-a-number-fails.md) | A static from a constant in an `if`, or from a plain number, was refused |
+| [pair-of-numbers-taken-for-a-decimal.md](pair-of-numbers-taken-for-a-decimal.md) | `0,10,` in an included array was refused |
+| [regex-takes-minutes-to-compile.md](regex-takes-minutes-to-compile.md) | A rule with `std::regex` took minutes to compile |
+| [sleeping-setup-holds-the-run.md](sleeping-setup-holds-the-run.md) | A `setup` that slept held the run for ten timeouts |
+| [instructions-and-mappings-passed-unseen.md](instructions-and-mappings-passed-unseen.md) | `rdtsc`, inline assembly and `mprotect` passed unseen |
 | [two-machines-stand-still.md](two-machines-stand-still.md) | A job on two machines idled after the loss of one |
 | [unique-ptr-to-array-does-not-compile.md](unique-ptr-to-array-does-not-compile.md) | A unique_ptr to an array did not compile |
 | [unit-goes-to-ledger-column.md](unit-goes-to-ledger-column.md) | An observable's unit went to the ledger's column |

@@ -23,7 +23,7 @@ namespace {
 
 /// Of processor time, for one copy, and for all copies of one model.
 constexpr timeval longest_trial{.tv_sec = 1, .tv_usec = 0};
-constexpr double most_trial_seconds = 0.5;
+constexpr double most_trial_seconds = 0.1;
 
 /// The copy must not touch what the process has open, outlive it, or be taken for it if it crashes.
 void confine_copy() {
@@ -50,7 +50,7 @@ class StaticTrials {
   uint32_t latest_initialiser() const { return memory_.agent_of_latest_initialisation(); }
   size_t code_of_plots() const { return calls_.size() - 1; }
 
-  /// Counts a call of a kind's rule, or for a plot. The 1st, 2nd, 4th and so on since an initialisation are
+  /// Counts a call of a kind's rule, or for a plot. The 1st, 8th, 64th and so on since an initialisation are
   /// due.
   bool is_due(size_t code) {
     if (initialised() == 0 || is_spent()) return false;
@@ -60,7 +60,8 @@ class StaticTrials {
       counted_from_ = now;
       for (auto& count : calls_) count = 0;
     }
-    return std::has_single_bit(++calls_[code]);
+    const uint64_t call = ++calls_[code];
+    return std::has_single_bit(call) && std::countr_zero(call) % 3 == 0;
   }
 
   void try_both_ways(const Call& call) {
@@ -164,15 +165,18 @@ class TriedRules : public ForwardingRules {
   }
 
   void step(const World& world, detail::Batch& batch, Simd simd) const override {
-    const auto try_from = [&](size_t first) {
-      trials_.try_both_ways([&] { return checksum_of_step(world, batch, simd, first); });
-    };
-    if (trials_.is_due(batch.kind)) try_from(0);
+    if (trials_.is_due(batch.kind))
+      trials_.try_both_ways([&] { return checksum_of_step(world, batch, simd, 0); });
     const uint32_t before = trials_.initialised();
     ForwardingRules::step(world, batch, simd);
-    // There may be no further batch, so the agents after the first caller step once more.
-    if (trials_.initialised() != before && trials_.latest_initialiser() + 1 < batch.count)
-      try_from(trials_.latest_initialiser() + 1);
+    if (trials_.initialised() == before) return;
+    // There may be no further batch. So this one steps again with other draws, if possible without the first
+    // caller.
+    const size_t next = trials_.latest_initialiser() + 1;
+    detail::Batch again = batch;
+    again.key = ~batch.key;
+    trials_.try_both_ways(
+        [&] { return checksum_of_step(world, again, simd, next < batch.count ? next : 0); });
   }
 
  private:

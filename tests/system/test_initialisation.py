@@ -468,3 +468,12 @@ def test_a_gcc_that_takes_no_plugins_zeroes_and_orders_too(run_dir: Path, tmp_pa
     source = model_that_needs_the_plugin(tmp_path)
     assert "cannot load halo's plug-in" in halo("describe", source, env={"HALO_CXX": compiler}).errors
     expect(observed_by_both(source, run_dir, compiler) == {"seen": [0]}, "it computes as a plain g++ does")
+
+
+@known_bug("a sound static that halo cannot prove so")
+def test_a_static_may_use_an_argument_that_is_always_the_same(tmp_path: Path) -> None:
+    head = "double twice(double y) { static const double x = 2 * y; return x; }"
+    source = write_model(tmp_path, head=head, rule="self.move_by(self.jitter(twice(0.1)));")
+    ran = halo("reference", *Scenario(source, 2).arguments(), code=None)
+    expect("first caller" not in ran.errors, "it is refused")
+    assert ran.code == 0

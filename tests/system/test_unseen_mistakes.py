@@ -100,15 +100,13 @@ def test_no_mistake_makes_layouts_differ(name: str, plugin: Path, run_dir: Path)
 @known_bug("impurities that halo cannot see")
 def test_lanes_cannot_be_told_by_a_type_in_a_step_that_is_not_sampled(run_dir: Path, tmp_path: Path) -> None:
     rule = """auto x = self.uniform();
-        self->value += x * double(self.step() == 99 && std::is_same_v<decltype(x), double>);"""
+        self->value += x * double(self.step() == 99 && std::alignment_of_v<decltype(x)> > 8);"""
     expect_refusal_or_the_same_bits(Scenario(two_cells(tmp_path, [rule], lanes=True), 101), run_dir)
 
 
 @known_bug("impurities that halo cannot see")
-def test_nor_does_a_static_that_each_node_reaches_once_in_a_plugin_built_by_hand(
-    run_dir: Path, tmp_path: Path
-) -> None:
-    two_cells(tmp_path, ["static const double y = self.uniform(); self->value = y;"])
+def test_a_static_built_by_hand_is_seen_if_each_node_has_one_caller(run_dir: Path, tmp_path: Path) -> None:
+    two_cells(tmp_path, ["static const double y = self.position().x; self->value = y;"])
     expect_refusal_or_the_same_bits(Scenario(build_by_hand(tmp_path / "cells.cpp"), 1), run_dir)
 
 
