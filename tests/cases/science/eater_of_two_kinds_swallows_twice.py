@@ -1,5 +1,5 @@
-"""A macrophage calls `eat` once for each of two kinds of prey; it swallows every meal twice, so volume is made
-from nothing, with exit 0.
+"""A macrophage calls `eat` once for each of two kinds of prey; it swallows every meal twice, so volume is
+made from nothing, with exit 0.
 
 Class: wrong answer
 Promise: P187; eating.hpp: a prey "is eaten only once", and "eating conserves the total volume"
@@ -15,5 +15,5 @@ except Failed as error:
 ratio = seen["volume"][-1] / seen["volume"][0]
 verdict(
     abs(ratio - 1) > 1e-4,
-    f"{100 if CONTROL else 200} prey gave {sum(seen['meals']):g} meals, and the volume is {ratio:.3f} of the first",
+    f"{100 if CONTROL else 200} prey gave {sum(seen['meals']):g} meals, and {ratio:.3f} times the volume",
 )

@@ -1,5 +1,5 @@
-"""A cell that holds no tumour cell looks for a bacterium to hold; it lets go of each bacterium after one step,
-though the attachment's `lifetime` is 60, with exit 0.
+"""A cell that holds no tumour cell looks for a bacterium to hold; it lets go of each bacterium after one
+step, though the attachment's `lifetime` is 60, with exit 0.
 
 Class: wrong answer
 Promise: P187; attachment.hpp: `lifetime` is "the mean time until it lets go"
