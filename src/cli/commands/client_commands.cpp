@@ -154,6 +154,7 @@ void watch_at_rest(const ChosenRunOptions& options, Told told, const RunDefiniti
 void watch_until(ChosenRunOptions options, const RunDefinition* asked) {
   EventPrinter printer(options.json, /*timed=*/false);
   Told told;
+  options.cluster.watches = true;
   if (is_archive(options.cluster.cluster)) return watch_at_rest(options, told, asked, printer);
   try {
     ask_whichever_cluster(options.cluster, printer, [&](Connection& connection) {

@@ -197,7 +197,7 @@ Response::Outcome ClientService::attempt(Held& held, Response& response) {
         return replacing ? *replacing : confirm_submission(*same, response);
       }
       if (request.submit().forget_earlier_runs()) {
-        if (const std::string why = why_not_forgotten(0, request.submit().reader()); !why.empty())
+        if (const std::string why = why_not_forgotten(0); !why.empty())
           return say(response, Response::NOT_YET, why);
       }
       return admission_.submit(held.client, request.submit(), response);

@@ -63,7 +63,8 @@ class ClientService {
   Outcome catalogue(const Held& held, const RunMetadata& run, wire::Response& response);
 
   Outcome confirm_phase(const RunMetadata& run, wire::Response& response);
-  std::string why_not_forgotten(uint64_t run, uint64_t asker = 0) const;
+  std::string why_not_forgotten(uint64_t run) const;
+  bool awaits_members() const;
   std::optional<bool> is_whole(Held& held, bool departed_too);
   bool are_voters_full(bool may_use_reserves = false) const;
   bool may_tell_last_step(const RunMetadata& run) const;

@@ -9,6 +9,7 @@ using wire::Response;
 
 /// A catalogue has the manifests of as many earlier states as so many shards allow.
 constexpr size_t most_unasked_shards = 256;
+constexpr Duration time_for_voters_to_rejoin = 15s;
 
 }  // namespace
 
@@ -21,12 +22,19 @@ bool ClientService::awaits_shared_folders(const RunMetadata& run, bool with_copi
          !(membership_.settled() && run_job_.reconciler().has_tried_all_copies(run.id()));
 }
 
+/// A voter that was dropped, and has kept its seat, is most likely about to join again.
+bool ClientService::awaits_members() const {
+  const auto is_absent = [this](const Address& voter) { return membership_.at(voter) == nullptr; };
+  return !membership_.settled() || !membership_.roll_answered() ||
+         (membership_.since_last_drop() < time_for_voters_to_rejoin &&
+          std::ranges::any_of(services_.known.voters, is_absent));
+}
+
 Response::Outcome ClientService::catalogue(const Held& held, const RunMetadata& run, Response& response) {
   if (!replica_index_.is_complete()) return await_work(response);
   RunMetadata listed = run;
   settle_spares(listed, replica_index_, membership_.room());  // The reconciler may have yet to commit that.
-  if (least_copies(listed).copies == 0 && !(membership_.settled() && membership_.roll_answered()))
-    return Response::NOT_YET;
+  if (least_copies(listed).copies == 0 && awaits_members()) return Response::NOT_YET;
   if (awaits_shared_folders(listed, held.request.catalogue().with_copies())) {
     response.set_is_at_work(true);
     return say(response, Response::NOT_YET,

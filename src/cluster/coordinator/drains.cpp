@@ -115,6 +115,10 @@ void Drains::issue_folder_ids() {
 Response::Outcome Drains::drain(const wire::Request& request, Response& response) {
   const std::string& node = request.drain();
   const Member* member = membership_.find(node) ? membership_.find(node) : membership_.at(node);
+  // Another node may have taken the name since.
+  if (member && request.has_folder_key() && member->folder_key() != request.folder_key() && !member->leaving)
+    member = nullptr;
+  if (member && member->leaving) response.set_folder_key(member->folder_key());
   if (member && request.has_seconds_left() && why_refused(*member).empty()) {
     membership_.set_deadline(member->name(), request.seconds_left());
     if (!member->leaving) begin(*member);  // Nodes may keep arriving until the deadline.
