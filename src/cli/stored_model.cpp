@@ -147,7 +147,7 @@ std::optional<Bytes> renewed_model(ByteView model, const RunDefinition& run, con
   if (is_for_this_release(description)) return std::nullopt;
   if (!built) built = rebuild(description, "give --model FILE", printer);
   const Bytes plugin = read_file(built->plugin);
-  const ModelPtr loaded = load_model(plugin, settings_of(run));
+  const ModelPtr loaded = load_model(plugin, settings_of(run), datasets_in(model));
   const stored::Schema schema = schema_of(*loaded);
   if (const std::string why = misfit(description.schema(), schema); !why.empty()) {
     throw BadInput(fmt::format(
