@@ -327,12 +327,15 @@ Response::Outcome ClientService::watch(const Held& held, const RunMetadata& run,
                fmt::format("the metadata has lost saved step {}: waiting for a machine that holds it",
                            watch.cursor_progress() - 1));
   }
-  const HistoryReader::Reading reading = history_reader_.read(run, watch, response);
-  if (const std::optional<int> lost = reading.lost_log_segment) {
-    return hold_out(
-        held.request.only_looks() ? replay_job_.prospect_of(run, *lost) : replay_job_.ask_for(run, *lost),
-        response);
+  HistoryReader::Reading reading = history_reader_.read(run, watch, response);
+  // An active run would have to give way, so a client that only looks does without what is lost.
+  while (reading.lost_log_segment && held.request.only_looks() && registry_.active_run()) {
+    Request::Watch later = watch;
+    later.set_from_step(run.history().log_segments(*reading.lost_log_segment).latest_step() + 1);
+    reading = history_reader_.read(run, later, response);
   }
+  if (reading.lost_log_segment)
+    return hold_out(replay_job_.ask_for(run, *reading.lost_log_segment), response);
   response.set_is_at_work(run.phase() == RUN_ACTIVE || !reading.done);
   if (!reading.done) return Response::NOT_YET;
   if (run.phase() != RUN_ACTIVE) return reading.has_all ? tell(run, response) : Response::GRANTED;

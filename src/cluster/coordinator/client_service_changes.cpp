@@ -88,7 +88,6 @@ Response::Outcome ClientService::resume(Held& held, const RunMetadata& run, Resp
   const Request& request = held.request;
   if (!registry_.idle()) return Response::NOT_YET;
   const uint64_t steps = last_step_after(request.resume(), run.definition());
-  if (run.phase() == RUN_ACTIVE) run_job_.drop_stops();
   if (run.phase() == RUN_ACTIVE && steps == run.definition().steps())
     return bring_forward(held, run, response);
   if (const RunMetadata* active = registry_.active_run(); active && active != &run)
@@ -112,6 +111,7 @@ Response::Outcome ClientService::resume(Held& held, const RunMetadata& run, Resp
   };
   // The client may just have had the nodes read their copies.
   if (steps == last_saved_step(run)) membership_.call_roll();
+  run_job_.drop_stops();
   return commit_if_it_fits(registry_, activate, response);
 }
 
@@ -122,6 +122,7 @@ Response::Outcome ClientService::bring_forward(Held& held, const RunMetadata& ru
   // A commit that the keepers cannot sync would keep users from their results too.
   if (are_voters_full()) return stay_latest(held, run, response);
   const RunMetadata* active = registry_.active_run();
+  if (request.has_resume()) run_job_.drop_stops();
   registry_.change([&](Metadata& metadata) {
     // An active run must stay the metadata's last, and whoever began it may still mean it.
     if (active == nullptr || active == &run) make_latest(metadata, run, registry_.generation());

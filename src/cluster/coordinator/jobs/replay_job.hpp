@@ -34,9 +34,6 @@ class ReplayJob final : public EpochJob {
   };
   /// Makes the run's gaps urgent, for as long as this is called now and then.
   Prospect ask_for(const RunMetadata& run, int log_segment);
-  Prospect prospect_of(const RunMetadata& run, int log_segment) const {
-    return prospect_of(log_segment_gap(run, log_segment));
-  }
   /// A reader has asked for the save, so if it is lost it is recomputed even while a run is active.
   void ask_for(const SaveId& save) { asked_saves_.insert(name_prefix(save)); }
   /// The same for the first lost log segment, or else, `with_saves`, the first lost save, if there is one.
