@@ -24,6 +24,8 @@ The metadata does not name the blob, since that would be a change which calls fo
 
 **Weighed.** Rewriting old manifests would have changed what a release stored, and helped no run without a save. A sketch inside the model's blob would have ended the storing of that again byte for byte.
 
+**Rebuilt too soon.** A long test, `test_one_metadata_file_among_damaged_ones_brings_every_run_back`, showed that `recover --gone` had a run rebuilt at once, though the named machine had its metadata file. Keepers without metadata list that machine only as departed, and it now counts as absent.
+
 **What no fix covers.** If the voters' metadata, every metadata file, every manifest and every such blob are lost, no file has the run's seed and parameters. Any further copy could be lost with them.
 
 **Tests.** Three more in `run_sketch_test.cpp`; `test_lost_metadata.py`, with each kind of sketch alone; and `test_upgraded_clusters.py`.

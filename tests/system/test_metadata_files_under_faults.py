@@ -269,7 +269,7 @@ def test_a_drain_counts_no_rotten_copy_of_an_import_after_a_restart(begin):
     attack, clients, nodes = begin(4)
     run = finish_a_run(clients, imported=True)
     name = next(file.name for node in nodes for file in node.shards(0))
-    rotten, sound = [node for node in nodes if any(file.name == name for file in node.shards(0))]
+    rotten, sound, _ = [node for node in nodes if any(file.name == name for file in node.shards(0))]
     attack.kill([rotten])
     (file,) = rotten.data.glob(f"vault/{run.id:016x}/{name}")
     content = bytearray(file.read_bytes())
@@ -280,7 +280,7 @@ def test_a_drain_counts_no_rotten_copy_of_an_import_after_a_restart(begin):
     assert clients.call("drain", sound.name, timeout_s=120).code == 0
     attack.put_back_disks({sound: None})
     content[8] ^= 1
-    assert sum(copy.read_bytes() == content for node in nodes for copy in node.shards(0)) >= 2
+    assert sum(copy.read_bytes() == content for node in nodes for copy in node.shards(0)) >= 3
     attack.finish()
 
 

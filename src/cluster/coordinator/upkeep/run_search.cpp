@@ -176,7 +176,11 @@ std::vector<Address> RunSearch::absent_nodes(bool departed_too) const {
 std::set<uint64_t> RunSearch::runs_sought_in_vain() const {
   std::set<uint64_t> runs;
   if (!membership_.settled()) return runs;
-  if (has_found_no_metadata_ && list_ && absent_nodes(/*departed_too=*/true).empty()) runs = sought();
+  // Keepers that have lost their list of nodes know a machine that was named to `recover` only as departed.
+  const auto is_here = [this](const Address& node) { return membership_.at(node) != nullptr; };
+  if (has_found_no_metadata_ && list_ && absent_nodes(/*departed_too=*/true).empty() &&
+      std::ranges::all_of(list_->departed, is_here))
+    runs = sought();
   for (const IdSet::Range& lost : registry_.metadata().lost_runs().ranges()) {
     for (uint64_t offset = 0; offset <= lost.last() - lost.first(); ++offset) {
       if (find_run(registry_.metadata(), lost.first() + offset) == nullptr)
