@@ -441,6 +441,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [verify-fails-on-shared-storage-after-a-loss.md](verify-fails-on-shared-storage-after-a-loss.md) | On shared storage, `verify` failed for some seconds after a loss |
 | [two-placers-of-copies.md](two-placers-of-copies.md) | Saves and repairs ranked the places of copies apart |
 | [run-gives-way-at-a-checkpoint.md](run-gives-way-at-a-checkpoint.md) | A run gave way to a replay without a save |
+| [recover-waits-beside-a-drained-keeper.md](recover-waits-beside-a-drained-keeper.md) | `recover` waited for ever beside a drained keeper |
 | [import-stays-stored-twice.md](import-stays-stored-twice.md) | An import that is submitted again can stay stored twice |
 | [integrate-binds-more-than-there-is.md](integrate-binds-more-than-there-is.md) | `integrate` bound more than there was |
 | [integrate-misses-the-end-of-stiffness.md](integrate-misses-the-end-of-stiffness.md) | `integrate` missed the end of stiffness |

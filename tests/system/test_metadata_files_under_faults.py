@@ -246,6 +246,14 @@ def test_one_metadata_file_among_damaged_ones_brings_every_run_back(begin, watch
         file.write_bytes(file.read_bytes()[:-1])
     for file in nodes[1].data.glob("entries/*"):
         file.unlink()
+    if not watcher_calls:
+        # Without sketches the runs are not rebuilt once they are given up, so `--forget-earlier` must spare them.
+        with attack.confirmed.excusing_destroyed_files():
+            for file in [file for node in nodes[:2] for file in node.data.glob("vault/*/*")]:
+                if file.suffix == ".sketch" or (
+                    file.suffix == ".manifest" and file.name.split("-")[1] != "0"
+                ):
+                    file.unlink()
     attack.start(nodes[:2])
     assert attack.recover(nodes[2:], timeout_s=120)
 

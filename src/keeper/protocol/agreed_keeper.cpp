@@ -137,8 +137,11 @@ class AgreedKeeper final : public Keeper {
   bool may_stand() const {
     const std::set<Address> voters = voters_of(voter_.register_state());
     const auto is_gone = [this](const Address& address) { return is_among(address, gone_); };
-    return voters.contains(context_.address()) ||
-           (std::ranges::count(stand_ins_, context_.address()) > 0 && std::ranges::all_of(voters, is_gone));
+    // An empty disk knows only the first voters. One of those may run, and be drained: it does not stand
+    // itself.
+    const bool knows_no_voter = voter_.register_state().generation() == 0 && context_.bootstrapped != 0;
+    return voters.contains(context_.address()) || (std::ranges::count(stand_ins_, context_.address()) > 0 &&
+                                                   (knows_no_voter || std::ranges::all_of(voters, is_gone)));
   }
 
   void resign() {
