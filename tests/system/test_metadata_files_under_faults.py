@@ -247,7 +247,7 @@ def test_one_metadata_file_among_damaged_ones_brings_every_run_back(begin, watch
     for file in nodes[1].data.glob("entries/*"):
         file.unlink()
     if not watcher_calls:
-        # Without sketches the runs are not rebuilt once they are given up, so `--forget-earlier` must spare them.
+        # Without sketches the runs are not rebuilt, so `--forget-earlier` must spare them.
         with attack.confirmed.excusing_destroyed_files():
             for file in [file for node in nodes[:2] for file in node.data.glob("vault/*/*")]:
                 if file.suffix == ".sketch" or (
