@@ -451,6 +451,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [two-placers-of-copies.md](two-placers-of-copies.md) | Saves and repairs ranked the places of copies apart |
 | [run-gives-way-at-a-checkpoint.md](run-gives-way-at-a-checkpoint.md) | A run gave way to a replay without a save |
 | [recover-waits-beside-a-drained-keeper.md](recover-waits-beside-a-drained-keeper.md) | `recover` waited for ever beside a drained keeper |
+| [archive-ignores-lowered-claims.md](archive-ignores-lowered-claims.md) | An archive's history called a step safer than clients were told |
 | [import-stays-stored-twice.md](import-stays-stored-twice.md) | An import that is submitted again can stay stored twice |
 | [integrate-binds-more-than-there-is.md](integrate-binds-more-than-there-is.md) | `integrate` bound more than there was |
 | [integrate-misses-the-end-of-stiffness.md](integrate-misses-the-end-of-stiffness.md) | `integrate` missed the end of stiffness |

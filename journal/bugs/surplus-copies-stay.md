@@ -13,6 +13,8 @@ A copy is surplus if the policy finds no lack without it, and no rack or pair of
 
 **A wrong guess.** The model's copies looked surplus as well. But every node that steps a run writes that file again, so it was deleted and written in a loop.
 
+**A regression.** An independent test of this fix had two disks join a cluster on shared storage, whose copies there then went as surplus. But a step that was told as shared must outlive all machines. Up to `--copies` on shared storage now always stay: `cluster/shared_step_is_deleted_from_shared_storage`.
+
 **Tests.** `surplus_test.cpp` and `surplus_copies_test.cpp`.
 
 **Cost.** Each deletion reads the other copies once, on their own disks.

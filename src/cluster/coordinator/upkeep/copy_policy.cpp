@@ -130,6 +130,11 @@ const Site* surplus_holder(const Want& want, const LocatedFile& file, const Site
     return std::any_of(sites.begin(), sites.end(),
                        [&](const Site* site) { return site->rack != sites[0]->rack; });
   };
+  // Those outlive all machines, so no disk stands in for them.
+  const auto shared_copies = [&](const Holders& sites) {
+    const auto is_shared = [](const Site* site) { return site->medium == Medium::shared; };
+    return std::min<size_t>(std::count_if(sites.begin(), sites.end(), is_shared), want.copies);
+  };
   // A copy goes first from a disk that is in doubt, then from memory, and then from the fullest disk.
   const auto worth = [](const Site* site) {
     return std::tuple(!site->last_resort, site->medium != Medium::memory, site->free_bytes, site->name_key);
@@ -141,7 +146,8 @@ const Site* surplus_holder(const Want& want, const LocatedFile& file, const Site
     std::remove_copy(holders.begin(), holders.end(), std::back_inserter(rest.holders), site);
     const bool is_needed = want.copies_among(rest.holders) < want.copies ||
                            lack_of(want, rest, around) != Lack::none || is_fatal_pair(rest.holders, around) ||
-                           spans_racks(rest.holders) != spans_racks(holders);
+                           spans_racks(rest.holders) != spans_racks(holders) ||
+                           shared_copies(rest.holders) < shared_copies(holders);
     if (!is_needed && (least == nullptr || worth(site) < worth(least))) least = site;
   }
   return least;
