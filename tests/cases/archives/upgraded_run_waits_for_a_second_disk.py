@@ -6,6 +6,7 @@ Class: hang or crash
 Promise: P35, P176
 """
 
+import os
 import tempfile
 from pathlib import Path
 
@@ -16,6 +17,7 @@ RUN = ("jumpers", "--set=side=12", "--set=jump=5", "--steps=10")
 
 
 def case():
+    os.environ["HALO_ALLOW_MEMORY"] = "1"  # The upgrade step: without it, one disk confirms nothing.
     old = HALO if CONTROL else release("3a395005")
     with tempfile.TemporaryDirectory(dir="/dev/shm") as memory:
         for node in ("n1", "n2"):
