@@ -37,5 +37,11 @@ TEST(RunAheadWindow, CoversSecondsByTheCoordinatorsClockWhateverTheNodesReport) 
   EXPECT_LT(window.through_step(100, 100), 120);
 }
 
+TEST(SlowSteps, ArePlannedOnlyAMinuteAheadEvenBeforeOneIsTimed) {
+  EXPECT_EQ(RunAheadWindow(37, /*earlier_step_seconds=*/1).through_step(0, 0), 9U);
+  EXPECT_EQ(RunAheadWindow(37, 15).through_step(0, 0), 4U);
+  EXPECT_EQ(RunAheadWindow(37, 600).through_step(0, 0), 2U);
+}
+
 }  // namespace
 }  // namespace halo

@@ -46,6 +46,11 @@ bool saves_first_state(const RunMetadata& run, const Launch& launch) {
   return step == run.definition().steps() || std::ranges::count(run.definition().keep_steps(), step) > 0;
 }
 
+double mean_step_seconds(const RunMetadata& run) {
+  const uint64_t first = run.definition().first_step(), last = run.last_saved().step();
+  return last > first ? run.costs().seconds().total() / static_cast<double>(last - first) : 0;
+}
+
 }  // namespace
 
 Epoch::Epoch(const Services& services, const RunMetadata& run, uint64_t number, Launch launch,
@@ -63,7 +68,7 @@ Epoch::Epoch(const Services& services, const RunMetadata& run, uint64_t number, 
       changed_(std::move(changed)),
       merger_(model_->world, launch.opening.step, topology_->children_of(std::nullopt)),
       ledger_(launch.opening),
-      run_ahead_window_(topology_->size()),
+      run_ahead_window_(topology_->size(), mean_step_seconds(run)),
       save_cost_(launch.capacities, topology_->copies(), topology_->is_on_one_machine()),
       schedule_(run.definition(), launch.opening.announced_step,
                 FaultRate::of(run, launch.opening.pages.costs), launch.share_of_forecast),

@@ -19,7 +19,9 @@ namespace halo {
 
 class RunAheadWindow {
  public:
-  explicit RunAheadWindow(uint32_t nodes) : nodes_(nodes) {}
+  /// The run's `earlier_step_seconds` stand in until a step has been timed.
+  explicit RunAheadWindow(uint32_t nodes, double earlier_step_seconds = 0)
+      : nodes_(nodes), earlier_step_seconds_(earlier_step_seconds) {}
 
   /// Later sums are of so many nodes.
   void set_nodes(uint32_t nodes) { nodes_ = nodes; }
@@ -89,6 +91,9 @@ class RunAheadWindow {
     // However quick the nodes find their steps, a save or a stop that is planned now must come soon.
     if (const double heard_seconds = seconds_of(time_between_steps()); heard_seconds > 0)
       steps = std::min(steps, least + most_seconds / heard_seconds);
+    // No save can be put among the steps that are planned, so a fault may cost them all.
+    if (const double seconds = step_seconds_ > 0 ? step_seconds_ : earlier_step_seconds_; seconds > 0)
+      steps = std::min(steps, std::max(2.0, most_unsaved_seconds / seconds));
     if (growth_ > 0) steps = std::clamp((fullness_to_stop - fullness_) / growth_ / 4, 2.0, steps);
     return static_cast<uint64_t>(steps);
   }
@@ -98,7 +103,7 @@ class RunAheadWindow {
   /// Where steps are slow, it matters more that a new layout or a stop comes soon.
   static constexpr double slack_steps = 16;
   static constexpr double slack_seconds = 2.5;
-  static constexpr double most_steps = 256, most_seconds = 5;
+  static constexpr double most_steps = 256, most_seconds = 5, most_unsaved_seconds = 60;
   /// Of the logarithm of the population, within the run-ahead window.
   static constexpr double most_change = 0.25;
   static constexpr double few_agents = 10'000;
@@ -106,6 +111,7 @@ class RunAheadWindow {
   static constexpr double weight = 0.2;
 
   uint32_t nodes_;
+  double earlier_step_seconds_;
   bool pressed_ = false;
   std::deque<Duration> heard_;
   double step_seconds_ = 0;

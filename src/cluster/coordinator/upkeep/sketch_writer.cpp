@@ -46,12 +46,13 @@ void SketchWriter::advance() {
 /// since the new sketch will replace it.
 Replicas SketchWriter::targets_for(const RunMetadata& run, uint64_t changes) const {
   if (run.definition().share_machines() || run.awaits_disks()) return {};
-  // A disk that fails is not asked, since that would keep it a suspect. One that only takes no metadata files
-  // needs the sketch most.
-  std::vector<const Replica*> fit, chosen;
+  // A disk that fails is asked only if it is needed, since that may keep it a suspect. One that only takes no
+  // metadata files needs the sketch most.
+  std::vector<const Replica*> fit, last_resorts, chosen;
   for (const Site* site : index_.holders_of(parse_shard(view_of(run.model())))) {
-    if (!site->leaving && (!site->last_resort || site->lacks_metadata)) fit.push_back(site);
+    if (!site->leaving) (!site->last_resort || site->lacks_metadata ? fit : last_resorts).push_back(site);
   }
+  if (fit.size() < Redundancy().copies) fit.insert(fit.end(), last_resorts.begin(), last_resorts.end());
   const std::vector<StoredSketch> sketches = index_.sketches_of(run.id());
   if (!sketches.empty() && sketches[0].changes >= changes) chosen = sketches[0].holders;
   std::erase_if(chosen, [&](const Replica* holder) { return std::ranges::count(fit, holder) == 0; });
