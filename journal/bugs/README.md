@@ -447,6 +447,22 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [keep-every-0-is-ignored.md](keep-every-0-is-ignored.md) | `--keep-every 0` was ignored |
 | [kept-archive-rots-unseen.md](kept-archive-rots-unseen.md) | A job did not see later damage to a kept step's archive |
 | [killed-job-drops-announced-steps.md](killed-job-drops-announced-steps.md) | The job after a killed one dropped announced steps |
+| [full-folder-leaves-result-only-on-scratch.md](full-folder-leaves-result-only-on-scratch.md) | A full folder left a job's result only on scratch |
+| [killed-job-leaves-steps-only-on-scratch.md](killed-job-leaves-steps-only-on-scratch.md) | A killed job left its last steps only on scratch |
+| [killed-jobs-data-stays-on-scratch.md](killed-jobs-data-stays-on-scratch.md) | A killed job's data stayed on scratch |
+| [fallback-drops-past-observables.md](fallback-drops-past-observables.md) | A fallback dropped the past observables |
+| [cluster-only-run-does-not-fall-back.md](cluster-only-run-does-not-fall-back.md) | A client's run did not go on from its archive |
+| [job-idles-for-an-absent-node.md](job-idles-for-an-absent-node.md) | A job with `--nodes` made no step without one machine |
+| [frozen-folder-stops-the-nodes.md](frozen-folder-stops-the-nodes.md) | A frozen results folder stopped the nodes |
+| [archived-kept-steps-fill-scratch.md](archived-kept-steps-fill-scratch.md) | Kept steps filled the scratch disks, though they were archived |
+| [rescue-waits-for-lost-voters.md](rescue-waits-for-lost-voters.md) | RESCUE.txt fetched nothing without one machine of three |
+| [steps-of-a-killed-old-job-are-not-fetched.md](steps-of-a-killed-old-job-are-not-fetched.md) | The steps of a killed job of 0.2.0 were not fetched |
+| [fetched-steps-are-never-told.md](fetched-steps-are-never-told.md) | No job told of the steps that one had fetched |
+| [upgraded-chain-ignores-named-plugin.md](upgraded-chain-ignores-named-plugin.md) | An upgraded chain ignored the plug-in that was named |
+| [upgraded-chain-refuses-its-image.md](upgraded-chain-refuses-its-image.md) | An upgraded chain refused its own image |
+| [hdf5-reader-is-not-confined.md](hdf5-reader-is-not-confined.md) | The HDF5 reader had the user's rights |
+| [recorded-exports-differ-in-bytes.md](recorded-exports-differ-in-bytes.md) | Streams and VTKHDF files of the same rows differed |
+| [killed-swc-export-leaves-drafts.md](killed-swc-export-leaves-drafts.md) | A killed SWC export left `.partial` trees |
 | [lanes-traced-with-seed-zero-never-start.md](lanes-traced-with-seed-zero-never-start.md) | A rule on lanes was traced with the seed 0, and never ended |
 | [list-of-64-bit-numbers-is-refused.md](list-of-64-bit-numbers-is-refused.md) | List of 64 bit numbers is refused |
 | [local-in-a-switch-is-added-to.md](local-in-a-switch-is-added-to.md) | A local that a `case` skipped was not zero if it was added to |

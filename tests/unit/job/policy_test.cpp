@@ -142,6 +142,32 @@ TEST_F(JobWithARun, WaitsForAClusterThatRecomputesAKeptStep) {
   EXPECT_EQ(job.fallbacks, 0);
 }
 
+TEST_F(JobWithARun, LetsLatestPassNoKeptStepThatIsYetToBeReadBack) {
+  ASSERT_TRUE(job.advance_until([&] { return folder.latest == 10; }));
+  job.is_folder_full = true;
+  reach(100);
+  job.policy.cut_short();
+  job.is_folder_full = false;
+  job.time_to_check = 1min;
+  EXPECT_FALSE(job.advance_until([&] { return folder.latest > 70 && !folder.archives.at(70).was_read; }));
+  EXPECT_GE(folder.latest, 100);
+}
+
+TEST_F(JobWithARun, DeletesAPeriodicArchiveOnlyIfTheLastThenFits) {
+  reach(40);
+  job.is_folder_full = true;
+  job.policy.cut_short();
+  EXPECT_FALSE(job.advance_until([&] { return !folder.archives.contains(10); }, 30s));
+  job.is_folder_full = false;
+  job.is_crowded = true;
+  EXPECT_EQ(job.finish(), "");
+}
+
+TEST_F(JobWithARun, DeletesNoKeptStepForTheLast) {
+  job.is_crowded = true;
+  EXPECT_THAT(job.finish(), HasSubstr("no room"));
+}
+
 TEST_F(JobWithARun, WritesSparesOfWhatItsFolderRefusesAndKeepsTheData) {
   reach(900);
   job.is_folder_full = true;

@@ -73,7 +73,8 @@ class SimulatedJob {
     });
     for (const Task& task : policy.decide(now)) {
       const bool hangs = task.works_on_files() && hanging_tasks > 0 && hanging_tasks-- > 0;
-      const Duration time = static_cast<int>(draw(6)) * tick + (task.writes() ? time_to_write : Duration{});
+      const Duration time = static_cast<int>(draw(6)) * tick + (task.writes() ? time_to_write : Duration{}) +
+                            (task.kind == Task::check ? time_to_check : Duration{});
       pending_.push_back({task, begin(task), hangs ? Duration::max() : now + time});
     }
   }
@@ -100,12 +101,13 @@ class SimulatedJob {
   }
 
   Policy policy;
-  Duration now{}, time_to_write{};
+  Duration now{}, time_to_write{}, time_to_check{};
   std::map<uint64_t, Run> runs;
   std::map<uint64_t, Folder> folders;
   uint64_t own_run = 0;
   bool is_silent = false, is_folder_full = false, lacks_machines = false, shows_progress = true;
   bool is_mending = false;
+  bool is_crowded = false;                   ///< a last archive fits only in place of another
   int hanging_tasks = 0, spoilt_writes = 0;  ///< the next so many
   size_t room_for_kept_steps = SIZE_MAX;     ///< on the nodes' disks
   int fallbacks = 0;
@@ -165,6 +167,8 @@ class SimulatedJob {
         if (!is_sound(task.series, step)) outcome.damaged.push_back(step);
       }
     }
+    if (is_crowded && task.kind == Task::write_last)
+      return {.failure = "no room", .is_crowded_out = !task.steps.empty()};
     if (is_folder_full && (task.writes() || task.kind == Task::link)) return {.failure = "no room"};
     return outcome;
   }
@@ -191,6 +195,10 @@ class SimulatedJob {
       link(task, folder);
     } else if (task.kind == Task::keep) {
       folder.staying.insert(task.step.value_or(0));
+    } else if (task.kind == Task::make_way) {
+      EXPECT_TRUE(std::exchange(is_crowded, false) && task.step.value_or(0) % keep_every != 0);
+      EXPECT_NE(task.step, folder.latest);
+      folder.archives.erase(task.step.value_or(0));
     } else if (task.kind == Task::remove) {
       remove(task, folder, outcome);
     }
