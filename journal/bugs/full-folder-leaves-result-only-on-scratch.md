@@ -13,3 +13,5 @@ An earlier job's last archive could make way too, but users were told that it st
 **Test.** `tests/cases/jobs/full_folder_leaves_result_only_on_scratch.py`.
 
 **Cost.** The job may write where it was not asked to, though never into the last half of the room there. If no folder has room, nothing can be done.
+
+**A mistake in the first fix,** which an independent test found: a user's files beside a spare went with it. They now stay. See `job_deletes_users_files_in_spare.py`.

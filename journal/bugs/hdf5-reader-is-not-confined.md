@@ -11,3 +11,5 @@
 **Test.** `tests/system/test_hostile_hdf5.py`.
 
 **Cost.** On a kernel without seccomp it reads as before, since to refuse would end all imports there.
+
+**A mistake in the first fix,** which an independent test found: `HDF5_USE_FILE_LOCKING` was wiped with the other variables. It is now kept. See `hdf5_locking_variable_is_ignored.py`.

@@ -13,3 +13,5 @@
 **Test.** `tests/cases/jobs/killed_job_leaves_steps_only_on_scratch.py`. `job_killed_at_once_leaves_steps_only_on_scratch.py` is expected to fail.
 
 **Cost.** Two copies of those steps lie in the job's folder until the next job.
+
+**A mistake in the first fix,** which an independent test found: a fetch that failed deleted those copies for their room, though they may be the only ones. They now stay until they are archived. See `next_job_deletes_steps_it_could_not_fetch.py`.

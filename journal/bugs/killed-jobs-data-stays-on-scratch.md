@@ -11,3 +11,5 @@
 **Test.** `tests/cases/jobs/killed_jobs_data_stays_on_scratch.py`.
 
 **Cost.** Two brief `srun`s, and a reading of those archives. Machines that the chain never gets again keep their data.
+
+**A mistake in the first fix,** which an independent test found: a job in a copy of the folder deleted the original's data. Only a job's folder that is where it ran is now cleared, so a chain that was moved leaves that data. See `job_in_a_copy_deletes_the_originals_steps.py`.

@@ -11,3 +11,5 @@
 **Test.** `tests/cases/jobs/rescue_waits_for_lost_voters.py`.
 
 **Cost.** A minute's wait for the absent machines.
+
+**A mistake in the first fix,** which an independent test found: it stopped the run of a job that still lived. It now leaves that alone. See `rescue_stops_a_living_job.py`.

@@ -11,6 +11,7 @@
 #include "base/presence.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/event_printer.hpp"
+#include "cli/job/archive_series.hpp"
 #include "keeper/cluster_file.hpp"
 #include "model/installation.hpp"
 #include "model/run_compiler.hpp"
@@ -92,6 +93,23 @@ std::string places_for_spares(const JobFolder& folder, const fs::path& scratch) 
       places += place.native() + '\0';
   }
   return places;
+}
+
+/// What a user has put there stays, and so does an archive that has any of it.
+void remove_spares(const JobFolder& spare) try {
+  fs::remove_all(spare.drafts());
+  for (const fs::path& run : paths_in(spare.path)) {
+    if (!run.filename().string().starts_with("run-") || !fs::is_directory(fs::symlink_status(run))) continue;
+    for (const fs::path& archive : paths_in(run)) {
+      if (archive.filename() == archive_name(step_in_name(archive).value_or(0)) &&
+          has_only_own_files(archive))
+        fs::remove_all(archive);
+    }
+    rmdir(run.c_str());
+  }
+  rmdir(spare.path.c_str());
+} catch (const std::exception& error) {
+  print_warning(error.what());
 }
 
 std::string advice_for(const JobFolder& folder, const fs::path& scratch, const Allocation& allocation) {
@@ -186,6 +204,7 @@ JobCluster::~JobCluster() {
   lock_.reset();
   urge_tasks(time_to_end, [] { return false; });
   for (const fs::path& data : given_up_data_) fs::remove_all(data, left_over);
+  std::ranges::for_each(given_up_spares_, remove_spares);
 }
 
 void JobCluster::require_nodes() {
@@ -226,7 +245,7 @@ void JobCluster::give_up_data(const job::Coverage& archived, const std::set<std:
   for (const fs::path& data : common) require_archived(holdings_in(paths_in(data / "nodes")), data);
   write_coverage(folder_.released_list(), archived);
   given_up_data_ = common;
-  for (const JobFolder& spare : folder_.spare_folders()) given_up_data_.push_back(spare.path);
+  given_up_spares_ = folder_.spare_folders();
   std::error_code left_over;
   fs::rename(folder_.rescue_note(), folder_.withdrawn_rescue_note(), left_over);
   fs::remove_all(folder_.drafts(), left_over);

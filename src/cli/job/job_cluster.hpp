@@ -50,7 +50,8 @@ class JobCluster {
   std::filesystem::path scratch_;
   std::vector<Address> addresses_;
   std::string rescue_advice_;
-  std::vector<std::filesystem::path> given_up_data_;  ///< on shared storage, and spare archives
+  std::vector<std::filesystem::path> given_up_data_;  ///< on shared storage
+  std::vector<JobFolder> given_up_spares_;
   std::optional<ChildProcess> launcher_;
 };
 

@@ -93,6 +93,7 @@ ClusterStatus bring_to_rest(const JobFolder& job) {
   const ClusterOptions cluster{.cluster = job.cluster_file()};
   EventPrinter printer(false);
   const auto status = [&] { return Connection(cluster, printer).ask<ClusterStatus>(&Client::status); };
+  if (FolderLock::is_held(job.path)) return status();  // The job lives, and its runs are its own to stop.
   ClusterStatus before;
   try {
     before = status();

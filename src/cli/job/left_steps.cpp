@@ -55,6 +55,12 @@ fs::path scratch_of(const JobFolder& job) {
   return advice.substr(start, end + 1 - start);
 }
 
+/// A copy of a job's folder names the same data, which the original may still need.
+bool is_where_it_ran(const JobFolder& job) {
+  const std::string advice = string_of(read_if_there(job.rescue_note()).value_or(Bytes()));
+  return advice.find(fmt::format(" {} ", (job.path / "hosts").string())) != std::string::npos;
+}
+
 JobFolder::Addresses machines_with_data(const JobFolder& job) {
   JobFolder::Addresses machines = job.read_addresses();
   std::erase_if(machines, [&](const auto& entry) { return is_there(job.cleared_mark(entry.first)); });
@@ -386,18 +392,23 @@ bool fetch_left_steps(const fs::path& results, const FolderLock& owner, const Ru
         if (steps.is_repeated(spare.metadata())) steps.archive_all(std::move(spare));
       }
     });
-    bool is_of_chain = has_noted(job, next);
+    // What the killed job's tasks have handed in may be the only copies.
+    std::vector<fs::path> staying = paths_in(job.handed_in());
     attempt([&] {
-      is_of_chain = is_of_chain || !steps.repeated_runs(gather_files(job, UINT64_MAX, allocation)).empty();
-      if (!is_of_chain) return;
+      if (!has_noted(job, next) && steps.repeated_runs(gather_files(job, UINT64_MAX, allocation)).empty())
+        return;
       const std::vector<fs::path> folders = gather_files(job, steps.linked_step() + 1, allocation);
-      for (const RunMetadata& run : steps.repeated_runs(folders)) {
+      const std::vector<RunMetadata> runs = steps.repeated_runs(folders);
+      for (const RunMetadata& run : runs) {
         if (attempt([&] { steps.archive_all(SavedRun::in_folders(folders, run)); })) break;
       }
+      if (!runs.empty() && last_saved_step(runs.front()) == steps.linked_step()) staying.clear();
     });
     fs::remove_all(job.drafts(), left_over);
-    // This job needs their room, to compute what they could not give.
-    if (is_of_chain && interruption() == Interruption::none) fs::remove_all(job.handed_in(), left_over);
+    for (const fs::path& copies : paths_in(job.handed_in())) {
+      if (std::ranges::count(staying, copies) == 0) fs::remove_all(copies, left_over);
+    }
+    rmdir(job.handed_in().c_str());
   }
   return latest_archive_in(results) != before;
 }
@@ -424,6 +435,7 @@ void clear_left_data(const fs::path& results, Allocation& allocation, EventPrint
   if (!latest || interruption() != Interruption::none) return;
   Clearing clearing(fs::canonical(results / "latest"), latest->metadata(), allocation);
   for (const JobFolder& job : jobs_with_data(results)) {
+    if (!is_where_it_ran(job)) continue;
     if (!has_noted(job, latest->definition()) && is_there(job.scratch_note())) continue;
     const std::string name = job.path.filename();
     try_or_warn(fmt::format("the data of {} stays", name), printer, [&] {
