@@ -377,7 +377,7 @@ bool fetch_left_steps(const fs::path& results, const FolderLock& owner, const Ru
   if (next.first_step() == next.steps()) return false;
   const std::optional<fs::path> before = latest_archive_in(results);
   std::vector<JobFolder> jobs = jobs_with_data(results);
-  std::ranges::stable_partition(jobs, [&](const JobFolder& job) { return has_noted(job, next); });
+  std::stable_partition(jobs.begin(), jobs.end(), [&](const JobFolder& job) { return has_noted(job, next); });
   for (const JobFolder& job : jobs) {
     const auto attempt = [&](const std::function<void()>& work) {
       return try_or_warn(fmt::format("not all that {} has left can be fetched", job.path.filename().string()),
