@@ -12,4 +12,4 @@
 
 **Cost.** On a kernel without seccomp it reads as before, since to refuse would end all imports there.
 
-**A mistake in the first fix,** which an independent test found: `HDF5_USE_FILE_LOCKING` was wiped with the other variables. It is now kept. See `hdf5_locking_variable_is_ignored.py`.
+**A mistake in the first fix,** which an independent test found: `HDF5_USE_FILE_LOCKING` was wiped with the other variables, and a preloaded library crashed without its own. Only the reader of plug-ins now wipes them. See `hdf5_locking_variable_is_ignored.py`.

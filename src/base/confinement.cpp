@@ -14,7 +14,6 @@
 #include <bit>
 #include <csignal>
 #include <cstddef>
-#include <cstring>
 #include <vector>
 
 namespace halo {
@@ -88,8 +87,6 @@ std::vector<sock_filter> confining_filter(std::initializer_list<int> further_cal
 
 bool confine(OpenStandIn open, std::initializer_list<int> further_calls) {
   open_stand_in = open;
-  for (char** variable = environ; *variable != nullptr; ++variable)
-    std::memset(*variable, 0, std::strlen(*variable));
   const rlimit no_core{};
   struct sigaction action {};
   action.sa_sigaction = answer_open;

@@ -4,8 +4,10 @@
 #include <elf.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <atomic>
+#include <cstring>
 #include <map>
 #include <regex>
 #include <sstream>
@@ -118,6 +120,8 @@ void* load_confined(ByteView plugin) {
   const int copy = copy_in_memory(isolated(plugin, stand_in_for));
   prepared_files[std::to_string(copy)] = copy;
   const std::string path = path_of_copy(copy);
+  for (char** variable = environ; *variable != nullptr; ++variable)
+    std::memset(*variable, 0, std::strlen(*variable));
   if (!confine(open_prepared)) throw BadInput("this machine's kernel cannot confine its plug-in");
   void* const library = dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
   if (library == nullptr) throw BadInput(fmt::format("the model's plug-in cannot be loaded: {}", dlerror()));

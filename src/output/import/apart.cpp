@@ -52,9 +52,6 @@ void confine_to(const std::string& file, std::initializer_list<int> outputs) {
   }
   const int descriptor = open(file.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
   only_file = {file, descriptor < 0 ? -errno : descriptor};
-  constexpr const char* locking_variable = "HDF5_USE_FILE_LOCKING";
-  const char* const given = std::getenv(locking_variable);
-  const std::string locking = given != nullptr ? given : "";
   // clang-format off
   confine(open_only_file, {SYS_dup, SYS_lseek, SYS_flock, SYS_fstatfs, SYS_ftruncate, SYS_setitimer,
 #ifdef __x86_64__
@@ -62,7 +59,6 @@ void confine_to(const std::string& file, std::initializer_list<int> outputs) {
 #endif
                            SYS_readlinkat, SYS_madvise});
   // clang-format on
-  if (!locking.empty()) setenv(locking_variable, locking.c_str(), 1);
 }
 
 /// `readable` is null for a child that is not confined.
