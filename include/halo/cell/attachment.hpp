@@ -2,6 +2,8 @@
 // be held by any number. Only the holder keeps the link, so the two can never disagree about it.
 #pragma once
 
+#include <utility>
+
 #include "halo/cell/mechanics.hpp"
 #include "halo/detail/lottery.hpp"
 
@@ -18,14 +20,21 @@ struct AttachmentModel {
   double lifetime = 60;  ///< the mean time until it lets go
 
   /// Lets `minutes` pass, and returns the partner if there is one. `suits(neighbour)` says which cells it
-  /// wants. It lets go of one that no longer suits, is gone, or is beyond world.radius.
+  /// wants. It lets go of one that no longer suits, is gone, or is beyond world.radius. For several kinds,
+  /// call it once with each.
   template <class Other, class Kind>
   Found<Other> advance(Agent<Kind>& self, Attachment& attachment, double minutes, auto suits) const {
-    if (attachment.partner) {
-      const Found<Other> partner = self.template find<Other>(attachment.partner);
-      if (partner && suits(*partner) && !self.chance(minutes / lifetime)) return partner;
-      attachment = {};
-      return {};
+    detail::TurnNotes& notes = self.turn_notes();
+    if (std::exchange(notes.attachment, &attachment) != &attachment) {
+      notes.lost_partner = std::exchange(attachment.partner, {});
+    } else if (attachment.partner) {
+      return self.template find<Other>(attachment.partner);
+    }
+    if (notes.lost_partner) {
+      const Found<Other> partner = self.template find<Other>(notes.lost_partner);
+      if (!partner || !suits(*partner) || self.chance(minutes / lifetime)) return {};
+      attachment.partner = std::exchange(notes.lost_partner, {});
+      return partner;
     }
     detail::Lottery<Neighbour<Other>> chosen;
     for (const Neighbour<Other> other : self.template neighbours<Other>(range)) {
