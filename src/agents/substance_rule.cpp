@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <halo/math.hpp>
+#include <numeric>
 #include <set>
 #include <stdexcept>
 #include <utility>
@@ -163,6 +164,25 @@ int sub_steps_to_settle(const World& world, const std::vector<SubstanceRule>& ru
   return 1 + static_cast<int>(std::ranges::max(lengths));
 }
 
+/// Reactions see a dose for a whole sub-step before any of it fades, so their yield is too large by the share
+/// that fades in that time. These keep it to a tenth. A first level is a dose too, if nothing keeps it up.
+int sub_steps_for_doses(const World& world, const SubstanceRule& rule) {
+  const SubstanceSettings& settings = *rule.settings;
+  const bool is_reactant = std::ranges::any_of(
+      world.reactions, [&](const Reaction& reaction) { return units_in(reaction.reactants, rule) != 0; });
+  bool is_kept_up = settings.source || settings.fixed;
+  for (size_t face = 0; face < 6; ++face) {
+    const FaceRule& own = rule.faces[face / 2][face % 2];
+    is_kept_up |= own.wall == GridWall::fixed && own.value > 0;
+  }
+  const bool is_dosed =
+      (settings.initial && !is_kept_up) ||
+      std::ranges::count(world.grid_changes, rule.handle.index, &detail::GridChange::grid) != 0;
+  if (!is_reactant || !is_dosed) return 1;
+  const double count = std::ceil(10 * rate_of_slowest_mode(world, rule) * rule.handle.advance_time);
+  return static_cast<int>(std::clamp<double>(count, 1, most_substance_sub_steps));
+}
+
 /// Reactions are explicit, so they may take only part of what a voxel holds in one sub-step. Only for those
 /// of first order is that known in advance. Growth needs as many sub-steps, since what stops it must be as
 /// fast.
@@ -186,7 +206,9 @@ int choose_sub_steps(const World& world, const SubstanceRule& rule) {
                       "chosen, or lower their rates",
                       settings.sub_steps, least));
   if (settings.sub_steps != 0) return settings.sub_steps;
-  return settings.steady ? 1 : std::max(sub_steps_for_accuracy(world, rule), static_cast<int>(enough));
+  if (settings.steady) return 1;
+  return std::max(
+      {sub_steps_for_accuracy(world, rule), sub_steps_for_doses(world, rule), static_cast<int>(enough)});
 }
 
 /// Substances that are linked by reactions are one mixture, and take the most sub-steps that any of them
@@ -250,6 +272,23 @@ bool is_over_unseen(const SubstanceRule& rule, const Holding& holding) {
     }
   });
   return was_on && !is_on;
+}
+
+/// Whether a hold falls so fast that the first advance to see it gets under half of its dose, or over twice.
+bool fades_within_an_advance(const SubstanceRule& rule, const Holding& holding) try {
+  const uint64_t every = rule.handle.every;
+  if (every == 1 || holding.steps_since >= every) return false;
+  std::vector<double> totals(every + 1);
+  for_each_voxel({{}, rule.grid.voxels}, [&](Voxel at) {
+    if (!rule.fixed(at)) return;
+    for (uint64_t steps = 0; steps <= every; ++steps)
+      totals[steps] += rule.held(at, {holding.hold, holding.state, steps});
+  });
+  const double seen = totals[holding.steps_since];
+  const double mean = std::accumulate(totals.begin(), totals.end() - 1, 0.0) / static_cast<double>(every);
+  return 2 * totals.back() < mean && (seen > 2 * mean || 2 * seen < mean);
+} catch (const ModelFailure&) {
+  return false;  // a curve need have no value at steps that the run may never ask for
 }
 
 [[noreturn]] void fail_as_lost(const SubstanceRule& rule, uint64_t state, uint64_t steps_since,
@@ -393,6 +432,8 @@ Holding SubstanceRule::holding(const World& world, const Moment& moment) const {
     fail_as_lost(*this, moment.step, unused.value_or(0), "another has replaced it");
   if (latest.hold != nullptr && is_over_unseen(*this, latest))
     fail_as_lost(*this, moment.step, latest.steps_since, "is over");
+  if (latest.hold != nullptr && fades_within_an_advance(*this, latest))
+    fail_as_lost(*this, moment.step, latest.steps_since, "fades too fast for one value to stand for it");
   if (latest.hold == nullptr || latest.steps_since >= moment.step) return latest;
   const uint64_t gap = latest.steps_since + 1;
   const std::optional<uint64_t> before =

@@ -293,6 +293,67 @@ TEST(Reactions, SlopesAddUpOverTheReactants) {
   EXPECT_NEAR(level, 1, 1e-6);
 }
 
+/// The Brusselator with a supply of 1. It comes to rest at 1 if `b` is below 2, and otherwise oscillates.
+World brusselator(double b, double pace, int sub_steps) {
+  return flask({1.1, b}, {pace, 0}, sub_steps, [&](World& world, const std::vector<Substance>& all) {
+    const Substance x = all[0], y = all[1];
+    world.reaction({.name = "loss", .reactants = {x}, .rate = pace});
+    world.reaction({.name = "forth", .reactants = {x}, .products = {y}, .rate = pace * b});
+    world.reaction({.name = "back", .reactants = {x, x, y}, .products = {x, x, x}, .rate = pace});
+  });
+}
+
+TEST(Reactions, AFalseOscillationFailsHoweverSlowItIs) {
+  for (const int sub_steps : {6, 12, 25}) {  // a period has 6.3 times as many
+    const double level = level_as_advised(
+        [&](int advised) { return brusselator(2 - 0.9 / sub_steps, 1, std::max(advised, sub_steps)); });
+    EXPECT_NEAR(level, 1, 0.01) << sub_steps;
+  }
+}
+
+TEST(Reactions, ATrueOscillationGoesOn) {
+  for (const double b : {2.2, 2.5, 3.0}) {
+    Trial trial(brusselator(b, 1, 20));
+    trial.step(110);
+    double highest = 0;
+    for (int step = 0; step < 15; ++step) highest = std::max(highest, trial.step(1).values()[0]);
+    EXPECT_GT(highest, 1.4) << b;
+  }
+}
+
+/// Diffusion carries the substance from one vessel to the other, and any disturbance with it.
+TEST(Reactions, ASteepLawBetweenVesselsIsStable) {
+  World world{.size = {16, 1, 1}};
+  const Substance a =
+      world.substance({.name = "a", .voxels = {16, 1, 1}, .diffusion = 1e3, .fixed = [](Vec3 at) {
+                         return at.x < 1 ? std::optional(2.0) : at.x > 15 ? std::optional(0.0) : std::nullopt;
+                       }});
+  world.reaction(
+      {.name = "synthesis", .reactants = {a}, .products = {a, a}, .law = [](std::span<const double> c) {
+         return 5 / (1 + std::pow(c[0], 8));
+       }});
+  const std::vector<double> values = Trial(world).step(30).values();
+  for (size_t i = 1; i < 15; ++i)
+    EXPECT_NEAR(1e3 * (2 * values[i] - values[i - 1] - values[i + 1]), 5 / (1 + std::pow(values[i], 8)),
+                1e-6);
+}
+
+TEST(Reactions, ALawWithARootEmptiesOnlyTraces) {
+  World world{.size = {40, 1, 1}};
+  const Substance a =
+      world.substance({.name = "a", .voxels = {40, 1, 1}, .diffusion = 1, .initial = [](Vec3 at) {
+                         return at.x < 4 ? 1 : 0;
+                       }});
+  const Substance b = world.substance({.name = "b", .voxels = {40, 1, 1}});
+  world.reaction(
+      {.name = "clearance", .reactants = {a}, .products = {b}, .law = [](std::span<const double> c) {
+         return 0.01 * std::pow(c[0], 0.8);
+       }});
+  Trial trial(world);
+  const std::vector<double> left = trial.step(10).values(), made = trial.values(1);
+  EXPECT_NEAR(std::reduce(left.begin(), left.end()) + std::reduce(made.begin(), made.end()), 4, 1e-8);
+}
+
 TEST(Reactions, AStableOneMayTakeMostOfAVoxel) {
   for (const double rate : {0.81, 0.9, 0.99}) {
     const World binding =
