@@ -440,6 +440,18 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [integrate-misses-the-end-of-stiffness.md](integrate-misses-the-end-of-stiffness.md) | `integrate` missed the end of stiffness |
 | [integrate-passes-a-narrow-pole.md](integrate-passes-a-narrow-pole.md) | `integrate` passed a narrow pole |
 | [integrate-passes-a-pole-of-two-variables.md](integrate-passes-a-pole-of-two-variables.md) | `integrate` passed a pole of two variables |
+| [integrate-passes-narrower-poles.md](integrate-passes-narrower-poles.md) | `integrate` passed narrower poles, and dips |
+| [integrate-fails-at-kinks-and-floats.md](integrate-fails-at-kinks-and-floats.md) | `integrate` failed at kinks, beside poles and on floats |
+| [integrate-stops-a-voltage-at-zero.md](integrate-stops-a-voltage-at-zero.md) | `integrate` stopped a voltage at 0 |
+| [integrate-seeds-a-zero.md](integrate-seeds-a-zero.md) | `integrate` moved a variable that was exactly 0 |
+| [reactions-oscillate-slowly.md](reactions-oscillate-slowly.md) | Reactions oscillated falsely, and slowly |
+| [steep-law-between-vessels.md](steep-law-between-vessels.md) | A steep law between vessels failed a stable run |
+| [law-with-a-root-fails.md](law-with-a-root-fails.md) | A law with a power below 1 always failed |
+| [short-lived-dose-yields-too-much.md](short-lived-dose-yields-too-much.md) | A short-lived dose yielded too much |
+| [fading-injection-is-lost.md](fading-injection-is-lost.md) | A fading injection was lost between advances |
+| [meter-misreports-a-perfect-source.md](meter-misreports-a-perfect-source.md) | A meter misreported a perfect source |
+| [two-kinds-of-prey.md](two-kinds-of-prey.md) | Eating and holding went wrong with two kinds |
+| [fast-grown-neurite-retracts-slowly.md](fast-grown-neurite-retracts-slowly.md) | A neurite that had grown fast retracted slowly |
 | [integrate-sticks-at-a-pole.md](integrate-sticks-at-a-pole.md) | `integrate` stuck beside a pole |
 | [interrupt-misses-runs-of-threads.md](interrupt-misses-runs-of-threads.md) | Interrupt misses runs of threads |
 | [interrupted-split-blocks-repeat.md](interrupted-split-blocks-repeat.md) | Interrupted split blocks repeat |

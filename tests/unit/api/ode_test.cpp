@@ -190,6 +190,14 @@ TEST(Integrate, AFastValveLetsTheSurplusThrough) {
   });
 }
 
+TEST(Integrate, ARootMayBalanceFarBelowTheTolerance) {
+  std::array state{1.0};
+  ASSERT_THROW(integrate(state, 10, [](const auto& y) { return std::array{0.01 - 1e7 * std::sqrt(y[0])}; }),
+               std::range_error)
+      << "this works now: assert that, and take it out of docs/known-issues.md";
+  GTEST_SKIP() << "a known bug: the step fails, and should end at 0";
+}
+
 TEST(Integrate, StiffRatesMayBeFloats) {
   for_some_settings([](auto power) {
     const auto rate = static_cast<float>(power(3, 10));

@@ -130,6 +130,18 @@ TEST(Convergence, AToleranceBelowAnIterationsRoundingErrorIsMet) {
   EXPECT_EQ(failure_of(settings, {}), "");
 }
 
+TEST(Advice, IsNotNeededWhereEliminationSolvesTheEquations) {
+  SubstanceSettings settings{.voxels = 64,
+                             .diffusion = 1,
+                             .decay = 0.01,
+                             .steady = true,
+                             .source = one,
+                             .relative_diffusion = in_a_ball(1e15)};
+  EXPECT_EQ(failure_of(settings, {}), "");
+  settings.voxels = 16;
+  EXPECT_EQ(failure_of(settings, {}), "");
+}
+
 /// A step on so many would take gigabytes, so this asks only the check with which elimination begins.
 TEST(Advice, EquationsThatNeedEliminationAndAreTooManyForItAreToldOfFewerVoxels) {
   const auto check = [](int side) {

@@ -354,6 +354,30 @@ TEST(Reactions, ALawWithARootEmptiesOnlyTraces) {
   EXPECT_NEAR(std::reduce(left.begin(), left.end()) + std::reduce(made.begin(), made.end()), 4, 1e-8);
 }
 
+/// What a reaction makes of a first level of 100, over what it should make.
+double yield_of_dose(double decay, double uptake) {
+  World world{.size = {8, 1, 1}};
+  const Substance a = world.substance(
+      {.name = "a", .voxels = {8, 1, 1}, .decay = decay, .initial = [](Vec3) { return 100; }});
+  const Substance b = world.substance({.name = "b", .voxels = {8, 1, 1}});
+  world.reaction({.name = "activation", .reactants = {a}, .products = {b}, .rate = 0.05});
+  std::vector<AgentDeposit> cells;
+  while (cells.size() < 8)
+    cells.push_back({0, {0.5 + static_cast<double>(cells.size()), 0.5, 0.5}, 0, uptake});
+  const double fading = decay + uptake + 0.05;
+  return Trial(world).step(1 + static_cast<int>(10 / fading), cells).values(1)[0] / (5 / fading);
+}
+
+TEST(Reactions, ADoseYieldsItsShareHoweverFastItDecays) {
+  for (const double decay : {0.3, 3.0, 30.0}) EXPECT_NEAR(yield_of_dose(decay, 0), 1, 0.1) << decay;
+}
+
+TEST(Reactions, ADoseYieldsItsShareHoweverFastCellsTakeIt) {
+  const double yield = yield_of_dose(0, 30);
+  ASSERT_GT(yield, 1.1) << "this is right now: assert that, and take it out of docs/known-issues.md";
+  GTEST_SKIP() << "a known bug: it yields " << yield << " times too much";
+}
+
 TEST(Reactions, AStableOneMayTakeMostOfAVoxel) {
   for (const double rate : {0.81, 0.9, 0.99}) {
     const World binding =
