@@ -154,8 +154,8 @@ class OdeSteps {
     bool is_too_far = way.has_spike();
     for (size_t i = 0; i < count && !is_too_far; ++i) {
       if (!way.is_abrupt(i) || !way.opposes(i, trial.change[i])) continue;
-      State others = trial.change;
-      others[i] = 0;
+      const State others =
+          each([&](size_t j) { return j != i && trial.change[j] * slope_[j] > 0 ? trial.change[j] : 0; });
       is_too_far = rates_after(others)[i] * slope_[i] > 0;
     }
     has_overshot_ |= is_too_far;

@@ -4,8 +4,6 @@
 
 **The cause.** An advance reads the curve once, and only a value of exactly 0 counted as lost.
 
-**The fix.** The run fails, and says to lower `every`, if a falling curve's value is off its mean by a factor of two. Using the mean would change what a hold is documented to do.
+**Not mended.** Failing the run if a falling curve's value is off its mean by a factor of two did mend the case. But it refused two holds that `ACurveThatNoAdvanceSeesFailsTheRun` requires to run, and was undone. Using the mean would change what a hold is documented to do.
 
-**The test.** `fading_injection_is_lost_between_advances.py`.
-
-**What it cost.** A pass over the grid at each firing, if `every` is above 1.
+**The test.** `fading_injection_is_lost_between_advances.py` is expected to fail.

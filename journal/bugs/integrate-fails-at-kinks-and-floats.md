@@ -10,4 +10,4 @@ Two guesses were wrong. A balance that is found may be the one behind the pole, 
 
 **The test.** Four tests in `ode_test.cpp`, from `SeveralVariablesSlideAlongTheirNarrowPole` on, and `integrate_fails_beside_a_very_narrow_pole.py`.
 
-**What it cost.** Such equations take 10^4 to 10^6 calls. Van der Pol's takes 60,000 for 53,000. Rates above 10^12 at a kink can still fail.
+**What it cost.** Such equations take 10^4 to 10^6 calls. Van der Pol's takes 60,000 for 53,000. The notch of *r* |1 - *x*| - *x*, beyond which the variable runs away, still failed 1 of 40 settings with *r* near 10^6, and 18 near 10^11.

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cmath>
 #include <halo/math.hpp>
-#include <numeric>
 #include <set>
 #include <stdexcept>
 #include <utility>
@@ -274,23 +273,6 @@ bool is_over_unseen(const SubstanceRule& rule, const Holding& holding) {
   return was_on && !is_on;
 }
 
-/// Whether a hold falls so fast that the first advance to see it gets under half of its dose, or over twice.
-bool fades_within_an_advance(const SubstanceRule& rule, const Holding& holding) try {
-  const uint64_t every = rule.handle.every;
-  if (every == 1 || holding.steps_since >= every) return false;
-  std::vector<double> totals(every + 1);
-  for_each_voxel({{}, rule.grid.voxels}, [&](Voxel at) {
-    if (!rule.fixed(at)) return;
-    for (uint64_t steps = 0; steps <= every; ++steps)
-      totals[steps] += rule.held(at, {holding.hold, holding.state, steps});
-  });
-  const double seen = totals[holding.steps_since];
-  const double mean = std::accumulate(totals.begin(), totals.end() - 1, 0.0) / static_cast<double>(every);
-  return 2 * totals.back() < mean && (seen > 2 * mean || 2 * seen < mean);
-} catch (const ModelFailure&) {
-  return false;  // a curve need have no value at steps that the run may never ask for
-}
-
 [[noreturn]] void fail_as_lost(const SubstanceRule& rule, uint64_t state, uint64_t steps_since,
                                std::string_view fate) {
   throw ModelFailure(
@@ -432,8 +414,6 @@ Holding SubstanceRule::holding(const World& world, const Moment& moment) const {
     fail_as_lost(*this, moment.step, unused.value_or(0), "another has replaced it");
   if (latest.hold != nullptr && is_over_unseen(*this, latest))
     fail_as_lost(*this, moment.step, latest.steps_since, "is over");
-  if (latest.hold != nullptr && fades_within_an_advance(*this, latest))
-    fail_as_lost(*this, moment.step, latest.steps_since, "fades too fast for one value to stand for it");
   if (latest.hold == nullptr || latest.steps_since >= moment.step) return latest;
   const uint64_t gap = latest.steps_since + 1;
   const std::optional<uint64_t> before =
