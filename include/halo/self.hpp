@@ -38,8 +38,12 @@ struct BatchCache {
 struct TurnNotes {
   bool has_swallowed = false;
   /// A partner that was not found, but may be of the kind that the next call on that attachment names.
-  const void* attachment = nullptr;
-  Id lost_partner;
+  struct Lost {
+    const void* attachment = nullptr;
+    Id partner;
+    uint32_t first_kind = 0;  ///< among which it was sought
+  };
+  std::array<Lost, 4> lost{};
 };
 
 template <class Message>
@@ -323,7 +327,7 @@ class Agent : public Random, public Clock<Agent<Kind>> {
     }
     const double mean = batch_.host->concentration(substance.mean, meter.place);
     const double clearance = metered_clearance(substance, meter);
-    if (clearance < meter.clearance && std::abs(meter.saturation - mean) > meter.saturation / 1024) {
+    if (clearance < meter.clearance && meter.saturation - mean > meter.saturation / 1024) {
       throw std::range_error(
           "a meter cannot tell what a perfect source gives in the voxel of a perfect sink, or of another "
           "such "

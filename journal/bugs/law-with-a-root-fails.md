@@ -6,6 +6,6 @@
 
 **The fix.** An overdraft below 2^-20 of the largest value empties the voxel. Otherwise the advice is for the largest overdraft.
 
-**The test.** `law_with_a_power_below_one_always_fails.py` and `ALawWithARootEmptiesOnlyTraces`.
+**The test.** `law_with_a_power_below_one_always_fails.py`. `ALawWithARootMayHaveAProduct` shows what is left.
 
-**What it cost.** One more reduction in each sub-step with reactions. Products gain the overdraft, so mass is off by that much.
+**What it cost.** One more reduction in each sub-step with reactions. At first products gained the overdraft, and an independent test made 17 times too much that way. Reactions with products therefore still fail.

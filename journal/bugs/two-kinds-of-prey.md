@@ -9,3 +9,5 @@
 **The test.** `eater_of_two_kinds_swallows_twice.py` and `holder_of_two_kinds_lets_go_at_once.py`.
 
 **What it cost.** Models with one call keep their bits.
+
+An independent test showed that the first form hid the partner from `suits`, let only a step's first call let go, and kept one attachment's note. There are now four notes.

@@ -126,6 +126,9 @@ void add_yields(const World& world, size_t index, std::vector<SubstanceRule>& ru
         units >= 0 || !own.steady, reaction,
         fmt::format("it uses up '{}', which is steady and so has no store; set .steady = false", own.name));
     if (units != 0) rule->yields.push_back({index, units});
+    rule->is_converted |= units < 0 && std::ranges::any_of(parties, [&](const SubstanceRule* other) {
+                            return units_in(reaction.products, *other) > units_in(reaction.reactants, *other);
+                          });
     rule->keeps_errors = true;
   }
 }

@@ -2,6 +2,7 @@
 // be held by any number. Only the holder keeps the link, so the two can never disagree about it.
 #pragma once
 
+#include <algorithm>
 #include <utility>
 
 #include "halo/cell/mechanics.hpp"
@@ -24,17 +25,21 @@ struct AttachmentModel {
   /// call it once with each.
   template <class Other, class Kind>
   Found<Other> advance(Agent<Kind>& self, Attachment& attachment, double minutes, auto suits) const {
-    detail::TurnNotes& notes = self.turn_notes();
-    if (std::exchange(notes.attachment, &attachment) != &attachment) {
-      notes.lost_partner = std::exchange(attachment.partner, {});
-    } else if (attachment.partner) {
-      return self.template find<Other>(attachment.partner);
-    }
-    if (notes.lost_partner) {
-      const Found<Other> partner = self.template find<Other>(notes.lost_partner);
-      if (!partner || !suits(*partner) || self.chance(minutes / lifetime)) return {};
-      attachment.partner = std::exchange(notes.lost_partner, {});
-      return partner;
+    // Notes are used in order, so this is the attachment's own, or else the first free one.
+    auto& notes = self.turn_notes().lost;
+    auto& note = *std::find_if(notes.begin(), notes.end() - 1, [&](const auto& one) {
+      return one.attachment == &attachment || one.attachment == nullptr;
+    });
+    const uint32_t kind = detail::index_of<Other>;
+    const Id lost = note.attachment == &attachment ? std::exchange(note.partner, {}) : Id{};
+    const bool seeks_again = lost && !attachment.partner && note.first_kind != kind;
+    if (seeks_again) attachment.partner = lost;
+    if (attachment.partner) {
+      const Found<Other> partner = self.template find<Other>(attachment.partner);
+      if (partner && suits(*partner) && !self.chance(minutes / lifetime)) return partner;
+      if (!partner) note = {&attachment, attachment.partner, seeks_again ? note.first_kind : kind};
+      attachment = {};
+      return {};
     }
     detail::Lottery<Neighbour<Other>> chosen;
     for (const Neighbour<Other> other : self.template neighbours<Other>(range)) {
