@@ -14,6 +14,23 @@ namespace {
 
 namespace fs = std::filesystem;
 
+std::set<fs::path> archives_beside(const std::vector<fs::path>& paths) {
+  std::set<fs::path> folders, found;
+  for (const fs::path& path : paths) folders.insert(path.parent_path());
+  for (const fs::path& folder : folders) {
+    std::error_code unreadable;
+    for (const fs::directory_entry& entry : fs::directory_iterator(folder, unreadable)) {
+      if (entry.path().filename().string().starts_with("step-")) found.insert(entry.path());
+    }
+  }
+  return found;
+}
+
+bool goes_on_from(const RunDefinition& run, const SavedRun& archive) {
+  const SavedStep& last = archive.metadata().last_saved();
+  return last.step() == run.first_step() && last.digest() == run.import_hash();
+}
+
 }  // namespace
 
 std::string identity_of(const RunDefinition& run) {
@@ -44,15 +61,27 @@ bool ArchiveChain::any_of(const std::function<bool(SavedRun&)>& visit) {
 }
 
 void ArchiveChain::add_neighbours() {
-  std::set<fs::path> found;
-  for (const fs::path& path : paths_) {
-    std::error_code unreadable;
-    for (const fs::directory_entry& entry : fs::directory_iterator(path.parent_path(), unreadable)) {
-      if (entry.path().filename().string().starts_with("step-")) found.insert(entry.path());
-    }
-  }
+  std::set<fs::path> found = archives_beside(paths_);
   for (const fs::path& path : paths_) found.erase(path);
   paths_.insert(paths_.end(), found.rbegin(), found.rend());
+}
+
+/// It is, if the jobs can be traced back to the chain's first, and none has made `archive`.
+bool ArchiveChain::is_known_not_to_descend_from(const SavedRun& archive) const {
+  const std::set<fs::path> paths = archives_beside(paths_);
+  for (RunDefinition job = run_.definition(); job.first_step() != job.job_origin().step();) {
+    std::optional<RunDefinition> earlier;
+    for (const fs::path& path : paths) {
+      if (!path.filename().string().starts_with(fmt::format("step-{}", job.first_step()))) continue;
+      const std::unique_ptr<SavedRun> link = open_archive_if_readable(path);
+      if (!link || !goes_on_from(job, *link) || link->definition().first_step() >= job.first_step()) continue;
+      if (link->metadata().id() == archive.metadata().id()) return false;
+      earlier = link->definition();
+    }
+    if (!earlier) return false;
+    job = *earlier;
+  }
+  return true;
 }
 
 bool ArchiveChain::belongs(SavedRun& archive) const {
@@ -64,9 +93,11 @@ bool ArchiveChain::belongs(SavedRun& archive) const {
     return compare(RunIdentity::of_chain(other), RunIdentity::of_chain(own), parts).is_same();
   // A chain's plug-in changes only when it has to be built again for a later release.
   if (is_for_this_release(description_of_run(archive.stored_model()))) return false;
-  const SavedStep& last = archive.metadata().last_saved();
-  if (last.step() == own.first_step() && last.digest() == own.import_hash())
+  if (goes_on_from(own, archive)) {
     parts.erase(RunIdentity::Part::code);  // The job that went on from it has settled that.
+  } else if (is_known_not_to_descend_from(archive)) {
+    return false;  // That release may have computed other rows from the same sources.
+  }
   return compare(RunIdentity::of_chain(other, archive.stored_model()),
                  RunIdentity::of_chain(own, run_.stored_model()), parts)
       .is_same();

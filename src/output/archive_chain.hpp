@@ -27,6 +27,7 @@ class ArchiveChain {
 
  private:
   void add_neighbours();
+  bool is_known_not_to_descend_from(const SavedRun& archive) const;
   bool belongs(SavedRun& archive) const;
 
   SavedRun& run_;

@@ -3,6 +3,7 @@
 //   run.json       the definition: model, settings, seed, steps, the compiler and halo's version
 //   model.so       the model as it was run, with its description: see model/description.hpp
 //   halo-format    the stamp
+//   respelt-parameters   only if a command that reused the run has set other parameters than its first
 //   cluster.toml   the nodes' addresses, and keys/, both made anew at each start
 //   nodes/<i>/     the data folder of the node named node<i>
 //   logs/          one file for each node
