@@ -45,7 +45,7 @@ Bytes model_to_store(ByteView plugin, const stored::Source& source, const Model&
   stored::Description description;
   description.set_caution(replaced.caution());
   description.set_past(replaced.past());
-  description.set_stems_from_own_state(replaced.stems_from_own_state());
+  if (replaced.has_root()) *description.mutable_root() = replaced.root();
   *description.mutable_earlier_spans() = replaced.earlier_spans();
   *description.mutable_schema() = schema_of(model);
   *description.mutable_source() = source;

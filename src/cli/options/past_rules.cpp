@@ -94,39 +94,69 @@ class PastOfBranch {
     // What one machine has computed, one machine can compute again.
     if (!room.holds(1) || (updates_ > most_updates_of_a_cluster && !origin.definition().share_machines()))
       return;
-    std::optional<TrialStart> first = beginning_of(branching.origin, branching.own.model);
-    if (!first || first->step != 0) {
-      legs_.push_back({seed_of(origin.definition())});
-      is_guessed_ = !stems_from_own_state(origin);
-    }
-    if (first && first->step < end_) legs_.push_back(std::move(*first));
+    own_start_.emplace(TrialStart{seed_of(origin.definition())});
+    first_ = beginning_of(branching.origin, branching.own.model);
+    root_ = root_of(origin);
     // Conditions stay met in a branch, whatever its thresholds.
-    for (TrialStart& leg : legs_) leg.foretold = branching.own.globals;
+    own_start_->foretold = branching.own.globals;
+    if (first_) first_->foretold = branching.own.globals;
   }
 
-  uint64_t updates() const { return legs_.empty() ? 0 : updates_; }
+  uint64_t updates() const { return own_start_ ? updates_ : 0; }
 
   /// Whether the branch's model makes the origin's past. `control` stands for the origin's model, and is null
   /// if that is not at hand. Call this apart.
   Agreement agreement_with(const ModelPtr& control) const {
-    if (legs_.empty()) return {};
-    const bool can_compare = control && !is_guessed_ && room_.holds(2 + int{legs_.back().chunks.has_value()});
-    if ((!can_compare || updates_ > updates_compared_singly) && arrives()) return {end_};
+    if (!own_start_) return {};
+    const bool is_given = !branching_.origin->definition().import_hash().empty();
+    const bool can_compare = control && room_.holds(2 + int{is_given}),
+               has_step_0 = first_ && first_->step == 0;
+    if ((!can_compare || !has_step_0 || updates_ > updates_compared_singly) &&
+        arrives(has_step_0 ? *first_ : *own_start_))
+      return {end_};
     if (!can_compare) return {};
-    for (size_t leg = 0; leg < legs_.size(); ++leg) {
-      const uint64_t last_step = leg + 1 < legs_.size() ? legs_[leg + 1].step : end_;
-      TwoTrials both(branching_.own.model, control, legs_[leg], room_);
-      while (both.agreement.last_state < last_step && !both.agreement.has_parted)
-        both.step_towards(last_step);
-      if (both.agreement.has_parted) return both.agreement;
-      // A model for a later phase may have no agents of its own, and then shows nothing.
-      const bool stands_in = leg == 0 && branching_.origin->definition().first_step() != 0;
-      if (stands_in && both.ours.most_agents == 0 && branching_.state.agents != 0) return {};
-    }
-    return {end_};
+    if (has_step_0) return side_by_side(control, *first_);
+    if (const std::optional<TrialStart> first = retraced_first_state(*control))
+      return side_by_side(control, *first);
+    // The model's own first state is not the true one, so it can show a dose, but not rule one out.
+    const Agreement guess = side_by_side(control, *own_start_);
+    return guess.has_parted ? guess : Agreement{};
   }
 
  private:
+  Agreement side_by_side(const ModelPtr& control, const TrialStart& start) const {
+    TwoTrials both(branching_.own.model, control, start, room_);
+    while (both.agreement.last_state < end_ && !both.agreement.has_parted) both.step_towards(end_);
+    return both.agreement;
+  }
+
+  /// For an origin that is itself a branch: its first state, if its root arrives there even with the values
+  /// in which the new branch differs from `control`.
+  std::optional<TrialStart> retraced_first_state(const Model& control) const try {
+    const RunDefinition& origin = branching_.origin->definition();
+    if (!root_ || origin.first_step() == 0) return std::nullopt;
+    Settings settings(root_->settings().begin(), root_->settings().end());
+    for (size_t index = 0; const detail::Parameter& own : branching_.own.model->parameters) {
+      if (value_text(own) != value_text(control.parameters.at(index++))) settings[own.name] = value_text(own);
+    }
+    const ModelPtr model =
+        load_model(branching_.run.plugin, settings, datasets_in(branching_.origin->stored_model()));
+    const TrialStart start{.seed = root_->seed(), .foretold = branching_.own.globals};
+    Trial trial(model, start, room_, 2);
+    trial.most_updates = updates_ + updates_always_tried;
+    std::vector<Bytes> chunks;
+    Digest digest = trial.step_to(
+        origin.first_step(), [&](const ChunkView& chunk) { chunks.push_back(pack(model->world, chunk)); });
+    const std::vector<GlobalValue> globals = trial.globals();
+    digest += digest_of(model->world, {.globals = globals});
+    if (digest.hex() != origin.import_hash()) return std::nullopt;
+    chunks.push_back(pack_globals(model->world, globals));
+    return TrialStart{seed_of(origin), origin.first_step(), origin.meter_reach(), std::move(chunks),
+                      start.foretold};
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+
   void count_updates(SavedRun& origin) {
     const auto add = [&](const SavedStep& saved) {
       for (const LedgerRow& row : saved.ledger()) {
@@ -142,9 +172,9 @@ class PastOfBranch {
   }
 
   /// Whether the branch's model comes from step 0 to the branch's first state. That takes only one trial.
-  bool arrives() const try {
+  bool arrives(const TrialStart& start) const try {
     const Arm& own = branching_.own;
-    Trial trial(own.model, legs_.front(), room_);
+    Trial trial(own.model, start, room_);
     trial.most_updates = updates_ + updates_always_tried;
     Digest digest = trial.step_to(end_);
     digest += digest_of(own.model->world, {.globals = own.globals});
@@ -156,10 +186,9 @@ class PastOfBranch {
   const Branching& branching_;
   const TrialRoom& room_;
   uint64_t end_, updates_ = 0;
-  /// Each goes on to where the next starts. Before the first state of an origin that is itself a branch, the
-  /// past is that which the origin's parameters and seed would have given.
-  std::vector<TrialStart> legs_;
-  bool is_guessed_ = false;  ///< the model's own first state stands for one that may have been imported
+  std::optional<TrialStart> own_start_;  ///< nothing if the past is too large to try
+  std::optional<TrialStart> first_;      ///< the origin's, if it is held
+  std::optional<stored::Root> root_;
 };
 
 void tell_of_long_trial(const PastOfBranch& past, EventPrinter& printer) {
@@ -202,12 +231,11 @@ class SpentParameters {
     if (!past_) tell_of_long_trial(past_.emplace(branching_, room_), printer);
     const Agreement past = agreement_apart(*past_, control);
     // A slow process gets as long to show again as it has had, even in a short branch.
-    if (past.last_state == step || may_act(control, std::max(branching_.run.definition.steps(), 2 * step + 1),
-                                           16 * updates_always_tried + 2 * past_->updates()))
+    if (!past.has_parted || may_act(control, std::max(branching_.run.definition.steps(), 2 * step + 1),
+                                    16 * updates_always_tried + 2 * past_->updates()))
       return;
-    refuse_missed_dose(fmt::format("the new '{}' is not seen to change anything in the branch, and{}", name,
-                                   past.has_parted ? "" : " perhaps"),
-                       past.last_state, step, past.has_parted);
+    refuse_missed_dose(fmt::format("the new '{}' is not seen to change anything in the branch, and", name),
+                       past.last_state, step);
   }
 
  private:
@@ -231,9 +259,15 @@ class SpentParameters {
 
 }  // namespace
 
-bool stems_from_own_state(SavedRun& run) {
-  return run.definition().import_hash().empty() ||
-         description_of_run(run.stored_model()).stems_from_own_state();
+std::optional<stored::Root> root_of(SavedRun& run) {
+  if (!run.definition().import_hash().empty()) {
+    const stored::Description description = description_of_run(run.stored_model());
+    return description.has_root() ? std::optional(description.root()) : std::nullopt;
+  }
+  stored::Root root;
+  root.set_seed(run.definition().seed());
+  *root.mutable_settings() = run.definition().settings();
+  return root;
 }
 
 void refuse_past_rules(const Branching& branching, EventPrinter& printer) {

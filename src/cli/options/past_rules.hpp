@@ -9,6 +9,7 @@
 #include "cli/local/machine.hpp"
 #include "cli/options/past_treatments.hpp"
 #include "cluster/client/client.hpp"
+#include "model/description.pb.h"
 #include "output/saved_run.hpp"
 
 namespace halo::cli {
@@ -25,8 +26,8 @@ struct Branching {
 /// Throws BadInput.
 void refuse_past_rules(const Branching& branching, EventPrinter& printer);
 
-/// Whether `run`, or the first of the runs that it goes back to, is known to have begun with its model's own
+/// `run`, or the first of the runs that it goes back to, if that is known to have begun with its model's own
 /// first state.
-bool stems_from_own_state(SavedRun& run);
+std::optional<stored::Root> root_of(SavedRun& run);
 
 }  // namespace halo::cli

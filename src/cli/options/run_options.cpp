@@ -200,7 +200,7 @@ void keep_past(Submission& branch, SavedRun& origin, uint64_t step, bool may_go_
   constexpr size_t most_plain_bytes = size_t{256} << 20;
   stored::Description description = description_of_run(branch.plugin);
   origin.time_axis().continue_in(description, step);
-  description.set_stems_from_own_state(stems_from_own_state(origin));
+  if (const std::optional<stored::Root> root = root_of(origin)) *description.mutable_root() = *root;
   try {
     const SavedStep past = past_for(branch.model->world, origin, step, most_plain_bytes);
     description.set_past(past.SerializeAsString());
