@@ -1,5 +1,5 @@
 """A run began with an import, and is archived before its treatment. Of its arms by dose and duration, that
-with no dose and another duration is refused for missing a treatment, though nothing has read the duration yet.
+with no dose and another duration is refused for missing a treatment, though nothing has read that yet.
 
 Class: wrongly refused (a regression: it used to run), and so is a whole sweep that has that arm
 Promise: archives.md: branch before the treatments in which the arms differ; P7
