@@ -25,7 +25,9 @@ bool is_shipped(const stored::Source& source) {
 bool links_more(const std::string& command) {
   static const std::regex linked(
       R"((^|[ ,'"])-l(?!(m|pthread|sleef|stdc\+\+)($|[ ,'"]))|(^|[ ,])[^- ,][^ ,]{0,999}\.(o|a|so[.0-9]{0,9})($|[ ,'"]))");
-  return std::regex_search(command, linked);
+  static const std::regex quote("['\"]"),
+      output(" -(o|MT|MQ|MF) (?:(?! -).){1,4096}");  // as CMake gives them
+  return std::regex_search(std::regex_replace(std::regex_replace(command, quote, ""), output, ""), linked);
 }
 
 /// Where a stored path lies in a copy of the files. The folders that it passes before a ".." are made too, so
