@@ -98,6 +98,7 @@ def test_no_mistake_makes_layouts_differ(name: str, plugin: Path, run_dir: Path)
 
 
 @known_bug("impurities that halo cannot see")
+@pytest.mark.skipif(" avx2 " not in Path("/proc/cpuinfo").read_text(), reason="the processor has no lanes")
 def test_lanes_cannot_be_told_by_a_type_in_a_step_that_is_not_sampled(run_dir: Path, tmp_path: Path) -> None:
     rule = """auto x = self.uniform();
         self->value += x * double(self.step() == 99 && std::alignment_of_v<decltype(x)> > 8);"""
