@@ -144,7 +144,7 @@ class StaticChecks {
     std::string arguments;
     size_t block = code_.token(first).parent;
     if (code_[block] == "(") block = code_.token(block).parent;
-    const bool is_static = code_[last] == ";";  // a call_once is checked before it can change a number
+    const bool takes_numbers = holds_only_numbers(first);
     size_t head = OwnCode::none;
     for (size_t start = first - 1; code_.is_block(block); --start) {
       if (start == block) head = head_of(block), block = block_round(block);
@@ -153,7 +153,7 @@ class StaticChecks {
       const std::vector<Declarator> variables = declarators_at(code_, start);
       if (variables.empty() ||
           (code_.find(start, {"const", "constexpr"}) > variables[0].name && !is_fixed_lambda(variables[0]) &&
-           !(is_static && may_be_numbers(variables))) ||
+           !(takes_numbers && may_be_numbers(variables))) ||
           code_.find(start, {"static", "extern"}) < variables[0].name || code_[variables.back().end] != ";")
         continue;
       if (variables.back().end > first) continue;  // the statement is in its initialiser
@@ -199,10 +199,23 @@ class StaticChecks {
     return code_.is_any(bracket - 1, {"if", "constexpr", "switch"}) ? bracket : OwnCode::none;
   }
 
+  bool names_number(size_t at) const {
+    return code_.is_any(at, {"double", "float", "int", "long", "unsigned", "size_t", "int32_t", "int64_t",
+                             "uint32_t", "uint64_t"});
+  }
+
+  /// Whether it declares one static that cannot keep a local's address, as a lambda or a reference could.
+  bool holds_only_numbers(size_t first) const {
+    size_t at = first;
+    while (names_number(at) || code_.is_any(at, {"static", "const", "std", "::", "vector", "<", ">"})) ++at;
+    return code_[at - 1] != "::" && at != first && code_.is_any(at + 1, {"=", "(", "{"}) &&
+           code_[code_.find(at, {",", ";"})] == ";";
+  }
+
   /// As in `double a = 1, b = 2;`. The compiler says which of them are numbers.
   bool may_be_numbers(const std::vector<Declarator>& variables) const {
-    return code_.is_any(variables[0].name - 1, {"auto", "double", "float", "int", "long", "unsigned",
-                                                "size_t", "int32_t", "int64_t", "uint32_t", "uint64_t"}) &&
+    const size_t type = variables[0].name - 1;
+    return (names_number(type) || code_[type] == "auto") &&
            std::ranges::all_of(variables, [&](const Declarator& one) { return code_[one.name + 1] == "="; });
   }
 
@@ -238,9 +251,14 @@ class StaticChecks {
   std::set<std::string_view> bindings_before(size_t first) const {
     std::set<std::string_view> names;
     size_t block = code_.token(first).parent;
+    if (code_[block] == "(") block = code_.token(block).parent;
+    bool is_in_statement = true;  // so that the head of a `for` or an `if` counts too
     for (size_t at = first - 1; code_.is_block(block); --at) {
-      if (at == block) block = is_inner_block(block) ? code_.token(block).parent : OwnCode::none;
-      if (code_.token(at).parent != block || !opens_bindings(code_, at)) continue;
+      const size_t parent = code_.token(at).parent;
+      if (parent == block && code_.is_any(at, {";", "{"})) is_in_statement = false;
+      if (at == block) block = is_inner_block(block) ? parent : OwnCode::none, is_in_statement = true;
+      const bool is_in_head = is_in_statement && code_[parent] == "(" && code_.token(parent).parent == block;
+      if ((parent != block && !is_in_head) || !opens_bindings(code_, at)) continue;
       for (size_t name = at + 1; name < code_.token(at).last; name += 2) names.insert(code_[name]);
     }
     return names;

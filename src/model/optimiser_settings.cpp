@@ -55,9 +55,12 @@ std::vector<Setting> settings_in(std::string_view text) {
 
 }  // namespace
 
-std::string without_optimiser_settings(std::string_view text) {
+std::string without_optimiser_settings(std::string_view text, bool keeps_threads) {
   std::string kept(text);
   for (const Setting& setting : settings_in(text)) {
+    if (keeps_threads && setting.name.starts_with("#pragma omp") &&
+        !setting.name.starts_with("#pragma omp simd"))
+      continue;
     // An attribute gets a name that no compiler knows, and so is ignored wherever in a list it stands.
     std::fill_n(kept.begin() + (setting.name.data() - text.data()), setting.name.size(),
                 setting.name.starts_with('#') ? ' ' : 'x');

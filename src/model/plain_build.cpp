@@ -36,7 +36,8 @@ constexpr const char* source_suffix = ".source";
 std::string compile_for_library(const std::string& compile, const std::string& source,
                                 const std::string& text, const std::string& object) {
   run_compiler(compile, fmt::format("-w -E {} -o {}", for_shell(source), for_shell(text)));
-  const std::string written(text_of(read_file(text))), plain = without_optimiser_settings(written);
+  const std::string written(text_of(read_file(text))),
+      plain = without_optimiser_settings(written, /*keeps_threads=*/true);
   write_file(text, view_of(plain));
   const bool is_header = object.ends_with(".gch") || object.ends_with(".pch");
   const std::string input = plain == written || is_header ? for_shell(source) : "-w " + for_shell(text);

@@ -34,6 +34,11 @@ OPEN = {
     "digits(n.count, n(), n.count)": 11,
     "(__builtin_sub_overflow(n(), n(), table), *std::launder(table + n() - 3))": -1,
     "__builtin_convertvector((Two{n(), 0} - Two{n(), 0}), Two)[0]": -1,
+    "10 - n() + 10 * n()": 29,
+    "-std::sqrt(n()) - -10.0 * n()": 19,
+    "-Number{n()} + 10 * n() - Number{n()}": 16,
+    "-number(n) + 10 * n() - number(n)": 16,
+    '*(n() + &"abcdefg"[2 * n()])': ord("f"),
     "std::fmod(n(), n())": 1,
     "halo::pow(n(), n())": 1,
     "(table[n()] = n(), table[2])": 1,  # C++ begins an assignment on the right
@@ -51,6 +56,8 @@ HEAD = """#include <functional>
     struct Heir : Pair { Heir(Counter& n) : Pair(n(), n()) {} };
     struct Holder { Counter& n; int value = digits(0, n(), n()); };
     using Two [[gnu::vector_size(8)]] = int;
+    struct Number { int value; operator int() const { return value; } };
+    Number number(Counter& n) { return {n()}; }
     Counter early;
     const int global = digits(0, early(), early());"""
 TWO_DRAWS = "self.move_by(0.1 * self.normal() * self.random_direction());"
@@ -58,17 +65,26 @@ TWO_DRAWS = "self.move_by(0.1 * self.normal() * self.random_direction());"
 
 @pytest.mark.parametrize("compiler", ["g++", "clang++"])
 def test_every_form_goes_from_left_to_right(compiler: str, run_dir: Path, tmp_path: Path) -> None:
-    forms = OPEN | {"global": 12}
+    declared = {
+        f"[&]({kind}& n) {{ const auto x = {form}; return x; }}(n)": value
+        for form, value in OPEN.items()
+        for kind in ("Counter", "auto")
+        if "n.count +" not in form  # a variable has no place by which to order it
+    }
+    forms = OPEN | declared | {"global": 12}
     source = write_model(
         tmp_path,
         head=HEAD,
-        members=f"halo::Observable seen[{len(forms)}];",
-        setup="".join(f'seen[{i}] = world.max("form_{i}");' for i in range(len(forms))),
+        members="halo::Observable wrong;",
+        setup='wrong = world.max("wrong");',
         rule="Counter n; int table[3];"
-        + "".join(f"\nn = {{}}; self.observe(seen[{i}], {form});" for i, form in enumerate(forms)),
+        + "".join(
+            f"\nn = {{}}; self.observe(wrong, ({form}) == {value} ? -1 : {number});"
+            for number, (form, value) in enumerate(forms.items())
+        ),
     )
-    seen = observed_by_both(source, run_dir, compiler)
-    assert {form: seen[f"form_{i}"][0] for i, form in enumerate(forms)} == forms
+    [wrong] = observed_by_both(source, run_dir, compiler)["wrong"]
+    assert wrong == -1, list(forms)[int(wrong)]
 
 
 def test_two_draws_give_the_bits_of_two_statements(run_dir: Path, tmp_path: Path) -> None:

@@ -28,22 +28,85 @@ void zero_new_object(tree node, bool is_in_constructor) {
   operand(node, 1) = build_zero_cst(value.type);
 }
 
-/// `a - b` becomes `(x = a) - (x = a, b)`, where only the first `x = a` to be reached is evaluated. That
-/// holds however g++ then rearranges it.
-void order_operands(tree node) {
+bool is_binary(tree node) {
   constexpr auto operators = std::to_array<std::string_view>(
       {"plus_expr", "minus_expr", "mult_expr", "rdiv_expr", "trunc_div_expr", "trunc_mod_expr",
        "bit_and_expr", "bit_ior_expr", "bit_xor_expr", "lt_expr", "le_expr", "gt_expr", "ge_expr", "eq_expr",
        "ne_expr", "spaceship_expr", "pointer_plus_expr", "pointer_diff_expr", "complex_expr"});
+  return std::ranges::count(operators, kind(node)) != 0;
+}
+
+bool is_unary(tree node) {
+  constexpr auto operators =
+      std::to_array<std::string_view>({"negate_expr", "bit_not_expr", "abs_expr", "nop_expr", "convert_expr",
+                                       "float_expr", "fix_trunc_expr", "non_lvalue_expr"});
+  return std::ranges::count(operators, kind(node)) != 0;
+}
+
+/// It has its effects once, however often it is used. g++ declines that for a member's default value.
+tree evaluated_once(tree value) {
+  value = save_expr(value);
+  if (!has_effects(value) || kind(value) == "save_expr") return value;
+  return build1(code_of("save_expr"), head(value).type, value);
+}
+
+tree after(tree first, tree value) {
+  return build2(code_of("compound_expr"), head(value).type, first, value);
+}
+
+/// That of a call in it, or zeros. An implicit conversion's own place may be anywhere after its argument.
+std::pair<int, int> place_of_call(tree term) {
+  tree call = nullptr;
+  walk(term, [&](tree node) {
+    if (call == nullptr && (kind(node) == "call_expr" || kind(node) == "aggr_init_expr")) call = node;
+    return call == nullptr;
+  });
+  if (call == nullptr) return {};
+  const bool has_arguments =
+      tree_size(call) > tree_code_size(code_of("cond_expr"));  // which has three operands
+  const auto inner = has_arguments ? place_of_call(operand(call, 3)) : std::pair(0, 0);
+  return inner.first != 0 ? inner : place_of(call);
+}
+
+struct Term {
+  tree* value;
+  std::pair<int, int> place;
+};
+
+void find_terms_with_effects(tree& node, std::vector<Term>& terms) {
+  if (!has_effects(node)) return;
+  if (!is_binary(node) && !is_unary(node)) return terms.push_back({&node, place_of_call(node)});
+  find_terms_with_effects(operand(node, 0), terms);
+  if (is_binary(node)) find_terms_with_effects(operand(node, 1), terms);
+}
+
+/// g++ has already folded a variable's initialiser, as `-a() + b()` to `b() - a()`, and has swapped
+/// `number + pointer`. Such terms are evaluated beforehand, in the order of their places.
+void restore_written_order(tree node) {
+  std::vector<Term> terms;
+  find_terms_with_effects(node, terms);
+  if (std::ranges::is_sorted(terms, {}, &Term::place)) return;
+  std::ranges::stable_sort(terms, {}, &Term::place);
+  if (terms[0].place.first == 0) return;
+  for (const Term& term : terms) *term.value = evaluated_once(*term.value);
+  tree left = operand(node, 0);
+  for (auto term = terms.rbegin(); term != terms.rend(); ++term) left = after(*term->value, left);
+  operand(node, 0) = left;
+}
+
+/// `a - b` becomes `(x = a) - (x = a, b)`, where only the first `x = a` to be reached is evaluated. That
+/// holds however g++ then rearranges it.
+void order_operands(tree node) {
   if (kind(node) == "call_expr" || kind(node) == "aggr_init_expr") {
     if (operand(node, 1) == nullptr) return;  // one of g++'s own, whose number is in place of the flags
     uint8_t& flags = head(node).language_flags;
     const bool is_assignment = (flags & reversed_arguments_flag) != 0;
     if (!is_assignment) flags |= ordered_arguments_flag;
-  } else if (std::ranges::count(operators, kind(node)) != 0) {
+  } else if (is_binary(node)) {
+    restore_written_order(node);
     tree &left = operand(node, 0), &right = operand(node, 1);
-    left = save_expr(left);
-    if (has_effects(left)) right = build2(code_of("compound_expr"), head(right).type, left, right);
+    left = evaluated_once(left);
+    if (has_effects(left)) right = after(left, right);
   }
 }
 
@@ -133,7 +196,7 @@ class Jumps {
   std::vector<tree> widened_;
 };
 
-/// g++ has read the function, and has not yet folded it.
+/// g++ has read the function, and has folded only its initialisers.
 void settle_function(void* given, void*) {
   const auto function = static_cast<tree>(given);
   const std::string_view name = get_name(function) != nullptr ? get_name(function) : "";

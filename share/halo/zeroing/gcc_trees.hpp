@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <string_view>
+#include <utility>
 
 union tree_node;
 using tree = tree_node*;
@@ -16,6 +17,11 @@ class hash_set;
 using TreeVisitor = tree (*)(tree* at, int* enters, void* data);
 using SubtreeWalker = tree(tree*, int*, TreeVisitor, void*,
                            hash_set<tree, false, default_hash_traits<tree>>*);
+struct ExpandedLocation {
+  const char* file;
+  int line, column;
+  void* rest[4];
+};
 
 // g++ exports these.
 extern "C" void register_callback(const char* plugin, int event, void (*callback)(void*, void*), void* data);
@@ -23,16 +29,21 @@ extern const char** plugin_event_name;
 extern void* cfun;
 const char* get_tree_code_name(tree_code);
 size_t tree_code_size(tree_code);
+size_t tree_size(const tree_node*);
 const char* get_name(tree);
 bool auto_var_p(const tree_node*);
 tree decl_value_expr_lookup(tree);
 tree save_expr(tree);
 tree build_zero_cst(tree type);
+tree build1(tree_code, tree type, tree);
 tree build2(tree_code, tree type, tree, tree);
 tree build3(tree_code, tree type, tree, tree, tree);
 tree alloc_stmt_list();
 void append_to_statement_list_force(tree statement, tree* list);
 tree walk_tree_without_duplicates_1(tree*, TreeVisitor, void* data, SubtreeWalker*);
+// A location has 64 bits since g++ 15.
+[[gnu::weak]] ExpandedLocation expand_location(uint32_t);
+[[gnu::weak]] ExpandedLocation expand_location(uint64_t);
 // The compiler for C lacks these two.
 [[gnu::weak]] SubtreeWalker cp_walk_subtrees;
 [[gnu::weak]] void clear_fold_cache();
@@ -65,6 +76,15 @@ inline tree_code code_of(std::string_view kind) {
 inline tree& operand(tree node, size_t index) {
   static const size_t first = tree_code_size(code_of("negate_expr")) / sizeof(tree) - 1;
   return reinterpret_cast<tree*>(node)[first + index];
+}
+
+/// The line and the column of an expression, or zeros.
+inline std::pair<int, int> place_of(tree node) {
+  const void* const location = &head(node) + 1;
+  ExpandedLocation (*const narrow)(uint32_t) = expand_location;
+  const ExpandedLocation found = narrow != nullptr ? narrow(*static_cast<const uint32_t*>(location))
+                                                   : expand_location(*static_cast<const uint64_t*>(location));
+  return {found.line, found.column};
 }
 
 /// Of the function that is being compiled. Null if this g++ lays functions out in an unknown way.
