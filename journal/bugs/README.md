@@ -375,6 +375,10 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [tiny-pair-range-loses-pairs.md](tiny-pair-range-loses-pairs.md) | A tiny range lost pairs |
 | [trailing-comma-shifts-columns.md](trailing-comma-shifts-columns.md) | A separator at the end shifted every column |
 | [two-draws-differ-by-compiler.md](two-draws-differ-by-compiler.md) | Two draws in one expression differed by compiler |
+| [order-of-operands-had-gaps.md](order-of-operands-had-gaps.md) | Draws in a declaration or a coroutine still came from the right |
+| [default-member-value-is-evaluated-twice.md](default-member-value-is-evaluated-twice.md) | A member's default value was evaluated twice |
+| [static-lambda-keeps-a-local.md](static-lambda-keeps-a-local.md) | Following plain numbers let a static keep their address |
+| [library-loses-its-parallel-region.md](library-loses-its-parallel-region.md) | A linked library lost its parallel regions |
 | [another-gcc-was-refused.md](another-gcc-was-refused.md) | A g++ without its headers for plug-ins was refused |
 | [static-that-halo-does-not-compile.md](static-that-halo-does-not-compile.md) | A library's static kept its first caller's value |
 | [library-loosens-the-reference.md](library-loosens-the-reference.md) | A linked library loosened the reference's arithmetic |

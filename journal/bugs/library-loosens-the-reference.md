@@ -10,6 +10,6 @@ A review of the stated limits showed it.
 
 **Test.** `test_linked_libraries.py`.
 
-**Cost.** The project's other programs get that build of the library too: it is not vectorised, and has no OpenMP.
+**Cost.** The project's other programs get that build of the library too: it is not vectorised.
 
 **What is left.** A library that was compiled beforehand. Its machine code need hold no trace of its flags, so no fix exists. All nodes run the same code.

@@ -16,7 +16,7 @@ An independent test of the engine showed this stated limit in 0.2.0 (K17).
 
 **The fix.** The plug-in sees each function before g++ folds it. It marks every call as g++ marks one in braces, and has every operator evaluate its left operand first. Births and all other effects are ordered too. The warning is deleted.
 
-**Wrong guesses.** We had held that g++ folds before a plug-in can act. It does so only for `-Wall`, but remembers the result: the plain build was ordered and the fast one was not, until the plug-in cleared that cache.
+**Wrong guesses.** We had held that g++ folds before a plug-in can act. It does so for [initialisers](order-of-operands-had-gaps.md), and for `-Wall`, where it remembers the result: the plain build was ordered and the fast one was not, until the plug-in cleared that cache.
 A call of one of g++'s internal functions has its number where others have the mark. Setting it crashed g++ 16, and went unseen in 12.
 
 **Test.** `test_draw_order.py`, and the case of this name. `test_check_finds_two_draws_in_one_call` pinned the bug, and now has a model that asks which compiler built it.
@@ -24,4 +24,4 @@ A call of one of g++'s internal functions has its number where others have the m
 **Cost.** Such a model, built by g++, has other bits than in 0.2.0: those that clang++ gave. Both are fair samples. Its stored steps cannot be computed again.
 `cortex`, compiled from its source, keeps its digest, and its code is 0.4% shorter. The machine was too busy to time it.
 
-**What is left.** g++ swaps `number + pointer` as it reads it. Code that halo does not compile keeps its compiler's order. `test_unseen_mistakes.py` shows both.
+**What is left.** Code that halo does not compile keeps its compiler's order. `test_unseen_mistakes.py` shows it.

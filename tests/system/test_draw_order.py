@@ -39,12 +39,14 @@ OPEN = {
     "-Number{n()} + 10 * n() - Number{n()}": 16,
     "-number(n) + 10 * n() - number(n)": 16,
     '*(n() + &"abcdefg"[2 * n()])': ord("f"),
+    "(in_coroutine(n, table[0]), table[0])": 123,
     "std::fmod(n(), n())": 1,
     "halo::pow(n(), n())": 1,
     "(table[n()] = n(), table[2])": 1,  # C++ begins an assignment on the right
     " + ".join(["-n()"] * 100): -5050,
 }
-HEAD = """#include <functional>
+HEAD = """#include <coroutine>
+    #include <functional>
     #include <memory>
     struct Counter { int count = 0; int operator()() { return ++count; } };
     int digits(int a, int b, int c) { return 100 * a + 10 * b + c; }
@@ -58,6 +60,16 @@ HEAD = """#include <functional>
     using Two [[gnu::vector_size(8)]] = int;
     struct Number { int value; operator int() const { return value; } };
     Number number(Counter& n) { return {n()}; }
+    struct Task {
+      struct promise_type {
+        Task get_return_object() { return {}; }
+        std::suspend_never initial_suspend() { return {}; }
+        std::suspend_never final_suspend() noexcept { return {}; }
+        void return_void() {}
+        void unhandled_exception() {}
+      };
+    };
+    Task in_coroutine(Counter& n, int& result) { result = digits(n(), n(), n()); co_return; }
     Counter early;
     const int global = digits(0, early(), early());"""
 TWO_DRAWS = "self.move_by(0.1 * self.normal() * self.random_direction());"

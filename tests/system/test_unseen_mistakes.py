@@ -134,8 +134,12 @@ BY_COMPILER = {
           switch (self->side) { volatile int n; default: n = n + 1, self->value = n; }
         }""",
     "undefined": "double large = 1e30; self->value = int(large);",
-    "number_plus_pointer": """const double rows[2][9] = {{0, 1, 2, 3, 4, 5, 6, 7, 8}, {9}};
-        for (int n = 0; n < 99; ++n) self->value += *(self.pick(9) + rows[self.pick(2)]);""",
+    "changed_operand": """int n = 1; const auto grow = [&] { return ++n; };
+        const int sum = n + grow(); self->value = sum;""",
+    "default_of_an_item": """struct Item { int n = 0, x = std::pair(next(), next()).first;
+          int next() { return ++n; } };
+        struct Row { Row() : items{} {} Item items[9]; };
+        self->value = Row().items[3].x;""",
 }
 
 

@@ -204,11 +204,15 @@ void settle_function(void* given, void*) {
   tree* const body = body_of(function);
   if (body == nullptr) std::exit(EXIT_FAILURE);
   Jumps(*body).zero_skipped_locals();
-  walk(*body, [&](tree node) {
+  const auto settle = [&](tree node) {
     zero_new_object(node, name == "__ct ");
     if (has_effects(node)) order_operands(node);
     return !kind(node).starts_with("omp_");  // whose loops must keep their form
-  });
+  };
+  walk(*body, settle);
+  // A coroutine's statements have moved to a function that g++ 12 shows to no plug-in.
+  if (const tree actor = coro_get_actor_function != nullptr ? coro_get_actor_function(function) : nullptr)
+    walk(reinterpret_cast<tree*>(actor)[body - reinterpret_cast<tree*>(function)], settle);
   if (clear_fold_cache != nullptr) clear_fold_cache();  // -Wall has had some nodes folded as they were
 }
 

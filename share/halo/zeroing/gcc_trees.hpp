@@ -44,7 +44,8 @@ tree walk_tree_without_duplicates_1(tree*, TreeVisitor, void* data, SubtreeWalke
 // A location has 64 bits since g++ 15.
 [[gnu::weak]] ExpandedLocation expand_location(uint32_t);
 [[gnu::weak]] ExpandedLocation expand_location(uint64_t);
-// The compiler for C lacks these two.
+// The compiler for C lacks these.
+[[gnu::weak]] tree coro_get_actor_function(tree);
 [[gnu::weak]] SubtreeWalker cp_walk_subtrees;
 [[gnu::weak]] void clear_fold_cache();
 
