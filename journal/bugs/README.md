@@ -375,6 +375,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [tiny-pair-range-loses-pairs.md](tiny-pair-range-loses-pairs.md) | A tiny range lost pairs |
 | [trailing-comma-shifts-columns.md](trailing-comma-shifts-columns.md) | A separator at the end shifted every column |
 | [two-draws-differ-by-compiler.md](two-draws-differ-by-compiler.md) | Two draws in one expression differed by compiler |
+| [clang-crashes-on-a-coroutine.md](clang-crashes-on-a-coroutine.md) | clang++ crashed on a model's coroutine |
 | [order-of-operands-had-gaps.md](order-of-operands-had-gaps.md) | Draws in a declaration or a coroutine still came from the right |
 | [default-member-value-is-evaluated-twice.md](default-member-value-is-evaluated-twice.md) | A member's default value was evaluated twice |
 | [static-lambda-keeps-a-local.md](static-lambda-keeps-a-local.md) | Following plain numbers let a static keep their address |

@@ -226,7 +226,9 @@ class LlvmZeroing {
       if (is_marked) continue;
       if (!is_temporary && !has_text(function[birth].text, "!annotation")) {
         // A declaration that nothing reaches leaves no trace, so its scope is not known.
-        if (!has_text(name, ".")) zero_before(function[last_local + 1], name, type, bytes);
+        // A coroutine's promise is in a frame that is not there yet.
+        if (!has_text(name, ".") && name != "__promise")
+          zero_before(function[last_local + 1], name, type, bytes);
         continue;
       }
       for (const auto& [jump, label] : jumps) {
