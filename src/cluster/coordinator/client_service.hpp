@@ -9,6 +9,7 @@
 
 #include "cluster/coordinator/admission.hpp"
 #include "cluster/coordinator/drains.hpp"
+#include "cluster/coordinator/facts/seat_watch.hpp"
 #include "cluster/coordinator/history/history_reader.hpp"
 #include "cluster/coordinator/jobs/run_job.hpp"
 #include "cluster/coordinator/upkeep/metadata_repairer.hpp"
@@ -67,8 +68,10 @@ class ClientService {
   bool are_voters_full(bool may_use_reserves = false) const;
   bool may_tell_last_step(const RunMetadata& run) const;
   Outcome await_metadata_file(const RunMetadata& run, wire::Response& response);
+  static Outcome await_work(wire::Response& response);
   Outcome tell(const RunMetadata& run, wire::Response& response);
   Outcome tell_of_cluster(wire::Response& response);
+  bool awaits_shared_folders(const RunMetadata& run, bool with_copies);
   CopyCount least_copies(const RunMetadata& run);
   std::string irreplaceable_loss(const RunMetadata& run);
   RunStatus live_status(const RunMetadata& committed);
@@ -86,6 +89,7 @@ class ClientService {
   Drains& drains_;
   Admission admission_;
   HistoryReader history_reader_;
+  SeatWatch seat_watch_;
   std::list<Held> held_;
   const uint64_t issuer_ = services_.random() | 1;  ///< of tickets
 };

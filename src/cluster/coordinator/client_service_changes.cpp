@@ -1,5 +1,6 @@
 // The requests that change a run: stop, resume, forget, make it the latest, and replace its model.
 #include "cluster/coordinator/client_service.hpp"
+#include "cluster/identity.hpp"
 #include "cluster/latest_runs.hpp"
 #include "cluster/orders.hpp"
 #include "cluster/run_ids.hpp"
@@ -80,6 +81,7 @@ Response::Outcome ClientService::resume(Held& held, const RunMetadata& run, Resp
   const Request& request = held.request;
   if (!registry_.idle()) return Response::NOT_YET;
   const uint64_t steps = last_step_after(request.resume(), run.definition());
+  if (run.phase() == RUN_ACTIVE) run_job_.drop_stops();
   if (run.phase() == RUN_ACTIVE && steps == run.definition().steps())
     return bring_forward(held, run, response);
   if (const RunMetadata* active = registry_.active_run(); active && active != &run)
@@ -119,6 +121,8 @@ Response::Outcome ClientService::bring_forward(Held& held, const RunMetadata& ru
     RunMetadata& edited = *std::ranges::find(*metadata.mutable_runs(), run.id(), &RunMetadata::id);
     if (&edited != &latest_run(metadata)) mark_as_latest(metadata, edited);
     note_order(edited, request.order().id());
+    for (const std::string& name : request.make_latest().respelt())
+      note_respelt(fit_for_metadata(name), *edited.mutable_definition());
   });
   return Response::NOT_YET;
 }
