@@ -98,6 +98,7 @@ def test_no_mistake_makes_layouts_differ(name: str, plugin: Path, run_dir: Path)
 
 
 @known_bug("impurities that halo cannot see")
+@pytest.mark.skipif(" avx2 " not in Path("/proc/cpuinfo").read_text(), reason="the processor has no lanes")
 def test_lanes_cannot_be_told_by_a_type_in_a_step_that_is_not_sampled(run_dir: Path, tmp_path: Path) -> None:
     rule = """auto x = self.uniform();
         self->value += x * double(self.step() == 99 && std::alignment_of_v<decltype(x)> > 8);"""
@@ -133,8 +134,12 @@ BY_COMPILER = {
           switch (self->side) { volatile int n; default: n = n + 1, self->value = n; }
         }""",
     "undefined": "double large = 1e30; self->value = int(large);",
-    "number_plus_pointer": """const double rows[2][9] = {{0, 1, 2, 3, 4, 5, 6, 7, 8}, {9}};
-        for (int n = 0; n < 99; ++n) self->value += *(self.pick(9) + rows[self.pick(2)]);""",
+    "changed_operand": """int n = 1; const auto grow = [&] { return ++n; };
+        const int sum = n + grow(); self->value = sum;""",
+    "default_of_an_item": """struct Item { int n = 0, x = std::pair(next(), next()).first;
+          int next() { return ++n; } };
+        struct Row { Row() : items{} {} Item items[9]; };
+        self->value = Row().items[3].x;""",
 }
 
 
