@@ -35,7 +35,7 @@ def case():
     job = start_job(*WORDS)
     wait_for("a run, or the job's end", lambda: job.events("submitted") or job.code is not None)
     if latest() < told and not any(copy.exists() for copy in copies):
-        return f"BUG: step {told} was confirmed; its only copies are deleted, and the job goes on from {latest()}"
+        return f"BUG: step {told} was confirmed; its only copies are deleted, and latest is {latest()}"
     return "ok: the confirmed step is archived, or its copies are still there"
 
 
