@@ -1,5 +1,5 @@
-"""After a power cut, a user copies the results folder, and tries a job in the copy. That job deletes the nodes'
-data, to which the original's RESCUE.txt still points; the original's next job goes back behind confirmed steps.
+"""After a power cut, a user copies the results folder and tries a job in the copy. That deletes the nodes'
+data, to which the original's RESCUE.txt still points; the original's next job goes back behind saved steps.
 
 Class: lost data
 Promise: P11, P45

@@ -1,5 +1,5 @@
 """A killed job's tasks hand in their copies of its last step, which fill the folder, and the site wipes the
-scratch disks. The next job has no room for that step's archive, so it deletes all those copies, the only ones,
+scratch disks. The next job has no room for that step's archive, so it deletes those copies, the only ones,
 and goes back behind the step. To drop the second copy of each file would have made the room.
 
 Class: lost data
