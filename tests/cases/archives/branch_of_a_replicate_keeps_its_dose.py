@@ -1,4 +1,4 @@
-"""A rule doses the ill cells in step 3. A replicate goes on from step 6 with another seed, and its branch with
+"""A rule doses ill cells in step 3. A replicate goes on from step 6 with another seed, and its branch with
 `dose=0` is accepted as an untreated control, though it has the dose. From the first run it is refused.
 
 Class: wrong answer (a regression: it used to be refused)

@@ -1,4 +1,4 @@
-"""A run began with an import, and is archived before its treatment. Of its arms by dose and duration, that with
+"""A run began with an import and is archived before treatment. Of its arms by dose and duration, that with
 no dose and another duration is refused for missing a treatment, though nothing has read the duration yet.
 
 Class: wrongly refused (a regression: it used to run), and so is a whole sweep that has that arm

@@ -1,4 +1,4 @@
-"""A notebook still has an edited export open, and the user sets HDF5_USE_FILE_LOCKING=FALSE, HDF5's own remedy
+"""A notebook still has an edited export open, and the user sets HDF5_USE_FILE_LOCKING=FALSE, HDF5's remedy
 for that and for mounts whose locks stick. h5py then reads the file, but the import is refused.
 
 Class: wrongly refused (a regression: it was read before the reader was confined)
