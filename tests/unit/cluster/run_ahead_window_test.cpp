@@ -37,10 +37,14 @@ TEST(RunAheadWindow, CoversSecondsByTheCoordinatorsClockWhateverTheNodesReport) 
   EXPECT_LT(window.through_step(100, 100), 120);
 }
 
-TEST(SlowSteps, ArePlannedOnlyAMinuteAheadEvenBeforeOneIsTimed) {
+TEST(SlowSteps, ArePlannedOnlyAMinuteAhead) {
   EXPECT_EQ(RunAheadWindow(37, /*earlier_step_seconds=*/1).through_step(0, 0), 9U);
-  EXPECT_EQ(RunAheadWindow(37, 15).through_step(0, 0), 4U);
-  EXPECT_EQ(RunAheadWindow(37, 600).through_step(0, 0), 2U);
+  RunAheadWindow window(37, 3);
+  EXPECT_EQ(window.through_step(0, 0), 2U);
+  wire::StepSum sum;
+  sum.mutable_seconds()->set_total(37 * 15);
+  window.note(sum, 15s);
+  EXPECT_EQ(window.through_step(1, 2), 5U);
 }
 
 }  // namespace

@@ -19,7 +19,7 @@ namespace halo {
 
 class RunAheadWindow {
  public:
-  /// The run's `earlier_step_seconds` stand in until a step has been timed.
+  /// A run whose steps have taken seconds loses nothing by timing one before it plans many.
   explicit RunAheadWindow(uint32_t nodes, double earlier_step_seconds = 0)
       : nodes_(nodes), earlier_step_seconds_(earlier_step_seconds) {}
 
@@ -92,8 +92,8 @@ class RunAheadWindow {
     if (const double heard_seconds = seconds_of(time_between_steps()); heard_seconds > 0)
       steps = std::min(steps, least + most_seconds / heard_seconds);
     // No save can be put among the steps that are planned, so a fault may cost them all.
-    if (const double seconds = step_seconds_ > 0 ? step_seconds_ : earlier_step_seconds_; seconds > 0)
-      steps = std::min(steps, std::max(2.0, most_unsaved_seconds / seconds));
+    if (step_seconds_ > 0) steps = std::min(steps, std::max(2.0, most_unsaved_seconds / step_seconds_));
+    if (step_seconds_ == 0 && earlier_step_seconds_ > 1) steps = 2;
     if (growth_ > 0) steps = std::clamp((fullness_to_stop - fullness_) / growth_ / 4, 2.0, steps);
     return static_cast<uint64_t>(steps);
   }
