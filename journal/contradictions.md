@@ -30,6 +30,11 @@ Y7, Y9, Y13, Y24, Y25 and Y35 were out of date, and are rewritten. In Y13 the pr
 | Y22, Y33: history, rows and kept steps take room | They are results, of which the user asks for more with each step. P41 is about the rest | limits.md |
 | Y23: a drain with a deadline restores | A hand-over takes steps, and the machine may go before they end | P62 |
 | Y32: three copies on two machines | | P13 |
+| Two running machines of three, and a first start | [A1](bugs/a1-two-of-three.md) and [A2](bugs/a2-first-start.md) | P31 |
+| A run that an early release forgot returns | That release [kept no list](migration.md) | P53 |
+| A flood that fills the link | Nothing on the machine sees what the link drops. For a full queue in the kernel, [a remedy is untried](bugs/s2-floods.md#what-is-not-mended) | P49 |
+
+P13 promises one sound copy, as it always has. Its sentence on copies that are all damaged only says how much more is done.
 
 **Old disks.** Take five voters after a power cut, with one away. If all four disks are current, P34 requires the cluster to go on.
 But the absent voter and two others may have confirmed something, and those two may since have been put back from copies. The four disks then hold the same bytes as in the first case.
@@ -37,6 +42,8 @@ To wait for every voter would give up P34, and would not end it: the old disks m
 Any node or client that knows better ends the stale answers.
 
 ## A promise said more than was meant
+
+A review notes that P30 and P67 could be kept as they stood. That would break what the manual of 0.2.0 offers, which weighed more.
 
 | | Why the words changed, and not the product |
 | --- | --- |

@@ -589,3 +589,48 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [watch-of-a-lost-run-never-ends.md](watch-of-a-lost-run-never-ends.md) | The watch of a run that the cluster had given up waited for good |
 | [whole-parameter-is-rounded.md](whole-parameter-is-rounded.md) | Whole parameter is rounded |
 | [wiped-keepers-found-a-second-cluster.md](wiped-keepers-found-a-second-cluster.md) | Wiped keepers founded a second cluster |
+| [abandoned-stop-overtakes-resume.md](abandoned-stop-overtakes-resume.md) | A stop that had been given up overtook a resume |
+| [arm-of-a-branch-is-refused.md](arm-of-a-branch-is-refused.md) | The arm of a branch was refused |
+| [branch-misses-dose-by-own-state.md](branch-misses-dose-by-own-state.md) | A branch missed a dose that went by an agent's age |
+| [branch-of-a-replicate-keeps-its-dose.md](branch-of-a-replicate-keeps-its-dose.md) | The control of a replicate kept a dose |
+| [coordinator-with-slow-link-keeps-its-role.md](coordinator-with-slow-link-keeps-its-role.md) | A coordinator with a slow link keeps its role |
+| [drain-acts-again-on-the-replacement.md](drain-acts-again-on-the-replacement.md) | A drain acted again, on the replacement |
+| [each-run-awaits-absent-machines-anew.md](each-run-awaits-absent-machines-anew.md) | Each resumed run waited 30 s anew for machines that were long gone |
+| [earlier-release-steps-new-run.md](earlier-release-steps-new-run.md) | 0.2.0 stepped a run of 0.3.0 |
+| [export-fails-after-coordinator-was-cut-off.md](export-fails-after-coordinator-was-cut-off.md) | An export failed after the coordinator was cut off |
+| [first-state-forgotten-under-reader.md](first-state-forgotten-under-reader.md) | An imported first state was forgotten under its reader |
+| [forget-overtakes-reader-that-is-cut-off.md](forget-overtakes-reader-that-is-cut-off.md) | `forget` overtook a reader that was cut off |
+| [frames-refuse-a-kept-step.md](frames-refuse-a-kept-step.md) | `frames([7])` refused a kept step |
+| [import-over-slow-link-is-never-stored.md](import-over-slow-link-is-never-stored.md) | An import over a slow link was never stored |
+| [interrupted-sweep-goes-on-in-a-pool.md](interrupted-sweep-goes-on-in-a-pool.md) | An interrupted sweep went on in a pool of processes |
+| [job-ignores-linked-library.md](job-ignores-linked-library.md) | A job ignored another linked library |
+| [killed-migration-fails-next-resume.md](killed-migration-fails-next-resume.md) | A killed migration failed the next resume |
+| [labels-reorder-an-array-of-vectors.md](labels-reorder-an-array-of-vectors.md) | Labels such as x.0, y.0, z.0, x.1 were reordered |
+| [large-arm-is-refused.md](large-arm-is-refused.md) | A large arm was refused before its dose |
+| [listed-before-it-votes.md](listed-before-it-votes.md) | A node was listed before it was a voter |
+| [live-page-rolls-run-back.md](live-page-rolls-run-back.md) | The live page interrupted a run |
+| [metrics-never-pass-a-lost-history.md](metrics-never-pass-a-lost-history.md) | The metrics never passed a lost history |
+| [metrics-round-observables.md](metrics-round-observables.md) | The metrics rounded observables |
+| [old-archive-takes-any-source.md](old-archive-takes-any-source.md) | An old archive took any source |
+| [old-plugin-with-threads-is-not-read.md](old-plugin-with-threads-is-not-read.md) | An old plug-in with a thread or a shared library could not be read |
+| [old-run-goes-on-without-its-library.md](old-run-goes-on-without-its-library.md) | A run of 0.2.0 went on without its library |
+| [old-run-goes-on-without-late-option.md](old-run-goes-on-without-late-option.md) | An old run went on without an option that mattered later |
+| [old-run-with-a-table-cannot-resume.md](old-run-with-a-table-cannot-resume.md) | A run of 0.2.0 with a table could not be resumed |
+| [old-run-with-dead-twin-goes-on.md](old-run-with-dead-twin-goes-on.md) | An old run went on after one of two twins had died |
+| [page-shows-frame-that-no-run-has.md](page-shows-frame-that-no-run-has.md) | The live page showed a frame that no run had |
+| [paused-reader-loses-step-in-rolling-restart.md](paused-reader-loses-step-in-rolling-restart.md) | A paused reader loses its step when every node is restarted in turn |
+| [refused-resume-cancels-a-stop.md](refused-resume-cancels-a-stop.md) | A refused resume cancelled a stop |
+| [repeated-chain-takes-rows-of-old-release.md](repeated-chain-takes-rows-of-old-release.md) | A repeated chain took an earlier release's rows |
+| [reuse-forgets-a-given-default.md](reuse-forgets-a-given-default.md) | A reuse forgot a default that was given |
+| [rows-deleted-under-reader-when-disk-has-room.md](rows-deleted-under-reader-when-disk-has-room.md) | Rows were deleted under their reader |
+| [slow-link-holds-up-the-run.md](slow-link-holds-up-the-run.md) | One node's slow link held up the run |
+| [slow-reader-fills-the-disks.md](slow-reader-fills-the-disks.md) | A slow reader filled the disks |
+| [slow-save-gives-no-reason.md](slow-save-gives-no-reason.md) | A run that waited for a slow save gave no reason |
+| [starved-nodes-never-save.md](starved-nodes-never-save.md) | Starved nodes never saved |
+| [stop-succeeds-though-run-has-failed.md](stop-succeeds-though-run-has-failed.md) | A stop succeeded though the run had failed |
+| [stopped-coordinator-keeps-its-role.md](stopped-coordinator-keeps-its-role.md) | A coordinator that kept being stopped kept its role |
+| [two-branches-wait-for-each-other.md](two-branches-wait-for-each-other.md) | Two submissions waited for each other |
+| [two-pauses-lengthen-a-later-failover.md](two-pauses-lengthen-a-later-failover.md) | Two pauses lengthened a later change of coordinator |
+| [untreated-arm-of-an-import-is-refused.md](untreated-arm-of-an-import-is-refused.md) | The untreated arm of an archived import was refused |
+| [watch-gives-up-in-an-outage.md](watch-gives-up-in-an-outage.md) | A watch that began in an outage gave up |
+| [with-hides-a-failed-run.md](with-hides-a-failed-run.md) | Leaving `with` hid a failed run |

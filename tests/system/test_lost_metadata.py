@@ -168,7 +168,14 @@ def test_files_without_a_metadata_file_stay_until_they_are_forgotten(make_cluste
         sketches = [file.name for file in found if file.suffix == ".sketch"]
         return steps == {5, SHORT.steps} and sketches == sketches[:1] * 3
 
-    wait_until(is_tidy, "superseded files to go")
+    def is_superseded(file):
+        is_of_a_save = file.suffix in (".piece", ".manifest")
+        return file.suffix == ".sketch" or (
+            is_of_a_save and int(file.name.split("-")[0]) not in (5, SHORT.steps)
+        )
+
+    if ".sketch" not in lost:
+        wait_until(is_tidy, "superseded files to go")
     cluster.cut_all_power()
     for file in files_of(cluster.nodes, bare):
         if file.suffix in lost.split():
@@ -190,7 +197,7 @@ def test_files_without_a_metadata_file_stay_until_they_are_forgotten(make_cluste
         if lost == ".manifest":
             cluster.ask("resume", "--run", bare, "--watch")
         else:
-            assert files_of(cluster.nodes, bare) >= {file for file in files if file.suffix != ".sketch"}
+            assert files_of(cluster.nodes, bare) >= {file for file in files if not is_superseded(file)}
         cluster.verify("--run", bare)
     else:
         run_to_end(cluster, "next", "--forget-earlier")

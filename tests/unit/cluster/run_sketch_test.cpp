@@ -47,23 +47,27 @@ class RunSketch : public testing::Test {
   sim::Drive::Image last_disk;  ///< of the last node, before the loss
 };
 
-TEST_F(RunSketch, BringsAFinishedRunBackWithItsKeptStepsAndItsHistory) {
+class RebuiltRun : public RunSketch, public testing::WithParamInterface<const char*> {};
+
+INSTANTIATE_TEST_SUITE_P(Without, RebuiltRun, testing::Values(".none", ".sketch"));
+
+TEST_P(RebuiltRun, BringsAFinishedRunBackWithItsKeptStepsAndItsHistory) {
   RunDefinition definition = gossips(50);
   definition.add_keep_steps(20);
   cluster.expect_right_ending(cluster.run_until_saved(definition, 50));
-  lose_all_metadata_and_recover(".sketch");
+  lose_all_metadata_and_recover(GetParam());
   const Transcript& told = cluster.watch();
   cluster.expect_right_ending(told);
   EXPECT_THAT(told.saved_steps(), ElementsAre(10, 20, 30, 40, 50));
   EXPECT_THAT(told.ending->kept_steps(), ElementsAre(20, 50));
 }
 
-TEST_F(RunSketch, LeavesAnUnfinishedRunStoppedAndTheRunsInTheirOrder) {
+TEST_P(RebuiltRun, LeavesAnUnfinishedRunStoppedAndTheRunsInTheirOrder) {
   cluster.expect_right_ending(cluster.run_until_saved(gossips(10), 10));
   cluster.run_until_saved(gossips(100'000), 20);
   const RunStatus stopped =
       cluster.ask<RunStatus>([](Client& client, auto done) { client.stop(0, done); }).value;
-  lose_all_metadata_and_recover(".sketch");
+  lose_all_metadata_and_recover(GetParam());
   // The client knows of the stop, which no saved step does. Only an operator can give that up.
   cluster.client().status([](const auto&) {});
   cluster.world.run_for(1min);
@@ -122,10 +126,10 @@ TEST_F(RunSketch, NamesTheModelThatHasReplacedThatOfTheLastStep) {
   EXPECT_EQ(RunFiles::of(catalogue().run).model.name, model);
 }
 
-TEST_F(RunSketch, GivesWayToAMetadataFileThatReturns) {
+TEST_P(RebuiltRun, GivesWayToAMetadataFileThatReturns) {
   const Transcript& told = cluster.run_until_saved(gossips(30), 30);
   cluster.expect_right_ending(told);
-  lose_all_metadata_and_recover(".sketch");
+  lose_all_metadata_and_recover(GetParam());
   ASSERT_EQ(cluster.status().runs_size(), 1);
   sim::Machine& returning = cluster.machine(nodes - 1);
   returning.cut_power();
