@@ -37,13 +37,12 @@ TEST(RunAheadWindow, CoversSecondsByTheCoordinatorsClockWhateverTheNodesReport) 
   EXPECT_LT(window.through_step(100, 100), 120);
 }
 
-TEST(SlowSteps, ArePlannedOnlyAMinuteAhead) {
-  EXPECT_EQ(RunAheadWindow(37, /*earlier_step_seconds=*/1).through_step(0, 0), 9U);
-  RunAheadWindow window(37, 3);
+TEST(SlowSteps, ArePlannedOnlyAMinuteAheadAndAfterAFaultOneIsTimedFirst) {
+  EXPECT_EQ(RunAheadWindow(37).through_step(0, 0), 9U);
+  RunAheadWindow window(37, /*follows_fault=*/true);
+  window.note({}, 0s);
   EXPECT_EQ(window.through_step(0, 0), 2U);
-  wire::StepSum sum;
-  sum.mutable_seconds()->set_total(37 * 15);
-  window.note(sum, 15s);
+  window.note({}, 15s);
   EXPECT_EQ(window.through_step(1, 2), 5U);
 }
 

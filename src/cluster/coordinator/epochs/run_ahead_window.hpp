@@ -19,9 +19,10 @@ namespace halo {
 
 class RunAheadWindow {
  public:
-  /// A run whose steps have taken seconds loses nothing by timing one before it plans many.
-  explicit RunAheadWindow(uint32_t nodes, double earlier_step_seconds = 0)
-      : nodes_(nodes), earlier_step_seconds_(earlier_step_seconds) {}
+  /// No save can be put among the steps that are planned. So an epoch that `follows_fault`, and is to save
+  /// soon, times one step before it plans many.
+  explicit RunAheadWindow(uint32_t nodes, bool follows_fault = false)
+      : nodes_(nodes), follows_fault_(follows_fault) {}
 
   /// Later sums are of so many nodes.
   void set_nodes(uint32_t nodes) { nodes_ = nodes; }
@@ -90,10 +91,9 @@ class RunAheadWindow {
     }
     // However quick the nodes find their steps, a save or a stop that is planned now must come soon.
     if (const double heard_seconds = seconds_of(time_between_steps()); heard_seconds > 0)
-      steps = std::min(steps, least + most_seconds / heard_seconds);
-    // No save can be put among the steps that are planned, so a fault may cost them all.
-    if (step_seconds_ > 0) steps = std::min(steps, std::max(2.0, most_unsaved_seconds / step_seconds_));
-    if (step_seconds_ == 0 && earlier_step_seconds_ > 1) steps = 2;
+      steps = std::min(
+          {steps, least + most_seconds / heard_seconds, std::max(2.0, most_unsaved_seconds / heard_seconds)});
+    if (follows_fault_ && heard_.size() < 2) steps = 2;
     if (growth_ > 0) steps = std::clamp((fullness_to_stop - fullness_) / growth_ / 4, 2.0, steps);
     return static_cast<uint64_t>(steps);
   }
@@ -111,7 +111,7 @@ class RunAheadWindow {
   static constexpr double weight = 0.2;
 
   uint32_t nodes_;
-  double earlier_step_seconds_;
+  bool follows_fault_;
   bool pressed_ = false;
   std::deque<Duration> heard_;
   double step_seconds_ = 0;
