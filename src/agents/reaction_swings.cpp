@@ -60,7 +60,7 @@ bool Suspect::stays_after(double value, const World& world, uint64_t state) {
 }
 
 SwingTest::SwingTest(const World& world, const Mixture& mixture, uint64_t state, int sub_step)
-    : world_(world), mixture_(mixture), state_(state), terms_(world.reactions.size()) {
+    : mixture_(mixture), state_(state), terms_(world.reactions.size()) {
   const uint64_t done = state / mixture[0]->handle.every * mixture[0]->sub_steps + sub_step + 1;
   if (const uint64_t horizon = std::min(done & -done, farthest_horizon); horizon >= nearest_horizon) {
     horizon_ = static_cast<int>(horizon);

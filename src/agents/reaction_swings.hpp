@@ -91,7 +91,6 @@ class SwingTest {
   double late_range(size_t substance, int shortening);
   double swing_with_short_steps(size_t substance);
 
-  const World& world_;
   const Mixture& mixture_;
   uint64_t state_;
   std::vector<Term> terms_;
