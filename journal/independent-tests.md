@@ -66,3 +66,5 @@ Each was read by someone who had not changed it.
 | `test_files_without_a_metadata_file...`, and three tests of rebuilt runs | Sketches are new | Weaker at first. They now also run with the earlier timing, and with sketches |
 | `files_on` in `metadata_files_test.cpp`, and the stored run with two draws | Sketches are replaced, and both compilers now draw alike | Slightly weaker |
 | Cases that were given `HALO_ALLOW_MEMORY`, the late salt, `forget` beside an absent machine, and the rest | They pinned bugs | As strict, or stricter |
+| The simulator's check that a replica keeps its files | Surplus copies are now deleted. One may go only if `--copies` other machines have the file | Not reviewed |
+| The simulator's last stop after a split | It named no run, which P81 refuses while the latest is in doubt | Not reviewed |

@@ -53,7 +53,7 @@ void SwingWatch::note(double value) {
   if (++length_ > longest_ || std::isnan(value)) is_open_ = false;
 }
 
-bool Suspect::stays_after(double value, const World& world, uint64_t state) {
+bool SuspectedSwing::stays_after(double value, const World& world, uint64_t state) {
   if (watch.is_open()) watch.note(value);
   if (watch.has_swung()) rule->fail_as_swinging(world, state, voxel, factor);
   return watch.is_open();
@@ -82,7 +82,7 @@ SwingTest::SwingTest(const World& world, const Mixture& mixture, uint64_t state,
   }
 }
 
-void SwingTest::check(Voxel voxel, std::span<const Move> moves, std::vector<Suspect>& suspects) {
+void SwingTest::check(Voxel voxel, std::span<const Move> moves, std::vector<SuspectedSwing>& suspects) {
   if (std::ranges::all_of(moves, [](const Move& move) { return move.before == move.after; })) return;
   voxel_ = voxel;
   hold_supplies(moves, true);

@@ -45,7 +45,7 @@ class SwingWatch {
   bool is_open_ = true;
 };
 
-struct Suspect {
+struct SuspectedSwing {
   const SubstanceRule* rule = nullptr;
   Voxel voxel{};
   double factor = 0;  ///< by which the sub-steps should be shorter
@@ -68,7 +68,7 @@ class SwingTest {
   };
 
   /// The moves are the mixture's.
-  void check(Voxel voxel, std::span<const Move> moves, std::vector<Suspect>& suspects);
+  void check(Voxel voxel, std::span<const Move> moves, std::vector<SuspectedSwing>& suspects);
 
  private:
   using Levels = std::vector<double>;

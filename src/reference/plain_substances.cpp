@@ -445,7 +445,7 @@ using Advances = std::vector<std::pair<const SubstanceRule*, Advance>>;
 
 /// The suspects are of one mixture, which goes on from `values` until none is left.
 void try_suspects(const World& world, uint64_t state, Advances& due, std::vector<Cells> values,
-                  std::vector<Suspect>& suspects) {
+                  std::vector<SuspectedSwing>& suspects) {
   for (bool has_any = true; std::exchange(has_any, false);) {
     const std::vector<Cells> start = values;
     for (auto& [rule, advance] : due) {
@@ -453,7 +453,7 @@ void try_suspects(const World& world, uint64_t state, Advances& due, std::vector
       if (rule->mixture == suspects[0].rule->mixture)
         values[grid] = advance.sub_step(start[grid], reacted(world, *rule, state, start));
     }
-    for (Suspect& suspect : suspects)
+    for (SuspectedSwing& suspect : suspects)
       has_any |= suspect.stays_after(values[suspect.rule->handle.index][suspect.voxel], world, state);
   }
 }
@@ -488,7 +488,7 @@ void advance_substances(const World& world, const std::vector<SubstanceRule>& ru
     }
     for (const Mixture& mixture : mixtures_of(stepped)) {
       SwingTest test(world, mixture, state, sub_step);
-      std::vector<Suspect> suspects;
+      std::vector<SuspectedSwing> suspects;
       for_each_voxel({{}, mixture[0]->grid.voxels}, [&](Voxel voxel) {
         std::vector<SwingTest::Move> moves;
         for (const auto& [rule, advance] : due) {

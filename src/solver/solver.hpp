@@ -85,9 +85,9 @@ class Solver {
   Task advance_substances(uint64_t step);
   Task react(const std::vector<const SubstanceRule*>& due, uint64_t step,
              const std::vector<SharedArrays>& start);
-  std::vector<Suspect> find_suspects(const Mixture& mixture, uint64_t step, int sub_step,
-                                     const std::vector<SharedArrays>& start) const;
-  Task try_suspects(const Mixture& mixture, uint64_t step, std::vector<Suspect> suspects);
+  std::vector<SuspectedSwing> find_suspects(const Mixture& mixture, uint64_t step, int sub_step,
+                                            const std::vector<SharedArrays>& start) const;
+  Task try_suspects(const Mixture& mixture, uint64_t step, std::vector<SuspectedSwing> suspects);
   Task finish_grid(const GridShape& shape, const Moment& moment, const StripedDeposits& deposits);
   /// Returns our tiles' part of the change, if the grid has fixed voxels.
   Dose change(const GridShape& shape, const detail::GridChange& change, uint64_t step,

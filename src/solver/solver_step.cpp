@@ -225,7 +225,7 @@ Task Solver::react(const std::vector<const SubstanceRule*>& due, uint64_t step,
 }
 
 /// Takes further sub-steps, whose results are dropped, until no node has a suspect. Throws ModelFailure.
-Task Solver::try_suspects(const Mixture& mixture, uint64_t step, std::vector<Suspect> suspects) {
+Task Solver::try_suspects(const Mixture& mixture, uint64_t step, std::vector<SuspectedSwing> suspects) {
   const Partition& partition = *next_.grids_[mixture[0]->handle.index].partition;
   std::vector<SharedArrays> values;
   for (const Values::Entry& entry : next_.grids_) values.push_back(entry.arrays);
@@ -241,7 +241,7 @@ Task Solver::try_suspects(const Mixture& mixture, uint64_t step, std::vector<Sus
     }
     while (run_all(tasks)) co_yield next_round;
     for (size_t tile = 0; tile < partition.own.size(); ++tile) {
-      for (Suspect& suspect : suspects) {
+      for (SuspectedSwing& suspect : suspects) {
         if (!contains(partition.own[tile], suspect.voxel)) continue;
         const double value = *(*values[suspect.rule->handle.index])[tile].at(suspect.voxel);
         left.value += suspect.stays_after(value, world_, step) ? 1 : 0;
@@ -251,9 +251,9 @@ Task Solver::try_suspects(const Mixture& mixture, uint64_t step, std::vector<Sus
 }
 
 /// In our tiles, after a sub-step from the values `start`.
-std::vector<Suspect> Solver::find_suspects(const Mixture& mixture, uint64_t step, int sub_step,
-                                           const std::vector<SharedArrays>& start) const {
-  std::vector<std::vector<Suspect>> by_thread(processors_.workers.threads());
+std::vector<SuspectedSwing> Solver::find_suspects(const Mixture& mixture, uint64_t step, int sub_step,
+                                                  const std::vector<SharedArrays>& start) const {
+  std::vector<std::vector<SuspectedSwing>> by_thread(processors_.workers.threads());
   const std::vector<VoxelRange>& tiles = next_.grids_[mixture[0]->handle.index].partition->own;
   const Processors plain{processors_.workers, Simd::scalar};
   for (size_t tile = 0; tile < tiles.size(); ++tile) {
@@ -279,8 +279,8 @@ std::vector<Suspect> Solver::find_suspects(const Mixture& mixture, uint64_t step
       });
     });
   }
-  std::vector<Suspect> all;
-  for (const std::vector<Suspect>& some : by_thread) all.insert(all.end(), some.begin(), some.end());
+  std::vector<SuspectedSwing> all;
+  for (const std::vector<SuspectedSwing>& some : by_thread) all.insert(all.end(), some.begin(), some.end());
   return all;
 }
 
