@@ -22,8 +22,7 @@ void observe(const ObserveOptions& options) {
   reserve_standard_output();
   EventPrinter printer(/*json=*/false);
   const ReportedPrinting printing(printer);
-  Submission scenario = options.scenario.prepare(printer, ScenarioOptions::Purpose::run,
-                                                 {options.threads, options.memory_limit_bytes});
+  Submission scenario = options.scenario.prepare(printer);
   if (options.only_checks) return;
   scenario.definition.set_rule_timeout_seconds(options.rule_timeout_seconds);
   NodeOptions node;

@@ -60,8 +60,7 @@ class RuleWatchdog {
   struct Load {
     clockid_t cpu_clock = 0;
     Sighting call;
-    LoadNumber before = 0;  ///< it stays the latest during a trial
-    Duration overstay{}, asleep{};
+    Duration overstay{};
   };
 
   explicit RuleWatchdog(const NodeOptions& limits);
