@@ -1,8 +1,8 @@
 # The flags that a model gets beside those of halo::api. src/model/compile.cpp uses them too.
 macro(halo_set_model_flags)
   # For both builds. They come last, and so undo what a project's own flags may have turned on.
-  set(HALO_MODEL_FLAGS -fno-fast-math -ffp-contract=off -fno-tree-vectorize -fno-tree-slp-vectorize -fno-openmp-simd
-    -fno-strict-aliasing -fwrapv)
+  set(HALO_ARITHMETIC_FLAGS -fno-fast-math -ffp-contract=off -fno-tree-vectorize -fno-tree-slp-vectorize -fno-openmp-simd)
+  set(HALO_MODEL_FLAGS ${HALO_ARITHMETIC_FLAGS} -fno-strict-aliasing -fwrapv)
   # A large frame would otherwise skip the guard below its stack, and write in whatever memory is there.
   list(APPEND HALO_MODEL_FLAGS -fstack-clash-protection)
   # The fast build has no use for errno. The plain one is what the reference runs.
@@ -10,6 +10,7 @@ macro(halo_set_model_flags)
   set(HALO_PLAIN_FLAGS -DHALO_PLAIN_BUILD -O2 -fmath-errno)
   if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
     list(APPEND HALO_MODEL_FLAGS -march=x86-64 -mno-sse3 -mfpmath=sse)
+    list(APPEND HALO_ARITHMETIC_FLAGS -mfpmath=sse)
   endif()
   # Otherwise clang++ takes max(0, max(x, 0)) for max(x, 0), which may be -0. Never give this flag to g++ 12.
   set(HALO_CLANG_FLAGS -frounding-math)
@@ -41,6 +42,11 @@ function(halo_add_model name source folder)
   if(TARGET halo::halo)
     add_custom_command(TARGET ${fast} POST_BUILD VERBATIM COMMAND_EXPAND_LISTS
       COMMAND halo::halo attach-sources $<TARGET_FILE:${fast}> "$<TARGET_OBJECTS:${fast}>")
+    # A library may be defined later, in a directory that does not see halo::halo.
+    get_target_property(program halo::halo LOCATION)
+    set_property(GLOBAL PROPERTY HALO_PROGRAM ${program})
+    cmake_language(EVAL CODE
+      "cmake_language(DEFER DIRECTORY [[${CMAKE_SOURCE_DIR}]] CALL halo_make_libraries_exact ${fast})")
   endif()
   cmake_language(EVAL CODE "cmake_language(DEFER CALL halo_finish_model ${fast} ${plain})")
 endfunction()
@@ -66,17 +72,57 @@ function(halo_finish_model fast plain)
   target_link_options(${plain} PRIVATE LINKER:-Bsymbolic)
 endfunction()
 
+# Gives a model's arithmetic to the libraries that `target` links, directly or not, and that this project builds.
+function(halo_make_libraries_exact target)
+  halo_set_model_flags()
+  list(JOIN HALO_ARITHMETIC_FLAGS " " flags)
+  if(CMAKE_CXX_COMPILER_ID MATCHES Clang)
+    # It warns that these override the library's own, by a name that depends on its version.
+    string(APPEND flags " -Wno-unknown-warning-option -Wno-overriding-t-option -Wno-overriding-option")
+  else()
+    string(APPEND flags " -fno-tree-loop-vectorize")
+  endif()
+  get_property(own TARGET ${target} PROPERTY LINK_LIBRARIES)
+  get_property(passed_on TARGET ${target} PROPERTY INTERFACE_LINK_LIBRARIES)
+  get_property(objects TARGET ${target} PROPERTY SOURCES)
+  list(FILTER objects INCLUDE REGEX "TARGET_OBJECTS:")
+  # Names may stand inside generator expressions.
+  string(REGEX MATCHALL "[A-Za-z0-9_.+-]+(::[A-Za-z0-9_.+-]+)*" names "${own};${passed_on};${objects}")
+  foreach(library IN LISTS names)
+    if(NOT TARGET ${library})
+      continue()
+    endif()
+    get_property(library TARGET ${library} PROPERTY NAME) # not that of an alias
+    get_property(is_done TARGET ${library} PROPERTY HALO_IS_EXACT)
+    if(is_done)
+      continue()
+    endif()
+    set_property(TARGET ${library} PROPERTY HALO_IS_EXACT ON)
+    get_property(type TARGET ${library} PROPERTY TYPE)
+    get_property(is_imported TARGET ${library} PROPERTY IMPORTED)
+    if(type MATCHES "STATIC|OBJECT" AND NOT is_imported)
+      halo_run_compiler_of(${library} "${flags} -DHALO_LIBRARY")
+    endif()
+    halo_make_libraries_exact(${library})
+  endforeach()
+endfunction()
+
+# A source file's own flags, pragmas and attributes come after a target's, so halo runs the compiler.
+function(halo_run_compiler_of target last_flags)
+  get_property(program GLOBAL PROPERTY HALO_PROGRAM)
+  foreach(language C CXX)
+    get_property(launcher TARGET ${target} PROPERTY ${language}_COMPILER_LAUNCHER)
+    set_property(TARGET ${target} PROPERTY ${language}_COMPILER_LAUNCHER
+      ${program} compile-plainly "--last=${last_flags}" -- ${launcher})
+  endforeach()
+endfunction()
+
 # The other arguments are flags that override whatever else `target` is compiled with.
 function(halo_give_last_flags target)
   list(JOIN ARGN " " flags)
   if(TARGET halo::halo)
-    # A source file's own flags, pragmas and attributes come after a target's, so halo runs the compiler.
+    halo_run_compiler_of(${target} "${flags}")
     get_target_property(program halo::halo LOCATION)
-    foreach(language C CXX)
-      get_property(launcher TARGET ${target} PROPERTY ${language}_COMPILER_LAUNCHER)
-      set_property(TARGET ${target} PROPERTY ${language}_COMPILER_LAUNCHER
-        ${program} compile-plainly "--last=${flags}" -- ${launcher})
-    endforeach()
     # The compiler may have a newer libstdc++ than halo.
     get_property(launcher TARGET ${target} PROPERTY CXX_LINKER_LAUNCHER)
     set_property(TARGET ${target} PROPERTY CXX_LINKER_LAUNCHER ${program} link-model -- ${launcher})

@@ -18,8 +18,14 @@ Each test had the code, the promises and the known bugs, and nothing from those 
 | The fixes of identity, upgrades and Python | 41b25b8e | 25 | 0 | 9 | 1 | 5 | 9 |
 | The fixes of storage, stalls and security | 41b25b8e | 25 | 0 | 0 | 3 | 4 | 4 |
 | The fixes of zeroing and of the solver | 41b25b8e | 25 | 0 | 7 | 0 | 4 | 5 |
+| Cells, neurites and substances against closed forms | b386da59 | 62 | 0 | 8 | 0 | 3 | 2 |
+| Clients under faults, and their record | b386da59 | 60 | 0 | 1 | 2 | 12 | 3 |
+| Upgrades from the four releases | b386da59 | 66 | 1 | 3 | 1 | 4 | 3 |
+| The fixes of identity, jobs and files | 06d5f0bf | 32 | 3 | 1 | 0 | 3 | 7 |
+| The fixes of storage and stalls | 14a03954 | 28 | 1 | 0 | 1 | 3 | 4 |
+| The fixes of models and of the libraries | 06d5f0bf, 97f2d31b | 28 | 0 | 9 | 0 | 4 | 9 |
 
-Two bugs were found twice. One broken promise of the last test of storage is of security. No fix since 41b25b8e has had an independent test.
+Two bugs were found twice. One broken promise of the last test of storage is of security. The fixes of what the last three found have had no independent test.
 
 The first also checked a record of 59 runs and 6,783 commands, under 226 faults, against the promises. All 24,778 digests were right, 11,665 `saved` events came in order, and none of 10,306 answers was stale.
 It did not check tmpfs, shared storage or most bounds on time.
@@ -27,6 +33,8 @@ It did not check tmpfs, shared storage or most bounds on time.
 The test of batch jobs did, with 88 runs, 13,604 commands and about 265 faults, against 119 of 205 promises, many only in part. No digest or row was wrong, no answer stale, and no bound passed.
 Of its 118 jobs under 176 faults, every archive was the reference's or had been damaged on purpose. Sixteen more ran under real Slurm.
 The test of models wrote thirty, of which 29 agreed everywhere and one was rightly refused. All its 515 random worlds equalled the reference.
+
+The third record had 88 runs, 15 of them with 2.1 million agents, 9,014 commands and 287 faults. It covered 83 promises, most only in part. No digest or row was wrong.
 
 ## Tests that were replaced
 
@@ -52,3 +60,11 @@ Each was read by someone who had not changed it.
 | Skipped locals, passes, lanes in the clear, lost metadata, and Spin's old and empty disks | They pinned bugs | Stricter |
 | The grid that is too large to eliminate, and the ABI's stamp | 64³ voxels are now solved, so 130³ must fail. A parameter has one more member | Not reviewed |
 | Two planted mistakes for Spin, which keep the old quorum | The new one hides one of them | Not reviewed |
+| The simulator's mixed storage | A cluster with fewer disks than copies now needs `--allow-memory` | Weaker: such schedules no longer check that no step is confirmed in memory |
+| `test_one_metadata_file_among_damaged_ones...`, with no watcher | The runs would now be rebuilt, and then rightly forgotten | Weaker: it deletes their sketches and manifests, and excuses those files |
+| The grid that is too large to eliminate, again | The bound is now 512³ voxels | Weaker: it asks the check, and not a step |
+| `test_files_without_a_metadata_file...`, and three tests of rebuilt runs | Sketches are new | Weaker at first. They now also run with the earlier timing, and with sketches |
+| `files_on` in `metadata_files_test.cpp`, and the stored run with two draws | Sketches are replaced, and both compilers now draw alike | Slightly weaker |
+| Cases that were given `HALO_ALLOW_MEMORY`, the late salt, `forget` beside an absent machine, and the rest | They pinned bugs | As strict, or stricter |
+| The simulator's check that a replica keeps its files | Surplus copies are now deleted. One may go only if `--copies` other machines have the file | Not reviewed |
+| The simulator's last stop after a split | It named no run, which P81 refuses while the latest is in doubt | Not reviewed |

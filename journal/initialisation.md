@@ -73,7 +73,7 @@ So the readers of members, constructors and jumps are deleted, and the zeros are
 | **A plug-in for g++, and an edit of LLVM's text for clang++** | Chosen |
 
 **g++** begins each constructor by marking the bytes that hold nothing yet. It knows about empty classes, shared padding and virtual bases. The plug-in turns that mark into zeros, and zeroes a local before each jump into its scope.
-It takes 31 kB. For another g++ it is built on the spot, in about 1.5 s, and that compiler's headers for plug-ins are needed. Without them the compiler is refused, where 0.2.0 took it.
+At first it was built from GCC's headers, anew for each g++. [It no longer needs them](bugs/another-gcc-was-refused.md).
 
 **clang++** has no such mark, but says how many bytes at `this` are the object's own. Two kinds of constructor must not zero them: that of a class which may be empty, and so lie on other data, and that of a class whose pointer to a member has
 been set to null, which is -1, beforehand. So temporaries are zeroed as well.
@@ -91,7 +91,7 @@ Wrong guesses: `-iplugindir` is not passed on for preprocessed text. conda chang
 
 ## What is left
 
-Linked libraries and plug-ins that are built by hand are not compiled by halo. With clang++, an object that is made in used room, as by `emplace`, keeps that room's bytes if it is default-constructed and holds a pointer to a member.
-With a clang++ later than 14, so do an unset virtual base, and a class of under ten bytes whose constructor sets no member. A local whose declaration nothing can reach is zeroed once in each call, and not in each turn of a loop; with g++, the same goes for a coroutine's local that a `case` skips. All those bytes are the same on every layout.
+Linked libraries and plug-ins that are built by hand are not compiled by halo.
+With a clang++ later than 14, an object that is made in used room, as by `emplace`, keeps that room's bytes in an unset virtual base, and if its class has under ten bytes and its constructor sets no member. A local whose declaration nothing can reach is zeroed once in each call, and not in each turn of a loop; with g++, the same goes for a coroutine's local that a `case` skips. All those bytes are the same on every layout.
 
-Statics are still found by their tokens, though the compiler resolves every name. Those in `/usr/include` are not checked: a library's static may use an argument that is always the same, and its user could not mend it.
+Statics are still found by their tokens, though the compiler resolves every name. Those in `/usr/include` are not checked: a library's static may use an argument that is always the same, and its user could not mend it. All are also [tried at run time](bugs/static-that-halo-does-not-compile.md).

@@ -41,6 +41,10 @@ Twelve mistakes were then planted in the rules for deleting, one at a time, such
 
 They missed one that an existing test on real processes found: after a fallback, the new run's first save waited for the old run's period.
 
+Later, 200,000 new schedules were played, with full disks and clients' runs that lose every state; 10,000 of them stay in the tests. One job never ended: a run that had made room for its successor
+came back, and offered a kept step that it had lost. Of 13 mistakes that were then planted, three escaped: `latest` passing an unread kept step, and two in the rule by which an archive makes way, which the
+simulated folder never asked for. Each now has a test, and four of the 13 are in `tests/planted`.
+
 ## Costs
 
 - The job's first machine reads each archive once, and a chain's earlier rows once at its first archive and once at its last. No time was measured on a large run. The margin before the time limit counts the reading.
@@ -49,6 +53,9 @@ They missed one that an existing test on real processes found: after a fallback,
 - A job with a lost machine waits 2 s for its report, or 20 s if it was lost at the last moment.
 
 ## Left as it is
+
+This is the list of that time. Since then, [killed jobs](bugs/killed-job-leaves-steps-only-on-scratch.md), [full folders](bugs/full-folder-leaves-result-only-on-scratch.md),
+[clients' runs](bugs/cluster-only-run-does-not-fall-back.md) and [long pasts](bugs/fallback-drops-past-observables.md) have been dealt with.
 
 - A job that is killed still loses the steps since its last archive, unless the user gives the commands of `RESCUE.txt`.
 - A periodic archive does not make way for the last one in a full folder, since that would delete before the proof.

@@ -22,7 +22,16 @@ A job does not compare it, since it goes on with the archive's own plug-in.
 
 **Another compiler** needs the user's word only between g++ and clang++, which are known to differ. To ask at every new version would stop each chain of jobs at a system's update.
 
-**What stays apart.** The archives of one chain are matched by their definitions as written, since each job copies those from the one before.
+**A chain of jobs** has the identity of its first job's beginning. Its archives were matched by a text of their own, which is now that identity's fingerprint.
 
-**Still open.** A run with a default spelt out is reused as the run without it, but a branch inherits only what was set. So an edited source with another default can get other values after such a reuse.
-To inherit every value would ignore an edited default, and to ask would refuse an ordinary branch. And a job compares only the sources of a model that it names, so it misses a change in a linked library.
+**A default that is spelt out** makes no other run, but a branch inherits only what was set. So after a reuse, an edited default could give other values than in an empty folder.
+
+| Option | |
+| --- | --- |
+| Inherit every value | Ignores an edited default |
+| Inherit no value that equals its default | Of origins with 0.01, 0.05 and 0.1, the middle one would lose its value |
+| Ask at every edited default | Refuses an ordinary branch |
+| Let the last command's spelling hold | Two results in one notebook share the folder |
+| **Note the parameters in which two commands for one run differ, and ask only for those** | Chosen |
+
+**Linked code** is a part of the code, for a plug-in that halo has not built whole. The whole bytes would not do, since they have the folder of the build; `.text`, `.rodata` and `.data` do.

@@ -25,7 +25,7 @@ Nodes now send the changes in their inventories, and not the whole. Each heartbe
 | Uneven imports | A part's first copy went to node 4 × part + index, so parts of one shard used every fourth node. Shards now go round the nodes |
 | `DRAINING` again | A third state in the table, which is committed before the drain returns |
 
-**What it does not do: delete a surplus copy.** Moving a copy would save room after a machine returns. But an order to delete a copy of a *listed* file is not safe when it comes late: two coordinators, or the two sides of a split,
+**What it did not do [at first](bugs/surplus-copies-stay.md): delete a surplus copy.** Moving a copy would save room after a machine returns. But an order to delete a copy of a *listed* file is not safe when it comes late: two coordinators, or the two sides of a split,
 could each delete a different one. Orders that name only unlisted files are safe at any time. So the reconciler only adds, and N2 costs a third copy of some shards of one save.
 
 **Nor does it place new saves.** A node's own disk takes the first copy at full speed, and `place_copy` the second, on other pairs than the last save's. A fixed table of copysets would have moved data at every join.

@@ -99,3 +99,23 @@ Three tests had required such branches to pass on the strength of the sample, an
 
 **What is left.** A dose that goes only by an agent's own state, such as its age, is no treatment in this sense: nothing tells it from any other parameter.
 Plug-ins of earlier releases have no marks, and the first form took that for a proof: an independent test found a control arm that kept its origin's dose. Their stored sources are now searched for the accessors' names, and without sources they count as reading the clock.
+
+## Trials on the engine
+
+The reference's limit of 2^24 updates refused large arms that began before their dose, and an origin that was itself a branch could not be replayed at all.
+
+| Option | |
+| --- | --- |
+| List the triggers that `setup` makes | A rule can make its own, or compare `self.step()` |
+| Replay windows of the world | A sample, which proves no absence |
+| **Replay on the engine, in the client, whatever one machine has computed** | Chosen |
+
+A large past is computed once, and compared with the branch's first state. Only if that differs, or the past is small, do both arms run side by side.
+For an origin that is a branch they do so from its first state, and the run before it, whose seed and settings a branch now records, must arrive at that state with the arm's new values.
+The first form used the origin's own seed there, and so tried a past that never was.
+
+**Doses by an agent's own state.** Every changed parameter of a process changes the past, so that cannot be the test. But a process also acts in the branch, and a dose that is over does not.
+So each changed parameter is set back by itself, and both run from the branch's first state. Most part in the first step, which ends the check. One that does not, and that changes the past, is refused.
+
+**What is left.** A dose by age that comes again in the branch is, as a program, the same as a process with a period; the new value holds from the branch on, as the manual says.
+A dose that is edited in the rule's text has the origin's plug-in as its control, and to name a model is how a user avoids running that. A past that cannot be computed again shows nothing, and to ask there refused untreated arms. A state that the client cannot hold is not tried: to ask would refuse every branch of a cluster-sized run.

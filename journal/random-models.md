@@ -49,6 +49,7 @@ A model took 35 s of processor time.
 At 3edceea, seeds 740,001 to 740,242 had none either: 968 runs, and 1.9 million agent-updates. We had meant to run 500, and these were all that a busy machine did in an hour.
 
 Seeds 2,100,001 to about 2,100,222 also vary their C++, and 222 of them ran with no failure, just after [zeroing moved into the compilers](initialisation.md#zero-by-construction). Ten had the whole comparison. The others had a reference and two runs, with g++ and clang++ by turns. A busy machine again kept us from 500.
+The next 233 seeds later had the whole comparison, and none failed: 77 before g++'s plug-in ordered operands, and the rest after. So 45 of the 500 have not been run.
 
 The models are small: they start with about 2,000 agents at most, and run for up to 20 steps. They meet no faults, and no other version of either compiler. A mistake that both
 compilers' plain builds share, or one in our own headers, would not show.

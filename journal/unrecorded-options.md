@@ -15,3 +15,7 @@ A source that builds both with and without a macro tests it in a condition, unle
 and refuses until the command has `-D` or `-U` for each. They are then stored with the run. g++ writes its `-f` options into debugging data, which `halo compile` has kept since 1c83617, so flags that change a source's meaning are read from there.
 
 **What cannot be known.** `-Dfloat=double`, `-include`, and flags in a plug-in with no such record leave nothing but machine code, and whether two programs compute the same is undecidable. The schema and the parameters' defaults catch some. The warning still says that the options were not recorded.
+
+**Line tables.** The plug-ins of 1c83617 and ae355da name no variable, but give the line and column of their code, in the preprocessed text. A word that is replaced by a longer or shorter one moves what follows it.
+So halo asks if code lies where the named source has no token. The first form refused every run of ae355da, which appended a line of its own, and then 7 of 53 sound plug-ins, for lines with a macro. Both are now left out, and all 53 pass.
+A word of the same length, and any plug-in of 02fc94b, still leave only machine code.

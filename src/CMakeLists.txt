@@ -63,16 +63,11 @@ target_link_libraries(halo PRIVATE halo_web halo_job halo_migrate halo_reference
 # What halo loads into the g++ that compiles models, whichever compiler builds halo. See model/zeroing.hpp.
 find_program(HALO_MODELS_GCC g++)
 if(HALO_MODELS_GCC)
-  execute_process(COMMAND ${HALO_MODELS_GCC} -print-file-name=plugin
-    OUTPUT_VARIABLE gcc_plugins OUTPUT_STRIP_TRAILING_WHITESPACE)
-  if(NOT EXISTS ${gcc_plugins}/include/gcc-plugin.h)
-    message(FATAL_ERROR "g++ lacks its headers for plug-ins: install gcc-N-plugin-dev or gcc-plugin-devel")
-  endif()
   set(plugin ${PROJECT_BINARY_DIR}/lib/halo/zeroing_plugin.so)
-  set(source ${PROJECT_SOURCE_DIR}/share/halo/zeroing/gcc_plugin.cpp)
-  add_custom_command(OUTPUT ${plugin} DEPENDS ${source} ${gcc_plugins}/include/plugin-version.h VERBATIM
-    COMMAND ${HALO_MODELS_GCC} -O1 -Wall -Wextra -shared -fPIC -fno-rtti -isystem ${gcc_plugins}/include
-      ${source} -o ${plugin})
+  set(folder ${PROJECT_SOURCE_DIR}/share/halo/zeroing)
+  add_custom_command(OUTPUT ${plugin} DEPENDS ${folder}/gcc_plugin.cpp ${folder}/gcc_trees.hpp VERBATIM
+    COMMAND ${HALO_MODELS_GCC} -std=c++20 -O2 -fno-strict-aliasing -Wall -Wextra -shared -fPIC
+      ${folder}/gcc_plugin.cpp -o ${plugin})
   add_custom_target(zeroing_plugin DEPENDS ${plugin})
   add_dependencies(halo_model zeroing_plugin)
   install(FILES ${plugin} DESTINATION lib/halo)

@@ -9,10 +9,13 @@
 #include <array>
 #include <cmath>
 #include <limits>
+#include <optional>
 #include <stdexcept>
 #include <utility>
 #include <vector>
 
+#include "halo/detail/ode_slopes.hpp"
+#include "halo/detail/ode_spikes.hpp"
 #include "halo/halo.hpp"
 
 namespace halo {
@@ -26,6 +29,7 @@ struct Tolerance {
 namespace detail {
 
 /// Sub-steps of two methods, from one state. Each also estimates its error.
+/// A rule inlines all that it calls, so without `noinline` a model would take minutes to compile.
 template <size_t count, class Rates>
 class OdeSteps {
  public:
@@ -34,8 +38,10 @@ class OdeSteps {
     State change, error;
   };
 
-  OdeSteps(State& state, Rates& rates, Tolerance tolerance)
-      : y_(state), rates_(rates), tolerance_(tolerance) {}
+  OdeSteps(State& state, double duration, Rates& rates, Tolerance tolerance)
+      : y_(state), duration_(duration), rates_(rates), tolerance_(tolerance) {
+    holes_ = each([&](size_t i) { return y_[i] == 0 ? 0 : tolerance.absolute + 0x1p-30 * std::abs(y_[i]); });
+  }
 
   /// Of fifth order: Dormand and Prince, Journal of Computational and Applied Mathematics 6(1), 1980.
   Trial explicit_step(double h) {
@@ -75,7 +81,7 @@ class OdeSteps {
 
   /// Of third order: Rodas3, of Sandu et al., Atmospheric Environment 31(20), 1997. It is stable however fast
   /// a decay is.
-  Trial implicit_step(double h) {
+  [[gnu::noinline]] Trial implicit_step(double h) {
     const State f1 = slope();
     Factors factors{matrix_at(f1, h)};
     // Otherwise the sub-step would damp what grows, or leap over the pole of y' = y * y.
@@ -91,7 +97,13 @@ class OdeSteps {
     const State change = each([&](size_t i) { return rough[i] + k4[i]; });
     // The estimate k4 is usually a third of k3, but may vanish by chance.
     Trial trial{change, each([&](size_t i) { return std::max(std::abs(k4[i]), std::abs(k3[i]) / 4); })};
-    if (excess(trial) <= 1) doubt_balances(trial, factors, h);
+    if (excess(trial) > 1) return trial;
+    doubt_balances(trial, factors, h);
+    for (const Narrow& narrow : narrows_) {
+      const size_t own = narrow.variable;
+      const std::optional<double> way = move_to_balance(narrow, change[own] / h, 0, trial.change);
+      trial.error[own] = std::max(trial.error[own], std::abs(way.value_or(8 * tolerated(size_of(own)))));
+    }
     return trial;
   }
 
@@ -132,19 +144,29 @@ class OdeSteps {
     return least;
   }
 
-  /// Whether a rate is far larger somewhere on the trial's way than it seems from afar. A narrow pole, as in
-  /// (1 - x) / (K + 1 - x), adds only about K to the estimate of the error, but no solution gets past it.
-  bool passes_pole(const Trial& trial, double h) {
-    Stretch whole{.width = 1, .rates = {slope()}};
-    for (size_t at = 1; at <= gaps; ++at) sample(trial.change, whole, at);
-    Search search{.change = trial.change, .highest = whole.highest()};
-    search.faintest = each([&](size_t i) {
-      return 0x1p-30 * tolerated(std::abs(y_[i])) / h + 0x1p-50 * (search.highest[i] + gross_rates_[i]);
-    });
-    const bool passes = has_pole(whole, search);
-    has_met_pole_ |= passes;
-    return passes;
+  /// Whether the straight line to the trial's end passes a spike, or takes a variable to where its own move
+  /// has abruptly turned its rate against it. That may be within the tolerance, but the variable would then
+  /// bounce off its balance for ever, or leak through.
+  [[gnu::noinline]] bool overshoots(const Trial& trial, double h) {
+    const auto part = [&](double share) { return each([&](size_t i) { return share * trial.change[i]; }); };
+    const State noise = each([&](size_t i) { return 0x1p-32 * tolerated(std::abs(y_[i])) / h + noise_[i]; });
+    RatesOnWay way([&](double share) { return rates_after(part(share)); }, slope(), noise);
+    bool is_too_far = way.has_spike();
+    for (size_t i = 0; i < count && !is_too_far; ++i) {
+      if (!way.is_abrupt(i) || !way.opposes(i, trial.change[i])) continue;
+      const State others =
+          each([&](size_t j) { return j != i && trial.change[j] * slope_[j] > 0 ? trial.change[j] : 0; });
+      is_too_far = rates_after(others)[i] * slope_[i] > 0;
+    }
+    has_overshot_ |= is_too_far;
+    return is_too_far;
   }
+
+  /// The next Jacobian does not take the rates to be smooth, and nor do later ones while that makes a
+  /// difference. Each costs some 40 times the calls.
+  void doubt_smoothness() { is_rough_ = true; }
+  /// After that, no Jacobian does.
+  bool has_overshot() const { return has_overshot_; }
 
   void accept(const Trial& trial) {
     const State end = after(trial.change);
@@ -162,16 +184,16 @@ class OdeSteps {
   /// Gaussian elimination with partial pivoting. A singular matrix gives numbers that are not finite.
   struct Factors {
     Matrix rows;
+    Matrix given = rows;
     std::array<size_t, count> pivots{};
 
     /// Returns false if something grows faster than the sub-step can follow. The determinant shows an odd
     /// number of such modes. A variable is one if it outgrows the sub-step both alone and with the others'
     /// feedback.
     bool eliminate_unless_growing() {
-      const State diagonal = each([&](size_t i) { return rows[i][i]; });
       if (!eliminate()) return false;
       for (size_t i = 0; i < count; ++i) {
-        if (diagonal[i] < 0 && solve(each([&](size_t j) { return i == j ? 1.0 : 0.0; }))[i] < 0) return false;
+        if (given[i][i] < 0 && solve(each([&](size_t j) { return i == j ? 1.0 : 0.0; }))[i] < 0) return false;
       }
       return true;
     }
@@ -194,14 +216,28 @@ class OdeSteps {
       return is_positive;
     }
 
-    State solve(State x) const {
+    /// Which variables the right side moves, itself or through others.
+    std::array<bool, count> moved_by(const State& right) const {
+      std::array<bool, count> moves{};
+      for (bool spreads = true; std::exchange(spreads, false);) {
+        for (size_t row = 0; row < count; ++row) {
+          for (size_t i = 0; i < count && !moves[row]; ++i)
+            spreads |= moves[row] = right[row] != 0 || (moves[i] && given[row][i] != 0);
+        }
+      }
+      return moves;
+    }
+
+    /// The others get exactly 0, where pivoting would leave rounding error that may grow.
+    [[gnu::noinline]] State solve(State x) const {
+      const std::array<bool, count> moves = moved_by(x);
       for (size_t row = 0; row < count; ++row) {
         std::swap(x[row], x[pivots[row]]);
         for (size_t i = 0; i < row; ++i) x[row] -= rows[row][i] * x[i];
       }
       for (size_t row = count; row-- > 0;) {
         for (size_t i = row + 1; i < count; ++i) x[row] -= rows[row][i] * x[i];
-        x[row] /= rows[row][row];
+        x[row] = moves[row] ? x[row] / rows[row][row] : 0;
       }
       return x;
     }
@@ -215,80 +251,20 @@ class OdeSteps {
       return each([&](size_t i) { return rates[i] - (trial.change[i] + 2 * shift[i]) / h; });
     };
     const State imbalance = imbalance_at({}), way = factors.solve(imbalance);
-    const State held = each([&](size_t i) {
+    State held = each([&](size_t i) {
       const double size = std::abs(y_[i]), distance = std::abs(way[i]);
-      return distance > 0x1p-44 * size && h * std::abs(imbalance[i]) > std::max(tolerated(size), 8 * distance)
+      return distance > 0x1p-44 * size && std::abs(imbalance[i]) > noise_[i] &&
+                     h * std::abs(imbalance[i]) > std::max(tolerated(size), 8 * distance)
                  ? way[i]
                  : 0;
     });
+    for (const Narrow& narrow : narrows_) held[narrow.variable] = 0;  // their balances are searched for
     if (held == State{}) return;
     const State way_back = factors.solve(imbalance_at(each([&](size_t i) { return 2 * way[i]; })));
     for (size_t i = 0; i < count; ++i) {
       if (held[i] * way_back[i] > 0)
         trial.error[i] = 8 * tolerated(std::abs(y_[i]) + std::abs(trial.change[i]));
     }
-  }
-
-  /// The rates at even gaps, along a part of the straight line from `y_` to a trial's end.
-  static constexpr size_t gaps = 8;
-  struct Stretch {
-    double from = 0, width = 0;
-    std::array<State, gaps + 1> rates{};
-
-    State highest() const {
-      return each([&](size_t i) {
-        double most = 0;
-        for (const State& at : rates) most = std::max(most, std::abs(at[i]));
-        return most;
-      });
-    }
-
-    /// The largest difference of the highest order, over the `faintest` that counts. In half of the stretch
-    /// that of a smooth rate is 256 times smaller, and that of a pole twice as large.
-    double roughness(const State& faintest) const {
-      constexpr std::array<double, gaps + 1> weights{1, -8, 28, -56, 70, -56, 28, -8, 1};
-      double worst = 0;
-      for (size_t i = 0; i < count; ++i) {
-        double sum = 0;
-        for (size_t at = 0; at <= gaps; ++at) sum += weights[at] / 256 * rates[at][i];
-        worst = std::max(worst, std::abs(sum) / faintest[i]);
-      }
-      return worst;
-    }
-  };
-
-  struct Search {
-    State change{}, highest{}, faintest{};
-    int halvings_left = 256;
-  };
-
-  void sample(const State& change, Stretch& stretch, size_t at) const {
-    const double share = stretch.from + stretch.width * static_cast<double>(at) / gaps;
-    stretch.rates[at] = rates_after(each([&](size_t i) { return share * change[i]; }));
-  }
-
-  /// Halves the stretch until it is smooth, the rougher half first.
-  bool has_pole(const Stretch& stretch, Search& search) const {
-    const State highest = stretch.highest();
-    for (size_t i = 0; i < count; ++i) {
-      if (highest[i] >= 4 * search.highest[i] + search.faintest[i]) return true;
-    }
-    const double roughness = stretch.roughness(search.faintest);
-    if (roughness * stretch.width <= 1 || search.halvings_left-- <= 0) return false;
-    std::vector<Stretch> halves(2);
-    for (size_t side = 0; side < 2; ++side) {
-      Stretch& half = halves[side];
-      half.width = stretch.width / 2;
-      half.from = stretch.from + (side == 0 ? 0 : half.width);
-      for (size_t at = 0; at <= gaps; at += 2) half.rates[at] = stretch.rates[(side * gaps + at) / 2];
-      for (size_t at = 1; at < gaps; at += 2) sample(search.change, half, at);
-    }
-    if (halves[0].roughness(search.faintest) < halves[1].roughness(search.faintest))
-      std::swap(halves[0], halves[1]);
-    if (has_pole(halves[0], search)) return true;
-    // Only rounding error stays as rough in both.
-    const bool is_noise = stretch.width < 1 && 16 * halves[1].roughness(search.faintest) > roughness;
-    return !is_noise && has_pole(halves[1], search);
   }
 
   static State each(const auto& value_of) {
@@ -299,15 +275,44 @@ class OdeSteps {
 
   double tolerated(double size) const { return tolerance_.absolute + tolerance_.relative * size; }
 
+  /// A rate such as x / (1 - exp(-x)) has a *hole*: no value at 0, and only rounding error beside it. A
+  /// straight line bridges that.
+  [[gnu::noinline]] State rates_at(const State& state) const {
+    for (size_t i = 0; i < count; ++i) {
+      if (!(std::abs(state[i]) < holes_[i])) continue;
+      const auto at = [&](double value) -> State {
+        const State moved = each([&](size_t j) { return j == i ? value : state[j]; });
+        return rates_(moved);
+      };
+      const State at_zero = at(0);
+      if (!has_nan(at_zero)) {
+        holes_[i] = 0;
+        continue;
+      }
+      const State below = at(-holes_[i]), above = at(holes_[i]);
+      State rates = rates_(state);
+      for (size_t row = 0; row < count; ++row) {
+        if (!std::isnan(at_zero[row])) continue;
+        rates[row] = ((above[row] + below[row]) + (above[row] - below[row]) * (state[i] / holes_[i])) / 2;
+      }
+      if (!has_nan(rates)) return rates;
+    }
+    return rates_(state);
+  }
+
+  static bool has_nan(const State& rates) {
+    return std::ranges::any_of(rates, [](double rate) { return std::isnan(rate); });
+  }
+
   const State& slope() {
-    if (!std::exchange(has_slope_, true)) slope_ = rates_(std::as_const(y_));
+    if (!std::exchange(has_slope_, true)) slope_ = rates_at(y_);
     return slope_;
   }
 
-  /// A variable at 0 is on the side for which it is heading.
+  /// A variable at 0 is on the side for which it is heading, or else on the positive one.
   bool is_past_zero(size_t i, double value) const {
     const double side = y_[i] != 0 ? y_[i] : slope_[i];
-    return (side > 0 && value < 0) || (side < 0 && value > 0);
+    return (side >= 0 && value < 0) || (side < 0 && value > 0);
   }
 
   State after(const State& change) const {
@@ -316,68 +321,128 @@ class OdeSteps {
 
   /// A stage may dip below 0 where the solution does not. If a root or a power has no value there, 0 stands
   /// in.
-  State rates_after(const State& change) const {
-    const State stage = after(change), rates = rates_(stage);
-    if (std::ranges::none_of(rates, [](double rate) { return std::isnan(rate); })) return rates;
+  [[gnu::noinline]] State plain_rates_after(const State& change) const {
+    const State stage = after(change), rates = rates_at(stage);
+    if (!has_nan(rates)) return rates;
     const State raised = each([&](size_t i) { return y_[i] >= 0 && stage[i] < 0 ? 0 : stage[i]; });
-    const State at_zero = rates_(raised);
+    const State at_zero = rates_at(raised);
     return each([&](size_t i) { return std::isnan(rates[i]) ? at_zero[i] : rates[i]; });
   }
 
-  /// 2 / h less the Jacobian, which comes from differences. A nudge goes back to where the variable has been,
-  /// unless 0 is in the way.
+  /// A stiff variable whose rate is straight over far less than the tolerance, as beside a pole or a kink. If
+  /// its balance moves, no stage of a useful length would fall there.
+  struct Narrow {
+    size_t variable = 0;
+    Slopes<count> column;
+  };
+
+  /// Adds to `change` what gives that variable the `rate`, unless it is within `slack` of that. The others
+  /// move too, as its fast reaction would move them. Returns how far it has gone, or nothing if the balance
+  /// is not close by.
+  [[gnu::noinline]] std::optional<double> move_to_balance(const Narrow& narrow, double rate, double slack,
+                                                          State& change) const {
+    const size_t own = narrow.variable;
+    const State& slopes = narrow.column.slopes;
+    constexpr double here = 0.4;  // of the way that is searched, so that no halving falls on it
+    const double reach = 16 * tolerated(std::abs(y_[own]));
+    const auto moved = [&](const State& from, double share) {
+      return each([&](size_t i) { return from[i] + (share - here) * reach * (slopes[i] / slopes[own]); });
+    };
+    const auto surplus_at = [&](double share) {
+      return std::array{plain_rates_after(moved(change, share))[own] - rate};
+    };
+    if (std::abs(surplus_at(here)[0]) <= slack) return 0;
+    // Once the drive has turned, the only balance is behind the pole.
+    for (const double end : {0.0, 1.0}) {
+      if ((surplus_at(end)[0] > 0) != (plain_rates_after(moved({}, end))[own] > slope_[own]))
+        return std::nullopt;
+    }
+    const std::array noise{0x1p-51 * std::abs(rate) + std::numeric_limits<double>::min()};
+    const std::optional<double> share = RatesOnWay(surplus_at, surplus_at(0), noise).fall_through_zero(slack);
+    if (!share) return std::nullopt;
+    change = moved(change, *share);
+    return (*share - here) * reach;
+  }
+
+  /// As they would be if they went on straight from each narrow balance.
+  [[gnu::noinline]] State rates_after(State change) const {
+    if (narrows_.empty()) return plain_rates_after(change);
+    State back{};
+    for (const Narrow& narrow : narrows_) {
+      const double slack = -narrow.column.slopes[narrow.variable] * narrow.column.nudge / 4;
+      const double way = move_to_balance(narrow, slope_[narrow.variable], slack, change).value_or(0);
+      for (size_t i = 0; i < count; ++i) back[i] -= way * narrow.column.slopes[i];
+    }
+    const State rates = plain_rates_after(change);
+    return each([&](size_t i) { return rates[i] + back[i]; });
+  }
+
+  /// 2 / h less the Jacobian, which comes from differences.
   Matrix matrix_at(const State& rates, double h) {
     Matrix matrix{};
-    gross_rates_ = {};
+    noise_ = {};
+    narrows_.clear();
+    const bool is_careful = std::exchange(is_rough_, false) || has_overshot_;
     for (size_t column = 0; column < count; ++column) {
-      const double value = y_[column], size = std::abs(value) + tolerance_.absolute / tolerance_.relative;
-      State nudged = y_;
-      const auto rates_with = [&](double nudge) -> State {
-        nudged[column] =
-            value + halo::copysign(nudge, std::abs(value) > nudge ? -rates[column] : value + 0.0);
-        return rates_(std::as_const(nudged));
-      };
-      State changed = rates_with(0x1p-26 * size);
-      // A clock's size says nothing of how fast the rates change with it, so its nudge follows its change.
-      // For any other variable, rounding in a fast exchange would swamp so small a nudge.
-      if (changed[column] == rates[column] && rates[column] != 0)
-        changed = rates_with(0x1p-26 * size *
-                             std::sqrt(std::clamp(std::abs(h * rates[column]) / size, 0x1p-32, 1.0)));
-      // Beside a narrow pole, a rate bends within the nudge, which must then be shorter.
-      double moved = nudged[column] - value;
-      while (has_met_pole_ && changed[column] != rates[column] && std::abs(moved) > 0x1p-47 * size) {
-        const State nearer = rates_with(std::abs(moved) / 16);
-        bool bends = false;
-        for (size_t row = 0; row < count; ++row) {
-          const double expected = (changed[row] - rates[row]) * ((nudged[column] - value) / moved);
-          bends |= std::abs(nearer[row] - rates[row] - expected) >
-                   std::abs(expected) / 512 + 0x1p-44 * std::abs(rates[row]);
-        }
-        if (!bends) break;
-        changed = nearer;
-        moved = nudged[column] - value;
-      }
-      // A pole of several variables needs their slopes to agree closely, so the difference is then central.
-      nudged[column] = value - moved;
-      const bool is_central =
-          has_met_pole_ && changed[column] != rates[column] && std::abs(value) > std::abs(moved);
-      const State other = is_central ? rates_(std::as_const(nudged)) : rates;
-      if (is_central) moved += value - nudged[column];
+      const Slopes<count> smooth = smooth_slopes(rates, column, h);
+      const Slopes<count> found = is_careful ? rough_slopes(rates, column) : smooth;
+      const bool is_narrow =
+          is_careful && h * found.slopes[column] < -4 && found.nudge < tolerated(std::abs(y_[column]));
+      if (is_narrow) narrows_.push_back({column, found});
       for (size_t row = 0; row < count; ++row) {
-        matrix[row][column] = (other[row] - changed[row]) / moved;
-        if (!has_met_pole_) gross_rates_[row] += std::abs(matrix[row][column] * value);
+        matrix[row][column] = -found.slopes[row];
+        is_rough_ |= std::abs(found.slopes[row] - smooth.slopes[row]) >
+                     (std::abs(found.slopes[row]) + size_of(row) / size_of(column) / duration_) / 64;
+        noise_[row] += std::abs(found.slopes[row]) * (is_narrow ? found.nudge / 4 : found.grain);
       }
       matrix[column][column] += 2 / h;
     }
     return matrix;
   }
 
+  double size_of(size_t i) const { return std::abs(y_[i]) + tolerance_.absolute / tolerance_.relative; }
+
+  State rates_with(size_t i, double value) const {
+    State nudged = y_;
+    nudged[i] = value;
+    return rates_at(nudged);
+  }
+
+  /// A nudge goes back to where the variable has been, unless 0 is in the way.
+  Slopes<count> smooth_slopes(const State& rates, size_t column, double h) const {
+    const double value = y_[column], size = size_of(column);
+    double nudged = value;
+    const auto rates_after_nudge = [&](double nudge) {
+      nudged = value + halo::copysign(nudge, std::abs(value) > nudge ? -rates[column] : value + 0.0);
+      return rates_with(column, nudged);
+    };
+    State changed = rates_after_nudge(0x1p-26 * size);
+    // A clock's size says nothing of how fast the rates change with it, so its nudge follows its change.
+    // For any other variable, rounding in a fast exchange would swamp so small a nudge.
+    if (changed[column] == rates[column] && rates[column] != 0)
+      changed = rates_after_nudge(0x1p-26 * size *
+                                  std::sqrt(std::clamp(std::abs(h * rates[column]) / size, 0x1p-32, 1.0)));
+    return {.slopes = each([&](size_t row) { return (changed[row] - rates[row]) / (nudged - value); }),
+            .grain = 0x1p-50 * std::abs(value)};
+  }
+
+  Slopes<count> rough_slopes(const State& rates, size_t column) const {
+    const State negligible = each([&](size_t row) { return size_of(row) / size_of(column) / duration_; });
+    Slopes<count> found = Slopes<count>::surest(size_of(column), y_[column], rates, negligible,
+                                                [&](double value) { return rates_with(column, value); });
+    if (found.grain < 0x1p-36 * size_of(column)) found.grain = 0x1p-53 * std::abs(y_[column]);
+    return found;
+  }
+
   State& y_;
   State
       carried_{};  ///< what rounding has left out of `y_`, so that the shortest sub-step still moves a clock
   State slope_{};  ///< the rates at `y_`, if `has_slope_`
-  State gross_rates_{};  ///< the size of the terms that cancel in each, as the last Jacobian shows them
-  bool has_slope_ = false, has_met_pole_ = false;
+  State noise_{};  ///< their rounding error, as the last Jacobian shows it
+  std::vector<Narrow> narrows_;  ///< likewise
+  mutable State holes_{};  ///< how far from 0 each variable's hole would reach; 0 if it is known to have none
+  bool has_slope_ = false, is_rough_ = false, has_overshot_ = false;
+  double duration_;
   Rates& rates_;
   Tolerance tolerance_;
 };
@@ -392,23 +457,25 @@ void integrate(std::array<double, count>& state, double duration, Rates rates, T
   constexpr size_t explicit_tries = 40 + 2 * count, most_tries = 100'000;
   if (!(duration >= 0 && std::isfinite(duration) && tolerance.relative > 0 && tolerance.absolute > 0))
     throw std::invalid_argument("integrate needs a duration of 0 or more, and tolerances above 0");
-  detail::OdeSteps<count, Rates> steps(state, rates, tolerance);
+  detail::OdeSteps<count, Rates> steps(state, duration, rates, tolerance);
   const double longest = 0.1001 * duration;  // so that rounding leaves no eleventh
   double done = 0, wanted = steps.first_length(longest), to_zero = longest;
-  for (size_t tries = 0, landings = 0; done < duration; ++tries) {
+  for (size_t tries = 0, landings = 0, refusals = 0; done < duration; ++tries) {
     const double left = duration - done, h = std::min({wanted, std::exchange(to_zero, longest), left});
     if (tries == most_tries || h == 0) {
       throw std::range_error(
           "integrate cannot follow the equations: a rate is NaN or jumps to and fro, or a variable grows "
           "without bound; if a rate changes steeply within the tolerance, lower that");
     }
-    const auto trial = tries - landings < explicit_tries ? steps.explicit_step(h) : steps.implicit_step(h);
+    const bool is_explicit = tries - landings < explicit_tries && !steps.has_overshot();
+    const auto trial = is_explicit ? steps.explicit_step(h) : steps.implicit_step(h);
     const double excess = steps.excess(trial);
+    if (!is_explicit && ((excess > 1 && ++refusals % 16 == 0) || tries % 256 == 0)) steps.doubt_smoothness();
     if (excess <= 1) {
       const double shorter = steps.time_to_zero(trial, h);
       if (shorter < h) {
         to_zero = shorter;
-      } else if (steps.passes_pole(trial, h)) {
+      } else if (steps.overshoots(trial, h)) {
         wanted = h / 4;
         continue;
       } else {

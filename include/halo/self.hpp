@@ -34,6 +34,18 @@ struct BatchCache {
   std::array<const ExactSum*, max_pair_sums> sums{};  ///< each is asked for when it is first needed
 };
 
+/// What one call of the cell library leaves to the next, within one agent's rule.
+struct TurnNotes {
+  bool has_swallowed = false;
+  /// A partner that was not found, but may be of the kind that the next call on that attachment names.
+  struct Lost {
+    const void* attachment = nullptr;
+    Id partner;
+    uint32_t first_kind = 0;  ///< among which it was sought
+  };
+  std::array<Lost, 4> lost{};
+};
+
 template <class Message>
 uint32_t listed_message_index() {
   if (message_index_of<Message> == unlisted) [[unlikely]] {
@@ -239,12 +251,15 @@ class Agent : public Random, public Clock<Agent<Kind>> {
   }
   double produce_towards(Substance substance, double clearance, double saturation, Meter& meter) {
     const double given = read_meter(substance, meter);
-    produce_towards(substance, clearance, saturation);
+    produce_towards(substance, metered_clearance(substance, {position(), clearance, saturation}), saturation);
     meter = substance.advances_in(step_for_pacing()) && clearance != 0
                 ? Meter{position(), clearance, saturation, step_for_pacing() + 1, id().low}
                 : Meter{};
     return given;
   }
+
+  /// For halo's libraries.
+  detail::TurnNotes& turn_notes() const { return notes_; }
 
   /// Adds a value to this step's entry in a time series. A count needs none.
   void observe(Observable observable, double value = 1) {
@@ -291,6 +306,16 @@ class Agent : public Random, public Clock<Agent<Kind>> {
       batch_.host->deposit(detail::checked_handle(substance.index), position(), mass_per_time, clearance);
   }
 
+  /// A meter reads by how much the voxel differs from the saturation, so rounding must leave some of that.
+  double metered_clearance(Substance substance, const Meter& meter) const {
+    if (meter.saturation == 0) return meter.clearance;
+    for (const auto& [settings, handle] : world_.substances) {
+      if (handle.index == substance.index)
+        return std::min(meter.clearance, 0x1p24 * detail::own_clearance(settings, world_.size));
+    }
+    return meter.clearance;
+  }
+
   double read_meter(Substance substance, const Meter& meter) const {
     if (substance.mean == detail::unlisted)
       throw std::logic_error("a meter was used on a substance that is not metered; set .metered = true");
@@ -301,7 +326,14 @@ class Agent : public Random, public Clock<Agent<Kind>> {
           "every step, with a clearance of 0 for no exchange");
     }
     const double mean = batch_.host->concentration(substance.mean, meter.place);
-    return substance.advance_time * (meter.clearance * (meter.saturation - mean));
+    const double clearance = metered_clearance(substance, meter);
+    if (clearance < meter.clearance && meter.saturation - mean > meter.saturation / 1024) {
+      throw std::range_error(
+          "a meter cannot tell what a perfect source gives in the voxel of a perfect sink, or of another "
+          "such "
+          "source; lower their clearances");
+    }
+    return substance.advance_time * (clearance * (meter.saturation - mean));
   }
 
   template <class... Kinds>
@@ -344,6 +376,7 @@ class Agent : public Random, public Clock<Agent<Kind>> {
   Vec3 target_;  ///< once it has moved: until then no register is spent on it
   uint32_t sent_ = 0;
   mutable uint32_t lookups_ = 0;
+  mutable detail::TurnNotes notes_;
   bool moved_ = false, dead_ = false;
 };
 

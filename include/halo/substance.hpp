@@ -89,5 +89,15 @@ struct SubstanceSpec {
   Substance handle;
 };
 
+/// About the clearance with which an agent would match a voxel's diffusion, decay and store together.
+inline double own_clearance(const SubstanceSettings& settings, Vec3 world_size) {
+  double volume = 1, rate = settings.decay + 1 / (settings.time_step * settings.every);
+  for (size_t axis = 0; axis < 3; ++axis) {
+    const double side = world_size[axis] / settings.voxels[axis];
+    if (side != 0) volume *= side, rate += 2 * settings.diffusion / (side * side);
+  }
+  return volume * rate;
+}
+
 }  // namespace detail
 }  // namespace halo

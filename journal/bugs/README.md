@@ -374,7 +374,21 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [tiny-number-is-refused.md](tiny-number-is-refused.md) | 1e-50 was refused for a float |
 | [tiny-pair-range-loses-pairs.md](tiny-pair-range-loses-pairs.md) | A tiny range lost pairs |
 | [trailing-comma-shifts-columns.md](trailing-comma-shifts-columns.md) | A separator at the end shifted every column |
-| [two-draws-differ-by-compiler.md](two-draws-differ-by-compiler.md) | Two draws in one expression differ by compiler |
+| [two-draws-differ-by-compiler.md](two-draws-differ-by-compiler.md) | Two draws in one expression differed by compiler |
+| [clang-crashes-on-a-coroutine.md](clang-crashes-on-a-coroutine.md) | clang++ crashed on a model's coroutine |
+| [order-of-operands-had-gaps.md](order-of-operands-had-gaps.md) | Draws in a declaration or a coroutine still came from the right |
+| [default-member-value-is-evaluated-twice.md](default-member-value-is-evaluated-twice.md) | A member's default value was evaluated twice |
+| [static-lambda-keeps-a-local.md](static-lambda-keeps-a-local.md) | Following plain numbers let a static keep their address |
+| [library-loses-its-parallel-region.md](library-loses-its-parallel-region.md) | A linked library lost its parallel regions |
+| [another-gcc-was-refused.md](another-gcc-was-refused.md) | A g++ without its headers for plug-ins was refused |
+| [static-that-halo-does-not-compile.md](static-that-halo-does-not-compile.md) | A library's static kept its first caller's value |
+| [library-loosens-the-reference.md](library-loosens-the-reference.md) | A linked library loosened the reference's arithmetic |
+| [clang-member-pointer-keeps-old-bytes.md](clang-member-pointer-keeps-old-bytes.md) | With clang++, a class with a pointer to a member kept old bytes |
+| [static-from-a-head-or-a-number-fails.md](static-from-a-head-or-a-number-fails.md) | A static from a constant in an `if`, or from a plain number, was refused |
+| [pair-of-numbers-taken-for-a-decimal.md](pair-of-numbers-taken-for-a-decimal.md) | `0,10,` in an included array was refused |
+| [regex-takes-minutes-to-compile.md](regex-takes-minutes-to-compile.md) | A rule with `std::regex` took minutes to compile |
+| [sleeping-setup-holds-the-run.md](sleeping-setup-holds-the-run.md) | A `setup` that slept held the run for ten timeouts |
+| [instructions-and-mappings-passed-unseen.md](instructions-and-mappings-passed-unseen.md) | `rdtsc`, inline assembly and `mprotect` passed unseen |
 | [two-machines-stand-still.md](two-machines-stand-still.md) | A job on two machines idled after the loss of one |
 | [unique-ptr-to-array-does-not-compile.md](unique-ptr-to-array-does-not-compile.md) | A unique_ptr to an array did not compile |
 | [unit-goes-to-ledger-column.md](unit-goes-to-ledger-column.md) | An observable's unit went to the ledger's column |
@@ -435,11 +449,31 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [from-forgets-run-under-reader.md](from-forgets-run-under-reader.md) | `--from` with `--forget-earlier` forgot a run under its reader |
 | [from-goes-on-with-a-branchs-model.md](from-goes-on-with-a-branchs-model.md) | A job went on with a branch's model |
 | [going-on-with-another-compiler.md](going-on-with-another-compiler.md) | Going on with another compiler only warned |
+| [one-disk-confirms-steps.md](one-disk-confirms-steps.md) | One disk beside memory confirmed steps unasked |
+| [status-waits-for-a-lost-disk.md](status-waits-for-a-lost-disk.md) | `status` waited for a disk that was lost in a commit |
+| [surplus-copies-stay.md](surplus-copies-stay.md) | Copies that were made while a machine was away stayed |
+| [verify-fails-on-shared-storage-after-a-loss.md](verify-fails-on-shared-storage-after-a-loss.md) | On shared storage, `verify` failed for some seconds after a loss |
+| [two-placers-of-copies.md](two-placers-of-copies.md) | Saves and repairs ranked the places of copies apart |
+| [run-gives-way-at-a-checkpoint.md](run-gives-way-at-a-checkpoint.md) | A run gave way to a replay without a save |
+| [recover-waits-beside-a-drained-keeper.md](recover-waits-beside-a-drained-keeper.md) | `recover` waited for ever beside a drained keeper |
+| [archive-ignores-lowered-claims.md](archive-ignores-lowered-claims.md) | An archive's history called a step safer than clients were told |
 | [import-stays-stored-twice.md](import-stays-stored-twice.md) | An import that is submitted again can stay stored twice |
 | [integrate-binds-more-than-there-is.md](integrate-binds-more-than-there-is.md) | `integrate` bound more than there was |
 | [integrate-misses-the-end-of-stiffness.md](integrate-misses-the-end-of-stiffness.md) | `integrate` missed the end of stiffness |
 | [integrate-passes-a-narrow-pole.md](integrate-passes-a-narrow-pole.md) | `integrate` passed a narrow pole |
 | [integrate-passes-a-pole-of-two-variables.md](integrate-passes-a-pole-of-two-variables.md) | `integrate` passed a pole of two variables |
+| [integrate-passes-narrower-poles.md](integrate-passes-narrower-poles.md) | `integrate` passed narrower poles, and dips |
+| [integrate-fails-at-kinks-and-floats.md](integrate-fails-at-kinks-and-floats.md) | `integrate` failed at kinks, beside poles and on floats |
+| [integrate-stops-a-voltage-at-zero.md](integrate-stops-a-voltage-at-zero.md) | `integrate` stopped a voltage at 0 |
+| [integrate-seeds-a-zero.md](integrate-seeds-a-zero.md) | `integrate` moved a variable that was exactly 0 |
+| [reactions-oscillate-slowly.md](reactions-oscillate-slowly.md) | Reactions oscillated falsely, and slowly |
+| [steep-law-between-vessels.md](steep-law-between-vessels.md) | A steep law between vessels failed a stable run |
+| [law-with-a-root-fails.md](law-with-a-root-fails.md) | A law with a power below 1 always failed |
+| [short-lived-dose-yields-too-much.md](short-lived-dose-yields-too-much.md) | A short-lived dose yielded too much |
+| [fading-injection-is-lost.md](fading-injection-is-lost.md) | A fading injection was lost between advances |
+| [meter-misreports-a-perfect-source.md](meter-misreports-a-perfect-source.md) | A meter misreported a perfect source |
+| [two-kinds-of-prey.md](two-kinds-of-prey.md) | Eating and holding went wrong with two kinds |
+| [fast-grown-neurite-retracts-slowly.md](fast-grown-neurite-retracts-slowly.md) | A neurite that had grown fast retracted slowly |
 | [integrate-sticks-at-a-pole.md](integrate-sticks-at-a-pole.md) | `integrate` stuck beside a pole |
 | [interrupt-misses-runs-of-threads.md](interrupt-misses-runs-of-threads.md) | Interrupt misses runs of threads |
 | [interrupted-split-blocks-repeat.md](interrupted-split-blocks-repeat.md) | Interrupted split blocks repeat |
@@ -447,6 +481,22 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [keep-every-0-is-ignored.md](keep-every-0-is-ignored.md) | `--keep-every 0` was ignored |
 | [kept-archive-rots-unseen.md](kept-archive-rots-unseen.md) | A job did not see later damage to a kept step's archive |
 | [killed-job-drops-announced-steps.md](killed-job-drops-announced-steps.md) | The job after a killed one dropped announced steps |
+| [full-folder-leaves-result-only-on-scratch.md](full-folder-leaves-result-only-on-scratch.md) | A full folder left a job's result only on scratch |
+| [killed-job-leaves-steps-only-on-scratch.md](killed-job-leaves-steps-only-on-scratch.md) | A killed job left its last steps only on scratch |
+| [killed-jobs-data-stays-on-scratch.md](killed-jobs-data-stays-on-scratch.md) | A killed job's data stayed on scratch |
+| [fallback-drops-past-observables.md](fallback-drops-past-observables.md) | A fallback dropped the past observables |
+| [cluster-only-run-does-not-fall-back.md](cluster-only-run-does-not-fall-back.md) | A client's run did not go on from its archive |
+| [job-idles-for-an-absent-node.md](job-idles-for-an-absent-node.md) | A job with `--nodes` made no step without one machine |
+| [frozen-folder-stops-the-nodes.md](frozen-folder-stops-the-nodes.md) | A frozen results folder stopped the nodes |
+| [archived-kept-steps-fill-scratch.md](archived-kept-steps-fill-scratch.md) | Kept steps filled the scratch disks, though they were archived |
+| [rescue-waits-for-lost-voters.md](rescue-waits-for-lost-voters.md) | RESCUE.txt fetched nothing without one machine of three |
+| [steps-of-a-killed-old-job-are-not-fetched.md](steps-of-a-killed-old-job-are-not-fetched.md) | The steps of a killed job of 0.2.0 were not fetched |
+| [fetched-steps-are-never-told.md](fetched-steps-are-never-told.md) | No job told of the steps that one had fetched |
+| [upgraded-chain-ignores-named-plugin.md](upgraded-chain-ignores-named-plugin.md) | An upgraded chain ignored the plug-in that was named |
+| [upgraded-chain-refuses-its-image.md](upgraded-chain-refuses-its-image.md) | An upgraded chain refused its own image |
+| [hdf5-reader-is-not-confined.md](hdf5-reader-is-not-confined.md) | The HDF5 reader had the user's rights |
+| [recorded-exports-differ-in-bytes.md](recorded-exports-differ-in-bytes.md) | Streams and VTKHDF files of the same rows differed |
+| [killed-swc-export-leaves-drafts.md](killed-swc-export-leaves-drafts.md) | A killed SWC export left `.partial` trees |
 | [lanes-traced-with-seed-zero-never-start.md](lanes-traced-with-seed-zero-never-start.md) | A rule on lanes was traced with the seed 0, and never ended |
 | [list-of-64-bit-numbers-is-refused.md](list-of-64-bit-numbers-is-refused.md) | List of 64 bit numbers is refused |
 | [local-in-a-switch-is-added-to.md](local-in-a-switch-is-added-to.md) | A local that a `case` skipped was not zero if it was added to |
@@ -539,3 +589,48 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [watch-of-a-lost-run-never-ends.md](watch-of-a-lost-run-never-ends.md) | The watch of a run that the cluster had given up waited for good |
 | [whole-parameter-is-rounded.md](whole-parameter-is-rounded.md) | Whole parameter is rounded |
 | [wiped-keepers-found-a-second-cluster.md](wiped-keepers-found-a-second-cluster.md) | Wiped keepers founded a second cluster |
+| [abandoned-stop-overtakes-resume.md](abandoned-stop-overtakes-resume.md) | A stop that had been given up overtook a resume |
+| [arm-of-a-branch-is-refused.md](arm-of-a-branch-is-refused.md) | The arm of a branch was refused |
+| [branch-misses-dose-by-own-state.md](branch-misses-dose-by-own-state.md) | A branch missed a dose that went by an agent's age |
+| [branch-of-a-replicate-keeps-its-dose.md](branch-of-a-replicate-keeps-its-dose.md) | The control of a replicate kept a dose |
+| [coordinator-with-slow-link-keeps-its-role.md](coordinator-with-slow-link-keeps-its-role.md) | A coordinator with a slow link keeps its role |
+| [drain-acts-again-on-the-replacement.md](drain-acts-again-on-the-replacement.md) | A drain acted again, on the replacement |
+| [each-run-awaits-absent-machines-anew.md](each-run-awaits-absent-machines-anew.md) | Each resumed run waited 30 s anew for machines that were long gone |
+| [earlier-release-steps-new-run.md](earlier-release-steps-new-run.md) | 0.2.0 stepped a run of 0.3.0 |
+| [export-fails-after-coordinator-was-cut-off.md](export-fails-after-coordinator-was-cut-off.md) | An export failed after the coordinator was cut off |
+| [first-state-forgotten-under-reader.md](first-state-forgotten-under-reader.md) | An imported first state was forgotten under its reader |
+| [forget-overtakes-reader-that-is-cut-off.md](forget-overtakes-reader-that-is-cut-off.md) | `forget` overtook a reader that was cut off |
+| [frames-refuse-a-kept-step.md](frames-refuse-a-kept-step.md) | `frames([7])` refused a kept step |
+| [import-over-slow-link-is-never-stored.md](import-over-slow-link-is-never-stored.md) | An import over a slow link was never stored |
+| [interrupted-sweep-goes-on-in-a-pool.md](interrupted-sweep-goes-on-in-a-pool.md) | An interrupted sweep went on in a pool of processes |
+| [job-ignores-linked-library.md](job-ignores-linked-library.md) | A job ignored another linked library |
+| [killed-migration-fails-next-resume.md](killed-migration-fails-next-resume.md) | A killed migration failed the next resume |
+| [labels-reorder-an-array-of-vectors.md](labels-reorder-an-array-of-vectors.md) | Labels such as x.0, y.0, z.0, x.1 were reordered |
+| [large-arm-is-refused.md](large-arm-is-refused.md) | A large arm was refused before its dose |
+| [listed-before-it-votes.md](listed-before-it-votes.md) | A node was listed before it was a voter |
+| [live-page-rolls-run-back.md](live-page-rolls-run-back.md) | The live page interrupted a run |
+| [metrics-never-pass-a-lost-history.md](metrics-never-pass-a-lost-history.md) | The metrics never passed a lost history |
+| [metrics-round-observables.md](metrics-round-observables.md) | The metrics rounded observables |
+| [old-archive-takes-any-source.md](old-archive-takes-any-source.md) | An old archive took any source |
+| [old-plugin-with-threads-is-not-read.md](old-plugin-with-threads-is-not-read.md) | An old plug-in with a thread or a shared library could not be read |
+| [old-run-goes-on-without-its-library.md](old-run-goes-on-without-its-library.md) | A run of 0.2.0 went on without its library |
+| [old-run-goes-on-without-late-option.md](old-run-goes-on-without-late-option.md) | An old run went on without an option that mattered later |
+| [old-run-with-a-table-cannot-resume.md](old-run-with-a-table-cannot-resume.md) | A run of 0.2.0 with a table could not be resumed |
+| [old-run-with-dead-twin-goes-on.md](old-run-with-dead-twin-goes-on.md) | An old run went on after one of two twins had died |
+| [page-shows-frame-that-no-run-has.md](page-shows-frame-that-no-run-has.md) | The live page showed a frame that no run had |
+| [paused-reader-loses-step-in-rolling-restart.md](paused-reader-loses-step-in-rolling-restart.md) | A paused reader loses its step when every node is restarted in turn |
+| [refused-resume-cancels-a-stop.md](refused-resume-cancels-a-stop.md) | A refused resume cancelled a stop |
+| [repeated-chain-takes-rows-of-old-release.md](repeated-chain-takes-rows-of-old-release.md) | A repeated chain took an earlier release's rows |
+| [reuse-forgets-a-given-default.md](reuse-forgets-a-given-default.md) | A reuse forgot a default that was given |
+| [rows-deleted-under-reader-when-disk-has-room.md](rows-deleted-under-reader-when-disk-has-room.md) | Rows were deleted under their reader |
+| [slow-link-holds-up-the-run.md](slow-link-holds-up-the-run.md) | One node's slow link held up the run |
+| [slow-reader-fills-the-disks.md](slow-reader-fills-the-disks.md) | A slow reader filled the disks |
+| [slow-save-gives-no-reason.md](slow-save-gives-no-reason.md) | A run that waited for a slow save gave no reason |
+| [starved-nodes-never-save.md](starved-nodes-never-save.md) | Starved nodes never saved |
+| [stop-succeeds-though-run-has-failed.md](stop-succeeds-though-run-has-failed.md) | A stop succeeded though the run had failed |
+| [stopped-coordinator-keeps-its-role.md](stopped-coordinator-keeps-its-role.md) | A coordinator that kept being stopped kept its role |
+| [two-branches-wait-for-each-other.md](two-branches-wait-for-each-other.md) | Two submissions waited for each other |
+| [two-pauses-lengthen-a-later-failover.md](two-pauses-lengthen-a-later-failover.md) | Two pauses lengthened a later change of coordinator |
+| [untreated-arm-of-an-import-is-refused.md](untreated-arm-of-an-import-is-refused.md) | The untreated arm of an archived import was refused |
+| [watch-gives-up-in-an-outage.md](watch-gives-up-in-an-outage.md) | A watch that began in an outage gave up |
+| [with-hides-a-failed-run.md](with-hides-a-failed-run.md) | Leaving `with` hid a failed run |

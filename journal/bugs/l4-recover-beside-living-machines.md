@@ -163,7 +163,7 @@ A client that hears of the step again from the other side, after it has heard th
 
 ## Still open
 
-A run is denied while its entry and all its saved steps are on absent nodes that this side never listed, even if its upload's files are here. `TwoSides.NorOneOfWhichOnlyTheUploadHasReturned` is expected to fail.
+A run is denied while its entry, its sketches and all its saved steps are on absent nodes that this side never listed, even if its upload's files are here. `TwoSides.NorOneOfWhichOnlyTheUploadHasReturned` is expected to fail.
 No fix is possible, for two reasons.
 
 - **Without the upload's files** nothing here tells of the run or of those nodes. Every message and every disk is as if the other side had taken no run and no newcomer. All machines are then back, and the cluster must answer (P38).

@@ -10,4 +10,4 @@
 
 **Test.** `tests/cases/archives/long_past_is_dropped.py`, and `tests/system/test_sweeps.py`.
 
-**Cost.** A chain of jobs that outgrows the limit stops until it is given the option. A job that falls back to its own archive cannot ask, and still only warns.
+**Cost.** A chain of jobs that outgrows the limit stops until it is given the option. [So does a job that falls back](fallback-drops-past-observables.md).

@@ -22,3 +22,18 @@ so the disks are loaded in proportion to their room.
 
 **The test was wrong.** With 5,220 agents two copies are 3.75 MB, and the four disks have 3.63 MB above their reserves. That save had succeeded, at the fourth try, only because uploads that arrive together can overshoot into the reserve.
 The three larger sizes had never been reached. The test now has 5,000 agents, on disks of eight uneven sizes that can take them. One of those costs three rollbacks without the two changes, and none more than one with them.
+
+## Saves that barely fit
+
+A review of the tests then found 5,280 to 5,490 agents to cost two rollbacks or more. A log of each disk's decisions showed four causes.
+
+| Cause | Fix |
+| --- | --- |
+| A disk forgot writes that were under way, so shards that came together overshot by chance | It counts them. A shard's last quarter may use the reserve, up to 16 MiB, so what fitted by luck fits always |
+| The shards fitted, and the manifest of a kilobyte was refused | Manifests and history may use a quarter of the reserve |
+| The second try was placed while the first still took room in files that no node listed | It waits until every node has taken the order to delete them, and has reported since |
+| Nodes passed over the places that they were given, by free room from the start of the epoch | With named places, only the disks themselves refuse |
+
+**A wrong guess.** Subtracting every unfinished write counted some twice, since a disk may have made a write that it has not yet confirmed. That refused shards which fitted.
+
+**The test** no longer skips. Of 37 sizes and spreads of room, from 4,800 to 5,700 agents, 29 cost one rollback at most, and 8 end the run for lack of room. Such an end still comes only after some minutes of tries, since a disk may be emptied.

@@ -9,4 +9,5 @@ At first that left out every node that joined it later, as a possible replacemen
 
 **Test.** `RestartingCoordinator`. **Cost.** None.
 
-**What remains.** In that schedule, even two such failures would have taken 10 s more than the limit allows. So the seed can fail again when its schedule shifts.
+**A second cause.** Seed 5000308 then failed with only two such failures. Its steps take 31 s, and an epoch planned seven at once, so the checkpoint that should follow a fault came after 220 s.
+Plans now reach a minute ahead at most, or two steps. Once a run has had a fault, two are planned until one has been timed. Two tries that went by the nodes' own times changed nothing, since the simulator models those. The coordinator's clock now counts, also for how near the end is. That leaves nodes less slack where a step takes over about 7 s.

@@ -93,4 +93,9 @@ With one strand to a link, 82 of 300 dishes diverged at first and had to start a
 
 **Cost.** No bits change. A sub-step took 14 s and 350 MB on 64³ voxels, and 124 s and 1.6 GB on 128³, with about 130 corrections. In the whole elimination's order of voxels, 64³ took 34 s, and 128³ over nine minutes and 3.9 GB.
 
-**Still open.** Over 2^21 voxels, which is 128³, the step fails as before, since one node would hold all equations in memory that no limit counts. `test_extreme_models.py` has a test that is expected to fail.
+## The fourth fix: memory that is counted
+
+Over 2^21 voxels the step still failed, only because one node would hold all equations in memory that no limit counted. That node now claims 900 bytes a voxel against its limit first, and the run stops as for any lack of memory if they do not fit.
+The bound is now 2^27 voxels, for the 32-bit numbers of links. 130³ voxels took 23 s and 2.0 GB; nothing larger was run. The work is still one core's.
+
+`test_extreme_models.py` has both. The test of the advice for too many voxels pinned the old bound, and now asks the check itself about 513³.

@@ -218,6 +218,7 @@ class Background:
         self._events: list[Event] = []
         self._warned = 0  # how many events have been looked at for warnings and prints
         self._failure: HaloError | None = None
+        self._is_failure_heard = False
         self._ended = False
         self._news = threading.Condition()
         self._reader = threading.Thread(target=self._read, daemon=True)
@@ -267,6 +268,13 @@ class Background:
             yield event
             seen += 1
         if self._failure:
+            self._is_failure_heard = True
+            raise self._failure
+
+    def raise_unheard_failure(self) -> None:
+        """A command that was asked to end before it could heed that has not failed."""
+        if self._failure and not self._is_failure_heard and self._process.returncode != -signal.SIGTERM:
+            self._is_failure_heard = True
             raise self._failure
 
     @property

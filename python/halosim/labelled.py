@@ -79,13 +79,20 @@ def flat_table(table: pd.DataFrame, name: str) -> pd.DataFrame:
 
 
 def stem_and_place(label: Hashable, field: str) -> tuple[str, tuple[int, ...]]:
-    """The numbers and the axis that end a label give its place in a field. A bare number does not."""
+    """The numbers and the axis that end a label give its place in a field. A bare number does not.
+
+    The axis counts last, as in x.1, since an array's vectors lie one after another.
+    """
     words = re.split(r"\.|_(?=[xyz]$)", str(label).lower())
-    place: list[int] = []
+    items: list[int] = []
+    axes: list[int] = []
     while words and (words[-1] in AXES or (words[-1].isdecimal() and len(words) > 1)):
         word = words.pop()
-        place.insert(0, AXES.index(word) if word in AXES else int(word))
-    stem = ".".join(words)
+        if word in AXES:
+            axes.insert(0, AXES.index(word))
+        else:
+            items.insert(0, int(word))
+    stem, place = ".".join(words), items + axes
     is_fraction = stem != field.lower() and re.fullmatch(r".*\d\.\d+", str(label)) and len(place) == 1
     return stem, () if is_fraction else tuple(place)
 
@@ -98,6 +105,9 @@ def in_order_of_axes(values: Any, field: str) -> Any:
         labels = [stem_and_place(label, field) for label in values.columns]
         stems, places = {stem for stem, _ in labels}, [place for _, place in labels]
         is_vector = sorted(places) == [(0,), (1,), (2,)]
+        if all(places):  # pandas numbers only the repeats of a name: x, y, z, x.1
+            depth = max(map(len, places), default=0)
+            places = [(0,) * (depth - len(place)) + place for place in places]
         if all(places) and len(set(places)) == len(places) and (is_vector or len(stems) == 1):
             return values.iloc[:, sorted(range(len(places)), key=places.__getitem__)]
     return values

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import heapq
 import json
 import operator
 import tempfile
@@ -287,7 +288,7 @@ class Results:
     ) -> Iterator[Frame]:
         """The frames that the run has recorded, in order of step; or else one of each kept step.
 
-        steps: only these.
+        steps: only these. A kept step may be among them, though no film has it.
         recorded: False takes the kept steps anyway, as `grid` does. A name chooses among several films.
         Of a kept step only what `style` needs is read: of over 300,000 agents a slice, as thick as `cut`.
         """
@@ -298,10 +299,20 @@ class Results:
             yield from self._kept_frames(steps, style)
             return
         wanted = None if steps is None else set(steps)
-        between = flags(first_step=min(wanted), last_step=max(wanted)) if wanted else []
         (film,) = (one for one in self._record()["definition"]["recording"]["frames"] if one["name"] == name)
+        only_kept = {step for step in wanted or () if recorded is None and step % int(film["every"]) != 0}
+        only_kept &= set(self.status().kept_steps if only_kept else ())
+        if wanted is None or not only_kept:
+            yield from self._recorded_frames(film, wanted, style)
+            return
+        filmed = self._recorded_frames(film, wanted - only_kept, style) if wanted != only_kept else ()
+        kept = self._kept_frames(sorted(only_kept), style)
+        yield from heapq.merge(filmed, kept, key=lambda frame: frame.step)
+
+    def _recorded_frames(self, film: Any, wanted: set[int] | None, style: Style) -> Iterator[Frame]:
+        between = flags(first_step=min(wanted), last_step=max(wanted)) if wanted else []
         share = f"a sample of {100 * film['sample']:.3g}%" if film.get("sample", 1) < 1 else ""
-        with agent_stream(*self._where(), f"--table={name}", *between) as stream:
+        with agent_stream(*self._where(), f"--table={film['name']}", *between) as stream:
             for frame in frames_in(stream, wanted):
                 notes = [share, slice_to_read(frame.size, 0, style)[1]]
                 yield replace(frame, note=", ".join(filter(None, notes)))

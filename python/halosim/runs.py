@@ -38,7 +38,8 @@ class Run(Results):
 
     Where a method takes `step`, the default is the latest saved step. Earlier ones are deleted, unless the
     run was told to keep them: see the options `keep` and `keep_every`.
-    As a context manager, it stops a run that this process started on this machine.
+    As a context manager, it stops a run that this process started on this machine, and raises
+    RunFailed if that has failed unnoticed.
     """
 
     def __init__(
@@ -63,8 +64,8 @@ class Run(Results):
             try:
                 with contextlib.suppress(HaloError):  # the first use reports it
                     self._record()
-            except (HaloWarning, KeyboardInterrupt):  # the user will get no Run to stop
-                self.__exit__()
+            except (HaloWarning, KeyboardInterrupt) as error:  # the user will get no Run to stop
+                self.__exit__(type(error))
                 raise
 
     def __repr__(self) -> str:
@@ -73,9 +74,11 @@ class Run(Results):
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, error_type: object = None, *_: object) -> None:
         if self._process:
             self._process.end()
+            if error_type is None:
+                self._process.raise_unheard_failure()
 
     def saved_steps(self) -> Iterator[SavedStep]:
         """Each saved step, in order, waiting for those to come. Raises RunFailed if the run fails.

@@ -7,7 +7,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
-from halosim.children import as_children_of
+from halosim.children import Parent, as_children_of
 from halosim.command import advice_in, failure
 from halosim.errors import BadInput, HaloError, RunFailed
 from halosim.launch import run, submit
@@ -24,7 +24,7 @@ MOST_TRIES = 3  # of a run that saves nothing and is killed, as when its machine
 class Shared:
     """What all runs of a sweep have in common. Its paths are absolute."""
 
-    sweep: str  #: tells it from other sweeps
+    sweep: Parent
     model: str | None
     steps: int
     start: Origin | Path | None
@@ -63,7 +63,7 @@ def check(case: Case) -> None:
         assert shared.model
         words = ["describe", shared.model, *setting_flags(case.settings, Scratch())]
     with as_children_of(case.shared.sweep):
-        done = call_in_fork(case.shared.sweep, *words)
+        done = call_in_fork(case.shared.sweep.name, *words)
     if done.returncode != 0 and isinstance(error := failure(done.returncode, done.stderr), BadInput):
         raise case.blamed(error)
 
@@ -82,7 +82,7 @@ def run_unsaved(case: Case) -> Outcome:
     )
     words += flags(**{name: shared.options.get(name) for name in ("threads", "memory_limit", "rule_timeout")})
     for _ in range(MOST_TRIES):
-        done = call_in_fork(shared.sweep, "observe", "--labels", *words)
+        done = call_in_fork(shared.sweep.name, "observe", "--labels", *words)
         if done.returncode != -signal.SIGKILL:
             break
     if done.returncode != 0:

@@ -21,7 +21,7 @@ import pandas as pd
 import xarray as xr
 from typing_extensions import Unpack
 
-from halosim.children import Children
+from halosim.children import new_parent
 from halosim.command import cache_folder, call, pass_on, warn
 from halosim.display import progress_bar
 from halosim.errors import BadInput, HaloError, RunFailed, SweepFailed
@@ -295,10 +295,9 @@ def sweep(
         first = frozen_start(first_state if start is None else start, scratch)
         seed_list = seeds_in(seeds, first)
         plugin = None if model is None else frozen(model, first, scratch)
-        children = Children()
-        shared = Shared(
-            children.name, plugin, steps, first, absolute(dir), absolute(cluster), overwrite, options
-        )
+        pool = stack.enter_context(ThreadPoolExecutor(max(at_once or 1, 1)))
+        parent = stack.enter_context(new_parent())  # is left before the pool waits for its threads
+        shared = Shared(parent, plugin, steps, first, absolute(dir), absolute(cluster), overwrite, options)
         if isinstance(first, Origin) and plugin is None and not first.stored_model:
             # An edit of its source is refused now, and means nothing later.
             check(Case(shared, "the origin's parameters", {}, first.seed, False))
@@ -314,8 +313,6 @@ def sweep(
                 chosen = {name: settings.text(name, row[name]) for name in row} | dict(zip(axes, texts))
                 for seed in seed_list:
                     cases.append(Case(shared, settings.label(chosen, seed), chosen, seed, not cases))
-        pool = stack.enter_context(ThreadPoolExecutor(max(at_once or 1, 1)))
-        stack.callback(children.end)  # before the pool waits for its threads
         if (
             points is None
             and (plugin is not None or isinstance(first, Origin))

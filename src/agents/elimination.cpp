@@ -11,7 +11,8 @@
 namespace halo {
 namespace {
 
-constexpr size_t most_voxels = size_t{1} << 21;
+/// The incomplete elimination numbers its links with 32 bits.
+constexpr size_t most_voxels = size_t{1} << 27;
 constexpr size_t most_links = size_t{1} << 26;
 constexpr double largest_result = 1e150;
 constexpr uint32_t none = UINT32_MAX;

@@ -19,6 +19,9 @@ struct VoxelEquation {
   std::array<double, 3> links{};  ///< the rate of exchange through the upper face on each axis
 };
 
+/// About what a large grid takes, with the equations and the messages that bring them.
+inline constexpr size_t elimination_bytes_per_voxel = 900;
+
 /// Throws ModelFailure, for the step that reads `state`, if the equations are too many even to gather.
 void require_few_voxels(const SubstanceRule& rule, uint64_t state);
 

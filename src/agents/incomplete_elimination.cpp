@@ -29,6 +29,7 @@ class IncompleteElimination {
     for (uint32_t own = 0; own < removals_.size(); ++own) {
       eliminate(own, merged_links(own));
       if (!(rows_.back().pivot >= least_pivot)) rule.fail_as_out_of_range(state);
+      if (branch_of_.size() > UINT32_MAX) rule.fail_as_too_large(state);
     }
     waiting_ = decltype(waiting_)();
   }

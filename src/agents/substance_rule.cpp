@@ -126,6 +126,9 @@ void add_yields(const World& world, size_t index, std::vector<SubstanceRule>& ru
         units >= 0 || !own.steady, reaction,
         fmt::format("it uses up '{}', which is steady and so has no store; set .steady = false", own.name));
     if (units != 0) rule->yields.push_back({index, units});
+    rule->is_converted |= units < 0 && std::ranges::any_of(parties, [&](const SubstanceRule* other) {
+                            return units_in(reaction.products, *other) > units_in(reaction.reactants, *other);
+                          });
     rule->keeps_errors = true;
   }
 }
@@ -163,6 +166,25 @@ int sub_steps_to_settle(const World& world, const std::vector<SubstanceRule>& ru
   return 1 + static_cast<int>(std::ranges::max(lengths));
 }
 
+/// Reactions see a dose for a whole sub-step before any of it fades, so their yield is too large by the share
+/// that fades in that time. These keep it to a tenth. A first level is a dose too, if nothing keeps it up.
+int sub_steps_for_doses(const World& world, const SubstanceRule& rule) {
+  const SubstanceSettings& settings = *rule.settings;
+  const bool is_reactant = std::ranges::any_of(
+      world.reactions, [&](const Reaction& reaction) { return units_in(reaction.reactants, rule) != 0; });
+  bool is_kept_up = settings.source || settings.fixed;
+  for (size_t face = 0; face < 6; ++face) {
+    const FaceRule& own = rule.faces[face / 2][face % 2];
+    is_kept_up |= own.wall == GridWall::fixed && own.value > 0;
+  }
+  const bool is_dosed =
+      (settings.initial && !is_kept_up) ||
+      std::ranges::count(world.grid_changes, rule.handle.index, &detail::GridChange::grid) != 0;
+  if (!is_reactant || !is_dosed) return 1;
+  const double count = std::ceil(10 * rate_of_slowest_mode(world, rule) * rule.handle.advance_time);
+  return static_cast<int>(std::clamp<double>(count, 1, most_substance_sub_steps));
+}
+
 /// Reactions are explicit, so they may take only part of what a voxel holds in one sub-step. Only for those
 /// of first order is that known in advance. Growth needs as many sub-steps, since what stops it must be as
 /// fast.
@@ -186,7 +208,9 @@ int choose_sub_steps(const World& world, const SubstanceRule& rule) {
                       "chosen, or lower their rates",
                       settings.sub_steps, least));
   if (settings.sub_steps != 0) return settings.sub_steps;
-  return settings.steady ? 1 : std::max(sub_steps_for_accuracy(world, rule), static_cast<int>(enough));
+  if (settings.steady) return 1;
+  return std::max(
+      {sub_steps_for_accuracy(world, rule), sub_steps_for_doses(world, rule), static_cast<int>(enough)});
 }
 
 /// Substances that are linked by reactions are one mixture, and take the most sub-steps that any of them

@@ -70,7 +70,8 @@ struct SubstanceRule {
   double amplification = 0;
   int most_cycles = 500;
   std::vector<Yield> yields;
-  uint32_t mixture = 0;  ///< the first grid among the substances that reactions link it to, and its own
+  bool is_converted = false;  ///< a reaction that uses it up has products, which would gain any overdraft
+  uint32_t mixture = 0;       ///< the first grid among the substances that reactions link it to, and its own
   std::vector<Level> levels;
 
   /// The power of two by which factors are multiplied if the values are about `size`, lest products
@@ -97,8 +98,12 @@ struct SubstanceRule {
   /// a `bound` on the amplification. Agents and reactions may multiply them, so they are solved for again.
   static double trace_level(double size, double bound) { return size * std::min(0x1p-38 * bound, 0x1p-12); }
 
-  /// Whether reactions that add `net` for each unit of time would take more than `value` in a sub-step.
-  bool is_overdrawn(double value, double net) const { return net < 0 && storage * value + net < 0; }
+  /// By how much reactions that add `net` would take more than `value` in a sub-step, for each unit of time.
+  double overdraft(double value, double net) const { return net < 0 ? -(storage * value + net) : 0; }
+  /// A law with a power below 1 overdraws a faint enough trace in any sub-step, and then just empties it.
+  bool is_harmless(double overdraft, double largest_value) const {
+    return overdraft <= (is_converted ? 0 : 0x1p-20 * storage * largest_value);
+  }
 
   /// Whether readings heed `relative_diffusion`, among voxels where it has these extremes.
   static bool is_barrier(double least, double most) { return least <= most / 2; }

@@ -63,7 +63,10 @@ void Calls::receive(const Address& from, Bytes bytes) {
   if (answered == pending_.end()) return;
   // BUSY comes from a timer, so it says nothing of a disk that may hang.
   for (auto& [key, call] : pending_) {
-    if (call.address == answered->second.address && reply.status() != Reply::BUSY) call.silent_ticks = 0;
+    if (call.address != answered->second.address || reply.status() == Reply::BUSY) continue;
+    call.silent_ticks = 0;
+    // On a client's slow link, a request may still be queued behind the one that is now done.
+    if (settings_.name.empty() && reply.status() == Reply::DONE) call.ticks = 0;
   }
   if (reply.status() == Reply::WORKING) {
     if (answered->second.last_resort || answered->second.insists()) answered->second.ticks = 0;

@@ -87,16 +87,32 @@ CheckpointStore::JobPtr CheckpointStore::transfer(TransferOrder order, Done<Tran
 
 CheckpointStore::JobPtr CheckpointStore::store_blob(const SaveId& id, Bytes content, ReplicasPtr replicas,
                                                     Redundancy redundancy, Done<SaveResult> done) {
-  return parts_->store({.id = id, .replicas = std::move(replicas), .redundancy = redundancy},
-                       std::move(content), std::move(done));
+  SaveOrder order{.id = id,
+                  .replicas = std::move(replicas),
+                  .redundancy = redundancy,
+                  .blob_name = blob_name(id, content)};
+  return parts_->store(std::move(order), std::move(content), std::move(done));
 }
 
 CheckpointStore::JobPtr CheckpointStore::store_manifest(const SaveId& id, Bytes content,
                                                         std::vector<std::string> beside, ReplicasPtr replicas,
                                                         Redundancy redundancy, Done<SaveResult> done) {
-  return parts_->store(
-      {.id = id, .replicas = std::move(replicas), .redundancy = redundancy, .beside = std::move(beside)},
-      std::move(content), std::move(done));
+  SaveOrder order{.id = id,
+                  .replicas = std::move(replicas),
+                  .redundancy = redundancy,
+                  .beside = std::move(beside),
+                  .blob_name = manifest_name(id, content)};
+  return parts_->store(std::move(order), std::move(content), std::move(done));
+}
+
+CheckpointStore::JobPtr CheckpointStore::store_sketch(uint64_t run, uint64_t changes, Bytes content,
+                                                      ReplicasPtr replicas, Done<SaveResult> done) {
+  SaveOrder order{.id = {run},
+                  .replicas = std::move(replicas),
+                  .redundancy = {.copies = 1},
+                  .blob_name = sketch_name(run, changes, content)};
+  std::ranges::transform(*order.replicas, std::back_inserter(order.beside.emplace()), &Replica::name);
+  return parts_->store(std::move(order), std::move(content), std::move(done));
 }
 
 CheckpointStore::JobPtr CheckpointStore::fetch_blob(Shard blob, ReplicasPtr replicas,
@@ -107,8 +123,7 @@ CheckpointStore::JobPtr CheckpointStore::fetch_blob(Shard blob, ReplicasPtr repl
     freed();
   };
   const auto check = [content, name = blob.name, done = std::move(done)](RestoreResult result) {
-    const auto name_of = is_manifest(name) ? manifest_name : blob_name;
-    if (result.failure.empty() && name_of(id_in_name(name).value_or(SaveId{}), *content) != name) {
+    if (result.failure.empty() && name.find('-' + sha256_hex(*content) + '.') == std::string::npos) {
       result.failure = name + " does not hold what its name says";
     }
     Bytes bytes = result.failure.empty() ? std::move(*content) : Bytes();
@@ -132,6 +147,13 @@ CheckpointStore::JobPtr CheckpointStore::copy(const Shard& shard, const Replicas
   };
   return std::make_unique<CopyOrder>(parts_->calls, shard, sources, target, 0,
                                      std::make_shared<bool>(hurried), ended);
+}
+
+CheckpointStore::JobPtr CheckpointStore::delete_surplus(const Shard& shard, const Replicas& others,
+                                                        const Replica& target, Done<std::string> done) {
+  const auto ended = [done = std::move(done)](auto, std::string reason) { done(std::move(reason)); };
+  return std::make_unique<CopyOrder>(parts_->calls, shard, others, target, 0, std::make_shared<bool>(), ended,
+                                     /*is_surplus=*/true);
 }
 
 CheckpointStore::JobPtr CheckpointStore::verify(std::vector<Shard> shards, ModelPtr model,

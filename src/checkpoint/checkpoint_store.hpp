@@ -95,8 +95,9 @@ struct SaveOrder {
   uint32_t most_shards = most_shards_of_part;
   /// For an import: how many shards its earlier parts have. Its shards then go round the nodes.
   std::optional<size_t> first_shard;
-  /// The replicas to take first, in place of this node. A blob that has them is a manifest.
+  /// The replicas to take first, in place of this node.
   std::optional<std::vector<std::string>> beside;
+  std::string blob_name;  ///< only if there is no model
 
   // Only for CheckpointStore::begin_save.
   uint64_t plain_bytes = 0;            ///< about what all chunks will come to, uncompressed
@@ -156,6 +157,7 @@ struct KeepOrder {
   std::set<std::string> blobs;  ///< by name
   /// Of the rest, only files that this names as superseded or abandoned are deleted.
   std::function<bool(const SaveId&)> is_obsolete = [](const SaveId&) { return true; };
+  std::set<std::string> replaced;  ///< files of epoch 0 that go all the same
 };
 
 /// The requests and replies that a checkpoint store has received and could not read. Callers notice only a
@@ -216,6 +218,9 @@ class CheckpointStore {
   /// replicas.
   [[nodiscard]] JobPtr store_manifest(const SaveId& id, Bytes content, std::vector<std::string> beside,
                                       ReplicasPtr replicas, Redundancy redundancy, Done<SaveResult> done);
+  /// The same for a sketch of the run, which goes to all of `replicas` that take it.
+  [[nodiscard]] JobPtr store_sketch(uint64_t run, uint64_t changes, Bytes content, ReplicasPtr replicas,
+                                    Done<SaveResult> done);
   /// The content is there unless the result has a failure.
   [[nodiscard]] JobPtr fetch_blob(Shard blob, ReplicasPtr replicas,
                                   std::function<void(RestoreResult, Bytes content)> done);
@@ -230,6 +235,11 @@ class CheckpointStore {
   /// reason why it has not, or an empty text.
   [[nodiscard]] JobPtr copy(const Shard& shard, const Replicas& sources, const Replica& target, bool hurried,
                             Done<std::string> done);
+
+  /// Has `target` delete its copy, but only if it finds those of all `others` sound: see server/copier.hpp.
+  /// Gives the reason why it has not, or an empty text.
+  [[nodiscard]] JobPtr delete_surplus(const Shard& shard, const Replicas& others, const Replica& target,
+                                      Done<std::string> done);
 
   /// Has every byte of every copy read, and the digest recomputed. `model` is null for blobs.
   [[nodiscard]] JobPtr verify(std::vector<Shard> shards, ModelPtr model, ReplicasPtr replicas,

@@ -150,6 +150,10 @@ std::string manifest_name(const SaveId& id, ByteView content) {
   return name_prefix(id) + sha256_hex(content) + ".manifest";
 }
 
+std::string sketch_name(uint64_t run, uint64_t changes, ByteView content) {
+  return fmt::format("{}{}-{}.sketch", name_prefix({run}), changes, sha256_hex(content));
+}
+
 std::optional<SaveId> id_in_name(std::string_view name) {
   if (!name.starts_with(std::string(checkpoint_store_folder) + '/') || name.size() > 200) return std::nullopt;
   name.remove_prefix(checkpoint_store_folder.size() + 1);
@@ -160,7 +164,8 @@ std::optional<SaveId> id_in_name(std::string_view name) {
   if (!take_number(name, 10, '-', id.step) || !take_number(name, 10, '-', id.epoch)) return std::nullopt;
   const std::string_view ending =
       name.substr(std::min(name.size(), name.find_first_not_of("0123456789abcdef-")));
-  if (ending != ".piece" && ending != ".blob" && ending != ".manifest") return std::nullopt;
+  if (ending != ".piece" && ending != ".blob" && ending != ".manifest" && ending != ".sketch")
+    return std::nullopt;
   return id;
 }
 

@@ -73,7 +73,12 @@ std::string blob_name(const SaveId& id, ByteView content);
 /// The same for the blob that holds the manifest of the state `id`. It is kept and deleted with the state.
 std::string manifest_name(const SaveId& id, ByteView content);
 inline bool is_manifest(std::string_view name) { return name.ends_with(".manifest"); }
-inline bool is_blob(std::string_view name) { return name.ends_with(".blob") || is_manifest(name); }
+/// The same for the blob that holds a sketch of the run, when that had been changed so many times.
+std::string sketch_name(uint64_t run, uint64_t changes, ByteView content);
+inline bool is_sketch(std::string_view name) { return name.ends_with(".sketch"); }
+inline bool is_blob(std::string_view name) {
+  return name.ends_with(".blob") || is_manifest(name) || is_sketch(name);
+}
 
 /// The id that a shard or blob was named with. Nothing for any other text, so a name that passes is a
 /// safe path.

@@ -37,8 +37,21 @@ const Replica* place_apart(const Replica& first, std::vector<const Replica*> pla
 
 CopyCounter counter_of(const std::vector<const Replica*>& holders) {
   CopyCounter counter;
-  for (const Replica* holder : holders) counter.add(checksum(view_of(holder->machine)), holder->medium);
+  for (const Replica* holder : holders) counter.add(checksum(view_of(holder->machine)), *holder);
   return counter;
+}
+
+bool adds_durable_place(const Replica& replica, const std::vector<const Replica*>& present) {
+  CopyCounter counter = counter_of(present);
+  const uint32_t before = counter.count().durable_places;
+  counter.add(checksum(view_of(replica.machine)), replica);
+  return counter.count().durable_places > before;
+}
+
+bool adds_disk(const Replica& replica, const std::vector<const Replica*>& present) {
+  return replica.counts_as_disk() && std::ranges::none_of(present, [&](const Replica* other) {
+           return other->counts_as_disk() && other->machine == replica.machine;
+         });
 }
 
 }  // namespace
@@ -114,21 +127,25 @@ CopyCount least_of(const CopyCount& one, const CopyCount& other) {
           std::min(one.disks, other.disks)};
 }
 
-void CopyCounter::add(uint64_t machine, Medium medium) { copies_.emplace_back(machine, medium); }
+void CopyCounter::add(uint64_t machine, const Replica& holder) {
+  copies_.push_back({machine, holder.medium, !holder.counts_as_disk()});
+}
 
 CopyCount CopyCounter::count() {
-  CopyCount count{static_cast<uint32_t>(copies_.size()), 0, 0, 0, false};
+  CopyCount count{static_cast<uint32_t>(copies_.size()), 0, 0, 0, false, 0};
   std::sort(copies_.begin(), copies_.end());
+  std::optional<uint64_t> last_with_disk;
   for (size_t copy = 0; copy < copies_.size(); ++copy) {
-    const auto [machine, medium] = copies_[copy];
-    if (copy == 0 || machine != copies_[copy - 1].first) ++count.machines;
+    const auto [machine, medium, is_no_disk] = copies_[copy];
+    const bool is_new_machine = copy == 0 || machine != copies_[copy - 1].machine;
+    if (is_new_machine) ++count.machines;
+    if (!is_no_disk && std::exchange(last_with_disk, machine) != machine) ++count.disks;
     if (medium == Medium::memory) continue;
     ++count.durable_copies;
     const bool is_new_place = medium == Medium::shared ? !std::exchange(count.is_on_shared_storage, true)
-                                                       : copy == 0 || copies_[copy] != copies_[copy - 1];
+                                                       : is_new_machine || medium != copies_[copy - 1].medium;
     if (is_new_place) ++count.durable_places;
   }
-  count.disks = count.is_on_shared_storage ? count.machines : count.durable_places;
   return count;
 }
 
@@ -151,19 +168,12 @@ CopyCount room_on(const Replicas& replicas) {
   return count_of(staying);
 }
 
-bool adds_durable_place(const Replica& replica, const std::vector<const Replica*>& present) {
-  CopyCounter counter = counter_of(present);
-  const uint32_t before = counter.count().durable_places;
-  counter.add(checksum(view_of(replica.machine)), replica.medium);
-  return counter.count().durable_places > before;
-}
-
 bool fills_lack(const Replica& replica, const std::vector<const Replica*>& present,
                 const Redundancy& wanted) {
   if (gain_of(replica, present) < (wanted.share_machines ? Gain::node : Gain::machine)) return false;
   if (present.size() < wanted.copies) return true;
   const CopyCount count = count_of(present);
-  return !count.meets(wanted) ||
+  return !count.meets(wanted) || (count.disks < wanted.disks() && adds_disk(replica, present)) ||
          (count.durable_places < wanted.copies && adds_durable_place(replica, present));
 }
 
@@ -178,7 +188,7 @@ CopyCount count_copies(const std::vector<Shard>& shards, const Replicas& replica
     for (auto name = shard.replicas.begin(); name != shard.replicas.end(); ++name) {
       const auto found = staying.find(*name);
       if (found != staying.end() && std::find(shard.replicas.begin(), name, *name) == name)
-        counter.add(checksum(view_of(found->second->machine)), found->second->medium);
+        counter.add(checksum(view_of(found->second->machine)), *found->second);
     }
     least = least_of(least, counter.count());
   }
@@ -214,34 +224,41 @@ std::vector<uint32_t> place_by_room(const std::vector<uint64_t>& part_bytes, con
   return places;
 }
 
+bool BestPlaces::could_take(const Replica& replica) const {
+  return !replica.leaving && replica.free_bytes >= bytes_ && gain_of(replica, present_) >= least_gain_;
+}
+
+void BestPlaces::offer(const Replica& replica, Drawbacks drawbacks) {
+  // Only another machine is worth a last resort. That may refuse the copy, so it is asked after memory.
+  const bool is_last_resort = replica.last_resort || drawbacks.is_unfit;
+  const Gain gain = std::min(gain_of(replica, present_), is_last_resort ? Gain::machine : Gain::rack);
+  const std::tuple worth(gain >= Gain::machine, !is_last_resort, adds_durable_place(replica, present_),
+                         adds_disk(replica, present_), SIZE_MAX - drawbacks.weaknesses, gain);
+  if (worth > worth_) places_.clear();
+  worth_ = std::max(worth_, worth);
+  if (worth == worth_) places_.push_back(&replica);
+}
+
 const Replica* place_copy(const Shard& shard, const Replicas& replicas, const Redundancy& wanted,
                           uint32_t turn, const std::vector<std::string>& refused) {
   const std::vector<const Replica*> present = holders_of(shard, replicas);
-  if (count_of(present).safety(wanted) == wanted.copies) return nullptr;
+  const CopyCount count = count_of(present);
+  if (count.safety(wanted) == wanted.copies && count.disks >= wanted.disks()) return nullptr;
 
   // The best places, in the order of the list, going round from the shard's first replica.
   const size_t home = present.empty() ? 0 : present.front() - replicas.data();
-  std::tuple<bool, bool, bool, Gain> most_worth;
-  std::vector<const Replica*> places;
+  BestPlaces best(present, wanted, shard.bytes);
   for (size_t offset = 0; offset < replicas.size(); ++offset) {
     const Replica& replica = replicas[(home + offset) % replicas.size()];
-    if (replica.leaving || replica.free_bytes < shard.bytes || has(refused, replica.name) ||
-        !fills_lack(replica, present, wanted))
-      continue;
-    // Only another machine is worth a last resort. That may refuse the copy, so it is asked after memory.
-    const Gain gain = std::min(gain_of(replica, present), replica.last_resort ? Gain::machine : Gain::rack);
-    const std::tuple worth(gain >= Gain::machine, !replica.last_resort, adds_durable_place(replica, present),
-                           gain);
-    if (worth > most_worth) places.clear();
-    most_worth = std::max(most_worth, worth);
-    if (worth == most_worth) places.push_back(&replica);
+    if (best.could_take(replica) && !has(refused, replica.name) && fills_lack(replica, present, wanted))
+      best.offer(replica);
   }
+  std::vector<const Replica*> places = best.places();
   if (places.empty()) return nullptr;
-  const Gain best = std::get<Gain>(most_worth);
 
   // Neighbours in one rack or machine all find the same places first, so each starts one further on.
   size_t rank = 0;
-  while (rank < home && gain_of(replicas[home - rank - 1], {present.front()}) < best) ++rank;
+  while (rank < home && gain_of(replicas[home - rank - 1], {present.front()}) < best.gain()) ++rank;
   if (!wanted.used_pairs || present.size() != 1) return places[(rank + turn) % places.size()];
   std::rotate(places.begin(), places.begin() + static_cast<ptrdiff_t>(rank % places.size()), places.end());
   return place_apart(*present.front(), std::move(places), replicas, wanted, turn);

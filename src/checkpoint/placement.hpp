@@ -10,6 +10,7 @@
 #include <memory>
 #include <set>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "checkpoint/manifest.hpp"
@@ -28,6 +29,9 @@ struct Replica {
   bool leaving = false;      ///< is still read from, but gets no new copies and its own do not count
   bool last_resort = false;  ///< gets only the copies that no other node can take
   Medium medium = Medium::disk;
+  bool allows_memory = false;  ///< the operator lets this node's memory stand in for a disk
+
+  bool counts_as_disk() const { return medium != Medium::memory || allows_memory; }
 };
 
 /// The nodes that can be reached at present. Every node should get them in the same order.
@@ -53,6 +57,9 @@ struct Redundancy {
   /// Those of another save, if any. Second copies avoid these pairs of machines where they can, and leave
   /// enough pairs for the next save to do the same. Then no two machines take a shard of both with them.
   std::shared_ptr<const ReplicaPairs> used_pairs;
+
+  /// The CopyCount::disks without which nothing is confirmed.
+  uint32_t disks() const { return share_machines ? 1 : copies; }
 };
 
 /// What `usual` comes to for an import, which nothing can recompute: it must outlive any two of the
@@ -69,7 +76,7 @@ struct CopyCount {
   /// are one such place, all shared storage is one, and memory is none.
   uint32_t durable_copies = UINT32_MAX, durable_places = UINT32_MAX;
   bool is_on_shared_storage = true;
-  /// What is left of `machines` if memory does not count. Any machine can read a copy on shared storage.
+  /// What is left of `machines` if memory counts only where it is allowed.
   uint32_t disks = UINT32_MAX;
 
   /// What users are told. Copies in memory count only if some shard has no other.
@@ -91,12 +98,18 @@ CopyCount least_of(const CopyCount& one, const CopyCount& other);
 /// Counts the copies of one shard.
 class CopyCounter {
  public:
-  /// `machine` is the checksum of its name.
-  void add(uint64_t machine, Medium medium);
+  /// `machine` is the checksum of the name of the holder's.
+  void add(uint64_t machine, const Replica& holder);
   CopyCount count();
 
  private:
-  boost::container::small_vector<std::pair<uint64_t, Medium>, 4> copies_;
+  struct Copy {
+    uint64_t machine;
+    Medium medium;
+    bool is_no_disk;
+    friend auto operator<=>(const Copy&, const Copy&) = default;
+  };
+  boost::container::small_vector<Copy, 4> copies_;
 };
 
 CopyCount count_copies(const std::vector<Shard>& shards, const Replicas& replicas);
@@ -115,10 +128,37 @@ std::vector<const Replica*> holders_of(const Shard& shard, const Replicas& repli
 CopyCount count_of(const std::vector<const Replica*>& holders);
 /// The most that a shard could have on those that are not leaving.
 CopyCount room_on(const Replicas& replicas);
-/// Whether a copy on `replica` would be in a durable place that `present` have none in.
-bool adds_durable_place(const Replica& replica, const std::vector<const Replica*>& present);
-/// Whether the copies on `present` lack a machine or a durable place that `replica` would give them.
+/// Whether the copies on `present` lack a machine, a disk or a durable place that `replica` would give them.
 bool fills_lack(const Replica& replica, const std::vector<const Replica*>& present, const Redundancy& wanted);
+
+/// What speaks against a place, beyond the copies that the file has. Only the coordinator knows any of it.
+struct Drawbacks {
+  bool is_unfit = false;  ///< it then ranks as a last resort
+  size_t weaknesses = 0;  ///< that the file would be left with
+};
+
+/// Is offered the places for one more copy of a file, and keeps the best. Saves, imports and repairs
+/// all place their copies with this.
+class BestPlaces {
+ public:
+  /// `present` are the holders that stay, and must outlive this.
+  BestPlaces(const std::vector<const Replica*>& present, const Redundancy& wanted, uint64_t bytes)
+      : present_(present), least_gain_(wanted.share_machines ? Gain::node : Gain::machine), bytes_(bytes) {}
+
+  bool could_take(const Replica& replica) const;
+  /// Only one that `could_take` the copy.
+  void offer(const Replica& replica, Drawbacks drawbacks = {});
+  /// They are equally good, and in the order in which they were offered.
+  const std::vector<const Replica*>& places() const { return places_; }
+  Gain gain() const { return std::get<Gain>(worth_); }
+
+ private:
+  const std::vector<const Replica*>& present_;
+  Gain least_gain_;
+  uint64_t bytes_;
+  std::tuple<bool, bool, bool, bool, size_t, Gain> worth_;
+  std::vector<const Replica*> places_;
+};
 
 /// The best place for one more copy of `shard`, or null if none fills a lack.
 /// Shards with the same replicas and consecutive `turn`s go to different places.

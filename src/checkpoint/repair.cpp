@@ -13,13 +13,14 @@ size_t most_under_way(const Replicas& replicas) { return std::clamp<size_t>(repl
 }  // namespace
 
 CopyOrder::CopyOrder(Calls& calls, const Shard& shard, const Replicas& sources, Replica target,
-                     double bytes_per_second, std::shared_ptr<bool> hurried, Done done)
+                     double bytes_per_second, std::shared_ptr<bool> hurried, Done done, bool is_surplus)
     : StoreOperationOf(calls),
       target_(std::move(target)),
       hurried_(std::move(hurried)),
       done_(std::move(done)) {
   request_.set_shard(shard.name);
   checkpoint_wire::Copy& copy = *request_.mutable_copy();
+  copy.set_is_surplus(is_surplus);
   copy.set_bytes(shard.bytes);
   copy.set_index_checksum(shard.index_checksum);
   copy.set_bytes_per_second(bytes_per_second);

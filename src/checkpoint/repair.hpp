@@ -6,14 +6,15 @@
 
 namespace halo {
 
-/// Asks one node to fetch one shard, again and again while it is at work on that.
+/// Asks one node to fetch one shard, or to delete it if it `is_surplus`, again and again while it is at work
+/// on that.
 class CopyOrder : public StoreOperation {
  public:
   /// The reason is empty if the status is DONE.
   using Done = std::function<void(checkpoint_wire::Reply::Status, std::string reason)>;
 
   CopyOrder(Calls& calls, const Shard& shard, const Replicas& sources, Replica target,
-            double bytes_per_second, std::shared_ptr<bool> hurried, Done done);
+            double bytes_per_second, std::shared_ptr<bool> hurried, Done done, bool is_surplus = false);
   void hurry() override { *hurried_ = true; }
 
  private:

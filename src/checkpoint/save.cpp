@@ -61,7 +61,6 @@ void Save::prepare(std::vector<Bytes> chunks) {
 }
 
 void Save::prepare_blob(Bytes content) {
-  blob_name_ = order_.beside ? manifest_name(order_.id, content) : blob_name(order_.id, content);
   const size_t bytes = content.size();
   auto work = [content = std::move(content), epoch = order_.id.epoch]() mutable {
     return epoch == 0 ? to_stored_plain(std::move(content), everywhere) : to_stored(content, everywhere);
@@ -119,7 +118,8 @@ void Save::begin() {
                           finished_ && !hurried_ ? bytes_per_second(bytes) / shards : 0};
   part_.shards.resize(shards);
   for (uint32_t index = 0; index < shards; ++index) {
-    const Shard shard{order_.model ? shard_name(order_.id, order_.part, index) : blob_name_, bytes / shards};
+    const Shard shard{order_.model ? shard_name(order_.id, order_.part, index) : order_.blob_name,
+                      bytes / shards};
     const Replicas targets = by_disk ? Replicas{calls_.self()} : choose_targets(shard, index);
     if (targets.empty()) return end("no node has room on its disk for " + shard.name);
     uploads_.push_back({std::make_unique<Upload>(calls_, shard.name, shard.bytes, targets, flow,

@@ -60,7 +60,6 @@ class Save : public StoreOperationOf<CheckpointStore::Saving> {
   SaveOrder order_;
   CheckpointStore::Done<SaveResult> done_;
   Manifest part_;
-  std::string blob_name_;
   std::vector<Held> early_;  ///< until the uploads begin
   uint64_t held_bytes_ = 0;  ///< that are not yet freed
   std::vector<Stream> uploads_;

@@ -89,6 +89,8 @@ Connection::Connection(const ClusterOptions& options, EventPrinter& printer, con
                                      update_known_cluster(cluster.keys, cluster.identity, known);
                                    }},
                  printer) {
+  if (options.only_looks)
+    client_.amend_requests([](wire::Request& request) { request.set_only_looks(true); });
   if (std::filesystem::is_directory(options.cluster)) {
     keep_requiring_going_on(loop_, RunFolder::existing(options.cluster), cluster.identity);
   }

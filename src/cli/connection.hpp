@@ -24,8 +24,13 @@ struct ClusterOptions {
   std::string cluster;  ///< a cluster file, or the folder of a local run
   std::vector<Address> via;
   std::optional<uint64_t> timeout_s;  ///< without it, a watch never gives up
+  bool only_looks = false;            ///< as in wire::Request
+  bool watches = false;               ///< so its other requests do not give up either
 
-  std::chrono::seconds patience() const { return std::chrono::seconds(timeout_s.value_or(60)); }
+  std::chrono::seconds patience() const {
+    constexpr uint64_t for_ever_s = 1'000'000'000;
+    return std::chrono::seconds(timeout_s.value_or(watches ? for_ever_s : 60));
+  }
 
   /// With `positional`, the cluster may also be named without --cluster.
   void add_to(CLI::App& command, bool positional = false);

@@ -70,7 +70,7 @@ class HoldingThread {
         network_(loop_, {.keys = keys_in(cluster.keys), .encrypt_bulk = cluster.encrypt_bulk}),
         hold_(loop_, network_, nodes, save, [this] { loop_.stop(); }) {
     loop_.run();
-    look_for_nodes(save.run);
+    look_for_nodes();
     thread_ = std::jthread([this] { loop_.run(); });
   }
   ~HoldingThread() { loop_.stop(); }
@@ -82,11 +82,14 @@ class HoldingThread {
     return addresses;
   }
 
-  void look_for_nodes(uint64_t run) {
-    loop_.after(look_for_nodes_period, [this, run] {
-      connection_.client().catalogue(run, [this, run](const Answer<RunCatalogue>& answer) {
-        if (!answer.refusal) hold_.add(*answer.value.replicas);
-        look_for_nodes(run);
+  /// A catalogue would list them too, but each one holds the latest save.
+  void look_for_nodes() {
+    loop_.after(look_for_nodes_period, [this] {
+      connection_.client().status([this](const Answer<ClusterStatus>& answer) {
+        Replicas nodes;
+        for (const NodeStatus& node : answer.value.nodes()) nodes.push_back({node.name(), node.address()});
+        hold_.add(nodes);
+        look_for_nodes();
       });
     });
   }
@@ -141,8 +144,9 @@ std::shared_ptr<SavedRun> open_on_cluster(const SourceOptions& options, bool wit
     if (!cluster.runs().empty()) id = cluster.runs().rbegin()->run();
   }
   for (;; std::this_thread::sleep_for(time_for_news_of_a_loss)) {
-    const auto catalogue = connection.ask<RunCatalogue>(
-        [&](Client& client, auto done) { client.catalogue(id, done, with_history); });
+    const auto catalogue = connection.ask<RunCatalogue>([&](Client& client, auto done) {
+      client.catalogue(id, done, with_history, {}, options.with_copies);
+    });
     id = catalogue.run.id();
     const auto open = [&] {
       return std::make_shared<SavedRun>(
@@ -153,8 +157,11 @@ std::shared_ptr<SavedRun> open_on_cluster(const SourceOptions& options, bool wit
           catalogue.run);
     };
     link->holds.clear();
-    for (const SaveId& transient : transient_files_of(catalogue.run))
-      link->holds[transient].emplace(read_cluster_file(options.place.cluster), catalogue.replicas, transient);
+    std::set<SaveId> held = transient_files_of(catalogue.run);
+    // Any hold keeps the run from being forgotten.
+    if (held.empty() && catalogue.run.has_imported()) held.insert(*import_of(catalogue.run));
+    for (const SaveId& state : held)
+      link->holds[state].emplace(read_cluster_file(options.place.cluster), catalogue.replicas, state);
     if (!with_history || can_read_history(*open(), sound)) return open();
   }
 }

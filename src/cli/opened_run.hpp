@@ -15,6 +15,7 @@ struct SourceOptions {
   uint64_t run = 0;
   bool despite_doubt = false;  ///< 0 is the cluster's last run even if others may be the latest
   migrate::Clues clues;
+  bool with_copies = false;  ///< as in Client::catalogue
 
   /// The path is the command's first argument, and may also be given as --cluster.
   void add_to(CLI::App& command);

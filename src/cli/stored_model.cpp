@@ -45,6 +45,7 @@ Bytes model_to_store(ByteView plugin, const stored::Source& source, const Model&
   stored::Description description;
   description.set_caution(replaced.caution());
   description.set_past(replaced.past());
+  if (replaced.has_root()) *description.mutable_root() = replaced.root();
   *description.mutable_earlier_spans() = replaced.earlier_spans();
   *description.mutable_schema() = schema_of(model);
   *description.mutable_source() = source;
@@ -69,6 +70,10 @@ void refuse_if_edited(const stored::Description& description, const std::string&
   if (edited.empty()) return;
   throw BadInput(fmt::format("{} changed after the run began, so either model may be meant. {}",
                              fmt::join(edited, " and "), choices));
+}
+
+bool contradicts_stored_model(const Likeness& code, ByteView model) {
+  return is_for_this_release(description_of_run(model)) ? !code.is_same() : code.is_different();
 }
 
 void refuse_if_defective(const stored::Description& description) {
@@ -136,13 +141,13 @@ std::optional<Bytes> renewed_model(ByteView model, const RunDefinition& run, con
   std::optional<BuiltModel> built;
   if (!named.empty()) {
     built = ModelOptions{named}.build(printer, compiler_for(description.source()));
-    if (const Likeness code = compare_code(model, *built); code.is_different())
+    if (const Likeness code = compare_code(model, *built); contradicts_stored_model(code, model))
       refuse_any({code.differences[0].detail});
   }
   if (is_for_this_release(description)) return std::nullopt;
   if (!built) built = rebuild(description, "give --model FILE", printer);
   const Bytes plugin = read_file(built->plugin);
-  const ModelPtr loaded = load_model(plugin, settings_of(run));
+  const ModelPtr loaded = load_model(plugin, settings_of(run), datasets_in(model));
   const stored::Schema schema = schema_of(*loaded);
   if (const std::string why = misfit(description.schema(), schema); !why.empty()) {
     throw BadInput(fmt::format(

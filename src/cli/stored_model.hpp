@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cli/event_printer.hpp"
+#include "cluster/identity.hpp"
 #include "model/compile.hpp"
 #include "output/saved_run.hpp"
 
@@ -18,6 +19,11 @@ Bytes model_to_store(ByteView plugin, const stored::Source& source, const Model&
 
 /// Throws BadInput, which ends with `choices`, if the model's files have been edited on this machine.
 void refuse_if_edited(const stored::Description& description, const std::string& choices);
+
+/// Whether a model that the user has named cannot stand for the stored `model`, given how their code
+/// compares. Where that is unknown, their word holds only for a run whose own plug-in can no longer be
+/// stepped.
+bool contradicts_stored_model(const Likeness& code, ByteView model);
 
 /// Throws BadInput if a migration has found that the run cannot go on.
 void refuse_if_defective(const stored::Description& description);

@@ -9,6 +9,7 @@
 #include "checkpoint/manifest.hpp"
 #include "cluster/metadata.hpp"
 #include "model/description.hpp"
+#include "model/plain_build.hpp"
 #include "model/sources.hpp"
 #include "recording/options.hpp"
 
@@ -20,7 +21,16 @@ using IdentityPart = RunIdentity::Part;
 /// The contents of the files and the options, in order. Where the files lie does not count.
 std::string code_text(const RunIdentity& run) {
   if (!has_files(run.source)) return run.plugin_hash;
-  return fmt::format("{} {}", checksums_of(run.source), options_of(run.source));
+  return fmt::format("{} {} {}", checksums_of(run.source), options_of(run.source), run.linked.value_or(0));
+}
+
+/// Unlike the whole plug-in, these sections do not tell where it was built.
+std::optional<uint64_t> linked_into(ByteView plugin, const stored::Source& source) {
+  if (source.has_text_checksum() || !source.shipped().empty() || !has_files(source)) return std::nullopt;
+  Bytes all;
+  for (const char* name : {".text", ".rodata", ".data"})
+    all.append(section_in(plugin, name).value_or(Bytes()));
+  return checksum(all);
 }
 
 /// A plug-in's bytes have the paths of its sources, so they serve only where halo has not built it.
@@ -121,12 +131,23 @@ class DifferenceFinder {
     if (held_.plugin_hash == wanted_.plugin_hash && !(has_files(then) && has_files(now))) return std::nullopt;
     const bool was_shipped = !then.shipped().empty(), is_shipped = !now.shipped().empty();
     if (was_shipped && then.shipped() == now.shipped()) return std::nullopt;
-    if (has_files(then) && has_files(now) && !(was_shipped && is_shipped))
-      return another("model", differences_between(then, now));
+    if (has_files(then) && has_files(now) && !(was_shipped && is_shipped)) {
+      const Found in_sources = another("model", differences_between(then, now));
+      return in_sources ? in_sources : in_what_is_linked();
+    }
     if (was_shipped) return another("model", {"the run's model is " + then.shipped()});
     if (is_one_release()) return another("model", {"its plug-in differs"});
     if (has_files(then) && is_shipped) return another("model", {"the run's model is not a shipped one"});
     return another("model", {"the sources cannot be compared"}, /*is_certain=*/false);
+  }
+
+  /// Another release's headers always give other machine code, and another compiler may.
+  Found in_what_is_linked() const {
+    if (!held_.linked || !wanted_.linked || held_.linked == wanted_.linked ||
+        held_.release.abi() != wanted_.release.abi())
+      return std::nullopt;
+    return another("model", {"its plug-in has the same sources, but was linked with other code"},
+                   /*is_certain=*/compiler_version_of(held_.source) == compiler_version_of(wanted_.source));
   }
 
   Found in_build() const {
@@ -180,6 +201,7 @@ RunIdentity::RunIdentity(ByteView model, const RunDefinition& run)
   const stored::Description description = description_in(model).value_or(stored::Description());
   source = description.source();
   release = description.release();
+  linked = linked_into(plugin_in(model), source);
   // A model that is built again does not change what computed the first steps.
   if (!run.engine_version().empty()) release.set_version(run.engine_version());
   for (const stored::Parameter& parameter : description.schema().parameters()) {
@@ -194,7 +216,19 @@ RunIdentity::RunIdentity(ByteView model, const RunDefinition& run)
 }
 
 RunIdentity::RunIdentity(ByteView plugin, stored::Source its_source)
-    : source(std::move(its_source)), release(this_release()), plugin_hash(sha256_hex(plugin_in(plugin))) {}
+    : source(std::move(its_source)),
+      release(this_release()),
+      plugin_hash(sha256_hex(plugin_in(plugin))),
+      linked(linked_into(plugin_in(plugin), source)) {}
+
+RunIdentity RunIdentity::of_chain(const RunDefinition& run, ByteView model) {
+  RunIdentity chain(model, run);
+  chain.plugin_hash = run.model_hash();
+  chain.import_hash = run.job_origin().hash();
+  chain.first_step = run.job_origin().step();
+  chain.salt.reset();  // It follows from the first state, or is given in the course of the chain.
+  return chain;
+}
 
 Likeness::Is Likeness::verdict() const {
   if (differences.empty()) return Is::same;
@@ -220,12 +254,34 @@ Likeness compare(const RunIdentity& held, const RunIdentity& wanted, const RunId
   return likeness;
 }
 
+Settings changed_values(const RunIdentity& held, const RunIdentity& wanted) {
+  Settings changed = held.values;
+  std::erase_if(changed, [&](const auto& value) {
+    return !wanted.values.contains(value.first) || has_same_value(held, wanted, value.first);
+  });
+  return changed;
+}
+
+std::vector<std::string> respelt_by(const RunDefinition& held, const RunDefinition& wanted) {
+  std::set<std::string> names(wanted.respelt().begin(), wanted.respelt().end());
+  for (const auto& [one, other] : {std::pair(&held, &wanted), std::pair(&wanted, &held)}) {
+    for (const auto& [name, text] : one->settings()) {
+      if (!other->settings().contains(name)) names.insert(name);
+    }
+  }
+  for (const std::string& known : held.respelt()) names.erase(known);
+  return {names.begin(), names.end()};
+}
+
+void note_respelt(const std::string& name, RunDefinition& run) {
+  if (std::ranges::count(run.respelt(), name) == 0) run.add_respelt(name);
+}
+
 std::vector<std::string> changed_defaults(const RunIdentity& held, const RunIdentity& wanted) {
   std::vector<std::string> changes;
-  for (const auto& [name, was] : held.values) {
-    const auto is = wanted.values.find(name);
-    if (is != wanted.values.end() && !has_same_value(held, wanted, name) && !wanted.given.contains(name))
-      changes.push_back(fmt::format("its {} is {}, and was {}", name, is->second, was));
+  for (const auto& [name, was] : changed_values(held, wanted)) {
+    if (!wanted.given.contains(name))
+      changes.push_back(fmt::format("its {} is {}, and was {}", name, wanted.values.at(name), was));
   }
   return changes;
 }
@@ -242,6 +298,7 @@ RunDefinition without_identity(RunDefinition run) {
   run.clear_model_hash();
   run.clear_compiler();
   run.clear_settings();
+  run.clear_respelt();
   run.clear_seed();
   run.clear_import_hash();
   run.clear_first_step();

@@ -30,14 +30,23 @@ struct RunIdentity {
   /// A run that differs from its origin in any of these is a branch. Otherwise it continues the origin.
   static Parts course() { return {Part::code, Part::values, Part::seed}; }
 
+  /// All jobs of one chain have these in common.
+  static Parts chain() { return {Part::code, Part::values, Part::seed, Part::first_state}; }
+
   /// `model` is a plug-in with the description that the run stores, or is about to.
   RunIdentity(ByteView model, const RunDefinition& run);
   /// For a plug-in of this release that has no parameters yet. Only `code` and `build` mean anything.
   RunIdentity(ByteView plugin, stored::Source its_source);
+  /// Of the chain of batch jobs that `run` is one of, which began where its first job did. Without `model`,
+  /// the code is known only by the plug-in's hash, and the parameters as they were spelt.
+  static RunIdentity of_chain(const RunDefinition& run, ByteView model = {});
 
   stored::Source source;
   stored::Release release;
   std::string plugin_hash;
+  /// A checksum of the machine code and its constants, if the linker may have been given more than the
+  /// sources.
+  std::optional<uint64_t> linked;
   Settings values;  ///< of every parameter, as the model reads them
   std::map<std::string, uint64_t>
       rows;        ///< a checksum for each table, whose value only names its file's cells
@@ -71,6 +80,14 @@ struct Likeness {
 /// The words describe `held` to somebody who has asked for `wanted`.
 Likeness compare(const RunIdentity& held, const RunIdentity& wanted,
                  const RunIdentity::Parts& parts = RunIdentity::all_parts());
+
+/// The values that `held` has, of the parameters which both have and in which they differ.
+Settings changed_values(const RunIdentity& held, const RunIdentity& wanted);
+
+/// For two definitions of the same run: what is to be added to RunDefinition::respelt of `held`, when that
+/// run answers for `wanted`.
+std::vector<std::string> respelt_by(const RunDefinition& held, const RunDefinition& wanted);
+void note_respelt(const std::string& name, RunDefinition& run);
 
 /// Phrases such as "its pace is 0.2, and was 0.1", for the values that differ though `wanted` has not set
 /// them. They tell another model even where no source can be compared.

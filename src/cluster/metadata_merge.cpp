@@ -144,6 +144,7 @@ struct Circumstances {
 void join_histories(const Metadata& metadata, RunMetadata& own, RunMetadata other,
                     const Circumstances& known) {
   if (rank_of(other) > rank_of(own)) own.Swap(&other);
+  own.clear_last_told();  // The other history may have told of more.
   take_later_model(own, other);
   std::vector<SaveId> saves = all_saves_of(own);
   std::ranges::copy(all_saves_of(other), std::back_inserter(saves));

@@ -136,6 +136,10 @@ std::set<SaveId> transient_files_of(const RunMetadata& run) {
   for (const SaveId& save : saves_of(run)) {
     if (run.safer_steps().contains(save.step)) ids.insert(save);
   }
+  // Each of those may have kept a segment of rows that a later one replaces.
+  const std::vector<SaveId> segments = segments_of(run);
+  ids.insert(segments.end() - std::min(std::ssize(segments), std::ssize(run.safer_steps()) + 1),
+             segments.end());
   return ids;
 }
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "platform/loop.hpp"
+#include "platform/stop_meter.hpp"
 
 namespace halo {
 
@@ -50,21 +51,27 @@ class Ticker {
 };
 
 /// Time during which this process was running. Its own pause must not look like the silence of others.
+/// While it keeps being stopped the clock runs slow, since an answer then waits for the others' stops too.
 class AwakeClock {
  public:
-  explicit AwakeClock(Loop& loop) : loop_(loop), last_(loop.now()) {}
+  explicit AwakeClock(Loop& loop) : loop_(loop), last_(loop.now()), stops_(last_) {}
 
   /// Must be asked at every tick.
   Duration now() const {
     const Duration time = loop_.now();
-    awake_ += std::min(time - std::exchange(last_, time), 2 * tick_period);
+    stops_.tick(time);
+    awake_ += std::min(time - std::exchange(last_, time), 2 * tick_period) / (1 + stops_.slack() / 5s);
     return awake_;
   }
+
+  /// For a time that another process measures.
+  Duration slack() const { return stops_.slack(); }
 
  private:
   Loop& loop_;
   mutable Duration last_;
   mutable Duration awake_{};
+  mutable StopMeter stops_;
 };
 
 }  // namespace halo

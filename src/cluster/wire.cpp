@@ -65,6 +65,7 @@ ReplicaList encode(const Replicas& replicas) {
     encoded.set_leaving(replica.leaving);
     encoded.set_last_resort(replica.last_resort);
     encoded.set_storage(static_cast<Storage>(replica.medium));
+    encoded.set_allows_memory(replica.allows_memory);
   }
   return list;
 }
@@ -75,7 +76,7 @@ ReplicasPtr decode(const ReplicaList& list) {
   for (const Replica& replica : list) {
     replicas->push_back({replica.name(), replica.address(), replica.machine(), replica.rack(),
                          replica.free_bytes(), replica.leaving(), replica.last_resort(),
-                         static_cast<Medium>(replica.storage())});
+                         static_cast<Medium>(replica.storage()), replica.allows_memory()});
   }
   return replicas;
 }

@@ -83,6 +83,10 @@ bool Attempts::has_hope() const {
 
 Duration Attempts::began(uint64_t number) const { return running_.at(number).began; }
 
+bool Attempts::is_refused(const Task& task) const {
+  return has_failed(task) && !failures_.at(key_of(task)).first_of_nodes;
+}
+
 void Attempts::forget_failures() {
   failures_.clear();
   last_failures_.clear();

@@ -46,6 +46,8 @@ class Attempts {
   using Key = std::tuple<Task::Kind, uint64_t, uint64_t, std::optional<uint64_t>>;
   const std::map<Key, Failures>& failures() const { return failures_; }
   bool has_failed(const Task& task) const { return failures_.contains(key_of(task)); }
+  /// Whether its last try has failed, through no fault of the nodes.
+  bool is_refused(const Task& task) const;
   void forget_failures();
   /// A cluster that was silent could give no step, however sound.
   void excuse_nodes();

@@ -17,21 +17,10 @@ constexpr Duration least_patience = 3min;
 /// A last save that takes longer may not get its archive in time, so the save before it is archived
 /// meanwhile.
 constexpr Duration quick_stop = 2s;
-/// For machines that only restart. A cluster waits as long before it recomputes a saved step.
-constexpr Duration time_for_machines_to_return = 30s;
 constexpr Duration usual_stall = 1min;
 constexpr Duration stall_at_the_end = 10s;
-constexpr int most_fallbacks_on_one_step = 5;
 constexpr int most_damaged_in_a_row = 3;
 constexpr std::string_view damage_text = "its archives keep being damaged";
-
-/// How long `is_so` has held, as of `time`.
-Duration lasting(std::optional<Duration>& since, bool is_so, Duration time) {
-  const Duration began = is_so ? since.value_or(time) : time;
-  since = began;
-  if (!is_so) since.reset();
-  return time - began;
-}
 
 }  // namespace
 
@@ -44,13 +33,14 @@ uint64_t Policy::series_of(uint64_t run, bool is_of_chain) const {
 }
 
 /// Null if the cluster lacks the run, or the view is older than it.
-const RunView* Policy::own_view() const {
-  const auto run = std::ranges::find(view_.runs, own_run_, &RunView::id);
-  return run == view_.runs.end() ? nullptr : &*run;
+const RunView* Policy::view_of(uint64_t run) const {
+  const auto found = std::ranges::find(view_.runs, run, &RunView::id);
+  return found == view_.runs.end() ? nullptr : &*found;
 }
 
 /// A replaced run may return with its machines. It has the same bits, so its steps are as good as any.
 bool Policy::is_source(const RunView& run) const {
+  if (clients_runs_.contains(run.id)) return !clients_runs_.at(run.id).is_lost;
   return !replaced_.contains(run.id) || (ending_ && run.is_whole && !forgotten_.contains(run.id));
 }
 
@@ -62,6 +52,7 @@ void Policy::note_submitted(uint64_t run) {
   own_run_ = run;
   note_change();
   submitted_at_ = fresh_from_;
+  is_cramped_ = false;
   lacks_state_since_.reset();
   lacks_machines_since_.reset();
 }
@@ -94,7 +85,13 @@ void Policy::note_outcome(const Task& task, const Outcome& outcome, Duration now
   if (awaits(task)) attempts_.finish(task.number, outcome, now);
   if (task.kind == Task::recover) {
     is_silent_ = false;
+    has_recovered_ = true;
     attempts_.excuse_nodes();
+  } else if (task.kind == Task::fall_back) {
+    take_fallback(task, outcome);
+  } else if (task.kind == Task::write_spare) {
+    if (outcome.failure.empty() && series_.contains(task.series))
+      series_.at(task.series).spared.insert(outcome.step);
   } else if (task.kind == Task::stop || task.kind == Task::stop_at_once) {
     note_change();
   } else if (!outcome.failure.empty()) {
@@ -103,13 +100,8 @@ void Policy::note_outcome(const Task& task, const Outcome& outcome, Duration now
     if (const auto series = series_.find(task.series);
         outcome.is_crowded_out && series != series_.end() && series->second.periodic() == task.steps.at(0))
       series->second.note_gone(series->second.making_way.emplace(task.steps[0]));
-    if (task.kind == Task::fall_back && !is_cut_) cut_short(failed_fallback_ = outcome.failure);
   } else if (task.kind == Task::look) {
     take_view(task, outcome.view, began);
-  } else if (task.kind == Task::fall_back) {
-    if (task.forgets_run) forgotten_.insert(task.run);
-    ++fallbacks_[task.step];
-    note_submitted(outcome.run);
   } else if (series_.contains(task.series)) {
     learn_steps(outcome.view);
     task.writes() ? take_archive(task, outcome.step, began) : take_upkeep(task, outcome, began);
@@ -180,40 +172,30 @@ std::vector<Task> Policy::decide(Duration now) {
   now_ = now;
   attempts_.begin_round(now, std::max(ending_ ? stall_at_the_end : usual_stall, 2 * longest_archive()));
   judge_own_run();
+  judge_clients_runs();
   judge_failures();
   judge_kept_steps();
   update_ending();
 
   want_view();
-  if (ending_) want_stops();
+  if (ending_ || is_cramped_) want_stops();
   bool is_all_done = is_view_fresh() && std::ranges::none_of(view_.runs, &RunView::is_active);
   for (auto& [id, series] : series_) {
     const bool is_done = tend(id, series);
     is_all_done &= is_done;
     settled_.erase(id);
     if (is_done && series.linked) settled_[id] = *series.linked;
-    if (is_done && id == own_series && may_fall_back() && has_lost_run()) want_fallback();
+    if (is_done) want_fallback(id);
   }
+  settle_succeeded_runs();
   std::vector<Task> tasks = attempts_.end_round();
   if (!ending_ || attempts_.running(Task::fall_back) != nullptr) return tasks;
-  if (is_all_done) {
+  if (is_all_done && attempts_.running(Task::write_spare) == nullptr) {
     verdict_ = final_verdict();
   } else {
     give_up_if_exhausted(ending_->patience);
   }
   return verdict_ ? std::vector<Task>() : tasks;
-}
-
-void Policy::judge_own_run() {
-  if (own_run_ == 0 || has_lost_run() || view_number_ < submitted_at_) return;
-  const RunView* run = own_view();
-  if (run != nullptr) was_halted_ = !run->is_active && !run->is_done;
-  if (run == nullptr ||
-      lasting(lacks_state_since_, run->lacks_state, viewed_at_) > time_for_machines_to_return)
-    return replace_own_run("the nodes have no whole state of the run left");
-  if (lasting(lacks_machines_since_, run->is_active && run->lacks_machines, viewed_at_) >
-      time_for_machines_to_return)
-    cut_short("the job ends, since too few machines are left for the copies of a saved step");
 }
 
 void Policy::judge_failures() {
@@ -223,9 +205,8 @@ void Policy::judge_failures() {
     if (!failures.first_of_nodes) {
       if (!last_archived_ && failures.last - failures.first > settings_.patience.value_or(least_patience))
         cut_short("the job ends, since it cannot write any archive");
-    } else if (failures.task.run == own_run_ && is_view_fresh() &&
-               failures.last - *failures.first_of_nodes > time_for_machines_to_return) {
-      replace_own_run("the nodes have lost a part of what the run has saved");
+    } else if (is_view_fresh() && failures.last - *failures.first_of_nodes > time_for_machines_to_return) {
+      note_unreadable(failures.task.run);
     }
   }
   for (const auto& [id, series] : series_) {
@@ -250,17 +231,10 @@ void Policy::judge_kept_steps() {
     series.link_before(series.lost_kept.emplace(*lost));
 }
 
-void Policy::replace_own_run(const std::string& why) {
-  if (!may_fall_back() || !replaced_.insert(own_run_).second) return;
-  setback_ = why;
-  note_change();
-  series_.at(own_series).changed = fresh_from_;
-  series_.at(own_series).next_periodic = {};
-}
-
 void Policy::update_ending() {
   const RunView* run = own_view();
-  const bool is_run_over = !has_lost_run() && (run != nullptr ? !run->is_active : was_halted_);
+  const bool is_run_over =
+      !has_lost_run() && !is_cramped_ && (run != nullptr ? !run->is_active : was_halted_);
   if (!is_cut_ && !is_run_over) return ending_.reset();
   if (ending_) return;
   // To wait for longer than the steps took would cost more than computing them again.
@@ -279,9 +253,10 @@ void Policy::want_view() {
 
 void Policy::want_stops() {
   for (const RunView& run : view_.runs) {
-    if (!run.is_active) continue;
+    if (!run.is_active || (!ending_ && run.id != own_run_)) continue;
     const Task stop{.kind = Task::stop, .run = run.id};
-    const bool can_save = !run.lacks_state && !run.lacks_machines && !replaced_.contains(run.id);
+    const bool can_save =
+        !run.lacks_state && !run.lacks_machines && !is_cramped_ && !replaced_.contains(run.id);
     const bool at_once = !can_save || attempts_.has_failed(stop);
     attempts_.want(stop, is_view_fresh() && !at_once);
     if (at_once) attempts_.want({.kind = Task::stop_at_once, .run = run.id}, is_view_fresh());
@@ -372,22 +347,25 @@ bool Policy::want_writes(uint64_t id, Series& series, bool may_begin, bool is_ch
   for (const Task& write : writes)
     is_busy |=
         attempts_.want(write, may_begin && (write.kind != Task::write_periodic || ending_ || !is_busy));
+  if (ending_) want_spares(series, writes);
   return is_active || !writes.empty();
 }
 
-void Policy::want_fallback() {
-  const std::optional<uint64_t> step = latest_step();
-  if (fallbacks_[step] >= most_fallbacks_on_one_step) return cut_short(failed_fallback_ = setback_);
-  const bool is_beyond_rescue =
-      view_.machines == machines_ && (own_view() == nullptr || !own_view()->is_whole);
-  attempts_.want({.kind = Task::fall_back, .run = own_run_, .step = step, .forgets_run = is_beyond_rescue},
-                 is_view_fresh());
+/// The site may wipe the nodes' disks as soon as the job is over, so this waits for no patience to run out.
+void Policy::want_spares(const Series& series, const std::vector<Task>& writes) {
+  const auto is_refused = [this](const Task& write) { return attempts_.is_refused(write); };
+  if (series.making_way || std::ranges::none_of(writes, is_refused)) return;
+  for (const Task& write : writes) {
+    if (write.step && !series.spared.contains(*write.step))
+      attempts_.want({Task::write_spare, write.series, write.run, write.step});
+  }
 }
 
 void Policy::give_up_if_exhausted(Duration patience) {
   if (attempts_.has_hope()) return;
   std::string why;
   for (const auto& [key, failures] : attempts_.failures()) {
+    if (failures.task.kind == Task::write_spare) continue;
     // A fallback may still bring the result, and needs its time.
     const bool may_pass = may_fall_back() && (failures.first_of_nodes || failures.task.kind == Task::look);
     if (failures.last - failures.first > std::max(patience, may_pass ? least_patience : Duration{}))

@@ -4,7 +4,8 @@
 // close the gap. A job that ends does the same, and also stops whichever run is active.
 //
 // The job *falls back* when the nodes cannot give what its own run has saved. It then does what the next job
-// would: it submits the rest of the run from `latest`, and the earlier run is *replaced*.
+// would: it submits the rest of the run from `latest`, and the earlier run is *replaced*. It does the same
+// for a client's run that cannot go on, and for its own if the nodes' disks are full of archived steps.
 //
 // The nodes' data may go only when a status from after the last change shows every run at rest, and each last
 // and kept step is in an archive that has been checked since. Steps of a replaced run are given up only if
@@ -15,6 +16,9 @@
 #include "job/series.hpp"
 
 namespace halo::job {
+
+/// For machines that only restart. A cluster waits as long before it recomputes a saved step.
+constexpr Duration time_for_machines_to_return = std::chrono::seconds(30);
 
 class Policy {
  public:
@@ -68,6 +72,7 @@ class Policy {
   /// kept steps are read again.
   Duration time_to_end() const { return 3 * longest_archive() + reading_of_kept_; }
   std::optional<uint64_t> latest_step() const;
+  size_t present_machines() const { return view_.machines.size(); }
   /// Of the runs that are at rest, and have all their archives.
   const Coverage& settled() const { return settled_; }
   /// Present once the job is over.
@@ -79,8 +84,17 @@ class Policy {
     uint64_t first_task = 0;
   };
 
+  struct ClientsRun {
+    bool was_active = false;  ///< when it was last seen
+    bool is_lost = false;     ///< the nodes can neither give its last step nor compute it again
+    std::optional<Duration> lacks_state_since;
+    int fallbacks = 0;       ///< that have been tried
+    uint64_t successor = 0;  ///< the run that goes on from its archive
+  };
+
   uint64_t series_of(uint64_t run, bool is_of_chain) const;
-  const RunView* own_view() const;
+  const RunView* view_of(uint64_t run) const;
+  const RunView* own_view() const { return view_of(own_run_); }
   bool is_source(const RunView& run) const;
   bool is_view_fresh() const { return view_number_ >= fresh_from_; }
   bool may_fall_back() const { return own_run_ != 0 && !is_cut_ && !was_halted_; }
@@ -90,7 +104,15 @@ class Policy {
   void take_archive(const Task& write, uint64_t step, Duration began);
   void take_upkeep(const Task& task, const Outcome& outcome, Duration began);
 
+  // These are in fallbacks.cpp.
   void judge_own_run();
+  void judge_clients_runs();
+  void note_unreadable(uint64_t run);
+  void want_fallback(uint64_t series);
+  void want_own_fallback();
+  void take_fallback(const Task& task, const Outcome& outcome);
+  void settle_succeeded_runs();
+
   void judge_failures();
   void judge_kept_steps();
   void update_ending();
@@ -99,7 +121,7 @@ class Policy {
   bool tend(uint64_t id, Series& series);
   bool want_writes(uint64_t id, Series& series, bool may_begin, bool is_checking);
   bool want_removal(uint64_t id, const Series& series);
-  void want_fallback();
+  void want_spares(const Series& series, const std::vector<Task>& writes);
   void give_up_if_exhausted(Duration patience);
   Verdict final_verdict() const;
 
@@ -112,12 +134,14 @@ class Policy {
   ClusterView view_;
   Duration viewed_at_{};
   uint64_t view_number_ = 0, fresh_from_ = 1;  ///< numbers of tasks
-  bool is_silent_ = false;
+  bool is_silent_ = false, has_recovered_ = false;
   std::set<std::string> machines_;         ///< all that have ever been seen
   std::map<uint64_t, Holding> confirmed_;  ///< by run: the highest step that has been seen or told
 
   uint64_t own_run_ = 0, submitted_at_ = 0;
   bool was_halted_ = false;  ///< the own run has failed, or somebody has stopped it
+  bool is_cramped_ = false;  ///< its kept steps have left the nodes no room for another save
+  std::map<uint64_t, ClientsRun> clients_runs_;
   std::optional<Duration> lacks_state_since_, lacks_machines_since_;
   std::set<uint64_t> replaced_, forgotten_;
   std::map<std::optional<uint64_t>, int> fallbacks_;  ///< how many there have been, by their step

@@ -13,6 +13,7 @@ struct Series {
   std::set<uint64_t> kept;             ///< steps that some run has saved and kept
   std::set<uint64_t> results;          ///< steps at which a run has come to rest, or from which one goes on
   std::set<uint64_t> staying;          ///< results that are no longer marked as periodic
+  std::set<uint64_t> spared;           ///< steps that have a spare archive, which counts for nothing else
   std::optional<uint64_t> lost_kept;   ///< a kept step that `latest` has gone back for
   std::optional<uint64_t> making_way;  ///< an archive that no longer counts, and has yet to be deleted
 

@@ -23,6 +23,7 @@ struct RunView {
   bool is_being_mended = false;  ///< the cluster is recomputing one that has none
   bool lacks_state = false;      ///< it waits for its model or its first state, which only a client can give
   bool lacks_machines = false;   ///< for the copies of a save
+  bool lacks_room = false;       ///< on the nodes' disks, for its next save
   std::optional<uint64_t> saved_step;
   std::vector<uint64_t> kept_steps;
 };
@@ -42,6 +43,7 @@ struct Task {
     write_kept,  ///< archives `step`
     write_last,  ///< the same for the step at which `run` has come to rest
     write_periodic,  ///< archives whichever step is the last by then
+    write_spare,     ///< archives `step` outside the series' folder, which does not take it
     link,            ///< points `latest` at the archive of `step`, or with none removes it
     check,           ///< reads back the archives of `steps`
     keep,            ///< makes the archive of `step` stay for good
@@ -56,6 +58,7 @@ struct Task {
   bool is_audit = false;        ///< a check of all archives of the series
   bool reads_anew = false;      ///< a check that trusts no earlier reading of any file
   bool forgets_run = false;     ///< a fallback that then has the nodes delete `run`
+  bool makes_room = false;      ///< a fallback that does so first, since all of `run` is archived
   uint64_t number = 0;          ///< rises with each task that is begun
 
   bool writes() const { return kind == write_kept || kind == write_last || kind == write_periodic; }

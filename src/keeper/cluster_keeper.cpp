@@ -31,6 +31,7 @@ class ClusterKeeper final : public Keeper {
     protocol_->know_drained_folders(keys);
   }
   bool has_reserve() const override { return disk_.has_reserve(); }
+  bool lacks_seat() const override { return protocol_->lacks_seat(); }
   void start(Listener listener) override {
     listener.learned = [this, also = std::move(listener.learned)](const KnownCluster& known) {
       write_down(known);

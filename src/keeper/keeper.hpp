@@ -59,6 +59,8 @@ class Keeper {
   virtual void start(Listener listener) = 0;
   /// Whether it could sync a value that is no larger than the last, even if its disk were full.
   virtual bool has_reserve() const { return false; }
+  /// Whether this process could be a voter, and does not know that it counts as one.
+  virtual bool lacks_seat() const { return false; }
 
   /// Syncs `committed_value` on enough machines that every later generation starts from it or a newer one.
   /// Always answers. Fails if too few can be reached, or if its generation has been fenced. A committed value

@@ -49,10 +49,11 @@ struct Verdict {
 };
 
 /// Notes in a Verdict what the rule does to others. It passes every call on, but in a trial only questions.
-class RecordingHost final : public detail::Host {
+class RecordingHost : public detail::Host {
  public:
   RecordingHost(detail::Host& host, Verdict& verdict, bool is_trial)
       : host_(host), verdict_(verdict), is_trial_(is_trial) {}
+  virtual ~RecordingHost() = default;
 
   std::span<const uint32_t> neighbours(size_t agent, detail::Sought sought, double range,
                                        detail::Order order) override {

@@ -6,7 +6,8 @@
 namespace halo::migrate {
 
 /// Returns what dlopen gives. Before any of the plug-in's code runs, and for good, the kernel denies this
-/// process all files, sockets and other processes. It can still write to its standard output and errors.
+/// process all files, sockets and other processes. It can still write to its standard output and errors, and
+/// start threads. The shared libraries that the plug-in needs are loaded from copies, and confined with it.
 /// Throws BadInput, also if the kernel cannot do that.
 void* load_confined(ByteView plugin);
 

@@ -30,8 +30,10 @@ void replace_if_other(const fs::path& file, ByteView bytes, const fs::path& like
   fs::permissions(file, static_cast<fs::perms>(mode));
 }
 
-void stamp(const fs::path& folder) {
-  if (!has_present_stamp(folder)) write_stamp(folder);
+/// A folder of 0.2.0 stays open to that release until it is given a `model` of this one.
+void stamp(const fs::path& folder, ByteView model = {}) {
+  const bool is_ours = !model.empty() && is_for_this_release(description_of_run(model));
+  if (is_ours ? admits_earlier_release(folder) : !has_present_stamp(folder)) write_stamp(folder);
 }
 
 std::string value_of_archive(const fs::path& folder) {
@@ -113,7 +115,7 @@ void migrate_archive(const fs::path& folder, SavedRun& run) {
   const std::string value = convert_metadata(value_of_archive(folder), store_model(run, {folder}));
   replace_if_other(folder / archive_metadata_name, with_checksum(view_of(value)),
                    folder / archive_metadata_name);
-  stamp(folder);
+  stamp(folder, run.stored_model());
 }
 
 void migrate_run_folder(const fs::path& folder, const std::vector<fs::path>& data_folders, SavedRun* run,
@@ -124,14 +126,14 @@ void migrate_run_folder(const fs::path& folder, const std::vector<fs::path>& dat
   store_manifests(nodes);
   for (const fs::path& node : nodes) {
     convert_node_metadata(node, amend);
-    stamp(node);
+    stamp(node, model);
   }
   const fs::path definition = folder / "run.json", plugin = folder / "model.so";
   if (is_there(definition)) {  // otherwise it only gathers the data folders of a cluster
     replace_if_other(plugin, model, plugin);
     replace_if_other(definition, view_of(convert_definition(string_of(read_file(definition)))), definition);
   }
-  stamp(folder);
+  stamp(folder, model);
 }
 
 void migrate_data_folder(const fs::path& folder) {
@@ -141,8 +143,8 @@ void migrate_data_folder(const fs::path& folder) {
 }
 
 void migrate_data_folder_if_needed(const fs::path& folder) {
-  if (has_present_stamp(folder)) return;
-  convert_node_metadata(folder);
+  if (!admits_earlier_release(folder)) return;
+  if (!has_present_stamp(folder)) convert_node_metadata(folder);
   try {
     write_stamp(folder);
   } catch (const std::system_error& error) {

@@ -17,7 +17,6 @@
 #include "base/scratch_folder.hpp"
 #include "model/complex_arithmetic.hpp"
 #include "model/cpp_library.hpp"
-#include "model/draw_order.hpp"
 #include "model/files.hpp"
 #include "model/included_data.hpp"
 #include "model/initialisation.hpp"
@@ -97,7 +96,7 @@ Bytes preprocess(const Compiler& compiler, const std::string& flags, const fs::p
   Bytes whole = bytes_of(with_plain_complex_arithmetic(with_sound_initialisation(text_of(read_file(text)))));
   whole.append(view_of(mark_for_waiting(text_of(whole))));
   whole.append(view_of(mark_for_single_steps(text_of(whole))));
-  write_file(text, view_of(without_optimiser_settings(text_of(whole))));
+  write_file(text, view_of(with_regex_out_of_line(without_optimiser_settings(text_of(whole)))));
   return whole;
 }
 
@@ -134,8 +133,7 @@ std::string build_objects(const Compiler& compiler, const fs::path& source, cons
       std::async(std::launch::async, check_purity, compile, scratch / "plain.ii", scratch / "probe.o");
   auto rewritten = std::async(std::launch::async,
                               [&] { return !compiler.is_clang() && keep_zero_subtractions(compile, copy); });
-  std::string warnings = warnings_of_unordered_draws(text_of(read_file(text)));
-  warnings += build_both(compiler, source, scratch);
+  std::string warnings = build_both(compiler, source, scratch);
   purity.get();
   if (rewritten.get()) {
     fs::rename(copy, text);

@@ -63,18 +63,31 @@ bool fills_one_column(const OwnCode& code, size_t brace) {
   return reals == 1 && levels == 1;
 }
 
+/// Whether the braces fill an array that is declared with just so many items.
+bool has_size(const OwnCode& code, size_t brace, size_t count) {
+  for (size_t at = brace - 1; at < code.size() && !code.is_any(at, {";", "{", "}"}); --at) {
+    if (code[at] == std::to_string(count) && code.is_any(at - 1, {"[", ","}) &&
+        code.is_any(at + 1, {"]", ">"}))
+      return true;
+  }
+  return false;
+}
+
 /// Whether all of the file that begins at `first` reads as `1,5, -2, 2,25`, with one such comma or more.
+/// A lone `0,10` does not: nothing would pad a single fraction with a zero.
 bool may_have_decimal_commas(const OwnCode& code, size_t first) {
-  size_t latest = OwnCode::none;
+  size_t latest = OwnCode::none, numbers = 0;
   for (size_t at = first; at < code.size() && code.token(at).file == code.token(first).file; ++at) {
     if (is_number(code, at) ? code[at].find_first_not_of("0123456789eE") != std::string_view::npos
                             : !code.is_any(at, {",", "-", "+"}))
       return false;
+    numbers += int{is_number(code, at) && !is_sign_of_exponent(code, at - 1)};
     if (code[at] != "," || at + 1 == code.size() || !touches_next(code, at)) continue;
     if (!is_number(code, at + 1) || latest == at - 2) return false;
     latest = at;
   }
-  return latest != OwnCode::none;
+  if (latest == OwnCode::none || (numbers == 2 && code[latest + 1].ends_with('0'))) return false;
+  return !has_size(code, first - 1, numbers);
 }
 
 }  // namespace

@@ -16,7 +16,8 @@ namespace {
 /// that the declaration uses, and `this` if it uses that. A local constant stands for what its own
 /// declaration uses. So the compiler says what each name means, and what is constant. ModelMemory supplies
 /// halo_check_static, except to a model that has declared its shared writes harmless.
-/// A pointer counts as a constant while it has its first value. What can be written through one must be
+/// A pointer counts as a constant while it has its first value, and so does a number that the static itself
+/// uses. What can be written through a pointer must be
 /// frozen. A constant that is not on this stack is not read, not even ahead of time: a lambda of `setup` may
 /// have outlived it.
 constexpr std::string_view preamble = R"(
@@ -30,16 +31,20 @@ template <class T> constexpr bool halo_is_constant<const T> = true;
 template <class T> constexpr bool halo_is_constant<const T&> = true;
 template <class T> constexpr bool halo_is_pointer = false;
 template <class T> constexpr bool halo_is_pointer<T*> = true;
+template <class T> constexpr bool halo_is_number = requires(T x) {
+  requires !__is_class(T) && !__is_union(T) && sizeof x <= sizeof(void*); (T*)nullptr; x = x * 2;
+};
 template <class Reference> Reference halo_some() { __builtin_trap(); }
 template <class T> constexpr const void* halo_source_of_seed(const T& source) {
   return requires { typename T::HasSeedOfRun; } ? nullptr : __builtin_addressof(source);
 }
-template <class Closure> struct halo_constant { const void *at, *writable, *held; bool is_pointer; Closure uses; };
+template <class Closure> struct halo_constant { const void *at, *writable, *held; bool is_number; unsigned char held_bytes; Closure uses; };
 template <class T, class Variable, class Closure>
 constexpr halo_constant<Closure> halo_constant_of(Variable* at, Closure uses) {
-  halo_constant<Closure> constant{nullptr, nullptr, nullptr, halo_is_pointer<T>, uses};
-  if (halo_is_constant<T> || halo_is_pointer<T>) constant.at = (const void*)at;
-  if constexpr (halo_is_pointer<T>) constant.held = (const void*)*at;
+  halo_constant<Closure> constant{nullptr, nullptr, nullptr, halo_is_number<T>, 0, uses};
+  if (halo_is_constant<T> || halo_is_pointer<T> || halo_is_number<T>) constant.at = (const void*)at;
+  if constexpr (halo_is_pointer<T> || halo_is_number<T>)
+    __builtin_memcpy(&constant.held, constant.at, constant.held_bytes = sizeof(T));
   if constexpr (requires(void* any) { any = *at; }) constant.writable = *at;
   if constexpr (requires(void* any) { typename Variable::element_type; any = at->get(); }) constant.writable = at->get();
   return constant;
@@ -60,7 +65,8 @@ void halo_static_uses(Closure uses, const char* place, const Constants*... lates
       bool is_used = false;
       for (unsigned i = 0; i < count; ++i) {
         if (!constant->at || now.at[i] != constant->at) continue;
-        if (constant->is_pointer && __builtin_memcmp(constant->at, &constant->held, sizeof(void*)) != 0) return;
+        if (constant->is_number && i >= sizeof uses / sizeof(void*)) return;
+        if (constant->held_bytes && __builtin_memcmp(constant->at, &constant->held, constant->held_bytes) != 0) return;
         now.at[i] = nullptr, is_used = true;
       }
       if (is_used) add(constant->uses), add(constant->writable);
@@ -130,7 +136,7 @@ class StaticChecks {
                                         code_.place(first), constants_for(first, last)));
   }
 
-  /// Describes each earlier `const` variable of the function that the statement may need, where that is
+  /// Describes each earlier constant or number of the function that the statement may need, where that is
   /// declared. Returns the descriptions' names, as further arguments.
   std::string constants_for(size_t first, size_t last) {
     std::set<std::string_view> words;
@@ -138,13 +144,17 @@ class StaticChecks {
     std::string arguments;
     size_t block = code_.token(first).parent;
     if (code_[block] == "(") block = code_.token(block).parent;
+    const bool takes_numbers = holds_only_numbers(first);
+    size_t head = OwnCode::none;
     for (size_t start = first - 1; code_.is_block(block); --start) {
-      if (start == block) block = block_round(block);
-      if (code_.token(start).parent != block || !begins_statement(code_, start)) continue;
+      if (start == block) head = head_of(block), block = block_round(block);
+      const bool begins_head = head != OwnCode::none && start == head + 1;
+      if (!begins_head && (code_.token(start).parent != block || !begins_statement(code_, start))) continue;
       const std::vector<Declarator> variables = declarators_at(code_, start);
       if (variables.empty() ||
-          (code_.find(start, {"const", "constexpr"}) > variables[0].name && !is_fixed_lambda(variables[0])) ||
-          code_.find(start, {"static", "extern"}) < variables[0].name)
+          (code_.find(start, {"const", "constexpr"}) > variables[0].name && !is_fixed_lambda(variables[0]) &&
+           !(takes_numbers && may_be_numbers(variables))) ||
+          code_.find(start, {"static", "extern"}) < variables[0].name || code_[variables.back().end] != ";")
         continue;
       if (variables.back().end > first) continue;  // the statement is in its initialiser
       // Its type cannot be written again if it is defined here, or goes on after the name.
@@ -167,10 +177,46 @@ class StaticChecks {
     const std::string_view type = variable.first == all[0].first ? "" : code_.between(all[0].first, type_end);
     insertions_[code_.token(all.back().end).end] += without_warnings(
         code_, all.back().end,
-        fmt::format("const auto halo_constant_{0} = "
+        fmt::format("{4} const auto halo_constant_{0} = "
                     "::halo_constant_of<{2} decltype({1})>(__builtin_addressof({1}), {3});",
                     variable.name, code_[variable.name], is_fixed_lambda(variable) ? "const" : "",
-                    lambda_of(type, variable.first, variable.end - 1)));
+                    lambda_of(type, variable.first, variable.end - 1), next_head(all[0].first - 1)));
+  }
+
+  /// The head of an `if` or a `switch` has room for one declaration. This ends it, and opens one inside it.
+  std::string_view next_head(size_t bracket) const {
+    if (code_[bracket] != "(") return "";
+    if (code_[bracket - 1] == "switch") return "0) default: switch (";
+    return code_[bracket - 1] == "constexpr" ? "false) {} else if constexpr (" : "false) {} else if (";
+  }
+
+  /// The bracket after the `if` or the `switch` of which the block is a branch, or else `none`.
+  size_t head_of(size_t block) const {
+    if (code_[block - 1] == "else" && code_[block - 2] == "}") return head_of(code_.token(block - 2).parent);
+    const size_t close = code_[block - 1] == "]" ? code_.token(block - 1).parent - 1 : block - 1;
+    if (code_[close] != ")") return OwnCode::none;
+    const size_t bracket = code_.token(close).parent;
+    return code_.is_any(bracket - 1, {"if", "constexpr", "switch"}) ? bracket : OwnCode::none;
+  }
+
+  bool names_number(size_t at) const {
+    return code_.is_any(at, {"double", "float", "int", "long", "unsigned", "size_t", "int32_t", "int64_t",
+                             "uint32_t", "uint64_t"});
+  }
+
+  /// Whether it declares one static that cannot keep a local's address, as a lambda or a reference could.
+  bool holds_only_numbers(size_t first) const {
+    size_t at = first;
+    while (names_number(at) || code_.is_any(at, {"static", "const", "std", "::", "vector", "<", ">"})) ++at;
+    return code_[at - 1] != "::" && at != first && code_.is_any(at + 1, {"=", "(", "{"}) &&
+           code_[code_.find(at, {",", ";"})] == ";";
+  }
+
+  /// As in `double a = 1, b = 2;`. The compiler says which of them are numbers.
+  bool may_be_numbers(const std::vector<Declarator>& variables) const {
+    const size_t type = variables[0].name - 1;
+    return (names_number(type) || code_[type] == "auto") &&
+           std::ranges::all_of(variables, [&](const Declarator& one) { return code_[one.name + 1] == "="; });
   }
 
   /// Nothing can change `auto name = [...] {...}`, unless it is `mutable`.
@@ -205,9 +251,14 @@ class StaticChecks {
   std::set<std::string_view> bindings_before(size_t first) const {
     std::set<std::string_view> names;
     size_t block = code_.token(first).parent;
+    if (code_[block] == "(") block = code_.token(block).parent;
+    bool is_in_statement = true;  // so that the head of a `for` or an `if` counts too
     for (size_t at = first - 1; code_.is_block(block); --at) {
-      if (at == block) block = is_inner_block(block) ? code_.token(block).parent : OwnCode::none;
-      if (code_.token(at).parent != block || !opens_bindings(code_, at)) continue;
+      const size_t parent = code_.token(at).parent;
+      if (parent == block && code_.is_any(at, {";", "{"})) is_in_statement = false;
+      if (at == block) block = is_inner_block(block) ? parent : OwnCode::none, is_in_statement = true;
+      const bool is_in_head = is_in_statement && code_[parent] == "(" && code_.token(parent).parent == block;
+      if ((parent != block && !is_in_head) || !opens_bindings(code_, at)) continue;
       for (size_t name = at + 1; name < code_.token(at).last; name += 2) names.insert(code_[name]);
     }
     return names;

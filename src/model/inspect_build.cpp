@@ -2,11 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <optional>
 #include <sstream>
 
 #include "base/error.hpp"
 #include "model/files.hpp"
+#include "model/isolation.hpp"
 #include "model/run_compiler.hpp"
 #include "model/zeroing.hpp"
 
@@ -22,9 +24,11 @@ using Prefixes = std::initializer_list<std::string_view>;
 // Not fldcw: compilers use it to convert a long double to an integer.
 const Prefixes mode_instructions = {"ldmxcsr", "vldmxcsr", "stmxcsr", "vstmxcsr", "fxrstor", "xrstor"};
 const Prefixes approximations = {"rcp", "vrcp", "rsqrt", "vrsqrt"};
+const Prefixes questions = {"rdtsc", "rdpmc",  "rdpid",   "rdrand",  "rdseed",
+                            "cpuid", "xgetbv", "syscall", "sysenter"};
 const Prefixes x87_arithmetic = {"fadd", "fsub", "fmul", "fdiv", "fiadd", "fisub", "fimul", "fidiv", "fsqrt"};
 #else
-const Prefixes mode_instructions = {}, approximations = {}, x87_arithmetic = {};
+const Prefixes mode_instructions = {}, approximations = {}, questions = {}, x87_arithmetic = {};
 #endif
 
 /// Compilers indent each instruction by a tab, and do not indent labels.
@@ -36,6 +40,34 @@ std::optional<std::string> find_instruction(std::string_view assembly, Prefixes 
     return std::string(line.substr(0, line.find_first_of(" \t\n")));
   }
   return std::nullopt;
+}
+
+/// g++ copies an `asm` as it stands, between #APP and #NO_APP. This spells its statements as compilers do.
+std::string inline_statements(std::string_view assembly) {
+  std::string statements;
+  for (size_t at = 0; (at = assembly.find("#APP\n", at)) != std::string_view::npos; ++at) {
+    std::string text(assembly.substr(at, assembly.find("#NO_APP", at) - at));
+    std::ranges::transform(text, text.begin(), [](unsigned char letter) { return std::tolower(letter); });
+    std::istringstream lines(text);
+    for (std::string line; std::getline(lines, line);) {
+      std::istringstream parts(line.substr(0, line.find_first_of("#\"")));
+      for (std::string part; std::getline(parts, part, ';');) {
+        const size_t start = part.find_first_not_of(" \t", part.rfind(':') + 1);  // after any label
+        if (start != std::string::npos) statements += "\n\t" + part.substr(start);
+      }
+    }
+  }
+  return statements;
+}
+
+void refuse_questions(std::string_view assembly, const fs::path& text) {
+  const auto name = find_instruction(assembly, questions);
+  if (!name || mentions_outside_calls(text_of(read_file(text)))) return;
+  throw BadInput(
+      fmt::format("it asks the machine, with the instruction {}, and each node would get another answer: use "
+                  "self.step(), "
+                  "the agent's own random numbers, or a parameter",
+                  *name));
 }
 
 void refuse_instructions(std::string_view assembly) {
@@ -105,9 +137,11 @@ void compile_and_inspect(const std::string& compile, const fs::path& text, const
   compile_with_zeroing(compile, text, is_clang(compile) ? "-S" : "-S -fdump-tree-gimple=" + for_shell(dump),
                        assembly);
   refuse_remaining_settings(text_of(read_file(dump)));
-  const Bytes code = read_file(assembly);
-  refuse_instructions(text_of(code));
-  if (find_instruction(text_of(code), x87_arithmetic))
+  std::string code = string_of(read_file(assembly));
+  code += inline_statements(code);
+  refuse_instructions(code);
+  refuse_questions(code, text);
+  if (find_instruction(code, x87_arithmetic))
     refuse_x87_doubles(compile + " " + for_shell(text), fs::path(assembly).replace_extension(".128.s"));
 }
 

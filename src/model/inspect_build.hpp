@@ -10,6 +10,7 @@ namespace halo {
 /// `compile` is a compiler with its flags. Compiles `text` to `assembly`, and throws BadInput if the code
 /// - is compiled with a flag that changes arithmetic,
 /// - has an instruction that reads or sets the processor's floating-point mode, or that approximates,
+/// - has one that asks the processor or the kernel, unless the text declares outside calls harmless,
 /// - computes anything but a long double with the x87, which has more digits than a double, or
 /// - has a function for which g++ still knows an `optimize` setting.
 void compile_and_inspect(const std::string& compile, const std::filesystem::path& text,

@@ -184,6 +184,8 @@ std::string demangled(const char* symbol) {
 
 bool declares_outside_calls(ByteView plugin) { return defines(plugin, exemption); }
 
+bool mentions_outside_calls(std::string_view text) { return text.find(exemption) != std::string_view::npos; }
+
 std::string_view mark_for_waiting(std::string_view text) {
   const std::string futex = std::to_string(SYS_futex);
   bool waits = false;

@@ -20,6 +20,8 @@ void refuse_outside_input(ByteView plugin);
 
 /// Whether it defines that.
 bool declares_outside_calls(ByteView plugin);
+/// Whether preprocessed text names it.
+bool mentions_outside_calls(std::string_view text);
 
 /// The C++ library's headers wait for other threads through `syscall`, by which a plug-in could also read
 /// anything. If a preprocessed model uses it for nothing else, returns a definition to append, by which it is

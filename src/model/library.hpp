@@ -27,6 +27,8 @@ class Library {
   void* handle() const { return handle_; }
 
   // For the rest, see model_memory.hpp.
+  /// Null if it stays writable.
+  ModelMemory* memory() { return memory_ ? &*memory_ : nullptr; }
   /// A T that is frozen with the model.
   template <class T>
   std::unique_ptr<T> make() {

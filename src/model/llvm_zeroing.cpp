@@ -52,6 +52,13 @@ std::string bytes_of_type(View type) {
   return fmt::format("ptrtoint ({0}* getelementptr ({0}, {0}* null, i32 1) to i64)", type);
 }
 
+/// As a base, a class may have a type of its own, without the padding at its end or its virtual bases.
+std::string whole_type(View type) {
+  std::string whole(type);
+  if (const size_t at = whole.rfind(".base"); at != View::npos && at + 6 >= whole.size()) whole.erase(at, 5);
+  return whole;
+}
+
 class LlvmZeroing {
  public:
   explicit LlvmZeroing(View code) {
@@ -61,12 +68,7 @@ class LlvmZeroing {
     }
     for (const Line& line : lines_) note_fields(line.text);
     for (auto line = lines_.begin(); line != lines_.end(); ++line) {
-      if (line->text.starts_with('@') && has_text(line->text, "i64 -1")) {
-        for (const View type : local_names(line->text)) {
-          if (!has_text(line->text, fmt::format("%{} zeroinitializer", type)))
-            with_null_members_.insert(type);
-        }
-      }
+      note_null_values(line->text);
       if (!line->text.starts_with("define ")) continue;
       const Function function(line, std::ranges::find(line, lines_.end(), "}", &Line::text));
       zero_this(function);
@@ -79,7 +81,9 @@ class LlvmZeroing {
     for (const Line& line : lines_) result.append(line.before).append(line.text).append("\n");
     if (!has_text(result, "\ndeclare void @llvm.memset.p0i8.i64("))
       result += "declare void @llvm.memset.p0i8.i64(i8*, i8, i64, i1)\n";
-    return result;
+    if (!has_text(result, "\ndeclare void @llvm.memcpy.p0i8.p0i8.i64("))
+      result += "declare void @llvm.memcpy.p0i8.p0i8.i64(i8*, i8*, i64, i1)\n";
+    return result + constants_;
   }
 
  private:
@@ -134,17 +138,48 @@ class LlvmZeroing {
     if ((bytes == "1" || (bytes.size() == 1 && has_text(parameter, " align 1 "))) &&
         !constructs_fields(function, parameter))
       return;
-    const auto has_null_member = [&](const Line& line) {
-      return std::ranges::any_of(local_names(line.text),
-                                 [&](View type) { return with_null_members_.contains(type); });
-    };
-    if ((has_text(heading, " %this)") || has_text(heading, " %vtt)")) &&
-        std::ranges::any_of(function, has_null_member))
-      return;
     const View type = parameter.starts_with("ptr ") ? "i8" : parameter.substr(0, parameter.rfind('*'));
     // That of a whole object also has the virtual bases.
     const bool is_whole = type != "i8" && kind_of_constructor(symbol).starts_with('1');
-    zero_before(function[2], "this", type, is_whole ? bytes_of_type(type) : std::string(bytes));
+    const std::string size = is_whole ? bytes_of_type(type) : std::string(bytes);
+    zero_before(function[2], "this", type, size);
+    if (has_text(heading, " %this)") || has_text(heading, " %vtt)")) restore_nulls(function, parameter, size);
+  }
+
+  /// A null pointer to a member is -1. `T()` copies those from a constant without a name, before the
+  /// constructors of T and of its parts run.
+  void note_null_values(View line) {
+    if (!line.starts_with('@') || !is_digit(line[1]) || !has_text(line, "i64 -1")) return;
+    for (const View type : local_names(line)) {
+      const View rest = line.substr(type.end() - line.begin());
+      if (!rest.starts_with(" {") && !rest.starts_with(" <{")) continue;
+      size_t end = 2;
+      for (int depth = 1; depth != 0 && end < rest.size(); ++end) {
+        if (rest[end] == '"') end = rest.find('"', end + 1);
+        depth += int{rest[end] == '{' || rest[end] == '<'} - int{rest[end] == '}' || rest[end] == '>'};
+      }
+      const View value = rest.substr(0, end);
+      const std::string whole = whole_type(type);
+      if (has_text(value, "i64 -1") && (whole == type || !null_values_.contains(whole)))
+        null_values_[whole] = {type, value};
+    }
+  }
+
+  /// Follows the zeroing of `bytes` at `this`.
+  void restore_nulls(Function function, View parameter, View bytes) {
+    std::vector<View> types = local_names(parameter);
+    for (const Line& line : function) {
+      if (has_text(line.text, " ptr %this1, i32 0, i32 ")) types.push_back(local_names(line.text)[1]);
+    }
+    const auto found = types.empty() ? null_values_.end() : null_values_.find(whole_type(types[0]));
+    if (found == null_values_.end()) return;
+    const auto [type, value] = found->second;
+    constants_ += fmt::format("@halo.null{} = private constant %{}{}\n", added_ - 1, type, value);
+    function[2].before += fmt::format(
+        "  call void @llvm.memcpy.p0i8.p0i8.i64(i8* %halo.zero{0}, i8* bitcast (%{1}* @halo.null{0} to i8*), "
+        "i64 {2}, i1 false)\n",
+        added_ - 1, type,
+        found->first == type ? std::string(bytes) : bytes_of_type(fmt::format("%{}", type)));
   }
 
   /// A variable or a temporary begins its life where it is first named.
@@ -191,7 +226,9 @@ class LlvmZeroing {
       if (is_marked) continue;
       if (!is_temporary && !has_text(function[birth].text, "!annotation")) {
         // A declaration that nothing reaches leaves no trace, so its scope is not known.
-        if (!has_text(name, ".")) zero_before(function[last_local + 1], name, type, bytes);
+        // A coroutine's promise is in a frame that is not there yet.
+        if (!has_text(name, ".") && name != "__promise")
+          zero_before(function[last_local + 1], name, type, bytes);
         continue;
       }
       for (const auto& [jump, label] : jumps) {
@@ -201,8 +238,8 @@ class LlvmZeroing {
   }
 
   std::vector<Line> lines_;
-  /// Types that may hold a pointer to a member. Its null is -1, and is set before an implicit constructor.
-  std::set<View> with_null_members_;
+  std::map<std::string, std::pair<View, View>> null_values_;  ///< a type and a value, by the whole type
+  std::string constants_;                                     ///< to add
   std::set<View> with_fields_;
   std::map<View, View> definitions_;
   size_t added_ = 0;

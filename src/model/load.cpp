@@ -16,6 +16,7 @@
 #include "model/lane_width.hpp"
 #include "model/library.hpp"
 #include "model/parameters.hpp"
+#include "model/static_trial.hpp"
 #include "model/validate.hpp"
 
 namespace halo {
@@ -93,6 +94,9 @@ struct LoadedModel {
       if (!declares_shared_writes(plugin) && dlsym(library.handle(), single_steps_mark) == nullptr)
         while_frozen = std::bind_front(&Library::while_frozen, &library);
       model.rules = with_lanes(std::move(model.rules), model.world, while_frozen);
+      // A trial would make the outside calls again.
+      if (library.memory() != nullptr && !declares_outside_calls(plugin))
+        model.rules = with_static_trials(std::move(model.rules), model.world, *library.memory());
       add_contact_tests(model.world);
     } catch (const UnknownParameter& error) {
       throw UnknownParameter(fmt::format("{}: {}", name, error.what()), error.key);

@@ -131,7 +131,7 @@ int print_all_to_new_text(char** text, const char* format, ...) noexcept {
 }
 
 void* map_pages(void* wanted, size_t bytes, int access, int flags, int file, off_t offset) noexcept {
-  if (!is_filling() || (flags & (MAP_ANONYMOUS | MAP_FIXED)) != MAP_ANONYMOUS || (access & PROT_WRITE) == 0)
+  if (!is_filling() || (flags & (MAP_ANONYMOUS | MAP_FIXED)) != MAP_ANONYMOUS)
     return mmap(wanted, bytes, access, flags, file, offset);
   void* const pages = aligned_or_null(getpagesize(), bytes);
   return pages != nullptr ? pages : mmap(wanted, bytes, access, flags, file, offset);

@@ -107,6 +107,13 @@ bool ModelHeap::contains(const void* address) {
   });
 }
 
+std::vector<std::span<std::byte>> ModelHeap::mappings() {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::span<std::byte>> all;
+  for (const auto& [start, bytes] : pages_.mapped) all.emplace_back(start, bytes);
+  return all;
+}
+
 bool ModelHeap::is_writable() {
   const std::scoped_lock lock(mutex_);
   return writable_;

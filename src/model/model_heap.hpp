@@ -9,6 +9,8 @@
 #include <memory>
 #include <memory_resource>
 #include <mutex>
+#include <span>
+#include <vector>
 
 namespace halo {
 
@@ -26,6 +28,7 @@ class ModelHeap : public std::enable_shared_from_this<ModelHeap> {
   void free(void* block);
 
   bool contains(const void* address);
+  std::vector<std::span<std::byte>> mappings();
   bool is_writable();
   void set_writable(bool writable);
 

@@ -3,6 +3,7 @@
 #include <cxxabi.h>
 #include <dlfcn.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <link.h>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -23,6 +24,8 @@
 
 namespace halo {
 namespace {
+
+constexpr size_t most_late_bytes = size_t{128} << 20;
 
 struct Registry {
   struct Initialiser {
@@ -150,12 +153,14 @@ struct ModelMemory::Hooks {
     if (memory->initialisers_++ == 0) {
       memory->heaps_.push_back(std::make_shared<ModelHeap>());
       memory->watch_.begin();
+      memory->keep_first_contents(memory->segments_);
       memory->set_segments_writable(true);
     }
     if (is_static) {
       memory->watch_.allow_static_of(has_run);
     } else {
       memory->watch_.allow_all();
+      memory->keep_first_contents(memory->heaps_.front()->mappings());
       memory->set_writable(true);
     }
     filling_heap = memory->heaps_.back().get();
@@ -178,8 +183,15 @@ struct ModelMemory::Hooks {
     }
     all.running.erase(has_run);
     if (succeeded) std::atomic_ref<uint8_t>(*has_run).store(1);
-    if (is_frozen) thaw_before_destructors(memory);
+    if (is_frozen) {
+      thaw_before_destructors(memory);
+      memory->late_names_.insert(memory->watch_.name_of(has_run));
+      if (const ThreadCalls* thread = ThreadCalls::own()) memory->latest_agent_ = thread->progress().agent;
+      ++memory->late_initialisations_;
+    }
     if (is_frozen && --memory->initialisers_ == 0) {
+      for (const std::span<std::byte> part : memory->heaps_.back()->mappings())
+        memory->late_bytes_ += part.size();
       if (memory->heaps_.back().use_count() == 1) memory->heaps_.pop_back();  // it has no blocks
       memory->set_writable(false);
     }
@@ -209,6 +221,13 @@ struct ModelMemory::Hooks {
         place));
   }
 
+  /// In place of mprotect. What is frozen stays so.
+  static int protect(void* start, size_t bytes, int access) {
+    const std::scoped_lock lock(registry().mutex);
+    const bool is_new = filling_heap != nullptr && filling_heap->contains(start);
+    return !is_new && frozen_owner_of(start) != nullptr ? 0 : mprotect(start, bytes, access);
+  }
+
   /// In place of pthread_once, whose flag starts as 0 too.
   static int once(uint8_t* has_run, void (*initialise)()) {
     if (std::atomic_ref(*has_run) != 0 || begin<false>(has_run) == 0) return 0;
@@ -235,6 +254,7 @@ const void* ModelMemory::replacement_for(std::string_view symbol) {
                                                   {"__cxa_guard_release", address(&Hooks::end<true>)},
                                                   {"__cxa_guard_abort", address(&Hooks::end<false>)},
                                                   {"halo_check_static", address(Hooks::check_static)},
+                                                  {"mprotect", address(Hooks::protect)},
                                                   {"pthread_once", address(Hooks::once)}};
   const auto found = replacements->find(symbol);
   return found != replacements->end() ? found->second : allocator_for(symbol);
@@ -273,6 +293,30 @@ void ModelMemory::thaw() {
   const std::scoped_lock lock(registry().mutex);
   if (filling_heap == heaps_.front().get()) filling_heap = nullptr;
   if (registry().frozen.erase(this) != 0) set_writable(true);
+}
+
+void ModelMemory::keep_first_contents(const std::vector<std::span<std::byte>>& parts) {
+  for (const std::span<std::byte> part : parts) {
+    if (first_contents_.contains(part.data())) continue;
+    late_bytes_ += part.size();
+    if (late_bytes_ <= most_late_bytes) first_contents_.emplace(part.data(), ByteView(part));
+  }
+}
+
+std::string ModelMemory::names_of_late_statics() const {
+  const std::scoped_lock lock(registry().mutex);
+  return fmt::format("{}", fmt::join(late_names_, ", "));
+}
+
+pid_t ModelMemory::fork_between_initialisers() {
+  const std::scoped_lock lock(registry().mutex);
+  return initialisers_ == 0 && late_bytes_ <= most_late_bytes ? fork() : -1;
+}
+
+void ModelMemory::forget_late_initialisations() {
+  set_writable(true);
+  for (const auto& [start, contents] : first_contents_) std::ranges::copy(contents, start);
+  set_writable(false);
 }
 
 void ModelMemory::set_segments_writable(bool writable) {

@@ -8,7 +8,9 @@
 // See journal/shared-writes.md.
 #pragma once
 
+#include <atomic>
 #include <memory>
+#include <set>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -41,12 +43,23 @@ class ModelMemory {
   /// For good, since destructors write.
   void thaw();
 
+  // For static_trial.hpp. An initialisation, or a std::call_once, is *late* if it has run since freeze().
+  uint32_t late_initialisations() const { return late_initialisations_; }
+  /// Its index in its batch.
+  uint32_t agent_of_latest_initialisation() const { return latest_agent_; }
+  std::string names_of_late_statics() const;
+  /// As fork(). It fails while an initialiser runs, and if the late ones involve too much memory.
+  pid_t fork_between_initialisers();
+  /// Only in a process with one thread.
+  void forget_late_initialisations();
+
   /// What a call did, if it faulted at this address because that is a frozen model's; otherwise null.
   static const char* explain_fault(const void* address);
 
  private:
   struct Hooks;
 
+  void keep_first_contents(const std::vector<std::span<std::byte>>& parts);
   void set_segments_writable(bool writable);
   void set_writable(bool writable);
 
@@ -56,6 +69,11 @@ class ModelMemory {
   StaticWatch watch_;
   std::vector<std::span<std::byte>> segments_;  ///< the plug-in's writable data, in whole pages
   int initialisers_ = 0;                        ///< that are running
+
+  std::map<std::byte*, Bytes> first_contents_;  ///< of what late initialisers could change
+  size_t late_bytes_ = 0;                       ///< those contents, and what the initialisers have allocated
+  std::set<std::string> late_names_;
+  std::atomic<uint32_t> late_initialisations_ = 0, latest_agent_ = 0;
 };
 
 }  // namespace halo

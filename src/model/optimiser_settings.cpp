@@ -55,14 +55,29 @@ std::vector<Setting> settings_in(std::string_view text) {
 
 }  // namespace
 
-std::string without_optimiser_settings(std::string_view text) {
+std::string without_optimiser_settings(std::string_view text, bool keeps_threads) {
   std::string kept(text);
   for (const Setting& setting : settings_in(text)) {
+    if (keeps_threads && setting.name.starts_with("#pragma omp") &&
+        !setting.name.starts_with("#pragma omp simd"))
+      continue;
     // An attribute gets a name that no compiler knows, and so is ignored wherever in a list it stands.
     std::fill_n(kept.begin() + (setting.name.data() - text.data()), setting.name.size(),
                 setting.name.starts_with('#') ? ' ' : 'x');
   }
   return kept;
+}
+
+std::string with_regex_out_of_line(std::string text) {
+  for (const std::string_view entry : {" _M_compile(", " __regex_algo_impl("}) {
+    constexpr std::string_view attribute = " __attribute__((noinline))";
+    for (size_t at = 0; (at = text.find(entry, at)) != std::string::npos; at += attribute.size() + 1) {
+      const std::string_view before =
+          std::string_view(text).substr(0, text.find_last_not_of(" \t\n", at) + 1);
+      if (before.ends_with(" void") || before.ends_with(" bool")) text.insert(at, attribute);
+    }
+  }
+  return text;
 }
 
 void refuse_loose_arithmetic(std::string_view text) {

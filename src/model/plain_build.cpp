@@ -11,7 +11,6 @@
 
 #include "base/error.hpp"
 #include "model/complex_arithmetic.hpp"
-#include "model/draw_order.hpp"
 #include "model/files.hpp"
 #include "model/included_data.hpp"
 #include "model/initialisation.hpp"
@@ -31,6 +30,19 @@ namespace {
 constexpr std::string_view section_name = ".halo_plain";
 /// Beside an object is the stored::Source of it.
 constexpr const char* source_suffix = ".source";
+
+/// A library may be in any version of its language, and have parts that no model links. So only its settings
+/// for the optimiser are left out.
+std::string compile_for_library(const std::string& compile, const std::string& source,
+                                const std::string& text, const std::string& object) {
+  run_compiler(compile, fmt::format("-w -E {} -o {}", for_shell(source), for_shell(text)));
+  const std::string written(text_of(read_file(text))),
+      plain = without_optimiser_settings(written, /*keeps_threads=*/true);
+  write_file(text, view_of(plain));
+  const bool is_header = object.ends_with(".gch") || object.ends_with(".pch");
+  const std::string input = plain == written || is_header ? for_shell(source) : "-w " + for_shell(text);
+  return run_compiler(compile, fmt::format("-c {} -o {}", input, for_shell(object)));
+}
 
 }  // namespace
 
@@ -82,31 +94,32 @@ std::string compile_plainly(std::vector<std::string> command, const std::string&
   constexpr std::string_view only_for_cpp = " -fno-elide-constructors";
   if (const size_t at = compile.find(only_for_cpp); is_c && at != std::string::npos)
     compile.erase(at, only_for_cpp.size());
+  if (last_flags.find("-DHALO_LIBRARY") != std::string::npos)
+    return compile_for_library(compile, source, text, object);
   // A model's other files need not include halo.hpp.
   if (!is_c && !is_clang(compile)) compile += " -include halo/detail/gcc_padding.hpp";
 
   run_compiler(compile, fmt::format("-w -E {} -o {}", for_shell(source), for_shell(text)));
   const std::string written(text_of(read_file(text)));
   refuse_misread_data(written);
-  write_file(text, view_of(without_optimiser_settings(
-                       is_c ? written
-                            : with_plain_complex_arithmetic(with_sound_initialisation(written))
-                                  .append(mark_for_single_steps(written)))));
+  write_file(
+      text,
+      view_of(without_optimiser_settings(
+          is_c ? written
+               : with_plain_complex_arithmetic(with_sound_initialisation(with_regex_out_of_line(written)))
+                     .append(mark_for_single_steps(written)))));
   if (!is_c && !is_clang(compile)) keep_zero_subtractions(compile, text);
-  std::string warnings;
   if (last_flags.find("-DHALO_PLAIN_BUILD") != std::string::npos) {
     auto purity = std::async(std::launch::async, check_purity, compile, text, object + ".probe.o");
     compile_and_inspect(compile + " -w -fno-lto", text, object + ".s");
     purity.get();
   } else {
-    warnings = warnings_of_unordered_draws(written);
     write_file(object + source_suffix,
                view_of(read_source(as_given, source, view_of(written)).SerializeAsString()));
   }
   // Warnings are right only for the source, in which the compiler can tell what macros wrote.
-  if (text_of(read_file(text)) == written)
-    return warnings + compile_with_zeroing(compile, source, "-c", object);
-  return warnings + compile_with_zeroing(compile + " -w", text, "-c", object);
+  if (text_of(read_file(text)) == written) return compile_with_zeroing(compile, source, "-c", object);
+  return compile_with_zeroing(compile + " -w", text, "-c", object);
 }
 
 stored::Source source_of_objects(const std::vector<std::string>& objects) {

@@ -21,6 +21,15 @@ bool is_shipped(const stored::Source& source) {
   return std::ranges::count(shipped_models(), source.shipped()) != 0;
 }
 
+/// Whether a compiler's command names an object or a library, other than those that every model gets.
+bool links_more(const std::string& command) {
+  static const std::regex linked(
+      R"((^|[ ,'"])-l(?!(m|pthread|sleef|stdc\+\+)($|[ ,'"]))|(^|[ ,])[^- ,][^ ,]{0,999}\.(o|a|so[.0-9]{0,9})($|[ ,'"]))");
+  static const std::regex quote("['\"]"),
+      output(" -(o|MT|MQ|MF) (?:(?! -).){1,4096}");  // as CMake gives them
+  return std::regex_search(std::regex_replace(std::regex_replace(command, quote, ""), output, ""), linked);
+}
+
 /// Where a stored path lies in a copy of the files. The folders that it passes before a ".." are made too, so
 /// that the compiler can follow an #include as it was written.
 fs::path place_in(const fs::path& root, const fs::path& path) {
@@ -131,7 +140,10 @@ std::string compiler_for(const stored::Source& source) {
 
 bool can_rebuild(const stored::Source& source) {
   const auto is_c = [](const stored::Unit& unit) { return unit.path().ends_with(".c"); };
-  return is_shipped(source) || (!source.units().empty() && std::ranges::none_of(source.units(), is_c));
+  // Without its library a model may still link, with weak defaults in the library's place.
+  const bool lacks_library = links_more(source.compiler_command()) && !links_more(usual_compiler());
+  return is_shipped(source) ||
+         (!source.units().empty() && std::ranges::none_of(source.units(), is_c) && !lacks_library);
 }
 
 BuiltModel rebuild_model(const stored::Source& source) {

@@ -46,6 +46,14 @@ void StaticWatch::allow_static_of(const void* guard) {
   }
 }
 
+std::string StaticWatch::name_of(const void* guard) const {
+  for (const PluginVariable& one : variables_) {
+    if (bytes_in(one).data() != guard) continue;
+    return demangled((one.symbol.starts_with("_ZGV") ? "_Z" + one.symbol.substr(4) : one.symbol).c_str());
+  }
+  return "one without a name";
+}
+
 bool StaticWatch::has_seen_change(ModelHeap& new_blocks) const {
   for (const PluginVariable* table : empty_tables_) {
     for (size_t at = 0; at + sizeof(void*) <= table->bytes; at += sizeof(void*)) {

@@ -22,6 +22,8 @@ class StaticWatch {
   void begin();
   /// Stops watching the static that has this guard variable.
   void allow_static_of(const void* guard);
+  /// Of the static that has this guard variable, or of a std::once_flag.
+  std::string name_of(const void* guard) const;
   void allow_all() { checksums_.clear(), empty_tables_.clear(); }
   bool has_seen_change(ModelHeap& new_blocks) const;
 

@@ -12,4 +12,9 @@ namespace halo {
 /// - if the plug-in's debugging data names a flag that changes what a source means, and the command lacks it.
 void require_stated_options(ByteView plugin, const stored::Source& now);
 
+/// A line of the files of `now`, such as "line 30 of cell.cpp", in which the old `plugin` has code at a
+/// column where no token begins. The compiler was then given another text: the file has been edited, or a -D
+/// has replaced a word. Empty if there is none, or if the plug-in has no line tables.
+std::string line_compiled_otherwise(ByteView plugin, const stored::Source& now);
+
 }  // namespace halo

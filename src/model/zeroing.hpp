@@ -1,6 +1,7 @@
 // Makes the compiler zero what -ftrivial-auto-var-init=zero leaves out: an object as its constructor begins,
 // and a local variable whose declaration a jump skips. No flag does that, so halo adds it after the compiler
-// has read the C++. See journal/initialisation.md.
+// has read the C++. g++ is also made to evaluate operands from left to right, as clang++ does.
+// See journal/initialisation.md.
 #pragma once
 
 #include <filesystem>
@@ -9,8 +10,8 @@
 namespace halo {
 
 /// Runs `compile`, a compiler with its flags, as `COMPILE INPUT STAGE -o OUTPUT`, where `stage` has `-c` or
-/// `-S`. It may write more files beside `output`. Returns and throws as run_compiler does, and throws
-/// BadInput for a g++ that cannot take halo's plug-in.
+/// `-S`. It may write more files beside `output`. Returns and throws as run_compiler does. A g++ that
+/// can load no plug-in compiles without, and the warnings say so.
 std::string compile_with_zeroing(const std::string& compile, const std::filesystem::path& input,
                                  const std::string& stage, const std::filesystem::path& output,
                                  const std::filesystem::path& source = {});

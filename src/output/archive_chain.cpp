@@ -1,13 +1,12 @@
 #include "output/archive_chain.hpp"
 
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 
 #include <set>
 
+#include "cluster/identity.hpp"
 #include "model/description.hpp"
 #include "model/rebuild.hpp"
-#include "model/sources.hpp"
 #include "output/archive.hpp"
 
 namespace halo {
@@ -15,11 +14,27 @@ namespace {
 
 namespace fs = std::filesystem;
 
+std::set<fs::path> archives_beside(const std::vector<fs::path>& paths) {
+  std::set<fs::path> folders, found;
+  for (const fs::path& path : paths) folders.insert(path.parent_path());
+  for (const fs::path& folder : folders) {
+    std::error_code unreadable;
+    for (const fs::directory_entry& entry : fs::directory_iterator(folder, unreadable)) {
+      if (entry.path().filename().string().starts_with("step-")) found.insert(entry.path());
+    }
+  }
+  return found;
+}
+
+bool goes_on_from(const RunDefinition& run, const SavedRun& archive) {
+  const SavedStep& last = archive.metadata().last_saved();
+  return last.step() == run.first_step() && last.digest() == run.import_hash();
+}
+
 }  // namespace
 
 std::string identity_of(const RunDefinition& run) {
-  return fmt::format("model {}, seed {}, parameters {}, first state '{}' at step {}\n", run.model_hash(),
-                     run.seed(), settings_of(run), run.job_origin().hash(), run.job_origin().step());
+  return fmt::format("{:016x}\n", fingerprint_of(RunIdentity::of_chain(run), RunIdentity::chain()));
 }
 
 fs::path latest_beside_job(const fs::path& cluster_file) {
@@ -46,34 +61,46 @@ bool ArchiveChain::any_of(const std::function<bool(SavedRun&)>& visit) {
 }
 
 void ArchiveChain::add_neighbours() {
-  std::set<fs::path> found;
-  for (const fs::path& path : paths_) {
-    std::error_code unreadable;
-    for (const fs::directory_entry& entry : fs::directory_iterator(path.parent_path(), unreadable)) {
-      if (entry.path().filename().string().starts_with("step-")) found.insert(entry.path());
-    }
-  }
+  std::set<fs::path> found = archives_beside(paths_);
   for (const fs::path& path : paths_) found.erase(path);
   paths_.insert(paths_.end(), found.rbegin(), found.rend());
 }
 
-bool ArchiveChain::belongs(SavedRun& archive) const {
-  const RunDefinition& own = run_.definition();
-  RunDefinition other = archive.definition();
-  if (!other.has_recording() || other.recording().SerializeAsString() != own.recording().SerializeAsString())
-    return false;
-  if (other.model_hash() != own.model_hash()) {
-    // A chain's plug-in changes only when it has to be built again for a later release.
-    const stored::Description model = description_of_run(archive.stored_model());
-    const SavedStep& last = archive.metadata().last_saved();
-    const bool is_continued = last.step() == own.first_step() && last.digest() == own.import_hash();
-    if (is_for_this_release(model) ||
-        !(is_continued ||
-          differences_between(model.source(), description_of_run(run_.stored_model()).source()).empty()))
-      return false;
-    other.set_model_hash(own.model_hash());
+/// It is, if the jobs can be traced back to the chain's first, and none has made `archive`.
+bool ArchiveChain::is_known_not_to_descend_from(const SavedRun& archive) const {
+  const std::set<fs::path> paths = archives_beside(paths_);
+  for (RunDefinition job = run_.definition(); job.first_step() != job.job_origin().step();) {
+    std::optional<RunDefinition> earlier;
+    for (const fs::path& path : paths) {
+      if (!path.filename().string().starts_with(fmt::format("step-{}", job.first_step()))) continue;
+      const std::unique_ptr<SavedRun> link = open_archive_if_readable(path);
+      if (!link || !goes_on_from(job, *link) || link->definition().first_step() >= job.first_step()) continue;
+      if (link->metadata().id() == archive.metadata().id()) return false;
+      earlier = link->definition();
+    }
+    if (!earlier) return false;
+    job = *earlier;
   }
-  return identity_of(other) == identity_of(own);
+  return true;
+}
+
+bool ArchiveChain::belongs(SavedRun& archive) const {
+  const RunDefinition &own = run_.definition(), &other = archive.definition();
+  if (!other.has_recording()) return false;
+  RunIdentity::Parts parts = RunIdentity::chain();
+  parts.insert(RunIdentity::Part::recording);
+  if (other.model_hash() == own.model_hash())
+    return compare(RunIdentity::of_chain(other), RunIdentity::of_chain(own), parts).is_same();
+  // A chain's plug-in changes only when it has to be built again for a later release.
+  if (is_for_this_release(description_of_run(archive.stored_model()))) return false;
+  if (goes_on_from(own, archive)) {
+    parts.erase(RunIdentity::Part::code);  // The job that went on from it has settled that.
+  } else if (is_known_not_to_descend_from(archive)) {
+    return false;  // That release may have computed other rows from the same sources.
+  }
+  return compare(RunIdentity::of_chain(other, archive.stored_model()),
+                 RunIdentity::of_chain(own, run_.stored_model()), parts)
+      .is_same();
 }
 
 }  // namespace halo

@@ -9,7 +9,7 @@
 
 namespace halo {
 
-/// The same for all jobs that go on with one run, and for no other run.
+/// The fingerprint of RunIdentity::of_chain, as a line of text. It is the same for all jobs of one chain.
 std::string identity_of(const RunDefinition& run);
 
 /// `latest` of the folder whose job has this cluster file, wherever that folder has been moved.
@@ -27,6 +27,7 @@ class ArchiveChain {
 
  private:
   void add_neighbours();
+  bool is_known_not_to_descend_from(const SavedRun& archive) const;
   bool belongs(SavedRun& archive) const;
 
   SavedRun& run_;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/magic.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 #include <unistd.h>
@@ -143,11 +144,31 @@ PendingPath::~PendingPath() {
   if (temporary_ != path_) fs::remove(temporary_, ignored);
 }
 
+bool PendingPath::write_nameless(std::string_view content) {
+  if (is_direct()) return false;
+  Descriptor file(
+      open(fs::absolute(path_).parent_path().c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, as_umask_allows));
+  rlimit most_open{};
+  getrlimit(RLIMIT_NOFILE, &most_open);
+  if (!file.is_open() || static_cast<rlim_t>(file.number()) > most_open.rlim_cur / 2) return false;
+  for (ssize_t count = 0;
+       !content.empty() && (count = write(file.number(), content.data(), content.size())) > 0;)
+    content.remove_prefix(count);
+  if (!content.empty() || fsync(file.number()) != 0)
+    throw std::system_error(errno, std::generic_category(), "cannot write " + path_.string());
+  nameless_ = std::move(file);
+  return true;
+}
+
 void PendingPath::sync() {
   if (is_synced_) return;
+  const Descriptor written = std::move(nameless_);
+  if (written.is_open() && linkat(AT_FDCWD, fmt::format("/proc/self/fd/{}", written.number()).c_str(),
+                                  AT_FDCWD, temporary_.c_str(), AT_SYMLINK_FOLLOW) != 0)
+    throw std::system_error(errno, std::generic_category(), "cannot write " + path_.string());
   if (!is_direct()) pass_on_mode(path_, temporary_);
   try {
-    if (fs::is_regular_file(temporary_)) sync_path(temporary_);
+    if (!written.is_open() && fs::is_regular_file(temporary_)) sync_path(temporary_);
   } catch (const std::system_error& error) {
     throw std::system_error(error.code(), "cannot write " + path_.string());
   }

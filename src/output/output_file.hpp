@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/descriptor.hpp"
 #include "platform/real/file_lock.hpp"
 
 namespace halo {
@@ -47,6 +48,9 @@ class PendingPath {
   const std::filesystem::path& temporary() const { return temporary_; }
   /// If not, `temporary` is free, and must be created exclusively, so that no link is followed.
   bool is_direct() const { return temporary_ == path_; }
+  /// Writes and syncs all the content, in a file that has no name until `sync`, so that a kill leaves
+  /// nothing. Returns false, and does nothing, if the file system has no such files or too many are open.
+  bool write_nameless(std::string_view content);
   /// Makes the content durable, once. Nothing may be written afterwards.
   void sync();
   /// Syncs and renames. Of many files in one folder, only the last need sync the folder.
@@ -62,6 +66,7 @@ class PendingPath {
 
  private:
   std::filesystem::path path_, temporary_;
+  Descriptor nameless_;
   bool is_synced_ = false;
 };
 

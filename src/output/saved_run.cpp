@@ -225,6 +225,14 @@ RunEvents SavedRun::read_log_segment(const Shard& shard) {
 }
 
 void SavedRun::for_each_event(const std::function<void(const RunEvent&)>& visit, uint64_t through_step) {
+  const auto tell = [&](const RunEvent& event) {
+    const auto lowered =
+        std::ranges::find(metadata_.lowered_claims(), event.saved().step(), &SavedStep::step);
+    if (!event.has_saved() || lowered == metadata_.lowered_claims().end()) return visit(event);
+    RunEvent as_told = event;
+    copy_claim(*lowered, *as_told.mutable_saved());
+    visit(as_told);
+  };
   std::shared_ptr<SavedRun> later;
   RunEvents content;
   uint64_t content_end = 0, told = 0;  // numbers of events
@@ -253,11 +261,11 @@ void SavedRun::for_each_event(const std::function<void(const RunEvent&)>& visit,
       return content.events(content.events_size() - static_cast<int>(content_end - number));
     };
     if (later && entry(wanted.end() - 1).saved().step() != wanted.latest_step()) throw_other_history();
-    for (; told < wanted.end(); ++told) visit(entry(told));
+    for (; told < wanted.end(); ++told) tell(entry(told));
     // A log segment that has only recoveries has step 0 too.
     if (wanted.latest_step() >= std::max<uint64_t>(through_step, 1)) return;
   }
-  std::ranges::for_each(metadata_.history().recent(), visit);
+  std::ranges::for_each(metadata_.history().recent(), tell);
 }
 
 void SavedRun::for_each_saved_step(const std::function<void(const SavedStep&)>& visit,

@@ -1,6 +1,6 @@
 // The stamp of a run's folder, an archive or a node's data folder: a file that names their format.
 //
-// It holds a number and the release that wrote it, such as "1 halo 0.2.0". Releases before 0.2 wrote none.
+// It holds a number and the release that wrote it, such as "2 halo 0.3.0". Releases before 0.2 wrote none.
 #pragma once
 
 #include <filesystem>
@@ -9,9 +9,13 @@ namespace halo {
 
 inline constexpr const char* stamp_name = "halo-format";
 
-/// False if the stamp is missing, damaged or of an earlier format: `src/migrate` takes any such folder.
+/// False if the stamp is missing or damaged: `src/migrate` takes any such folder.
 /// Throws BadInput, naming the release, if it is of a later format.
 bool has_present_stamp(const std::filesystem::path& folder);
+
+/// Whether an earlier release would open the folder. So it must be stamped anew before this one steps its
+/// run.
+bool admits_earlier_release(const std::filesystem::path& folder);
 
 inline void refuse_later_format(const std::filesystem::path& folder) { has_present_stamp(folder); }
 

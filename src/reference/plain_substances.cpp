@@ -65,13 +65,23 @@ class Advance {
     });
   }
 
-  Cells sub_step(const World& world, const Cells& start, const Cells& reacted) {
+  void check_overdraft(const World& world, const Cells& start, const Cells& reacted) const {
+    double most = 0;
+    Voxel worst{};
+    for_each_voxel(all(), [&](Voxel voxel) {
+      const double overdraft = rule_.overdraft(start[voxel], reacted[voxel]);
+      if (!is_fixed(voxel) && overdraft > most) most = overdraft, worst = voxel;
+    });
+    if (!rule_.is_harmless(most, std::max(std::ranges::max(start.values), 0.0)))
+      rule_.fail_as_overdrawn(world, state_, worst, start[worst], -reacted[worst]);
+  }
+
+  Cells sub_step(const Cells& start, const Cells& reacted) {
     Cells& gain = gain_ = Cells(voxels_);
     for_each_voxel(all(), [&](Voxel voxel) {
       if (is_fixed(voxel)) return;
-      const double kept = rule_.storage * start[voxel] + reacted[voxel];
-      if (rule_.is_overdrawn(start[voxel], reacted[voxel]))
-        rule_.fail_as_overdrawn(world, state_, voxel, start[voxel], -reacted[voxel]);
+      const bool is_emptied = rule_.overdraft(start[voxel], reacted[voxel]) > 0;
+      const double kept = is_emptied ? 0 : rule_.storage * start[voxel] + reacted[voxel];
       const double from_walls = equations_.over_faces(
           voxel, [](const AxisCell& constants, size_t side, Voxel) { return constants.inflow[side]; });
       gain[voxel] = ((kept + source_[voxel]) + production_[voxel]) + from_walls;
@@ -431,13 +441,30 @@ Cells reacted(const World& world, const SubstanceRule& rule, uint64_t state,
   return net;
 }
 
+using Advances = std::vector<std::pair<const SubstanceRule*, Advance>>;
+
+/// The suspects are of one mixture, which goes on from `values` until none is left.
+void try_suspects(const World& world, uint64_t state, Advances& due, std::vector<Cells> values,
+                  std::vector<SuspectedSwing>& suspects) {
+  for (bool has_any = true; std::exchange(has_any, false);) {
+    const std::vector<Cells> start = values;
+    for (auto& [rule, advance] : due) {
+      const uint32_t grid = rule->handle.index;
+      if (rule->mixture == suspects[0].rule->mixture)
+        values[grid] = advance.sub_step(start[grid], reacted(world, *rule, state, start));
+    }
+    for (SuspectedSwing& suspect : suspects)
+      has_any |= suspect.stays_after(values[suspect.rule->handle.index][suspect.voxel], world, state);
+  }
+}
+
 }  // namespace
 
 void advance_substances(const World& world, const std::vector<SubstanceRule>& rules, const Moment& moment,
                         std::vector<PlainGrid>& grids) {
   const uint64_t state = moment.step;
   std::vector<Cells> values(grids.size()), sums(grids.size());
-  std::vector<std::pair<const SubstanceRule*, Advance>> due;
+  Advances due;
   int most_sub_steps = 0;
   for (const SubstanceRule& rule : rules) {
     if (!rule.handle.advances_in(state)) continue;
@@ -453,12 +480,15 @@ void advance_substances(const World& world, const std::vector<SubstanceRule>& ru
     for (auto& [rule, advance] : due) {
       if (sub_step >= rule->sub_steps) continue;
       const uint32_t grid = rule->handle.index;
-      values[grid] = advance.sub_step(world, start[grid], reacted(world, *rule, state, start));
+      const Cells net = reacted(world, *rule, state, start);
+      advance.check_overdraft(world, start[grid], net);
+      values[grid] = advance.sub_step(start[grid], net);
       for (size_t i = 0; i < sums[grid].values.size(); ++i) sums[grid].values[i] += values[grid].values[i];
       stepped.push_back(rule);
     }
     for (const Mixture& mixture : mixtures_of(stepped)) {
-      SwingTest test(world, mixture, state);
+      SwingTest test(world, mixture, state, sub_step);
+      std::vector<SuspectedSwing> suspects;
       for_each_voxel({{}, mixture[0]->grid.voxels}, [&](Voxel voxel) {
         std::vector<SwingTest::Move> moves;
         for (const auto& [rule, advance] : due) {
@@ -466,8 +496,9 @@ void advance_substances(const World& world, const std::vector<SubstanceRule>& ru
           if (rule->mixture == mixture[0]->mixture)
             moves.push_back(advance.last_move(voxel, start[grid], values[grid]));
         }
-        test.check(voxel, moves);
+        test.check(voxel, moves, suspects);
       });
+      if (!suspects.empty()) try_suspects(world, state, due, values, suspects);
     }
   }
   for (const auto& [rule, advance] : due) {

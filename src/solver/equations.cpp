@@ -141,12 +141,14 @@ void Equations::set_rates(const StripedDeposits& deposits) {
     rates.set(mesh_, rule_.handle.index, deposits, rule_.per_volume, processors_.workers);
 }
 
-void Equations::react(const World& world, uint64_t state, const std::vector<SharedArrays>& values) {
+Equations::Overdraft Equations::react(const World& world, uint64_t state,
+                                      const std::vector<SharedArrays>& values) {
+  std::vector<Overdraft> by_thread(processors_.workers.threads());
   for (size_t tile = 0; tile < reacted_.size(); ++tile) {
     const auto row_of = [&](Substance substance, Voxel first) {
       return (*values[substance.index])[tile].at(first);
     };
-    processors_.for_each_slab(reacted_[tile].range(), [&](const VoxelRange& slab, size_t) {
+    processors_.for_each_slab(reacted_[tile].range(), [&](const VoxelRange& slab, size_t thread) {
       std::vector<double> speeds, reactants;
       for_each_row(slab, [&](Voxel first, size_t width) {
         double* const net = reacted_[tile].at(first);
@@ -169,13 +171,16 @@ void Equations::react(const World& world, uint64_t state, const std::vector<Shar
         }
         const double* start = row_of(rule_.handle, first);
         for (size_t i = 0; i < width; ++i, ++first[0]) {
-          if (!rule_.is_overdrawn(start[i], net[i])) continue;
-          if (!rule_.varying || *fixed_[tile].at(first) < 0)
-            rule_.fail_as_overdrawn(world, state, mesh_.wrap(first), start[i], -net[i]);
+          const double amount = rule_.overdraft(start[i], net[i]);
+          if (!(amount > 0) || (rule_.varying && *fixed_[tile].at(first) >= 0)) continue;
+          if (amount > by_thread[thread].amount)
+            by_thread[thread] = {amount, mesh_.wrap(first), start[i], -net[i]};
+          net[i] = -(rule_.storage * start[i]);
         }
       });
     });
   }
+  return std::ranges::max(by_thread, {}, &Overdraft::amount);
 }
 
 void Equations::set_residual(const TileArrays& start, const TileArrays& values, const TileArrays* right) {

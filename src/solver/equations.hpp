@@ -22,8 +22,15 @@ class Equations {
   uint64_t hold(const Holding& holding);
   /// The rates of one advance.
   void set_rates(const StripedDeposits& deposits);
-  /// Before a sub-step. `values` has each grid's. Throws ModelFailure if reactions take more than there is.
-  void react(const World& world, uint64_t state, const std::vector<SharedArrays>& values);
+  /// Where reactions would take the most beyond what there is.
+  struct Overdraft {
+    double amount = 0;  ///< see SubstanceRule::overdraft
+    Voxel voxel{};
+    double value = 0, loss = 0;
+  };
+  /// Before a sub-step. `values` has each grid's. Reactions take at most what there is. Throws ModelFailure
+  /// if a law does.
+  Overdraft react(const World& world, uint64_t state, const std::vector<SharedArrays>& values);
 
   /// `start` is where the sub-step began, and `values` are the latest guess at where it ends.
   /// `right`, if given, stands for the gains.

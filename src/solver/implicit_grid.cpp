@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "agents/elimination.hpp"
+#include "base/memory_credit.hpp"
 
 namespace halo {
 namespace {
@@ -208,6 +209,11 @@ Task ImplicitGrid::eliminate(Mail& mail, uint64_t state, const TileArrays& start
   require_few_voxels(rule_, state);
   const Mesh& mesh = partition_->shape.mesh;
   const Tile whole{partition_->nodes[0], {{}, mesh.cells}};
+  const bool solves = whole.node == partition_->self;
+  if (solves) {
+    const MemoryCredit credit;
+    MemoryCredit::claim(elimination_bytes_per_voxel * whole.range.count());
+  }
   for (size_t tile = 0; tile < start.size(); ++tile) {
     Bytes& out = mail.to(whole.node);
     equations_.for_each_equation(start, tile, partition_->own[tile],
@@ -218,7 +224,6 @@ Task ImplicitGrid::eliminate(Mail& mail, uint64_t state, const TileArrays& start
                                                           {terms.links[1], terms.links[3], terms.links[5]}});
                                  });
   }
-  const bool solves = whole.node == partition_->self;
   for (const NodeIndex node : partition_->nodes) {
     if (solves) mail.expect(node);
   }

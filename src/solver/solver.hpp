@@ -19,6 +19,7 @@
 #include <vector>
 
 #include "agents/feedback.hpp"
+#include "agents/reaction_swings.hpp"
 #include "solver/explicit_grid.hpp"
 #include "solver/implicit_grid.hpp"
 #include "solver/values.hpp"
@@ -82,8 +83,11 @@ class Solver {
   Task share_deposits(uint64_t step, StripedDeposits& deposits);
   Task hold_fixed_voxels(const Moment& moment);
   Task advance_substances(uint64_t step);
-  void check_swings(const std::vector<const SubstanceRule*>& mixture, uint64_t step,
-                    const std::vector<SharedArrays>& start) const;
+  Task react(const std::vector<const SubstanceRule*>& due, uint64_t step,
+             const std::vector<SharedArrays>& start);
+  std::vector<SuspectedSwing> find_suspects(const Mixture& mixture, uint64_t step, int sub_step,
+                                            const std::vector<SharedArrays>& start) const;
+  Task try_suspects(const Mixture& mixture, uint64_t step, std::vector<SuspectedSwing> suspects);
   Task finish_grid(const GridShape& shape, const Moment& moment, const StripedDeposits& deposits);
   /// Returns our tiles' part of the change, if the grid has fixed voxels.
   Dose change(const GridShape& shape, const detail::GridChange& change, uint64_t step,

@@ -1,7 +1,6 @@
 // The stages of a step, which solver.hpp lists.
 #include <cmath>
 
-#include "agents/reaction_swings.hpp"
 #include "grid/extent.hpp"
 #include "solver/solver.hpp"
 
@@ -71,6 +70,21 @@ void add_to_means(const Processors& processors, const std::vector<VoxelRange>& o
       for (size_t i = 0; i < width; ++i) sums[i] = (sums[i] + row[i]) / divisor;
     });
   }
+}
+
+double largest_in(const Processors& processors, const std::vector<VoxelRange>& own,
+                  const TileArrays& values) {
+  std::vector<double> by_thread(processors.workers.threads());
+  for (size_t tile = 0; tile < own.size(); ++tile) {
+    processors.for_each_slab(own[tile], [&](const VoxelRange& slab, size_t thread) {
+      double largest = by_thread[thread];
+      for_each_row(slab, [&](Voxel first, size_t width) {
+        largest = std::max(largest, std::ranges::max(std::span(values[tile].at(first), width)));
+      });
+      by_thread[thread] = largest;
+    });
+  }
+  return std::ranges::max(by_thread);
 }
 
 }  // namespace
@@ -160,14 +174,19 @@ Task Solver::advance_substances(uint64_t step) {
 
     std::vector<SharedArrays> start;
     for (const Values::Entry& entry : next_.grids_) start.push_back(entry.arrays);
+    for (Task task = react(due, step, start); task.run();) co_yield next_round;
     std::vector<Task> tasks;
     for (const SubstanceRule* rule : due) {
       ImplicitGrid& grid = *workspaces_[rule->handle.index].implicit_grid;
-      grid.equations().react(world_, step, start);
       tasks.push_back(grid.sub_step(mail_, step, next_.grids_[rule->handle.index].arrays));
     }
     while (run_all(tasks)) co_yield next_round;
-    for (const Mixture& mixture : mixtures_of(due)) check_swings(mixture, step, start);
+    const std::vector<Mixture> mixtures = mixtures_of(due);
+    for (const Mixture& mixture : mixtures) {
+      for (Task task = try_suspects(mixture, step, find_suspects(mixture, step, sub_step, start));
+           task.run();)
+        co_yield next_round;
+    }
 
     tasks.clear();
     for (const SubstanceRule* rule : due) {
@@ -183,14 +202,63 @@ Task Solver::advance_substances(uint64_t step) {
   }
 }
 
-/// After a sub-step from the values `start`. Throws ModelFailure.
-void Solver::check_swings(const Mixture& mixture, uint64_t step,
-                          const std::vector<SharedArrays>& start) const {
+/// Throws ModelFailure if reactions would take more than there is.
+Task Solver::react(const std::vector<const SubstanceRule*>& due, uint64_t step,
+                   const std::vector<SharedArrays>& start) {
+  std::vector<Equations::Overdraft> overdrafts;
+  std::vector<Greatest> largest(due.size());
+  std::vector<Task> tasks;
+  for (size_t i = 0; i < due.size(); ++i) {
+    const uint32_t grid = due[i]->handle.index;
+    overdrafts.push_back(workspaces_[grid].implicit_grid->equations().react(world_, step, start));
+    if (due[i]->yields.empty()) continue;
+    const Partition& partition = *next_.grids_[grid].partition;
+    largest[i].value = largest_in(processors_, partition.own, *start[grid]);
+    tasks.push_back(all_reduce(mail_, partition.nodes, tuning_.fan_out, largest[i]));
+  }
+  while (run_all(tasks)) co_yield next_round;
+  for (size_t i = 0; i < due.size(); ++i) {
+    const Equations::Overdraft& worst = overdrafts[i];
+    if (!due[i]->is_harmless(worst.amount, largest[i].value))
+      due[i]->fail_as_overdrawn(world_, step, worst.voxel, worst.value, worst.loss);
+  }
+}
+
+/// Takes further sub-steps, whose results are dropped, until no node has a suspect. Throws ModelFailure.
+Task Solver::try_suspects(const Mixture& mixture, uint64_t step, std::vector<SuspectedSwing> suspects) {
+  const Partition& partition = *next_.grids_[mixture[0]->handle.index].partition;
+  std::vector<SharedArrays> values;
+  for (const Values::Entry& entry : next_.grids_) values.push_back(entry.arrays);
+  for (Greatest left{static_cast<double>(suspects.size())};;) {
+    for (Task task = all_reduce(mail_, partition.nodes, tuning_.fan_out, left); task.run();)
+      co_yield next_round;
+    if (std::exchange(left.value, 0) == 0) co_return;
+    std::vector<Task> tasks;
+    for (const SubstanceRule* rule : mixture) {
+      ImplicitGrid& grid = *workspaces_[rule->handle.index].implicit_grid;
+      grid.equations().react(world_, step, values);
+      tasks.push_back(grid.sub_step(mail_, step, values[rule->handle.index]));
+    }
+    while (run_all(tasks)) co_yield next_round;
+    for (size_t tile = 0; tile < partition.own.size(); ++tile) {
+      for (SuspectedSwing& suspect : suspects) {
+        if (!contains(partition.own[tile], suspect.voxel)) continue;
+        const double value = *(*values[suspect.rule->handle.index])[tile].at(suspect.voxel);
+        left.value += suspect.stays_after(value, world_, step) ? 1 : 0;
+      }
+    }
+  }
+}
+
+/// In our tiles, after a sub-step from the values `start`.
+std::vector<SuspectedSwing> Solver::find_suspects(const Mixture& mixture, uint64_t step, int sub_step,
+                                                  const std::vector<SharedArrays>& start) const {
+  std::vector<std::vector<SuspectedSwing>> by_thread(processors_.workers.threads());
   const std::vector<VoxelRange>& tiles = next_.grids_[mixture[0]->handle.index].partition->own;
   const Processors plain{processors_.workers, Simd::scalar};
   for (size_t tile = 0; tile < tiles.size(); ++tile) {
-    plain.for_each_slab(tiles[tile], [&](const VoxelRange& slab, size_t) {
-      SwingTest test(world_, mixture, step);
+    plain.for_each_slab(tiles[tile], [&](const VoxelRange& slab, size_t thread) {
+      SwingTest test(world_, mixture, step, sub_step);
       std::vector<SwingTest::Move> moves;
       for_each_row(slab, [&](Voxel first, size_t width) {
         const VoxelRange row{first, {slab.high[0], first[1] + 1, first[2] + 1}};
@@ -207,10 +275,13 @@ void Solver::check_swings(const Mixture& mixture, uint64_t step,
           workspaces_[grid].implicit_grid->equations().for_each_equation(*start[grid], tile, row,
                                                                          std::cref(note));
         }
-        for_each_voxel(row, [&](Voxel at) { test.check(at, moves_in(at)); });
+        for_each_voxel(row, [&](Voxel at) { test.check(at, moves_in(at), by_thread[thread]); });
       });
     });
   }
+  std::vector<SuspectedSwing> all;
+  for (const std::vector<SuspectedSwing>& some : by_thread) all.insert(all.end(), some.begin(), some.end());
+  return all;
 }
 
 /// Applies the changes that fire, and then the last share of an explicit grid's deposits.

@@ -24,6 +24,9 @@ void write(const Dose& dose, Bytes& out) {
 }
 void read(Reader& in, Dose& dose) { dose = {ExactTotal::read(in), ExactTotal::read(in)}; }
 
+void write(const Greatest& greatest, Bytes& out) { put(out, greatest.value); }
+void read(Reader& in, Greatest& greatest) { greatest.value = in.get<double>(); }
+
 /// One round of the reduction, for one node.
 struct Exchange {
   std::vector<NodeIndex> to, from;
@@ -72,6 +75,8 @@ void Dose::merge(const Dose& other) {
   in_others.add(other.in_others);
 }
 
+void Greatest::merge(const Greatest& other) { value = std::max(value, other.value); }
+
 template <class Numbers>
 Task all_reduce(Mail& mail, const std::vector<NodeIndex>& nodes, size_t fan_out, Numbers& numbers) {
   const std::vector<Exchange> rounds =
@@ -92,5 +97,6 @@ Task all_reduce(Mail& mail, const std::vector<NodeIndex>& nodes, size_t fan_out,
 template Task all_reduce(Mail&, const std::vector<NodeIndex>&, size_t, Totals&);
 template Task all_reduce(Mail&, const std::vector<NodeIndex>&, size_t, Findings&);
 template Task all_reduce(Mail&, const std::vector<NodeIndex>&, size_t, Dose&);
+template Task all_reduce(Mail&, const std::vector<NodeIndex>&, size_t, Greatest&);
 
 }  // namespace halo

@@ -49,6 +49,12 @@ struct Dose {
   void merge(const Dose& other);
 };
 
+struct Greatest {
+  double value = 0;
+
+  void merge(const Greatest& other);
+};
+
 /// Turns each node's part into the whole. `nodes`, which include this one, form a tree in groups of
 /// `fan_out`. The top group all tell each other, so up to `fan_out` nodes take one round, and each further
 /// level two more. `Numbers` is one of the above.

@@ -37,7 +37,8 @@ std::shared_ptr<const PointCloud> CloudCache::find(std::optional<uint64_t> step,
                             : !frames.empty() && (!held || held->step < frames.back());
   if (!reading || !lacking) return held;
   const bool paced = run.phase() == RUN_ACTIVE || !trouble().empty();
-  if (!paced || Clock::now() >= next_reading_) read(step || film.empty() ? step : frames.back(), film);
+  if (!paced || Clock::now() >= next_reading_)
+    read(run.run(), step || film.empty() ? step : frames.back(), film);
   return held_of(run.run(), step, film);
 }
 
@@ -73,11 +74,12 @@ void CloudCache::hold(PointCloud cloud) {
     bytes -= clouds_.back()->bytes();
 }
 
-void CloudCache::read(std::optional<uint64_t> step, const std::string& film) {
+void CloudCache::read(uint64_t run_id, std::optional<uint64_t> step, const std::string& film) {
   Clock::time_point began = Clock::now();
   uint64_t bytes = 0;
   try {
     const std::shared_ptr<SavedRun> run = open_();
+    if (run->metadata().id() != run_id) return;  // The bulletin has yet to hear of this one.
     if (!model_ || run_of_model_ != run->metadata().id()) model_ = run->model();
     run_of_model_ = run->metadata().id();
     const Manifest* saved = film.empty() ? &run->state(step) : nullptr;

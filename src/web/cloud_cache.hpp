@@ -35,7 +35,7 @@ class CloudCache {
   std::shared_ptr<const PointCloud> held_of(uint64_t run, std::optional<uint64_t> step,
                                             const std::string& film);
   void hold(PointCloud cloud);
-  void read(std::optional<uint64_t> step, const std::string& film);
+  void read(uint64_t run_id, std::optional<uint64_t> step, const std::string& film);
   PointCloud read_recorded(SavedRun& run, uint64_t step, const std::string& film, uint64_t& bytes) const;
   PointCloud read_frame(SavedRun& run, const Manifest& frame);
 

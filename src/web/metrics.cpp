@@ -1,9 +1,13 @@
 #include "web/metrics.hpp"
 
+#include <fmt/format.h>
 #include <prometheus/counter.h>
 #include <prometheus/gauge.h>
 #include <prometheus/registry.h>
 #include <prometheus/text_serializer.h>
+
+#include <cmath>
+#include <sstream>
 
 namespace halo::web {
 namespace {
@@ -101,6 +105,21 @@ void measure_cluster(const Meter& meter, const News& news) {
   }
 }
 
+/// The library prints 16 digits, and a double may need 17. Each of these metrics has one line.
+std::string serialise_exactly(const std::vector<prometheus::MetricFamily>& families) {
+  std::istringstream lines(prometheus::TextSerializer().Serialize(families));
+  std::string text, line;
+  for (const prometheus::MetricFamily& family : families) {
+    for (const prometheus::ClientMetric& metric : family.metric) {
+      while (std::getline(lines, line) && line.starts_with('#')) text += line + '\n';
+      if (family.type == prometheus::MetricType::Gauge && std::isfinite(metric.gauge.value))
+        line = fmt::format("{} {}", line.substr(0, line.rfind(' ')), metric.gauge.value);
+      text += line + '\n';
+    }
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string metrics_text(const News& news) {
@@ -108,7 +127,7 @@ std::string metrics_text(const News& news) {
   const Meter meter(registry, {});
   meter.gauge("up", "1 if the other metrics are known", news.trouble.empty());
   if (news.trouble.empty()) measure_cluster(meter, news);
-  return prometheus::TextSerializer().Serialize(registry.Collect());
+  return serialise_exactly(registry.Collect());
 }
 
 }  // namespace halo::web

@@ -37,6 +37,7 @@ struct Zoo {
                    "to try");
     parameters.add("flat", flat, "two dimensions");
     parameters.add("bias", bias, {0, 1}, "of chemotaxis");
+    parameters.add("rate", holding.rate, {0, 10}, "of attaching");
     parameters.add("lifetime", holding.lifetime, {1, 1e30}, "of an attachment");
     parameters.add("repair", attacks.repair_rate, {0, 1}, "of damage");
   }

@@ -17,7 +17,8 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
 UNIT_TESTS = [
-    f"{layer}_test" for layer in ("search", "step", "platform", "exchange", "checkpoint", "keeper", "cluster")
+    f"{layer}_test"
+    for layer in ("search", "step", "platform", "exchange", "checkpoint", "keeper", "cluster", "job")
 ]
 TARGETS = ["halo", "halo_simulate", "test_models", "model_cortex", "model_jumpers", *UNIT_TESTS]
 CONTROL = "0-no-bug"

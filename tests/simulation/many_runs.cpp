@@ -247,7 +247,7 @@ class ManyRuns {
   }
 
   /// A shard that a machine's metadata file listed when the metadata was lost, and that is still needed, is
-  /// still there.
+  /// still there, unless other machines have all its copies.
   void expect_replicas_to_have_kept(uint64_t id) {
     const auto catalogue = ask<RunCatalogue>([&](auto done) { client_->catalogue(id, done); });
     if (!catalogue) return;
@@ -267,14 +267,24 @@ class ManyRuns {
       RunFiles listed = manifests.files_of(known);
       for (const Shard* shard : listed.shards()) {
         const bool is_needed = std::ranges::count(needed.shards(), shard->name, &Shard::name) > 0;
-        findings_.expect(!is_needed || !image.contains(shard->name) || machine->drive().durable(shard->name),
+        const auto has_it = [&](sim::Machine* one) { return one->drive().durable(shard->name) != nullptr; };
+        const bool was_surplus = std::cmp_greater_equal(std::ranges::count_if(cluster_.machines, has_it),
+                                                        std::max(2U, scenario_.definition.copies()));
+        findings_.expect(!is_needed || !image.contains(shard->name) || has_it(machine) || was_surplus,
                          "{} has deleted {}", machine->address(), shard->name);
       }
     }
   }
 
   void finish_and_read(uint64_t id) {
-    ask<RunStatus>([&](auto done) { client_->stop(0, done); }, longest_wait);
+    if (!ask<RunStatus>([&](auto done) { client_->stop(0, done); }, longest_wait)) {
+      // After a split the latest run may be in doubt, and the active one must then be named.
+      const ClusterStatus cluster = status();
+      for (const RunStatus& run : cluster.runs()) {
+        if (run.phase() == RUN_ACTIVE && cluster.latest_runs_size() > 1)
+          ask<RunStatus>([&](auto done) { client_->stop(run.run(), done); }, longest_wait);
+      }
+    }
     const auto resumed =
         ask<RunStatus>([&](auto done) { client_->resume(id, last_step(), done); }, longest_wait);
     findings_.expect(resumed.has_value(), "run {} cannot be resumed", id);

@@ -48,7 +48,8 @@ class ConfirmedData:
         """Use it around a loss of disks. Only what has a copy left is owed without being recomputed."""
 
         def files():
-            return {(file.parent.name, file.name) for file in files_in(self.cluster.folder, "n*/vault/*/*")}
+            found = files_in(self.cluster.folder, "n*/vault/*/*")
+            return {(file.parent.name, file.name) for file in found if file.suffix != ".sketch"}
 
         before = files()
         yield

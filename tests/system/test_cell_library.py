@@ -50,6 +50,15 @@ def test_attachments_come_and_go_at_their_rates():
     )
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_attachments_follow_a_chain_of_two_states_at_any_rates(seed):
+    rate, lifetime = 10 ** np.random.default_rng(seed).uniform([-2, 0], [1, 3])
+    on, off = MINUTES * rate, MINUTES / lifetime
+    expected = on / (on + off) * (1 - (1 - on - off) ** np.arange(1, 61))
+    attached = means(60, f"part=attachment rate={rate} lifetime={lifetime}")["attached"]
+    assert (abs(attached - expected) < 0.002 + 4.5 * np.sqrt(expected * (1 - expected) / 1000)).all()
+
+
 def test_a_spring_pulls_both_ends_alike():
     series = means(300, "part=attachment lifetime=1e30")
     assert series["attached"][199] == 1

@@ -2,9 +2,11 @@
 
 import csv
 import math
+import subprocess
 
 import pytest
 
+import small_model
 from harness import Scenario, halo, run
 
 COMPILERS = ["g++", "clang++"]
@@ -370,3 +372,16 @@ def test_loops_are_computed_as_written(compiler, tmp_path):
     counts = widest.events("saved")[-1]["observables"]
     assert counts == {name: [0] for name in ("in_rule", "in_term", "asked", "fused", "reordered")}
     check_all_builds_agree(source, compiler, tmp_path)
+
+
+def test_a_rule_gets_no_copy_of_the_whole_of_std_regex(tmp_path):
+    """To optimise such a copy took minutes."""
+    source = small_model.write_model(
+        tmp_path,
+        head="#include <regex>",
+        rule="""static const std::regex low("[0-4]+");
+            if (std::regex_match(std::to_string(self.pick(99)), low)) self.die();""",
+    )
+    halo("compile", source, "--out", tmp_path / "cells.so")
+    symbols = subprocess.check_output(["nm", "--size-sort", tmp_path / "cells.so"], text=True)
+    assert max(int(line.split()[0], 16) for line in symbols.splitlines()) < 100_000

@@ -1,11 +1,12 @@
 """`diff`, `verify` and `check` pass nothing that is wrong, and an export is of one step alone."""
 
 import shutil
+import time
 
 import pytest
 
 import halosim
-from harness import HALO, Scenario, halo, plugin_for_tests, run
+from harness import HALO, Scenario, halo, plugin_for_tests, run, wait_until
 
 HERDS = Scenario(plugin_for_tests("herds"), steps=3)
 TALLIES = plugin_for_tests("tallies")
@@ -94,6 +95,27 @@ def test_an_export_that_is_killed_among_its_files_leaves_no_mixture(tmp_path, ru
     assert halo(*words, "--step=2", prefix=killer, code=None).code != 0
     replaced = {path.read_bytes() != then for path, then in earlier.items() if path.exists()}
     assert not out.exists() or len(replaced) == 1
+
+
+def test_an_export_that_is_killed_while_it_writes_its_trees_leaves_nothing(tmp_path, run_dir):
+    run(Scenario("network", 20), run_dir)
+    killer = ("strace", "-fo", "/dev/null", "--trace=fsync", "--inject=fsync:signal=KILL:when=5")
+    words = ["export", run_dir, "--format", "swc", "--out", tmp_path / "trees", "--threads=1"]
+    assert halo(*words, prefix=killer, code=None).code != 0
+    assert not list((tmp_path / "trees").iterdir())
+
+
+def test_recorded_rows_are_exported_as_the_same_bytes_on_any_layout_and_at_any_time(tmp_path):
+    exports = []
+    for name, options in {"a": ["--save-every=5"], "b": ["--save-every=7", "--block-agents=50"]}.items():
+        run(Scenario("network", 20), tmp_path / name, "--frames=every=2", *options)
+        second = int(time.time())
+        wait_until(lambda second=second: int(time.time()) > second, "another second")
+        files = {kind: tmp_path / f"{name}.{kind}" for kind in ("stream", "vtkhdf")}
+        for kind, file in files.items():
+            halo("export", tmp_path / name, "--table=frames", "--format", kind, "--out", file)
+        exports.append({kind: file.read_bytes() for kind, file in files.items()})
+    assert [kind for kind in exports[0] if exports[0][kind] != exports[1][kind]] == []
 
 
 @pytest.mark.parametrize("call", ["fsync", "unlink,unlinkat", "rename,renameat,renameat2"])

@@ -1,41 +1,114 @@
-"""Two draws whose order C++ leaves open give each compiler other bits."""
+"""Operands and arguments are evaluated from left to right, so two draws give every compiler the same bits."""
 
-import re
 import shutil
 from pathlib import Path
 
+import pytest
+
 from harness import Scenario, halo, run
 from small_model import write_model
+from test_initialisation import observed_by_both
 
-OPEN = [
-    "self.move_by(0.1 * self.normal() * self.random_direction());",
-    "x = std::min(self.uniform(), 2 * self.exponential());",
-    "if (self.uniform() < (1 + self.normal())) x = 1;",
-    "x = table[self.pick(2)] - self.uniform();",
-]
-ORDERED = [
-    "x = self.uniform(); x += self.normal();",
-    "self.move_by(0.1 * halo::Vec3{self.uniform(), -self.uniform(), 0});",
-    "if (self.chance(0.5)) self.move_by(0.1 * self.jitter(1));",
-    "if (self.chance(0.5)) ++table[self.pick(2)];",
-    "if (self.uniform() < 0.5 && 1 < self.normal()) x = 2;",
-    "x = self.chance(0.5) ? -self.uniform() : -self.normal();",
-    "x = self.normal(1, 1 + self.uniform());",
-    "table[self.pick(2)] += 2 * self.uniform();",
-    "const double a = self.uniform(), b{self.normal()}; x = a + b;",
-    "const double c(self.uniform()), d(self.normal()); x = c + d;",
-]
+# `n()` gives 1, 2, 3 and so on. Each expression comes with its value from left to right.
+OPEN = {
+    "digits(n(), n(), n())": 123,
+    "digits(n(), digits(0, n(), n()), n())": 334,
+    "(&digits)(0, n(), n())": 12,
+    "std::function(digits)(0, n(), n())": 12,
+    "[](auto... x) { return digits(x...); }(n(), n(), n())": 123,
+    "Pair(n(), n()).value": 12,
+    "std::make_unique<Pair>(n(), n())->value": 12,
+    "Heir(n).value": 12,
+    "Holder{n}.value": 12,
+    "Pair(n(), n()).with(n(), n())": 1234,
+    'std::get<0>(std::make_tuple(std::to_string(n()), std::to_string(n()))) == "1"': 1,
+    "(n() * halo::Vec3{1, 0, 0} + n() * halo::Vec3{0, 1, 0}).x": 1,
+    "-n() + 10 * n()": 19,
+    "-double(n()) + 10.0 * n()": 19,
+    "-(n() - 10 * n())": 19,
+    "n() - (10 * n() - 100 * n()) + 5": 286,
+    "~n() & n()": 2,
+    "-n() < -n()": 0,
+    "(n() <=> n()) < 0": 1,
+    "n.count + 10 * n()": 10,
+    "digits(n.count, n(), n.count)": 11,
+    "(__builtin_sub_overflow(n(), n(), table), *std::launder(table + n() - 3))": -1,
+    "__builtin_convertvector((Two{n(), 0} - Two{n(), 0}), Two)[0]": -1,
+    "10 - n() + 10 * n()": 29,
+    "-std::sqrt(n()) - -10.0 * n()": 19,
+    "-Number{n()} + 10 * n() - Number{n()}": 16,
+    "-number(n) + 10 * n() - number(n)": 16,
+    '*(n() + &"abcdefg"[2 * n()])': ord("f"),
+    "(in_coroutine(n, table[0]), table[0])": 123,
+    "std::fmod(n(), n())": 1,
+    "halo::pow(n(), n())": 1,
+    "(table[n()] = n(), table[2])": 1,  # C++ begins an assignment on the right
+    " + ".join(["-n()"] * 100): -5050,
+}
+HEAD = """#include <coroutine>
+    #include <functional>
+    #include <memory>
+    struct Counter { int count = 0; int operator()() { return ++count; } };
+    int digits(int a, int b, int c) { return 100 * a + 10 * b + c; }
+    struct Pair {
+      Pair(int a, int b) : value(10 * a + b) {}
+      int with(int a, int b) const { return digits(value, a, b); }
+      int value;
+    };
+    struct Heir : Pair { Heir(Counter& n) : Pair(n(), n()) {} };
+    struct Holder { Counter& n; int value = digits(0, n(), n()); };
+    using Two [[gnu::vector_size(8)]] = int;
+    struct Number { int value; operator int() const { return value; } };
+    Number number(Counter& n) { return {n()}; }
+    struct Task {
+      struct promise_type {
+        Task get_return_object() { return {}; }
+        std::suspend_never initial_suspend() { return {}; }
+        std::suspend_never final_suspend() noexcept { return {}; }
+        void return_void() {}
+        void unhandled_exception() {}
+      };
+    };
+    Task in_coroutine(Counter& n, int& result) { result = digits(n(), n(), n()); co_return; }
+    Counter early;
+    const int global = digits(0, early(), early());"""
+TWO_DRAWS = "self.move_by(0.1 * self.normal() * self.random_direction());"
 
 
-def test_each_such_line_is_named_and_no_other(tmp_path: Path) -> None:
-    rule = "\n".join(["volatile double x = 0; double table[2];", *OPEN, *ORDERED])
-    source = write_model(tmp_path, rule=rule)
-    numbers = re.findall(r"cells.cpp:(\d+): warning: C\+\+ leaves open", halo("describe", source).errors)
-    assert [source.read_text().splitlines()[int(number) - 1] for number in numbers] == OPEN
+@pytest.mark.parametrize("compiler", ["g++", "clang++"])
+def test_every_form_goes_from_left_to_right(compiler: str, run_dir: Path, tmp_path: Path) -> None:
+    declared = {
+        f"[&]({kind}& n) {{ const auto x = {form}; return x; }}(n)": value
+        for form, value in OPEN.items()
+        for kind in ("Counter", "auto")
+        if "n.count +" not in form  # a variable has no place by which to order it
+    }
+    forms = OPEN | declared | {"global": 12}
+    source = write_model(
+        tmp_path,
+        head=HEAD,
+        members="halo::Observable wrong;",
+        setup='wrong = world.max("wrong");',
+        rule="Counter n; int table[3];"
+        + "".join(
+            f"\nn = {{}}; self.observe(wrong, ({form}) == {value} ? -1 : {number});"
+            for number, (form, value) in enumerate(forms.items())
+        ),
+    )
+    [wrong] = observed_by_both(source, run_dir, compiler)["wrong"]
+    assert wrong == -1, list(forms)[int(wrong)]
+
+
+def test_two_draws_give_the_bits_of_two_statements(run_dir: Path, tmp_path: Path) -> None:
+    apart = "const double distance = 0.1 * self.normal(); self.move_by(distance * self.random_direction());"
+    right = halo("reference", *Scenario(write_model(tmp_path, rule=apart), 2).arguments(), "--json")
+    ran = run(Scenario(write_model(tmp_path, rule=TWO_DRAWS), 2), run_dir)
+    assert ran.done["digest"] == right.done["digest"]
+    assert "warning" not in ran.errors
 
 
 def test_a_run_goes_on_with_the_other_compiler_only_if_told_to(run_dir: Path, tmp_path: Path) -> None:
-    source = write_model(tmp_path, rule=OPEN[0])
+    source = write_model(tmp_path, rule=TWO_DRAWS)
     run(Scenario(source, 2), run_dir, "--keep=1", env={"HALO_CXX": "clang++"})
     (tools := tmp_path / "tools").mkdir()
     for name in ("g++", "as", "ld"):

@@ -6,7 +6,7 @@ import pytest
 
 from checks import check_equals_reference
 from harness import Scenario, halo, reference, run
-from known_bugs import expect, known_bug
+from known_bugs import expect
 from small_model import scattered, write_model
 
 
@@ -192,9 +192,8 @@ def test_a_steady_chamber_is_within_the_tolerance_or_fails(
     expect(abs(level - answer) <= 0.005, f"the chamber is at {level}, and should be at {answer}")
 
 
-@pytest.mark.parametrize("voxels", [64, pytest.param(130, marks=known_bug("W4"))])
-def test_a_faint_leak_is_solved_on_a_large_grid_too(voxels: int, run_dir: Path, tmp_path: Path) -> None:
-    source = write_model(
+def faint_leak(voxels: int, tmp_path: Path) -> Path:
+    return write_model(
         tmp_path,
         members="halo::Substance drug;",
         setup=f"""drug = world.substance({{
@@ -202,8 +201,18 @@ def test_a_faint_leak_is_solved_on_a_large_grid_too(voxels: int, run_dir: Path, 
                 .faces = {{{{halo::Face::x_high, halo::GridWall::fixed, 0.5}}}},
                 .relative_diffusion = [](halo::Vec3 at) {{ return int(at.x) == 10 ? 1e-15 : 1.0; }}}});""",
     )
+
+
+@pytest.mark.parametrize("voxels", [64, 130])
+def test_a_faint_leak_is_solved_on_a_large_grid_too(voxels: int, run_dir: Path, tmp_path: Path) -> None:
+    source = faint_leak(voxels, tmp_path)
     expect_success(run(Scenario(source, 1), run_dir, code=None), "too many voxels to be solved directly")
     assert abs(first_voxel(run_dir, tmp_path) - 0.5) <= 0.005
+
+
+def test_a_direct_solution_keeps_to_the_memory_limit(run_dir: Path, tmp_path: Path) -> None:
+    outcome = run(Scenario(faint_leak(110, tmp_path), 1), run_dir, "--memory-limit=1GiB", code=1)
+    assert "needs more than its" in outcome.errors
 
 
 def test_cortex_runs_with_a_first_layer_that_is_in_its_range():

@@ -1,7 +1,11 @@
 """An HDF5 file is only data: it cannot end the command, nor bring any of its memory into a run."""
 
+import os
+import re
 import struct
+import subprocess
 import zlib
+from pathlib import Path
 
 import h5py
 import numpy as np
@@ -126,3 +130,19 @@ def test_damage_that_crashes_the_library_is_bad_input(path):
 def test_a_small_file_that_claims_endless_rows_is_refused_at_once(path):
     add(path, "position", shape=(2**55, 3), dtype="f8", chunks=(100, 3))
     assert "TMPDIR" in imported(path, code=2).errors
+
+
+def test_code_that_has_taken_over_the_reader_reaches_no_other_file(path, tmp_path):
+    source, library = Path(__file__).with_name("taken_over_reader.c"), tmp_path / "reader.so"
+    subprocess.run(["cc", "-shared", "-fPIC", source, "-o", library], check=True)
+    (victim := tmp_path / "victim").write_text("the user's")
+    env = {"LD_PRELOAD": str(library), "VICTIM": str(victim)}
+    env["ASAN_OPTIONS"] = os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
+    errors = halo("reference", *HERDS.arguments(), "--import", path, env=env).errors
+    assert set(re.findall("the reader can:(.*)", errors)) == {""}
+    assert victim.read_text() == "the user's"
+
+
+def test_a_file_is_read_through_a_link(path, tmp_path):
+    (link := tmp_path / "link.h5").symlink_to(path.name)
+    assert imported(link).done["digest"] == imported(path).done["digest"]

@@ -1,8 +1,10 @@
 """Every way in agrees on what the same run is: each part of an identity is changed, and is respelt."""
 
 import dataclasses
+import os
 import random
 import shutil
+import subprocess
 
 import pytest
 
@@ -51,7 +53,9 @@ def requests(seed):
         (None, Request(seed=None)),
         (None, Request(origin="twin")),
         (None, Request(frames="name=frames,sample=1.0,every=2")),
+        (None, Request(model="elsewhere/built.so")),
         ("code", Request(model="edited/cells.cpp")),
+        ("code", Request(model="elsewhere/with_macro.so")),
         ("values", Request(settings=(f"speed={draw.uniform(0.1, 0.4)}", "line=10"))),
         ("seed", Request(seed=draw.randrange(2, 1000))),
         ("first state", Request(step=1)),
@@ -67,8 +71,14 @@ def files(tmp_path_factory):
     folder = tmp_path_factory.mktemp("identity")
     source = write_model(folder / "first", **PARTS)
     write_model(folder / "edited", **PARTS | {"rule": PARTS["rule"].replace("(speed)", "(speed / 2)")})
+    write_model(folder / "faster", **PARTS | {"members": PARTS["members"].replace("0.25", "0.4")})
     (folder / "elsewhere").mkdir()
     shutil.copy(source, folder / "elsewhere/copy.cpp")
+    halo("compile", source, "--out", folder / "elsewhere/built.so")
+    compiler = os.environ.get("HALO_CXX", "g++")
+    halo(
+        "compile", source, "--out", folder / "elsewhere/with_macro.so", env={"HALO_CXX": f"{compiler} -DX=1"}
+    )
     for name, line in {"origin": "10", "twin": "10.0", "other_past": "3"}.items():
         settings = ["--set=speed=0.5", f"--set=line={line}", "--keep=1,2", "--threads=1"]
         halo("run", source, "--seed=1", "--steps=9", *settings, "--dir", folder / name)
@@ -130,6 +140,13 @@ def test_a_job_goes_on_with_the_same_run_only(files, queue):
         queue.run(None, *request.words(files), "--steps=4", code=2 if part else 0)
 
 
+def test_resume_takes_only_the_runs_own_model(files, run_dir):
+    halo("run", *Request().words(files), "--steps=4", "--threads=1", "--dir", run_dir)
+    for part, request in requests(seed=6):
+        if request.model != Request().model:
+            halo("resume", run_dir, "--threads=1", "--model", files / request.model, code=2 if part else 0)
+
+
 def test_only_a_branch_goes_past_the_ending_of_its_origin(files):
     for part, request in requests(seed=5):
         end = halo("reference", *request.words(files, step=6), "--steps=9", "--json").done["step"]
@@ -172,3 +189,57 @@ def test_a_job_that_is_requeued_before_its_first_archive_begins_its_own_run_agai
     agents.write_text("x,y,z\n1,2,3\n")
     queue.run(None, *words, **again)
     assert queue.held_by("latest") == right
+
+
+def check_that_a_changed_default_is_asked_for(origin, files):
+    words = ["reference", files / "faster/cells.cpp", "--from", origin, "--steps=5"]
+    assert "--set speed=VALUE" in halo(*words, code=2).errors
+    halo(*words, "--set=speed=0.25")
+
+
+def both_spellings(files):
+    words = [files / "first/cells.cpp", "--seed=1", "--steps=2"]
+    return [words, [*words, "--set=speed=0.25"]]
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_default_that_only_one_command_gave_is_not_guessed_for_a_branch(order, files, tmp_path):
+    for words in both_spellings(files)[::order]:
+        halo("run", *words, "--threads=1", "--dir", tmp_path / "run", "--reuse")
+    halo("archive", tmp_path / "run", "--out", tmp_path / "archive")
+    halo("run", "--from", tmp_path / "run", "--steps=3", "--threads=1", "--dir", tmp_path / "further")
+    for origin in ("run", "archive", "further"):
+        check_that_a_changed_default_is_asked_for(tmp_path / origin, files)
+    halo("run", *both_spellings(files)[0], "--threads=1", "--dir", tmp_path / "run", "--overwrite")
+    halo("reference", files / "faster/cells.cpp", "--from", tmp_path / "run", "--steps=5")
+
+
+def test_a_cluster_notes_a_default_that_only_one_command_gave(files, make_cluster, tmp_path):
+    cluster = make_cluster(3)
+    for node in cluster.nodes:
+        node.start()
+    for words in both_spellings(files):
+        cluster.ask("submit", *words, "--watch")
+    cluster.ask("archive", "--out", tmp_path / "archive")
+    check_that_a_changed_default_is_asked_for(tmp_path / "archive", files)
+
+
+@needs_root
+def test_a_chain_of_jobs_notes_a_default_that_only_one_job_gave(files, queue):
+    first, second = both_spellings(files)
+    queue.run(None, *first)
+    queue.run(None, *("--steps=3" if word == "--steps=2" else word for word in second))
+    check_that_a_changed_default_is_asked_for(queue.results / "latest", files)
+
+
+def test_a_plugin_that_links_other_code_is_another_model(tmp_path):
+    source = write_model(tmp_path, head="double rate();", rule="self.move_by(self.jitter(rate()));")
+    for name, rate in {"first": 0.1, "copy": 0.1, "second": 0.2}.items():
+        (tmp_path / f"{name}.cpp").write_text(f"double rate() {{ return {rate}; }}")
+        subprocess.run(["g++", "-fPIC", "-c", f"{name}.cpp"], cwd=tmp_path, check=True)
+        env = {"HALO_CXX": f"g++ -Wl,{tmp_path / name}.o"}
+        halo("compile", source, "--out", tmp_path / f"{name}.so", env=env)
+    halo("run", tmp_path / "first.so", "--seed=1", "--steps=2", "--threads=1", "--dir", tmp_path / "run")
+    resume = ["resume", tmp_path / "run", "--steps=3", "--threads=1", "--model"]
+    assert "linked with other code" in halo(*resume, tmp_path / "second.so", code=2).errors
+    halo(*resume, tmp_path / "copy.so")

@@ -70,11 +70,15 @@ def test_forget_frees_an_upload_that_a_power_cut_interrupted(begin, then):
     advice = f"`halo forget --run {upload}`"
     assert eventually(lambda: attack.cluster.logged(advice), TIME_TO_NAME_AN_UPLOAD_S)
     print(f"the log named it after {time.monotonic() - began:.0f} s")
-    assert attack.cluster.logged("only when no machine is away")
+    assert attack.cluster.logged("once no machine is away")
     assert files_of(nodes, upload)
 
     attack.kill(nodes[1:])  # The id must outlive another store.
     attack.start(nodes[1:])
+    assert attack.gather(nodes)
+    assert clients.call("forget", "--run", upload, timeout_s=10).code == 1
+    assert files_of(nodes, upload)
+    assert attack.recover([node for node in attack.cluster.nodes if node not in nodes])
     assert clients.call("forget", "--run", upload, timeout_s=120).code == 0
     wait_until(lambda: not files_of(nodes, upload), "its files to be deleted")
     attack.finish()

@@ -1,5 +1,6 @@
 """No result depends on who first reaches a static, or on a member that a constructor leaves unset."""
 
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -39,6 +40,9 @@ FROM_THE_CALLER = [
     "const auto [a, b] = std::pair{1, self.uniform()}; static const double x = a * b; self->value = x;",
     "auto [a, b] = std::pair{1, 1.0}; b = self.uniform(); static const double x = a * b; self->value = x;",
     "if (const double y = self.uniform(); y > 0) { static const double x = y; self->value = x; }",
+    "double y = 6; if (self.position().x > 19) y = 7; static const double x = y; self->value = x;",
+    "double y = 0; y += self.uniform(); const double b = y; y = 0; static double x = b + y; self->value = x;",
+    "if (int n = 0; (n += 1 + self.pick(2))) { static const double x = n; self->value = x; }",
     "self->value = scaled(self.uniform());",
     "self->value = self->first();",
     "self->value = side_of(self.chance(0.5));",
@@ -73,6 +77,12 @@ THE_SAME_FOR_ALL = [
     "auto make = [&] { return 2 * sigma; }; static const double x = make(); self->value = x;",
     "const auto [a, b] = std::pair{2, sigma}; static const double x = a * b; self->value = x;",
     "const auto& [b] = rates[1]; static const double x = b; self->value = x;",
+    "if (const double b = 2 * sigma; b > 0) { static const double x = b; self->value = x; }",
+    "if (const double a = 2, b = a * sigma; b < 0) {} else { static const double x = b; self->value = x; }",
+    "if constexpr (const double b = 2 * sigma; true) { static const double x = b; self->value = x; }",
+    "switch (const double b = 2 * sigma; which) { default: static const double x = b; self->value = x; }",
+    "double b = 2 * sigma; static const double x = b; self->value = x;",
+    "auto n = size_t(sigma); static const std::vector<double> x(n, 6); self->value = x[--n];",
     "const double b = 2 * sigma; if (b > 0) [[likely]] { static const double x = b; self->value = x; }",
     "for (static const double x = 2 * sigma; self->value != x;) self->value = x;",
     "switch (which) { default: std::array<double, 1> static x{2 * sigma}; self->value = x[0]; }",
@@ -403,7 +413,6 @@ def test_tiny_classes_and_unreachable_locals_are_zero(compiler: str, run_dir: Pa
     assert observed_by_both(source, run_dir, compiler) == {"seen": [0]}
 
 
-@known_bug("clang++ leaves some members unset in used room")
 def test_a_class_with_a_pointer_to_a_member_is_zero_in_used_room(run_dir: Path, tmp_path: Path) -> None:
     source = write_model(
         tmp_path,
@@ -412,6 +421,59 @@ def test_a_class_with_a_pointer_to_a_member_is_zero_in_used_room(run_dir: Path, 
         setup='seen = world.max("seen");',
         rule="""alignas(8) char room[16];
             (new (room) Aimed)->n = 7;
-            self.observe(seen, Outer().first.n + (new (room) Aimed)->n);""",
+            self.observe(seen, Outer().first.n + (new (room) Aimed)->n);
+            self.observe(seen, Outer().first.which != nullptr);""",
     )
-    expect(observed_by_both(source, run_dir, "clang++") == {"seen": [0]}, "it kept the last one's value")
+    assert observed_by_both(source, run_dir, "clang++") == {"seen": [0]}
+
+
+def wrapped_gcc(folder: Path, script: str) -> str:
+    (folder / "g++").write_text(f'#!/bin/sh\n{script}\nexec g++ "$@"\n')
+    (folder / "g++").chmod(0o755)
+    return str(folder / "g++")
+
+
+def model_that_needs_the_plugin(folder: Path) -> Path:
+    return write_model(
+        folder,
+        head="struct Unset { Unset() {} int n; }; int first(int a, int) { return a; }",
+        members="halo::Observable seen;",
+        setup='seen = world.max("seen");',
+        rule="""int room = 7, count = 0;
+            const auto next = [&] { return count++; };
+            self.observe(seen, (new (&room) Unset)->n + first(next(), next()));""",
+    )
+
+
+def test_another_gcc_needs_no_headers_for_plugins(run_dir: Path, tmp_path: Path) -> None:
+    """It is this g++ with another number, which is all that a plug-in can tell."""
+    program, version = (
+        subprocess.check_output(["g++", flag], text=True).strip()
+        for flag in ("-print-prog-name=cc1plus", "-dumpfullversion")
+    )
+    other = Path(program).read_bytes().replace(f"{version}\0".encode(), f"{version[:-1]}9\0".encode())
+    (tmp_path / "cc1plus").write_bytes(other)
+    (tmp_path / "cc1plus").chmod(0o755)
+    script = f'case "$*" in *-print-file-name=plugin*) echo plugin; exit;; esac; set -- -B{tmp_path} "$@"'
+    source = model_that_needs_the_plugin(tmp_path)
+    assert observed_by_both(source, run_dir, wrapped_gcc(tmp_path, script)) == {"seen": [0]}
+
+
+@known_bug("a g++ that was built without support for plug-ins")
+def test_a_gcc_that_takes_no_plugins_zeroes_and_orders_too(run_dir: Path, tmp_path: Path) -> None:
+    """That it builds the model, and says what is missing, is no part of the expected failure."""
+    compiler = wrapped_gcc(
+        tmp_path, 'case "$*" in *-fplugin*) echo plugin support is disabled; exit 1;; esac'
+    )
+    source = model_that_needs_the_plugin(tmp_path)
+    assert "cannot load halo's plug-in" in halo("describe", source, env={"HALO_CXX": compiler}).errors
+    expect(observed_by_both(source, run_dir, compiler) == {"seen": [0]}, "it computes as a plain g++ does")
+
+
+@known_bug("a sound static that halo cannot prove so")
+def test_a_static_may_use_an_argument_that_is_always_the_same(tmp_path: Path) -> None:
+    head = "double twice(double y) { static const double x = 2 * y; return x; }"
+    source = write_model(tmp_path, head=head, rule="self.move_by(self.jitter(twice(0.1)));")
+    ran = halo("reference", *Scenario(source, 2).arguments(), code=None)
+    expect("first caller" not in ran.errors, "it is refused")
+    assert ran.code == 0

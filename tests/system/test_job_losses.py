@@ -45,6 +45,16 @@ def test_the_next_job_goes_on_from_what_a_killed_one_has_left_on_its_nodes(
     assert not list(queue.results.glob("job-*/drafts"))
 
 
+def test_a_killed_jobs_data_on_shared_storage_goes_once_it_is_archived(queue: Any) -> None:
+    queue.namespace.run(f"mount -t tmpfs none {queue.scratch}")  # so the nodes use the job's folder
+    kill_a_job(queue)
+    shards = list(queue.results.glob("job-1-0/halo-*/nodes/*/vault/*/*.piece"))
+    whole = dataclasses.replace(SHORT, steps=max(int(shard.name.split("-")[0]) for shard in shards) + 1)
+    queue.run(whole)
+    assert queue.held_by("latest") == result_of(whole)
+    assert not [*queue.results.glob("job-*/halo-*/nodes"), *queue.results.glob("job-*/RESCUE.txt")]
+
+
 def test_what_is_fetched_takes_latest_past_no_step_that_the_next_job_is_to_keep(queue: Any) -> None:
     kept = kill_a_job(queue) - 7
     whole = dataclasses.replace(SHORT, steps=kept + 3)

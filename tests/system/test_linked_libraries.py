@@ -1,9 +1,12 @@
-"""halo does not compile a static library that a model links."""
+"""Code that reaches a model without halo having read it: static libraries, and plug-ins built by hand."""
 
+import subprocess
 from pathlib import Path
 
+import pytest
+
 import small_model
-from harness import Scenario, halo, run
+from harness import ROOT, Scenario, halo, run
 from known_bugs import expect, known_bug
 from test_loose_arithmetic import ROUNDED, RULE, reference_digest
 from test_plain_build import build_with_cmake
@@ -22,20 +25,106 @@ def build_with_library(folder: Path, code: str, flags: str = "") -> Path:
     )
 
 
-@known_bug("impurities that halo cannot see")
+def build_by_hand(source: Path, *more: str) -> Path:
+    flags = ["-std=c++20", "-O1", "-fPIC", "-shared", "-ffp-contract=off", f"-I{ROOT}/include", *more]
+    subprocess.run(["g++", *flags, source, "-lsleef", "-o", source.with_suffix(".so")], check=True)
+    return source.with_suffix(".so")
+
+
 def test_its_static_keeps_no_first_callers_value(run_dir: Path, tmp_path: Path) -> None:
     rule = "self.move_by({kept(self.uniform()), 0, 0});"
     small_model.write_model(tmp_path, head="double kept(double x);", rule=rule).rename(tmp_path / "dots.cpp")
     plugin = build_with_library(tmp_path, "double kept(double x) { static double y = x; return y; }")
-    alone = halo("reference", *Scenario(plugin, 1).arguments(), "--json", code=None)
-    if alone.code == 0:
-        spread = run(Scenario(plugin, 1), run_dir, "--nodes", 2)
-        expect(spread.done["digest"] == alone.done["digest"], "two nodes give other bits")
+    alone = halo("reference", *Scenario(plugin, 1).arguments(), code=1)
+    spread = run(Scenario(plugin, 1), run_dir, "--nodes", 2, code=1)
+    for errors in (alone.errors, spread.errors):
+        assert "first caller" in errors and "kept(double)::y" in errors
 
 
-@known_bug("a library that loosens the reference's arithmetic")
+# The bodies of functions of `x`, which differs between callers.
+KEEP_X = [
+    "static const double y = x; return y;",
+    "static const std::vector<std::vector<double>> y{{0, x}}; return y[0][1];",
+    "static std::once_flag once; static double y; std::call_once(once, [&] { y = x; }); return y;",
+    "std::call_once(own->once, [&] { own->y = x; }); return own->y;",
+]
+SOUND = [
+    "const double z = halo::exp(x - x); static const double y = z / 2; return y * x;",
+    "static const std::vector<std::pair<char, double>> gaps{{1, 0.5}, {2, 0.2}}; return gaps[1].second * x;",
+    "static double sums[9]; static const bool done = (sums[3] += 0.5); return done * sums[3] * x;",
+    "static double y; std::call_once(own->once, [] { y += 0.25, own->y += 0.25; }); return (y + own->y) * x;",
+]
+
+
+@pytest.mark.parametrize("flag", ["-g", "-s"])
+def test_nor_does_that_of_a_plugin_built_by_hand(flag: str, tmp_path: Path) -> None:
+    cases = "".join(f"if (which == {n}) {{ {body} }}\n" for n, body in enumerate(KEEP_X + SOUND))
+    source = small_model.write_model(
+        tmp_path,
+        head=f"""#include <mutex>
+            struct Own {{ std::once_flag once; double y = 0; }};
+            const auto own = std::make_unique<Own>();
+            double kept(int which, double x) {{ {cases} return x; }}""",
+        members="""int which = 0, placing = 99;
+            void parameters(halo::Parameters& list) {
+              list.add("which", which, {0, 99}, ""), list.add("placing", placing, {0, 99}, "");
+            }""",
+        setup="world.plot_side = 10;",
+        populate="""for (int n = 0; n < 50; ++n) {
+              const halo::Vec3 a = plot.random_position(), b = plot.random_position();
+              plot.add(Cell{}, a + kept(placing, plot.uniform()) * (b - a));
+            }""",
+        rule="self.move_by({kept(which, self.uniform()), 0, 0});",
+    )
+    plugin = build_by_hand(source, flag)
+    for n, body in enumerate(KEEP_X + SOUND):
+        scenario, code = Scenario(plugin, 3, f"which={n}"), int(body in KEEP_X)
+        alone = halo("reference", *scenario.arguments(), "--json", code=code)
+        spread = run(scenario, tmp_path / f"run{n}", "--threads", 2, code=code)
+        if body in KEEP_X:
+            assert "first caller" in alone.errors and "first caller" in spread.errors, body
+        else:
+            assert alone.done["digest"] == spread.done["digest"], body
+    placed = halo("reference", *Scenario(plugin, 1, "which=99 placing=0").arguments(), code=1)
+    assert "first caller" in placed.errors
+
+
 def test_its_flags_do_not_loosen_the_reference(tmp_path: Path) -> None:
     strict = reference_digest(write_model(tmp_path, RULE, ROUNDED))
     write_model(tmp_path, RULE, "double rounded(double x);")
-    digest = reference_digest(build_with_library(tmp_path, ROUNDED, "-ffast-math"))
-    expect(digest in (strict, None), "the reference confirms fast-math")
+    assert reference_digest(build_with_library(tmp_path, ROUNDED, "-ffast-math")) == strict
+
+
+def test_nor_does_a_pragma_in_a_library_that_it_links_in_turn(tmp_path: Path) -> None:
+    """That is in old C++, and has a file with an impure call, which the model does not need."""
+    strict = reference_digest(write_model(tmp_path, RULE, ROUNDED))
+    write_model(tmp_path, RULE, "double rounded(double x);")
+    (tmp_path / "inner").mkdir()
+    (tmp_path / "inner/inner.cpp").write_text(f'#pragma GCC optimize("fast-math")\n{ROUNDED}\n')
+    (tmp_path / "inner/unused.cpp").write_text("#include <cstdlib>\nint unused() { return std::rand(); }\n")
+    (tmp_path / "inner/CMakeLists.txt").write_text("""
+        add_library(inner STATIC inner.cpp unused.cpp)
+        set_target_properties(inner PROPERTIES CXX_STANDARD 98 POSITION_INDEPENDENT_CODE ON)
+        target_precompile_headers(inner PRIVATE <vector>)
+        add_library(own::inner ALIAS inner)
+    """)
+    plugin = build_with_cmake(
+        tmp_path,
+        """
+        add_library(outer INTERFACE)
+        target_link_libraries(outer INTERFACE $<BUILD_INTERFACE:own::inner>)
+        target_link_libraries(model_dots PRIVATE outer)
+        add_subdirectory(inner)
+        """,
+    )
+    assert reference_digest(plugin) == strict
+
+
+@known_bug("a library that was compiled beforehand, with loose arithmetic")
+def test_nor_do_the_flags_of_one_that_was_compiled_beforehand(tmp_path: Path) -> None:
+    strict = reference_digest(write_model(tmp_path, RULE, ROUNDED))
+    write_model(tmp_path, RULE, "double rounded(double x);")
+    (tmp_path / "library.cpp").write_text(ROUNDED + "\n")
+    subprocess.run(["g++", "-O2", "-ffast-math", "-fPIC", "-c", "library.cpp"], cwd=tmp_path, check=True)
+    plugin = build_with_cmake(tmp_path, f"target_link_libraries(model_dots PRIVATE {tmp_path}/library.o)")
+    expect(reference_digest(plugin) in (strict, None), "the reference confirms fast-math")

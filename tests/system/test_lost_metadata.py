@@ -153,16 +153,32 @@ def test_two_sides_that_both_went_on_become_one_cluster_with_the_runs_of_both(ma
         cluster.verify("--run", run_id)
 
 
-@pytest.mark.parametrize("has_manifests", [False, True])
-def test_files_without_a_metadata_file_stay_until_they_are_forgotten(make_cluster, has_manifests):
+@pytest.mark.parametrize("lost", ["", ".sketch", ".manifest", ".manifest .sketch"])
+def test_files_without_a_metadata_file_stay_until_they_are_forgotten(make_cluster, lost):
     cluster = make_cluster(3)
     start(cluster.nodes)
     first = run_to_end(cluster, "first")
     copies = copy_disks(cluster.nodes)
-    bare = run_to_end(cluster, "bare")
+    bare = run_to_end(cluster, "bare", "--keep", 5)
+
+    def is_tidy():
+        """Superseded saves and sketches have gone, so every file that is left must stay."""
+        found = files_of(cluster.nodes, bare)
+        steps = {int(file.name.split("-")[0]) for file in found if file.suffix in (".piece", ".manifest")}
+        sketches = [file.name for file in found if file.suffix == ".sketch"]
+        return steps == {5, SHORT.steps} and sketches == sketches[:1] * 3
+
+    def is_superseded(file):
+        is_of_a_save = file.suffix in (".piece", ".manifest")
+        return file.suffix == ".sketch" or (
+            is_of_a_save and int(file.name.split("-")[0]) not in (5, SHORT.steps)
+        )
+
+    if ".sketch" not in lost:
+        wait_until(is_tidy, "superseded files to go")
     cluster.cut_all_power()
     for file in files_of(cluster.nodes, bare):
-        if file.suffix == ".manifest" and not has_manifests:
+        if file.suffix in lost.split():
             file.unlink()
     files = files_of(cluster.nodes, bare)
     put_back_metadata(cluster.nodes, copies)
@@ -175,9 +191,13 @@ def test_files_without_a_metadata_file_stay_until_they_are_forgotten(make_cluste
         assert not client.output
         cluster.ask("cluster", "recover")
         client.finish()
-    if has_manifests:
+    if len(lost.split()) < 2:
         wait_until(lambda: bare in runs(cluster), "the run to be listed again")
         assert cluster.ask("watch", "--run", bare, "--json").done
+        if lost == ".manifest":
+            cluster.ask("resume", "--run", bare, "--watch")
+        else:
+            assert files_of(cluster.nodes, bare) >= {file for file in files if not is_superseded(file)}
         cluster.verify("--run", bare)
     else:
         run_to_end(cluster, "next", "--forget-earlier")

@@ -246,6 +246,14 @@ def test_one_metadata_file_among_damaged_ones_brings_every_run_back(begin, watch
         file.write_bytes(file.read_bytes()[:-1])
     for file in nodes[1].data.glob("entries/*"):
         file.unlink()
+    if not watcher_calls:
+        # Without sketches the runs are not rebuilt, so `--forget-earlier` must spare them.
+        with attack.confirmed.excusing_destroyed_files():
+            for file in [file for node in nodes[:2] for file in node.data.glob("vault/*/*")]:
+                if file.suffix == ".sketch" or (
+                    file.suffix == ".manifest" and file.name.split("-")[1] != "0"
+                ):
+                    file.unlink()
     attack.start(nodes[:2])
     assert attack.recover(nodes[2:], timeout_s=120)
 
@@ -269,7 +277,7 @@ def test_a_drain_counts_no_rotten_copy_of_an_import_after_a_restart(begin):
     attack, clients, nodes = begin(4)
     run = finish_a_run(clients, imported=True)
     name = next(file.name for node in nodes for file in node.shards(0))
-    rotten, sound = [node for node in nodes if any(file.name == name for file in node.shards(0))]
+    rotten, sound, _ = [node for node in nodes if any(file.name == name for file in node.shards(0))]
     attack.kill([rotten])
     (file,) = rotten.data.glob(f"vault/{run.id:016x}/{name}")
     content = bytearray(file.read_bytes())
@@ -280,7 +288,7 @@ def test_a_drain_counts_no_rotten_copy_of_an_import_after_a_restart(begin):
     assert clients.call("drain", sound.name, timeout_s=120).code == 0
     attack.put_back_disks({sound: None})
     content[8] ^= 1
-    assert sum(copy.read_bytes() == content for node in nodes for copy in node.shards(0)) >= 2
+    assert sum(copy.read_bytes() == content for node in nodes for copy in node.shards(0)) >= 3
     attack.finish()
 
 

@@ -90,7 +90,7 @@ def test_what_this_release_stores_has_a_stamp_and_what_a_later_one_stores_is_ref
         assert "up to date" in halo("migrate", folder).output
         assert lasting_files(folder) == before
         stamp = (folder / STAMP).read_text()
-        (folder / STAMP).write_text("2 halo 7.3.0\n")
+        (folder / STAMP).write_text(f"{int(stamp.split()[0]) + 1} halo 7.3.0\n")
         for words in [["migrate"], *attempts]:
             assert "halo 7.3.0" in halo(*words, folder, code=2).errors
         (folder / STAMP).write_text(stamp)

@@ -48,12 +48,12 @@ def test_the_models_that_users_copy_agree_between_compilers_and_draw_no_warning(
     assert first.errors == second.errors == ""
 
 
-def test_check_finds_two_draws_in_one_call(tmp_path):
-    rule = "if (self.step() == 2) self->value = halo::pow(self.uniform(), self.uniform());"
+def test_check_finds_a_model_that_compilers_differ_on(tmp_path):
+    rule = "if (self.step() == 2) self->value = __GNUC__;"
     checked = halo("check", write_model(tmp_path, rule).model, "--steps=4", code=1)
     assert checked.output.count("equals the reference") == 4
     assert re.search(r"built with \S+ +first differs from the reference in step 3", checked.output)
-    assert "two random draws" in checked.errors
+    assert "depend on the compiler" in checked.errors
 
 
 def test_an_edited_model_is_never_taken_for_the_one_that_ran(tmp_path, run_dir):

@@ -13,6 +13,7 @@ import pytest
 import halosim
 import probes
 from harness import PATIENCE_S, ROOT, halo, processes_using, wait_until
+from small_model import write_model
 
 probe_model, probe = probes.probe_model, probes.probe
 pytestmark = pytest.mark.usefixtures("probe")
@@ -146,3 +147,42 @@ def test_a_recording_of_the_reference_has_rows_and_no_saved_step(probe_model):
     rows = halosim.open_run("rows")
     assert (rows.status().phase, rows.status().saved) == ("done", None)
     assert rows.lineage().generation.max() == 2
+
+
+def test_frames_include_kept_steps_that_the_film_lacks(probe):
+    run = probe(steps=10, keep=[7], frames=5)
+    assert [frame.step for frame in run.frames([7])] == [7]
+    assert [frame.step for frame in run.frames([10, 7, 5])] == [5, 7, 10]
+    for steps, recorded in (([7], True), ([7, 8], None)):
+        with pytest.raises(halosim.BadInput, match=f"step {steps[-1]} has no recorded frame"):
+            list(run.frames(steps, recorded=recorded))
+
+
+@pytest.fixture(scope="module")
+def cornered(tmp_path_factory):
+    """It fails in step 100."""
+    return write_model(
+        tmp_path_factory.mktemp("cornered"),
+        fields="std::array<halo::Vec3, 2> corners{}; HALO_PRIVATE(corners)",
+        rule='if (self.step() == 100) throw std::runtime_error("worn out");',
+    )
+
+
+def test_leaving_a_with_raises_a_failure_that_nobody_has_heard_of(cornered):
+    job = {"seed": 1, "steps": 200, "threads": 1, "keep": [1], "save_every": 10}
+    run = halosim.start(cornered, dir="unheard", **job)
+    with pytest.raises(halosim.RunFailed, match="worn out"), run:
+        wait_until(lambda: run.status().phase == "failed", "the failure")
+    with halosim.start(cornered, dir="heard", **job) as run, pytest.raises(halosim.RunFailed):
+        run.wait()
+
+
+@pytest.mark.parametrize(
+    "labels", ["x.0 y.0 z.0 x.1 y.1 z.1", "x y z x.1 y.1 z.1", "c.0.x c.0.y c.0.z c.1.x c.1.y c.1.z"]
+)
+def test_the_columns_of_an_array_of_vectors_go_by_their_labels(labels, cornered):
+    corners = pd.DataFrame([[1.0, 2, 3, 4, 5, 6]], columns=labels.split())
+    for given in (corners, corners.sort_index(axis=1)):
+        state = halosim.FirstState({"Cell": {"position": [[1, 1, 1]], "corners": given}})
+        run = halosim.run(cornered, seed=1, steps=0, threads=1, first_state=state)
+        assert run.arrays()["corners"].ravel().tolist() == [1, 2, 3, 4, 5, 6]

@@ -4,6 +4,8 @@ import contextlib
 import subprocess
 from dataclasses import replace
 
+import pytest
+
 from harness import Process, Scenario, halo, reference, run, wait_until
 from known_bugs import expect
 from small_model import write_model
@@ -16,13 +18,13 @@ HEAD = """#include <cstdlib>
     using namespace std::chrono_literals;"""
 
 
-def on_nodes(folder, code):
-    """The client is spared, and so is the trial that a node makes in another process."""
+def on_nodes(folder, code, where="node"):
+    """The client is spared, and so is the trial that a node makes in another process, by default."""
     setup = f"""
         std::string program, command;
         std::ifstream words("/proc/self/cmdline");
         getline(getline(words, program, '\\0'), command, '\\0');
-        if (command == "node") {{ {code} }}"""
+        if (command == "{where}") {{ {code} }}"""
     return Scenario(write_model(folder, head=EXEMPT + HEAD, setup=setup), 4)
 
 
@@ -138,3 +140,18 @@ def test_a_local_run_that_is_interrupted_twice_in_setup_can_be_resumed(run_dir, 
             resume.finish(code=1)
     gate.touch()
     halo(*words)
+
+
+@pytest.mark.parametrize("where", ["node", "--load-trial"])
+def test_a_setup_may_sleep_only_as_long_as_it_may_compute(where, run_dir, tmp_path):
+    """It would end after nine timeouts, which a setup that is kept from the processor is given."""
+    scenario = on_nodes(tmp_path, "std::this_thread::sleep_for(18s);", where)
+    assert "its setup has not returned after 2 s" in run(scenario, run_dir, "--rule-timeout=2", code=1).errors
+
+
+def test_a_node_does_not_repeat_a_setup_that_took_too_much_memory_in_its_trial(run_dir, tmp_path):
+    """The node might be killed for it, before its watchdog looks."""
+    hog = """static std::vector<char> held(700 << 20, 1);
+        while (held.back() == 1) std::this_thread::sleep_for(1s);"""
+    ran = run(on_nodes(tmp_path, hog, "--load-trial"), run_dir, "--memory-limit=600M", code=1)
+    assert "its setup was tried in a process of its own, which took more" in ran.errors

@@ -120,11 +120,10 @@ def test_a_result_that_the_folder_has_no_room_for_stays_with_the_nodes_and_can_b
     large = Scenario("spheres", 2, "side=36")
     errors = queue.run(large, "--archive-patience=1", code=1).errors
     assert "No space left" in errors
-    node, stop, archive = (shlex.split(line) for line in errors.splitlines() if line.startswith("  halo "))
+    node, archive = (shlex.split(line) for line in errors.splitlines() if line.startswith("  halo "))
     with queue.process("srun", *node) as nodes:
-        for command in (stop, [*archive[:-1], "fetched"]):
-            with queue.process(*command) as client:
-                client.finish()
+        with queue.process(*archive[:-1], "fetched") as client:
+            client.finish()
         nodes.popen.send_signal(signal.SIGUSR1)
         nodes.finish()
     assert queue.held_by("../fetched") == result_of(large)

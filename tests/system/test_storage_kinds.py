@@ -73,6 +73,24 @@ def test_a_step_outlives_all_machines_that_held_a_shard_while_their_folders_can_
     cluster.verify("--step=5")
 
 
+def test_verify_passes_at_once_when_the_nodes_with_a_kept_steps_manifest_have_gone(on_shared_storage):
+    cluster = on_shared_storage(5)
+    cluster.ask("submit", *SMALL.arguments(), "--nodes=5", "--keep=5", "--watch")
+
+    def holders():
+        return [node for node in cluster.nodes if any(node.data.glob("vault/*/5-*.manifest"))]
+
+    wait_until(lambda: len(holders()) == 3, "the copies of the manifest")
+    gone = holders()
+    for node in cluster.nodes:
+        node.kill()
+    for node in cluster.without(*gone):
+        node.start()
+    cluster.ask("cluster", "recover", "--gone", *(node.address for node in gone))
+    cluster.verify()
+    assert not cluster.logged("recomputes run")
+
+
 def test_a_node_keeps_the_shared_folder_that_has_its_files_already(make_cluster, odd_disk):
     cluster = make_cluster(3)
     for node in cluster.nodes:
@@ -116,6 +134,7 @@ def test_where_only_some_machines_have_a_disk_each_shard_is_on_one(make_cluster,
     cluster = make_cluster(4)
     for node in cluster.nodes[1:]:
         node.data = memory / node.name
+        node.options.append("--allow-memory")
     for node in cluster.nodes:
         node.start()
     outcome = cluster.ask("submit", *SMALL.arguments(), "--nodes=4", "--watch", "--json")
@@ -126,11 +145,15 @@ def test_where_only_some_machines_have_a_disk_each_shard_is_on_one(make_cluster,
     assert json.dumps(cluster.status()["nodes"]).count("STORAGE_MEMORY") == 3
 
 
-def test_a_cluster_in_memory_confirms_nothing_without_the_operators_word(make_cluster, memory, monkeypatch):
+@pytest.mark.parametrize("disks", [0, 1])
+def test_a_cluster_in_memory_confirms_nothing_without_the_operators_word(
+    make_cluster, memory, monkeypatch, disks
+):
     monkeypatch.delenv("HALO_ALLOW_MEMORY", raising=False)
     cluster = make_cluster(3)
-    for node in cluster.nodes:
+    for node in cluster.nodes[disks:]:
         node.data = memory / node.name
+    for node in cluster.nodes:
         node.start()
     words = ["submit", *SMALL.arguments()]
     with cluster.command(*words) as client:
@@ -144,7 +167,8 @@ def test_a_cluster_in_memory_confirms_nothing_without_the_operators_word(make_cl
         node.kill()
         node.options.append("--allow-memory")
         node.start()
-    assert places(cluster.ask(*words, "--watch", "--json").events("saved")) == {(2, 2, "memory", False)}
+    told = (1, 1, "disk", True) if disks else (2, 2, "memory", False)
+    assert places(cluster.ask(*words, "--watch", "--json").events("saved")) == {told}
 
 
 def test_the_doctor_names_the_storage(tmp_path, memory, odd_disk):

@@ -28,8 +28,8 @@ struct Dish {
 };
 HALO_MODEL(Dish, Cell)
 """
-# g++ and clang++ make them in different orders.
-TWO_DRAWS = "self.move_by(self.normal() * self.random_direction());"
+# It shows which compiler built the model.
+BY_COMPILER = "self.move_by(0.1 * __GNUC__ * self.random_direction());"
 
 
 def write(file, text):
@@ -126,7 +126,7 @@ def test_another_release_builds_the_model_again_however_its_files_were_found(
     includes += ["<plain.hpp>", "<marked.hpp>", "<searched.hpp>"]
     text = "".join(f"#include {name}\n" for name in includes)
     total = " + ".join(names)
-    step = f"self->value += {total} + TWICE(GAIN) + char(-1); {TWO_DRAWS}"
+    step = f"self->value += {total} + TWICE(GAIN) + char(-1); {BY_COMPILER}"
     source = write(home / "model/dish.cpp", MODEL % (text, "", step))
     wrapper = write(
         home / "wrapper",
@@ -246,7 +246,12 @@ def test_a_cluster_resumes_the_run_of_another_release(earlier, make_cluster):
 
 
 def test_only_halos_own_variable_chooses_the_compiler(tmp_path):
-    words = ["reference", write(tmp_path / "dish.cpp", MODEL % ("", "", TWO_DRAWS)), "--seed=1", "--steps=2"]
+    words = [
+        "reference",
+        write(tmp_path / "dish.cpp", MODEL % ("", "", BY_COMPILER)),
+        "--seed=1",
+        "--steps=2",
+    ]
     usual = digest_of(*words)
     assert digest_of(*words, env={"CXX": "clang++"}) == usual
     assert digest_of(*words, env={"HALO_CXX": "clang++"}) != usual

@@ -4,6 +4,7 @@ import os
 import re
 import signal
 import subprocess
+import sys
 from concurrent.futures import Future, ProcessPoolExecutor
 from multiprocessing import get_context
 from pathlib import Path
@@ -14,7 +15,7 @@ import pytest
 import xarray as xr
 
 import halosim
-from harness import HALO, plugin_for_tests, processes_using, wait_until
+from harness import HALO, PATIENCE_S, plugin_for_tests, processes_using, wait_until
 
 BIOPSY = plugin_for_tests("biopsy")
 QUICK = {"seed": 3, "threads": 1}
@@ -179,3 +180,33 @@ def test_a_sweep_outlives_rules_that_crash_hang_or_hoard():
     for fault, reason in reasons.items():
         assert reason in runs.failure.sel(fault=fault).item()
     assert runs.agents.sel(fault="none").notnull().all()
+
+
+@pytest.mark.parametrize("method", ["spawn", "fork"])
+def test_an_interrupted_sweep_ends_its_runs_in_other_processes(method):
+    """The pool has taken more runs than it has begun, and those cannot be cancelled."""
+    script = f"""
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing import get_context
+import time, halosim
+
+class Interrupted(ProcessPoolExecutor):
+    def submit(self, function, case):
+        if case.seed == 2:
+            raise KeyboardInterrupt
+        future = super().submit(function, case)
+        while not future.running():
+            time.sleep(0.01)
+        return future
+
+with Interrupted(1, get_context("{method}")) as pool:
+    halosim.sweep("epidemic", seeds=range(3), steps=10**9, executor=pool)
+"""
+    env = os.environ | {"PYTHONPATH": str(Path(halosim.__file__).parents[1])}
+    python = subprocess.Popen([sys.executable, "-c", script], env=env, start_new_session=True)
+    try:
+        assert python.wait(PATIENCE_S) == -signal.SIGINT
+    finally:
+        if python.poll() is None:
+            os.killpg(python.pid, signal.SIGKILL)
+            python.wait()

@@ -6,7 +6,7 @@ import pytest
 
 from checks import check_equals_reference, joined
 from harness import Scenario, halo, plugin_for_tests, reference, run
-from small_model import write_model
+from small_model import scattered, write_model
 
 DOSED = plugin_for_tests("dosed")
 
@@ -279,3 +279,70 @@ def test_a_rule_whose_condition_is_not_yet_met_has_given_no_dose(run_dir, tmp_pa
     run(Scenario(source, 10), run_dir, "--keep", 2)
     branch(run_dir, "dose=10", more=["--from-step", 2])
     assert "cannot rule out" in branch(run_dir, "dose=10", code=2).errors
+
+
+# No rule of these reads the clock. Each has given all of its dose by step 6, and none before step 2.
+BY_OWN_STATE = {
+    "at an age": "self->age == 2",
+    "for some ages": "self->age >= 2 && self->age < 5",
+    "for few agents": "self->age == 2 && self.position().x < 0.5",
+}
+
+
+def ageing_model(folder, condition, dose=1, **parts):
+    return write_model(
+        folder,
+        members=f"""double dose = {dose}, wander = 0; void parameters(halo::Parameters& list) {{
+            list.add("dose", dose, {{0, 99}}, ""); list.add("wander", wander, {{0, 0.5}}, ""); }}""",
+        rule=f"if ({condition}) self->drug += dose; ++self->age; self.move_by(self.jitter(wander));",
+        **AGEING | parts,
+    )
+
+
+@pytest.mark.parametrize("name", BY_OWN_STATE)
+def test_a_dose_that_goes_by_an_agents_own_state_is_not_missed(name, run_dir, tmp_path):
+    source = ageing_model(tmp_path / name, BY_OWN_STATE[name])
+    run(Scenario(source, 6), run_dir, "--keep", 1)
+    halo("archive", run_dir, "--out", tmp_path / "archive")
+    for origin, settings in ((run_dir, []), (tmp_path / "archive", ["wander=0.1"])):
+        refused = branch(origin, "dose=10", *settings, code=2).errors
+        assert "'dose'" in refused and "self.step() is 2" in refused
+    whole = reference(Scenario(source, 12, "dose=10")).done["digest"]
+    assert branch(run_dir, "dose=10", more=["--from-step", 1]).done["digest"] == whole
+    control = branch(run_dir).done["digest"]
+    assert branch(run_dir, "dose=10", more=["--past-treatments"]).done["digest"] == control != whole
+    assert branch(run_dir, "wander=0.1").done["digest"] != control
+
+
+def test_an_edited_default_is_a_new_dose_too(run_dir, tmp_path):
+    run(Scenario(ageing_model(tmp_path / "first", "self->age == 2"), 6), run_dir)
+    edited = ageing_model(tmp_path / "edited", "self->age == 2", dose=10)
+    assert "'dose'" in branch(run_dir, more=[edited], code=2).errors
+
+
+@pytest.mark.parametrize("condition", ["self->age % 10 == 0", "self->age == 100"], ids=["slow", "late"])
+def test_a_parameter_that_is_not_spent_may_change_in_a_short_branch(condition, run_dir, tmp_path):
+    run(Scenario(ageing_model(tmp_path, condition), 6), run_dir)
+    halo("reference", "--from", run_dir, "--steps=7", "--set=dose=10")
+
+
+def test_a_large_arm_needs_no_word_before_its_dose_and_is_refused_after_it(run_dir, tmp_path):
+    """Its past has 20 million updates."""
+    source = ageing_model(tmp_path / "model", "self.step() == 1000", populate=scattered(20_000))
+    halo("run", source, "--seed=1", "--steps=1001", "--keep=1000", "--threads=1", "--dir", run_dir)
+    words = ["observe", "--from", run_dir, "--steps=1002", "--set=dose=10", "--threads=1"]
+    halo(*words, "--from-step=1000")
+    assert "cannot rule out" in halo(*words, code=2).errors
+
+
+@pytest.mark.parametrize("change", [["--seed=9"], ["--set=wander=1", "--past-treatments"]])
+def test_the_origin_of_an_arm_may_itself_be_a_branch(change, ruled, tmp_path):
+    first, second, archive = (tmp_path / name for name in ("first", "second", "archive"))
+    run(Scenario(ruled, 3, "at=8"), first)
+    halo("run", "--from", first, *change, "--steps=6", "--threads=1", "--dir", second)
+    halo("archive", second, "--out", archive)
+    whole = branch(first, "dose=10", more=change).done["digest"]
+    for origin in (second, archive):
+        assert branch(origin, "dose=10").done["digest"] == whole
+        for at in (1, 4):
+            assert f"self.step() is {at}" in branch(origin, "dose=10", f"at={at}", code=2).errors

@@ -8,6 +8,7 @@ import pytest
 
 from cluster import ENDLESS
 from harness import Scenario, halo, plugin_for_tests, run
+from known_bugs import expect, known_bug
 from small_model import scattered, write_model
 
 
@@ -145,6 +146,15 @@ def test_so_it_may_if_they_would_take_that_node_past_its_limit(run_dir, rest):
     outcome = run(scenario, run_dir, "--nodes=4", "--memory-limit=450MiB")
     assert "needs more than its 450.0 MiB" in str(outcome.events("recovery"))
     assert outcome.done["agents"] > 399_000
+
+
+@pytest.mark.long
+@known_bug("Stalls and failures")
+def test_so_it_may_on_large_nodes_that_are_under_half_full(run_dir):
+    scenario = Scenario(plugin_for_tests("huddles"), 3, "cells=3300000 pull=0.9 pulled_steps=1 rest_steps=1")
+    outcome = run(scenario, run_dir, "--nodes=4", "--memory-limit=1400MiB", code=None)
+    expect("add machines or memory" not in outcome.errors, outcome.errors)
+    assert outcome.code == 0, outcome.errors
 
 
 @pytest.mark.parametrize("rest", [0, 1])

@@ -115,6 +115,21 @@ def test_a_model_is_replaced_though_machines_fail_and_one_returns_with_the_old_m
     assert cluster.ask(*resume, "--steps=1510").done["digest"] == stored.expected["runs/long"]["further"]
 
 
+@pytest.mark.parametrize("stored", ["3a395005"], indirect=True)
+def test_its_runs_outlive_their_metadata_files_though_this_release_has_saved_no_step(stored, cluster):
+    start(cluster.nodes)
+    folder = f"vault/{stored.expected['cluster']['pond']:016x}"
+    wait_until(lambda: any(any(node.data.glob(f"{folder}/*.sketch")) for node in cluster.nodes), "a sketch")
+    cluster.cut_all_power()
+    for node in cluster.nodes:
+        for part in ("keeper", "entries"):
+            shutil.rmtree(node.data / part, ignore_errors=True)
+    start(cluster.nodes)
+    cluster.ask("cluster", "recover")
+    wait_until(lambda: stored.expected["cluster"]["pond"] in runs(cluster), "the run to be listed again")
+    check_pond(stored, cluster)
+
+
 @pytest.mark.parametrize("converter", ["migrate", "node"])
 def test_its_runs_outlive_metadata_that_is_replaced_before_any_commit(stored, cluster, converter):
     """As when `recover` has been given to other machines, whose metadata then overwrites that of these."""

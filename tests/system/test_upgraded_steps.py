@@ -102,12 +102,16 @@ def test_a_folder_that_was_away_does_not_put_the_old_plugin_back(
 @needs_x86
 def test_a_late_salt_leaves_the_saved_steps_as_they_were_computed(tmp_path: Path) -> None:
     stored = Stored("1c83617", tmp_path)
-    run, source = stored / "runs/after_births", stored / "sources/dividing.cpp"
+    run, source = stored / "runs/before_births", stored / "sources/dividing.cpp"
+    twins = halo("resume", stored / "runs/after_births", "--model", source, "--steps=12", code=2)
+    assert "two agents of step 6 had the id" in twins.errors
+    for unsalted in (run, stored / "runs/after_births"):
+        halo("verify", unsalted, "--sample", "--model", source)
     halo("resume", run, "--model", source, "--steps=12", "--threads=1")
     definition = json.loads(halo("status", run, "--json").output)["runs"][0]["definition"]
-    assert int(definition["first_salted_step"]) == 9
+    assert int(definition["first_salted_step"]) == 4
     halo("verify", run, "--sample")
-    halo("verify", stored / "runs/before_births", "--sample", "--model", source)
+    halo("verify", run, "--sample", "--from=0")
 
 
 @needs_x86

@@ -2,6 +2,9 @@
 // be held by any number. Only the holder keeps the link, so the two can never disagree about it.
 #pragma once
 
+#include <algorithm>
+#include <utility>
+
 #include "halo/cell/mechanics.hpp"
 #include "halo/detail/lottery.hpp"
 
@@ -18,12 +21,23 @@ struct AttachmentModel {
   double lifetime = 60;  ///< the mean time until it lets go
 
   /// Lets `minutes` pass, and returns the partner if there is one. `suits(neighbour)` says which cells it
-  /// wants. It lets go of one that no longer suits, is gone, or is beyond world.radius.
+  /// wants. It lets go of one that no longer suits, is gone, or is beyond world.radius. For several kinds,
+  /// call it once with each.
   template <class Other, class Kind>
   Found<Other> advance(Agent<Kind>& self, Attachment& attachment, double minutes, auto suits) const {
+    // Notes are used in order, so this is the attachment's own, or else the first free one.
+    auto& notes = self.turn_notes().lost;
+    auto& note = *std::find_if(notes.begin(), notes.end() - 1, [&](const auto& one) {
+      return one.attachment == &attachment || one.attachment == nullptr;
+    });
+    const uint32_t kind = detail::index_of<Other>;
+    const Id lost = note.attachment == &attachment ? std::exchange(note.partner, {}) : Id{};
+    const bool seeks_again = lost && !attachment.partner && note.first_kind != kind;
+    if (seeks_again) attachment.partner = lost;
     if (attachment.partner) {
       const Found<Other> partner = self.template find<Other>(attachment.partner);
       if (partner && suits(*partner) && !self.chance(minutes / lifetime)) return partner;
+      if (!partner) note = {&attachment, attachment.partner, seeks_again ? note.first_kind : kind};
       attachment = {};
       return {};
     }

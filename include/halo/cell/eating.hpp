@@ -8,6 +8,8 @@
 // may be on its way. So eating conserves the total volume.
 #pragma once
 
+#include <utility>
+
 #include "halo/cell/body.hpp"
 #include "halo/detail/lottery.hpp"
 
@@ -21,9 +23,10 @@ struct Meal {
   HALO_FIELDS(body)
 };
 
-/// Adds the meals that arrive in this step to `body`, and returns their number.
+/// Adds the meals that arrive in this step to `body`, and returns their number. A second call adds none.
 template <class Kind>
 int swallow(const Agent<Kind>& self, Body& body) {
+  if (std::exchange(self.turn_notes().has_swallowed, true)) return 0;
   int meals = 0;
   for (const auto meal : self.template messages<Meal>()) {
     const double solid = double{meal->body.nuclear_solid} + meal->body.cytoplasmic_solid;

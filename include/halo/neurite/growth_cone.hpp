@@ -4,6 +4,7 @@
 // fields.
 #pragma once
 
+#include <cmath>
 #include <stdexcept>
 #include <utility>
 
@@ -57,9 +58,9 @@ struct Growth {
       sprout(self, {}, 0, self->cone.reach);
       sprout(self, turn, 1, drawn(self, branch_reach));
     } else if (self->segment.length + speed > self->cone.full_length) {
-      sprout(self, {}, 0, self->cone.reach);
+      return hand_over(self);
     } else {
-      return advance(*self);
+      return advance(*self, speed);
     }
     return {};
   }
@@ -93,23 +94,34 @@ struct Growth {
     return unit(narrow(self.flattened(widen(cross(self->cone.heading, narrow(self.random_direction()))))));
   }
 
-  Id give_birth(auto& self, auto cone) const {
-    const Vec3 offset = AbsorbingWalls(self.world()).stopped(self, advance(cone));
+  /// If whole steps do not fill a segment, it shares this step's growth with its daughter.
+  Vec3 hand_over(auto& self) const {
+    const float unfilled = segment_length - speed * std::floor(segment_length / speed);
+    const float own = unfilled > segment_length / 64 ? self->cone.full_length - self->segment.length : 0;
+    const Vec3 move = own > 0 ? advance(*self, own) : Vec3{};
+    sprout(self, {}, 0, self->cone.reach, std::max(own, 0.0F));
+    return move;
+  }
+
+  /// The parent has `grown` by so much of this step's growth.
+  Id give_birth(auto& self, auto cone, float grown = 0) const {
+    advance(cone, speed - grown);
+    const Vec3 offset = AbsorbingWalls(self.world()).stopped(self, widen(speed * cone.cone.heading));
     return self.give_birth(cone, offset);
   }
 
-  Vec3 advance(auto& agent) const {
+  Vec3 advance(auto& agent, float way) const {
     if (!(speed >= 0)) throw std::range_error("a Growth's speed may not be negative: use retract");
-    const Vec3f growth = speed * agent.cone.heading;
+    const Vec3f growth = way * agent.cone.heading;
     agent.segment.shaft += growth;
-    agent.segment.length += speed;
-    agent.cone.reach -= speed;
+    agent.segment.length += way;
+    agent.cone.reach -= way;
     return widen(growth);
   }
 
   /// Hands the growth cone on to a daughter.
   template <class Kind>
-  void sprout(Agent<Kind>& self, Vec3f turn, int orders, float new_reach) const {
+  void sprout(Agent<Kind>& self, Vec3f turn, int orders, float new_reach, float grown = 0) const {
     Segment& segment = self->segment;
     Kind daughter = *self;
     daughter.segment = {.neuron = segment.neuron,
@@ -119,7 +131,7 @@ struct Growth {
                         .order = static_cast<uint16_t>(segment.order + orders)};
     daughter.cone = {unit(self->cone.heading + turn), segment_length, new_reach};
     if constexpr (requires { daughter.site.used; }) daughter.site.used = false;
-    segment.daughters[segment.daughters[0] ? 1 : 0] = give_birth(self, daughter);
+    segment.daughters[segment.daughters[0] ? 1 : 0] = give_birth(self, daughter, grown);
     segment.is_cone = false;
   }
 };

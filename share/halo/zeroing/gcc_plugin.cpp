@@ -1,137 +1,227 @@
-// A plug-in for g++, which halo loads into it to compile a model. It zeroes what -ftrivial-auto-var-init=zero
-// does not: an object as its constructor begins, and a local variable whose declaration a jump skips.
-// See src/model/zeroing.hpp.
+// A plug-in for g++, which halo loads into it to compile a model. It settles what C++ leaves open, and no
+// flag does: an object is zero as its constructor begins, so is a local variable whose declaration a jump
+// skips, and operands are evaluated from left to right. See src/model/zeroing.hpp.
 
-// GCC's headers must come in this order.
-// clang-format off
-#define INCLUDE_MAP
-#define INCLUDE_MEMORY
-#define INCLUDE_VECTOR
-#include <gcc-plugin.h>
-#include <plugin-version.h>
-#include <tree.h>
-#include <context.h>
-#include <tree-pass.h>
-#include <gimple.h>
-#include <gimple-iterator.h>
-#include <gimple-walk.h>
-// clang-format on
+#include <algorithm>
+#include <array>
+#include <climits>
+#include <cstdlib>
+#include <vector>
+
+#include "gcc_trees.hpp"
 
 int plugin_is_GPL_compatible;
 
 namespace {
 
-/// With -flifetime-dse=2, a constructor begins by saying which bytes at `this` hold nothing yet. In g++ 16 a
-/// `new` says so instead, and temporaries are zero anyway.
-bool begins_object(gimple* statement) {
-  if (!gimple_clobber_p(statement) || TREE_CODE(gimple_get_lhs(statement)) != MEM_REF) return false;
-#if GCCPLUGIN_VERSION_MAJOR >= 16
-  return gimple_clobber_p(statement, CLOBBER_OBJECT_BEGIN);
-#else
-  return DECL_CXX_CONSTRUCTOR_P(current_function_decl);
-#endif
+using namespace trees;
+
+/// With -flifetime-dse=2, a constructor begins with a *clobber*, which says which bytes at `this` hold
+/// nothing yet. In g++ 16 a `new` says so instead, and temporaries are zero anyway. A clobber is a volatile
+/// `= {}`.
+void zero_new_object(tree node, bool is_in_constructor) {
+  if (kind(node) != "modify_expr" && kind(node) != "init_expr") return;
+  if (kind(operand(node, 1)) != "constructor") return;
+  Head& value = head(operand(node, 1));
+  if ((value.flags & volatile_flag) == 0) return;
+  if (!is_in_constructor && value.kind_of_clobber != clobber_of_new_object) return;
+  operand(node, 1) = build_zero_cst(value.type);
 }
 
-/// Statements are numbered in the order of the source.
-class Zeroing {
+bool is_binary(tree node) {
+  constexpr auto operators = std::to_array<std::string_view>(
+      {"plus_expr", "minus_expr", "mult_expr", "rdiv_expr", "trunc_div_expr", "trunc_mod_expr",
+       "bit_and_expr", "bit_ior_expr", "bit_xor_expr", "lt_expr", "le_expr", "gt_expr", "ge_expr", "eq_expr",
+       "ne_expr", "spaceship_expr", "pointer_plus_expr", "pointer_diff_expr", "complex_expr"});
+  return std::ranges::count(operators, kind(node)) != 0;
+}
+
+bool is_unary(tree node) {
+  constexpr auto operators =
+      std::to_array<std::string_view>({"negate_expr", "bit_not_expr", "abs_expr", "nop_expr", "convert_expr",
+                                       "float_expr", "fix_trunc_expr", "non_lvalue_expr"});
+  return std::ranges::count(operators, kind(node)) != 0;
+}
+
+/// It has its effects once, however often it is used. g++ declines that for a member's default value.
+tree evaluated_once(tree value) {
+  value = save_expr(value);
+  if (!has_effects(value) || kind(value) == "save_expr") return value;
+  return build1(code_of("save_expr"), head(value).type, value);
+}
+
+tree after(tree first, tree value) {
+  return build2(code_of("compound_expr"), head(value).type, first, value);
+}
+
+/// That of a call in it, or zeros. An implicit conversion's own place may be anywhere after its argument.
+std::pair<int, int> place_of_call(tree term) {
+  tree call = nullptr;
+  walk(term, [&](tree node) {
+    if (call == nullptr && (kind(node) == "call_expr" || kind(node) == "aggr_init_expr")) call = node;
+    return call == nullptr;
+  });
+  if (call == nullptr) return {};
+  const bool has_arguments =
+      tree_size(call) > tree_code_size(code_of("cond_expr"));  // which has three operands
+  const auto inner = has_arguments ? place_of_call(operand(call, 3)) : std::pair(0, 0);
+  return inner.first != 0 ? inner : place_of(call);
+}
+
+struct Term {
+  tree* value;
+  std::pair<int, int> place;
+};
+
+void find_terms_with_effects(tree& node, std::vector<Term>& terms) {
+  if (!has_effects(node)) return;
+  if (!is_binary(node) && !is_unary(node)) return terms.push_back({&node, place_of_call(node)});
+  find_terms_with_effects(operand(node, 0), terms);
+  if (is_binary(node)) find_terms_with_effects(operand(node, 1), terms);
+}
+
+/// g++ has already folded a variable's initialiser, as `-a() + b()` to `b() - a()`, and has swapped
+/// `number + pointer`. Such terms are evaluated beforehand, in the order of their places.
+void restore_written_order(tree node) {
+  std::vector<Term> terms;
+  find_terms_with_effects(node, terms);
+  if (std::ranges::is_sorted(terms, {}, &Term::place)) return;
+  std::ranges::stable_sort(terms, {}, &Term::place);
+  if (terms[0].place.first == 0) return;
+  for (const Term& term : terms) *term.value = evaluated_once(*term.value);
+  tree left = operand(node, 0);
+  for (auto term = terms.rbegin(); term != terms.rend(); ++term) left = after(*term->value, left);
+  operand(node, 0) = left;
+}
+
+/// `a - b` becomes `(x = a) - (x = a, b)`, where only the first `x = a` to be reached is evaluated. That
+/// holds however g++ then rearranges it.
+void order_operands(tree node) {
+  if (kind(node) == "call_expr" || kind(node) == "aggr_init_expr") {
+    if (operand(node, 1) == nullptr) return;  // one of g++'s own, whose number is in place of the flags
+    uint8_t& flags = head(node).language_flags;
+    const bool is_assignment = (flags & reversed_arguments_flag) != 0;
+    if (!is_assignment) flags |= ordered_arguments_flag;
+  } else if (is_binary(node)) {
+    restore_written_order(node);
+    tree &left = operand(node, 0), &right = operand(node, 1);
+    left = evaluated_once(left);
+    if (has_effects(left)) right = after(left, right);
+  }
+}
+
+/// Zeroes a local before each jump into its scope. Nodes are numbered in the order of the source.
+class Jumps {
  public:
-  explicit Zeroing(function* owner) {
-    walk<&Zeroing::note>(&owner->gimple_body);
-    place_ = 0;
-    walk<&Zeroing::zero>(&owner->gimple_body);
+  explicit Jumps(tree& body) : body_(body) { read(body); }
+
+  void zero_skipped_locals() {
+    for (const Jump& jump : jumps_) {
+      tree statements = nullptr;
+      for (const Local& local : locals_) {
+        const auto enters = [&](const Label& label) {
+          return label.name == jump.target && local.is_in_scope_at(label.place);
+        };
+        if (local.is_in_scope_at(jump.place) || std::ranges::none_of(labels_, enters)) continue;
+        widen(local.scope);
+        const tree type = head(local.variable).type;
+        append_to_statement_list_force(
+            build2(code_of("modify_expr"), type, local.variable, build_zero_cst(type)), &statements);
+      }
+      if (statements == nullptr) continue;
+      append_to_statement_list_force(*jump.statement, &statements);
+      *jump.statement = statements;
+    }
+    for (const tree variables : widened_)
+      body_ = build3(code_of("bind_expr"), void_type(), variables, body_, nullptr);
   }
 
  private:
   struct Local {
-    tree variable;
+    tree variable, scope;
     int declared, last;
     bool is_in_scope_at(int place) const { return declared < place && place <= last; }
   };
+  /// The name of a `case` is its switch.
+  struct Label {
+    tree name;
+    int place;
+  };
+  struct Jump {
+    tree* statement;
+    tree target;
+    int place;
+  };
 
-  /// `visit` returns whether it has walked the statement's own statements.
-  template <bool (Zeroing::*visit)(gimple_stmt_iterator*)>
-  void walk(gimple_seq* statements) {
-    walk_stmt_info info{};
-    info.info = this;
-    const auto each = [](gimple_stmt_iterator* at, bool* is_done, walk_stmt_info* state) {
-      auto* const self = static_cast<Zeroing*>(state->info);
-      ++self->place_;
-      *is_done = (self->*visit)(at);
-      return NULL_TREE;
-    };
-    walk_gimple_seq_mod(statements, each, nullptr, &info);
+  void read(tree& root, tree scope = nullptr, tree cases = nullptr) {
+    walk(root, [&](tree& node) {
+      const std::string_view what = kind(node);
+      ++place_;
+      if (what == "label_expr") labels_.push_back({operand(node, 0), place_});
+      if (what == "case_label_expr") labels_.push_back({cases, place_});
+      if (what == "goto_expr") jumps_.push_back({&node, operand(node, 0), place_});
+      if (what == "decl_expr" && scope != nullptr && is_on_stack(operand(node, 0)))
+        locals_.push_back({operand(node, 0), scope, place_, INT_MAX});
+      if (what == "switch_stmt") {
+        jumps_.push_back({&node, node, place_});
+        read(operand(node, 1), scope, node);
+        return false;
+      }
+      if (what != "bind_expr") return true;
+      const size_t outer = locals_.size();
+      read(operand(node, 1), node, cases);
+      for (size_t i = outer; i < locals_.size(); ++i) locals_[i].last = std::min(locals_[i].last, place_);
+      return false;
+    });
   }
 
-  bool note(gimple_stmt_iterator* at) {
-    gimple* const statement = gsi_stmt(*at);
-    if (auto* const label = dyn_cast<glabel*>(statement)) labels_[gimple_label_label(label)] = place_;
-    if (gimple_call_internal_p(statement, IFN_DEFERRED_INIT)) {
-      tree variable = gimple_get_lhs(statement);
-      // A number whose address is taken gets its zero through a temporary.
-      if (statement->next != nullptr && gimple_assign_single_p(statement->next) &&
-          gimple_assign_rhs1(statement->next) == variable && (!VAR_P(variable) || DECL_ARTIFICIAL(variable)))
-        variable = gimple_get_lhs(statement->next);
-      if (VAR_P(variable)) locals_.push_back({variable, place_, INT_MAX});
-    }
-    auto* const scope = dyn_cast<gbind*>(statement);
-    if (scope == nullptr) return false;
-    const size_t outer = locals_.size();
-    walk<&Zeroing::note>(gimple_bind_body_ptr(scope));
-    for (size_t i = outer; i < locals_.size(); ++i) locals_[i].last = MIN(locals_[i].last, place_);
-    return true;
+  /// A coroutine's locals are in its frame, and it jumps past them whenever it goes on.
+  static bool is_on_stack(tree variable) {
+    return kind(variable) == "var_decl" && auto_var_p(variable) &&
+           decl_value_expr_lookup(variable) == nullptr;
   }
 
-  bool zero(gimple_stmt_iterator* at) {
-    gimple* const statement = gsi_stmt(*at);
-    if (begins_object(statement))
-      gimple_assign_set_rhs_from_tree(at, build_zero_cst(TREE_TYPE(gimple_get_lhs(statement))));
-    const std::vector<int> targets = targets_of(statement);
-    if (targets.empty()) return false;
-    for (const Local& local : locals_) {
-      bool is_entered = false;
-      for (const int target : targets) is_entered |= local.is_in_scope_at(target);
-      if (!is_entered || local.is_in_scope_at(place_)) continue;
-      gsi_insert_before_without_update(
-          at, gimple_build_assign(local.variable, build_zero_cst(TREE_TYPE(local.variable))), GSI_SAME_STMT);
-    }
-    return false;
+  /// A variable can only be set inside its scope, so those of this one go to a scope round the whole body.
+  void widen(tree scope) {
+    tree& variables = operand(scope, 0);
+    if (variables != nullptr) widened_.push_back(variables);
+    variables = nullptr;
   }
 
-  std::vector<int> targets_of(gimple* jump) {
-    if (is_a<ggoto*>(jump)) return {labels_[gimple_goto_dest(jump)]};
-    if (auto* const test = dyn_cast<gcond*>(jump))
-      return {labels_[gimple_cond_true_label(test)], labels_[gimple_cond_false_label(test)]};
-    std::vector<int> targets;
-    if (auto* const cases = dyn_cast<gswitch*>(jump)) {
-      for (unsigned i = 0; i < gimple_switch_num_labels(cases); ++i)
-        targets.push_back(labels_[CASE_LABEL(gimple_switch_label(cases, i))]);
-    }
-    return targets;
-  }
-
+  tree& body_;
   int place_ = 0;
-  std::map<tree, int> labels_;
+  std::vector<Label> labels_;
+  std::vector<Jump> jumps_;
   std::vector<Local> locals_;
+  std::vector<tree> widened_;
 };
 
-const pass_data description = {GIMPLE_PASS, "halo_zeroing", OPTGROUP_NONE, TV_NONE, 0, 0, 0, 0, 0};
-
-struct ZeroingPass final : gimple_opt_pass {
-  ZeroingPass() : gimple_opt_pass(description, g) {}
-  unsigned execute(function* owner) override {
-    const Zeroing zeroing(owner);
-    return 0;
-  }
-};
+/// g++ has read the function, and has folded only its initialisers.
+void settle_function(void* given, void*) {
+  const auto function = static_cast<tree>(given);
+  const std::string_view name = get_name(function) != nullptr ? get_name(function) : "";
+  if (name.starts_with("__ct_") || name.starts_with("__dt_")) return;  // copies of what has been here
+  tree* const body = body_of(function);
+  if (body == nullptr) std::exit(EXIT_FAILURE);
+  Jumps(*body).zero_skipped_locals();
+  const auto settle = [&](tree node) {
+    zero_new_object(node, name == "__ct ");
+    if (has_effects(node)) order_operands(node);
+    return !kind(node).starts_with("omp_");  // whose loops must keep their form
+  };
+  walk(*body, settle);
+  // A coroutine's statements have moved to a function that g++ 12 shows to no plug-in.
+  if (const tree actor = coro_get_actor_function != nullptr ? coro_get_actor_function(function) : nullptr)
+    walk(reinterpret_cast<tree*>(actor)[body - reinterpret_cast<tree*>(function)], settle);
+  if (clear_fold_cache != nullptr) clear_fold_cache();  // -Wall has had some nodes folded as they were
+}
 
 }  // namespace
 
-int plugin_init(plugin_name_args* plugin, plugin_gcc_version* version) {
-  // plugin_default_version_check also compares paths, which conda changes as it installs a compiler.
-  if (strcmp(version->basever, gcc_version.basever) != 0 ||
-      strcmp(version->datestamp, gcc_version.datestamp) != 0)
-    return 1;
-  register_pass_info pass{new ZeroingPass, "lower", 1, PASS_POS_INSERT_BEFORE};  // which flattens the scopes
-  register_callback(plugin->base_name, PLUGIN_PASS_MANAGER_SETUP, nullptr, &pass);
+/// `plugin` begins with its name.
+extern "C" int plugin_init(const char* const* plugin, const void* /*version*/) {
+  int event = 0;
+  while (plugin_event_name[event] != std::string_view("PLUGIN_PRE_GENERICIZE")) ++event;
+  register_callback(*plugin, event, settle_function, nullptr);
   return 0;
 }

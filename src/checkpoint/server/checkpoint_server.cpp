@@ -22,7 +22,8 @@ ModelPtr model_in(const std::string& bytes) {
 
 bool still_needed(const KeepOrder& order, const std::string& name) {
   const std::optional<SaveId> id = id_in_name(name);
-  if (!id || id->run != order.moment.run || id->epoch == 0) return true;
+  if (!id || id->run != order.moment.run) return true;
+  if (id->epoch == 0) return !order.replaced.contains(name);
   if (std::tie(id->epoch, id->step) > std::tie(order.moment.epoch, order.moment.step)) return true;
   if (!order.is_obsolete(*id)) return true;
   return is_blob(name) && !is_manifest(name) ? order.blobs.contains(name) : order.saves.contains(*id);
@@ -71,6 +72,7 @@ void CheckpointServer::serve(const Address& from, Request request, Bytes payload
     case Request::kWrite:
       return intake_.write(from, name, request.write(), std::move(payload), std::move(answer));
     case Request::kReadIndex:
+      if (copier_.withholds(name)) return answer(reply_of(Reply::REFUSED, "is giving up its copy"), {});
       return local_store_.read_index(name, request.read_index(), std::move(answer));
     case Request::kRead:
       return local_store_.read(name, request.read(), model_for_reader(*id, request), std::move(answer));
@@ -95,6 +97,11 @@ void CheckpointServer::keep_only(KeepOrder order, std::function<void()> done) {
   order.saves.merge(holds_.saves());
   const auto unwanted = [&](const std::string& name) { return !still_needed(order, name); };
   intake_.cancel_if(unwanted);
+  // A sketch that cannot be read would keep the disk in doubt, and whoever gives this order can write
+  // another.
+  for (const std::string& name : local_store_.suspects()) {
+    if (is_sketch(name)) order.replaced.insert(name);
+  }
   local_store_.remove_if(order.moment.run, unwanted, std::move(done));
 }
 

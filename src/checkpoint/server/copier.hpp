@@ -1,4 +1,8 @@
 // The new replica's side of a repair: fetches a shard from other replicas, and stores it here.
+//
+// It also deletes a surplus copy. The order for that may be late, or cross another, so it is not believed.
+// The node first *withholds* its copy from new readers, then has the copies that are to stay read in full,
+// and only then deletes. Of two nodes that rely on each other's copies, at least one therefore keeps its own.
 #pragma once
 
 #include <map>
@@ -15,9 +19,11 @@ class Copier {
 
   /// Starts the copy unless it is under way, and answers when it ends or, before the asker tires, BUSY.
   void copy(const std::string& name, const checkpoint_wire::Copy& order, Calls::Answer answer);
+  bool withholds(const std::string& name) const;
 
  private:
   struct Copying {
+    bool is_surplus = false;
     CheckpointStore::JobPtr fetch;
     std::unique_ptr<Upload> upload;
     std::map<uint64_t, Calls::Answer> askers;
@@ -26,6 +32,7 @@ class Copier {
   };
 
   void start(Copying& copying, const std::string& name, const checkpoint_wire::Copy& order);
+  void start_deletion(Copying& copying, const std::string& name, const checkpoint_wire::Copy& order);
   void end(const std::string& name, const checkpoint_wire::Reply& outcome);
 
   Calls& calls_;

@@ -18,13 +18,16 @@ class HoldList {
   /// Its holds end after Hold::grace, unless it adds one meanwhile.
   void broken(const Address& reader);
   std::set<SaveId> saves() const;
-  /// The runs of the readers that are still connected, each with its reader's `command`.
+  /// The runs of the readers that are still connected, or fell silent first, each with its reader's
+  /// `command`.
   std::set<std::pair<uint64_t, uint64_t>> runs() const;
 
  private:
   struct Held {
     std::set<SaveId> saves;
     uint64_t command = 0;
+    Duration renewed{};
+    bool has_ended = false;           ///< its connection broke while it was being heard
     std::unique_ptr<Lifetime> lapse;  ///< null while the reader is connected
   };
 

@@ -79,7 +79,8 @@ void Intake::write(const Address& from, const std::string& name, const checkpoin
   if (write.offset() == 0) {
     if (const auto earlier = arrivals_.find(key); earlier != arrivals_.end()) cancel(earlier);
     const bool is_repeat = local_store_.holds(name);
-    if (!is_repeat && room_for(name) < write.expected_bytes()) return answer(refuse(), {});
+    if (!is_repeat && room_for(name, write.expected_bytes()) < write.expected_bytes())
+      return answer(refuse(), {});
     ++serials_;
     arrivals_[key] = {serials_, is_repeat ? "" : temporary_path(name, serials_),
                       is_repeat ? 0 : write.expected_bytes()};
@@ -95,28 +96,48 @@ void Intake::write(const Address& from, const std::string& name, const checkpoin
   }
   Arrival& arrival = found->second;
   if (!arrival.temporary.empty() && write.offset() > arrival.expected_bytes &&
-      room_for(name) < payload.size()) {
+      room_for(name, write.offset()) < payload.size()) {
     cancel(found);
     return answer(refuse(), {});
   }
+  if (!arrival.temporary.empty()) free_bytes_ -= std::min<uint64_t>(free_bytes_, payload.size());
   arrival.next_offset += payload.size();
   arrival.heard = calls_.loop().now();
   if (write.last()) return complete(key, write.offset(), std::move(payload), answer);
   if (arrival.temporary.empty()) return answer(reply_of(Reply::DONE), {});
   const bool is_whole_slice = payload.size() >= calls_.settings().slice_bytes;
   disk_.write(arrival.temporary, write.offset(), std::make_shared<const Bytes>(std::move(payload)),
-              unless_failed(key, answer, [this, answer, is_whole_slice, began = arrival.heard] {
+              unless_failed(key, answer, [=, this, began = arrival.heard, end = arrival.next_offset] {
+                arrivals_.at(key).written_bytes = end;
                 if (is_whole_slice) timer_.note(began, calls_.loop().now());
                 answer(reply_of(Reply::DONE), {});
               }));
 }
 
-/// Less the reserve, and what other uploads are still expected to bring, unless their senders are silent.
-/// A model may take half of the reserve, since `--forget-earlier` makes room only once that is stored.
-uint64_t Intake::room_for(const std::string& name) const {
+/// The disk may or may not have counted a write that is under way. So between those bounds an own count
+/// holds.
+uint64_t Intake::free_after_writes() {
+  uint64_t under_way = 0;
+  for (const auto& [key, arrival] : arrivals_) {
+    if (!arrival.temporary.empty()) under_way += arrival.next_offset - arrival.written_bytes;
+  }
+  const uint64_t reported = disk_.free_bytes();
+  return free_bytes_ = std::clamp(free_bytes_, reported - std::min(reported, under_way), reported);
+}
+
+/// Less the reserve, and what uploads have yet to bring, unless their senders are silent. A part of the
+/// reserve is lent where a refusal would cost far more than it spares:
+/// - to a model, since `--forget-earlier` makes room only once that is stored;
+/// - to a manifest or a log segment, without which a save that has fitted is given up;
+/// - to the last quarter of a shard, so that a save fits disks whose room is not a whole number of shards.
+uint64_t Intake::room_for(const std::string& name, uint64_t file_bytes) {
+  const uint64_t reserve = calls_.settings().reserve_bytes;
   const bool is_model = is_blob(name) && !is_manifest(name) && id_in_name(name).value_or(SaveId()).epoch == 0;
-  uint64_t bytes = disk_.free_bytes();
-  bytes -= std::min(bytes, calls_.settings().reserve_bytes / (is_model ? 2 : 1));
+  const uint64_t lent = is_model        ? reserve / 2
+                        : is_blob(name) ? reserve / 4
+                                        : std::min(reserve / 8, file_bytes / 4);
+  uint64_t bytes = free_after_writes();
+  bytes -= std::min(bytes, reserve - lent);
   for (const auto& [key, arrival] : arrivals_) {
     if (calls_.loop().now() - arrival.heard > calls_.settings().patience) continue;
     bytes -= std::min(bytes, arrival.expected_bytes - std::min(arrival.expected_bytes, arrival.next_offset));
@@ -165,6 +186,7 @@ void Intake::complete(const Key& key, uint64_t offset, Bytes tail, const Calls::
   }
   disk_.write(temporary, offset, std::make_shared<const Bytes>(std::move(tail)),
               unless_failed(key, answer, [=, this] {
+                arrivals_.at(key).written_bytes = shard.bytes;
                 disk_.sync(temporary, unless_failed(key, answer, [=, this] {
                              arrivals_.erase(key);
                              publish(temporary, shard, answer);

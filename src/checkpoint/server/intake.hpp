@@ -44,6 +44,7 @@ class Intake {
     std::string temporary;  ///< empty if the shard is here already, and is only to be compared
     uint64_t expected_bytes = 0;
     uint64_t next_offset = 0;
+    uint64_t written_bytes = 0;
     Duration heard{};
   };
   using Key = std::pair<std::string, Address>;
@@ -53,7 +54,9 @@ class Intake {
   void remove_leftovers();
   void sweep_later();
   void remove(const std::string& temporary);
-  uint64_t room_for(const std::string& name) const;
+  uint64_t free_after_writes();
+  /// For a file of about `file_bytes` in all.
+  uint64_t room_for(const std::string& name, uint64_t file_bytes);
   /// Remembers that the disk has refused a shard: with `error`, or else for lack of room.
   checkpoint_wire::Reply refuse(std::error_code error = {});
   void complete(const Key& key, uint64_t offset, Bytes tail, const Calls::Answer& answer);
@@ -66,6 +69,7 @@ class Intake {
   LocalStore& local_store_;
   Arrivals arrivals_;
   uint64_t serials_ = 0;
+  uint64_t free_bytes_ = 0;       ///< see free_after_writes
   std::set<std::string> in_use_;  ///< temporary files
   bool is_sweep_due_ = true;
   size_t removals_ = 0;               ///< that are under way

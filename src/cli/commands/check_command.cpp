@@ -188,9 +188,8 @@ void check(const CheckOptions& options) {
   }
   if (!portable) {
     throw std::runtime_error(
-        "the model's results depend on the compiler. Look for two random draws or births in one statement "
-        "(for step 0, in populate), and for uninitialised variables; docs/repeatable.md lists the usual "
-        "causes");
+        "the model's results depend on the compiler. Look for undefined behaviour, and for uninitialised "
+        "variables; docs/repeatable.md lists the usual causes");
   }
 }
 

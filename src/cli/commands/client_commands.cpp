@@ -70,9 +70,10 @@ void require_same_end(const RunStatus& run, uint64_t steps) {
 }
 
 /// The commands that follow a submission, such as `halo export`, mean the latest run.
-void make_latest(Connection& connection, uint64_t id, EventPrinter& printer) {
+void make_latest(Connection& connection, uint64_t id, const std::vector<std::string>& respelt,
+                 EventPrinter& printer) {
   const auto run =
-      connection.ask<RunStatus>([&](Client& client, auto done) { client.make_latest(id, done); });
+      connection.ask<RunStatus>([&](Client& client, auto done) { client.make_latest(id, done, respelt); });
   if (!run.has_latest_run()) return;
   printer.warning(
       fmt::format("run {} is active, so other commands must now name their run. For this one, give --run {}.",
@@ -100,10 +101,12 @@ void submit(const SubmitOptions& given) {
   Connection connection(options.cluster, printer);
   if (options.forget_earlier) heed_archives_of_job(options.cluster, connection);
   require_open_job(options.cluster);
+  const RunDefinition asked = submission.definition;
   const auto run = connection.ask<RunStatus>(
       [&](Client& client, auto done) { client.submit(std::move(submission), done); });
   require_same_end(run, options.scenario.steps);
-  if (run.is_repeat() || run.has_latest_run()) make_latest(connection, run.run(), printer);
+  if (run.is_repeat() || run.has_latest_run())
+    make_latest(connection, run.run(), respelt_by(run.definition(), asked), printer);
   printer.submitted(run);
   printer.expect(run.definition());
   if (options.watch) connection.follow({.run = run.run()}, &run.definition());
@@ -151,6 +154,7 @@ void watch_at_rest(const ChosenRunOptions& options, Told told, const RunDefiniti
 void watch_until(ChosenRunOptions options, const RunDefinition* asked) {
   EventPrinter printer(options.json, /*timed=*/false);
   Told told;
+  options.cluster.watches = true;
   if (is_archive(options.cluster.cluster)) return watch_at_rest(options, told, asked, printer);
   try {
     ask_whichever_cluster(options.cluster, printer, [&](Connection& connection) {

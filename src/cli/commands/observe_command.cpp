@@ -22,7 +22,8 @@ void observe(const ObserveOptions& options) {
   reserve_standard_output();
   EventPrinter printer(/*json=*/false);
   const ReportedPrinting printing(printer);
-  Submission scenario = options.scenario.prepare(printer);
+  Submission scenario = options.scenario.prepare(printer, ScenarioOptions::Purpose::run,
+                                                 {options.threads, options.memory_limit_bytes});
   if (options.only_checks) return;
   scenario.definition.set_rule_timeout_seconds(options.rule_timeout_seconds);
   NodeOptions node;

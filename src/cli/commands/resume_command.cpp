@@ -16,6 +16,7 @@
 #include "keeper/real_etcd.hpp"
 #include "model/description.hpp"
 #include "output/late_salt.hpp"
+#include "output/stamp.hpp"
 #include "output/verify.hpp"
 
 namespace halo::cli {
@@ -81,7 +82,7 @@ std::optional<Amendment> settle_model(SourceOptions place, const RunStatus& run,
                     error.what()));
   }
   if (std::optional<Bytes> renewed = settle_model(saved->stored_model(), run, options, printer))
-    adopt_model(*saved, std::move(*renewed), options);
+    adopt_model(saved, std::move(*renewed), options, printer);
   if (steps_on(run, options)) require_salt(saved->definition());
   if (!saved->is_amended()) return std::nullopt;
   if (saved->is_on_cluster()) migrate::require_recorded_digest(*saved);
@@ -137,13 +138,15 @@ void resume_here(const ResumeOptions& options) {
     folder.change(lock, [&](const RunFolder& locked) { locked.write_definition(renewed); });
   };
   // Only once the model is settled: until then the run's own release can still go on with it.
-  const auto migrate_if_needed = [&] {
-    if (folder.needs_migration()) migrate_run_folder(lock, folder, {}, printer);
+  // One that is settled already, under an earlier stamp, is from a migration that was cut short.
+  const auto migrate_if_needed = [&](bool was_settled) {
+    if (folder.needs_migration() || (was_settled && admits_earlier_release(folder.path())))
+      migrate_run_folder(lock, folder, {}, printer);
   };
   if (const std::optional<RunMetadata> metadata = folder.metadata()) {
     const std::optional<Amendment> renewed =
         settle_model({.place = {.cluster = options.folder}}, before, options, printer);
-    migrate_if_needed();
+    migrate_if_needed(!renewed);
     tell_what_resumes(before, printer);
     const uint64_t ending = warn_of_passed_ending(metadata->definition(), options.steps, printer);
     if (!steps_on(before, options))
@@ -161,7 +164,7 @@ void resume_here(const ResumeOptions& options) {
   submission.plugin = migrate::described(submission.plugin, submission.definition,
                                          {.folder = folder.path(), .is_trusted = true});
   std::optional<Bytes> renewed = settle_model(submission.plugin, before, options, printer);
-  migrate_if_needed();
+  migrate_if_needed(!renewed);
   if (renewed) submission.plugin = std::move(*renewed);
   if (renewed || submission.definition.engine_version() != HALO_VERSION) {
     submission.definition.set_engine_version(HALO_VERSION);  // which computes every step

@@ -125,6 +125,11 @@ bool reuse(const RunFolder& folder, uint64_t run, const Submission& wanted, cons
     going = true;
   }
   if (!is_done) refuse_other_options(folder, wanted.definition);
+  try {
+    folder.note_spelling(*metadata, wanted.definition);
+  } catch (const std::runtime_error& error) {
+    printer.warning(error.what());
+  }
   printer.folder(folder.path(), finished ? "finished" : going ? "going" : "unfinished", run);
   if (!lock) {
     PrintedLines(folder, /*from_start=*/true).collect([&](const PrintedLine& line) {
@@ -230,7 +235,9 @@ void run(const RunOptions& options) {
       throw;  // asked last, since an equal command may just be making it
   }
   if (options.resources.nodes > 1) keeping::find_etcd();
-  Submission submission = options.scenario.prepare(printer);
+  const auto [nodes, threads, memory_bytes] = options.resources;
+  Submission submission = options.scenario.prepare(printer, ScenarioOptions::Purpose::run,
+                                                   {nodes * threads, nodes * memory_bytes});
   options.engine.write_to(submission.definition);
   submission.definition.set_share_machines(true);
 

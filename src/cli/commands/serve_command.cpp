@@ -80,6 +80,7 @@ void add_serve_command(CLI::App& app) {
   auto [command, options] =
       add_command(app, "serve", "Show a run in a browser, and give Prometheus its metrics",
                   "halo serve runs/measles", serve);
+  options.source.only_looks = true;
   options.source.add_to(command, /*positional=*/true);
   command.get_option("--cluster")->description("A cluster's file, the folder of a run, or an archive");
   command.add_option("--listen", options.host, "Default: 127.0.0.1")->type_name("IP");

@@ -70,6 +70,7 @@ void add_verify_command(CLI::App& app) {
   auto [command, options] =
       add_command(app, "verify", "Read every copy of every saved step, and recompute the digests",
                   "halo verify runs/a\n  halo verify cluster.toml --sample --from 1980", verify);
+  options.source.with_copies = true;
   options.source.add_to(command);
   add_number(command, "--step", options.step, "Only this saved step");
   options.sample.add_to(command);

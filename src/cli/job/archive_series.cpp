@@ -46,15 +46,6 @@ void keep_for_good(const fs::path& archive) {
   if (fs::remove(archive / periodic_mark)) sync_path(archive);
 }
 
-/// A user may have put an export there, or a branch.
-bool has_only_own_files(const fs::path& archive) {
-  return std::ranges::all_of(
-      fs::recursive_directory_iterator(archive), [&](const fs::directory_entry& entry) {
-        const fs::path name = entry.path().lexically_relative(archive);
-        return fs::is_directory(entry.symlink_status()) || name == periodic_mark || is_file_of_archive(name);
-      });
-}
-
 /// Rows are also listed as lost if their archive only could not be read for a while.
 bool lacks_rows_of(const fs::path& archive, const fs::path& later) {
   const auto lost_in = [](const fs::path& path) {
@@ -99,6 +90,23 @@ std::optional<fs::path> latest_archive_in(const fs::path& folder) {
   if (!fs::is_symlink(link))
     throw BadInput(fmt::format("{} must be a link: name the archive step-N, and link to it", link.string()));
   return fs::canonical(link);
+}
+
+bool has_only_own_files(const fs::path& archive) {
+  return std::ranges::all_of(
+      fs::recursive_directory_iterator(archive), [&](const fs::directory_entry& entry) {
+        const fs::path name = entry.path().lexically_relative(archive);
+        return fs::is_directory(entry.symlink_status()) || name == periodic_mark || is_file_of_archive(name);
+      });
+}
+
+bool has_sound_archive(const fs::path& folder, const RunDefinition& run, uint64_t step,
+                       const ArchiveChecker& checker) {
+  return std::ranges::any_of(paths_in(folder), [&](const fs::path& path) {
+    const auto archive = step_in_name(path) == step ? open_archive_if_readable(path) : nullptr;
+    return archive && archive->metadata().last_saved().step() == step &&
+           identity_of(archive->definition()) == identity_of(run) && checker.is_sound(path);
+  });
 }
 
 void settle_periodic_archives(const fs::path& folder, const fs::path& drafts) {

@@ -23,6 +23,13 @@ std::optional<uint64_t> step_in_name(const std::filesystem::path& archive);
 /// Nothing if the folder has no `latest`. Throws BadInput if that is no link, or leads nowhere.
 std::optional<std::filesystem::path> latest_archive_in(const std::filesystem::path& folder);
 
+/// A user may have put an export there, or a branch.
+bool has_only_own_files(const std::filesystem::path& archive);
+
+/// Whether `folder` has a sound archive of this step of that run, or of another run of its chain.
+bool has_sound_archive(const std::filesystem::path& folder, const RunDefinition& run, uint64_t step,
+                       const ArchiveChecker& checker);
+
 /// Tidies up after a job that was killed: the archives that a sound `latest` supersedes go, and the others
 /// stay for good.
 void settle_periodic_archives(const std::filesystem::path& folder, const std::filesystem::path& drafts);

@@ -14,6 +14,8 @@
 #include "output/archive.hpp"
 #include "output/recorded/archived.hpp"
 #include "output/verify.hpp"
+#include "platform/real/file_systems.hpp"
+#include "platform/real/files.hpp"
 
 namespace halo::cli {
 namespace {
@@ -24,28 +26,6 @@ using namespace std::chrono_literals;
 constexpr Duration check_interval = 100ms;
 /// A cluster that is silent for this long has lost its quorum, or lacks a keeper that will never start.
 constexpr uint64_t silence_s = 30;
-
-job::RunView view_of_run(const RunStatus& run) {
-  return {.id = run.run(),
-          .is_of_chain = run.definition().has_job_origin(),
-          .is_active = run.phase() == RUN_ACTIVE,
-          .is_done = run.phase() == RUN_DONE,
-          .is_whole = run.copies() > 0,
-          .is_being_mended = run.is_being_mended(),
-          .lacks_state = run.reason() == awaiting_import || run.reason() == awaiting_model,
-          .saved_step = run.has_saved_step() ? std::optional(run.saved_step()) : std::nullopt,
-          .kept_steps = kept_steps_of(run)};
-}
-
-job::ClusterView view_of_cluster(const ClusterStatus& status) {
-  job::ClusterView view;
-  for (const NodeStatus& node : status.nodes()) view.machines.insert(node.machine());
-  for (const RunStatus& run : status.runs()) {
-    view.runs.emplace_back(view_of_run(run)).lacks_machines =
-        view.machines.size() < redundancy_of(run.definition(), view.machines.size()).copies;
-  }
-  return view;
-}
 
 /// A new cluster waits for all its keepers, since a silent one might hold earlier runs. In a job none does.
 std::vector<Address> absent_keepers_in(const std::string& obstacle) {
@@ -66,10 +46,10 @@ struct DraftFolder {
 
 /// Only trying tells, since a quota shows in no count of free blocks.
 bool has_room_for(uint64_t bytes, const fs::path& folder) {
-  const DraftFolder probe{folder / "room"};
-  const Descriptor file(open(probe.path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
-  return file.is_open() && posix_fallocate(file.number(), 0, static_cast<off_t>(bytes)) == 0 &&
-         fsync(file.number()) == 0;
+  std::string probe = folder / ".halo-room-XXXXXX";
+  const Descriptor file(mkostemp(probe.data(), O_CLOEXEC));
+  return file.is_open() && unlink(probe.c_str()) == 0 &&
+         posix_fallocate(file.number(), 0, static_cast<off_t>(bytes)) == 0 && fsync(file.number()) == 0;
 }
 
 }  // namespace
@@ -95,7 +75,8 @@ void Attempt::go_on() const {
 Archiver::Archiver(Plan plan, std::vector<Address> nodes)
     : plan_(std::move(plan)),
       nodes_(std::move(nodes)),
-      cluster_{.cluster = plan_.job.cluster_file(), .timeout_s = silence_s} {
+      cluster_{.cluster = plan_.job.cluster_file(), .timeout_s = silence_s},
+      spares_(plan_.job.spare_folders()) {
   series_.try_emplace(job::own_series, plan_.results, plan_.job.path.filename(), plan_.owner.get(),
                       plan_.start);
 }
@@ -111,7 +92,7 @@ job::Outcome Archiver::perform(Attempt& attempt) {
       recover();
     } else if (task.kind == job::Task::stop || task.kind == job::Task::stop_at_once) {
       stop(attempt);
-    } else if (task.writes()) {
+    } else if (task.writes() || task.kind == job::Task::write_spare) {
       write(attempt, outcome);
     } else if (task.kind == job::Task::check) {
       outcome.damaged = check(attempt);
@@ -135,6 +116,23 @@ job::Outcome Archiver::perform(Attempt& attempt) {
   return outcome;
 }
 
+job::RunView Archiver::view_of_run(const RunStatus& run) const {
+  const std::string& reason = run.reason();
+  const bool cannot_begin = reason == fmt::format("waiting for {} nodes", run.definition().wait_for_nodes());
+  return {
+      .id = run.run(),
+      .is_of_chain = plan_.owner && run.definition().has_job_origin(),
+      .is_active = run.phase() == RUN_ACTIVE,
+      .is_done = run.phase() == RUN_DONE,
+      .is_whole = run.copies() > 0,
+      .is_being_mended = run.is_being_mended(),
+      .lacks_state = reason == awaiting_import || reason == awaiting_model || (plan_.owner && cannot_begin),
+      .lacks_room = reason.starts_with("waiting for room on") ||
+                    reason.starts_with("the cluster's disks are too small"),
+      .saved_step = run.has_saved_step() ? std::optional(run.saved_step()) : std::nullopt,
+      .kept_steps = kept_steps_of(run)};
+}
+
 job::ClusterView Archiver::look(const Attempt& attempt) try {
   EventPrinter printer(false);
   Connection connection(cluster_, printer);
@@ -142,7 +140,14 @@ job::ClusterView Archiver::look(const Attempt& attempt) try {
   const auto status = connection.ask<ClusterStatus>(&Client::status);
   const std::scoped_lock lock(mutex_);
   status_ = status;
-  return view_of_cluster(status);
+  job::ClusterView view;
+  for (const NodeStatus& node : status.nodes()) view.machines.insert(node.machine());
+  for (const RunStatus& run : status.runs()) {
+    definitions_[run.run()] = run.definition();
+    view.runs.emplace_back(view_of_run(run)).lacks_machines =
+        view.machines.size() < redundancy_of(run.definition(), view.machines.size()).copies;
+  }
+  return view;
 } catch (const std::exception& error) {
   const std::scoped_lock lock(mutex_);
   silence_ = error.what();
@@ -185,6 +190,7 @@ void Archiver::write(Attempt& attempt, job::Outcome& outcome) {
 
   ArchiveSeries& series = series_of(task.series);
   if (series.path_of(state.id.step)) return;
+  if (task.kind == job::Task::write_spare) return write_spare(attempt, run, state);
   const DraftFolder drafts{drafts_of(task)};
   const fs::path draft = drafts.path / archive_name(state.id.step);
   try {
@@ -200,6 +206,30 @@ void Archiver::write(Attempt& attempt, job::Outcome& outcome) {
   for (const CopyFault& fault : run.faults()) print_warning(fault.text() + "; another copy was read");
   attempt.go_on();
   series.publish(state.id.step, draft, /*is_periodic=*/!keeps(run.definition(), state.id.step));
+}
+
+/// Nobody has offered those folders, so each keeps at least as much room as is taken.
+void Archiver::write_spare(Attempt& attempt, SavedRun& run, const Manifest& state) {
+  const auto spare = std::ranges::find_if(spares_, [&](const JobFolder& folder) {
+    const fs::path place = folder.path.parent_path();
+    return file_system_of(place).medium != Medium::memory && has_room_for(2 * state.bytes() + 1, place);
+  });
+  if (spare == spares_.end()) throw std::runtime_error("no other folder has room for a spare archive");
+  const fs::path archive = spare->folder_of_run(attempt.task.run) / archive_name(state.id.step);
+  try {
+    const DraftFolder drafts{spare->drafts() / drafts_of(attempt.task).filename()};
+    const fs::path draft = drafts.path / archive.filename();
+    write_archive(run, state, draft, {series_of(attempt.task.series).newest(), checker_for(attempt)});
+    if (!checker_for(attempt).is_sound(draft)) throw Corrupt(draft.string() + " cannot be read back");
+    make_folders(archive.parent_path());
+    if (!fs::exists(archive)) fs::rename(draft, archive);
+    sync_name(archive);
+  } catch (const std::exception&) {
+    for (const fs::path& if_empty : {spare->drafts(), spare->path}) rmdir(if_empty.c_str());
+    throw;
+  }
+  print_warning(fmt::format("until the job's folder takes step {}, it has a spare archive: {}", state.id.step,
+                            archive.string()));
 }
 
 bool Archiver::fits_only_in_place_of(const job::Task& write, SavedRun& run, const Manifest& state) {
@@ -219,10 +249,13 @@ bool Archiver::fits_only_in_place_of(const job::Task& write, SavedRun& run, cons
 void Archiver::measure(Attempt& attempt) const {
   uint64_t bytes = 0;
   std::error_code changing;
-  for (fs::recursive_directory_iterator file(drafts_of(attempt.task), changing), end; file != end;
-       file.increment(changing)) {
-    const uint64_t size = file->file_size(changing);
-    bytes += changing ? 0 : size;
+  for (const JobFolder& folder : attempt.task.writes() ? std::vector{plan_.job} : spares_) {
+    const fs::path drafts = folder.drafts() / drafts_of(attempt.task).filename();
+    for (fs::recursive_directory_iterator file(drafts, changing), end; file != end;
+         file.increment(changing)) {
+      const uint64_t size = file->file_size(changing);
+      bytes += changing ? 0 : size;
+    }
   }
   if (attempt.draft_bytes.exchange(bytes) != bytes) attempt.has_progressed = true;
 }
@@ -270,8 +303,13 @@ std::optional<RunStatus> Archiver::status_of_run(uint64_t run) const {
   return listed == status_->runs().end() ? std::nullopt : std::optional(*listed);
 }
 
-std::optional<fs::path> Archiver::own_archive(std::optional<uint64_t> step) {
-  return step ? series_of(job::own_series).path_of(*step) : std::nullopt;
+RunDefinition Archiver::definition_of(uint64_t run) const {
+  const std::scoped_lock lock(mutex_);
+  return definitions_.at(run);
+}
+
+std::optional<fs::path> Archiver::archive_of(uint64_t series, std::optional<uint64_t> step) {
+  return step ? series_of(series).path_of(*step) : std::nullopt;
 }
 
 }  // namespace halo::cli

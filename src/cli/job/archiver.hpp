@@ -46,13 +46,17 @@ class Archiver {
 
   /// As the cluster last told it.
   std::optional<RunStatus> status_of_run(uint64_t run) const;
-  std::optional<std::filesystem::path> own_archive(std::optional<uint64_t> step);
+  /// Also of a run that the cluster has since lost.
+  RunDefinition definition_of(uint64_t run) const;
+  std::optional<std::filesystem::path> archive_of(uint64_t series, std::optional<uint64_t> step);
 
  private:
   job::ClusterView look(const Attempt& attempt);
   void recover();
   void stop(const Attempt& attempt);
   void write(Attempt& attempt, job::Outcome& outcome);
+  void write_spare(Attempt& attempt, SavedRun& run, const Manifest& state);
+  job::RunView view_of_run(const RunStatus& run) const;
   bool fits_only_in_place_of(const job::Task& write, SavedRun& run, const Manifest& state);
   std::vector<uint64_t> check(Attempt& attempt);
   ArchiveChecker checker_for(Attempt& attempt);
@@ -62,11 +66,13 @@ class Archiver {
   const Plan plan_;
   const std::vector<Address> nodes_;
   const ClusterOptions cluster_;
+  const std::vector<JobFolder> spares_;
   SoundFiles sound_files_;
 
   mutable std::mutex mutex_;  ///< is never held during I/O
   std::map<uint64_t, ArchiveSeries> series_;
   std::optional<ClusterStatus> status_;
+  std::map<uint64_t, RunDefinition> definitions_;
   std::string silence_;  ///< why the last look failed
   std::set<std::filesystem::path> announced_;
 };

@@ -1,5 +1,6 @@
 #include "cli/job/batch_job.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include "cli/commands/commands.hpp"
@@ -55,13 +56,15 @@ BatchJob::BatchJob(const Archiver::Plan& archives, const ArchiveTimes& times, Al
       place_{.cluster = archives.job.cluster_file(), .timeout_s = timeout_s},
       cluster_(archives.job, allocation, machines),
       policy_(policy_for(times, archives.start)),
-      archiver_(std::make_shared<Archiver>(archives, cluster_.addresses())) {}
+      archiver_(std::make_shared<Archiver>(archives, cluster_.addresses())),
+      told_note_(::open(archives.job.told_note().c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, only_owner)) {}
 
 BatchJob::~BatchJob() {
   for (const auto& attempt : attempts_) attempt->is_given_up = true;
 }
 
-void BatchJob::submit(Submission submission) {
+void BatchJob::submit(Submission submission, bool without_past) {
+  without_past_ = without_past;
   // A job on one machine has only its archives to outlive that.
   submission.definition.set_share_machines(cluster_.addresses().size() == 1);
   first_submission_ = std::move(submission);
@@ -80,26 +83,34 @@ void BatchJob::submit(Submission submission) {
   printer_.expect(run_.definition());
 }
 
-/// Stops the job's earlier run, if the cluster has one.
-RunStatus BatchJob::start(Submission submission) {
+/// Stops the run that it replaces, if the cluster has that.
+RunStatus BatchJob::start(Submission submission, bool forgets_replaced) {
   for (int attempt = 1;; ++attempt) {
     try {
       if (submission.read_again) submission.next_chunk = submission.read_again();
-      replace_file(cluster_.folder().run_note(), view_of(identity_of(submission.definition)));
+      if (owner_) replace_file(cluster_.folder().run_note(), view_of(identity_of(submission.definition)));
       Connection connection(place_, printer_);
       keep_checking(connection.loop(), [this] {
         advance();
         if (cut_ != Interruption::none) throw Cut(cut_);
         if (!policy_.trouble().empty()) throw std::runtime_error(policy_.trouble());
       });
-      if (run_.run() != 0 && connection.status_of_run(run_.run()).has_definition())
+      if (const uint64_t old = submission.replaces;
+          old != 0 && connection.status_of_run(old).has_definition()) {
         connection.ask<RunStatus>(
-            [&](Client& client, auto done) { client.stop(run_.run(), done, /*at_once=*/true); });
+            [&](Client& client, auto done) { client.stop(old, done, /*at_once=*/true); });
+        if (forgets_replaced &&
+            connection.status_of_run(old).saved_step() <= submission.definition.first_step())
+          connection.ask<ClusterStatus>([&](Client& client, auto done) { client.forget(old, done); });
+      }
       return connection.ask<RunStatus>([&](Client& client, auto done) { client.submit(submission, done); });
     } catch (const std::exception& error) {
       const bool may_pass =
           !policy_.is_ending() && dynamic_cast<const BadInput*>(&error) == nullptr && cluster_.has_nodes();
       if (!may_pass || attempt == most_submissions) throw;
+      // No machine is ever added to a job, so one that has not come by now is not waited for.
+      submission.definition.set_wait_for_nodes(
+          std::min<size_t>(submission.definition.wait_for_nodes(), policy_.present_machines()));
       note(fmt::format("The run is submitted again, since {}. The nodes' logs are in {}", error.what(),
                        cluster_.folder().path.string()));
     }
@@ -173,7 +184,8 @@ void BatchJob::collect_outcomes() {
       return true;
     }
     if (attempt->has_progressed.exchange(false)) policy_.note_progress(task, now());
-    if (measures && task.writes() && !attempt->is_overdue && !attempt->is_being_measured.exchange(true)) {
+    const bool has_draft = task.writes() || task.kind == job::Task::write_spare;
+    if (measures && has_draft && !attempt->is_overdue && !attempt->is_being_measured.exchange(true)) {
       other_threads_.run([archiver = archiver_, attempt] {
         archiver->measure(*attempt);
         attempt->is_being_measured = false;
@@ -198,7 +210,7 @@ void BatchJob::begin(const job::Task& task) {
 /// `text` is empty for a success.
 void BatchJob::tell_failure(const job::Task& task, const std::string& text) {
   if (text.empty() && task.writes()) told_failure_.clear();
-  if (text.empty() || task.kind == job::Task::look) return;
+  if (text.empty() || task.kind == job::Task::look || task.kind == job::Task::write_spare) return;
   if (std::exchange(told_failure_, text) != text)
     print_warning(task.works_on_files() ? "an archive has failed, and will be tried again: " + text : text);
   if (!task.works_on_files() || !policy_.is_ending() || std::exchange(has_advised_, true)) return;
@@ -233,19 +245,26 @@ void BatchJob::fall_back(const job::Task& task) {
   watch_.reset();
   job::Outcome outcome;
   try {
-    const std::optional<std::filesystem::path> archive = archiver_->own_archive(task.step);
-    Submission rest =
-        archive ? continue_from(*archive, first_submission_.definition, printer_) : first_submission_;
+    const bool is_own = task.series == job::own_series;
+    const std::optional<std::filesystem::path> archive = archiver_->archive_of(task.series, task.step);
+    const RunDefinition lost = is_own ? first_submission_.definition : archiver_->definition_of(task.run);
+    Submission rest = archive ? continue_from(*archive, lost, without_past_, printer_) : first_submission_;
     rest.definition.set_wait_for_nodes(0);
-    rest.replaces = run_.run();
+    rest.replaces = task.run;
+    if (!is_own && rest.definition.has_job_origin()) rest.definition.mutable_job_origin()->set_run(task.run);
 
-    Rollback rollback;
-    rollback.set_from_step(rest.definition.first_step());
-    rollback.set_reason(policy_.setback() +
-                        (archive ? ", so the run goes on from its archive" : ", so the run begins again"));
-    tell([&] { printer_.recovery(rollback); });
-    run_ = start(std::move(rest));
-    outcome.run = run_.run();
+    if (task.makes_room) {
+      note("The nodes' disks are full. They give up the steps that are archived, and go on from the last.");
+    } else {
+      Rollback rollback;
+      rollback.set_from_step(rest.definition.first_step());
+      rollback.set_reason((is_own ? policy_.setback() : fmt::format("the nodes have lost run {}", task.run)) +
+                          (archive ? ", so the run goes on from its archive" : ", so the run begins again"));
+      tell([&] { printer_.recovery(rollback); });
+    }
+    const RunStatus run = start(std::move(rest), task.makes_room);
+    outcome.run = run.run();
+    is_own ? void(run_ = run) : tell([&] { printer_.submitted(run); });
     has_watch_ended_ = false;
   } catch (const std::exception& error) {
     outcome.failure = error.what();
@@ -302,7 +321,12 @@ void BatchJob::tell_saved(SavedStep saved) {
   rows.erase(rows.begin(), std::find_if(rows.begin(), rows.end(),
                                         [&](const LedgerRow& row) { return row.step() > told_step_; }));
   told_step_ = saved.step();
-  tell([&] { printer_.saved(saved); });
+  tell([&] {
+    printer_.saved(saved);
+    // If this is lost, a job that fetches the step only tells of it again.
+    const std::string note = std::to_string(saved.step());
+    std::ignore = pwrite(told_note_.number(), note.data(), note.size(), 0);
+  });
 }
 
 void BatchJob::note(const std::string& text) {

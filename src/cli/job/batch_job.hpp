@@ -37,15 +37,17 @@ class BatchJob {
            const JobClusterOptions& machines, std::optional<uint64_t> timeout_s, EventPrinter& printer);
   ~BatchJob();
 
-  /// It may throw Cut.
-  void submit(Submission submission);
+  /// `without_past` is the user's option, which holds for fallbacks too. It may throw Cut.
+  void submit(Submission submission, bool without_past);
   /// Returns once all is archived, and says what has ended the job if its run has not. The nodes' data goes
   /// only if this returns.
   Interruption run_to_end();
 
   /// After that: the job's run as it has ended, and the archive that the next job goes on from.
   RunStatus ended_run();
-  std::optional<std::filesystem::path> latest() { return archiver_->own_archive(policy_.latest_step()); }
+  std::optional<std::filesystem::path> latest() {
+    return archiver_->archive_of(job::own_series, policy_.latest_step());
+  }
 
  private:
   /// What the job's folder tells clients.
@@ -62,7 +64,7 @@ class BatchJob {
   void begin(const job::Task& task);
   void tell_failure(const job::Task& task, const std::string& text);
   void inform_clients();
-  RunStatus start(Submission submission);
+  RunStatus start(Submission submission, bool forgets_replaced = false);
   void fall_back(const job::Task& task);
   void forget(uint64_t run);
   bool has_untold_steps() const;
@@ -84,6 +86,7 @@ class BatchJob {
   Duration next_measurement_{};
 
   Submission first_submission_;
+  bool without_past_ = false;
   RunStatus run_;  ///< its number is 0 in a job that has none
   std::optional<Connection> watch_;
   uint64_t watched_run_ = 0;
@@ -92,6 +95,7 @@ class BatchJob {
 
   // What has been told.
   std::optional<uint64_t> told_step_;
+  const Descriptor told_note_;
   std::string told_failure_, told_trouble_;
   bool has_advised_ = false;
   const std::shared_ptr<Notices> notices_ = std::make_shared<Notices>();

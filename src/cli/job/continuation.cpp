@@ -14,6 +14,7 @@
 #include "model/load.hpp"
 #include "model/rebuild.hpp"
 #include "model/sources.hpp"
+#include "output/import/dataset_files.hpp"
 #include "output/import/input_files.hpp"
 #include "platform/real/files.hpp"
 
@@ -110,6 +111,17 @@ void inherit_options(const RunDefinition& earlier, const EngineOptions& given, R
   if (run.rule_timeout_seconds() == 0) run.set_rule_timeout_seconds(earlier.rule_timeout_seconds());
 }
 
+/// An earlier release may have stored the same image under another name.
+Settings with_stored_names(Settings asked, SavedRun& archive) {
+  for (const auto& [key, stored] : archive.definition().settings()) {
+    if (!asked.contains(key) || asked[key] == stored) continue;
+    const Datasets datasets = datasets_in(archive.stored_model());
+    if (datasets.contains(stored) && present_name_of(stored, *datasets.at(stored)) == asked[key])
+      asked[key] = stored;
+  }
+  return asked;
+}
+
 /// What a job's words mean for the chain whose latest archive it has found.
 class ChainRequest {
  public:
@@ -127,9 +139,11 @@ class ChainRequest {
   }
 
   const JobOrigin& origin() const { return origin_; }
-  /// False if the archive is of another release, and lacks the sources of its model.
+  /// False if the archive is of another release, and lacks the sources of its model, or the job names a
+  /// plug-in that was built for this one. That may link what the sources alone do not give.
   bool has_own_model() const {
-    return is_for_this_release(description_of_run(archive_->stored_model())) || can_rebuild(held_.source);
+    return is_for_this_release(description_of_run(archive_->stored_model())) ||
+           (can_rebuild(held_.source) && !asked_.model.model.ends_with(".so"));
   }
 
   /// Where the sources cannot be compared, to name a model is to say that it is the chain's.
@@ -138,12 +152,17 @@ class ChainRequest {
     const BuiltModel built = asked_.model.build(printer);
     const Likeness likeness =
         compare(held_, RunIdentity(read_file(built.plugin), built.source), {Part::code});
-    if (likeness.is_different()) refuse(likeness.text());
+    if (!contradicts_stored_model(likeness, archive_->stored_model())) return;
+    refuse(likeness.text() +
+           (likeness.is_different() ? "" : ". To go on with it all the same, give only --steps"));
   }
 
   /// `rest` is the chain's run as it would go on.
-  void require_same_run(const Submission& rest) const {
+  void require_same_run(Submission& rest) const {
     RunIdentity wanted = with_asked_values(rest);
+    RunDefinition as_asked;
+    as_asked.mutable_settings()->insert(wanted.given.begin(), wanted.given.end());
+    for (const std::string& name : respelt_by(rest.definition, as_asked)) note_respelt(name, rest.definition);
     wanted.seed =
         asked_.seed.value_or(asked_.from.empty() ? held_.seed : parents_seed().value_or(held_.seed));
     Likeness likeness = compare(held_, wanted, {Part::values, Part::seed, Part::recording});
@@ -160,7 +179,7 @@ class ChainRequest {
  private:
   /// A parameter that is left out is the model's default, or what --from gave the first job.
   RunIdentity with_asked_values(const Submission& rest) const {
-    Settings settings = asked_.model.settings();
+    Settings settings = with_stored_names(asked_.model.settings(), *archive_);
     if (leaves_the_rest(asked_)) settings.merge(settings_of(archive_->definition()));
     for (const auto& [name, value] : parent_ ? parent_->definition().settings() : origin_.settings()) {
       if (held_.values.contains(name)) settings.emplace(name, value);
@@ -346,13 +365,15 @@ void keep_for_requeue(const Submission& submission, const JobFolder& folder) {
   replace_file(kept_definition(folder), view_of(submission.definition.SerializeAsString()));
 }
 
-Submission continue_from(const fs::path& archive, const RunDefinition& run, EventPrinter& printer) {
+Submission continue_from(const fs::path& archive, const RunDefinition& run, bool without_past,
+                         EventPrinter& printer) {
   ScenarioOptions options = going_on_from(archive, run.steps());
-  options.without_past = true;  // Nobody can be asked in the middle of a job.
+  options.without_past = without_past;
   Submission submission = options.prepare(printer);
   const RunDefinition start = std::exchange(submission.definition, run);
   RunDefinition& rest = submission.definition;
   rest.clear_meter_reach();
+  rest.clear_respelt();
   rest.MergeFrom(start);
   note_earlier_rows(archive, rest);
   return submission;

@@ -25,7 +25,7 @@ Submission prepare_job(const ScenarioOptions& asked, const EngineOptions& engine
 void keep_for_requeue(const Submission& submission, const JobFolder& folder);
 
 /// For a job whose nodes have lost `run`: the rest of that run from its `archive`, with the same options.
-Submission continue_from(const std::filesystem::path& archive, const RunDefinition& run,
+Submission continue_from(const std::filesystem::path& archive, const RunDefinition& run, bool without_past,
                          EventPrinter& printer);
 
 }  // namespace halo::cli

@@ -11,6 +11,7 @@
 #include "base/presence.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/event_printer.hpp"
+#include "cli/job/archive_series.hpp"
 #include "keeper/cluster_file.hpp"
 #include "model/installation.hpp"
 #include "model/run_compiler.hpp"
@@ -79,24 +80,58 @@ fs::path choose_scratch(const JobFolder& folder, const JobClusterOptions& option
   return usable;
 }
 
+/// The folder in which the job was started, and the user's home, as far as they outlast it. Each ends with 0.
+std::string places_for_spares(const JobFolder& folder, const fs::path& scratch) {
+  std::string places;
+  for (const std::string& name : {std::string("."), variable("HOME").value_or("")}) {
+    std::error_code missing;
+    const fs::path place = fs::canonical(name, missing);
+    const auto is_in = [&](const fs::path& other) {
+      return (place / "").native().starts_with((fs::canonical(other) / "").native());
+    };
+    if (!missing && !is_in(scratch) && !is_in(folder.path) && place != places.c_str())
+      places += place.native() + '\0';
+  }
+  return places;
+}
+
+/// What a user has put there stays, and so does an archive that has any of it.
+void remove_spares(const JobFolder& spare) try {
+  fs::remove_all(spare.drafts());
+  for (const fs::path& run : paths_in(spare.path)) {
+    if (!run.filename().string().starts_with("run-") || !fs::is_directory(fs::symlink_status(run))) continue;
+    for (const fs::path& archive : paths_in(run)) {
+      if (archive.filename() == archive_name(step_in_name(archive).value_or(0)) &&
+          has_only_own_files(archive))
+        fs::remove_all(archive);
+    }
+    rmdir(run.c_str());
+  }
+  rmdir(spare.path.c_str());
+} catch (const std::exception& error) {
+  print_warning(error.what());
+}
+
 std::string advice_for(const JobFolder& folder, const fs::path& scratch, const Allocation& allocation) {
+  std::string spares;
+  for (const JobFolder& spare : folder.spare_folders())
+    spares += fmt::format("If there is a {}, it has archives of such steps.\n", spare.path.string());
   return fmt::format(
       "Steps that have no archive are with the job's nodes, in {0}, on the machines that {1} lists.\n"
       "A machine on which that is in memory has its data in the job's own folder.\n"
+      "{5}"
       "To fetch them after the job, run this on each of those machines, as with `srun --nodefile={1} "
       "--ntasks={2}`:\n"
       "  halo job-node {3} --scratch {4}\n"
       "and meanwhile:\n"
-      "  halo stop {5}\n"
       "  halo job-rescue {3} --out FOLDER\n"
       "FOLDER becomes the archive of the last saved step. Kept steps and other runs that have no archive go "
       "to\n"
       "FOLDER/run-N. To go on from it, move it beside the job's archives as step-N, and link `latest` to "
       "it.\n"
-      "Nothing deletes that data but you, or a site that wipes its scratch disks.\n",
+      "A later job of the chain does all that on those machines that it has, and then deletes their data.\n",
       folder.data_folder(scratch, "*").string(), (folder.path / "hosts").string(),
-      allocation.machines().size(), for_shell(folder.path), for_shell(scratch),
-      for_shell(folder.cluster_file()));
+      allocation.machines().size(), for_shell(folder.path), for_shell(scratch), spares);
 }
 
 }  // namespace
@@ -139,6 +174,8 @@ JobCluster::JobCluster(JobFolder folder, const Allocation& allocation, const Job
     if (addresses.contains(machine)) addresses_.push_back(addresses.at(machine));
   }
   init_cluster({.nodes = addresses_}, folder_.cluster_file());
+  replace_file(folder_.spares_note(), view_of(places_for_spares(folder_, scratch_)));
+  replace_file(folder_.running_mark(), {});
   rescue_advice_ = advice_for(folder_, scratch_, allocation);
   replace_file(folder_.scratch_note(), view_of(scratch_.native()));
   replace_file(folder_.rescue_note(), view_of(rescue_advice_));
@@ -162,10 +199,12 @@ void JobCluster::urge_tasks(Duration patience, const std::function<bool()>& is_d
 }
 
 JobCluster::~JobCluster() {
+  std::error_code left_over;
+  fs::remove(folder_.running_mark(), left_over);
   lock_.reset();
   urge_tasks(time_to_end, [] { return false; });
-  std::error_code left_over;
   for (const fs::path& data : given_up_data_) fs::remove_all(data, left_over);
+  std::ranges::for_each(given_up_spares_, remove_spares);
 }
 
 void JobCluster::require_nodes() {
@@ -206,6 +245,7 @@ void JobCluster::give_up_data(const job::Coverage& archived, const std::set<std:
   for (const fs::path& data : common) require_archived(holdings_in(paths_in(data / "nodes")), data);
   write_coverage(folder_.released_list(), archived);
   given_up_data_ = common;
+  given_up_spares_ = folder_.spare_folders();
   std::error_code left_over;
   fs::rename(folder_.rescue_note(), folder_.withdrawn_rescue_note(), left_over);
   fs::remove_all(folder_.drafts(), left_over);

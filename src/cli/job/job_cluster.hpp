@@ -51,6 +51,7 @@ class JobCluster {
   std::vector<Address> addresses_;
   std::string rescue_advice_;
   std::vector<std::filesystem::path> given_up_data_;  ///< on shared storage
+  std::vector<JobFolder> given_up_spares_;
   std::optional<ChildProcess> launcher_;
 };
 

@@ -114,7 +114,8 @@ void run_job(const Options& options) {
                        printer);
   };
   Submission submission = prepare();
-  if (fetch_left_steps(results, *owner, submission.definition, allocation, printer)) {
+  const bool has_fetched = fetch_left_steps(results, *owner, submission.definition, allocation, printer);
+  if (has_fetched) {
     latest = latest_archive_in(results);
     submission = prepare();
   }
@@ -124,6 +125,7 @@ void run_job(const Options& options) {
   tidy_up_after_earlier_jobs(results, printer);
   const JobFolder folder{unused_name(results / allocation.name())};
   settle_periodic_archives(results, folder.drafts());
+  clear_left_data(results, allocation, printer);
 
   const std::optional<uint64_t> start = latest ? std::optional(definition.first_step()) : std::nullopt;
   if (latest && start == definition.steps()) {
@@ -141,9 +143,9 @@ void run_job(const Options& options) {
   create_only_private_files();
   if (!latest) keep_for_requeue(submission, folder);
   try {
-    job.submit(std::move(submission));
+    job.submit(std::move(submission), options.scenario.without_past);
   } catch (const Cut& cut) {
-    return report_cut(cut.cause, std::nullopt, printer);
+    return report_cut(cut.cause, has_fetched ? start : std::nullopt, printer);
   }
   const Interruption cut = job.run_to_end();
   if (owner->is_displaced()) {
@@ -151,6 +153,7 @@ void run_job(const Options& options) {
                                          results.string(), folder.path.string()));
   }
   if (const std::optional<fs::path> archive = job.latest()) require_all_rows(metadata_of_archive(*archive));
+  if (cut == Interruption::none) tell([&] { clear_left_data(results, allocation, printer); });
   const RunStatus run = job.ended_run();
   if (run.phase() != RUN_STOPPED) return tell([&] { printer.ended(run); });
   tell([&] { printer.stopped(run); });

@@ -30,6 +30,14 @@ JobFolder::Addresses JobFolder::read_addresses() const {
   return addresses;
 }
 
+std::vector<JobFolder> JobFolder::spare_folders() const {
+  std::istringstream text(string_of(read_if_there(spares_note()).value_or(Bytes())));
+  std::vector<JobFolder> folders;
+  for (std::string place; std::getline(text, place, '\0');)
+    folders.push_back({common_data_folder(place) += "-archives"});
+  return folders;
+}
+
 std::filesystem::path JobFolder::data_folder(const std::filesystem::path& scratch,
                                              const std::string& machine) const {
   const std::filesystem::path common = common_data_folder(scratch), own = common.string() + "-" + machine;

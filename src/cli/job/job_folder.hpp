@@ -6,6 +6,10 @@
 //   model.so, definition  of a run that it began, in case it is requeued before any archive
 //   RESCUE.txt            is there for as long as the nodes may hold a step that has no archive
 //   scratch               where they have their data, for a later job: see left_steps.hpp
+//   spares                where the job puts the last archives if this folder takes none
+//   told                  the last saved step of which its events have told
+//   running               is there until the job ends, unless it is killed
+//   left/, cleared/       copies of the nodes' files after that; the machines whose data has since gone
 //   *.log                 of each node, and of the launcher
 //   drafts/               archives that are being written or deleted
 //   ending, settled       for clients: see job_clients.hpp
@@ -36,7 +40,11 @@ struct JobFolder {
   std::filesystem::path rescue_note() const { return path / "RESCUE.txt"; }
   std::filesystem::path run_note() const { return path / "run"; }
   std::filesystem::path scratch_note() const { return path / "scratch"; }
-  std::filesystem::path handed_in() const { return drafts() / "left"; }
+  std::filesystem::path spares_note() const { return path / "spares"; }
+  std::filesystem::path told_note() const { return path / "told"; }
+  std::filesystem::path running_mark() const { return path / "running"; }
+  std::filesystem::path handed_in() const { return path / "left"; }
+  std::filesystem::path cleared_mark(const std::string& machine) const { return path / "cleared" / machine; }
   std::filesystem::path drafts() const { return path / "drafts"; }
   /// RESCUE.txt lies here once the data is released, for a task that must keep its own after all.
   std::filesystem::path withdrawn_rescue_note() const { return path / ".rescue"; }
@@ -54,6 +62,9 @@ struct JobFolder {
   void write_addresses(const Addresses& addresses) const;
   /// Throws BadInput.
   Addresses read_addresses() const;
+
+  /// Each is laid out like this folder, and is there only if it has been needed. Throws BadInput.
+  std::vector<JobFolder> spare_folders() const;
 
   /// What the calling machine uses in place of `scratch`. Memory is needed for the agents, and a step in it
   /// is not saved, so a machine whose `scratch` is in memory uses the job's folder.

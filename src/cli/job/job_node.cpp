@@ -17,6 +17,7 @@
 #include "cli/job/allocation.hpp"
 #include "cli/job/job_folder.hpp"
 #include "cli/job/left_steps.hpp"
+#include "cli/job/log_relay.hpp"
 #include "cli/local/folder_lock.hpp"
 #include "cli/local/private_files.hpp"
 #include "model/installation.hpp"
@@ -39,7 +40,7 @@ constexpr int exit_bad_input = 2;
 
 struct JobNodeOptions {
   std::string folder, scratch, machine, interface;
-  std::optional<uint64_t> first_handed_in;
+  std::optional<uint64_t> first_handed_in, last_cleared;
   NodeResources resources;
 };
 
@@ -99,24 +100,22 @@ void keep_node_running(const JobFolder& folder, const std::vector<std::string>& 
                        const fs::path& log, Rota rota) {
   const sigset_t signals = block_signals();
   prctl(PR_SET_PDEATHSIG, SIGTERM);
+  auto relay = std::make_unique<LogRelay>(log);
   std::optional<ChildProcess> node;
   Clock::time_point start_at;
   std::optional<Clock::time_point> check_lock_at;
   while (true) {
     if (node && node->ending()) {
       // Trying again cannot help with bad input. But what the node has stored by then may be needed.
-      if (node->exit_code() == exit_bad_input && !has_stored_something(data))
+      if (node->exit_code() == exit_bad_input && !has_stored_something(data)) {
+        relay.reset();
         throw BadInput("the node cannot start: " + end_of_log(log, 1));
+      }
       node.reset();
       start_at = Clock::now() + restart_delay;
     }
-    if (!node && Clock::now() >= start_at) {
-      try {
-        node.emplace(command, log, ChildProcess::Environment::inherited);
-      } catch (const std::system_error&) {  // the shared folder is full, or away
-        node.emplace(command, "/dev/null", ChildProcess::Environment::inherited);
-      }
-    }
+    if (!node && Clock::now() >= start_at)
+      node.emplace(command, relay->entrance(), ChildProcess::Environment::inherited);
     if (sigtimedwait(&signals, nullptr, &signal_wait) > 0) check_lock_at = Clock::now();
     if (!check_lock_at && Clock::now() >= rota.next) {
       if (!FolderLock::is_held(folder.path)) Allocation::requeue_if_first_machine_is_lost(folder.path);
@@ -152,17 +151,18 @@ bool await_release(const JobFolder& folder, const std::string& machine, const fs
 
 void be_task(const JobNodeOptions& options) {
   const JobFolder folder{fs::absolute(options.folder)};
-  const std::string machine =
-      options.machine.empty()
-          ? Allocation::own_machine(options.first_handed_in ? folder.drafts() : folder.path)
-          : options.machine;
+  const bool is_of_later_job = options.first_handed_in || options.last_cleared;
+  const std::string machine = options.machine.empty()
+                                  ? Allocation::own_machine(is_of_later_job ? folder.drafts() : folder.path)
+                                  : options.machine;
   if (!options.interface.empty())
     return fmt::print("{} {} {}\n", address_word, machine, ip_address_of(options.interface));
   if (options.scratch.empty()) throw BadInput("--scratch is required: the job's RESCUE.txt has the command");
-  if (options.first_handed_in) {
+  if (is_of_later_job) {
     const fs::path data = folder.data_folder(options.scratch, machine);
-    if (data != folder.common_data_folder(options.scratch))
-      hand_in_files(folder, data, machine, *options.first_handed_in);
+    if (data == folder.common_data_folder(options.scratch)) return;
+    if (options.first_handed_in) hand_in_files(folder, data, machine, *options.first_handed_in);
+    if (options.last_cleared) clear_own_data(folder, data, machine, *options.last_cleared);
     return;
   }
   const JobFolder::Addresses addresses = folder.read_addresses();
@@ -187,9 +187,16 @@ void be_task(const JobNodeOptions& options) {
   prctl(PR_SET_CHILD_SUBREAPER, 1);  // etcd dies with its node, and this process can then wait for it
   const Rota rota{.next = Clock::now() + std::distance(addresses.begin(), addresses.find(machine)) * turn,
                   .period = std::ssize(addresses) * turn};
+  const bool had_job = FolderLock::is_held(folder.path);
   keep_node_running(folder, command, data, folder.log_of(addresses.at(machine)), rota);
   while (wait(nullptr) > 0) continue;
-  if (await_release(folder, machine, data) && has_own_data) fs::remove_all(data);
+  const bool is_released = await_release(folder, machine, data);
+  if (!has_own_data) return;
+  if (is_released) {
+    fs::remove_all(data);
+  } else if (had_job && is_there(folder.running_mark()) && is_there(folder.run_note())) {
+    hand_in_last_steps(folder, data, machine);
+  }
 }
 
 }  // namespace
@@ -215,6 +222,7 @@ void add_job_node_command(CLI::App& app) {
   command.add_option("--machine", options.machine, "The job's name for this machine (default: Slurm's)");
   command.add_option("--show-address", options.interface)->group("");
   add_number(command, "--hand-in", options.first_handed_in, "")->group("");
+  add_number(command, "--clear", options.last_cleared, "")->group("");
   options.resources.add_to(command);
 }
 

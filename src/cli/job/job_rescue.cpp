@@ -32,14 +32,9 @@ class Rescue {
 
   /// Whether the job, or a later one of its chain, has made a sound archive of the step.
   bool is_archived(const RunStatus& run, uint64_t step) const {
-    std::vector<fs::path> archives = paths_in(job_.folder_of_run(run.run()));
-    if (run.definition().has_job_origin())
-      std::ranges::copy(paths_in(job_.path.parent_path()), std::back_inserter(archives));
-    return std::ranges::any_of(archives, [&](const fs::path& path) {
-      const auto archive = step_in_name(path) == step ? open_archive_if_readable(path) : nullptr;
-      return archive && identity_of(archive->definition()) == identity_of(run.definition()) &&
-             checker_.is_sound(path);
-    });
+    const RunDefinition& own = run.definition();
+    return has_sound_archive(job_.folder_of_run(run.run()), own, step, checker_) ||
+           (own.has_job_origin() && has_sound_archive(job_.path.parent_path(), own, step, checker_));
   }
 
   /// One failure does not hold up the other steps.
@@ -92,18 +87,44 @@ std::vector<std::string> machines_to_wait_for(const JobFolder& job, const Cluste
   return ahead;
 }
 
+/// Nodes that are started again step on. Too few of them are silent, until they are told to do without the
+/// others, as the job itself would have told them.
+ClusterStatus bring_to_rest(const JobFolder& job) {
+  const ClusterOptions cluster{.cluster = job.cluster_file()};
+  EventPrinter printer(false);
+  const auto status = [&] { return Connection(cluster, printer).ask<ClusterStatus>(&Client::status); };
+  if (FolderLock::is_held(job.path)) return status();  // The job lives, and its runs are its own to stop.
+  ClusterStatus before;
+  try {
+    before = status();
+  } catch (const BadInput&) {
+    throw;
+  } catch (const std::runtime_error& silence) {
+    printer.note(fmt::format("Going on with the machines that answer, since {}", silence.what()));
+    std::vector<Address> nodes;
+    for (const auto& [machine, address] : job.read_addresses()) nodes.push_back(address);
+    recover_cluster(cluster, nodes);
+    before = status();
+  }
+  for (const RunStatus& run : before.runs()) {
+    if (run.phase() != RUN_ACTIVE) continue;
+    Connection(cluster, printer).ask<RunStatus>([&](Client& client, auto done) {
+      client.stop(run.run(), done, /*at_once=*/true);
+    });
+  }
+  return status();
+}
+
 void rescue_job(const RescueOptions& options) {
   if (!is_there(JobFolder{options.folder}.cluster_file()))
     throw BadInput(fmt::format("{} is no job's folder: name the one that has RESCUE.txt", options.folder));
   create_only_private_files();
   Rescue rescue(options);
-  EventPrinter printer(false);
   ClusterStatus cluster;
   std::vector<std::string> absent;
   for (const auto deadline = std::chrono::steady_clock::now() + time_for_machines;;
        std::this_thread::sleep_for(std::chrono::seconds(1))) {
-    cluster =
-        Connection({.cluster = rescue.job().cluster_file()}, printer).ask<ClusterStatus>(&Client::status);
+    cluster = bring_to_rest(rescue.job());
     absent = machines_to_wait_for(rescue.job(), cluster);
     if (absent.empty() || std::chrono::steady_clock::now() > deadline) break;
   }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
 #include <thread>
 
 #include "base/presence.hpp"
@@ -25,45 +26,99 @@ using namespace std::chrono_literals;
 
 constexpr Duration time_to_hand_in = 15min;
 
+fs::path archived_list(const JobFolder& job) { return job.drafts() / "archived"; }
+
+/// The jobs that are over, and whose nodes may still have data.
+std::vector<JobFolder> jobs_with_data(const fs::path& results) {
+  std::vector<JobFolder> jobs;
+  for (const fs::path& path : paths_in(results)) {
+    const JobFolder job{path};
+    std::error_code no_job;
+    if (fs::exists(job.rescue_note(), no_job) && fs::exists(job.run_note(), no_job) &&
+        !FolderLock::is_held(path))
+      jobs.push_back(job);
+  }
+  return jobs;
+}
+
+/// If not, it may still be of the chain, with the model as it was built for another release.
+bool has_noted(const JobFolder& job, const RunDefinition& chain) {
+  return string_of(read_if_there(job.run_note()).value_or(Bytes())) == identity_of(chain);
+}
+
+/// Release 0.2.0 named it only in RESCUE.txt.
+fs::path scratch_of(const JobFolder& job) {
+  if (const std::optional<Bytes> note = read_if_there(job.scratch_note())) return string_of(*note);
+  const std::string advice = string_of(read_file(job.rescue_note()));
+  const size_t start = advice.find('/'), end = advice.find(job.common_data_folder("/").native());
+  if (end == std::string::npos) throw Corrupt(job.rescue_note().string() + " names no data folder");
+  return advice.substr(start, end + 1 - start);
+}
+
+/// A copy of a job's folder names the same data, which the original may still need.
+bool is_where_it_ran(const JobFolder& job) {
+  const std::string advice = string_of(read_if_there(job.rescue_note()).value_or(Bytes()));
+  return advice.find(fmt::format(" {} ", (job.path / "hosts").string())) != std::string::npos;
+}
+
+JobFolder::Addresses machines_with_data(const JobFolder& job) {
+  JobFolder::Addresses machines = job.read_addresses();
+  std::erase_if(machines, [&](const auto& entry) { return is_there(job.cleared_mark(entry.first)); });
+  return machines;
+}
+
+/// Runs `halo job-node` with this option on the machines of this job, if one of them may have data of `job`.
+void ask_machines(const JobFolder& job, const std::string& option, Allocation& allocation) {
+  const JobFolder::Addresses earlier = machines_with_data(job);
+  if (std::ranges::none_of(allocation.machines(),
+                           [&](const std::string& one) { return earlier.contains(one); }))
+    return;
+  make_folders(job.drafts());
+  allocation.write_hosts(job.drafts());
+  const std::vector<std::string> task = {installation().program, "job-node", job.path, "--scratch",
+                                         scratch_of(job),        option};
+  Inquiry inquiry(allocation.on_each_machine(job.drafts(), task, /*is_brief=*/false), time_to_hand_in);
+  while (!inquiry.reply() && interruption() == Interruption::none && !allocation.is_time_to_end({}))
+    std::this_thread::sleep_for(20ms);
+}
+
+std::set<fs::path> shared_data_of(const JobFolder& job) {
+  return {job.common_data_folder(scratch_of(job)), job.common_data_folder(job.path)};
+}
+
 /// Returns the data folders that this process can then read.
 std::vector<fs::path> gather_files(const JobFolder& job, uint64_t first_step, Allocation& allocation) {
-  const fs::path scratch = string_of(read_file(job.scratch_note()));
-  const JobFolder::Addresses earlier = job.read_addresses();
-  if (std::ranges::any_of(allocation.machines(),
-                          [&](const std::string& one) { return earlier.contains(one); })) {
-    make_folders(job.handed_in());
-    allocation.write_hosts(job.drafts());
-    const std::vector<std::string> task = {installation().program,
-                                           "job-node",
-                                           job.path,
-                                           "--scratch",
-                                           scratch,
-                                           fmt::format("--hand-in={}", first_step)};
-    Inquiry inquiry(allocation.on_each_machine(job.drafts(), task, /*is_brief=*/false), time_to_hand_in);
-    while (!inquiry.reply() && interruption() == Interruption::none && !allocation.is_time_to_end({}))
-      std::this_thread::sleep_for(20ms);
-  }
+  ask_machines(job, fmt::format("--hand-in={}", first_step), allocation);
   std::vector<fs::path> folders = paths_in(job.handed_in());
-  for (const fs::path& shared : std::set{scratch, job.path})
-    std::ranges::copy(paths_in(job.common_data_folder(shared) / "nodes"), std::back_inserter(folders));
+  for (const fs::path& shared : shared_data_of(job))
+    std::ranges::copy(paths_in(shared / "nodes"), std::back_inserter(folders));
   return folders;
 }
 
-/// What the disks list of the runs that `next` would repeat, the furthest first.
-std::vector<RunMetadata> repeated_runs(const std::vector<fs::path>& folders, const RunDefinition& next) {
-  std::map<std::pair<uint64_t, uint64_t>, RunMetadata, std::greater<>> by_progress;
-  for (const MetadataFile& file : metadata_files_in(folders)) {
-    if (file.head().run() == forgotten_list) continue;
-    const RunMetadata run = run_in(file);
-    const RunDefinition& earlier = run.definition();
-    if (identity_of(earlier) == identity_of(next) && earlier.first_step() <= next.first_step() &&
-        canonical_bytes(earlier.recording()) == canonical_bytes(next.recording()) &&
-        last_saved_step(run) > next.first_step())
-      by_progress.emplace(std::pair(progress_of(run), run.id()), run);
+/// By step.
+std::multimap<uint64_t, fs::path> spare_archives_of(const JobFolder& job) {
+  std::multimap<uint64_t, fs::path> archives;
+  for (const JobFolder& spare : job.spare_folders()) {
+    for (const fs::path& run : paths_in(spare.path)) {
+      for (const fs::path& archive : fs::is_directory(run) ? paths_in(run) : std::vector<fs::path>()) {
+        if (const std::optional<uint64_t> step = step_in_name(archive)) archives.emplace(*step, archive);
+      }
+    }
   }
+  return archives;
+}
+
+bool is_same_chain(const RunDefinition& one, const RunDefinition& other) {
+  return identity_of(one) == identity_of(other) &&
+         canonical_bytes(one.recording()) == canonical_bytes(other.recording());
+}
+
+/// A run is there once for each folder that lists it.
+std::vector<RunMetadata> runs_listed_in(const std::vector<fs::path>& folders) {
   std::vector<RunMetadata> runs;
-  runs.reserve(by_progress.size());
-  for (auto& [key, run] : by_progress) runs.push_back(std::move(run));
+  for (const MetadataFile& file : metadata_files_in(folders)) {
+    if (file.head().run() != forgotten_list) runs.push_back(run_in(file));
+  }
   return runs;
 }
 
@@ -74,22 +129,69 @@ class LeftSteps {
         results_(job.path.parent_path()),
         next_(next),
         printer_(printer),
-        series_(results_, job.path.filename(), &owner) {}
+        series_(results_, job.path.filename(), &owner) {
+    if (const auto archive = open_archive_if_readable(results_ / "latest")) latest_ = archive->metadata();
+    linked_ = std::max(next.first_step(), latest_.last_saved().step());
+    std::ifstream(job.told_note()) >> told_;
+  }
+
+  /// Whether the next run would compute its steps again.
+  bool is_repeated(const RunMetadata& run) const {
+    const RunDefinition& chain = latest_.has_definition() ? latest_.definition() : next_;
+    RunDefinition own = run.definition();
+    // Two builds of a model may differ in their bits, so those of another must join on to `latest`.
+    const SavedStep& joint = latest_.last_saved();
+    if (latest_.has_definition() && (run.id() == latest_.id() || (own.first_step() == joint.step() &&
+                                                                  own.import_hash() == joint.digest())))
+      own.set_model_hash(chain.model_hash());
+    return is_same_chain(own, chain) && own.first_step() <= linked_ && last_saved_step(run) > linked_;
+  }
+
+  /// Such runs as the disks list them, the furthest first.
+  std::vector<RunMetadata> repeated_runs(const std::vector<fs::path>& folders) const {
+    std::map<std::pair<uint64_t, uint64_t>, RunMetadata, std::greater<>> by_progress;
+    for (const RunMetadata& run : runs_listed_in(folders)) {
+      if (is_repeated(run)) by_progress.emplace(std::pair(progress_of(run), run.id()), run);
+    }
+    std::vector<RunMetadata> runs;
+    for (auto& [key, run] : by_progress) {
+      // Release 0.2.0 did not note where a chain's rows begin.
+      JobOrigin& origin = *run.mutable_definition()->mutable_job_origin();
+      if (run.definition().has_recording() && !origin.has_recorded_from() &&
+          origin.step() < run.definition().first_step())
+        origin.set_recorded_from(origin.step());
+      runs.push_back(std::move(run));
+    }
+    return runs;
+  }
+
+  uint64_t linked_step() const { return linked_; }
 
   /// Oldest first, so a step that cannot be read leaves `latest` before it.
   void archive_all(SavedRun run) {
     const uint64_t last = run.metadata().last_saved().step();
-    uint64_t linked = next_.first_step();
     for (const SaveId& save : saves_of(run.metadata())) {
-      if (save.step <= next_.first_step() || (save.step != last && !keeps(run.definition(), save.step)))
-        continue;
+      if (save.step <= linked_ || (save.step != last && !keeps(run.definition(), save.step))) continue;
       archive(run, run.state(save.step));
-      if (save.step > next_stop_after(linked)) continue;
-      series_.link(linked = save.step, job_.drafts() / "latest", [] {});
+      if (save.step > next_stop_after(linked_)) continue;
+      tell_untold(run, save.step);
+      series_.link(linked_ = save.step, job_.drafts() / "latest", [] {});
     }
   }
 
  private:
+  void tell_untold(SavedRun& run, uint64_t last) {
+    const auto tell = [&](SavedStep saved) {
+      const uint64_t told = std::max(told_, linked_);
+      if (saved.step() <= told || saved.step() > last) return;
+      auto& rows = *saved.mutable_ledger();
+      rows.erase(rows.begin(), std::find_if(rows.begin(), rows.end(),
+                                            [&](const LedgerRow& row) { return row.step() > told; }));
+      printer_.saved(saved);
+    };
+    if (last > told_) run.for_each_saved_step(tell, last);
+  }
+
   /// The first later step of which this job must leave an archive.
   uint64_t next_stop_after(uint64_t step) const {
     uint64_t stop = next_.steps();
@@ -119,9 +221,151 @@ class LeftSteps {
   const RunDefinition& next_;
   EventPrinter& printer_;
   ArchiveSeries series_;
+  RunMetadata latest_;  ///< as that was at first; empty if there was none
+  uint64_t linked_ = 0, told_ = 0;
   SoundFiles sound_files_;
   const ArchiveChecker checker_{.known = &sound_files_, .threads = usable_cores(), .after_each_read = [] {
                                   if (interruption() != Interruption::none)
+                                    throw std::runtime_error("the job is ending");
+                                }};
+};
+
+/// Returns false after a warning that begins with `what`.
+bool try_or_warn(const std::string& what, EventPrinter& printer, const std::function<void()>& work) try {
+  work();
+  return true;
+} catch (const std::runtime_error& error) {
+  printer.warning(fmt::format("{}: {}", what, error.what()));
+  return false;
+}
+
+/// The metadata files go last, so that they list no step of which this machine has yet to give its part.
+void hand_in(const fs::path& data, const fs::path& to, const std::function<bool(const SaveId&)>& is_wanted) {
+  std::vector<fs::path> files;
+  const auto has_wanted_step = [&](const job::Holding& held) { return is_wanted({held.run, held.step}); };
+  const bool has_steps = std::ranges::any_of(holdings_in({data}), has_wanted_step);
+  for (const std::string& name : copies_in(data)) {
+    const SaveId id = id_in_name(name).value_or(SaveId());
+    if (is_wanted(id) || (has_steps && (id.is_recording || is_blob(name)))) files.push_back(data / name);
+  }
+  std::ranges::copy(paths_in(data / metadata_files_folder), std::back_inserter(files));
+  const fs::path draft = to / fmt::format("draft-{}", getpid());
+  for (const fs::path& file : files) {
+    const fs::path name = file.lexically_relative(data);
+    try {
+      if (id_in_name(name.string()) && fs::exists(to / name) &&
+          fs::file_size(to / name) == fs::file_size(file))
+        continue;
+      fs::create_directories((to / name).parent_path());
+      fs::copy_file(file, draft, fs::copy_options::overwrite_existing);
+      fs::rename(draft, to / name);
+    } catch (const std::system_error&) {
+      unlink(draft.c_str());  // It is left to another copy.
+    }
+  }
+}
+
+/// The rule for deleting a data folder that no node uses. Another disk may list a later step than `archived`
+/// knows of. Its shards here may go only if the chain has passed it, and it is not one that has to stay.
+bool is_expendable(const fs::path& data, const job::Coverage& archived, uint64_t latest) {
+  const std::vector<RunMetadata> runs = runs_listed_in({data});
+  const auto is_needed = [&](const std::string& name) {
+    const SaveId id = id_in_name(name).value_or(SaveId());
+    if (id.is_recording || is_blob(name) || job::covers(archived, {id.run, false, id.step})) return false;
+    const auto run = std::ranges::find(runs, id.run, &RunMetadata::id);
+    return id.step > latest || run == runs.end() || keeps(run->definition(), id.step) ||
+           id.step == run->definition().steps();
+  };
+  return !FolderLock::is_held(data) && std::ranges::none_of(copies_in(data), is_needed) &&
+         std::ranges::all_of(holdings_in({data}), std::bind_front(job::covers, archived));
+}
+
+/// Deletes what the archives of a chain have made needless.
+class Clearing {
+ public:
+  Clearing(const fs::path& latest, RunMetadata chain, Allocation& allocation)
+      : latest_(latest), chain_(std::move(chain)), allocation_(allocation) {}
+
+  /// Returns whether none of the job's data is left.
+  bool clear(const JobFolder& job) {
+    const uint64_t latest = chain_.last_saved().step();
+    const job::Coverage archived = coverage_of(job, gather_files(job, UINT64_MAX, allocation_));
+    make_folders(job.drafts());
+    write_coverage(archived_list(job), archived);
+    ask_machines(job, fmt::format("--clear={}", latest), allocation_);
+    bool is_clear = clear_spares(job);
+    const auto may_go = [&](const fs::path& data) { return is_expendable(data, archived, latest); };
+    for (const fs::path& shared : shared_data_of(job)) {
+      if (std::ranges::all_of(paths_in(shared / "nodes"), may_go)) fs::remove_all(shared);
+      is_clear &= !is_there(shared);
+    }
+    if (std::ranges::all_of(paths_in(job.handed_in()), may_go)) fs::remove_all(job.handed_in());
+    return is_clear && !is_there(job.handed_in()) &&
+           (machines_with_data(job).empty() || job.is_shared(scratch_of(job)));
+  }
+
+ private:
+  /// By run. It leaves out one of which any folder lists a step that lacks its archive.
+  job::Coverage coverage_of(const JobFolder& job, const std::vector<fs::path>& folders) {
+    job::Coverage archived;
+    std::set<uint64_t> lacking;
+    for (const RunMetadata& run : runs_listed_in(folders)) {
+      const uint64_t last = last_saved_step(run).value_or(run.definition().first_step());
+      archived[run.id()] = std::max(archived[run.id()], last);
+      if (!is_archived(job, run, last)) lacking.insert(run.id());
+    }
+    for (const uint64_t run : lacking) archived.erase(run);
+    return archived;
+  }
+
+  bool is_archived(const JobFolder& job, const RunMetadata& run, uint64_t last) {
+    const RunDefinition& own = run.definition();
+    const auto has_archive = [&](uint64_t step) {
+      if (!sound_steps_.contains(step))
+        sound_steps_[step] = has_sound_archive(job.path.parent_path(), own, step, checker_);
+      return sound_steps_[step];
+    };
+    const auto lacks_archive = [&](const SaveId& save) {
+      return (keeps(own, save.step) || save.step == own.steps()) && !has_archive(save.step);
+    };
+    return is_same_chain(own, chain_.definition()) && last <= chain_.last_saved().step() &&
+           steps_with_lost_rows(chain_).empty() && std::ranges::none_of(saves_of(run), lacks_archive) &&
+           is_latest_sound();
+  }
+
+  bool is_latest_sound() {
+    if (!is_latest_sound_) is_latest_sound_ = checker_.is_sound(latest_);
+    return *is_latest_sound_;
+  }
+
+  bool clear_spares(const JobFolder& job) {
+    for (const auto& [step, path] : spare_archives_of(job)) {
+      const std::unique_ptr<SavedRun> spare = open_archive_if_readable(path);
+      if (!spare || !has_only_own_files(path) || !is_archived(job, spare->metadata(), step)) continue;
+      // A user may have linked it into the chain's folder.
+      const auto leads_to_it = [&spare_path = path](const fs::path& other) {
+        std::error_code leads_nowhere;
+        return fs::equivalent(other, spare_path, leads_nowhere);
+      };
+      if (std::ranges::any_of(paths_in(job.path.parent_path()), leads_to_it)) continue;
+      fs::remove_all(path);
+      rmdir(path.parent_path().c_str());
+    }
+    for (const JobFolder& spare : job.spare_folders()) {
+      fs::remove_all(spare.drafts());
+      rmdir(spare.path.c_str());
+    }
+    return spare_archives_of(job).empty();
+  }
+
+  const fs::path latest_;
+  const RunMetadata chain_;
+  Allocation& allocation_;
+  std::map<uint64_t, bool> sound_steps_;
+  std::optional<bool> is_latest_sound_;
+  SoundFiles sound_files_;
+  const ArchiveChecker checker_{.known = &sound_files_, .threads = usable_cores(), .after_each_read = [this] {
+                                  if (interruption() != Interruption::none || allocation_.is_time_to_end({}))
                                     throw std::runtime_error("the job is ending");
                                 }};
 };
@@ -132,55 +376,84 @@ bool fetch_left_steps(const fs::path& results, const FolderLock& owner, const Ru
                       Allocation& allocation, EventPrinter& printer) {
   if (next.first_step() == next.steps()) return false;
   const std::optional<fs::path> before = latest_archive_in(results);
-  for (const fs::path& path : paths_in(results)) {
-    const JobFolder job{path};
-    std::error_code no_job;
-    if (!fs::exists(job.rescue_note(), no_job) || !fs::exists(job.scratch_note(), no_job) ||
-        FolderLock::is_held(path) ||
-        string_of(read_if_there(job.run_note()).value_or(Bytes())) != identity_of(next))
-      continue;
+  std::vector<JobFolder> jobs = jobs_with_data(results);
+  std::stable_partition(jobs.begin(), jobs.end(), [&](const JobFolder& job) { return has_noted(job, next); });
+  for (const JobFolder& job : jobs) {
     const auto attempt = [&](const std::function<void()>& work) {
-      try {
-        work();
-        return true;
-      } catch (const std::runtime_error& error) {
-        printer.warning(fmt::format("not all that {} has left can be fetched: {}", path.filename().string(),
-                                    error.what()));
-        return false;
-      }
+      return try_or_warn(fmt::format("not all that {} has left can be fetched", job.path.filename().string()),
+                         printer, work);
     };
+    std::error_code left_over;
+    fs::remove_all(job.drafts(), left_over);
+    LeftSteps steps(job, owner, next, printer);
     attempt([&] {
-      const std::vector<fs::path> folders = gather_files(job, next.first_step() + 1, allocation);
-      const std::vector<RunMetadata> runs = repeated_runs(folders, next);
-      for (const RunMetadata& run : runs) {
-        if (attempt([&] {
-              LeftSteps(job, owner, next, printer).archive_all(SavedRun::in_folders(folders, run));
-            }))
-          break;
+      for (const auto& [step, path] : spare_archives_of(job)) {
+        SavedRun spare = open_archive(path);
+        if (steps.is_repeated(spare.metadata())) steps.archive_all(std::move(spare));
       }
-      if (runs.empty() && !folders.empty()) fs::remove(job.scratch_note());  // The chain has passed that job.
     });
-    fs::remove_all(job.drafts(), no_job);
+    // What the killed job's tasks have handed in may be the only copies.
+    std::vector<fs::path> staying = paths_in(job.handed_in());
+    attempt([&] {
+      if (!has_noted(job, next) && steps.repeated_runs(gather_files(job, UINT64_MAX, allocation)).empty())
+        return;
+      const std::vector<fs::path> folders = gather_files(job, steps.linked_step() + 1, allocation);
+      const std::vector<RunMetadata> runs = steps.repeated_runs(folders);
+      for (const RunMetadata& run : runs) {
+        if (attempt([&] { steps.archive_all(SavedRun::in_folders(folders, run)); })) break;
+      }
+      if (!runs.empty() && last_saved_step(runs.front()) == steps.linked_step()) staying.clear();
+    });
+    fs::remove_all(job.drafts(), left_over);
+    for (const fs::path& copies : paths_in(job.handed_in())) {
+      if (std::ranges::count(staying, copies) == 0) fs::remove_all(copies, left_over);
+    }
+    rmdir(job.handed_in().c_str());
   }
   return latest_archive_in(results) != before;
 }
 
 void hand_in_files(const JobFolder& job, const fs::path& data, const std::string& machine,
                    uint64_t first_step) {
-  std::vector<fs::path> files = paths_in(data / metadata_files_folder);
-  const auto has_later_step = [&](const job::Holding& held) { return held.step >= first_step; };
-  if (std::ranges::any_of(holdings_in({data}), has_later_step)) {
-    for (const std::string& name : copies_in(data)) {
-      const SaveId id = id_in_name(name).value_or(SaveId());
-      if (id.step >= first_step || id.is_recording || is_blob(name)) files.push_back(data / name);
-    }
+  hand_in(data, job.handed_in() / machine, [&](const SaveId& id) { return id.step >= first_step; });
+}
+
+void hand_in_last_steps(const JobFolder& job, const fs::path& data, const std::string& machine) {
+  std::error_code no_link;
+  const std::optional<uint64_t> latest =
+      step_in_name(fs::read_symlink(job.path.parent_path() / "latest", no_link));
+  const std::vector<RunMetadata> runs = runs_listed_in({data});
+  hand_in(data, job.handed_in() / machine, [&](const SaveId& id) {
+    const auto run = std::ranges::find(runs, id.run, &RunMetadata::id);
+    return id.step > latest &&
+           (run == runs.end() || id.step >= last_saved_step(*run) || keeps(run->definition(), id.step));
+  });
+}
+
+void clear_left_data(const fs::path& results, Allocation& allocation, EventPrinter& printer) {
+  const std::unique_ptr<SavedRun> latest = open_archive_if_readable(results / "latest");
+  if (!latest || interruption() != Interruption::none) return;
+  Clearing clearing(fs::canonical(results / "latest"), latest->metadata(), allocation);
+  for (const JobFolder& job : jobs_with_data(results)) {
+    if (!is_where_it_ran(job)) continue;
+    if (!has_noted(job, latest->definition()) && is_there(job.scratch_note())) continue;
+    const std::string name = job.path.filename();
+    try_or_warn(fmt::format("the data of {} stays", name), printer, [&] {
+      if (!clearing.clear(job)) return;
+      fs::rename(job.rescue_note(), job.withdrawn_rescue_note());
+      printer.note(fmt::format("All that {} had left is archived, and its nodes' data is deleted.", name));
+    });
+    std::error_code left_over;
+    fs::remove_all(job.drafts(), left_over);
   }
-  for (const fs::path& file : files) {
-    const fs::path copy = job.handed_in() / machine / file.lexically_relative(data);
-    std::error_code left_to_another_copy;
-    fs::create_directories(copy.parent_path(), left_to_another_copy);
-    fs::copy_file(file, copy, left_to_another_copy);
-  }
+}
+
+void clear_own_data(const JobFolder& job, const fs::path& data, const std::string& machine, uint64_t latest) {
+  const std::optional<job::Coverage> archived = read_coverage(archived_list(job));
+  if (!archived || !is_there(data.parent_path()) || !is_expendable(data, *archived, latest)) return;
+  fs::remove_all(data);
+  make_folders(job.cleared_mark(machine).parent_path());
+  replace_file(job.cleared_mark(machine), {});
 }
 
 }  // namespace halo::cli

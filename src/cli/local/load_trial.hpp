@@ -13,8 +13,11 @@
 
 namespace halo::cli {
 
-/// Throws BadInput if the other process ends in a way that no watchdog could prevent. The trial is given up,
-/// with no verdict, once it has taken that much time or memory.
+/// Such as "has not returned after 60 s", with advice.
+std::string words_for_timeout(Duration rule_timeout);
+
+/// Throws BadInput if the other process ends in a way that no watchdog could prevent, takes more memory than
+/// the whole node may, or sleeps for that long. If it computes for so long, there is no verdict.
 void try_load_apart(ByteView plugin, const Settings& settings, Duration time, uint64_t memory_bytes);
 
 /// The other process is this program, with this as its first argument.

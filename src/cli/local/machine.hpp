@@ -16,6 +16,12 @@ size_t usable_cores();
 /// The machine's memory or its control group's, less a share for the system.
 uint64_t usable_memory_bytes();
 
+/// What a command has been told to use of those two. 0 stands for all.
+struct MachineShare {
+  size_t threads = 0;
+  uint64_t memory_bytes = 0;
+};
+
 /// Such as "3.6 GiB".
 std::string bytes_text(double bytes);
 

@@ -12,6 +12,7 @@
 
 #include "base/attempt.hpp"
 #include "base/memory_credit.hpp"
+#include "base/process_state.hpp"
 #include "cli/local/crash_report.hpp"
 #include "cli/local/load_trial.hpp"
 #include "cli/local/machine.hpp"
@@ -236,14 +237,13 @@ void RuleWatchdog::note_load(const ModelLoad& load) {
   clockid_t clock = 0;
   pthread_getcpuclockid(pthread_self(), &clock);
   latest_load_ = load;
-  load_ = {clock, {.cpu_time = time_of(clock), .resident_bytes = resident_bytes()}};
+  load_ = {clock, {.cpu_time = time_of(clock), .resident_bytes = resident_bytes()}, ModelSetup::latest()};
   trace_.begin_setup({load.run, kills_.run == load.run ? kills_.count + 1 : 1});
 }
 
 ModelPtr RuleWatchdog::load(ByteView plugin, const Settings& settings) const {
   if (declares_outside_calls(plugin))
-    try_load_apart(plugin, settings, latest_load_.rule_timeout,
-                   memory_limit_bytes_ - std::min(memory_limit_bytes_, resident_bytes()));
+    try_load_apart(plugin, settings, latest_load_.rule_timeout, memory_limit_bytes_);
   return load_model(plugin, settings);
 }
 
@@ -263,6 +263,11 @@ void RuleWatchdog::watch_load(Duration interval) {
   // A load first destroys the globals of earlier models, which is not its time.
   if (teardown_.is_under_way()) load_->call = {.cpu_time = cpu_time, .resident_bytes = resident_bytes()};
   load_->call.waited += interval;
+  if (ModelSetup::latest() != load_->before && !teardown_.is_under_way() &&
+      are_all_asleep("/proc/self", fmt::format("halo-model-{}", ModelSetup::latest())))
+    load_->asleep += interval;
+  if (load_->asleep > latest_load_.rule_timeout)
+    end_model(/*is_latest=*/true, "setup " + words_for_timeout(latest_load_.rule_timeout));
   if (const auto what = excess_of(load_->call, cpu_time, resident_bytes(), latest_load_.rule_timeout))
     end_model(/*is_latest=*/true, "setup " + *what);
   load_->overstay = unwanted_run_ == latest_load_.run ? load_->overstay + interval : Duration{};
@@ -303,7 +308,7 @@ void RuleWatchdog::watch() {
     std::unique_lock lock(mutex_);
     std::optional<uint64_t> resident;
     std::optional<std::pair<const ThreadCalls*, std::string>> runaway;
-    bool long_call = false;
+    bool long_call = load_.has_value();
     ThreadCalls::for_each([&](const ThreadCalls& thread) {
       Sighting& sighting = sightings_[&thread];
       const ThreadCalls::Progress progress = thread.progress();
@@ -336,12 +341,8 @@ std::optional<std::string> RuleWatchdog::judge(const Sighting& call, Duration cp
 std::optional<std::string> RuleWatchdog::excess_of(const Sighting& call, Duration cpu_time,
                                                    uint64_t resident_bytes, Duration rule_timeout) const {
   const Duration used = cpu_time - call.cpu_time;
-  if (used > rule_timeout || call.waited > timeouts_while_blocked * rule_timeout) {
-    return fmt::format(
-        "has not returned after {:.0f} s: look for a loop that never ends or, if it needs so long, start "
-        "the run with a larger --rule-timeout",
-        seconds_of(rule_timeout));
-  }
+  if (used > rule_timeout || call.waited > timeouts_while_blocked * rule_timeout)
+    return words_for_timeout(rule_timeout);
   const uint64_t grown = resident_bytes - std::min(resident_bytes, call.resident_bytes);
   if (resident_bytes <= memory_limit_bytes_ || grown < least_bytes_of_hog || used < least_time_of_hog)
     return std::nullopt;

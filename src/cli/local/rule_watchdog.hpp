@@ -60,7 +60,8 @@ class RuleWatchdog {
   struct Load {
     clockid_t cpu_clock = 0;
     Sighting call;
-    Duration overstay{};
+    LoadNumber before = 0;  ///< it stays the latest during a trial
+    Duration overstay{}, asleep{};
   };
 
   explicit RuleWatchdog(const NodeOptions& limits);

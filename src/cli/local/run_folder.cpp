@@ -7,10 +7,12 @@
 
 #include <algorithm>
 #include <charconv>
+#include <fstream>
 #include <set>
 
 #include "base/checksum.hpp"
 #include "base/presence.hpp"
+#include "base/utf8.hpp"
 #include "cli/event_printer.hpp"
 #include "cli/local/folder_lock.hpp"
 #include "cli/local/offline_copies.hpp"
@@ -36,6 +38,10 @@ constexpr std::array own_names = {"run.json", "nodes", "model.so", "cluster.toml
 
 /// The definition has this name while the model is written. It tells that those files are not a user's.
 constexpr const char* unfinished_definition = "run.json.unfinished";
+
+/// Adds to RunDefinition::respelt, since a finished run is reused without its nodes. Each line has a run's id
+/// and a name.
+constexpr const char* respelt_list = "respelt-parameters";
 
 /// Ends the names of a run's files while another run waits to be accepted in its place.
 const std::string aside = ".set-aside-by-halo";
@@ -152,7 +158,27 @@ std::optional<RunMetadata> RunFolder::metadata() const {
   const RunMetadata* run = find_run(agreed);
   if (run == nullptr) return std::nullopt;
   require_one_run(agreed);
-  return *run;
+  RunMetadata noted = *run;
+  std::ifstream list(path_ / respelt_list);
+  uint64_t id = 0;
+  for (std::string name; list >> id >> std::ws && std::getline(list, name);) {
+    if (id == noted.id()) note_respelt(to_utf8(name), *noted.mutable_definition());
+  }
+  return noted;
+}
+
+void RunFolder::note_spelling(const RunMetadata& run, const RunDefinition& wanted) const {
+  for (const std::string& name : respelt_by(run.definition(), wanted)) {
+    if (!(std::ofstream(path_ / respelt_list, std::ios::app)
+          << fmt::format("{} {}\n", run.id(), name) << std::flush)) {
+      throw std::runtime_error(fmt::format(
+          "cannot note in {} that only one of the commands for its run has set '{}'. Set it in any "
+          "branch into a model with another default.",
+          path_.string(), name));
+    }
+    sync_path(path_ / respelt_list);
+    sync_path(path_);
+  }
 }
 
 // The metadata may have the same run twice, if it was begun again while the nodes' folders were away.
@@ -369,7 +395,8 @@ std::vector<fs::path> RunFolder::own_files(const std::string& suffix) const {
   const auto add_if = [&](const fs::path& found, const fs::path& own) {
     if (found == own.string() + suffix) files.push_back(own);
   };
-  for (const fs::path& own : {definition_file(), plugin(), path_ / stamp_name, path_ / abandoned_mark}) {
+  for (const fs::path& own :
+       {definition_file(), plugin(), path_ / stamp_name, path_ / abandoned_mark, path_ / respelt_list}) {
     if (is_there(own.string() + suffix)) files.push_back(own);
   }
   for (const fs::path& found : paths_in(path_ / "nodes")) {

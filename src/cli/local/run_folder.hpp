@@ -3,6 +3,7 @@
 //   run.json       the definition: model, settings, seed, steps, the compiler and halo's version
 //   model.so       the model as it was run, with its description: see model/description.hpp
 //   halo-format    the stamp
+//   respelt-parameters   only if a command that reused the run has set other parameters than its first
 //   cluster.toml   the nodes' addresses, and keys/, both made anew at each start
 //   nodes/<i>/     the data folder of the node named node<i>
 //   logs/          one file for each node
@@ -68,6 +69,9 @@ class RunFolder {
   std::string advice() const;
   /// Whether the run that is here has, or will have, the same states as `wanted`, and keeps the same ones.
   bool holds_same(const Submission& wanted) const;
+  /// For a run that answers for `wanted`, and may be going on: see RunDefinition::respelt. Throws if there is
+  /// something to note, and the folder cannot be written.
+  void note_spelling(const RunMetadata& run, const RunDefinition& wanted) const;
   /// Throws BadInput that says how `wanted` differs from the run that is here, if it does.
   [[noreturn]] void refuse(const Submission& wanted) const;
 

@@ -11,7 +11,7 @@
 namespace halo::cli {
 namespace {
 
-/// How far the stepper may be ahead of the ledger, and how many rows are passed on at once.
+/// How far the stepper may be ahead of the ledger.
 constexpr uint64_t unsaved_stride = 256;
 
 /// Does its work on the loop's own thread. There is no network to answer meanwhile, and to wake another
@@ -37,45 +37,53 @@ class InlineLoop final : public Loop {
   RealLoop loop_;
 };
 
-class UnsavedRun {
+}  // namespace
+
+class UnsavedRun::Parts {
  public:
-  UnsavedRun(const Submission& scenario, const NodeOptions& node, std::function<void(const SavedStep&)> take)
-      : scenario_(scenario),
-        world_(scenario.model->world),
-        take_(std::move(take)),
-        most_bytes_(memory_budget(node.memory_limit_bytes)),
-        first_step_(scenario.definition.first_step()),
-        planned_step_(first_step_),
-        last_step_(scenario.definition.steps()),
-        ledger_({.step = first_step_}),
-        stepper_(loop_, std::make_shared<Workers>(node.threads), scenario.model,
-                 std::make_shared<const Layout>(Layout{BoxTree(scenario.model->domain.box())}),
-                 {.seed = seed_of(scenario.definition), .meter_reach = scenario.definition.meter_reach()},
+  explicit Parts(Order order)
+      : order_(std::move(order)),
+        world_(order_.model->world),
+        planned_step_(order_.first_step),
+        ledger_({.step = order_.first_step}),
+        stepper_(loop_, std::make_shared<Workers>(order_.threads), order_.model,
+                 std::make_shared<const Layout>(Layout{BoxTree(order_.model->domain.box())}),
+                 {.seed = order_.seed, .meter_reach = order_.meter_reach},
                  {.stepped = [this](StepReport report) { enter(std::move(report)); },
+                  .captured = std::bind_front(&Parts::capture, this),
+                  .snapshot_ended = [this](uint64_t) { loop_.stop(); },
                   .failed = [](const StepFailure& failure) { fail(failure.text); }}) {}
 
-  void run() {
-    stepper_.generate(/*agents=*/!scenario_.next_chunk, most_bytes_);
-    load_next_chunk();
+  /// Or to the model's ending, unless that state is captured.
+  void run_to(uint64_t step) {
+    last_step_ = step;
+    if (feedback_) {
+      plan_through(planned_step_ + unsaved_stride);
+    } else {
+      stepper_.generate(/*agents=*/!order_.next_chunk, order_.most_bytes);
+      load_next_chunk();
+    }
     loop_.run();
   }
 
  private:
+  friend UnsavedRun;
+
   [[noreturn]] static void fail(const std::string& reason) {
     throw std::runtime_error("the run has failed: " + reason);
   }
 
   void load_next_chunk() {
-    Bytes chunk = scenario_.next_chunk ? scenario_.next_chunk() : Bytes();
-    if (chunk.empty()) return stepper_.start(first_step_);
+    Bytes chunk = order_.next_chunk ? order_.next_chunk() : Bytes();
+    if (chunk.empty()) return stepper_.start(order_.first_step);
     stepper_.load(
-        std::move(chunk), [this] { load_next_chunk(); }, most_bytes_);
+        std::move(chunk), [this] { load_next_chunk(); }, order_.most_bytes);
   }
 
   void enter(StepReport report) {
-    if (report.memory_bytes > most_bytes_) {
+    if (report.memory_bytes > order_.most_bytes) {
       fail(fmt::format("step {} takes more than the {} of memory that the state may have", report.step,
-                       bytes_text(static_cast<double>(most_bytes_))));
+                       bytes_text(static_cast<double>(order_.most_bytes))));
     }
     StepTotal total{.observations = Observations(world_)};
     total.observations.merge(report.observations);
@@ -87,12 +95,13 @@ class UnsavedRun {
     if (feedback_) {
       feedback_->observe(total.observations.numbers());
     } else {
-      feedback_.emplace(world_, first_step_,
+      feedback_.emplace(world_, order_.first_step,
                         (report.globals.empty() ? ChunkView() : unpack(world_, report.globals)).globals);
     }
     if (planned_step_ <= report.step + unsaved_stride / 2) plan_through(report.step + unsaved_stride);
-    if (report.step == last_step_ || report.step % unsaved_stride == 0) take_(ledger_.tear_off().told);
-    if (report.step == last_step_) loop_.stop();
+    if (report.step == last_step_ || report.step % order_.steps_at_a_time == 0)
+      order_.take(ledger_.tear_off().told);
+    if (report.step == last_step_ && !captured_) loop_.stop();
   }
 
   /// Or as far as the readings allow, and the model wants.
@@ -101,28 +110,61 @@ class UnsavedRun {
     while (planned_step_ < std::min({step, feedback_->horizon(), last_step_})) {
       Moment moment = feedback_->next_moment();
       plan.through_step = ++planned_step_;
-      if (moment.ends_run(world_)) last_step_ = planned_step_;
+      for (const GlobalValue& value : order_.foretold) {
+        if (value.type == GlobalValue::Type::met) moment.met_in[value.index] = value.step;
+      }
+      has_met_ending_ |= moment.ends_run(world_);
+      if (has_met_ending_ && !captured_) last_step_ = planned_step_;
+      if (captured_ && planned_step_ == last_step_) plan.snapshots = {last_step_};
       if (!world_.readings.empty()) plan.moments.push_back(std::move(moment));
     }
     if (plan.through_step != 0) stepper_.follow(plan);
   }
 
-  const Submission& scenario_;
+  void capture(uint64_t /*step*/, CompressedChunk chunk, const std::function<void()>& freed) {
+    *captured_ += chunk.digest;
+    if (visit_) visit_(unpack(world_, decompress_chunk(std::move(chunk.bytes), chunk.plain_bytes)));
+    freed();
+  }
+
+  Order order_;
   const World& world_;
-  std::function<void(const SavedStep&)> take_;
-  uint64_t most_bytes_;
-  uint64_t first_step_, planned_step_, last_step_;
+  uint64_t planned_step_, last_step_ = 0;
+  bool has_met_ending_ = false;
+  std::optional<Digest> captured_;  ///< so far, if the last state is to be captured
+  Visit visit_;
   Ledger ledger_;
   std::optional<Feedback> feedback_;  ///< from the first state's report on
   InlineLoop loop_;
   Stepper stepper_;
 };
 
-}  // namespace
+UnsavedRun::UnsavedRun(Order order) : parts_(std::make_unique<Parts>(std::move(order))) {}
+UnsavedRun::~UnsavedRun() = default;
+
+Digest UnsavedRun::step_to(uint64_t step, const Visit& visit) {
+  HALO_CHECK(step > parts_->planned_step_);
+  parts_->captured_.emplace();
+  parts_->visit_ = visit;
+  parts_->run_to(step);
+  return *parts_->captured_;
+}
+
+std::vector<GlobalValue> UnsavedRun::globals() const { return parts_->feedback_->values(); }
+bool UnsavedRun::has_met_ending() const { return parts_->has_met_ending_; }
 
 void run_unsaved(const Submission& scenario, const NodeOptions& node,
                  const std::function<void(const SavedStep&)>& take) {
-  UnsavedRun(scenario, node, take).run();
+  const RunDefinition& run = scenario.definition;
+  UnsavedRun::Parts({.model = scenario.model,
+                     .seed = seed_of(run),
+                     .first_step = run.first_step(),
+                     .meter_reach = run.meter_reach(),
+                     .next_chunk = scenario.next_chunk,
+                     .threads = node.threads,
+                     .most_bytes = memory_budget(node.memory_limit_bytes),
+                     .take = take})
+      .run_to(run.steps());
 }
 
 }  // namespace halo::cli

@@ -115,8 +115,7 @@ void refuse_other_compiler(const stored::Source& then, const stored::Source& now
   };
   if (!then.shipped().empty() || now.compiler().empty() || family_of(then) == family_of(now)) return;
   throw BadInput(
-      fmt::format("{0} built the run's model, and {1} may give it other bits, as where one expression has "
-                  "two random draws. "
+      fmt::format("{0} built the run's model, and {1} may give it other bits. "
                   "Install {0} and set HALO_CXX to it, or give --other-compiler to go on with {1}",
                   family_of(then), family_of(now)));
 }

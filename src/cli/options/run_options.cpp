@@ -13,6 +13,7 @@
 #include "cli/options/import_flags.hpp"
 #include "cli/options/past_rules.hpp"
 #include "cli/options/past_treatments.hpp"
+#include "cli/renewal.hpp"
 #include "cli/stored_model.hpp"
 #include "cluster/history_size.hpp"
 #include "cluster/identity.hpp"
@@ -105,6 +106,25 @@ Likeness compare_with_origin(const ScenarioOptions& options, const Submission& r
   return compare(held, wanted, RunIdentity::course());
 }
 
+/// A branch keeps what its origin has set, and takes the rest from its own model's defaults. Throws BadInput
+/// if that leaves a value open, because the origin has been asked for both with it and without.
+void inherit_respelt(const ScenarioOptions& options, Submission& run, SavedRun& origin) {
+  for (const std::string& name : origin.definition().respelt()) {
+    if (options.model.settings().contains(name)) continue;
+    note_respelt(name, run.definition);
+    const RunIdentity held(origin.stored_model(), origin.definition());
+    RunDefinition unset = run.definition;
+    unset.mutable_settings()->erase(name);
+    const RunIdentity by_default(model_to_store(run.plugin, {}, *load_model(run.plugin, settings_of(unset))),
+                                 unset);
+    if (!changed_values(held, by_default).contains(name)) continue;
+    throw BadInput(fmt::format(
+        "the origin was asked for both with {0}={1} and with that as the default, which is now {2}. Give the "
+        "value that this branch is to have with --set {0}=VALUE",
+        name, held.values.at(name), by_default.values.at(name)));
+  }
+}
+
 /// For a step at which the model ends a run. Only a branch begins there without being ended.
 bool began_as_branch_at(const RunDefinition& run, uint64_t step) {
   return run.first_step() == step && !run.has_asked_steps() && !run.has_passed_ending();
@@ -144,8 +164,10 @@ void start_from(Import import, uint64_t step, bool branches, Submission& submiss
   heed_ending(submission, branches, import.globals, printer);
 }
 
-void check_treatments(const Submission& branch, SavedRun& origin, const Likeness& likeness,
-                      const Manifest& state, const Import& import) {
+void check_treatments(const Submission& branch, const std::shared_ptr<SavedRun>& opened,
+                      const Likeness& likeness, const Manifest& state, const Import& import,
+                      MachineShare share, EventPrinter& printer) {
+  SavedRun& origin = *opened;
   if (state.id.step == 0 || likeness.is_same()) return;
   const Settings settings = settings_of(origin.definition());
   const auto differs_in = [&](RunIdentity::Part part) {
@@ -169,7 +191,7 @@ void check_treatments(const Submission& branch, SavedRun& origin, const Likeness
   const bool has_other_parameters = RunIdentity(origin.stored_model(), origin.definition()).values !=
                                     RunIdentity(branch.plugin, branch.definition).values;
   if (likeness.is_different() || has_other_parameters)
-    refuse_past_rules(branch.plugin, own, control, origin, state, is_edited);
+    refuse_past_rules({branch, own, control, opened, state, is_edited, share}, printer);
 }
 
 /// Stores the origin's times and observables with the branch.
@@ -178,6 +200,7 @@ void keep_past(Submission& branch, SavedRun& origin, uint64_t step, bool may_go_
   constexpr size_t most_plain_bytes = size_t{256} << 20;
   stored::Description description = description_of_run(branch.plugin);
   origin.time_axis().continue_in(description, step);
+  if (const std::optional<stored::Root> root = root_of(origin)) *description.mutable_root() = *root;
   try {
     const SavedStep past = past_for(branch.model->world, origin, step, most_plain_bytes);
     description.set_past(past.SerializeAsString());
@@ -267,7 +290,7 @@ ImportOptions ScenarioOptions::import_options() const {
   return options;
 }
 
-Submission ScenarioOptions::prepare(EventPrinter& printer, Purpose purpose) const {
+Submission ScenarioOptions::prepare(EventPrinter& printer, Purpose purpose, MachineShare share) const {
   std::optional<OpenedRun> opened;
   if (!from.empty())
     opened.emplace(SourceOptions{
@@ -291,7 +314,9 @@ Submission ScenarioOptions::prepare(EventPrinter& printer, Purpose purpose) cons
     Import import = import_state(submission.model, origin, state, definition.seed());
     const Likeness likeness = compare_with_origin(*this, submission, *origin);
     submission.continues_origin = likeness.is_same() && !origin->definition().has_passed_ending();
-    if (!past_treatments) check_treatments(submission, *origin, likeness, state, import);
+    inherit_respelt(*this, submission, *origin);
+    if (built) try_on_saved_steps(origin, submission.plugin, state.id.step, share, printer);
+    if (!past_treatments) check_treatments(submission, origin, likeness, state, import, share, printer);
     if (import.saved_state) import.saved_state->is_on_nodes = from_own_cluster;
     const bool branches = likeness.is_different() || began_as_branch_at(origin->definition(), state.id.step);
     start_from(std::move(import), state.id.step, branches, submission, printer);

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/local/machine.hpp"
 #include "cli/options/model_options.hpp"
 #include "cli/options/record_options.hpp"
 #include "cluster/client/client.hpp"
@@ -41,8 +42,9 @@ struct ScenarioOptions {
 
   enum class Purpose { run, reference };
 
-  /// Finds, builds and loads the model, and opens any first state. Throws BadInput.
-  Submission prepare(EventPrinter& printer, Purpose purpose = Purpose::run) const;
+  /// Finds, builds and loads the model, and opens any first state. Throws BadInput. To check a branch, it may
+  /// compute steps within `share`.
+  Submission prepare(EventPrinter& printer, Purpose purpose = Purpose::run, MachineShare share = {}) const;
 };
 
 /// How the engine does it. None of these changes the result.

@@ -135,9 +135,9 @@ void Client::resume(uint64_t run, uint64_t steps, Done<RunStatus> done, uint64_t
   parts_->order(std::move(request), std::move(done));
 }
 
-void Client::make_latest(uint64_t run, Done<RunStatus> done) {
+void Client::make_latest(uint64_t run, Done<RunStatus> done, const std::vector<std::string>& respelt) {
   wire::Request request = about(run);
-  request.mutable_make_latest();
+  request.mutable_make_latest()->mutable_respelt()->Add(respelt.begin(), respelt.end());
   parts_->order(std::move(request), std::move(done));
 }
 
@@ -165,10 +165,11 @@ void Client::drain(const std::string& node, Done<ClusterStatus> done, std::optio
   parts_->caller.call(std::move(request), with_cluster_status(std::move(done)));
 }
 
-void Client::catalogue(uint64_t run, Done<RunCatalogue> done, bool with_history,
-                       std::optional<SaveId> state) {
+void Client::catalogue(uint64_t run, Done<RunCatalogue> done, bool with_history, std::optional<SaveId> state,
+                       bool with_copies) {
   wire::Request request = about(run);
   request.mutable_catalogue()->set_with_history(with_history);
+  request.mutable_catalogue()->set_with_copies(with_copies);
   if (state) *request.mutable_catalogue()->mutable_state() = wire::encode(*state);
   parts_->caller.call(std::move(request), [done = std::move(done)](const Answer<wire::Response>& answer) {
     if (answer.refusal) return done({answer.refusal});

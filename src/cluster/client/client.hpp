@@ -117,7 +117,8 @@ class Client {
   /// only if `past_ending` is the step at which it did.
   void resume(uint64_t run, uint64_t steps, Done<RunStatus> done, uint64_t past_ending = 0);
   /// Makes this the run that 0 names, unless another is active: then 0 is refused. See latest_runs.hpp.
-  void make_latest(uint64_t run, Done<RunStatus> done);
+  /// `respelt` is added to that of its definition.
+  void make_latest(uint64_t run, Done<RunStatus> done, const std::vector<std::string>& respelt = {});
   /// Deletes a run that is not active, with its saved steps.
   void forget(uint64_t run, Done<ClusterStatus> done);
   /// From now on, `amend` adds to each request, each time that it is sent.
@@ -129,8 +130,9 @@ class Client {
   /// This coordinator deletes no save that is listed while the client is connected. A Hold binds the next
   /// too. `with_history` waits until any part of the history that is lost has been recomputed.
   /// The manifests of the latest few states are attached, or that of `state`, unless no node has them.
+  /// On shared storage, `with_copies` waits until the copies of nodes that have gone are replaced.
   void catalogue(uint64_t run, Done<RunCatalogue> done, bool with_history = false,
-                 std::optional<SaveId> state = {});
+                 std::optional<SaveId> state = {}, bool with_copies = false);
   /// For a run whose plug-in is for another release, and so is loaded nowhere: `model` takes its place. If
   /// somebody else has replaced it since `run` was read, theirs stays. A run that has no salt gets that of
   /// `run`.

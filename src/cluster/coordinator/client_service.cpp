@@ -1,7 +1,6 @@
 #include "cluster/coordinator/client_service.hpp"
 
 #include "base/utf8.hpp"
-#include "cluster/coordinator/facts/spare_saves.hpp"
 #include "cluster/id_set.hpp"
 #include "cluster/latest_runs.hpp"
 #include "cluster/orders.hpp"
@@ -17,14 +16,6 @@ using wire::Response;
 constexpr Duration progress_period = 200ms;
 constexpr Duration time_to_prove_leadership = 3s;
 constexpr int most_named_runs = 4;
-/// A catalogue has the manifests of as many earlier states as so many shards allow.
-constexpr size_t most_unasked_shards = 256;
-
-/// A new coordinator reads every manifest before it knows what is whole.
-Response::Outcome await_manifests(Response& response) {
-  response.set_is_at_work(true);
-  return Response::NOT_YET;
-}
 
 Response::Outcome hold_out(const ReplayJob::Prospect& prospect, Response& response) {
   response.set_is_at_work(prospect.is_under_way);
@@ -81,6 +72,7 @@ void ClientService::broken(const Address& peer) {
 }
 
 void ClientService::advance() {
+  seat_watch_.advance(membership_, services_.known.voters, services_.loop.now());
   held_.remove_if([&](Held& held) {
     const Duration waited = services_.loop.now() - held.since;
     Response response;
@@ -205,12 +197,12 @@ Response::Outcome ClientService::attempt(Held& held, Response& response) {
         return replacing ? *replacing : confirm_submission(*same, response);
       }
       if (request.submit().forget_earlier_runs()) {
-        if (const std::string why = why_not_forgotten(0, request.submit().reader()); !why.empty())
+        if (const std::string why = why_not_forgotten(0); !why.empty())
           return say(response, Response::NOT_YET, why);
       }
       return admission_.submit(held.client, request.submit(), response);
     case Request::kStatus:
-      return tell_of_cluster(response);
+      return seat_watch_.waits(services_.loop.now()) ? await_work(response) : tell_of_cluster(response);
     case Request::kDrain: {
       const Outcome outcome = drains_.drain(request, response);
       if (outcome == Response::GRANTED) return tell_of_cluster(response);
@@ -239,7 +231,7 @@ Response::Outcome ClientService::attempt_on_unknown_run(Held& held, Response& re
   const bool forgotten = contains(registry_.metadata().forgotten(), id);
   if (request.has_forget() && forgotten) {
     if (replicator_.is_synced(forgotten_list)) return tell_of_cluster(response);
-    const bool lacks_disks = membership_.room().disks < membership_.disks_needed(Redundancy());
+    const bool lacks_disks = membership_.room().disks < std::min(membership_.room().machines, 2U);
     return say(response, Response::NOT_YET, lacks_disks && membership_.settled() ? awaiting_disks : "");
   }
   // Lost metadata may leave files of which there is no metadata file. Only an operator can name those.
@@ -272,6 +264,7 @@ Response::Outcome ClientService::attempt_on_unknown_run(Held& held, Response& re
 
 Response::Outcome ClientService::confirm_submission(const RunMetadata& run, Response& response) {
   const bool may_tell = replicator_.is_durable(run) &&
+                        !run_job_.reconciler().sketches().awaits_first(run.id()) &&
                         replicator_.guards_submitted_files(run, /*absent_too=*/true) &&
                         replicator_.has_submission_on_disks(run);
   return may_tell ? tell(run, response) : await_metadata_file(run, response);
@@ -294,7 +287,7 @@ Response::Outcome ClientService::await_metadata_file(const RunMetadata& run, Res
   if (run.phase() == RUN_ACTIVE && !run_job_.waiting().empty())
     return say(response, Response::NOT_YET, run_job_.waiting());
   const CopyCount room = membership_.room();
-  const bool lacks_disks = room.disks < std::min(room.machines, membership_.disks_needed(run));
+  const bool lacks_disks = room.disks < std::min(room.machines, disks_needed(run));
   return say(response, Response::NOT_YET, lacks_disks ? awaiting_disks : awaiting_metadata_file);
 }
 
@@ -334,13 +327,19 @@ Response::Outcome ClientService::watch(const Held& held, const RunMetadata& run,
                fmt::format("the metadata has lost saved step {}: waiting for a machine that holds it",
                            watch.cursor_progress() - 1));
   }
-  const HistoryReader::Reading reading = history_reader_.read(run, watch, response);
+  HistoryReader::Reading reading = history_reader_.read(run, watch, response);
+  // An active run would have to give way, so a client that only looks does without what is lost.
+  while (reading.lost_log_segment && held.request.only_looks() && registry_.active_run()) {
+    Request::Watch later = watch;
+    later.set_from_step(run.history().log_segments(*reading.lost_log_segment).latest_step() + 1);
+    reading = history_reader_.read(run, later, response);
+  }
   if (reading.lost_log_segment)
     return hold_out(replay_job_.ask_for(run, *reading.lost_log_segment), response);
   response.set_is_at_work(run.phase() == RUN_ACTIVE || !reading.done);
   if (!reading.done) return Response::NOT_YET;
   if (run.phase() != RUN_ACTIVE) return reading.has_all ? tell(run, response) : Response::GRANTED;
-  response.set_text(run_job_.waiting());
+  response.set_text(run_job_.reason());
   if (run_job_.step()) response.set_step(*run_job_.step());
   const bool moved =
       response.has_step() && (!watch.has_known_step() || response.step() != watch.known_step());
@@ -350,57 +349,15 @@ Response::Outcome ClientService::watch(const Held& held, const RunMetadata& run,
   return news ? Response::GRANTED : Response::NOT_YET;
 }
 
-Response::Outcome ClientService::catalogue(const Held& held, const RunMetadata& run, Response& response) {
-  if (!replica_index_.is_complete()) return await_manifests(response);
-  RunMetadata listed = run;
-  settle_spares(listed, replica_index_, membership_.room());  // The reconciler may have yet to commit that.
-  if (least_copies(listed).copies == 0 && !(membership_.settled() && membership_.roll_answered()))
-    return Response::NOT_YET;
-
-  std::vector<SaveId> states = saves_of(listed);
-  if (listed.has_imported()) states.insert(states.begin(), *import_of(listed));
-  if (held.request.catalogue().has_state()) {
-    states = {wire::decode(held.request.catalogue().state())};
-    if (!replica_index_.is_whole(states[0])) replay_job_.ask_for(states[0]);
-  }
-  std::vector<ListingPtr> listings;
-  for (size_t shards = 0; !states.empty(); states.pop_back()) {
-    const bool is_first = shards == 0;
-    shards += 1 + replica_index_.shards_of(states.back());
-    if (!is_first && shards > most_unasked_shards) break;
-    if (replica_index_.awaits_listing(states.back())) return await_manifests(response);
-    if (ListingPtr listing = replica_index_.listing(states.back())) listings.push_back(std::move(listing));
-  }
-
-  // A drained node may have been switched off, and then stays a member for some seconds.
-  std::set<std::string> drained;
-  for (const auto& [name, member] : membership_.members()) {
-    if (drains_.has_stand_ins(member)) drained.insert(name);
-  }
-  for (const ListingPtr& listing : listings) {
-    if (!listing->manifest.id.is_recording) collector_.pin(held.client, listing->manifest.id);
-    *listed.add_manifests() = replica_index_.for_reader(*listing, drained);
-  }
-  if (const auto segment = last_segment_of(run); segment && !held.request.catalogue().has_state())
-    collector_.pin(held.client, *segment);
-  const auto fill_in = [&](std::string& listing) {
-    Shard blob = parse_shard(view_of(listing));
-    replica_index_.locate(blob, drained);
-    listing = string_of(serialise(blob));
-  };
-  fill_in(*listed.mutable_model());
-  for (auto& log_segment : *listed.mutable_history()->mutable_log_segments())
-    fill_in(*log_segment.mutable_blob());
-  *response.mutable_run_metadata() = std::move(listed);
-  *response.mutable_replicas() = wire::encode(*membership_.replicas());
-  // To a reader, a copy on a node that is being drained is as good as any.
-  for (wire::Replica& replica : *response.mutable_replicas()) replica.clear_leaving();
-  return Response::GRANTED;
+/// For what ends by itself, such as a new coordinator's reading of every manifest.
+Response::Outcome ClientService::await_work(Response& response) {
+  response.set_is_at_work(true);
+  return Response::NOT_YET;
 }
 
 Response::Outcome ClientService::tell(const RunMetadata& run, Response& response) {
   if (!replicator_.may_tell_of(run)) return await_metadata_file(run, response);
-  if (!replica_index_.is_complete()) return await_manifests(response);
+  if (!replica_index_.is_complete()) return await_work(response);
   *response.mutable_run_status() = live_status(run);
   if (const RunMetadata* latest = find_run(registry_.metadata()); latest != &run)
     response.mutable_run_status()->set_latest_run(latest->id());
@@ -463,7 +420,7 @@ RunStatus ClientService::live_status(const RunMetadata& committed) {
   if (hides_end && &committed == find_run(registry_.metadata())) status.set_phase(RUN_ACTIVE);
   if (run.phase() != RUN_ACTIVE) return status;
   status.set_epoch(registry_.metadata().epoch());
-  status.set_reason(run_job_.waiting());
+  status.set_reason(run_job_.reason());
   status.set_step(run_job_.step().value_or(status.step()));
   return status;
 }
@@ -474,7 +431,7 @@ Response::Outcome ClientService::tell_of_cluster(Response& response) {
     if (!membership_.settled()) return Response::NOT_YET;
     return say(response, Response::NOT_YET, fmt::format("run {}: {}", run.id(), awaiting_metadata_file));
   }
-  if (!replica_index_.is_complete()) return await_manifests(response);
+  if (!replica_index_.is_complete()) return await_work(response);
   ClusterStatus& cluster = *response.mutable_cluster_status();
   cluster.set_coordinator(services_.name);
   for (const RunMetadata& run : registry_.metadata().runs()) *cluster.add_runs() = live_status(run);

@@ -9,6 +9,7 @@
 
 #include "cluster/coordinator/admission.hpp"
 #include "cluster/coordinator/drains.hpp"
+#include "cluster/coordinator/facts/seat_watch.hpp"
 #include "cluster/coordinator/history/history_reader.hpp"
 #include "cluster/coordinator/jobs/run_job.hpp"
 #include "cluster/coordinator/upkeep/metadata_repairer.hpp"
@@ -62,13 +63,16 @@ class ClientService {
   Outcome catalogue(const Held& held, const RunMetadata& run, wire::Response& response);
 
   Outcome confirm_phase(const RunMetadata& run, wire::Response& response);
-  std::string why_not_forgotten(uint64_t run, uint64_t asker = 0) const;
+  std::string why_not_forgotten(uint64_t run) const;
+  bool awaits_members() const;
   std::optional<bool> is_whole(Held& held, bool departed_too);
   bool are_voters_full(bool may_use_reserves = false) const;
   bool may_tell_last_step(const RunMetadata& run) const;
   Outcome await_metadata_file(const RunMetadata& run, wire::Response& response);
+  static Outcome await_work(wire::Response& response);
   Outcome tell(const RunMetadata& run, wire::Response& response);
   Outcome tell_of_cluster(wire::Response& response);
+  bool awaits_shared_folders(const RunMetadata& run, bool with_copies);
   CopyCount least_copies(const RunMetadata& run);
   std::string irreplaceable_loss(const RunMetadata& run);
   RunStatus live_status(const RunMetadata& committed);
@@ -86,6 +90,7 @@ class ClientService {
   Drains& drains_;
   Admission admission_;
   HistoryReader history_reader_;
+  SeatWatch seat_watch_;
   std::list<Held> held_;
   const uint64_t issuer_ = services_.random() | 1;  ///< of tickets
 };

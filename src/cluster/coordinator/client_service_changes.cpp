@@ -1,5 +1,6 @@
 // The requests that change a run: stop, resume, forget, make it the latest, and replace its model.
 #include "cluster/coordinator/client_service.hpp"
+#include "cluster/identity.hpp"
 #include "cluster/latest_runs.hpp"
 #include "cluster/orders.hpp"
 #include "cluster/run_ids.hpp"
@@ -19,6 +20,10 @@ uint64_t last_step_after(const Request::Resume& resume, const RunDefinition& run
   return resume.steps() == 0 || has_missed_ending ? run.steps() : resume.steps();
 }
 
+Response::Outcome refuse_stop_of(const RunMetadata& failed, Response& response) {
+  return say(response, Response::REFUSED, "the run has failed before it could stop: " + failed.reason());
+}
+
 }  // namespace
 
 Response::Outcome ClientService::obey(Held& held, const RunMetadata& run, Response& response) {
@@ -26,7 +31,7 @@ Response::Outcome ClientService::obey(Held& held, const RunMetadata& run, Respon
   if (!request.has_order()) return say(response, Response::BAD_INPUT, "the request has no order");
   if (has_obeyed(run, request.order())) {
     if (request.has_stop() && !request.stop().at_once() && run.phase() == RUN_FAILED)
-      return say(response, Response::REFUSED, "the run has failed before it could stop: " + run.reason());
+      return refuse_stop_of(run, response);
     return confirm_phase(run, response);
   }
   if (is_too_old(run, request.order())) {
@@ -64,6 +69,9 @@ Response::Outcome ClientService::replace_model(const Request::ReplaceModel& requ
 }
 
 Response::Outcome ClientService::stop(const Request& request, const RunMetadata& run, Response& response) {
+  // An earlier coordinator may have taken this stop, and named its step.
+  if (run.phase() == RUN_FAILED && !request.stop().at_once() && request.stop().has_step())
+    return refuse_stop_of(run, response);
   if (run.phase() != RUN_ACTIVE) return confirm_phase(run, response);
   if (const auto step = run_job_.request_stop(request.order().id(), request.stop())) response.set_step(*step);
   if (!request.stop().at_once() && !run_job_.waiting().empty()) {
@@ -103,6 +111,7 @@ Response::Outcome ClientService::resume(Held& held, const RunMetadata& run, Resp
   };
   // The client may just have had the nodes read their copies.
   if (steps == last_saved_step(run)) membership_.call_roll();
+  run_job_.drop_stops();
   return commit_if_it_fits(registry_, activate, response);
 }
 
@@ -113,12 +122,15 @@ Response::Outcome ClientService::bring_forward(Held& held, const RunMetadata& ru
   // A commit that the keepers cannot sync would keep users from their results too.
   if (are_voters_full()) return stay_latest(held, run, response);
   const RunMetadata* active = registry_.active_run();
+  if (request.has_resume()) run_job_.drop_stops();
   registry_.change([&](Metadata& metadata) {
     // An active run must stay the metadata's last, and whoever began it may still mean it.
     if (active == nullptr || active == &run) make_latest(metadata, run, registry_.generation());
     RunMetadata& edited = *std::ranges::find(*metadata.mutable_runs(), run.id(), &RunMetadata::id);
     if (&edited != &latest_run(metadata)) mark_as_latest(metadata, edited);
     note_order(edited, request.order().id());
+    for (const std::string& name : request.make_latest().respelt())
+      note_respelt(fit_for_metadata(name), *edited.mutable_definition());
   });
   return Response::NOT_YET;
 }
@@ -160,11 +172,16 @@ bool ClientService::are_voters_full(bool may_use_reserves) const {
 }
 
 /// Empty unless a client is reading that run, or any if it is 0. The `asker` itself does not count.
-std::string ClientService::why_not_forgotten(uint64_t run, uint64_t asker) const {
+/// A client that hands its run in has read all that it needs, so no submission waits for it.
+std::string ClientService::why_not_forgotten(uint64_t run) const {
+  std::set<uint64_t> submitters;
+  for (const Held& held : held_) {
+    if (run == 0 && held.request.submit().reader() != 0) submitters.insert(held.request.submit().reader());
+  }
   for (const auto& [name, member] : membership_.members()) {
     for (const wire::Heartbeat::Reading& reading : member.latest.readings()) {
       const uint64_t read = reading.run();
-      if (asker != 0 && reading.reader() == asker) continue;
+      if (submitters.contains(reading.reader())) continue;
       if ((run == 0 || read == run) && find_run(registry_.metadata(), read) != nullptr)
         return fmt::format("run {} is being read, as by `halo archive`, and is forgotten when that has ended",
                            read);

@@ -21,11 +21,10 @@ bool can_keep_metadata_without(const Membership& membership, const Member& drain
 
 /// Whether the others have too few disks for the run's next step to be confirmed.
 bool needs_disk_of(const RunMetadata& run, const Membership& membership, const Member& member) {
-  if (run.phase() != RUN_ACTIVE || member.medium() == Medium::memory) return false;
+  if (run.phase() != RUN_ACTIVE || !membership.site(member.site)->counts_as_disk()) return false;
   Holders others;
   std::ranges::remove_copy(membership.sites(), std::back_inserter(others), membership.site(member.site));
-  return count_of(others).disks <
-         std::min(membership.disks_needed(run), std::max(told_places(run.last_saved()), 1U));
+  return count_of(others).disks < disks_needed(run);
 }
 
 bool needs_for_copies(const RunMetadata& run, const Membership& membership, const Member& member) {
@@ -116,6 +115,10 @@ void Drains::issue_folder_ids() {
 Response::Outcome Drains::drain(const wire::Request& request, Response& response) {
   const std::string& node = request.drain();
   const Member* member = membership_.find(node) ? membership_.find(node) : membership_.at(node);
+  // Another node may have taken the name since.
+  if (member && request.has_folder_key() && member->folder_key() != request.folder_key() && !member->leaving)
+    member = nullptr;
+  if (member && member->leaving) response.set_folder_key(member->folder_key());
   if (member && request.has_seconds_left() && why_refused(*member).empty()) {
     membership_.set_deadline(member->name(), request.seconds_left());
     if (!member->leaving) begin(*member);  // Nodes may keep arriving until the deadline.

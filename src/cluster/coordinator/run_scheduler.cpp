@@ -103,6 +103,7 @@ void RunScheduler::watch_speeds() {
     paces.push_back({name, static_cast<double>(status.threads()), static_cast<double>(status.agents()),
                      step.compute() + step.codec(), step.compute() + step.codec() + step.waiting()});
     paces.back().stops_slowness = 1 / (1 - std::clamp(member.latest.stopped_share(), 0.0, 0.99));
+    paces.back().round_trip_seconds = member.latest.round_trip_seconds();
     if (!member.owes_speed_test()) paces.back().test_seconds = member.latest.speed_test_seconds();
   }
   const SlowNodes::Orders orders = slow_nodes_.review(paces, now);

@@ -35,7 +35,7 @@ SuccessorChoice::Outcome SuccessorChoice::avoid(const std::set<std::string>& unf
     if (name != services_.name && !member.leaving && !unfit.contains(name)) fit.push_back(&member);
   }
   if (unfit.empty() || fit.empty()) return Outcome::none;
-  return nominate(*fit[services_.random() % fit.size()], "has not been seen to damage its messages");
+  return nominate(*fit[services_.random() % fit.size()], "is under no such suspicion");
 }
 
 SuccessorChoice::Outcome SuccessorChoice::nominate(const Member& successor, std::string_view merit) {

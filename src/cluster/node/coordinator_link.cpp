@@ -16,6 +16,7 @@ KeepOrder decode(const wire::Housekeeping::Keep& keep) {
   for (const SaveId& segment : segment_ids_in(keep.recording(), order.moment.run))
     order.saves.insert(segment);
   for (const wire::SaveId& segment : keep.segments_being_read()) order.saves.insert(wire::decode(segment));
+  order.replaced = {keep.replaced().begin(), keep.replaced().end()};
   std::set<SaveId> passed;
   for (const wire::SaveId& unannounced_checkpoint : keep.passed_unannounced_checkpoints())
     passed.insert(wire::decode(unannounced_checkpoint));
@@ -196,10 +197,17 @@ void CoordinatorLink::tidy(const wire::Housekeeping& housekeeping) {
 }
 
 /// Whether this node's metadata file has changes that the order lacks. Later ones on its own timeline do not
-/// count: an order is safe for all that follows it there.
+/// count: an order is safe for all that follows it there, unless the run has taken another import since.
 bool CoordinatorLink::knows_better(const wire::Housekeeping::Keep& keep, uint64_t timeline) const {
   const MetadataFile* own = metadata_files_.find(keep.moment().run());
   if (own == nullptr) return false;
+  try {
+    if (!keep.import().empty() && run_in(*own).imported().manifest() != keep.import() &&
+        !covers(keep.versions(), own->head().versions()))
+      return true;
+  } catch (const Corrupt&) {
+    return true;
+  }
   VersionVector elsewhere = own->head().versions();
   elsewhere.mutable_changes()->erase(timeline);
   return !covers(keep.versions(), elsewhere);

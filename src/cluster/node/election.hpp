@@ -98,6 +98,7 @@ class Election {
   AwakeClock clock_;
   std::optional<wire::Term> first_term_;
   Duration renewed_{};
+  Duration lease_slack_{};  ///< that the latest lease was given
   std::unique_ptr<HeldLease> held_lease_;
   std::vector<Address> complainants_;
   Ticker ticker_;

@@ -38,6 +38,12 @@ CheckpointStore::Saving& Participant::saving(uint64_t step) {
       .beside = places_,
       .plain_bytes = static_cast<uint64_t>(chunk_bytes_per_state_byte * static_cast<double>(memory_bytes_)),
       .memory_bytes = save_memory_bytes()};
+  if (places_) {
+    // This list is from the start of the epoch, when the save that had failed still took room.
+    auto replicas = std::make_shared<Replicas>(*order.replicas);
+    for (Replica& replica : *replicas) replica.free_bytes = Replica().free_bytes;
+    order.replicas = replicas;
+  }
   saving_ = recorder_->begin_save(
       std::move(order), repeats_segment_, [this, step](const SaveResult& result, const auto& recorded) {
         if (!result.failure.empty())

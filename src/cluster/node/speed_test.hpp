@@ -1,6 +1,8 @@
-// Times a fixed piece of work when the coordinator asks, and notes how much this process is stopped: see
-// coordinator/suspects/slow_nodes.hpp.
+// Times a fixed piece of work when the coordinator asks, and notes how much this process is stopped and how
+// slow its link is: see coordinator/suspects/slow_nodes.hpp.
 #pragma once
+
+#include <array>
 
 #include "cluster/services.hpp"
 #include "cluster/timing.hpp"
@@ -38,7 +40,11 @@ class SpeedTest {
     heartbeat.set_speed_test(ended_);
     heartbeat.set_speed_test_seconds(seconds_);
     heartbeat.set_stopped_share(std::min(last_share_, share_before_));
+    heartbeat.set_sent_at(loop_.now().count());
+    heartbeat.set_round_trip_seconds(seconds_of(std::ranges::min(past_round_trips_)));
   }
+
+  void note_round_trip(Duration time) { longest_round_trip_ = std::max(longest_round_trip_, time); }
 
  private:
   /// The whole run waits for a slow node, so its time is judged from the slices that it has done by then.
@@ -50,9 +56,14 @@ class SpeedTest {
   void note_stop() {
     const Duration gap = loop_.now() - std::exchange(ticked_, loop_.now());
     if (gap > 2 * tick_period) stopped_ += gap - tick_period / 2;
+    lateness_ = std::max(lateness_, gap - tick_period);
     if ((period_ += gap) < period_of_stops) return;
     share_before_ = std::exchange(last_share_, seconds_of(stopped_) / seconds_of(period_));
-    stopped_ = period_ = {};
+    if (longest_round_trip_ != Duration()) {
+      std::shift_left(past_round_trips_.begin(), past_round_trips_.end(), 1);
+      past_round_trips_.back() = longest_round_trip_ > 8 * lateness_ ? longest_round_trip_ : Duration();
+    }
+    stopped_ = period_ = longest_round_trip_ = lateness_ = {};
   }
 
   Loop& loop_;
@@ -62,6 +73,9 @@ class SpeedTest {
   double seconds_ = 0;
   Duration ticked_ = loop_.now(), period_{}, stopped_{};
   double last_share_ = 0, share_before_ = 0;
+  Duration longest_round_trip_{}, lateness_{};
+  /// The longest of each period, unless this process was itself late enough to explain it.
+  std::array<Duration, 3> past_round_trips_{};
   Ticker ticker_{loop_, tick_period, [this] { note_stop(); }};
   Lifetime lifetime_;
 };

@@ -43,6 +43,13 @@ class AgreedKeeper final : public Keeper {
     });
   }
 
+  bool lacks_seat() const override {
+    if (context_.leaving || voter_.disk_failed()) return false;
+    const RegisterState& state = voter_.register_state();
+    return !informed() || !state.outgoing().empty() ||
+           std::ranges::count(state.voters(), context_.voter_id) == 0;
+  }
+
   void persist(CommittedValue committed_value, std::function<void(bool)> done) override {
     follower_->persist(std::move(committed_value), std::move(done));
   }
@@ -99,6 +106,7 @@ class AgreedKeeper final : public Keeper {
 
   void tick() {
     context_.loop.after(tick_interval, lifetime_.guard([this] { tick(); }));
+    context_.stops.tick(context_.loop.now());
     if (known_leader_ && context_.since(known_leader_->heard_at) > leader_silence) known_leader_.reset();
     if ((!gone_.empty() || !stand_ins_.empty()) && context_.since(declared_at_) > declaration_lasts) {
       gone_.clear();
@@ -129,8 +137,11 @@ class AgreedKeeper final : public Keeper {
   bool may_stand() const {
     const std::set<Address> voters = voters_of(voter_.register_state());
     const auto is_gone = [this](const Address& address) { return is_among(address, gone_); };
-    return voters.contains(context_.address()) ||
-           (std::ranges::count(stand_ins_, context_.address()) > 0 && std::ranges::all_of(voters, is_gone));
+    // An empty disk knows only the first voters. One of those may run, and be drained: it does not stand
+    // itself.
+    const bool knows_no_voter = voter_.register_state().generation() == 0 && context_.bootstrapped != 0;
+    return voters.contains(context_.address()) || (std::ranges::count(stand_ins_, context_.address()) > 0 &&
+                                                   (knows_no_voter || std::ranges::all_of(voters, is_gone)));
   }
 
   void resign() {

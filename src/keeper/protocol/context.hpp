@@ -11,6 +11,7 @@
 #include "platform/disk.hpp"
 #include "platform/loop.hpp"
 #include "platform/network.hpp"
+#include "platform/stop_meter.hpp"
 
 namespace halo::keeping {
 
@@ -41,7 +42,8 @@ class Context {
 
   /// A random number that is not zero.
   uint64_t draw() { return random_() | 1; }
-  Duration since(Duration moment) const { return loop.now() - moment; }
+  /// The time that counts towards a time-out.
+  Duration since(Duration moment) const { return std::max(loop.now() - moment - stops.slack(), Duration()); }
   const Address& address() const { return voter_id.address(); }
 
   /// `slot` names the body's place in an envelope, such as &Envelope::mutable_vote.
@@ -86,6 +88,7 @@ class Context {
   VoterId voter_id;
   uint64_t bootstrapped = 0;  ///< as in Saved; only the Voter sets it
   Address former_address;     ///< as in Ask; only the Voter sets it
+  StopMeter stops{loop.now()};
   bool leaving = false;
   std::set<uint64_t> drained_folders;  ///< see Keeper::know_drained_folders
 };

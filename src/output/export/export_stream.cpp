@@ -7,6 +7,8 @@
 namespace halo {
 namespace {
 
+constexpr size_t stretch_bytes = size_t{1} << 20;
+
 /// As NumPy names them, in the order of Scalar.
 constexpr std::array numpy_types = {"|b1", "|i1", "<i2", "<i4", "<i8", "|u1",
                                     "<u2", "<u4", "<u8", "<f4", "<f8", "<u8"};
@@ -74,10 +76,26 @@ Written export_series_stream(const RecordedSeries& series, const ExportOrder& or
   const Written superseded = check_files_beside(order.out);
   OutputFile file(order.out);
   file.write(json_line(head));
-  series.scan([&](const Rows& rows, uint64_t last_step) {
-    file.write(text_of(batches_of(series.tables(), rows)));
-    file.write(json_line({{"through_step", last_step}}));
+  // Where a stretch of steps ends depends only on the rows, and not on the saves that have stored them.
+  Rows stretch{std::vector<Bytes>(series.tables().size())};
+  const auto end_stretch = [&](uint64_t step) {
+    file.write(text_of(batches_of(series.tables(), stretch)));
+    file.write(json_line({{"through_step", step}}));
+    for (Bytes& rows : stretch.of_table) rows.clear();
+  };
+  std::optional<uint64_t> read, ended;
+  series.scan([&](const Rows& some, uint64_t last_step) {
+    for (auto& [step, rows] : series.by_step(some)) {
+      size_t bytes = 0;
+      for (size_t table = 0; table < rows.of_table.size(); ++table) {
+        stretch.of_table[table].append(std::exchange(rows.of_table[table], {}));
+        bytes += stretch.of_table[table].size();
+      }
+      if (bytes >= stretch_bytes) end_stretch(ended.emplace(step));
+    }
+    read = last_step;
   });
+  if (read && read != ended) end_stretch(*read);
   file.write(json_line({{"end", true}}));
   return PendingPath::commit_together({&file.close()}, superseded);
 }

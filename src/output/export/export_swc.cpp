@@ -90,6 +90,25 @@ std::string swc_of(std::span<const Joint> joints, const Domain& domain) {
   return text;
 }
 
+class TreeFile {
+ public:
+  /// Leaves only the naming to be done.
+  PendingPath& write(const std::filesystem::path& path, const std::string& text) {
+    PendingPath& nameless = nameless_.emplace(path);
+    if (nameless.write_nameless(text)) return nameless;
+    nameless_.reset();
+    OutputFile& file = named_.emplace(path);
+    file.write(text);
+    PendingPath& written = file.close();
+    written.sync();
+    return written;
+  }
+
+ private:
+  std::optional<PendingPath> nameless_;
+  std::optional<OutputFile> named_;
+};
+
 }  // namespace
 
 Written export_swc(SavedRun& run, const ExportOrder& order, Workers& workers) {
@@ -111,7 +130,7 @@ Written export_swc(SavedRun& run, const ExportOrder& order, Workers& workers) {
   const auto path_of = [&](const std::vector<Joint>& tree) {
     return order.out / (text_of_id(tree[0].id) + ".swc");
   };
-  std::deque<std::optional<OutputFile>> files;
+  std::deque<TreeFile> files;
   std::vector<PendingPath*> pending;
   std::vector<std::vector<Joint>> batch;
   size_t batch_joints = 0;
@@ -125,13 +144,8 @@ Written export_swc(SavedRun& run, const ExportOrder& order, Workers& workers) {
         refuse_unsized(model.world, order);
       std::ranges::sort(tree, {}, [](const Joint& joint) { return std::pair(joint.parent, joint.id); });
       require_exported_if_there(path_of(tree));
-      OutputFile& file = files[first + index].emplace(path_of(tree));
-      file.write(heading);
       const std::string points = swc_of(tree, model.domain);
-      file.write(seal_of(points));
-      file.write(points);
-      pending[first + index] = &file.close();
-      pending[first + index]->sync();
+      pending[first + index] = &files[first + index].write(path_of(tree), heading + seal_of(points) + points);
     });
     for (const std::vector<Joint>& tree : std::exchange(batch, {})) leftovers.erase(path_of(tree));
     batch_joints = 0;

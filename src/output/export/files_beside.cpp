@@ -58,7 +58,7 @@ bool is_exported_series(const fs::path& path, std::string grid) {
         root.open_group("Steps/PointDataOffsets").names() == arrays)
       answer.write("y", 1);
   };
-  return !text_in(read_apart(path, look).get()).empty();
+  return !text_in(read_confined(path, look).get()).empty();
 }
 
 /// Some of them may not exist.

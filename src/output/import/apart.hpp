@@ -29,6 +29,11 @@ class ApartOutput {
 /// memory, so call this before any key is read if the output has bytes of the file.
 std::shared_ptr<std::FILE> read_apart(const std::string& file, const std::function<void(ApartOutput&)>& work);
 
+/// The same in a child that can only read `file` and answer, where the kernel can see to that. A flaw in the
+/// library may have written its output.
+std::shared_ptr<std::FILE> read_confined(const std::string& file,
+                                         const std::function<void(ApartOutput&)>& work);
+
 /// All of such a file.
 std::string text_in(std::FILE* file);
 

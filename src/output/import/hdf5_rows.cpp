@@ -377,6 +377,10 @@ class SpilledRows final : public RowSource {
       return false;
     }
     const Table& table = tables_.tables.at(head.table);
+    if (const uint32_t gap = head.spelling.float_gap;
+        gap != 0 && checked_gaps_.emplace(head.table, gap).second &&
+        std::ranges::count(columns_of(table), gap, &Column::offset) == 0)
+      throw BadInput(file_name_ + " is damaged: the process that read it has named no column");
     row_.resize(table.row_bytes);
     if (std::fread(row_.data(), row_.size(), 1, rows_.get()) != 1) fail();
     take({&table, row_, head.number, head.spelling});
@@ -396,6 +400,7 @@ class SpilledRows final : public RowSource {
   std::string file_name_;
   std::shared_ptr<std::FILE> rows_;
   Bytes row_;
+  std::set<std::pair<uint64_t, uint32_t>> checked_gaps_;
 };
 
 /// Exports of 0.2.0 and earlier have them only as the attributes of /settings.
@@ -408,7 +413,7 @@ std::map<std::string, std::string> settings_in(const std::filesystem::path& path
       out.write(value.c_str(), std::min(value.find('\0'), value.size()) + 1);
     }
   };
-  std::istringstream values(text_in(read_apart(path, copy).get()));
+  std::istringstream values(text_in(read_confined(path, copy).get()));
   std::map<std::string, std::string> settings;
   for (const detail::Parameter& parameter : model.parameters) {
     if (std::string value; std::getline(values, value, '\0') && !value.empty())
@@ -447,7 +452,7 @@ std::optional<Provenance> hdf5_provenance(const std::filesystem::path& path, con
       throw BadInput(fmt::format("{}, /: it cannot be read ({})", path.string(), error.what()));
     }
   };
-  const std::string text = text_in(read_apart(path, copy).get());
+  const std::string text = text_in(read_confined(path, copy).get());
   if (text.empty()) return std::nullopt;
   Provenance provenance = Provenance::parse(text, path.string() + ", /provenance");
   if (provenance.settings.empty()) provenance.settings = settings_in(path, model);
@@ -456,7 +461,7 @@ std::optional<Provenance> hdf5_provenance(const std::filesystem::path& path, con
 
 std::function<std::unique_ptr<RowSource>()> hdf5_rows(const ImportTables& tables,
                                                       const std::filesystem::path& path) {
-  const std::shared_ptr<std::FILE> rows = read_apart(path, [&](ApartOutput& out) {
+  const std::shared_ptr<std::FILE> rows = read_confined(path, [&](ApartOutput& out) {
     Hdf5Reader reader(tables, path);
     out.expect_room_for(reader.bytes());
     const RowSource::Take take = [&](const RowSource::Row& row) {

@@ -35,11 +35,13 @@ void require_rows_of_earlier_jobs(const RunMetadata& run, uint64_t first_asked) 
   const uint64_t first = run.recording().end_step() == 0
                              ? run.definition().first_step()
                              : std::min(run.recording().first_step(), run.definition().first_step());
-  if (first <= std::max(first_asked, chain.step())) return;
+  // An origin with a run and no state is that of a client's run, which a job has gone on with.
+  const uint64_t began = chain.run() != 0 && chain.hash().empty() ? chain.recorded_from() : chain.step();
+  if (first <= std::max(first_asked, began)) return;
   throw BadInput(fmt::format(
       "the rows here begin at step {0}, but the chain of jobs began at step {1}. Read the job's archives for "
       "any earlier rows, or give --first-step {2}",
-      first, chain.step(), first + 1));
+      first, began, first + 1));
 }
 
 }  // namespace

@@ -43,8 +43,15 @@ Handle part_of(hid_t dataset, const Shape& start, const Shape& count) {
   return space;
 }
 
+/// Creation properties of the class `kind`, with which the same content gives the same bytes at any time.
+Handle without_times(hid_t kind) {
+  Handle properties(H5Pcreate(kind));
+  checked(H5Pset_obj_track_times(properties, false));
+  return properties;
+}
+
 Handle fill_with_nan(Scalar scalar) {
-  Handle properties(H5Pcreate(H5P_DATASET_CREATE));
+  Handle properties = without_times(H5P_DATASET_CREATE);
   const double nan = std::numeric_limits<double>::quiet_NaN();
   if (scalar == Scalar::f32 || scalar == Scalar::f64)
     checked(H5Pset_fill_value(properties, H5T_NATIVE_DOUBLE, &nan));
@@ -220,7 +227,8 @@ Group Group::create_file(const PendingPath& path) {
   checked(H5Pset_libver_bounds(properties, H5F_LIBVER_V18, H5F_LIBVER_V110));
   checked(H5Pset_fclose_degree(properties, H5F_CLOSE_STRONG));
   checked(H5Pset_file_locking(properties, false, true));  // nobody else knows the temporary name
-  return Group(Handle(H5Fcreate(path.temporary().c_str(), access, H5P_DEFAULT, properties)));
+  return Group(
+      Handle(H5Fcreate(path.temporary().c_str(), access, without_times(H5P_FILE_CREATE), properties)));
 }
 
 Group Group::open_file(const std::filesystem::path& path) {
@@ -234,7 +242,8 @@ Group Group::open_file(const std::filesystem::path& path) {
 }
 
 Group Group::create_group(const std::string& name) {
-  return Group(Handle(H5Gcreate2(handle_, name.c_str(), H5P_DEFAULT, H5P_DEFAULT, H5P_DEFAULT)));
+  return Group(
+      Handle(H5Gcreate2(handle_, name.c_str(), H5P_DEFAULT, without_times(H5P_GROUP_CREATE), H5P_DEFAULT)));
 }
 
 Dataset Group::create_dataset(const std::string& name, Scalar scalar, const Shape& row_shape) {

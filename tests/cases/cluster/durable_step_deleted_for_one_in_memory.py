@@ -14,6 +14,7 @@ from _rig import CONTROL, Cluster, compiled, main, sets, sh, until
 
 def case(folder):
     c = Cluster(folder, 3, in_memory=[2, 3])
+    c.env["HALO_ALLOW_MEMORY"] = "1"  # Without it, one disk confirms nothing.
     disk = c.data(1).parent
     sh(
         f"truncate -s 600M {folder}/image && mkfs.ext4 -q -m0 {folder}/image && mount -o loop "

@@ -13,6 +13,7 @@ from _rig import CONTROL, Cluster, compiled, main, until
 
 def case(folder):
     c = Cluster(folder, 3, spare=3, in_memory=[] if CONTROL else [2, 3])
+    c.env["HALO_ALLOW_MEMORY"] = "1"  # Without it, one disk confirms nothing.
     c.start(), c.await_nodes()
     run = c.submit(compiled(folder), "--seed=1", "--steps=50", "--save-every=0")
     saved = [event for event in c.finish(run) if event["event"] == "saved"][-1]

@@ -16,6 +16,7 @@ EVERY = 20
 
 def case(folder):
     c, model = Cluster(folder, 4, in_memory=[1, 2]), compiled(folder)
+    c.env["HALO_ALLOW_MEMORY"] = "1"  # Without it, one disk confirms nothing.
     disk = c.data(4).parent
     sh(f"cd {folder} && truncate -s 400M image && mkfs.ext4 -q -m0 image && mount -o loop image {disk}")
     if not CONTROL:

@@ -260,3 +260,36 @@ def must_run(source, steps):
             + (str(wanted) if wanted.code != got.code or got.code == 0 else "too")
         )
     ok(f"the run and the reference gave {got}")
+
+
+def compilers_must_agree(source, steps):
+    """Ends the script."""
+    if not (shutil.which("g++") and shutil.which("clang++")):
+        no_case("it needs both g++ and clang++")
+    gcc, clang = (run(source, steps, HALO_CXX=compiler) for compiler in ("g++", "clang++"))
+    told = f"g++ gave {gcc} and clang++ {clang}"
+    if gcc.code != 0 or clang.code != 0:
+        no_case(told)
+    (ok if gcc.digest == clang.digest else bug)(told)
+
+
+def build_project(lines, compiler):
+    """Builds model.cpp as colony.so, in a CMake project that ends with `lines`. Returns the error, if any."""
+    (FOLDER / "CMakeLists.txt").write_text(f"""
+cmake_minimum_required(VERSION 3.25)
+project(colony CXX)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+find_package(halo REQUIRED)
+halo_add_model(colony model.cpp {FOLDER})
+{lines}
+""")
+    for arguments in (
+        ["--install", Path(HALO).resolve().parents[1], "--prefix", "installed"],
+        ["-S.", "-Bout", f"-DCMAKE_PREFIX_PATH={FOLDER}/installed", f"-DCMAKE_CXX_COMPILER={compiler}"],
+        ["--build", "out"],
+    ):
+        done = subprocess.run(["cmake", *arguments], cwd=FOLDER, capture_output=True, text=True, timeout=280)
+        if done.returncode != 0:
+            error = f"cmake {arguments[0]} fails: " + " ".join(done.stderr.split())[:300]
+            return error if arguments[0] == "--build" else no_case(error)
+    return None

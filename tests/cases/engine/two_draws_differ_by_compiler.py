@@ -1,9 +1,7 @@
-"""A rule makes two draws in one expression, and g++ and clang++ give other bits, both with exit code 0 and
-no warning.
+"""A rule makes two draws in one expression, and g++ and clang++ give other bits, both with exit code 0.
 
 Class: broken promise
-Promise: P9 ("g++ and clang++ give a well-defined model the same bits"). docs/repeatable.md lists this under
-  what halo cannot see.
+Promise: P9 ("g++ and clang++ give a well-defined model the same bits").
 """
 
 import shutil
@@ -37,6 +35,6 @@ if gcc.code == 2 and clang.code == 2 and not CONTROL:
     ok(f"both builds are refused: {gcc}")
 if gcc.code != 0 or clang.code != 0:
     no_case(f"g++: {gcc}; clang++: {clang}")
-if gcc.digest != clang.digest and not all("model.cpp:" in result.error for result in (gcc, clang)):
-    bug(f"g++ gave {gcc} and clang++ {clang}, with exit code 0 and no warning")
-ok(f"the same bits, or a warning that names the line: g++ {gcc}, clang++ {clang}")
+if gcc.digest != clang.digest:
+    bug(f"g++ gave {gcc} and clang++ {clang}, with exit code 0")
+ok(f"the same bits: g++ {gcc}, clang++ {clang}")

@@ -136,6 +136,11 @@ def archives(folder="results"):
     return sorted(int(path.name.split("-")[1]) for path in Path(folder).glob("step-*"))
 
 
+def stored():
+    """The furthest step of which a scratch disk has a shard."""
+    return max(int(path.name.split("-")[0]) for path in Path("scratch").glob("*/vault/*/[0-9]*.piece"))
+
+
 def held_by(archive):
     """Step and digest, or None."""
     verdicts = halo("verify", archive, "--json", code=None).events("verified")
@@ -203,6 +208,25 @@ def cut_power():
     wait_for(
         "the end of all", lambda: not any(processes(word) for word in ("job", "job-node", "node", "etcd"))
     )
+
+
+def start_job_to_kill():
+    """Returns it, and a step that it has confirmed and not archived."""
+    job = start_job(*JUMPERS, ENDLESS, "--save-every=20", "--archive-every=1000", "--nodes=3")
+    wait_for("saves after an archive", lambda: latest() and job.told() > latest() + 40)
+    return job, job.told()
+
+
+def goes_on_from(told):
+    """The verdict on the job after that one."""
+    job = start_job(*JUMPERS, ENDLESS, "--save-every=20")
+    first = wait_for("a save", lambda: job.events("saved"))[0]["step"]
+    job.signal().finish()
+    if first <= told:
+        return f"BUG: step {told} was confirmed, but the next job has computed step {first} again"
+    if held_by("results/latest") != reference(*JUMPERS, f"--steps={latest()}"):
+        return "BUG: the next job's archive is wrong"
+    return f"ok: the next job has gone on from beyond step {told}"
 
 
 def rescue(note, out):

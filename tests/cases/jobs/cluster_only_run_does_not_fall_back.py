@@ -7,7 +7,21 @@ Promise: P86
 
 from pathlib import Path
 
-from _jobs import CONTROL, ENDLESS, halo, latest, lose, main, paced, start_job, wait_for, within
+from _jobs import (
+    CONTROL,
+    ENDLESS,
+    halo,
+    held_by,
+    latest,
+    lose,
+    main,
+    paced,
+    reference,
+    start_job,
+    table,
+    wait_for,
+    within,
+)
 
 
 def case():
@@ -22,9 +36,14 @@ def case():
     wait_for("an archive", lambda: furthest() > 1)
     lose(*([] if CONTROL else ["*/vault/*/*.piece"]))
     before = furthest()
-    if within(100, lambda: furthest() > before + 400):
-        return "ok: the run has gone on"
-    return f"BUG: 100 s after the loss the run is still at its archive of step {furthest()}"
+    if not within(100, lambda: furthest() > before + 400):
+        return f"BUG: 100 s after the loss the run is still at its archive of step {furthest()}"
+    job.signal().finish()
+    last = max(Path("results").glob("run-*"), key=lambda folder: latest(folder) or 0) / "latest"
+    result = reference("--from=origin", f"--steps={furthest()}", "--record-to=reference")
+    if held_by(last) != result or table(last, "spikes") != (table("reference", "spikes") or []):
+        return "BUG: the run has gone on, but its last archive has other bits or rows than the reference"
+    return "ok: the run has gone on"
 
 
 main(case)

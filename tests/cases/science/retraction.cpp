@@ -11,6 +11,7 @@ struct Retraction {
 
   void parameters(halo::Parameters& p) {
     p.add("speed", speed, {0, 2}, "of retraction");
+    p.add("growth_speed", growth.speed, {0, 2}, "before that");
     p.add("absorbing", absorbing, "the walls");
     p.add("height", height, {0, 1000}, "of the world");
   }

@@ -46,8 +46,8 @@ TEST(Integrate, WhatHasNoAnswerIsRefused) {
 }
 
 /// Calls check(power) with each of 200 seeds. power(low, high) draws 10 to a power between those.
-void for_many_settings(auto check) {
-  for (uint64_t seed = 0; seed < 200; ++seed) {
+void for_many_settings(auto check, uint64_t seeds = 200) {
+  for (uint64_t seed = 0; seed < seeds; ++seed) {
     SCOPED_TRACE(seed);
     Random dice({seed, 0}, 0);
     EXPECT_NO_THROW(check([&](double low, double high) { return std::pow(10, dice.uniform(low, high)); }));
@@ -103,6 +103,111 @@ TEST(Integrate, AnAmountStaysBelowItsTotalHoweverNarrowThePoleThere) {
       });
     }
     EXPECT_NEAR(state[0], total - half * back / (1 - back), 3e-5 * total) << half / total;
+  });
+}
+
+/// The same with 20 seeds, for equations that take many calls.
+void for_some_settings(auto check) { for_many_settings(check, 20); }
+
+double share_after_filling(double half, double back, double duration) {
+  std::array state{0.0};
+  for (int step = 0; step < 3; ++step) {
+    integrate(state, duration,
+              [&](const auto& y) { return std::array{(1 - y[0]) / (half + (1 - y[0])) - back}; });
+  }
+  return state[0];
+}
+
+TEST(Integrate, APoleMayBeOnlyHundredsOfDoublesWide) {
+  for_many_settings([](auto power) {
+    const double half = power(-13, -10), back = power(-3, -0.3);
+    EXPECT_NEAR(share_after_filling(half, back, power(0.5, 3)), 1, 1e-5) << half;
+  });
+}
+
+TEST(Integrate, APoleMayBeNarrowerThanTheGapBetweenTwoDoubles) {
+  const double share = share_after_filling(1e-18, 0.5, 10);
+  ASSERT_GT(share, 1 + 1e-5) << "this is right now: assert that, and take it out of docs/known-issues.md";
+  GTEST_SKIP() << "a known bug: the share is " << share << ", and should be 1";
+}
+
+/// Hill's function has no pole, but falls to 0 at the total and rises again beyond it.
+TEST(Integrate, ANarrowDipIsNotPassed) {
+  for_many_settings([](auto power) {
+    for (const int exponent : {2, 4}) {
+      const double half = power(-14.0 / exponent, -2), duration = power(0.3, 1.5);
+      std::array state{power(-2, -0.3)};
+      for (int step = 0; step < 3; ++step) {
+        integrate(state, duration, [&](const auto& y) {
+          const double bound = std::pow((1 - y[0]) / half, exponent);
+          return std::array{bound / (1 + bound) - 0.5};
+        });
+      }
+      EXPECT_NEAR(state[0], 1 - half, 1e-4) << half;
+    }
+  });
+}
+
+TEST(Integrate, SeveralVariablesSlideAlongTheirNarrowPole) {
+  for_some_settings([](auto power) {
+    const double half = power(-13, -8), weight = power(-0.3, 0), back = power(-1.3, -0.5);
+    std::array state{0.1, 0.1};
+    for (int step = 0; step < 4; ++step) {
+      integrate(state, 6, [&](const auto& y) {
+        const double left = 1 - y[0] - weight * y[1];
+        return std::array{3 * left / (half + left) - y[0], y[0] - back * y[1]};
+      });
+    }
+    EXPECT_NEAR(state[0], back / (back + weight), 1e-4) << half;
+  });
+}
+
+TEST(Integrate, AVariableFollowsAPoleOrAKinkThatMoves) {
+  for_some_settings([](auto power) {
+    const double width = power(-12, -6), duration = power(0.3, 0.7);
+    for (const bool is_kink : {false, true}) {
+      std::array state{0.0, 0.0};
+      integrate(state, duration, [&](const auto& y) {
+        const double lack = 1 + std::sin(y[1]) / 4 - y[0];
+        return std::array{(is_kink ? std::max(0.0, lack / width) : 3 * lack / (width + lack)) - y[0], 1.0};
+      });
+      EXPECT_NEAR(state[0], 1 + std::sin(duration) / 4, 1e-4) << width;
+    }
+  });
+}
+
+TEST(Integrate, AFastValveLetsTheSurplusThrough) {
+  for_some_settings([](auto power) {
+    const double rate = power(6, 12), duration = power(0.3, 1);
+    for (const double back : {0.0, power(-0.3, 0.3)}) {
+      std::array state{0.0, 0.0};
+      integrate(state, duration, [&](const auto& y) {
+        const double flow = rate * std::max(0.0, y[0] - 1 - back * y[1]);
+        return std::array{1 - flow, flow};
+      });
+      EXPECT_NEAR(state[1], (duration - 1) / (1 + back), 1e-4 * duration) << rate;
+    }
+  });
+}
+
+TEST(Integrate, ARootMayBalanceFarBelowTheTolerance) {
+  std::array state{1.0};
+  ASSERT_THROW(integrate(state, 10, [](const auto& y) { return std::array{0.01 - 1e7 * std::sqrt(y[0])}; }),
+               std::range_error)
+      << "this works now: assert that, and take it out of docs/known-issues.md";
+  GTEST_SKIP() << "a known bug: the step fails, and should end at 0";
+}
+
+TEST(Integrate, StiffRatesMayBeFloats) {
+  for_some_settings([](auto power) {
+    const auto rate = static_cast<float>(power(3, 10));
+    const double duration = power(0, 1.5);
+    std::array state{0.0, 1.0};
+    integrate(state, duration, [&](const auto& y) {
+      const auto follower = static_cast<float>(y[0]), leader = static_cast<float>(y[1]);
+      return std::array<double, 2>{rate * (leader - follower), -0.01F * leader};
+    });
+    EXPECT_NEAR(state[0], std::exp(-0.01 * duration), 1e-4) << rate;
   });
 }
 

@@ -21,10 +21,12 @@ uint64_t progress_on(sim::Machine& machine, uint64_t run) {
   return file ? decode_metadata_file(*file).head().progress() : 0;
 }
 
+/// But for sketches, which are replaced whenever a run at rest changes.
 std::set<std::string> files_on(sim::Machine& machine) {
   std::set<std::string> paths;
-  for (const Disk::Entry& file : machine.drive().list(std::string(checkpoint_store_folder)))
-    paths.insert(file.path);
+  for (const Disk::Entry& file : machine.drive().list(std::string(checkpoint_store_folder))) {
+    if (!is_sketch(file.path)) paths.insert(file.path);
+  }
   return paths;
 }
 

@@ -18,12 +18,22 @@ class MixedStorage : public testing::Test {
 
   void begin(const std::vector<Medium>& media, Memory word = Memory::refused) {
     cluster.emplace(media.size(), NodeOptions{.allows_memory = word == Memory::allowed});
+    nodes = 0;
     for (const Medium medium : media) cluster->machine(nodes++).faults.medium = medium;
   }
 
-  void add_disk() {
-    cluster->add_node().faults.medium = disk;
+  void add(Medium medium) {
+    cluster->add_node().faults.medium = medium;
     ++nodes;
+  }
+
+  /// Within a minute. The submission goes on afterwards.
+  bool confirms_a_run() {
+    is_confirmed = false;
+    cluster->client().submit({gossips(20), bytes_of("gossips")},
+                             [this](const auto& answer) { is_confirmed = !answer.refusal; });
+    cluster->world.run_for(1min);
+    return is_confirmed;
   }
 
   /// The fewest places that outlive a power cut, of any file of the step. 0 if it has no file.
@@ -70,6 +80,7 @@ class MixedStorage : public testing::Test {
 
   std::optional<SmallCluster> cluster;
   size_t nodes = 0;
+  bool is_confirmed = false;
 };
 
 struct Mixture {
@@ -93,7 +104,8 @@ INSTANTIATE_TEST_SUITE_P(Of, Mixtures,
                                          Mixture{{memory, memory, memory}, 2, STORAGE_MEMORY}));
 
 TEST_P(Mixtures, AStepIsAsSafeAsItCanBeAndNoSaferThanIsSaid) {
-  begin(GetParam().media, GetParam().storage == STORAGE_MEMORY ? Memory::allowed : Memory::refused);
+  const std::vector<Medium>& media = GetParam().media;
+  begin(media, std::ssize(media) - std::ranges::count(media, memory) < 2 ? Memory::allowed : Memory::refused);
   const Transcript& told = cluster->run_until_saved(gossips(60), 10);
   for (size_t saves = 1; saves <= 5; ++saves) {
     cluster->await([&] { return told.saved.size() >= saves; });
@@ -153,7 +165,7 @@ TEST_F(MixedStorage, AStepInMemoryIsCopiedToDisksThatJoin) {
   begin({memory, memory, memory}, Memory::allowed);
   cluster->expect_right_ending(cluster->run_until_saved(gossips(20), 20));
   for (const size_t disks : {1, 2}) {
-    add_disk();
+    add(disk);
     cluster->world.run_for(20s);
     EXPECT_EQ(durable_places_of(20), disks);
     EXPECT_EQ(cluster->status().runs(0).machines(), disks);
@@ -168,7 +180,7 @@ TEST_F(MixedStorage, ADrainDoesNotTradeADiskForMemory) {
   cluster->world.run_for(1min);
   EXPECT_FALSE(is_drained);
   EXPECT_THAT(cluster->reasons_to_wait, Contains(HasSubstr("too few of the other nodes have a disk")));
-  add_disk();
+  add(disk);
   cluster->await([&] { return is_drained; });
   cluster->machine(3).cut_power();
   cluster->machine(3).drive().restore({});
@@ -183,17 +195,58 @@ TEST_F(MixedStorage, DisksThatRefuseShardsDoNotKeepARunFromMemory) {
   EXPECT_LE(told.rollbacks.size(), 1);
 }
 
-TEST_F(MixedStorage, NoRunIsConfirmedInMemoryUntilADiskJoins) {
+TEST_F(MixedStorage, NoRunIsConfirmedInMemoryUntilDisksJoin) {
   begin({memory, memory, memory});
-  bool is_confirmed = false;
-  cluster->client().submit({gossips(20), bytes_of("gossips")},
-                           [&](const auto& answer) { is_confirmed = !answer.refusal; });
-  cluster->world.run_for(1min);
-  EXPECT_FALSE(is_confirmed);
+  EXPECT_FALSE(confirms_a_run());
   EXPECT_THAT(cluster->reasons_to_wait, Contains(HasSubstr("--allow-memory")));
-  add_disk();
+  add(disk);
+  add(disk);
   cluster->await([&] { return is_confirmed; });
   cluster->expect_right_ending(cluster->watch());
+}
+
+TEST_F(MixedStorage, NorOnOneDiskOrInOneSharedFolderBesideMemory) {
+  for (const Medium medium : {disk, shared}) {
+    begin({memory, medium, memory});
+    EXPECT_FALSE(confirms_a_run());
+    EXPECT_THAT(cluster->reasons_to_wait, Contains(HasSubstr("--allow-memory")));
+    add(medium);
+    cluster->await([&] { return is_confirmed; });
+    const Transcript& told = cluster->watch();
+    cluster->expect_right_ending(told);
+    for (const SavedStep& saved : told.saved) EXPECT_EQ(saved.copies(), 2);
+  }
+}
+
+TEST_F(MixedStorage, ANodeAllowsOnlyItsOwnMemory) {
+  begin({memory, memory, memory});
+  cluster->world.run_for(1s);
+  cluster->options.allows_memory = true;
+  add(memory);
+  EXPECT_FALSE(confirms_a_run());
+  add(memory);
+  cluster->await([&] { return is_confirmed; });
+  cluster->expect_right_ending(cluster->watch());
+  cluster->world.run_for(5s);
+  for (const size_t node : {0, 1, 2}) {
+    for (const size_t allowed : {3, 4}) EXPECT_THAT(files_on(node), testing::IsSubsetOf(files_on(allowed)));
+  }
+}
+
+TEST_F(MixedStorage, NeitherAStopNorAForgetIsConfirmedOnOneDiskOfTwo) {
+  begin({memory, memory, disk, disk});
+  cluster->run_until_saved(gossips(100'000), 20);
+  const auto note = [&](const auto& answer) { is_confirmed = !answer.refusal; };
+  for (const bool forgets : {false, true}) {
+    cluster->machine(3).crash();
+    cluster->world.run_for(20s);
+    is_confirmed = false;
+    forgets ? cluster->client().forget(0, note) : cluster->client().stop(0, note, /*at_once=*/true);
+    cluster->world.run_for(1min);
+    EXPECT_FALSE(is_confirmed) << forgets;
+    cluster->machine(3).start();
+    cluster->await([&] { return is_confirmed; });
+  }
 }
 
 TEST_F(MixedStorage, AStepWaitsForADiskThatRefusesItAndIsNotComputedAgain) {
@@ -217,7 +270,7 @@ TEST_F(MixedStorage, ARunThatLosesOneOfItsTwoDisksWaitsForAnother) {
   cluster->machine(3).cut_power();
   cluster->world.run_for(2min);
   EXPECT_FALSE(told.ending);
-  add_disk();
+  add(disk);
   cluster->expect_right_ending(told);
   for (const SavedStep& saved : told.saved) EXPECT_EQ(told_places(saved), 2);
 }
@@ -232,6 +285,20 @@ TEST_F(MixedStorage, AStepIsNotCalledDurableWhileOnlyMemoryListsIt) {
   cluster->world.run_for(1min);
   EXPECT_THAT(told.saved_steps(), ElementsAre(10));
   for (const size_t node : {3, 4}) cluster->machine(node).faults.disk_fails = nullptr;
+  cluster->expect_right_ending(told);
+}
+
+TEST_F(MixedStorage, ANewCoordinatorTellsOfTheStepBeforeOneThatHasLostADiskInItsCommit) {
+  begin({memory, memory, memory, disk, disk});
+  const Transcript& told = cluster->run_until_saved(gossips(30), 10);
+  refuse_metadata_files(4);
+  cluster->world.run_for(20s);
+  sim::Machine& coordinator = cluster->coordinator();
+  coordinator.restart();
+  cluster->machine(4).crash();
+  EXPECT_EQ(cluster->status().runs(0).saved_step(), 10);
+  EXPECT_EQ(last_save_of(catalogue()).value().step, 10);
+  add(disk);
   cluster->expect_right_ending(told);
 }
 

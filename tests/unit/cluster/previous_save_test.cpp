@@ -229,12 +229,9 @@ TEST(PreviousSave, AndSoDoesOneThatOnlyJustFitsThemAll) {
   EXPECT_LE(rollbacks_of_a_larger_run("5220").size(), 1);
 }
 
-/// Expected to fail at times: see docs/known-issues.md.
 TEST(PreviousSave, ALargerOneCostsNoMoreOrEndsTheRunForLackOfRoom) {
-  size_t most = 0;
-  for (const char* agents : {"5280", "5400", "5490"})
-    most = std::max(most, rollbacks_of_a_larger_run(agents, {14, 14, 14, 14}, /*may_not_fit=*/true).size());
-  if (most > 1) GTEST_SKIP() << "N5: it took " << most << " rollbacks";
+  for (const char* agents : {"5280", "5400", "5490", "5600"})
+    EXPECT_LE(rollbacks_of_a_larger_run(agents, {14, 14, 14, 14}, /*may_not_fit=*/true).size(), 1) << agents;
 }
 
 TEST(PreviousSave, ThoseOfEarlierRunsTakeNoMoreRoomThanIsLeft) {

@@ -54,6 +54,20 @@ TEST_F(CopyPolicy, ACopyThatNothingRequiresLeavesRoomForTheNextSaves) {
   EXPECT_EQ(place_of(file), nullptr);
 }
 
+TEST_F(CopyPolicy, NoDiskMakesTheCopiesOnSharedStorageSurplus) {
+  for (const size_t site : {0, 1, 2}) {
+    sites[site].medium = Medium::shared;
+    sites[site].free_bytes = site;
+  }
+  const auto surplus_among = [&](const Holders& holders) {
+    return surplus_holder(want, {"", "0-0.piece", 10, 0, holders}, around);
+  };
+  want.durable_places = 2;
+  EXPECT_EQ(surplus_among({&sites[0], &sites[1], &sites[3]}), nullptr);
+  EXPECT_THAT(surplus_among({&sites[0], &sites[3], &sites[4]}), testing::AnyOf(&sites[3], &sites[4]));
+  EXPECT_EQ(surplus_among({&sites[0], &sites[1], &sites[2], &sites[3]}), &sites[0]);
+}
+
 TEST(Reconciler, MovesASaveThatIsOnlyBeingRead) {
   SmallCluster cluster(5);
   cluster.expect_right_ending(cluster.run_until_saved(gossips(10), 10));

@@ -37,5 +37,14 @@ TEST(RunAheadWindow, CoversSecondsByTheCoordinatorsClockWhateverTheNodesReport) 
   EXPECT_LT(window.through_step(100, 100), 120);
 }
 
+TEST(SlowSteps, ArePlannedOnlyAMinuteAheadAndAfterAFaultOneIsTimedFirst) {
+  EXPECT_EQ(RunAheadWindow(37).through_step(0, 0), 9U);
+  RunAheadWindow window(37, /*follows_fault=*/true);
+  window.note({}, 0s);
+  EXPECT_EQ(window.through_step(0, 0), 2U);
+  window.note({}, 15s);
+  EXPECT_EQ(window.through_step(1, 2), 5U);
+}
+
 }  // namespace
 }  // namespace halo

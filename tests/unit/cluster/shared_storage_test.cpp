@@ -50,6 +50,26 @@ struct KeptStepOnSharedStorage : testing::Test {
 
 TEST_F(KeptStepOnSharedStorage, IsFoundByItsId) { EXPECT_EQ(restart(), kept); }
 
+TEST_F(KeptStepOnSharedStorage, IsNotShownToAReaderAsLostMeanwhile) {
+  cluster.world.conditions().disk = {1ms, 1ms};
+  cluster.world.conditions().neighbour_slowdown = 3000;
+  for (size_t node = 0; node < nodes; ++node) cluster.machine(node).start();
+  const RunFiles files = RunFiles::of(catalogue());
+  ASSERT_EQ(files.saves.at(0).id, kept);
+  for (const Shard& shard : files.saves[0].shards) EXPECT_FALSE(shard.replicas.empty());
+}
+
+TEST_F(KeptStepOnSharedStorage, HasAllItsCopiesForAReaderThatCountsThem) {
+  cluster.world.conditions().disk = {50ms, 50ms};
+  for (size_t node = 0; node < nodes; ++node) cluster.machine(node).start();
+  const auto ask = [](Client& client, auto done) {
+    client.catalogue(0, done, false, {}, /*with_copies=*/true);
+  };
+  RunFiles files = RunFiles::of(cluster.ask<RunCatalogue>(ask).value.run);
+  ASSERT_EQ(files.saves.at(0).id, kept);
+  for (const Shard* shard : files.shards()) EXPECT_GE(shard->replicas.size(), 2) << shard->name;
+}
+
 TEST_F(KeptStepOnSharedStorage, IsFoundBehindADamagedManifest) {
   damage_manifest(*gone[0]);
   EXPECT_EQ(restart(), kept);

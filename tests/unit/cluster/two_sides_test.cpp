@@ -71,6 +71,25 @@ TEST_P(TwoSides, ARunWhoseStepsHaveReturnedIsNotDeniedWhileOnlyANewcomerHasItsMe
   expect_to_hear_of(run, stranger, all);
 }
 
+TEST_P(TwoSides, NorOneOfWhichOnlyTheUploadAndTheSketchHaveReturned) {
+  sim::Machine& newcomer = add_node_to_the_few();
+  const uint64_t run = finish_a_run(traveller, few);
+  newcomer.cut_power();
+  for (const size_t node : few) {
+    cluster.machine(node).cut_power();
+    sim::Drive& drive = cluster.machine(node).drive();
+    for (const Disk::Entry& file : drive.list(run_folder(run))) {
+      if (id_in_name(file.path).value().epoch != 0) drive.remove(file.path);
+    }
+  }
+  return_with_only_files();
+  remove_folder(few[1], metadata_files_folder);
+  cluster.machine(few[1]).start();
+  expect_to_wait_for(run, stranger, all);
+  newcomer.start();
+  expect_to_hear_of(run, stranger, all);
+}
+
 /// Expected to fail: see L4 in the README's known limits.
 TEST_P(TwoSides, NorOneOfWhichOnlyTheUploadHasReturned) {
   sim::Machine& newcomer = add_node_to_the_few();
@@ -81,7 +100,7 @@ TEST_P(TwoSides, NorOneOfWhichOnlyTheUploadHasReturned) {
     sim::Drive::Image image = cluster.machine(node).drive().durable();
     std::erase_if(image, [&](const auto& file) {
       const SaveId id = id_in_name(file.first).value_or(SaveId{});
-      return id.run == run && id.epoch != 0;
+      return id.run == run && (id.epoch != 0 || is_sketch(file.first));
     });
     cluster.machine(node).drive().restore(image);
   }

@@ -142,5 +142,88 @@ TEST_F(JobWithARun, WaitsForAClusterThatRecomputesAKeptStep) {
   EXPECT_EQ(job.fallbacks, 0);
 }
 
+TEST_F(JobWithARun, LetsLatestPassNoKeptStepThatIsYetToBeReadBack) {
+  ASSERT_TRUE(job.advance_until([&] { return folder.latest == 10; }));
+  job.is_folder_full = true;
+  reach(100);
+  job.policy.cut_short();
+  job.is_folder_full = false;
+  job.time_to_check = 1min;
+  EXPECT_FALSE(job.advance_until([&] { return folder.latest > 70 && !folder.archives.at(70).was_read; }));
+  EXPECT_GE(folder.latest, 100);
+}
+
+TEST_F(JobWithARun, DeletesAPeriodicArchiveOnlyIfTheLastThenFits) {
+  reach(40);
+  job.is_folder_full = true;
+  job.policy.cut_short();
+  EXPECT_FALSE(job.advance_until([&] { return !folder.archives.contains(10); }, 30s));
+  job.is_folder_full = false;
+  job.is_crowded = true;
+  EXPECT_EQ(job.finish(), "");
+}
+
+TEST_F(JobWithARun, DeletesNoKeptStepForTheLast) {
+  job.is_crowded = true;
+  EXPECT_THAT(job.finish(), HasSubstr("no room"));
+}
+
+TEST_F(JobWithARun, WritesSparesOfWhatItsFolderRefusesAndKeepsTheData) {
+  reach(900);
+  job.is_folder_full = true;
+  EXPECT_THAT(job.finish(), HasSubstr("no room"));
+  EXPECT_THAT(folder.spares, testing::ElementsAre(910, 980, 1000));
+}
+
+TEST_F(JobWithARun, FreesDisksThatAreFullOfArchivedSteps) {
+  job.room_for_kept_steps = 4;
+  job.time_to_write = 20s;
+  EXPECT_EQ(job.finish(), "");
+  EXPECT_EQ(job.fallbacks, 3);
+  EXPECT_EQ(folder.latest, 1000);
+}
+
+TEST_F(JobWithARun, FreesNoDiskWhileItsFolderIsFull) {
+  job.room_for_kept_steps = 4;
+  reach(100);
+  job.is_folder_full = true;
+  EXPECT_FALSE(job.advance_until([&] { return job.fallbacks != 0; }, 10min));
+}
+
+struct JobWithALostRunOfAClient : testing::Test {
+  JobWithALostRunOfAClient() {
+    SimulatedJob::Run& run = job.runs[job.submit({.last_step = 1000})];
+    job.advance_until([&] { return run.saved == 100; });
+    run.lost = {70, 100};
+    run.lacks_state = true;
+  }
+
+  SimulatedJob job{1, {.period = 1h, .patience = 80s}};
+};
+
+TEST_F(JobWithALostRunOfAClient, GoesOnFromItsArchive) {
+  EXPECT_TRUE(job.advance_until([&] { return job.folders[2].latest == 1000; }));
+  job.policy.cut_short();
+  EXPECT_EQ(job.finish(), "");
+  EXPECT_EQ(job.fallbacks, 1);
+}
+
+TEST_F(JobWithALostRunOfAClient, GoesOnAfterTheLossOfEveryDisk) {
+  job.runs.clear();
+  job.is_silent = true;
+  EXPECT_TRUE(job.advance_until([&] { return job.folders[2].latest == 1000; }));
+}
+
+TEST_F(JobWithALostRunOfAClient, LeavesItIfTheClientHasForgottenIt) {
+  job.runs.clear();
+  EXPECT_FALSE(job.advance_until([&] { return job.fallbacks != 0; }, 10min));
+}
+
+TEST_F(JobWithALostRunOfAClient, KeepsTheDataUntilTheSuccessorHasPassedIt) {
+  ASSERT_TRUE(job.advance_until([&] { return job.fallbacks == 1; }));
+  job.policy.cut_short();
+  EXPECT_THAT(job.finish(), HasSubstr("step 100 of run 1"));
+}
+
 }  // namespace
 }  // namespace halo::job

@@ -5,6 +5,8 @@ namespace halo::job {
 namespace {
 
 constexpr uint64_t schedules_in_a_batch = 1000;
+/// From here on, kept steps may fill the nodes' disks, and a run may lose its first state too.
+constexpr uint64_t first_seed_with_later_faults = 1'000'000;
 constexpr uint64_t last_step_of_chain = 333;
 
 class Schedule {
@@ -12,7 +14,10 @@ class Schedule {
   explicit Schedule(uint64_t seed)
       : has_own_run_(seed % 4 != 0),
         job_(seed, {.start = seed % 4 == 1 ? std::optional<uint64_t>(40) : std::nullopt,
-                    .period = seed % 3 == 0 ? std::optional<Duration>(3s) : std::nullopt}) {}
+                    .period = seed % 3 == 0 ? std::optional<Duration>(3s) : std::nullopt}),
+        has_later_faults_(seed >= first_seed_with_later_faults) {
+    if (has_later_faults_ && has_own_run_ && seed % 5 < 3) job_.room_for_kept_steps = 3;
+  }
 
   void play() {
     if (has_own_run_) job_.submit_own(last_step_of_chain);
@@ -27,6 +32,7 @@ class Schedule {
     job_.is_folder_full = false;
     if (!has_own_run_) cut();
     const std::string failure = job_.finish();
+    has_forgotten_ |= job_.room_for_kept_steps != SIZE_MAX;
     if (may_fail_ || (is_cut_ && has_lost_steps_) || (has_damage_ && has_forgotten_)) return;
     EXPECT_EQ(failure, "");
     EXPECT_TRUE(is_cut_ || job_.folders[own_series].latest == last_step_of_chain);
@@ -77,6 +83,7 @@ class Schedule {
     } else if (fault < 18) {
       run.lost.insert(run.kept.begin(), run.kept.end());
       if (fault == 16) run.lost.insert(run.saved.value_or(0));
+      run.lacks_state |= fault == 16 && has_later_faults_;
     } else {
       for (auto& [other_id, other] : job_.runs) {
         if (std::exchange(other.is_cut_off, false) && other_id != id) other.is_active = false;
@@ -95,7 +102,7 @@ class Schedule {
     }
     auto& [id, run] = *job_.runs.rbegin();
     if (!covers(job_.policy.settled(), {id, false, run.step})) return;
-    EXPECT_TRUE(job_.folders[id].staying.contains(run.step));
+    EXPECT_TRUE(job_.folders[id].staying.contains(run.step) || job_.reached_by_successors(id) >= run.step);
     run.last_step += 25;
     run.is_active = true;
     has_forgotten_ |= choice == 1;
@@ -104,6 +111,7 @@ class Schedule {
 
   const bool has_own_run_;
   SimulatedJob job_;
+  const bool has_later_faults_;
   bool is_cut_ = false, has_lost_steps_ = false, has_damage_ = false, has_forgotten_ = false,
        may_fail_ = false;
   Duration hindered_{};
@@ -121,11 +129,13 @@ TEST_P(Schedules, AJobLosesNothingAndEnds) {
 }
 
 /// An archive was found damaged after its run had been listed as settled, and the listing stayed.
+/// In the last, a run that had made room for its successor came back with a kept step that it had lost.
 TEST(SchedulesThatFailed, AJobLosesNothingAndEnds) {
-  for (const uint64_t seed : {177118, 197780}) Schedule(seed).play();
+  for (const uint64_t seed : {177118, 197780, 1102241}) Schedule(seed).play();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeded, Schedules, testing::Range<uint64_t>(0, 10));
+INSTANTIATE_TEST_SUITE_P(WithLaterFaults, Schedules, testing::Range<uint64_t>(1000, 1010));
 
 }  // namespace
 }  // namespace halo::job

@@ -26,6 +26,7 @@ class SimulatedJob {
     bool is_cut_off = false;  ///< it is on machines that the job cannot reach
     std::optional<uint64_t> saved;
     std::set<uint64_t> kept, lost;
+    bool lacks_state = false;
   };
   struct Archive {
     bool is_sound = true, was_read = false;
@@ -33,7 +34,7 @@ class SimulatedJob {
   struct Folder {
     std::map<uint64_t, Archive> archives;
     std::optional<uint64_t> latest;
-    std::set<uint64_t> ever_written, staying;
+    std::set<uint64_t> ever_written, staying, spares;
   };
 
   SimulatedJob(uint64_t seed, const Policy::Settings& settings)
@@ -50,13 +51,14 @@ class SimulatedJob {
   }
   uint64_t submit(const Run& run) {
     runs[++last_run_] = run;
+    first_steps_[last_run_] = run.step;
     return last_run_;
   }
 
   void advance() {
     now += tick;
     for (auto& [id, run] : runs) {
-      if (!run.is_active || is_silent || lacks_machines) continue;
+      if (!run.is_active || is_silent || lacks_machines || run.lacks_state || lacks_room(run)) continue;
       run.step = std::min(run.step + 1, run.last_step);
       run.is_active = run.step < run.last_step;
       if (!run.is_active || run.step % save_every == 0) save(id, run);
@@ -71,7 +73,8 @@ class SimulatedJob {
     });
     for (const Task& task : policy.decide(now)) {
       const bool hangs = task.works_on_files() && hanging_tasks > 0 && hanging_tasks-- > 0;
-      const Duration time = static_cast<int>(draw(6)) * tick + (task.writes() ? time_to_write : Duration{});
+      const Duration time = static_cast<int>(draw(6)) * tick + (task.writes() ? time_to_write : Duration{}) +
+                            (task.kind == Task::check ? time_to_check : Duration{});
       pending_.push_back({task, begin(task), hangs ? Duration::max() : now + time});
     }
   }
@@ -91,15 +94,24 @@ class SimulatedJob {
     return verdict.failure;
   }
 
+  std::optional<uint64_t> reached_by_successors(uint64_t run) {
+    std::optional<uint64_t> reached;
+    while (successors.contains(run)) reached = std::max(reached, folders[run = successors[run]].latest);
+    return reached;
+  }
+
   Policy policy;
-  Duration now{}, time_to_write{};
+  Duration now{}, time_to_write{}, time_to_check{};
   std::map<uint64_t, Run> runs;
   std::map<uint64_t, Folder> folders;
   uint64_t own_run = 0;
   bool is_silent = false, is_folder_full = false, lacks_machines = false, shows_progress = true;
   bool is_mending = false;
+  bool is_crowded = false;                   ///< a last archive fits only in place of another
   int hanging_tasks = 0, spoilt_writes = 0;  ///< the next so many
+  size_t room_for_kept_steps = SIZE_MAX;     ///< on the nodes' disks
   int fallbacks = 0;
+  std::map<uint64_t, uint64_t> successors;  ///< of clients' runs
 
  private:
   struct Pending {
@@ -110,9 +122,12 @@ class SimulatedJob {
 
   void save(uint64_t id, Run& run) {
     run.saved = run.step;
+    last_steps_[id] = run.last_step;
     if (run.step % keep_every == 0) run.kept.insert(run.step);
     if (id == own_run && !run.is_cut_off) policy.note_saved(run.step);
   }
+
+  bool lacks_room(const Run& run) const { return run.is_active && run.kept.size() >= room_for_kept_steps; }
 
   RunView view_of(uint64_t id) const {
     const Run& run = runs.at(id);
@@ -122,7 +137,9 @@ class SimulatedJob {
             .is_done = run.step == run.last_step,
             .is_whole = run.lost.empty(),
             .is_being_mended = is_mending,
+            .lacks_state = run.is_active && run.lacks_state,
             .lacks_machines = lacks_machines,
+            .lacks_room = lacks_room(run),
             .saved_step = run.saved,
             .kept_steps = {run.kept.begin(), run.kept.end()}};
   }
@@ -139,7 +156,7 @@ class SimulatedJob {
         if (run.is_cut_off) outcome.view.machines.erase("far");
         if (!run.is_cut_off) outcome.view.runs.push_back(view_of(id));
       }
-    } else if (task.writes()) {
+    } else if (task.writes() || task.kind == Task::write_spare) {
       if (is_silent || !is_listed(task.run)) return {.failure = "no such run", .is_fault_of_nodes = true};
       const Run& run = runs[task.run];
       outcome = {.view = {.runs = {view_of(task.run)}}, .step = task.step.value_or(run.saved.value_or(0))};
@@ -150,6 +167,8 @@ class SimulatedJob {
         if (!is_sound(task.series, step)) outcome.damaged.push_back(step);
       }
     }
+    if (is_crowded && task.kind == Task::write_last)
+      return {.failure = "no room", .is_crowded_out = !task.steps.empty()};
     if (is_folder_full && (task.writes() || task.kind == Task::link)) return {.failure = "no room"};
     return outcome;
   }
@@ -170,10 +189,16 @@ class SimulatedJob {
       for (const uint64_t step : task.steps) {
         if (folder.archives.contains(step)) folder.archives[step].was_read = true;
       }
+    } else if (task.kind == Task::write_spare) {
+      folder.spares.insert(outcome.step);
     } else if (task.kind == Task::link) {
       link(task, folder);
     } else if (task.kind == Task::keep) {
       folder.staying.insert(task.step.value_or(0));
+    } else if (task.kind == Task::make_way) {
+      EXPECT_TRUE(std::exchange(is_crowded, false) && task.step.value_or(0) % keep_every != 0);
+      EXPECT_NE(task.step, folder.latest);
+      folder.archives.erase(task.step.value_or(0));
     } else if (task.kind == Task::remove) {
       remove(task, folder, outcome);
     }
@@ -190,12 +215,24 @@ class SimulatedJob {
 
   void fall_back(const Task& task, Outcome& outcome) {
     ++fallbacks;
-    if (task.step && !is_sound(own_series, *task.step)) {
+    if (task.step && !is_sound(task.series, *task.step)) {
       outcome.failure = "the archive is damaged";
       return;
     }
-    EXPECT_TRUE(task.step == start_ || folders[own_series].staying.contains(task.step.value_or(0)));
+    EXPECT_TRUE(task.step == start_ || folders[task.series].staying.contains(task.step.value_or(0)));
     if (is_listed(task.run)) runs[task.run].is_active = false;
+    if (task.series != own_series) {
+      outcome.run = successors[task.run] = submit({false, task.step.value_or(0), last_steps_.at(task.run)});
+      return;
+    }
+    if (task.makes_room && is_listed(task.run)) {
+      EXPECT_LE(runs[task.run].saved, task.step);
+      for (const uint64_t step : runs[task.run].kept) {
+        const auto& archives = folders[own_series].archives;
+        EXPECT_TRUE(archives.contains(step) && archives.at(step).was_read) << "step " << step;
+      }
+      runs.erase(task.run);
+    }
     if (task.forgets_run && runs.contains(task.run)) {
       EXPECT_FALSE(runs[task.run].lost.empty()) << "a whole run is deleted";
       runs.erase(task.run);
@@ -204,7 +241,7 @@ class SimulatedJob {
   }
 
   void link(const Task& task, Folder& folder) const {
-    const uint64_t first = task.series == own_series ? start_.value_or(0) : 0;
+    const uint64_t first = task.series == own_series ? start_.value_or(0) : first_steps_.at(task.series);
     for (uint64_t kept = keep_every; kept <= task.step; kept += keep_every)
       EXPECT_TRUE(kept <= first || folder.ever_written.contains(kept)) << "`latest` passes step " << kept;
     folder.latest = task.step;
@@ -235,7 +272,8 @@ class SimulatedJob {
       if (!run.saved) continue;
       const uint64_t series = run.is_of_chain ? own_series : id;
       const Folder& folder = folders[series];
-      const bool is_recomputed = run.is_of_chain && !run.lost.empty() && !run.is_cut_off;
+      const bool is_recomputed =
+          (run.is_of_chain && !run.lost.empty() && !run.is_cut_off) || reached_by_successors(id) >= run.saved;
       EXPECT_TRUE(folder.latest >= run.saved || is_recomputed) << "run " << id;
       std::set<uint64_t> needed(run.kept.begin(), run.kept.upper_bound(folder.latest.value_or(0)));
       if (folder.latest) needed.insert(*folder.latest);
@@ -247,6 +285,7 @@ class SimulatedJob {
   std::mt19937_64 random_;
   const std::optional<uint64_t> start_;
   uint64_t last_run_ = 0, last_step_ = 0;
+  std::map<uint64_t, uint64_t> first_steps_, last_steps_;  ///< also of runs that are gone
   std::list<Pending> pending_;
 };
 

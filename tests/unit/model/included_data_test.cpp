@@ -44,5 +44,14 @@ TEST(IncludedData, IsRefusedWhereAColumnOfRealsMayHaveDecimalCommas) {
     EXPECT_NO_THROW(refuse_misread_data(filling(pairs, "1,5,\n2,5,"))) << pairs;
 }
 
+TEST(IncludedData, IsTakenWhereItsCommasCannotBeDecimal) {
+  EXPECT_NO_THROW(refuse_misread_data(filling("double x[]", "0,10,")));
+  for (const char* four : {"double x[4]", "std::array<double, 4> x"})
+    EXPECT_NO_THROW(refuse_misread_data(filling(four, "0,10,\n24,25,"))) << four;
+  for (const char* column : {"double x[]", "double x[5]"})
+    EXPECT_THROW(refuse_misread_data(filling(column, "0,10,\n24,25,")), BadInput) << column;
+  EXPECT_THROW(refuse_misread_data(filling("double x[]", "0,15,")), BadInput);
+}
+
 }  // namespace
 }  // namespace halo

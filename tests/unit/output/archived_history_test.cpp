@@ -34,5 +34,25 @@ TEST(ArchivedHistory, ReachesAStepThatWasNeverAnnounced) {
   EXPECT_EQ(last.digest(), run.state().digest.hex());
 }
 
+TEST(ArchivedHistory, CallsAStepNoSaferThanClientsWereTold) {
+  const ScratchFolder scratch;
+  const medley::Case one{.steps = 3};
+  Reference reference(one.load(), 1);
+  run_case(reference, one);
+  RunMetadata metadata = archived(scratch.path() / "run", one, reference.state()).metadata();
+  SavedStep& planned = *metadata.mutable_history()->add_recent()->mutable_saved();
+  planned.set_step(3);
+  planned.set_machines(2);
+  (*metadata.add_lowered_claims() = planned).set_machines(1);
+  SavedRun run = SavedRun::in_folders({scratch.path() / "run"}, metadata);
+  write_archive(run, run.state(), scratch.path() / "archive");
+
+  std::vector<uint32_t> machines;
+  open_archive(scratch.path() / "archive").for_each_saved_step([&](const SavedStep& saved) {
+    machines.push_back(saved.machines());
+  });
+  EXPECT_THAT(machines, testing::ElementsAre(1));
+}
+
 }  // namespace
 }  // namespace halo

@@ -1,6 +1,7 @@
 // Equations that are hard for the solver: it finds their answer, or says truly why it cannot.
 #include <gmock/gmock.h>
 
+#include "agents/elimination.hpp"
 #include "base/error.hpp"
 #include "unit/solver/nodes.hpp"
 
@@ -129,18 +130,29 @@ TEST(Convergence, AToleranceBelowAnIterationsRoundingErrorIsMet) {
   EXPECT_EQ(failure_of(settings, {}), "");
 }
 
-TEST(Advice, EquationsThatNeedEliminationAndAreTooManyForItAreToldOfFewerVoxels) {
-  SubstanceSettings settings{.voxels = 130,
+TEST(Advice, IsNotNeededWhereEliminationSolvesTheEquations) {
+  SubstanceSettings settings{.voxels = 64,
                              .diffusion = 1,
                              .decay = 0.01,
                              .steady = true,
                              .source = one,
                              .relative_diffusion = in_a_ball(1e15)};
-  EXPECT_THAT(failure_of(settings, {}), AllOf(HasSubstr("rounding error"), HasSubstr("fewer voxels")));
-  settings.voxels = 64;
   EXPECT_EQ(failure_of(settings, {}), "");
   settings.voxels = 16;
   EXPECT_EQ(failure_of(settings, {}), "");
+}
+
+/// A step on so many would take gigabytes, so this asks only the check with which elimination begins.
+TEST(Advice, EquationsThatNeedEliminationAndAreTooManyForItAreToldOfFewerVoxels) {
+  const auto check = [](int side) {
+    World world{.size = {1, 1, 1}};
+    world.substance({.name = "drug", .voxels = side, .diffusion = 1});
+    require_few_voxels(substance_rules(world)[0], 0);
+  };
+  check(512);
+  EXPECT_THAT([&] { check(513); },
+              testing::ThrowsMessage<ModelFailure>(
+                  testing::AllOf(testing::HasSubstr("rounding error"), testing::HasSubstr("fewer voxels"))));
 }
 
 TEST(Advice, ARateBeyondTheRangeOfDoublesIsNamed) {

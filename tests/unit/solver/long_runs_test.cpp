@@ -293,6 +293,91 @@ TEST(Reactions, SlopesAddUpOverTheReactants) {
   EXPECT_NEAR(level, 1, 1e-6);
 }
 
+/// The Brusselator with a supply of 1. It comes to rest at 1 if `b` is below 2, and otherwise oscillates.
+World brusselator(double b, double pace, int sub_steps) {
+  return flask({1.1, b}, {pace, 0}, sub_steps, [&](World& world, const std::vector<Substance>& all) {
+    const Substance x = all[0], y = all[1];
+    world.reaction({.name = "loss", .reactants = {x}, .rate = pace});
+    world.reaction({.name = "forth", .reactants = {x}, .products = {y}, .rate = pace * b});
+    world.reaction({.name = "back", .reactants = {x, x, y}, .products = {x, x, x}, .rate = pace});
+  });
+}
+
+TEST(Reactions, AFalseOscillationFailsHoweverSlowItIs) {
+  for (const int sub_steps : {6, 12, 25}) {  // a period has 6.3 times as many
+    const double level = level_as_advised(
+        [&](int advised) { return brusselator(2 - 0.9 / sub_steps, 1, std::max(advised, sub_steps)); });
+    EXPECT_NEAR(level, 1, 0.01) << sub_steps;
+  }
+}
+
+TEST(Reactions, ATrueOscillationGoesOn) {
+  for (const double b : {2.2, 2.5, 3.0}) {
+    Trial trial(brusselator(b, 1, 20));
+    trial.step(110);
+    double highest = 0;
+    for (int step = 0; step < 15; ++step) highest = std::max(highest, trial.step(1).values()[0]);
+    EXPECT_GT(highest, 1.4) << b;
+  }
+}
+
+/// Diffusion carries the substance from one vessel to the other, and any disturbance with it.
+TEST(Reactions, ASteepLawBetweenVesselsIsStable) {
+  World world{.size = {16, 1, 1}};
+  const Substance a =
+      world.substance({.name = "a", .voxels = {16, 1, 1}, .diffusion = 1e3, .fixed = [](Vec3 at) {
+                         return at.x < 1 ? std::optional(2.0) : at.x > 15 ? std::optional(0.0) : std::nullopt;
+                       }});
+  world.reaction(
+      {.name = "synthesis", .reactants = {a}, .products = {a, a}, .law = [](std::span<const double> c) {
+         return 5 / (1 + std::pow(c[0], 8));
+       }});
+  const std::vector<double> values = Trial(world).step(30).values();
+  for (size_t i = 1; i < 15; ++i)
+    EXPECT_NEAR(1e3 * (2 * values[i] - values[i - 1] - values[i + 1]), 5 / (1 + std::pow(values[i], 8)),
+                1e-6);
+}
+
+TEST(Reactions, ALawWithARootMayHaveAProduct) {
+  World world{.size = {40, 1, 1}};
+  const Substance a =
+      world.substance({.name = "a", .voxels = {40, 1, 1}, .diffusion = 1, .initial = [](Vec3 at) {
+                         return at.x < 4 ? 1 : 0;
+                       }});
+  const Substance b = world.substance({.name = "b", .voxels = {40, 1, 1}});
+  world.reaction(
+      {.name = "clearance", .reactants = {a}, .products = {b}, .law = [](std::span<const double> c) {
+         return 0.01 * std::pow(c[0], 0.8);
+       }});
+  ASSERT_THROW(Trial(world).step(10), ModelFailure)
+      << "this works now: assert its mass, and take it out of docs/known-issues.md";
+  GTEST_SKIP() << "a known bug: the run fails over a trace";
+}
+
+/// What a reaction makes of a first level of 100, over what it should make.
+double yield_of_dose(double decay, double uptake) {
+  World world{.size = {8, 1, 1}};
+  const Substance a = world.substance(
+      {.name = "a", .voxels = {8, 1, 1}, .decay = decay, .initial = [](Vec3) { return 100; }});
+  const Substance b = world.substance({.name = "b", .voxels = {8, 1, 1}});
+  world.reaction({.name = "activation", .reactants = {a}, .products = {b}, .rate = 0.05});
+  std::vector<AgentDeposit> cells;
+  while (cells.size() < 8)
+    cells.push_back({0, {0.5 + static_cast<double>(cells.size()), 0.5, 0.5}, 0, uptake});
+  const double fading = decay + uptake + 0.05;
+  return Trial(world).step(1 + static_cast<int>(10 / fading), cells).values(1)[0] / (5 / fading);
+}
+
+TEST(Reactions, ADoseYieldsItsShareHoweverFastItDecays) {
+  for (const double decay : {0.3, 3.0, 30.0}) EXPECT_NEAR(yield_of_dose(decay, 0), 1, 0.1) << decay;
+}
+
+TEST(Reactions, ADoseYieldsItsShareHoweverFastCellsTakeIt) {
+  const double yield = yield_of_dose(0, 30);
+  ASSERT_GT(yield, 1.1) << "this is right now: assert that, and take it out of docs/known-issues.md";
+  GTEST_SKIP() << "a known bug: it yields " << yield << " times too much";
+}
+
 TEST(Reactions, AStableOneMayTakeMostOfAVoxel) {
   for (const double rate : {0.81, 0.9, 0.99}) {
     const World binding =

@@ -382,7 +382,8 @@ TEST(Solver, ADepositOfNothingActsAlikeOnAllLayouts) {
 
 enum class Sort : uint8_t { steady, steady_and_faint, changing };
 
-/// Of two steps of those among 40 dishes that are of a sort, and do not fail.
+/// Of two steps of those among 40 dishes that are of a sort, and do not fail. Each value of a steady
+/// one must be the elimination's, within the tolerance and within half of its own size.
 std::string digest_of(Sort sort) {
   const std::set<uint64_t> faint{0, 3, 6, 9, 12, 19, 22, 23, 25, 27, 31};
   Digest all;
@@ -403,6 +404,15 @@ std::string digest_of(Sort sort) {
     }
     for (uint64_t state = 0; state < 2; ++state) nodes.step(dish.agents);
     EXPECT_EQ(nodes.digest(), plain.digest());
+    if (dish.settings.steady) {
+      const std::vector<double> truth = eliminated(dish);
+      const double largest = std::ranges::max(truth);
+      nodes.for_each_value(0, [&](Vec3 at, double value) {
+        const double right = truth[dish.index(at)];
+        EXPECT_NEAR(value, right, std::min(dish.settings.tolerance * largest, right / 2 + 1e-30 * largest))
+            << "seed " << seed;
+      });
+    }
     all += plain.digest();
   }
   return all.hex();

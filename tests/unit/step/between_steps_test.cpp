@@ -80,5 +80,10 @@ TEST(BetweenSteps, AKindThatNobodySeesHasOneGeneration) {
   EXPECT_EQ(signals.access.columns(cortex_signal, 0).visible, nullptr);
 }
 
+TEST(BetweenSteps, SoItHasOnLanes) {
+  const LoneBlock signals("cortex", cortex_signal);
+  EXPECT_EQ(signals.rules.store->slot_bytes(cortex_signal), sizeof(Id) + sizeof(FixedPoint));
+}
+
 }  // namespace
 }  // namespace halo

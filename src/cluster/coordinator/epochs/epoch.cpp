@@ -63,7 +63,7 @@ Epoch::Epoch(const Services& services, const RunMetadata& run, uint64_t number, 
       changed_(std::move(changed)),
       merger_(model_->world, launch.opening.step, topology_->children_of(std::nullopt)),
       ledger_(launch.opening),
-      run_ahead_window_(topology_->size()),
+      run_ahead_window_(topology_->size(), FaultRate::of(run, launch.opening.pages.costs).faults != 0),
       save_cost_(launch.capacities, topology_->copies(), topology_->is_on_one_machine()),
       schedule_(run.definition(), launch.opening.announced_step,
                 FaultRate::of(run, launch.opening.pages.costs), launch.share_of_forecast),
@@ -338,7 +338,9 @@ void Epoch::plan_steps(wire::Plan& plan) {
   const uint64_t from_step = planned_step_;
   const bool ends_with_save = save_ && save_->step == from_step && !save_->state.is_unannounced_checkpoint;
   if (halting_) final_step_ = std::min(final_step_, from_step + (ends_with_save ? 0 : 1));
-  const double seconds_left = static_cast<double>(final_step_ - from_step) * run_ahead_window_.step_seconds();
+  const double seconds_left =
+      static_cast<double>(final_step_ - from_step) *
+      std::max(run_ahead_window_.step_seconds(), seconds_of(run_ahead_window_.time_between_steps()));
   const bool holds_next = holds_at(from_step + 1);
   const bool is_due = schedule_.is_due(time_of_planned_step(), seconds_left);
   const bool stores_now = halts_unannounced_ || needs_unannounced_checkpoint() ||

@@ -60,6 +60,11 @@ class Epoch {
   /// Of a mapping epoch, once every node has reported. Otherwise null.
   const Loads* map() const { return unmapped_nodes_ == 0U ? &map_ : nullptr; }
 
+  /// The step of a save that the nodes have yet to store, if no step can be made until they have.
+  std::optional<uint64_t> awaited_save() const {
+    const bool waits = save_ && save_->reached && reached_step_ == planned_step_;
+    return waits ? std::optional(save_->step) : std::nullopt;
+  }
   /// Gives out, once, a state whose every shard is synced. No other is planned until `release`.
   std::optional<StoredState> take_stored();
   /// The next save avoids the members that have become last resorts.

@@ -122,7 +122,7 @@ WorkerSet worker_set_without(const Membership& membership, const RunDefinition& 
   if (places < worker_set.redundancy.copies) {
     worker_set.lack = fmt::format("waiting for machines: a saved step must be on {}, and there {} {}",
                                   worker_set.redundancy.copies, places == 1 ? "is" : "are", places);
-  } else if (membership.room().disks < membership.disks_needed(worker_set.redundancy)) {
+  } else if (membership.room().disks < worker_set.redundancy.disks()) {
     worker_set.lack = awaiting_disks;
   }
   return worker_set;

@@ -487,7 +487,8 @@ bool Launcher::may_fall_back(const RunMetadata& run, const Source& source, Verdi
   const bool all_writers_here =
       last ? std::ranges::all_of(last->ownership.nodes(), is_here) : absent_nodes() == 0;
   const std::string loss = fmt::format("part of saved step {} is on no machine that is here", *saved_step);
-  if (!all_writers_here && now - *missing_since_ < time_for_replicas) {
+  if (!all_writers_here &&
+      std::max(now - *missing_since_, membership_.since_last_drop()) < time_for_replicas) {
     verdict.waiting =
         fmt::format("{}: waiting up to {:.0f} s before recomputing it", loss, seconds_of(time_for_replicas));
     return false;

@@ -19,7 +19,10 @@ namespace halo {
 
 class RunAheadWindow {
  public:
-  explicit RunAheadWindow(uint32_t nodes) : nodes_(nodes) {}
+  /// No save can be put among the steps that are planned. So an epoch that `follows_fault`, and is to save
+  /// soon, times one step before it plans many.
+  explicit RunAheadWindow(uint32_t nodes, bool follows_fault = false)
+      : nodes_(nodes), follows_fault_(follows_fault) {}
 
   /// Later sums are of so many nodes.
   void set_nodes(uint32_t nodes) { nodes_ = nodes; }
@@ -88,7 +91,9 @@ class RunAheadWindow {
     }
     // However quick the nodes find their steps, a save or a stop that is planned now must come soon.
     if (const double heard_seconds = seconds_of(time_between_steps()); heard_seconds > 0)
-      steps = std::min(steps, least + most_seconds / heard_seconds);
+      steps = std::min(
+          {steps, least + most_seconds / heard_seconds, std::max(2.0, most_unsaved_seconds / heard_seconds)});
+    if (follows_fault_ && heard_.size() < 2) steps = 2;
     if (growth_ > 0) steps = std::clamp((fullness_to_stop - fullness_) / growth_ / 4, 2.0, steps);
     return static_cast<uint64_t>(steps);
   }
@@ -98,7 +103,7 @@ class RunAheadWindow {
   /// Where steps are slow, it matters more that a new layout or a stop comes soon.
   static constexpr double slack_steps = 16;
   static constexpr double slack_seconds = 2.5;
-  static constexpr double most_steps = 256, most_seconds = 5;
+  static constexpr double most_steps = 256, most_seconds = 5, most_unsaved_seconds = 60;
   /// Of the logarithm of the population, within the run-ahead window.
   static constexpr double most_change = 0.25;
   static constexpr double few_agents = 10'000;
@@ -106,6 +111,7 @@ class RunAheadWindow {
   static constexpr double weight = 0.2;
 
   uint32_t nodes_;
+  bool follows_fault_;
   bool pressed_ = false;
   std::deque<Duration> heard_;
   double step_seconds_ = 0;

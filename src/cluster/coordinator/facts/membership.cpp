@@ -186,6 +186,7 @@ void Membership::update(Member& member, wire::Heartbeat heartbeat) {
   if (lists_copies) hooks_.listed_copies(member);
   wire::HeartbeatReply heartbeat_reply = heartbeat_reply_for(&member);
   const bool padding_is_due = member.heard - member.passed_padding >= padding_period(members_.size());
+  heartbeat_reply.set_answers(member.latest.sent_at());
   if (padding_is_due) wire::pad(heartbeat_reply);
   if (!padding_is_due) member.owes_padding_since.reset();
   if (padding_is_due && !member.owes_padding_since) member.owes_padding_since = member.heard;
@@ -339,6 +340,7 @@ Duration Membership::patience() const {
 
 void Membership::drop(const std::string& name, std::string_view why) {
   services_.log("node {} is dropped: {}", name, why);
+  last_drop_ = clock_.now();
   const auto found = members_.find(name);
   if (found->second.latest.roll_call() != roll_call_) --unanswered_;
   if (!found->second.leaving || found->second.has_notice()) note_absentee(found->second.address());

@@ -71,14 +71,17 @@ struct Member {
   Replica as_replica() const {
     const bool last_resort = metadata_files.disk_fails() || latest.disk_refuses() || latest.disk_fails() ||
                              !inventory.unreadable().empty() || has_suspect_disk;
-    return {name(),      address(), status().machine(), status().rack(), status().free_disk_bytes(), leaving,
-            last_resort, medium()};
+    return {name(),  address(),   status().machine(), status().rack(),       status().free_disk_bytes(),
+            leaving, last_resort, medium(),           latest.allows_memory()};
   }
 };
 
 inline constexpr const char* awaiting_disks =
     "waiting for machines that have a disk with room, since a power cut would take what is in memory; if "
     "the site has nothing better, start the nodes with --allow-memory or HALO_ALLOW_MEMORY=1";
+
+/// The CopyCount::disks without which nothing of the run is confirmed.
+uint32_t disks_needed(const RunMetadata& run);
 
 /// A member as a place for copies.
 struct Site : Replica {
@@ -128,10 +131,6 @@ class Membership {
   ReplicasPtr replicas() const;
   /// The most copies that a shard could have.
   CopyCount room() const;
-  /// The CopyCount::disks without which nothing is confirmed: as many as the members have, or as the run's
-  /// `last` step was told to be on, and at least one. It is 0 if the operator allows memory.
-  uint32_t disks_needed(const Redundancy& wanted, const SavedStep& last = {}) const;
-  uint32_t disks_needed(const RunMetadata& run) const;
   /// For a file that has no sound copy: the members whose damaged copies may together give one. Failing that,
   /// a member on shared storage, where the folder of a node that has gone may have the file.
   std::vector<std::string> salvage_sources(const std::string& file) const;
@@ -152,6 +151,8 @@ class Membership {
   bool settled() const;
   Duration since_opening() const { return clock_.now() - opened_; }
   Duration since_last_arrival() const { return clock_.now() - last_arrival_; }
+  /// Every absent node has been away for so long.
+  Duration since_last_drop() const { return clock_.now() - std::max(opened_, last_drop_); }
   /// When the members last made a step of the run, as they tell it. A new coordinator has no other way to
   /// know.
   std::optional<Duration> last_step_time(uint64_t run) const;
@@ -166,6 +167,7 @@ class Membership {
 
   SpeedMemory& speeds() { return speeds_; }
   SuspectTable& suspects() { return suspects_; }
+  const SuspectTable& suspects() const { return suspects_; }
 
   void call_roll();
   /// Tells the members that the term is over, so that they look for a successor at once.
@@ -232,11 +234,10 @@ class Membership {
   uint64_t sites_version_ = 0;
   std::set<std::string> with_unreadable_, on_shared_storage_;  ///< members
   mutable std::pair<uint64_t, CopyCount> room_;                ///< as of a version
-  mutable std::pair<uint64_t, bool> allows_memory_;            ///< likewise
   uint64_t link_reports_ = 0;
   Duration opened_{};
   bool awaits_expected_ = false;  ///< no epoch has ever begun, and some expected nodes have yet to come
-  Duration last_arrival_{};
+  Duration last_arrival_{}, last_drop_{};
   Duration last_stranger_{};  ///< when it arrived
   Duration arriving_since_{};
 

@@ -69,6 +69,8 @@ void MetadataFileReplicator::replicate(const Metadata& metadata, std::function<v
         target.last_durable = std::move(before);
     }
     if (is_new_timeline) target.last_durable.reset();
+    if (run.has_last_told() && !target.last_durable)
+      target.last_durable = metadata_file_of_run(metadata, run.last_told(), cluster_id_);
     target.wanted = redundancy_of(run.definition(), 2);
     target.awaits_disks = run.awaits_disks();
   }
@@ -106,7 +108,8 @@ void MetadataFileReplicator::note(const Member& member) {
     chase_at_ = {};
   }
   const bool is_far_slower =
-      member.has_slow_disk && member.metadata_files.write_seconds() > longest_write_seconds;
+      (member.has_slow_disk && member.metadata_files.write_seconds() > longest_write_seconds) ||
+      membership_.suspects().is_sentenced({Suspect::processor, member.name()});
   if (!lags || member.metadata_files.disk_fails() || is_far_slower) awaited_.erase(member.name());
   if (awaited_.empty()) changed_();
 }
@@ -177,7 +180,7 @@ bool MetadataFileReplicator::has_copies(const std::function<bool(const Member&)>
   size_t copies = 0;
   for (const auto& [name, member] : membership_.members()) {
     if (!holds(member)) continue;
-    counter.add(membership_.site(member.site)->machine_key, member.medium());
+    counter.add(membership_.site(member.site)->machine_key, *membership_.site(member.site));
     if (std::has_single_bit(++copies) && enough(counter.count())) return true;
   }
   return enough(counter.count());
@@ -216,11 +219,11 @@ std::optional<CopyCount> MetadataFileReplicator::copies_to_tell(const RunMetadat
   CopyCounter counter;
   for (const auto& [name, member] : membership_.members()) {
     if (!member.latest.released() && has_synced(member, run.id(), progress_of(run)))
-      counter.add(membership_.site(member.site)->machine_key, member.medium());
+      counter.add(membership_.site(member.site)->machine_key, *membership_.site(member.site));
   }
   const CopyCount count = counter.count();
   const bool will_do =
-      awaited_.empty() && membership_.settled() && count.disks >= std::min(membership_.disks_needed(run), 2U);
+      awaited_.empty() && membership_.settled() && count.disks >= std::min(disks_needed(run), 2U);
   if (will_do || count.durable_places >= std::min(told_places(run.last_saved()), 2U)) return count;
   return std::nullopt;
 }
@@ -280,6 +283,8 @@ RunMetadata MetadataFileReplicator::without_undurable_step(const RunMetadata& ru
   RunMetadata earlier = run_in(*target->second.last_durable);
   earlier.set_phase(run.phase() == RUN_DONE ? RUN_STOPPED : run.phase());
   earlier.set_reason(run.reason());
+  earlier.set_model(run.model());
+  if (run.has_imported()) *earlier.mutable_imported() = run.imported();
   // A resume since then counts, but not an ending at the step that is hidden.
   RunDefinition& definition = *earlier.mutable_definition() = run.definition();
   // One at the first step was known from the start, and tells the run from a timeline.
@@ -300,7 +305,7 @@ bool MetadataFileReplicator::is_synced(uint64_t run, bool counts_draining_nodes)
   };
   const bool is_alone =
       membership_.settled() && !has_copies(counts, [](const CopyCount& all) { return all.machines >= 2; });
-  const uint32_t disks = membership_.disks_needed(Redundancy());
+  const uint32_t disks = is_alone || targets_.at(run).wanted.share_machines ? 1 : 2;
   return has_copies(holds, [&](const CopyCount& count) {
     return count.machines >= (is_alone ? 1 : 2) && count.disks >= disks;
   });
@@ -308,7 +313,7 @@ bool MetadataFileReplicator::is_synced(uint64_t run, bool counts_draining_nodes)
 
 bool MetadataFileReplicator::has_submission_on_disks(const RunMetadata& run) const {
   if (run.has_last_saved()) return true;
-  const uint32_t disks = membership_.disks_needed(run);
+  const uint32_t disks = disks_needed(run);
   // Without a copy in memory, a file has had its disks when the run was admitted.
   const auto leans_on_memory = [&](const Holders& file) {
     const CopyCount count = count_of(file, /*with_draining=*/true);

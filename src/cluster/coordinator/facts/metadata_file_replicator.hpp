@@ -53,12 +53,12 @@ class MetadataFileReplicator {
   /// Those of that file, once they are as durable as the event says, or are all that will come and enough for
   /// a confirmation.
   std::optional<CopyCount> copies_to_tell(const RunMetadata& run) const;
-  /// The run as clients may see it: without a last saved step that this coordinator has committed, and that
-  /// is not durable yet.
+  /// The run as clients may see it: without a last saved step that is not durable yet, and of which no client
+  /// can have heard.
   RunMetadata without_undurable_step(const RunMetadata& run) const;
-  /// Whether `without_undurable_step` may be told. If another coordinator has committed the last step,
-  /// clients may have heard of it or not. Neither it nor the step before can then be told until it is
-  /// durable.
+  /// Whether `without_undurable_step` may be told. If another coordinator has committed the last step, and
+  /// that awaits no disks, clients may have heard of it or not. Neither it nor the step before can then be
+  /// told until it is durable.
   bool may_tell_of(const RunMetadata& run) const;
   /// Whether two machines, or the only one, have synced the very latest metadata file of a run or
   /// `forgotten_list`, and so have the disks that a confirmation takes.

@@ -47,7 +47,7 @@ Shard LocatedFile::shard() const {
 CopyCount count_of(const Holders& holders, bool with_draining) {
   CopyCounter counter;
   for (const Site* site : holders) {
-    if (!site->leaving || (with_draining && site->is_draining)) counter.add(site->machine_key, site->medium);
+    if (!site->leaving || (with_draining && site->is_draining)) counter.add(site->machine_key, *site);
   }
   return counter.count();
 }
@@ -351,7 +351,7 @@ std::map<uint64_t, bool> ReplicaIndex::stored_runs() const {
   std::map<uint64_t, bool> runs;
   for (const auto& [id, group] : groups_)
     runs[id.run] |= id.epoch != 0 || std::ranges::any_of(group.blobs, [](const auto& file) {
-                      return is_manifest(file.first);
+                      return is_manifest(file.first) || is_sketch(file.first);
                     });
   return runs;
 }
@@ -407,7 +407,10 @@ ReplicasPtr ReplicaIndex::replicas_of(const Shard& shard) const {
 
 bool ReplicaIndex::locate(Shard& shard, const std::set<std::string>& left_out) const {
   shard.replicas.clear();
-  for (const Site* holder : holders_of(shard)) {
+  const auto surplus = surplus_copies.find(shard.name);
+  const Holders holders = holders_of(shard);
+  for (const Site* holder : holders) {
+    if (surplus != surplus_copies.end() && surplus->second == holder->name && holders.size() > 1) continue;
     if (!left_out.contains(holder->name)) shard.replicas.push_back(holder->name);
   }
   std::ranges::sort(shard.replicas);

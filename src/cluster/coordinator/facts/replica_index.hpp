@@ -44,6 +44,13 @@ struct LocatedFile {
   Shard shard() const;
 };
 
+/// A blob with a sketch of its run: see history/run_sketch.hpp.
+struct StoredSketch {
+  uint64_t changes = 0;  ///< that the run had had
+  Shard blob;
+  std::vector<const Replica*> holders;
+};
+
 /// Counts the holders that are staying and, `with_draining`, those that are not yet retired.
 CopyCount count_of(const Holders& holders, bool with_draining = false);
 
@@ -96,6 +103,13 @@ class ReplicaIndex {
   CopyCount count(const SaveId& state) { return summary_of(state).least; }
   /// The run's states of which members have shards.
   std::vector<SaveId> stored_states(uint64_t run) const;
+  /// An import that is lost is stored again under other names. These are the files that members have of the
+  /// uploads which the run does not list. None unless each file of the listed one has the `wanted` copies.
+  std::vector<std::string> other_uploads_of(const RunMetadata& run, const Redundancy& wanted) const;
+  /// The manifest of such an upload that is whole, if the listed one is not.
+  std::optional<Shard> stand_in_for_import(const RunMetadata& run);
+  /// Those that members have, the latest first.
+  std::vector<StoredSketch> sketches_of(uint64_t run) const;
   /// The runs of which members have files, each with whether those show that its upload had ended.
   std::map<uint64_t, bool> stored_runs() const;
 
@@ -115,6 +129,9 @@ class ReplicaIndex {
   StoredManifest for_reader(const Listing& listing, const std::set<std::string>& left_out = {}) const;
   /// The bytes of the state that each member has been credited with, and has not listed yet.
   std::map<const Site*, uint64_t> credited_bytes(const SaveId& state) const;
+
+  /// By file, the node that has been asked to delete its copy. `locate` leaves that copy out.
+  std::map<std::string, std::string> surplus_copies;
 
   /// The files that could not be put together from damaged copies, at the last try.
   std::set<std::string> failed_salvages;

@@ -78,7 +78,7 @@ void Announcer::store_history(const RunMetadata& run) {
 
 bool Announcer::has_disks(const Membership& membership, const RunMetadata& run) {
   if (!failure().empty()) return true;
-  const uint32_t needed = membership.disks_needed(run);
+  const uint32_t needed = disks_needed(run);
   if (!of_state_) of_state_ = least_of(state_.copies, manifest_writer_->copies());
   if (of_state_->disks < needed) {
     const CopyCount present = index_.count(state_.manifest.id);

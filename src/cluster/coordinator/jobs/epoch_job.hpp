@@ -82,6 +82,7 @@ class EpochJob {
   virtual void start_afresh() = 0;
 
   const Launcher& launcher() const { return launcher_; }
+  Reconciler& reconciler() { return reconciler_; }
   /// Those whose load of the model keeps the job's epoch from its first step.
   std::vector<const Member*> nodes_in_setup();
 

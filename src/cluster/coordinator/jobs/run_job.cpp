@@ -14,6 +14,7 @@ constexpr const char* mending_history = "a client is waiting for lost history, w
 /// Disks may have less room than they say.
 constexpr int most_failed_saves_despite_room = 3;
 constexpr Duration time_to_find_last_save = 10s;
+constexpr Duration unremarkable_save_time = 15s;
 
 bool has_just_announced(const RunMetadata& run, const Launcher::Verdict& verdict) {
   if (run.history().recent().empty()) return false;
@@ -62,7 +63,7 @@ Launcher::Verdict RunJob::consider_launch() {
   } else if (!verdict.fatal.empty()) {
     finish(RUN_FAILED, verdict.fatal);
   }
-  if (!registry_.idle() || !verdict.launch || (is_leaving() && !run.stepping())) return {};
+  if (!registry_.idle() || !verdict.launch || (gives_up_role() && !run.stepping())) return {};
 
   if (unannounced_checkpoint_ && unannounced_checkpoint_->manifest.id.step != verdict.launch->opening.step)
     set_unannounced_checkpoint(std::nullopt);
@@ -265,8 +266,9 @@ void RunJob::commit_event(Epoch& epoch) {
     RunMetadata& run = latest_run(metadata);
     announcer_->apply(run, has_room);
     run.set_awaits_disks(replicator_.may_fall_short_of(run.last_saved()));
+    if (run.awaits_disks()) *run.mutable_last_told() = this->run();
     if (step == run.definition().steps()) return end_latest_run(metadata, RUN_DONE, "");
-    if (halted && (is_leaving() || membership_.any_ends_after_save())) run.set_stepping(false);
+    if (halted && (gives_up_role() || membership_.any_ends_after_save())) run.set_stepping(false);
   };
   const auto saved = [this, step, is_cramped = !has_room] {
     services_.log("step {} is saved", step);
@@ -290,7 +292,8 @@ void RunJob::after_save(uint64_t step, bool is_cramped) {
     orderly_ = true;
     return;
   }
-  if (replay_job_.has_work()) return control_.fault(mending_history);
+  // An unannounced checkpoint would not outlive this coordinator, so the run gives way only at a saved step.
+  if (replay_job_.has_work() && step <= last_saved_step(run())) return control_.fault(mending_history);
   if (!is_cramped) return epoch->release(membership_);
   deletion_wait_ = {.until = services_.loop.now() + time_for_deletions};
 }
@@ -302,6 +305,12 @@ std::optional<uint64_t> RunJob::request_stop(uint64_t order, const wire::Request
   stops_at_once_ |= stop.at_once();
   if (stop.at_once() && epoch()) control_.fault("the run was stopped");
   return stop_step_;
+}
+
+void RunJob::drop_stops() {
+  stop_orders_.clear();
+  stop_step_.reset();
+  stops_at_once_ = false;
 }
 
 /// Nothing if no step is left to save. If the stop finds the run waiting after a fault, the steps that are
@@ -406,9 +415,8 @@ void RunJob::forget_run() {
   set_unannounced_checkpoint(std::nullopt);
   launcher_.forget_run();
   membership_.suspects().forget_run();
-  stop_orders_.clear();
-  stop_step_.reset();
-  orderly_ = recovering_ = stops_at_once_ = owes_save_ = false;
+  drop_stops();
+  orderly_ = recovering_ = owes_save_ = false;
   waiting_.clear();
   fatal_.clear();
   deaths_.clear();
@@ -424,9 +432,17 @@ void RunJob::set_unannounced_checkpoint(std::optional<StoredState> state) {
                                           : std::nullopt);
 }
 
-bool RunJob::is_leaving() const {
+bool RunJob::gives_up_role() const {
   const Member* self = membership_.find(services_.name);
-  return self && self->leaving;
+  return (self && self->leaving) || keeps_being_stopped();
+}
+
+std::string RunJob::reason() const {
+  const std::optional<uint64_t> save = epoch() ? epoch()->awaited_save() : std::nullopt;
+  if (!waiting().empty() || !save ||
+      services_.loop.now() - epoch()->last_step_time() < unremarkable_save_time)
+    return waiting();
+  return fmt::format("waiting for the save of step {} to be stored", *save);
 }
 
 bool RunJob::needs(const Member& member) const {

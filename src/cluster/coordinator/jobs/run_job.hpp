@@ -5,8 +5,9 @@
 // saved step is being recomputed. A run that names its save interval also stores them before nodes join, and
 // regularly once it has had a fault. One stays until it is superseded, cannot be restored, or is in the way.
 //
-// Nodes join and leave while the epoch runs (epochs/resizer.hpp). A coordinator that is drained saves
-// and ends the epoch, since its successor must begin a new one. So does a drain that would miss its deadline.
+// Nodes join and leave while the epoch runs (epochs/resizer.hpp). A coordinator that is drained, or keeps
+// being stopped, saves and ends the epoch, since its successor must begin a new one. So does a drain that
+// would miss its deadline.
 #pragma once
 
 #include <set>
@@ -24,6 +25,8 @@ class RunJob final : public EpochJob {
   /// The run stops once it has saved the step that it has reached, which it computes again after a fault.
   /// Only `at_once` gives steps up. The run lists `order` when it ends. Returns that step, if it is known.
   std::optional<uint64_t> request_stop(uint64_t order, const wire::Request::Stop& stop);
+  /// For a resume. A client that still waits for its stop asks again.
+  void drop_stops();
   void note_death(const Member& member);
 
   /// The provisional step, if an epoch has one.
@@ -32,6 +35,8 @@ class RunJob final : public EpochJob {
   const std::string& waiting() const {
     return epoch() && epoch()->is_holding() ? epoch()->hold_reason() : waiting_;
   }
+  /// The same, or else a save that has long held the steps up.
+  std::string reason() const;
   std::string why_left_out(const std::string& node) const { return launcher_.why_left_out(node); }
   /// Whether the node has a region, or may be restored from although no saved step needs it.
   bool needs(const Member& member) const;
@@ -41,6 +46,8 @@ class RunJob final : public EpochJob {
   Reconciler::Pace pace_of_repairs() const;
   /// Whether the run waits for the coordinator to load its model.
   bool is_in_own_setup() const;
+  /// Whether this node is stopped so much that it holds the run up even without a region.
+  bool keeps_being_stopped() const;
   /// Whether another coordinator could take over with no work lost.
   bool is_at_rest() const;
 
@@ -84,7 +91,7 @@ class RunJob final : public EpochJob {
   void finish(RunPhase phase, const std::string& reason);
   void forget_run();
   void set_unannounced_checkpoint(std::optional<StoredState> state);
-  bool is_leaving() const;
+  bool gives_up_role() const;
   bool is_stopping() const { return !stop_orders_.empty(); }
   std::optional<uint64_t> step_owed_to_stop();
   bool may_stop();

@@ -34,12 +34,14 @@ bool RunJob::makes_room(Epoch& epoch) {
            !std::ranges::binary_search(replica_index_.stored_states(save.run), save);
   });
   if (!epoch.awaits_room() || !making_way_.empty()) return false;
-  // The shards of a save that has failed take the room that this try needs.
+  // The shards of a save that has failed take the room that this try needs, also those that no node lists.
   const auto has_failed = [&](const SaveId& save) {
     return save.step > epoch.first_step() && save.step >= progress_of(run()) &&
            contains(run().closed_epochs(), save.epoch);
   };
-  if (now >= making_way_until_ || std::ranges::none_of(replica_index_.stored_states(run().id()), has_failed))
+  if (now >= making_way_until_ ||
+      (collector_.has_tidied_for(epoch.number()) &&
+       std::ranges::none_of(replica_index_.stored_states(run().id()), has_failed)))
     epoch.has_room(membership_);
   return false;
 }

@@ -13,6 +13,14 @@ constexpr int tests_to_fail = 3;
 constexpr double least_busy_share = 0.1;
 /// These bound what tests cost a run whose regions differ in cost.
 constexpr Duration time_between_suspicions = 1s, time_to_test_again = 60s;
+/// A busy process may take this long to answer over a sound link.
+constexpr double least_slow_round_trip_seconds = 0.05;
+
+double median_of(std::vector<const SlowNodes::Pace*> nodes, double SlowNodes::Pace::*figure) {
+  const auto middle = nodes.begin() + std::ssize(nodes) / 2;
+  std::ranges::nth_element(nodes, middle, {}, figure);
+  return (*middle)->*figure;
+}
 
 }  // namespace
 
@@ -29,6 +37,10 @@ SlowNodes::Orders SlowNodes::review(std::span<const Pace> nodes, Duration now) {
   return orders;
 }
 
+double SlowNodes::unseen_slowness(const Pace& node) const {
+  return std::max(node.stops_slowness, node.round_trip_seconds / harmless_round_trip_seconds_);
+}
+
 void SlowNodes::choose_candidates(std::span<const Pace> nodes, Duration now) {
   std::vector<const Pace*> stepping;
   double step_seconds = 0, waiting_threads = 0;
@@ -42,15 +54,18 @@ void SlowNodes::choose_candidates(std::span<const Pace> nodes, Duration now) {
   };
   for (const Pace* node : stepping) waiting_threads += waiting_of(*node);
   if (stepping.empty()) return;
+  harmless_round_trip_seconds_ =
+      std::max({least_slow_round_trip_seconds, median_of(stepping, &Pace::busy_seconds),
+                median_of(stepping, &Pace::round_trip_seconds)});
   std::ranges::stable_sort(stepping, {},
-                           [](const Pace* node) { return node->cost() * node->stops_slowness; });
+                           [this](const Pace* node) { return node->cost() * unseen_slowness(*node); });
   const size_t median = (stepping.size() - 1) / 2;
   controls_ = {stepping[median]->name};
   if (median > 0) controls_.push_back(stepping[median - 1]->name);
 
   std::erase_if(tested_, [&](const auto& entry) { return now - entry.second.time > time_to_test_again; });
   for (const Pace* node : stepping) {
-    if (node->stops_slowness >= slowness_to_fail * stepping[median]->stops_slowness) {
+    if (unseen_slowness(*node) >= slowness_to_fail * unseen_slowness(*stepping[median])) {
       candidates_.push_back(node->name);
       continue;
     }
@@ -79,7 +94,7 @@ bool SlowNodes::judge_tests(std::span<const Pace> nodes, Duration now, Orders& o
     const bool is_control = std::ranges::binary_search(controls_, node.name);
     if (!is_control && !std::ranges::binary_search(candidates_, node.name)) continue;
     if (!node.test_seconds) return false;
-    const double seconds = *node.test_seconds * node.stops_slowness;
+    const double seconds = *node.test_seconds * unseen_slowness(node);
     if (is_control) usual_seconds = std::max(usual_seconds, seconds);
     if (!is_control) results[node.name] = seconds;
   }

@@ -22,6 +22,7 @@ class SlowNodes {
     double busy_seconds = 0, step_seconds = 0;  ///< of a recent step; 0 if the node does not step
     std::optional<double> test_seconds = {};    ///< nothing while it owes a speed test
     double stops_slowness = 1;  ///< from long stops, which its steps and its tests may both miss
+    double round_trip_seconds = 0;
 
     double cost() const { return busy_seconds * threads / (agents + 1); }
   };
@@ -42,6 +43,8 @@ class SlowNodes {
     Duration time{};
   };
 
+  /// How many times slower the node makes a step by what no speed test shows.
+  double unseen_slowness(const Pace& node) const;
   void choose_candidates(std::span<const Pace> nodes, Duration now);
   /// Returns false if a result is still to come.
   bool judge_tests(std::span<const Pace> nodes, Duration now, Orders& orders);
@@ -52,6 +55,7 @@ class SlowNodes {
   std::map<std::string, Tested> tested_;
   /// The controls' time when each node was sentenced. They were waiting for it then, and are busy without it.
   std::map<std::string, double> seconds_to_match_;
+  double harmless_round_trip_seconds_ = 1;
   Duration not_before_{};
 };
 

@@ -58,7 +58,9 @@ std::vector<Want> wanted(const Metadata& metadata, const std::set<SaveId>& in_us
   for (auto run = metadata.runs().rbegin(); run != metadata.runs().rend(); ++run) {
     const Redundancy usual = redundancy_of(run->definition(), room.copies);
     const uint32_t places = usual.share_machines ? room.copies : room.machines;
-    std::set<SaveId> listed;
+    std::set<SaveId> listed, passing;
+    if (run->phase() == RUN_ACTIVE) passing = transient_files_of(*run);
+    if (run->phase() == RUN_ACTIVE && run->has_previous_save()) passing.insert(*previous_save_of(*run));
     const auto add = [&](const SaveId& id, Want::Worth worth, std::optional<SaveId> apart_from = {}) {
       if (worth == kept && is_of_earlier_release(run->definition(), id.step == UINT64_MAX ? 0 : id.step))
         worth = irreplaceable;
@@ -73,7 +75,9 @@ std::vector<Want> wanted(const Metadata& metadata, const std::set<SaveId>& in_us
                          std::min(places, copies + 1),
                          usual.share_machines,
                          apart_from,
-                         room.safety({copies})});
+                         room.safety({copies}),
+                         std::min(room.disks, usual.disks()),
+                         passing.contains(id)});
     };
     RunFiles files = RunFiles::of(*run);
     add({run->id(), UINT64_MAX}, kept);
@@ -111,11 +115,42 @@ void SiteChoices::add_fatal_pair(const Holders& holders) {
 Lack lack_of(const Want& want, const LocatedFile& file, const SiteChoices& around) {
   const CopyCount count = count_of(file.holders);
   if (count.meets({std::min(want.copies, want.places), want.share_machines}) &&
-      count.durable_places >= want.durable_places)
+      want.has_durable_places(count))
     return weaknesses(want, file.tail, staying(file.holders), around) == 0 ? Lack::none : Lack::spread;
   if (want.worth == Want::Worth::optional) return Lack::spread;
   if (file.holders.size() > 1) return Lack::copies;
   return want.worth == Want::Worth::irreplaceable ? Lack::last_irreplaceable_copy : Lack::last_copy;
+}
+
+const Site* surplus_holder(const Want& want, const LocatedFile& file, const SiteChoices& around) {
+  if (want.is_passing || file.holders.size() <= want.copies) return nullptr;
+  // Every node that steps a run keeps its model: see node/model_copy.hpp.
+  if (!want.blobs.empty() && file.tail == want.blobs.front().name) return nullptr;
+  const auto spans_racks = [](const Holders& sites) {
+    return std::any_of(sites.begin(), sites.end(),
+                       [&](const Site* site) { return site->rack != sites[0]->rack; });
+  };
+  // Those outlive all machines, so no disk stands in for them.
+  const auto shared_copies = [&](const Holders& sites) {
+    const auto is_shared = [](const Site* site) { return site->medium == Medium::shared; };
+    return std::min<size_t>(std::count_if(sites.begin(), sites.end(), is_shared), want.copies);
+  };
+  // A copy goes first from a disk that is in doubt, then from memory, and then from the fullest disk.
+  const auto worth = [](const Site* site) {
+    return std::tuple(!site->last_resort, site->medium != Medium::memory, site->free_bytes, site->name_key);
+  };
+  const Holders holders = staying(file.holders);
+  const Site* least = nullptr;
+  for (const Site* site : holders) {
+    LocatedFile rest{file.prefix, file.tail};
+    std::remove_copy(holders.begin(), holders.end(), std::back_inserter(rest.holders), site);
+    const bool is_needed = want.copies_among(rest.holders) < want.copies ||
+                           lack_of(want, rest, around) != Lack::none || is_fatal_pair(rest.holders, around) ||
+                           spans_racks(rest.holders) != spans_racks(holders) ||
+                           shared_copies(rest.holders) < shared_copies(holders);
+    if (!is_needed && (least == nullptr || worth(site) < worth(least))) least = site;
+  }
+  return least;
 }
 
 const Site* place(const Want& want, const LocatedFile& file, const SiteChoices& around,
@@ -124,32 +159,31 @@ const Site* place(const Want& want, const LocatedFile& file, const SiteChoices& 
   Holders holders = staying(file.holders);
   const std::vector<const Replica*> present(holders.begin(), holders.end());
   const bool lacks_copies =
-      want.copies_among(holders) < want.copies || count_of(holders).durable_places < want.durable_places;
+      want.copies_among(holders) < want.copies || !want.has_durable_places(count_of(holders));
   const bool is_required =
       lacks_copies && (want.worth != Want::Worth::optional || holders.size() < file.holders.size());
   const uint64_t bytes = file.bytes + (is_required || is_blob(file.tail) ? 0 : around.ample_bytes);
   const size_t before = weaknesses(want, file.tail, holders, around);
   const uint64_t lot = checksum(view_of(is_manifest(file.tail) ? around.first_shard.name : file.name()));
 
-  std::optional<std::pair<std::tuple<bool, bool, bool, size_t, bool, uint64_t>, const Site*>> best;
+  BestPlaces best(present, want.redundancy(), bytes);
   holders.push_back(nullptr);
   for (const Site* site : sites) {
-    const Gain gain = gain_of(*site, present);
-    if (site->leaving || site->free_bytes < bytes ||
-        gain < (want.share_machines ? Gain::node : Gain::machine) || refused.contains(site->name))
-      continue;
+    if (!best.could_take(*site) || refused.contains(site->name)) continue;
     holders.back() = site;
     const size_t after = weaknesses(want, file.tail, holders, around);
     // Only a node on shared storage can take a lost file from the folders there.
-    const bool is_unfit = site->last_resort || lost.contains(site->name) ||
-                          (file.holders.empty() && site->medium != Medium::shared);
-    // The last term spreads the files evenly over equally good sites, as rendezvous hashing does.
-    const std::tuple rank(gain == Gain::node, is_unfit, !adds_durable_place(*site, present), after,
-                          is_fatal_pair(holders, around), (lot ^ site->name_key) * 0x9e3779b97f4a7c15);
-    const bool helps = lacks_copies ? fills_lack(*site, present, want.redundancy()) : after < before;
-    if (helps && (!best || rank < best->first)) best = {rank, site};
+    const bool is_unfit =
+        lost.contains(site->name) || (file.holders.empty() && site->medium != Medium::shared);
+    if (lacks_copies ? fills_lack(*site, present, want.redundancy()) : after < before)
+      best.offer(*site, {is_unfit, 2 * after + (is_fatal_pair(holders, around) ? 1 : 0)});
   }
-  return best ? best->second : nullptr;
+  if (best.places().empty()) return nullptr;
+  // Spreads the files evenly over equally good sites, as rendezvous hashing does.
+  const auto site_of = [](const Replica* place) { return static_cast<const Site*>(place); };
+  return site_of(std::ranges::min(best.places(), {}, [&](const Replica* place) {
+    return (lot ^ site_of(place)->name_key) * 0x9e3779b97f4a7c15;
+  }));
 }
 
 }  // namespace halo

@@ -25,7 +25,12 @@ struct Want {
   /// The other of the run's last two saves. No two machines should take a shard of both with them.
   std::optional<SaveId> apart_from;
   uint32_t durable_places = 0;  ///< that the members have, counted up to `copies`
+  uint32_t disks = 0;           ///< likewise, up to those that a confirmation takes
+  bool is_passing = false;      ///< the active run will soon delete it, or has only just stored it
 
+  bool has_durable_places(const CopyCount& count) const {
+    return count.durable_places >= durable_places && count.disks >= disks;
+  }
   Redundancy redundancy() const { return {copies, share_machines}; }
   uint32_t copies_among(const Holders& holders) const {
     return share_machines ? count_of(holders).copies : count_of(holders).machines;
@@ -51,8 +56,8 @@ struct SiteChoices {
   void add_fatal_pair(const Holders& holders);
 };
 
-/// Why a file should get another copy, the most urgent first.
-enum class Lack : uint8_t { last_irreplaceable_copy, last_copy, copies, spread, none };
+/// Why a file should get another copy, the most urgent first. Last of all comes that it has one too many.
+enum class Lack : uint8_t { last_irreplaceable_copy, last_copy, copies, spread, surplus, none };
 
 /// `file` has a holder. With `copies` it lacks a machine or a durable place.
 /// With `spread` it has the copies that it needs, but:
@@ -62,6 +67,9 @@ enum class Lack : uint8_t { last_irreplaceable_copy, last_copy, copies, spread, 
 /// - its copies share a rack, and there is another; or
 /// - it is of the save before the last, and its two machines would take the last save with them too.
 Lack lack_of(const Want& want, const LocatedFile& file, const SiteChoices& around);
+
+/// A holder without whose copy the file would lack nothing and be no less safe, or null.
+const Site* surplus_holder(const Want& want, const LocatedFile& file, const SiteChoices& around);
 
 /// Where the file's next copy should be, or null if none would lessen its lack. Sites that have `refused` it
 /// are left out, and those that have `lost` it come last.

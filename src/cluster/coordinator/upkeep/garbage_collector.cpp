@@ -7,6 +7,9 @@ namespace {
 
 /// A copy that was on its way may arrive after the order that would have deleted it.
 constexpr Duration tidying_period = 60s;
+constexpr Duration replaced_files_period = 2s;
+/// Of one run in one order, which goes to every node. The rest follow when these have gone.
+constexpr size_t most_replaced_files = 256;
 constexpr uint64_t every_step = std::numeric_limits<uint64_t>::max();
 
 }  // namespace
@@ -66,6 +69,10 @@ std::set<SaveId> GarbageCollector::saves_being_read() {
   return saves;
 }
 
+bool GarbageCollector::has_readers(uint64_t run) const {
+  return std::ranges::count(being_read_, run, &SaveId::run) + std::ranges::count(newly_pinned_, run) != 0;
+}
+
 /// Only those that a leaving member has loaded. Any other member stores its model unasked.
 std::set<uint64_t> GarbageCollector::runs_with_lost_models() const {
   std::set<uint64_t> runs;
@@ -78,6 +85,33 @@ std::set<uint64_t> GarbageCollector::runs_with_lost_models() const {
   return runs;
 }
 
+std::vector<std::string> GarbageCollector::replaced_files_of(const RunMetadata& run) const {
+  std::vector<std::string> names;
+  if (run.has_imported() && !has_readers(run.id())) {
+    const CopyCount room = membership_.room();
+    names = index_.other_uploads_of(
+        run, irreplaceable(redundancy_of(run.definition(), room.copies), room.machines));
+    names.resize(std::min(names.size(), most_replaced_files));
+  }
+  const std::vector<StoredSketch> sketches = index_.sketches_of(run.id());
+  const auto safety = [](const StoredSketch& sketch) { return count_of(sketch.holders).safety({}); };
+  for (const StoredSketch& sketch : sketches) {
+    if (sketch.changes < sketches[0].changes && safety(sketch) <= safety(sketches[0]))
+      names.push_back(sketch.blob.name);
+  }
+  return names;
+}
+
+/// Returns whether they are others than before.
+bool GarbageCollector::look_for_replaced_files() {
+  const std::tuple moment(registry_.metadata().version(), index_.version_of_blobs(),
+                          services_.loop.now() / replaced_files_period);
+  if (std::exchange(replaced_at_, moment) == moment) return false;
+  const auto before = std::exchange(replaced_, {});
+  for (const RunMetadata& run : registry_.metadata().runs()) replaced_[run.id()] = replaced_files_of(run);
+  return replaced_ != before;
+}
+
 /// An order carries an epoch and a step, and spares all that is begun after those. So a late order is safe.
 void GarbageCollector::keep_house() {
   report_unknown_runs();
@@ -86,9 +120,11 @@ void GarbageCollector::keep_house() {
   has_heard_members_ |= membership_.settled();
   if (!has_heard_members_ || now < tidied_at_ + tick_period) return;
   const std::set<SaveId> read_before = std::exchange(being_read_, saves_being_read());
+  newly_pinned_.clear();
   if (being_read_ != read_before) ++readers_version_;
   const bool unpinned = !std::ranges::includes(being_read_, read_before);
   if (std::exchange(lost_models_, runs_with_lost_models()) != lost_models_) tidied_version_.reset();
+  if (look_for_replaced_files()) tidied_version_.reset();
   const bool changed = std::exchange(tidied_version_, metadata.version()) != metadata.version();
   if (!changed && !unpinned && now < tidied_at_ + tidying_period) return;
   tidied_at_ = now;
@@ -123,6 +159,8 @@ void GarbageCollector::keep_house() {
     }
     wire::Housekeeping::Keep& keep = *housekeeping.add_keep();
     *keep.mutable_versions() = run.versions();
+    keep.mutable_replaced()->Assign(replaced_[run.id()].begin(), replaced_[run.id()].end());
+    if (!keep.replaced().empty()) keep.set_import(run.imported().manifest());
     keep.set_progress(progress_of(run));
     if (run.has_recording()) *keep.mutable_recording() = run.recording();
     *keep.mutable_closed_epochs() = run.closed_epochs();
@@ -146,6 +184,15 @@ void GarbageCollector::keep_house() {
     }
   }
   membership_.publish(std::move(housekeeping));
+  ++orders_;
+  if (first_orders_.first != metadata.epoch()) first_orders_ = {metadata.epoch(), orders_};
+}
+
+bool GarbageCollector::has_tidied_for(uint64_t epoch) const {
+  return first_orders_.first == epoch &&
+         std::ranges::all_of(membership_.members(), [this](const auto& entry) {
+           return entry.second.latest.housekeeping() >= first_orders_.second;
+         });
 }
 
 }  // namespace halo

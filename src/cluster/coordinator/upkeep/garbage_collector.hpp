@@ -5,6 +5,8 @@
 //   superseded   a save or a log segment that is not listed, of a step no later than the run's last saved one
 //   abandoned    the same of a later step, if its epoch is closed (timeline.hpp); or a file of an abandoned
 //                upload
+//   replaced     a sketch that a later one has replaced; or another upload of the run's import, while the
+//                listed one has all its copies
 //
 // A node whose own metadata file knows better than the order does not obey it: see CoordinatorLink::tidy.
 // A save that a reader holds on any member is kept on all, since a node that restarts forgets its holds.
@@ -25,7 +27,10 @@ class GarbageCollector {
 
   /// Keeps a save that a client is being told of, until it can place its own Hold, however slow its link is:
   /// for as long as its connection lasts, and a little longer.
-  void pin(const Address& client, const SaveId& save) { pins_.add(client, save); }
+  void pin(const Address& client, const SaveId& save) {
+    pins_.add(client, save);
+    newly_pinned_.insert(save.run);
+  }
   void broken(const Address& peer) { pins_.broken(peer); }
   /// Keeps a save that is not in the metadata, in place of the last such.
   void hold(std::optional<SaveId> save);
@@ -37,15 +42,22 @@ class GarbageCollector {
 
   /// The saves that readers hold, as of the last `keep_house`.
   const std::set<SaveId>& being_read() const { return being_read_; }
+  /// Of any state of the run. It counts a client that has only just been told of one.
+  bool has_readers(uint64_t run) const;
   uint64_t readers_version() const { return readers_version_; }
 
   /// Gives the membership new orders for the nodes, if that is due.
   void keep_house();
+  /// Whether every member has taken the orders that followed the start of the epoch, and has been heard
+  /// since.
+  bool has_tidied_for(uint64_t epoch) const;
 
  private:
   void report_unknown_runs();
   std::set<SaveId> saves_being_read();
   std::set<uint64_t> runs_with_lost_models() const;
+  std::vector<std::string> replaced_files_of(const RunMetadata& run) const;
+  bool look_for_replaced_files();
 
   const Services& services_;
   const Registry& registry_;
@@ -54,7 +66,8 @@ class GarbageCollector {
   const MetadataFileReplicator& replicator_;
 
   HoldList pins_{services_.loop};
-  std::set<SaveId> being_read_;  ///< at the last look
+  std::set<SaveId> being_read_;      ///< at the last look
+  std::set<uint64_t> newly_pinned_;  ///< runs, since then
   uint64_t readers_version_ = 0;
   std::map<SaveId, Address> held_on_;  ///< one member for each of those
   bool has_heard_members_ = false;
@@ -66,7 +79,11 @@ class GarbageCollector {
   std::optional<SaveId> replayed_;
   std::optional<uint64_t> tidied_version_;
   Duration tidied_at_ = -tick_period;
+  uint64_t orders_ = 0;                         ///< the version of the latest
+  std::pair<uint64_t, uint64_t> first_orders_;  ///< an epoch, and the first version in it
   Duration report_at_{};
+  std::map<uint64_t, std::vector<std::string>> replaced_;  ///< by run
+  std::tuple<uint64_t, uint64_t, int64_t> replaced_at_;    ///< two versions, and a time
   std::set<uint64_t> reported_, lost_models_;
 };
 

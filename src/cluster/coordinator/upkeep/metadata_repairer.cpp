@@ -18,9 +18,7 @@ uint64_t size_of(const IdSet& set) {
 
 /// A metadata file that descends from another has more.
 uint64_t changes_in(const MetadataFileHead& head) {
-  uint64_t sum = 0;
-  for (const auto& [timeline, changes] : head.versions().changes()) sum += changes;
-  return sum + size_of(head.forgotten());
+  return halo::changes_in(head.versions()) + size_of(head.forgotten());
 }
 
 }  // namespace
@@ -84,24 +82,48 @@ void MetadataRepairer::advance(const std::function<void()>& before_commit) {
   commit(std::move(metadata_files));
 }
 
+/// The run's latest, or an empty text if members have none. Nothing until it has been read. A node stops
+/// listing a copy that it cannot read.
+std::optional<std::string> MetadataRepairer::read_sketch(uint64_t run) {
+  const std::vector<StoredSketch> stored = replica_index_.sketches_of(run);
+  if (stored.empty()) return "";
+  const Shard& blob = stored.front().blob;
+  SketchReading& reading = sketches_[run];
+  if (reading.name != blob.name) reading = {.name = blob.name};
+  if (reading.content || reading.job || services_.loop.now() < reading.not_before) return reading.content;
+  const auto fetched = [this, &reading](const RestoreResult& result, const Bytes& content) {
+    if (result.failure.empty()) reading.content = string_of(content);
+    reading.not_before = services_.loop.now() + time_to_answer;
+    reading.job.reset();
+  };
+  reading.job =
+      services_.order(&CheckpointStore::fetch_blob, fetched, blob, replica_index_.replicas_of(blob));
+  return std::nullopt;
+}
+
 void MetadataRepairer::rebuild(const std::set<uint64_t>& runs, const std::function<void()>& before_commit) {
   if (!is_metadata_current() || !registry_.idle() || !replica_index_.is_complete()) return;
   std::vector<MetadataFile> metadata_files;
+  std::erase_if(sketches_, [&](const auto& entry) { return !runs.contains(entry.first); });
   for (const uint64_t run : runs) {
+    const std::optional<std::string> of_blob = refused_.contains(run) ? std::nullopt : read_sketch(run);
+    if (!of_blob) continue;
+    Sketches found{{run}, "", *of_blob};
     std::vector<SaveId> states = replica_index_.stored_states(run);
-    for (; !states.empty() && !refused_.contains(run); states.pop_back()) {
-      if (replica_index_.awaits_listing(states.back())) break;
+    for (; !states.empty() && !replica_index_.awaits_listing(states.back()); states.pop_back()) {
       const ListingPtr listing = replica_index_.listing(states.back());
       if (!listing || listing->sketch.empty()) continue;
-      try {
-        metadata_files.push_back(metadata_file_from(listing->sketch, states.back(), services_.random()));
-        services_.log("run {} has no metadata file, so one is made from step {}", run, states.back().step);
-      } catch (const Corrupt& error) {
-        MetadataFile damaged;
-        damaged.mutable_head()->set_run(run);
-        refuse(damaged, error.what());
-      }
+      found = {states.back(), listing->sketch, *of_blob};
       break;
+    }
+    if (found.of_manifest.empty() && (!states.empty() || found.of_blob.empty())) continue;
+    try {
+      metadata_files.push_back(metadata_file_from(found, services_.random()));
+      services_.log("run {} has no metadata file, so one is made from its other files", run);
+    } catch (const Corrupt& error) {
+      MetadataFile damaged;
+      damaged.mutable_head()->set_run(run);
+      refuse(damaged, error.what());
     }
   }
   if (metadata_files.empty()) return;
@@ -120,6 +142,7 @@ void MetadataRepairer::note_safe_steps() {
       if (!has_become_safe(run)) continue;
       const CopyCount count = replicator_.copies_to_tell(run).value();
       run.clear_awaits_disks();
+      run.clear_last_told();
       SavedStep& saved = *run.mutable_last_saved();
       if (count.durable_places >= std::min(told_places(saved), 2U)) continue;
       // The step before stays, if this one no longer counts as safe enough to supersede it.

@@ -27,7 +27,7 @@ class MetadataRepairer {
 
   /// Call it after every change, and at every tick. `before_commit` must end all work on the old metadata.
   void advance(const std::function<void()>& before_commit);
-  /// Likewise. No metadata file of these runs is to be had, so each is taken from its latest saved step.
+  /// Likewise. No metadata file of these runs is to be had, so each is taken from its sketches.
   void rebuild(const std::set<uint64_t>& runs, const std::function<void()>& before_commit);
   /// Likewise. Commits the end of RunMetadata::awaits_disks.
   void note_safe_steps();
@@ -38,6 +38,14 @@ class MetadataRepairer {
     const MetadataFileHead* head = nullptr;
   };
 
+  struct SketchReading {
+    std::string name;
+    CheckpointStore::JobPtr job;
+    std::optional<std::string> content;
+    Duration not_before{};
+  };
+
+  std::optional<std::string> read_sketch(uint64_t run);
   bool is_wanted(const MetadataFileHead& head) const;
   bool has_gathered();
   std::map<uint64_t, Offer> best_offers();
@@ -58,6 +66,7 @@ class MetadataRepairer {
   std::map<uint64_t, MetadataFile> fetched_;  ///< by run, as is the next
   std::map<uint64_t, Duration> asked_at_;
   std::multimap<uint64_t, MetadataFileHead> refused_;  ///< until a run is forgotten
+  std::map<uint64_t, SketchReading> sketches_;         ///< of the runs that are being rebuilt
   int runs_at_refusal_ = 0;
 };
 

@@ -1,7 +1,6 @@
 #include "cluster/coordinator/upkeep/reconciler.hpp"
 
 #include "checkpoint/any_manifest.hpp"
-#include "cluster/coordinator/facts/spare_saves.hpp"
 #include "cluster/metadata_file.hpp"
 
 namespace halo {
@@ -185,7 +184,12 @@ void Reconciler::examine(Survey& survey, const LocatedFile& file, const SiteChoi
   const bool has_failed = attempts != survey.attempts.end() && !attempts->second.failure.empty();
   survey.has_untried_copies |= task && task->lack != Lack::spread && !has_failed;
   for (const Member* member : leaving_) tie(survey, file, *member, task && !has_failed);
-  if (task) add(survey, std::move(*task));
+  if (task) return add(survey, std::move(*task));
+  const Site* surplus = surplus_holder(survey.want, file, around);
+  if (surplus == nullptr) return;
+  if (may_delete(survey.want, file, *surplus))
+    return add(survey, {Task::Kind::deletion, Lack::surplus, file.shard()});
+  survey.stale_at = std::min(survey.stale_at, services_.loop.now() + pause_after_failed_copy);
 }
 
 void Reconciler::add(Survey& survey, Task task) const {
@@ -227,15 +231,16 @@ void Reconciler::tie(Survey& survey, const LocatedFile& file, const Member& memb
   }
   // Shared storage may take the place of any number of disks, as it may in a cluster that never had them.
   const CopyCount elsewhere = count_of(file.holders);
-  const bool has_all_places = elsewhere.durable_places >= want.durable_places;
+  const bool has_all_places = want.has_durable_places(elsewhere);
   // The extra copy of an import may be in memory.
   const auto has_usual_places = [&] {
     const RunMetadata* run = find_run(registry_.metadata(), want.id.run);
-    return run != nullptr && elsewhere.meets(want.redundancy()) &&
+    if (run == nullptr) return false;
+    if (elsewhere.is_on_shared_storage) return elsewhere.disks >= disks_needed(*run);
+    return elsewhere.meets(want.redundancy()) &&
            elsewhere.durable_places >= redundancy_of(run->definition(), want.copies).copies;
   };
-  const bool is_needed_place = holds && !(has_all_places && elsewhere.is_on_shared_storage) &&
-                               fills_lack(*own, staying_of(file.holders), want.redundancy()) &&
+  const bool is_needed_place = holds && fills_lack(*own, staying_of(file.holders), want.redundancy()) &&
                                !(has_all_places && has_usual_places());
   const bool lacks_copies = want.copies_among(file.holders) < want.copies;
   if (lacks_copies || is_needed_place) {
@@ -281,7 +286,7 @@ std::optional<CopyCount> Reconciler::insist_on_files(const RunMetadata& run, uin
   RunFiles files = RunFiles::of(run);
   const Redundancy wanted = redundancy_of(run.definition(), membership_.room().copies);
   CopyCount least{UINT32_MAX, UINT32_MAX};
-  const uint32_t disks = membership_.disks_needed(run);
+  const uint32_t disks = disks_needed(run);
   std::set<SaveId> urgent;
   const auto count = [&](const SaveId& want, const Holders& holders) {
     const CopyCount copies = count_of(holders);
@@ -332,14 +337,17 @@ bool Reconciler::has_tried_all_copies(uint64_t run) {
 }
 
 void Reconciler::advance(Pace pace) {
+  sketches_.advance();
   const auto has_deadline = [](const Member* member) { return member->last_call.has_value(); };
   if (pace == Pace::gentle && std::ranges::any_of(leaving_, has_deadline)) pace = Pace::hurried;
   const auto may_run = [&](Lack lack) {
     return pace != Pace::paused || lack == Lack::last_irreplaceable_copy;
   };
+  end_deletions();
   std::map<Lack, size_t> running;
   for (auto entry = under_way_.begin(); entry != under_way_.end();) {
     const auto& [name, work] = *entry++;
+    if (work.deleted_at) continue;
     ++running[work.lack];
     if (pace == Pace::hurried) work.job->hurry();
     if (!may_run(work.lack)) end(name, surveys_.at(work.want));
@@ -375,34 +383,13 @@ void Reconciler::advance(Pace pace) {
   }
 }
 
-void Reconciler::settle_metadata() {
-  const auto settle = [this](RunMetadata& run) { return settle_spares(run, index_, membership_.room()); };
-  std::set<uint64_t> making_room;
-  bool has_spares_to_settle = false;
-  for (const RunMetadata& run : registry_.metadata().runs()) {
-    if (lacks_room_ && run.has_previous_save() && last_save_of(run) && index_.is_whole(*last_save_of(run)))
-      making_room.insert(run.id());
-    if (!has_spares(run)) continue;
-    RunMetadata settled = run;
-    has_spares_to_settle |= settle(settled);
-  }
-  lacks_room_ = false;
-  if (making_room.size() > 1 && registry_.active_run()) making_room.erase(registry_.active_run()->id());
-  if (!making_room.empty())
-    services_.log("{} runs give up the save before their last, to make room for copies", making_room.size());
-  if (making_room.empty() && !has_spares_to_settle) return;
-  registry_.change([&](Metadata& metadata) {
-    drop_previous_saves(metadata, making_room);
-    std::ranges::for_each(*metadata.mutable_runs(), settle);
-  });
-}
-
 void Reconciler::start(Survey& survey, const Task& task, const SiteChoices& around, bool hurries) {
   const std::string& name = task.shard.name;
   if (under_way_.contains(name)) return;
   if (task.kind == Task::Kind::read) return read(survey, task);
   const LocatedFile file{"", name, task.shard.bytes, task.shard.index_checksum,
                          index_.holders_of(task.shard)};
+  if (task.kind == Task::Kind::deletion) return start_deletion(survey, file, around);
   const bool is_salvage = task.kind == Task::Kind::salvage;
   if (file.holders.empty() != is_salvage || (!is_salvage && lack_of(survey.want, file, around) == Lack::none))
     return end(name, survey);

@@ -1,7 +1,8 @@
 // Works towards the copies that copy_policy.hpp asks for. The nodes do the copying.
 //
 // It *surveys* each Want whose replicas have changed, and then has the most urgent files copied, put together
-// from damaged copies, or read. It deletes nothing: see garbage_collector.hpp.
+// from damaged copies, or read. When nothing else is left to do it has surplus copies deleted. Whole
+// files are for garbage_collector.hpp.
 //
 // A node lists a copy until it fails to read it, so an inventory may hide damage for a long time. A drained
 // node may be wiped at once. So only copies that have been read in full during a drain stand in for its own.
@@ -9,6 +10,7 @@
 
 #include "cluster/coordinator/upkeep/copy_policy.hpp"
 #include "cluster/coordinator/upkeep/garbage_collector.hpp"
+#include "cluster/coordinator/upkeep/sketch_writer.hpp"
 
 namespace halo {
 
@@ -38,6 +40,8 @@ class Reconciler {
   /// Whether each file of the run that lacks copies has failed to get them. Ask again until it is so.
   bool has_tried_all_copies(uint64_t run);
 
+  const SketchWriter& sketches() const { return sketches_; }
+
   /// Something that must be kept has found no room, so runs are to give up the save before their last: the
   /// active run only if no other can, and none that might have to fall back on it.
   void make_room() { lacks_room_ = true; }
@@ -59,7 +63,7 @@ class Reconciler {
 
  private:
   struct Task {
-    enum class Kind : uint8_t { copy, salvage, read };
+    enum class Kind : uint8_t { copy, salvage, read, deletion };
     Kind kind;
     Lack lack;
     Shard shard;  ///< its replicas are the nodes to copy from, or to read
@@ -90,6 +94,8 @@ class Reconciler {
     SaveId want;
     Lack lack;
     CheckpointStore::JobPtr job;
+    std::optional<Duration> deleted_at;  ///< it then only waits for the node's inventory
+    Shard shard;                         ///< only of a deletion, with the node that is asked
   };
 
   std::array<uint64_t, 4> versions() const;
@@ -101,6 +107,9 @@ class Reconciler {
   void add(Survey& survey, Task task) const;
   void tie(Survey& survey, const LocatedFile& file, const Member& member, bool is_being_tried);
   void settle_metadata();
+  bool may_delete(const Want& want, const LocatedFile& file, const Site& surplus) const;
+  void start_deletion(Survey& survey, const LocatedFile& file, const SiteChoices& around);
+  void end_deletions();
   void start(Survey& survey, const Task& task, const SiteChoices& around, bool hurries);
   void read(Survey& survey, const Task& task);
   void fail(Survey& survey, const Task& task);
@@ -112,6 +121,7 @@ class Reconciler {
   ReplicaIndex& index_;
   const GarbageCollector& collector_;
   std::function<void()> changed_;
+  SketchWriter sketches_{services_, registry_, index_, changed_};
 
   std::map<SaveId, Survey> surveys_;
   std::vector<SaveId> order_;  ///< as `wanted` gave them

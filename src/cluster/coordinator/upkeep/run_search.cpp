@@ -51,7 +51,7 @@ bool RunSearch::is_stray(uint64_t run) const {
 bool RunSearch::lacks(const ToldState& told) const {
   const RunMetadata* run = told.run() == 0 ? nullptr : find_run(registry_.metadata(), told.run());
   if (run == nullptr) return false;
-  if (!told.has_order()) return progress_of(*run) < told.progress();
+  if (!told.has_order()) return progress_of(run->has_last_told() ? run->last_told() : *run) < told.progress();
   return !has_obeyed(*run, told.order()) && !is_too_old(*run, told.order());
 }
 
@@ -76,16 +76,16 @@ void RunSearch::note(const Member& member) {
   latest_session_ = member.session;
   const auto note_file = [this](const std::string& name) {
     const SaveId id = id_in_name(name).value_or(SaveId{});
-    if (is_missing(id.run)) unjudged_[id.run] = std::max(unjudged_[id.run], id.epoch);
+    if (is_missing(id.run)) unjudged_[id.run] |= id.epoch != 0 || is_sketch(name);
   };
   std::ranges::for_each(member.inventory.copies(), note_file, &wire::Heartbeat::Copy::name);
   std::ranges::for_each(member.inventory.unreadable(), note_file);
 }
 
-/// A run has no epoch before it is confirmed.
+/// An upload has no epoch and no sketch.
 void RunSearch::judge_files() {
-  for (const auto& [run, epoch] : std::exchange(unjudged_, {})) {
-    if (epoch != 0) {
+  for (const auto& [run, was_admitted] : std::exchange(unjudged_, {})) {
+    if (was_admitted) {
       note_confirmed(run);
     } else if (is_stray(run) && stray_.insert(run).second) {
       heard_.clear();
@@ -176,7 +176,11 @@ std::vector<Address> RunSearch::absent_nodes(bool departed_too) const {
 std::set<uint64_t> RunSearch::runs_sought_in_vain() const {
   std::set<uint64_t> runs;
   if (!membership_.settled()) return runs;
-  if (has_found_no_metadata_ && list_ && absent_nodes(/*departed_too=*/true).empty()) runs = sought();
+  // Keepers that have lost their list of nodes know a machine that was named to `recover` only as departed.
+  const auto is_here = [this](const Address& node) { return membership_.at(node) != nullptr; };
+  if (has_found_no_metadata_ && list_ && absent_nodes(/*departed_too=*/true).empty() &&
+      std::ranges::all_of(list_->departed, is_here))
+    runs = sought();
   for (const IdSet::Range& lost : registry_.metadata().lost_runs().ranges()) {
     for (uint64_t offset = 0; offset <= lost.last() - lost.first(); ++offset) {
       if (find_run(registry_.metadata(), lost.first() + offset) == nullptr)

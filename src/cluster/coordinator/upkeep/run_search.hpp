@@ -5,7 +5,7 @@
 //
 //   A client has met a later generation of the store, as `halo cluster recover` bootstraps one.
 //   A node has files of an upload whose id this metadata has never heard of.
-//   A node has files of a saved step of a run that the metadata lacks.
+//   A node has a sketch or a saved step of a run that the metadata lacks.
 //   A client has been told of a run, or of a run's saved step, stop or resume, that the metadata lacks.
 //
 // The search ends when every node that the keepers list has joined since the latest sign, or is drained or
@@ -69,10 +69,11 @@ class RunSearch {
   Keeper& keeper_;
   std::function<void()> changed_;
 
-  std::map<uint64_t, uint64_t> unjudged_;  ///< the highest epoch among the files of each run that was missing
-  std::set<uint64_t> told_;                ///< by clients or saved steps, and not yet noted in the metadata
-  std::vector<ToldState> told_states_;     ///< the same
-  std::set<uint64_t> stray_;               ///< known from the files of their uploads
+  std::map<uint64_t, bool>
+      unjudged_;             ///< each run that was missing, and whether its files are more than an upload
+  std::set<uint64_t> told_;  ///< by clients or saved steps, and not yet noted in the metadata
+  std::vector<ToldState> told_states_;  ///< the same
+  std::set<uint64_t> stray_;            ///< known from the files of their uploads
   std::set<Address>
       heard_;  ///< have been members since the latest sign, and the metadata has their metadata files
   uint64_t later_generation_ = 0;  ///< as in Metadata, where it may not be noted yet

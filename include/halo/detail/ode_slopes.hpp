@@ -1,0 +1,82 @@
+// How the rates of halo::integrate change with one variable, where no one nudge suits all equations.
+//
+// Beside a pole or a kink the nudge must be shorter than the way there. Rates that pass through a `float` are
+// stairs, and need one that spans many of them. So nudges of all lengths are tried.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cmath>
+#include <cstdint>
+#include <limits>
+#include <utility>
+
+namespace halo::detail {
+
+template <size_t count>
+struct Slopes {
+  using State = std::array<double, count>;
+
+  State slopes{};
+  State bends{};  ///< by how much each changes within the nudge
+  double nudge = 0;
+  double grain = 0;  ///< over a shorter way, the rates are stairs
+
+  /// `rates_at` takes the variable, whose `value` gives `rates`. No nudge passes 0.
+  static Slopes over(double nudge, double value, const State& rates, const auto& rates_at) {
+    const bool is_central = std::abs(value) > nudge;
+    const double away = value < 0 ? -nudge : nudge;
+    const double one = value + away, other = is_central ? value - away : one + away;
+    const State at_one = rates_at(one), at_other = rates_at(other);
+    Slopes found{.nudge = nudge};
+    for (size_t i = 0; i < count; ++i) {
+      const double first = (at_one[i] - rates[i]) / (one - value);
+      const double second = (at_other[i] - rates[i]) / (other - value);
+      found.slopes[i] = is_central ? (first + second) / 2 : first;
+      found.bends[i] = std::abs(first - second);
+    }
+    return found;
+  }
+
+  /// With the nudge that is least in doubt: the rates are straight within it, and a shorter one agrees.
+  /// Slopes below `negligible` need not. The longest nudge is a small share of `size`.
+  static Slopes surest(double size, double value, const State& rates, const State& negligible,
+                       const auto& rates_at) {
+    constexpr double most_doubt = 0.5;
+    constexpr uint64_t exponent_bits = uint64_t{0x7ff} << 52;
+    const double last_place = 0x1p-53 * (value != 0 ? std::max(std::abs(value), 0x1p-100 * size) : size);
+    // A power of two is added without rounding, and so alike for all the variables of a sum.
+    double nudge = 0x1p-8 * std::bit_cast<double>(std::bit_cast<uint64_t>(size) & exponent_bits);
+    Slopes next = over(nudge, value, rates, rates_at), best = next;
+    for (double least_doubt = std::numeric_limits<double>::infinity(); nudge > 4 * last_place; nudge /= 4) {
+      const Slopes own = std::exchange(next, over(nudge / 4, value, rates, rates_at));
+      double doubt = 0;
+      bool is_steeper = false, is_flatter = false;
+      for (size_t i = 0; i < count; ++i) {
+        const double slope = std::abs(own.slopes[i]) + negligible[i], bend = own.bends[i] / slope;
+        const double error = std::abs(own.slopes[i] - next.slopes[i]) +
+                             (own.slopes[i] != 0 ? 0x1p-53 * std::abs(rates[i]) / nudge : 0);
+        const double share = bend * bend + error / slope + last_place / nudge;
+        doubt = std::isnan(share) ? std::numeric_limits<double>::infinity() : std::max(doubt, share);
+        const double ratio = slope / (std::abs(best.slopes[i]) + negligible[i]);
+        is_steeper |= ratio > 2, is_flatter |= ratio < 1 - 2 * std::sqrt(least_doubt);
+      }
+      const bool is_sure = least_doubt < most_doubt;
+      if (is_sure && is_steeper ? doubt < most_doubt : doubt < least_doubt && !(is_sure && is_flatter)) {
+        best = own, least_doubt = doubt;
+      } else if (is_sure && best.grain == 0 && (is_flatter || doubt > most_doubt)) {
+        best.grain = 4 * nudge;
+      }
+    }
+    // A spike close by also spoils some nudges, but stairs are level on one side of a very short one.
+    const Slopes tread = over(0x1p-34 * size, value, rates, rates_at);
+    bool has_stairs = false;
+    for (size_t i = 0; i < count; ++i)
+      has_stairs |= std::abs(std::abs(tread.slopes[i]) - tread.bends[i] / 2) < std::abs(best.slopes[i]) / 4;
+    if (!has_stairs || best.grain < 0x1p-32 * size) best.grain = last_place;
+    return best;
+  }
+};
+
+}  // namespace halo::detail

@@ -1,0 +1,13 @@
+# A repeated chain took an earlier release's rows
+
+**Found by** an independent test of upgrades.
+
+**How it showed.** Lost rows were replaced by another run's, with exit code 0.
+
+**Cause.** Any archive of an earlier release with equal sources belonged to the chain.
+
+**Fix.** It does not if the jobs can be traced back to the first without it. Where an archive between has been deleted, the sources still decide.
+
+**Test.** `tests/cases/jobs/repeated_chain_takes_rows_of_old_release.py`.
+
+**Cost.** The chain's indexes are read when such an archive is tried.

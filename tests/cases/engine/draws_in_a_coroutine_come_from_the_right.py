@@ -1,0 +1,35 @@
+"""A generator has `co_yield self.normal() * self.random_direction();`, and g++ draws the direction first,
+with no warning.
+
+Class: wrong answer
+Promise: P9; repeatable.md: "Operands and arguments are evaluated from left to right, with every compiler"
+Cause: g++ 12 moves a coroutine's body to a function that settle_function in share/halo/zeroing/gcc_plugin.cpp
+  is not called for.
+"""
+
+from _lib import CONTROL, colony, compilers_must_agree
+
+HOP = (
+    "const double distance = self.normal(); co_yield distance * self.random_direction();"
+    if CONTROL
+    else "co_yield self.normal() * self.random_direction();"
+)
+source = colony(
+    "const Hops path = hops(self); self->value = path.handle.promise().hop.x; path.handle.destroy();",
+    before="""#include <coroutine>
+struct Hops {
+  struct promise_type {
+    halo::Vec3 hop;
+    Hops get_return_object() { return {std::coroutine_handle<promise_type>::from_promise(*this)}; }
+    std::suspend_never initial_suspend() { return {}; }
+    std::suspend_always final_suspend() noexcept { return {}; }
+    std::suspend_always yield_value(halo::Vec3 next) { hop = next; return {}; }
+    void return_void() {}
+    void unhandled_exception() { throw; }
+  };
+  std::coroutine_handle<promise_type> handle;
+};
+inline Hops hops(halo::Self<Cell> self) { for (;;) { %s } }"""
+    % HOP,
+)
+compilers_must_agree(source, 2)
