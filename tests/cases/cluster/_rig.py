@@ -290,6 +290,14 @@ class Cluster:
             "cluster with all its nodes",
         )
 
+    def start_with_latecomer(self):
+        """Returns the node that joins last. It has won no election, so the cluster answers at once while it
+        is frozen, and a request comes before the coordinator knows of the fault."""
+        *first, last = self.nodes
+        self.start(*first), self.await_nodes(len(first))
+        self.start(last), self.await_nodes()
+        return last
+
     def leader(self):
         return int(until(self.status, 60, "coordinator")["coordinator"].split(":")[0].split(".")[-1])
 

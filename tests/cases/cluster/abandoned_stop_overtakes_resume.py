@@ -11,15 +11,13 @@ from _rig import CONTROL, Cluster, NotSetUp, compiled, main, sets, until
 
 
 def case(folder):
-    c = Cluster(folder, 3)
-    c.start(), c.await_nodes()
+    c = Cluster(folder, 4)
+    away = c.start_with_latecomer()
     run = c.submit(
-        compiled(folder), "--seed=1", "--steps=400", "--save-every=400", "--copies=3", *sets(nap_us=20000)
+        compiled(folder), "--seed=1", "--steps=400", "--save-every=400", "--copies=4", *sets(nap_us=20000)
     )
     watcher = c.watch(run)
     until(lambda: watcher.last("progress") > 20, 60, "progress")
-    leader = c.leader()
-    away = next(n for n in c.nodes if n != leader)
     c.pause(away)
     if not CONTROL:
         stop = c.call("stop", "--timeout=5")

@@ -10,13 +10,12 @@ from _rig import CONTROL, Cluster, NotSetUp, compiled, main, sets, until
 
 
 def case(folder):
-    c = Cluster(folder, 3)
-    c.start(), c.await_nodes()
-    words = ["--seed=1", "--steps=600", "--save-every=600", "--keep=20", "--copies=3", *sets(nap_us=20000)]
+    c = Cluster(folder, 4)
+    away = c.start_with_latecomer()
+    words = ["--seed=1", "--steps=600", "--save-every=600", "--keep=20", "--copies=4", *sets(nap_us=20000)]
     watcher = c.watch(run := c.submit(compiled(folder), *words))
     until(lambda: watcher.last() == 20 and watcher.last("progress") > 30, 60, "progress")
-    leader = c.leader()
-    c.pause(away := next(n for n in c.nodes if n != leader))
+    c.pause(away)
     if (stop := c.call("stop", "--timeout=5")).returncode != 1:
         raise NotSetUp(f"the stop did not give up: {stop.brief}")
     if not CONTROL and (resume := c.call("resume", "--steps=10")).returncode != 2:

@@ -15,13 +15,12 @@ from _rig import CONTROL, HALO, Cluster, NotSetUp, compiled, events, main, sets,
 
 
 def case(folder):
-    c = Cluster(folder, 3)
-    c.start(), c.await_nodes()
+    c = Cluster(folder, 4)
+    away = c.start_with_latecomer()
     model = [compiled(folder), "--seed=1", *sets(nap_us=20000, fail_at=600)]
-    run = c.submit(*model, "--steps=1000", "--save-every=1000", "--copies=3")
+    run = c.submit(*model, "--steps=1000", "--save-every=1000", "--copies=4")
     watcher = c.watch(run)
     leader = c.leader()
-    away = next(n for n in c.nodes if n != leader)
     until(lambda: watcher.last("progress") > 20, 60, "progress")
     c.pause(away)
     stop = sp.Popen([HALO, "stop", "--json"], env=c.env, stdout=sp.PIPE, stderr=sp.PIPE, text=True)
