@@ -210,6 +210,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [fuzzing.md](fuzzing.md) | A fuzzer for every reader of bytes, and what they found |
 | [sampled-verification.md](sampled-verification.md) | Checking a run that no one machine can hold |
 | [independent-check.md](independent-check.md) | What clients saw of 985 faults on real processes, checked from the documents alone |
+| [cost-of-the-fixes.md](cost-of-the-fixes.md) | The main job against 0.2.0, with and without a destroyed node |
 | [promise-sources.md](promise-sources.md) | Where each promise came from, and where a document excuses one |
 | [promise-checks.md](promise-checks.md) | Each independent check of 0.1.0, promise by promise |
 | [changes-of-0.1.0.md](changes-of-0.1.0.md) | Every change from the first release to ae355da |

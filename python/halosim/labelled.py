@@ -86,7 +86,7 @@ def stem_and_place(label: Hashable, field: str) -> tuple[str, tuple[int, ...]]:
     words = re.split(r"\.|_(?=[xyz]$)", str(label).lower())
     items: list[int] = []
     axes: list[int] = []
-    while words and (words[-1] in AXES or (words[-1].isdecimal() and len(words) > 1)):
+    while words and (words[-1] in AXES or (words[-1].isdecimal() and (len(words) > 1 or axes))):
         word = words.pop()
         if word in AXES:
             axes.insert(0, AXES.index(word))
@@ -97,10 +97,34 @@ def stem_and_place(label: Hashable, field: str) -> tuple[str, tuple[int, ...]]:
     return stem, () if is_fraction else tuple(place)
 
 
+def axes_of(labels: Iterable[Any]) -> list[int] | None:
+    """If each label has an axis as a word, as x_um and "Position Z" have, and they differ in nothing else."""
+    parts = [re.split(r"(?<![a-z])([xyz])(?![a-z])", str(label).lower()) for label in labels]
+    if any(len(part) != 3 for part in parts) or len({(part[0], part[2]) for part in parts}) != 1:
+        return None
+    axes = [AXES.index(part[1]) for part in parts]
+    return axes if len(set(axes)) > 1 else None
+
+
+def with_axes_last(table: pd.DataFrame) -> pd.DataFrame:
+    """For columns of which a level names the axes. Items go by their numbers, or else as they come."""
+    levels = [table.columns.get_level_values(level) for level in range(table.columns.nlevels)]
+    for place, level in enumerate(levels):
+        if axes := axes_of(level):
+            others = levels[:place] + levels[place + 1 :]
+            items = [one if pd.api.types.is_numeric_dtype(one) else pd.factorize(one)[0] for one in others]
+            return table.iloc[:, np.lexsort([axes, *reversed(items)])]
+    return table
+
+
 def in_order_of_axes(values: Any, field: str) -> Any:
     """For a vector or an array whose columns are labelled, as with x, genes.10 or corners.2.y."""
     if isinstance(values, xr.DataArray) and values.ndim == 2:
         values = table_if_labelled(values)
+    if isinstance(values, xr.DataArray) and values.ndim > 2:
+        for dimension, index in values.indexes.items():
+            if axes := axes_of(index):
+                return values.transpose(..., dimension).isel({dimension: np.argsort(axes)})
     if isinstance(values, pd.DataFrame):
         labels = [stem_and_place(label, field) for label in values.columns]
         stems, places = {stem for stem, _ in labels}, [place for _, place in labels]
@@ -110,6 +134,8 @@ def in_order_of_axes(values: Any, field: str) -> Any:
             places = [(0,) * (depth - len(place)) + place for place in places]
         if all(places) and len(set(places)) == len(places) and (is_vector or len(stems) == 1):
             return values.iloc[:, sorted(range(len(places)), key=places.__getitem__)]
+        if values.columns.nlevels > 1 or values.columns.is_unique:
+            return with_axes_last(values)
     return values
 
 
@@ -170,12 +196,12 @@ def columns_in(fields: Any, kind: str) -> list[tuple[str, Any]]:
 
 
 def other_labels_in(fields: Any, kind: str, columns: Iterable[str]) -> dict[str, Any]:
-    """The levels of the rows' index, or their coordinates, that count only if the model has such a field."""
+    """The levels of the rows' index, or their coordinates, that count for a field that no column gives."""
     if isinstance(fields, xr.Dataset):
         rows = {one.dims[:1] for one in fields.values()}
         labels: dict[Any, Any] = {name: one.values for name, one in fields.coords.items() if one.dims in rows}
     else:
         index = shared_index((values for _, values in fields.items()), kind)
         labels = {} if index is None else {name: index.get_level_values(name) for name in index.names if name}
-    taken = {"id", *AXES, *map(str.lower, columns)}
-    return {str(name): values for name, values in labels.items() if str(name).lower() not in taken}
+    taken = set(columns)
+    return {str(name): values for name, values in labels.items() if str(name) not in taken}

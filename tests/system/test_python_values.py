@@ -56,8 +56,11 @@ def test_a_table_that_is_a_labelled_array_is_read_by_its_labels(probe):
         dict(ROWS.set_index("ID").items()),
         dict(ROWS.set_index("ID").to_xarray()),
         {"id": ROWS.ID, "link": ROWS.link, "position": ROWS.assign(z=0)[["z", "y", "x"]]},
+        {"id": ROWS.ID, "link": ROWS.link, "position": ROWS.assign(z=0)[["z", "y", "x"]].add_suffix("_um")},
+        ROWS.set_index(ROWS.ID.rename("id") + 10),
+        ROWS.set_index(ROWS.x.rename("X") + 5),
     ],
-    ids=["index", "dataset", "series", "dataarrays", "axes"],
+    ids=["index", "dataset", "series", "dataarrays", "axes", "units", "outranked id", "outranked x"],
 )
 def test_ids_and_axes_among_the_labels_are_used(probe, agents):
     cells = probe({"Tumour": agents}).agents("Tumour")

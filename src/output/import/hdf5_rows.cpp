@@ -158,13 +158,22 @@ class Hdf5Reader {
     const Columns columns(tables_.model->world, table);
     Input input{&table};
     std::vector<Target> given;
-    for (const std::string& name : group.names()) {
+    // The Python package marks the levels of an index. They need not be fields, and a column comes first.
+    const auto is_label = [&](const std::string& name) {
+      return !group.attribute("is_label " + name).empty();
+    };
+    std::vector<std::string> names = group.names();
+    std::ranges::stable_partition(names, std::not_fn(is_label));
+    for (const std::string& name : names) {
       if (name == export_column) continue;
       place_ = fmt::format("{}/{}", path_of(table), name);
       std::optional<Target> target = columns.whole_field(name);
       if (!target) target = columns.column(name);
-      // The Python package marks the levels of an index, which need not be fields.
-      if (!target && !group.attribute("is_label " + name).empty()) continue;
+      const auto overlaps = [&](const Target& other) {
+        return other.field.offset < target->field.offset + target->field.bytes &&
+               target->field.offset < other.field.offset + other.field.bytes;
+      };
+      if (is_label(name) && (!target || std::ranges::any_of(given, overlaps))) continue;
       if (!target && may_be_index_column(name)) {
         input.has_index = true;
         continue;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "agents/grid_rule.hpp"
 #include "output/tables/scalars.hpp"
@@ -19,10 +20,14 @@ Field field_at(const char* name, size_t offset, auto example) {
 Table table_of(Table table, size_t head_bytes, const Schema& schema) {
   table.head_fields = table.fields.size();
   table.row_bytes = head_bytes + schema.bytes;
+  std::set<std::string> columns{"kind", "x", "y", "z"};
+  for (const Field& field : schema.fields) {
+    if (!field.vector || field.count != 3) continue;
+    for (const char axis : {'x', 'y', 'z'}) columns.insert(fmt::format("{}.{}", field.name, axis));
+  }
   for (Field field : schema.fields) {
-    const bool taken = table.find(field.name) != nullptr || field.name == "kind" || field.name == "x" ||
-                       field.name == "y" || field.name == "z";
-    if (taken) field.name = fmt::format("field.{}", field.name);
+    while (table.find(field.name) != nullptr || columns.contains(field.name))
+      field.name = fmt::format("field.{}", field.name);
     field.offset += static_cast<uint32_t>(head_bytes);
     table.fields.push_back(std::move(field));
   }
