@@ -101,3 +101,13 @@ def test_a_run_may_keep_any_number_of_steps(run_dir):
     with Process("resume", run_dir, "--steps=100000", "--threads=1", "--json") as resume:
         wait_until(lambda: resume.popen.poll() is not None or resume.events("saved"), "an answer")
         assert resume.events("saved")
+
+
+def test_a_command_takes_no_library_apart_under_its_last_threads(tmp_path):
+    """A thread of TBB may end at any moment, and then calls into OpenSSL."""
+    source = tmp_path / "fragile.c"
+    source.write_text("#include <stdlib.h>\n__attribute__((destructor)) static void end() { abort(); }")
+    halo("-shared", "-fPIC", source, "-o", tmp_path / "fragile.so", program="cc")
+    env = {"LD_PRELOAD": str(tmp_path / "fragile.so")}
+    assert "".join(halo("--version", env=env).lines).startswith("halo ")
+    halo("verify", tmp_path / "nothing", env=env, code=2)
