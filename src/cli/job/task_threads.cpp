@@ -1,18 +1,11 @@
 #include "cli/job/task_threads.hpp"
 
-#include <cstdio>
-#include <cstdlib>
+#include "cli/local/exit.hpp"
 
 namespace halo::cli {
 namespace {
 
 constexpr std::chrono::seconds time_to_wind_up{1};
-
-/// A thread that was left behind may wake, and must not find the program's globals destroyed.
-void exit_without_destructors(int code, void* /*unused*/) {
-  std::fflush(stdout);
-  std::_Exit(code);
-}
 
 }  // namespace
 
@@ -28,7 +21,7 @@ TaskThreads::~TaskThreads() {
       thread.join();
     } else {
       thread.detach();
-      on_exit(exit_without_destructors, nullptr);
+      skip_earlier_destructors();  // It may wake, and must not find the program's globals destroyed.
     }
   }
 }

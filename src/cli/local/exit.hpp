@@ -1,0 +1,9 @@
+// The program's end. Threads may outlive main, as TBB's do, so no shared library is taken apart.
+#pragma once
+
+namespace halo::cli {
+
+/// `exit` will run only those functions and destructors that are registered after this call.
+void skip_earlier_destructors();
+
+}  // namespace halo::cli
