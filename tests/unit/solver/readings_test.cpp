@@ -93,5 +93,54 @@ TEST(Holds, ACurveThatNoAdvanceSeesFailsTheRun) {
   EXPECT_NO_THROW(run_with(at_step(1).every(2), [](uint64_t, Vec3) { return 3; }));
 }
 
+/// A vessel's level after each of 600 steps.
+std::vector<double> levels_under(Trigger trigger, int every,
+                                 const std::function<double(uint64_t, Vec3)>& curve) {
+  World world{.size = {8, 1, 1}};
+  const auto vessel = [](Vec3 at) { return at.x < 1 ? std::optional(0.0) : std::nullopt; };
+  world.hold(trigger, world.substance({.name = "drug", .voxels = {8, 1, 1}, .every = every, .fixed = vessel}),
+             curve);
+  const ModelPtr model = model_of(world);
+  Nodes nodes(model, halved(model->domain, 1));
+  nodes.generate();
+  PlainGrids plain(*model);
+  std::vector<double> levels;
+  while (levels.size() < 600) {
+    plain.step(nodes.state, {});
+    nodes.step();
+    levels.push_back(plain.grids[0].whole().values[0]);
+  }
+  EXPECT_EQ(nodes.digest(), plain.digest());
+  return levels;
+}
+
+TEST(Holds, ACurveGivesItsWholeDoseWheneverItBeginsAndHoweverSeldomItsSubstanceAdvances) {
+  const std::vector<std::function<double(uint64_t, Vec3)>> curves{
+      [](uint64_t steps, Vec3) { return 10 * std::exp(-0.2 * static_cast<double>(steps)); },
+      [](uint64_t steps, Vec3) {
+        return static_cast<double>(steps) * std::exp(-0.3 * static_cast<double>(steps));
+      },
+      [](uint64_t steps, Vec3) { return steps >= 70 && steps < 75 ? 1 : 0; }};
+  for (const auto& curve : curves) {
+    for (const Trigger trigger : {at_step(60), at_step(61), at_step(119), at_step(7).every(120, 3)}) {
+      const auto dose_with = [&](int every) {
+        const std::vector<double> levels = levels_under(trigger, every, curve);
+        return std::accumulate(levels.begin(), levels.end(), 0.0);
+      };
+      const double dose = dose_with(1);
+      for (const int every : {7, 60}) EXPECT_NEAR(dose_with(every) / dose, 1, 1e-6) << trigger.delay;
+    }
+  }
+}
+
+TEST(Holds, ACurveThatIsLevelUntilItBeginsAgainOrEndsGivesThatLevel) {
+  const auto until = [](uint64_t end) { return [=](uint64_t steps, Vec3) { return steps < end ? 0.1 : 0; }; };
+  EXPECT_THAT(levels_under(at_step(0).every(100), 60, until(100)), testing::Each(0.1));
+  EXPECT_THAT(levels_under(at_step(0).every(2), 6, until(2)), testing::Each(0.1));
+  const std::vector<double> table(600, 0.1);
+  EXPECT_THAT(levels_under(at_step(0), 70, [&](uint64_t steps, Vec3) { return table.at(steps); }),
+              testing::Each(0.1));
+}
+
 }  // namespace
 }  // namespace halo::dishes
