@@ -261,6 +261,30 @@ double amplification_of(const SubstanceRule& rule) {
   return 1 + diffusive * longest_stay;
 }
 
+/// The mean of a hold's curve over `count` steps from `first`. A level curve gives exactly its level.
+double mean_of(const SubstanceRule& rule, const Holding& holding, Voxel voxel, uint64_t first,
+               uint64_t count) {
+  const auto mean = [&](Vec3 at) {
+    const double level = holding.hold->value(first, at);
+    double surplus = 0, known = 1;
+    for (uint64_t steps = first + 1; steps - first < count && usable(level); ++steps, ++known) {
+      // The run may end before a later step, so a curve need have no value there.
+      const bool is_due = steps <= holding.steps_since;
+      try {
+        const double value = holding.hold->value(steps, at);
+        if (!usable(value) && is_due) return value;
+        if (!usable(value)) break;
+        surplus += value - level;
+      } catch (...) {
+        if (is_due) throw;
+        break;
+      }
+    }
+    return level + surplus / known;
+  };
+  return evaluate(rule, "the value of world.hold at ", voxel, mean, holding.state + 1).value_or(0);
+}
+
 /// Whether a hold has been above 0 in some voxel, and is back at 0 in all when an advance first sees it.
 bool is_over_unseen(const SubstanceRule& rule, const Holding& holding) {
   if (holding.steps_since == 0 || holding.steps_since >= rule.handle.every) return false;
@@ -268,9 +292,9 @@ bool is_over_unseen(const SubstanceRule& rule, const Holding& holding) {
   for_each_row({{}, rule.grid.voxels}, [&](Voxel at, size_t) {
     for (; !is_on && at[0] < rule.grid.voxels[0]; ++at[0]) {
       if (!rule.fixed(at)) continue;
-      is_on = rule.held(at, holding) != 0;
+      is_on = mean_of(rule, holding, at, holding.steps_since, 1) != 0;
       for (uint64_t steps = 0; !is_on && !was_on && steps < holding.steps_since; ++steps)
-        was_on = rule.held(at, {holding.hold, holding.state, steps}) != 0;
+        was_on = mean_of(rule, holding, at, steps, 1) != 0;
     }
   });
   return was_on && !is_on;
@@ -392,13 +416,10 @@ std::optional<double> SubstanceRule::fixed(Voxel voxel) const {
 }
 
 double SubstanceRule::held(Voxel voxel, const Holding& holding) const {
-  const auto after = [&](uint64_t steps) {
-    const auto value = [&](Vec3 at) { return holding.hold->value(steps, at); };
-    return evaluate(*this, "the value of world.hold at ", voxel, value, holding.state + 1).value_or(0);
-  };
-  const double now = after(holding.steps_since);
+  if (holding.steps_since_unseen == 0) return mean_of(*this, holding, voxel, holding.first, holding.count);
+  const double now = mean_of(*this, holding, voxel, holding.steps_since, 1);
   for (uint64_t steps = 0; steps + holding.steps_since < holding.steps_since_unseen; ++steps) {
-    if (after(steps) != now)
+    if (mean_of(*this, holding, voxel, steps, 1) != now)
       fail_as_lost(*this, holding.state, holding.steps_since_unseen, "has begun again");
   }
   return now;
@@ -415,12 +436,21 @@ Holding SubstanceRule::holding(const World& world, const Moment& moment) const {
   }
   if (unused > latest.steps_since)
     fail_as_lost(*this, moment.step, unused.value_or(0), "another has replaced it");
-  if (latest.hold != nullptr && is_over_unseen(*this, latest))
-    fail_as_lost(*this, moment.step, latest.steps_since, "is over");
-  if (latest.hold == nullptr || latest.steps_since >= moment.step) return latest;
+  if (latest.hold == nullptr) return latest;
+  if (is_over_unseen(*this, latest)) fail_as_lost(*this, moment.step, latest.steps_since, "is over");
+  latest.first = latest.steps_since / handle.every * handle.every;
+  const Trigger& trigger = latest.hold->trigger;
+  // The curve ends with its period, if the trigger goes on firing for as long as an advance.
+  const uint64_t periods = (handle.every - 1) / trigger.period + 1;
+  const bool begins_again = trigger.times > 1 && latest.first < trigger.period &&
+                            trigger.steps_since(moment.step - latest.steps_since + periods * trigger.period,
+                                                moment.met_in.data()) == 0;
+  if (!latest.hold->is_constant)
+    latest.count =
+        begins_again ? std::min<uint64_t>(handle.every, trigger.period - latest.first) : handle.every;
+  if (latest.steps_since >= moment.step) return latest;
   const uint64_t gap = latest.steps_since + 1;
-  const std::optional<uint64_t> before =
-      latest.hold->trigger.steps_since(moment.step - gap, moment.met_in.data());
+  const std::optional<uint64_t> before = trigger.steps_since(moment.step - gap, moment.met_in.data());
   if (before && gap + *before < handle.every) latest.steps_since_unseen = gap + *before;
   return latest;
 }

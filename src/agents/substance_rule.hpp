@@ -22,6 +22,8 @@ struct Holding {
   uint64_t state = 0;  ///< that the advance reads
   uint64_t steps_since = 0;
   uint64_t steps_since_unseen = 0;  ///< an earlier firing of it, if no advance has seen that; otherwise 0
+  /// The steps of its curve for which the advance stands. Those of one firing's advances follow each other.
+  uint64_t first = 0, count = 1;
 };
 
 struct SubstanceRule {
