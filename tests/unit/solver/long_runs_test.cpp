@@ -373,9 +373,94 @@ TEST(Reactions, ADoseYieldsItsShareHoweverFastItDecays) {
 }
 
 TEST(Reactions, ADoseYieldsItsShareHoweverFastCellsTakeIt) {
-  const double yield = yield_of_dose(0, 30);
-  ASSERT_GT(yield, 1.1) << "this is right now: assert that, and take it out of docs/known-issues.md";
-  GTEST_SKIP() << "a known bug: it yields " << yield << " times too much";
+  for (const double uptake : {0.05, 0.2, 1.0, 30.0, 1e9})
+    EXPECT_NEAR(yield_of_dose(0, uptake), 1, 0.1) << uptake;
+}
+
+/// A channel in which 'a' turns into 'b' at a rate of 0.01.
+struct Activation {
+  SubstanceSettings settings;
+  std::function<void(World&, Substance)> treat = [](World&, Substance) {};
+  std::vector<AgentDeposit> cells;
+
+  /// In each voxel, after 60 steps.
+  std::vector<double> product(int sub_steps = 0) const {
+    World world{.size = {8, 1, 1}};
+    SubstanceSettings own = settings;
+    own.name = std::string("a"), own.voxels = {8, 1, 1}, own.sub_steps = sub_steps;
+    const Substance a = world.substance(own);
+    const Substance b = world.substance({.name = "b", .voxels = {8, 1, 1}, .every = own.every});
+    world.reaction({.name = "activation", .reactants = {a}, .products = {b}, .rate = 0.01});
+    treat(world, a);
+    Trial trial(world);
+    for (int step = 0; step < 60; step += own.every) trial.step(1, cells).step(own.every - 1);
+    return trial.values(1);
+  }
+};
+
+TEST(Reactions, ADoseYieldsItsShareInEachPlaceHoweverItIsGiven) {
+  const std::vector<std::function<double(double, Vec3)>> doses{[](double level, Vec3) { return level + 100; },
+                                                               [](double, Vec3) { return 100; }};
+  for (const int every : {1, 2}) {
+    for (const Trigger trigger : {at_step(1), at_step(0).every(every, 20), at_step(1).every(4, 10)}) {
+      for (const double supply : {0, 30}) {
+        Activation channel{{.every = every}};
+        for (int x = 0; x < 8; ++x)
+          channel.cells.push_back({0, {x + 0.5, 0.5, 0.5}, supply, x < 4 ? 300 : 15.0});
+        for (const auto& dose : doses) {
+          channel.treat = [&](World& world, Substance a) {
+            world.change_grid(trigger, a, {{}, world.size}, dose);
+          };
+          const double count = static_cast<double>(trigger.times);
+          const std::vector<double> made = channel.product();
+          for (const auto& [voxel, uptake] : {std::pair{0, 300.0}, {7, 15.0}}) {
+            EXPECT_NEAR(made[voxel] / (0.01 * (100 * count + 60 * supply) / uptake), 1, 0.1)
+                << every << ' ' << count << ' ' << supply << ' ' << voxel;
+          }
+        }
+      }
+    }
+  }
+}
+
+TEST(Reactions, ADoseYieldsItsShareHoweverFastVesselsTakeIt) {
+  const Activation channel{{.diffusion = 300,
+                            .initial = [](Vec3) { return 100; },
+                            .fixed = [](Vec3 at) { return at.x < 1 ? std::optional(0.0) : std::nullopt; }}};
+  EXPECT_NEAR(channel.product()[7] / (0.01 * 100 * 28 / 300), 1, 0.02);  // 28 is 1 + 2 + ... + 7
+}
+
+TEST(Reactions, ADoseThatSpreadsAsItFadesAndWhatCellsSecreteYieldTheirShares) {
+  for (const double uptake : {0.5, 2.0, 30.0}) {
+    for (const double secreted : {0.0, 100.0}) {
+      World world{.size = {40, 1, 1}};
+      const Substance a = world.substance({.name = "a", .voxels = {40, 1, 1}, .diffusion = 4 * uptake});
+      const Substance b = world.substance({.name = "b", .voxels = {40, 1, 1}});
+      world.reaction({.name = "activation", .reactants = {a}, .products = {b}, .rate = 0.01});
+      world.change_grid(at_step(0).every(3, 2), a, {{}, {1, 1, 1}},
+                        [](double level, Vec3) { return level + 100; });
+      std::vector<AgentDeposit> cells;
+      for (int x = 0; x < 40; ++x) cells.push_back({0, {x + 0.5, 0.5, 0.5}, x == 39 ? secreted : 0, uptake});
+      Trial trial(world);
+      trial.step(1, cells);
+      cells.back().amount = 0;
+      const std::vector<double> made = trial.step(40, cells).values(1);
+      EXPECT_NEAR(std::accumulate(made.begin(), made.end(), 0.0) / (0.01 * (200 + secreted) / uptake), 1, 0.1)
+          << uptake << ' ' << secreted;
+    }
+  }
+}
+
+TEST(Reactions, SeeAllOfADoseThatOnlySpreadsAndAllThatAChangeHasNotAdded) {
+  Activation channel{{.diffusion = 0.01, .initial = [](Vec3 at) { return at.x < 1 ? 100 : 0; }}};
+  const double unharmed = channel.product(1)[0];
+  channel.cells = {{0, {7.5, 0.5, 0.5}, 0, 30}};
+  const std::vector<double> untreated = channel.product(1);
+  EXPECT_NEAR(untreated[0] / unharmed, 1, 1e-7);
+  channel.treat = [](World& world, Substance a) {
+    world.change_grid(at_step(0).every(1), a, {{}, world.size}, [](double level, Vec3) { return level; });
+  };
+  EXPECT_EQ(channel.product(1), untreated);
 }
 
 TEST(Reactions, AStableOneMayTakeMostOfAVoxel) {
