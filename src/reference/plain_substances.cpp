@@ -6,6 +6,7 @@
 
 #include "agents/elimination.hpp"
 #include "agents/exact_total.hpp"
+#include "agents/fresh_doses.hpp"
 #include "agents/reaction_swings.hpp"
 #include "reference/plain_multigrid.hpp"
 
@@ -87,6 +88,30 @@ class Advance {
       gain[voxel] = ((kept + source_[voxel]) + production_[voxel]) + from_walls;
     });
     return solve(start, gain);
+  }
+
+  /// What reactions see of `start`. `gains` is what they would add.
+  Cells discounted(const FreshDoses& doses, const Cells& start, Cells gains) {
+    bool is_fast = false;
+    for_each_voxel(all(), [&](Voxel at) { is_fast |= !is_fixed(at) && doses.is_fast(removal(at)); });
+    if (!is_fast) return start;
+    Cells seen = start, newest = start, raised = start, dosed = start;
+    double rise = 0;
+    for_each_voxel(all(), [&](Voxel at) {
+      const FreshDoses::Amounts amounts = doses.in(at, start[at]);
+      newest[at] = amounts.newest, dosed[at] += amounts.earlier;
+      rise = std::max({rise, amounts.newest, amounts.earlier});
+    });
+    if (rise == 0) return start;
+    rise = std::max(rise, std::ranges::max(start.values));
+    for (double& value : raised.values) value += rise;
+    for (double& gain : gains.values) gain = std::max(gain, 0.0);
+    const Cells plain = sub_step(start, gains);
+    raised = sub_step(raised, gains), dosed = sub_step(dosed, gains);
+    for_each_voxel(all(), [&](Voxel at) {
+      seen[at] = FreshDoses::seen(start[at], newest[at], {plain[at], raised[at], dosed[at]}, rise);
+    });
+    return seen;
   }
 
   SwingTest::Move last_move(Voxel at, const Cells& start, const Cells& end) const {
@@ -476,11 +501,17 @@ void advance_substances(const World& world, const std::vector<SubstanceRule>& ru
   }
   for (int sub_step = 0; sub_step < most_sub_steps; ++sub_step) {
     const std::vector<Cells> start = values;
+    std::vector<Cells> seen = start;
+    for (auto& [rule, advance] : due) {
+      const uint32_t grid = rule->handle.index;
+      if (const FreshDoses doses(world, *rule, moment, sub_step); doses.may_be_any())
+        seen[grid] = advance.discounted(doses, start[grid], reacted(world, *rule, state, start));
+    }
     std::vector<const SubstanceRule*> stepped;
     for (auto& [rule, advance] : due) {
       if (sub_step >= rule->sub_steps) continue;
       const uint32_t grid = rule->handle.index;
-      const Cells net = reacted(world, *rule, state, start);
+      const Cells net = reacted(world, *rule, state, seen);
       advance.check_overdraft(world, start[grid], net);
       values[grid] = advance.sub_step(start[grid], net);
       for (size_t i = 0; i < sums[grid].values.size(); ++i) sums[grid].values[i] += values[grid].values[i];

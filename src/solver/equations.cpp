@@ -142,11 +142,11 @@ void Equations::set_rates(const StripedDeposits& deposits) {
 }
 
 Equations::Overdraft Equations::react(const World& world, uint64_t state,
-                                      const std::vector<SharedArrays>& values) {
+                                      const std::vector<SharedArrays>& seen, const TileArrays& start) {
   std::vector<Overdraft> by_thread(processors_.workers.threads());
   for (size_t tile = 0; tile < reacted_.size(); ++tile) {
     const auto row_of = [&](Substance substance, Voxel first) {
-      return (*values[substance.index])[tile].at(first);
+      return (*seen[substance.index])[tile].at(first);
     };
     processors_.for_each_slab(reacted_[tile].range(), [&](const VoxelRange& slab, size_t thread) {
       std::vector<double> speeds, reactants;
@@ -169,13 +169,13 @@ Equations::Overdraft Equations::react(const World& world, uint64_t state,
           }
           for (size_t i = 0; i < width; ++i) net[i] += yield.units * speeds[i];
         }
-        const double* start = row_of(rule_.handle, first);
+        const double* held = start[tile].at(first);
         for (size_t i = 0; i < width; ++i, ++first[0]) {
-          const double amount = rule_.overdraft(start[i], net[i]);
+          const double amount = rule_.overdraft(held[i], net[i]);
           if (!(amount > 0) || (rule_.varying && *fixed_[tile].at(first) >= 0)) continue;
           if (amount > by_thread[thread].amount)
-            by_thread[thread] = {amount, mesh_.wrap(first), start[i], -net[i]};
-          net[i] = -(rule_.storage * start[i]);
+            by_thread[thread] = {amount, mesh_.wrap(first), held[i], -net[i]};
+          net[i] = -(rule_.storage * held[i]);
         }
       });
     });

@@ -28,9 +28,13 @@ class Equations {
     Voxel voxel{};
     double value = 0, loss = 0;
   };
-  /// Before a sub-step. `values` has each grid's. Reactions take at most what there is. Throws ModelFailure
-  /// if a law does.
-  Overdraft react(const World& world, uint64_t state, const std::vector<SharedArrays>& values);
+  /// Before a sub-step from `start`. `seen` has each grid's values, as reactions see them. Reactions take at
+  /// most what there is. Throws ModelFailure if a law does.
+  Overdraft react(const World& world, uint64_t state, const std::vector<SharedArrays>& seen,
+                  const TileArrays& start);
+  /// What reactions add for each unit of time, within Multigrid::margin of each tile. It is empty if none
+  /// does.
+  TileArrays& reacted() { return reacted_; }
 
   /// `start` is where the sub-step began, and `values` are the latest guess at where it ends.
   /// `right`, if given, stands for the gains.

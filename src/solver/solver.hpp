@@ -82,9 +82,11 @@ class Solver {
   Task step(Moment moment, const Layout& before, const Layout& after, StripedDeposits& deposits);
   Task share_deposits(uint64_t step, StripedDeposits& deposits);
   Task hold_fixed_voxels(const Moment& moment);
-  Task advance_substances(uint64_t step);
+  Task advance_substances(const Moment& moment);
+  Task discount_doses(const SubstanceRule& rule, const Moment& moment, int sub_step,
+                      const std::vector<SharedArrays>& start, SharedArrays& seen);
   Task react(const std::vector<const SubstanceRule*>& due, uint64_t step,
-             const std::vector<SharedArrays>& start);
+             const std::vector<SharedArrays>& seen, const std::vector<SharedArrays>& start);
   std::vector<SuspectedSwing> find_suspects(const Mixture& mixture, uint64_t step, int sub_step,
                                             const std::vector<SharedArrays>& start) const;
   Task try_suspects(const Mixture& mixture, uint64_t step, std::vector<SuspectedSwing> suspects);

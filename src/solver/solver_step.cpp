@@ -1,6 +1,7 @@
 // The stages of a step, which solver.hpp lists.
 #include <cmath>
 
+#include "agents/fresh_doses.hpp"
 #include "grid/extent.hpp"
 #include "solver/solver.hpp"
 
@@ -87,6 +88,30 @@ double largest_in(const Processors& processors, const std::vector<VoxelRange>& o
   return std::ranges::max(by_thread);
 }
 
+/// Calls visit(tile, voxel) on all threads, for all that the arrays hold.
+void for_each_held(Workers& workers, const TileArrays& arrays, const auto& visit) {
+  for (size_t tile = 0; tile < arrays.size(); ++tile) {
+    Processors{workers, Simd::scalar}.for_each_slab(
+        arrays[tile].range(),
+        [&](const VoxelRange& slab, size_t) { for_each_voxel(slab, [&](Voxel at) { visit(tile, at); }); });
+  }
+}
+
+double fastest_removal(Workers& workers, const std::vector<VoxelRange>& own, const Equations& equations,
+                       const TileArrays& values) {
+  std::vector<double> by_thread(workers.threads());
+  for (size_t tile = 0; tile < own.size(); ++tile) {
+    Processors{workers, Simd::scalar}.for_each_slab(own[tile], [&](const VoxelRange& slab, size_t thread) {
+      double fastest = by_thread[thread];
+      equations.for_each_equation(values, tile, slab, [&](Voxel, const Equations::Terms& terms) {
+        fastest = std::max(fastest, terms.removal);
+      });
+      by_thread[thread] = fastest;
+    });
+  }
+  return std::ranges::max(by_thread);
+}
+
 }  // namespace
 
 /// Whether the grid takes deposits and diffuses in the step that reads state `step`.
@@ -106,7 +131,7 @@ Task Solver::step(Moment moment, const Layout& before, const Layout& after, Stri
   if (!next_.grids_[shapes_[0].grid].partition->own.empty()) {
     std::vector<Task> tasks;
     tasks.push_back(share_deposits(moment.step, deposits));
-    tasks.push_back(advance_substances(moment.step));
+    tasks.push_back(advance_substances(moment));
     for (const GridShape& shape : shapes_) {
       if (!is_due(shape, moment.step)) continue;
       const Values::Entry& entry = next_.grids_[shape.grid];
@@ -163,7 +188,8 @@ Task Solver::hold_fixed_voxels(const Moment& moment) {
   }
 }
 
-Task Solver::advance_substances(uint64_t step) {
+Task Solver::advance_substances(const Moment& moment) {
+  const uint64_t step = moment.step;
   co_yield next_round;  // for the deposits
   for (int sub_step = 0;; ++sub_step) {
     std::vector<const SubstanceRule*> due;
@@ -174,7 +200,12 @@ Task Solver::advance_substances(uint64_t step) {
 
     std::vector<SharedArrays> start;
     for (const Values::Entry& entry : next_.grids_) start.push_back(entry.arrays);
-    for (Task task = react(due, step, start); task.run();) co_yield next_round;
+    std::vector<SharedArrays> seen = start;
+    for (const SubstanceRule* rule : due) {
+      for (Task task = discount_doses(*rule, moment, sub_step, start, seen[rule->handle.index]); task.run();)
+        co_yield next_round;
+    }
+    for (Task task = react(due, step, seen, start); task.run();) co_yield next_round;
     std::vector<Task> tasks;
     for (const SubstanceRule* rule : due) {
       ImplicitGrid& grid = *workspaces_[rule->handle.index].implicit_grid;
@@ -202,15 +233,67 @@ Task Solver::advance_substances(uint64_t step) {
   }
 }
 
+/// Lowers `seen` where a fresh dose fades within the sub-step. See fresh_doses.hpp.
+Task Solver::discount_doses(const SubstanceRule& rule, const Moment& moment, int sub_step,
+                            const std::vector<SharedArrays>& start, SharedArrays& seen) {
+  const FreshDoses doses(world_, rule, moment, sub_step);
+  if (!doses.may_be_any()) co_return;
+  const Partition& partition = *next_.grids_[rule.handle.index].partition;
+  ImplicitGrid& grid = *workspaces_[rule.handle.index].implicit_grid;
+  const TileArrays& values = *start[rule.handle.index];
+  Workers& workers = processors_.workers;
+  const auto agree_on = [&](Greatest& number) {
+    return all_reduce(mail_, partition.nodes, tuning_.fan_out, number);
+  };
+  Greatest removal{fastest_removal(workers, partition.own, grid.equations(), values)};
+  for (Task task = agree_on(removal); task.run();) co_yield next_round;
+  if (!doses.is_fast(removal.value)) co_return;
+
+  TileArrays newest = values, earlier = values;
+  for_each_held(workers, values, [&](size_t tile, Voxel at) {
+    const FreshDoses::Amounts amounts = doses.in(partition.shape.mesh.wrap(at), *values[tile].at(at));
+    *newest[tile].at(at) = amounts.newest, *earlier[tile].at(at) = amounts.earlier;
+  });
+  Greatest rise{std::max(largest_in(processors_, partition.own, newest),
+                         largest_in(processors_, partition.own, earlier))};
+  for (Task task = agree_on(rise); task.run();) co_yield next_round;
+  if (rise.value == 0) co_return;
+  rise.value = std::max(rise.value, largest_in(processors_, partition.own, values));
+  for (Task task = agree_on(rise); task.run();) co_yield next_round;
+
+  grid.equations().react(world_, moment.step, start, values);
+  TileArrays& gains = grid.equations().reacted();
+  for_each_held(workers, gains,
+                [&](size_t tile, Voxel at) { *gains[tile].at(at) = std::max(*gains[tile].at(at), 0.0); });
+  const auto made_of = [&](const auto& value_at) {
+    const auto arrays = std::make_shared<TileArrays>(values);
+    for_each_held(workers, values, [&](size_t tile, Voxel at) {
+      *(*arrays)[tile].at(at) = value_at([&](const TileArrays& any) { return *any[tile].at(at); });
+    });
+    return SharedArrays(arrays);
+  };
+  SharedArrays plain = start[rule.handle.index];
+  SharedArrays raised = made_of([&](auto of) { return of(values) + rise.value; });
+  SharedArrays dosed = made_of([&](auto of) { return of(values) + of(earlier); });
+  const std::array trials{&plain, &raised, &dosed};
+  for (SharedArrays* trial : trials) {
+    for (Task task = grid.sub_step(mail_, moment.step, *trial); task.run();) co_yield next_round;
+  }
+  seen = made_of([&](auto of) {
+    return FreshDoses::seen(of(values), of(newest), {of(*plain), of(*raised), of(*dosed)}, rise.value);
+  });
+}
+
 /// Throws ModelFailure if reactions would take more than there is.
 Task Solver::react(const std::vector<const SubstanceRule*>& due, uint64_t step,
-                   const std::vector<SharedArrays>& start) {
+                   const std::vector<SharedArrays>& seen, const std::vector<SharedArrays>& start) {
   std::vector<Equations::Overdraft> overdrafts;
   std::vector<Greatest> largest(due.size());
   std::vector<Task> tasks;
   for (size_t i = 0; i < due.size(); ++i) {
     const uint32_t grid = due[i]->handle.index;
-    overdrafts.push_back(workspaces_[grid].implicit_grid->equations().react(world_, step, start));
+    overdrafts.push_back(
+        workspaces_[grid].implicit_grid->equations().react(world_, step, seen, *start[grid]));
     if (due[i]->yields.empty()) continue;
     const Partition& partition = *next_.grids_[grid].partition;
     largest[i].value = largest_in(processors_, partition.own, *start[grid]);
@@ -236,7 +319,7 @@ Task Solver::try_suspects(const Mixture& mixture, uint64_t step, std::vector<Sus
     std::vector<Task> tasks;
     for (const SubstanceRule* rule : mixture) {
       ImplicitGrid& grid = *workspaces_[rule->handle.index].implicit_grid;
-      grid.equations().react(world_, step, values);
+      grid.equations().react(world_, step, values, *values[rule->handle.index]);
       tasks.push_back(grid.sub_step(mail_, step, values[rule->handle.index]));
     }
     while (run_all(tasks)) co_yield next_round;
