@@ -16,6 +16,7 @@
 
 #include "halo/detail/ode_slopes.hpp"
 #include "halo/detail/ode_spikes.hpp"
+#include "halo/detail/ode_traces.hpp"
 #include "halo/halo.hpp"
 
 namespace halo {
@@ -41,6 +42,23 @@ class OdeSteps {
   OdeSteps(State& state, double duration, Rates& rates, Tolerance tolerance)
       : y_(state), duration_(duration), rates_(rates), tolerance_(tolerance) {
     holes_ = each([&](size_t i) { return y_[i] == 0 ? 0 : tolerance.absolute + 0x1p-30 * std::abs(y_[i]); });
+    fit_tolerances(duration);
+  }
+
+  /// Before a sub-step. One that is very short may be passing a jump, which needs the whole tolerance.
+  [[gnu::noinline]] void fit_tolerances(double h) {
+    ratios_.find(y_, tolerance_.absolute / tolerance_.relative, rates_);
+    absolute_.fill(tolerance_.absolute);
+    rests_ = {};
+    for (size_t i = 0; i < count; ++i) {
+      if (!ratios_.has(i)) continue;
+      const double size = ratios_.size(i, y_);
+      rests_[i] = size < ratios_.least_size;
+      holes_[i] = 0;
+      if (h > 0x1p-40 * duration_)
+        absolute_[i] =
+            std::min(absolute_[i], 0x1p-12 * tolerance_.relative * std::max(size, ratios_.least_size));
+    }
   }
 
   /// Of fifth order: Dormand and Prince, Journal of Computational and Applied Mathematics 6(1), 1980.
@@ -73,7 +91,7 @@ class OdeSteps {
       const double third = (b - a) / 0.105 - (c - a) / 0.08 + (d - a) / 0.14;
       const double first_turn = std::abs(slopes[1][i] - a);  // beside a pole, this stage spoils the others
       if (!(std::max(std::abs(third), first_turn) > 1.5 * spread)) continue;
-      const double cap = 8 * tolerated(std::abs(y_[i]) + std::abs(change[i]));
+      const double cap = 8 * tolerated(i, std::abs(y_[i]) + std::abs(change[i]));
       error[i] = std::max(std::abs(error[i]), std::min(h * (spread + first_turn), cap));
     }
     return {change, error};
@@ -102,7 +120,7 @@ class OdeSteps {
     for (const Narrow& narrow : narrows_) {
       const size_t own = narrow.variable;
       const std::optional<double> way = move_to_balance(narrow, change[own] / h, 0, trial.change);
-      trial.error[own] = std::max(trial.error[own], std::abs(way.value_or(8 * tolerated(size_of(own)))));
+      trial.error[own] = std::max(trial.error[own], std::abs(way.value_or(8 * tolerated(own, size_of(own)))));
     }
     return trial;
   }
@@ -122,8 +140,8 @@ class OdeSteps {
     double worst = 0;
     for (size_t i = 0; i < count; ++i) {
       if (!std::isfinite(end[i] + trial.error[i])) return std::numeric_limits<double>::infinity();
-      worst =
-          std::max(worst, std::abs(trial.error[i]) / tolerated(std::max(std::abs(y_[i]), std::abs(end[i]))));
+      worst = std::max(worst,
+                       std::abs(trial.error[i]) / tolerated(i, std::max(std::abs(y_[i]), std::abs(end[i]))));
     }
     return worst;
   }
@@ -135,8 +153,8 @@ class OdeSteps {
     const State end = after(trial.change), rates = slope();
     double least = h;
     for (size_t i = 0; i < count; ++i) {
-      if (!is_past_zero(i, end[i]) || std::abs(end[i]) <= tolerance_.absolute) continue;
-      const double way = y_[i] - halo::copysign(tolerance_.absolute / 1024, end[i]);
+      if (!is_past_zero(i, end[i]) || std::abs(end[i]) <= absolute_[i]) continue;
+      const double way = y_[i] - halo::copysign(absolute_[i] / 1024, end[i]);
       const double by_slope = -way / rates[i], by_chord = h * (way / (y_[i] - end[i]));
       const double aim = y_[i] == 0 ? h / 4 : by_slope > 0 && by_slope < h ? by_slope : by_chord;
       least = std::min({least, aim, 0.99 * h});
@@ -149,7 +167,8 @@ class OdeSteps {
   /// bounce off its balance for ever, or leak through.
   [[gnu::noinline]] bool overshoots(const Trial& trial, double h) {
     const auto part = [&](double share) { return each([&](size_t i) { return share * trial.change[i]; }); };
-    const State noise = each([&](size_t i) { return 0x1p-32 * tolerated(std::abs(y_[i])) / h + noise_[i]; });
+    const State noise =
+        each([&](size_t i) { return 0x1p-32 * tolerated(i, std::abs(y_[i])) / h + noise_[i]; });
     RatesOnWay way([&](double share) { return rates_after(part(share)); }, slope(), noise);
     bool is_too_far = way.has_spike();
     for (size_t i = 0; i < count && !is_too_far; ++i) {
@@ -254,7 +273,7 @@ class OdeSteps {
     State held = each([&](size_t i) {
       const double size = std::abs(y_[i]), distance = std::abs(way[i]);
       return distance > 0x1p-44 * size && std::abs(imbalance[i]) > noise_[i] &&
-                     h * std::abs(imbalance[i]) > std::max(tolerated(size), 8 * distance)
+                     h * std::abs(imbalance[i]) > std::max(tolerated(i, size), 8 * distance)
                  ? way[i]
                  : 0;
     });
@@ -263,7 +282,7 @@ class OdeSteps {
     const State way_back = factors.solve(imbalance_at(each([&](size_t i) { return 2 * way[i]; })));
     for (size_t i = 0; i < count; ++i) {
       if (held[i] * way_back[i] > 0)
-        trial.error[i] = 8 * tolerated(std::abs(y_[i]) + std::abs(trial.change[i]));
+        trial.error[i] = 8 * tolerated(i, std::abs(y_[i]) + std::abs(trial.change[i]));
     }
   }
 
@@ -273,7 +292,7 @@ class OdeSteps {
     return state;
   }
 
-  double tolerated(double size) const { return tolerance_.absolute + tolerance_.relative * size; }
+  double tolerated(size_t i, double size) const { return absolute_[i] + tolerance_.relative * size; }
 
   /// A rate such as x / (1 - exp(-x)) has a *hole*: no value at 0, and only rounding error beside it. A
   /// straight line bridges that.
@@ -297,7 +316,11 @@ class OdeSteps {
       }
       if (!has_nan(rates)) return rates;
     }
-    return rates_(state);
+    State rates = rates_(state);
+    for (size_t i = 0; i < count; ++i) {
+      if (rests_[i] && std::abs(rates[i]) * duration_ < 0x1p-100) rates[i] = 0;
+    }
+    return rates;
   }
 
   static bool has_nan(const State& rates) {
@@ -344,7 +367,7 @@ class OdeSteps {
     const size_t own = narrow.variable;
     const State& slopes = narrow.column.slopes;
     constexpr double here = 0.4;  // of the way that is searched, so that no halving falls on it
-    const double reach = 16 * tolerated(std::abs(y_[own]));
+    const double reach = 16 * tolerated(own, std::abs(y_[own]));
     const auto moved = [&](const State& from, double share) {
       return each([&](size_t i) { return from[i] + (share - here) * reach * (slopes[i] / slopes[own]); });
     };
@@ -386,8 +409,8 @@ class OdeSteps {
     for (size_t column = 0; column < count; ++column) {
       const Slopes<count> smooth = smooth_slopes(rates, column, h);
       const Slopes<count> found = is_careful ? rough_slopes(rates, column) : smooth;
-      const bool is_narrow =
-          is_careful && h * found.slopes[column] < -4 && found.nudge < tolerated(std::abs(y_[column]));
+      const bool is_narrow = is_careful && h * found.slopes[column] < -4 &&
+                             found.nudge < tolerated(column, std::abs(y_[column]));
       if (is_narrow) narrows_.push_back({column, found});
       for (size_t row = 0; row < count; ++row) {
         matrix[row][column] = -found.slopes[row];
@@ -400,7 +423,7 @@ class OdeSteps {
     return matrix;
   }
 
-  double size_of(size_t i) const { return std::abs(y_[i]) + tolerance_.absolute / tolerance_.relative; }
+  double size_of(size_t i) const { return std::abs(y_[i]) + absolute_[i] / tolerance_.relative; }
 
   State rates_with(size_t i, double value) const {
     State nudged = y_;
@@ -441,6 +464,9 @@ class OdeSteps {
   State noise_{};  ///< their rounding error, as the last Jacobian shows it
   std::vector<Narrow> narrows_;  ///< likewise
   mutable State holes_{};  ///< how far from 0 each variable's hole would reach; 0 if it is known to have none
+  State absolute_{};       ///< each variable's absolute tolerance
+  Ratios<count> ratios_;
+  std::array<bool, count> rests_{};  ///< see Ratios::least_size
   bool has_slope_ = false, is_rough_ = false, has_overshot_ = false;
   double duration_;
   Rates& rates_;
@@ -467,6 +493,7 @@ void integrate(std::array<double, count>& state, double duration, Rates rates, T
           "integrate cannot follow the equations: a rate is NaN or jumps to and fro, or a variable grows "
           "without bound; if a rate changes steeply within the tolerance, lower that");
     }
+    steps.fit_tolerances(h);
     const bool is_explicit = tries - landings < explicit_tries && !steps.has_overshot();
     const auto trial = is_explicit ? steps.explicit_step(h) : steps.implicit_step(h);
     const double excess = steps.excess(trial);

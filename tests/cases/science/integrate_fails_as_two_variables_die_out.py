@@ -3,7 +3,7 @@
 
 Class: broken promise
 Promise: cells.md: "The step fails if a rate is NaN, or a variable grows without bound"
-Cause: probably that OdeSteps::accept lands both on exactly 0, where the rate is 0 / 0.
+Cause: OdeSteps::accept lands both on exactly 0, where the rate is 0 / 0.
 """
 
 from _common import CONTROL, Failed, build, observe, verdict

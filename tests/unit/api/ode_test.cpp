@@ -198,6 +198,27 @@ TEST(Integrate, ARootMayBalanceFarBelowTheTolerance) {
   GTEST_SKIP() << "a known bug: the step fails, and should end at 0";
 }
 
+/// An infection spreads by the share that is infected, while all die at one rate. Later, newcomers may
+/// arrive.
+TEST(Integrate, VariablesWhoseSumIsBelowTheLineMayDieOutTogether) {
+  for_some_settings([](auto power) {
+    const double duration = power(1, 3), death = power(-1, 2);
+    for (const double supply : {0.0, power(-2, 4)}) {
+      std::array state{0.9, 0.1, 0.0};
+      for (int step = 0; step < 4; ++step) {
+        integrate(state, duration, [&](const auto& y) {
+          const double infected = y[0] * y[1] / (y[0] + y[1]);
+          return std::array{(y[2] > 2.53 * duration ? supply : 0) - infected - death * y[0],
+                            infected - death * y[1], 1.0};
+        });
+      }
+      const double all =
+          std::exp(-4 * death * duration) - supply / death * std::expm1(-1.47 * death * duration);
+      EXPECT_NEAR(state[0] + state[1], all, 1e-50 + 1e-2 * all) << death * duration;
+    }
+  });
+}
+
 TEST(Integrate, StiffRatesMayBeFloats) {
   for_some_settings([](auto power) {
     const auto rate = static_cast<float>(power(3, 10));
