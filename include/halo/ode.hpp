@@ -51,6 +51,13 @@ class OdeSteps {
     absolute_.fill(tolerance_.absolute);
     rests_ = {};
     for (size_t i = 0; i < count; ++i) {
+      if ((is_rough_ || has_overshot_ || has_balance_[i]) && std::abs(y_[i]) <= tolerance_.absolute) {
+        const double balance = faint_balance(halo::copysign(tolerance_.absolute, y_[i] + 0.0),
+                                             [&](double value) { return rates_with(i, value)[i]; });
+        has_balance_[i] = balance != 0;
+        if (has_balance_[i])
+          absolute_[i] = tolerance_.relative * std::max(std::abs(balance), std::abs(y_[i]));
+      }
       if (!ratios_.has(i)) continue;
       const double size = ratios_.size(i, y_);
       rests_[i] = size < ratios_.least_size;
@@ -466,7 +473,8 @@ class OdeSteps {
   mutable State holes_{};  ///< how far from 0 each variable's hole would reach; 0 if it is known to have none
   State absolute_{};       ///< each variable's absolute tolerance
   Ratios<count> ratios_;
-  std::array<bool, count> rests_{};  ///< see Ratios::least_size
+  std::array<bool, count> has_balance_{};  ///< within the absolute tolerance of 0
+  std::array<bool, count> rests_{};        ///< see Ratios::least_size
   bool has_slope_ = false, is_rough_ = false, has_overshot_ = false;
   double duration_;
   Rates& rates_;
@@ -494,7 +502,8 @@ void integrate(std::array<double, count>& state, double duration, Rates rates, T
           "without bound; if a rate changes steeply within the tolerance, lower that");
     }
     steps.fit_tolerances(h);
-    const bool is_explicit = tries - landings < explicit_tries && !steps.has_overshot();
+    const bool is_explicit =
+        tries - std::min(landings, 4 * explicit_tries) < explicit_tries && !steps.has_overshot();
     const auto trial = is_explicit ? steps.explicit_step(h) : steps.implicit_step(h);
     const double excess = steps.excess(trial);
     if (!is_explicit && ((excess > 1 && ++refusals % 16 == 0) || tries % 256 == 0)) steps.doubt_smoothness();

@@ -64,4 +64,16 @@ class Ratios {
   std::array<size_t, count> ratio_of_{};  ///< 1 + a rate that needs it, or 0
 };
 
+/// Where a variable's rate falls through 0, if that is between 0 and `limit`, to within a factor of two or
+/// down to 10^-230 of that; otherwise 0. `rate_at` takes the variable.
+double faint_balance(double limit, const auto& rate_at) {
+  if (!(rate_at(0.0) * limit > 0 && rate_at(limit) * limit < 0)) return 0;
+  for (const double factor :
+       {0x1p-256, 0x1p-256, 0x1p-128, 0x1p-64, 0x1p-32, 0x1p-16, 0x1p-8, 0x1p-4, 0x1p-2, 0x1p-1}) {
+    const double rate = rate_at(limit * factor);
+    if (limit > 0 ? rate < 0 : rate > 0) limit *= factor;
+  }
+  return limit;
+}
+
 }  // namespace halo::detail

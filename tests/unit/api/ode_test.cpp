@@ -191,11 +191,25 @@ TEST(Integrate, AFastValveLetsTheSurplusThrough) {
 }
 
 TEST(Integrate, ARootMayBalanceFarBelowTheTolerance) {
-  std::array state{1.0};
-  ASSERT_THROW(integrate(state, 10, [](const auto& y) { return std::array{0.01 - 1e7 * std::sqrt(y[0])}; }),
-               std::range_error)
-      << "this works now: assert that, and take it out of docs/known-issues.md";
-  GTEST_SKIP() << "a known bug: the step fails, and should end at 0";
+  std::array level{1.0};
+  integrate(level, 10, [](const auto& y) { return std::array{0.01 - 1e7 * std::sqrt(y[0])}; });
+  EXPECT_NEAR(level[0], 1e-18, 1e-21);
+  for_some_settings([](auto power) {
+    const double rate = power(1, 13), supply = power(-4, 1), duration = power(0, 2),
+                 exponent = power(-1, -0.1);
+    for (const double first : {0.0, 1.0}) {
+      std::array state{first, 0.0};
+      for (int step = 0; step < 3; ++step) {
+        integrate(state, duration, [&](const auto& y) {
+          const double used = rate * std::pow(y[0], exponent);
+          return std::array{supply - used, used};
+        });
+      }
+      const double balance = std::pow(supply / rate, 1 / exponent), all = first + 3 * duration * supply;
+      EXPECT_NEAR(state[0], balance, 2e-9 + 1e-3 * balance) << rate;
+      EXPECT_NEAR(state[0] + state[1], all, 1e-3 * all) << rate;
+    }
+  });
 }
 
 /// An infection spreads by the share that is infected, while all die at one rate. Later, newcomers may
