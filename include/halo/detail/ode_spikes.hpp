@@ -79,12 +79,14 @@ class RatesOnWay {
   /// size.
   bool opposes(size_t i, double move) {
     const double first = whole_.rates[0][i], last = whole_.rates[gaps][i];
-    const double least = (first * move > 0 && last * move > 0 ? 0 : std::abs(first) / 2) + 8 * faintest_[i];
-    return find(whole_, [&](const Stretch& stretch) {
+    const bool ends_agree = first * move > 0 && last * move > 0;
+    const double least = (ends_agree ? 0 : std::abs(first) / 2) + 8 * faintest_[i];
+    const auto is_against = [&](const Stretch& stretch) {
       return std::ranges::any_of(stretch.rates, [&](const State& at) {
         return move > 0 ? at[i] < -least : move < 0 && at[i] > least;
       });
-    });
+    };
+    return find(whole_, is_against) || (ends_agree && find_in_notch(i, is_against));
   }
 
  private:
@@ -142,6 +144,22 @@ class RatesOnWay {
     // Only rounding error stays as rough in both.
     const bool is_noise = stretch.width < 1 && 16 * roughness(halves[1]) > rough;
     return !is_noise && find(halves[1], is_sought);
+  }
+
+  /// A notch is ever less rough towards its tip. This closes in on the rate's smallest sample, for as long as
+  /// the flanks there could meet beyond 0.
+  [[gnu::noinline]] bool find_in_notch(size_t i, const auto& is_sought) {
+    for (Stretch stretch = whole_; stretch.width > 0x1p-52;) {
+      const auto size = [&](size_t at) { return std::abs(stretch.rates[at][i]); };
+      size_t lowest = 0;
+      for (size_t at = 1; at <= gaps; ++at) lowest = size(at) < size(lowest) ? at : lowest;
+      const size_t from = std::clamp<size_t>(lowest, 1, gaps - 1) - 1;
+      if (!(2 * size(lowest) < std::max(size(from), size(from + 2)))) return false;
+      stretch = {.from = stretch.share(from), .width = stretch.width * 2 / gaps};
+      for (size_t at = 0; at <= gaps; ++at) sample(stretch, at);
+      if (is_sought(stretch)) return true;
+    }
+    return false;
   }
 
   RatesAt rates_at_;

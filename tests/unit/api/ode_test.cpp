@@ -148,6 +148,27 @@ TEST(Integrate, ANarrowDipIsNotPassed) {
   });
 }
 
+/// Only within 1 / rate of 1 is the rate negative. Beyond that the variable would run away.
+TEST(Integrate, ANotchIsNotPassed) {
+  for_many_settings([](auto power) {
+    const double rate = power(9, 12), duration = power(0, 1);
+    std::array state{power(-2, -0.1)};
+    for (int step = 0; step < 3; ++step)
+      integrate(state, duration, [&](const auto& y) { return std::array{rate * std::abs(1 - y[0]) - y[0]}; });
+    EXPECT_NEAR(state[0], 1, 1e-5) << rate;
+  });
+}
+
+TEST(Integrate, ANotchMayBeNarrowerThanTheGapBetweenTwoDoubles) {
+  std::array state{0.5};
+  const auto rates = [](const auto& y) {
+    return std::array{std::min(1e17 * std::abs(1.1 * y[0] - 1), 1e10) - y[0]};
+  };
+  integrate(state, 1, rates);
+  ASSERT_GT(state[0], 1) << "this is right now: assert that, and take it out of docs/known-issues.md";
+  GTEST_SKIP() << "a known bug: it is " << state[0] << ", and should be 1 / 1.1";
+}
+
 TEST(Integrate, SeveralVariablesSlideAlongTheirNarrowPole) {
   for_some_settings([](auto power) {
     const double half = power(-13, -8), weight = power(-0.3, 0), back = power(-1.3, -0.5);
