@@ -12,11 +12,11 @@ struct Holder {
 };
 
 struct Grips {
-  enum class Use : uint8_t { plain, keeps_partner, sub_steps, two_arms } use = Use::plain;
+  enum class Use : uint8_t { plain, keeps_partner, sub_steps, two_kinds, two_arms } use = Use::plain;
   halo::Observable holding;
 
   void parameters(halo::Parameters& p) {
-    p.add("use", use, {"plain", "keeps_partner", "sub_steps", "two_arms"}, "of advance");
+    p.add("use", use, {"plain", "keeps_partner", "sub_steps", "two_kinds", "two_arms"}, "of advance");
   }
   void setup(halo::World& world) {
     world.size = {500, 500, 500};
@@ -43,6 +43,9 @@ struct Grips {
       });
     } else if (use == Use::sub_steps) {
       for (int n = 0; n < 10; ++n) grip.advance<Target>(self, self->first, 0.1, any);
+    } else if (use == Use::two_kinds) {
+      grip.advance<Target>(self, self->first, 1, any);
+      grip.advance<Debris>(self, self->first, 1, any);
     } else {
       for (auto* arm : {&self->first, &self->second}) grip.advance<Debris>(self, *arm, 1, any);
       for (auto* arm : {&self->first, &self->second}) grip.advance<Target>(self, *arm, 1, any);
