@@ -40,6 +40,7 @@ struct Twigs {
     add.add("retract_until", retract_until, {0, 1e6}, "a step");
     add.add("speed", growth.speed, {-1, 10}, "");
     add.add("segment_length", growth.segment_length, {0, 10}, "");
+    add.add("waver", growth.waver, {0, 10}, "");
     add.add("reach", growth.reach, {0, 1000}, "");
     add.add("forking", growth.forking, {0, 1}, "");
     add.add("chance", wiring.chance, {0, 1}, "");

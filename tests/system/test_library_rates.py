@@ -52,6 +52,11 @@ def test_damage_is_repaired_at_any_rate(seed: int) -> None:
     assert -math.log(left) == pytest.approx(1000 * share, rel=0.01)
 
 
+def test_a_hit_counts_once_for_each_field_however_often_a_cell_suffers() -> None:
+    seen = last(HEAPS, 11, "cells=1 is_hit=true")
+    assert (seen["damage"] / 400, seen["scars"] / 400) == (1 + 9, 10)
+
+
 @pytest.mark.parametrize(
     "history",
     [
@@ -130,6 +135,15 @@ def test_a_neurite_with_drawn_settings_has_its_speed_and_its_reach(seed: int) ->
     assert seen["paths"][-1] / NEURONS == pytest.approx(80, rel=0.1)
     growing = 20 * math.floor(2.5 / speed)
     assert seen["paths"][growing] / seen["tips"][growing] / growing == pytest.approx(speed, rel=0.08)
+
+
+@pytest.mark.parametrize(
+    ("speed", "settings"), [(0.05, ""), (0.03, "segment_length=7"), (0.02, "height=0"), (0.5, "waver=1")]
+)
+def test_a_cone_that_wavers_often_within_a_segment_keeps_its_speed(speed: float, settings: str) -> None:
+    steps = 20 * round(1 / speed)
+    seen = series(TWIGS, steps + 1, f"reach=1000 speed={speed} {settings}")
+    assert seen["lengths"][steps] / NEURONS / steps == pytest.approx(speed, rel=0.04)
 
 
 def test_no_cylinder_rests_inside_a_cell_body() -> None:
