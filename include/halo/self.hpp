@@ -44,6 +44,9 @@ struct TurnNotes {
     uint32_t first_kind = 0;  ///< among which it was sought
   };
   std::array<Lost, 4> lost{};
+  /// The latest partners that were found, and their kinds.
+  std::array<std::pair<Id, uint32_t>, 8> held{};
+  uint32_t held_count = 0;
 };
 
 template <class Message>

@@ -25,18 +25,28 @@ struct AttachmentModel {
   /// call it once with each.
   template <class Other, class Kind>
   Found<Other> advance(Agent<Kind>& self, Attachment& attachment, double minutes, auto suits) const {
+    const uint32_t kind = detail::index_of<Other>;
+    auto& held = self.turn_notes().held;
+    const auto is_of_another_kind = [&](const auto& one) {
+      return one.first == attachment.partner && one.second != kind;
+    };
+    if (attachment.partner && std::ranges::any_of(held, is_of_another_kind)) return {};
+    const auto kept = [&](Found<Other> partner) {
+      const std::pair known{attachment.partner, kind};
+      if (std::ranges::count(held, known) == 0) held[self.turn_notes().held_count++ % held.size()] = known;
+      return partner;
+    };
     // Notes are used in order, so this is the attachment's own, or else the first free one.
     auto& notes = self.turn_notes().lost;
     auto& note = *std::find_if(notes.begin(), notes.end() - 1, [&](const auto& one) {
       return one.attachment == &attachment || one.attachment == nullptr;
     });
-    const uint32_t kind = detail::index_of<Other>;
     const Id lost = note.attachment == &attachment ? std::exchange(note.partner, {}) : Id{};
     const bool seeks_again = lost && !attachment.partner && note.first_kind != kind;
     if (seeks_again) attachment.partner = lost;
     if (attachment.partner) {
       const Found<Other> partner = self.template find<Other>(attachment.partner);
-      if (partner && suits(*partner) && !self.chance(minutes / lifetime)) return partner;
+      if (partner && suits(*partner) && !self.chance(minutes / lifetime)) return kept(partner);
       if (!partner) note = {&attachment, attachment.partner, seeks_again ? note.first_kind : kind};
       attachment = {};
       return {};
@@ -47,7 +57,7 @@ struct AttachmentModel {
     }
     if (!chosen.winner()) return {};
     attachment.partner = chosen.winner()->id();
-    return self.template find<Other>(attachment.partner);
+    return kept(self.template find<Other>(attachment.partner));
   }
 };
 
