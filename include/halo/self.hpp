@@ -37,6 +37,7 @@ struct BatchCache {
 /// What one call of the cell library leaves to the next, within one agent's rule.
 struct TurnNotes {
   bool has_swallowed = false;
+  std::array<size_t, 4> suffered{};  ///< names the fields that have had this step's hits; 0 for none
   /// A partner that was not found, but may be of the kind that the next call on that attachment names.
   struct Lost {
     const void* attachment = nullptr;

@@ -1,6 +1,9 @@
 // One cell damages another. The model decides what damage does, for example by a cue for apoptosis.
 #pragma once
 
+#include <algorithm>
+#include <utility>
+
 #include "halo/cell/rounding.hpp"
 
 namespace halo::cell {
@@ -26,7 +29,8 @@ struct AttackModel {
     self.send(target, Hit{static_cast<float>(damage_rate * minutes)});
   }
 
-  /// A cell that can be attacked calls this in every step, since a message lasts for only one.
+  /// A cell that can be attacked calls this in every step, since a message lasts for only one. A second call
+  /// for the same field only repairs.
   template <class Kind>
   void suffer(Agent<Kind>& self, Damage& damage, double minutes) const {
     const double repaired = repair_rate * minutes;
@@ -35,8 +39,21 @@ struct AttackModel {
                          ? add_without_drift(damage.level, -damage.level * repaired / (1 + repaired), self)
                          : damage.level / static_cast<float>(1 + repaired);
     }
+    if (!is_first_call(self, damage)) return;
     for (const auto hit : self.template messages<Hit>())
       damage.level = add_without_drift(damage.level, hit->damage, self);
+  }
+
+ private:
+  /// A field is known by its place in the agent. Other addresses depend on the compiler, so all count as one.
+  template <class Kind>
+  static bool is_first_call(const Agent<Kind>& self, const Damage& damage) {
+    const size_t offset = reinterpret_cast<uintptr_t>(&damage) - reinterpret_cast<uintptr_t>(&*self);
+    const size_t name = 1 + std::min(offset, sizeof(Kind));
+    for (size_t& noted : self.turn_notes().suffered) {
+      if (noted == name || noted == 0) return std::exchange(noted, name) == 0;
+    }
+    return true;
   }
 };
 
