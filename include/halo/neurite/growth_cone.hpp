@@ -110,9 +110,17 @@ struct Growth {
     return self.give_birth(cone, offset);
   }
 
+  /// A segment is straight, so growth across it would add nothing to its length. If the heading wavers far
+  /// within one segment, the cone therefore keeps near to its shaft, and leaves the turn to its daughter.
+  Vec3f course(Vec3f shaft, const Cone& cone) const {
+    if (waver * waver * cone.full_length <= 0.5 * speed || shaft == Vec3f{}) return cone.heading;
+    const Vec3f along = unit(shaft);
+    return unit(along + at_most(cone.heading - dot(cone.heading, along) * along, 0.2F));
+  }
+
   Vec3 advance(auto& agent, float way) const {
     if (!(speed >= 0)) throw std::range_error("a Growth's speed may not be negative: use retract");
-    const Vec3f growth = way * agent.cone.heading;
+    const Vec3f growth = way * course(agent.segment.shaft, agent.cone);
     agent.segment.shaft += growth;
     agent.segment.length += way;
     agent.cone.reach -= way;
