@@ -338,20 +338,53 @@ TEST(Reactions, ASteepLawBetweenVesselsIsStable) {
                 1e-6);
 }
 
-TEST(Reactions, ALawWithARootMayHaveAProduct) {
+/// In a channel, 'a' turns into twice as much 'b' at `rate` times a power of its level, and into 'c' at a
+/// tenth of that.
+World root_law(double rate, double power, SubstanceSettings settings) {
   World world{.size = {40, 1, 1}};
-  const Substance a =
-      world.substance({.name = "a", .voxels = {40, 1, 1}, .diffusion = 1, .initial = [](Vec3 at) {
-                         return at.x < 4 ? 1 : 0;
-                       }});
-  const Substance b = world.substance({.name = "b", .voxels = {40, 1, 1}});
-  world.reaction(
-      {.name = "clearance", .reactants = {a}, .products = {b}, .law = [](std::span<const double> c) {
-         return 0.01 * std::pow(c[0], 0.8);
-       }});
-  ASSERT_THROW(Trial(world).step(10), ModelFailure)
-      << "this works now: assert its mass, and take it out of docs/known-issues.md";
-  GTEST_SKIP() << "a known bug: the run fails over a trace";
+  settings.name = std::string("a"), settings.voxels = {40, 1, 1}, settings.diffusion = 1;
+  const Substance a = world.substance(settings), b = world.substance({.name = "b", .voxels = {40, 1, 1}}),
+                  c = world.substance({.name = "c", .voxels = {40, 1, 1}});
+  const auto law = [=](double factor) {
+    return [=](std::span<const double> levels) { return factor * std::pow(levels[0], power); };
+  };
+  world.reaction({.name = "clearance", .reactants = {a}, .products = {b, b}, .law = law(rate)});
+  world.reaction({.name = "leak", .reactants = {a}, .products = {c}, .law = law(rate / 10)});
+  return world;
+}
+
+TEST(Reactions, ALawWithARootMayHaveAProduct) {
+  for (const auto& [rate, power] : {std::pair{0.01, 0.8}, {0.01, 0.5}, {0.3, 0.5}, {0.05, 0.1}}) {
+    Trial trial(root_law(rate, power, {.initial = [](Vec3 at) { return at.x < 4 ? 1 : 0; }}));
+    const auto mass = [&](uint32_t grid) {
+      const std::vector<double> values = trial.values(grid);
+      return std::accumulate(values.begin(), values.end(), 0.0);
+    };
+    for (const int steps : {10, 400}) {
+      trial.step(steps);
+      EXPECT_NEAR(mass(0) + mass(1) / 2 + mass(2), 4, 1e-12) << rate << ' ' << power;
+      EXPECT_NEAR(mass(1) / mass(2), 20, 1e-9);
+    }
+    EXPECT_LT(mass(0), 1e-12) << "it runs out in a finite time";
+  }
+}
+
+/// Beside a wall at 1, a square root leaves (1 - x / depth)^4, where depth^2 is 12 over its rate.
+TEST(Reactions, ARootThatIsSuppliedHasItsDepthOrFailsAsUnstable) {
+  const auto fed = [](double rate) {
+    return root_law(rate / 1.1, 0.5, {.faces = {{Face::x_low, GridWall::fixed, 1}}});
+  };
+  const std::vector<double> levels = Trial(fed(0.03)).step(400).values();
+  for (size_t i = 0; i < levels.size(); ++i)
+    EXPECT_NEAR(levels[i], std::pow(std::max(0.0, 1 - (static_cast<double>(i) + 0.5) / 20), 4), 0.005) << i;
+  const ModelPtr model = model_of(fed(3));
+  const auto is_unstable = ThrowsMessage<ModelFailure>(HasSubstr("takes more 'a' than there is"));
+  EXPECT_THAT([&] { Trial(model->world).step(3); }, is_unstable);
+  const auto run_plainly = [&] {
+    PlainGrids plain(*model);
+    for (uint64_t state = 0; state < 3; ++state) plain.step(state, {});
+  };
+  EXPECT_THAT(run_plainly, is_unstable);
 }
 
 /// What a reaction makes of a first level of 100, over what it should make.
