@@ -102,9 +102,16 @@ struct SubstanceRule {
 
   /// By how much reactions that add `net` would take more than `value` in a sub-step, for each unit of time.
   double overdraft(double value, double net) const { return net < 0 ? -(storage * value + net) : 0; }
-  /// A law with a power below 1 overdraws a faint enough trace in any sub-step, and then just empties it.
+  /// Whether a voxel's `gain` has more than what reactions that add `net` leave of its `value`.
+  bool is_supplied(double value, double net, double gain) const {
+    return gain > std::max(storage * value + std::min(net, 0.0), 0.0);
+  }
+  /// So small an overdraft just empties the voxel, whatever its cause. overdrafts.hpp judges the others.
   bool is_harmless(double overdraft, double largest_value) const {
-    return overdraft <= (is_converted ? 0 : 0x1p-20 * storage * largest_value);
+    return overdraft <= 0x1p-20 * storage * largest_value;
+  }
+  bool needs_settling(double overdraft, double largest_value) const {
+    return is_converted ? overdraft > 0 : !is_harmless(overdraft, largest_value);
   }
 
   /// Whether readings heed `relative_diffusion`, among voxels where it has these extremes.

@@ -7,6 +7,7 @@
 #include "agents/elimination.hpp"
 #include "agents/exact_total.hpp"
 #include "agents/fresh_doses.hpp"
+#include "agents/overdrafts.hpp"
 #include "agents/reaction_swings.hpp"
 #include "reference/plain_multigrid.hpp"
 
@@ -66,32 +67,30 @@ class Advance {
     });
   }
 
-  void check_overdraft(const World& world, const Cells& start, const Cells& reacted) const {
-    double most = 0;
-    Voxel worst{};
+  /// The largest, and its voxel.
+  std::pair<double, Voxel> worst_overdraft(const Cells& start, const Cells& reacted) const {
+    std::pair<double, Voxel> worst{};
     for_each_voxel(all(), [&](Voxel voxel) {
       const double overdraft = rule_.overdraft(start[voxel], reacted[voxel]);
-      if (!is_fixed(voxel) && overdraft > most) most = overdraft, worst = voxel;
+      if (!is_fixed(voxel) && overdraft > worst.first) worst = {overdraft, voxel};
     });
-    if (!rule_.is_harmless(most, std::max(std::ranges::max(start.values), 0.0)))
-      rule_.fail_as_overdrawn(world, state_, worst, start[worst], -reacted[worst]);
+    return worst;
+  }
+
+  Overdrafts::Stock stock(const Cells& start, const Cells& reacted) const {
+    Overdrafts::Stock found{.largest = std::max(std::ranges::max(start.values), 0.0)};
+    const Cells gain = gains(start, reacted);
+    for_each_voxel(
+        all(), [&](Voxel at) { found.is_supplied |= rule_.is_supplied(start[at], reacted[at], gain[at]); });
+    return found;
   }
 
   Cells sub_step(const Cells& start, const Cells& reacted) {
-    Cells& gain = gain_ = Cells(voxels_);
-    for_each_voxel(all(), [&](Voxel voxel) {
-      if (is_fixed(voxel)) return;
-      const bool is_emptied = rule_.overdraft(start[voxel], reacted[voxel]) > 0;
-      const double kept = is_emptied ? 0 : rule_.storage * start[voxel] + reacted[voxel];
-      const double from_walls = equations_.over_faces(
-          voxel, [](const AxisCell& constants, size_t side, Voxel) { return constants.inflow[side]; });
-      gain[voxel] = ((kept + source_[voxel]) + production_[voxel]) + from_walls;
-    });
-    return solve(start, gain);
+    return solve(start, gain_ = gains(start, reacted));
   }
 
-  /// What reactions see of `start`. `gains` is what they would add.
-  Cells discounted(const FreshDoses& doses, const Cells& start, Cells gains) {
+  /// What reactions see of `start`. `added` is what they would add.
+  Cells discounted(const FreshDoses& doses, const Cells& start, Cells added) {
     bool is_fast = false;
     for_each_voxel(all(), [&](Voxel at) { is_fast |= !is_fixed(at) && doses.is_fast(removal(at)); });
     if (!is_fast) return start;
@@ -105,9 +104,9 @@ class Advance {
     if (rise == 0) return start;
     rise = std::max(rise, std::ranges::max(start.values));
     for (double& value : raised.values) value += rise;
-    for (double& gain : gains.values) gain = std::max(gain, 0.0);
-    const Cells plain = sub_step(start, gains);
-    raised = sub_step(raised, gains), dosed = sub_step(dosed, gains);
+    for (double& gain : added.values) gain = std::max(gain, 0.0);
+    const Cells plain = sub_step(start, added);
+    raised = sub_step(raised, added), dosed = sub_step(dosed, added);
     for_each_voxel(all(), [&](Voxel at) {
       seen[at] = FreshDoses::seen(start[at], newest[at], {plain[at], raised[at], dosed[at]}, rise);
     });
@@ -121,6 +120,19 @@ class Advance {
  private:
   VoxelRange all() const { return {{}, voxels_}; }
   bool is_fixed(Voxel voxel) const { return fixed_[voxel] >= 0; }
+
+  Cells gains(const Cells& start, const Cells& reacted) const {
+    Cells gain(voxels_);
+    for_each_voxel(all(), [&](Voxel voxel) {
+      if (is_fixed(voxel)) return;
+      const bool is_emptied = rule_.overdraft(start[voxel], reacted[voxel]) > 0;
+      const double kept = is_emptied ? 0 : rule_.storage * start[voxel] + reacted[voxel];
+      const double from_walls = equations_.over_faces(
+          voxel, [](const AxisCell& constants, size_t side, Voxel) { return constants.inflow[side]; });
+      gain[voxel] = ((kept + source_[voxel]) + production_[voxel]) + from_walls;
+    });
+    return gain;
+  }
 
   /// A face to a fixed voxel is shut, and becomes a source and a rate of loss, which is returned.
   double open_faces(Voxel voxel, const Cells& relative) {
@@ -468,6 +480,37 @@ Cells reacted(const World& world, const SubstanceRule& rule, uint64_t state,
 
 using Advances = std::vector<std::pair<const SubstanceRule*, Advance>>;
 
+/// Slows the mixture's reactions, whose `nets` are by grid, or throws ModelFailure. See overdrafts.hpp.
+void settle_overdrafts(const World& world, const Mixture& mixture, uint64_t state, const Advances& due,
+                       const std::vector<Cells>& start, const std::vector<Cells>& seen,
+                       std::vector<Cells>& nets) {
+  std::vector<Overdrafts::Stock> stocks;
+  std::vector<std::pair<Voxel, double>> worst;  // with its loss
+  bool is_unsettled = false;
+  for (const auto& [rule, advance] : due) {
+    if (rule->mixture != mixture[0]->mixture) continue;
+    const uint32_t grid = rule->handle.index;
+    const auto [overdraft, voxel] = advance.worst_overdraft(start[grid], nets[grid]);
+    worst.emplace_back(voxel, -nets[grid][voxel]);
+    is_unsettled |=
+        rule->needs_settling(overdraft, stocks.emplace_back(advance.stock(start[grid], nets[grid])).largest);
+  }
+  if (!is_unsettled) return;
+  Overdrafts overdrafts(world, mixture, state, stocks);
+  for_each_voxel({{}, mixture[0]->grid.voxels}, [&](Voxel at) {
+    std::vector<double> values, levels;
+    for (const SubstanceRule* rule : mixture)
+      values.push_back(start[rule->handle.index][at]), levels.push_back(seen[rule->handle.index][at]);
+    const std::span<const double> net = overdrafts.settle(at, values, levels);
+    for (size_t i = 0; i < net.size(); ++i) nets[mixture[i]->handle.index][at] = net[i];
+  });
+  for (size_t i = 0; i < mixture.size(); ++i) {
+    const auto [voxel, loss] = worst[i];
+    if (overdrafts.is_harmful(i))
+      mixture[i]->fail_as_overdrawn(world, state, voxel, start[mixture[i]->handle.index][voxel], loss);
+  }
+}
+
 /// The suspects are of one mixture, which goes on from `values` until none is left.
 void try_suspects(const World& world, uint64_t state, Advances& due, std::vector<Cells> values,
                   std::vector<SuspectedSwing>& suspects) {
@@ -504,18 +547,24 @@ void advance_substances(const World& world, const std::vector<SubstanceRule>& ru
     std::vector<Cells> seen = start;
     for (auto& [rule, advance] : due) {
       const uint32_t grid = rule->handle.index;
-      if (const FreshDoses doses(world, *rule, moment, sub_step); doses.may_be_any())
+      if (const FreshDoses doses(world, *rule, moment, sub_step);
+          sub_step < rule->sub_steps && doses.may_be_any())
         seen[grid] = advance.discounted(doses, start[grid], reacted(world, *rule, state, start));
     }
     std::vector<const SubstanceRule*> stepped;
+    std::vector<Cells> nets(grids.size());
+    for (const auto& [rule, advance] : due) {
+      if (sub_step >= rule->sub_steps) continue;
+      nets[rule->handle.index] = reacted(world, *rule, state, seen);
+      stepped.push_back(rule);
+    }
+    for (const Mixture& mixture : mixtures_of(stepped))
+      settle_overdrafts(world, mixture, state, due, start, seen, nets);
     for (auto& [rule, advance] : due) {
       if (sub_step >= rule->sub_steps) continue;
       const uint32_t grid = rule->handle.index;
-      const Cells net = reacted(world, *rule, state, seen);
-      advance.check_overdraft(world, start[grid], net);
-      values[grid] = advance.sub_step(start[grid], net);
+      values[grid] = advance.sub_step(start[grid], nets[grid]);
       for (size_t i = 0; i < sums[grid].values.size(); ++i) sums[grid].values[i] += values[grid].values[i];
-      stepped.push_back(rule);
     }
     for (const Mixture& mixture : mixtures_of(stepped)) {
       SwingTest test(world, mixture, state, sub_step);

@@ -87,6 +87,9 @@ class Solver {
                       const std::vector<SharedArrays>& start, SharedArrays& seen);
   Task react(const std::vector<const SubstanceRule*>& due, uint64_t step,
              const std::vector<SharedArrays>& seen, const std::vector<SharedArrays>& start);
+  Task settle_overdrafts(const Mixture& mixture, uint64_t step, const std::vector<SharedArrays>& seen,
+                         const std::vector<SharedArrays>& start, const std::vector<Greatest>& largest,
+                         const std::vector<Equations::Overdraft>& worst);
   std::vector<SuspectedSwing> find_suspects(const Mixture& mixture, uint64_t step, int sub_step,
                                             const std::vector<SharedArrays>& start) const;
   Task try_suspects(const Mixture& mixture, uint64_t step, std::vector<SuspectedSwing> suspects);

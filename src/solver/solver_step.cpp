@@ -2,6 +2,7 @@
 #include <cmath>
 
 #include "agents/fresh_doses.hpp"
+#include "agents/overdrafts.hpp"
 #include "grid/extent.hpp"
 #include "solver/solver.hpp"
 
@@ -97,16 +98,17 @@ void for_each_held(Workers& workers, const TileArrays& arrays, const auto& visit
   }
 }
 
-double fastest_removal(Workers& workers, const std::vector<VoxelRange>& own, const Equations& equations,
-                       const TileArrays& values) {
+/// The greatest number(tile, voxel, the terms of its equation) in the tiles `own`, or 0.
+double greatest_of(Workers& workers, const std::vector<VoxelRange>& own, const Equations& equations,
+                   const TileArrays& values, const auto& number) {
   std::vector<double> by_thread(workers.threads());
   for (size_t tile = 0; tile < own.size(); ++tile) {
     Processors{workers, Simd::scalar}.for_each_slab(own[tile], [&](const VoxelRange& slab, size_t thread) {
-      double fastest = by_thread[thread];
-      equations.for_each_equation(values, tile, slab, [&](Voxel, const Equations::Terms& terms) {
-        fastest = std::max(fastest, terms.removal);
+      double greatest = by_thread[thread];
+      equations.for_each_equation(values, tile, slab, [&](Voxel at, const Equations::Terms& terms) {
+        greatest = std::max(greatest, number(tile, at, terms));
       });
-      by_thread[thread] = fastest;
+      by_thread[thread] = greatest;
     });
   }
   return std::ranges::max(by_thread);
@@ -245,7 +247,8 @@ Task Solver::discount_doses(const SubstanceRule& rule, const Moment& moment, int
   const auto agree_on = [&](Greatest& number) {
     return all_reduce(mail_, partition.nodes, tuning_.fan_out, number);
   };
-  Greatest removal{fastest_removal(workers, partition.own, grid.equations(), values)};
+  Greatest removal{greatest_of(workers, partition.own, grid.equations(), values,
+                               [](size_t, Voxel, const Equations::Terms& terms) { return terms.removal; })};
   for (Task task = agree_on(removal); task.run();) co_yield next_round;
   if (!doses.is_fast(removal.value)) co_return;
 
@@ -287,23 +290,76 @@ Task Solver::discount_doses(const SubstanceRule& rule, const Moment& moment, int
 /// Throws ModelFailure if reactions would take more than there is.
 Task Solver::react(const std::vector<const SubstanceRule*>& due, uint64_t step,
                    const std::vector<SharedArrays>& seen, const std::vector<SharedArrays>& start) {
-  std::vector<Equations::Overdraft> overdrafts;
-  std::vector<Greatest> largest(due.size());
+  std::vector<Equations::Overdraft> worst(start.size());
+  std::vector<Greatest> largest(start.size()), overdrafts(start.size());
   std::vector<Task> tasks;
-  for (size_t i = 0; i < due.size(); ++i) {
-    const uint32_t grid = due[i]->handle.index;
-    overdrafts.push_back(
-        workspaces_[grid].implicit_grid->equations().react(world_, step, seen, *start[grid]));
-    if (due[i]->yields.empty()) continue;
+  for (const SubstanceRule* rule : due) {
+    const uint32_t grid = rule->handle.index;
+    worst[grid] = workspaces_[grid].implicit_grid->equations().react(world_, step, seen, *start[grid]);
+    if (rule->yields.empty()) continue;
     const Partition& partition = *next_.grids_[grid].partition;
-    largest[i].value = largest_in(processors_, partition.own, *start[grid]);
-    tasks.push_back(all_reduce(mail_, partition.nodes, tuning_.fan_out, largest[i]));
+    largest[grid].value = largest_in(processors_, partition.own, *start[grid]);
+    overdrafts[grid].value = worst[grid].amount;
+    tasks.push_back(all_reduce(mail_, partition.nodes, tuning_.fan_out, largest[grid]));
+    tasks.push_back(all_reduce(mail_, partition.nodes, tuning_.fan_out, overdrafts[grid]));
   }
   while (run_all(tasks)) co_yield next_round;
-  for (size_t i = 0; i < due.size(); ++i) {
-    const Equations::Overdraft& worst = overdrafts[i];
-    if (!due[i]->is_harmless(worst.amount, largest[i].value))
-      due[i]->fail_as_overdrawn(world_, step, worst.voxel, worst.value, worst.loss);
+  const std::vector<Mixture> mixtures = mixtures_of(due);
+  for (const Mixture& mixture : mixtures) {
+    const bool is_unsettled = std::ranges::any_of(mixture, [&](const SubstanceRule* rule) {
+      return rule->needs_settling(overdrafts[rule->handle.index].value, largest[rule->handle.index].value);
+    });
+    if (!is_unsettled) continue;
+    for (Task task = settle_overdrafts(mixture, step, seen, start, largest, worst); task.run();)
+      co_yield next_round;
+  }
+}
+
+/// See overdrafts.hpp. The last four lists are by grid, and `worst` has our own voxels.
+Task Solver::settle_overdrafts(const Mixture& mixture, uint64_t step, const std::vector<SharedArrays>& seen,
+                               const std::vector<SharedArrays>& start, const std::vector<Greatest>& largest,
+                               const std::vector<Equations::Overdraft>& worst) {
+  const Partition& partition = *next_.grids_[mixture[0]->handle.index].partition;
+  std::vector<Overdrafts::Stock> stocks;
+  for (const SubstanceRule* rule : mixture) {
+    const uint32_t grid = rule->handle.index;
+    Equations& equations = workspaces_[grid].implicit_grid->equations();
+    const auto is_supplied = [&](size_t tile, Voxel at, const Equations::Terms& terms) {
+      return rule->is_supplied(*(*start[grid])[tile].at(at), *equations.reacted()[tile].at(at), terms.gain)
+                 ? 1.0
+                 : 0.0;
+    };
+    Greatest supply;
+    if (!rule->yields.empty())
+      supply.value = greatest_of(processors_.workers, partition.own, equations, *start[grid], is_supplied);
+    for (Task task = all_reduce(mail_, partition.nodes, tuning_.fan_out, supply); task.run();)
+      co_yield next_round;
+    stocks.push_back({largest[grid].value, supply.value > 0});
+  }
+  std::vector by_thread(processors_.workers.threads(), Overdrafts(world_, mixture, step, stocks));
+  for (size_t tile = 0; tile < partition.own.size(); ++tile) {
+    const VoxelRange range = partition.shape.mesh.widened(partition.own[tile], Multigrid::margin);
+    Processors{processors_.workers, Simd::scalar}.for_each_slab(range, [&](const VoxelRange& slab,
+                                                                           size_t thread) {
+      std::vector<double> values(mixture.size()), levels(mixture.size());
+      for_each_voxel(slab, [&](Voxel at) {
+        for (size_t i = 0; i < mixture.size(); ++i) {
+          const uint32_t grid = mixture[i]->handle.index;
+          values[i] = *(*start[grid])[tile].at(at), levels[i] = *(*seen[grid])[tile].at(at);
+        }
+        const std::span<const double> net =
+            by_thread[thread].settle(partition.shape.mesh.wrap(at), values, levels);
+        for (size_t i = 0; i < net.size(); ++i) {
+          TileArrays& reacted = workspaces_[mixture[i]->handle.index].implicit_grid->equations().reacted();
+          if (!reacted.empty()) *reacted[tile].at(at) = net[i];
+        }
+      });
+    });
+  }
+  for (size_t i = 0; i < mixture.size(); ++i) {
+    const Equations::Overdraft& own = worst[mixture[i]->handle.index];
+    if (std::ranges::any_of(by_thread, [&](const Overdrafts& some) { return some.is_harmful(i); }))
+      mixture[i]->fail_as_overdrawn(world_, step, own.voxel, own.value, own.loss);
   }
 }
 
