@@ -1,6 +1,8 @@
 // Equations that are hard for the solver: it finds their answer, or says truly why it cannot.
 #include <gmock/gmock.h>
 
+#include <cstdlib>
+
 #include "agents/elimination.hpp"
 #include "base/error.hpp"
 #include "unit/solver/nodes.hpp"
@@ -140,6 +142,31 @@ TEST(Advice, IsNotNeededWhereEliminationSolvesTheEquations) {
   EXPECT_EQ(failure_of(settings, {}), "");
   settings.voxels = 16;
   EXPECT_EQ(failure_of(settings, {}), "");
+}
+
+/// Decay is the same everywhere, so the mean is known. By symmetry the ball, which is level, has that mean.
+/// A source that slopes takes two minutes.
+TEST(Convergence, EliminationSolves130VoxelsASide) {
+#ifdef HALO_SANITIZED
+  GTEST_SKIP() << "it takes 2 GB even without a sanitizer";
+#endif
+  const double slope = std::getenv("HALO_LONG") != nullptr ? 1.0 / 8 : 0;
+  const ModelPtr model = model_with({.voxels = 130,
+                                     .diffusion = 1,
+                                     .decay = 0.01,
+                                     .steady = true,
+                                     .source = [=](Vec3 at) { return 1 + slope * (at.x - 8); },
+                                     .relative_diffusion = in_a_ball(1e15)});
+  Nodes nodes(model, halved(model->domain, 2));
+  nodes.generate();
+  nodes.step();
+  double sum = 0, worst_in_ball = 0;
+  nodes.for_each_value(0, [&](Vec3 at, double value) {
+    sum += value;
+    if (in_a_ball(0)(at) == 0) worst_in_ball = std::max(worst_in_ball, std::abs(value - 100));
+  });
+  EXPECT_NEAR(sum / (130 * 130 * 130), 100, 1e-6);
+  EXPECT_LT(worst_in_ball, 1e-6);
 }
 
 /// A step on so many would take gigabytes, so this asks only the check with which elimination begins.
