@@ -1,0 +1,10 @@
+# The meter of a perfect source drifts
+
+**How it showed.** It is off by 3 · 10^-9 after 3 steps, and by 5 · 10^-8 after 1,000. A review of [the earlier fix](meter-misreports-a-perfect-source.md) asked whether that keeps the promise of rounding error, and it does not.
+
+**The cause.** The meter gives clearance · (saturation - mean). The mean is a double, so the answer comes in steps of the clearance times the saturation's last place, which is 2^-29 of the voxel's own exchange.
+
+**Not mended.** A lower cap on the clearance gains a digit in the meter for each that it loses in the voxel's level. Both together need a mean with more digits, which is a second grid in the state, and a solver that knows how far
+each voxel is from each saturation.
+
+**The test.** `meter_of_a_perfect_source_drifts.py` is expected to fail.
