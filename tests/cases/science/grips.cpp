@@ -8,15 +8,24 @@ struct Debris {};
 
 struct Holder {
   cell::Attachment first, second;
-  HALO_VISIBLE(first, second)
+  std::array<cell::Attachment, 4> others{};
+  HALO_VISIBLE(first, second, others)
 };
 
 struct Grips {
-  enum class Use : uint8_t { plain, keeps_partner, sub_steps, two_kinds, two_arms } use = Use::plain;
+  enum class Use : uint8_t {
+    plain,
+    keeps_partner,
+    sub_steps,
+    two_kinds,
+    six_arms,
+    two_arms
+  } use = Use::plain;
   halo::Observable holding;
 
   void parameters(halo::Parameters& p) {
-    p.add("use", use, {"plain", "keeps_partner", "sub_steps", "two_kinds", "two_arms"}, "of advance");
+    p.add("use", use, {"plain", "keeps_partner", "sub_steps", "two_kinds", "six_arms", "two_arms"},
+          "of advance");
   }
   void setup(halo::World& world) {
     world.size = {500, 500, 500};
@@ -46,6 +55,11 @@ struct Grips {
     } else if (use == Use::two_kinds) {
       grip.advance<Target>(self, self->first, 1, any);
       grip.advance<Debris>(self, self->first, 1, any);
+    } else if (use == Use::six_arms) {
+      auto& [a, b, c, d] = self->others;
+      const std::array arms{&a, &b, &c, &d, &self->first, &self->second};
+      for (auto* arm : arms) grip.advance<Debris>(self, *arm, 1, any);
+      for (auto* arm : arms) grip.advance<Target>(self, *arm, 1, any);
     } else {
       for (auto* arm : {&self->first, &self->second}) grip.advance<Debris>(self, *arm, 1, any);
       for (auto* arm : {&self->first, &self->second}) grip.advance<Target>(self, *arm, 1, any);
