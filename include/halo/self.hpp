@@ -6,6 +6,8 @@
 #include <optional>
 #include <span>
 #include <stdexcept>
+#include <utility>
+#include <vector>
 
 #include "halo/clock.hpp"
 #include "halo/detail/abi.hpp"
@@ -37,17 +39,15 @@ struct BatchCache {
 /// What one call of the cell library leaves to the next, within one agent's rule.
 struct TurnNotes {
   bool has_swallowed = false;
-  std::array<size_t, 4> suffered{};  ///< names the fields that have had this step's hits; 0 for none
+  std::vector<size_t> suffered;  ///< names the fields that have had this step's hits
   /// A partner that was not found, but may be of the kind that the next call on that attachment names.
   struct Lost {
     const void* attachment = nullptr;
     Id partner;
     uint32_t first_kind = 0;  ///< among which it was sought
   };
-  std::array<Lost, 4> lost{};
-  /// The latest partners that were found, and their kinds.
-  std::array<std::pair<Id, uint32_t>, 8> held{};
-  uint32_t held_count = 0;
+  std::vector<Lost> lost;
+  std::vector<std::pair<Id, uint32_t>> held;  ///< the partners that were found, and their kinds
 };
 
 template <class Message>

@@ -471,6 +471,16 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [law-with-a-root-fails.md](law-with-a-root-fails.md) | A law with a power below 1 always failed |
 | [short-lived-dose-yields-too-much.md](short-lived-dose-yields-too-much.md) | A short-lived dose yielded too much |
 | [fading-injection-is-lost.md](fading-injection-is-lost.md) | A fading injection was lost between advances |
+| [dose-that-cells-remove-yields-too-much.md](dose-that-cells-remove-yields-too-much.md) | A dose that cells or vessels removed yielded too much |
+| [root-with-a-product-fails.md](root-with-a-product-fails.md) | A law with a root and a product failed |
+| [integrate-fails-as-variables-die-out.md](integrate-fails-as-variables-die-out.md) | `integrate` failed as two variables died out |
+| [integrate-fails-on-a-faint-balance.md](integrate-fails-on-a-faint-balance.md) | `integrate` failed on a root with a faint balance |
+| [integrate-passes-a-notch.md](integrate-passes-a-notch.md) | `integrate` passed a notch |
+| [hits-count-twice.md](hits-count-twice.md) | Hits counted twice |
+| [slow-cones-grow-too-slowly.md](slow-cones-grow-too-slowly.md) | Slow cones grew too slowly |
+| [holder-of-two-kinds-drops-the-first.md](holder-of-two-kinds-drops-the-first.md) | A holder of two kinds dropped the first |
+| [holder-with-six-arms-lets-go-early.md](holder-with-six-arms-lets-go-early.md) | A holder with six arms let go early |
+| [meter-of-a-perfect-source-drifts.md](meter-of-a-perfect-source-drifts.md) | The meter of a perfect source drifts |
 | [meter-misreports-a-perfect-source.md](meter-misreports-a-perfect-source.md) | A meter misreported a perfect source |
 | [two-kinds-of-prey.md](two-kinds-of-prey.md) | Eating and holding went wrong with two kinds |
 | [fast-grown-neurite-retracts-slowly.md](fast-grown-neurite-retracts-slowly.md) | A neurite that had grown fast retracted slowly |

@@ -8,4 +8,4 @@
 
 **The test.** `holder_of_two_kinds_drops_the_first.py`.
 
-**What it cost.** A search of eight notes. A cell with more than eight partners must make each attachment's calls in a row.
+**What it cost.** An allocation in each step of a cell that has a partner.

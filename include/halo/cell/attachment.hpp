@@ -26,28 +26,27 @@ struct AttachmentModel {
   template <class Other, class Kind>
   Found<Other> advance(Agent<Kind>& self, Attachment& attachment, double minutes, auto suits) const {
     const uint32_t kind = detail::index_of<Other>;
-    auto& held = self.turn_notes().held;
+    detail::TurnNotes& notes = self.turn_notes();
     const auto is_of_another_kind = [&](const auto& one) {
       return one.first == attachment.partner && one.second != kind;
     };
-    if (attachment.partner && std::ranges::any_of(held, is_of_another_kind)) return {};
+    if (std::ranges::any_of(notes.held, is_of_another_kind)) return {};
     const auto kept = [&](Found<Other> partner) {
       const std::pair known{attachment.partner, kind};
-      if (std::ranges::count(held, known) == 0) held[self.turn_notes().held_count++ % held.size()] = known;
+      if (std::ranges::count(notes.held, known) == 0) notes.held.push_back(known);
       return partner;
     };
-    // Notes are used in order, so this is the attachment's own, or else the first free one.
-    auto& notes = self.turn_notes().lost;
-    auto& note = *std::find_if(notes.begin(), notes.end() - 1, [&](const auto& one) {
-      return one.attachment == &attachment || one.attachment == nullptr;
-    });
-    const Id lost = note.attachment == &attachment ? std::exchange(note.partner, {}) : Id{};
-    const bool seeks_again = lost && !attachment.partner && note.first_kind != kind;
-    if (seeks_again) attachment.partner = lost;
+    uint32_t first_kind = kind;
+    const auto lost = std::ranges::find(notes.lost, &attachment, &detail::TurnNotes::Lost::attachment);
+    if (lost != notes.lost.end()) {
+      if (!attachment.partner && lost->first_kind != kind)
+        attachment.partner = lost->partner, first_kind = lost->first_kind;
+      notes.lost.erase(lost);
+    }
     if (attachment.partner) {
       const Found<Other> partner = self.template find<Other>(attachment.partner);
       if (partner && suits(*partner) && !self.chance(minutes / lifetime)) return kept(partner);
-      if (!partner) note = {&attachment, attachment.partner, seeks_again ? note.first_kind : kind};
+      if (!partner) notes.lost.push_back({&attachment, attachment.partner, first_kind});
       attachment = {};
       return {};
     }

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <algorithm>
-#include <utility>
+#include <vector>
 
 #include "halo/cell/rounding.hpp"
 
@@ -39,9 +39,9 @@ struct AttackModel {
                          ? add_without_drift(damage.level, -damage.level * repaired / (1 + repaired), self)
                          : damage.level / static_cast<float>(1 + repaired);
     }
-    if (!is_first_call(self, damage)) return;
-    for (const auto hit : self.template messages<Hit>())
-      damage.level = add_without_drift(damage.level, hit->damage, self);
+    const auto hits = self.template messages<Hit>();
+    if (hits.begin() == hits.end() || !is_first_call(self, damage)) return;
+    for (const auto hit : hits) damage.level = add_without_drift(damage.level, hit->damage, self);
   }
 
  private:
@@ -49,10 +49,10 @@ struct AttackModel {
   template <class Kind>
   static bool is_first_call(const Agent<Kind>& self, const Damage& damage) {
     const size_t offset = reinterpret_cast<uintptr_t>(&damage) - reinterpret_cast<uintptr_t>(&*self);
-    const size_t name = 1 + std::min(offset, sizeof(Kind));
-    for (size_t& noted : self.turn_notes().suffered) {
-      if (noted == name || noted == 0) return std::exchange(noted, name) == 0;
-    }
+    const size_t name = std::min(offset, sizeof(Kind));
+    std::vector<size_t>& suffered = self.turn_notes().suffered;
+    if (std::ranges::count(suffered, name) != 0) return false;
+    suffered.push_back(name);
     return true;
   }
 };
