@@ -43,6 +43,10 @@ OPEN = {
     "std::fmod(n(), n())": 1,
     "halo::pow(n(), n())": 1,
     "(table[n()] = n(), table[2])": 1,  # C++ begins an assignment on the right
+    "(points[n()] = {1.0 * n(), 0, 0}, points[2].x)": 1,
+    "(points[n()] = point(n), points[2].x)": 1,
+    "(points[n()] = n() > 0 ? point(n) : halo::Vec3{}, points[3].x)": 2,
+    "(points[n()] = points[n()] = point(n), points[2].x + 10 * points[3].x)": 11,
     " + ".join(["-n()"] * 100): -5050,
 }
 HEAD = """#include <coroutine>
@@ -60,6 +64,7 @@ HEAD = """#include <coroutine>
     using Two [[gnu::vector_size(8)]] = int;
     struct Number { int value; operator int() const { return value; } };
     Number number(Counter& n) { return {n()}; }
+    halo::Vec3 point(Counter& n) { return {1.0 * n(), 0, 0}; }
     struct Task {
       struct promise_type {
         Task get_return_object() { return {}; }
@@ -89,9 +94,9 @@ def test_every_form_goes_from_left_to_right(compiler: str, run_dir: Path, tmp_pa
         head=HEAD,
         members="halo::Observable wrong;",
         setup='wrong = world.max("wrong");',
-        rule="Counter n; int table[3];"
+        rule="Counter n; int table[3]; std::array<halo::Vec3, 4> points;"
         + "".join(
-            f"\nn = {{}}; self.observe(wrong, ({form}) == {value} ? -1 : {number});"
+            f"\nn = {{}}, points = {{}}; self.observe(wrong, ({form}) == {value} ? -1 : {number});"
             for number, (form, value) in enumerate(forms.items())
         ),
     )
