@@ -94,14 +94,21 @@ void restore_written_order(tree node) {
   operand(node, 0) = left;
 }
 
+/// g++ marks the call for any other `=` as one that begins on the right.
+bool is_plain_assignment(tree call) {
+  if (trivial_fn_p == nullptr || kind(operand(call, 1)) != "addr_expr") return false;
+  const tree function = operand(operand(call, 1), 0);
+  return kind(function) == "function_decl" && name_of(function) == "operator=" && trivial_fn_p(function);
+}
+
 /// `a - b` becomes `(x = a) - (x = a, b)`, where only the first `x = a` to be reached is evaluated. That
 /// holds however g++ then rearranges it.
 void order_operands(tree node) {
   if (kind(node) == "call_expr" || kind(node) == "aggr_init_expr") {
     if (operand(node, 1) == nullptr) return;  // one of g++'s own, whose number is in place of the flags
     uint8_t& flags = head(node).language_flags;
-    const bool is_assignment = (flags & reversed_arguments_flag) != 0;
-    if (!is_assignment) flags |= ordered_arguments_flag;
+    if (is_plain_assignment(node)) flags |= reversed_arguments_flag;
+    if ((flags & reversed_arguments_flag) == 0) flags |= ordered_arguments_flag;
   } else if (is_binary(node)) {
     restore_written_order(node);
     tree &left = operand(node, 0), &right = operand(node, 1);
@@ -199,7 +206,7 @@ class Jumps {
 /// g++ has read the function, and has folded only its initialisers.
 void settle_function(void* given, void*) {
   const auto function = static_cast<tree>(given);
-  const std::string_view name = get_name(function) != nullptr ? get_name(function) : "";
+  const std::string_view name = name_of(function);
   if (name.starts_with("__ct_") || name.starts_with("__dt_")) return;  // copies of what has been here
   tree* const body = body_of(function);
   if (body == nullptr) std::exit(EXIT_FAILURE);

@@ -48,6 +48,7 @@ tree walk_tree_without_duplicates_1(tree*, TreeVisitor, void* data, SubtreeWalke
 [[gnu::weak]] tree coro_get_actor_function(tree);
 [[gnu::weak]] SubtreeWalker cp_walk_subtrees;
 [[gnu::weak]] void clear_fold_cache();
+[[gnu::weak]] bool trivial_fn_p(tree);
 
 namespace trees {
 
@@ -64,6 +65,7 @@ inline constexpr uint8_t clobber_of_new_object = 2;
 inline Head& head(tree node) { return *reinterpret_cast<Head*>(node); }
 inline std::string_view kind(tree node) { return get_tree_code_name(tree_code{head(node).code}); }
 inline bool has_effects(tree node) { return node != nullptr && (head(node).flags & side_effects_flag) != 0; }
+inline std::string_view name_of(tree named) { return get_name(named) != nullptr ? get_name(named) : ""; }
 
 inline tree void_type() { return head(alloc_stmt_list()).type; }
 

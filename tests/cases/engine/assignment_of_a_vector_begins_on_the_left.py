@@ -1,10 +1,9 @@
-"""In `arms[self.pick(4)] = {self.normal(), self.normal(), 0};` g++ picks the arm first, and clang++ last. Both
-exit with 0 and no warning. It is the same with `= self.chance(p) ? self.random_direction() : halo::Vec3{}`.
+"""In `arms[self.pick(4)] = {self.normal(), self.normal(), 0};` g++ picks the arm first, and clang++ last.
+Both exit with 0 and no warning.
 
 Class: wrong answer
 Promise: P9; repeatable.md: "with every compiler ... An assignment begins on the right, as C++ says"
-Cause: for a struct whose assignment is trivial, g++ 12 evaluates the items of a braced list, or a conditional,
-  only after the left side. order_operands in share/halo/zeroing/gcc_plugin.cpp leaves assignments alone.
+Cause: g++ does not mark the call of a trivial `operator=` as one that begins on the right.
 """
 
 from _lib import CONTROL, colony, compilers_must_agree
