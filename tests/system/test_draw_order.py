@@ -47,6 +47,16 @@ OPEN = {
     "(points[n()] = point(n), points[2].x)": 1,
     "(points[n()] = n() > 0 ? point(n) : halo::Vec3{}, points[3].x)": 2,
     "(points[n()] = points[n()] = point(n), points[2].x + 10 * points[3].x)": 11,
+    "n() + 0 * n()": 1,
+    "n() + (n() > 0 && false)": 1,
+    "1.0 * n() + (n() > 0 ? 2.0 : 2.0)": 3,
+    "n() + (void(n()), 10 * n())": 31,
+    "bool((1 << n()) & n())": 1,
+    "n() + 10 * (n() << n())": 161,
+    "(table[2] = 0, 1 + (table[n()] += 10 * n()))": 11,
+    "-n() + std::unique_ptr<Pair>(new Pair(n(), n()))->value": 22,
+    "[&](auto... x) { return ((x * n() - n()) + ...); }(1, 10)": 25,
+    "[&](auto... x) { const int sum = ((x * n() - n()) + ...); return sum; }(1, 10)": 25,
     " + ".join(["-n()"] * 100): -5050,
 }
 HEAD = """#include <coroutine>
