@@ -3,9 +3,9 @@
 // skips, and operands are evaluated from left to right. See src/model/zeroing.hpp.
 
 #include <algorithm>
-#include <array>
 #include <climits>
 #include <cstdlib>
+#include <set>
 #include <vector>
 
 #include "gcc_trees.hpp"
@@ -29,18 +29,23 @@ void zero_new_object(tree node, bool is_in_constructor) {
 }
 
 bool is_binary(tree node) {
-  constexpr auto operators = std::to_array<std::string_view>(
-      {"plus_expr", "minus_expr", "mult_expr", "rdiv_expr", "trunc_div_expr", "trunc_mod_expr",
-       "bit_and_expr", "bit_ior_expr", "bit_xor_expr", "lt_expr", "le_expr", "gt_expr", "ge_expr", "eq_expr",
-       "ne_expr", "spaceship_expr", "pointer_plus_expr", "pointer_diff_expr", "complex_expr"});
-  return std::ranges::count(operators, kind(node)) != 0;
+  return is_any(
+      node, {"plus_expr",      "minus_expr",        "mult_expr",         "rdiv_expr",      "trunc_div_expr",
+             "trunc_mod_expr", "bit_and_expr",      "bit_ior_expr",      "bit_xor_expr",   "lt_expr",
+             "le_expr",        "gt_expr",           "ge_expr",           "eq_expr",        "ne_expr",
+             "spaceship_expr", "pointer_plus_expr", "pointer_diff_expr", "complex_expr",   "lshift_expr",
+             "rshift_expr",    "truth_and_expr",    "truth_or_expr",     "truth_xor_expr", "min_expr",
+             "max_expr",       "exact_div_expr"});
 }
 
 bool is_unary(tree node) {
-  constexpr auto operators =
-      std::to_array<std::string_view>({"negate_expr", "bit_not_expr", "abs_expr", "nop_expr", "convert_expr",
-                                       "float_expr", "fix_trunc_expr", "non_lvalue_expr"});
-  return std::ranges::count(operators, kind(node)) != 0;
+  return is_any(node, {"negate_expr", "bit_not_expr", "abs_expr", "nop_expr", "convert_expr", "float_expr",
+                       "fix_trunc_expr", "non_lvalue_expr", "truth_not_expr"});
+}
+
+/// Only for C++.
+bool is_scalar(tree node) {
+  return scalarish_type_p(head(node).type) || kind(head(node).type) == "reference_type";
 }
 
 /// It has its effects once, however often it is used. g++ declines that for a member's default value.
@@ -55,7 +60,7 @@ tree after(tree first, tree value) {
 }
 
 /// That of a call in it, or zeros. An implicit conversion's own place may be anywhere after its argument.
-std::pair<int, int> place_of_call(tree term) {
+Place place_of_call(tree term) {
   tree call = nullptr;
   walk(term, [&](tree node) {
     if (call == nullptr && (kind(node) == "call_expr" || kind(node) == "aggr_init_expr")) call = node;
@@ -64,34 +69,68 @@ std::pair<int, int> place_of_call(tree term) {
   if (call == nullptr) return {};
   const bool has_arguments =
       tree_size(call) > tree_code_size(code_of("cond_expr"));  // which has three operands
-  const auto inner = has_arguments ? place_of_call(operand(call, 3)) : std::pair(0, 0);
-  return inner.first != 0 ? inner : place_of(call);
+  const auto inner = has_arguments ? place_of_call(operand(call, 3)) : Place{};
+  return inner != Place{} ? inner : place_of(call);
 }
 
 struct Term {
   tree* value;
-  std::pair<int, int> place;
+  Place place;
 };
 
-void find_terms_with_effects(tree& node, std::vector<Term>& terms) {
+/// g++ folds `a() + 0 * b()` to `(b(), a())`. The commas that it writes for `new` and `+=` must stay.
+bool is_comma_of_terms(tree node) {
+  if (kind(node) != "compound_expr" || contains(node, {"modify_expr", "init_expr"})) return false;
+  tree left = operand(node, 0);
+  while (is_unary(left)) left = operand(left, 0);
+  if (kind(left) == "compound_expr") return is_comma_of_terms(left);
+  return kind(left) != "target_expr";
+}
+
+void find_terms_with_effects(tree& node, bool is_folded, std::vector<Term>& terms) {
   if (!has_effects(node)) return;
-  if (!is_binary(node) && !is_unary(node)) return terms.push_back({&node, place_of_call(node)});
-  find_terms_with_effects(operand(node, 0), terms);
-  if (is_binary(node)) find_terms_with_effects(operand(node, 1), terms);
+  if (kind(node) == "save_expr" && std::ranges::any_of(terms, [&](Term term) { return *term.value == node; }))
+    return;
+  const bool has_two = is_binary(node) || (is_folded && is_comma_of_terms(node));
+  if (!has_two && !is_unary(node)) return terms.push_back({&node, place_of_call(node)});
+  find_terms_with_effects(operand(node, 0), is_folded, terms);
+  if (has_two) find_terms_with_effects(operand(node, 1), is_folded, terms);
+}
+
+/// As those of `((a(x) * b(x)) + ...)` do, for each `x`.
+bool do_places_come_round(const std::vector<Term>& terms) {
+  std::set<Place> seen;
+  for (size_t i = 0; i < terms.size(); ++i) {
+    if (!seen.insert(terms[i].place).second && terms[i].place != terms[i - 1].place) return true;
+  }
+  return false;
 }
 
 /// g++ has already folded a variable's initialiser, as `-a() + b()` to `b() - a()`, and has swapped
 /// `number + pointer`. Such terms are evaluated beforehand, in the order of their places.
-void restore_written_order(tree node) {
+void restore_written_order(tree node, bool is_folded) {
   std::vector<Term> terms;
-  find_terms_with_effects(node, terms);
-  if (std::ranges::is_sorted(terms, {}, &Term::place)) return;
+  find_terms_with_effects(node, is_folded, terms);
+  if (std::ranges::is_sorted(terms, {}, &Term::place) || do_places_come_round(terms)) return;
   std::ranges::stable_sort(terms, {}, &Term::place);
-  if (terms[0].place.first == 0) return;
-  for (const Term& term : terms) *term.value = evaluated_once(*term.value);
+  if (terms[0].place == Place{}) return;
+  for (const Term& term : terms) {
+    const bool is_discarded = is_folded && !is_scalar(*term.value);
+    *term.value =
+        evaluated_once(is_discarded ? after(*term.value, build_zero_cst(head(node).type)) : *term.value);
+  }
   tree left = operand(node, 0);
   for (auto term = terms.rbegin(); term != terms.rend(); ++term) left = after(*term->value, left);
   operand(node, 0) = left;
+}
+
+void restore_order_in_initialiser(tree initialisation) {
+  if (kind(operand(initialisation, 0)) == "result_decl") return;  // a `return` is not folded yet
+  walk(operand(initialisation, 1), [](tree node) {
+    if (!has_effects(node) || is_any(node, {"statement_list", "bind_expr"})) return false;
+    if (is_binary(node) || (is_comma_of_terms(node) && is_scalar(node))) restore_written_order(node, true);
+    return true;
+  });
 }
 
 /// g++ marks the call for any other `=` as one that begins on the right.
@@ -109,8 +148,10 @@ void order_operands(tree node) {
     uint8_t& flags = head(node).language_flags;
     if (is_plain_assignment(node)) flags |= reversed_arguments_flag;
     if ((flags & reversed_arguments_flag) == 0) flags |= ordered_arguments_flag;
+  } else if (kind(node) == "init_expr") {  // C has none
+    restore_order_in_initialiser(node);
   } else if (is_binary(node)) {
-    restore_written_order(node);
+    restore_written_order(node, false);
     tree &left = operand(node, 0), &right = operand(node, 1);
     left = evaluated_once(left);
     if (has_effects(left)) right = after(left, right);

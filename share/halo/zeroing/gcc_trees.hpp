@@ -2,6 +2,7 @@
 // would tie the plug-in to one version. What differs between versions is asked of the running compiler.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <string_view>
@@ -49,6 +50,7 @@ tree walk_tree_without_duplicates_1(tree*, TreeVisitor, void* data, SubtreeWalke
 [[gnu::weak]] SubtreeWalker cp_walk_subtrees;
 [[gnu::weak]] void clear_fold_cache();
 [[gnu::weak]] bool trivial_fn_p(tree);
+[[gnu::weak]] bool scalarish_type_p(const tree_node*);
 
 namespace trees {
 
@@ -64,6 +66,9 @@ inline constexpr uint8_t clobber_of_new_object = 2;
 
 inline Head& head(tree node) { return *reinterpret_cast<Head*>(node); }
 inline std::string_view kind(tree node) { return get_tree_code_name(tree_code{head(node).code}); }
+inline bool is_any(tree node, std::initializer_list<std::string_view> kinds) {
+  return std::ranges::count(kinds, kind(node)) != 0;
+}
 inline bool has_effects(tree node) { return node != nullptr && (head(node).flags & side_effects_flag) != 0; }
 inline std::string_view name_of(tree named) { return get_name(named) != nullptr ? get_name(named) : ""; }
 
@@ -82,7 +87,9 @@ inline tree& operand(tree node, size_t index) {
 }
 
 /// The line and the column of an expression, or zeros.
-inline std::pair<int, int> place_of(tree node) {
+using Place = std::pair<int, int>;
+
+inline Place place_of(tree node) {
   const void* const location = &head(node) + 1;
   ExpandedLocation (*const narrow)(uint32_t) = expand_location;
   const ExpandedLocation found = narrow != nullptr ? narrow(*static_cast<const uint32_t*>(location))
@@ -105,6 +112,12 @@ void walk(tree& root, Visit visit) {
     return nullptr;
   };
   walk_tree_without_duplicates_1(&root, each, &visit, cp_walk_subtrees);
+}
+
+inline bool contains(tree root, std::initializer_list<std::string_view> kinds) {
+  bool found = false;
+  walk(root, [&](tree node) { return !(found = found || is_any(node, kinds)); });
+  return found;
 }
 
 }  // namespace trees
