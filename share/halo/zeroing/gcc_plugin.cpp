@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <climits>
 #include <cstdlib>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -59,17 +60,52 @@ tree after(tree first, tree value) {
   return build2(code_of("compound_expr"), head(value).type, first, value);
 }
 
+bool is_call(tree node) { return is_any(node, {"call_expr", "aggr_init_expr"}); }
+
+std::vector<tree> calls_in(tree value) {
+  std::vector<tree> calls;
+  walk(value, [&](tree node) {
+    if (is_call(node)) calls.push_back(node);
+    return true;
+  });
+  return calls;
+}
+
+/// For calls whose own places say nothing.
+using Places = std::map<tree, Place>;
+
+/// All calls in a copy of a member's default value have one place. So this numbers another copy, and
+/// sees where folding takes them.
+void find_places_in_default(tree field, tree value, Places& places) {
+  if (field == nullptr || kind(field) != "field_decl" || !has_effects(value)) return;
+  const std::vector<tree> calls = calls_in(value);
+  const auto is_elsewhere = [&](tree call) { return place_of(call) != place_of(calls[0]); };
+  if (calls.size() < 2 || std::ranges::any_of(calls, is_elsewhere)) return;
+  if (get_nsdmi == nullptr || cp_fully_fold_init == nullptr) return;
+  tree copy = get_nsdmi(field, false, 0);
+  if (!has_effects(copy)) return;
+  uint64_t number = 1;
+  walk(copy, [&](tree node) {  // a call may inherit the place of an operator that is folded away
+    if (has_effects(node) && kind(node).ends_with("_expr")) location_of(node) = ++number;
+    return true;
+  });
+  const std::vector<tree> folded = calls_in(cp_fully_fold_init(copy));
+  if (folded.size() != calls.size()) return;
+  for (size_t i = 0; i < calls.size(); ++i) places[calls[i]] = {1, static_cast<int>(location_of(folded[i]))};
+}
+
 /// That of a call in it, or zeros. An implicit conversion's own place may be anywhere after its argument.
-Place place_of_call(tree term) {
+Place place_of_call(tree term, const Places& places) {
   tree call = nullptr;
   walk(term, [&](tree node) {
-    if (call == nullptr && (kind(node) == "call_expr" || kind(node) == "aggr_init_expr")) call = node;
+    if (call == nullptr && is_call(node)) call = node;
     return call == nullptr;
   });
   if (call == nullptr) return {};
+  if (places.contains(call)) return places.at(call);
   const bool has_arguments =
       tree_size(call) > tree_code_size(code_of("cond_expr"));  // which has three operands
-  const auto inner = has_arguments ? place_of_call(operand(call, 3)) : Place{};
+  const auto inner = has_arguments ? place_of_call(operand(call, 3), places) : Place{};
   return inner != Place{} ? inner : place_of(call);
 }
 
@@ -92,7 +128,7 @@ void find_terms_with_effects(tree& node, bool is_folded, std::vector<Term>& term
   if (kind(node) == "save_expr" && std::ranges::any_of(terms, [&](Term term) { return *term.value == node; }))
     return;
   const bool has_two = is_binary(node) || (is_folded && is_comma_of_terms(node));
-  if (!has_two && !is_unary(node)) return terms.push_back({&node, place_of_call(node)});
+  if (!has_two && !is_unary(node)) return terms.push_back({&node, {}});
   find_terms_with_effects(operand(node, 0), is_folded, terms);
   if (has_two) find_terms_with_effects(operand(node, 1), is_folded, terms);
 }
@@ -108,9 +144,10 @@ bool do_places_come_round(const std::vector<Term>& terms) {
 
 /// g++ has already folded a variable's initialiser, as `-a() + b()` to `b() - a()`, and has swapped
 /// `number + pointer`. Such terms are evaluated beforehand, in the order of their places.
-void restore_written_order(tree node, bool is_folded) {
+void restore_written_order(tree node, bool is_folded, const Places& places = {}) {
   std::vector<Term> terms;
   find_terms_with_effects(node, is_folded, terms);
+  for (Term& term : terms) term.place = place_of_call(*term.value, places);
   if (std::ranges::is_sorted(terms, {}, &Term::place) || do_places_come_round(terms)) return;
   std::ranges::stable_sort(terms, {}, &Term::place);
   if (terms[0].place == Place{}) return;
@@ -125,10 +162,18 @@ void restore_written_order(tree node, bool is_folded) {
 }
 
 void restore_order_in_initialiser(tree initialisation) {
-  if (kind(operand(initialisation, 0)) == "result_decl") return;  // a `return` is not folded yet
-  walk(operand(initialisation, 1), [](tree node) {
+  const tree target = operand(initialisation, 0);
+  if (kind(target) == "result_decl") return;  // a `return` is not folded yet
+  Places places;
+  if (kind(target) == "component_ref")
+    find_places_in_default(operand(target, 1), operand(initialisation, 1), places);
+  walk(operand(initialisation, 1), [&](tree node) {
     if (!has_effects(node) || is_any(node, {"statement_list", "bind_expr"})) return false;
-    if (is_binary(node) || (is_comma_of_terms(node) && is_scalar(node))) restore_written_order(node, true);
+    if (kind(node) == "constructor") {
+      for (const Item& item : items_of(node)) find_places_in_default(item.field, item.value, places);
+    }
+    if (is_binary(node) || (is_comma_of_terms(node) && is_scalar(node)))
+      restore_written_order(node, true, places);
     return true;
   });
 }
@@ -143,7 +188,7 @@ bool is_plain_assignment(tree call) {
 /// `a - b` becomes `(x = a) - (x = a, b)`, where only the first `x = a` to be reached is evaluated. That
 /// holds however g++ then rearranges it.
 void order_operands(tree node) {
-  if (kind(node) == "call_expr" || kind(node) == "aggr_init_expr") {
+  if (is_call(node)) {
     if (operand(node, 1) == nullptr) return;  // one of g++'s own, whose number is in place of the flags
     uint8_t& flags = head(node).language_flags;
     if (is_plain_assignment(node)) flags |= reversed_arguments_flag;

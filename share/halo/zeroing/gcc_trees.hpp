@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <string_view>
 #include <utility>
 
@@ -50,6 +51,8 @@ tree walk_tree_without_duplicates_1(tree*, TreeVisitor, void* data, SubtreeWalke
 [[gnu::weak]] SubtreeWalker cp_walk_subtrees;
 [[gnu::weak]] void clear_fold_cache();
 [[gnu::weak]] bool trivial_fn_p(tree);
+[[gnu::weak]] tree get_nsdmi(tree field, bool is_in_constructor, int complaints);
+[[gnu::weak]] tree cp_fully_fold_init(tree);
 [[gnu::weak]] bool scalarish_type_p(const tree_node*);
 
 namespace trees {
@@ -86,6 +89,20 @@ inline tree& operand(tree node, size_t index) {
   return reinterpret_cast<tree*>(node)[first + index];
 }
 
+struct Item {
+  tree field, value;  ///< in an array, an index or null is in place of the field
+};
+
+/// Of a braced list, which g++ calls a constructor.
+inline std::span<Item> items_of(tree list) {
+  struct Items {
+    uint32_t room, count;
+    Item first;
+  };
+  Items* const items = *reinterpret_cast<Items**>(&head(list) + 1);
+  return items == nullptr ? std::span<Item>() : std::span(&items->first, items->count);
+}
+
 /// The line and the column of an expression, or zeros.
 using Place = std::pair<int, int>;
 
@@ -96,6 +113,9 @@ inline Place place_of(tree node) {
                                                    : expand_location(*static_cast<const uint64_t*>(location));
   return {found.line, found.column};
 }
+
+/// What place_of reads. Before g++ 15 its upper half is padding.
+inline uint64_t& location_of(tree node) { return *reinterpret_cast<uint64_t*>(&head(node) + 1); }
 
 /// Of the function that is being compiled. Null if this g++ lays functions out in an unknown way.
 inline tree* body_of(tree function) {
