@@ -102,12 +102,11 @@ std::string compile_plainly(std::vector<std::string> command, const std::string&
   run_compiler(compile, fmt::format("-w -E {} -o {}", for_shell(source), for_shell(text)));
   const std::string written(text_of(read_file(text)));
   refuse_misread_data(written);
-  write_file(
-      text,
-      view_of(without_optimiser_settings(
-          is_c ? written
-               : with_plain_complex_arithmetic(with_sound_initialisation(with_regex_out_of_line(written)))
-                     .append(mark_for_single_steps(written)))));
+  write_file(text, view_of(without_optimiser_settings(
+                       is_c ? written
+                            : with_plain_complex_arithmetic(with_sound_initialisation(with_suspensions_marked(
+                                                                with_regex_out_of_line(written))))
+                                  .append(mark_for_single_steps(written)))));
   if (!is_c && !is_clang(compile)) keep_zero_subtractions(compile, text);
   if (last_flags.find("-DHALO_PLAIN_BUILD") != std::string::npos) {
     auto purity = std::async(std::launch::async, check_purity, compile, text, object + ".probe.o");

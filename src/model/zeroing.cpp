@@ -2,11 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "base/error.hpp"
 #include "model/files.hpp"
 #include "model/installation.hpp"
 #include "model/llvm_zeroing.hpp"
 #include "model/optimiser_settings.hpp"
+#include "model/own_code.hpp"
 #include "model/run_compiler.hpp"
 
 namespace halo {
@@ -35,6 +38,24 @@ std::string warning_of_missing_plugin(const std::string& gcc, const fs::path& pr
 }
 
 }  // namespace
+
+std::string with_suspensions_marked(std::string text) {
+  if (text.find("co_await") == std::string::npos && text.find("co_yield") == std::string::npos) return text;
+  const OwnCode code(text, [](std::string_view) { return true; });
+  const auto has_statements = [&](size_t at) {
+    return code[at] == "{" && code[at - 1] != "(" &&
+           code.find(at + 1, {";", "if", "for", "while", "switch"}) < code.token(at).last;
+  };
+  std::set<size_t, std::greater<>> ends;
+  for (size_t at = 0; at < code.size(); ++at) {
+    if (!code.is_any(at, {"co_await", "co_yield"}) || code[at - 1] == "operator") continue;
+    size_t block = code.token(at).parent;
+    while (block != OwnCode::none && !has_statements(block)) block = code.token(block).parent;
+    if (block != OwnCode::none && code.is_block(block)) ends.insert(code.token(code.token(block).last).begin);
+  }
+  for (const size_t end : ends) text.insert(end, "{ [[maybe_unused]] int halo_after_suspensions; }");
+  return text;
+}
 
 std::string compile_with_zeroing(const std::string& compile, const fs::path& input, const std::string& stage,
                                  const fs::path& output, const fs::path& source) {

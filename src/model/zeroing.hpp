@@ -9,6 +9,10 @@
 
 namespace halo {
 
+/// Preprocessed text in which each block with `co_await` or `co_yield` ends with a declaration. There the
+/// plug-in for g++ orders the operands of those statements. Lines keep their numbers.
+std::string with_suspensions_marked(std::string text);
+
 /// Runs `compile`, a compiler with its flags, as `COMPILE INPUT STAGE -o OUTPUT`, where `stage` has `-c` or
 /// `-S`. It may write more files beside `output`. Returns and throws as run_compiler does. A g++ that
 /// can load no plug-in compiles without, and the warnings say so.

@@ -62,6 +62,20 @@ OPEN = {
     "Waiting<long>{n, ONE_PLACE}.value": 8,
     " + ".join(["-n()"] * 100): -5050,
 }
+# Statements of a coroutine, each with the last value that it yields.
+SUSPENDING = {
+    "co_yield digits(n(), number(n), n());": 123,
+    "co_yield int((n() * point(n) + point(n)).x) + 10 * n();": 45,
+    "co_yield -n() + 10 * number(n);": 19,
+    "co_yield n() < 0 ? number(n).value : n() + 10 * number(n);": 32,
+    "co_yield n() < 0 && number(n) > 0; co_yield n();": 2,
+    "co_yield std::array{n(), number(n).value}[0];": 1,
+    "co_yield digits(n(), co_await Later{n()}, number(n));": 123,
+    "const int x = -n() + 10 * co_await Later{n()}; co_yield x;": 19,
+    "if (n() < co_await Later{n()}) { co_yield n() + 10 * number(n); }": 43,
+    "std::string text(40, 'a'); for (int i : {1, 2}) co_yield i * n() + 10 * number(n);": 46,
+    "const auto with = &Pair::with; co_yield (Pair(0, 1).*with)(n(), n());": 112,
+}
 HEAD = """#include <coroutine>
     #include <functional>
     #include <memory>
@@ -90,6 +104,25 @@ HEAD = """#include <coroutine>
       };
     };
     Task in_coroutine(Counter& n, int& result) { result = digits(n(), n(), n()); co_return; }
+    struct Later : std::suspend_always {
+      Later(int x) : value(x) {}
+      int await_resume() const { return value; }
+      int value;
+    };
+    struct Yields {
+      struct promise_type : Task::promise_type {
+        Yields get_return_object() { return {std::coroutine_handle<promise_type>::from_promise(*this)}; }
+        std::suspend_always final_suspend() noexcept { return {}; }
+        std::suspend_always yield_value(int x) { return value = x, std::suspend_always{}; }
+        int value = 0;
+      };
+      int last() const {
+        while (!handle.done()) handle.resume();
+        const int value = handle.promise().value;
+        return handle.destroy(), value;
+      }
+      std::coroutine_handle<promise_type> handle;
+    };
     Counter early;
     const int global = digits(0, early(), early());"""
 TWO_DRAWS = "self.move_by(0.1 * self.normal() * self.random_direction());"
@@ -103,7 +136,12 @@ def test_every_form_goes_from_left_to_right(compiler: str, run_dir: Path, tmp_pa
         for kind in ("Counter", "auto")
         if "n.count +" not in form  # a variable has no place by which to order it
     }
-    forms = OPEN | declared | {"global": 12}
+    yielded = {
+        f"[]({kind}& n) -> Yields {{ {statements} }}(n).last()": value
+        for statements, value in SUSPENDING.items()
+        for kind in ("Counter", "auto")
+    }
+    forms = OPEN | declared | yielded | {"global": 12}
     source = write_model(
         tmp_path,
         head=HEAD,

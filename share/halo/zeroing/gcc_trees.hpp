@@ -40,6 +40,7 @@ tree build_zero_cst(tree type);
 tree build1(tree_code, tree type, tree);
 tree build2(tree_code, tree type, tree, tree);
 tree build3(tree_code, tree type, tree, tree, tree);
+tree build_pointer_type(tree);
 tree alloc_stmt_list();
 void append_to_statement_list_force(tree statement, tree* list);
 tree walk_tree_without_duplicates_1(tree*, TreeVisitor, void* data, SubtreeWalker*);
@@ -53,6 +54,8 @@ tree walk_tree_without_duplicates_1(tree*, TreeVisitor, void* data, SubtreeWalke
 [[gnu::weak]] bool trivial_fn_p(tree);
 [[gnu::weak]] tree get_nsdmi(tree field, bool is_in_constructor, int complaints);
 [[gnu::weak]] tree cp_fully_fold_init(tree);
+[[gnu::weak]] tree force_target_expr(tree type, tree value, int complaints);
+[[gnu::weak]] void* current_stmt_tree();
 [[gnu::weak]] bool scalarish_type_p(const tree_node*);
 
 namespace trees {
@@ -93,14 +96,23 @@ struct Item {
   tree field, value;  ///< in an array, an index or null is in place of the field
 };
 
-/// Of a braced list, which g++ calls a constructor.
-inline std::span<Item> items_of(tree list) {
-  struct Items {
+/// `holder` begins with a pointer to one of g++'s vectors.
+template <class T>
+std::span<T> vector_at(void* holder) {
+  struct Vector {
     uint32_t room, count;
-    Item first;
+    T first;
   };
-  Items* const items = *reinterpret_cast<Items**>(&head(list) + 1);
-  return items == nullptr ? std::span<Item>() : std::span(&items->first, items->count);
+  Vector* const vector = *static_cast<Vector**>(holder);
+  return vector == nullptr ? std::span<T>() : std::span(&vector->first, vector->count);
+}
+
+/// Of a braced list, which g++ calls a constructor.
+inline std::span<Item> items_of(tree list) { return vector_at<Item>(&head(list) + 1); }
+
+/// They follow the number of operands, the function and one more.
+inline std::span<tree> arguments_of(tree call) {
+  return {&operand(call, 3), reinterpret_cast<tree*>(call) + tree_size(call) / sizeof(tree)};
 }
 
 /// The line and the column of an expression, or zeros.

@@ -3,8 +3,7 @@ with no warning.
 
 Class: wrong answer
 Promise: P9; repeatable.md: "Operands and arguments are evaluated from left to right, with every compiler"
-Cause: g++ 12 moves a coroutine's body to a function that settle_function in share/halo/zeroing/gcc_plugin.cpp
-  is not called for.
+Cause: g++ moves the temporaries of a statement that suspends to its front, before a plug-in sees the body.
 """
 
 from _lib import CONTROL, colony, compilers_must_agree
