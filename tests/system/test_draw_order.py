@@ -58,6 +58,9 @@ OPEN = {
     "[&](auto... x) { return ((x * n() - n()) + ...); }(1, 10)": 25,
     "[&](auto... x) { const int sum = ((x * n() - n()) + ...); return sum; }(1, 10)": 25,
     "Waiting<int>{n}.value": 19,
+    "Made(n).value": 19,
+    "-n() + 10 * Pair(0, n()).value": 19,
+    "-Heir(n).value + 100 * n()": 288,
     "[&] { const Waiting<double> waiting{n}; return waiting.value; }()": 19,
     "Waiting<long>{n, ONE_PLACE}.value": 8,
     " + ".join(["-n()"] * 100): -5050,
@@ -89,6 +92,7 @@ HEAD = """#include <coroutine>
     struct Heir : Pair { Heir(Counter& n) : Pair(n(), n()) {} };
     struct Holder { Counter& n; int value = digits(0, n(), n()); };
     template <class T> struct Waiting { Counter& n; T value = -n() + 10 * n(); };
+    struct Made { Made(Counter& given) : n(given) {} Counter& n; int value = -n() + 10 * n(); };
     #define ONE_PLACE 10 * n() - n()
     using Two [[gnu::vector_size(8)]] = int;
     struct Number { int value; operator int() const { return value; } };

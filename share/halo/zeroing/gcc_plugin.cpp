@@ -71,6 +71,17 @@ std::vector<tree> calls_in(tree value) {
   return calls;
 }
 
+/// The operators that have effects, and the functions.
+std::vector<std::string_view> shape_of(tree value) {
+  std::vector<std::string_view> shape;
+  walk(value, [&](tree node) {
+    if (has_effects(node)) shape.push_back(kind(node));
+    if (kind(node) == "function_decl") shape.push_back(name_of(node));
+    return true;
+  });
+  return shape;
+}
+
 /// For calls whose own places say nothing.
 using Places = std::map<tree, Place>;
 
@@ -79,8 +90,9 @@ using Places = std::map<tree, Place>;
 void find_places_in_default(tree field, tree value, Places& places) {
   if (field == nullptr || kind(field) != "field_decl" || !has_effects(value)) return;
   const std::vector<tree> calls = calls_in(value);
-  const auto is_elsewhere = [&](tree call) { return place_of(call) != place_of(calls[0]); };
-  if (calls.size() < 2 || std::ranges::any_of(calls, is_elsewhere)) return;
+  std::set<Place> own_places{Place{}};
+  for (const tree call : calls) own_places.insert(place_of(call));
+  if (calls.size() < 2 || own_places.size() > 2) return;
   if (get_nsdmi == nullptr || cp_fully_fold_init == nullptr) return;
   tree copy = get_nsdmi(field, false, 0);
   if (!has_effects(copy)) return;
@@ -89,23 +101,30 @@ void find_places_in_default(tree field, tree value, Places& places) {
     if (has_effects(node) && kind(node).ends_with("_expr")) location_of(node) = ++number;
     return true;
   });
-  const std::vector<tree> folded = calls_in(cp_fully_fold_init(copy));
-  if (folded.size() != calls.size()) return;
+  copy = cp_fully_fold_init(copy);
+  const std::vector<tree> folded = calls_in(copy);
+  // A value that was given in its place has another shape, and so has the default in a constructor.
+  if (shape_of(copy) != shape_of(value) || folded.size() != calls.size()) return;
   for (size_t i = 0; i < calls.size(); ++i) places[calls[i]] = {1, static_cast<int>(location_of(folded[i]))};
 }
 
-/// That of a call in it, or zeros. An implicit conversion's own place may be anywhere after its argument.
+/// That of a call in it, or zeros. An implicit conversion's own place may be anywhere after its argument, and
+/// a call that makes an object may have none.
 Place place_of_call(tree term, const Places& places) {
-  tree call = nullptr;
+  for (const tree call : calls_in(term)) {
+    if (places.contains(call)) return places.at(call);
+    const auto arguments = arguments_of(call);
+    const Place inner = arguments.empty() ? Place{} : place_of_call(arguments[0], places);
+    if (const Place place = inner != Place{} ? inner : place_of(call); place != Place{}) return place;
+  }
+  Place innermost;
   walk(term, [&](tree node) {
-    if (call == nullptr && is_call(node)) call = node;
-    return call == nullptr;
+    if (is_any(node, {"target_expr", "component_ref"}) && contains(node, {"aggr_init_expr"}) &&
+        place_of(node) != Place{})
+      innermost = place_of(node);
+    return true;
   });
-  if (call == nullptr) return {};
-  if (places.contains(call)) return places.at(call);
-  const auto arguments = arguments_of(call);
-  const Place inner = arguments.empty() ? Place{} : place_of_call(arguments[0], places);
-  return inner != Place{} ? inner : place_of(call);
+  return innermost;
 }
 
 struct Term {
@@ -146,6 +165,7 @@ bool do_places_come_round(const std::vector<Term>& terms) {
 std::vector<Term> displaced_terms(tree& node, bool is_folded, const Places& places = {}) {
   std::vector<Term> terms;
   find_terms_with_effects(node, is_folded, terms);
+  if (terms.size() < 2) return {};
   for (Term& term : terms) term.place = place_of_call(*term.value, places);
   if (std::ranges::is_sorted(terms, {}, &Term::place) || do_places_come_round(terms)) return {};
   std::ranges::stable_sort(terms, {}, &Term::place);
