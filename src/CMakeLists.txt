@@ -65,8 +65,9 @@ find_program(HALO_MODELS_GCC g++)
 if(HALO_MODELS_GCC)
   set(plugin ${PROJECT_BINARY_DIR}/lib/halo/zeroing_plugin.so)
   set(folder ${PROJECT_SOURCE_DIR}/share/halo/zeroing)
-  add_custom_command(OUTPUT ${plugin} DEPENDS ${folder}/gcc_plugin.cpp ${folder}/gcc_trees.hpp VERBATIM
-    COMMAND ${HALO_MODELS_GCC} -std=c++20 -O2 -fno-strict-aliasing -Wall -Wextra -shared -fPIC
+  file(GLOB parts ${folder}/*pp)
+  add_custom_command(OUTPUT ${plugin} DEPENDS ${parts} VERBATIM
+    COMMAND ${HALO_MODELS_GCC} -std=c++20 -O2 -fno-strict-aliasing -Wall -Wextra -shared -fPIC -fvisibility-inlines-hidden
       ${folder}/gcc_plugin.cpp -o ${plugin})
   add_custom_target(zeroing_plugin DEPENDS ${plugin})
   add_dependencies(halo_model zeroing_plugin)

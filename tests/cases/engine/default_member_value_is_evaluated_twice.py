@@ -4,7 +4,7 @@ generator skips a turn. The run and the reference agree on the wrong number, wit
 
 Class: wrong answer (miscompiled, well-defined C++; a regression)
 Promise: P9; api.md: a model is a C++20 file
-Cause: order_operands in share/halo/zeroing/gcc_plugin.cpp. save_expr returns an expression unchanged if it
+Cause: order_operands in operand_order.hpp. save_expr returns an expression unchanged if it
   has a placeholder for the object, and the plug-in then puts it in both operands.
 """
 

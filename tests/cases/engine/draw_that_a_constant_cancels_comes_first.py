@@ -4,7 +4,7 @@ or `+ noise * self.pick(3)` with a `noise` of 0. g++ then makes the second draw 
 Class: wrong answer
 Promise: P9; repeatable.md: "Operands and arguments are evaluated from left to right, with every compiler"
 Cause: g++ folds the initialiser to `(second draw, first draw + 0)`. restore_written_order in
-  share/halo/zeroing/gcc_plugin.cpp looks for terms only under unary and binary operators, not under a comma.
+  operand_order.hpp looks for terms only under unary and binary operators, not under a comma.
 """
 
 from _lib import CONTROL, colony, compilers_must_agree

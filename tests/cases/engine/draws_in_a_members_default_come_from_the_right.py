@@ -4,7 +4,7 @@ makes one. g++ makes the second draw first, with no warning. The struct is in no
 Class: wrong answer
 Promise: P9; repeatable.md: "Operands and arguments are evaluated from left to right, with every compiler"
 Cause: g++ folds `-a + b` to `b - a`, and gives all calls in a copy of a default value the place at which it
-  is used. So restore_written_order in share/halo/zeroing/gcc_plugin.cpp finds them sorted.
+  is used. So restore_written_order in operand_order.hpp finds them sorted.
 """
 
 from _lib import CONTROL, colony, compilers_must_agree
