@@ -95,6 +95,35 @@ def test_its_flags_do_not_loosen_the_reference(tmp_path: Path) -> None:
     assert reference_digest(build_with_library(tmp_path, ROUNDED, "-ffast-math")) == strict
 
 
+def test_nor_do_constants_of_single_precision(tmp_path: Path) -> None:
+    tenth = "double rounded(double x) { return x + 0.1; }"
+    strict = reference_digest(write_model(tmp_path, RULE, tenth))
+    write_model(tmp_path, RULE, "double rounded(double x);")
+    assert reference_digest(build_with_library(tmp_path, tenth, "-fsingle-precision-constant")) == strict
+
+
+def compile_for_library(compiler: str, source: Path, code: int) -> str:
+    """As halo_add_model has it done. Returns the errors."""
+    source.write_text(ROUNDED + "\n")
+    words = ["compile-plainly", "--last=-fno-fast-math -ffp-contract=off -DHALO_LIBRARY", "--"]
+    return halo(*words, *compiler.split(), "-o", f"{source}.o", "-c", source, code=code).errors
+
+
+@pytest.mark.parametrize("name", ["library.c", "library.cpp"])
+def test_a_flag_that_halo_cannot_override_is_refused_there_too(name: str, tmp_path: Path) -> None:
+    gcc, clang, old = ("gcc", "clang", "c89") if name.endswith(".c") else ("g++", "clang++", "c++98")
+    for compiler in (
+        f"{gcc} -mlong-double-64",
+        f"{clang} -cl-single-precision-constant",
+        f"{clang} -cl-fast-relaxed-math",
+        f"{clang} -Xclang -mreassociate",
+    ):
+        assert "results of arithmetic" in compile_for_library(compiler, tmp_path / name, 2), compiler
+    for compiler in (gcc, clang):
+        strict = f"-std={old} -Wall -Wextra -pedantic-errors -Werror -frounding-math -O3 -flto"
+        compile_for_library(f"{compiler} {strict}", tmp_path / name, 0)
+
+
 def test_nor_does_a_pragma_in_a_library_that_it_links_in_turn(tmp_path: Path) -> None:
     """That is in old C++, and has a file with an impure call, which the model does not need."""
     strict = reference_digest(write_model(tmp_path, RULE, ROUNDED))
