@@ -269,6 +269,16 @@ constexpr void for_each_field(const Record& record, auto visit) {
   if constexpr (requires { record.halo_private(hidden); }) record.halo_private(hidden);
 }
 
+/// Some `T`, for a look at its fields. Their defaults may be worked out, which only a running model can do.
+template <class T>
+constexpr T specimen() {
+  if constexpr (!std::is_trivially_copyable_v<T> || requires { typename std::bool_constant<(void(T{}), true)>; }) {
+    return T{};
+  } else {
+    return __builtin_bit_cast(T, (std::array<unsigned char, sizeof(T)>{}));
+  }
+}
+
 struct AnyField {
   template <class T>
   operator T() const;  // NOLINT(google-explicit-constructor): stands for a field of any type
@@ -288,7 +298,7 @@ constexpr size_t declared_fields() {
 template <class Record>
 constexpr size_t listed_fields() {
   size_t count = 0;
-  for_each_field(Record{}, [&](auto&&...) { ++count; });
+  for_each_field(specimen<Record>(), [&](auto&&...) { ++count; });
   return count;
 }
 
@@ -325,7 +335,7 @@ struct MeasuredField {
     } else {
       total += holds_union<T>() ? sizeof(Record) + 1 : bytes_unless_empty<T>;
     }
-    return T{};
+    return specimen<T>();
   }
 };
 
@@ -343,7 +353,7 @@ constexpr size_t declared_bytes() {
 template <class Record>
 constexpr size_t listed_bytes() {
   size_t total = 0;
-  for_each_field(Record{}, [&]<class T>(const char*, const T&, bool) { total += bytes_unless_empty<T>; });
+  for_each_field(specimen<Record>(), [&]<class T>(const char*, const T&, bool) { total += bytes_unless_empty<T>; });
   return total;
 }
 
@@ -444,7 +454,7 @@ HALO_DETAIL_ONLY_IN_SETUP inline void list_fields(const std::vector<Field>& all,
 template <class Record>
 HALO_DETAIL_ONLY_IN_SETUP Schema schema_of(const std::string& name) {
   std::vector<Field> all, shown;
-  add_fields(Record{}, {}, all);
+  add_fields(specimen<Record>(), {}, all);
   if constexpr (HasVisible<Record>) add_fields(typename Record::Visible{}, {}, shown);
   Schema schema{name, sizeof(Record), visible_bytes<Record>, {}};
   list_fields(all, shown, schema);

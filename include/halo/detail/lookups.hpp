@@ -41,7 +41,7 @@ constexpr size_t ids_in() {
     return std::tuple_size_v<T> * ids_in<typename T::value_type>();
   } else if constexpr (holds_parts<T>) {
     size_t ids = 0;
-    for_each_field(T{}, [&]<class Part>(const char*, const Part&, bool) { ids += ids_in<Part>(); });
+    for_each_field(specimen<T>(), [&]<class Part>(const char*, const Part&, bool) { ids += ids_in<Part>(); });
     return ids;
   } else {
     return std::is_base_of_v<Id, T> ? 1 : 0;

@@ -325,7 +325,7 @@ requires(lanes::Steps<Model, lanes::SomeAgents<Kind>> &&
     lanes::compile_forms<RuleOnLanes>(rule);
     rule.subject = &model;
     rule.cells = lanes::own::fields + lanes::cells_of<Kind>;
-    rule.list_fields = [](std::vector<Field>& fields) { add_fields(Kind{}, {}, fields); };
+    rule.list_fields = [](std::vector<Field>& fields) { add_fields(specimen<Kind>(), {}, fields); };
     return &rule;
   }
 };
