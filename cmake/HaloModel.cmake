@@ -80,7 +80,7 @@ function(halo_make_libraries_exact target)
     # It warns that these override the library's own, by a name that depends on its version.
     string(APPEND flags " -Wno-unknown-warning-option -Wno-overriding-t-option -Wno-overriding-option")
   else()
-    string(APPEND flags " -fno-tree-loop-vectorize")
+    string(APPEND flags " -fno-tree-loop-vectorize -fno-single-precision-constant")
   endif()
   get_property(own TARGET ${target} PROPERTY LINK_LIBRARIES)
   get_property(passed_on TARGET ${target} PROPERTY INTERFACE_LINK_LIBRARIES)

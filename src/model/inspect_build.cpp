@@ -9,6 +9,7 @@
 #include "base/error.hpp"
 #include "model/files.hpp"
 #include "model/isolation.hpp"
+#include "model/optimiser_settings.hpp"
 #include "model/run_compiler.hpp"
 #include "model/zeroing.hpp"
 
@@ -106,32 +107,37 @@ void refuse_remaining_settings(std::string_view dump) {
   }
 }
 
-/// The compiler says what its flags have done, however they are spelled.
-void refuse_loose_flags(const std::string& compile, const fs::path& probe) {
+}  // namespace
+
+void refuse_loose_flags(const std::string& compile, const fs::path& text) {
+  const fs::path probe =
+      fs::path(text).replace_extension(text.extension() == ".i" ? ".flags.c" : ".flags.cpp");
+  const fs::path code = fs::path(probe).replace_extension(".ll");
+  write_file(code, {});
   write_file(probe, view_of(std::string_view(R"(
-#if defined __GCC_IEC_559 && (__GCC_IEC_559 == 0 || __ROUNDING_MATH__)
+#if defined __GCC_IEC_559 && (__GCC_IEC_559 == 0 || (__ROUNDING_MATH__ && !defined HALO_LIBRARY))
 #error halo_loose_flag
 #endif
 #if defined __x86_64__ && __LDBL_MANT_DIG__ != 64
 #error halo_loose_flag
 #endif
 typedef char halo_loose_flag[sizeof 1.0 == 8 ? 1 : -1];
+double halo_probe(double a, double b, double c) { return a * b + c / a; }
 )")));
   try {
-    run_compiler(compile, "-MD -MF /dev/null -fsyntax-only " + for_shell(probe));
+    const std::string stage = is_clang(compile) ? "-S -emit-llvm -o " + for_shell(code) : "-fsyntax-only";
+    run_compiler(compile, fmt::format("-w -MD -MF /dev/null {} {}", stage, for_shell(probe)));
   } catch (const BadInput& error) {
     if (std::string_view(error.what()).find("halo_loose_flag") == std::string_view::npos) throw;
     throw BadInput(
         "a flag of its compiler changes the results of arithmetic: remove -fsingle-precision-constant, "
         "-frounding-math, -mlong-double-64 and the like");
   }
+  refuse_loose_instructions(text_of(read_file(code)));
 }
 
-}  // namespace
-
 void compile_and_inspect(const std::string& compile, const fs::path& text, const fs::path& assembly) {
-  refuse_loose_flags(
-      compile, fs::path(assembly).replace_extension(text.extension() == ".i" ? ".flags.c" : ".flags.cpp"));
+  refuse_loose_flags(compile, text);
   const fs::path dump = fs::path(assembly).replace_extension(".gimple");
   write_file(dump, {});  // g++ writes none for a file without functions
   compile_with_zeroing(compile, text, is_clang(compile) ? "-S" : "-S -fdump-tree-gimple=" + for_shell(dump),

@@ -7,7 +7,11 @@
 
 namespace halo {
 
-/// `compile` is a compiler with its flags. Compiles `text` to `assembly`, and throws BadInput if the code
+/// `compile` is a compiler with its flags. Throws BadInput if they change arithmetic, however they are
+/// spelled. It tries them on a probe, in the language of the preprocessed file `text` and beside that.
+void refuse_loose_flags(const std::string& compile, const std::filesystem::path& text);
+
+/// Compiles `text` to `assembly`, and throws BadInput if the code
 /// - is compiled with a flag that changes arithmetic,
 /// - has an instruction that reads or sets the processor's floating-point mode, or that approximates,
 /// - has one that asks the processor or the kernel, unless the text declares outside calls harmless,
