@@ -272,7 +272,8 @@ constexpr void for_each_field(const Record& record, auto visit) {
 /// Some `T`, for a look at its fields. Their defaults may be worked out, which only a running model can do.
 template <class T>
 constexpr T specimen() {
-  if constexpr (!std::is_trivially_copyable_v<T> || requires { typename std::bool_constant<(void(T{}), true)>; }) {
+  if constexpr (!std::is_trivially_copyable_v<T> ||
+                requires { typename std::bool_constant<(void(T{}), true)>; }) {
     return T{};
   } else {
     return __builtin_bit_cast(T, (std::array<unsigned char, sizeof(T)>{}));
@@ -353,7 +354,8 @@ constexpr size_t declared_bytes() {
 template <class Record>
 constexpr size_t listed_bytes() {
   size_t total = 0;
-  for_each_field(specimen<Record>(), [&]<class T>(const char*, const T&, bool) { total += bytes_unless_empty<T>; });
+  for_each_field(specimen<Record>(),
+                 [&]<class T>(const char*, const T&, bool) { total += bytes_unless_empty<T>; });
   return total;
 }
 

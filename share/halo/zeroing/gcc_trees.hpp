@@ -146,10 +146,18 @@ void walk(tree& root, Visit visit) {
   walk_tree_without_duplicates_1(&root, each, &visit, cp_walk_subtrees);
 }
 
-inline bool contains(tree root, std::initializer_list<std::string_view> kinds) {
-  bool found = false;
-  walk(root, [&](tree node) { return !(found = found || is_any(node, kinds)); });
+/// Null if there is none.
+inline tree first_of(tree root, std::initializer_list<std::string_view> kinds) {
+  tree found = nullptr;
+  walk(root, [&](tree node) {
+    if (found == nullptr && is_any(node, kinds)) found = node;
+    return found == nullptr;
+  });
   return found;
+}
+
+inline bool contains(tree root, std::initializer_list<std::string_view> kinds) {
+  return first_of(root, kinds) != nullptr;
 }
 
 }  // namespace trees

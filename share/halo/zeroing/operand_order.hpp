@@ -25,6 +25,11 @@ inline bool is_unary(tree node) {
                        "fix_trunc_expr", "non_lvalue_expr", "truth_not_expr"});
 }
 
+inline tree without_conversions(tree value) {
+  while (is_unary(value) || kind(value) == "view_convert_expr") value = operand(value, 0);
+  return value;
+}
+
 /// Only for C++.
 inline bool is_scalar(tree node) {
   return scalarish_type_p(head(node).type) || kind(head(node).type) == "reference_type";
@@ -191,6 +196,19 @@ inline bool is_plain_assignment(tree call) {
   return kind(function) == "function_decl" && name_of(function) == "operator=" && trivial_fn_p(function);
 }
 
+/// g++ makes `a = a + b` of `a += b`, and takes `b` first only if that has effects. Those of `a` may change
+/// it.
+inline void read_right_side_first(tree assignment) {
+  const tree target = operand(assignment, 0), value = without_conversions(operand(assignment, 1));
+  if (!has_effects(target) || !is_binary(value)) return;
+  const size_t old = has_effects(operand(value, 0)) ? 0 : 1;
+  tree &left = operand(value, old), &right = operand(value, 1 - old);
+  const tree saved = first_of(target, {"save_expr"});  // so that the effects come once
+  if (has_effects(right) || saved == nullptr || saved != first_of(left, {"save_expr"})) return;
+  right = evaluated_once(right);
+  if (has_effects(right)) left = after(right, left);
+}
+
 /// `a - b` becomes `(x = a) - (x = a, b)`, where only the first `x = a` to be reached is evaluated. That
 /// holds however g++ then rearranges it.
 inline void order_operands(tree node) {
@@ -201,6 +219,8 @@ inline void order_operands(tree node) {
     if ((flags & reversed_arguments_flag) == 0) flags |= ordered_arguments_flag;
   } else if (kind(node) == "init_expr") {  // C has none
     restore_order_in_initialiser(node);
+  } else if (kind(node) == "modify_expr") {
+    read_right_side_first(node);
   } else if (is_binary(node)) {
     restore_written_order(node, false);
     tree &left = operand(node, 0), &right = operand(node, 1);

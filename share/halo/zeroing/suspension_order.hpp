@@ -48,11 +48,6 @@ inline tree later_use(tree temporary) {
   return converted(operand(operand(temporary, 0), 0), head(temporary).type);
 }
 
-inline tree without_conversions(tree value) {
-  while (is_unary(value) || kind(value) == "view_convert_expr") value = operand(value, 0);
-  return value;
-}
-
 inline void keep_order(tree& node);
 
 /// g++ would make the temporaries of both arms, and before the condition. An arm stays as it is if it
