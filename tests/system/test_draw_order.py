@@ -59,7 +59,7 @@ OPEN = {
     "[&](auto... x) { const int sum = ((x * n() - n()) + ...); return sum; }(1, 10)": 25,
     "Waiting<int>{n}.value": 19,
     "Made(n).value": 19,
-    "(table[1] = 5, table[n()] -= n.count - 2, table[1])": 7,
+    "(table[1] = 5, table[n()] -= n.count + 2, table[1])": 3,
     "(points[n()].x += n.count + 2, points[1].x)": 2,
     "-n() + 10 * Pair(0, n()).value": 19,
     "-Heir(n).value + 100 * n()": 288,

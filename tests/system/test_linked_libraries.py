@@ -104,7 +104,7 @@ def test_nor_do_constants_of_single_precision(tmp_path: Path) -> None:
 
 def compile_for_library(compiler: str, source: Path, code: int) -> str:
     """As halo_add_model has it done. Returns the errors."""
-    source.write_text(ROUNDED + "\n")
+    source.write_text("double half(double x) { return x / 2; }\n")
     words = ["compile-plainly", "--last=-fno-fast-math -ffp-contract=off -DHALO_LIBRARY", "--"]
     return halo(*words, *compiler.split(), "-o", f"{source}.o", "-c", source, code=code).errors
 
