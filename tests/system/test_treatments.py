@@ -290,12 +290,12 @@ BY_OWN_STATE = {
 
 
 def ageing_model(folder, condition, dose=1, **parts):
+    rule = f"if ({condition}) self->drug += dose; ++self->age; self.move_by(self.jitter(wander));"
     return write_model(
         folder,
         members=f"""double dose = {dose}, wander = 0; void parameters(halo::Parameters& list) {{
             list.add("dose", dose, {{0, 99}}, ""); list.add("wander", wander, {{0, 0.5}}, ""); }}""",
-        rule=f"if ({condition}) self->drug += dose; ++self->age; self.move_by(self.jitter(wander));",
-        **AGEING | parts,
+        **AGEING | {"rule": rule} | parts,
     )
 
 
@@ -346,3 +346,76 @@ def test_the_origin_of_an_arm_may_itself_be_a_branch(change, ruled, tmp_path):
         assert branch(origin, "dose=10").done["digest"] == whole
         for at in (1, 4):
             assert f"self.step() is {at}" in branch(origin, "dose=10", f"at={at}", code=2).errors
+
+
+def edited_rule(folder, dose=1, pace=1, **parts):
+    rule = f"if (self->age == 2) self->drug += {dose}; ++self->age; self.move_by(self.jitter(0.1 * {pace}));"
+    return write_model(folder, **AGEING | {"rule": rule} | parts)
+
+
+def test_a_dose_that_is_edited_in_a_rule_is_not_missed(run_dir, tmp_path):
+    run(Scenario(edited_rule(tmp_path / "first"), 6), run_dir, "--keep", 1)
+    raised, faster = edited_rule(tmp_path / "raised", dose=10), edited_rule(tmp_path / "faster", pace=2)
+    refused = branch(run_dir, more=[raised], code=2).errors
+    assert "the edit is not seen" in refused and "self.step() is 2" in refused
+    whole = reference(Scenario(raised, 12)).done["digest"]
+    assert branch(run_dir, more=[raised, "--from-step", 1]).done["digest"] == whole
+    assert branch(run_dir, more=[faster]).done["digest"] != branch(run_dir).done["digest"]
+
+    # The origin's code is run only if this user has built it. Without it, only an edit that has not acted passes.
+    stranger = {"HALO_CACHE": str(tmp_path / "another cache")}
+    halo("reference", raised, "--from", run_dir, "--from-step=1", "--steps=12", env=stranger)
+    asked = halo("reference", raised, "--from", run_dir, "--steps=12", env=stranger, code=2)
+    assert "not at hand" in asked.errors
+
+
+def test_a_past_that_is_gone_is_asked_about_only_for_a_change_with_no_other_use(run_dir, tmp_path):
+    """Only the imported cell has had the rule's dose. More cells come in step 100, if `cells` says so."""
+    names = {"dose": 1, "wander": 0, "cells": 0, "at": 100, "toxin": 1, "potency": 1}
+    source = write_model(
+        tmp_path / "model",
+        members="".join(f"int {name} = {value};" for name, value in names.items())
+        + "void parameters(halo::Parameters& list) {"
+        + "".join(f'list.add("{name}", {name}, {{0, 999}}, "");' for name in names)
+        + "}",
+        setup=f"""if (cells > 0) world.add_agents(halo::at_step(at), {EVERYWHERE}, [this](halo::Plot& plot) {{
+            for (auto n = plot.share(cells); n > 0; --n) plot.add(Cell{{}}, plot.random_position()); }});""",
+        rule="""self->drug += toxin * potency + (self->age == 502 ? dose : 0); ++self->age;
+            self.move_by(self.jitter(0.1 * wander));""",
+        **AGEING,
+    )
+    (cells := tmp_path / "cells.csv").write_text("x,y,z,age\n5,5,5,500\n")
+    run(Scenario(source, 6), run_dir, "--import", cells)
+    halo("archive", run_dir, "--out", archive := tmp_path / "archive")
+    for others in ([], ["wander=1"], ["cells=5"]):
+        assert "'dose' is not seen" in branch(archive, "dose=10", *others, code=2).errors
+    for settings in (["wander=1"], ["cells=5"], ["at=200"], ["toxin=0", "potency=2"]):
+        branch(archive, *settings)
+    control = branch(archive).done["digest"]
+    source.write_text(source.read_text() + "// a remark\n")
+    assert branch(archive, more=[source]).done["digest"] == control
+
+
+def test_a_state_that_is_too_large_to_try_is_tried_in_windows(run_dir, tmp_path):
+    """Few cells wander, all in the far corner."""
+    rule = """if (self->age == 2) self->drug += dose; ++self->age;
+        if (self.position().x + self.position().y + self.position().z > 57) self.move_by(self.jitter(wander));"""
+    source = ageing_model(tmp_path, "", rule=rule, populate=scattered(200_000))
+    halo("run", source, "--seed=1", "--steps=6", "--keep=1", "--threads=1", "--dir", run_dir)
+    words = ["observe", "--from", run_dir, "--steps=7", "--threads=1", "--memory-limit=200MiB"]
+    halo(*words, "--set=wander=0.1")
+    halo(*words, "--set=dose=10", "--from-step=1")
+    assert "'dose' is not seen" in halo(*words, "--set=dose=10", code=2).errors
+
+
+def test_a_model_that_may_not_be_tried_is_asked_about_a_parameter_of_its_rules(run_dir, tmp_path):
+    source = ageing_model(
+        tmp_path,
+        "self->age == 2",
+        head='extern "C" [[gnu::visibility("default")]] void halo_outside_calls_change_no_result() {}',
+        setup=f"""world.change_grid(halo::at_step(8), world.grid({{.name = "bath"}}), {EVERYWHERE},
+            [this](double value, halo::Vec3) {{ return value + wander; }});""",
+    )
+    run(Scenario(source, 6), run_dir)
+    assert "cannot rule out" in branch(run_dir, "dose=10", code=2).errors
+    branch(run_dir, "wander=0.1")

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <cmath>
 #include <csignal>
 
 #include "cluster/memory.hpp"
@@ -35,9 +36,15 @@ TrialRoom::TrialRoom(const World& world, uint64_t agents, MachineShare share)
   for (const GridSettings& grid : world.grids) voxels_ += VoxelRange{{}, grid.voxels}.count();
   uint64_t agent_bytes = 0;
   for (const Schema& kind : world.kinds) agent_bytes = std::max<uint64_t>(agent_bytes, kind.bytes);
-  state_bytes_ = static_cast<double>(agents * (agent_bytes + bytes_beside_fields)) + grid_memory_bytes(world);
+  agent_bytes_ = static_cast<double>(agent_bytes + bytes_beside_fields);
+  grid_bytes_ = grid_memory_bytes(world);
   threads_ = std::min<uint64_t>(share.threads != 0 ? share.threads : usable_cores(),
                                 1 + updates_in_step(agents) / updates_for_a_thread);
+}
+
+uint64_t TrialRoom::agents_in_each_of(int states) const {
+  const double bytes = static_cast<double>(most_bytes_) / states - grid_bytes_;
+  return static_cast<uint64_t>(std::ceil(std::max(bytes, 0.0) / agent_bytes_));
 }
 
 TrialStart start_at(const std::shared_ptr<SavedRun>& run, const Manifest& state, const ModelPtr& model) {

@@ -24,7 +24,9 @@ class TrialRoom {
   TrialRoom(const World& world, uint64_t agents, MachineShare share);
 
   /// Whether so many states may fit in its memory at once.
-  bool holds(int states) const { return states * state_bytes_ < static_cast<double>(most_bytes_); }
+  bool holds(int states) const { return agents_ < agents_in_each_of(states); }
+  /// How many agents each of so many states may have, beside its whole grids.
+  uint64_t agents_in_each_of(int states) const;
   /// Of agents and voxels, in a step with so many agents. Even an empty step counts for some.
   uint64_t updates_in_step(uint64_t agents) const { return std::max<uint64_t>(agents + voxels_, 256); }
 
@@ -32,7 +34,7 @@ class TrialRoom {
   friend class Trial;
 
   uint64_t voxels_ = 0, most_bytes_ = 0, agents_ = 0;
-  double state_bytes_ = 0;
+  double agent_bytes_ = 0, grid_bytes_ = 0;
   size_t threads_ = 1;
 };
 

@@ -52,7 +52,7 @@ class UnsavedRun::Parts {
                  {.stepped = [this](StepReport report) { enter(std::move(report)); },
                   .captured = std::bind_front(&Parts::capture, this),
                   .snapshot_ended = [this](uint64_t) { loop_.stop(); },
-                  .failed = [](const StepFailure& failure) { fail(failure.text); }}) {}
+                  .failed = [](const StepFailure& failure) { fail(failure.text, failure.cause); }}) {}
 
   /// Or to the model's ending, unless that state is captured.
   void run_to(uint64_t step) {
@@ -69,8 +69,12 @@ class UnsavedRun::Parts {
  private:
   friend UnsavedRun;
 
-  [[noreturn]] static void fail(const std::string& reason) {
-    throw std::runtime_error("the run has failed: " + reason);
+  [[noreturn]] static void fail(const std::string& reason,
+                                StepFailure::Cause cause = StepFailure::Cause::model) {
+    using enum StepFailure::Cause;
+    const std::string text = "the run has failed: " + reason;
+    if (cause == model || cause == frame) throw std::runtime_error(text);
+    throw ShortOfMemory(text);
   }
 
   void load_next_chunk() {
@@ -83,7 +87,8 @@ class UnsavedRun::Parts {
   void enter(StepReport report) {
     if (report.memory_bytes > order_.most_bytes) {
       fail(fmt::format("step {} takes more than the {} of memory that the state may have", report.step,
-                       bytes_text(static_cast<double>(order_.most_bytes))));
+                       bytes_text(static_cast<double>(order_.most_bytes))),
+           StepFailure::Cause::room);
     }
     StepTotal total{.observations = Observations(world_)};
     total.observations.merge(report.observations);

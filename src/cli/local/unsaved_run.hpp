@@ -9,6 +9,11 @@
 
 namespace halo::cli {
 
+/// A failure for which the model is not to blame.
+struct ShortOfMemory : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 /// Steps `scenario` to its end with the threads and the memory of `node`. `take` is given the ledger and the
 /// observables of some steps at a time, in order. Throws if the run fails.
 void run_unsaved(const Submission& scenario, const NodeOptions& node,

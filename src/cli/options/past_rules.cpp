@@ -6,21 +6,22 @@
 #include <regex>
 
 #include "agents/feedback.hpp"
-#include "cli/local/trial.hpp"
+#include "cli/local/two_trials.hpp"
 #include "cluster/identity.hpp"
 #include "model/description.hpp"
 #include "model/isolation.hpp"
 #include "model/load.hpp"
 #include "model/parameters.hpp"
+#include "model/plain_build.hpp"
+#include "model/resolve.hpp"
+#include "output/import/import.hpp"
 #include "output/late_salt.hpp"
 #include "output/observables.hpp"
+#include "output/tables/table.hpp"
 
 namespace halo::cli {
 namespace {
 
-// Of agents and voxels, over all steps of a trial.
-constexpr uint64_t updates_compared_singly = uint64_t{1} << 22;
-constexpr uint64_t updates_always_tried = uint64_t{1} << 24;
 constexpr uint64_t most_updates_of_a_cluster = uint64_t{1} << 32;
 
 /// For a plug-in without marks. Only a source that names none of the accessors is known not to call them.
@@ -47,43 +48,6 @@ bool may_have_read_clock(ByteView plugin, const Arm& arm, uint64_t step) {
   return has(HALO_NAMES_STEP) || std::ranges::any_of(moment.met_in, is_past);
 }
 
-/// How far two models, or a model and the origin, are known to make the same states.
-struct Agreement {
-  uint64_t last_state = 0;
-  bool has_parted = false;  ///< some later state is known to differ
-};
-
-/// Steps two models side by side. Their states are compared in every step while that is cheap.
-class TwoTrials {
- public:
-  TwoTrials(const ModelPtr& one, const ModelPtr& other, const TrialStart& start, const TrialRoom& room)
-      : ours(one, start, room, 2), theirs(other, start, room, 2), agreement{start.step} {}
-
-  /// Goes some way towards `last_step`. A model that fails there has parted from the other.
-  void step_towards(uint64_t last_step) {
-    const uint64_t stride = ours.updates < updates_compared_singly ? 1 : steps_ / 2 + 1;
-    const uint64_t next = std::min(last_step, agreement.last_state + stride);
-    steps_ += stride;
-    try {
-      agreement.has_parted = ours.step_to(next) != theirs.step_to(next);
-    } catch (const std::runtime_error&) {
-      agreement.has_parted = true;
-    }
-    if (!agreement.has_parted) agreement.last_state = next;
-  }
-
-  bool differ_in_anything() const {
-    return agreement.has_parted || ours.observed != theirs.observed ||
-           ours.has_met_ending() != theirs.has_met_ending();
-  }
-
-  Trial ours, theirs;
-  Agreement agreement;
-
- private:
-  uint64_t steps_ = 0;
-};
-
 /// The steps before a branch, to be computed again.
 class PastOfBranch {
  public:
@@ -104,40 +68,42 @@ class PastOfBranch {
 
   uint64_t updates() const { return own_start_ ? updates_ : 0; }
 
-  /// Whether the branch's model makes the origin's past. `control` stands for the origin's model, and is null
-  /// if that is not at hand. Call this apart.
-  Agreement agreement_with(const ModelPtr& control) const {
+  /// Whether `own`, which has the branch's code, makes the origin's past. `control` stands for the origin's
+  /// model, and is null if that is not at hand. Call this apart.
+  Agreement agreement_with(const ModelPtr& own, const ModelPtr& control) const {
     if (!own_start_) return {};
     const bool is_given = !branching_.origin->definition().import_hash().empty();
     const bool can_compare = control && room_.holds(2 + int{is_given}),
                has_step_0 = first_ && first_->step == 0;
     if ((!can_compare || !has_step_0 || updates_ > updates_compared_singly) &&
-        arrives(has_step_0 ? *first_ : *own_start_))
+        arrives(own, has_step_0 ? *first_ : *own_start_))
       return {end_};
     if (!can_compare) return {};
-    if (has_step_0) return side_by_side(control, *first_);
-    if (const std::optional<TrialStart> first = retraced_first_state(*control))
-      return side_by_side(control, *first);
+    if (has_step_0) return side_by_side(own, control, *first_);
+    if (const std::optional<TrialStart> first = retraced_first_state(*own, *control))
+      return side_by_side(own, control, *first);
     // The model's own first state is not the true one, so it can show a dose, but not rule one out.
-    const Agreement guess = side_by_side(control, *own_start_);
+    const Agreement guess = side_by_side(own, control, *own_start_);
     return guess.has_parted ? guess : Agreement{};
   }
 
  private:
-  Agreement side_by_side(const ModelPtr& control, const TrialStart& start) const {
-    TwoTrials both(branching_.own.model, control, start, room_);
+  Agreement side_by_side(const ModelPtr& own, const ModelPtr& control, const TrialStart& start) const {
+    TwoTrials both(own, control, start, room_);
     while (both.agreement.last_state < end_ && !both.agreement.has_parted) both.step_towards(end_);
     return both.agreement;
   }
 
   /// For an origin that is itself a branch: its first state, if its root arrives there even with the values
-  /// in which the new branch differs from `control`.
-  std::optional<TrialStart> retraced_first_state(const Model& control) const try {
+  /// in which `own` differs from `control`.
+  std::optional<TrialStart> retraced_first_state(const Model& own, const Model& control) const try {
     const RunDefinition& origin = branching_.origin->definition();
     if (!root_ || origin.first_step() == 0) return std::nullopt;
     Settings settings(root_->settings().begin(), root_->settings().end());
-    for (size_t index = 0; const detail::Parameter& own : branching_.own.model->parameters) {
-      if (value_text(own) != value_text(control.parameters.at(index++))) settings[own.name] = value_text(own);
+    for (const detail::Parameter& ours : own.parameters) {
+      const auto theirs = std::ranges::find(control.parameters, ours.name, &detail::Parameter::name);
+      if (theirs == control.parameters.end() || value_text(ours) != value_text(*theirs))
+        settings[ours.name] = value_text(ours);
     }
     const ModelPtr model =
         load_model(branching_.run.plugin, settings, datasets_in(branching_.origin->stored_model()));
@@ -171,13 +137,13 @@ class PastOfBranch {
     }
   }
 
-  /// Whether the branch's model comes from step 0 to the branch's first state. That takes only one trial.
-  bool arrives(const TrialStart& start) const try {
-    const Arm& own = branching_.own;
-    Trial trial(own.model, start, room_);
+  /// Whether `own` comes from step 0 to the branch's first state. That takes only one trial.
+  bool arrives(const ModelPtr& own, const TrialStart& start) const try {
+    const World& saved = branching_.control.model->world;
+    Trial trial(own, start, room_);
     trial.most_updates = updates_ + updates_always_tried;
-    Digest digest = trial.step_to(end_);
-    digest += digest_of(own.model->world, {.globals = own.globals});
+    Digest digest = digest_of(saved, {.globals = branching_.control.globals});
+    trial.step_to(end_, [&](const ChunkView& chunk) { digest += digest_as_saved(saved, own->world, chunk); });
     return digest == branching_.state.digest;
   } catch (const std::runtime_error&) {
     return false;
@@ -198,62 +164,158 @@ void tell_of_long_trial(const PastOfBranch& past, EventPrinter& printer) {
       "--past-treatments leaves that out.");
 }
 
-Agreement agreement_apart(const PastOfBranch& past, const std::function<ModelPtr()>& control) {
+Agreement agreement_apart(const PastOfBranch& past, const ModelChange& change) {
   const std::optional<std::string> answer = try_apart([&] {
-    const Agreement found = past.agreement_with(control());
+    const Agreement found = past.agreement_with(change.with(), change.without());
     return fmt::format("{:d}{}", found.has_parted, found.last_state);
   });
   return answer ? Agreement{std::stoull(answer->substr(1)), answer->front() == '1'} : Agreement{};
 }
 
+/// Whether two plug-ins are one program, as after an edit of a comment.
+bool has_same_machine_code(ByteView one, ByteView other) {
+  return std::ranges::all_of(std::array{".text", ".rodata", ".data", ".data.rel.ro", ".rela.dyn", ".dynstr"},
+                             [&](const char* name) {
+                               return std::ranges::equal(section_in(one, name).value_or(Bytes()),
+                                                         section_in(other, name).value_or(Bytes()));
+                             });
+}
+
+/// The origin's plug-in, if that can stand beside the branch's in a trial. To name a model is how a user
+/// avoids running a stranger's, so it must be halo's own, or one that this user has built.
+std::optional<Bytes> plugin_before_edit(const Branching& branching) {
+  const Bytes& model = branching.origin->stored_model();
+  const stored::Description description = description_of_run(model);
+  const auto key = [](const GlobalValue& value) { return std::tuple(value.type, value.index, value.step); };
+  if (!difference_in_shape(branching.control.model->world, branching.own.model->world).empty() ||
+      !std::ranges::equal(branching.control.globals, branching.own.globals, {}, key, key))
+    return std::nullopt;
+  if (const std::string& name = description.source().shipped();
+      std::ranges::count(shipped_models(), name) != 0)
+    return read_file(resolve_model(name).plugin);
+  if (!is_for_this_release(description) || declares_outside_calls(model) || !is_in_cache(plugin_in(model)))
+    return std::nullopt;
+  return Bytes(plugin_in(model));
+}
+
 /// For rules that read no clock. Such a rule can still give a dose by an agent's own state, as by its age.
 /// What tells that from a process is that it is over: it has acted, and would not act in the branch.
-class SpentParameters {
+///
+/// Each change is tried by itself, since another that does act would hide it.
+class SpentChanges {
  public:
-  SpentParameters(const Branching& branching, const TrialRoom& room)
+  /// `old_values` are the origin's, of the parameters that have changed.
+  SpentChanges(const Branching& branching, const TrialRoom& room, Settings old_values, EventPrinter& printer)
       : branching_(branching),
         room_(room),
-        start_(start_at(branching.origin, branching.state, branching.own.model)) {
-    const RunDefinition& run = branching.run.definition;
-    start_.seed = {run.seed(), salt_after(branching.origin->definition(), branching.state).value_or(0)};
+        printer_(printer),
+        old_values_(std::move(old_values)),
+        step_(branching.state.id.step) {
+    if (declares_outside_calls(branching.run.plugin)) return;
+    const Seed seed{branching.run.definition.seed(),
+                    salt_after(branching.origin->definition(), branching.state).value_or(0)};
+    to_come_.emplace(branching.origin, branching.state, branching.own.model, seed, room);
   }
 
-  /// Each is tried by itself, since another that does act would hide it.
-  void refuse_if_spent(const std::string& name, const std::string& old_value, EventPrinter& printer) {
-    const Bytes& old_model = branching_.origin->stored_model();
-    const auto control = [&] {
-      Settings settings = settings_of(branching_.run.definition);
-      settings[name] = old_value;
-      return load_model(branching_.run.plugin, settings, datasets_in(old_model));
+  void check_parameter(const std::string& name) {
+    const ModelChange change{[&] { return branching_.own.model; }, loader({{name, old_values_.at(name)}})};
+    refuse_if_spent(fmt::format("the new '{}'", name), change, [&] { return is_only_switched_off(name); });
+  }
+
+  /// It is tried with the origin's values.
+  void check_edit() {
+    const std::optional<Bytes> plugin = plugin_before_edit(branching_);
+    if (!plugin) {
+      const Agreement past = agreement_in_past({loader(old_values_), [] { return nullptr; }});
+      if (past.last_state == step_) return;
+      refuse_missed_dose("the origin's code is not at hand to compare the edit with, which perhaps",
+                         past.last_state, step_, /*is_certain=*/false);
+    }
+    const auto before = [&] {
+      return load_model(*plugin, settings_of(branching_.origin->definition()), old_datasets());
     };
-    const uint64_t step = start_.step;
-    if (may_act(control, step + step / 8 + 1, UINT64_MAX)) return;  // as most do, which spares the past
-    if (!past_) tell_of_long_trial(past_.emplace(branching_, room_), printer);
-    const Agreement past = agreement_apart(*past_, control);
-    // A slow process gets as long to show again as it has had, even in a short branch.
-    if (!past.has_parted || may_act(control, std::max(branching_.run.definition.steps(), 2 * step + 1),
-                                    16 * updates_always_tried + 2 * past_->updates()))
-      return;
-    refuse_missed_dose(fmt::format("the new '{}' is not seen to change anything in the branch, and", name),
-                       past.last_state, step);
+    refuse_if_spent("the edit", {loader(old_values_), before, /*counts_observables=*/false}, [&] {
+      return acts_soon({loader(old_values_), before});
+    });
   }
 
  private:
-  /// False only if the branch and its control are seen to be the same up to that step, or for those updates.
-  bool may_act(const std::function<ModelPtr()>& control, uint64_t last_step, uint64_t most_updates) const {
-    return try_apart([&] {
-             TwoTrials both(branching_.own.model, control(), start_, room_);
-             const uint64_t& step = both.agreement.last_state;
-             while (step < last_step && both.ours.updates < most_updates && !both.differ_in_anything() &&
-                    !(both.ours.has_met_ending() && step > 2 * start_.step))
-               both.step_towards(last_step);
-             return both.differ_in_anything() ? "differs" : "same";
-           }) != "same";
+  /// `has_other_use` is asked only if the past cannot tell.
+  void refuse_if_spent(const std::string& what, const ModelChange& change,
+                       const std::function<bool()>& has_other_use) {
+    if (acts_soon(change)) return;  // as most do, which spares the past
+    const Agreement past = agreement_in_past(change);
+    if (past.last_state == step_ || (!past.has_parted && shapes_treatment(change)) || acts_later(change) ||
+        (!past.has_parted && has_other_use()))
+      return;
+    refuse_missed_dose(
+        fmt::format("{} is not seen to change anything in the branch, {}", what,
+                    past.has_parted ? "and" : "whose past cannot be computed again here. Perhaps it"),
+        past.last_state, step_, past.has_parted);
+  }
+
+  Datasets old_datasets() const { return datasets_in(branching_.origin->stored_model()); }
+
+  /// For the branch's model, with these values in place of its own.
+  std::function<ModelPtr()> loader(Settings values) const {
+    values.merge(settings_of(branching_.run.definition));
+    return [this, values] { return load_model(branching_.run.plugin, values, old_datasets()); };
+  }
+
+  bool acts_soon(const ModelChange& change) {
+    return to_come_ && to_come_->show_effect(change, step_ + step_ / 8 + 1, UINT64_MAX);
+  }
+
+  /// A slow process gets as long to show again as it has had, even in a short branch.
+  bool acts_later(const ModelChange& change) {
+    return to_come_ &&
+           to_come_->show_effect(change, last_step(), 16 * updates_always_tried + 2 * past_->updates());
+  }
+
+  uint64_t last_step() const { return std::max(branching_.run.definition.steps(), 2 * step_ + 1); }
+
+  Agreement agreement_in_past(const ModelChange& change) {
+    if (!to_come_) return {};
+    if (!past_) tell_of_long_trial(past_.emplace(branching_, room_), printer_);
+    return agreement_apart(*past_, change);
+  }
+
+  bool shapes_treatment(const ModelChange& change) const {
+    const BranchPoint point{seed_of(branching_.run.definition), step_, last_step()};
+    return holds_apart([&] { return differ_in_treatments(change.with(), change.without(), point); });
+  }
+
+  /// As the duration is in an arm without a dose: it acts with the origin's other values, or it sets the
+  /// schedule of a treatment once some parameter that is 0 is not.
+  bool is_only_switched_off(const std::string& name) {
+    Settings others = old_values_;
+    others.erase(name);
+    if (const ModelChange alone{loader(others), loader(old_values_)};
+        !others.empty() && (shapes_treatment(alone) || acts_later(alone)))
+      return true;
+    return std::ranges::any_of(branching_.own.model->parameters, [&](const detail::Parameter& other) {
+      using enum detail::Parameter::Type;
+      if (other.name == name || other.value != 0 ||
+          (other.type != real && other.type != integer && other.type != flag))
+        return false;
+      const Settings::value_type on{
+          other.name, other.type == flag ? "true" : fmt::to_string(std::min(1.0, other.range.highest))};
+      return holds_apart([&] {
+        return differ_in_schedule(*loader({on})(), *loader({on, {name, old_values_.at(name)}})());
+      });
+    });
+  }
+
+  static bool holds_apart(const std::function<bool()>& claim) {
+    return try_apart([&] { return claim() ? "yes" : "no"; }) == "yes";
   }
 
   const Branching& branching_;
   const TrialRoom& room_;
-  TrialStart start_;
+  EventPrinter& printer_;
+  Settings old_values_;
+  uint64_t step_;
+  std::optional<StepsToCome> to_come_;  ///< nothing if the model may not be tried
   std::optional<PastOfBranch> past_;
 };
 
@@ -275,15 +337,16 @@ void refuse_past_rules(const Branching& branching, EventPrinter& printer) {
   SavedRun& origin = *branching.origin;
   const uint64_t step = branching.state.id.step;
   const TrialRoom room(run.model->world, branching.state.agents, branching.share);
-  const bool may_try = !declares_outside_calls(run.plugin);  // Its rules might write to a file.
   if (may_have_read_clock(run.plugin, branching.own, step) ||
       (branching.is_edited && may_have_read_clock(origin.stored_model(), branching.control, step))) {
     Agreement known;
-    if (may_try) {
+    if (!declares_outside_calls(run.plugin)) {  // Its rules might write to a file.
       const PastOfBranch past(branching, room);
       tell_of_long_trial(past, printer);
-      known = agreement_apart(
-          past, [&] { return branching.control.has_functions ? branching.control.model : nullptr; });
+      const auto control = [&] {
+        return branching.control.has_functions ? branching.control.model : nullptr;
+      };
+      known = agreement_apart(past, {[&] { return branching.own.model; }, control});
     }
     if (known.last_state < step)
       refuse_missed_dose("a rule reads the clock, and perhaps", known.last_state, step, /*is_certain=*/false);
@@ -291,9 +354,12 @@ void refuse_past_rules(const Branching& branching, EventPrinter& printer) {
   }
   const Settings changed = changed_values(RunIdentity(origin.stored_model(), origin.definition()),
                                           RunIdentity(run.plugin, run.definition));
-  if (changed.empty() || !may_try || !room.holds(3)) return;
-  SpentParameters parameters(branching, room);
-  for (const auto& [name, old_value] : changed) parameters.refuse_if_spent(name, old_value, printer);
+  const bool has_edit =
+      branching.is_edited && !has_same_machine_code(plugin_in(origin.stored_model()), plugin_in(run.plugin));
+  if (changed.empty() && !has_edit) return;
+  SpentChanges changes(branching, room, changed, printer);
+  for (const auto& [name, old_value] : changed) changes.check_parameter(name);
+  if (has_edit) changes.check_edit();
 }
 
 }  // namespace halo::cli

@@ -1,8 +1,8 @@
 // Finds a branch that may start too late for a treatment that a rule gives.
 //
 // If a rule may have acted by the clock, as with `if (self.fires(wound))`, the branch's own model must be
-// shown to make the origin's past. Otherwise each changed parameter must be shown to act in the branch, or
-// not to have acted before. See journal/past-treatments.md.
+// shown to make the origin's past. Otherwise each changed parameter, and an edit, must be shown to act in
+// the branch, or not to have acted before. See journal/past-treatments.md.
 #pragma once
 
 #include "cli/event_printer.hpp"

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <memory>
 #include <set>
@@ -10,9 +11,12 @@
 #include "agents/feedback.hpp"
 #include "agents/substance_rule.hpp"
 #include "base/checksum.hpp"
+#include "model/schema.hpp"
 
 namespace halo::cli {
 namespace {
+
+constexpr uint64_t most_steps_to_next_dose = 1 << 20;
 
 /// All that one course gives in one step.
 struct Dose {
@@ -240,7 +244,56 @@ class Regimen {
   std::map<std::string, std::unique_ptr<Course>> courses_;
 };
 
+/// Tries some values on a line through each change's box. The schedules must be the same.
+bool differ_in_a_change(const Model& one, const Model& other) {
+  constexpr int places = 255;
+  for (size_t index = 0; index < one.world.grid_changes.size(); ++index) {
+    const detail::GridChange &ours = one.world.grid_changes[index], &theirs = other.world.grid_changes[index];
+    const Box box = intersection(ours.box, one.domain.box());
+    for (int place = 0; place < places; ++place) {
+      const Vec3 at = box.low + (place + 0.5) / places * box.size();
+      for (const double value : {0.0, 1.0}) {
+        if (std::islessgreater(ours.new_value(value, at), theirs.new_value(value, at))) return true;
+      }
+    }
+  }
+  return false;
+}
+
 }  // namespace
+
+bool differ_in_schedule(const Model& one, const Model& other) {
+  const auto schedule_of = [](const Model& model) {
+    const stored::Schema all = schema_of(model);
+    stored::Schema schedule;
+    *schedule.mutable_conditions() = all.conditions();
+    *schedule.mutable_additions() = all.additions();
+    *schedule.mutable_grid_changes() = all.grid_changes();
+    *schedule.mutable_holds() = all.holds();
+    *schedule.mutable_endings() = all.endings();
+    return schedule.SerializeAsString();
+  };
+  return schedule_of(one) != schedule_of(other);
+}
+
+bool differ_in_treatments(const ModelPtr& one, const ModelPtr& other, const BranchPoint& point) {
+  if (differ_in_schedule(*one, *other) || differ_in_a_change(*one, *other)) return true;
+  std::vector<GlobalValue> just_met;  // so that whatever waits for a condition is given too
+  for (uint32_t index = 0; index < one->world.conditions.size(); ++index)
+    just_met.push_back({.type = GlobalValue::Type::met, .index = index, .step = point.step - 1});
+  Regimen ours({one, just_met}, point), theirs({other, just_met}, point);
+  std::set<std::string> names;
+  ours.add_names_to(names);
+  const uint64_t end = std::min(point.last_step, point.step + most_steps_to_next_dose);
+  for (uint64_t step = point.step - 1; step < end; ++step) {
+    for (const std::string& name : names) {
+      const Dose own = ours.dose_in(name, step), control = theirs.dose_in(name, step);
+      if (own.is != Dose::Is::unknown && control.is != Dose::Is::unknown && !own.is_surely(control))
+        return true;
+    }
+  }
+  return false;
+}
 
 void refuse_missed_dose(const std::string& giver, uint64_t step, uint64_t first_step, bool is_certain) {
   throw BadInput(fmt::format(
@@ -253,7 +306,6 @@ void refuse_missed_dose(const std::string& giver, uint64_t step, uint64_t first_
 }
 
 void refuse_past_treatment(const Arm& branch, const Arm& origin, const BranchPoint& point) {
-  constexpr uint64_t most_steps_to_next_dose = 1 << 20;
   Regimen ours(branch, point), theirs(origin, point);
   std::set<std::string> names;
   ours.add_names_to(names), theirs.add_names_to(names);

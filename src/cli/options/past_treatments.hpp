@@ -29,6 +29,11 @@ struct BranchPoint {
 /// with the origin's parameters, or only its stored schema if it may have had other code.
 void refuse_past_treatment(const Arm& branch, const Arm& origin, const BranchPoint& point);
 
+/// Whether two settings of one model differ in when or where it gives a treatment, or ends the run.
+bool differ_in_schedule(const Model& one, const Model& other);
+/// Whether they differ in that, or are seen to differ in a dose. It needs no state, and proves no likeness.
+bool differ_in_treatments(const ModelPtr& one, const ModelPtr& other, const BranchPoint& point);
+
 /// Throws BadInput. `giver` acts in `step`, before the branch's `first_step`.
 [[noreturn]] void refuse_missed_dose(const std::string& giver, uint64_t step, uint64_t first_step,
                                      bool is_certain = true);

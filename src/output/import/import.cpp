@@ -277,4 +277,36 @@ Import import_state(const ModelPtr& model, std::shared_ptr<SavedRun> run, const 
   return import;
 }
 
+std::vector<Bytes> part_of_state(const Model& model, SavedRun& run, const Manifest& state, const Box& box,
+                                 uint64_t most_agents) {
+  const World& saved = run.model()->world;
+  Renumbering numbers;
+  HALO_CHECK(match_tables(saved, model.world, numbers).empty());
+  std::vector<Bytes> part;
+  uint64_t agents = 0;
+  // It is read to its end, so that no thread is still at work on it afterwards.
+  ChunkStream chunks(run, state.shards, {box});
+  for (Bytes chunk; !(chunk = chunks.next()).empty();) {
+    if (agents > most_agents) continue;
+    const Bytes inside = clip(saved, unpack(saved, chunk), box);
+    if (inside.empty()) continue;
+    const ChunkView view = unpack(saved, inside);
+    agents += view.agents();
+    part.push_back(renumbered(model.world, numbers, view));
+  }
+  return part;
+}
+
+Digest digest_as_saved(const World& saved, const World& world, const ChunkView& chunk) {
+  Renumbering numbers;
+  HALO_CHECK(match_tables(saved, world, numbers).empty());
+  Renumbering back = numbers;
+  for (size_t group = 0; group < numbers.size(); ++group) {
+    for (uint32_t index = 0; index < numbers[group].size(); ++index)
+      back[group][numbers[group][index]] = index;
+  }
+  const Bytes as_saved = renumbered(saved, back, chunk);
+  return digest_of(saved, unpack(saved, as_saved));
+}
+
 }  // namespace halo

@@ -57,4 +57,12 @@ Import import_file(const ModelPtr& model, const std::filesystem::path& path, uin
 Import import_state(const ModelPtr& model, std::shared_ptr<SavedRun> run, const Manifest& state,
                     uint64_t seed = 0);
 
+/// For a model that import_state takes: the chunks of what lies in `box`, without the global values. Those
+/// that come after `most_agents` are left out.
+std::vector<Bytes> part_of_state(const Model& model, SavedRun& run, const Manifest& state, const Box& box,
+                                 uint64_t most_agents);
+
+/// For a chunk of such a model: what it adds to the digest of a state of `saved`, less the global values.
+Digest digest_as_saved(const World& saved, const World& world, const ChunkView& chunk);
+
 }  // namespace halo
