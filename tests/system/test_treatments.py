@@ -362,7 +362,7 @@ def test_a_dose_that_is_edited_in_a_rule_is_not_missed(run_dir, tmp_path):
     assert branch(run_dir, more=[raised, "--from-step", 1]).done["digest"] == whole
     assert branch(run_dir, more=[faster]).done["digest"] != branch(run_dir).done["digest"]
 
-    # The origin's code is run only if this user has built it. Without it, only an edit that has not acted passes.
+    # The origin's code is run only if this user has built it. Otherwise the edit must not have acted.
     stranger = {"HALO_CACHE": str(tmp_path / "another cache")}
     halo("reference", raised, "--from", run_dir, "--from-step=1", "--steps=12", env=stranger)
     asked = halo("reference", raised, "--from", run_dir, "--steps=12", env=stranger, code=2)
@@ -399,7 +399,7 @@ def test_a_past_that_is_gone_is_asked_about_only_for_a_change_with_no_other_use(
 def test_a_state_that_is_too_large_to_try_is_tried_in_windows(run_dir, tmp_path):
     """Few cells wander, all in the far corner."""
     rule = """if (self->age == 2) self->drug += dose; ++self->age;
-        if (self.position().x + self.position().y + self.position().z > 57) self.move_by(self.jitter(wander));"""
+        if (halo::length(self.position()) > 33) self.move_by(self.jitter(wander));"""
     source = ageing_model(tmp_path, "", rule=rule, populate=scattered(200_000))
     halo("run", source, "--seed=1", "--steps=6", "--keep=1", "--threads=1", "--dir", run_dir)
     words = ["observe", "--from", run_dir, "--steps=7", "--threads=1", "--memory-limit=200MiB"]

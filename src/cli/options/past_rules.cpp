@@ -82,9 +82,12 @@ class PastOfBranch {
     if (has_step_0) return side_by_side(own, control, *first_);
     if (const std::optional<TrialStart> first = retraced_first_state(*own, *control))
       return side_by_side(own, control, *first);
-    // The model's own first state is not the true one, so it can show a dose, but not rule one out.
-    const Agreement guess = side_by_side(own, control, *own_start_);
-    return guess.has_parted ? guess : Agreement{};
+    // A part of the past can show a dose, but not rule one out. So can the model's own first state.
+    for (const std::optional<TrialStart>* start : {&first_, &own_start_}) {
+      if (!*start) continue;
+      if (const Agreement found = side_by_side(own, control, **start); found.has_parted) return found;
+    }
+    return {};
   }
 
  private:
@@ -217,9 +220,20 @@ class SpentChanges {
     to_come_.emplace(branching.origin, branching.state, branching.own.model, seed, room);
   }
 
-  void check_parameter(const std::string& name) {
-    const ModelChange change{[&] { return branching_.own.model; }, loader({{name, old_values_.at(name)}})};
-    refuse_if_spent(fmt::format("the new '{}'", name), change, [&] { return is_only_switched_off(name); });
+  /// Two idle ones can hide each other, as two factors of a dose do that are both 0. So each is tried again
+  /// with the old values of the idle ones before it.
+  void check_parameters() {
+    Settings idle;
+    for (const Settings::value_type& old : old_values_) {
+      const auto check = [&](const ModelChange& change) {
+        return is_idle_but_not_spent(fmt::format("the new '{}'", old.first), change,
+                                     [&] { return is_only_switched_off(old.first); });
+      };
+      if (!check({[&] { return branching_.own.model; }, loader({old})})) continue;
+      const auto with_new_value = loader(idle);
+      idle.insert(old);
+      if (idle.size() > 1) check({with_new_value, loader(idle)});
+    }
   }
 
   /// It is tried with the origin's values.
@@ -234,20 +248,21 @@ class SpentChanges {
     const auto before = [&] {
       return load_model(*plugin, settings_of(branching_.origin->definition()), old_datasets());
     };
-    refuse_if_spent("the edit", {loader(old_values_), before, /*counts_observables=*/false}, [&] {
+    is_idle_but_not_spent("the edit", {loader(old_values_), before, /*counts_observables=*/false}, [&] {
       return acts_soon({loader(old_values_), before});
     });
   }
 
  private:
-  /// `has_other_use` is asked only if the past cannot tell.
-  void refuse_if_spent(const std::string& what, const ModelChange& change,
-                       const std::function<bool()>& has_other_use) {
-    if (acts_soon(change)) return;  // as most do, which spares the past
+  /// False if the change is seen to act, and throws BadInput if it may be spent. `has_other_use` is asked
+  /// only if the past cannot tell.
+  bool is_idle_but_not_spent(const std::string& what, const ModelChange& change,
+                             const std::function<bool()>& has_other_use) {
+    if (acts_soon(change)) return false;  // as most do, which spares the past
     const Agreement past = agreement_in_past(change);
-    if (past.last_state == step_ || (!past.has_parted && shapes_treatment(change)) || acts_later(change) ||
-        (!past.has_parted && has_other_use()))
-      return;
+    if (past.last_state == step_ || (!past.has_parted && shapes_treatment(change))) return true;
+    if (acts_later(change)) return false;
+    if (!past.has_parted && has_other_use()) return true;
     refuse_missed_dose(
         fmt::format("{} is not seen to change anything in the branch, {}", what,
                     past.has_parted ? "and" : "whose past cannot be computed again here. Perhaps it"),
@@ -358,7 +373,7 @@ void refuse_past_rules(const Branching& branching, EventPrinter& printer) {
       branching.is_edited && !has_same_machine_code(plugin_in(origin.stored_model()), plugin_in(run.plugin));
   if (changed.empty() && !has_edit) return;
   SpentChanges changes(branching, room, changed, printer);
-  for (const auto& [name, old_value] : changed) changes.check_parameter(name);
+  changes.check_parameters();
   if (has_edit) changes.check_edit();
 }
 
