@@ -6,7 +6,7 @@
 
 **Cause.** Only an undefined symbol stopped a build from the stored sources.
 
-**Fix.** A model whose stored command links an object or a library must be named, unless `HALO_CXX` links one too. What CMake linked was not stored, so a weak default there still passes.
+**Fix.** A model whose stored command links an object or a library must be named, unless `HALO_CXX` links one too. What CMake linked took [another fix](old-run-goes-on-without-its-cmake-library.md).
 
 **Test.** `tests/cases/archives/old_run_goes_on_without_its_library.py`.
 

@@ -90,6 +90,11 @@ void check_rebuilt_model(ByteView model, const BuiltModel& built, EventPrinter& 
     reasons.emplace_back("the model's sources cannot be compared");
   } else if (!differences_between(then, now).empty()) {
     reasons.emplace_back("the model's sources have changed");
+  } else if (const auto lost = lost_libraries(plugin_in(model), then, built); !lost.empty()) {
+    throw BadInput(fmt::format(
+        "the run's plug-in is for halo {}, and was linked with {}, which the run has not stored. Build a "
+        "plug-in with that for this version, and name it as the model",
+        description.release().version(), fmt::join(lost, ", ")));
   }
   if (then.shipped().empty() && then.units().empty()) {
     require_stated_options(plugin_in(model), now);

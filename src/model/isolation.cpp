@@ -255,6 +255,15 @@ void refuse_thread_locals(ByteView plugin) {
       names.empty() ? "" : ": ", fmt::join(names, ", "), how_to_go_on));
 }
 
+std::set<std::string> linked_files_of(ByteView plugin) {
+  std::set<std::string> names = foreign_libraries_of(plugin);
+  for_each_symbol(plugin, SHT_SYMTAB, [&](std::string_view name, const GElf_Sym& symbol, size_t) {
+    if (GELF_ST_TYPE(symbol.st_info) == STT_FILE && !name.empty())
+      names.emplace(name.substr(name.rfind('/') + 1));
+  });
+  return names;
+}
+
 std::vector<PluginVariable> variables_of(ByteView plugin) {
   std::vector<GElf_Shdr> writable;
   for (const uint32_t type : {SHT_PROGBITS, SHT_NOBITS}) {

@@ -2,6 +2,7 @@
 // no variable with a model that was loaded before it.
 #pragma once
 
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -33,6 +34,9 @@ bool declares_shared_writes(ByteView plugin);
 
 /// Throws BadInput, which names them, if it has thread_local variables and does not declare that.
 void refuse_thread_locals(ByteView plugin);
+
+/// The names of the source files that its table of symbols has, and of the shared libraries of its own.
+std::set<std::string> linked_files_of(ByteView plugin);
 
 struct PluginVariable {
   std::string symbol;

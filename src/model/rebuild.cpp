@@ -8,6 +8,8 @@
 #include <set>
 
 #include "base/checksum.hpp"
+#include "base/utf8.hpp"
+#include "model/isolation.hpp"
 #include "model/resolve.hpp"
 #include "model/run_compiler.hpp"
 #include "model/sources.hpp"
@@ -144,6 +146,27 @@ bool can_rebuild(const stored::Source& source) {
   const bool lacks_library = links_more(source.compiler_command()) && !links_more(usual_compiler());
   return is_shipped(source) ||
          (!source.units().empty() && std::ranges::none_of(source.units(), is_c) && !lacks_library);
+}
+
+std::vector<std::string> lost_libraries(ByteView plugin, const stored::Source& source,
+                                        const BuiltModel& built) {
+  const bool is_newly_given = built.source.has_given_plugin() &&
+                              built.source.given_plugin().checksum() != source.given_plugin().checksum();
+  if (source.units().empty() || !(source.has_given_plugin() || links_more(source.compiler_command())) ||
+      is_newly_given || links_more(built.source.compiler_command()))
+    return {};
+  static const std::regex weak(R"(\b(__)?weak(ref)?(__)?\b)"), maybe_compilers(R"(.*\.(c|cc|oS?|S))");
+  const bool has_defaults = std::ranges::any_of(
+      source.files(), [](const stored::File& file) { return std::regex_search(file.content(), weak); });
+  std::set<std::string> known = linked_files_of(read_file(built.plugin));
+  for (const stored::File& file : source.files()) known.insert(fs::path(file.path()).filename());
+  std::vector<std::string> lost;
+  for (const std::string& name : linked_files_of(plugin)) {
+    // Compilers link parts of their own libraries, and not all the same ones.
+    if (!known.contains(name) && (has_defaults || !std::regex_match(name.substr(0, 255), maybe_compilers)))
+      lost.push_back(to_utf8(name));
+  }
+  return lost;
 }
 
 BuiltModel rebuild_model(const stored::Source& source) {

@@ -16,6 +16,11 @@ std::string compiler_for(const stored::Source& source);
 /// Whether rebuild_model has what it needs.
 bool can_rebuild(const stored::Source& source);
 
+/// What was linked into `plugin` beside `source`, and is missing from a new build of those same sources. That
+/// may still link, with weak defaults in a library's place. Nothing if the user has done the linking.
+std::vector<std::string> lost_libraries(ByteView plugin, const stored::Source& source,
+                                        const BuiltModel& built);
+
 /// A shipped model is this release's. For another, the files are written to a folder in the cache, and this
 /// machine's compiler builds them there. The result keeps the paths that they had.
 ///
