@@ -1,4 +1,5 @@
 #include "migrate/released_run.hpp"
+#include "cluster/upgrades.hpp"
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
@@ -138,9 +139,14 @@ Bytes described(ByteView model, const RunDefinition& definition, const Clues& cl
 
 std::string describe(SavedRun& run, const Clues& clues) {
   const RunDefinition& definition = run.definition();
-  if (definition.engine_version() != released_version) return "";
+  const bool is_released = definition.engine_version() == released_version;
+  // Any other run has a caution only in an archive that lacks an earlier release's observables.
+  if (!is_released &&
+      (run.is_on_cluster() || !is_of_earlier_release(definition, definition.first_step() + 1)))
+    return "";
   try {
-    run.stored_model();
+    const Bytes& model = run.stored_model();
+    if (!is_released) return description_of_run(model).caution();
   } catch (const std::runtime_error&) {
     return "";  // Whoever needs the model meets this again, and can say more.
   }

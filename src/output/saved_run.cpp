@@ -7,6 +7,7 @@
 #include <set>
 
 #include "checkpoint/fetch.hpp"
+#include "cluster/upgrades.hpp"
 #include "model/description.hpp"
 #include "model/files.hpp"
 #include "model/schema.hpp"
@@ -235,8 +236,9 @@ void SavedRun::for_each_event(const std::function<void(const RunEvent&)>& visit,
   };
   std::shared_ptr<SavedRun> later;
   RunEvents content;
-  uint64_t content_end = 0, told = 0;  // numbers of events
+  uint64_t content_end = 0, told = forgone_events_;  // numbers of events
   for (const History::LogSegment& wanted : metadata_.history().log_segments()) {
+    if (wanted.end() <= forgone_events_) continue;
     while (content_end < wanted.end()) {
       SavedRun& source = later ? *later : *this;
       const auto& listed = source.metadata_.history().log_segments();
@@ -266,6 +268,32 @@ void SavedRun::for_each_event(const std::function<void(const RunEvent&)>& visit,
     if (wanted.latest_step() >= std::max<uint64_t>(through_step, 1)) return;
   }
   std::ranges::for_each(metadata_.history().recent(), tell);
+}
+
+std::optional<uint64_t> SavedRun::forgo_lost_history(uint64_t through_step) {
+  std::optional<uint64_t> last_lost;
+  uint64_t last_step = definition().first_step();  // of the log segments so far
+  for (size_t index = 0; const History::LogSegment& listed : metadata_.history().log_segments()) {
+    if (last_step >= through_step || !is_of_earlier_release(definition(), last_step + 1)) break;
+    last_step = std::max(last_step, listed.latest_step());
+    const Shard& shard = files_.log_segments[index++];
+    const size_t faults = faults_.size();
+    try {
+      read_log_segment(shard);
+    } catch (const std::runtime_error&) {
+      if (!reopen_without({&shard, 1}))
+        forgone_events_ = listed.end(), last_lost = std::min(last_step, through_step);
+    }
+    faults_.resize(faults);
+  }
+  if (!last_lost) return std::nullopt;
+  // A series may begin late, but has no gap.
+  stored::Description description = description_of_run(stored_model());
+  description.clear_past();
+  if (description.caution().empty())
+    description.set_caution(fmt::format("the run's observables up to step {} have been lost", *last_lost));
+  amend(with_description(stored_model(), description));
+  return last_lost;
 }
 
 void SavedRun::for_each_saved_step(const std::function<void(const SavedStep&)>& visit,

@@ -91,6 +91,9 @@ class SavedRun {
   Bytes blob(const Shard& shard);
   /// The whole history, in order. It reads no log segment after one that reaches `through_step`.
   void for_each_event(const std::function<void(const RunEvent&)>& visit, uint64_t through_step = UINT64_MAX);
+  /// If a part of the history up to that step is lost, and an earlier release computed it, this object does
+  /// without all observables up to the end of that part. Returns the last of their steps.
+  std::optional<uint64_t> forgo_lost_history(uint64_t through_step);
   /// Calls `visit` for every step that was ever announced as saved, in order.
   void for_each_saved_step(const std::function<void(const SavedStep&)>& visit,
                            uint64_t through_step = UINT64_MAX);
@@ -131,6 +134,7 @@ class SavedRun {
   std::shared_ptr<SavedRun> holder_;  ///< holds a save that the run has passed, on the nodes that it has now
   Bytes stored_model_;
   bool is_amended_ = false;
+  uint64_t forgone_events_ = 0;  ///< so many, at the history's start, are not told
   ModelPtr model_;
   TimeAxis time_axis_;  ///< read with model_
   std::filesystem::path spare_model_;

@@ -2,12 +2,15 @@
 
 import itertools
 import json
+import re
 import shutil
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
-from harness import BUILD, halo
+from cluster import Cluster
+from harness import BUILD, Process, halo
 from release_bundles import RELEASES
 from release_data import Stored, needs_x86, verified
 from test_migrate import lasting_files
@@ -78,6 +81,45 @@ def test_lost_rows_are_recomputed_only_if_this_release_gives_the_old_bits(
     else:
         assert f"the results of halo {EARLIER}" in resumed.errors
         halo("verify", run, code=1)
+
+
+@pytest.mark.parametrize("on_cluster", [False, True], ids=["folder", "cluster"])
+def test_a_run_whose_old_history_is_lost_for_good_can_still_be_archived(
+    old_program: Path, make_cluster: Callable[[int], Cluster], tmp_path: Path, on_cluster: bool
+) -> None:
+    source = write(tmp_path / "dish.cpp", MODEL % ("", "", CHANGED))
+    scenario = [source, "--seed=1", "--steps=20000", "--save-every=4000"]
+    if on_cluster:
+        cluster = make_cluster(2)
+        for node in cluster.nodes:
+            node.start(program=old_program)
+        words = ["--watch", f"--cluster={cluster.file}"]
+        halo("submit", *scenario, *words, program=old_program, prefix=cluster.network.client_prefix)
+        for node in cluster.nodes:
+            node.kill()
+        for node in cluster.nodes:
+            node.start()
+        last = cluster.ask("resume", "--steps=20010", "--watch", "--json").done
+    else:
+        halo("run", *scenario, "--threads=1", "--dir", tmp_path / "run", program=old_program)
+        last = halo("resume", tmp_path / "run", "--steps=20010", "--threads=1", "--json").done
+    segments = [file for file in tmp_path.rglob("*.blob") if not file.name.startswith("0-0-")]
+    first = min(segments, key=lambda file: int(file.name.split("-")[0]))
+    for copy in list(tmp_path.rglob(first.name)):
+        copy.unlink()
+
+    archive = tmp_path / "archive"
+    order = ["archive", "--out", archive]
+    with cluster.command(*order) if on_cluster else Process(*order, tmp_path / "run") as archiver:
+        told = re.search(r"is archived, but without .* up to step (\d+)", archiver.finish(code=1).errors)
+    assert told
+    assert verified(halo("verify", archive, "--json"))[20010] == last["digest"]
+    exported = halo("export", archive, "--format=observables", "--out", tmp_path / "rows.csv")
+    assert f"up to step {told[1]} have been lost" in exported.errors
+    steps = re.findall(r"^(\d+),", (tmp_path / "rows.csv").read_text(), re.MULTILINE)
+    assert list(map(int, steps)) == list(range(int(told[1]) + 1, 20011))
+    went_on = halo("run", "--from", archive, "--steps=20011", "--threads=1", "--dir", tmp_path / "next")
+    assert f"without the observables up to step {told[1]}" in went_on.errors
 
 
 @needs_x86

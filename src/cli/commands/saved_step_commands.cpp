@@ -5,6 +5,7 @@
 #include "cli/local/machine.hpp"
 #include "cli/local/private_files.hpp"
 #include "cli/opened_run.hpp"
+#include "cluster/upgrades.hpp"
 #include "model/description.hpp"
 #include "output/archive.hpp"
 #include "output/archive_chain.hpp"
@@ -75,10 +76,22 @@ struct ArchiveOptions {
   std::string out;
 };
 
+/// A cluster first recomputes any lost part of the history. That of an earlier release may be beyond it.
+OpenedRun open_to_archive(const SourceOptions& source) try {
+  return OpenedRun(source, /*with_history=*/true);
+} catch (const std::runtime_error& error) {
+  if (std::string_view(error.what()).find("cannot be recomputed") == std::string_view::npos) throw;
+  OpenedRun run(source);
+  const RunDefinition& definition = run.saved()->definition();
+  if (!is_of_earlier_release(definition, definition.first_step() + 1)) throw;
+  return run;
+}
+
 void archive(const ArchiveOptions& options) {
   create_only_private_files();
-  OpenedRun run(options.source, /*with_history=*/true);
+  OpenedRun run = open_to_archive(options.source);
   const Manifest& state = run.saved()->state(options.step);
+  const std::optional<uint64_t> last_lost = run.saved()->forgo_lost_history(state.id.step);
   EarlierArchives earlier;
   if (run.on_cluster() && run.saved()->definition().has_job_origin())
     earlier.likeliest = latest_beside_job(options.source.place.cluster);
@@ -88,6 +101,14 @@ void archive(const ArchiveOptions& options) {
       "--from {3}`.\n",
       state.id.step, state.agents, state.digest.hex(), options.out);
   run.report_faults();
+  if (last_lost) {
+    throw std::runtime_error(
+        fmt::format("step {} is archived, but without the observables up to step {}: a part of that history "
+                    "is lost, and an "
+                    "earlier release computed it. If its files come back, or `halo resume` can recompute it, "
+                    "archive again",
+                    state.id.step, *last_lost));
+  }
   require_all_rows(written);
 }
 
