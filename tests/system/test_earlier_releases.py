@@ -105,9 +105,11 @@ def test_the_structs_of_the_libraries_still_fit(stored, model):
 
 
 @only("ae355da-archives")
-def test_a_model_that_clang_has_built_keeps_the_order_of_its_draws(stored):
+@pytest.mark.parametrize("added", ["", "static_assert(__clang__);\n"], ids=["as it was", "only for clang"])
+def test_a_model_that_clang_has_built_keeps_the_order_of_its_draws(stored, added):
+    """g++ has that order by now, so the digest alone does not tell which compiler is taken."""
     name, source = "archives/two_draws", stored / "sources/two_draws.cpp"
-    source.write_text(source.read_text() + "static_assert(__clang__);\n")  # g++ has that order by now
+    source.write_text(source.read_text() + added)
     words = ["--from", stored / name, *further(stored, name)]
     assert halo("reference", source, *words).done["digest"] == stored.expected[name]["further"]
     halo("migrate", stored / name, source)

@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import shlex
 import shutil
 import signal
 import subprocess
@@ -24,6 +25,7 @@ from harness import (
     start_run,
     wait_until,
 )
+from networks import needs_root
 from small_model import write_model
 
 SMALL = Scenario("epidemic", 30)
@@ -50,6 +52,20 @@ def run_in(parent, scenario, *options):
     outcome = halo("run", *scenario.arguments(), "--dir-in", parent, "--threads=1", "--json", *options)
     assert outcome.done["digest"] == reference(scenario).done["digest"]
     return Path(outcome.events("folder")[0]["dir"]), found_by(outcome)
+
+
+@needs_root
+def test_a_read_only_run_is_reused_and_warns_of_a_spelling_that_it_cannot_note(run_dir):
+    first = run(SMALL, run_dir, "--reuse")
+    mount = f'mount --bind -o ro {shlex.quote(str(run_dir))} {shlex.quote(str(run_dir))}; exec "$@"'
+    read_only = ("unshare", "--mount", "sh", "-ec", mount, "sh")
+    as_before = run(SMALL, run_dir, "--reuse", prefix=read_only)
+    respelt = run(SMALL, run_dir, "--reuse", "--set=scale=1", prefix=read_only)
+    for again in (as_before, respelt):
+        assert (found_by(again), again.done["digest"]) == ("finished", first.done["digest"])
+    assert not as_before.events("warning")
+    (warning,) = respelt.events("warning")
+    assert "cannot note" in warning["text"] and "'scale'" in warning["text"]
 
 
 def test_a_finished_run_is_reported_and_not_computed_again(run_dir):

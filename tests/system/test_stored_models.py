@@ -28,8 +28,8 @@ struct Dish {
 };
 HALO_MODEL(Dish, Cell)
 """
-# It shows which compiler built the model.
-BY_COMPILER = "self.move_by(0.1 * __GNUC__ * self.random_direction());"
+# It shows which compiler built the model, and in which order that makes two draws.
+BY_COMPILER = "self.move_by(0.1 * __GNUC__ * self.normal() * self.random_direction());"
 
 
 def write(file, text):
