@@ -118,4 +118,41 @@ The first form used the origin's own seed there, and so tried a past that never 
 So each changed parameter is set back by itself, and both run from the branch's first state. Most part in the first step, which ends the check. One that does not, and that changes the past, is refused.
 
 **What is left.** A dose by age that comes again in the branch is, as a program, the same as a process with a period; the new value holds from the branch on, as the manual says.
-A dose that is edited in the rule's text has the origin's plug-in as its control, and to name a model is how a user avoids running that. A past that cannot be computed again shows nothing, and to ask there refused untreated arms. A state that the client cannot hold is not tried: to ask would refuse every branch of a cluster-sized run.
+
+## What cannot be tried is asked
+
+Three things still passed with no trial: an edit of a rule's text, an idle parameter whose past could not be computed, and any parameter of a state that was too large.
+To ask in all of them had been tried or weighed, and refused ordinary arms. But the two halves of the test differ. That a change *did not act* in the past takes the whole past. That it *does act* in the branch takes one witness, which a sample can be.
+So each change now needs one of the two proofs, and the work went into finding witnesses.
+
+**An edit** is one more change, tried with the origin's values.
+
+| Its control | |
+| --- | --- |
+| None: the edit must leave the past as it was | Refuses every second phase, such as a faster growth. It is kept for when there is no control |
+| The origin's plug-in, always | Runs a stranger's code, though a model was named |
+| The same, confined | The engine needs far more of the kernel than a `setup` does, and the child has the cluster's key in its memory. Not built |
+| **The origin's plug-in, if the user's cache has those very bytes, or it is shipped** | Chosen: whoever edits a model has usually built it |
+
+Equal machine code, as after an edit of a comment, needs no trial. Only states and endings are witnesses for an edit, since a new observable would hide a dose.
+
+**A large state** is cut into boxes, which are read one at a time. The first ones take many steps, for a late effect, and the others four, for a rare one, up to 2^28 updates in all. A failure in a box is no witness,
+since its agents lack neighbours. Nor is a shortage of memory, which used to count as a difference. A change that is seen in a declared treatment's schedule or dose needs no state at all.
+
+**An idle parameter with no past** was the case of the untreated arm: a duration does nothing where the dose is 0.
+
+| Option | |
+| --- | --- |
+| Keep the first state in every archive of an import | Exact, but doubles the archive, and helps no archive that exists, nor a chain of jobs |
+| Keep a small one with the model | Every import would pay for it, and large ones would still be open |
+| Try it with each other parameter switched on in turn | A model with several routes then excuses a dose by the route that was not taken |
+| **Try it with the origin's other values, and switch zeros on only to compare declared schedules** | Chosen |
+
+With the origin's other values it is as if the user had made two branches at one step, each of which passes.
+
+**Two zeros.** An independent test set both factors of a past dose to 0, and each was idle beside the other, in the past too. The idle ones are now also set back one after another, which ends at the origin's values.
+
+**The cost.** Some harmless branches are asked. From an archive of an import: a parameter that does nothing in the arm, with the origin's values or its own, and sets no schedule. An edit that changes the past, if CMake, another user or
+another release built the origin. Any parameter of a rule, if the grids are too large to try or the model declares outside calls. An edit that is idle at first now has the past computed again.
+
+**What is left** is the limit of the test itself. A change that acts in the branch holds from there on, even if it would also have given a dose before, and an edit is not split into its lines.

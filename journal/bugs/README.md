@@ -614,6 +614,13 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [old-archive-takes-any-source.md](old-archive-takes-any-source.md) | An old archive took any source |
 | [old-plugin-with-threads-is-not-read.md](old-plugin-with-threads-is-not-read.md) | An old plug-in with a thread or a shared library could not be read |
 | [old-run-goes-on-without-its-library.md](old-run-goes-on-without-its-library.md) | A run of 0.2.0 went on without its library |
+| [branch-misses-dose-in-edited-rule.md](branch-misses-dose-in-edited-rule.md) | A branch missed a dose that was edited in a rule |
+| [branch-of-an-archived-import-misses-dose.md](branch-of-an-archived-import-misses-dose.md) | A branch of an archived import missed a dose |
+| [branch-too-large-to-try-misses-dose.md](branch-too-large-to-try-misses-dose.md) | A branch that was too large to try missed a dose |
+| [control-with-two-zeros-keeps-its-dose.md](control-with-two-zeros-keeps-its-dose.md) | A control with two zeros kept its dose |
+| [branch-of-a-continued-import-misses-dose.md](branch-of-a-continued-import-misses-dose.md) | A branch of a continued import missed a dose |
+| [old-run-goes-on-without-its-cmake-library.md](old-run-goes-on-without-its-cmake-library.md) | A run of 0.2.0 went on without its CMake project's library |
+| [upgraded-run-with-lost-history-cannot-be-archived.md](upgraded-run-with-lost-history-cannot-be-archived.md) | An upgraded run that had lost its history could not be archived |
 | [old-run-goes-on-without-late-option.md](old-run-goes-on-without-late-option.md) | An old run went on without an option that mattered later |
 | [old-run-with-a-table-cannot-resume.md](old-run-with-a-table-cannot-resume.md) | A run of 0.2.0 with a table could not be resumed |
 | [old-run-with-dead-twin-goes-on.md](old-run-with-dead-twin-goes-on.md) | An old run went on after one of two twins had died |

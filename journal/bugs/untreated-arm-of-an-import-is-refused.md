@@ -10,4 +10,4 @@
 
 **Test.** `tests/cases/archives/untreated_arm_of_an_import_is_refused.py`.
 
-**Cost.** A dose that only the imported agents got is missed, which is an open case.
+**Cost.** A dose that only the imported agents got was missed, until [a later fix](branch-of-an-archived-import-misses-dose.md).

@@ -52,3 +52,9 @@ continuation, and the death of one of the two agents before the last step, and i
 
 This is no proof that there is no fix. An id can only come twice if a newborn gets one of the first state's, so each node could hold all those ids, and look up every birth. That would fail exactly the wrong runs.
 It takes 16 bytes on every node for each agent of the whole first state, and a new path for them to the nodes and their restores. It has not been tried.
+
+## An archive cannot tell
+
+For a run's folder the steps are now [computed again](old-run-with-dead-twin-goes-on.md). For an archive no test can exist. We had 1c83617 import two files, with a model in which only founders divide, and all old cells die in the next step.
+One file was an export with the same seed, and the other the same with new ids for the children. Only the first run had ids twice, in step 6. The archives of step 8 have the same digest and the same observables, and
+differ in what they were given only by the hash of a file that is gone. So whatever refuses the one refuses the other, and with it the archives of ordinary imports.
