@@ -136,8 +136,9 @@ So each change now needs one of the two proofs, and the work went into finding w
 
 Equal machine code, as after an edit of a comment, needs no trial. Only states and endings are witnesses for an edit, since a new observable would hide a dose.
 
-**A large state** is cut into boxes, which are read one at a time. The first ones take many steps, for a late effect, and the others four, for a rare one, up to 2^28 updates in all. A failure in a box is no witness,
-since its agents lack neighbours. Nor is a shortage of memory, which used to count as a difference. A change that is seen in a declared treatment's schedule or dose needs no state at all.
+**A large state** is cut into boxes, which are read one at a time. The first ones take many steps, for a late effect, and the others four, for a rare one, up to 2^25 updates in all.
+The first form stepped them on the engine, which holds whole grids, and so asked about every parameter of a large `clustering`. The reference holds only a box's voxels. Substances cannot advance there, so their rates and the agents' deposits are compared. A failure in a box is no witness,
+since its agents lack neighbours: every box of `cortex` broke a link. Such a box is tried again, and sheds a layer in each step. Nor is a shortage of memory, which used to count as a difference. A change that is seen in a declared treatment's schedule or dose needs no state at all.
 
 **An idle parameter with no past** was the case of the untreated arm: a duration does nothing where the dose is 0.
 
@@ -153,6 +154,6 @@ With the origin's other values it is as if the user had made two branches at one
 **Two zeros.** An independent test set both factors of a past dose to 0, and each was idle beside the other, in the past too. The idle ones are now also set back one after another, which ends at the origin's values.
 
 **The cost.** Some harmless branches are asked. From an archive of an import: a parameter that does nothing in the arm, with the origin's values or its own, and sets no schedule. An edit that changes the past, if CMake, another user or
-another release built the origin. Any parameter of a rule, if the grids are too large to try or the model declares outside calls. An edit that is idle at first now has the past computed again.
+another release built the origin. Any parameter of a rule, if the model declares outside calls. A reaction's rate, if the state is too large. An edit that is idle at first now has the past computed again.
 
 **What is left** is the limit of the test itself. A change that acts in the branch holds from there on, even if it would also have given a dose before, and an edit is not split into its lines.

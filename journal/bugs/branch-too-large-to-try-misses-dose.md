@@ -10,4 +10,4 @@
 
 **Test.** `tests/cases/archives/branch_too_large_to_try_misses_dose.py`, and `tests/system/test_treatments.py`.
 
-**Cost.** The client reads at least one window, of about 100,000 agents. With grids that are too large, or outside calls, any parameter of a rule is asked about.
+**Cost.** The client reads at least one window, of some 10,000 agents and voxels. A parameter that no window shows, such as a reaction's rate, is asked about. So is any of a rule, if the model declares outside calls.

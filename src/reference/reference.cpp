@@ -114,7 +114,7 @@ void Reference::step_within(const std::vector<Box>& boxes, std::span<const doubl
   Founders newcomers(*this);
   add_agents(*model_, seed_, moment_, part_, newcomers);
   ledger_.births += newcomers.added;
-  advance_substances(world, *substances_, moment_, grids_);
+  if (part_ == std::vector{model_->domain.box()}) advance_substances(world, *substances_, moment_, grids_);
   for (PlainGrid& grid : grids_) grid.step(world, moment_);
   if (!world.readings.empty()) {
     feedback.observe(observed.empty() ? std::span<const double>(observations_.numbers()) : observed);

@@ -29,7 +29,8 @@ class Reference {
   /// Starts at step 0, with no agents and with grids of zeros.
   Reference(ModelPtr model, Seed seed, PlainSearch search = PlainSearch::cells);
   /// Holds only what starts in `part`, which are boxes that do not overlap. What happens within reach of
-  /// their edges is then wrong, and it is for the caller to look no farther out than is right.
+  /// their edges is then wrong, and it is for the caller to look no farther out than is right. Substances
+  /// advance only in the whole world.
   Reference(ModelPtr model, Seed seed, std::vector<Box> part);
 
   /// Makes the first state: the grids, and with `agents` the model's own population. Throws ModelFailure.
@@ -59,6 +60,10 @@ class Reference {
   /// Valid until the state changes. If only a part is held, it has no voxels: ask grid() for them.
   ChunkView state() const;
   const PlainGrid& grid(uint32_t index) const { return grids_[index]; }
+  /// What agents have given to a voxel of a substance, and taken from it, since it last advanced.
+  std::pair<double, double> take_deposits(uint32_t grid, Voxel voxel) {
+    return grids_[grid].take_deposits(voxel);
+  }
   Digest digest() const { return digest_of(model_->world, state()); }
 
  private:

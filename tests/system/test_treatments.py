@@ -408,6 +408,34 @@ def test_a_state_that_is_too_large_to_try_is_tried_in_windows(run_dir, tmp_path)
     assert "'dose' is not seen" in halo(*words, "--set=dose=10", code=2).errors
 
 
+def test_a_window_may_cut_through_links(run_dir):
+    """Neither three of its states fit in that memory, nor the past."""
+    run(Scenario("cortex", 300, "scale=0.2"), run_dir)
+    words = ["--from", run_dir, "--steps=301", "--memory-limit=64MiB", "--set=waver=0.3"]
+    halo("observe", "--only-check", *words)
+
+
+def test_grids_that_are_too_large_to_try_are_tried_in_windows_too(run_dir, tmp_path):
+    names = ["dose", "given", "spread", "decay"]
+    source = write_model(
+        tmp_path,
+        members="halo::Substance drug; halo::Grid scent;"
+        + "".join(f"double {name} = 0.001;" for name in names)
+        + "void parameters(halo::Parameters& list) {"
+        + "".join(f'list.add("{name}", {name}, {{0, 1}}, "");' for name in names)
+        + "}",
+        setup="""drug = world.substance({.name = "drug", .voxels = 4, .decay = decay});
+            scent = world.grid({.name = "scent", .voxels = 100, .diffusion = spread});""",
+        rule="""if (self->age++ == 0) self->drug += dose;
+            self.produce(drug, given); self.secrete(scent, 1);""",
+        **AGEING,
+    )
+    run(Scenario(source, 2), run_dir)
+    words = ["observe", "--only-check", "--from", run_dir, "--steps=9", "--memory-limit=200MiB"]
+    for name in names:
+        halo(*words, f"--set={name}=0.002", code=2 * (name == "dose"))
+
+
 def test_a_model_that_may_not_be_tried_is_asked_about_a_parameter_of_its_rules(run_dir, tmp_path):
     source = ageing_model(
         tmp_path,

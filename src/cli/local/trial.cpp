@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <cmath>
 #include <csignal>
 
 #include "cluster/memory.hpp"
@@ -12,13 +11,6 @@
 
 namespace halo::cli {
 namespace {
-
-/// The process ends unless this is called again in time. A rule that sleeps uses no processor.
-void allow_step_of(uint64_t updates) {
-  const auto seconds = static_cast<unsigned>(30 + updates / 2000);
-  ApartOutput::show_progress(seconds);
-  alarm(20 * seconds);
-}
 
 std::function<Bytes()> copies_of(const std::optional<std::vector<Bytes>>& chunks) {
   if (!chunks) return nullptr;
@@ -29,6 +21,13 @@ std::function<Bytes()> copies_of(const std::optional<std::vector<Bytes>>& chunks
 
 }  // namespace
 
+// A rule that sleeps uses no processor.
+void allow_step_of(uint64_t updates) {
+  const auto seconds = static_cast<unsigned>(30 + updates / 2000);
+  ApartOutput::show_progress(seconds);
+  alarm(20 * seconds);
+}
+
 TrialRoom::TrialRoom(const World& world, uint64_t agents, MachineShare share)
     : most_bytes_(memory_budget(share.memory_bytes != 0 ? share.memory_bytes : usable_memory_bytes())),
       agents_(agents) {
@@ -36,15 +35,9 @@ TrialRoom::TrialRoom(const World& world, uint64_t agents, MachineShare share)
   for (const GridSettings& grid : world.grids) voxels_ += VoxelRange{{}, grid.voxels}.count();
   uint64_t agent_bytes = 0;
   for (const Schema& kind : world.kinds) agent_bytes = std::max<uint64_t>(agent_bytes, kind.bytes);
-  agent_bytes_ = static_cast<double>(agent_bytes + bytes_beside_fields);
-  grid_bytes_ = grid_memory_bytes(world);
+  state_bytes_ = static_cast<double>(agents * (agent_bytes + bytes_beside_fields)) + grid_memory_bytes(world);
   threads_ = std::min<uint64_t>(share.threads != 0 ? share.threads : usable_cores(),
                                 1 + updates_in_step(agents) / updates_for_a_thread);
-}
-
-uint64_t TrialRoom::agents_in_each_of(int states) const {
-  const double bytes = static_cast<double>(most_bytes_) / states - grid_bytes_;
-  return static_cast<uint64_t>(std::ceil(std::max(bytes, 0.0) / agent_bytes_));
 }
 
 TrialStart start_at(const std::shared_ptr<SavedRun>& run, const Manifest& state, const ModelPtr& model) {

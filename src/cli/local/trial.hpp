@@ -24,9 +24,8 @@ class TrialRoom {
   TrialRoom(const World& world, uint64_t agents, MachineShare share);
 
   /// Whether so many states may fit in its memory at once.
-  bool holds(int states) const { return agents_ < agents_in_each_of(states); }
-  /// How many agents each of so many states may have, beside its whole grids.
-  uint64_t agents_in_each_of(int states) const;
+  bool holds(int states) const { return states * state_bytes_ < static_cast<double>(most_bytes_); }
+  uint64_t most_bytes() const { return most_bytes_; }
   /// Of agents and voxels, in a step with so many agents. Even an empty step counts for some.
   uint64_t updates_in_step(uint64_t agents) const { return std::max<uint64_t>(agents + voxels_, 256); }
 
@@ -34,7 +33,7 @@ class TrialRoom {
   friend class Trial;
 
   uint64_t voxels_ = 0, most_bytes_ = 0, agents_ = 0;
-  double agent_bytes_ = 0, grid_bytes_ = 0;
+  double state_bytes_ = 0;
   size_t threads_ = 1;
 };
 
@@ -52,6 +51,9 @@ class Trial : public UnsavedRun {
   uint64_t updates = 0, most_agents = 0;
   uint64_t observed = 0;  ///< a checksum of all observables so far
 };
+
+/// In a trial's process, which ends unless this is called again in time.
+void allow_step_of(uint64_t updates);
 
 /// What `trials` returns in a child process. Nothing if it throws, crashes, or does not end a step.
 std::optional<std::string> try_apart(const std::function<std::string()>& trials);

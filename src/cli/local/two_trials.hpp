@@ -27,7 +27,6 @@ class TwoTrials {
 
   Trial ours, theirs;
   Agreement agreement;
-  bool have_both_failed = false;
 
  private:
   uint64_t steps_ = 0;
@@ -47,14 +46,14 @@ class StepsToCome {
   StepsToCome(std::shared_ptr<SavedRun> run, const Manifest& state, ModelPtr model, Seed seed,
               const TrialRoom& room);
 
-  /// Whether the change is seen to have an effect up to that step, and within those updates.
+  /// Whether the change is seen to have an effect up to that step. The whole state gets those updates.
   bool show_effect(const ModelChange& change, uint64_t last_step, uint64_t most_updates);
 
  private:
-  enum class Seen : char { no_effect, effect, failure, too_little_memory };
-  Seen compare(const ModelChange& change, const TrialStart& start, uint64_t last_step,
-               uint64_t most_updates) const;
-  bool windows_show_effect(const ModelChange& change, uint64_t last_step, uint64_t most_updates) const;
+  /// Nothing if memory runs out.
+  std::optional<bool> whole_shows_effect(const ModelChange& change, uint64_t last_step,
+                                         uint64_t most_updates) const;
+  bool windows_show_effect(const ModelChange& change, uint64_t last_step) const;
 
   std::shared_ptr<SavedRun> run_;
   const Manifest& state_;
