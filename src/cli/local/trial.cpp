@@ -12,13 +12,6 @@
 namespace halo::cli {
 namespace {
 
-/// The process ends unless this is called again in time. A rule that sleeps uses no processor.
-void allow_step_of(uint64_t updates) {
-  const auto seconds = static_cast<unsigned>(30 + updates / 2000);
-  ApartOutput::show_progress(seconds);
-  alarm(20 * seconds);
-}
-
 std::function<Bytes()> copies_of(const std::optional<std::vector<Bytes>>& chunks) {
   if (!chunks) return nullptr;
   return [&all = *chunks, next = size_t{0}]() mutable {
@@ -27,6 +20,13 @@ std::function<Bytes()> copies_of(const std::optional<std::vector<Bytes>>& chunks
 }
 
 }  // namespace
+
+// A rule that sleeps uses no processor.
+void allow_step_of(uint64_t updates) {
+  const auto seconds = static_cast<unsigned>(30 + updates / 2000);
+  ApartOutput::show_progress(seconds);
+  alarm(20 * seconds);
+}
 
 TrialRoom::TrialRoom(const World& world, uint64_t agents, MachineShare share)
     : most_bytes_(memory_budget(share.memory_bytes != 0 ? share.memory_bytes : usable_memory_bytes())),
