@@ -105,6 +105,14 @@ def test_an_export_that_is_killed_while_it_writes_its_trees_leaves_nothing(tmp_p
     assert not list((tmp_path / "trees").iterdir())
 
 
+def test_many_threads_write_trees_within_a_low_limit_on_open_files(tmp_path, run_dir):
+    run(Scenario("network", 20), run_dir)
+    slow_disk = ("strace", "-fo", "/dev/null", "--trace=fsync", "--inject=fsync:delay_enter=20000")
+    words = ["export", run_dir, "--format", "swc", "--out", tmp_path / "trees", "--threads=64"]
+    halo(*words, prefix=(*slow_disk, "prlimit", "--nofile=64"))
+    assert [path.suffix for path in (tmp_path / "trees").iterdir()] == [".swc"] * 400
+
+
 def test_recorded_rows_are_exported_as_the_same_bytes_on_any_layout_and_at_any_time(tmp_path):
     exports = []
     for name, options in {"a": ["--save-every=5"], "b": ["--save-every=7", "--block-agents=50"]}.items():
