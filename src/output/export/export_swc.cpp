@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <sys/resource.h>
 
+#include <atomic>
 #include <cmath>
 #include <deque>
 #include <fstream>
@@ -90,6 +92,13 @@ std::string swc_of(std::span<const Joint> joints, const Domain& domain) {
   return text;
 }
 
+/// Each has a file open. Nameless files may take half of those that are allowed, and the run's shards more.
+size_t writers_among(const Workers& workers) {
+  rlimit most_open{};
+  getrlimit(RLIMIT_NOFILE, &most_open);
+  return std::clamp<rlim_t>(most_open.rlim_cur / 8, 1, workers.threads());
+}
+
 class TreeFile {
  public:
   /// Leaves only the naming to be done.
@@ -138,7 +147,7 @@ Written export_swc(SavedRun& run, const ExportOrder& order, Workers& workers) {
     const size_t first = files.size();
     files.resize(first + batch.size());
     pending.resize(files.size());
-    workers.for_each(batch.size(), [&](size_t index, size_t) {
+    const auto write_tree = [&](size_t index) {
       std::vector<Joint>& tree = batch[index];
       if (std::ranges::any_of(tree, [](const Joint& joint) { return std::isnan(joint.diameter); }))
         refuse_unsized(model.world, order);
@@ -146,6 +155,10 @@ Written export_swc(SavedRun& run, const ExportOrder& order, Workers& workers) {
       require_exported_if_there(path_of(tree));
       const std::string points = swc_of(tree, model.domain);
       pending[first + index] = &files[first + index].write(path_of(tree), heading + seal_of(points) + points);
+    };
+    std::atomic<size_t> next = 0;
+    workers.for_each(writers_among(workers), [&](size_t, size_t) {
+      for (size_t index = next++; index < batch.size(); index = next++) write_tree(index);
     });
     for (const std::vector<Joint>& tree : std::exchange(batch, {})) leftovers.erase(path_of(tree));
     batch_joints = 0;
