@@ -496,6 +496,9 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [upgraded-chain-refuses-its-image.md](upgraded-chain-refuses-its-image.md) | An upgraded chain refused its own image |
 | [hdf5-reader-is-not-confined.md](hdf5-reader-is-not-confined.md) | The HDF5 reader had the user's rights |
 | [recorded-exports-differ-in-bytes.md](recorded-exports-differ-in-bytes.md) | Streams and VTKHDF files of the same rows differed |
+| [chain-mixes-two-releases.md](chain-mixes-two-releases.md) | A chain of jobs took rows that another release had computed |
+| [repeated-chain-fetches-old-steps.md](repeated-chain-fetches-old-steps.md) | A repeated chain fetched the steps that the earlier one had left |
+| [swc-export-runs-out-of-files.md](swc-export-runs-out-of-files.md) | An SWC export on many threads ran out of open files |
 | [killed-swc-export-leaves-drafts.md](killed-swc-export-leaves-drafts.md) | A killed SWC export left `.partial` trees |
 | [lanes-traced-with-seed-zero-never-start.md](lanes-traced-with-seed-zero-never-start.md) | A rule on lanes was traced with the seed 0, and never ended |
 | [list-of-64-bit-numbers-is-refused.md](list-of-64-bit-numbers-is-refused.md) | List of 64 bit numbers is refused |

@@ -10,4 +10,4 @@
 
 **Test.** `tests/system/test_diff_verify_and_check.py`.
 
-**Cost.** One more copy of a step's rows in memory. The rows of a *state* still come in no set order, as files.md says: that would take a sort of all agents.
+**Cost.** One more copy of a step's rows in memory. The rows of a *state* still come in no set order, as files.md says: no release has promised one, and it would take a sort of all agents.

@@ -6,8 +6,8 @@
 
 **Cause.** Any archive of an earlier release with equal sources belonged to the chain.
 
-**Fix.** It does not if the jobs can be traced back to the first without it. Where an archive between has been deleted, the sources still decide.
+**Fix.** It does not if the jobs can be traced back to the first without it. That left a gap, and [the plug-ins now decide](chain-mixes-two-releases.md).
 
 **Test.** `tests/cases/jobs/repeated_chain_takes_rows_of_old_release.py`.
 
-**Cost.** The chain's indexes are read when such an archive is tried.
+**Cost.** None is left.

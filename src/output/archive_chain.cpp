@@ -5,8 +5,6 @@
 #include <set>
 
 #include "cluster/identity.hpp"
-#include "model/description.hpp"
-#include "model/rebuild.hpp"
 #include "output/archive.hpp"
 
 namespace halo {
@@ -26,9 +24,21 @@ std::set<fs::path> archives_beside(const std::vector<fs::path>& paths) {
   return found;
 }
 
-bool goes_on_from(const RunDefinition& run, const SavedRun& archive) {
-  const SavedStep& last = archive.metadata().last_saved();
-  return last.step() == run.first_step() && last.digest() == run.import_hash();
+/// Those of the earlier jobs, and then the run's own.
+std::vector<Upgrade> upgrades_of_chain(const RunDefinition& run) {
+  const JobOrigin& chain = run.job_origin();
+  std::vector<Upgrade> all(chain.upgrades().begin(), chain.upgrades().end());
+  const uint64_t first_own = run.first_step() > chain.step() ? run.first_step() + 1 : 0;
+  for (const Upgrade& own : run.upgrades())
+    all.emplace_back(own).set_first_step(std::max(own.first_step(), first_own));
+  return all;
+}
+
+std::string plugin_of_step(const RunDefinition& run, uint64_t step) {
+  for (const Upgrade& upgrade : upgrades_of_chain(run)) {
+    if (step < upgrade.first_step()) return upgrade.earlier_model_hash();
+  }
+  return run.model_hash();
 }
 
 }  // namespace
@@ -39,6 +49,29 @@ std::string identity_of(const RunDefinition& run) {
 
 fs::path latest_beside_job(const fs::path& cluster_file) {
   return fs::canonical(cluster_file).parent_path().parent_path() / "latest";
+}
+
+void note_upgrades_of_chain(const RunDefinition& earlier, RunDefinition& run) {
+  auto& noted = *run.mutable_job_origin()->mutable_upgrades();
+  noted.Clear();
+  for (Upgrade& upgrade : upgrades_of_chain(earlier)) {
+    if (upgrade.first_step() <= run.first_step()) noted.Add(std::move(upgrade));
+  }
+  const std::string last_plugin = plugin_of_step(earlier, run.first_step());
+  if (last_plugin == run.model_hash()) return;
+  Upgrade& upgrade = *noted.Add();
+  upgrade.set_first_step(run.first_step() + 1);
+  upgrade.set_earlier_model_hash(last_plugin);
+}
+
+uint64_t first_step_by_other_plugins(const RunDefinition& one, const RunDefinition& other) {
+  std::set<uint64_t> changes{0};
+  for (const RunDefinition* run : {&one, &other}) {
+    for (const Upgrade& upgrade : upgrades_of_chain(*run)) changes.insert(upgrade.first_step());
+  }
+  const auto first = std::ranges::find_if(
+      changes, [&](uint64_t step) { return plugin_of_step(one, step) != plugin_of_step(other, step); });
+  return first == changes.end() ? UINT64_MAX : *first;
 }
 
 ArchiveChain::ArchiveChain(SavedRun& run, const fs::path& likeliest)
@@ -66,38 +99,14 @@ void ArchiveChain::add_neighbours() {
   paths_.insert(paths_.end(), found.rbegin(), found.rend());
 }
 
-/// It is, if the jobs can be traced back to the chain's first, and none has made `archive`.
-bool ArchiveChain::is_known_not_to_descend_from(const SavedRun& archive) const {
-  const std::set<fs::path> paths = archives_beside(paths_);
-  for (RunDefinition job = run_.definition(); job.first_step() != job.job_origin().step();) {
-    std::optional<RunDefinition> earlier;
-    for (const fs::path& path : paths) {
-      if (!path.filename().string().starts_with(fmt::format("step-{}", job.first_step()))) continue;
-      const std::unique_ptr<SavedRun> link = open_archive_if_readable(path);
-      if (!link || !goes_on_from(job, *link) || link->definition().first_step() >= job.first_step()) continue;
-      if (link->metadata().id() == archive.metadata().id()) return false;
-      earlier = link->definition();
-    }
-    if (!earlier) return false;
-    job = *earlier;
-  }
-  return true;
-}
-
 bool ArchiveChain::belongs(SavedRun& archive) const {
   const RunDefinition &own = run_.definition(), &other = archive.definition();
-  if (!other.has_recording()) return false;
+  if (!other.has_recording() || first_step_by_other_plugins(own, other) == 0) return false;
   RunIdentity::Parts parts = RunIdentity::chain();
   parts.insert(RunIdentity::Part::recording);
   if (other.model_hash() == own.model_hash())
     return compare(RunIdentity::of_chain(other), RunIdentity::of_chain(own), parts).is_same();
-  // A chain's plug-in changes only when it has to be built again for a later release.
-  if (is_for_this_release(description_of_run(archive.stored_model()))) return false;
-  if (goes_on_from(own, archive)) {
-    parts.erase(RunIdentity::Part::code);  // The job that went on from it has settled that.
-  } else if (is_known_not_to_descend_from(archive)) {
-    return false;  // That release may have computed other rows from the same sources.
-  }
+  parts.erase(RunIdentity::Part::code);  // The job that changed the plug-in has settled that.
   return compare(RunIdentity::of_chain(other, archive.stored_model()),
                  RunIdentity::of_chain(own, run_.stored_model()), parts)
       .is_same();

@@ -15,8 +15,16 @@ std::string identity_of(const RunDefinition& run);
 /// `latest` of the folder whose job has this cluster file, wherever that folder has been moved.
 std::filesystem::path latest_beside_job(const std::filesystem::path& cluster_file);
 
-/// The archives that may have rows of one run. They are found through its definition, so every writer of an
-/// archive finds them, and are opened only as they are needed.
+/// Notes which plug-ins have computed the steps up to the first of `run`, which goes on from an archive of
+/// `earlier`. Its `model_hash` must be set.
+void note_upgrades_of_chain(const RunDefinition& earlier, RunDefinition& run);
+
+/// The first step that two chains have computed with different plug-ins, or UINT64_MAX. From there on their
+/// rows may differ, since a release can give other results from the same sources.
+uint64_t first_step_by_other_plugins(const RunDefinition& one, const RunDefinition& other);
+
+/// The archives that may have rows of one run, up to that step. They are found through its definition, so
+/// every writer of an archive finds them, and are opened only as they are needed.
 class ArchiveChain {
  public:
   /// `likeliest` is tried first, unless it is empty. `run` must outlive this.
@@ -27,7 +35,6 @@ class ArchiveChain {
 
  private:
   void add_neighbours();
-  bool is_known_not_to_descend_from(const SavedRun& archive) const;
   bool belongs(SavedRun& archive) const;
 
   SavedRun& run_;

@@ -105,7 +105,8 @@ bool has_sound_archive(const fs::path& folder, const RunDefinition& run, uint64_
   return std::ranges::any_of(paths_in(folder), [&](const fs::path& path) {
     const auto archive = step_in_name(path) == step ? open_archive_if_readable(path) : nullptr;
     return archive && archive->metadata().last_saved().step() == step &&
-           identity_of(archive->definition()) == identity_of(run) && checker.is_sound(path);
+           identity_of(archive->definition()) == identity_of(run) &&
+           step < first_step_by_other_plugins(archive->definition(), run) && checker.is_sound(path);
   });
 }
 

@@ -310,9 +310,13 @@ ScenarioOptions going_on_from(const fs::path& archive, uint64_t steps) {
   return rest;
 }
 
-/// So that whoever archives the run, by whichever command, takes the chain's earlier rows along.
-void note_earlier_rows(const fs::path& archive, RunDefinition& run) {
+/// So that whoever archives the run, by whichever command, takes the chain's earlier rows along, and no
+/// others.
+void note_earlier_jobs(const fs::path& archive, Submission& submission) {
   const RunMetadata earlier = open(archive)->metadata();
+  RunDefinition& run = submission.definition;
+  note_model(submission.plugin, run);
+  if (run.has_job_origin()) note_upgrades_of_chain(earlier.definition(), run);
   if (!earlier.definition().has_recording()) return;
   run.mutable_job_origin()->set_recorded_from(earlier.recording().first_step());
   run.mutable_job_origin()->set_continued_archive(fs::canonical(archive).string());
@@ -334,7 +338,7 @@ Submission continue_run(const ScenarioOptions& asked, const ScenarioOptions& nam
   Submission submission = rest.prepare(printer);
   request.require_same_run(submission);
   *submission.definition.mutable_job_origin() = request.origin();
-  note_earlier_rows(latest, submission.definition);
+  note_earlier_jobs(latest, submission);
   return submission;
 }
 
@@ -375,7 +379,7 @@ Submission continue_from(const fs::path& archive, const RunDefinition& run, bool
   rest.clear_meter_reach();
   rest.clear_respelt();
   rest.MergeFrom(start);
-  note_earlier_rows(archive, rest);
+  note_earlier_jobs(archive, submission);
   return submission;
 }
 

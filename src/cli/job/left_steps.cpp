@@ -109,7 +109,7 @@ std::multimap<uint64_t, fs::path> spare_archives_of(const JobFolder& job) {
 }
 
 bool is_same_chain(const RunDefinition& one, const RunDefinition& other) {
-  return identity_of(one) == identity_of(other) &&
+  return identity_of(one) == identity_of(other) && first_step_by_other_plugins(one, other) == UINT64_MAX &&
          canonical_bytes(one.recording()) == canonical_bytes(other.recording());
 }
 
@@ -139,11 +139,7 @@ class LeftSteps {
   bool is_repeated(const RunMetadata& run) const {
     const RunDefinition& chain = latest_.has_definition() ? latest_.definition() : next_;
     RunDefinition own = run.definition();
-    // Two builds of a model may differ in their bits, so those of another must join on to `latest`.
-    const SavedStep& joint = latest_.last_saved();
-    if (latest_.has_definition() && (run.id() == latest_.id() || (own.first_step() == joint.step() &&
-                                                                  own.import_hash() == joint.digest())))
-      own.set_model_hash(chain.model_hash());
+    if (joins_on_to_latest(run)) own.set_model_hash(chain.model_hash());
     return is_same_chain(own, chain) && own.first_step() <= linked_ && last_saved_step(run) > linked_;
   }
 
@@ -180,6 +176,18 @@ class LeftSteps {
   }
 
  private:
+  /// Two builds of a model may differ in their bits, so the steps of another count only then. An equal state
+  /// is not enough: the chain may be repeated because of what that build has made of it.
+  bool joins_on_to_latest(const RunMetadata& run) const {
+    if (!latest_.has_definition()) return false;
+    if (run.id() == latest_.id()) return true;
+    const RunDefinition &own = run.definition(), &chain = latest_.definition();
+    const SavedStep& joint = latest_.last_saved();
+    const bool is_of_release_0_1 = !chain.has_job_origin();  // The job after that did not note its plug-in.
+    return own.first_step() == joint.step() && own.import_hash() == joint.digest() &&
+           (is_of_release_0_1 || joint.step() < first_step_by_other_plugins(own, chain));
+  }
+
   void tell_untold(SavedRun& run, uint64_t last) {
     const auto tell = [&](SavedStep saved) {
       const uint64_t told = std::max(told_, linked_);

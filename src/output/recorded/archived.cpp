@@ -148,6 +148,10 @@ class SegmentCollector {
     return segments_.back().id;
   }
 
+  uint64_t end_of_common_steps(const SavedRun& archive) const {
+    return first_step_by_other_plugins(run_.definition(), archive.definition());
+  }
+
   /// Takes the archive's rows from `first` until some are not sound, and returns the step that it has
   /// reached.
   uint64_t take_sound_start(SavedRun& archive, uint64_t first, uint64_t end, uint64_t& next) {
@@ -156,7 +160,7 @@ class SegmentCollector {
       next = std::min(next, held.recording().first_step());
       return first;
     }
-    end = std::clamp(progress_of(held), first, end);
+    end = std::clamp(std::min(progress_of(held), end_of_common_steps(archive)), first, end);
     for (const RecordedSegment& segment : segments_in(held.recording(), held.id(), first, end)) {
       const SavedRun::State* sound = checker_.sound_state(archive, segment.id);
       if (sound == nullptr) {
@@ -172,7 +176,8 @@ class SegmentCollector {
     const RunMetadata& held = archive.metadata();
     const std::vector<RecordedSegment> parts =
         segments_in(held.recording(), held.id(), own.first_step, own.last_step + 1);
-    if (held.id() != run_.metadata().id() || parts.empty() || parts[0].first_step != own.first_step)
+    if (held.id() != run_.metadata().id() || parts.empty() || parts[0].first_step != own.first_step ||
+        end_of_common_steps(archive) <= own.last_step)
       return false;
     std::vector<const SavedRun::State*> states;
     for (const RecordedSegment& part : parts) {
