@@ -499,6 +499,8 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [chain-mixes-two-releases.md](chain-mixes-two-releases.md) | A chain of jobs took rows that another release had computed |
 | [repeated-chain-fetches-old-steps.md](repeated-chain-fetches-old-steps.md) | A repeated chain fetched the steps that the earlier one had left |
 | [swc-export-runs-out-of-files.md](swc-export-runs-out-of-files.md) | An SWC export on many threads ran out of open files |
+| [migrated-chain-loses-killed-jobs-steps.md](migrated-chain-loses-killed-jobs-steps.md) | A migrated chain did not fetch the steps of its killed job |
+| [new-chain-takes-steps-of-an-edited-model.md](new-chain-takes-steps-of-an-edited-model.md) | A new chain took the steps of the model as it was before an edit |
 | [killed-swc-export-leaves-drafts.md](killed-swc-export-leaves-drafts.md) | A killed SWC export left `.partial` trees |
 | [lanes-traced-with-seed-zero-never-start.md](lanes-traced-with-seed-zero-never-start.md) | A rule on lanes was traced with the seed 0, and never ended |
 | [list-of-64-bit-numbers-is-refused.md](list-of-64-bit-numbers-is-refused.md) | List of 64 bit numbers is refused |

@@ -108,9 +108,13 @@ std::multimap<uint64_t, fs::path> spare_archives_of(const JobFolder& job) {
   return archives;
 }
 
-bool is_same_chain(const RunDefinition& one, const RunDefinition& other) {
-  return identity_of(one) == identity_of(other) && first_step_by_other_plugins(one, other) == UINT64_MAX &&
+bool has_same_identity(const RunDefinition& one, const RunDefinition& other) {
+  return identity_of(one) == identity_of(other) &&
          canonical_bytes(one.recording()) == canonical_bytes(other.recording());
+}
+
+bool is_same_chain(const RunDefinition& one, const RunDefinition& other) {
+  return has_same_identity(one, other) && first_step_by_other_plugins(one, other) == UINT64_MAX;
 }
 
 /// A run is there once for each folder that lists it.
@@ -139,8 +143,10 @@ class LeftSteps {
   bool is_repeated(const RunMetadata& run) const {
     const RunDefinition& chain = latest_.has_definition() ? latest_.definition() : next_;
     RunDefinition own = run.definition();
-    if (joins_on_to_latest(run)) own.set_model_hash(chain.model_hash());
-    return is_same_chain(own, chain) && own.first_step() <= linked_ && last_saved_step(run) > linked_;
+    const bool joins_on = joins_on_to_latest(run);
+    if (joins_on) own.set_model_hash(chain.model_hash());
+    return (joins_on ? has_same_identity(own, chain) : is_same_chain(own, chain)) &&
+           own.first_step() <= linked_ && last_saved_step(run) > linked_;
   }
 
   /// Such runs as the disks list them, the furthest first.
