@@ -248,7 +248,10 @@ void BatchJob::fall_back(const job::Task& task) {
     const bool is_own = task.series == job::own_series;
     const std::optional<std::filesystem::path> archive = archiver_->archive_of(task.series, task.step);
     const RunDefinition lost = is_own ? first_submission_.definition : archiver_->definition_of(task.run);
-    Submission rest = archive ? continue_from(*archive, lost, without_past_, printer_) : first_submission_;
+    // Only the archive that the job began with can be of an earlier release, and its model has been built.
+    const bool is_as_at_first = !archive || (is_own && needs_new_plugin(*archive));
+    Submission rest =
+        is_as_at_first ? first_submission_ : continue_from(*archive, lost, without_past_, printer_);
     rest.definition.set_wait_for_nodes(0);
     rest.replaces = task.run;
     if (!is_own && rest.definition.has_job_origin()) rest.definition.mutable_job_origin()->set_run(task.run);

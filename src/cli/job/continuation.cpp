@@ -369,6 +369,10 @@ void keep_for_requeue(const Submission& submission, const JobFolder& folder) {
   replace_file(kept_definition(folder), view_of(submission.definition.SerializeAsString()));
 }
 
+bool needs_new_plugin(const fs::path& archive) {
+  return !is_for_this_release(description_of_run(open(archive)->stored_model()));
+}
+
 Submission continue_from(const fs::path& archive, const RunDefinition& run, bool without_past,
                          EventPrinter& printer) {
   ScenarioOptions options = going_on_from(archive, run.steps());

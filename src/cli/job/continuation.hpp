@@ -24,6 +24,9 @@ Submission prepare_job(const ScenarioOptions& asked, const EngineOptions& engine
 /// For a job that begins a run, in case it is requeued before its first archive.
 void keep_for_requeue(const Submission& submission, const JobFolder& folder);
 
+/// Whether the archive's own is for an earlier release.
+bool needs_new_plugin(const std::filesystem::path& archive);
+
 /// For a job whose nodes have lost `run`: the rest of that run from its `archive`, with the same options.
 Submission continue_from(const std::filesystem::path& archive, const RunDefinition& run, bool without_past,
                          EventPrinter& printer);
