@@ -136,6 +136,7 @@ class LeftSteps {
         series_(results_, job.path.filename(), &owner) {
     if (const auto archive = open_archive_if_readable(results_ / "latest")) latest_ = archive->metadata();
     linked_ = std::max(next.first_step(), latest_.last_saved().step());
+    first_wanted_ = is_there(results_ / "latest") ? linked_ + 1 : linked_;
     std::ifstream(job.told_note()) >> told_;
   }
 
@@ -146,7 +147,7 @@ class LeftSteps {
     const bool joins_on = joins_on_to_latest(run);
     if (joins_on) own.set_model_hash(chain.model_hash());
     return (joins_on ? has_same_identity(own, chain) : is_same_chain(own, chain)) &&
-           own.first_step() <= linked_ && last_saved_step(run) > linked_;
+           own.first_step() <= linked_ && last_saved_step(run) >= first_wanted_;
   }
 
   /// Such runs as the disks list them, the furthest first.
@@ -168,16 +169,18 @@ class LeftSteps {
   }
 
   uint64_t linked_step() const { return linked_; }
+  uint64_t first_wanted_step() const { return first_wanted_; }
 
   /// Oldest first, so a step that cannot be read leaves `latest` before it.
   void archive_all(SavedRun run) {
     const uint64_t last = run.metadata().last_saved().step();
     for (const SaveId& save : saves_of(run.metadata())) {
-      if (save.step <= linked_ || (save.step != last && !keeps(run.definition(), save.step))) continue;
+      if (save.step < first_wanted_ || (save.step != last && !keeps(run.definition(), save.step))) continue;
       archive(run, run.state(save.step));
       if (save.step > next_stop_after(linked_)) continue;
       tell_untold(run, save.step);
       series_.link(linked_ = save.step, job_.drafts() / "latest", [] {});
+      first_wanted_ = linked_ + 1;
     }
   }
 
@@ -237,6 +240,7 @@ class LeftSteps {
   ArchiveSeries series_;
   RunMetadata latest_;  ///< as that was at first; empty if there was none
   uint64_t linked_ = 0, told_ = 0;
+  uint64_t first_wanted_ = 0;  ///< With no `latest`, the run's first step may be kept, and lack its archive.
   SoundFiles sound_files_;
   const ArchiveChecker checker_{.known = &sound_files_, .threads = usable_cores(), .after_each_read = [] {
                                   if (interruption() != Interruption::none)
@@ -411,7 +415,7 @@ bool fetch_left_steps(const fs::path& results, const FolderLock& owner, const Ru
     attempt([&] {
       if (!has_noted(job, next) && steps.repeated_runs(gather_files(job, UINT64_MAX, allocation)).empty())
         return;
-      const std::vector<fs::path> folders = gather_files(job, steps.linked_step() + 1, allocation);
+      const std::vector<fs::path> folders = gather_files(job, steps.first_wanted_step(), allocation);
       const std::vector<RunMetadata> runs = steps.repeated_runs(folders);
       for (const RunMetadata& run : runs) {
         if (attempt([&] { steps.archive_all(SavedRun::in_folders(folders, run)); })) break;
