@@ -61,11 +61,33 @@ bool JobFolder::is_shared(const std::filesystem::path& scratch) const {
           read_addresses().size() > 1);
 }
 
+std::vector<RunMetadata> runs_listed_in(const std::vector<std::filesystem::path>& folders) {
+  std::vector<RunMetadata> runs;
+  for (const MetadataFile& file : metadata_files_in(folders)) {
+    if (file.head().run() != forgotten_list) runs.push_back(run_in(file));
+  }
+  return runs;
+}
+
+std::vector<RunMetadata> runs_by_progress(const std::vector<std::filesystem::path>& folders) {
+  std::map<std::pair<uint64_t, uint64_t>, RunMetadata, std::greater<>> by_progress;
+  for (const RunMetadata& run : runs_listed_in(folders))
+    by_progress.emplace(std::pair(progress_of(run), run.id()), run);
+  std::vector<RunMetadata> runs;
+  for (auto& [key, run] : by_progress) {
+    // Release 0.2.0 did not note where a chain's rows begin.
+    const RunDefinition& own = run.definition();
+    if (own.has_recording() && own.has_job_origin() && !own.job_origin().has_recorded_from() &&
+        own.job_origin().step() < own.first_step())
+      run.mutable_definition()->mutable_job_origin()->set_recorded_from(own.job_origin().step());
+    runs.push_back(std::move(run));
+  }
+  return runs;
+}
+
 std::vector<job::Holding> holdings_in(const std::vector<std::filesystem::path>& data_folders) {
   std::vector<job::Holding> holdings;
-  for (const MetadataFile& file : metadata_files_in(data_folders)) {
-    if (file.head().run() == forgotten_list) continue;
-    const RunMetadata run = run_in(file);
+  for (const RunMetadata& run : runs_listed_in(data_folders)) {
     if (const std::optional<uint64_t> step = last_saved_step(run))
       holdings.push_back({run.id(), run.definition().has_job_origin(), *step});
   }

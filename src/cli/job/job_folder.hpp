@@ -28,6 +28,7 @@
 #include <map>
 #include <string>
 
+#include "cluster/metadata.pb.h"
 #include "job/task.hpp"
 #include "platform/network.hpp"
 
@@ -76,6 +77,11 @@ struct JobFolder {
   std::filesystem::path data_folder(const std::filesystem::path& scratch, const std::string& machine) const;
   std::filesystem::path common_data_folder(const std::filesystem::path& scratch) const;
 };
+
+/// A run is there once for each data folder that lists it.
+std::vector<RunMetadata> runs_listed_in(const std::vector<std::filesystem::path>& folders);
+/// To be archived from there: once for each step that it is listed with, the furthest first.
+std::vector<RunMetadata> runs_by_progress(const std::vector<std::filesystem::path>& folders);
 
 /// What the metadata files in these data folders list as saved.
 std::vector<job::Holding> holdings_in(const std::vector<std::filesystem::path>& data_folders);

@@ -117,13 +117,12 @@ bool is_same_chain(const RunDefinition& one, const RunDefinition& other) {
   return has_same_identity(one, other) && first_step_by_other_plugins(one, other) == UINT64_MAX;
 }
 
-/// A run is there once for each folder that lists it.
-std::vector<RunMetadata> runs_listed_in(const std::vector<fs::path>& folders) {
-  std::vector<RunMetadata> runs;
-  for (const MetadataFile& file : metadata_files_in(folders)) {
-    if (file.head().run() != forgotten_list) runs.push_back(run_in(file));
-  }
-  return runs;
+/// The first later step of which a job must leave an archive.
+uint64_t next_stop_after(const RunDefinition& run, uint64_t step) {
+  uint64_t stop = run.steps();
+  if (run.keep_every() != 0) stop = std::min(stop, (step / run.keep_every() + 1) * run.keep_every());
+  for (const uint64_t kept : run.keep_steps()) stop = kept > step ? std::min(stop, kept) : stop;
+  return stop;
 }
 
 class LeftSteps {
@@ -152,19 +151,8 @@ class LeftSteps {
 
   /// Such runs as the disks list them, the furthest first.
   std::vector<RunMetadata> repeated_runs(const std::vector<fs::path>& folders) const {
-    std::map<std::pair<uint64_t, uint64_t>, RunMetadata, std::greater<>> by_progress;
-    for (const RunMetadata& run : runs_listed_in(folders)) {
-      if (is_repeated(run)) by_progress.emplace(std::pair(progress_of(run), run.id()), run);
-    }
-    std::vector<RunMetadata> runs;
-    for (auto& [key, run] : by_progress) {
-      // Release 0.2.0 did not note where a chain's rows begin.
-      JobOrigin& origin = *run.mutable_definition()->mutable_job_origin();
-      if (run.definition().has_recording() && !origin.has_recorded_from() &&
-          origin.step() < run.definition().first_step())
-        origin.set_recorded_from(origin.step());
-      runs.push_back(std::move(run));
-    }
+    std::vector<RunMetadata> runs = runs_by_progress(folders);
+    std::erase_if(runs, [&](const RunMetadata& run) { return !is_repeated(run); });
     return runs;
   }
 
@@ -177,7 +165,7 @@ class LeftSteps {
     for (const SaveId& save : saves_of(run.metadata())) {
       if (save.step < first_wanted_ || (save.step != last && !keeps(run.definition(), save.step))) continue;
       archive(run, run.state(save.step));
-      if (save.step > next_stop_after(linked_)) continue;
+      if (save.step > next_stop_after(next_, linked_)) continue;
       tell_untold(run, save.step);
       series_.link(linked_ = save.step, job_.drafts() / "latest", [] {});
       first_wanted_ = linked_ + 1;
@@ -207,14 +195,6 @@ class LeftSteps {
       printer_.saved(saved);
     };
     if (last > told_) run.for_each_saved_step(tell, last);
-  }
-
-  /// The first later step of which this job must leave an archive.
-  uint64_t next_stop_after(uint64_t step) const {
-    uint64_t stop = next_.steps();
-    if (next_.keep_every() != 0) stop = std::min(stop, (step / next_.keep_every() + 1) * next_.keep_every());
-    for (const uint64_t kept : next_.keep_steps()) stop = kept > step ? std::min(stop, kept) : stop;
-    return stop;
   }
 
   void archive(SavedRun& run, const Manifest& state) {
@@ -329,8 +309,11 @@ class Clearing {
     std::set<uint64_t> lacking;
     for (const RunMetadata& run : runs_listed_in(folders)) {
       const uint64_t last = last_saved_step(run).value_or(run.definition().first_step());
-      archived[run.id()] = std::max(archived[run.id()], last);
-      if (!is_archived(job, run, last)) lacking.insert(run.id());
+      if (is_archived(job, run, last)) {
+        archived[run.id()] = std::max(archived[run.id()], with_unfinished_saves(job, run.definition(), last));
+      } else {
+        lacking.insert(run.id());
+      }
     }
     for (const uint64_t run : lacking) archived.erase(run);
     return archived;
@@ -338,17 +321,30 @@ class Clearing {
 
   bool is_archived(const JobFolder& job, const RunMetadata& run, uint64_t last) {
     const RunDefinition& own = run.definition();
-    const auto has_archive = [&](uint64_t step) {
-      if (!sound_steps_.contains(step))
-        sound_steps_[step] = has_sound_archive(job.path.parent_path(), own, step, checker_);
-      return sound_steps_[step];
-    };
     const auto lacks_archive = [&](const SaveId& save) {
-      return (keeps(own, save.step) || save.step == own.steps()) && !has_archive(save.step);
+      return (keeps(own, save.step) || save.step == own.steps()) && !has_archive(job, own, save.step);
     };
     return is_same_chain(own, chain_.definition()) && last <= chain_.last_saved().step() &&
            steps_with_lost_rows(chain_).empty() && std::ranges::none_of(saves_of(run), lacks_archive) &&
            is_latest_sound();
+  }
+
+  /// The disks may also have shards of the next few steps that were to stay. Returns how far those are
+  /// archived.
+  uint64_t with_unfinished_saves(const JobFolder& job, const RunDefinition& run, uint64_t last) {
+    constexpr int most_unfinished_saves = 4;
+    for (int count = 0; count < most_unfinished_saves && last < run.steps(); ++count) {
+      const uint64_t next = next_stop_after(run, last);
+      if (next > chain_.last_saved().step() || !has_archive(job, run, next)) break;
+      last = next;
+    }
+    return last;
+  }
+
+  bool has_archive(const JobFolder& job, const RunDefinition& run, uint64_t step) {
+    if (!sound_steps_.contains(step))
+      sound_steps_[step] = has_sound_archive(job.path.parent_path(), run, step, checker_);
+    return sound_steps_[step];
   }
 
   bool is_latest_sound() {
