@@ -248,15 +248,8 @@ bool Archiver::fits_only_in_place_of(const job::Task& write, SavedRun& run, cons
 
 void Archiver::measure(Attempt& attempt) const {
   uint64_t bytes = 0;
-  std::error_code changing;
-  for (const JobFolder& folder : attempt.task.writes() ? std::vector{plan_.job} : spares_) {
-    const fs::path drafts = folder.drafts() / drafts_of(attempt.task).filename();
-    for (fs::recursive_directory_iterator file(drafts, changing), end; file != end;
-         file.increment(changing)) {
-      const uint64_t size = file->file_size(changing);
-      bytes += changing ? 0 : size;
-    }
-  }
+  for (const JobFolder& folder : attempt.task.writes() ? std::vector{plan_.job} : spares_)
+    bytes += bytes_in(folder.drafts() / drafts_of(attempt.task).filename());
   if (attempt.draft_bytes.exchange(bytes) != bytes) attempt.has_progressed = true;
 }
 

@@ -12,6 +12,7 @@
 #include "cluster/metadata_file.hpp"
 #include "keeper/cluster_file.hpp"
 #include "model/files.hpp"
+#include "platform/real/file_lock.hpp"
 #include "platform/real/file_systems.hpp"
 #include "platform/real/files.hpp"
 
@@ -36,6 +37,12 @@ std::vector<JobFolder> JobFolder::spare_folders() const {
   for (std::string place; std::getline(text, place, '\0');)
     folders.push_back({common_data_folder(place) += "-archives"});
   return folders;
+}
+
+bool JobFolder::awaits_tasks() const {
+  return is_there(running_mark()) && std::ranges::any_of(read_addresses(), [&](const auto& entry) {
+           return FileLock::is_held(task_lock(entry.first));
+         });
 }
 
 std::filesystem::path JobFolder::data_folder(const std::filesystem::path& scratch,
@@ -122,6 +129,17 @@ std::optional<job::Coverage> read_coverage(const std::filesystem::path& file) {
   job::Coverage coverage;
   for (const job::Holding& row : *rows) coverage[row.run] = row.step;
   return coverage;
+}
+
+uint64_t bytes_in(const std::filesystem::path& folder) {
+  uint64_t bytes = 0;
+  std::error_code changing;
+  for (std::filesystem::recursive_directory_iterator file(folder, changing), end; file != end;
+       file.increment(changing)) {
+    const uint64_t size = file->file_size(changing);
+    bytes += changing ? 0 : size;
+  }
+  return bytes;
 }
 
 std::string end_of_log(const std::filesystem::path& log, size_t lines) {

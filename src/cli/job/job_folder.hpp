@@ -10,6 +10,7 @@
 //   told                  the last saved step of which its events have told
 //   running               is there until the job ends, unless it is killed
 //   left/, cleared/       copies of the nodes' files after that; the machines whose data has since gone
+//   task-*.lock           is held by a task that may yet copy files there
 //   *.log                 of each node, and of the launcher
 //   drafts/               archives that are being written or deleted
 //   ending, settled       for clients: see job_clients.hpp
@@ -46,6 +47,9 @@ struct JobFolder {
   std::filesystem::path running_mark() const { return path / "running"; }
   std::filesystem::path handed_in() const { return path / "left"; }
   std::filesystem::path cleared_mark(const std::string& machine) const { return path / "cleared" / machine; }
+  std::filesystem::path task_lock(const std::string& machine) const {
+    return path / ("task-" + machine + ".lock");
+  }
   std::filesystem::path drafts() const { return path / "drafts"; }
   /// RESCUE.txt lies here once the data is released, for a task that must keep its own after all.
   std::filesystem::path withdrawn_rescue_note() const { return path / ".rescue"; }
@@ -66,6 +70,9 @@ struct JobFolder {
 
   /// Each is laid out like this folder, and is there only if it has been needed. Throws BadInput.
   std::vector<JobFolder> spare_folders() const;
+
+  /// Whether the job was killed, and a task has yet to hand in its files.
+  bool awaits_tasks() const;
 
   /// What the calling machine uses in place of `scratch`. Memory is needed for the agents, and a step in it
   /// is not saved, so a machine whose `scratch` is in memory uses the job's folder.
@@ -91,6 +98,9 @@ void write_holdings(const std::filesystem::path& file, const std::vector<job::Ho
 std::optional<std::vector<job::Holding>> read_holdings(const std::filesystem::path& file);
 void write_coverage(const std::filesystem::path& file, const job::Coverage& coverage);
 std::optional<job::Coverage> read_coverage(const std::filesystem::path& file);
+
+/// Of all files below `folder`, which may be changing, or missing.
+uint64_t bytes_in(const std::filesystem::path& folder);
 
 /// The last lines of a log, each with its newline.
 std::string end_of_log(const std::filesystem::path& log, size_t lines);

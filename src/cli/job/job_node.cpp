@@ -149,6 +149,13 @@ bool await_release(const JobFolder& folder, const std::string& machine, const fs
   return false;
 }
 
+/// Null if it cannot be had. The next job then does not wait for this task.
+std::unique_ptr<FileLock> lock_of_task(const JobFolder& folder, const std::string& machine) try {
+  return FileLock::take(folder.task_lock(machine));
+} catch (const std::runtime_error&) {
+  return nullptr;
+}
+
 void be_task(const JobNodeOptions& options) {
   const JobFolder folder{fs::absolute(options.folder)};
   const bool is_of_later_job = options.first_handed_in || options.last_cleared;
@@ -188,6 +195,7 @@ void be_task(const JobNodeOptions& options) {
   const Rota rota{.next = Clock::now() + std::distance(addresses.begin(), addresses.find(machine)) * turn,
                   .period = std::ssize(addresses) * turn};
   const bool had_job = FolderLock::is_held(folder.path);
+  const std::unique_ptr<FileLock> lock = had_job ? lock_of_task(folder, machine) : nullptr;
   keep_node_running(folder, command, data, folder.log_of(addresses.at(machine)), rota);
   while (wait(nullptr) > 0) continue;
   const bool is_released = await_release(folder, machine, data);

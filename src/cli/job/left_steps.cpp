@@ -82,6 +82,19 @@ void ask_machines(const JobFolder& job, const std::string& option, Allocation& a
     std::this_thread::sleep_for(20ms);
 }
 
+/// The tasks of a job that has just been killed have yet to end their nodes, and to copy their files.
+void wait_for_tasks(const JobFolder& job, Allocation& allocation) {
+  constexpr Duration patience = 30s;  // while the copies do not grow
+  uint64_t copied = 0;
+  for (Clock::time_point deadline = Clock::now() + patience;
+       job.awaits_tasks() && Clock::now() < deadline && interruption() == Interruption::none &&
+       !allocation.is_time_to_end({});
+       std::this_thread::sleep_for(250ms)) {
+    const uint64_t bytes = bytes_in(job.handed_in());
+    if (std::exchange(copied, bytes) != bytes) deadline = Clock::now() + patience;
+  }
+}
+
 std::set<fs::path> shared_data_of(const JobFolder& job) {
   return {job.common_data_folder(scratch_of(job)), job.common_data_folder(job.path)};
 }
@@ -399,6 +412,7 @@ bool fetch_left_steps(const fs::path& results, const FolderLock& owner, const Ru
     };
     std::error_code left_over;
     fs::remove_all(job.drafts(), left_over);
+    attempt([&] { wait_for_tasks(job, allocation); });
     LeftSteps steps(job, owner, next, printer);
     attempt([&] {
       for (const auto& [step, path] : spare_archives_of(job)) {
