@@ -1,6 +1,6 @@
 # An SWC export on many threads ran out of open files
 
-**Found by** an independent test of exports, as a lead.
+**Found by** an independent test of the clients.
 
 **How it showed.** With `ulimit -n 64` and 32 cores it failed now and then with "Too many open files", and wrote nothing.
 

@@ -34,6 +34,7 @@ def case():
     wait_for("an archive", latest)
     send(signal.SIGSTOP, "etcd")  # so that the kill comes before the commit
     time.sleep(1)
+    wait_for("a save that is not committed", lambda: stored() > job.told())
     cut_power()
     unsaved, data = stored(), list(Path("scratch").iterdir())
     need(job.told() < unsaved, "the save was finished")
