@@ -169,7 +169,6 @@ class LeftSteps {
     return runs;
   }
 
-  uint64_t linked_step() const { return linked_; }
   uint64_t first_wanted_step() const { return first_wanted_; }
 
   /// Oldest first, so a step that cannot be read leaves `latest` before it.
@@ -430,7 +429,7 @@ bool fetch_left_steps(const fs::path& results, const FolderLock& owner, const Ru
       for (const RunMetadata& run : runs) {
         if (attempt([&] { steps.archive_all(SavedRun::in_folders(folders, run)); })) break;
       }
-      if (!runs.empty() && last_saved_step(runs.front()) == steps.linked_step()) staying.clear();
+      if (!runs.empty() && last_saved_step(runs.front()) < steps.first_wanted_step()) staying.clear();
     });
     fs::remove_all(job.drafts(), left_over);
     for (const fs::path& copies : paths_in(job.handed_in())) {
