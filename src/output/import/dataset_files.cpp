@@ -113,6 +113,11 @@ NumberArray narrowest_array(const NpyFile& npy) {
   return array;
 }
 
+/// That of whole numbers ends at 2^53, and only the column's type tells whether it binds.
+bool is_rounded_into_range(const std::string& cell, double number) {
+  return std::abs(number) == 0x1p53 && std::abs(std::strtold(cell.c_str(), nullptr)) > 0x1p53L;
+}
+
 TextTable read_text_table(const std::filesystem::path& path, const CsvDialect& dialect) {
   CsvReader reader(path, open_text(path), dialect);
   TextTable table;
@@ -125,7 +130,9 @@ TextTable read_text_table(const std::filesystem::path& path, const CsvDialect& d
       reader.fail("the value above this one is empty; fill it in, or remove its line");
     for (size_t column = 0; const std::string& cell : reader.cells()) {
       if (is_index_column(reader.names()[column++])) continue;
-      if (std::array<std::byte, sizeof(double)> number{}; parse_scalar(cell, Scalar::f64, number.data())) {
+      if (std::array<std::byte, sizeof(double)> number{};
+          parse_scalar(cell, Scalar::f64, number.data()) &&
+          !is_rounded_into_range(cell, load<double>(number.data()))) {
         append_scalar(table.cells, Scalar::f64, number.data());
       } else {
         table.cells += cell;
