@@ -56,6 +56,15 @@ std::filesystem::path JobFolder::common_data_folder(const std::filesystem::path&
   return scratch / fmt::format("halo-{:.16}", read_cluster_file(cluster_file()).identity);
 }
 
+std::map<std::string, std::filesystem::path> JobFolder::lone_data_folders() const {
+  const Addresses addresses = read_addresses();
+  if (addresses.size() != 1) return {};
+  const std::string& machine = addresses.begin()->first;
+  const std::filesystem::path data = data_folder(path, machine);
+  if (data == common_data_folder(path) || !is_there(data)) return {};
+  return {{machine, data}};
+}
+
 std::filesystem::path JobFolder::usable_scratch(const std::filesystem::path& scratch) const {
   return file_system_of(scratch).medium == Medium::memory ? path : scratch;
 }

@@ -83,6 +83,8 @@ struct JobFolder {
   /// folder, which the job itself deletes. Throws BadInput.
   std::filesystem::path data_folder(const std::filesystem::path& scratch, const std::string& machine) const;
   std::filesystem::path common_data_folder(const std::filesystem::path& scratch) const;
+  /// By machine, the data folders in this folder that are not common: a job's only machine may have one.
+  std::map<std::string, std::filesystem::path> lone_data_folders() const;
 };
 
 /// A run is there once for each data folder that lists it.

@@ -105,6 +105,7 @@ std::vector<fs::path> gather_files(const JobFolder& job, uint64_t first_step, Al
   std::vector<fs::path> folders = paths_in(job.handed_in());
   for (const fs::path& shared : shared_data_of(job))
     std::ranges::copy(paths_in(shared / "nodes"), std::back_inserter(folders));
+  for (const auto& [machine, data] : job.lone_data_folders()) folders.push_back(data);
   return folders;
 }
 
@@ -303,6 +304,7 @@ class Clearing {
     make_folders(job.drafts());
     write_coverage(archived_list(job), archived);
     ask_machines(job, fmt::format("--clear={}", latest), allocation_);
+    for (const auto& [machine, data] : job.lone_data_folders()) clear_own_data(job, data, machine, latest);
     bool is_clear = clear_spares(job);
     const auto may_go = [&](const fs::path& data) { return is_expendable(data, archived, latest); };
     for (const fs::path& shared : shared_data_of(job)) {

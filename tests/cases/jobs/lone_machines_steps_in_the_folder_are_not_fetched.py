@@ -8,6 +8,7 @@ Cause: JobFolder::is_shared (job_folder.cpp) is false for one machine unless hal
 """
 
 import subprocess
+from pathlib import Path
 
 from _jobs import (
     CONTROL,
@@ -18,6 +19,7 @@ from _jobs import (
     goes_on_from,
     latest,
     main,
+    run_job,
     set_machines,
     start_job,
     wait_for,
@@ -31,7 +33,11 @@ def case():
     wait_for("saves after an archive", lambda: latest() and job.told() > latest() + 40)
     cut_power()
     add_tool("scontrol", "echo 127.0.0.9")
-    return goes_on_from(job.told())
+    verdict = goes_on_from(job.told())
+    run_job(*JUMPERS, f"--steps={latest() + 200}")
+    if verdict.startswith("ok") and list(Path("results/job-1-0").glob("halo-*")):
+        return "BUG: the killed job's data stays, though it is archived"
+    return verdict
 
 
 main(case)
