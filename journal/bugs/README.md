@@ -506,6 +506,18 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [upgraded-chain-refuses-its-image.md](upgraded-chain-refuses-its-image.md) | An upgraded chain refused its own image |
 | [hdf5-reader-is-not-confined.md](hdf5-reader-is-not-confined.md) | The HDF5 reader had the user's rights |
 | [recorded-exports-differ-in-bytes.md](recorded-exports-differ-in-bytes.md) | Streams and VTKHDF files of the same rows differed |
+| [chain-mixes-two-releases.md](chain-mixes-two-releases.md) | A chain of jobs took rows that another release had computed |
+| [repeated-chain-fetches-old-steps.md](repeated-chain-fetches-old-steps.md) | A repeated chain fetched the steps that the earlier one had left |
+| [swc-export-runs-out-of-files.md](swc-export-runs-out-of-files.md) | An SWC export on many threads ran out of open files |
+| [migrated-chain-loses-killed-jobs-steps.md](migrated-chain-loses-killed-jobs-steps.md) | A migrated chain did not fetch the steps of its killed job |
+| [new-chain-takes-steps-of-an-edited-model.md](new-chain-takes-steps-of-an-edited-model.md) | A new chain took the steps of the model as it was before an edit |
+| [upgraded-chain-cannot-fall-back.md](upgraded-chain-cannot-fall-back.md) | The first job after an upgrade could not fall back on its archive |
+| [fetched-job-lacks-its-first-kept-step.md](fetched-job-lacks-its-first-kept-step.md) | A kept first step was not fetched |
+| [unfinished-save-keeps-killed-jobs-data.md](unfinished-save-keeps-killed-jobs-data.md) | An unfinished save kept a killed job's data for good |
+| [waiting-job-misses-handed-in-steps.md](waiting-job-misses-handed-in-steps.md) | A waiting job missed the steps that a killed one's tasks handed in |
+| [rescue-overlooks-handed-in-steps.md](rescue-overlooks-handed-in-steps.md) | A rescue waited for ever, beside the steps that had been handed in |
+| [whole-number-in-a-table-is-rounded.md](whole-number-in-a-table-is-rounded.md) | A table rounded a whole number into its range |
+| [lone-machines-steps-are-not-fetched.md](lone-machines-steps-are-not-fetched.md) | A lone machine's steps in the job's folder were not fetched |
 | [killed-swc-export-leaves-drafts.md](killed-swc-export-leaves-drafts.md) | A killed SWC export left `.partial` trees |
 | [lanes-traced-with-seed-zero-never-start.md](lanes-traced-with-seed-zero-never-start.md) | A rule on lanes was traced with the seed 0, and never ended |
 | [list-of-64-bit-numbers-is-refused.md](list-of-64-bit-numbers-is-refused.md) | List of 64 bit numbers is refused |
