@@ -47,7 +47,10 @@ class Cluster {
   std::function<void(Moment, sim::Machine& actor)> on_moment;
   std::function<void(const sim::Machine& from, ByteView message)> on_keepers_message;
   std::function<void(sim::Machine& client)> on_clients_copy;  ///< it sends a message to a checkpoint store
-  std::function<void(sim::Machine&)> on_old_drain_mark;       ///< an old disk has brought the file back
+  std::function<void(const sim::Machine& node, const Address& to, ByteView message)> on_nodes_copy;
+  /// The coordinator is about to learn that its commit has been persisted.
+  std::function<void(const sim::Machine& coordinator, const CommittedValue&)> on_commit;
+  std::function<void(sim::Machine&)> on_old_drain_mark;  ///< an old disk has brought the file back
   sim::SimWorld world;
   keeping::SimulatedEtcd etcd{world};
   DiskAuditor auditor;

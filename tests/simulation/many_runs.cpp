@@ -1,9 +1,11 @@
 #include "many_runs.hpp"
 
 #include "cluster/id_set.hpp"
+#include "cluster/latest_runs.hpp"
 #include "cluster/metadata_file.hpp"
 #include "metadata_loss.hpp"
 #include "support/stored_manifests.hpp"
+#include "surplus_auditor.hpp"
 #include "watcher.hpp"
 
 namespace halo::simulation {
@@ -30,7 +32,8 @@ class ManyRuns {
         client_(&make_client(cluster, user_.process())),
         loss_(
             cluster, findings, [this](const auto& machines) { return holds_all_promised(machines); },
-            scenario) {}
+            scenario),
+        surplus_(scenario, cluster, findings) {}
 
   void play() {
     submit();
@@ -63,12 +66,19 @@ class ManyRuns {
 
   /// A request that takes longer than `patience` is given up, and may still take effect.
   template <class Value>
-  std::optional<Value> ask(const std::function<void(Client::Done<Value>)>& request, Duration patience = 90s) {
+  std::optional<Answer<Value>> answer_to(const std::function<void(Client::Done<Value>)>& request,
+                                         Duration patience) {
     if (!findings_.violation.empty()) return std::nullopt;
     std::optional<Answer<Value>> answer;
     request([&](Answer<Value> given) { answer = std::move(given); });
     cluster_.world.run_until([&] { return answer.has_value(); }, patience);
     if (!answer) client_ = &make_client(cluster_, user_.restart());
+    return answer;
+  }
+
+  template <class Value>
+  std::optional<Value> ask(const std::function<void(Client::Done<Value>)>& request, Duration patience = 90s) {
+    const std::optional<Answer<Value>> answer = answer_to<Value>(request, patience);
     return answer && !answer->refusal ? std::optional(answer->value) : std::nullopt;
   }
 
@@ -247,7 +257,7 @@ class ManyRuns {
   }
 
   /// A shard that a machine's metadata file listed when the metadata was lost, and that is still needed, is
-  /// still there, unless other machines have all its copies.
+  /// still there, unless it was rightly deleted as one copy too many.
   void expect_replicas_to_have_kept(uint64_t id) {
     const auto catalogue = ask<RunCatalogue>([&](auto done) { client_->catalogue(id, done); });
     if (!catalogue) return;
@@ -267,27 +277,41 @@ class ManyRuns {
       RunFiles listed = manifests.files_of(known);
       for (const Shard* shard : listed.shards()) {
         const bool is_needed = std::ranges::count(needed.shards(), shard->name, &Shard::name) > 0;
-        const auto has_it = [&](sim::Machine* one) { return one->drive().durable(shard->name) != nullptr; };
-        const bool was_surplus = std::cmp_greater_equal(std::ranges::count_if(cluster_.machines, has_it),
-                                                        std::max(2U, scenario_.definition.copies()));
-        findings_.expect(!is_needed || !image.contains(shard->name) || has_it(machine) || was_surplus,
+        findings_.expect(!is_needed || !image.contains(shard->name) ||
+                             machine->drive().durable(shard->name) ||
+                             surplus_.was_surplus(*machine, shard->name),
                          "{} has deleted {}", machine->address(), shard->name);
       }
     }
   }
 
-  void finish_and_read(uint64_t id) {
-    if (!ask<RunStatus>([&](auto done) { client_->stop(0, done); }, longest_wait)) {
-      // After a split the latest run may be in doubt, and the active one must then be named.
-      const ClusterStatus cluster = status();
-      for (const RunStatus& run : cluster.runs()) {
-        if (run.phase() == RUN_ACTIVE && cluster.latest_runs_size() > 1)
-          ask<RunStatus>([&](auto done) { client_->stop(run.run(), done); }, longest_wait);
-      }
+  /// A stop that names no run is refused if, and only if, the latest run is in doubt.
+  void stop_active_run() {
+    const ClusterStatus cluster = status();
+    const std::vector<uint64_t> latest(cluster.latest_runs().begin(), cluster.latest_runs().end());
+    findings_.expect(!last_resumed_ || latest == std::vector{*last_resumed_},
+                     "the run that was resumed last is not the latest");
+    const auto answer = answer_to<RunStatus>([&](auto done) { client_->stop(0, done); }, longest_wait);
+    const std::string outcome = !answer ? "no answer" : answer->refusal.value_or(Refusal()).text;
+    if (latest.size() <= 1) {
+      return findings_.expect(answer && !answer->refusal && latest == std::vector{answer->value.run()},
+                              "a stop did not stop the latest run: {}", outcome);
     }
+    findings_.count("the latest run is in doubt");
+    findings_.expect(outcome == ask_which_run(latest), "a stop did not ask which run is meant: {}", outcome);
+    for (const RunStatus& run : cluster.runs()) {
+      if (run.phase() != RUN_ACTIVE) continue;
+      const auto stopped = ask<RunStatus>([&](auto done) { client_->stop(run.run(), done); }, longest_wait);
+      findings_.expect(stopped.has_value(), "run {} cannot be stopped", run.run());
+    }
+  }
+
+  void finish_and_read(uint64_t id) {
+    stop_active_run();
     const auto resumed =
         ask<RunStatus>([&](auto done) { client_->resume(id, last_step(), done); }, longest_wait);
     findings_.expect(resumed.has_value(), "run {} cannot be resumed", id);
+    last_resumed_ = id;
     uint64_t rows = 0;
     const auto saved = [&](const SavedStep& step) {
       check_bits(step);
@@ -355,9 +379,11 @@ class ManyRuns {
   sim::Machine& user_;
   Client* client_;
   MetadataLoss loss_;
+  SurplusAuditor surplus_;
   std::map<uint64_t, Promise> promises_;  ///< by run, as is the next
   std::map<uint64_t, std::string> names_;
   size_t submissions_ = 0;
+  std::optional<uint64_t> last_resumed_;  ///< since the faults ended
 };
 
 }  // namespace

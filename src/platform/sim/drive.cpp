@@ -70,6 +70,7 @@ void Drive::spoil(const std::string& path) {
 }
 
 void Drive::remove(const std::string& path) {
+  if (on_removal && files_.contains(path)) on_removal(path);
   const auto removed = files_.extract(path);
   if (!removed.empty()) used_bytes_ -= removed.mapped().contents().size();
 }

@@ -1,6 +1,7 @@
 // What a simulated machine's disk holds, and which part of that would outlive a power cut.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -49,6 +50,8 @@ class Drive {
 
   /// Lower it to fill the disk.
   uint64_t capacity_bytes = uint64_t{8} << 30;
+  /// If set, is told of each file just before `remove` takes it.
+  std::function<void(const std::string& path)> on_removal;
 
  private:
   struct Write {
