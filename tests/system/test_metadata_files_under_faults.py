@@ -230,8 +230,8 @@ def test_a_forgotten_run_stays_forgotten_when_every_machine_that_knew_is_replace
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("watcher_calls", [True, False])
-def test_one_metadata_file_among_damaged_ones_brings_every_run_back(begin, watcher_calls):
+@pytest.mark.parametrize(("watcher_calls", "can_rebuild"), [(True, True), (False, True), (False, False)])
+def test_one_metadata_file_among_damaged_ones_brings_every_run_back(begin, watcher_calls, can_rebuild):
     """The two must wait for the third, whether or not a watcher tells them that its run is missing."""
     attack, clients, nodes = begin(3)
     finish_a_run(clients, imported=True)
@@ -246,14 +246,11 @@ def test_one_metadata_file_among_damaged_ones_brings_every_run_back(begin, watch
         file.write_bytes(file.read_bytes()[:-1])
     for file in nodes[1].data.glob("entries/*"):
         file.unlink()
-    if not watcher_calls:
-        # Without sketches the runs are not rebuilt, so `--forget-earlier` must spare them.
-        with attack.confirmed.excusing_destroyed_files():
-            for file in [file for node in nodes[:2] for file in node.data.glob("vault/*/*")]:
-                if file.suffix == ".sketch" or (
-                    file.suffix == ".manifest" and file.name.split("-")[1] != "0"
-                ):
-                    file.unlink()
+    if not can_rebuild:
+        # Only the third has sketches and the manifests of saves. No file is lost, so none is excused.
+        for file in [file for node in nodes[:2] for file in node.data.glob("vault/*/*")]:
+            if file.suffix == ".sketch" or (file.suffix == ".manifest" and file.name.split("-")[1] != "0"):
+                file.replace(nodes[2].data.joinpath(*file.parts[-3:]))
     attack.start(nodes[:2])
     assert attack.recover(nodes[2:], timeout_s=120)
 
@@ -265,7 +262,12 @@ def test_one_metadata_file_among_damaged_ones_brings_every_run_back(begin, watch
     assert eventually(say_that_they_wait, 60)
     if not watcher_calls:
         assert attack.recover(nodes[2:], timeout_s=120)
-        finish_a_run(clients, 20, "--forget-earlier")
+        if can_rebuild:
+            assert eventually(lambda: list((clients.status() or {}).get("runs", [])) == ["r1", "r3"])
+            assert clients.stop(clients.runs["r3"], timeout_s=120) >= 120
+            finish_a_run(clients)
+        else:
+            finish_a_run(clients, 20, "--forget-earlier")  # It must spare the runs that are not listed.
     attack.start(nodes[2:])
     watcher.popen.send_signal(signal.SIGCONT)
     assert attack.gather(nodes)

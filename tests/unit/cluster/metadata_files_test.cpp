@@ -21,11 +21,17 @@ uint64_t progress_on(sim::Machine& machine, uint64_t run) {
   return file ? decode_metadata_file(*file).head().progress() : 0;
 }
 
-/// But for sketches, which are replaced whenever a run at rest changes.
+/// A later sketch replaces an earlier one, so each is listed as all the changes of its run that it has.
 std::set<std::string> files_on(sim::Machine& machine) {
   std::set<std::string> paths;
   for (const Disk::Entry& file : machine.drive().list(std::string(checkpoint_store_folder))) {
-    if (!is_sketch(file.path)) paths.insert(file.path);
+    if (!is_sketch(file.path)) {
+      paths.insert(file.path);
+      continue;
+    }
+    const std::string prefix = name_prefix(id_in_name(file.path).value());
+    for (uint64_t change = 0; change <= std::stoull(file.path.substr(prefix.size())); ++change)
+      paths.insert(fmt::format("{}{}.sketch", prefix, change));
   }
   return paths;
 }
