@@ -56,6 +56,7 @@ void Calls::receive(const Address& from, Bytes bytes) {
     if (damage_.latest_senders.size() > most_senders_of_damage) damage_.latest_senders.pop_back();
     return;
   }
+  silent_.erase(from);
   if (message.envelope.has_request()) return serve(from, std::move(message));
 
   Reply& reply = *message.envelope.mutable_reply();
@@ -113,6 +114,7 @@ void Calls::give_up_if(const std::function<bool(Pending&)>& hopeless, const std:
     loop_.after({}, lifetime_.guard([answer = std::move(call->second.answer), reason] {
       answer(reply_of(Reply::SILENT, reason), {});
     }));
+    if (settings_.name.empty()) silent_.insert(call->second.address);
     call = pending_.erase(call);
     ++unanswered_;
   }

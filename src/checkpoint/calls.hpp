@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "checkpoint/checkpoint_store.hpp"
 #include "checkpoint/wire.hpp"
@@ -34,6 +35,10 @@ class Calls {
 
   /// Tells those who have long been waiting for an answer that this node is slow, not stuck.
   void show_progress();
+
+  /// Whether this client has given up a call to that address, and has heard nothing from it since. A node
+  /// keeps no such list: its coordinator tells it who is there.
+  bool has_fallen_silent(const Address& address) const { return silent_.contains(address); }
 
   /// How many calls have been given up.
   uint64_t unanswered() const { return unanswered_; }
@@ -82,6 +87,7 @@ class Calls {
   // Both by the request's checksum.
   std::map<uint64_t, Pending> pending_;
   std::map<uint64_t, Serving> serving_;
+  std::set<Address> silent_;
   uint64_t serials_ = 0;
   uint64_t unanswered_ = 0;
   DamagedMessages damage_;

@@ -4,8 +4,8 @@
 
 namespace halo {
 
-Check::Check(Calls& calls, Fetch::Order order, CheckpointStore::Done<CheckResult> done)
-    : StoreOperationOf(calls), order_(std::move(order)), done_(std::move(done)) {
+Check::Check(Calls& calls, Fetch::Order order, CheckpointStore::Done<CheckResult> done, CheckOf copies)
+    : StoreOperationOf(calls), order_(std::move(order)), done_(std::move(done)), copies_(copies) {
   pump();
 }
 
@@ -19,16 +19,14 @@ void Check::pump() {
 
 void Check::look_at_next_copy(Looks::iterator look) {
   const Shard& shard = *look->shard;
+  if (copies_ == CheckOf::any_copy) look->next_replica = shard.replicas.size();
   while (look->next_replica < shard.replicas.size() && silent_.contains(shard.replicas[look->next_replica])) {
     result_.faults.push_back({shard.name, shard.replicas[look->next_replica++], CopyFault::Kind::silent});
   }
   if (look->next_replica < shard.replicas.size()) {
     return read(*look, {shard.replicas[look->next_replica++]}, [this, look](const Fetch::Result& result) {
       if (result.failure.empty() && !look->sound) look->sound = result;
-      for (const CopyFault& fault : result.faults) {
-        if (fault.kind == CopyFault::Kind::silent) silent_.insert(fault.replica);
-        result_.faults.push_back(fault);
-      }
+      note_faults(result);
       look_at_next_copy(look);
     });
   }
@@ -38,8 +36,16 @@ void Check::look_at_next_copy(Looks::iterator look) {
   std::erase_if(replicas, [&](const std::string& name) { return silent_.contains(name); });
   read(*look, std::move(replicas), [this, look](const Fetch::Result& result) {
     if (result.failure.empty()) look->sound = result;
+    if (copies_ == CheckOf::any_copy) note_faults(result);
     end(look);
   });
+}
+
+void Check::note_faults(const Fetch::Result& result) {
+  for (const CopyFault& fault : result.faults) {
+    if (fault.kind == CopyFault::Kind::silent) silent_.insert(fault.replica);
+    result_.faults.push_back(fault);
+  }
 }
 
 void Check::read(Look& look, std::vector<std::string> replicas, CheckpointStore::Done<Fetch::Result> done) {

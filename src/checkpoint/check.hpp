@@ -1,4 +1,4 @@
-// Looks at every copy of some shards, each on its own.
+// Looks at every copy of some shards, each on its own, or only for one that is sound.
 #pragma once
 
 #include <list>
@@ -10,7 +10,8 @@ namespace halo {
 class Check : public StoreOperation {
  public:
   /// The order wants the digest of everything.
-  Check(Calls& calls, Fetch::Order order, CheckpointStore::Done<CheckResult> done);
+  Check(Calls& calls, Fetch::Order order, CheckpointStore::Done<CheckResult> done,
+        CheckOf copies = CheckOf::every_copy);
 
  private:
   struct Look {
@@ -24,10 +25,12 @@ class Check : public StoreOperation {
   void pump();
   void look_at_next_copy(Looks::iterator look);
   void read(Look& look, std::vector<std::string> replicas, CheckpointStore::Done<Fetch::Result> done);
+  void note_faults(const Fetch::Result& result);
   void end(Looks::iterator look);
 
   Fetch::Order order_;
   CheckpointStore::Done<CheckResult> done_;
+  CheckOf copies_;
   CheckResult result_;
   size_t next_shard_ = 0;
   Looks looks_;

@@ -163,6 +163,13 @@ CheckpointStore::JobPtr CheckpointStore::verify(std::vector<Shard> shards, Model
   return std::make_unique<Check>(parts_->calls, std::move(order), std::move(done));
 }
 
+CheckpointStore::JobPtr CheckpointStore::verify_any_copy(std::vector<Shard> shards, ModelPtr model,
+                                                         ReplicasPtr replicas, Done<CheckResult> done) {
+  Fetch::Order order{std::move(shards), std::move(replicas), Fetch::Want::digest};
+  order.model = std::move(model);
+  return std::make_unique<Check>(parts_->calls, std::move(order), std::move(done), CheckOf::any_copy);
+}
+
 void CheckpointStore::inventory(Done<std::vector<Shard>> done) {
   parts_->server.value().inventory(std::move(done));
 }

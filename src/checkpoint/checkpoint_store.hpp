@@ -141,6 +141,8 @@ struct RepairResult {
   std::vector<Shard> shards;  ///< as ordered, with new replicas added; see CheckpointStore::repair
 };
 
+enum class CheckOf : uint8_t { every_copy, any_copy };
+
 struct CheckResult {
   std::vector<CopyFault> faults;
   std::vector<std::string> unreadable;  ///< shards that not even all their copies together could give
@@ -244,6 +246,9 @@ class CheckpointStore {
   /// Has every byte of every copy read, and the digest recomputed. `model` is null for blobs.
   [[nodiscard]] JobPtr verify(std::vector<Shard> shards, ModelPtr model, ReplicasPtr replicas,
                               Done<CheckResult> done);
+  /// The same for one sound copy of each shard, so no node is waited for while another has one.
+  [[nodiscard]] JobPtr verify_any_copy(std::vector<Shard> shards, ModelPtr model, ReplicasPtr replicas,
+                                       Done<CheckResult> done);
 
   /// The whole shards on this node's disk, synced, with this node as their only replica.
   /// A copy that could not be read is left out until it has been written again, or read in full.

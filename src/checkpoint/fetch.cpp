@@ -175,12 +175,13 @@ void Fetch::ask(Batch batch) {
 
 const Replica* Fetch::choose_replica(const Batch& batch) {
   const Replica* best = nullptr;
-  std::tuple<int, int, size_t> best_cost{most_strikes, 0, 0};
+  std::tuple<int, bool, int, size_t> best_cost{most_strikes, false, 0, 0};
   for (const std::string& name : batch.from->shard->replicas) {
     const Replica* replica = find_replica(*order_.replicas, name);
     if (replica == nullptr || batch.unfit.contains(name)) continue;
     const Standing& standing = standing_[name];
-    const std::tuple cost{standing.strikes, distance(self_, *replica), standing.unanswered};
+    const std::tuple cost{standing.strikes, calls_.has_fallen_silent(replica->address),
+                          distance(self_, *replica), standing.unanswered};
     if (cost < best_cost) std::tie(best, best_cost) = std::pair(replica, cost);
   }
   return best;

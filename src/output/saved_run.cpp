@@ -277,15 +277,18 @@ void SavedRun::for_each_saved_step(const std::function<void(const SavedStep&)>& 
       through_step);
 }
 
-CheckResult SavedRun::verify(const std::vector<Shard>& shards) {
+CheckResult SavedRun::verify(const std::vector<Shard>& shards, CheckOf copies) {
   const ModelPtr digested =
       shards.empty() || is_blob(shards[0].name) ? nullptr : model_of(*id_in_name(shards[0].name));
   std::optional<CheckResult> check;
+  const auto checked = [&](CheckResult result) {
+    check = std::move(result);
+    access_.loop->stop();
+  };
+  const auto order =
+      copies == CheckOf::any_copy ? &CheckpointStore::verify_any_copy : &CheckpointStore::verify;
   const CheckpointStore::JobPtr job =
-      access_.checkpoint_store->verify(shards, digested, access_.replicas, [&](CheckResult result) {
-        check = std::move(result);
-        access_.loop->stop();
-      });
+      (access_.checkpoint_store->*order)(shards, digested, access_.replicas, checked);
   while (!check) access_.loop->run();
   faults_.insert(faults_.end(), check->faults.begin(), check->faults.end());
   return std::move(*check);

@@ -94,8 +94,8 @@ class SavedRun {
   /// Calls `visit` for every step that was ever announced as saved, in order.
   void for_each_saved_step(const std::function<void(const SavedStep&)>& visit,
                            uint64_t through_step = UINT64_MAX);
-  /// Has every copy read. The shards are of one state, or all blobs.
-  CheckResult verify(const std::vector<Shard>& shards);
+  /// Has the copies read. The shards are of one state, or all blobs.
+  CheckResult verify(const std::vector<Shard>& shards, CheckOf copies = CheckOf::every_copy);
 
   /// Has each shard of the state copied to a draft, by the nodes if they see it: see TransferOrder.
   /// Throws Corrupt if the state cannot be read, or has another digest.

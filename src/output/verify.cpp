@@ -49,17 +49,17 @@ struct Reading {
   CheckResult check;
 };
 
-/// Reads every copy of the shards that `shards_of` finds in the run. A node that does not answer may have
+/// Reads the copies of the shards that `shards_of` finds in the run. A node that does not answer may have
 /// been drained meanwhile. If that is all that is wrong, the copies are read again where they are now.
 Reading read_copies(SavedRun& run, const std::function<std::vector<Shard>(SavedRun&)>& shards_of,
-                    uint32_t copies) {
+                    uint32_t copies, CheckOf read = CheckOf::every_copy) {
   try {
-    if (run.after_moves()) return read_copies(*run.after_moves(), shards_of, copies);
+    if (run.after_moves()) return read_copies(*run.after_moves(), shards_of, copies, read);
   } catch (const std::runtime_error&) {
     // It has dropped the step since, whose copies may still be where they were.
   }
   const std::vector<Shard> shards = shards_of(run);
-  Reading reading{.check = run.verify(shards)};
+  Reading reading{.check = run.verify(shards, read)};
   reading.verdict = judge(run, shards, reading.check, copies);
   const std::vector<CopyFault>& faults = reading.check.faults;
   const auto is_silent = [](const CopyFault& fault) { return fault.kind == CopyFault::Kind::silent; };
@@ -68,7 +68,7 @@ Reading read_copies(SavedRun& run, const std::function<std::vector<Shard>(SavedR
     const std::shared_ptr<SavedRun> later = run.reopen();
     if (later && !std::ranges::all_of(faults, std::bind_front(lists_copy, shards_of(*later)))) {
       run.set_after_moves(later);
-      return read_copies(*later, shards_of, copies);
+      return read_copies(*later, shards_of, copies, read);
     }
   } catch (const std::runtime_error& error) {
     reading.verdict.problems.push_back(fmt::format("its copies may have moved, but {}", error.what()));
@@ -101,15 +101,15 @@ Verdict verify_blobs(SavedRun& run, uint32_t copies) {
   }
 }
 
-Verdict verify_state(SavedRun& run, const Manifest& state, uint32_t copies) {
+Verdict verify_state(SavedRun& run, const Manifest& state, uint32_t copies, CheckOf read) {
   const auto shards_of = [&](SavedRun& source) {
     return &source == &run ? state.shards : source.listing(state.id).manifest.shards;
   };
   const auto blobs_of = [&](SavedRun& source) { return source.listing(state.id).blobs; };
-  auto [verdict, check] = read_copies(run, shards_of, copies);
+  auto [verdict, check] = read_copies(run, shards_of, copies, read);
   verdict.state = &state;
   if (!blobs_of(run).empty())
-    std::ranges::copy(read_copies(run, blobs_of, copies).verdict.problems,
+    std::ranges::copy(read_copies(run, blobs_of, copies, read).verdict.problems,
                       std::back_inserter(verdict.problems));
   if (verdict.intact && (check.digest != state.digest || check.agents != state.agents)) {
     verdict.intact = false;

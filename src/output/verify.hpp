@@ -16,7 +16,8 @@ struct Verdict {
 /// `copies` is how many there should be of each shard.
 Verdict verify_blobs(SavedRun& run, uint32_t copies);
 /// Also reads the blob that holds the manifest.
-Verdict verify_state(SavedRun& run, const Manifest& state, uint32_t copies);
+Verdict verify_state(SavedRun& run, const Manifest& state, uint32_t copies,
+                     CheckOf read = CheckOf::every_copy);
 
 /// Gives `take` a verdict on each thing that the run keeps; with a `step`, on that state and the rows up to
 /// it.

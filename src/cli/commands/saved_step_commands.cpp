@@ -32,7 +32,7 @@ std::optional<uint64_t> common_step(const SavedRun& a, const SavedRun& b) {
 
 /// A recorded digest says nothing of a copy until that has been read.
 void require_intact(SavedRun& run, const Manifest& state, const SourceOptions& source) {
-  const Verdict verdict = verify_state(run, state, 1);
+  const Verdict verdict = verify_state(run, state, 1, CheckOf::any_copy);
   if (verdict.intact) return;
   throw std::runtime_error(fmt::format("step {} of {} is not intact: {}", state.id.step, source.place.cluster,
                                        verdict.problems.back()));

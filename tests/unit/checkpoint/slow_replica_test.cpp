@@ -41,5 +41,44 @@ TEST(SlowReplica, ARestoreStillEndsIfTheSlowReplicasFallSilent) {
   EXPECT_NE(stores.restore(stores.client(), manifest.shards).result.failure, "");
 }
 
+CheckResult check_any_copy(CheckpointStores& stores, const Manifest& manifest) {
+  return stores.wait<CheckResult>([&](auto done) {
+    return stores.client().verify_any_copy(manifest.shards, stores.model, stores.listed(), done);
+  });
+}
+
+TEST(SlowReplica, AClientWaitsOnlyOnceForASilentNodeWhoseCopiesItDoesNotNeed) {
+  CheckpointStores stores(3, 1, [](sim::Process&, CheckpointSettings& own) { own.time_to_return = 40s; });
+  const Manifest manifest = stores.save_all();
+  stores.machine(0).pause();
+  const Duration start = stores.world.now();
+  for (int time = 0; time < 3; ++time) {
+    EXPECT_EQ(check_any_copy(stores, manifest).digest, manifest.digest);
+    EXPECT_EQ(stores.restore(stores.client(), manifest.shards).digest, manifest.digest);
+  }
+  EXPECT_LT(stores.world.now() - start, 2 * CheckpointSettings().patience);
+}
+
+TEST(SlowReplica, ANodeThatWasSilentIsAskedAgainIfItsCopiesAreNeeded) {
+  CheckpointStores stores(2);
+  const Manifest manifest = stores.save_all();
+  stores.machine(0).cut_power();
+  EXPECT_EQ(check_any_copy(stores, manifest).digest, manifest.digest);
+  stores.machine(1).cut_power();
+  EXPECT_EQ(check_any_copy(stores, manifest).unreadable.size(), manifest.shards.size());
+  stores.machine(0).start();
+  EXPECT_EQ(check_any_copy(stores, manifest).digest, manifest.digest);
+}
+
+TEST(SlowReplica, ACheckOfAnyCopyFailsOnlyIfNoneIsSound) {
+  CheckpointStores stores(2);
+  const Manifest manifest = stores.save_all();
+  const auto flip = [](Bytes& bytes) { bytes[0] ^= std::byte{1}; };
+  stores.damage(manifest.shards[0], 0, flip);
+  EXPECT_EQ(check_any_copy(stores, manifest).digest, manifest.digest);
+  stores.damage(manifest.shards[0], 1, flip);
+  EXPECT_EQ(check_any_copy(stores, manifest).unreadable, std::vector{manifest.shards[0].name});
+}
+
 }  // namespace
 }  // namespace halo
