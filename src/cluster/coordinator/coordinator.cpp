@@ -122,7 +122,7 @@ void Coordinator::advance() {
   if (registry_.ready()) {
     const auto start_afresh = [this] { run_scheduler_.start_afresh(); };
     metadata_repairer_.advance(start_afresh);
-    metadata_repairer_.rebuild(run_search_.runs_sought_in_vain(), start_afresh);
+    metadata_repairer_.rebuild(run_search_.runs_sought_in_vain(replica_index_), start_afresh);
     metadata_repairer_.note_safe_steps();
   }
   if (metadata_repairer_.is_metadata_current()) drains_.advance();

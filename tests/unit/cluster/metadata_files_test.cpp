@@ -235,6 +235,20 @@ TEST(MetadataFiles, StaleMetadataDeletesNoLaterSaveEvenWithoutThem) {
   EXPECT_THAT(files_on(cluster.machine(0)), testing::IsSupersetOf(before));
 }
 
+/// An upgrade gives up a million for each earlier submission. These are too many to go through at all.
+TEST(MetadataFiles, AreNotSoughtForEachIdThatWasGivenUp) {
+  SmallCluster cluster(3);
+  cluster.expect_right_ending(cluster.run_until_saved(gossips(10), 10));
+  Metadata upgraded = stored_metadata(cluster);
+  IdSet::Range& ids = *upgraded.mutable_lost_runs()->add_ranges();
+  ids.set_first(1);
+  ids.set_last(std::min(latest_run(upgraded).id() - 1, uint64_t{1} << 40));
+  ASSERT_GT(ids.last(), 1'000'000'000);
+  put_back(cluster, 3, upgraded);
+  for (size_t node = 0; node < 3; ++node) cluster.machine(node).start();
+  cluster.expect_right_ending(cluster.run_until_saved(gossips(20), 20));
+}
+
 TEST(MetadataFiles, ProtectARunThatStaleMetadataHasAbandonedAsAnUpload) {
   SmallCluster cluster(4);
   cluster.expect_right_ending(cluster.run_until_saved(gossips(10), 10));

@@ -349,10 +349,15 @@ std::vector<SaveId> ReplicaIndex::stored_states(uint64_t run) const {
 
 std::map<uint64_t, bool> ReplicaIndex::stored_runs() const {
   std::map<uint64_t, bool> runs;
-  for (const auto& [id, group] : groups_)
-    runs[id.run] |= id.epoch != 0 || std::ranges::any_of(group.blobs, [](const auto& file) {
-                      return is_manifest(file.first) || is_sketch(file.first);
-                    });
+  for (auto entry = groups_.begin(); entry != groups_.end();) {
+    const auto& [id, group] = *entry;
+    const bool has_ended = id.epoch != 0 || std::ranges::any_of(group.blobs, [](const auto& file) {
+                             return is_manifest(file.first) || is_sketch(file.first);
+                           });
+    runs[id.run] = has_ended;
+    // The run's further states, which may be thousands, tell no more.
+    entry = has_ended ? groups_.upper_bound({id.run, UINT64_MAX, UINT64_MAX, true}) : std::next(entry);
+  }
   return runs;
 }
 

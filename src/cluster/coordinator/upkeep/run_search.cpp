@@ -173,7 +173,7 @@ std::vector<Address> RunSearch::absent_nodes(bool departed_too) const {
   return absent;
 }
 
-std::set<uint64_t> RunSearch::runs_sought_in_vain() const {
+std::set<uint64_t> RunSearch::runs_sought_in_vain(const ReplicaIndex& index) const {
   std::set<uint64_t> runs;
   if (!membership_.settled()) return runs;
   // Keepers that have lost their list of nodes know a machine that was named to `recover` only as departed.
@@ -181,10 +181,9 @@ std::set<uint64_t> RunSearch::runs_sought_in_vain() const {
   if (has_found_no_metadata_ && list_ && absent_nodes(/*departed_too=*/true).empty() &&
       std::ranges::all_of(list_->departed, is_here))
     runs = sought();
-  for (const IdSet::Range& lost : registry_.metadata().lost_runs().ranges()) {
-    for (uint64_t offset = 0; offset <= lost.last() - lost.first(); ++offset) {
-      if (find_run(registry_.metadata(), lost.first() + offset) == nullptr)
-        runs.insert(lost.first() + offset);
+  if (const IdSet& lost = registry_.metadata().lost_runs(); !lost.ranges().empty()) {
+    for (const auto& [run, has_ended] : index.stored_runs()) {
+      if (contains(lost, run) && find_run(registry_.metadata(), run) == nullptr) runs.insert(run);
     }
   }
   std::erase_if(runs, [this](uint64_t run) { return contains(registry_.metadata().forgotten(), run); });

@@ -22,6 +22,7 @@
 
 #include "cluster/coordinator/facts/membership.hpp"
 #include "cluster/coordinator/facts/registry.hpp"
+#include "cluster/coordinator/facts/replica_index.hpp"
 
 namespace halo {
 
@@ -41,8 +42,9 @@ class RunSearch {
   /// In words for the operator. Empty if nothing is sought.
   std::string obstacle() const;
   /// The runs that the metadata lacks and that an operator has given up. The `halo cluster recover` that
-  /// replaces lost metadata counts as that word, if every node is here.
-  std::set<uint64_t> runs_sought_in_vain() const;
+  /// replaces lost metadata counts as that word, if every node is here. An upgrade gives up millions of
+  /// ids, so of those in the metadata only the ones with files in `index` are named.
+  std::set<uint64_t> runs_sought_in_vain(const ReplicaIndex& index) const;
   /// Asks the keepers whether every node that has ever been listed is a member, so that there is no other
   /// side. Without `departed_too`, those that were drained or declared gone need not be.
   void ask_if_whole(bool departed_too, std::function<void(bool is_whole)> done);
