@@ -337,10 +337,27 @@ class ManyRuns {
     }
   }
 
+  /// A catalogue has only the latest manifests, if they are long. A reader asks for each of the others.
+  RunMetadata with_all_manifests(RunMetadata run) {
+    const RunFiles files = RunFiles::of(run);
+    std::vector<SaveId> lacking = saves_of(run);
+    for (const Manifest& save : files.saves) std::erase(lacking, save.id);
+    if (run.has_imported() && !files.imported) lacking.push_back(*import_of(run));
+    for (const SaveId& state : lacking) {
+      const auto one = ask<RunCatalogue>(
+          [&](auto done) { client_->catalogue(run.id(), done, /*with_history=*/false, state); });
+      if (one) run.mutable_manifests()->MergeFrom(one->run.manifests());
+      findings_.count("a manifest is asked for by itself");
+    }
+    return run;
+  }
+
   bool reads_back(uint64_t id) {
     const auto catalogue = ask<RunCatalogue>([&](auto done) { client_->catalogue(id, done); });
-    if (!catalogue || !has_all_manifests(catalogue->run)) return false;
-    RunFiles files = RunFiles::of(catalogue->run);
+    if (!catalogue) return false;
+    const RunMetadata run = with_all_manifests(catalogue->run);
+    if (!has_all_manifests(run)) return false;
+    RunFiles files = RunFiles::of(run);
     if (files.imported) files.saves.push_back(*files.imported);
     return std::ranges::all_of(files.saves, [&](const Manifest& save) {
       std::optional<CheckResult> result;
