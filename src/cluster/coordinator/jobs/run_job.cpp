@@ -181,6 +181,11 @@ void RunJob::take(Epoch& epoch, StoredState state) {
     return take_recomputed(epoch, std::move(state));
   if (recomputed || state.is_unannounced_checkpoint) {
     if (!recomputed) services_.log("step {} is stored, in case a node fails", step);
+    // Faults with such progress between them are not one that keeps coming back.
+    if (!recomputed && step > furthest_checkpoint_) {
+      furthest_checkpoint_ = step;
+      launcher_.note_progress(control_.nodes());
+    }
     set_unannounced_checkpoint(std::move(state));
     return after_save(step);
   }
@@ -422,6 +427,7 @@ void RunJob::forget_run() {
   deaths_.clear();
   idle_since_.reset();
   share_of_forecast_ = 1;
+  furthest_checkpoint_ = 0;
   delays_.Clear();
 }
 
