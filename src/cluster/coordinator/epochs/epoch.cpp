@@ -281,6 +281,13 @@ void Epoch::has_room(const Membership& membership) {
   extend();
 }
 
+bool Epoch::forgets_failed_save(const Membership& membership) {
+  if (!follows_failed_save_ || !names_interval_ || awaits_room_ || save_) return false;
+  look_at_disks(membership);
+  follows_failed_save_ = !has_ample_room();
+  return !follows_failed_save_;
+}
+
 void Epoch::note_mistake(const wire::FaultReport& mistake) {
   if (!mistake_ || mistake.step() < mistake_->step()) mistake_ = mistake;
   extend();

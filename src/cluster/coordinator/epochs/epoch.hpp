@@ -72,6 +72,9 @@ class Epoch {
   /// Until `has_room` it plans no save, but for one of its first state.
   bool awaits_room() const { return awaits_room_; }
   void has_room(const Membership& membership);
+  /// An epoch that follows a failed save stores no unannounced checkpoint. This ends that, if the disks have
+  /// ample room by now, and returns whether it has.
+  bool forgets_failed_save(const Membership& membership);
 
   /// While a save is wanted, the next step that is planned is saved.
   void want_save(bool wanted) { wants_save_ = wanted; }
@@ -211,7 +214,7 @@ class Epoch {
   const uint64_t pause_step_;
   uint64_t crash_step_ = UINT64_MAX;  ///< the model has crashed in it before, so earlier saves must end first
   bool awaits_room_;
-  const bool follows_failed_save_;
+  bool follows_failed_save_;
   std::vector<uint32_t> places_;  ///< for the next save: see wire::Plan
   std::optional<Shortage> shortage_;
   std::optional<uint32_t> unmapped_nodes_;  ///< if it only maps

@@ -279,6 +279,7 @@ void RunJob::commit_event(Epoch& epoch) {
     services_.log("step {} is saved", step);
     saved_at_ = services_.loop.now();
     owes_save_ = false;
+    forgotten_failures_ = 0;
     if (Epoch* running = this->epoch()) running->want_save(false);
     launcher_.note_progress(control_.nodes());
     set_unannounced_checkpoint(std::nullopt);
@@ -357,6 +358,7 @@ void RunJob::note_fault(const Epoch& epoch, const std::string& reporter, const w
     return;
   }
   save_failed_ |= report.kind() == wire::FaultReport::NOT_SAVED;
+  if (save_failed_) save_failed_at_ = services_.loop.now();
   if (!unannounced_checkpoint_ ||
       unannounced_checkpoint_->manifest.id.step <= last_saved_step(run()).value_or(0))
     return;
@@ -428,6 +430,7 @@ void RunJob::forget_run() {
   idle_since_.reset();
   share_of_forecast_ = 1;
   furthest_checkpoint_ = 0;
+  forgotten_failures_ = 0;
   delays_.Clear();
 }
 

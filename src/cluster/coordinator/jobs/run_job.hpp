@@ -103,6 +103,8 @@ class RunJob final : public EpochJob {
   bool members_changed_ = false;    ///< since the metadata counted them
   Duration next_look_at_drains_{};
   Duration next_look_at_room_{};
+  Duration save_failed_at_{};
+  int forgotten_failures_ = 0;  ///< of saves, since a step was announced
   Duration saved_at_{}, last_save_seen_{};
   bool owes_save_ = false;  ///< whatever its interval, since a machine that it needs is about to go
   std::optional<Announcer> announcer_;

@@ -6,6 +6,7 @@ namespace halo {
 namespace {
 
 constexpr Duration room_period = 1s;
+constexpr Duration rest_after_failed_save = 30s;
 
 }  // namespace
 
@@ -23,6 +24,10 @@ bool RunJob::makes_room(Epoch& epoch) {
   const Duration now = services_.loop.now();
   if (now < next_look_at_room_ || !epoch.reached_step()) return false;
   next_look_at_room_ = now + (epoch.awaits_room() ? tick_period / 2 : room_period);
+  // Disks may have less room than they say. The rest grows, so that failing checkpoints cannot keep the run
+  // from its next announced step.
+  const Duration rest = rest_after_failed_save * (1 << 2 * std::min(forgotten_failures_, 10));
+  if (now >= save_failed_at_ + rest && epoch.forgets_failed_save(membership_)) ++forgotten_failures_;
   const Redundancy redundancy = epoch.redundancy();
   if (disks_.earlier_runs_are_in_the_way(epoch.save_bytes() / redundancy.copies, redundancy)) {
     services_.log("earlier runs give up the save before their last, to make room");
