@@ -200,6 +200,11 @@ void Launcher::note_work(const Member& member) {
 Launcher::Verdict Launcher::consider(const RunMetadata& run, const StoredState* unannounced_checkpoint,
                                      bool orderly) {
   Verdict verdict;
+  // Machines that the run has had may come back with their disks, so that time is not counted.
+  if (&run == registry_.active_run() && room_bytes_of(membership_) < run.most_room_bytes()) {
+    disks_too_small_.clear();
+    unsaved_since_.reset();
+  }
   verdict.fatal = disks_too_small_;
   if (!verdict.fatal.empty() || !membership_.roll_answered()) return verdict;
   if (fault_) judge(*std::exchange(fault_, std::nullopt));
