@@ -578,6 +578,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [sweep-of-branches-fails-after-edit.md](sweep-of-branches-fails-after-edit.md) | Sweep of branches fails after edit |
 | [sweep-refuses-named-points.md](sweep-refuses-named-points.md) | Sweep refuses named points |
 | [ten-failing-schedules.md](ten-failing-schedules.md) | Ten of 20,000 simulated schedules failed in 0.2.0 |
+| [pause-in-a-save-puts-off-the-next.md](pause-in-a-save-puts-off-the-next.md) | A pause in a save put off the next |
 | [run-fails-for-disk-while-machine-is-away.md](run-fails-for-disk-while-machine-is-away.md) | A run failed for its disks while a machine was away |
 | [failed-save-ends-all-checkpoints.md](failed-save-ends-all-checkpoints.md) | One failed save ended all checkpoints |
 | [checkpoints-were-no-progress.md](checkpoints-were-no-progress.md) | Faults that were far apart were added up |

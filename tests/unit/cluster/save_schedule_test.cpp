@@ -146,6 +146,16 @@ TEST(SaveCost, GrowthDuringASaveIsNotTakenForItsCost) {
   EXPECT_NEAR(cost.end(), 2, 1e-9);
 }
 
+TEST(SaveCost, IsNoMoreThanTheTimeThatHasPassed) {
+  SaveCost cost({{}, {}}, 2, false);
+  for (int step = 0; step < 100; ++step) cost.note(step_of(0.01, 0.4));
+  cost.begin();
+  wire::StepSum paused = step_of(0.01, 2.5);
+  paused.mutable_seconds()->set_interrupted(2);
+  cost.note(paused);
+  EXPECT_LE(cost.end(), 2.5);
+}
+
 TEST(FaultRate, OnlyTheLatestFaultsCount) {
   RunMetadata run;
   for (const double seconds : {10'000, 20'000, 20'010, 20'020, 20'030, 20'040}) {

@@ -61,7 +61,8 @@ void SaveCost::begin() { while_saving_ = Times(); }
 double SaveCost::end() {
   const Times saving = std::exchange(while_saving_, std::nullopt).value_or(Times());
   if (usual_.stepping <= 0) return 0;
-  return (saving.total - saving.stepping * usual_.total / usual_.stepping) / nodes_;
+  // An interruption may have fallen into the save's own work. No save costs more than all of its time.
+  return (saving.total - std::max(saving.stepping, 0.0) * usual_.total / usual_.stepping) / nodes_;
 }
 
 }  // namespace halo
