@@ -24,8 +24,11 @@ Each test had the code, the promises and the known bugs, and nothing from those 
 | The fixes of identity, jobs and files | 06d5f0bf | 32 | 3 | 1 | 0 | 3 | 7 |
 | The fixes of storage and stalls | 14a03954 | 28 | 1 | 0 | 1 | 3 | 4 |
 | The fixes of models and of the libraries | 06d5f0bf, 97f2d31b | 28 | 0 | 9 | 0 | 4 | 9 |
+| The cluster under overlapping faults, and its record | a9034e0a | 59 | 0 | 0 | 0 | 6 | 0 |
+| Researchers' models, files and Python | a9034e0a | 55 | 0 | 12 | 0 | 2 | 2 |
+| Archives, upgrades and batch jobs | a9034e0a | 48 | 1 | 4 | 2 | 6 | 5 |
 
-Two bugs were found twice. One broken promise of the last test of storage is of security. The fixes of what the last three found have had no independent test.
+Two bugs were found twice. One broken promise that the test of 14a03954 found is of security.
 
 The first also checked a record of 59 runs and 6,783 commands, under 226 faults, against the promises. All 24,778 digests were right, 11,665 `saved` events came in order, and none of 10,306 answers was stale.
 It did not check tmpfs, shared storage or most bounds on time.
@@ -35,6 +38,9 @@ Of its 118 jobs under 176 faults, every archive was the reference's or had been 
 The test of models wrote thirty, of which 29 agreed everywhere and one was rightly refused. All its 515 random worlds equalled the reference.
 
 The third record had 88 runs, 15 of them with 2.1 million agents, 9,014 commands and 287 faults. It covered 83 promises, most only in part. No digest or row was wrong.
+
+The fourth had 160 runs, 12,057 commands and 611 faults, most of which overlapped, on disks, tmpfs and shared storage. All 31,635 digests were right. One run went back behind a confirmed step, after both its copies were lost.
+It covered 87 promises. Of the others, 91 are about models, files, jobs, releases, security or speed, and there was no time for 27.
 
 ## Tests that were replaced
 
