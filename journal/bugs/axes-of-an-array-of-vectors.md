@@ -4,6 +4,8 @@ An independent test of Python found it. A pivoted table, a DataArray of three di
 
 **Cause.** `in_order_of_axes` knew only flat labels that end in an axis or a number.
 
-**Fix.** One function tells whether the labels of a level or a dimension differ only in an axis. That level then goes last, in the order x, y, z.
+**Fix.** One function tells whether the labels of a level or a dimension differ only in an axis. Such a level is sorted where it stands. If it is not the last, the field is refused, since vectors and plain numbers would need different orders.
 
-**Tests.** `imports/axes_of_an_array_of_vectors_are_ignored`, and one form of `test_ids_and_axes_among_the_labels_are_used`.
+**A first fix was wrong.** It moved that level to the end, and an independent test showed that this transposed a labelled matrix, and shuffled an array of plain numbers.
+
+**Tests.** `imports/axes_of_an_array_of_vectors_are_ignored`, `labelled_matrix_is_transposed`, `plain_array_with_axes_first_is_shuffled`, and one form of `test_ids_and_axes_among_the_labels_are_used`.

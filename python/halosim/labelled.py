@@ -106,15 +106,23 @@ def axes_of(labels: Iterable[Any]) -> list[int] | None:
     return axes if len(set(axes)) > 1 else None
 
 
-def with_axes_last(table: pd.DataFrame) -> pd.DataFrame:
-    """For columns of which a level names the axes. Items go by their numbers, or else as they come."""
+def axes_in(levels: list[pd.Index], field: str) -> list[list[int] | None]:
+    """For the levels or dimensions of a field's items. Only the model knows whether those are vectors."""
+    axes = [axes_of(level) for level in levels]
+    if any(axes) and not axes[-1]:
+        raise BadInput(
+            f"{field!r} has its axes before its items. For vectors, put the axes last, as `transpose` and "
+            "`swaplevel(axis=1)` do; for the numbers as they stand, give `.values`"
+        )
+    return axes
+
+
+def sorted_by_axes(table: pd.DataFrame, field: str) -> pd.DataFrame:
+    """The labels of other levels keep the order in which they first come."""
     levels = [table.columns.get_level_values(level) for level in range(table.columns.nlevels)]
-    for place, level in enumerate(levels):
-        if axes := axes_of(level):
-            others = levels[:place] + levels[place + 1 :]
-            items = [one if pd.api.types.is_numeric_dtype(one) else pd.factorize(one)[0] for one in others]
-            return table.iloc[:, np.lexsort([axes, *reversed(items)])]
-    return table
+    axes = axes_in(levels, field)
+    keys = [order or pd.factorize(level)[0] for order, level in zip(axes, levels)]
+    return table.iloc[:, np.lexsort(keys[::-1])] if any(axes) else table
 
 
 def in_order_of_axes(values: Any, field: str) -> Any:
@@ -122,9 +130,9 @@ def in_order_of_axes(values: Any, field: str) -> Any:
     if isinstance(values, xr.DataArray) and values.ndim == 2:
         values = table_if_labelled(values)
     if isinstance(values, xr.DataArray) and values.ndim > 2:
-        for dimension, index in values.indexes.items():
-            if axes := axes_of(index):
-                return values.transpose(..., dimension).isel({dimension: np.argsort(axes)})
+        items = values.dims[1:]
+        axes = axes_in([values.get_index(dimension) for dimension in items], field)
+        return values.isel({dimension: np.argsort(order) for dimension, order in zip(items, axes) if order})
     if isinstance(values, pd.DataFrame):
         labels = [stem_and_place(label, field) for label in values.columns]
         stems, places = {stem for stem, _ in labels}, [place for _, place in labels]
@@ -135,7 +143,7 @@ def in_order_of_axes(values: Any, field: str) -> Any:
         if all(places) and len(set(places)) == len(places) and (is_vector or len(stems) == 1):
             return values.iloc[:, sorted(range(len(places)), key=places.__getitem__)]
         if values.columns.nlevels > 1 or values.columns.is_unique:
-            return with_axes_last(values)
+            return sorted_by_axes(values, field)
     return values
 
 

@@ -9,7 +9,7 @@ namespace halo::cli {
 namespace {
 
 void exit_at_once(int code, void* /*unused*/) {
-  std::fflush(stdout);
+  fcloseall();  // as `exit` does: a model may keep a log
   std::_Exit(code);
 }
 
