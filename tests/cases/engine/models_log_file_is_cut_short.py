@@ -1,13 +1,9 @@
 """A model writes a log with `fopen` and `fprintf`, as repeatable.md allows, and leaves the closing to the end
-of the program, as C does. `halo run` and `halo reference` exit with 0, and the log lacks its last 4 kB, which
-is all of a short one.
+of the program, as C does. `halo run` exits with 0, and the log lacks its last 4 kB, or all of a short one.
 
-Class: lost data (for `halo reference`, a regression)
+Class: lost data (the model's own log)
 Promise: repeatable.md: a model may declare that its outside calls change no result, and write a log
-Cause: exit_at_once in src/cli/local/exit.cpp flushes only `stdout` before `_Exit`, while `exit` flushes every
-  stream. The nodes of `halo run` end with `_exit` in src/cli/commands/node_command.cpp, and flush none.
-
-In the control the model flushes each line.
+Cause: `halo run` kills its nodes, which flush no stream.
 """
 
 from _lib import CONTROL, FOLDER, bug, halo, model, no_case, ok
