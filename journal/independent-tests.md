@@ -27,8 +27,11 @@ Each test had the code, the promises and the known bugs, and nothing from those 
 | The cluster under overlapping faults, and its record | a9034e0a | 59 | 0 | 0 | 0 | 6 | 0 |
 | Researchers' models, files and Python | a9034e0a | 55 | 0 | 12 | 0 | 2 | 2 |
 | Archives, upgrades and batch jobs | a9034e0a | 48 | 1 | 4 | 2 | 6 | 5 |
+| The fixes of branches and jobs | f3e9473e | 31 | 1 | 1 | 0 | 1 | 2 |
+| The fixes of models and of the solver | f3e9473e | 31 | 0 | 2 | 0 | 4 | 6 |
+| The fixes of the cluster and of Python | f3e9473e | 31 | 1 | 2 | 1 | 1 | 5 |
 
-Two bugs were found twice. One broken promise that the test of 14a03954 found is of security.
+Three bugs were found twice, one of them the lost log of a model. The fixes of what the last three tests found have had no independent test. One broken promise that the test of 14a03954 found is of security.
 
 The first also checked a record of 59 runs and 6,783 commands, under 226 faults, against the promises. All 24,778 digests were right, 11,665 `saved` events came in order, and none of 10,306 answers was stale.
 It did not check tmpfs, shared storage or most bounds on time.
@@ -40,7 +43,8 @@ The test of models wrote thirty, of which 29 agreed everywhere and one was right
 The third record had 88 runs, 15 of them with 2.1 million agents, 9,014 commands and 287 faults. It covered 83 promises, most only in part. No digest or row was wrong.
 
 The fourth had 160 runs, 12,057 commands and 611 faults, most of which overlapped, on disks, tmpfs and shared storage. All 31,635 digests were right. One run went back behind a confirmed step, after both its copies were lost.
-It covered 87 promises. Of the others, 91 are about models, files, jobs, releases, security or speed, and there was no time for 27.
+It covered 87 promises. Of the others, 91 are about models, files, jobs, releases, security or speed, and there was no time for 27. The same check on f3e9473e, with new seeds, had 48 runs, 4,007 commands and 198 faults, and found nothing.
+Both flagged `saved` events on mixed storage, where `machines` counts durable places, as commands.md says.
 
 ## Tests that were replaced
 
