@@ -508,6 +508,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [rescue-overlooks-handed-in-steps.md](rescue-overlooks-handed-in-steps.md) | A rescue waited for ever, beside the steps that had been handed in |
 | [whole-number-in-a-table-is-rounded.md](whole-number-in-a-table-is-rounded.md) | A table rounded a whole number into its range |
 | [lone-machines-steps-are-not-fetched.md](lone-machines-steps-are-not-fetched.md) | A lone machine's steps in the job's folder were not fetched |
+| [handed-in-copies-block-the-chain.md](handed-in-copies-block-the-chain.md) | The copies that a killed job's tasks handed in blocked its chain |
 | [killed-swc-export-leaves-drafts.md](killed-swc-export-leaves-drafts.md) | A killed SWC export left `.partial` trees |
 | [lanes-traced-with-seed-zero-never-start.md](lanes-traced-with-seed-zero-never-start.md) | A rule on lanes was traced with the seed 0, and never ended |
 | [list-of-64-bit-numbers-is-refused.md](list-of-64-bit-numbers-is-refused.md) | List of 64 bit numbers is refused |

@@ -8,6 +8,6 @@
 
 **Fix.** [The same as for a repeated chain](repeated-chain-fetches-old-steps.md).
 
-**Test.** `tests/cases/jobs/new_chain_takes_steps_of_an_edited_model.py`.
+**Test.** `tests/cases/jobs/new_chain_takes_steps_of_an_edited_model.py`, and `new_chain_takes_steps_of_an_old_release.py` beside it.
 
 **Cost.** None.

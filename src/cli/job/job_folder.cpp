@@ -17,6 +17,20 @@
 #include "platform/real/files.hpp"
 
 namespace halo::cli {
+namespace {
+
+bool have_equal_bytes(const std::filesystem::path& one, const std::filesystem::path& other) {
+  constexpr uint64_t stretch_bytes = uint64_t{4} << 20;
+  const uint64_t bytes = std::filesystem::file_size(one);
+  if (bytes != std::filesystem::file_size(other)) return false;
+  for (uint64_t start = 0; start < bytes; start += stretch_bytes) {
+    const uint64_t count = std::min(stretch_bytes, bytes - start);
+    if (text_of(read_at(one, start, count)) != text_of(read_at(other, start, count))) return false;
+  }
+  return true;
+}
+
+}  // namespace
 
 void JobFolder::write_addresses(const Addresses& addresses) const {
   std::string text;
@@ -43,6 +57,24 @@ bool JobFolder::awaits_tasks() const {
   return is_there(running_mark()) && std::ranges::any_of(read_addresses(), [&](const auto& entry) {
            return FileLock::is_held(task_lock(entry.first));
          });
+}
+
+bool JobFolder::merge_handed_in_copies(const std::function<bool()>& may_go_on) const {
+  std::map<std::string, std::filesystem::path> firsts;
+  bool has_made_room = false;
+  for (const std::filesystem::path& machine : paths_in(handed_in())) {
+    for (const std::string& name : copies_in(machine)) {
+      const std::filesystem::path copy = machine / name, draft = machine / "draft-link";
+      const std::filesystem::path& first = firsts.try_emplace(name, copy).first->second;
+      if (!may_go_on()) return false;
+      if (std::filesystem::equivalent(first, copy) || !have_equal_bytes(first, copy)) continue;
+      std::filesystem::remove(draft);
+      std::filesystem::create_hard_link(first, draft);
+      std::filesystem::rename(draft, copy);
+      has_made_room = true;
+    }
+  }
+  return has_made_room;
 }
 
 std::filesystem::path JobFolder::data_folder(const std::filesystem::path& scratch,

@@ -26,6 +26,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <string>
 
@@ -73,6 +74,10 @@ struct JobFolder {
 
   /// Whether the job was killed, and a task has yet to hand in its files.
   bool awaits_tasks() const;
+
+  /// Makes hard links of the copies in left/ that are equal byte for byte. Returns whether that has made
+  /// room.
+  bool merge_handed_in_copies(const std::function<bool()>& may_go_on) const;
 
   /// What the calling machine uses in place of `scratch`. Memory is needed for the agents, and a step in it
   /// is not saved, so a machine whose `scratch` is in memory uses the job's folder.

@@ -28,6 +28,10 @@ constexpr Duration time_to_hand_in = 15min;
 
 fs::path archived_list(const JobFolder& job) { return job.drafts() / "archived"; }
 
+bool has_time(Allocation& allocation) {
+  return interruption() == Interruption::none && !allocation.is_time_to_end({});
+}
+
 /// The jobs that are over, and whose nodes may still have data.
 std::vector<JobFolder> jobs_with_data(const fs::path& results) {
   std::vector<JobFolder> jobs;
@@ -78,8 +82,7 @@ void ask_machines(const JobFolder& job, const std::string& option, Allocation& a
   const std::vector<std::string> task = {installation().program, "job-node", job.path, "--scratch",
                                          scratch_of(job),        option};
   Inquiry inquiry(allocation.on_each_machine(job.drafts(), task, /*is_brief=*/false), time_to_hand_in);
-  while (!inquiry.reply() && interruption() == Interruption::none && !allocation.is_time_to_end({}))
-    std::this_thread::sleep_for(20ms);
+  while (!inquiry.reply() && has_time(allocation)) std::this_thread::sleep_for(20ms);
 }
 
 /// The tasks of a job that has just been killed have yet to end their nodes, and to copy their files.
@@ -87,8 +90,7 @@ void wait_for_tasks(const JobFolder& job, Allocation& allocation) {
   constexpr Duration patience = 30s;  // while the copies do not grow
   uint64_t copied = 0;
   for (Clock::time_point deadline = Clock::now() + patience;
-       job.awaits_tasks() && Clock::now() < deadline && interruption() == Interruption::none &&
-       !allocation.is_time_to_end({});
+       job.awaits_tasks() && Clock::now() < deadline && has_time(allocation);
        std::this_thread::sleep_for(250ms)) {
     const uint64_t bytes = bytes_in(job.handed_in());
     if (std::exchange(copied, bytes) != bytes) deadline = Clock::now() + patience;
@@ -393,8 +395,7 @@ class Clearing {
   std::optional<bool> is_latest_sound_;
   SoundFiles sound_files_;
   const ArchiveChecker checker_{.known = &sound_files_, .threads = usable_cores(), .after_each_read = [this] {
-                                  if (interruption() != Interruption::none || allocation_.is_time_to_end({}))
-                                    throw std::runtime_error("the job is ending");
+                                  if (!has_time(allocation_)) throw std::runtime_error("the job is ending");
                                 }};
 };
 
@@ -423,15 +424,24 @@ bool fetch_left_steps(const fs::path& results, const FolderLock& owner, const Ru
     });
     // What the killed job's tasks have handed in may be the only copies.
     std::vector<fs::path> staying = paths_in(job.handed_in());
+    const auto fetch = [&](const std::vector<fs::path>& folders) {
+      const std::vector<RunMetadata> runs = steps.repeated_runs(folders);
+      const bool is_fetched = std::ranges::any_of(runs, [&](const RunMetadata& run) {
+        return attempt([&] { steps.archive_all(SavedRun::in_folders(folders, run)); });
+      });
+      if (!runs.empty() && last_saved_step(runs.front()) < steps.first_wanted_step()) staying.clear();
+      return is_fetched;
+    };
     attempt([&] {
       if (!has_noted(job, next) && steps.repeated_runs(gather_files(job, UINT64_MAX, allocation)).empty())
         return;
-      const std::vector<fs::path> folders = gather_files(job, steps.first_wanted_step(), allocation);
-      const std::vector<RunMetadata> runs = steps.repeated_runs(folders);
-      for (const RunMetadata& run : runs) {
-        if (attempt([&] { steps.archive_all(SavedRun::in_folders(folders, run)); })) break;
+      // Several copies of one file may have taken the room of another file, or of the archive.
+      for (int round = 0; round < 2; ++round) {
+        const std::vector<fs::path> folders = gather_files(job, steps.first_wanted_step(), allocation);
+        if (fetch(folders) || !job.merge_handed_in_copies([&] { return has_time(allocation); }) ||
+            fetch(folders))
+          return;
       }
-      if (!runs.empty() && last_saved_step(runs.front()) < steps.first_wanted_step()) staying.clear();
     });
     fs::remove_all(job.drafts(), left_over);
     for (const fs::path& copies : paths_in(job.handed_in())) {
