@@ -1,6 +1,8 @@
 // The stages of a step, which solver.hpp lists.
 #include <cmath>
 
+#include "agents/fresh_doses.hpp"
+#include "agents/overdrafts.hpp"
 #include "grid/extent.hpp"
 #include "solver/solver.hpp"
 
@@ -87,6 +89,31 @@ double largest_in(const Processors& processors, const std::vector<VoxelRange>& o
   return std::ranges::max(by_thread);
 }
 
+/// Calls visit(tile, voxel) on all threads, for all that the arrays hold.
+void for_each_held(Workers& workers, const TileArrays& arrays, const auto& visit) {
+  for (size_t tile = 0; tile < arrays.size(); ++tile) {
+    Processors{workers, Simd::scalar}.for_each_slab(
+        arrays[tile].range(),
+        [&](const VoxelRange& slab, size_t) { for_each_voxel(slab, [&](Voxel at) { visit(tile, at); }); });
+  }
+}
+
+/// The greatest number(tile, voxel, the terms of its equation) in the tiles `own`, or 0.
+double greatest_of(Workers& workers, const std::vector<VoxelRange>& own, const Equations& equations,
+                   const TileArrays& values, const auto& number) {
+  std::vector<double> by_thread(workers.threads());
+  for (size_t tile = 0; tile < own.size(); ++tile) {
+    Processors{workers, Simd::scalar}.for_each_slab(own[tile], [&](const VoxelRange& slab, size_t thread) {
+      double greatest = by_thread[thread];
+      equations.for_each_equation(values, tile, slab, [&](Voxel at, const Equations::Terms& terms) {
+        greatest = std::max(greatest, number(tile, at, terms));
+      });
+      by_thread[thread] = greatest;
+    });
+  }
+  return std::ranges::max(by_thread);
+}
+
 }  // namespace
 
 /// Whether the grid takes deposits and diffuses in the step that reads state `step`.
@@ -106,7 +133,7 @@ Task Solver::step(Moment moment, const Layout& before, const Layout& after, Stri
   if (!next_.grids_[shapes_[0].grid].partition->own.empty()) {
     std::vector<Task> tasks;
     tasks.push_back(share_deposits(moment.step, deposits));
-    tasks.push_back(advance_substances(moment.step));
+    tasks.push_back(advance_substances(moment));
     for (const GridShape& shape : shapes_) {
       if (!is_due(shape, moment.step)) continue;
       const Values::Entry& entry = next_.grids_[shape.grid];
@@ -163,7 +190,8 @@ Task Solver::hold_fixed_voxels(const Moment& moment) {
   }
 }
 
-Task Solver::advance_substances(uint64_t step) {
+Task Solver::advance_substances(const Moment& moment) {
+  const uint64_t step = moment.step;
   co_yield next_round;  // for the deposits
   for (int sub_step = 0;; ++sub_step) {
     std::vector<const SubstanceRule*> due;
@@ -174,7 +202,12 @@ Task Solver::advance_substances(uint64_t step) {
 
     std::vector<SharedArrays> start;
     for (const Values::Entry& entry : next_.grids_) start.push_back(entry.arrays);
-    for (Task task = react(due, step, start); task.run();) co_yield next_round;
+    std::vector<SharedArrays> seen = start;
+    for (const SubstanceRule* rule : due) {
+      for (Task task = discount_doses(*rule, moment, sub_step, start, seen[rule->handle.index]); task.run();)
+        co_yield next_round;
+    }
+    for (Task task = react(due, step, seen, start); task.run();) co_yield next_round;
     std::vector<Task> tasks;
     for (const SubstanceRule* rule : due) {
       ImplicitGrid& grid = *workspaces_[rule->handle.index].implicit_grid;
@@ -202,25 +235,131 @@ Task Solver::advance_substances(uint64_t step) {
   }
 }
 
+/// Lowers `seen` where a fresh dose fades within the sub-step. See fresh_doses.hpp.
+Task Solver::discount_doses(const SubstanceRule& rule, const Moment& moment, int sub_step,
+                            const std::vector<SharedArrays>& start, SharedArrays& seen) {
+  const FreshDoses doses(world_, rule, moment, sub_step);
+  if (!doses.may_be_any()) co_return;
+  const Partition& partition = *next_.grids_[rule.handle.index].partition;
+  ImplicitGrid& grid = *workspaces_[rule.handle.index].implicit_grid;
+  const TileArrays& values = *start[rule.handle.index];
+  Workers& workers = processors_.workers;
+  const auto agree_on = [&](Greatest& number) {
+    return all_reduce(mail_, partition.nodes, tuning_.fan_out, number);
+  };
+  Greatest removal{greatest_of(workers, partition.own, grid.equations(), values,
+                               [](size_t, Voxel, const Equations::Terms& terms) { return terms.removal; })};
+  for (Task task = agree_on(removal); task.run();) co_yield next_round;
+  if (!doses.is_fast(removal.value)) co_return;
+
+  TileArrays newest = values, earlier = values;
+  for_each_held(workers, values, [&](size_t tile, Voxel at) {
+    const FreshDoses::Amounts amounts = doses.in(partition.shape.mesh.wrap(at), *values[tile].at(at));
+    *newest[tile].at(at) = amounts.newest, *earlier[tile].at(at) = amounts.earlier;
+  });
+  Greatest rise{std::max(largest_in(processors_, partition.own, newest),
+                         largest_in(processors_, partition.own, earlier))};
+  for (Task task = agree_on(rise); task.run();) co_yield next_round;
+  if (rise.value == 0) co_return;
+  rise.value = std::max(rise.value, largest_in(processors_, partition.own, values));
+  for (Task task = agree_on(rise); task.run();) co_yield next_round;
+
+  grid.equations().react(world_, moment.step, start, values);
+  TileArrays& gains = grid.equations().reacted();
+  for_each_held(workers, gains,
+                [&](size_t tile, Voxel at) { *gains[tile].at(at) = std::max(*gains[tile].at(at), 0.0); });
+  const auto made_of = [&](const auto& value_at) {
+    const auto arrays = std::make_shared<TileArrays>(values);
+    for_each_held(workers, values, [&](size_t tile, Voxel at) {
+      *(*arrays)[tile].at(at) = value_at([&](const TileArrays& any) { return *any[tile].at(at); });
+    });
+    return SharedArrays(arrays);
+  };
+  SharedArrays plain = start[rule.handle.index];
+  SharedArrays raised = made_of([&](auto of) { return of(values) + rise.value; });
+  SharedArrays dosed = made_of([&](auto of) { return of(values) + of(earlier); });
+  const std::array trials{&plain, &raised, &dosed};
+  for (SharedArrays* trial : trials) {
+    for (Task task = grid.sub_step(mail_, moment.step, *trial); task.run();) co_yield next_round;
+  }
+  seen = made_of([&](auto of) {
+    return FreshDoses::seen(of(values), of(newest), {of(*plain), of(*raised), of(*dosed)}, rise.value);
+  });
+}
+
 /// Throws ModelFailure if reactions would take more than there is.
 Task Solver::react(const std::vector<const SubstanceRule*>& due, uint64_t step,
-                   const std::vector<SharedArrays>& start) {
-  std::vector<Equations::Overdraft> overdrafts;
-  std::vector<Greatest> largest(due.size());
+                   const std::vector<SharedArrays>& seen, const std::vector<SharedArrays>& start) {
+  std::vector<Equations::Overdraft> worst(start.size());
+  std::vector<Greatest> largest(start.size()), overdrafts(start.size());
   std::vector<Task> tasks;
-  for (size_t i = 0; i < due.size(); ++i) {
-    const uint32_t grid = due[i]->handle.index;
-    overdrafts.push_back(workspaces_[grid].implicit_grid->equations().react(world_, step, start));
-    if (due[i]->yields.empty()) continue;
+  for (const SubstanceRule* rule : due) {
+    const uint32_t grid = rule->handle.index;
+    worst[grid] = workspaces_[grid].implicit_grid->equations().react(world_, step, seen, *start[grid]);
+    if (rule->yields.empty()) continue;
     const Partition& partition = *next_.grids_[grid].partition;
-    largest[i].value = largest_in(processors_, partition.own, *start[grid]);
-    tasks.push_back(all_reduce(mail_, partition.nodes, tuning_.fan_out, largest[i]));
+    largest[grid].value = largest_in(processors_, partition.own, *start[grid]);
+    overdrafts[grid].value = worst[grid].amount;
+    tasks.push_back(all_reduce(mail_, partition.nodes, tuning_.fan_out, largest[grid]));
+    tasks.push_back(all_reduce(mail_, partition.nodes, tuning_.fan_out, overdrafts[grid]));
   }
   while (run_all(tasks)) co_yield next_round;
-  for (size_t i = 0; i < due.size(); ++i) {
-    const Equations::Overdraft& worst = overdrafts[i];
-    if (!due[i]->is_harmless(worst.amount, largest[i].value))
-      due[i]->fail_as_overdrawn(world_, step, worst.voxel, worst.value, worst.loss);
+  const std::vector<Mixture> mixtures = mixtures_of(due);
+  for (const Mixture& mixture : mixtures) {
+    const bool is_unsettled = std::ranges::any_of(mixture, [&](const SubstanceRule* rule) {
+      return rule->needs_settling(overdrafts[rule->handle.index].value, largest[rule->handle.index].value);
+    });
+    if (!is_unsettled) continue;
+    for (Task task = settle_overdrafts(mixture, step, seen, start, largest, worst); task.run();)
+      co_yield next_round;
+  }
+}
+
+/// See overdrafts.hpp. The last four lists are by grid, and `worst` has our own voxels.
+Task Solver::settle_overdrafts(const Mixture& mixture, uint64_t step, const std::vector<SharedArrays>& seen,
+                               const std::vector<SharedArrays>& start, const std::vector<Greatest>& largest,
+                               const std::vector<Equations::Overdraft>& worst) {
+  const Partition& partition = *next_.grids_[mixture[0]->handle.index].partition;
+  std::vector<Overdrafts::Stock> stocks;
+  for (const SubstanceRule* rule : mixture) {
+    const uint32_t grid = rule->handle.index;
+    Equations& equations = workspaces_[grid].implicit_grid->equations();
+    const auto is_supplied = [&](size_t tile, Voxel at, const Equations::Terms& terms) {
+      return rule->is_supplied(*(*start[grid])[tile].at(at), *equations.reacted()[tile].at(at), terms.gain)
+                 ? 1.0
+                 : 0.0;
+    };
+    Greatest supply;
+    if (!rule->yields.empty())
+      supply.value = greatest_of(processors_.workers, partition.own, equations, *start[grid], is_supplied);
+    for (Task task = all_reduce(mail_, partition.nodes, tuning_.fan_out, supply); task.run();)
+      co_yield next_round;
+    stocks.push_back({largest[grid].value, supply.value > 0});
+  }
+  std::vector by_thread(processors_.workers.threads(), Overdrafts(world_, mixture, step, stocks));
+  for (size_t tile = 0; tile < partition.own.size(); ++tile) {
+    const VoxelRange range = partition.shape.mesh.widened(partition.own[tile], Multigrid::margin);
+    Processors{processors_.workers, Simd::scalar}.for_each_slab(range, [&](const VoxelRange& slab,
+                                                                           size_t thread) {
+      std::vector<double> values(mixture.size()), levels(mixture.size());
+      for_each_voxel(slab, [&](Voxel at) {
+        for (size_t i = 0; i < mixture.size(); ++i) {
+          const uint32_t grid = mixture[i]->handle.index;
+          values[i] = *(*start[grid])[tile].at(at), levels[i] = *(*seen[grid])[tile].at(at);
+        }
+        const std::span<const double> net =
+            by_thread[thread].settle(partition.shape.mesh.wrap(at), values, levels);
+        for (size_t i = 0; i < net.size(); ++i) {
+          TileArrays& reacted = workspaces_[mixture[i]->handle.index].implicit_grid->equations().reacted();
+          if (!reacted.empty()) *reacted[tile].at(at) = net[i];
+        }
+      });
+    });
+  }
+  for (size_t i = 0; i < mixture.size(); ++i) {
+    const Equations::Overdraft& own = worst[mixture[i]->handle.index];
+    if (std::ranges::any_of(by_thread, [&](const Overdrafts& some) { return some.is_harmful(i); }))
+      mixture[i]->fail_as_overdrawn(world_, step, own.voxel, own.value, own.loss);
   }
 }
 
@@ -236,7 +375,7 @@ Task Solver::try_suspects(const Mixture& mixture, uint64_t step, std::vector<Sus
     std::vector<Task> tasks;
     for (const SubstanceRule* rule : mixture) {
       ImplicitGrid& grid = *workspaces_[rule->handle.index].implicit_grid;
-      grid.equations().react(world_, step, values);
+      grid.equations().react(world_, step, values, *values[rule->handle.index]);
       tasks.push_back(grid.sub_step(mail_, step, values[rule->handle.index]));
     }
     while (run_all(tasks)) co_yield next_round;

@@ -338,20 +338,53 @@ TEST(Reactions, ASteepLawBetweenVesselsIsStable) {
                 1e-6);
 }
 
-TEST(Reactions, ALawWithARootMayHaveAProduct) {
+/// In a channel, 'a' turns into twice as much 'b' at `rate` times a power of its level, and into 'c' at a
+/// tenth of that.
+World root_law(double rate, double power, SubstanceSettings settings) {
   World world{.size = {40, 1, 1}};
-  const Substance a =
-      world.substance({.name = "a", .voxels = {40, 1, 1}, .diffusion = 1, .initial = [](Vec3 at) {
-                         return at.x < 4 ? 1 : 0;
-                       }});
-  const Substance b = world.substance({.name = "b", .voxels = {40, 1, 1}});
-  world.reaction(
-      {.name = "clearance", .reactants = {a}, .products = {b}, .law = [](std::span<const double> c) {
-         return 0.01 * std::pow(c[0], 0.8);
-       }});
-  ASSERT_THROW(Trial(world).step(10), ModelFailure)
-      << "this works now: assert its mass, and take it out of docs/known-issues.md";
-  GTEST_SKIP() << "a known bug: the run fails over a trace";
+  settings.name = std::string("a"), settings.voxels = {40, 1, 1}, settings.diffusion = 1;
+  const Substance a = world.substance(settings), b = world.substance({.name = "b", .voxels = {40, 1, 1}}),
+                  c = world.substance({.name = "c", .voxels = {40, 1, 1}});
+  const auto law = [=](double factor) {
+    return [=](std::span<const double> levels) { return factor * std::pow(levels[0], power); };
+  };
+  world.reaction({.name = "clearance", .reactants = {a}, .products = {b, b}, .law = law(rate)});
+  world.reaction({.name = "leak", .reactants = {a}, .products = {c}, .law = law(rate / 10)});
+  return world;
+}
+
+TEST(Reactions, ALawWithARootMayHaveAProduct) {
+  for (const auto& [rate, power] : {std::pair{0.01, 0.8}, {0.01, 0.5}, {0.3, 0.5}, {0.05, 0.1}}) {
+    Trial trial(root_law(rate, power, {.initial = [](Vec3 at) { return at.x < 4 ? 1 : 0; }}));
+    const auto mass = [&](uint32_t grid) {
+      const std::vector<double> values = trial.values(grid);
+      return std::accumulate(values.begin(), values.end(), 0.0);
+    };
+    for (const int steps : {10, 400}) {
+      trial.step(steps);
+      EXPECT_NEAR(mass(0) + mass(1) / 2 + mass(2), 4, 1e-12) << rate << ' ' << power;
+      EXPECT_NEAR(mass(1) / mass(2), 20, 1e-9);
+    }
+    EXPECT_LT(mass(0), 1e-12) << "it runs out in a finite time";
+  }
+}
+
+/// Beside a wall at 1, a square root leaves (1 - x / depth)^4, where depth^2 is 12 over its rate.
+TEST(Reactions, ARootThatIsSuppliedHasItsDepthOrFailsAsUnstable) {
+  const auto fed = [](double rate) {
+    return root_law(rate / 1.1, 0.5, {.faces = {{Face::x_low, GridWall::fixed, 1}}});
+  };
+  const std::vector<double> levels = Trial(fed(0.03)).step(400).values();
+  for (size_t i = 0; i < levels.size(); ++i)
+    EXPECT_NEAR(levels[i], std::pow(std::max(0.0, 1 - (static_cast<double>(i) + 0.5) / 20), 4), 0.005) << i;
+  const ModelPtr model = model_of(fed(3));
+  const auto is_unstable = ThrowsMessage<ModelFailure>(HasSubstr("takes more 'a' than there is"));
+  EXPECT_THAT([&] { Trial(model->world).step(3); }, is_unstable);
+  const auto run_plainly = [&] {
+    PlainGrids plain(*model);
+    for (uint64_t state = 0; state < 3; ++state) plain.step(state, {});
+  };
+  EXPECT_THAT(run_plainly, is_unstable);
 }
 
 /// What a reaction makes of a first level of 100, over what it should make.
@@ -373,9 +406,94 @@ TEST(Reactions, ADoseYieldsItsShareHoweverFastItDecays) {
 }
 
 TEST(Reactions, ADoseYieldsItsShareHoweverFastCellsTakeIt) {
-  const double yield = yield_of_dose(0, 30);
-  ASSERT_GT(yield, 1.1) << "this is right now: assert that, and take it out of docs/known-issues.md";
-  GTEST_SKIP() << "a known bug: it yields " << yield << " times too much";
+  for (const double uptake : {0.05, 0.2, 1.0, 30.0, 1e9})
+    EXPECT_NEAR(yield_of_dose(0, uptake), 1, 0.1) << uptake;
+}
+
+/// A channel in which 'a' turns into 'b' at a rate of 0.01.
+struct Activation {
+  SubstanceSettings settings;
+  std::function<void(World&, Substance)> treat = [](World&, Substance) {};
+  std::vector<AgentDeposit> cells;
+
+  /// In each voxel, after 60 steps.
+  std::vector<double> product(int sub_steps = 0) const {
+    World world{.size = {8, 1, 1}};
+    SubstanceSettings own = settings;
+    own.name = std::string("a"), own.voxels = {8, 1, 1}, own.sub_steps = sub_steps;
+    const Substance a = world.substance(own);
+    const Substance b = world.substance({.name = "b", .voxels = {8, 1, 1}, .every = own.every});
+    world.reaction({.name = "activation", .reactants = {a}, .products = {b}, .rate = 0.01});
+    treat(world, a);
+    Trial trial(world);
+    for (int step = 0; step < 60; step += own.every) trial.step(1, cells).step(own.every - 1);
+    return trial.values(1);
+  }
+};
+
+TEST(Reactions, ADoseYieldsItsShareInEachPlaceHoweverItIsGiven) {
+  const std::vector<std::function<double(double, Vec3)>> doses{[](double level, Vec3) { return level + 100; },
+                                                               [](double, Vec3) { return 100; }};
+  for (const int every : {1, 2}) {
+    for (const Trigger trigger : {at_step(1), at_step(0).every(every, 20), at_step(1).every(4, 10)}) {
+      for (const double supply : {0, 30}) {
+        Activation channel{{.every = every}};
+        for (int x = 0; x < 8; ++x)
+          channel.cells.push_back({0, {x + 0.5, 0.5, 0.5}, supply, x < 4 ? 300 : 15.0});
+        for (const auto& dose : doses) {
+          channel.treat = [&](World& world, Substance a) {
+            world.change_grid(trigger, a, {{}, world.size}, dose);
+          };
+          const double count = static_cast<double>(trigger.times);
+          const std::vector<double> made = channel.product();
+          for (const auto& [voxel, uptake] : {std::pair{0, 300.0}, {7, 15.0}}) {
+            EXPECT_NEAR(made[voxel] / (0.01 * (100 * count + 60 * supply) / uptake), 1, 0.1)
+                << every << ' ' << count << ' ' << supply << ' ' << voxel;
+          }
+        }
+      }
+    }
+  }
+}
+
+TEST(Reactions, ADoseYieldsItsShareHoweverFastVesselsTakeIt) {
+  const Activation channel{{.diffusion = 300,
+                            .initial = [](Vec3) { return 100; },
+                            .fixed = [](Vec3 at) { return at.x < 1 ? std::optional(0.0) : std::nullopt; }}};
+  EXPECT_NEAR(channel.product()[7] / (0.01 * 100 * 28 / 300), 1, 0.02);  // 28 is 1 + 2 + ... + 7
+}
+
+TEST(Reactions, ADoseThatSpreadsAsItFadesAndWhatCellsSecreteYieldTheirShares) {
+  for (const double uptake : {0.5, 2.0, 30.0}) {
+    for (const double secreted : {0.0, 100.0}) {
+      World world{.size = {40, 1, 1}};
+      const Substance a = world.substance({.name = "a", .voxels = {40, 1, 1}, .diffusion = 4 * uptake});
+      const Substance b = world.substance({.name = "b", .voxels = {40, 1, 1}});
+      world.reaction({.name = "activation", .reactants = {a}, .products = {b}, .rate = 0.01});
+      world.change_grid(at_step(0).every(3, 2), a, {{}, {1, 1, 1}},
+                        [](double level, Vec3) { return level + 100; });
+      std::vector<AgentDeposit> cells;
+      for (int x = 0; x < 40; ++x) cells.push_back({0, {x + 0.5, 0.5, 0.5}, x == 39 ? secreted : 0, uptake});
+      Trial trial(world);
+      trial.step(1, cells);
+      cells.back().amount = 0;
+      const std::vector<double> made = trial.step(40, cells).values(1);
+      EXPECT_NEAR(std::accumulate(made.begin(), made.end(), 0.0) / (0.01 * (200 + secreted) / uptake), 1, 0.1)
+          << uptake << ' ' << secreted;
+    }
+  }
+}
+
+TEST(Reactions, SeeAllOfADoseThatOnlySpreadsAndAllThatAChangeHasNotAdded) {
+  Activation channel{{.diffusion = 0.01, .initial = [](Vec3 at) { return at.x < 1 ? 100 : 0; }}};
+  const double unharmed = channel.product(1)[0];
+  channel.cells = {{0, {7.5, 0.5, 0.5}, 0, 30}};
+  const std::vector<double> untreated = channel.product(1);
+  EXPECT_NEAR(untreated[0] / unharmed, 1, 1e-7);
+  channel.treat = [](World& world, Substance a) {
+    world.change_grid(at_step(0).every(1), a, {{}, world.size}, [](double level, Vec3) { return level; });
+  };
+  EXPECT_EQ(channel.product(1), untreated);
 }
 
 TEST(Reactions, AStableOneMayTakeMostOfAVoxel) {
