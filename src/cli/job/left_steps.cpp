@@ -480,7 +480,7 @@ void clear_left_data(const fs::path& results, Allocation& allocation, EventPrint
     try_or_warn(fmt::format("the data of {} stays", name), printer, [&] {
       if (!clearing.clear(job)) return;
       fs::rename(job.rescue_note(), job.withdrawn_rescue_note());
-      printer.note(fmt::format("All that {} had left is archived, and its nodes' data is deleted.", name));
+      printer.note(fmt::format("What the disks still had of {} is archived, and now deleted.", name));
     });
     std::error_code left_over;
     fs::remove_all(job.drafts(), left_over);
