@@ -447,3 +447,22 @@ def test_a_model_that_may_not_be_tried_is_asked_about_a_parameter_of_its_rules(r
     run(Scenario(source, 6), run_dir)
     assert "cannot rule out" in branch(run_dir, "dose=10", code=2).errors
     branch(run_dir, "wander=0.1")
+
+
+def test_a_branch_from_step_0_is_refused_only_for_what_shapes_nothing_but_that_state(run_dir, tmp_path):
+    names = {"cells": 20, "level": 1, "size": 1, "late": 1}
+    source = write_model(
+        tmp_path,
+        members="".join(f"int {name} = {value};" for name, value in names.items())
+        + "void parameters(halo::Parameters& list) {"
+        + "".join(f'list.add("{name}", {name}, {{0, 99}}, "");' for name in names)
+        + "}",
+        setup="""world.grid({.name = "bath", .initial = [this](halo::Vec3) { return 1.0 * level; }});""",
+        populate="for (auto n = plot.share(cells); n > 0; --n) plot.add(Cell{size}, plot.random_position());",
+        rule="self->age += size; if (self.step() == 1000) self->drug += late;",
+        **AGEING,
+    )
+    run(Scenario(source, 2), run_dir, "--keep", 0)
+    for name in ("cells", "level"):
+        assert "without --from" in branch(run_dir, f"{name}=5", more=["--from-step=0"], code=2).errors
+    branch(run_dir, "size=2", "late=2", more=["--from-step=0"])

@@ -213,12 +213,8 @@ class SpentChanges {
         room_(room),
         printer_(printer),
         old_values_(std::move(old_values)),
-        step_(branching.state.id.step) {
-    if (declares_outside_calls(branching.run.plugin)) return;
-    const Seed seed{branching.run.definition.seed(),
-                    salt_after(branching.origin->definition(), branching.state).value_or(0)};
-    to_come_.emplace(branching.origin, branching.state, branching.own.model, seed, room);
-  }
+        step_(branching.state.id.step),
+        may_try_(!declares_outside_calls(branching.run.plugin)) {}
 
   /// Two idle ones can hide each other, as two factors of a dose do that are both 0. So each is tried again
   /// with the old values of the idle ones before it.
@@ -239,6 +235,7 @@ class SpentChanges {
   /// It is tried with the origin's values.
   void check_edit() {
     const std::optional<Bytes> plugin = plugin_before_edit(branching_);
+    if (!plugin && step_ == 0) return;
     if (!plugin) {
       const Agreement past = agreement_in_past({loader(old_values_), [] { return nullptr; }});
       if (past.last_state == step_) return;
@@ -258,6 +255,7 @@ class SpentChanges {
   /// only if the past cannot tell.
   bool is_idle_but_not_spent(const std::string& what, const ModelChange& change,
                              const std::function<bool()>& has_other_use) {
+    if (step_ == 0) return is_idle_but_not_in_first_state(what, change);
     if (acts_soon(change)) return false;  // as most do, which spares the past
     const Agreement past = agreement_in_past(change);
     if (past.last_state == step_ || (!past.has_parted && shapes_treatment(change))) return true;
@@ -269,6 +267,20 @@ class SpentChanges {
         past.last_state, step_, past.has_parted);
   }
 
+  /// The same for a branch from step 0, whose whole past is the making of that state.
+  bool is_idle_but_not_in_first_state(const std::string& what, const ModelChange& change) {
+    const auto differs = [&] {
+      return differ_in_first_state(*change.with(), *change.without(), branching_.origin->definition().seed(),
+                                   branching_.state.agents);
+    };
+    if (!holds_apart(differs)) return true;
+    if (acts_later(change)) return false;
+    throw BadInput(fmt::format(
+        "{} is seen to change only the model's own first state, and this branch would take its origin's. Run "
+        "the model without --from. If the origin's first state is meant, give --past-treatments",
+        what));
+  }
+
   Datasets old_datasets() const { return datasets_in(branching_.origin->stored_model()); }
 
   /// For the branch's model, with these values in place of its own.
@@ -277,20 +289,26 @@ class SpentChanges {
     return [this, values] { return load_model(branching_.run.plugin, values, old_datasets()); };
   }
 
-  bool acts_soon(const ModelChange& change) {
-    return to_come_ && to_come_->show_effect(change, step_ + step_ / 8 + 1, UINT64_MAX);
+  bool acts(const ModelChange& change, uint64_t last_step, uint64_t most_updates) {
+    if (may_try_ && !to_come_) {
+      const Seed seed{branching_.run.definition.seed(),
+                      salt_after(branching_.origin->definition(), branching_.state).value_or(0)};
+      to_come_.emplace(branching_.origin, branching_.state, branching_.own.model, seed, room_);
+    }
+    return may_try_ && to_come_->show_effect(change, last_step, most_updates);
   }
+
+  bool acts_soon(const ModelChange& change) { return acts(change, step_ + step_ / 8 + 1, UINT64_MAX); }
 
   /// A slow process gets as long to show again as it has had, even in a short branch.
   bool acts_later(const ModelChange& change) {
-    return to_come_ &&
-           to_come_->show_effect(change, last_step(), 16 * updates_always_tried + 2 * past_->updates());
+    return acts(change, last_step(), 16 * updates_always_tried + (past_ ? 2 * past_->updates() : 0));
   }
 
   uint64_t last_step() const { return std::max(branching_.run.definition.steps(), 2 * step_ + 1); }
 
   Agreement agreement_in_past(const ModelChange& change) {
-    if (!to_come_) return {};
+    if (!may_try_) return {};
     if (!past_) tell_of_long_trial(past_.emplace(branching_, room_), printer_);
     return agreement_apart(*past_, change);
   }
@@ -330,7 +348,8 @@ class SpentChanges {
   EventPrinter& printer_;
   Settings old_values_;
   uint64_t step_;
-  std::optional<StepsToCome> to_come_;  ///< nothing if the model may not be tried
+  bool may_try_;  ///< not if its rules might write to a file
+  std::optional<StepsToCome> to_come_;
   std::optional<PastOfBranch> past_;
 };
 
@@ -352,8 +371,9 @@ void refuse_past_rules(const Branching& branching, EventPrinter& printer) {
   SavedRun& origin = *branching.origin;
   const uint64_t step = branching.state.id.step;
   const TrialRoom room(run.model->world, branching.state.agents, branching.share);
-  if (may_have_read_clock(run.plugin, branching.own, step) ||
-      (branching.is_edited && may_have_read_clock(origin.stored_model(), branching.control, step))) {
+  if (step != 0 &&
+      (may_have_read_clock(run.plugin, branching.own, step) ||
+       (branching.is_edited && may_have_read_clock(origin.stored_model(), branching.control, step)))) {
     Agreement known;
     if (!declares_outside_calls(run.plugin)) {  // Its rules might write to a file.
       const PastOfBranch past(branching, room);

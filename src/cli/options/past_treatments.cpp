@@ -260,7 +260,46 @@ bool differ_in_a_change(const Model& one, const Model& other) {
   return false;
 }
 
+/// A checksum of a model's own first state, or of evenly spaced plots and layers of it.
+class FirstStateSum final : detail::Nursery {
+ public:
+  FirstStateSum(const Model& model, uint64_t seed, uint64_t agents) : world_(model.world) {
+    constexpr uint64_t most_tried = uint64_t{1} << 26;
+    for (uint64_t plot = 0; plot < world_.plots().count(); plot += 1 + agents / most_tried)
+      model.rules->populate(world_, seed, plot, *this);
+    const std::vector<SubstanceRule> substances = substance_rules(world_);
+    for (uint32_t grid = 0; grid < world_.grids.size(); ++grid) {
+      const GridRule rule = grid_rule(world_, grid);
+      const SubstanceRule* substance = substance_of(substances, grid);
+      if (!(substance != nullptr ? substance->settings->initial : world_.grids[grid].initial)) continue;
+      const auto [x, y, z] = rule.voxels;
+      const auto stride = static_cast<int32_t>(1 + VoxelRange{{}, rule.voxels}.count() / most_tried);
+      for (int32_t layer = 0; layer < z; layer += stride) {
+        for_each_voxel({{0, 0, layer}, {x, y, layer + 1}}, [&](Voxel voxel) {
+          sum.add({substance != nullptr ? substance->initial(voxel)
+                                        : initial_value(world_.grids[grid], rule, voxel)});
+        });
+      }
+    }
+  }
+
+  Dose sum;
+
+ private:
+  void add(uint32_t kind, Id /*id*/, Vec3 position, const void* record) override {
+    sum.add({1.0 * kind, position.x, position.y, position.z});
+    for (const detail::Field& field : world_.kinds[kind].fields)  // which leaves out the padding
+      sum.add({}, checksum({static_cast<const std::byte*>(record) + field.offset, field.bytes}));
+  }
+
+  const World& world_;
+};
+
 }  // namespace
+
+bool differ_in_first_state(const Model& one, const Model& other, uint64_t seed, uint64_t agents) {
+  return !FirstStateSum(one, seed, agents).sum.is_surely(FirstStateSum(other, seed, agents).sum);
+}
 
 bool differ_in_schedule(const Model& one, const Model& other) {
   const auto schedule_of = [](const Model& model) {

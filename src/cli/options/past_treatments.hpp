@@ -34,6 +34,10 @@ bool differ_in_schedule(const Model& one, const Model& other);
 /// Whether they differ in that, or are seen to differ in a dose. It needs no state, and proves no likeness.
 bool differ_in_treatments(const ModelPtr& one, const ModelPtr& other, const BranchPoint& point);
 
+/// Whether they are seen to make different first states. It holds neither. Of a vast one it tries only a
+/// part.
+bool differ_in_first_state(const Model& one, const Model& other, uint64_t seed, uint64_t agents);
+
 /// Throws BadInput. `giver` acts in `step`, before the branch's `first_step`.
 [[noreturn]] void refuse_missed_dose(const std::string& giver, uint64_t step, uint64_t first_step,
                                      bool is_certain = true);

@@ -168,7 +168,7 @@ void check_treatments(const Submission& branch, const std::shared_ptr<SavedRun>&
                       const Likeness& likeness, const Manifest& state, const Import& import,
                       MachineShare share, EventPrinter& printer) {
   SavedRun& origin = *opened;
-  if (state.id.step == 0 || likeness.is_same()) return;
+  if (likeness.is_same() || (state.id.step == 0 && !origin.definition().import_hash().empty())) return;
   const Settings settings = settings_of(origin.definition());
   const auto differs_in = [&](RunIdentity::Part part) {
     return std::ranges::count(likeness.differences, part, &Likeness::Difference::part) != 0;
