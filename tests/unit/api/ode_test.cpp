@@ -148,6 +148,27 @@ TEST(Integrate, ANarrowDipIsNotPassed) {
   });
 }
 
+/// Only within 1 / rate of 1 is the rate negative. Beyond that the variable would run away.
+TEST(Integrate, ANotchIsNotPassed) {
+  for_many_settings([](auto power) {
+    const double rate = power(9, 12), duration = power(0, 1);
+    std::array state{power(-2, -0.1)};
+    for (int step = 0; step < 3; ++step)
+      integrate(state, duration, [&](const auto& y) { return std::array{rate * std::abs(1 - y[0]) - y[0]}; });
+    EXPECT_NEAR(state[0], 1, 1e-5) << rate;
+  });
+}
+
+TEST(Integrate, ANotchMayBeNarrowerThanTheGapBetweenTwoDoubles) {
+  std::array state{0.5};
+  const auto rates = [](const auto& y) {
+    return std::array{std::min(1e17 * std::abs(1.1 * y[0] - 1), 1e10) - y[0]};
+  };
+  integrate(state, 1, rates);
+  ASSERT_GT(state[0], 1) << "this is right now: assert that, and take it out of docs/known-issues.md";
+  GTEST_SKIP() << "a known bug: it is " << state[0] << ", and should be 1 / 1.1";
+}
+
 TEST(Integrate, SeveralVariablesSlideAlongTheirNarrowPole) {
   for_some_settings([](auto power) {
     const double half = power(-13, -8), weight = power(-0.3, 0), back = power(-1.3, -0.5);
@@ -191,11 +212,46 @@ TEST(Integrate, AFastValveLetsTheSurplusThrough) {
 }
 
 TEST(Integrate, ARootMayBalanceFarBelowTheTolerance) {
-  std::array state{1.0};
-  ASSERT_THROW(integrate(state, 10, [](const auto& y) { return std::array{0.01 - 1e7 * std::sqrt(y[0])}; }),
-               std::range_error)
-      << "this works now: assert that, and take it out of docs/known-issues.md";
-  GTEST_SKIP() << "a known bug: the step fails, and should end at 0";
+  std::array level{1.0};
+  integrate(level, 10, [](const auto& y) { return std::array{0.01 - 1e7 * std::sqrt(y[0])}; });
+  EXPECT_NEAR(level[0], 1e-18, 1e-21);
+  for_some_settings([](auto power) {
+    const double rate = power(1, 13), supply = power(-4, 1), duration = power(0, 2),
+                 exponent = power(-1, -0.1);
+    for (const double first : {0.0, 1.0}) {
+      std::array state{first, 0.0};
+      for (int step = 0; step < 3; ++step) {
+        integrate(state, duration, [&](const auto& y) {
+          const double used = rate * std::pow(y[0], exponent);
+          return std::array{supply - used, used};
+        });
+      }
+      const double balance = std::pow(supply / rate, 1 / exponent), all = first + 3 * duration * supply;
+      EXPECT_NEAR(state[0], balance, 2e-9 + 1e-3 * balance) << rate;
+      EXPECT_NEAR(state[0] + state[1], all, 1e-3 * all) << rate;
+    }
+  });
+}
+
+/// An infection spreads by the share that is infected, while all die at one rate. Later, newcomers may
+/// arrive.
+TEST(Integrate, VariablesWhoseSumIsBelowTheLineMayDieOutTogether) {
+  for_some_settings([](auto power) {
+    const double duration = power(1, 3), death = power(-1, 2);
+    for (const double supply : {0.0, power(-2, 4)}) {
+      std::array state{0.9, 0.1, 0.0};
+      for (int step = 0; step < 4; ++step) {
+        integrate(state, duration, [&](const auto& y) {
+          const double infected = y[0] * y[1] / (y[0] + y[1]);
+          return std::array{(y[2] > 2.53 * duration ? supply : 0) - infected - death * y[0],
+                            infected - death * y[1], 1.0};
+        });
+      }
+      const double all =
+          std::exp(-4 * death * duration) - supply / death * std::expm1(-1.47 * death * duration);
+      EXPECT_NEAR(state[0] + state[1], all, 1e-50 + 1e-2 * all) << death * duration;
+    }
+  });
 }
 
 TEST(Integrate, StiffRatesMayBeFloats) {
