@@ -35,7 +35,8 @@ Box window_of(Box extent, uint64_t number, uint64_t count) {
   Box window = everywhere;
   for (uint64_t bit = 1; bit < count; bit *= 2) {
     const Vec3 size = extent.size();
-    const size_t axis = std::ranges::max({0, 1, 2}, {}, [&](size_t one) { return size[one]; });
+    size_t axis = size.y > size.x ? 1 : 0;
+    if (size.z > size[axis]) axis = 2;
     const auto face = (number & bit) != 0 ? &Box::low : &Box::high;
     (window.*face)[axis] = (extent.*face)[axis] = extent.centre()[axis];
   }
