@@ -135,6 +135,8 @@ So each change now needs one of the two proofs, and the work went into finding w
 | **The origin's plug-in, if the user's cache has those very bytes, or it is shipped** | Chosen: whoever edits a model has usually built it |
 
 Equal machine code, as after an edit of a comment, needs no trial. Only states and endings are witnesses for an edit, since a new observable would hide a dose.
+An independent test found two mistakes in the first form. An edit of a mere default was asked about where the past is gone; it now passes if it has replaced just one word for each changed default.
+And an old value that the edited range no longer took failed its trial, which counted as an effect; such a value is now a part of the edit.
 
 **A large state** is cut into boxes, which are read one at a time. The first ones take many steps, for a late effect, and the others four, for a rare one, up to 2^25 updates in all.
 The first form stepped them on the engine, which holds whole grids, and so asked about every parameter of a large `clustering`. The reference holds only a box's voxels. Substances cannot advance there, so their rates and the agents' deposits are compared. A failure in a box is no witness,

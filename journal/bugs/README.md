@@ -644,6 +644,8 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [old-plugin-with-threads-is-not-read.md](old-plugin-with-threads-is-not-read.md) | An old plug-in with a thread or a shared library could not be read |
 | [old-run-goes-on-without-its-library.md](old-run-goes-on-without-its-library.md) | A run of 0.2.0 went on without its library |
 | [branch-at-step-0-ignores-its-first-state.md](branch-at-step-0-ignores-its-first-state.md) | A branch from step 0 ignored a parameter of the first state |
+| [edited-default-is-refused-after-import.md](edited-default-is-refused-after-import.md) | An edited default was refused after an import |
+| [branch-with-a-new-range-misses-dose.md](branch-with-a-new-range-misses-dose.md) | A branch with a new range missed its dose |
 | [branch-misses-dose-in-edited-rule.md](branch-misses-dose-in-edited-rule.md) | A branch missed a dose that was edited in a rule |
 | [branch-of-an-archived-import-misses-dose.md](branch-of-an-archived-import-misses-dose.md) | A branch of an archived import missed a dose |
 | [branch-too-large-to-try-misses-dose.md](branch-too-large-to-try-misses-dose.md) | A branch that was too large to try missed a dose |

@@ -14,6 +14,7 @@
 #include "model/parameters.hpp"
 #include "model/plain_build.hpp"
 #include "model/resolve.hpp"
+#include "model/sources.hpp"
 #include "output/import/import.hpp"
 #include "output/late_salt.hpp"
 #include "output/observables.hpp"
@@ -184,6 +185,26 @@ bool has_same_machine_code(ByteView one, ByteView other) {
                              });
 }
 
+/// How many words, numbers and signs an edit has replaced, one for one. Nothing for any other edit.
+std::optional<size_t> count_replaced_words(const stored::Source& then, const stored::Source& now) {
+  if (then.files_size() != now.files_size() || options_of(then) != options_of(now)) return std::nullopt;
+  const auto words_in = [](const stored::File& file) {
+    static const std::regex word(R"(//[^\n"]{0,999}\n|[0-9.]{1,99}[eE][-+]\w{1,9}|[\w.]{1,999}|\S)");
+    const std::string& text = file.content();
+    std::vector<std::string> words(std::sregex_token_iterator(text.begin(), text.end(), word), {});
+    std::erase_if(words, [](const std::string& one) { return one.starts_with("//"); });
+    return words;
+  };
+  size_t count = 0;
+  for (int index = 0; index < then.files_size(); ++index) {
+    if (then.files(index).checksum() == now.files(index).checksum()) continue;
+    const std::vector<std::string> before = words_in(then.files(index)), after = words_in(now.files(index));
+    if (before.size() != after.size() || before.empty()) return std::nullopt;
+    for (size_t at = 0; at < before.size(); ++at) count += before[at] != after[at] ? 1 : 0;
+  }
+  return count;
+}
+
 /// The origin's plug-in, if that can stand beside the branch's in a trial. To name a model is how a user
 /// avoids running a stranger's, so it must be halo's own, or one that this user has built.
 std::optional<Bytes> plugin_before_edit(const Branching& branching) {
@@ -214,7 +235,13 @@ class SpentChanges {
         printer_(printer),
         old_values_(std::move(old_values)),
         step_(branching.state.id.step),
-        may_try_(!declares_outside_calls(branching.run.plugin)) {}
+        may_try_(!declares_outside_calls(branching.run.plugin)) {
+    if (!branching.is_edited) return;
+    // If the edited model no longer takes an old value, the new one is a part of the edit.
+    std::erase_if(old_values_, [&](const Settings::value_type& old) {
+      return !holds_apart([&] { return loader({old})() != nullptr; });
+    });
+  }
 
   /// Two idle ones can hide each other, as two factors of a dose do that are both 0. So each is tried again
   /// with the old values of the idle ones before it.
@@ -245,9 +272,11 @@ class SpentChanges {
     const auto before = [&] {
       return load_model(*plugin, settings_of(branching_.origin->definition()), old_datasets());
     };
-    is_idle_but_not_spent("the edit", {loader(old_values_), before, /*counts_observables=*/false}, [&] {
-      return acts_soon({loader(old_values_), before});
-    });
+    const auto has_other_use = [&] {
+      return is_only_of_defaults(*plugin) || acts_soon({loader(old_values_), before});
+    };
+    is_idle_but_not_spent("the edit", {loader(old_values_), before, /*counts_observables=*/false},
+                          has_other_use);
   }
 
  private:
@@ -279,6 +308,22 @@ class SpentChanges {
         "{} is seen to change only the model's own first state, and this branch would take its origin's. Run "
         "the model without --from. If the origin's first state is meant, give --past-treatments",
         what));
+  }
+
+  /// Whether each word that the edit has replaced is accounted for by a default that has changed.
+  bool is_only_of_defaults(ByteView plugin_before) const {
+    return holds_apart([&] {
+      const ByteView plugin = branching_.run.plugin;
+      const ModelPtr then = load_model(plugin_before, {}), now = load_model(plugin, {});
+      if (!std::ranges::equal(then->parameters, now->parameters, {}, &detail::Parameter::name,
+                              &detail::Parameter::name))
+        return false;
+      size_t changed = 0;
+      for (size_t index = 0; index < now->parameters.size(); ++index)
+        changed += value_text(then->parameters[index]) != value_text(now->parameters[index]) ? 1 : 0;
+      const stored::Source source = description_of_run(branching_.origin->stored_model()).source();
+      return changed != 0 && changed == count_replaced_words(source, description_of_run(plugin).source());
+    });
   }
 
   Datasets old_datasets() const { return datasets_in(branching_.origin->stored_model()); }
