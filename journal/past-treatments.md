@@ -156,6 +156,6 @@ With the origin's other values it is as if the user had made two branches at one
 **Two zeros.** An independent test set both factors of a past dose to 0, and each was idle beside the other, in the past too. The idle ones are now also set back one after another, which ends at the origin's values.
 
 **The cost.** Some harmless branches are asked. From an archive of an import: a parameter that does nothing in the arm, with the origin's values or its own, and sets no schedule. An edit that changes the past, if CMake, another user or
-another release built the origin. Any parameter of a rule, if the model declares outside calls. A reaction's rate, if the state is too large. An edit that is idle at first now has the past computed again.
+another release built the origin. Any parameter of a rule, if the model declares outside calls. A reaction's rate, if the state is too large. An edit that is idle at first now has the past computed again, and so has a parameter that no window shows.
 
 **What is left** is the limit of the test itself. A change that acts in the branch holds from there on, even if it would also have given a dose before, and an edit is not split into its lines.

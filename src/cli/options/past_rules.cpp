@@ -343,7 +343,10 @@ class SpentChanges {
     return may_try_ && to_come_->show_effect(change, last_step, most_updates);
   }
 
-  bool acts_soon(const ModelChange& change) { return acts(change, step_ + step_ / 8 + 1, UINT64_MAX); }
+  /// One window that goes far costs less than all that go a short way.
+  bool acts_soon(const ModelChange& change) {
+    return acts(change, room_.holds(3) ? step_ + step_ / 8 + 1 : last_step(), UINT64_MAX);
+  }
 
   /// A slow process gets as long to show again as it has had, even in a short branch.
   bool acts_later(const ModelChange& change) {
