@@ -10,4 +10,4 @@
 
 **Test.** `tests/cases/archives/branch_too_large_to_try_misses_dose.py`, and `tests/system/test_treatments.py`.
 
-**Cost.** The client reads at least one window, of some 10,000 agents and voxels. A parameter that no window shows, such as a reaction's rate, is asked about. So is any of a rule, if the model declares outside calls.
+**Cost.** The client reads at least one window, of some 10,000 agents and voxels. With 3 million agents, a branch whose parameter first acted some steps in took 44 to 52 s, against 6 to 9 s before, in single runs on a very busy machine. The first window now goes to the branch's end at once, which was not timed. A refusal there took 32 s of a processor, with no word meanwhile. A parameter that no window shows, such as a reaction's rate, is asked about. So is any of a rule, if the model declares outside calls.
