@@ -8,6 +8,6 @@
 
 **Fix.** An edit passes there if it has replaced just one word for each default that has changed.
 
-**Test.** `tests/cases/archives/edited_default_is_refused_after_import.py`.
+**Test.** `tests/cases/archives/edited_default_is_refused_after_import.py`, and `edited_default_is_refused_after_replicate.py` beside it, where the origin is a branch.
 
 **Cost.** The model is loaded once or twice more.
