@@ -14,6 +14,7 @@
 #include "model/parameters.hpp"
 #include "model/plain_build.hpp"
 #include "model/resolve.hpp"
+#include "model/sources.hpp"
 #include "output/import/import.hpp"
 #include "output/late_salt.hpp"
 #include "output/observables.hpp"
@@ -184,6 +185,26 @@ bool has_same_machine_code(ByteView one, ByteView other) {
                              });
 }
 
+/// How many words, numbers and signs an edit has replaced, one for one. Nothing for any other edit.
+std::optional<size_t> count_replaced_words(const stored::Source& then, const stored::Source& now) {
+  if (then.files_size() != now.files_size() || options_of(then) != options_of(now)) return std::nullopt;
+  const auto words_in = [](const stored::File& file) {
+    static const std::regex word(R"(//[^\n"]{0,999}\n|[0-9.]{1,99}[eE][-+]\w{1,9}|[\w.]{1,999}|\S)");
+    const std::string& text = file.content();
+    std::vector<std::string> words(std::sregex_token_iterator(text.begin(), text.end(), word), {});
+    std::erase_if(words, [](const std::string& one) { return one.starts_with("//"); });
+    return words;
+  };
+  size_t count = 0;
+  for (int index = 0; index < then.files_size(); ++index) {
+    if (then.files(index).checksum() == now.files(index).checksum()) continue;
+    const std::vector<std::string> before = words_in(then.files(index)), after = words_in(now.files(index));
+    if (before.size() != after.size() || before.empty()) return std::nullopt;
+    for (size_t at = 0; at < before.size(); ++at) count += before[at] != after[at] ? 1 : 0;
+  }
+  return count;
+}
+
 /// The origin's plug-in, if that can stand beside the branch's in a trial. To name a model is how a user
 /// avoids running a stranger's, so it must be halo's own, or one that this user has built.
 std::optional<Bytes> plugin_before_edit(const Branching& branching) {
@@ -213,11 +234,13 @@ class SpentChanges {
         room_(room),
         printer_(printer),
         old_values_(std::move(old_values)),
-        step_(branching.state.id.step) {
-    if (declares_outside_calls(branching.run.plugin)) return;
-    const Seed seed{branching.run.definition.seed(),
-                    salt_after(branching.origin->definition(), branching.state).value_or(0)};
-    to_come_.emplace(branching.origin, branching.state, branching.own.model, seed, room);
+        step_(branching.state.id.step),
+        may_try_(!declares_outside_calls(branching.run.plugin)) {
+    if (!branching.is_edited) return;
+    // If the edited model no longer takes an old value, the new one is a part of the edit.
+    std::erase_if(old_values_, [&](const Settings::value_type& old) {
+      return !holds_apart([&] { return loader({old})() != nullptr; });
+    });
   }
 
   /// Two idle ones can hide each other, as two factors of a dose do that are both 0. So each is tried again
@@ -239,6 +262,7 @@ class SpentChanges {
   /// It is tried with the origin's values.
   void check_edit() {
     const std::optional<Bytes> plugin = plugin_before_edit(branching_);
+    if (!plugin && step_ == 0) return;
     if (!plugin) {
       const Agreement past = agreement_in_past({loader(old_values_), [] { return nullptr; }});
       if (past.last_state == step_) return;
@@ -248,9 +272,11 @@ class SpentChanges {
     const auto before = [&] {
       return load_model(*plugin, settings_of(branching_.origin->definition()), old_datasets());
     };
-    is_idle_but_not_spent("the edit", {loader(old_values_), before, /*counts_observables=*/false}, [&] {
-      return acts_soon({loader(old_values_), before});
-    });
+    const auto has_other_use = [&] {
+      return is_only_of_defaults(*plugin) || acts_soon({loader(old_values_), before});
+    };
+    is_idle_but_not_spent("the edit", {loader(old_values_), before, /*counts_observables=*/false},
+                          has_other_use);
   }
 
  private:
@@ -258,6 +284,7 @@ class SpentChanges {
   /// only if the past cannot tell.
   bool is_idle_but_not_spent(const std::string& what, const ModelChange& change,
                              const std::function<bool()>& has_other_use) {
+    if (step_ == 0) return is_idle_but_not_in_first_state(what, change);
     if (acts_soon(change)) return false;  // as most do, which spares the past
     const Agreement past = agreement_in_past(change);
     if (past.last_state == step_ || (!past.has_parted && shapes_treatment(change))) return true;
@@ -269,6 +296,36 @@ class SpentChanges {
         past.last_state, step_, past.has_parted);
   }
 
+  /// The same for a branch from step 0, whose whole past is the making of that state.
+  bool is_idle_but_not_in_first_state(const std::string& what, const ModelChange& change) {
+    const auto differs = [&] {
+      return differ_in_first_state(*change.with(), *change.without(), branching_.origin->definition().seed(),
+                                   branching_.state.agents);
+    };
+    if (!holds_apart(differs)) return true;
+    if (acts_later(change)) return false;
+    throw BadInput(fmt::format(
+        "{} is seen to change only the model's own first state, and this branch would take its origin's. Run "
+        "the model without --from. If the origin's first state is meant, give --past-treatments",
+        what));
+  }
+
+  /// Whether each word that the edit has replaced is accounted for by a default that has changed.
+  bool is_only_of_defaults(ByteView plugin_before) const {
+    return holds_apart([&] {
+      const ByteView plugin = branching_.run.plugin;
+      const ModelPtr then = load_model(plugin_before, {}), now = load_model(plugin, {});
+      if (!std::ranges::equal(then->parameters, now->parameters, {}, &detail::Parameter::name,
+                              &detail::Parameter::name))
+        return false;
+      size_t changed = 0;
+      for (size_t index = 0; index < now->parameters.size(); ++index)
+        changed += value_text(then->parameters[index]) != value_text(now->parameters[index]) ? 1 : 0;
+      const stored::Source source = description_of_run(branching_.origin->stored_model()).source();
+      return changed != 0 && changed == count_replaced_words(source, description_of_run(plugin).source());
+    });
+  }
+
   Datasets old_datasets() const { return datasets_in(branching_.origin->stored_model()); }
 
   /// For the branch's model, with these values in place of its own.
@@ -277,20 +334,29 @@ class SpentChanges {
     return [this, values] { return load_model(branching_.run.plugin, values, old_datasets()); };
   }
 
+  bool acts(const ModelChange& change, uint64_t last_step, uint64_t most_updates) {
+    if (may_try_ && !to_come_) {
+      const Seed seed{branching_.run.definition.seed(),
+                      salt_after(branching_.origin->definition(), branching_.state).value_or(0)};
+      to_come_.emplace(branching_.origin, branching_.state, branching_.own.model, seed, room_);
+    }
+    return may_try_ && to_come_->show_effect(change, last_step, most_updates);
+  }
+
+  /// One window that goes far costs less than all that go a short way.
   bool acts_soon(const ModelChange& change) {
-    return to_come_ && to_come_->show_effect(change, step_ + step_ / 8 + 1, UINT64_MAX);
+    return acts(change, room_.holds(3) ? step_ + step_ / 8 + 1 : last_step(), UINT64_MAX);
   }
 
   /// A slow process gets as long to show again as it has had, even in a short branch.
   bool acts_later(const ModelChange& change) {
-    return to_come_ &&
-           to_come_->show_effect(change, last_step(), 16 * updates_always_tried + 2 * past_->updates());
+    return acts(change, last_step(), 16 * updates_always_tried + (past_ ? 2 * past_->updates() : 0));
   }
 
   uint64_t last_step() const { return std::max(branching_.run.definition.steps(), 2 * step_ + 1); }
 
   Agreement agreement_in_past(const ModelChange& change) {
-    if (!to_come_) return {};
+    if (!may_try_) return {};
     if (!past_) tell_of_long_trial(past_.emplace(branching_, room_), printer_);
     return agreement_apart(*past_, change);
   }
@@ -330,7 +396,8 @@ class SpentChanges {
   EventPrinter& printer_;
   Settings old_values_;
   uint64_t step_;
-  std::optional<StepsToCome> to_come_;  ///< nothing if the model may not be tried
+  bool may_try_;  ///< not if its rules might write to a file
+  std::optional<StepsToCome> to_come_;
   std::optional<PastOfBranch> past_;
 };
 
@@ -352,8 +419,9 @@ void refuse_past_rules(const Branching& branching, EventPrinter& printer) {
   SavedRun& origin = *branching.origin;
   const uint64_t step = branching.state.id.step;
   const TrialRoom room(run.model->world, branching.state.agents, branching.share);
-  if (may_have_read_clock(run.plugin, branching.own, step) ||
-      (branching.is_edited && may_have_read_clock(origin.stored_model(), branching.control, step))) {
+  if (step != 0 &&
+      (may_have_read_clock(run.plugin, branching.own, step) ||
+       (branching.is_edited && may_have_read_clock(origin.stored_model(), branching.control, step)))) {
     Agreement known;
     if (!declares_outside_calls(run.plugin)) {  // Its rules might write to a file.
       const PastOfBranch past(branching, room);
