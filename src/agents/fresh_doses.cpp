@@ -28,6 +28,7 @@ FreshDoses::FreshDoses(const World& world, const SubstanceRule& rule, const Mome
 }
 
 FreshDoses::Amounts FreshDoses::in(Voxel voxel, double value) const {
+  constexpr double largest_dose = 1e100;  // that the solver can take
   Amounts amounts;
   if (has_first_level_ && !rule_.fixed(voxel))
     amounts = is_first_sub_step_ ? Amounts{.newest = value} : Amounts{.earlier = rule_.initial(voxel)};
@@ -35,7 +36,7 @@ FreshDoses::Amounts FreshDoses::in(Voxel voxel, double value) const {
     if (intersection(voxels, {voxel, {voxel[0] + 1, voxel[1] + 1, voxel[2] + 1}}).count() == 0) continue;
     try {
       (is_newest ? amounts.newest : amounts.earlier) +=
-          changed_value(world_, *change, state_, 0, rule_.grid.centre(voxel));
+          std::min(changed_value(world_, *change, state_, 0, rule_.grid.centre(voxel)), largest_dose);
     } catch (const ModelFailure&) {
       continue;  // a change need have no value for an empty voxel
     }

@@ -137,6 +137,25 @@ ModelPtr held_model(Dice& dice) {
   return model_of(world);
 }
 
+/// A reactant that gets doses, and whose traces a root overdraws.
+ModelPtr dosed_model(Dice& dice) {
+  World world = random_space(dice);
+  SubstanceSettings mesh = random_mesh(world, dice);
+  for (size_t axis = 0; axis < 3; ++axis) mesh.voxels[axis] = std::min(mesh.voxels[axis], axis == 0 ? 30 : 9);
+  const Substance a = add_substance(world, mesh, false, dice), b = add_substance(world, mesh, false, dice);
+  world.substances[0].settings.initial = [end = 0.6 * world.size.x](Vec3 at) {
+    return at.x <= end ? 1 : 1e-12;
+  };
+  world.reaction({.name = "root", .reactants = {a}, .products = {b}, .law = [](auto c) {
+                    return 1e-4 * std::sqrt(c[0]);
+                  }});
+  world.change_grid(at_step(dice.below(2)).every(1 + dice.below(2)), a, {{}, 0.7 * world.size},
+                    [fixed = world.substances[0].settings.fixed](double value, Vec3 at) {
+                      return fixed && fixed(at) ? value : value / 2 + at.x;
+                    });
+  return model_of(world);
+}
+
 ModelPtr random_model(Dice& dice) {
   World world = random_space(dice);
   const int choice = dice.below(6);
@@ -253,6 +272,13 @@ void compare_with_reference(uint64_t seed, ModelPtr (*make)(Dice&) = random_mode
       nodes->load(saved, state + 1);
     }
     expect_same_readings(*model, *nodes, plain, dice);
+  }
+}
+
+TEST(DosedWorlds, HaveTheReferencesBits) {
+  for (uint64_t seed = 0; seed < (std::getenv("HALO_LONG") != nullptr ? 150 : 6) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    compare_with_reference(seed, dosed_model);
   }
 }
 
