@@ -6,6 +6,7 @@
 #include <array>
 #include <cmath>
 #include <cstddef>
+#include <exception>
 
 namespace halo::detail {
 
@@ -33,7 +34,12 @@ class Ratios {
     const auto rates_with = [&](size_t i, double value) -> State {
       State moved = origin;
       moved[i] = value;
-      return rates(static_cast<const State&>(moved));
+      try {
+        return rates(static_cast<const State&>(moved));
+      } catch (const std::exception&) {  // a model may refuse a state that it never has
+        moved.fill(NAN);
+        return moved;
+      }
     };
     const State at_origin = rates_with(0, origin[0]);
     if (std::ranges::none_of(at_origin, [](double rate) { return std::isnan(rate); })) return;
