@@ -62,7 +62,7 @@ class OdeSteps {
       const double size = ratios_.size(i, y_);
       rests_[i] = size < ratios_.least_size;
       holes_[i] = 0;
-      if (h > 0x1p-40 * duration_)
+      if (h > 0x1p-56 * duration_)
         absolute_[i] =
             std::min(absolute_[i], 0x1p-12 * tolerance_.relative * std::max(size, ratios_.least_size));
     }
@@ -323,11 +323,9 @@ class OdeSteps {
       }
       if (!has_nan(rates)) return rates;
     }
-    State rates = rates_(state);
-    for (size_t i = 0; i < count; ++i) {
-      if (rests_[i] && std::abs(rates[i]) * duration_ < 0x1p-100) rates[i] = 0;
-    }
-    return rates;
+    const State rates = rates_(state);
+    return each(
+        [&](size_t i) { return rests_[i] ? rates[i] - ratios_.shrinking(i, state, rates) : rates[i]; });
   }
 
   static bool has_nan(const State& rates) {

@@ -4,7 +4,7 @@
 
 **The cause.** Below the absolute tolerance their errors were not controlled, so both landed on 0, where the rate is 0 / 0.
 
-**The fix.** Small variables are tried at 0. If a rate then has no value, but has one with any of several above 0, those are a *ratio*. Their tolerance follows the largest, and near 10^-60 they rest until something supplies them.
+**The fix.** Small variables are tried at 0. If a rate then has no value, but has one with any of several above 0, those are a *ratio*. Their tolerance follows the largest, and near 10^-60 they stop shrinking, while their proportions go on changing. Resting there froze the phase of a damped oscillation.
 
 Only keeping them off 0 was not chosen: their proportions would be noise, and those decide whether the prey recovers. A first form failed 47 of 60 settings in which a supply is switched on later, since no sub-step passes a jump within
 so small a tolerance. The shortest sub-steps therefore have the whole one.

@@ -17,7 +17,7 @@ class Ratios {
  public:
   using State = std::array<double, count>;
 
-  /// Below this size, a ratio's variables stay as they are until something supplies them.
+  /// Below this size, a ratio's variables stop falling together, and only their proportions change.
   static constexpr double least_size = 0x1p-200;
 
   /// Looks among the variables that are nearer to 0 than `small`, if those have changed.
@@ -63,6 +63,17 @@ class Ratios {
       if (ratio_of_[other] == ratio_of_[i]) largest = std::max(largest, std::abs(state[other]));
     }
     return largest;
+  }
+
+  /// What of that variable's rate only shrinks its ratio, if that is near the least size; otherwise 0.
+  double shrinking(size_t i, const State& state, const State& rates) const {
+    if (size(i, state) > 16 * least_size) return 0;
+    double along = 0, squared = 0;
+    for (size_t other = 0; other < count; ++other) {
+      if (ratio_of_[other] != ratio_of_[i]) continue;
+      along += state[other] * rates[other], squared += state[other] * state[other];
+    }
+    return along < 0 ? along / squared * state[i] : 0;
   }
 
  private:

@@ -254,6 +254,16 @@ TEST(Integrate, VariablesWhoseSumIsBelowTheLineMayDieOutTogether) {
   });
 }
 
+TEST(Integrate, APhaseGoesOnTurningHoweverSmallItsAmplitude) {
+  std::array state{1.0, 0.0, 0.0};
+  for (int step = 0; step < 10; ++step) {
+    integrate(state, 10, [](const auto& y) {
+      return std::array{y[1] - 5 * y[0], -y[0] - 5 * y[1], y[0] / std::hypot(y[0], y[1])};
+    });
+  }
+  EXPECT_NEAR(state[2], std::sin(100.0), 0.01);
+}
+
 TEST(Integrate, StiffRatesMayBeFloats) {
   for_some_settings([](auto power) {
     const auto rate = static_cast<float>(power(3, 10));
