@@ -96,7 +96,9 @@ Bytes preprocess(const Compiler& compiler, const std::string& flags, const fs::p
   Bytes whole = bytes_of(with_plain_complex_arithmetic(with_sound_initialisation(text_of(read_file(text)))));
   whole.append(view_of(mark_for_waiting(text_of(whole))));
   whole.append(view_of(mark_for_single_steps(text_of(whole))));
-  write_file(text, view_of(with_regex_out_of_line(without_optimiser_settings(text_of(whole)))));
+  write_file(
+      text,
+      view_of(with_suspensions_marked(with_regex_out_of_line(without_optimiser_settings(text_of(whole))))));
   return whole;
 }
 
@@ -219,6 +221,16 @@ ScratchFolder scratch_in_cache() {
   } catch (const std::system_error&) {
     throw BadInput(fmt::format("cannot write in {}: set HALO_CACHE to another folder", cache.string()));
   }
+}
+
+bool is_in_cache(ByteView plugin) try {
+  return std::ranges::any_of(fs::directory_iterator(cache_folder()), [&](const fs::directory_entry& file) {
+    std::error_code is_gone;
+    return file.path().extension() == ".so" && file.file_size(is_gone) == plugin.size() &&
+           is_fit_to_reuse(file) && std::ranges::equal(read_file(file), plugin);
+  });
+} catch (const std::runtime_error&) {
+  return false;
 }
 
 bool is_compiler_chosen() { return !environment("HALO_CXX").empty(); }

@@ -32,7 +32,7 @@ constexpr std::string_view section_name = ".halo_plain";
 constexpr const char* source_suffix = ".source";
 
 /// A library may be in any version of its language, and have parts that no model links. So only its settings
-/// for the optimiser are left out.
+/// for the optimiser are left out, and only its flags are checked.
 std::string compile_for_library(const std::string& compile, const std::string& source,
                                 const std::string& text, const std::string& object) {
   run_compiler(compile, fmt::format("-w -E {} -o {}", for_shell(source), for_shell(text)));
@@ -40,6 +40,7 @@ std::string compile_for_library(const std::string& compile, const std::string& s
       plain = without_optimiser_settings(written, /*keeps_threads=*/true);
   write_file(text, view_of(plain));
   const bool is_header = object.ends_with(".gch") || object.ends_with(".pch");
+  if (!is_header) refuse_loose_flags(compile, text);
   const std::string input = plain == written || is_header ? for_shell(source) : "-w " + for_shell(text);
   return run_compiler(compile, fmt::format("-c {} -o {}", input, for_shell(object)));
 }
@@ -102,12 +103,11 @@ std::string compile_plainly(std::vector<std::string> command, const std::string&
   run_compiler(compile, fmt::format("-w -E {} -o {}", for_shell(source), for_shell(text)));
   const std::string written(text_of(read_file(text)));
   refuse_misread_data(written);
-  write_file(
-      text,
-      view_of(without_optimiser_settings(
-          is_c ? written
-               : with_plain_complex_arithmetic(with_sound_initialisation(with_regex_out_of_line(written)))
-                     .append(mark_for_single_steps(written)))));
+  write_file(text, view_of(without_optimiser_settings(
+                       is_c ? written
+                            : with_plain_complex_arithmetic(with_sound_initialisation(with_suspensions_marked(
+                                                                with_regex_out_of_line(written))))
+                                  .append(mark_for_single_steps(written)))));
   if (!is_c && !is_clang(compile)) keep_zero_subtractions(compile, text);
   if (last_flags.find("-DHALO_PLAIN_BUILD") != std::string::npos) {
     auto purity = std::async(std::launch::async, check_purity, compile, text, object + ".probe.o");

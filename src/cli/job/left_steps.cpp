@@ -82,6 +82,19 @@ void ask_machines(const JobFolder& job, const std::string& option, Allocation& a
     std::this_thread::sleep_for(20ms);
 }
 
+/// The tasks of a job that has just been killed have yet to end their nodes, and to copy their files.
+void wait_for_tasks(const JobFolder& job, Allocation& allocation) {
+  constexpr Duration patience = 30s;  // while the copies do not grow
+  uint64_t copied = 0;
+  for (Clock::time_point deadline = Clock::now() + patience;
+       job.awaits_tasks() && Clock::now() < deadline && interruption() == Interruption::none &&
+       !allocation.is_time_to_end({});
+       std::this_thread::sleep_for(250ms)) {
+    const uint64_t bytes = bytes_in(job.handed_in());
+    if (std::exchange(copied, bytes) != bytes) deadline = Clock::now() + patience;
+  }
+}
+
 std::set<fs::path> shared_data_of(const JobFolder& job) {
   return {job.common_data_folder(scratch_of(job)), job.common_data_folder(job.path)};
 }
@@ -92,6 +105,7 @@ std::vector<fs::path> gather_files(const JobFolder& job, uint64_t first_step, Al
   std::vector<fs::path> folders = paths_in(job.handed_in());
   for (const fs::path& shared : shared_data_of(job))
     std::ranges::copy(paths_in(shared / "nodes"), std::back_inserter(folders));
+  for (const auto& [machine, data] : job.lone_data_folders()) folders.push_back(data);
   return folders;
 }
 
@@ -108,18 +122,21 @@ std::multimap<uint64_t, fs::path> spare_archives_of(const JobFolder& job) {
   return archives;
 }
 
-bool is_same_chain(const RunDefinition& one, const RunDefinition& other) {
+bool has_same_identity(const RunDefinition& one, const RunDefinition& other) {
   return identity_of(one) == identity_of(other) &&
          canonical_bytes(one.recording()) == canonical_bytes(other.recording());
 }
 
-/// A run is there once for each folder that lists it.
-std::vector<RunMetadata> runs_listed_in(const std::vector<fs::path>& folders) {
-  std::vector<RunMetadata> runs;
-  for (const MetadataFile& file : metadata_files_in(folders)) {
-    if (file.head().run() != forgotten_list) runs.push_back(run_in(file));
-  }
-  return runs;
+bool is_same_chain(const RunDefinition& one, const RunDefinition& other) {
+  return has_same_identity(one, other) && first_step_by_other_plugins(one, other) == UINT64_MAX;
+}
+
+/// The first later step of which a job must leave an archive.
+uint64_t next_stop_after(const RunDefinition& run, uint64_t step) {
+  uint64_t stop = run.steps();
+  if (run.keep_every() != 0) stop = std::min(stop, (step / run.keep_every() + 1) * run.keep_every());
+  for (const uint64_t kept : run.keep_steps()) stop = kept > step ? std::min(stop, kept) : stop;
+  return stop;
 }
 
 class LeftSteps {
@@ -132,6 +149,7 @@ class LeftSteps {
         series_(results_, job.path.filename(), &owner) {
     if (const auto archive = open_archive_if_readable(results_ / "latest")) latest_ = archive->metadata();
     linked_ = std::max(next.first_step(), latest_.last_saved().step());
+    first_wanted_ = is_there(results_ / "latest") ? linked_ + 1 : linked_;
     std::ifstream(job.told_note()) >> told_;
   }
 
@@ -139,47 +157,47 @@ class LeftSteps {
   bool is_repeated(const RunMetadata& run) const {
     const RunDefinition& chain = latest_.has_definition() ? latest_.definition() : next_;
     RunDefinition own = run.definition();
-    // Two builds of a model may differ in their bits, so those of another must join on to `latest`.
-    const SavedStep& joint = latest_.last_saved();
-    if (latest_.has_definition() && (run.id() == latest_.id() || (own.first_step() == joint.step() &&
-                                                                  own.import_hash() == joint.digest())))
-      own.set_model_hash(chain.model_hash());
-    return is_same_chain(own, chain) && own.first_step() <= linked_ && last_saved_step(run) > linked_;
+    const bool joins_on = joins_on_to_latest(run);
+    if (joins_on) own.set_model_hash(chain.model_hash());
+    return (joins_on ? has_same_identity(own, chain) : is_same_chain(own, chain)) &&
+           own.first_step() <= linked_ && last_saved_step(run) >= first_wanted_;
   }
 
   /// Such runs as the disks list them, the furthest first.
   std::vector<RunMetadata> repeated_runs(const std::vector<fs::path>& folders) const {
-    std::map<std::pair<uint64_t, uint64_t>, RunMetadata, std::greater<>> by_progress;
-    for (const RunMetadata& run : runs_listed_in(folders)) {
-      if (is_repeated(run)) by_progress.emplace(std::pair(progress_of(run), run.id()), run);
-    }
-    std::vector<RunMetadata> runs;
-    for (auto& [key, run] : by_progress) {
-      // Release 0.2.0 did not note where a chain's rows begin.
-      JobOrigin& origin = *run.mutable_definition()->mutable_job_origin();
-      if (run.definition().has_recording() && !origin.has_recorded_from() &&
-          origin.step() < run.definition().first_step())
-        origin.set_recorded_from(origin.step());
-      runs.push_back(std::move(run));
-    }
+    std::vector<RunMetadata> runs = runs_by_progress(folders);
+    std::erase_if(runs, [&](const RunMetadata& run) { return !is_repeated(run); });
     return runs;
   }
 
-  uint64_t linked_step() const { return linked_; }
+  uint64_t first_wanted_step() const { return first_wanted_; }
 
   /// Oldest first, so a step that cannot be read leaves `latest` before it.
   void archive_all(SavedRun run) {
     const uint64_t last = run.metadata().last_saved().step();
     for (const SaveId& save : saves_of(run.metadata())) {
-      if (save.step <= linked_ || (save.step != last && !keeps(run.definition(), save.step))) continue;
+      if (save.step < first_wanted_ || (save.step != last && !keeps(run.definition(), save.step))) continue;
       archive(run, run.state(save.step));
-      if (save.step > next_stop_after(linked_)) continue;
+      if (save.step > next_stop_after(next_, linked_)) continue;
       tell_untold(run, save.step);
       series_.link(linked_ = save.step, job_.drafts() / "latest", [] {});
+      first_wanted_ = linked_ + 1;
     }
   }
 
  private:
+  /// Two builds of a model may differ in their bits, so the steps of another count only then. An equal state
+  /// is not enough: the chain may be repeated because of what that build has made of it.
+  bool joins_on_to_latest(const RunMetadata& run) const {
+    if (!latest_.has_definition()) return false;
+    if (run.id() == latest_.id()) return true;
+    const RunDefinition &own = run.definition(), &chain = latest_.definition();
+    const SavedStep& joint = latest_.last_saved();
+    const bool is_of_release_0_1 = !chain.has_job_origin();  // The job after that did not note its plug-in.
+    return own.first_step() == joint.step() && own.import_hash() == joint.digest() &&
+           (is_of_release_0_1 || joint.step() < first_step_by_other_plugins(own, chain));
+  }
+
   void tell_untold(SavedRun& run, uint64_t last) {
     const auto tell = [&](SavedStep saved) {
       const uint64_t told = std::max(told_, linked_);
@@ -190,14 +208,6 @@ class LeftSteps {
       printer_.saved(saved);
     };
     if (last > told_) run.for_each_saved_step(tell, last);
-  }
-
-  /// The first later step of which this job must leave an archive.
-  uint64_t next_stop_after(uint64_t step) const {
-    uint64_t stop = next_.steps();
-    if (next_.keep_every() != 0) stop = std::min(stop, (step / next_.keep_every() + 1) * next_.keep_every());
-    for (const uint64_t kept : next_.keep_steps()) stop = kept > step ? std::min(stop, kept) : stop;
-    return stop;
   }
 
   void archive(SavedRun& run, const Manifest& state) {
@@ -223,6 +233,7 @@ class LeftSteps {
   ArchiveSeries series_;
   RunMetadata latest_;  ///< as that was at first; empty if there was none
   uint64_t linked_ = 0, told_ = 0;
+  uint64_t first_wanted_ = 0;  ///< With no `latest`, the run's first step may be kept, and lack its archive.
   SoundFiles sound_files_;
   const ArchiveChecker checker_{.known = &sound_files_, .threads = usable_cores(), .after_each_read = [] {
                                   if (interruption() != Interruption::none)
@@ -293,6 +304,7 @@ class Clearing {
     make_folders(job.drafts());
     write_coverage(archived_list(job), archived);
     ask_machines(job, fmt::format("--clear={}", latest), allocation_);
+    for (const auto& [machine, data] : job.lone_data_folders()) clear_own_data(job, data, machine, latest);
     bool is_clear = clear_spares(job);
     const auto may_go = [&](const fs::path& data) { return is_expendable(data, archived, latest); };
     for (const fs::path& shared : shared_data_of(job)) {
@@ -311,8 +323,11 @@ class Clearing {
     std::set<uint64_t> lacking;
     for (const RunMetadata& run : runs_listed_in(folders)) {
       const uint64_t last = last_saved_step(run).value_or(run.definition().first_step());
-      archived[run.id()] = std::max(archived[run.id()], last);
-      if (!is_archived(job, run, last)) lacking.insert(run.id());
+      if (is_archived(job, run, last)) {
+        archived[run.id()] = std::max(archived[run.id()], with_unfinished_saves(job, run.definition(), last));
+      } else {
+        lacking.insert(run.id());
+      }
     }
     for (const uint64_t run : lacking) archived.erase(run);
     return archived;
@@ -320,17 +335,30 @@ class Clearing {
 
   bool is_archived(const JobFolder& job, const RunMetadata& run, uint64_t last) {
     const RunDefinition& own = run.definition();
-    const auto has_archive = [&](uint64_t step) {
-      if (!sound_steps_.contains(step))
-        sound_steps_[step] = has_sound_archive(job.path.parent_path(), own, step, checker_);
-      return sound_steps_[step];
-    };
     const auto lacks_archive = [&](const SaveId& save) {
-      return (keeps(own, save.step) || save.step == own.steps()) && !has_archive(save.step);
+      return (keeps(own, save.step) || save.step == own.steps()) && !has_archive(job, own, save.step);
     };
     return is_same_chain(own, chain_.definition()) && last <= chain_.last_saved().step() &&
            steps_with_lost_rows(chain_).empty() && std::ranges::none_of(saves_of(run), lacks_archive) &&
            is_latest_sound();
+  }
+
+  /// The disks may also have shards of the next few steps that were to stay. Returns how far those are
+  /// archived.
+  uint64_t with_unfinished_saves(const JobFolder& job, const RunDefinition& run, uint64_t last) {
+    constexpr int most_unfinished_saves = 4;
+    for (int count = 0; count < most_unfinished_saves && last < run.steps(); ++count) {
+      const uint64_t next = next_stop_after(run, last);
+      if (next > chain_.last_saved().step() || !has_archive(job, run, next)) break;
+      last = next;
+    }
+    return last;
+  }
+
+  bool has_archive(const JobFolder& job, const RunDefinition& run, uint64_t step) {
+    if (!sound_steps_.contains(step))
+      sound_steps_[step] = has_sound_archive(job.path.parent_path(), run, step, checker_);
+    return sound_steps_[step];
   }
 
   bool is_latest_sound() {
@@ -385,6 +413,7 @@ bool fetch_left_steps(const fs::path& results, const FolderLock& owner, const Ru
     };
     std::error_code left_over;
     fs::remove_all(job.drafts(), left_over);
+    attempt([&] { wait_for_tasks(job, allocation); });
     LeftSteps steps(job, owner, next, printer);
     attempt([&] {
       for (const auto& [step, path] : spare_archives_of(job)) {
@@ -397,12 +426,12 @@ bool fetch_left_steps(const fs::path& results, const FolderLock& owner, const Ru
     attempt([&] {
       if (!has_noted(job, next) && steps.repeated_runs(gather_files(job, UINT64_MAX, allocation)).empty())
         return;
-      const std::vector<fs::path> folders = gather_files(job, steps.linked_step() + 1, allocation);
+      const std::vector<fs::path> folders = gather_files(job, steps.first_wanted_step(), allocation);
       const std::vector<RunMetadata> runs = steps.repeated_runs(folders);
       for (const RunMetadata& run : runs) {
         if (attempt([&] { steps.archive_all(SavedRun::in_folders(folders, run)); })) break;
       }
-      if (!runs.empty() && last_saved_step(runs.front()) == steps.linked_step()) staying.clear();
+      if (!runs.empty() && last_saved_step(runs.front()) < steps.first_wanted_step()) staying.clear();
     });
     fs::remove_all(job.drafts(), left_over);
     for (const fs::path& copies : paths_in(job.handed_in())) {

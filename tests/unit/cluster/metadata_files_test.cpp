@@ -21,11 +21,17 @@ uint64_t progress_on(sim::Machine& machine, uint64_t run) {
   return file ? decode_metadata_file(*file).head().progress() : 0;
 }
 
-/// But for sketches, which are replaced whenever a run at rest changes.
+/// A later sketch replaces an earlier one, so each is listed as all the changes of its run that it has.
 std::set<std::string> files_on(sim::Machine& machine) {
   std::set<std::string> paths;
   for (const Disk::Entry& file : machine.drive().list(std::string(checkpoint_store_folder))) {
-    if (!is_sketch(file.path)) paths.insert(file.path);
+    if (!is_sketch(file.path)) {
+      paths.insert(file.path);
+      continue;
+    }
+    const std::string prefix = name_prefix(id_in_name(file.path).value());
+    for (uint64_t change = 0; change <= std::stoull(file.path.substr(prefix.size())); ++change)
+      paths.insert(fmt::format("{}{}.sketch", prefix, change));
   }
   return paths;
 }
@@ -227,6 +233,20 @@ TEST(MetadataFiles, StaleMetadataDeletesNoLaterSaveEvenWithoutThem) {
   cluster.world.run_for(3min);
   EXPECT_EQ(cluster.status().runs(0).saved_step(), 10);
   EXPECT_THAT(files_on(cluster.machine(0)), testing::IsSupersetOf(before));
+}
+
+/// An upgrade gives up a million for each earlier submission. These are too many to go through at all.
+TEST(MetadataFiles, AreNotSoughtForEachIdThatWasGivenUp) {
+  SmallCluster cluster(3);
+  cluster.expect_right_ending(cluster.run_until_saved(gossips(10), 10));
+  Metadata upgraded = stored_metadata(cluster);
+  IdSet::Range& ids = *upgraded.mutable_lost_runs()->add_ranges();
+  ids.set_first(1);
+  ids.set_last(std::min(latest_run(upgraded).id() - 1, uint64_t{1} << 40));
+  ASSERT_GT(ids.last(), 1'000'000'000);
+  put_back(cluster, 3, upgraded);
+  for (size_t node = 0; node < 3; ++node) cluster.machine(node).start();
+  cluster.expect_right_ending(cluster.run_until_saved(gossips(20), 20));
 }
 
 TEST(MetadataFiles, ProtectARunThatStaleMetadataHasAbandonedAsAnUpload) {

@@ -181,6 +181,11 @@ void RunJob::take(Epoch& epoch, StoredState state) {
     return take_recomputed(epoch, std::move(state));
   if (recomputed || state.is_unannounced_checkpoint) {
     if (!recomputed) services_.log("step {} is stored, in case a node fails", step);
+    // Faults with such progress between them are not one that keeps coming back.
+    if (!recomputed && step > furthest_checkpoint_) {
+      furthest_checkpoint_ = step;
+      launcher_.note_progress(control_.nodes());
+    }
     set_unannounced_checkpoint(std::move(state));
     return after_save(step);
   }
@@ -274,6 +279,7 @@ void RunJob::commit_event(Epoch& epoch) {
     services_.log("step {} is saved", step);
     saved_at_ = services_.loop.now();
     owes_save_ = false;
+    forgotten_failures_ = 0;
     if (Epoch* running = this->epoch()) running->want_save(false);
     launcher_.note_progress(control_.nodes());
     set_unannounced_checkpoint(std::nullopt);
@@ -352,6 +358,7 @@ void RunJob::note_fault(const Epoch& epoch, const std::string& reporter, const w
     return;
   }
   save_failed_ |= report.kind() == wire::FaultReport::NOT_SAVED;
+  if (save_failed_) save_failed_at_ = services_.loop.now();
   if (!unannounced_checkpoint_ ||
       unannounced_checkpoint_->manifest.id.step <= last_saved_step(run()).value_or(0))
     return;
@@ -422,6 +429,8 @@ void RunJob::forget_run() {
   deaths_.clear();
   idle_since_.reset();
   share_of_forecast_ = 1;
+  furthest_checkpoint_ = 0;
+  forgotten_failures_ = 0;
   delays_.Clear();
 }
 
