@@ -7,7 +7,8 @@
 
 **The fix.** In an overdrawn voxel, the reactions that use the substance up are slowed to what there is. A root may empty any voxel if nothing supplies its substance, since it would soon be empty anyway.
 With a supply, what flows in stays for a sub-step, so it may empty only voxels within the tolerance. Beyond that more sub-steps do help, and the run asks for them.
+At first a reaction counted as a supply only where the net was a gain. An independent test found a reversible root at rest at 8 times its balance, so any reaction that makes the substance now counts.
 
-**The test.** `ALawWithARootMayHaveAProduct` and `ARootThatIsSuppliedHasItsDepthOrFailsAsUnstable` in `long_runs_test.cpp`.
+**The test.** `reversible_root_rests_at_a_wrong_level.py`, `ALawWithARootMayHaveAProduct` and `ARootThatIsSuppliedHasItsDepthOrFailsAsUnstable` in `long_runs_test.cpp`.
 
 **What it cost.** One more number in a reduction of each sub-step. Sub-steps that used to fail work out the reactions twice. No other result changes.

@@ -37,7 +37,9 @@ std::span<const double> Overdrafts::settle(Voxel voxel, std::span<const double> 
     needs_slowing |= rule.is_converted && overdraft > 0;
     if (rule.is_harmless(overdraft, largest)) continue;
     // What flows into an emptied voxel stays for a sub-step, so a level that is kept up would be wrong.
-    const bool is_kept_up = is_supplied && values[place] > rule.settings->tolerance * largest;
+    const bool is_made =
+        std::ranges::any_of(rule.yields, [](SubstanceRule::Yield one) { return one.units > 0; });
+    const bool is_kept_up = (is_supplied || is_made) && values[place] > rule.settings->tolerance * largest;
     if (is_kept_up || !has_root(place, voxel, seen)) is_harmful_[place] = true;
   }
   if (!needs_slowing) return {};

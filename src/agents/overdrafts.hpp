@@ -18,7 +18,7 @@ class Overdrafts {
   /// What holds for one substance in the whole grid.
   struct Stock {
     double largest = 0;        ///< of its values
-    bool is_supplied = false;  ///< some voxel gains from a source, an agent, a wall, a vessel or a reaction
+    bool is_supplied = false;  ///< some voxel gains from a source, an agent, a wall or a vessel
   };
 
   /// The stocks are the mixture's, as are all lists here.
