@@ -42,12 +42,12 @@ class OdeSteps {
   OdeSteps(State& state, double duration, Rates& rates, Tolerance tolerance)
       : y_(state), duration_(duration), rates_(rates), tolerance_(tolerance) {
     holes_ = each([&](size_t i) { return y_[i] == 0 ? 0 : tolerance.absolute + 0x1p-30 * std::abs(y_[i]); });
+    meets_ratio({});
     fit_tolerances(duration);
   }
 
   /// Before a sub-step. One that is very short may be passing a jump, which needs the whole tolerance.
   [[gnu::noinline]] void fit_tolerances(double h) {
-    ratios_.find(y_, tolerance_.absolute / tolerance_.relative, rates_);
     absolute_.fill(tolerance_.absolute);
     rests_ = {};
     for (size_t i = 0; i < count; ++i) {
@@ -60,12 +60,17 @@ class OdeSteps {
       }
       if (!ratios_.has(i)) continue;
       const double size = ratios_.size(i, y_);
-      rests_[i] = size < ratios_.least_size;
+      rests_[i] = size < ratios_.least_size();
       holes_[i] = 0;
       if (h > 0x1p-56 * duration_)
         absolute_[i] =
-            std::min(absolute_[i], 0x1p-12 * tolerance_.relative * std::max(size, ratios_.least_size));
+            std::min(absolute_[i], 0x1p-12 * tolerance_.relative * std::max(size, ratios_.least_size()));
     }
+  }
+
+  /// Whether the trial leads into a ratio, and so must be taken again with that one's tolerance.
+  bool meets_ratio(const Trial& trial) {
+    return ratios_.find(y_, after(trial.change), 64 * tolerance_.absolute, rates_);
   }
 
   /// Of fifth order: Dormand and Prince, Journal of Computational and Applied Mathematics 6(1), 1980.
@@ -509,6 +514,8 @@ void integrate(std::array<double, count>& state, double duration, Rates rates, T
       const double shorter = steps.time_to_zero(trial, h);
       if (shorter < h) {
         to_zero = shorter;
+      } else if (steps.meets_ratio(trial)) {
+        continue;
       } else if (steps.overshoots(trial, h)) {
         wanted = h / 4;
         continue;

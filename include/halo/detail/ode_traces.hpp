@@ -7,6 +7,7 @@
 #include <cmath>
 #include <cstddef>
 #include <exception>
+#include <utility>
 
 namespace halo::detail {
 
@@ -17,23 +18,20 @@ class Ratios {
  public:
   using State = std::array<double, count>;
 
-  /// Below this size, a ratio's variables stop falling together, and only their proportions change.
-  static constexpr double least_size = 0x1p-200;
-
-  /// Looks among the variables that are nearer to 0 than `small`, if those have changed.
-  [[gnu::noinline]] void find(const State& state, double small, auto& rates) {
+  /// Looks among the variables that are within `small` of 0 in `from` or in `to`, if those have changed. So
+  /// the rates are asked only near where they are needed anyway. Returns whether another variable is in a
+  /// ratio.
+  [[gnu::noinline]] bool find(const State& from, const State& to, double small, auto& rates) {
     std::array<bool, count> is_small{};
-    State origin = state;
-    for (size_t i = 0; i < count; ++i) {
-      is_small[i] = std::abs(state[i]) < small;
-      if (is_small[i]) origin[i] = 0;
-    }
-    if (is_small == is_small_) return;
-    is_small_ = is_small, ratio_of_ = {};
-    if (std::ranges::count(is_small, true) < 2) return;
-    const auto rates_with = [&](size_t i, double value) -> State {
-      State moved = origin;
-      moved[i] = value;
+    for (size_t i = 0; i < count; ++i) is_small[i] = std::min(std::abs(from[i]), std::abs(to[i])) <= small;
+    if (is_small == is_small_) return false;
+    is_small_ = is_small;
+    const std::array<size_t, count> before = std::exchange(ratio_of_, {});
+    if (std::ranges::count(is_small, true) < 2) return false;
+    // The small variables are 0, but for those that are chosen.
+    const auto rates_with = [&](double value, const auto& is_chosen) -> State {
+      State moved = to;
+      for (size_t i = 0; i < count; ++i) moved[i] = !is_small[i] ? to[i] : is_chosen(i) ? value : 0;
       try {
         return rates(static_cast<const State&>(moved));
       } catch (const std::exception&) {  // a model may refuse a state that it never has
@@ -41,17 +39,25 @@ class Ratios {
         return moved;
       }
     };
-    const State at_origin = rates_with(0, origin[0]);
-    if (std::ranges::none_of(at_origin, [](double rate) { return std::isnan(rate); })) return;
+    const State at_origin = rates_with(0, [](size_t) { return false; });
+    if (std::ranges::none_of(at_origin, [](double rate) { return std::isnan(rate); })) return false;
     std::array<State, count> beside{};
-    for (size_t i = 0; i < count; ++i) beside[i] = is_small[i] ? rates_with(i, small) : at_origin;
+    for (size_t i = 0; i < count; ++i)
+      beside[i] = is_small[i] ? rates_with(small, [=](size_t other) { return other == i; }) : at_origin;
+    bool has_more = false;
     for (size_t row = 0; row < count; ++row) {
       const auto gives_value = [&](const State& at) {
         return std::isnan(at_origin[row]) && !std::isnan(at[row]);
       };
       if (std::ranges::count_if(beside, gives_value) < 2) continue;
-      for (size_t i = 0; i < count; ++i) ratio_of_[i] = gives_value(beside[i]) ? row + 1 : ratio_of_[i];
+      for (size_t i = 0; i < count; ++i) {
+        if (gives_value(beside[i])) ratio_of_[i] = row + 1, has_more |= before[i] == 0;
+      }
     }
+    if (ratio_of_ != std::array<size_t, count>{})
+      least_size_ =
+          least_size_for([&](double size) { return rates_with(size, [&](size_t i) { return has(i); }); });
+    return has_more;
   }
 
   bool has(size_t i) const { return ratio_of_[i] != 0; }
@@ -65,20 +71,40 @@ class Ratios {
     return largest;
   }
 
+  /// Below this, the rates might underflow. A ratio then stops shrinking, and only its proportions change.
+  double least_size() const { return least_size_; }
+
   /// What of that variable's rate only shrinks its ratio, if that is near the least size; otherwise 0.
   double shrinking(size_t i, const State& state, const State& rates) const {
-    if (size(i, state) > 16 * least_size) return 0;
+    const double unit = size(i, state);
+    if (unit == 0 || unit > 16 * least_size_) return 0;
     double along = 0, squared = 0;
     for (size_t other = 0; other < count; ++other) {
-      if (ratio_of_[other] != ratio_of_[i]) continue;
-      along += state[other] * rates[other], squared += state[other] * state[other];
+      const double share = state[other] / unit;
+      if (ratio_of_[other] == ratio_of_[i]) along += share * rates[other], squared += share * share;
     }
-    return along < 0 ? along / squared * state[i] : 0;
+    return along < 0 ? along / squared * (state[i] / unit) : 0;
   }
 
  private:
+  /// The least of some sizes down to which each rate goes on as a power of the size.
+  static double least_size_for(const auto& rates_at) {
+    const State first = rates_at(0x1p-100), second = rates_at(0x1p-200);
+    State expected = second;
+    double size = 0x1p-200;
+    for (; size > 0x1p-800; size *= 0x1p-100) {
+      const State found = rates_at(size * 0x1p-100);
+      for (size_t i = 0; i < count; ++i) {
+        if (first[i] != 0) expected[i] *= second[i] / first[i];
+        if (!(std::abs(found[i] - expected[i]) <= 0x1p-20 * std::abs(expected[i]))) return size;
+      }
+    }
+    return size;
+  }
+
   std::array<bool, count> is_small_{};
   std::array<size_t, count> ratio_of_{};  ///< 1 + a rate that needs it, or 0
+  double least_size_ = 0;
 };
 
 /// Where a variable's rate falls through 0, if that is between 0 and `limit`, to within a factor of two or
