@@ -43,20 +43,19 @@ class OdeSteps {
       : y_(state), duration_(duration), rates_(rates), tolerance_(tolerance) {
     holes_ = each([&](size_t i) { return y_[i] == 0 ? 0 : tolerance.absolute + 0x1p-30 * std::abs(y_[i]); });
     meets_ratio({});
-    fit_tolerances(duration);
+    fit_tolerances(duration, false);
   }
 
   /// Before a sub-step. One that is very short may be passing a jump, which needs the whole tolerance.
-  [[gnu::noinline]] void fit_tolerances(double h) {
+  [[gnu::noinline]] void fit_tolerances(double h, bool seeks_balances) {
     absolute_.fill(tolerance_.absolute);
     rests_ = {};
     for (size_t i = 0; i < count; ++i) {
-      if ((is_rough_ || has_overshot_ || has_balance_[i]) && std::abs(y_[i]) <= tolerance_.absolute) {
+      if (seeks_balances && std::abs(y_[i]) <= tolerance_.absolute) {
         const double balance = faint_balance(halo::copysign(tolerance_.absolute, y_[i] + 0.0),
                                              [&](double value) { return rates_with(i, value)[i]; });
-        has_balance_[i] = balance != 0;
-        if (has_balance_[i])
-          absolute_[i] = tolerance_.relative * std::max(std::abs(balance), std::abs(y_[i]));
+        if (balance != 0) absolute_[i] = tolerance_.relative * std::max(std::abs(balance), std::abs(y_[i]));
+        has_found_balance_ |= balance != 0;
       }
       if (!ratios_.has(i)) continue;
       const double size = ratios_.size(i, y_);
@@ -67,6 +66,8 @@ class OdeSteps {
             std::min(absolute_[i], 0x1p-12 * tolerance_.relative * std::max(size, ratios_.least_size()));
     }
   }
+
+  bool has_found_balance() const { return has_found_balance_; }
 
   /// Whether the trial leads into a ratio, and so must be taken again with that one's tolerance.
   bool meets_ratio(const Trial& trial) {
@@ -476,35 +477,24 @@ class OdeSteps {
   mutable State holes_{};  ///< how far from 0 each variable's hole would reach; 0 if it is known to have none
   State absolute_{};       ///< each variable's absolute tolerance
   Ratios<count> ratios_;
-  std::array<bool, count> has_balance_{};  ///< within the absolute tolerance of 0
-  std::array<bool, count> rests_{};        ///< see Ratios::least_size
-  bool has_slope_ = false, is_rough_ = false, has_overshot_ = false;
+  std::array<bool, count> rests_{};  ///< see Ratios::least_size
+  bool has_slope_ = false, is_rough_ = false, has_overshot_ = false, has_found_balance_ = false;
   double duration_;
   Rates& rates_;
   Tolerance tolerance_;
 };
 
-}  // namespace detail
-
-/// Advances `state` by `duration`. `rates` takes such an array, returns how fast each number changes, and
-/// does nothing else. It takes as many sub-steps as the tolerance needs, and at least ten. Beyond the first
-/// few dozen they are implicit, so the equations may be stiff.
+/// Returns whether it gets to the end. Faint balances are sought only if it seems stuck.
 template <size_t count, class Rates>
-void integrate(std::array<double, count>& state, double duration, Rates rates, Tolerance tolerance = {}) {
+bool follow(OdeSteps<count, Rates>& steps, double duration, bool may_seek_balances) {
   constexpr size_t explicit_tries = 40 + 2 * count, most_tries = 100'000;
-  if (!(duration >= 0 && std::isfinite(duration) && tolerance.relative > 0 && tolerance.absolute > 0))
-    throw std::invalid_argument("integrate needs a duration of 0 or more, and tolerances above 0");
-  detail::OdeSteps<count, Rates> steps(state, duration, rates, tolerance);
   const double longest = 0.1001 * duration;  // so that rounding leaves no eleventh
   double done = 0, wanted = steps.first_length(longest), to_zero = longest;
-  for (size_t tries = 0, landings = 0, refusals = 0; done < duration; ++tries) {
+  for (size_t tries = 0, landings = 0, refusals = 0, balanced_tries = 0; done < duration; ++tries) {
     const double left = duration - done, h = std::min({wanted, std::exchange(to_zero, longest), left});
-    if (tries == most_tries || h == 0) {
-      throw std::range_error(
-          "integrate cannot follow the equations: a rate is NaN or jumps to and fro, or a variable grows "
-          "without bound; if a rate changes steeply within the tolerance, lower that");
-    }
-    steps.fit_tolerances(h);
+    balanced_tries += steps.has_found_balance() ? 1 : 0;
+    if (tries == most_tries || balanced_tries == most_tries / 10 || h == 0) return false;
+    steps.fit_tolerances(h, may_seek_balances && tries >= 1024);
     const bool is_explicit =
         tries - std::min(landings, 4 * explicit_tries) < explicit_tries && !steps.has_overshot();
     const auto trial = is_explicit ? steps.explicit_step(h) : steps.implicit_step(h);
@@ -530,6 +520,29 @@ void integrate(std::array<double, count>& state, double duration, Rates rates, T
     }
     wanted = std::min(longest, h * 0.9 / std::sqrt(std::sqrt(std::clamp(excess, 1e-3, 1e4))));
   }
+  return true;
+}
+
+}  // namespace detail
+
+/// Advances `state` by `duration`. `rates` takes such an array, returns how fast each number changes, and
+/// does nothing else. It takes as many sub-steps as the tolerance needs, and at least ten. Beyond the first
+/// few dozen they are implicit, so the equations may be stiff.
+template <size_t count, class Rates>
+void integrate(std::array<double, count>& state, double duration, Rates rates, Tolerance tolerance = {}) {
+  if (!(duration >= 0 && std::isfinite(duration) && tolerance.relative > 0 && tolerance.absolute > 0))
+    throw std::invalid_argument("integrate needs a duration of 0 or more, and tolerances above 0");
+  const std::array<double, count> start = state;
+  // Balances that fall without end cannot be followed, and need not be.
+  for (const bool may_seek_balances : {true, false}) {
+    state = start;
+    detail::OdeSteps<count, Rates> steps(state, duration, rates, tolerance);
+    if (detail::follow(steps, duration, may_seek_balances)) return;
+    if (!steps.has_found_balance()) break;
+  }
+  throw std::range_error(
+      "integrate cannot follow the equations: a rate is NaN or jumps to and fro, or a variable grows "
+      "without bound; if a rate changes steeply within the tolerance, lower that");
 }
 
 }  // namespace halo

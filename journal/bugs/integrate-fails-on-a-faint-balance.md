@@ -4,8 +4,11 @@
 
 **The cause.** The balance, 10^-18, is far within the absolute tolerance, and so within every nudge of the Jacobian. The variable bounced off it for ever. From 0, every second try also counted as a landing, so sub-steps stayed explicit.
 
-**The fix.** Once the rates are in doubt, a balance is sought between 0 and the tolerance. If there is one, that variable's tolerance follows it. Only so many landings put off the implicit sub-steps.
+**The fix.** Once a call has made 1,024 tries, a balance is sought between 0 and the tolerance. If there is one, that variable's tolerance follows it. Only so many landings put off the implicit sub-steps.
 
-**The test.** `ARootMayBalanceFarBelowTheTolerance` in `ode_test.cpp`.
+At first that began as soon as the rates were in doubt. An independent test found that two roots which supply each other then failed as they ran out, since their balances fall without end. So it begins late, and if
+10,000 more tries do not end the call, that starts again without balances.
 
-**What it cost.** Up to 12 calls for each such variable in each sub-step, and some 10^4 in all.
+**The test.** `integrate_fails_as_two_roots_run_out.py`, and `ARootMayBalanceFarBelowTheTolerance` in `ode_test.cpp`.
+
+**What it cost.** Up to 12 calls for each such variable in each sub-step, and some 10^5 in all.
