@@ -32,7 +32,7 @@ struct Compartments {
   /// A protein is activated in proportion to the share that is active. Levels are in moles a litre.
   std::array<double, 2> protein(const std::array<double, 2>& y) const {
     const double share = law == Law::share ? y[1] / (y[0] + y[1]) : float(y[1]) / float(y[0] + y[1]);
-    return {1e-9 - 50 * y[0] * share, 50 * y[0] * share - 0.5 * y[1]};
+    return {1e-10 - 50 * y[0] * share, 50 * y[0] * share - 0.1 * y[1]};
   }
   void step(halo::Self<Cell> self) const {
     halo::integrate(self->levels, 1,
