@@ -39,19 +39,24 @@ class OdeSteps {
     State change, error;
   };
 
-  OdeSteps(State& state, double duration, Rates& rates, Tolerance tolerance)
-      : y_(state), duration_(duration), rates_(rates), tolerance_(tolerance) {
+  /// `follows_traces` lets the tolerances of ratios and faint balances fall below the absolute one.
+  OdeSteps(State& state, double duration, Rates& rates, Tolerance tolerance, bool follows_traces)
+      : y_(state),
+        follows_traces_(follows_traces),
+        duration_(duration),
+        rates_(rates),
+        tolerance_(tolerance) {
     holes_ = each([&](size_t i) { return y_[i] == 0 ? 0 : tolerance.absolute + 0x1p-30 * std::abs(y_[i]); });
     meets_ratio({});
     fit_tolerances(duration, false);
   }
 
   /// Before a sub-step. One that is very short may be passing a jump, which needs the whole tolerance.
-  [[gnu::noinline]] void fit_tolerances(double h, bool seeks_balances) {
+  [[gnu::noinline]] void fit_tolerances(double h, bool seems_stuck) {
     absolute_.fill(tolerance_.absolute);
     rests_ = {};
     for (size_t i = 0; i < count; ++i) {
-      if (seeks_balances && std::abs(y_[i]) <= tolerance_.absolute) {
+      if (follows_traces_ && seems_stuck && std::abs(y_[i]) <= tolerance_.absolute) {
         const double balance = faint_balance(halo::copysign(tolerance_.absolute, y_[i] + 0.0),
                                              [&](double value) { return rates_with(i, value)[i]; });
         if (balance != 0) absolute_[i] = tolerance_.relative * std::max(std::abs(balance), std::abs(y_[i]));
@@ -60,7 +65,7 @@ class OdeSteps {
       if (!ratios_.has(i)) continue;
       const double size = ratios_.size(i, y_);
       rests_[i] = size < ratios_.least_size();
-      holes_[i] = 0;
+      holes_[i] = 0, has_found_ratio_ = true;
       if (h > 0x1p-56 * duration_)
         absolute_[i] =
             std::min(absolute_[i], 0x1p-12 * tolerance_.relative * std::max(size, ratios_.least_size()));
@@ -68,10 +73,11 @@ class OdeSteps {
   }
 
   bool has_found_balance() const { return has_found_balance_; }
+  bool has_found_traces() const { return has_found_balance_ || has_found_ratio_; }
 
   /// Whether the trial leads into a ratio, and so must be taken again with that one's tolerance.
   bool meets_ratio(const Trial& trial) {
-    return ratios_.find(y_, after(trial.change), 64 * tolerance_.absolute, rates_);
+    return follows_traces_ && ratios_.find(y_, after(trial.change), 64 * tolerance_.absolute, rates_);
   }
 
   /// Of fifth order: Dormand and Prince, Journal of Computational and Applied Mathematics 6(1), 1980.
@@ -479,14 +485,15 @@ class OdeSteps {
   Ratios<count> ratios_;
   std::array<bool, count> rests_{};  ///< see Ratios::least_size
   bool has_slope_ = false, is_rough_ = false, has_overshot_ = false, has_found_balance_ = false;
+  bool follows_traces_, has_found_ratio_ = false;
   double duration_;
   Rates& rates_;
   Tolerance tolerance_;
 };
 
-/// Returns whether it gets to the end. Faint balances are sought only if it seems stuck.
+/// Returns whether it gets to the end.
 template <size_t count, class Rates>
-bool follow(OdeSteps<count, Rates>& steps, double duration, bool may_seek_balances) {
+bool follow(OdeSteps<count, Rates>& steps, double duration) {
   constexpr size_t explicit_tries = 40 + 2 * count, most_tries = 100'000;
   const double longest = 0.1001 * duration;  // so that rounding leaves no eleventh
   double done = 0, wanted = steps.first_length(longest), to_zero = longest;
@@ -494,7 +501,7 @@ bool follow(OdeSteps<count, Rates>& steps, double duration, bool may_seek_balanc
     const double left = duration - done, h = std::min({wanted, std::exchange(to_zero, longest), left});
     balanced_tries += steps.has_found_balance() ? 1 : 0;
     if (tries == most_tries || balanced_tries == most_tries / 10 || h == 0) return false;
-    steps.fit_tolerances(h, may_seek_balances && tries >= 1024);
+    steps.fit_tolerances(h, tries >= 1024);
     const bool is_explicit =
         tries - std::min(landings, 4 * explicit_tries) < explicit_tries && !steps.has_overshot();
     const auto trial = is_explicit ? steps.explicit_step(h) : steps.implicit_step(h);
@@ -533,12 +540,12 @@ void integrate(std::array<double, count>& state, double duration, Rates rates, T
   if (!(duration >= 0 && std::isfinite(duration) && tolerance.relative > 0 && tolerance.absolute > 0))
     throw std::invalid_argument("integrate needs a duration of 0 or more, and tolerances above 0");
   const std::array<double, count> start = state;
-  // Balances that fall without end cannot be followed, and need not be.
-  for (const bool may_seek_balances : {true, false}) {
+  // Not all traces can be followed, and the tolerance does not ask for that.
+  for (const bool follows_traces : {true, false}) {
     state = start;
-    detail::OdeSteps<count, Rates> steps(state, duration, rates, tolerance);
-    if (detail::follow(steps, duration, may_seek_balances)) return;
-    if (!steps.has_found_balance()) break;
+    detail::OdeSteps<count, Rates> steps(state, duration, rates, tolerance, follows_traces);
+    if (detail::follow(steps, duration)) return;
+    if (!steps.has_found_traces()) break;
   }
   throw std::range_error(
       "integrate cannot follow the equations: a rate is NaN or jumps to and fro, or a variable grows "
