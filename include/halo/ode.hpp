@@ -14,6 +14,7 @@
 #include <utility>
 #include <vector>
 
+#include "halo/detail/ode_factors.hpp"
 #include "halo/detail/ode_slopes.hpp"
 #include "halo/detail/ode_spikes.hpp"
 #include "halo/detail/ode_traces.hpp"
@@ -218,68 +219,7 @@ class OdeSteps {
 
  private:
   using Matrix = std::array<State, count>;
-
-  /// Gaussian elimination with partial pivoting. A singular matrix gives numbers that are not finite.
-  struct Factors {
-    Matrix rows;
-    Matrix given = rows;
-    std::array<size_t, count> pivots{};
-
-    /// Returns false if something grows faster than the sub-step can follow. The determinant shows an odd
-    /// number of such modes. A variable is one if it outgrows the sub-step both alone and with the others'
-    /// feedback.
-    bool eliminate_unless_growing() {
-      if (!eliminate()) return false;
-      for (size_t i = 0; i < count; ++i) {
-        if (given[i][i] < 0 && solve(each([&](size_t j) { return i == j ? 1.0 : 0.0; }))[i] < 0) return false;
-      }
-      return true;
-    }
-
-    /// Returns whether the determinant is positive.
-    bool eliminate() {
-      bool is_positive = true;
-      for (size_t column = 0; column < count; ++column) {
-        size_t& pivot = pivots[column] = column;
-        for (size_t row = column + 1; row < count; ++row) {
-          if (std::abs(rows[row][column]) > std::abs(rows[pivot][column])) pivot = row;
-        }
-        std::swap(rows[column], rows[pivot]);
-        is_positive ^= (pivot != column) != (rows[column][column] < 0);
-        for (size_t row = column + 1; row < count; ++row) {
-          const double factor = rows[row][column] /= rows[column][column];
-          for (size_t i = column + 1; i < count; ++i) rows[row][i] -= factor * rows[column][i];
-        }
-      }
-      return is_positive;
-    }
-
-    /// Which variables the right side moves, itself or through others.
-    std::array<bool, count> moved_by(const State& right) const {
-      std::array<bool, count> moves{};
-      for (bool spreads = true; std::exchange(spreads, false);) {
-        for (size_t row = 0; row < count; ++row) {
-          for (size_t i = 0; i < count && !moves[row]; ++i)
-            spreads |= moves[row] = right[row] != 0 || (moves[i] && given[row][i] != 0);
-        }
-      }
-      return moves;
-    }
-
-    /// The others get exactly 0, where pivoting would leave rounding error that may grow.
-    [[gnu::noinline]] State solve(State x) const {
-      const std::array<bool, count> moves = moved_by(x);
-      for (size_t row = 0; row < count; ++row) {
-        std::swap(x[row], x[pivots[row]]);
-        for (size_t i = 0; i < row; ++i) x[row] -= rows[row][i] * x[i];
-      }
-      for (size_t row = count; row-- > 0;) {
-        for (size_t i = row + 1; i < count; ++i) x[row] -= rows[row][i] * x[i];
-        x[row] = moves[row] ? x[row] / rows[row][row] : 0;
-      }
-      return x;
-    }
-  };
+  using Factors = OdeFactors<count>;
 
   /// A stiff variable's error is taken to be small, since the Jacobian has its rate balanced close by. If
   /// twice that distance does not get beyond the balance, there may be none, and the error is raised.
