@@ -9,7 +9,7 @@
 Only keeping them off 0 was not chosen: their proportions would be noise, and those decide whether the prey recovers. A first form failed 47 of 60 settings in which a supply is switched on later, since no sub-step passes a jump within
 so small a tolerance. The shortest sub-steps therefore have the whole one.
 
-An independent test of a first form found that resting variables never grew again, and that rates were asked at 0 for levels as high as 10^-4, where a model may throw. Now only levels near the absolute tolerance count as small, and a throw counts as no value. A share in `float` failed too, so a call that fails with ratios starts again without them.
+An independent test of a first form found that resting variables never grew again, and that rates were asked at 0 for levels as high as 10^-4, where a model may throw. Now only levels near the absolute tolerance count as small, and a throw counts as no value. A share in `float` took millions of calls, so rates with stairs make no ratio, and a call that fails with ratios starts again without them.
 
 **The test.** `integrate_fails_as_two_variables_die_out.py`, `integrate_lets_no_faint_ratio_grow_again.py`, `integrate_asks_for_rates_at_zero.py`, `integrate_fails_on_a_share_in_float.py`, and `VariablesWhoseSumIsBelowTheLineMayDieOutTogether` in `ode_test.cpp`.
 

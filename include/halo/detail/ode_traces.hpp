@@ -28,10 +28,9 @@ class Ratios {
     is_small_ = is_small;
     const std::array<size_t, count> before = std::exchange(ratio_of_, {});
     if (std::ranges::count(is_small, true) < 2) return false;
-    // The small variables are 0, but for those that are chosen.
-    const auto rates_with = [&](double value, const auto& is_chosen) -> State {
+    const auto rates_with = [&](const auto& small_value) -> State {
       State moved = to;
-      for (size_t i = 0; i < count; ++i) moved[i] = !is_small[i] ? to[i] : is_chosen(i) ? value : 0;
+      for (size_t i = 0; i < count; ++i) moved[i] = is_small[i] ? small_value(i) : to[i];
       try {
         return rates(static_cast<const State&>(moved));
       } catch (const std::exception&) {  // a model may refuse a state that it never has
@@ -39,11 +38,11 @@ class Ratios {
         return moved;
       }
     };
-    const State at_origin = rates_with(0, [](size_t) { return false; });
+    const State at_origin = rates_with([](size_t) { return 0.0; });
     if (std::ranges::none_of(at_origin, [](double rate) { return std::isnan(rate); })) return false;
     std::array<State, count> beside{};
     for (size_t i = 0; i < count; ++i)
-      beside[i] = is_small[i] ? rates_with(small, [=](size_t other) { return other == i; }) : at_origin;
+      beside[i] = is_small[i] ? rates_with([=](size_t other) { return other == i ? small : 0; }) : at_origin;
     bool has_more = false;
     for (size_t row = 0; row < count; ++row) {
       const auto gives_value = [&](const State& at) {
@@ -54,9 +53,15 @@ class Ratios {
         if (gives_value(beside[i])) ratio_of_[i] = row + 1, has_more |= before[i] == 0;
       }
     }
-    if (ratio_of_ != std::array<size_t, count>{})
-      least_size_ =
-          least_size_for([&](double size) { return rates_with(size, [&](size_t i) { return has(i); }); });
+    if (ratio_of_ == std::array<size_t, count>{}) return false;
+    const auto rates_of_size = [&](double size, double skew) {
+      return rates_with([&](size_t i) { return has(i) ? size * (1 + skew * static_cast<double>(i)) : 0; });
+    };
+    if (has_stairs([&](double shift) { return rates_of_size(small, 0.3 + shift); })) {
+      ratio_of_ = {};
+      return false;
+    }
+    least_size_ = least_size_for([&](double size) { return rates_of_size(size, 0); });
     return has_more;
   }
 
@@ -87,6 +92,18 @@ class Ratios {
   }
 
  private:
+  /// As rates have that pass through `float`. To follow those so closely would take millions of calls.
+  static bool has_stairs(const auto& rates_after) {
+    const State here = rates_after(0), near = rates_after(0x1p-34), far = rates_after(0x1p-14);
+    for (size_t i = 0; i < count; ++i) {
+      const double change = far[i] - here[i];
+      if (std::abs(0x1p20 * (near[i] - here[i]) - change) >
+          std::abs(change) / 256 + 0x1p-26 * std::abs(here[i]))
+        return true;
+    }
+    return false;
+  }
+
   /// The least of some sizes down to which each rate goes on as a power of the size.
   static double least_size_for(const auto& rates_at) {
     const State first = rates_at(0x1p-100), second = rates_at(0x1p-200);

@@ -264,6 +264,17 @@ TEST(Integrate, APhaseGoesOnTurningHoweverSmallItsAmplitude) {
   EXPECT_NEAR(state[2], std::sin(100.0), 0.01);
 }
 
+TEST(Integrate, VariablesThatDieOutTogetherMayPassThroughFloats) {
+  std::array state{1.0, 0.5};
+  const auto rates = [](const auto& y) {
+    const double share = static_cast<float>(y[0]) / static_cast<float>(y[0] + y[1]);
+    return std::array{-y[0] * (1 + share), -y[1]};
+  };
+  ASSERT_THROW(integrate(state, 1000, rates), std::range_error)
+      << "this works now: assert that, and take it out of docs/known-issues.md";
+  GTEST_SKIP() << "a known bug: the step fails, and should end at 0";
+}
+
 TEST(Integrate, StiffRatesMayBeFloats) {
   for_some_settings([](auto power) {
     const auto rate = static_cast<float>(power(3, 10));
