@@ -14,6 +14,7 @@
 #include <utility>
 #include <vector>
 
+#include "halo/detail/ode_factors.hpp"
 #include "halo/detail/ode_slopes.hpp"
 #include "halo/detail/ode_spikes.hpp"
 #include "halo/detail/ode_traces.hpp"
@@ -39,33 +40,45 @@ class OdeSteps {
     State change, error;
   };
 
-  OdeSteps(State& state, double duration, Rates& rates, Tolerance tolerance)
-      : y_(state), duration_(duration), rates_(rates), tolerance_(tolerance) {
+  /// `follows_traces` lets the tolerances of ratios and faint balances fall below the absolute one.
+  OdeSteps(State& state, double duration, Rates& rates, Tolerance tolerance, bool follows_traces)
+      : y_(state),
+        follows_traces_(follows_traces),
+        duration_(duration),
+        rates_(rates),
+        tolerance_(tolerance) {
     holes_ = each([&](size_t i) { return y_[i] == 0 ? 0 : tolerance.absolute + 0x1p-30 * std::abs(y_[i]); });
-    fit_tolerances(duration);
+    meets_ratio({});
+    fit_tolerances(duration, false);
   }
 
   /// Before a sub-step. One that is very short may be passing a jump, which needs the whole tolerance.
-  [[gnu::noinline]] void fit_tolerances(double h) {
-    ratios_.find(y_, tolerance_.absolute / tolerance_.relative, rates_);
+  [[gnu::noinline]] void fit_tolerances(double h, bool seems_stuck) {
     absolute_.fill(tolerance_.absolute);
     rests_ = {};
     for (size_t i = 0; i < count; ++i) {
-      if ((is_rough_ || has_overshot_ || has_balance_[i]) && std::abs(y_[i]) <= tolerance_.absolute) {
+      if (follows_traces_ && seems_stuck && std::abs(y_[i]) <= tolerance_.absolute) {
         const double balance = faint_balance(halo::copysign(tolerance_.absolute, y_[i] + 0.0),
                                              [&](double value) { return rates_with(i, value)[i]; });
-        has_balance_[i] = balance != 0;
-        if (has_balance_[i])
-          absolute_[i] = tolerance_.relative * std::max(std::abs(balance), std::abs(y_[i]));
+        if (balance != 0) absolute_[i] = tolerance_.relative * std::max(std::abs(balance), std::abs(y_[i]));
+        has_found_balance_ |= balance != 0;
       }
       if (!ratios_.has(i)) continue;
       const double size = ratios_.size(i, y_);
-      rests_[i] = size < ratios_.least_size;
-      holes_[i] = 0;
-      if (h > 0x1p-40 * duration_)
+      rests_[i] = size < ratios_.least_size();
+      holes_[i] = 0, has_found_ratio_ = true;
+      if (h > 0x1p-56 * duration_)
         absolute_[i] =
-            std::min(absolute_[i], 0x1p-12 * tolerance_.relative * std::max(size, ratios_.least_size));
+            std::min(absolute_[i], 0x1p-12 * tolerance_.relative * std::max(size, ratios_.least_size()));
     }
+  }
+
+  bool has_found_balance() const { return has_found_balance_; }
+  bool has_found_traces() const { return has_found_balance_ || has_found_ratio_; }
+
+  /// Whether the trial leads into a ratio, and so must be taken again with that one's tolerance.
+  bool meets_ratio(const Trial& trial) {
+    return follows_traces_ && ratios_.find(y_, after(trial.change), 64 * tolerance_.absolute, rates_);
   }
 
   /// Of fifth order: Dormand and Prince, Journal of Computational and Applied Mathematics 6(1), 1980.
@@ -206,68 +219,7 @@ class OdeSteps {
 
  private:
   using Matrix = std::array<State, count>;
-
-  /// Gaussian elimination with partial pivoting. A singular matrix gives numbers that are not finite.
-  struct Factors {
-    Matrix rows;
-    Matrix given = rows;
-    std::array<size_t, count> pivots{};
-
-    /// Returns false if something grows faster than the sub-step can follow. The determinant shows an odd
-    /// number of such modes. A variable is one if it outgrows the sub-step both alone and with the others'
-    /// feedback.
-    bool eliminate_unless_growing() {
-      if (!eliminate()) return false;
-      for (size_t i = 0; i < count; ++i) {
-        if (given[i][i] < 0 && solve(each([&](size_t j) { return i == j ? 1.0 : 0.0; }))[i] < 0) return false;
-      }
-      return true;
-    }
-
-    /// Returns whether the determinant is positive.
-    bool eliminate() {
-      bool is_positive = true;
-      for (size_t column = 0; column < count; ++column) {
-        size_t& pivot = pivots[column] = column;
-        for (size_t row = column + 1; row < count; ++row) {
-          if (std::abs(rows[row][column]) > std::abs(rows[pivot][column])) pivot = row;
-        }
-        std::swap(rows[column], rows[pivot]);
-        is_positive ^= (pivot != column) != (rows[column][column] < 0);
-        for (size_t row = column + 1; row < count; ++row) {
-          const double factor = rows[row][column] /= rows[column][column];
-          for (size_t i = column + 1; i < count; ++i) rows[row][i] -= factor * rows[column][i];
-        }
-      }
-      return is_positive;
-    }
-
-    /// Which variables the right side moves, itself or through others.
-    std::array<bool, count> moved_by(const State& right) const {
-      std::array<bool, count> moves{};
-      for (bool spreads = true; std::exchange(spreads, false);) {
-        for (size_t row = 0; row < count; ++row) {
-          for (size_t i = 0; i < count && !moves[row]; ++i)
-            spreads |= moves[row] = right[row] != 0 || (moves[i] && given[row][i] != 0);
-        }
-      }
-      return moves;
-    }
-
-    /// The others get exactly 0, where pivoting would leave rounding error that may grow.
-    [[gnu::noinline]] State solve(State x) const {
-      const std::array<bool, count> moves = moved_by(x);
-      for (size_t row = 0; row < count; ++row) {
-        std::swap(x[row], x[pivots[row]]);
-        for (size_t i = 0; i < row; ++i) x[row] -= rows[row][i] * x[i];
-      }
-      for (size_t row = count; row-- > 0;) {
-        for (size_t i = row + 1; i < count; ++i) x[row] -= rows[row][i] * x[i];
-        x[row] = moves[row] ? x[row] / rows[row][row] : 0;
-      }
-      return x;
-    }
-  };
+  using Factors = OdeFactors<count>;
 
   /// A stiff variable's error is taken to be small, since the Jacobian has its rate balanced close by. If
   /// twice that distance does not get beyond the balance, there may be none, and the error is raised.
@@ -323,11 +275,9 @@ class OdeSteps {
       }
       if (!has_nan(rates)) return rates;
     }
-    State rates = rates_(state);
-    for (size_t i = 0; i < count; ++i) {
-      if (rests_[i] && std::abs(rates[i]) * duration_ < 0x1p-100) rates[i] = 0;
-    }
-    return rates;
+    const State rates = rates_(state);
+    return each(
+        [&](size_t i) { return rests_[i] ? rates[i] - ratios_.shrinking(i, state, rates) : rates[i]; });
   }
 
   static bool has_nan(const State& rates) {
@@ -473,35 +423,25 @@ class OdeSteps {
   mutable State holes_{};  ///< how far from 0 each variable's hole would reach; 0 if it is known to have none
   State absolute_{};       ///< each variable's absolute tolerance
   Ratios<count> ratios_;
-  std::array<bool, count> has_balance_{};  ///< within the absolute tolerance of 0
-  std::array<bool, count> rests_{};        ///< see Ratios::least_size
-  bool has_slope_ = false, is_rough_ = false, has_overshot_ = false;
+  std::array<bool, count> rests_{};  ///< see Ratios::least_size
+  bool has_slope_ = false, is_rough_ = false, has_overshot_ = false, has_found_balance_ = false;
+  bool follows_traces_, has_found_ratio_ = false;
   double duration_;
   Rates& rates_;
   Tolerance tolerance_;
 };
 
-}  // namespace detail
-
-/// Advances `state` by `duration`. `rates` takes such an array, returns how fast each number changes, and
-/// does nothing else. It takes as many sub-steps as the tolerance needs, and at least ten. Beyond the first
-/// few dozen they are implicit, so the equations may be stiff.
+/// Returns whether it gets to the end.
 template <size_t count, class Rates>
-void integrate(std::array<double, count>& state, double duration, Rates rates, Tolerance tolerance = {}) {
+bool follow(OdeSteps<count, Rates>& steps, double duration) {
   constexpr size_t explicit_tries = 40 + 2 * count, most_tries = 100'000;
-  if (!(duration >= 0 && std::isfinite(duration) && tolerance.relative > 0 && tolerance.absolute > 0))
-    throw std::invalid_argument("integrate needs a duration of 0 or more, and tolerances above 0");
-  detail::OdeSteps<count, Rates> steps(state, duration, rates, tolerance);
   const double longest = 0.1001 * duration;  // so that rounding leaves no eleventh
   double done = 0, wanted = steps.first_length(longest), to_zero = longest;
-  for (size_t tries = 0, landings = 0, refusals = 0; done < duration; ++tries) {
+  for (size_t tries = 0, landings = 0, refusals = 0, balanced_tries = 0; done < duration; ++tries) {
     const double left = duration - done, h = std::min({wanted, std::exchange(to_zero, longest), left});
-    if (tries == most_tries || h == 0) {
-      throw std::range_error(
-          "integrate cannot follow the equations: a rate is NaN or jumps to and fro, or a variable grows "
-          "without bound; if a rate changes steeply within the tolerance, lower that");
-    }
-    steps.fit_tolerances(h);
+    balanced_tries += steps.has_found_balance() ? 1 : 0;
+    if (tries == most_tries || balanced_tries == most_tries / 10 || h == 0) return false;
+    steps.fit_tolerances(h, tries >= 1024);
     const bool is_explicit =
         tries - std::min(landings, 4 * explicit_tries) < explicit_tries && !steps.has_overshot();
     const auto trial = is_explicit ? steps.explicit_step(h) : steps.implicit_step(h);
@@ -511,6 +451,8 @@ void integrate(std::array<double, count>& state, double duration, Rates rates, T
       const double shorter = steps.time_to_zero(trial, h);
       if (shorter < h) {
         to_zero = shorter;
+      } else if (steps.meets_ratio(trial)) {
+        continue;
       } else if (steps.overshoots(trial, h)) {
         wanted = h / 4;
         continue;
@@ -525,6 +467,29 @@ void integrate(std::array<double, count>& state, double duration, Rates rates, T
     }
     wanted = std::min(longest, h * 0.9 / std::sqrt(std::sqrt(std::clamp(excess, 1e-3, 1e4))));
   }
+  return true;
+}
+
+}  // namespace detail
+
+/// Advances `state` by `duration`. `rates` takes such an array, returns how fast each number changes, and
+/// does nothing else. It takes as many sub-steps as the tolerance needs, and at least ten. Beyond the first
+/// few dozen they are implicit, so the equations may be stiff.
+template <size_t count, class Rates>
+void integrate(std::array<double, count>& state, double duration, Rates rates, Tolerance tolerance = {}) {
+  if (!(duration >= 0 && std::isfinite(duration) && tolerance.relative > 0 && tolerance.absolute > 0))
+    throw std::invalid_argument("integrate needs a duration of 0 or more, and tolerances above 0");
+  const std::array<double, count> start = state;
+  // Not all traces can be followed, and the tolerance does not ask for that.
+  for (const bool follows_traces : {true, false}) {
+    state = start;
+    detail::OdeSteps<count, Rates> steps(state, duration, rates, tolerance, follows_traces);
+    if (detail::follow(steps, duration)) return;
+    if (!steps.has_found_traces()) break;
+  }
+  throw std::range_error(
+      "integrate cannot follow the equations: a rate is NaN or jumps to and fro, or a variable grows "
+      "without bound; if a rate changes steeply within the tolerance, lower that");
 }
 
 }  // namespace halo
