@@ -6,5 +6,8 @@ An independent test of the cluster found it. 0.2.0 has it too. Three disks held 
 
 **Fix.** The same question is asked. The five minutes count only while the run has all the machines that it has had, but for those that were drained.
 
+**A second cause.** With that alone, the new test failed five minutes after the return. The last save had been copied again meanwhile, and its surplus copies took the room of the next. Those of an active run's last save were
+never deleted, since it is soon passed. Now they go if the run has rolled back twice in a row, and a disk refuses shards.
+
 **Test.** `TightDisks`, and [the case](../../tests/cases/cluster/run_fails_for_disk_while_machine_is_away.py).
 **Cost.** If the machine never returns, the run waits for room and says so, until machines are added or it is stopped.

@@ -129,9 +129,15 @@ void Reconciler::list_wants() {
   if (uncommitted_) in_use.insert(*uncommitted_);
   std::map<SaveId, Survey> earlier = std::exchange(surveys_, {});
   order_.clear();
+  // A run whose next save keeps failing passes nothing, and its surplus copies may be what is in the way.
+  const RunMetadata* active = registry_.active_run();
+  const auto refuses = [](const auto& entry) { return entry.second.latest.disk_refuses(); };
+  const bool is_stuck = active != nullptr && rollbacks_in_a_row(active->history()) >= 2 &&
+                        std::ranges::any_of(membership_.members(), refuses);
   for (Want& want : wanted(registry_.metadata(), in_use, membership_.room(),
                            std::bind_front(&ReplicaIndex::is_whole, &index_))) {
     if (want.id == uncommitted_ && uncommitted_lacks_disks_) want.worth = Want::Worth::kept;
+    if (is_stuck) want.is_passing = false;
     order_.push_back(want.id);
     surveys_.insert(earlier.extract(want.id));
     Survey& survey = surveys_[want.id];
