@@ -8,5 +8,6 @@ An independent test of the cluster found it twice, in runs with `--save-every`. 
 **Cause.** All that the launcher holds against nodes and disks ends when a step is saved. An unannounced checkpoint did not count as that.
 
 **Fix.** It does, if it is further than any before it. One that is only stored again shows no progress, so a fault that does keep coming back is still searched for.
+At first it also forgave the nodes that had stored it. In seed 10005000308 a node that kept failing then cost one more rollback, so that still takes a saved step.
 
 **Test.** `FarApartFaults`, and the cases [of the pauses](../../tests/cases/cluster/far_apart_faults_drop_all_checkpoints.py) and [of the disks](../../tests/cases/cluster/two_moments_of_full_disks_fail_run.py). **Cost.** None.

@@ -181,10 +181,11 @@ void RunJob::take(Epoch& epoch, StoredState state) {
     return take_recomputed(epoch, std::move(state));
   if (recomputed || state.is_unannounced_checkpoint) {
     if (!recomputed) services_.log("step {} is stored, in case a node fails", step);
-    // Faults with such progress between them are not one that keeps coming back.
+    // Faults with such progress between them are not one that keeps coming back. But no node is forgiven
+    // until it has had a part in a saved step.
     if (!recomputed && step > furthest_checkpoint_) {
       furthest_checkpoint_ = step;
-      launcher_.note_progress(control_.nodes());
+      launcher_.note_progress({});
     }
     set_unannounced_checkpoint(std::move(state));
     return after_save(step);
