@@ -43,7 +43,43 @@ OPEN = {
     "std::fmod(n(), n())": 1,
     "halo::pow(n(), n())": 1,
     "(table[n()] = n(), table[2])": 1,  # C++ begins an assignment on the right
+    "(points[n()] = {1.0 * n(), 0, 0}, points[2].x)": 1,
+    "(points[n()] = point(n), points[2].x)": 1,
+    "(points[n()] = n() > 0 ? point(n) : halo::Vec3{}, points[3].x)": 2,
+    "(points[n()] = points[n()] = point(n), points[2].x + 10 * points[3].x)": 11,
+    "n() + 0 * n()": 1,
+    "n() + (n() > 0 && false)": 1,
+    "1.0 * n() + (n() > 0 ? 2.0 : 2.0)": 3,
+    "n() + (void(n()), 10 * n())": 31,
+    "bool((1 << n()) & n())": 1,
+    "n() + 10 * (n() << n())": 161,
+    "(table[2] = 0, 1 + (table[n()] += 10 * n()))": 11,
+    "-n() + std::unique_ptr<Pair>(new Pair(n(), n()))->value": 22,
+    "[&](auto... x) { return ((x * n() - n()) + ...); }(1, 10)": 25,
+    "[&](auto... x) { const int sum = ((x * n() - n()) + ...); return sum; }(1, 10)": 25,
+    "Waiting<int>{n}.value": 19,
+    "Made(n).value": 19,
+    "(table[1] = 5, table[n()] -= n.count + 2, table[1])": 3,
+    "(points[n()].x += n.count + 2, points[1].x)": 2,
+    "-n() + 10 * Pair(0, n()).value": 19,
+    "-Heir(n).value + 100 * n()": 288,
+    "[&] { const Waiting<double> waiting{n}; return waiting.value; }()": 19,
+    "Waiting<long>{n, ONE_PLACE}.value": 8,
     " + ".join(["-n()"] * 100): -5050,
+}
+# Statements of a coroutine, each with the last value that it yields.
+SUSPENDING = {
+    "co_yield digits(n(), number(n), n());": 123,
+    "co_yield int((n() * point(n) + point(n)).x) + 10 * n();": 45,
+    "co_yield -n() + 10 * number(n);": 19,
+    "co_yield n() < 0 ? number(n).value : n() + 10 * number(n);": 32,
+    "co_yield n() < 0 && number(n) > 0; co_yield n();": 2,
+    "co_yield std::array{n(), number(n).value}[0];": 1,
+    "co_yield digits(n(), co_await Later{n()}, number(n));": 123,
+    "const int x = -n() + 10 * co_await Later{n()}; co_yield x;": 19,
+    "if (n() < co_await Later{n()}) { co_yield n() + 10 * number(n); }": 43,
+    "std::string text(40, 'a'); for (int i : {1, 2}) co_yield i * n() + 10 * number(n);": 46,
+    "const auto with = &Pair::with; co_yield (Pair(0, 1).*with)(n(), n());": 112,
 }
 HEAD = """#include <coroutine>
     #include <functional>
@@ -57,9 +93,13 @@ HEAD = """#include <coroutine>
     };
     struct Heir : Pair { Heir(Counter& n) : Pair(n(), n()) {} };
     struct Holder { Counter& n; int value = digits(0, n(), n()); };
+    template <class T> struct Waiting { Counter& n; T value = -n() + 10 * n(); };
+    struct Made { Made(Counter& given) : n(given) {} Counter& n; int value = -n() + 10 * n(); };
+    #define ONE_PLACE 10 * n() - n()
     using Two [[gnu::vector_size(8)]] = int;
     struct Number { int value; operator int() const { return value; } };
     Number number(Counter& n) { return {n()}; }
+    halo::Vec3 point(Counter& n) { return {1.0 * n(), 0, 0}; }
     struct Task {
       struct promise_type {
         Task get_return_object() { return {}; }
@@ -70,6 +110,25 @@ HEAD = """#include <coroutine>
       };
     };
     Task in_coroutine(Counter& n, int& result) { result = digits(n(), n(), n()); co_return; }
+    struct Later : std::suspend_always {
+      Later(int x) : value(x) {}
+      int await_resume() const { return value; }
+      int value;
+    };
+    struct Yields {
+      struct promise_type : Task::promise_type {
+        Yields get_return_object() { return {std::coroutine_handle<promise_type>::from_promise(*this)}; }
+        std::suspend_always final_suspend() noexcept { return {}; }
+        std::suspend_always yield_value(int x) { return value = x, std::suspend_always{}; }
+        int value = 0;
+      };
+      int last() const {
+        while (!handle.done()) handle.resume();
+        const int value = handle.promise().value;
+        return handle.destroy(), value;
+      }
+      std::coroutine_handle<promise_type> handle;
+    };
     Counter early;
     const int global = digits(0, early(), early());"""
 TWO_DRAWS = "self.move_by(0.1 * self.normal() * self.random_direction());"
@@ -83,15 +142,20 @@ def test_every_form_goes_from_left_to_right(compiler: str, run_dir: Path, tmp_pa
         for kind in ("Counter", "auto")
         if "n.count +" not in form  # a variable has no place by which to order it
     }
-    forms = OPEN | declared | {"global": 12}
+    yielded = {
+        f"[]({kind}& n) -> Yields {{ {statements} }}(n).last()": value
+        for statements, value in SUSPENDING.items()
+        for kind in ("Counter", "auto")
+    }
+    forms = OPEN | declared | yielded | {"global": 12}
     source = write_model(
         tmp_path,
         head=HEAD,
         members="halo::Observable wrong;",
         setup='wrong = world.max("wrong");',
-        rule="Counter n; int table[3];"
+        rule="Counter n; int table[3]; std::array<halo::Vec3, 4> points;"
         + "".join(
-            f"\nn = {{}}; self.observe(wrong, ({form}) == {value} ? -1 : {number});"
+            f"\nn = {{}}, points = {{}}; self.observe(wrong, ({form}) == {value} ? -1 : {number});"
             for number, (form, value) in enumerate(forms.items())
         ),
     )

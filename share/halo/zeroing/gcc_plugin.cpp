@@ -3,12 +3,12 @@
 // skips, and operands are evaluated from left to right. See src/model/zeroing.hpp.
 
 #include <algorithm>
-#include <array>
 #include <climits>
 #include <cstdlib>
 #include <vector>
 
-#include "gcc_trees.hpp"
+#include "operand_order.hpp"
+#include "suspension_order.hpp"
 
 int plugin_is_GPL_compatible;
 
@@ -26,88 +26,6 @@ void zero_new_object(tree node, bool is_in_constructor) {
   if ((value.flags & volatile_flag) == 0) return;
   if (!is_in_constructor && value.kind_of_clobber != clobber_of_new_object) return;
   operand(node, 1) = build_zero_cst(value.type);
-}
-
-bool is_binary(tree node) {
-  constexpr auto operators = std::to_array<std::string_view>(
-      {"plus_expr", "minus_expr", "mult_expr", "rdiv_expr", "trunc_div_expr", "trunc_mod_expr",
-       "bit_and_expr", "bit_ior_expr", "bit_xor_expr", "lt_expr", "le_expr", "gt_expr", "ge_expr", "eq_expr",
-       "ne_expr", "spaceship_expr", "pointer_plus_expr", "pointer_diff_expr", "complex_expr"});
-  return std::ranges::count(operators, kind(node)) != 0;
-}
-
-bool is_unary(tree node) {
-  constexpr auto operators =
-      std::to_array<std::string_view>({"negate_expr", "bit_not_expr", "abs_expr", "nop_expr", "convert_expr",
-                                       "float_expr", "fix_trunc_expr", "non_lvalue_expr"});
-  return std::ranges::count(operators, kind(node)) != 0;
-}
-
-/// It has its effects once, however often it is used. g++ declines that for a member's default value.
-tree evaluated_once(tree value) {
-  value = save_expr(value);
-  if (!has_effects(value) || kind(value) == "save_expr") return value;
-  return build1(code_of("save_expr"), head(value).type, value);
-}
-
-tree after(tree first, tree value) {
-  return build2(code_of("compound_expr"), head(value).type, first, value);
-}
-
-/// That of a call in it, or zeros. An implicit conversion's own place may be anywhere after its argument.
-std::pair<int, int> place_of_call(tree term) {
-  tree call = nullptr;
-  walk(term, [&](tree node) {
-    if (call == nullptr && (kind(node) == "call_expr" || kind(node) == "aggr_init_expr")) call = node;
-    return call == nullptr;
-  });
-  if (call == nullptr) return {};
-  const bool has_arguments =
-      tree_size(call) > tree_code_size(code_of("cond_expr"));  // which has three operands
-  const auto inner = has_arguments ? place_of_call(operand(call, 3)) : std::pair(0, 0);
-  return inner.first != 0 ? inner : place_of(call);
-}
-
-struct Term {
-  tree* value;
-  std::pair<int, int> place;
-};
-
-void find_terms_with_effects(tree& node, std::vector<Term>& terms) {
-  if (!has_effects(node)) return;
-  if (!is_binary(node) && !is_unary(node)) return terms.push_back({&node, place_of_call(node)});
-  find_terms_with_effects(operand(node, 0), terms);
-  if (is_binary(node)) find_terms_with_effects(operand(node, 1), terms);
-}
-
-/// g++ has already folded a variable's initialiser, as `-a() + b()` to `b() - a()`, and has swapped
-/// `number + pointer`. Such terms are evaluated beforehand, in the order of their places.
-void restore_written_order(tree node) {
-  std::vector<Term> terms;
-  find_terms_with_effects(node, terms);
-  if (std::ranges::is_sorted(terms, {}, &Term::place)) return;
-  std::ranges::stable_sort(terms, {}, &Term::place);
-  if (terms[0].place.first == 0) return;
-  for (const Term& term : terms) *term.value = evaluated_once(*term.value);
-  tree left = operand(node, 0);
-  for (auto term = terms.rbegin(); term != terms.rend(); ++term) left = after(*term->value, left);
-  operand(node, 0) = left;
-}
-
-/// `a - b` becomes `(x = a) - (x = a, b)`, where only the first `x = a` to be reached is evaluated. That
-/// holds however g++ then rearranges it.
-void order_operands(tree node) {
-  if (kind(node) == "call_expr" || kind(node) == "aggr_init_expr") {
-    if (operand(node, 1) == nullptr) return;  // one of g++'s own, whose number is in place of the flags
-    uint8_t& flags = head(node).language_flags;
-    const bool is_assignment = (flags & reversed_arguments_flag) != 0;
-    if (!is_assignment) flags |= ordered_arguments_flag;
-  } else if (is_binary(node)) {
-    restore_written_order(node);
-    tree &left = operand(node, 0), &right = operand(node, 1);
-    left = evaluated_once(left);
-    if (has_effects(left)) right = after(left, right);
-  }
 }
 
 /// Zeroes a local before each jump into its scope. Nodes are numbered in the order of the source.
@@ -199,7 +117,7 @@ class Jumps {
 /// g++ has read the function, and has folded only its initialisers.
 void settle_function(void* given, void*) {
   const auto function = static_cast<tree>(given);
-  const std::string_view name = get_name(function) != nullptr ? get_name(function) : "";
+  const std::string_view name = name_of(function);
   if (name.starts_with("__ct_") || name.starts_with("__dt_")) return;  // copies of what has been here
   tree* const body = body_of(function);
   if (body == nullptr) std::exit(EXIT_FAILURE);
@@ -220,8 +138,12 @@ void settle_function(void* given, void*) {
 
 /// `plugin` begins with its name.
 extern "C" int plugin_init(const char* const* plugin, const void* /*version*/) {
-  int event = 0;
-  while (plugin_event_name[event] != std::string_view("PLUGIN_PRE_GENERICIZE")) ++event;
-  register_callback(*plugin, event, settle_function, nullptr);
+  const auto event_named = [](std::string_view name) {
+    int event = 0;
+    while (plugin_event_name[event] != name) ++event;
+    return event;
+  };
+  register_callback(*plugin, event_named("PLUGIN_FINISH_DECL"), settle_suspensions, nullptr);
+  register_callback(*plugin, event_named("PLUGIN_PRE_GENERICIZE"), settle_function, nullptr);
   return 0;
 }

@@ -2,8 +2,10 @@
 // would tie the plug-in to one version. What differs between versions is asked of the running compiler.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <string_view>
 #include <utility>
 
@@ -38,6 +40,7 @@ tree build_zero_cst(tree type);
 tree build1(tree_code, tree type, tree);
 tree build2(tree_code, tree type, tree, tree);
 tree build3(tree_code, tree type, tree, tree, tree);
+tree build_pointer_type(tree);
 tree alloc_stmt_list();
 void append_to_statement_list_force(tree statement, tree* list);
 tree walk_tree_without_duplicates_1(tree*, TreeVisitor, void* data, SubtreeWalker*);
@@ -48,6 +51,12 @@ tree walk_tree_without_duplicates_1(tree*, TreeVisitor, void* data, SubtreeWalke
 [[gnu::weak]] tree coro_get_actor_function(tree);
 [[gnu::weak]] SubtreeWalker cp_walk_subtrees;
 [[gnu::weak]] void clear_fold_cache();
+[[gnu::weak]] bool trivial_fn_p(tree);
+[[gnu::weak]] tree get_nsdmi(tree field, bool is_in_constructor, int complaints);
+[[gnu::weak]] tree cp_fully_fold_init(tree);
+[[gnu::weak]] tree force_target_expr(tree type, tree value, int complaints);
+[[gnu::weak]] void* current_stmt_tree();
+[[gnu::weak]] bool scalarish_type_p(const tree_node*);
 
 namespace trees {
 
@@ -63,7 +72,11 @@ inline constexpr uint8_t clobber_of_new_object = 2;
 
 inline Head& head(tree node) { return *reinterpret_cast<Head*>(node); }
 inline std::string_view kind(tree node) { return get_tree_code_name(tree_code{head(node).code}); }
+inline bool is_any(tree node, std::initializer_list<std::string_view> kinds) {
+  return std::ranges::count(kinds, kind(node)) != 0;
+}
 inline bool has_effects(tree node) { return node != nullptr && (head(node).flags & side_effects_flag) != 0; }
+inline std::string_view name_of(tree named) { return get_name(named) != nullptr ? get_name(named) : ""; }
 
 inline tree void_type() { return head(alloc_stmt_list()).type; }
 
@@ -79,14 +92,42 @@ inline tree& operand(tree node, size_t index) {
   return reinterpret_cast<tree*>(node)[first + index];
 }
 
+struct Item {
+  tree field, value;  ///< in an array, an index or null is in place of the field
+};
+
+/// `holder` begins with a pointer to one of g++'s vectors.
+template <class T>
+std::span<T> vector_at(void* holder) {
+  struct Vector {
+    uint32_t room, count;
+    T first;
+  };
+  Vector* const vector = *static_cast<Vector**>(holder);
+  return vector == nullptr ? std::span<T>() : std::span(&vector->first, vector->count);
+}
+
+/// Of a braced list, which g++ calls a constructor.
+inline std::span<Item> items_of(tree list) { return vector_at<Item>(&head(list) + 1); }
+
+/// They follow the number of operands, the function and one more.
+inline std::span<tree> arguments_of(tree call) {
+  return {&operand(call, 3), reinterpret_cast<tree*>(call) + tree_size(call) / sizeof(tree)};
+}
+
 /// The line and the column of an expression, or zeros.
-inline std::pair<int, int> place_of(tree node) {
+using Place = std::pair<int, int>;
+
+inline Place place_of(tree node) {
   const void* const location = &head(node) + 1;
   ExpandedLocation (*const narrow)(uint32_t) = expand_location;
   const ExpandedLocation found = narrow != nullptr ? narrow(*static_cast<const uint32_t*>(location))
                                                    : expand_location(*static_cast<const uint64_t*>(location));
   return {found.line, found.column};
 }
+
+/// What place_of reads. Before g++ 15 its upper half is padding.
+inline uint64_t& location_of(tree node) { return *reinterpret_cast<uint64_t*>(&head(node) + 1); }
 
 /// Of the function that is being compiled. Null if this g++ lays functions out in an unknown way.
 inline tree* body_of(tree function) {
@@ -103,6 +144,20 @@ void walk(tree& root, Visit visit) {
     return nullptr;
   };
   walk_tree_without_duplicates_1(&root, each, &visit, cp_walk_subtrees);
+}
+
+/// Null if there is none.
+inline tree first_of(tree root, std::initializer_list<std::string_view> kinds) {
+  tree found = nullptr;
+  walk(root, [&](tree node) {
+    if (found == nullptr && is_any(node, kinds)) found = node;
+    return found == nullptr;
+  });
+  return found;
+}
+
+inline bool contains(tree root, std::initializer_list<std::string_view> kinds) {
+  return first_of(root, kinds) != nullptr;
 }
 
 }  // namespace trees
