@@ -359,15 +359,16 @@ void RunJob::note_fault(const Epoch& epoch, const std::string& reporter, const w
     return;
   }
   save_failed_ |= report.kind() == wire::FaultReport::NOT_SAVED;
-  if (save_failed_) save_failed_at_ = services_.loop.now();
+  const Redundancy redundancy = epoch.redundancy();
+  const bool has_room = save_failed_ && disks_.takes(2 * epoch.save_bytes() / redundancy.copies, redundancy);
+  // If the disks did not look full, no later look at them shows that the trouble is over.
+  if (save_failed_) save_failed_at_ = has_room ? Duration::max() : services_.loop.now();
   if (!unannounced_checkpoint_ ||
       unannounced_checkpoint_->manifest.id.step <= last_saved_step(run()).value_or(0))
     return;
   bool gives_way = false;
   if (report.kind() == wire::FaultReport::NOT_SAVED) {
     // The next try has the room of the failed save, and of the previous ones.
-    const Redundancy redundancy = epoch.redundancy();
-    const bool has_room = disks_.takes(2 * epoch.save_bytes() / redundancy.copies, redundancy);
     gives_way = ++failed_saves_ > (has_room ? most_failed_saves_despite_room : 1);
   } else if (!epoch.reached_step() && report.kind() != wire::FaultReport::BROKEN_LINK &&
              lost_of(control_.nodes(), membership_).empty()) {

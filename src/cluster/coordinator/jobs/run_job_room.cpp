@@ -27,7 +27,11 @@ bool RunJob::makes_room(Epoch& epoch) {
   // Disks may have less room than they say. The rest grows, so that failing checkpoints cannot keep the run
   // from its next announced step.
   const Duration rest = rest_after_failed_save * (1 << 2 * std::min(forgotten_failures_, 10));
-  if (now >= save_failed_at_ + rest && epoch.forgets_failed_save(membership_)) ++forgotten_failures_;
+  if (std::ranges::any_of(membership_.sites(), &Site::is_over_quota)) save_failed_at_ = Duration::max();
+  if (now - save_failed_at_ >= rest && epoch.forgets_failed_save(membership_)) {
+    ++forgotten_failures_;
+    failed_saves_ = 0;  // The stored checkpoint is not to give way to another.
+  }
   const Redundancy redundancy = epoch.redundancy();
   if (disks_.earlier_runs_are_in_the_way(epoch.save_bytes() / redundancy.copies, redundancy)) {
     services_.log("earlier runs give up the save before their last, to make room");
