@@ -47,6 +47,20 @@ TEST(FarApartFaults, OfFullDisksEndNeitherTheRunNorItsCheckpoints) {
   }
 }
 
+TEST(FarApartFaults, DisksThatShowRoomAndRefuseAreNotTriedWithFurtherCheckpoints) {
+  SmallCluster cluster(3);
+  const Transcript& told = begin_long_run(cluster);
+  cluster.followers()[0]->restart();
+  cluster.world.run_for(1min);
+  const size_t rollbacks = told.rollbacks.size();
+  for (size_t node = 0; node < 3; ++node)
+    cluster.machine(node).faults.disk_fails = [](const std::string& path) {
+      return path.find(".piece") != std::string::npos;
+    };
+  cluster.world.run_for(8min);
+  EXPECT_EQ(told.rollbacks.size(), rollbacks + 1);
+}
+
 TEST(FarApartFaults, WithCheckpointsBetweenThemAreNotTheCoordinators) {
   SmallCluster cluster(4);
   const Transcript& told = begin_long_run(cluster);
@@ -97,6 +111,22 @@ TEST(TightDisks, FailNoRunWhileOneOfItsMachinesIsAway) {
   ASSERT_FALSE(told.ending) << told.ending->reason();
   away.start();
   cluster.expect_right_ending(told);
+}
+
+TEST(TightDisks, EndTheRunIfNoMachineIsAwayOrOneStaysAway) {
+  for (const bool returns : {true, false}) {
+    SmallCluster cluster(3);
+    const Transcript& told = cluster.run_until_saved(gossips(100'000), 10);
+    sim::Machine& lost = *cluster.followers()[0];
+    lost.cut_power();
+    cluster.options.memory_limit_bytes = uint64_t{1} << 30;
+    if (returns) lost.start();
+    for (size_t node = 0; node < 3; ++node)
+      cluster.machine(node).drive().capacity_bytes = CheckpointSettings().reserve_bytes / 2;
+    cluster.world.run_until([&] { return told.ending.has_value(); }, returns ? 10min : 70min);
+    ASSERT_TRUE(told.ending) << returns;
+    EXPECT_THAT(told.ending->reason(), testing::HasSubstr("disks are too small"));
+  }
 }
 
 }  // namespace

@@ -11,7 +11,7 @@ namespace halo {
 namespace {
 
 constexpr Duration time_for_replicas = 30s;
-constexpr Duration time_for_disks = 5min;
+constexpr Duration time_for_disks = 5min, time_for_absent_disks = 1h;
 /// Only a new epoch deletes what a failed save left behind, so full disks are tried again now and then.
 constexpr Duration time_between_tries_of_full_disks = 100s;
 constexpr Duration time_for_old_coordinator = 1s;
@@ -201,7 +201,8 @@ Launcher::Verdict Launcher::consider(const RunMetadata& run, const StoredState* 
                                      bool orderly) {
   Verdict verdict;
   // Machines that the run has had may come back with their disks, so that time is not counted.
-  if (&run == registry_.active_run() && room_bytes_of(membership_) < run.most_room_bytes()) {
+  if (&run == registry_.active_run() && room_bytes_of(membership_) < run.most_room_bytes() &&
+      !membership_.absentees().empty() && membership_.since_last_drop() < time_for_absent_disks) {
     disks_too_small_.clear();
     unsaved_since_.reset();
   }
