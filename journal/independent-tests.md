@@ -52,7 +52,7 @@ Each was read by someone who had not changed it.
 | `migrate` of a cluster of 0.2.0, which is new | It has nothing to migrate | Stricter |
 | The dragged pace, from one encore | It took too long | As strict as from several. The allowance itself is looser than in 0.2.0 |
 | The growth in `run_fails_while_node_is_off_after_sigterm` | Only a forecast had outgrown the nodes | As strict |
-| The simulator's overtime | It failed [with no fault](bugs/ten-failing-schedules.md) | Weaker: two minutes for one, where rows take that long. The review asked for a fixed 90 s. The limit is now fixed, but one seed has gaps of 114 s |
+| The simulator's overtime | It failed [with no fault](bugs/ten-failing-schedules.md) | Weaker: two minutes for one, where rows take that long. The review asked for a fixed 90 s. The limit is now fixed, but one seed has gaps of 114 s. A minute with no saved step must now store rows, and the next must save |
 | Four of `LastingFaults` | They required a sound run to fail | As strict for clusters. A local run's failure has its test again |
 | `OrdinaryDishesKeepTheirBits` | 11 of 27 steady dishes have new bits | Weaker: those are no longer pinned |
 | Three tests of mixed storage | Steps in memory are now withheld | Weaker at first, and restored as asked |
@@ -60,11 +60,11 @@ Each was read by someone who had not changed it.
 | Skipped locals, passes, lanes in the clear, lost metadata, and Spin's old and empty disks | They pinned bugs | Stricter |
 | The grid that is too large to eliminate, and the ABI's stamp | 64³ voxels are now solved, so 130³ must fail. A parameter has one more member | Not reviewed |
 | Two planted mistakes for Spin, which keep the old quorum | The new one hides one of them | Not reviewed |
-| The simulator's mixed storage | A cluster with fewer disks than copies now needs `--allow-memory` | Weaker: such schedules no longer check that no step is confirmed in memory |
-| `test_one_metadata_file_among_damaged_ones...`, with no watcher | The runs would now be rebuilt, and then rightly forgotten | Weaker: it deletes their sketches and manifests, and excuses those files |
+| The simulator's mixed storage | A cluster with fewer disks than copies now needs `--allow-memory` | Weaker at first. Now only so many nodes get it as there are too few disks, and no step may be confirmed in memory while there is one disk |
+| `test_one_metadata_file_among_damaged_ones...`, with no watcher | The runs would now be rebuilt, and then rightly forgotten | Weaker at first. Now those files are moved to the third machine, and none is excused. The old damage is tried too, and must rebuild the runs |
 | The grid that is too large to eliminate, again | The bound is now 512³ voxels | Weaker: it asks the check, and not a step |
 | `test_files_without_a_metadata_file...`, and three tests of rebuilt runs | Sketches are new | Weaker at first. They now also run with the earlier timing, and with sketches |
-| `files_on` in `metadata_files_test.cpp`, and the stored run with two draws | Sketches are replaced, and both compilers now draw alike | Slightly weaker |
+| `files_on` in `metadata_files_test.cpp`, and the stored run with two draws | Sketches are replaced, and both compilers now draw alike | Slightly weaker. A sketch may now go only for a later one |
 | Cases that were given `HALO_ALLOW_MEMORY`, the late salt, `forget` beside an absent machine, and the rest | They pinned bugs | As strict, or stricter |
-| The simulator's check that a replica keeps its files | Surplus copies are now deleted. One may go only if `--copies` other machines have the file | Not reviewed |
-| The simulator's last stop after a split | It named no run, which P81 refuses while the latest is in doubt | Not reviewed |
+| The simulator's check that a replica keeps its files | Surplus copies are now deleted. One may go only if `--copies` other machines have the file | Weaker at first. Now it takes an order, and enough equal copies at the moment of the deletion: one more of a blob, and three of an import. No order may name a model, or a save that is soon passed |
+| The simulator's last stop after a split | It named no run, which P81 refuses while the latest is in doubt | Weaker at first. Now it must be refused with those words if there is doubt, and otherwise must stop the latest run |

@@ -258,3 +258,16 @@ but the largest had no failure. Of the seeds that once failed, 1826 failed again
 **Not simulated:** etcd's own Raft (a store works while most of its members do), TLS and TCP, threads, memory
 limits, a model that crashes, and nodes that share a machine. Tests on real processes have cases of each, but no random schedules, and they
 once missed [a bug of shared machines](witnesses-and-machines.md).
+
+## The campaign before 0.3.0
+
+20,000 new schedules were asked for. On an overloaded machine **4,220 ran**, 550 of them with the audits on. They were the seeds from 940,001 of 20 families, with none of 1,000 nodes.
+3,650 ran at a9034e0a, and six of those failed. The other 570 ran with the stricter checks and most of the last fixes, and none failed. No schedule showed a loss or a wrong bit.
+
+| Seeds | The simulator said | Cause | Now |
+| --- | --- | --- | --- |
+| 10850940071 | A run's files cannot be read | The test's reader expected every manifest in one catalogue, which holds only 256 shards | It asks for the others, as real readers do |
+| 127940073, and probably 100007940179 | The run did not finish | It rightly waited for a second disk. The end of the faults turned memory into a disk under a running node, which no coordinator notices | Such a node is restarted, if too few disks are left |
+| 127940131, and probably 127940149 and 127940161 | A step is confirmed in memory | It had been allowed. That same change made the auditor forget it | The auditor remembers. Where all memory is allowed it now stays memory to the end, which is a harder test |
+
+Only the first seed of each row was traced. All six pass now, but the last five have other schedules.
