@@ -97,7 +97,12 @@ void Launcher::note_fault(Sessions nodes, const std::string& reporter, const wir
 /// A full disk may be emptied, so this gives up only after a while.
 void Launcher::note_failed_save(uint64_t bytes) {
   const Duration now = services_.loop.now();
-  if (!unsaved_since_) unsaved_since_ = now;
+  // A machine that the run has had may come back with its disk, so that time is not counted.
+  const RunMetadata* run = registry_.active_run();
+  const bool lacks_machine = run != nullptr && room_bytes_of(membership_) < run->most_room_bytes() &&
+                             !membership_.absentees().empty() &&
+                             membership_.since_last_drop() < time_for_absent_disks;
+  if (!unsaved_since_ || lacks_machine) unsaved_since_ = now;
   ++failed_saves_;
   try_full_disks_at_ = now + time_between_tries_of_full_disks;
   const uint64_t free_bytes = usable_disk_bytes(membership_);
@@ -200,12 +205,6 @@ void Launcher::note_work(const Member& member) {
 Launcher::Verdict Launcher::consider(const RunMetadata& run, const StoredState* unannounced_checkpoint,
                                      bool orderly) {
   Verdict verdict;
-  // Machines that the run has had may come back with their disks, so that time is not counted.
-  if (&run == registry_.active_run() && room_bytes_of(membership_) < run.most_room_bytes() &&
-      !membership_.absentees().empty() && membership_.since_last_drop() < time_for_absent_disks) {
-    disks_too_small_.clear();
-    unsaved_since_.reset();
-  }
   verdict.fatal = disks_too_small_;
   if (!verdict.fatal.empty() || !membership_.roll_answered()) return verdict;
   if (fault_) judge(*std::exchange(fault_, std::nullopt));
