@@ -18,7 +18,11 @@ HEAD = """#include <halo/cell.hpp>
       halo::Id friend_of;
       HALO_VISIBLE(is_on) HALO_PRIVATE(size, friend_of)
     };
-    struct Word { char letter = char(sizes.at(0)); float loudness = halo::exp2(2.0); HALO_FIELDS(letter, loudness) };
+    struct Word {
+      char letter = char(sizes.at(0));
+      float loudness = halo::exp2(2.0);
+      HALO_FIELDS(letter, loudness)
+    };
     }"""
 
 
