@@ -32,7 +32,7 @@ constexpr std::string_view section_name = ".halo_plain";
 constexpr const char* source_suffix = ".source";
 
 /// A library may be in any version of its language, and have parts that no model links. So only its settings
-/// for the optimiser are left out, and only its flags are checked.
+/// for the optimiser are left out, only its flags are checked, and nothing is zeroed.
 std::string compile_for_library(const std::string& compile, const std::string& source,
                                 const std::string& text, const std::string& object) {
   run_compiler(compile, fmt::format("-w -E {} -o {}", for_shell(source), for_shell(text)));
@@ -42,7 +42,8 @@ std::string compile_for_library(const std::string& compile, const std::string& s
   const bool is_header = object.ends_with(".gch") || object.ends_with(".pch");
   if (!is_header) refuse_loose_flags(compile, text);
   const std::string input = plain == written || is_header ? for_shell(source) : "-w " + for_shell(text);
-  return run_compiler(compile, fmt::format("-c {} -o {}", input, for_shell(object)));
+  const std::string order = text.ends_with(".ii") ? flags_for_order_alone(compile, text + ".plugin.ii") : "";
+  return run_compiler(compile, fmt::format("{} -c {} -o {}", order, input, for_shell(object)));
 }
 
 }  // namespace

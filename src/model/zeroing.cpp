@@ -39,6 +39,11 @@ std::string warning_of_missing_plugin(const std::string& gcc, const fs::path& pr
 
 }  // namespace
 
+std::string flags_for_order_alone(const std::string& compile, const fs::path& probe) {
+  if (is_clang(compile) || !warning_of_missing_plugin(compile, probe).empty()) return "";
+  return plugin_flags() + " -flifetime-dse=1";  // constructors then have no mark to turn into zeros
+}
+
 std::string with_suspensions_marked(std::string text) {
   if (text.find("co_await") == std::string::npos && text.find("co_yield") == std::string::npos) return text;
   const OwnCode code(text, [](std::string_view) { return true; });

@@ -9,6 +9,9 @@
 
 namespace halo {
 
+/// What makes the C++ compiler `compile` order operands, if it needs and takes anything. It writes `probe`.
+std::string flags_for_order_alone(const std::string& compile, const std::filesystem::path& probe);
+
 /// Preprocessed text in which each block with `co_await` or `co_yield` ends with a declaration. There the
 /// plug-in for g++ orders the operands of those statements. Lines keep their numbers.
 std::string with_suspensions_marked(std::string text);
