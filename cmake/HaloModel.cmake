@@ -29,6 +29,8 @@ function(halo_add_model name source folder)
   foreach(target ${fast} ${plain})
     add_library(${target} MODULE)
     set_target_properties(${target} PROPERTIES PREFIX "" CXX_VISIBILITY_PRESET hidden VISIBILITY_INLINES_HIDDEN ON)
+    # halo reads the text of every header.
+    set_target_properties(${target} PROPERTIES DISABLE_PRECOMPILE_HEADERS ON)
   endforeach()
   target_sources(${fast} PRIVATE ${source})
   target_link_libraries(${fast} PRIVATE halo::api)
