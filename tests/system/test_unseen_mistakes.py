@@ -16,7 +16,18 @@ only_x86 = pytest.mark.skipif(platform.machine() != "x86_64", reason="it has ins
 
 HEAD = """#include <sys/mman.h>
     #include <bit>
+    #include <coroutine>
     #include <mutex>
+    struct Counted : std::suspend_never { Counted(int& n) { ++n; } };
+    struct Task {
+      struct promise_type {
+        Task get_return_object() { return {}; }
+        std::suspend_never initial_suspend() { return {}; }
+        std::suspend_never final_suspend() noexcept { return {}; }
+        void return_void() {}
+        void unhandled_exception() {}
+      };
+    };
     struct Changing { mutable double x = 0; };
     struct Rate { double x; double first() const { static const double y = x; return y; } };
     const Rate rates[2] = {{1}, {2}};
@@ -74,6 +85,8 @@ UNSEEN = {
         self->value = got[self->side];""",
     "fixed_address": "self->value = ++*fixed;",
     "address": "self->value = double(uintptr_t(&*self));",
+    "out_of_bounds": """uint32_t table[2] = {}, *volatile first = table;  // the stack has addresses
+        for (uint32_t i = 0; i < 256; ++i) self->value += first[i];""",
     "errno": "errno = 0; volatile double x = __builtin_sqrt(self->side - 2); self->value = errno + (x < 0);",
 }
 ON_LAYOUTS = [*SEEN, *UNSEEN.values()]
@@ -134,6 +147,14 @@ BY_COMPILER = {
           switch (self->side) { volatile int n; default: n = n + 1, self->value = n; }
         }""",
     "undefined": "double large = 1e30; self->value = int(large);",
+    "bits_of_a_nan": """volatile double zero = 0; const double x = zero / zero;
+        self->value = std::bit_cast<uint64_t>(-1 * x) >> 63;""",
+    "padding": """struct Gap { char c; double x; }; Gap full, copy{};
+        std::memset((void*)&full, 7, sizeof full), copy = full, full = {1, 2};
+        self->value = ((volatile char*)&copy)[1] + 10 * ((volatile char*)&full)[1];""",
+    "suspension_in_an_arm": """int n = 0;
+        [](int& n) -> Task { n = 1 + (n > 0 ? (co_await Counted(n), 1) : 10 * n); }(n);
+        self->value = n;""",
     "changed_operand": """int n = 1; const auto grow = [&] { return ++n; };
         const int sum = n + grow(); self->value = sum;""",
     "default_of_an_item": """struct Item { int n = 0, x = std::pair(next(), next()).first;
@@ -143,14 +164,17 @@ BY_COMPILER = {
 }
 
 
+@pytest.fixture(scope="module")
+def by_both(tmp_path_factory: pytest.TempPathFactory) -> list[Path]:
+    rules = list(BY_COMPILER.values())
+    return [two_cells(tmp_path_factory.mktemp("both"), rules, compiler) for compiler in ("g++", "clang++")]
+
+
 @known_bug("mistakes that make compilers differ")
 @pytest.mark.parametrize("name", BY_COMPILER)
-def test_no_mistake_makes_compilers_differ(name: str, tmp_path: Path) -> None:
+def test_no_mistake_makes_compilers_differ(name: str, by_both: list[Path]) -> None:
     settings = f"which={list(BY_COMPILER).index(name)}"
-    gcc, clang = (
-        digest_of_reference(Scenario(two_cells(tmp_path, list(BY_COMPILER.values()), compiler), 1, settings))
-        for compiler in ("g++", "clang++")
-    )
+    gcc, clang = (digest_of_reference(Scenario(plugin, 1, settings)) for plugin in by_both)
     expect(gcc == clang, "g++ and clang++ give other bits")
 
 
