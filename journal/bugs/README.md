@@ -377,6 +377,13 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [two-draws-differ-by-compiler.md](two-draws-differ-by-compiler.md) | Two draws in one expression differed by compiler |
 | [clang-crashes-on-a-coroutine.md](clang-crashes-on-a-coroutine.md) | clang++ crashed on a model's coroutine |
 | [order-of-operands-had-gaps.md](order-of-operands-had-gaps.md) | Draws in a declaration or a coroutine still came from the right |
+| [draws-in-a-statement-that-suspends.md](draws-in-a-statement-that-suspends.md) | Draws in a statement that suspends came from the right |
+| [assignment-begins-on-the-left.md](assignment-begins-on-the-left.md) | Two kinds of assignment began on the left |
+| [folded-initialisers-hide-their-order.md](folded-initialisers-hide-their-order.md) | Folded initialisers still hid the order of their draws |
+| [library-keeps-flags-that-halo-does-not-override.md](library-keeps-flags-that-halo-does-not-override.md) | A library kept the flags that halo does not override |
+| [draws-in-a-library-differ-by-compiler.md](draws-in-a-library-differ-by-compiler.md) | Draws in a project's library differed by compiler |
+| [precompiled-header-does-not-compile.md](precompiled-header-does-not-compile.md) | A model with precompiled headers was refused |
+| [computed-default-is-refused.md](computed-default-is-refused.md) | A field's default that is worked out was refused |
 | [default-member-value-is-evaluated-twice.md](default-member-value-is-evaluated-twice.md) | A member's default value was evaluated twice |
 | [static-lambda-keeps-a-local.md](static-lambda-keeps-a-local.md) | Following plain numbers let a static keep their address |
 | [library-loses-its-parallel-region.md](library-loses-its-parallel-region.md) | A linked library lost its parallel regions |

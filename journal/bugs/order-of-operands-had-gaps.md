@@ -11,4 +11,4 @@ An independent test of the fixes found both.
 **Test.** `test_draw_order.py` has each form in a declaration too, and a coroutine. The case `draws_in_a_declaration_come_from_the_right`.
 
 **What is left.** A variable has no place, so in an initialiser it may be read after a later operand has changed it. An array's items may get their default values in a loop that g++ makes later.
-In a statement that suspends, g++ has already moved temporaries to the front, so the case `draws_in_a_coroutine_come_from_the_right` still fails.
+A statement that suspends [was mended later](draws-in-a-statement-that-suspends.md).

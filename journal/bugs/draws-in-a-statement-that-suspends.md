@@ -1,0 +1,23 @@
+# Draws in a statement that suspends came from the right
+
+An independent test of the fixes found it.
+
+**How it showed.** `co_yield self.normal() * self.random_direction();` differed by compiler. So did 124 of 158 statements that we then wrote. In `co_yield c ? f() : g();` g++ even called both functions, if they return structs.
+
+**Cause.** g++ moves every temporary of such a statement to its front, and does so before it shows the function to a plug-in.
+
+**The fix.** g++ does show each declaration as it reads it. So halo ends each block that suspends with an empty one, and the plug-in then makes a temporary of each operand that has to come before another. g++ moves those too, in their order, and gives them room in the frame. The temporaries of an arm are made only if its condition holds.
+Of the 158, 19 still differ with g++ 12 and 14, and 14 with g++ 16. None that was right became wrong.
+
+**Test.** The case `draws_in_a_coroutine_come_from_the_right`, and `SUSPENDING` in `test_draw_order.py`.
+
+**Cost.** A few more words in a coroutine's frame.
+
+**Wrong guesses.** To reorder afterwards cannot work, since the frame has no room for a value that must outlast a suspension. At first a call by a pointer to a member crashed g++ 16: it uses one temporary in several places. Such a statement is now left alone.
+
+**What is left.** g++ keeps its own order
+- in an arm that has a `co_await`, or a temporary with a destructor;
+- in a declaration whose braces have a `co_await`, in a struct whose defaults read its other members, under `sizeof`, and in an assignment to what is awaited;
+- where it uses one value twice: a virtual call, a pointer's index or a shift, beside a further `co_await` or on a temporary.
+
+`suspension_in_an_arm` in `test_unseen_mistakes.py` shows the first.
