@@ -478,6 +478,16 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [law-with-a-root-fails.md](law-with-a-root-fails.md) | A law with a power below 1 always failed |
 | [short-lived-dose-yields-too-much.md](short-lived-dose-yields-too-much.md) | A short-lived dose yielded too much |
 | [fading-injection-is-lost.md](fading-injection-is-lost.md) | A fading injection was lost between advances |
+| [dose-that-cells-remove-yields-too-much.md](dose-that-cells-remove-yields-too-much.md) | A dose that cells or vessels removed yielded too much |
+| [root-with-a-product-fails.md](root-with-a-product-fails.md) | A law with a root and a product failed |
+| [integrate-fails-as-variables-die-out.md](integrate-fails-as-variables-die-out.md) | `integrate` failed as two variables died out |
+| [integrate-fails-on-a-faint-balance.md](integrate-fails-on-a-faint-balance.md) | `integrate` failed on a root with a faint balance |
+| [integrate-passes-a-notch.md](integrate-passes-a-notch.md) | `integrate` passed a notch |
+| [hits-count-twice.md](hits-count-twice.md) | Hits counted twice |
+| [slow-cones-grow-too-slowly.md](slow-cones-grow-too-slowly.md) | Slow cones grew too slowly |
+| [holder-of-two-kinds-drops-the-first.md](holder-of-two-kinds-drops-the-first.md) | A holder of two kinds dropped the first |
+| [holder-with-six-arms-lets-go-early.md](holder-with-six-arms-lets-go-early.md) | A holder with six arms let go early |
+| [meter-of-a-perfect-source-drifts.md](meter-of-a-perfect-source-drifts.md) | The meter of a perfect source drifts |
 | [meter-misreports-a-perfect-source.md](meter-misreports-a-perfect-source.md) | A meter misreported a perfect source |
 | [two-kinds-of-prey.md](two-kinds-of-prey.md) | Eating and holding went wrong with two kinds |
 | [fast-grown-neurite-retracts-slowly.md](fast-grown-neurite-retracts-slowly.md) | A neurite that had grown fast retracted slowly |
@@ -503,6 +513,18 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [upgraded-chain-refuses-its-image.md](upgraded-chain-refuses-its-image.md) | An upgraded chain refused its own image |
 | [hdf5-reader-is-not-confined.md](hdf5-reader-is-not-confined.md) | The HDF5 reader had the user's rights |
 | [recorded-exports-differ-in-bytes.md](recorded-exports-differ-in-bytes.md) | Streams and VTKHDF files of the same rows differed |
+| [chain-mixes-two-releases.md](chain-mixes-two-releases.md) | A chain of jobs took rows that another release had computed |
+| [repeated-chain-fetches-old-steps.md](repeated-chain-fetches-old-steps.md) | A repeated chain fetched the steps that the earlier one had left |
+| [swc-export-runs-out-of-files.md](swc-export-runs-out-of-files.md) | An SWC export on many threads ran out of open files |
+| [migrated-chain-loses-killed-jobs-steps.md](migrated-chain-loses-killed-jobs-steps.md) | A migrated chain did not fetch the steps of its killed job |
+| [new-chain-takes-steps-of-an-edited-model.md](new-chain-takes-steps-of-an-edited-model.md) | A new chain took the steps of the model as it was before an edit |
+| [upgraded-chain-cannot-fall-back.md](upgraded-chain-cannot-fall-back.md) | The first job after an upgrade could not fall back on its archive |
+| [fetched-job-lacks-its-first-kept-step.md](fetched-job-lacks-its-first-kept-step.md) | A kept first step was not fetched |
+| [unfinished-save-keeps-killed-jobs-data.md](unfinished-save-keeps-killed-jobs-data.md) | An unfinished save kept a killed job's data for good |
+| [waiting-job-misses-handed-in-steps.md](waiting-job-misses-handed-in-steps.md) | A waiting job missed the steps that a killed one's tasks handed in |
+| [rescue-overlooks-handed-in-steps.md](rescue-overlooks-handed-in-steps.md) | A rescue waited for ever, beside the steps that had been handed in |
+| [whole-number-in-a-table-is-rounded.md](whole-number-in-a-table-is-rounded.md) | A table rounded a whole number into its range |
+| [lone-machines-steps-are-not-fetched.md](lone-machines-steps-are-not-fetched.md) | A lone machine's steps in the job's folder were not fetched |
 | [killed-swc-export-leaves-drafts.md](killed-swc-export-leaves-drafts.md) | A killed SWC export left `.partial` trees |
 | [lanes-traced-with-seed-zero-never-start.md](lanes-traced-with-seed-zero-never-start.md) | A rule on lanes was traced with the seed 0, and never ended |
 | [list-of-64-bit-numbers-is-refused.md](list-of-64-bit-numbers-is-refused.md) | List of 64 bit numbers is refused |
@@ -585,6 +607,13 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [sweep-of-branches-fails-after-edit.md](sweep-of-branches-fails-after-edit.md) | Sweep of branches fails after edit |
 | [sweep-refuses-named-points.md](sweep-refuses-named-points.md) | Sweep refuses named points |
 | [ten-failing-schedules.md](ten-failing-schedules.md) | Ten of 20,000 simulated schedules failed in 0.2.0 |
+| [pause-in-a-save-puts-off-the-next.md](pause-in-a-save-puts-off-the-next.md) | A pause in a save put off the next |
+| [run-fails-for-disk-while-machine-is-away.md](run-fails-for-disk-while-machine-is-away.md) | A run failed for its disks while a machine was away |
+| [failed-save-ends-all-checkpoints.md](failed-save-ends-all-checkpoints.md) | One failed save ended all checkpoints |
+| [checkpoints-were-no-progress.md](checkpoints-were-no-progress.md) | Faults that were far apart were added up |
+| [save-fails-on-disks-that-hold-two.md](save-fails-on-disks-that-hold-two.md) | A save fails on disks that hold two |
+| [upgraded-cluster-of-many-runs-stands-still.md](upgraded-cluster-of-many-runs-stands-still.md) | An upgraded cluster with many runs stood still |
+| [diff-waits-for-a-silent-node.md](diff-waits-for-a-silent-node.md) | `diff` waited for a node that it did not need |
 | [trailing-slash-ties-latest-to-the-old-folder.md](trailing-slash-ties-latest-to-the-old-folder.md) | Trailing slash ties latest to the old folder |
 | [two-holders-of-a-lock-on-nfs.md](two-holders-of-a-lock-on-nfs.md) | On NFS, two processes could hold one lock |
 | [uneven-coordinates-are-ignored.md](uneven-coordinates-are-ignored.md) | Uneven coordinates are ignored |
@@ -621,6 +650,13 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [old-archive-takes-any-source.md](old-archive-takes-any-source.md) | An old archive took any source |
 | [old-plugin-with-threads-is-not-read.md](old-plugin-with-threads-is-not-read.md) | An old plug-in with a thread or a shared library could not be read |
 | [old-run-goes-on-without-its-library.md](old-run-goes-on-without-its-library.md) | A run of 0.2.0 went on without its library |
+| [branch-misses-dose-in-edited-rule.md](branch-misses-dose-in-edited-rule.md) | A branch missed a dose that was edited in a rule |
+| [branch-of-an-archived-import-misses-dose.md](branch-of-an-archived-import-misses-dose.md) | A branch of an archived import missed a dose |
+| [branch-too-large-to-try-misses-dose.md](branch-too-large-to-try-misses-dose.md) | A branch that was too large to try missed a dose |
+| [control-with-two-zeros-keeps-its-dose.md](control-with-two-zeros-keeps-its-dose.md) | A control with two zeros kept its dose |
+| [branch-of-a-continued-import-misses-dose.md](branch-of-a-continued-import-misses-dose.md) | A branch of a continued import missed a dose |
+| [old-run-goes-on-without-its-cmake-library.md](old-run-goes-on-without-its-cmake-library.md) | A run of 0.2.0 went on without its CMake project's library |
+| [upgraded-run-with-lost-history-cannot-be-archived.md](upgraded-run-with-lost-history-cannot-be-archived.md) | An upgraded run that had lost its history could not be archived |
 | [old-run-goes-on-without-late-option.md](old-run-goes-on-without-late-option.md) | An old run went on without an option that mattered later |
 | [old-run-with-a-table-cannot-resume.md](old-run-with-a-table-cannot-resume.md) | A run of 0.2.0 with a table could not be resumed |
 | [old-run-with-dead-twin-goes-on.md](old-run-with-dead-twin-goes-on.md) | An old run went on after one of two twins had died |

@@ -12,6 +12,7 @@
 #include "cluster/metadata_file.hpp"
 #include "keeper/cluster_file.hpp"
 #include "model/files.hpp"
+#include "platform/real/file_lock.hpp"
 #include "platform/real/file_systems.hpp"
 #include "platform/real/files.hpp"
 
@@ -38,6 +39,12 @@ std::vector<JobFolder> JobFolder::spare_folders() const {
   return folders;
 }
 
+bool JobFolder::awaits_tasks() const {
+  return is_there(running_mark()) && std::ranges::any_of(read_addresses(), [&](const auto& entry) {
+           return FileLock::is_held(task_lock(entry.first));
+         });
+}
+
 std::filesystem::path JobFolder::data_folder(const std::filesystem::path& scratch,
                                              const std::string& machine) const {
   const std::filesystem::path common = common_data_folder(scratch), own = common.string() + "-" + machine;
@@ -47,6 +54,15 @@ std::filesystem::path JobFolder::data_folder(const std::filesystem::path& scratc
 
 std::filesystem::path JobFolder::common_data_folder(const std::filesystem::path& scratch) const {
   return scratch / fmt::format("halo-{:.16}", read_cluster_file(cluster_file()).identity);
+}
+
+std::map<std::string, std::filesystem::path> JobFolder::lone_data_folders() const {
+  const Addresses addresses = read_addresses();
+  if (addresses.size() != 1) return {};
+  const std::string& machine = addresses.begin()->first;
+  const std::filesystem::path data = data_folder(path, machine);
+  if (data == common_data_folder(path) || !is_there(data)) return {};
+  return {{machine, data}};
 }
 
 std::filesystem::path JobFolder::usable_scratch(const std::filesystem::path& scratch) const {
@@ -61,11 +77,33 @@ bool JobFolder::is_shared(const std::filesystem::path& scratch) const {
           read_addresses().size() > 1);
 }
 
+std::vector<RunMetadata> runs_listed_in(const std::vector<std::filesystem::path>& folders) {
+  std::vector<RunMetadata> runs;
+  for (const MetadataFile& file : metadata_files_in(folders)) {
+    if (file.head().run() != forgotten_list) runs.push_back(run_in(file));
+  }
+  return runs;
+}
+
+std::vector<RunMetadata> runs_by_progress(const std::vector<std::filesystem::path>& folders) {
+  std::map<std::pair<uint64_t, uint64_t>, RunMetadata, std::greater<>> by_progress;
+  for (const RunMetadata& run : runs_listed_in(folders))
+    by_progress.emplace(std::pair(progress_of(run), run.id()), run);
+  std::vector<RunMetadata> runs;
+  for (auto& [key, run] : by_progress) {
+    // Release 0.2.0 did not note where a chain's rows begin.
+    const RunDefinition& own = run.definition();
+    if (own.has_recording() && own.has_job_origin() && !own.job_origin().has_recorded_from() &&
+        own.job_origin().step() < own.first_step())
+      run.mutable_definition()->mutable_job_origin()->set_recorded_from(own.job_origin().step());
+    runs.push_back(std::move(run));
+  }
+  return runs;
+}
+
 std::vector<job::Holding> holdings_in(const std::vector<std::filesystem::path>& data_folders) {
   std::vector<job::Holding> holdings;
-  for (const MetadataFile& file : metadata_files_in(data_folders)) {
-    if (file.head().run() == forgotten_list) continue;
-    const RunMetadata run = run_in(file);
+  for (const RunMetadata& run : runs_listed_in(data_folders)) {
     if (const std::optional<uint64_t> step = last_saved_step(run))
       holdings.push_back({run.id(), run.definition().has_job_origin(), *step});
   }
@@ -100,6 +138,17 @@ std::optional<job::Coverage> read_coverage(const std::filesystem::path& file) {
   job::Coverage coverage;
   for (const job::Holding& row : *rows) coverage[row.run] = row.step;
   return coverage;
+}
+
+uint64_t bytes_in(const std::filesystem::path& folder) {
+  uint64_t bytes = 0;
+  std::error_code changing;
+  for (std::filesystem::recursive_directory_iterator file(folder, changing), end; file != end;
+       file.increment(changing)) {
+    const uint64_t size = file->file_size(changing);
+    bytes += changing ? 0 : size;
+  }
+  return bytes;
 }
 
 std::string end_of_log(const std::filesystem::path& log, size_t lines) {
