@@ -13,7 +13,7 @@ Of the 158, 19 still differ with g++ 12 and 14, and 14 with g++ 16. None that wa
 
 **Cost.** A few more words in a coroutine's frame.
 
-**Wrong guesses.** To reorder afterwards cannot work, since the frame has no room for a value that must outlast a suspension. At first a call by a pointer to a member crashed g++ 16: it uses one temporary in several places. Such a statement is now left alone.
+**Wrong guesses.** To reorder afterwards cannot work, since the frame has no room for a value that must outlast a suspension. At first a call by a pointer to a member crashed g++ 16: it uses one temporary in several places. Such a statement is now left alone. clang++ got the declaration too, and refused it after a `[[fallthrough]]`: the case `coroutine_that_falls_through_does_not_compile`.
 
 **What is left.** g++ keeps its own order
 - in an arm that has a `co_await`, or a temporary with a destructor;

@@ -96,9 +96,9 @@ Bytes preprocess(const Compiler& compiler, const std::string& flags, const fs::p
   Bytes whole = bytes_of(with_plain_complex_arithmetic(with_sound_initialisation(text_of(read_file(text)))));
   whole.append(view_of(mark_for_waiting(text_of(whole))));
   whole.append(view_of(mark_for_single_steps(text_of(whole))));
-  write_file(
-      text,
-      view_of(with_suspensions_marked(with_regex_out_of_line(without_optimiser_settings(text_of(whole))))));
+  write_file(text,
+             view_of(with_suspensions_marked(
+                 compiler.command, with_regex_out_of_line(without_optimiser_settings(text_of(whole))))));
   return whole;
 }
 

@@ -107,7 +107,7 @@ std::string compile_plainly(std::vector<std::string> command, const std::string&
   write_file(text, view_of(without_optimiser_settings(
                        is_c ? written
                             : with_plain_complex_arithmetic(with_sound_initialisation(with_suspensions_marked(
-                                                                with_regex_out_of_line(written))))
+                                                                compile, with_regex_out_of_line(written))))
                                   .append(mark_for_single_steps(written)))));
   if (!is_c && !is_clang(compile)) keep_zero_subtractions(compile, text);
   if (last_flags.find("-DHALO_PLAIN_BUILD") != std::string::npos) {

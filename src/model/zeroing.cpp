@@ -44,8 +44,9 @@ std::string flags_for_order_alone(const std::string& compile, const fs::path& pr
   return plugin_flags() + " -flifetime-dse=1";  // constructors then have no mark to turn into zeros
 }
 
-std::string with_suspensions_marked(std::string text) {
+std::string with_suspensions_marked(const std::string& compile, std::string text) {
   if (text.find("co_await") == std::string::npos && text.find("co_yield") == std::string::npos) return text;
+  if (is_clang(compile)) return text;
   const OwnCode code(text, [](std::string_view) { return true; });
   const auto has_statements = [&](size_t at) {
     return code[at] == "{" && code[at - 1] != "(" &&

@@ -13,8 +13,9 @@ namespace halo {
 std::string flags_for_order_alone(const std::string& compile, const std::filesystem::path& probe);
 
 /// Preprocessed text in which each block with `co_await` or `co_yield` ends with a declaration. There the
-/// plug-in for g++ orders the operands of those statements. Lines keep their numbers.
-std::string with_suspensions_marked(std::string text);
+/// plug-in for g++ orders the operands of those statements. Lines keep their numbers. For clang++ it is
+/// unchanged.
+std::string with_suspensions_marked(const std::string& compile, std::string text);
 
 /// Runs `compile`, a compiler with its flags, as `COMPILE INPUT STAGE -o OUTPUT`, where `stage` has `-c` or
 /// `-S`. It may write more files beside `output`. Returns and throws as run_compiler does. A g++ that
