@@ -49,7 +49,9 @@ A model took 35 s of processor time.
 At 3edceea, seeds 740,001 to 740,242 had none either: 968 runs, and 1.9 million agent-updates. We had meant to run 500, and these were all that a busy machine did in an hour.
 
 Seeds 2,100,001 to about 2,100,222 also vary their C++, and 222 of them ran with no failure, just after [zeroing moved into the compilers](initialisation.md#zero-by-construction). Ten had the whole comparison. The others had a reference and two runs, with g++ and clang++ by turns. A busy machine again kept us from 500.
-The next 233 seeds later had the whole comparison, and none failed: 77 before g++'s plug-in ordered operands, and the rest after. So 45 of the 500 have not been run.
+The next 233 seeds later had the whole comparison, and none failed: 77 before g++'s plug-in ordered operands, and the rest after.
+Seeds 2,200,001 to 2,200,066 then had the whole comparison, which makes 521. Of those 66, 65 agreed. Seed 2,200,062 has a metered perfect source in the voxel of a perfect sink, which [substances.md](../docs/substances.md#how-much-a-cell-took) forbids, and its reference rightly fails: the generator does not avoid that.
+Only seven of them ran after [the last fixes of the order of operands](bugs/folded-initialisers-hide-their-order.md).
 
 The models are small: they start with about 2,000 agents at most, and run for up to 20 steps. They meet no faults, and no other version of either compiler. A mistake that both
 compilers' plain builds share, or one in our own headers, would not show.
