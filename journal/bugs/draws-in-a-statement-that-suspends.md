@@ -20,4 +20,4 @@ Of the 158, 19 still differ with g++ 12 and 14, and 14 with g++ 16. None that wa
 - in a declaration whose braces have a `co_await`, in a struct whose defaults read its other members, under `sizeof`, and in an assignment to what is awaited;
 - where it uses one value twice: a virtual call, a pointer's index or a shift, beside a further `co_await` or on a temporary.
 
-`suspension_in_an_arm` in `test_unseen_mistakes.py` shows the first.
+It also begins `v[f()] = V{g(), co_await x}` on the left. `test_unseen_mistakes.py` shows that, and both kinds of arm.

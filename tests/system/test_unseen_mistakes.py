@@ -19,6 +19,7 @@ HEAD = """#include <sys/mman.h>
     #include <coroutine>
     #include <mutex>
     struct Counted : std::suspend_never { Counted(int& n) { ++n; } };
+    struct Given : std::suspend_never { Given(double) {} double await_resume() const { return 0; } };
     struct Task {
       struct promise_type {
         Task get_return_object() { return {}; }
@@ -155,6 +156,15 @@ BY_COMPILER = {
     "suspension_in_an_arm": """int n = 0;
         [](int& n) -> Task { n = 1 + (n > 0 ? (co_await Counted(n), 1) : 10 * n); }(n);
         self->value = n;""",
+    "destructor_in_an_arm": """int n = 0;
+        [](int& n) -> Task { co_await Given(n > 0 ? std::string(++n, 'a').size() : 0); }(n);
+        self->value = n;""",
+    "assignment_that_suspends": """int n = 0; std::array<halo::Vec3, 4> v{};
+        [](int& n, auto& v) -> Task {
+          const auto next = [&] { return ++n; };
+          v[std::max(0, next())] = halo::Vec3{1.0 * next(), co_await Given(0), 0};
+        }(n, v);
+        self->value = v[1].x + 10 * v[2].x;""",
     "changed_operand": """int n = 1; const auto grow = [&] { return ++n; };
         const int sum = n + grow(); self->value = sum;""",
     "default_of_an_item": """struct Item { int n = 0, x = std::pair(next(), next()).first;
