@@ -76,5 +76,7 @@ Each was read by someone who had not changed it.
 | `test_files_without_a_metadata_file...`, and three tests of rebuilt runs | Sketches are new | Weaker at first. They now also run with the earlier timing, and with sketches |
 | `files_on` in `metadata_files_test.cpp`, and the stored run with two draws | Sketches are replaced, and both compilers now draw alike | Slightly weaker. A sketch may now go only for a later one |
 | Cases that were given `HALO_ALLOW_MEMORY`, the late salt, `forget` beside an absent machine, and the rest | They pinned bugs | As strict, or stricter |
-| The simulator's check that a replica keeps its files | Surplus copies are now deleted. One may go only if `--copies` other machines have the file | Weaker at first. Now it takes an order, and enough equal copies at the moment of the deletion: one more of a blob, and three of an import. No order may name a model, or a save that is soon passed |
-| The simulator's last stop after a split | It named no run, which P81 refuses while the latest is in doubt | Weaker at first. Now it must be refused with those words if there is doubt, and otherwise must stop the latest run |
+| Three cases of a pending stop | They were [now and then not set up](bugs/stop-beside-a-frozen-node-was-not-set-up.md) | As strict for their bugs |
+| The simulator's surplus deletions and last stop, the damaged metadata files, `files_on`, and the stored run with two draws | Reviews had called them weaker | Stricter than before, and the first two about as strict as in 0.2.0 |
+| The simulator's overtime and mixed storage, again | Likewise, and six new schedules failed | Overtime is stricter, but still weaker than in 0.2.0. Two new allowances are narrow: nodes in memory restart on disks when the faults end, and disks that were once missing go on excusing copies |
+| Three long tests in which a replica refuses the metadata file | Its sketch shows that the run is missing, so the cluster rightly waits for a second `recover`. They now require that, and give it | REVIEW |

@@ -681,3 +681,10 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [untreated-arm-of-an-import-is-refused.md](untreated-arm-of-an-import-is-refused.md) | The untreated arm of an archived import was refused |
 | [watch-gives-up-in-an-outage.md](watch-gives-up-in-an-outage.md) | A watch that began in an outage gave up |
 | [with-hides-a-failed-run.md](with-hides-a-failed-run.md) | Leaving `with` hid a failed run |
+| [axes-of-an-array-of-vectors.md](axes-of-an-array-of-vectors.md) | The axes of an array of vectors are taken by place |
+| [client-crashes-as-it-exits.md](client-crashes-as-it-exits.md) | `verify --sample` of a cluster now and then crashes as it exits |
+| [index-is-dropped-beside-a-namesake.md](index-is-dropped-beside-a-namesake.md) | An index of ids is dropped beside a field `ID` |
+| [models-log-is-cut-short.md](models-log-is-cut-short.md) | A model's own log is cut short |
+| [renamed-field-takes-a-vectors-column.md](renamed-field-takes-a-vectors-column.md) | The fields `x` and `y` vanish beside a vector called `field` |
+| [second-edit-hides-a-missed-dose.md](second-edit-hides-a-missed-dose.md) | A second edit hides a missed dose |
+| [stop-beside-a-frozen-node-was-not-set-up.md](stop-beside-a-frozen-node-was-not-set-up.md) | Three cases of a pending stop were now and then not set up |

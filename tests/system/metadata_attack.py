@@ -112,6 +112,11 @@ class MetadataAttack:
         names = ["--gone", *(node.address for node in gone)] if gone else []
         return self.clients.call("cluster", "recover", *names, at=at, timeout_s=timeout_s).code == 0
 
+    def give_up_known_run(self, gone, at):
+        """A sketch shows that a run is missing, so the cluster waits for one more `recover`."""
+        assert eventually(lambda: self.cluster.logged("the metadata lacks run"), 90)
+        assert self.recover(gone, at=at, timeout_s=120)
+
     def members(self, at=None, timeout_s=10):
         status = self.clients.status(at=at, timeout_s=timeout_s)
         return {node["name"] for node in status["nodes"]} if status else set()

@@ -55,12 +55,14 @@ class Upload:
         reach(self.clients, run, 20)
         return run
 
-    def abandon_on(self, side, run):
+    def abandon_on(self, side, run, has_sketch=False):
         """All nodes must be down. The others join afterwards, without their metadata."""
         rest = self.attack.cluster.without(*side)
         assert copies_on(self.nodes, run), "the faults must leave a copy"
         self.attack.start(side)
         assert self.attack.recover(rest, at=side[0], timeout_s=120)
+        if has_sketch:
+            self.attack.give_up_known_run(rest, at=side[0])
         finish_a_run(self.clients, at=side[0])
         assert run.name not in self.clients.status(at=side[0])["runs"], "the side is not stale"
         time.sleep(TIME_FOR_DELETIONS_S)
@@ -146,7 +148,7 @@ def test_an_import_outlives_a_stale_side_with_the_one_replica_that_missed_the_me
     if other_disk == "is lost":
         attack.put_back_disks({with_metadata_file: None})
         attack.give_files(with_metadata_file)
-    upload.abandon_on([without_metadata_file, bystander], run)
+    upload.abandon_on([without_metadata_file, bystander], run, has_sketch=fault != "killed")
 
 
 def test_an_import_outlives_a_replica_that_dies_before_the_metadata_file_and_one_lost_once_it_is_confirmed(
