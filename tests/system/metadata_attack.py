@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import shutil
 import signal
 import subprocess
@@ -114,7 +115,12 @@ class MetadataAttack:
 
     def give_up_known_run(self, gone, at):
         """A sketch shows that a run is missing, so the cluster waits for one more `recover`."""
-        assert eventually(lambda: self.cluster.logged("the metadata lacks run"), 90)
+
+        def is_refused():
+            asked = self.clients.call("status", at=at, timeout_s=15)
+            return asked.code != 0 and re.search("the metadata lacks run.*halo cluster recover", asked.errors)
+
+        assert eventually(is_refused, 90)
         assert self.recover(gone, at=at, timeout_s=120)
 
     def members(self, at=None, timeout_s=10):
