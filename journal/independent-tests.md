@@ -79,4 +79,4 @@ Each was read by someone who had not changed it.
 | Three cases of a pending stop | They were [now and then not set up](bugs/stop-beside-a-frozen-node-was-not-set-up.md) | As strict for their bugs |
 | The simulator's surplus deletions and last stop, the damaged metadata files, `files_on`, and the stored run with two draws | Reviews had called them weaker | Stricter than before, and the first two about as strict as in 0.2.0 |
 | The simulator's overtime and mixed storage, again | Likewise, and six new schedules failed | Overtime is stricter, but still weaker than in 0.2.0. Two new allowances are narrow: nodes in memory restart on disks when the faults end, and disks that were once missing go on excusing copies |
-| Three long tests in which a replica refuses the metadata file | Its sketch shows that the run is missing, so the cluster rightly waits for a second `recover`. They now require that, and give it | As strict on data. It asked for a check that `status` is refused first, which is there now |
+| Three long tests in which a replica refuses the metadata file | Its sketch shows that the run is missing, so the cluster rightly waits for a second `recover`. They now require that, and give it. Two of them then find the run rebuilt | As strict on data. It asked for a check that `status` is refused first, which is there now. It did not see the check of the rebuilt run |

@@ -113,7 +113,7 @@ class MetadataAttack:
         names = ["--gone", *(node.address for node in gone)] if gone else []
         return self.clients.call("cluster", "recover", *names, at=at, timeout_s=timeout_s).code == 0
 
-    def give_up_known_run(self, gone, at):
+    def recover_again(self, gone, at):
         """A sketch shows that a run is missing, so the cluster waits for one more `recover`."""
 
         def is_refused():

@@ -62,9 +62,10 @@ class Upload:
         self.attack.start(side)
         assert self.attack.recover(rest, at=side[0], timeout_s=120)
         if has_sketch:
-            self.attack.give_up_known_run(rest, at=side[0])
+            self.attack.recover_again(rest, at=side[0])
         finish_a_run(self.clients, at=side[0])
-        assert run.name not in self.clients.status(at=side[0])["runs"], "the side is not stale"
+        is_listed = run.name in self.clients.status(at=side[0])["runs"]
+        assert is_listed == has_sketch, "a side knows the run only if it has rebuilt it from a sketch"
         time.sleep(TIME_FOR_DELETIONS_S)
         print("copies after the upload was abandoned:", copies_on(self.nodes, run))
         for node in rest:

@@ -113,7 +113,7 @@ def test_replicas_that_miss_the_metadata_file_do_not_delete_a_confirmed_import(b
     attack.start(replicas)
     assert attack.recover(others, at=replicas[0], timeout_s=120)
     if fault == "refuse the metadata file":
-        attack.give_up_known_run(others, at=replicas[0])
+        attack.recover_again(others, at=replicas[0])
     clients.status(at=replicas[0])
     if fault == "none":
         reach(clients, run, 20, at=replicas[0])

@@ -163,7 +163,7 @@ class Hdf5Reader {
       return !group.attribute("is_label " + name).empty();
     };
     std::vector<std::string> names = group.names();
-    std::ranges::stable_partition(names, std::not_fn(is_label));
+    std::stable_partition(names.begin(), names.end(), std::not_fn(is_label));
     for (const std::string& name : names) {
       if (name == export_column) continue;
       place_ = fmt::format("{}/{}", path_of(table), name);
