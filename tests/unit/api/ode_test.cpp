@@ -264,15 +264,24 @@ TEST(Integrate, APhaseGoesOnTurningHoweverSmallItsAmplitude) {
   EXPECT_NEAR(state[2], std::sin(100.0), 0.01);
 }
 
-TEST(Integrate, VariablesThatDieOutTogetherMayPassThroughFloats) {
-  std::array state{1.0, 0.5};
-  const auto rates = [](const auto& y) {
-    const double share = static_cast<float>(y[0]) / static_cast<float>(y[0] + y[1]);
-    return std::array{-y[0] * (1 + share), -y[1]};
+/// Both floats underflow, which makes the plain ratio 0 / 0.
+TEST(Integrate, ARatioOfFloatsDiesOutIfItIsGuardedAndElseIsRefusedAsNaN) {
+  const auto after = [](double duration, bool is_guarded) {
+    std::array state{1.0, 0.5};
+    integrate(state, duration, [&](const auto& y) {
+      const auto sum = static_cast<float>(y[0] + y[1]);
+      const double share = is_guarded && sum == 0 ? 0 : static_cast<float>(y[0]) / sum;
+      return std::array{-y[0] * (1 + share), -y[1]};
+    });
+    return state;
   };
-  ASSERT_THROW(integrate(state, 1000, rates), std::range_error)
-      << "this works now: assert that, and take it out of docs/known-issues.md";
-  GTEST_SKIP() << "a known bug: the step fails, and should end at 0";
+  EXPECT_THROW(after(1000, false), std::range_error);
+  for (const double level : after(1000, true)) EXPECT_TRUE(level >= 0 && level < 1e-30) << level;
+  for (const bool is_guarded : {false, true}) {
+    const auto [x, y] = after(5, is_guarded);
+    EXPECT_NEAR(y, 0.5 * std::exp(-5), 1e-7);
+    EXPECT_NEAR(std::log(x / y) - y / x, std::log(2) - 0.5 - 5, 1e-4);  // r = x / y has r' = -r^2 / (1 + r)
+  }
 }
 
 TEST(Integrate, StiffRatesMayBeFloats) {
