@@ -5,10 +5,13 @@ halo_add_layer(space halo_base)
 
 halo_add_layer(agents halo_space PkgConfig::lz4 PkgConfig::hwy)
 
+# What the solver and the reference share. Equal digests say nothing of it, so its tests have answers of their own.
+halo_add_layer(numerics halo_agents)
+
 halo_add_layer(lanes halo_agents PkgConfig::hwy)
 target_compile_options(halo_lanes PRIVATE -fno-strict-aliasing)  # a cell holds numbers of any type
 
-halo_add_layer(model halo_lanes PkgConfig::elf PkgConfig::dw PkgConfig::zstd ${CMAKE_DL_LIBS})
+halo_add_layer(model halo_lanes halo_numerics PkgConfig::elf PkgConfig::dw PkgConfig::zstd ${CMAKE_DL_LIBS})
 set_source_files_properties(model/installation.cpp PROPERTIES COMPILE_DEFINITIONS HALO_VERSION="${PROJECT_VERSION}")
 halo_set_model_flags()
 foreach(name HALO_MODEL_FLAGS HALO_FAST_FLAGS HALO_PLAIN_FLAGS HALO_CLANG_FLAGS HALO_GCC_FLAGS)
@@ -18,7 +21,7 @@ endforeach()
 
 halo_add_layer(grid halo_agents)
 
-halo_add_layer(solver halo_grid)
+halo_add_layer(solver halo_grid halo_numerics)
 if(HALO_SANITIZE MATCHES undefined AND CMAKE_CXX_COMPILER_ID STREQUAL Clang)
   target_compile_options(halo_solver PRIVATE -fno-sanitize=function)  # clang 14 cannot do that for coroutines
 endif()
@@ -27,7 +30,7 @@ halo_add_layer(search halo_agents PkgConfig::hwy)
 
 halo_add_layer(step halo_solver halo_search PkgConfig::hwy)
 
-halo_add_layer(reference halo_agents)
+halo_add_layer(reference halo_numerics)
 
 halo_add_layer(platform halo_base OpenSSL::SSL Threads::Threads nlohmann_json::nlohmann_json)
 

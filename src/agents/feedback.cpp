@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "agents/grid_rule.hpp"
 #include "agents/model_call.hpp"
-#include "agents/substance_rule.hpp"
 #include "agents/thrown.hpp"
 #include "base/error.hpp"
 #include "base/memory_credit.hpp"

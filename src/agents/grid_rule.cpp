@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
 #include <stdexcept>
 
@@ -105,6 +106,12 @@ GridRule grid_rule(const World& world, uint32_t grid) {
     if (spacing != 0) rule.coupling[axis] = settings.diffusion * rule.sub_step_time / (spacing * spacing);
   }
   return rule;
+}
+
+bool belongs_to_substance(const World& world, uint32_t grid) {
+  return std::ranges::any_of(world.substances, [&](const detail::SubstanceSpec& substance) {
+    return substance.handle.index == grid || substance.handle.mean == grid;
+  });
 }
 
 double initial_value(const GridSettings& settings, const GridRule& rule, Voxel voxel) {

@@ -39,6 +39,9 @@ struct GridRule {
 /// settings are senseless or unstable.
 GridRule grid_rule(const World& world, uint32_t grid);
 
+/// Whether the grid holds a substance's values or its means.
+bool belongs_to_substance(const World& world, uint32_t grid);
+
 /// A voxel's first value, and what its source adds in one sub-step. Both throw ModelFailure if the model's
 /// function throws or gives what is not finite.
 double initial_value(const GridSettings& settings, const GridRule& rule, Voxel voxel);

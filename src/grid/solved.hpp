@@ -1,7 +1,7 @@
 // Which grids are stepped with the blocks, and which by all nodes together, in src/solver.
 #pragma once
 
-#include "agents/substance_rule.hpp"
+#include "agents/grid_rule.hpp"
 
 namespace halo {
 

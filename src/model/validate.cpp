@@ -11,9 +11,9 @@
 
 #include "agents/feedback.hpp"
 #include "agents/grid_rule.hpp"
-#include "agents/substance_rule.hpp"
 #include "base/error.hpp"
 #include "base/utf8.hpp"
+#include "numerics/substance_rule.hpp"
 
 namespace halo {
 namespace {

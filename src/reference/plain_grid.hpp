@@ -8,7 +8,7 @@
 #include "agents/chunk.hpp"
 #include "agents/feedback.hpp"
 #include "agents/grid_rule.hpp"
-#include "agents/substance_rule.hpp"
+#include "numerics/substance_rule.hpp"
 
 namespace halo {
 

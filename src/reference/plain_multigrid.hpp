@@ -4,7 +4,7 @@
 #include <array>
 #include <vector>
 
-#include "agents/multigrid_levels.hpp"
+#include "numerics/multigrid_levels.hpp"
 
 namespace halo {
 

@@ -4,11 +4,11 @@
 #include <cmath>
 #include <utility>
 
-#include "agents/elimination.hpp"
 #include "agents/exact_total.hpp"
-#include "agents/fresh_doses.hpp"
-#include "agents/overdrafts.hpp"
-#include "agents/reaction_swings.hpp"
+#include "numerics/elimination.hpp"
+#include "numerics/fresh_doses.hpp"
+#include "numerics/overdrafts.hpp"
+#include "numerics/reaction_swings.hpp"
 #include "reference/plain_multigrid.hpp"
 
 namespace halo {

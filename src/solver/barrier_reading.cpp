@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "agents/substance_rule.hpp"
+#include "numerics/substance_rule.hpp"
 
 namespace halo {
 

@@ -2,8 +2,8 @@
 
 #include <cmath>
 
-#include "agents/elimination.hpp"
 #include "base/memory_credit.hpp"
+#include "numerics/elimination.hpp"
 
 namespace halo {
 namespace {

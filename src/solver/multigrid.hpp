@@ -6,7 +6,7 @@
 // each stage after the first. Rounds in which a node has only itself to talk to cost it nothing.
 #pragma once
 
-#include "agents/substance_rule.hpp"
+#include "numerics/substance_rule.hpp"
 #include "solver/partition.hpp"
 #include "solver/smoother.hpp"
 

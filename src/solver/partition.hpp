@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "agents/multigrid_levels.hpp"
+#include "numerics/multigrid_levels.hpp"
 #include "solver/tiling.hpp"
 
 namespace halo {

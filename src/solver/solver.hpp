@@ -19,7 +19,7 @@
 #include <vector>
 
 #include "agents/feedback.hpp"
-#include "agents/reaction_swings.hpp"
+#include "numerics/reaction_swings.hpp"
 #include "solver/explicit_grid.hpp"
 #include "solver/implicit_grid.hpp"
 #include "solver/values.hpp"

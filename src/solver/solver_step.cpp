@@ -1,9 +1,9 @@
 // The stages of a step, which solver.hpp lists.
 #include <cmath>
 
-#include "agents/fresh_doses.hpp"
-#include "agents/overdrafts.hpp"
 #include "grid/extent.hpp"
+#include "numerics/fresh_doses.hpp"
+#include "numerics/overdrafts.hpp"
 #include "solver/solver.hpp"
 
 namespace halo {

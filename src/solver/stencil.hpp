@@ -5,8 +5,8 @@
 
 #include <array>
 
-#include "agents/multigrid_levels.hpp"
 #include "grid/row_arithmetic.hpp"
+#include "numerics/multigrid_levels.hpp"
 #include "solver/voxel_array.hpp"
 
 namespace halo {

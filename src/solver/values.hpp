@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "agents/substance_rule.hpp"
+#include "numerics/substance_rule.hpp"
 #include "solver/barrier_reading.hpp"
 #include "solver/partition.hpp"
 #include "solver/striped_deposits.hpp"

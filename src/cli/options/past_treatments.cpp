@@ -9,9 +9,9 @@
 #include <set>
 
 #include "agents/feedback.hpp"
-#include "agents/substance_rule.hpp"
 #include "base/checksum.hpp"
 #include "model/schema.hpp"
+#include "numerics/substance_rule.hpp"
 
 namespace halo::cli {
 namespace {

@@ -5,7 +5,7 @@
 #include <deque>
 #include <map>
 
-#include "agents/substance_rule.hpp"
+#include "numerics/substance_rule.hpp"
 #include "output/import/id_check.hpp"
 #include "output/import/row_source.hpp"
 

@@ -3,8 +3,8 @@
 
 #include <cstdlib>
 
-#include "agents/elimination.hpp"
 #include "base/error.hpp"
+#include "numerics/elimination.hpp"
 #include "unit/solver/nodes.hpp"
 
 namespace halo {

@@ -1,4 +1,4 @@
-#include "agents/reaction_swings.hpp"
+#include "numerics/reaction_swings.hpp"
 
 #include <algorithm>
 #include <cmath>

@@ -1,7 +1,7 @@
-// The incomplete elimination must give what the whole one does, which tolerance_test.cpp checks.
-#include "agents/elimination.hpp"
+// The incomplete elimination must give what the whole one does, which solver/tolerance_test.cpp checks.
+#include "numerics/elimination.hpp"
 
-#include "dish.hpp"
+#include "unit/solver/dish.hpp"
 
 namespace halo::dishes {
 namespace {

@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "agents/reaction_swings.hpp"
+#include "numerics/reaction_swings.hpp"
 
 namespace halo {
 

@@ -1,4 +1,4 @@
-#include "agents/substance_rule.hpp"
+#include "numerics/substance_rule.hpp"
 
 #include <fmt/format.h>
 
@@ -374,12 +374,6 @@ std::vector<SubstanceRule> substance_rules(const World& world) {
     rule.amplification = amplification_of(rule);
   }
   return rules;
-}
-
-bool belongs_to_substance(const World& world, uint32_t grid) {
-  return std::ranges::any_of(world.substances, [&](const detail::SubstanceSpec& substance) {
-    return substance.handle.index == grid || substance.handle.mean == grid;
-  });
 }
 
 const SubstanceRule* substance_of(const std::vector<SubstanceRule>& rules, uint32_t grid) {

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "agents/model.hpp"
-#include "agents/multigrid_levels.hpp"
+#include "numerics/multigrid_levels.hpp"
 
 namespace halo {
 
@@ -160,8 +160,6 @@ struct SubstanceRule {
 /// reaction and what to change.
 std::vector<SubstanceRule> substance_rules(const World& world);
 
-/// Whether the grid holds a substance's values or its means.
-bool belongs_to_substance(const World& world, uint32_t grid);
 /// That substance's rule, or null.
 const SubstanceRule* substance_of(const std::vector<SubstanceRule>& rules, uint32_t grid);
 

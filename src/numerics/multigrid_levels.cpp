@@ -1,4 +1,4 @@
-#include "agents/multigrid_levels.hpp"
+#include "numerics/multigrid_levels.hpp"
 
 #include <algorithm>
 #include <cmath>

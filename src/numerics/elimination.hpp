@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "agents/substance_rule.hpp"
+#include "numerics/substance_rule.hpp"
 
 namespace halo {
 

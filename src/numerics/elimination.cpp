@@ -1,4 +1,4 @@
-#include "agents/elimination.hpp"
+#include "numerics/elimination.hpp"
 
 #include <algorithm>
 #include <bit>
@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "agents/exact_total.hpp"
-#include "agents/incomplete_elimination.hpp"
+#include "numerics/incomplete_elimination.hpp"
 
 namespace halo {
 namespace {

@@ -1,4 +1,4 @@
-#include "agents/fresh_doses.hpp"
+#include "numerics/fresh_doses.hpp"
 
 #include "agents/feedback.hpp"
 #include "base/error.hpp"

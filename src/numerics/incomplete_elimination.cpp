@@ -1,4 +1,4 @@
-#include "agents/incomplete_elimination.hpp"
+#include "numerics/incomplete_elimination.hpp"
 
 #include <algorithm>
 #include <cmath>

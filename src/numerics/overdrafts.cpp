@@ -1,4 +1,4 @@
-#include "agents/overdrafts.hpp"
+#include "numerics/overdrafts.hpp"
 
 #include "base/error.hpp"
 

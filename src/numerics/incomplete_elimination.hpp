@@ -10,7 +10,7 @@
 
 #include <vector>
 
-#include "agents/substance_rule.hpp"
+#include "numerics/substance_rule.hpp"
 
 namespace halo {
 
