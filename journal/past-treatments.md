@@ -159,3 +159,25 @@ With the origin's other values it is as if the user had made two branches at one
 another release built the origin. Any parameter of a rule, if the model declares outside calls. A reaction's rate, if the state is too large. An edit that is idle at first now has the past computed again, and so has a parameter that no window shows.
 
 **What is left** is the limit of the test itself. A change that acts in the branch holds from there on, even if it would also have given a dose before, and an edit is not split into its lines.
+
+## An edit is proved or asked
+
+**The problem.** An edit passed if it was seen to act in the branch, so one that acted hid another that was over. The verdict also depended on the cache, which decided whether the origin's plug-in could be run.
+With an empty cache, a branch from step 0 whose `populate` made 300 cells ran with the origin's 100, and exited with 0. A plain edit of a growth rate passed with the cache, and was refused without it.
+
+| Option | |
+| --- | --- |
+| Split an edit into its lines, and try each | Lines do not compile alone, and one line can hold two changes. Not built |
+| Ask about every edit | Sound, but asks about a comment, a new observable and a treatment that is still to come |
+| **Pass equal machine code, or an edit that arrives at the origin's state. Ask about any other** | Chosen. It is the path that a missing plug-in took, so the origin's code is never run |
+
+**The wrong guess** was that asking about ordinary edits costs too much. "From here on" and "as if from the start" are one command, so that input is ambiguous, and the answer is one word. It now has a plainer name, `--from-here`.
+
+The proof starts from the edited model's own first state, never from one that the origin was given. The origin's code has filled the gaps of an import, with its members' defaults and its grids' first values, and has made all of a state that came from step 0 of another run.
+So an edit after an import or a change of seed is always asked about, even one of a mere default, which `--set` can give instead.
+
+**A refusal took nearly as long as the run.** With 3 million agents and a rule that tests for step 0, a user's test got it after 54 s, for a run of 64 s. Whatever one machine had computed was computed again.
+A limit in seconds would give two machines two verdicts. So the limit is 50 million updates by the origin's ledger, and beyond it halo asks before it computes anything. Each trial of the steps to come has the same limit, where it had 268 million and twice the past.
+The cost is that a harmless arm of a large run is asked too.
+
+This deletes the lookup of the origin's plug-in in the cache, the count of replaced words, the test for an edit of defaults, and the trials' switch for observables. It adds one function of 15 lines.

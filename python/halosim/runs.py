@@ -197,6 +197,7 @@ class Run(Results):
         self,
         step: int | None = None,
         *,
+        from_here: bool = False,
         past_treatments: bool = False,
         stored_model: bool = False,
         other_compiler: bool = False,
@@ -204,7 +205,8 @@ class Run(Results):
     ) -> Origin:
         """A saved step, as the `first_state` of another run or the `start` of a sweep.
 
-        past_treatments: lets a branch differ in treatments that are over by then, which it does not give.
+        from_here: a branch's changes hold from this step on, whatever they would have done before it.
+        past_treatments: another name for from_here.
         stored_model: as for `resume`.
         other_compiler: lets clang++ build a model that g++ built for this run, or the reverse.
         without_past: goes on without this run's observables, if they are unreadable or too many.
@@ -214,7 +216,7 @@ class Run(Results):
             raise BadInput("the run has saved no step yet")
         step = int(run["saved_step"]) if step is None else step
         seed = int(run["definition"]["seed"])
-        words = (past_treatments, stored_model, other_compiler, without_past)
+        words = (from_here or past_treatments, stored_model, other_compiler, without_past)
         return Origin(
             self.path, self._id, step, seed, *words, is_passing=run.get("phase", "RUN_ACTIVE") == "RUN_ACTIVE"
         )
@@ -225,6 +227,7 @@ class Run(Results):
         steps: int,
         parameters: Parameters | None = None,
         step: int | None = None,
+        from_here: bool = False,
         past_treatments: bool = False,
         stored_model: bool = False,
         progress: bool | None = None,
@@ -238,7 +241,7 @@ class Run(Results):
         from halosim import launch  # which imports this module
 
         words = {name: others.pop(name, False) for name in ("other_compiler", "without_past")}
-        origin = self.origin(step, past_treatments=past_treatments, stored_model=stored_model, **words)
+        origin = self.origin(step, from_here=from_here or past_treatments, stored_model=stored_model, **words)
         origin = origin.as_latest() if step is None else origin
         others |= {"steps": steps, "parameters": parameters, "first_state": origin}
         if self.number is not None and "dir" not in others:

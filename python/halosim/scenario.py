@@ -35,7 +35,7 @@ class Origin:
     number: int | None
     step: int | None  #: None is the latest when the other run starts
     seed: int
-    past_treatments: bool = False
+    from_here: bool = False
     stored_model: bool = False
     other_compiler: bool = False
     without_past: bool = False
@@ -148,7 +148,7 @@ def scenario_flags(
     start = stored(first_state, scratch)
     if isinstance(start, Origin):
         words += [f"--from={start.path}", *flags(from_run=start.number, from_step=start.step)]
-        words += switches(past_treatments=start.past_treatments, stored_model=start.stored_model)
+        words += switches(from_here=start.from_here, stored_model=start.stored_model)
         words += switches(other_compiler=start.other_compiler, without_past=start.without_past)
     elif model is None:
         raise BadInput("give a shipped model's name, a file's path or C++ source; or a run to start from")

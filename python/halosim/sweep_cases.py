@@ -56,7 +56,7 @@ def check(case: Case) -> None:
     """Raises BadInput if the model refuses the settings. If it crashes on them, its run will say so."""
     shared = case.shared
     if isinstance(shared.start, Origin):  # which has the other parameters
-        start = replace(shared.start, past_treatments=True)  # Those are its run's to check.
+        start = replace(shared.start, from_here=True)  # Those are its run's to check.
         given = scenario_flags(shared.model, case.seed, shared.steps, case.settings, start, False, Scratch())
         words = ["observe", "--only-check", *given]
     else:

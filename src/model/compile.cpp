@@ -223,16 +223,6 @@ ScratchFolder scratch_in_cache() {
   }
 }
 
-bool is_in_cache(ByteView plugin) try {
-  return std::ranges::any_of(fs::directory_iterator(cache_folder()), [&](const fs::directory_entry& file) {
-    std::error_code is_gone;
-    return file.path().extension() == ".so" && file.file_size(is_gone) == plugin.size() &&
-           is_fit_to_reuse(file) && std::ranges::equal(read_file(file), plugin);
-  });
-} catch (const std::runtime_error&) {
-  return false;
-}
-
 bool is_compiler_chosen() { return !environment("HALO_CXX").empty(); }
 
 std::string usual_compiler() {

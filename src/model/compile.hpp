@@ -28,9 +28,6 @@ std::filesystem::path cache_folder();
 /// Makes the cache if need be. Throws BadInput if it cannot be written, or if another user could write there.
 ScratchFolder scratch_in_cache();
 
-/// Whether the cache has this very plug-in, so that this user has had it built.
-bool is_in_cache(ByteView plugin);
-
 /// Whether $HALO_CXX is set.
 bool is_compiler_chosen();
 

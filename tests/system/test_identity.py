@@ -37,9 +37,14 @@ class Request:
     step: int = 2
     frames: str = "every=2"
 
+    @property
+    def changes_the_past(self):
+        return self.model.startswith("edited/")
+
     def words(self, files, step=None):
         words = [files / self.model, "--from", files / self.origin, "--from-step", step or self.step]
         words += [f"--set={setting}" for setting in self.settings] + ["--frames", self.frames]
+        words += ["--from-here"] * self.changes_the_past
         return words + ([] if self.seed is None else ["--seed", self.seed])
 
 
@@ -103,6 +108,7 @@ def test_python_returns_an_earlier_run_only_if_it_is_the_same(files, run_dir, mo
                 model=files / request.model,
                 seed=request.seed,
                 step=request.step,
+                from_here=request.changes_the_past,
                 steps=4,
                 frames=frames,
                 threads=1,

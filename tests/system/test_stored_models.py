@@ -104,7 +104,7 @@ def test_after_an_edit_the_user_must_say_which_model_is_meant(tmp_path, run_dir)
     for command in (going_on, anew, ["resume", run_dir, "--steps=4"]):
         assert f"{tmp_path}/gain.hpp changed after the run began" in halo(*command, code=2).errors
     assert "gain.hpp differs" in halo("resume", run_dir, "--steps=4", "--model", source, code=2).errors
-    assert digest_of(*going_on, source) != unedited
+    assert digest_of(*going_on, source, "--from-here") != unedited
     assert digest_of(*going_on, "--stored-model") == unedited
     assert digest_of("resume", run_dir, "--steps=4", "--stored-model") == unedited
     halo("resume", run_dir)  # No step is left to make.
@@ -217,7 +217,7 @@ def test_a_field_may_be_made_visible(tmp_path, run_dir):
         write(tmp_path / f"{gain}.cpp", text.replace("HALO_PRIVATE(value)", f"int age = 7; {fields}"))
     run(Scenario(tmp_path / "1.cpp", 2), run_dir / "1", "--keep=1")
     words = ["--from", run_dir / "1", "--from-step=1", "--steps=2", "--threads=1", "--dir", run_dir / "2"]
-    halo("run", tmp_path / "2.cpp", *words)
+    halo("run", tmp_path / "2.cpp", *words, "--from-here")
     assert "value is 2 in the first and 3" in halo("diff", run_dir / "1", run_dir / "2", code=1).output
 
 

@@ -348,27 +348,6 @@ def test_the_origin_of_an_arm_may_itself_be_a_branch(change, ruled, tmp_path):
             assert f"self.step() is {at}" in branch(origin, "dose=10", f"at={at}", code=2).errors
 
 
-def edited_rule(folder, dose=1, pace=1, **parts):
-    rule = f"if (self->age == 2) self->drug += {dose}; ++self->age; self.move_by(self.jitter(0.1 * {pace}));"
-    return write_model(folder, **AGEING | {"rule": rule} | parts)
-
-
-def test_a_dose_that_is_edited_in_a_rule_is_not_missed(run_dir, tmp_path):
-    run(Scenario(edited_rule(tmp_path / "first"), 6), run_dir, "--keep", 1)
-    raised, faster = edited_rule(tmp_path / "raised", dose=10), edited_rule(tmp_path / "faster", pace=2)
-    refused = branch(run_dir, more=[raised], code=2).errors
-    assert "the edit is not seen" in refused and "self.step() is 2" in refused
-    whole = reference(Scenario(raised, 12)).done["digest"]
-    assert branch(run_dir, more=[raised, "--from-step", 1]).done["digest"] == whole
-    assert branch(run_dir, more=[faster]).done["digest"] != branch(run_dir).done["digest"]
-
-    # The origin's code is run only if this user has built it. Otherwise the edit must not have acted.
-    stranger = {"HALO_CACHE": str(tmp_path / "another cache")}
-    halo("reference", raised, "--from", run_dir, "--from-step=1", "--steps=12", env=stranger)
-    asked = halo("reference", raised, "--from", run_dir, "--steps=12", env=stranger, code=2)
-    assert "not at hand" in asked.errors
-
-
 def test_a_past_that_is_gone_is_asked_about_only_for_a_change_with_no_other_use(run_dir, tmp_path):
     """Only the imported cell has had the rule's dose. More cells come in step 100, if `cells` says so."""
     names = {"dose": 1, "wander": 0, "cells": 0, "at": 100, "toxin": 1, "potency": 1}

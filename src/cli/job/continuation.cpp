@@ -281,7 +281,7 @@ Submission begin_again(ScenarioOptions asked, const JobFolder& start, EventPrint
   asked.model.model = kept_model(start);
   asked.model.given = {.settings = settings_of(began)};
   asked.seed = began.seed();
-  asked.past_treatments = asked.other_compiler = true;  // The first start has settled those.
+  asked.from_here = asked.other_compiler = true;  // The first start has settled those.
   if (!first_state_in(asked).empty()) asked.from_step = began.first_step();
   if (fs::is_regular_file(asked.from)) asked.from_run = began.job_origin().run();
   Submission submission = asked.prepare(printer);
@@ -305,7 +305,7 @@ ScenarioOptions going_on_from(const fs::path& archive, uint64_t steps) {
   ScenarioOptions rest;
   rest.from = archive;
   rest.stored_model = true;
-  rest.past_treatments = true;  // This is no branch, even if the model is built again.
+  rest.from_here = true;  // This is no branch, even if the model is built again.
   rest.steps = steps;
   return rest;
 }

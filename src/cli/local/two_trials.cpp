@@ -53,11 +53,11 @@ class WindowTrial {
   }
 
   /// Makes a step, after which the agents outside `acting` are gone, and sums up all that has come of it.
-  std::pair<Digest, uint64_t> step(const Box& acting, bool with_observables) {
+  std::pair<Digest, uint64_t> step(const Box& acting) {
     allow_step_of(agents());
     reference_.step_within({acting});
     std::vector<double> numbers{reference_.ended() ? 1.0 : 0.0};
-    if (with_observables) std::ranges::copy(reference_.observations().numbers(), std::back_inserter(numbers));
+    std::ranges::copy(reference_.observations().numbers(), std::back_inserter(numbers));
     for (uint32_t grid = 0; grid < world_.grids.size(); ++grid) {
       for_each_voxel(voxels_in(world_, grid, window_), [&](Voxel voxel) {
         const auto [given, taken] = reference_.take_deposits(grid, voxel);
@@ -99,8 +99,7 @@ bool differ_in_window(const ModelChange& change, const TrialStart& start, const 
   for (double margin = sight; steps > 0 && ours.agents() <= most_agents; --steps) {
     const Box acting = shrunk_where_cut(window, domain, sheds ? margin : 0);
     if (acting.empty()) break;
-    if (ours.step(acting, change.counts_observables) != theirs.step(acting, change.counts_observables))
-      return true;
+    if (ours.step(acting) != theirs.step(acting)) return true;
     margin += sight + 2 * domain.longest_move();
   }
   return false;
@@ -145,7 +144,7 @@ std::optional<bool> StepsToCome::whole_shows_effect(const ModelChange& change, u
              !(both.ours.has_met_ending() && step > 2 * whole_->step)) {
         both.step_towards(last_step);
         if (both.agreement.has_parted || both.ours.has_met_ending() != both.theirs.has_met_ending() ||
-            (change.counts_observables && both.ours.observed != both.theirs.observed))
+            both.ours.observed != both.theirs.observed)
           return "differs";
       }
       return "same";

@@ -35,7 +35,6 @@ class TwoTrials {
 /// A model with and without one change. They are loaded only in a trial's process.
 struct ModelChange {
   std::function<ModelPtr()> with, without;
-  bool counts_observables = true;  ///< otherwise only a state or an ending shows its effect
 };
 
 /// The steps that would follow a saved state. One that is too large for this machine is tried in windows,

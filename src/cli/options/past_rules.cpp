@@ -13,17 +13,17 @@
 #include "model/load.hpp"
 #include "model/parameters.hpp"
 #include "model/plain_build.hpp"
-#include "model/resolve.hpp"
-#include "model/sources.hpp"
 #include "output/import/import.hpp"
 #include "output/late_salt.hpp"
 #include "output/observables.hpp"
 #include "output/tables/table.hpp"
+#include "reference/reference.hpp"
 
 namespace halo::cli {
 namespace {
 
-constexpr uint64_t most_updates_of_a_cluster = uint64_t{1} << 32;
+/// Of agents and voxels. It counts work and not time, so that a fast machine and a slow one agree.
+constexpr uint64_t most_updates_of_a_proof = 50'000'000;
 
 /// For a plug-in without marks. Only a source that names none of the accessors is known not to call them.
 bool may_name_clock(const stored::Source& source) {
@@ -56,9 +56,17 @@ class PastOfBranch {
       : branching_(branching), room_(room), end_(branching.state.id.step) {
     SavedRun& origin = *branching.origin;
     count_updates(origin);
-    // What one machine has computed, one machine can compute again.
-    if (!room.holds(1) || (updates_ > most_updates_of_a_cluster && !origin.definition().share_machines()))
-      return;
+    if (declares_outside_calls(branching.run.plugin)) {
+      obstacle_ = "the model declares outside calls, so halo runs no step of it on trial";
+    } else if (updates_ > most_updates_of_a_proof) {
+      obstacle_ = fmt::format(
+          "to compute the past again would take {} million updates, and halo spends at most {} million on "
+          "that",
+          (updates_ + 999'999) / 1'000'000, most_updates_of_a_proof / 1'000'000);
+    } else if (!room.holds(end_ == 0 ? 3 : 1)) {  // The reference makes a first state, and takes more.
+      obstacle_ = "the past does not fit in this machine's memory";
+    }
+    if (!obstacle_.empty()) return;
     own_start_.emplace(TrialStart{seed_of(origin.definition())});
     first_ = beginning_of(branching.origin, branching.own.model);
     root_ = root_of(origin);
@@ -68,6 +76,16 @@ class PastOfBranch {
   }
 
   uint64_t updates() const { return own_start_ ? updates_ : 0; }
+  /// Why the past cannot be computed here at all. Empty if it can.
+  const std::string& obstacle() const { return obstacle_; }
+  /// For a trial that has shown neither likeness nor difference.
+  std::string why_unknown() const {
+    return obstacle_.empty() ? "it cannot compute the origin's past again" : obstacle_;
+  }
+
+  /// Whether `own` comes from its own first state to the branch's. A first state that the origin was given
+  /// will not do: the origin's code has filled its gaps, or has made all of it. Call this apart.
+  bool is_made_by(const ModelPtr& own) const { return own_start_ && arrives(own, *own_start_); }
 
   /// Whether `own`, which has the branch's code, makes the origin's past. `control` stands for the origin's
   /// model, and is null if that is not at hand. Call this apart.
@@ -139,15 +157,27 @@ class PastOfBranch {
     } catch (const std::runtime_error&) {
       updates_ = end_ * room_.updates_in_step(branching_.state.agents);
     }
+    updates_ = std::max(updates_, room_.updates_in_step(branching_.state.agents));
   }
 
   /// Whether `own` comes from step 0 to the branch's first state. That takes only one trial.
   bool arrives(const ModelPtr& own, const TrialStart& start) const try {
     const World& saved = branching_.control.model->world;
-    Trial trial(own, start, room_);
-    trial.most_updates = updates_ + updates_always_tried;
     Digest digest = digest_of(saved, {.globals = branching_.control.globals});
-    trial.step_to(end_, [&](const ChunkView& chunk) { digest += digest_as_saved(saved, own->world, chunk); });
+    const auto add = [&](ChunkView chunk) {
+      chunk.globals = {};
+      digest += digest_as_saved(saved, own->world, chunk);
+    };
+    if (end_ == 0) {  // A trial shows only the states that it has stepped to.
+      allow_step_of(updates_);
+      Reference first(own, start.seed);
+      first.generate(/*agents=*/true, branching_.state.agents);
+      add(first.state());
+    } else {
+      Trial trial(own, start, room_);
+      trial.most_updates = updates_ + updates_always_tried;
+      trial.step_to(end_, add);
+    }
     return digest == branching_.state.digest;
   } catch (const std::runtime_error&) {
     return false;
@@ -156,16 +186,17 @@ class PastOfBranch {
   const Branching& branching_;
   const TrialRoom& room_;
   uint64_t end_, updates_ = 0;
-  std::optional<TrialStart> own_start_;  ///< nothing if the past is too large to try
+  std::string obstacle_;
+  std::optional<TrialStart> own_start_;  ///< nothing if there is an obstacle
   std::optional<TrialStart> first_;      ///< the origin's, if it is held
   std::optional<stored::Root> root_;
 };
 
 void tell_of_long_trial(const PastOfBranch& past, EventPrinter& printer) {
-  if (past.updates() < 16 * updates_always_tried) return;
+  if (past.updates() < updates_always_tried) return;
   printer.note(
       "Computing the steps before the branch again, to be sure that it misses no treatment. "
-      "--past-treatments leaves that out.");
+      "--from-here leaves that out.");
 }
 
 Agreement agreement_apart(const PastOfBranch& past, const ModelChange& change) {
@@ -176,50 +207,56 @@ Agreement agreement_apart(const PastOfBranch& past, const ModelChange& change) {
   return answer ? Agreement{std::stoull(answer->substr(1)), answer->front() == '1'} : Agreement{};
 }
 
-/// Whether two plug-ins are one program, as after an edit of a comment.
-bool has_same_machine_code(ByteView one, ByteView other) {
-  return std::ranges::all_of(std::array{".text", ".rodata", ".data", ".data.rel.ro", ".rela.dyn", ".dynstr"},
-                             [&](const char* name) {
-                               return std::ranges::equal(section_in(one, name).value_or(Bytes()),
-                                                         section_in(other, name).value_or(Bytes()));
-                             });
+bool holds_apart(const std::function<bool()>& claim) {
+  return try_apart([&] { return claim() ? "yes" : "no"; }) == "yes";
 }
 
-/// How many words, numbers and signs an edit has replaced, one for one. Nothing for any other edit.
-std::optional<size_t> count_replaced_words(const stored::Source& then, const stored::Source& now) {
-  if (then.files_size() != now.files_size() || options_of(then) != options_of(now)) return std::nullopt;
-  const auto words_in = [](const stored::File& file) {
-    static const std::regex word(R"(//[^\n"]{0,999}\n|[0-9.]{1,99}[eE][-+]\w{1,9}|[\w.]{1,999}|\S)");
-    const std::string& text = file.content();
-    std::vector<std::string> words(std::sregex_token_iterator(text.begin(), text.end(), word), {});
-    std::erase_if(words, [](const std::string& one) { return one.starts_with("//"); });
-    return words;
-  };
-  size_t count = 0;
-  for (int index = 0; index < then.files_size(); ++index) {
-    if (then.files(index).checksum() == now.files(index).checksum()) continue;
-    const std::vector<std::string> before = words_in(then.files(index)), after = words_in(now.files(index));
-    if (before.size() != after.size() || before.empty()) return std::nullopt;
-    for (size_t at = 0; at < before.size(); ++at) count += before[at] != after[at] ? 1 : 0;
+[[noreturn]] void ask_about_past(const std::string& doubt, uint64_t step) {
+  throw BadInput(fmt::format(
+      "{}. If the change is meant to hold only from step {} on, {}. Otherwise {}run the "
+      "model without --from",
+      doubt, step, give_from_here, step == 0 ? "" : "branch from an earlier step with --from-step, or "));
+}
+
+/// An edit may be many changes, of which one that acts in the branch hides another that is over. So no
+/// effect in the branch counts for it. `edited` loads the branch's model.
+void require_origins_past(const Branching& branching, const TrialRoom& room,
+                          const std::function<ModelPtr()>& edited, EventPrinter& printer) {
+  const PastOfBranch past(branching, room);
+  tell_of_long_trial(past, printer);
+  if (holds_apart([&] { return past.is_made_by(edited()); })) return;
+  const uint64_t step = branching.state.id.step;
+  const std::string why =
+      !past.obstacle().empty() ? past.obstacle()
+      : step == 0              ? "its own first state is not the origin's, which this branch would take"
+                  : fmt::format("run from step 0, it does not arrive at the origin's step {}", step);
+  ask_about_past(fmt::format("the model has been edited, and halo cannot rule out that the edit is meant for "
+                             "what came before the branch: {}",
+                             why),
+                 step);
+}
+
+/// For new values of a model whose rules may have acted by the clock.
+void require_same_steps(const Branching& branching, const TrialRoom& room, EventPrinter& printer) {
+  const PastOfBranch past(branching, room);
+  tell_of_long_trial(past, printer);
+  const auto control = [&] { return branching.control.has_functions ? branching.control.model : nullptr; };
+  const Agreement known = agreement_apart(past, {[&] { return branching.own.model; }, control});
+  const uint64_t step = branching.state.id.step;
+  if (known.last_state == step) return;
+  if (known.has_parted) {
+    ask_about_past(
+        fmt::format(
+            "the new values would have changed the past, perhaps as early as when self.step() is {}. "
+            "A rule reads the clock, so halo cannot rule out that they are for a dose that is over, in which "
+            "case the branch would not get its treatment",
+            known.last_state),
+        step);
   }
-  return count;
-}
-
-/// The origin's plug-in, if that can stand beside the branch's in a trial. To name a model is how a user
-/// avoids running a stranger's, so it must be halo's own, or one that this user has built.
-std::optional<Bytes> plugin_before_edit(const Branching& branching) {
-  const Bytes& model = branching.origin->stored_model();
-  const stored::Description description = description_of_run(model);
-  const auto key = [](const GlobalValue& value) { return std::tuple(value.type, value.index, value.step); };
-  if (!difference_in_shape(branching.control.model->world, branching.own.model->world).empty() ||
-      !std::ranges::equal(branching.control.globals, branching.own.globals, {}, key, key))
-    return std::nullopt;
-  if (const std::string& name = description.source().shipped();
-      std::ranges::count(shipped_models(), name) != 0)
-    return read_file(resolve_model(name).plugin);
-  if (!is_for_this_release(description) || declares_outside_calls(model) || !is_in_cache(plugin_in(model)))
-    return std::nullopt;
-  return Bytes(plugin_in(model));
+  ask_about_past(fmt::format("a rule reads the clock, and halo cannot rule out that the new values are for a "
+                             "dose that is over: {}",
+                             past.why_unknown()),
+                 step);
 }
 
 /// For rules that read no clock. Such a rule can still give a dose by an agent's own state, as by its age.
@@ -248,52 +285,31 @@ class SpentChanges {
   void check_parameters() {
     Settings idle;
     for (const Settings::value_type& old : old_values_) {
-      const auto check = [&](const ModelChange& change) {
-        return is_idle_but_not_spent(fmt::format("the new '{}'", old.first), change,
-                                     [&] { return is_only_switched_off(old.first); });
-      };
-      if (!check({[&] { return branching_.own.model; }, loader({old})})) continue;
+      if (!is_idle_but_not_spent(old.first, {[&] { return branching_.own.model; }, loader({old})})) continue;
       const auto with_new_value = loader(idle);
       idle.insert(old);
-      if (idle.size() > 1) check({with_new_value, loader(idle)});
+      if (idle.size() > 1) is_idle_but_not_spent(old.first, {with_new_value, loader(idle)});
     }
   }
 
-  /// It is tried with the origin's values.
-  void check_edit() {
-    const std::optional<Bytes> plugin = plugin_before_edit(branching_);
-    if (!plugin && step_ == 0) return;
-    if (!plugin) {
-      const Agreement past = agreement_in_past({loader(old_values_), [] { return nullptr; }});
-      if (past.last_state == step_) return;
-      refuse_missed_dose("the origin's code is not at hand to compare the edit with, which perhaps",
-                         past.last_state, step_, /*is_certain=*/false);
-    }
-    const auto before = [&] {
-      return load_model(*plugin, settings_of(branching_.origin->definition()), old_datasets());
-    };
-    const auto has_other_use = [&] {
-      return is_only_of_defaults(*plugin) || acts_soon({loader(old_values_), before});
-    };
-    is_idle_but_not_spent("the edit", {loader(old_values_), before, /*counts_observables=*/false},
-                          has_other_use);
-  }
+  /// The branch's code, with the origin's values.
+  std::function<ModelPtr()> edit_alone() const { return loader(old_values_); }
 
  private:
-  /// False if the change is seen to act, and throws BadInput if it may be spent. `has_other_use` is asked
-  /// only if the past cannot tell.
-  bool is_idle_but_not_spent(const std::string& what, const ModelChange& change,
-                             const std::function<bool()>& has_other_use) {
+  /// False if the change of that parameter is seen to act, and throws BadInput if it may be spent.
+  bool is_idle_but_not_spent(const std::string& name, const ModelChange& change) {
+    const std::string what = fmt::format("the new '{}'", name);
     if (step_ == 0) return is_idle_but_not_in_first_state(what, change);
     if (acts_soon(change)) return false;  // as most do, which spares the past
     const Agreement past = agreement_in_past(change);
     if (past.last_state == step_ || (!past.has_parted && shapes_treatment(change))) return true;
     if (acts_later(change)) return false;
-    if (!past.has_parted && has_other_use()) return true;
-    refuse_missed_dose(
-        fmt::format("{} is not seen to change anything in the branch, {}", what,
-                    past.has_parted ? "and" : "whose past cannot be computed again here. Perhaps it"),
-        past.last_state, step_, past.has_parted);
+    if (!past.has_parted && is_only_switched_off(name)) return true;
+    const std::string idle = what + " is not seen to change anything in the branch, and";
+    if (past.has_parted) refuse_missed_dose(idle, past.last_state, step_);
+    ask_about_past(fmt::format("{} halo cannot rule out that it is for a dose that is over: {}", idle,
+                               past_->why_unknown()),
+                   step_);
   }
 
   /// The same for a branch from step 0, whose whole past is the making of that state.
@@ -304,26 +320,9 @@ class SpentChanges {
     };
     if (!holds_apart(differs)) return true;
     if (acts_later(change)) return false;
-    throw BadInput(fmt::format(
-        "{} is seen to change only the model's own first state, and this branch would take its origin's. Run "
-        "the model without --from. If the origin's first state is meant, give --past-treatments",
-        what));
-  }
-
-  /// Whether each word that the edit has replaced is accounted for by a default that has changed.
-  bool is_only_of_defaults(ByteView plugin_before) const {
-    return holds_apart([&] {
-      const ByteView plugin = branching_.run.plugin;
-      const ModelPtr then = load_model(plugin_before, {}), now = load_model(plugin, {});
-      if (!std::ranges::equal(then->parameters, now->parameters, {}, &detail::Parameter::name,
-                              &detail::Parameter::name))
-        return false;
-      size_t changed = 0;
-      for (size_t index = 0; index < now->parameters.size(); ++index)
-        changed += value_text(then->parameters[index]) != value_text(now->parameters[index]) ? 1 : 0;
-      const stored::Source source = description_of_run(branching_.origin->stored_model()).source();
-      return changed != 0 && changed == count_replaced_words(source, description_of_run(plugin).source());
-    });
+    ask_about_past(
+        what + " is seen to change only the model's own first state, and this branch would take its origin's",
+        0);
   }
 
   Datasets old_datasets() const { return datasets_in(branching_.origin->stored_model()); }
@@ -345,18 +344,15 @@ class SpentChanges {
 
   /// One window that goes far costs less than all that go a short way.
   bool acts_soon(const ModelChange& change) {
-    return acts(change, room_.holds(3) ? step_ + step_ / 8 + 1 : last_step(), UINT64_MAX);
+    return acts(change, room_.holds(3) ? step_ + step_ / 8 + 1 : last_step(), most_updates_of_a_proof / 4);
   }
 
   /// A slow process gets as long to show again as it has had, even in a short branch.
-  bool acts_later(const ModelChange& change) {
-    return acts(change, last_step(), 16 * updates_always_tried + (past_ ? 2 * past_->updates() : 0));
-  }
+  bool acts_later(const ModelChange& change) { return acts(change, last_step(), most_updates_of_a_proof); }
 
   uint64_t last_step() const { return std::max(branching_.run.definition.steps(), 2 * step_ + 1); }
 
   Agreement agreement_in_past(const ModelChange& change) {
-    if (!may_try_) return {};
     if (!past_) tell_of_long_trial(past_.emplace(branching_, room_), printer_);
     return agreement_apart(*past_, change);
   }
@@ -387,10 +383,6 @@ class SpentChanges {
     });
   }
 
-  static bool holds_apart(const std::function<bool()>& claim) {
-    return try_apart([&] { return claim() ? "yes" : "no"; }) == "yes";
-  }
-
   const Branching& branching_;
   const TrialRoom& room_;
   EventPrinter& printer_;
@@ -414,6 +406,16 @@ std::optional<stored::Root> root_of(SavedRun& run) {
   return root;
 }
 
+bool has_same_machine_code(ByteView one, ByteView other) {
+  const auto is_same = [&](const char* name) {
+    return std::ranges::equal(section_in(one, name).value_or(Bytes()),
+                              section_in(other, name).value_or(Bytes()));
+  };
+  return section_in(one, ".text") &&
+         std::ranges::all_of(std::array{".text", ".rodata", ".data", ".data.rel.ro", ".rela.dyn", ".dynstr"},
+                             is_same);
+}
+
 void refuse_past_rules(const Branching& branching, EventPrinter& printer) {
   const Submission& run = branching.run;
   SavedRun& origin = *branching.origin;
@@ -422,27 +424,15 @@ void refuse_past_rules(const Branching& branching, EventPrinter& printer) {
   if (step != 0 &&
       (may_have_read_clock(run.plugin, branching.own, step) ||
        (branching.is_edited && may_have_read_clock(origin.stored_model(), branching.control, step)))) {
-    Agreement known;
-    if (!declares_outside_calls(run.plugin)) {  // Its rules might write to a file.
-      const PastOfBranch past(branching, room);
-      tell_of_long_trial(past, printer);
-      const auto control = [&] {
-        return branching.control.has_functions ? branching.control.model : nullptr;
-      };
-      known = agreement_apart(past, {[&] { return branching.own.model; }, control});
-    }
-    if (known.last_state < step)
-      refuse_missed_dose("a rule reads the clock, and perhaps", known.last_state, step, /*is_certain=*/false);
-    return;
+    if (!branching.is_edited) return require_same_steps(branching, room, printer);
+    return require_origins_past(
+        branching, room, [&] { return branching.own.model; }, printer);
   }
   const Settings changed = changed_values(RunIdentity(origin.stored_model(), origin.definition()),
                                           RunIdentity(run.plugin, run.definition));
-  const bool has_edit =
-      branching.is_edited && !has_same_machine_code(plugin_in(origin.stored_model()), plugin_in(run.plugin));
-  if (changed.empty() && !has_edit) return;
   SpentChanges changes(branching, room, changed, printer);
+  if (branching.is_edited) require_origins_past(branching, room, changes.edit_alone(), printer);
   changes.check_parameters();
-  if (has_edit) changes.check_edit();
 }
 
 }  // namespace halo::cli

@@ -1,8 +1,8 @@
 // Finds a branch that may start too late for a treatment that a rule gives.
 //
-// If a rule may have acted by the clock, as with `if (self.fires(wound))`, the branch's own model must be
-// shown to make the origin's past. Otherwise each changed parameter, and an edit, must be shown to act in
-// the branch, or not to have acted before. See journal/past-treatments.md.
+// An edited model must be shown to make the origin's past. So must new values, if a rule may have acted by
+// the clock, as with `if (self.fires(wound))`. Otherwise each changed parameter must be shown to act in the
+// branch, or not to have acted before. The origin's plug-in is never run. See journal/past-treatments.md.
 #pragma once
 
 #include "cli/event_printer.hpp"
@@ -22,6 +22,9 @@ struct Branching {
   bool is_edited = false;  ///< the origin is known to have had other code
   MachineShare share;
 };
+
+/// Whether two plug-ins are one program, as after an edit of a comment.
+bool has_same_machine_code(ByteView one, ByteView other);
 
 /// Throws BadInput.
 void refuse_past_rules(const Branching& branching, EventPrinter& printer);

@@ -338,10 +338,11 @@ void refuse_missed_dose(const std::string& giver, uint64_t step, uint64_t first_
   throw BadInput(fmt::format(
       "{3}: {0} acts when self.step() is {1}, and the branch starts at step {2}. Branch from step {1} or "
       "earlier with --from-step, or give the treatment later. If the branch is meant to differ only from its "
-      "first step on, give --past-treatments",
+      "first step on, {4}",
       giver, step, first_step,
       is_certain ? "this branch would not get its treatment in full"
-                 : "halo cannot rule out that this branch would not get its treatment in full"));
+                 : "halo cannot rule out that this branch would not get its treatment in full",
+      give_from_here));
 }
 
 void refuse_past_treatment(const Arm& branch, const Arm& origin, const BranchPoint& point) {

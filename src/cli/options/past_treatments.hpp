@@ -6,6 +6,7 @@
 #pragma once
 
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "agents/chunk.hpp"
@@ -37,6 +38,9 @@ bool differ_in_treatments(const ModelPtr& one, const ModelPtr& other, const Bran
 /// Whether they are seen to make different first states. It holds neither. Of a vast one it tries only a
 /// part.
 bool differ_in_first_state(const Model& one, const Model& other, uint64_t seed, uint64_t agents);
+
+/// How each refusal of a branch names the user's word.
+inline constexpr std::string_view give_from_here = "give --from-here (also named --past-treatments)";
 
 /// Throws BadInput. `giver` acts in `step`, before the branch's `first_step`.
 [[noreturn]] void refuse_missed_dose(const std::string& giver, uint64_t step, uint64_t first_step,

@@ -168,13 +168,17 @@ void check_treatments(const Submission& branch, const std::shared_ptr<SavedRun>&
                       const Likeness& likeness, const Manifest& state, const Import& import,
                       MachineShare share, EventPrinter& printer) {
   SavedRun& origin = *opened;
-  if (likeness.is_same() || (state.id.step == 0 && !origin.definition().import_hash().empty())) return;
+  if (likeness.is_same()) return;
   const Settings settings = settings_of(origin.definition());
   const auto differs_in = [&](RunIdentity::Part part) {
     return std::ranges::count(likeness.differences, part, &Likeness::Difference::part) != 0;
   };
-  const bool has_same_code = !differs_in(RunIdentity::Part::code);
+  const bool has_same_code =
+      !differs_in(RunIdentity::Part::code) ||
+      has_same_machine_code(plugin_in(origin.stored_model()), plugin_in(branch.plugin));
   if (has_same_code && !differs_in(RunIdentity::Part::values)) return;
+  const bool is_edited = !has_same_code && likeness.differences.front().is_certain;
+  if (!is_edited && state.id.step == 0 && !root_of(origin)) return;  // No `populate` has made that state.
   // A copy, so that a trial is never the first caller of a static of the model that runs.
   const Arm own{load_model(branch.plugin, settings_of(branch.definition)), import.globals};
   const ModelPtr model = has_same_code
@@ -185,7 +189,6 @@ void check_treatments(const Submission& branch, const std::shared_ptr<SavedRun>&
                           .step = state.id.step,
                           .last_step = branch.definition.steps()};
   refuse_past_treatment(own, control, point);
-  const bool is_edited = !has_same_code && likeness.differences.front().is_certain;
   // A named model that cannot be compared is the origin's on the user's word, unless its parameters say
   // otherwise.
   const bool has_other_parameters = RunIdentity(origin.stored_model(), origin.definition()).values !=
@@ -261,8 +264,8 @@ void ScenarioOptions::add_to(CLI::App& command) {
       ->excludes("model")
       ->group(start);
   command
-      .add_flag("--past-treatments", past_treatments,
-                "With --from: branch even if the only treatments that differ are over by then")
+      .add_flag("--from-here,--past-treatments", from_here,
+                "With --from: the changes hold from that step on, whatever they would have done before it")
       ->needs("--from")
       ->group(start);
   add_other_compiler_flag(command, other_compiler);
@@ -316,7 +319,7 @@ Submission ScenarioOptions::prepare(EventPrinter& printer, Purpose purpose, Mach
     submission.continues_origin = likeness.is_same() && !origin->definition().has_passed_ending();
     inherit_respelt(*this, submission, *origin);
     if (built) try_on_saved_steps(origin, submission.plugin, state.id.step, share, printer);
-    if (!past_treatments) check_treatments(submission, origin, likeness, state, import, share, printer);
+    if (!from_here) check_treatments(submission, origin, likeness, state, import, share, printer);
     if (import.saved_state) import.saved_state->is_on_nodes = from_own_cluster;
     const bool branches = likeness.is_different() || began_as_branch_at(origin->definition(), state.id.step);
     start_from(std::move(import), state.id.step, branches, submission, printer);

@@ -23,11 +23,11 @@ struct ScenarioOptions {
   std::string from;         ///< or a run whose saved step is that
   uint64_t from_run = 0;    ///< of a cluster's runs; 0 for the latest
   std::optional<uint64_t> from_step;
-  bool as_is = false;            ///< `import_path` need not be one whole export
-  bool stored_model = false;     ///< that run's own model is meant, even if its source has been edited
-  bool past_treatments = false;  ///< a branch may differ from that run in treatments that are over
-  bool other_compiler = false;   ///< that run's model may be built by clang++ in place of g++, or the reverse
-  bool without_past = false;     ///< that run's observables are left out if they cannot be stored
+  bool as_is = false;           ///< `import_path` need not be one whole export
+  bool stored_model = false;    ///< that run's own model is meant, even if its source has been edited
+  bool from_here = false;       ///< a branch's changes are not meant for the steps before it
+  bool other_compiler = false;  ///< that run's model may be built by clang++ in place of g++, or the reverse
+  bool without_past = false;    ///< that run's observables are left out if they cannot be stored
   /// `from` is the cluster that is given the run, which will itself refuse if another run may be meant.
   bool from_own_cluster = false;
   std::vector<Address> from_via;  ///< this and the next: as in ClusterOptions, if `from` is a cluster

@@ -22,7 +22,9 @@ def case():
     second = model("colony.cpp", "second.cpp", edit={'"growth", growth': '"late_growth", growth'})
     whys = []
     for way in ([], ["--set=growth=default"]):
-        branch = attempt("run", second, "--from=origin", *way, "--steps=20", "--threads=1", "--dir=branch")
+        branch = attempt(
+            "run", second, "--from=origin", "--from-here", *way, "--steps=20", "--threads=1", "--dir=branch"
+        )
         if branch.code == 0:
             return False, "the branch runs"
         whys.append(branch.why)

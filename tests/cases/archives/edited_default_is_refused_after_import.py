@@ -1,10 +1,9 @@
-"""The origin is an archive of a run that began with an import. An edit changes only the default of a
-parameter that acts in every step. The branch is refused, though the same value passes with `--set`.
+"""The origin is an archive of a run that began with an import.
+An edit changes only the default of a parameter that acts in every step. No past can prove that edit harmless,
+so halo asks. The branch is refused even with the user's word, or is not the one that `--set` gives.
 
 Class: broken promise (a sound branch is refused)
-Promise: archives.md: without the past, a branch passes if "each change is seen to act in the branch"
-Cause: SpentChanges::check_edit (past_rules.cpp) tries the edit with the origin's values. That takes all of it
-  back, so it is idle, and the past cannot be computed.
+Promise: archives.md: an edited model that is not proved to make its origin's past needs `--from-here`
 """
 
 from _common import CONTROL, attempt, main, model, must
@@ -16,9 +15,15 @@ def case():
     must("export", "first", "--format=hdf5", "--out=cells.h5")
     must("run", source, *short, "--import=cells.h5", "--dir=run")
     must("archive", "run", "--out=origin")
+    words = ("--from=origin", "--steps=12", "--json")
+    right = must("reference", "--set=growth=0.07", *words).done["digest"]
     edited = model("colony.cpp", edit={"growth = 0.05": "growth = 0.07"})
-    arm = attempt("reference", "--set=growth=0.07" if CONTROL else edited, "--from=origin", "--steps=12")
-    return arm.code != 0, f"the arm with a faster growth exits with {arm.code}: {arm.why}"
+    if not CONTROL and "--from-here" not in attempt("reference", edited, *words).err:
+        return True, "the edit is not asked about"
+    arm = attempt("reference", edited, "--from-here", *words)
+    if arm.code != 0:
+        return True, f"the arm with a faster growth exits with {arm.code}: {arm.why}"
+    return arm.done["digest"] != right, f"the arm gives {arm.done['digest']}, and --set gives {right}"
 
 
 main(case)

@@ -16,7 +16,8 @@ def case():
     edited = model(
         "colony.cpp", "second.cpp" if CONTROL else None, edit=ENDING | {"+= growth": "+= 2 * growth"}
     )
-    branch = attempt("run", edited, "--from=origin", "--steps=30", "--threads=1", "--dir=branch", "--json")
+    words = ("--from=origin", "--from-here", "--steps=30", "--threads=1", "--dir=branch", "--json")
+    branch = attempt("run", edited, *words)
     if branch.code != 0:
         return True, f"the branch is refused: {branch.why}"
     return branch.done[

@@ -15,7 +15,7 @@ def case():
     Path("plain.cpp").write_text(text)
     Path("slower.cpp").write_text(text.replace("speed = 0.5", "speed = 0.25"))
     halo("run", "plain.cpp", "--seed=1", "--steps=10", "--threads=1", "--dir=origin")
-    run_job(*([] if CONTROL else ["slower.cpp"]), "--from=origin", "--steps=20")
+    run_job(*([] if CONTROL else ["slower.cpp", "--from-here"]), "--from=origin", "--steps=20")
     job = run_job("--from=origin", "--steps=30", code=None)
     if job.code == 2 and not CONTROL and archives()[-1] == 20:
         return f"ok: refused: {job.last_words}"
