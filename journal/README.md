@@ -89,6 +89,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [arrivals.md](arrivals.md) | Knowing, with no barrier, that every migrant, ghost and letter is in | Superseded in part: [moves](moves.md) |
 | [halo-codec.md](halo-codec.md) | Ghosts as bit-packed differences from the last step | Superseded: [ghost-columns](ghost-columns.md) |
 | [transport.md](transport.md) | Asio over TCP against UCX | Current |
+| [parts-of-an-epoch.md](parts-of-an-epoch.md) | An epoch is a step planner, a tracker of saves and a roster | Current |
 | [plans-and-reports.md](plans-and-reports.md) | Plans go down a tree and reports up, and how far nodes may run ahead | Current |
 | [balancing.md](balancing.md) | Moving the regions' boundaries only when the gain repays the move | Superseded: [calm-balancer](calm-balancer.md) |
 | [scaling.md](scaling.md) | What limited each size of real cluster, and the wrong guess about jitter | Superseded in part: [slack](slack.md) |

@@ -150,7 +150,8 @@ void RunScheduler::supervise() {
   }
   if (!goes_on()) return;
   if (epoch_->fault()) return fault(context_.services.name, wire::FaultReport(*epoch_->fault()));
-  const bool held_up = lister_ || job_->commit_taken(*epoch_) || (goes_on() && epoch_->is_holding());
+  const bool held_up =
+      lister_ || job_->commit_taken(*epoch_) || (goes_on() && epoch_->planner().is_resting());
   if (goes_on() &&
       stall_watch_.is_stalled(*epoch_, context_.membership, context_.services.loop.now(), held_up))
     fault(context_.services.name, unexplained_fault("all nodes were waiting"));
@@ -169,7 +170,7 @@ void RunScheduler::faulty(const Member& member) {
 }
 
 void RunScheduler::broken(const Address& peer) {
-  if (epoch_ && epoch_->sends_to(peer)) fault(context_.services.name, broken_link_to(peer));
+  if (epoch_ && epoch_->roster().sends_to(peer)) fault(context_.services.name, broken_link_to(peer));
 }
 
 void RunScheduler::fault(const std::string& reporter, const wire::FaultReport& report) {

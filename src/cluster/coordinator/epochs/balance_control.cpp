@@ -64,7 +64,7 @@ void BalanceControl::add_random_layouts(uint64_t from_step, uint64_t through_ste
 
 void BalanceControl::add_to(wire::Plan& plan, uint64_t from_step, uint64_t final_step, double step_seconds) {
   const uint64_t through_step = plan.through_step();
-  if (random_every_ != 0 && !held_ && !is_resizing()) add_random_layouts(from_step, through_step);
+  if (random_every_ != 0 && !frozen_ && !is_resizing()) add_random_layouts(from_step, through_step);
   for (const LayoutChange& change : std::exchange(unsent_, {})) {
     wire::Plan::LayoutChange& sent = *plan.add_layouts();
     sent.set_step(change.first_step);
@@ -144,10 +144,10 @@ void BalanceControl::review_resize(const LoadReport& load_report) {
 
 Advice BalanceControl::advise(const LoadReport& load_report, uint64_t planned_step) {
   const Layout planned = topology_->by_place(path_.last());
-  if (!resize_ && !held_ && random_every_ == 0) return balancer_.advise(planned, load_report);
+  if (!resize_ && !frozen_ && random_every_ == 0) return balancer_.advise(planned, load_report);
   has_resized_ |= resize_.has_value();
   // A leg is planned only if the next load report would come too late for it to follow on from the last.
-  const bool is_due = resize_ && !held_ && path_.last_step() < planned_step + load_report.steps;
+  const bool is_due = resize_ && !frozen_ && path_.last_step() < planned_step + load_report.steps;
   return balancer_.advise_resize(planned, load_report, is_due ? &*resize_ : nullptr);
 }
 

@@ -33,8 +33,8 @@ class BalanceControl {
 
   /// It goes out with the next plan.
   void change(LayoutChange change);
-  /// While held, it plans no further change of layout.
-  void hold(bool held) { held_ = held; }
+  /// While frozen, it plans no further change of layout.
+  void freeze(bool frozen) { frozen_ = frozen; }
   /// Where the changes that have been planned lead, and the step in which they end.
   const Layout& last_layout() const { return path_.last(); }
   uint64_t last_step() const { return path_.last_step(); }
@@ -44,7 +44,6 @@ class BalanceControl {
   void vacate(std::set<NodeIndex> nodes) { leaving_ = std::move(nodes); }
   /// See Resize::hurry.
   void hurry(bool hurried) { hurried_ = hurried; }
-  const std::set<NodeIndex>& leaving() const { return leaving_; }
   /// Whether nodes have begun to join or leave, at any time in the epoch.
   bool has_resized() const { return has_resized_; }
   /// Whether leaving nodes keep their space for now, because the others lack the memory.
@@ -87,7 +86,7 @@ class BalanceControl {
   std::optional<Resize> resize_;            ///< until a load report shows the state after it
   std::optional<uint64_t> first_leg_step_;  ///< of the latest
   std::set<NodeIndex> leaving_;
-  bool held_ = false, hurried_ = false, lacks_room_ = false, has_resized_ = false;
+  bool frozen_ = false, hurried_ = false, lacks_room_ = false, has_resized_ = false;
   LayoutPath path_;
   std::shared_ptr<const Layout> noted_;
   std::vector<LayoutChange> unsent_;

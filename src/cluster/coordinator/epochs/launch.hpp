@@ -80,8 +80,8 @@ Team team_of(const std::vector<std::string>& names, const Membership& membership
 /// Up to `last_step`, a step is allowed only when all nodes have reached the one before.
 struct SingleSteps {
   uint64_t last_step = 0;
-  Duration hold{};  ///< before that step; if there is any, the state is saved first
-  std::string hold_reason;
+  Duration rest{};  ///< before that step; if there is any, the state is saved first
+  std::string rest_reason;
 };
 
 struct Launch {
@@ -101,7 +101,7 @@ struct Launch {
   bool only_maps = false, maps_next_state = false;  ///< these and the next two: see shortages.hpp
   std::shared_ptr<const Layout> next_layout;        ///< of the second state, or null
   std::optional<uint64_t> pause_step;
-  bool awaits_room = false;  ///< see Epoch::awaits_room
+  bool awaits_room = false;  ///< see SaveTracker::awaits_room
   bool follows_failed_save = false;
   double share_of_forecast = 1;          ///< see SaveSchedule
   std::string lack;                      ///< why the state does not fit, if it does not

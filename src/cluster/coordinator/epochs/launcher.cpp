@@ -56,18 +56,6 @@ void begin_epoch(Metadata& metadata, const Sessions& nodes) {
   metadata.set_epoch_nodes(nodes.size());
 }
 
-wire::FaultReport passing_fault(const std::string& text) {
-  wire::FaultReport report;
-  report.set_text(text);
-  return report;
-}
-
-wire::FaultReport unexplained_fault(const std::string& text) {
-  wire::FaultReport report = passing_fault(text);
-  report.set_kind(wire::FaultReport::UNEXPLAINED);
-  return report;
-}
-
 wire::FaultReport broken_link_to(const Address& peer) {
   wire::FaultReport report = passing_fault(fmt::format("the link from the coordinator to {} broke", peer));
   report.set_kind(wire::FaultReport::BROKEN_LINK);

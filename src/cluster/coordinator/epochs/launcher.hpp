@@ -12,6 +12,7 @@
 #include <optional>
 #include <set>
 
+#include "cluster/coordinator/epochs/fault_reports.hpp"
 #include "cluster/coordinator/epochs/model_supply.hpp"
 #include "cluster/coordinator/epochs/relay.hpp"
 #include "cluster/coordinator/epochs/vanishings.hpp"
@@ -29,8 +30,6 @@ void set_states(Registry& registry, const std::vector<const Member*>& members, N
 /// An edit of the metadata, which fences every earlier epoch.
 void begin_epoch(Metadata& metadata, const Sessions& nodes);
 /// One that the next epoch may well not have.
-wire::FaultReport passing_fault(const std::string& text);
-wire::FaultReport unexplained_fault(const std::string& text);
 wire::FaultReport broken_link_to(const Address& peer);
 
 class Launcher {

@@ -41,7 +41,7 @@ void Resizer::look_at_worker_set(const RunMetadata& run, Epoch& epoch, const Ses
     launcher_.expect_equal_boxes(nodes);
   const WorkerSet worker_set = launcher_.worker_set(run);
   newcomers_.clear();
-  const std::vector<std::string> names = epoch.node_names();
+  const std::vector<std::string> names = epoch.roster().names();
   const std::set<std::string> stepping(names.begin(), names.end());
   std::set<std::string> leaving = stepping;
   for (const Member* member : worker_set.nodes) {
@@ -66,17 +66,17 @@ void Resizer::look_at_worker_set(const RunMetadata& run, Epoch& epoch, const Ses
 bool Resizer::admit(const RunMetadata& run, Epoch& epoch, Sessions& nodes) {
   const std::vector<std::string> ready = ready_newcomers(run);
   // Nodes that arrive together join together. But a later arrival does not put off those that are expected.
-  epoch.expect_newcomers(!ready.empty() && (epoch.expects_newcomers() || membership_.settled()));
+  epoch.expect_newcomers(!ready.empty() && (epoch.roster().expects_newcomers() || membership_.settled()));
   if (!epoch.can_add_nodes()) return false;
 
-  std::vector<std::string> names = epoch.node_names();
+  std::vector<std::string> names = epoch.roster().names();
   for (const std::string& name : ready) {
     names.push_back(name);
     nodes.insert(newcomers_.extract(name));
     launcher_.note_work(*membership_.find(name));
   }
   change_to(names, run, epoch);
-  services_.log("from step {}, epoch {} is on {} nodes, with {}", epoch.topology().first_step(),
+  services_.log("from step {}, epoch {} is on {} nodes, with {}", epoch.roster().topology()->first_step(),
                 epoch.number(), names.size(), fmt::join(ready, ", "));
   return true;
 }
@@ -85,13 +85,13 @@ bool Resizer::admit(const RunMetadata& run, Epoch& epoch, Sessions& nodes) {
 void Resizer::retire(const RunMetadata& run, Epoch& epoch) {
   const std::vector<std::string> vacated = epoch.vacated_nodes();
   if (vacated.empty() || !epoch.has_rows_of(vacated)) return;
-  std::vector<std::string> names = epoch.node_names();
+  std::vector<std::string> names = epoch.roster().names();
   for (const std::string& name : vacated) {
     std::swap(*std::ranges::find(names, name), names.back());
     names.pop_back();
   }
   change_to(names, run, epoch);
-  services_.log("from step {}, epoch {} is on {} nodes, without {}", epoch.topology().first_step(),
+  services_.log("from step {}, epoch {} is on {} nodes, without {}", epoch.roster().topology()->first_step(),
                 epoch.number(), names.size(), fmt::join(vacated, ", "));
 }
 

@@ -95,8 +95,8 @@ VanishingWatch::Finding VanishingWatch::consider(const Metadata& metadata, const
   const std::string purpose =
       fmt::format("to tell whether the model is the reason why nodes {} were lost", names_in(vanishings));
   if (latest.is_exact()) {
-    finding.single_steps->hold = rest_after(*part);
-    finding.single_steps->hold_reason = fmt::format("holding still for {:.0f} s before step {}, {}",
+    finding.single_steps->rest = rest_after(*part);
+    finding.single_steps->rest_reason = fmt::format("holding still for {:.0f} s before step {}, {}",
                                                     seconds_of(rest_after(*part)), latest.step(), purpose);
   }
   if (!rest_ || rest_->epoch != metadata.epoch()) {

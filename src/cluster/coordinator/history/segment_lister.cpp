@@ -14,13 +14,13 @@ std::optional<uint64_t> first_step_to_record(const RunMetadata& run, uint64_t st
 SegmentLister::SegmentLister(const Services& services, ReplicaIndex& index, const Epoch& epoch,
                              StoredState state, std::function<void()> changed)
     : index_(index),
-      redundancy_(epoch.redundancy()),
-      room_(room_on(*epoch.replicas())),
+      redundancy_(epoch.saves().redundancy()),
+      room_(room_on(*epoch.saves().replicas())),
       state_(std::move(state)) {
   if (!state_.recorded || state_.recorded->shards.empty()) return;
   index.credit(state_.recorded->shards, services.loop.now());
-  writer_.emplace(services, index, *state_.recorded, Ownership(), epoch.replicas(), epoch.redundancy(),
-                  std::move(changed));
+  writer_.emplace(services, index, *state_.recorded, Ownership(), epoch.saves().replicas(),
+                  epoch.saves().redundancy(), std::move(changed));
 }
 
 std::optional<StoredState> SegmentLister::advance(Registry& registry) {

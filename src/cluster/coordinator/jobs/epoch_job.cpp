@@ -30,8 +30,9 @@ void EpochJob::note_fault(const Epoch& epoch, const std::string& reporter, const
   }
   if (report.kind() == wire::FaultReport::NOT_SAVED) {
     const std::optional<SaveId> segment = last_segment_of(run());
-    const uint64_t rows_bytes = segment ? replica_index_.bytes_of(*segment) * epoch.redundancy().copies : 0;
-    launcher_.note_failed_save(epoch.save_bytes() + rows_bytes);
+    const uint64_t rows_bytes =
+        segment ? replica_index_.bytes_of(*segment) * epoch.saves().redundancy().copies : 0;
+    launcher_.note_failed_save(epoch.saves().bytes() + rows_bytes);
   }
   launcher_.note_fault(control_.nodes(), reporter, report);
 }
@@ -50,7 +51,8 @@ bool EpochJob::end_if_held_up_by_draining_nodes(const Epoch& epoch) {
   std::vector<const Member*> awaited = nodes_in_setup();
   const Duration now = services_.loop.now();
   const auto can_go = [&](const Member* member) {
-    return member->leaving && !(epoch.vacates(member->name()) && launcher_.needs_draining_nodes(run()));
+    return member->leaving &&
+           !(epoch.roster().is_leaving(member->name()) && launcher_.needs_draining_nodes(run()));
   };
   const bool waits = !awaited.empty() && std::ranges::all_of(awaited, can_go);
   awaits_draining_nodes_since_ =
@@ -68,7 +70,7 @@ bool EpochJob::end_if_held_up_by_draining_nodes(const Epoch& epoch) {
 
 bool EpochJob::end_if_halted(Epoch& epoch, uint64_t step) {
   if (!epoch.shortage()) launcher_.note_fit();
-  if (!epoch.halts_at(step) && step < run().definition().steps()) return false;
+  if (!epoch.planner().halts_at(step) && step < run().definition().steps()) return false;
   if (epoch.shortage()) launcher_.note_shortage(run(), *epoch.shortage(), epoch.has_resized());
   control_.end_epoch();
   return true;

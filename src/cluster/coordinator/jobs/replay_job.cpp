@@ -379,9 +379,9 @@ void ReplayJob::note_fault(const Epoch& epoch, const std::string& reporter, cons
   EpochJob::note_fault(epoch, reporter, report);
   if (report.kind() == wire::FaultReport::CRASH) fatal_ = report.text();
   // The state that it goes on from takes room too.
-  const Redundancy redundancy = epoch.redundancy();
+  const Redundancy redundancy = epoch.saves().redundancy();
   if (report.kind() == wire::FaultReport::NOT_SAVED &&
-      !disks_.takes(2 * epoch.save_bytes() / redundancy.copies, redundancy))
+      !disks_.takes(2 * epoch.saves().bytes() / redundancy.copies, redundancy))
     reconciler_.make_room();
 }
 

@@ -191,9 +191,9 @@ void RunJob::take(Epoch& epoch, StoredState state) {
     return after_save(step);
   }
   add_costs(state.pages.costs, delays_);
-  const bool is_last = state.ends_run || step == definition.steps() || epoch.halts_at(step);
+  const bool is_last = state.ends_run || step == definition.steps() || epoch.planner().halts_at(step);
   announcer_.emplace(services_, replica_index_, registry_.metadata(), std::move(state), is_last,
-                     epoch.replicas(), epoch.redundancy(), changed_);
+                     epoch.saves().replicas(), epoch.saves().redundancy(), changed_);
 }
 
 void RunJob::take_recomputed(Epoch& epoch, StoredState state) {
@@ -215,7 +215,7 @@ void RunJob::take_recomputed(Epoch& epoch, StoredState state) {
   }
   recomputed_ = state.manifest.id;
   manifest_writer_.emplace(services_, replica_index_, std::move(state.manifest), std::move(state.ownership),
-                           epoch.replicas(), epoch.redundancy(), changed_, run());
+                           epoch.saves().replicas(), epoch.saves().redundancy(), changed_, run());
 }
 
 void RunJob::commit_recomputed() {
@@ -263,10 +263,10 @@ bool RunJob::commit_taken(Epoch& epoch) {
 void RunJob::commit_event(Epoch& epoch) {
   if (!announcer_->failure().empty()) return control_.fault(announcer_->failure());
   const uint64_t step = announcer_->step();
-  const bool halted = epoch.halts_at(step);
+  const bool halted = epoch.planner().halts_at(step);
   // The next save must fit too, even if the state has doubled by then.
   const Manifest& save = announcer_->manifest();
-  const bool has_room = disks_.takes(2 * save.bytes(), epoch.redundancy(), save.id);
+  const bool has_room = disks_.takes(2 * save.bytes(), epoch.saves().redundancy(), save.id);
   const auto edit = [&](Metadata& metadata) {
     if (!has_room) drop_previous_saves(metadata, disks_.runs_with_previous_saves());
     RunMetadata& run = latest_run(metadata);
@@ -359,8 +359,9 @@ void RunJob::note_fault(const Epoch& epoch, const std::string& reporter, const w
     return;
   }
   save_failed_ |= report.kind() == wire::FaultReport::NOT_SAVED;
-  const Redundancy redundancy = epoch.redundancy();
-  const bool has_room = save_failed_ && disks_.takes(2 * epoch.save_bytes() / redundancy.copies, redundancy);
+  const Redundancy redundancy = epoch.saves().redundancy();
+  const bool has_room =
+      save_failed_ && disks_.takes(2 * epoch.saves().bytes() / redundancy.copies, redundancy);
   // If the disks did not look full, no later look at them shows that the trouble is over.
   if (save_failed_) save_failed_at_ = has_room ? Duration::max() : services_.loop.now();
   if (!unannounced_checkpoint_ ||
@@ -380,7 +381,7 @@ void RunJob::note_fault(const Epoch& epoch, const std::string& reporter, const w
 void RunJob::epoch_ends(const Epoch& epoch) {
   if (!idle_since_) idle_since_ = epoch.last_step_time();
   orderly_ |= epoch.map() != nullptr;
-  share_of_forecast_ = epoch.schedule().share_of_forecast();
+  share_of_forecast_ = epoch.saves().schedule().share_of_forecast();
   announcer_.reset();
   resizer_.reset();
   manifest_writer_.reset();

@@ -33,7 +33,8 @@ class RunJob final : public EpochJob {
   std::optional<uint64_t> step() const { return epoch() ? epoch()->reached_step() : std::nullopt; }
   /// Why the run is not stepping, unless that will pass in a moment.
   const std::string& waiting() const {
-    return epoch() && epoch()->is_holding() ? epoch()->hold_reason() : waiting_;
+    return epoch() && epoch()->planner().is_resting() ? epoch()->planner().single_steps().rest_reason
+                                                      : waiting_;
   }
   /// The same, or else a save that has long held the steps up.
   std::string reason() const;

@@ -26,7 +26,7 @@ void RunJob::watch_members(Epoch& epoch) {
 /// To hand its region over would take such a node tens of steps, all at its own pace.
 bool RunJob::is_held_up_by_slow_node(const Epoch& epoch) {
   const auto holds_up = [&](const Suspect& suspect) {
-    return membership_.suspects().is_sentenced(suspect) && epoch.vacates(suspect.name) &&
+    return membership_.suspects().is_sentenced(suspect) && epoch.roster().is_leaving(suspect.name) &&
            membership_.find(suspect.name)->status().agents() != 0;
   };
   return epoch.reached_step() >= last_saved_step(run()) &&

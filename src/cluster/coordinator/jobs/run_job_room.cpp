@@ -23,7 +23,7 @@ bool RunJob::makes_room() {
 bool RunJob::makes_room(Epoch& epoch) {
   const Duration now = services_.loop.now();
   if (now < next_look_at_room_ || !epoch.reached_step()) return false;
-  next_look_at_room_ = now + (epoch.awaits_room() ? tick_period / 2 : room_period);
+  next_look_at_room_ = now + (epoch.saves().awaits_room() ? tick_period / 2 : room_period);
   // Disks may have less room than they say. The rest grows, so that failing checkpoints cannot keep the run
   // from its next announced step.
   const Duration rest = rest_after_failed_save * (1 << 2 * std::min(forgotten_failures_, 10));
@@ -32,8 +32,8 @@ bool RunJob::makes_room(Epoch& epoch) {
     ++forgotten_failures_;
     failed_saves_ = 0;  // The stored checkpoint is not to give way to another.
   }
-  const Redundancy redundancy = epoch.redundancy();
-  if (disks_.earlier_runs_are_in_the_way(epoch.save_bytes() / redundancy.copies, redundancy)) {
+  const Redundancy redundancy = epoch.saves().redundancy();
+  if (disks_.earlier_runs_are_in_the_way(epoch.saves().bytes() / redundancy.copies, redundancy)) {
     services_.log("earlier runs give up the save before their last, to make room");
     give_up_previous_saves(/*except_run=*/run().id());
     return true;
@@ -42,7 +42,7 @@ bool RunJob::makes_room(Epoch& epoch) {
     return now >= making_way_until_ ||
            !std::ranges::binary_search(replica_index_.stored_states(save.run), save);
   });
-  if (!epoch.awaits_room() || !making_way_.empty()) return false;
+  if (!epoch.saves().awaits_room() || !making_way_.empty()) return false;
   // The shards of a save that has failed take the room that this try needs, also those that no node lists.
   const auto has_failed = [&](const SaveId& save) {
     return save.step > epoch.first_step() && save.step >= progress_of(run()) &&

@@ -1,0 +1,78 @@
+#include "cluster/coordinator/epochs/roster.hpp"
+
+#include "balance/proposals.hpp"
+
+namespace halo {
+
+Roster::Roster(TopologyPtr topology, const std::vector<Capacity>& capacities)
+    : topology_(std::move(topology)), memory_budget_(memory_of(capacities)) {}
+
+const Topology& Roster::topology_at(uint64_t step) const {
+  return step < topology_->first_step() ? *earlier_ : *topology_;
+}
+
+std::vector<std::string> Roster::names() const {
+  std::vector<std::string> names;
+  for (const NodeIndex node : topology_->nodes()) names.push_back(topology_->replica_of(node).name);
+  return names;
+}
+
+bool Roster::sends_to(const Address& node) const {
+  const auto is_child_in = [&](const Topology& tree) {
+    return std::ranges::any_of(tree.children_of(std::nullopt),
+                               [&](NodeIndex child) { return tree.replica_of(child).address == node; });
+  };
+  return is_child_in(*topology_) || (earlier_ && is_child_in(*earlier_));
+}
+
+void Roster::set_leaving(const std::set<std::string>& names) {
+  std::set<NodeIndex> nodes;
+  for (const NodeIndex node : topology_->nodes()) {
+    if (names.contains(topology_->replica_of(node).name)) nodes.insert(node);
+  }
+  // A node that had no space may get some while it is not leaving, and record again.
+  if (nodes != leaving_) vacated_.clear();
+  leaving_ = std::move(nodes);
+}
+
+bool Roster::is_leaving(const std::string& name) const {
+  const std::optional<NodeIndex> node = topology_->find(name);
+  return node && leaving_.contains(*node);
+}
+
+NodeIndex Roster::first_staying() const {
+  return *std::ranges::find_if(topology_->nodes(),
+                               [this](NodeIndex node) { return !leaving_.contains(node); });
+}
+
+std::vector<uint32_t> Roster::places_without_copies() const {
+  std::vector<uint32_t> places;
+  for (const NodeIndex node : leaving_) places.push_back(topology_->place_of(node));
+  if (topology_->size() - places.size() < topology_->copies()) places.clear();
+  return places;
+}
+
+void Roster::note_vacated(const std::vector<std::string>& names, uint64_t step) {
+  if (std::exchange(vacated_, names) != names) vacated_step_ = step;
+}
+
+void Roster::change(uint64_t first_step, const Team& team) {
+  const auto nodes = static_cast<uint32_t>(team.capacities.size());
+  earlier_ = topology_;
+  topology_ = std::make_shared<const Topology>(
+      earlier_->followed_by(first_step, nodes, team.replicas, team.redundancy.copies));
+  memory_budget_ = memory_of(team.capacities);
+  std::erase_if(leaving_, [this](NodeIndex node) { return !topology_->has(node); });
+  vacated_.clear();
+}
+
+Replicas Roster::finish_change() {
+  Replicas departed;
+  for (const NodeIndex node : earlier_->nodes()) {
+    if (!topology_->has(node)) departed.push_back(earlier_->replica_of(node));
+  }
+  earlier_.reset();
+  return departed;
+}
+
+}  // namespace halo

@@ -1,0 +1,208 @@
+#include "cluster/coordinator/epochs/save_tracker.hpp"
+
+namespace halo {
+
+SaveTracker::SaveTracker(const RunMetadata& run, uint64_t epoch, const Launch& launch, const Roster& roster,
+                         uint64_t most_steps_between)
+    : roster_(roster),
+      run_(run.id()),
+      epoch_(epoch),
+      most_steps_between_(most_steps_between),
+      shares_machines_(launch.redundancy.share_machines),
+      names_interval_(run.definition().has_save_every()),
+      cost_(launch.capacities, roster.topology()->copies(), roster.topology()->is_on_one_machine()),
+      schedule_(run.definition(), launch.opening.announced_step,
+                FaultRate::of(run, launch.opening.pages.costs), launch.share_of_forecast),
+      stored_step_(launch.opening.step),
+      torn_off_step_(std::max(launch.opening.step, launch.opening.announced_step) -
+                     launch.opening.pages.told.ledger_size()),
+      replicas_(launch.replicas),
+      last_shards_(launch.last_saved),
+      awaits_room_(launch.awaits_room),
+      follows_failed_save_(launch.follows_failed_save),
+      records_from_(launch.records_from) {
+  if (launch.source) cost_.set_restored_bytes(launch.source->bytes());
+}
+
+Redundancy SaveTracker::redundancy() const {
+  return {(save_ ? save_->topology : roster_.topology())->copies(), shares_machines_};
+}
+
+uint64_t SaveTracker::bytes() const {
+  return static_cast<uint64_t>(cost_.bytes() * roster_.topology()->copies());
+}
+
+uint64_t SaveTracker::disk_room_bytes() const {
+  uint64_t room = 0;
+  for (const Replica& replica : *replicas_) {
+    if (!replica.leaving)
+      room += replica.free_bytes - std::min(replica.free_bytes, CheckpointSettings().reserve_bytes);
+  }
+  return room;
+}
+
+void SaveTracker::look_at_disks(const Membership& membership, double memory_bytes) {
+  auto replicas = std::make_shared<Replicas>(*replicas_);
+  for (Replica& replica : *replicas) {
+    const Member* member = membership.find(replica.name);
+    const Site* site = member ? membership.site(member->site) : nullptr;
+    replica.last_resort = site && site->last_resort;
+    replica.free_bytes = site && !site->is_over_quota ? site->free_bytes : 0;
+  }
+  replicas_ = replicas;
+
+  // Nodes that each choose their own replicas can fill one disk while another has room, and so fail again. So
+  // after a failure the plan names the places. With more room the save before the last is kept, and it
+  // matters more that the two share no pair.
+  places_.clear();
+  if (!follows_failed_save_ || has_ample_room()) return;
+  // The forecast may be far off, so the disks are loaded in proportion to their room.
+  const Topology& topology = *roster_.topology();
+  const double copy_bytes = static_cast<double>(std::min(disk_room_bytes(), 2 * bytes())) / topology.copies();
+  std::vector<uint64_t> part_bytes;
+  for (const std::string& name : roster_.names()) {
+    const Member* member = membership.find(name);
+    const auto reported = static_cast<double>(member ? member->status().memory_bytes() : 0);
+    part_bytes.push_back(
+        whole_bytes(copy_bytes * (reported > 0 ? reported / memory_bytes : 1.0 / topology.size())));
+  }
+  places_ = place_by_room(part_bytes, *with_draining_nodes(replicas_, roster_.places_without_copies()),
+                          {topology.copies(), shares_machines_});
+}
+
+bool SaveTracker::forgets_failed_save(const Membership& membership, double memory_bytes) {
+  if (!follows_failed_save_ || !names_interval_ || awaits_room_ || save_) return false;
+  look_at_disks(membership, memory_bytes);
+  follows_failed_save_ = !has_ample_room();
+  return !follows_failed_save_;
+}
+
+uint64_t SaveTracker::next_named_after(uint64_t step) const {
+  // The ledger's rows between two announced steps go into one blob, which a long interval would outgrow.
+  const uint64_t full_step = std::max(step + 1, torn_off_step_ + most_steps_between_);
+  return std::min(schedule_.next_after(step), full_step);
+}
+
+/// A checkpoint that fails ends the epoch, and so costs the very steps that it was to keep.
+bool SaveTracker::affords_unnamed() const {
+  return !names_interval_ || (!follows_failed_save_ && has_ample_room());
+}
+
+SaveKind SaveTracker::wanted(Duration time, double seconds_left) const {
+  if (roster_.newcomers_await_save(stored_step_)) return unnamed_kind();
+  if (schedule_.is_due(time, seconds_left) && affords_unnamed()) return unnamed_kind();
+  return roster_.vacated_await_save(stored_step_) ? SaveKind::checkpoint : SaveKind::none;
+}
+
+void SaveTracker::plan(wire::Plan& plan, uint64_t step, SaveKind kind, Duration time, double step_seconds) {
+  const std::vector<uint32_t> draining_nodes = roster_.places_without_copies();
+  save_ = Save{.step = step,
+               .kind = kind,
+               .topology = roster_.topology(),
+               .replicas = with_draining_nodes(replicas_, draining_nodes),
+               .globals_node = roster_.first_staying(),
+               .missing_parts = roster_.topology()->size()};
+  save_->state.manifest.id = {run_, step, epoch_};
+  save_->state.is_unannounced_checkpoint = kind == SaveKind::checkpoint;
+  for (const std::string& name : roster_.names()) {
+    save_->state.ownership.add_nodes(name);
+    save_->state.ownership.add_memory_bytes(0);
+  }
+  if (kind == SaveKind::announced) torn_off_step_ = std::max(torn_off_step_, step);
+  cost_.begin();
+
+  plan.add_snapshots(step);
+  plan.mutable_places()->Assign(places_.begin(), places_.end());
+  for (const uint32_t place : last_resorts_in(*replicas_)) plan.add_last_resorts(place);
+  wire::encode(pairs_in(last_shards_, *replicas_), *plan.mutable_used_pairs());
+  plan.set_save_seconds(schedule_.begin(time, step, step_seconds));
+  plan.set_globals_node(save_->globals_node);
+  plan.mutable_draining_nodes()->Assign(draining_nodes.begin(), draining_nodes.end());
+  if (records_from_ && *records_from_ <= step) plan_segment(plan);
+}
+
+/// See recording/recorder.hpp.
+void SaveTracker::plan_segment(wire::Plan& plan) {
+  save_->state.recorded = Manifest{{run_, *records_from_, epoch_, /*is_recording=*/true}};
+  plan.set_repeats_segment(repeatable_from_.has_value());
+  repeatable_from_ = save_->state.recorded_from = repeatable_from_.value_or(*records_from_);
+  records_from_ = save_->step + 1;
+}
+
+void SaveTracker::note(const wire::StepSum& sum, Duration now) {
+  cost_.note(sum);
+  schedule_.reached(now, cost_.forecast_seconds());
+}
+
+void SaveTracker::reach(Duration now, Ledger& ledger, const Layout& layout, bool ends_run) {
+  save_->stage = Save::Stage::reached;
+  save_->reached_at = now;
+  StoredState& state = save_->state;
+  state.ends_run = ends_run;
+  state.agents = ledger.agents();
+  state.pages = save_->kind == SaveKind::announced ? ledger.tear_off() : ledger.pages();
+  state.ownership.set_layout(string_of(save_->topology->by_place(layout).serialise()));
+}
+
+bool SaveTracker::add_part(const wire::Report::SavePart& part) {
+  const Manifest manifest = Manifest::parse(view_of(part.manifest()));
+  if (!save_ || save_->missing_parts == 0 || !save_->topology->has(part.node()) ||
+      manifest.id != save_->state.manifest.id) {
+    throw Corrupt("a node reported a save that was not planned");
+  }
+  if (std::optional<Manifest>& segment = save_->state.recorded) {
+    const Manifest recorded = Manifest::parse(view_of(part.recorded()));
+    if (recorded.id != segment->id) throw Corrupt("a node has recorded other steps than were planned");
+    segment->merge(recorded);
+    if (!part.holds_recorded()) repeatable_from_.reset();
+  }
+  save_->state.manifest.merge(manifest);
+  save_->state.ownership.set_memory_bytes(static_cast<int>(save_->topology->place_of(part.node())),
+                                          part.memory_bytes());
+  return --save_->missing_parts == 0;
+}
+
+bool SaveTracker::is_stored() const {
+  return save_ && save_->stage == Save::Stage::reached && save_->missing_parts == 0;
+}
+
+std::optional<wire::FaultReport> SaveTracker::check_stored() {
+  StoredState& state = save_->state;
+  state.copies = count_copies(state.manifest.shards, *replicas());
+  if (state.manifest.agents != state.agents) {
+    return fatal_fault(fmt::format("step {} has {} agents, but {} were saved", save_->step, state.agents,
+                                   state.manifest.agents));
+  }
+  if (state.copies.meets(redundancy())) return std::nullopt;
+  return passing_fault(fmt::format("step {} was stored with too few copies", save_->step));
+}
+
+StoredState SaveTracker::take_stored(Duration now) {
+  save_->stage = Save::Stage::taken;
+  StoredState& state = save_->state;
+  if (save_->kind == SaveKind::announced) last_shards_ = state.manifest.shards;
+  schedule_.ended(now, cost_.end());
+  CostSums& costs = state.pages.costs;
+  costs.set_saves(costs.saves() + 1);
+  costs.set_save_seconds(costs.save_seconds() + seconds_of(now - save_->reached_at));
+  costs.set_save_bytes(costs.save_bytes() + state.manifest.bytes());
+  return std::move(state);
+}
+
+void SaveTracker::release() {
+  if (save_) stored_step_ = save_->step;
+  save_.reset();
+}
+
+void SaveTracker::change_nodes(const Team& team) {
+  const Topology& topology = *roster_.topology();
+  replicas_ = topology.replicas();
+  places_.clear();
+  // A node that leaves takes its part of the last segment away, so a segment that repeated those steps would
+  // lack its rows.
+  const auto stays = [&](NodeIndex node) { return topology.has(node); };
+  if (!std::ranges::all_of(roster_.earlier()->nodes(), stays)) repeatable_from_.reset();
+  cost_.set_nodes(team.capacities, topology.copies(), topology.is_on_one_machine());
+}
+
+}  // namespace halo
