@@ -19,6 +19,8 @@ constexpr Duration least_patience = 3min;
 constexpr Duration quick_stop = 2s;
 constexpr Duration usual_stall = 1min;
 constexpr Duration stall_at_the_end = 10s;
+/// A scheduler's signal reaches all machines within this time.
+constexpr Duration spread_of_a_notice = 1min;
 constexpr int most_damaged_in_a_row = 3;
 constexpr std::string_view damage_text = "its archives keep being damaged";
 
@@ -171,6 +173,7 @@ std::vector<Task> Policy::decide(Duration now) {
   if (verdict_) return {};
   now_ = now;
   attempts_.begin_round(now, std::max(ending_ ? stall_at_the_end : usual_stall, 2 * longest_archive()));
+  judge_signals();
   judge_own_run();
   judge_clients_runs();
   judge_failures();
@@ -196,6 +199,21 @@ std::vector<Task> Policy::decide(Duration now) {
     give_up_if_exhausted(ending_->patience);
   }
   return verdict_ ? std::vector<Task>() : tasks;
+}
+
+/// A spot server that shuts down signals its task too. If that ended the job, no job on such servers would
+/// last. So a notice is a signal to most of the machines that are left, at about one time.
+void Policy::judge_signals() {
+  std::erase_if(signalled_at_,
+                [this](const auto& entry) { return now_ - entry.second > spread_of_a_notice; });
+  const auto is_left = [this](const auto& entry) {
+    return view_.machines.contains(entry.first) || !machines_.contains(entry.first);
+  };
+  const size_t left =
+      std::max(settings_.machines, machines_.size()) - machines_.size() + view_.machines.size();
+  if (std::cmp_less_equal(2 * std::ranges::count_if(signalled_at_, is_left), left)) return;
+  has_notice_ = true;
+  cut_short();
 }
 
 void Policy::judge_failures() {

@@ -28,6 +28,7 @@ class Policy {
     std::optional<Duration> period;
     /// How long an archive that must succeed is tried. Without it, for as long as its steps took to compute.
     std::optional<Duration> patience;
+    size_t machines = 0;  ///< on which the job has started a task
   };
 
   struct Verdict {
@@ -48,6 +49,9 @@ class Policy {
   void note_change() { fresh_from_ = attempts_.next_number(); }
   /// The job is to end before its run has. `why` is empty for a signal or the time limit.
   void cut_short(const std::string& why = "");
+  /// The job's task on that machine has had a signal which asks it to end. Slurm's first notice of a
+  /// preemption is such a signal to every task, and none to the job's own process.
+  void note_signal(const std::string& machine, Duration now) { signalled_at_[machine] = now; }
   /// From now on the job's own runs are archived as any other is.
   void note_lost_folder(const std::string& why);
 
@@ -60,6 +64,8 @@ class Policy {
   bool awaits(const Task& task) const { return attempts_.is_running(task.number); }
 
   bool is_ending() const { return ending_.has_value(); }
+  /// Whether the signals to its tasks have cut the job short.
+  bool has_notice() const { return has_notice_; }
   /// Why the job was cut short, if something went wrong.
   const std::string& trouble() const { return trouble_; }
   /// Whether the job's own run has been given up, and no other submitted since.
@@ -113,6 +119,7 @@ class Policy {
   void take_fallback(const Task& task, const Outcome& outcome);
   void settle_succeeded_runs();
 
+  void judge_signals();
   void judge_failures();
   void judge_kept_steps();
   void update_ending();
@@ -147,7 +154,8 @@ class Policy {
   std::map<std::optional<uint64_t>, int> fallbacks_;  ///< how many there have been, by their step
   std::string setback_, trouble_, failed_fallback_;
 
-  bool is_cut_ = false;
+  std::map<std::string, Duration> signalled_at_;  ///< by machine
+  bool has_notice_ = false, is_cut_ = false;
   std::optional<Ending> ending_;
   std::optional<Duration> last_archived_;
   Duration longest_write_{}, longest_check_{}, reading_of_kept_{};

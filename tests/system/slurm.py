@@ -38,9 +38,9 @@ PartitionName=all Nodes=ALL Default=YES
 class Slurm(contextlib.ExitStack):
     """Use it in `with`."""
 
-    def __init__(self, folder, hosts):
+    def __init__(self, folder, hosts, *settings):
         super().__init__()
-        self.folder, self.hosts = folder, hosts
+        self.folder, self.hosts, self.settings = folder, hosts, settings
         self.env = os.environ | {"SLURM_CONF": str(folder / "slurm.conf"), "LD_LIBRARY_PATH": str(PLUGINS)}
         self.env["PATH"] = f"{HALO.parent}:{UNPACKED}/usr/bin:{os.environ['PATH']}"
 
@@ -51,7 +51,7 @@ class Slurm(contextlib.ExitStack):
         names["spool"] = self.enter_context(tempfile.TemporaryDirectory())  # a socket's path must be short
         settings = SETTINGS.format(folder=folder, plugins=PLUGINS, port=free_port(), **names)
         nodes = [f"NodeName={host} NodeAddr={host} Port={free_port()} CPUs=2\n" for host in self.hosts]
-        (folder / "slurm.conf").write_text("".join(nodes) + settings)
+        (folder / "slurm.conf").write_text("".join(nodes) + settings + "\n".join(self.settings))
 
         self.command(PROGRAMS / "mungekey", f"--keyfile={folder}/key")
         files = [f"--{kind}-file={folder}/{kind}" for kind in ("key", "pid", "seed")]
@@ -67,7 +67,8 @@ class Slurm(contextlib.ExitStack):
         }
         self.callback(self._end_jobs)
         wait_until(
-            lambda: self.command("sinfo", "-h", "-o%T %D") == f"idle {len(self.hosts)}", "Slurm's nodes"
+            lambda: self.command("sinfo", "-h", "-pall", "-o%T %D") == f"idle {len(self.hosts)}",
+            "Slurm's nodes",
         )
 
     def _daemon(self, name, *arguments):
@@ -94,7 +95,7 @@ class Slurm(contextlib.ExitStack):
         self.command("scontrol", "update", f"NodeName={host}", "State=DOWN", "Reason=destroyed")
 
     def _end_jobs(self):
-        self.command("scancel", "--partition=all")
+        self.command("scancel", f"--user={getpass.getuser()}")
         self.wait_until_idle()
 
     def command(self, *words):

@@ -75,6 +75,60 @@ def test_a_requeued_slurm_job_archives_what_it_has_announced(run_dir, scratch, s
 
 
 @pytest.mark.long
+@pytest.mark.parametrize(
+    ("mode", "options", "own_script"),
+    [
+        ("CANCEL", [], None),
+        ("REQUEUE", [], None),
+        ("REQUEUE", [], 'halo job "$@"'),
+        ("REQUEUE", ["--signal=USR2"], None),
+        ("REQUEUE", ["--signal=B:USR1"], None),
+    ],
+)
+def test_a_preempted_slurm_job_archives_in_its_grace_time(run_dir, scratch, mode, options, own_script):
+    results, script = run_dir / "results", EXAMPLES / "job.sbatch"
+    if own_script:
+        (script := run_dir / "own.sbatch").write_text(f"#!/bin/bash\n{own_script}\necho over\n")
+    settings = ("KillWait=1", "PreemptType=preempt/partition_prio", f"PreemptMode={mode}")
+    cheap = "PartitionName=cheap Nodes=ALL PriorityTier=0 GraceTime=40"
+    with Slurm(
+        run_dir / "slurm", HOSTS, *settings, "SlurmctldParameters=preempt_send_user_signal", cheap
+    ) as slurm:
+        slurm.env |= {"HALO_PORT": str(free_port()), "HALO_SCRATCH": str(scratch)}
+        slurm.start()
+        words = (
+            script,
+            results,
+            *ENDLESS.arguments(),
+            "--save-every=100",
+            "--threads=1",
+            "--archive-every=9999",
+        )
+        job = slurm.command("sbatch", "--parsable", "--nodes=3", "--exclusive", "-pcheap", *options, *words)
+        output = slurm.folder / f"slurm-{job}.out"
+
+        def state():
+            return slurm.command("squeue", "-h", "-tall", "-j", job, "-o%T")
+
+        wait_until((results / "latest").exists, "the first archive")
+        first = step_of_right_archive(results / "latest")
+        announced = wait_until(lambda: (step := last_saved_in(output.read_text())) > first and step, "a save")
+        slurm.command("sbatch", "--nodes=3", "--exclusive", "--wrap=true")
+        wait_until(lambda: "waits for Slurm" in output.read_text(), "the last archive")
+        assert state() == "RUNNING"
+        assert step_of_right_archive(results / "latest") >= announced
+        assert list(scratch.iterdir()) == []
+        wait_until(lambda: state() not in ("RUNNING", "COMPLETING"), "the preemption")
+        assert state() == {"CANCEL": "PREEMPTED", "REQUEUE": "PENDING"}[mode]
+        if mode == "REQUEUE":
+            reached = step_of_right_archive(results / "latest")
+            # Slurm kills a job that starts again in the second in which it has ended.
+            slurm.command("scontrol", "update", f"JobId={job}", "StartTime=now+5")
+            wait_until(lambda: (results / "latest").readlink().name != f"step-{reached}", "the second start")
+            assert last_saved_in(output.read_text()) >= reached + 1
+
+
+@pytest.mark.long
 @pytest.mark.parametrize(("option", "state"), [("--requeue", "PENDING"), ("--no-requeue", "")])
 def test_a_slurm_job_does_not_step_on_unarchived_without_its_first_machine(
     run_dir, scratch, slurm, option, state

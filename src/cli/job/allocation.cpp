@@ -6,9 +6,11 @@
 #include <regex>
 #include <set>
 #include <sstream>
+#include <thread>
 
 #include "base/error.hpp"
 #include "cli/event_printer.hpp"
+#include "cli/job/interruption.hpp"
 #include "cli/local/machine.hpp"
 #include "platform/real/files.hpp"
 
@@ -18,7 +20,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr const char* hosts_file = "hosts";
-constexpr Duration asking_period = 5min;
+/// No signal tells of a preemption before the tasks have started, or if the user's script takes it.
+constexpr Duration asking_period = 30s;
 constexpr Duration pause_after_failure = 2s;
 constexpr Duration patience_with_slurm = 1min;
 /// Before the job ends by an older answer it asks again, but waits only briefly.
@@ -36,8 +39,10 @@ std::optional<Duration> duration_of(const std::string& text) {
   return part(1) * 24h + part(2) * 1h + part(3) * 1min + part(4) * 1s;
 }
 
-std::vector<std::string> question_about(const std::string& job, const std::string& format) {
-  return {"squeue", "--noheader", "--jobs", job, "-o", "%A " + format};
+/// Each field is given in full, and times in seconds.
+std::vector<std::string> question_about(const std::string& job, const std::vector<std::string>& fields) {
+  const std::string format = fmt::format("JobID: ,{}: ", fmt::join(fields, ": ,"));
+  return {"SLURM_TIME_FORMAT=%s", "squeue", "--noheader", "--jobs", job, "--Format", format};
 }
 
 /// What squeue has told of the job. Empty if it has failed.
@@ -131,7 +136,9 @@ void Allocation::requeue_if_first_machine_is_lost(const std::filesystem::path& f
   const std::string job = variable("SLURM_JOB_ID").value_or("");
   if (!folder.filename().string().starts_with(name_of_start(job, restarts()))) return;
   std::string name, state, first, list;
-  const Inquiry::Reply reply = Inquiry(question_about(job, "%i %T %B %N"), patience_with_slurm).await_reply();
+  const Inquiry::Reply reply =
+      Inquiry(question_about(job, {"JobArrayID", "State", "BatchHost", "NodeList"}), patience_with_slurm)
+          .await_reply();
   if (!(fields_in(reply, job) >> name >> state >> first >> list) || state != "RUNNING") return;
   const std::vector<std::string> at_first = lines_of_file(folder / hosts_file);
   const std::vector<std::string> left = host_names(list);
@@ -142,15 +149,19 @@ void Allocation::requeue_if_first_machine_is_lost(const std::filesystem::path& f
 
 void Allocation::ask_for_time_limit() try {
   asked_at_ = Clock::now();
-  inquiry_.emplace(question_about(timed_job_.value_or(""), "%L %l"), (failures_ + 1) * time_for_first_answer);
+  is_answer_doubted_ = false;
+  inquiry_.emplace(
+      question_about(timed_job_.value_or(""), {"TimeLeft", "TimeLimit", "State", "StartTime", "PreemptTime"}),
+      (failures_ + 1) * time_for_first_answer);
 } catch (const std::system_error&) {
   take_time_limit({});
 }
 
 /// A failure changes nothing of what is known.
 void Allocation::take_time_limit(const Inquiry::Reply& reply) {
-  std::string left, limit;
-  fields_in(reply, timed_job_.value_or("")) >> left >> limit;
+  std::string left, limit, state;
+  uint64_t started_at = 0, preempted_at = 0;  // a word such as N/A leaves 0
+  fields_in(reply, timed_job_.value_or("")) >> left >> limit >> state >> started_at >> preempted_at;
   // squeue says INVALID of a job that is past its limit.
   const std::optional<Duration> time = left == "INVALID" ? Duration{} : duration_of(left);
   if (!time && left != "UNLIMITED") {
@@ -159,6 +170,8 @@ void Allocation::take_time_limit(const Inquiry::Reply& reply) {
     return;
   }
   failures_ = 0;
+  // A job that has been requeued may still show the preemption of its earlier start.
+  is_preempted_ = state == "RUNNING" && preempted_at != 0 && preempted_at >= started_at;
   next_question_ = asked_at_ + asking_period;
   time_limit_ = duration_of(limit).value_or(Duration{});
   ends_at_ = time ? std::optional(asked_at_ + *time) : std::nullopt;
@@ -169,16 +182,37 @@ bool Allocation::is_end_near(Duration needed) const {
   return ends_at_ && Clock::now() + std::min(std::max(usual, needed), time_limit_ / 2) >= *ends_at_;
 }
 
-bool Allocation::is_time_to_end(Duration needed) {
-  if (!timed_job_) return false;
+void Allocation::take_reply_if_any() {
   if (const std::optional<Inquiry::Reply> reply = inquiry_ ? inquiry_->reply() : std::nullopt) {
     inquiry_.reset();
     take_time_limit(*reply);
   }
+}
+
+bool Allocation::is_time_to_end(Duration needed) {
+  if (!timed_job_) return false;
+  take_reply_if_any();
+  const Duration age = Clock::now() - asked_at_;
   const bool is_near = is_end_near(needed);
-  if (is_near ? Clock::now() - asked_at_ > fresh_answer : !inquiry_ && Clock::now() >= next_question_)
-    ask_for_time_limit();
-  return is_near && (!inquiry_ || Clock::now() - asked_at_ > time_for_last_answer);
+  const bool is_due = Clock::now() >= next_question_ || (is_answer_doubted_ && age > pause_after_failure);
+  if (is_near ? age > fresh_answer : !inquiry_ && is_due) ask_for_time_limit();
+  return is_preempted_ || (is_near && (!inquiry_ || Clock::now() - asked_at_ > time_for_last_answer));
+}
+
+void Allocation::await_preemption(const std::function<void()>& before_waiting) {
+  if (!timed_job_) return;
+  const int earlier_signals = cancellations();
+  const auto wait_while = [&](const auto& condition) {
+    for (; cancellations() == earlier_signals && condition(); std::this_thread::sleep_for(20ms)) {
+      take_reply_if_any();
+      if (!inquiry_ && Clock::now() >= next_question_) ask_for_time_limit();
+    }
+  };
+  ask_for_time_limit();
+  const Clock::time_point deadline = asked_at_ + time_for_first_answer;
+  wait_while([&] { return inquiry_ && Clock::now() < deadline; });
+  if (is_preempted_) before_waiting();
+  wait_while([&] { return is_preempted_; });
 }
 
 }  // namespace halo::cli

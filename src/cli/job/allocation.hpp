@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -38,11 +39,19 @@ class Allocation {
   static void requeue_if_first_machine_is_lost(const std::filesystem::path& folder);
 
   /// Whether the time limit leaves only what the last save and its archive need, which is at least
-  /// `needed`. Slurm is asked now and then, since a limit can be changed. This never waits for it.
+  /// `needed`, or the job is preempted. Slurm is asked now and then. This never waits for it.
   bool is_time_to_end(Duration needed);
+  /// What Slurm has last said may be out of date.
+  void ask_again() { is_answer_doubted_ = true; }
+  /// Whether Slurm has said that the job is in the grace time before its preemption.
+  bool is_preempted() const { return is_preempted_; }
+  /// If so, this calls `before_waiting`, and returns once Slurm ends the job. Slurm requeues a preempted job
+  /// only then: one that exits in its grace time counts as finished, and its run would never go on.
+  void await_preemption(const std::function<void()>& before_waiting);
 
  private:
   bool is_end_near(Duration needed) const;
+  void take_reply_if_any();
   void ask_for_time_limit();
   void take_time_limit(const Inquiry::Reply& reply);
 
@@ -54,6 +63,7 @@ class Allocation {
   Clock::time_point asked_at_, next_question_;
   std::optional<Clock::time_point> ends_at_;
   Duration time_limit_{};
+  bool is_answer_doubted_ = false, is_preempted_ = false;
   int failures_ = 0;  ///< in a row
 };
 

@@ -20,11 +20,14 @@ constexpr Duration measuring_period = 2s;
 constexpr Duration pause_after_failed_notice = 500ms;
 constexpr Duration time_for_last_events = 20s;
 
-job::Policy::Settings policy_for(const ArchiveTimes& times, std::optional<uint64_t> start) {
+job::Policy::Settings policy_for(const ArchiveTimes& times, std::optional<uint64_t> start, size_t machines) {
   const auto in_seconds = [](std::optional<uint64_t> count) {
     return count ? std::optional<Duration>(*count * 1s) : std::nullopt;
   };
-  return {.start = start, .period = in_seconds(times.period_s), .patience = in_seconds(times.patience_s)};
+  return {.start = start,
+          .period = in_seconds(times.period_s),
+          .patience = in_seconds(times.patience_s),
+          .machines = machines};
 }
 
 }  // namespace
@@ -55,7 +58,7 @@ BatchJob::BatchJob(const Archiver::Plan& archives, const ArchiveTimes& times, Al
       printer_(printer),
       place_{.cluster = archives.job.cluster_file(), .timeout_s = timeout_s},
       cluster_(archives.job, allocation, machines),
-      policy_(policy_for(times, archives.start)),
+      policy_(policy_for(times, archives.start, cluster_.addresses().size())),
       archiver_(std::make_shared<Archiver>(archives, cluster_.addresses())),
       told_note_(::open(archives.job.told_note().c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, only_owner)) {}
 
@@ -161,12 +164,22 @@ void BatchJob::heed_surroundings() {
     policy_.note_lost_folder(error.what());
   }
   if (cut_ != Interruption::none) return;
-  cut_ = interruption();
-  if (cut_ == Interruption::none && allocation_.is_time_to_end(policy_.time_to_end()))
-    cut_ = Interruption::time_is_up;
+  for (const auto& [machine, signal] : cluster_.new_signals()) {
+    policy_.note_signal(machine, now());
+    tasks_signal_ = signal;
+    allocation_.ask_again();
+  }
+  cut_ = reason_to_end();
   if (cut_ == Interruption::none) return;
   note("The job is ending. It saves and archives first.");
   policy_.cut_short();
+}
+
+Interruption BatchJob::reason_to_end() {
+  if (interruption() != Interruption::none) return interruption();
+  if (policy_.has_notice()) return tasks_signal_;
+  if (!allocation_.is_time_to_end(policy_.time_to_end())) return Interruption::none;
+  return allocation_.is_preempted() ? Interruption::cancelled : Interruption::time_is_up;
 }
 
 void BatchJob::collect_outcomes() {

@@ -60,6 +60,7 @@ class BatchJob {
   Duration now() const { return Clock::now() - began_; }
   void advance();
   void heed_surroundings();
+  Interruption reason_to_end();
   void collect_outcomes();
   void begin(const job::Task& task);
   void tell_failure(const job::Task& task, const std::string& text);
@@ -92,6 +93,7 @@ class BatchJob {
   uint64_t watched_run_ = 0;
   bool has_watch_ended_ = false;
   Interruption cut_ = Interruption::none;
+  Interruption tasks_signal_ = Interruption::none;  ///< the last of which one has told
 
   // What has been told.
   std::optional<uint64_t> told_step_;

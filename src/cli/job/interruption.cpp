@@ -1,22 +1,23 @@
 #include "cli/job/interruption.hpp"
 
 #include <atomic>
-#include <csignal>
 
 namespace halo::cli {
 namespace {
 
 std::atomic<Interruption> first = Interruption::none;
+std::atomic<int> cancelling_signals = 0;
 
 void note(int signal) {
   Interruption none = Interruption::none;
-  first.compare_exchange_strong(none, signal == SIGUSR1 ? Interruption::time_is_up : Interruption::cancelled);
+  first.compare_exchange_strong(none, meaning_of_signal(signal));
+  if (meaning_of_signal(signal) == Interruption::cancelled) ++cancelling_signals;
 }
 
 }  // namespace
 
 void catch_interruptions() {
-  for (const int signal : {SIGUSR1, SIGTERM, SIGINT, SIGHUP}) {
+  for (const int signal : ending_signals) {
     struct sigaction action {};
     sigaction(signal, nullptr, &action);
     if (signal == SIGHUP && action.sa_handler == SIG_IGN) continue;  // under nohup
@@ -27,5 +28,7 @@ void catch_interruptions() {
 }
 
 Interruption interruption() { return first; }
+
+int cancellations() { return cancelling_signals; }
 
 }  // namespace halo::cli

@@ -35,6 +35,12 @@ constexpr Duration time_for_absent_machines = 2s;
 constexpr Duration time_to_find_addresses = 5min;
 constexpr const char* launcher_name = "launcher";
 
+/// Of a task's line, to which the launcher may have added a label.
+std::istringstream words_after(std::string_view word, const std::string& line) {
+  const size_t start = line.find(fmt::format("{} ", word));
+  return std::istringstream(start == std::string::npos ? "" : line.substr(start + word.size()));
+}
+
 /// A machine that does not tell the address of the interface is left out.
 JobFolder::Addresses find_addresses(const JobFolder& folder, const Allocation& allocation,
                                     const JobClusterOptions& options) {
@@ -50,9 +56,7 @@ JobFolder::Addresses find_addresses(const JobFolder& folder, const Allocation& a
                                          "--show-address=" + options.interface};
   Inquiry inquiry(allocation.on_each_machine(folder.path, task, /*is_brief=*/true), time_to_find_addresses);
   for (const std::string& line : inquiry.await_reply().lines) {
-    std::istringstream words(
-        line.substr(std::min(line.rfind(address_word), line.size())));  // after any label
-    if (std::string word, machine, ip; words >> word >> machine >> ip) add(machine, ip);
+    if (std::string machine, ip; words_after(address_word, line) >> machine >> ip) add(machine, ip);
   }
   if (addresses.empty())
     throw BadInput(fmt::format("no machine has told an address on the interface '{}'", options.interface));
@@ -184,6 +188,20 @@ JobCluster::JobCluster(JobFolder folder, const Allocation& allocation, const Job
   std::ranges::copy(options.resources.as_options(), std::back_inserter(task));
   launcher_.emplace(allocation.on_each_machine(folder_.path, task, /*is_brief=*/false),
                     folder_.log_of(launcher_name), ChildProcess::Environment::inherited);
+  launchers_output_.open(folder_.log_of(launcher_name));
+}
+
+std::map<std::string, Interruption> JobCluster::new_signals() {
+  std::map<std::string, Interruption> signals;
+  launchers_output_.clear();
+  for (std::string part; std::getline(launchers_output_, part);) {
+    unfinished_line_ += part;
+    if (launchers_output_.eof()) break;
+    std::string machine;
+    if (int signal = 0; words_after(signal_word, std::exchange(unfinished_line_, {})) >> machine >> signal)
+      signals[machine] = meaning_of_signal(signal);
+  }
+  return signals;
 }
 
 void JobCluster::urge_tasks(Duration patience, const std::function<bool()>& is_done) {

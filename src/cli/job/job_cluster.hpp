@@ -1,9 +1,11 @@
 // A cluster that lasts as long as one job: a `halo job-node` on each machine, started by srun or mpirun.
 #pragma once
 
+#include <fstream>
 #include <optional>
 
 #include "cli/job/allocation.hpp"
+#include "cli/job/interruption.hpp"
 #include "cli/job/job_folder.hpp"
 #include "cli/job/job_node.hpp"
 #include "cli/local/folder_lock.hpp"
@@ -37,6 +39,8 @@ class JobCluster {
   bool has_nodes() { return !launcher_->ending(); }
   /// Throws unless so, with the launcher's last words.
   void require_nodes();
+  /// By machine, the signals of which tasks have told since the last call.
+  std::map<std::string, Interruption> new_signals();
   /// Ends the nodes, and lets their data be deleted if `archived` covers all that they then hold. Otherwise
   /// it throws. It waits for the word of the `present` machines, and only briefly for others.
   void give_up_data(const job::Coverage& archived, const std::set<std::string>& present);
@@ -53,6 +57,8 @@ class JobCluster {
   std::vector<std::filesystem::path> given_up_data_;  ///< on shared storage
   std::vector<JobFolder> given_up_spares_;
   std::optional<ChildProcess> launcher_;
+  std::ifstream launchers_output_;
+  std::string unfinished_line_;
 };
 
 }  // namespace halo::cli

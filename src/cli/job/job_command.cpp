@@ -83,6 +83,9 @@ fs::path results_of(const Options& options) {
   return (fs::weakly_canonical(fs::absolute(options.results)) / "").parent_path();
 }
 
+/// Whether the job leaves work for a later one.
+enum class Chain : uint8_t { is_finished, goes_on };
+
 void keep_cluster_up(const Options& options, Allocation& allocation, EventPrinter& printer) {
   const JobFolder folder{results_of(options)};
   if (options.steps->count() != 0 || !options.scenario.model.model.empty())
@@ -98,10 +101,7 @@ void keep_cluster_up(const Options& options, Allocation& allocation, EventPrinte
     throw std::runtime_error("the cluster has ended, with all its runs archived");
 }
 
-void run_job(const Options& options) {
-  EventPrinter printer(options.json);
-  Allocation allocation(options.machines.hosts);
-  if (options.cluster_only) return keep_cluster_up(options, allocation, printer);
+Chain run_next_part(const Options& options, Allocation& allocation, EventPrinter& printer) {
   if (options.steps->count() == 0) throw BadInput("--steps is required");
 
   const fs::path results = results_of(options);
@@ -135,7 +135,8 @@ void run_job(const Options& options) {
           "the run is done, but {} is damaged: link `latest` to an earlier archive", latest->string()));
     }
     require_all_rows(result);
-    return printer.done(status_of(result));
+    printer.done(status_of(result));
+    return Chain::is_finished;
   }
 
   BatchJob job({folder, results, owner, start}, options.times, allocation, options.machines,
@@ -145,7 +146,8 @@ void run_job(const Options& options) {
   try {
     job.submit(std::move(submission), options.scenario.without_past);
   } catch (const Cut& cut) {
-    return report_cut(cut.cause, has_fetched ? start : std::nullopt, printer);
+    report_cut(cut.cause, has_fetched ? start : std::nullopt, printer);
+    return Chain::goes_on;
   }
   const Interruption cut = job.run_to_end();
   if (owner->is_displaced()) {
@@ -155,11 +157,38 @@ void run_job(const Options& options) {
   if (const std::optional<fs::path> archive = job.latest()) require_all_rows(metadata_of_archive(*archive));
   if (cut == Interruption::none) tell([&] { clear_left_data(results, allocation, printer); });
   const RunStatus run = job.ended_run();
-  if (run.phase() != RUN_STOPPED) return tell([&] { printer.ended(run); });
+  if (run.phase() != RUN_STOPPED) {
+    tell([&] { printer.ended(run); });
+    return Chain::is_finished;
+  }
   tell([&] { printer.stopped(run); });
   if (cut == Interruption::none)
     throw std::runtime_error("the run was stopped. Submit the same job again to go on");
   report_cut(cut, run.has_saved_step() ? run.saved_step() : start, printer);
+  return Chain::goes_on;
+}
+
+void run_job(const Options& options) {
+  EventPrinter printer(options.json);
+  Allocation allocation(options.machines.hosts);
+  if (options.cluster_only) return keep_cluster_up(options, allocation, printer);
+  // Slurm may kill the job before it has printed its error, so that is told first.
+  const auto await_preemption = [&](const std::string& error) {
+    allocation.await_preemption([&] {
+      tell([&] {
+        if (!error.empty()) printer.note(error);
+        printer.note("The job is preempted. It waits for Slurm to requeue or cancel it.");
+      });
+    });
+  };
+  try {
+    if (run_next_part(options, allocation, printer) == Chain::goes_on) await_preemption("");
+  } catch (const BadInput&) {
+    throw;
+  } catch (const std::exception& error) {
+    await_preemption(error.what());
+    throw;
+  }
 }
 
 }  // namespace

@@ -15,6 +15,7 @@
 #include "base/presence.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/job/allocation.hpp"
+#include "cli/job/interruption.hpp"
 #include "cli/job/job_folder.hpp"
 #include "cli/job/left_steps.hpp"
 #include "cli/job/log_relay.hpp"
@@ -83,9 +84,27 @@ bool has_stored_something(const fs::path& data) {
 sigset_t block_signals() {
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int signal : {SIGUSR1, SIGTERM, SIGINT, SIGHUP}) sigaddset(&signals, signal);
+  for (const int signal : ending_signals) sigaddset(&signals, signal);
   sigprocmask(SIG_BLOCK, &signals, nullptr);
   return signals;
+}
+
+/// The node's watchdog stops a model's threads with SIGUSR2, so the node must not inherit that one blocked.
+std::unique_ptr<ChildProcess> start_node(const std::vector<std::string>& command, const fs::path& log) {
+  sigset_t watchdogs;
+  sigemptyset(&watchdogs);
+  sigaddset(&watchdogs, SIGUSR2);
+  std::signal(SIGUSR2, [](int) {});
+  sigprocmask(SIG_UNBLOCK, &watchdogs, nullptr);
+  auto node = std::make_unique<ChildProcess>(command, log, ChildProcess::Environment::inherited);
+  sigprocmask(SIG_BLOCK, &watchdogs, nullptr);
+  return node;
+}
+
+/// A failure must not end the task. The job then learns of a preemption from squeue.
+void tell_job_of_signal(const std::string& machine, int signal) {
+  const std::string line = fmt::format("{} {} {}\n", signal_word, machine, signal);
+  std::ignore = write(STDOUT_FILENO, line.data(), line.size());
 }
 
 /// When a task looks whether the job's process is still there.
@@ -96,12 +115,13 @@ struct Rota {
 
 /// Returns once the job has no more need of the node. A node that dies is started again here, since mpirun
 /// would end the whole job for it.
-void keep_node_running(const JobFolder& folder, const std::vector<std::string>& command, const fs::path& data,
-                       const fs::path& log, Rota rota) {
+void keep_node_running(const JobFolder& folder, const std::string& machine,
+                       const std::vector<std::string>& command, const fs::path& data, const fs::path& log,
+                       Rota rota) {
   const sigset_t signals = block_signals();
   prctl(PR_SET_PDEATHSIG, SIGTERM);
   auto relay = std::make_unique<LogRelay>(log);
-  std::optional<ChildProcess> node;
+  std::unique_ptr<ChildProcess> node;
   Clock::time_point start_at;
   std::optional<Clock::time_point> check_lock_at;
   while (true) {
@@ -114,9 +134,9 @@ void keep_node_running(const JobFolder& folder, const std::vector<std::string>& 
       node.reset();
       start_at = Clock::now() + restart_delay;
     }
-    if (!node && Clock::now() >= start_at)
-      node.emplace(command, relay->entrance(), ChildProcess::Environment::inherited);
-    if (sigtimedwait(&signals, nullptr, &signal_wait) > 0) check_lock_at = Clock::now();
+    if (!node && Clock::now() >= start_at) node = start_node(command, relay->entrance());
+    const int signal = sigtimedwait(&signals, nullptr, &signal_wait);
+    if (signal > 0) check_lock_at = Clock::now();
     if (!check_lock_at && Clock::now() >= rota.next) {
       if (!FolderLock::is_held(folder.path)) Allocation::requeue_if_first_machine_is_lost(folder.path);
       rota.next = Clock::now() + rota.period;
@@ -124,6 +144,7 @@ void keep_node_running(const JobFolder& folder, const std::vector<std::string>& 
     if (!check_lock_at || Clock::now() < *check_lock_at) continue;
     std::error_code unknown;
     if (!FolderLock::is_held(folder.path) || fs::exists(folder.closing_mark(), unknown)) return;
+    if (signal > 0) tell_job_of_signal(machine, signal);
     check_lock_at = Clock::now() + lock_check_interval;
   }
 }
@@ -196,7 +217,7 @@ void be_task(const JobNodeOptions& options) {
                   .period = std::ssize(addresses) * turn};
   const bool had_job = FolderLock::is_held(folder.path);
   const std::unique_ptr<FileLock> lock = had_job ? lock_of_task(folder, machine) : nullptr;
-  keep_node_running(folder, command, data, folder.log_of(addresses.at(machine)), rota);
+  keep_node_running(folder, machine, command, data, folder.log_of(addresses.at(machine)), rota);
   while (wait(nullptr) > 0) continue;
   const bool is_released = await_release(folder, machine, data);
   if (!has_own_data) return;

@@ -21,6 +21,9 @@ struct NodeResources {
 
 /// Begins the line "address MACHINE IP", which is all that the task does if it is given --show-address.
 inline constexpr std::string_view address_word = "address";
+/// Begins the line "signalled MACHINE NUMBER", with which a task tells the job of a signal. The launcher
+/// carries it, since a file server may show a new file to the job's machine only a minute later.
+inline constexpr std::string_view signal_word = "signalled";
 
 void add_job_node_command(CLI::App& app);
 /// For use while those tasks have been started again, after the job.

@@ -35,6 +35,47 @@ TEST_F(JobWithARun, KeepsTheDataWhileMachinesThatItCannotReachMayHaveLaterSteps)
   EXPECT_THAT(job.finish(), HasSubstr("machines that do not answer"));
 }
 
+TEST_F(JobWithARun, ArchivesTheStepItHasReachedOnceMostTasksAreSignalled) {
+  reach(100);
+  for (const char* machine : {"near", "far"}) job.policy.note_signal(machine, job.now);
+  job.advance();
+  EXPECT_TRUE(job.policy.has_notice() && job.policy.is_ending());
+  EXPECT_EQ(job.finish(), "");
+  EXPECT_EQ(folder.latest, job.runs[1].step);
+  EXPECT_LT(folder.latest, 120);
+}
+
+TEST_F(JobWithARun, GoesOnWhileOneMachineAfterAnotherIsSignalled) {
+  reach(100);
+  job.policy.note_signal("near", job.now);
+  reach(300);
+  job.policy.note_signal("far", job.now);
+  EXPECT_EQ(job.finish(), "");
+  EXPECT_EQ(folder.latest, 1000);
+}
+
+TEST_F(JobWithARun, CountsSignalsAmongTheMachinesThatAreLeft) {
+  reach(60);
+  job.runs[job.own_run].is_cut_off = true;
+  await_fallback();
+  job.policy.note_signal("far", job.now);
+  job.advance();
+  EXPECT_FALSE(job.policy.is_ending());
+  job.policy.note_signal("near", job.now);
+  job.advance();
+  EXPECT_TRUE(job.policy.is_ending());
+}
+
+TEST(JobThatHasSeenNoMachine, TakesNoSignalToOneOfThemForANotice) {
+  Policy policy({.machines = 3});
+  policy.note_signal("one", 1s);
+  policy.decide(1s);
+  EXPECT_FALSE(policy.is_ending());
+  policy.note_signal("two", 2s);
+  policy.decide(2s);
+  EXPECT_TRUE(policy.is_ending());
+}
+
 TEST_F(JobWithARun, ArchivesAReplacedRunThatReturns) {
   reach(60);
   job.runs[1].is_cut_off = true;
