@@ -34,6 +34,7 @@ class StartOptions(Options, total=False):
 
     dir: PathLike | None
     overwrite: bool
+    any_owner: bool
     parameters: Parameters | None
     first_state: Start | None
     as_is: bool
@@ -49,6 +50,7 @@ def start(
     # Off, since it deletes runs. It only spares clearing a folder by hand; nothing was measured. Turn it on
     # when the run there is not wanted. See journal/notebooks.md.
     overwrite: bool = False,
+    any_owner: bool = False,
     parameters: Parameters | None = None,
     first_state: Start | None = None,
     # Off, since the result is then not that of the exported run. It changes no speed. Turn it on to start
@@ -64,10 +66,11 @@ def start(
         model, parameters, seed, first state, steps, kept steps and recording. Any other is left alone, with
         an error. So is an unfinished one that is given more `copies`, or another `save_every`.
     overwrite: deletes whatever run the folder holds, and starts anew.
+    any_owner: lets `overwrite` delete a run that another user began.
     show_prints: whether to show what the model prints.
     """
     where = flags(dir_in=RUNS_FOLDER) if dir is None else [*flags(dir=dir), "--reuse"]
-    arguments = [*where, *option_flags(options), *switches(overwrite=overwrite)]
+    arguments = [*where, *option_flags(options), *switches(overwrite=overwrite, any_owner=any_owner)]
     with Scratch() as keep:
         arguments += scenario_flags(model, seed, steps, parameters, first_state, as_is, keep)
         process = start_local("run", *arguments, keep=keep.pop_all(), show_prints=show_prints)

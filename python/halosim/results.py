@@ -8,7 +8,7 @@ import json
 import operator
 import tempfile
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, TypeVar
 
@@ -56,6 +56,11 @@ class Status:
     reason: str  #: why it is waiting, has stopped or has failed
     saved: SavedStep | None  #: the latest
     kept_steps: list[int]  #: those that can be read
+    # These two do not count when statuses are compared.
+    name: str = field(default="", compare=False)  #: as given to `submit`
+    owner: str = field(
+        default="", compare=False
+    )  #: the user who submitted it; empty if halo 0.3.0 or earlier did
 
 
 def box_numbers(box: ArrayLike | None) -> list[float] | None:
@@ -126,7 +131,8 @@ class Results:
             else None
         )
         phase = run["phase"].removeprefix("RUN_").lower()
-        return Status(phase, run["reason"], saved, [int(step) for step in run["kept_steps"]])
+        kept, definition = [int(step) for step in run["kept_steps"]], run["definition"]
+        return Status(phase, run["reason"], saved, kept, definition["name"], definition["owner"])
 
     def _read_latest(self, read: Callable[[Results, int], T], status: Status | None = None) -> T:
         """For several commands that must see one step: the latest, or the one that was so in `status`.

@@ -152,8 +152,11 @@ class Run(Results):
             raise RunFailed(f"the run was stopped before its last step; {remedy} goes on with it")
         return self
 
-    def stop(self) -> None:
-        """Saves the step that the run has reached, and stops it."""
+    def stop(self, *, any_owner: bool = False) -> None:
+        """Saves the step that the run has reached, and stops it.
+
+        any_owner: also if another user has submitted it.
+        """
         if self._process:
             self._process.end()
         try:  # somebody else may have resumed it
@@ -163,7 +166,7 @@ class Run(Results):
                 return  # the run is gone
             raise
         if is_active:
-            call("stop", *self._where())
+            call("stop", *self._where(), *switches(any_owner=any_owner))
 
     def resume(
         self,
@@ -173,15 +176,17 @@ class Run(Results):
         model: PathLike | None = None,
         stored_model: bool = False,
         other_compiler: bool = False,
+        any_owner: bool = False,
     ) -> Self:
         """Goes on from the last saved step, in the background, to `steps` in all if that is given.
 
         stored_model: goes on with the run's own model, although its source has been edited since.
         model: the run's model, if it must be built again and the run holds no sources.
         other_compiler: as for `origin`.
+        any_owner: lets `steps` change the end of a cluster's run that another user has submitted.
         """
         options = flags(steps=steps, model=model and model_argument(model))
-        options += switches(stored_model=stored_model, other_compiler=other_compiler)
+        options += switches(stored_model=stored_model, other_compiler=other_compiler, any_owner=any_owner)
         definition = self._record()["definition"]
         self._submitted_steps = None
         self._last_step = steps or int(definition["steps"])
@@ -278,11 +283,11 @@ class Run(Results):
             require_shared_end(runs)
         return done.stdout.rstrip() if done.returncode != 0 else ""
 
-    def forget(self) -> None:
-        """Deletes a cluster's run that has ended, with its saved steps."""
+    def forget(self, *, any_owner: bool = False) -> None:
+        """Deletes a cluster's run that has ended, with its saved steps. `any_owner` is as for `stop`."""
         if self.number is None:
             raise BadInput("only a cluster forgets runs; delete this one's folder")
-        call("forget", *flags(cluster=self.path, run=self.number))
+        call("forget", *flags(cluster=self.path, run=self.number), *switches(any_owner=any_owner))
 
 
 def start_local(

@@ -150,6 +150,7 @@ void Connection::follow(WatchOrder order, const RunDefinition* asked,
 }
 
 void Connection::raise(const Refusal& refusal) {
+  if (refusal.question) throw NeedsConsent(refusal.text, *refusal.question);
   if (refusal.bad_input) throw BadInput(refusal.text);
   throw std::runtime_error(refusal.text);
 }

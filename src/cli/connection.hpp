@@ -44,6 +44,12 @@ struct RunAtRest : BadInput {
   using BadInput::BadInput;
 };
 
+/// The cluster has refused a request for the sake of another user's run. See consent.hpp.
+struct NeedsConsent : BadInput {
+  NeedsConsent(const std::string& text, wire::Question asked) : BadInput(text), question(std::move(asked)) {}
+  wire::Question question;
+};
+
 class Connection {
  public:
   /// Throws BadInput. RunAtRest may come from here or from any later call.

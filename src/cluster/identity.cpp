@@ -294,6 +294,8 @@ uint64_t fingerprint_of(const RunIdentity& run, const RunIdentity::Parts& parts)
 }
 
 RunDefinition without_identity(RunDefinition run) {
+  run.clear_owner();
+  run.clear_owner_uid();
   run.clear_model_name();
   run.clear_model_hash();
   run.clear_compiler();

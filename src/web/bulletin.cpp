@@ -33,6 +33,8 @@ json describe(const RunStatus& run) {
   for (const RecordOptions::Frames& film : definition.recording().frames())
     films.push_back({{"name", film.name()}, {"frames", frames_of(run, film.name())}});
   return {{"id", run.run()},
+          {"name", definition.name()},
+          {"owner", definition.owner()},
           {"model", definition.model_name()},
           {"seed", std::to_string(definition.seed())},
           {"settings", std::map(definition.settings().begin(), definition.settings().end())},

@@ -6,6 +6,7 @@
 #include "checkpoint/hold.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/connection.hpp"
+#include "cli/consent.hpp"
 #include "cli/job/job_clients.hpp"
 #include "cli/local/run_folder.hpp"
 #include "cli/opened_run.hpp"
@@ -24,7 +25,7 @@ struct SubmitOptions {
   ClusterOptions cluster;
   std::string name;
   uint32_t wait_for_nodes = 0;
-  bool forget_earlier = false, watch = false, json = false;
+  bool forget_earlier = false, any_owner = false, watch = false, json = false;
 };
 
 bool are_files_of_one_cluster(const std::string& one, const std::string& other) {
@@ -102,8 +103,13 @@ void submit(const SubmitOptions& given) {
   if (options.forget_earlier) heed_archives_of_job(options.cluster, connection);
   require_open_job(options.cluster);
   const RunDefinition asked = submission.definition;
-  const auto run = connection.ask<RunStatus>(
-      [&](Client& client, auto done) { client.submit(std::move(submission), done); });
+  RunStatus run;
+  with_consent(connection, options.any_owner, [&] {
+    Submission attempt = submission;
+    submission.next_chunk = submission.read_again ? nullptr : submission.next_chunk;  // it may be used up
+    run = connection.ask<RunStatus>(
+        [&](Client& client, auto done) { client.submit(std::move(attempt), done); });
+  });
   require_same_end(run, options.scenario.steps);
   if (run.is_repeat() || run.has_latest_run())
     make_latest(connection, run.run(), respelt_by(run.definition(), asked), printer);
@@ -116,7 +122,7 @@ struct ChosenRunOptions {
   ClusterOptions cluster;
   uint64_t run = 0;
   uint64_t from_step = 0;
-  bool at_once = false;
+  bool at_once = false, any_owner = false;
   bool json = false;
 };
 
@@ -178,8 +184,11 @@ void stop(const ChosenRunOptions& options) {
   EventPrinter printer(options.json);
   try {
     Connection connection(options.cluster, printer);
-    const auto run = connection.ask<RunStatus>(
-        [&](Client& client, auto done) { client.stop(options.run, done, options.at_once); });
+    RunStatus run;
+    with_consent(connection, options.any_owner, [&] {
+      run = connection.ask<RunStatus>(
+          [&](Client& client, auto done) { client.stop(options.run, done, options.at_once); });
+    });
     if (run.phase() == RUN_ACTIVE)
       throw std::runtime_error(fmt::format("run {} did stop, but has been resumed since", run.run()));
     printer.stopped(run);
@@ -192,7 +201,9 @@ void forget(const ChosenRunOptions& options) {
   EventPrinter printer(false);
   Connection connection(options.cluster, printer);
   heed_archives_of_job(options.cluster, connection);
-  connection.ask<ClusterStatus>([&](Client& client, auto done) { client.forget(options.run, done); });
+  with_consent(connection, options.any_owner, [&] {
+    connection.ask<ClusterStatus>([&](Client& client, auto done) { client.forget(options.run, done); });
+  });
   fmt::print("Run {} and its saved steps are deleted.\n", options.run);
 }
 
@@ -225,6 +236,7 @@ void add_submit(CLI::App& app) {
   // measured. Turn it on once the earlier runs are archived, or not wanted. See
   // journal/bugs/l6-repeated-submit.md.
   command.add_flag("--forget-earlier", options.forget_earlier, "Delete earlier runs and their saved steps");
+  add_any_owner_flag(command, options.any_owner);
   // Off, since a run needs no client, and a batch script must get on. It spares a second command, and the
   // exit code becomes the run's; nothing was measured. Turn it on to wait for the result. See
   // journal/bugs/l7-job-discards-results.md.
@@ -259,6 +271,7 @@ void add_client_commands(CLI::App& app) {
   // Off, since it gives up steps. It spares the wait for a step and a save, which was not measured. Turn it
   // on if a rule never returns, or those steps are not wanted. See journal/runaway-rules.md.
   stopper.add_flag("--now", stopped.at_once, "Do not save first: give up the steps since the last saved one");
+  add_any_owner_flag(stopper, stopped.any_owner);
 
   auto [drainer, drained] =
       add_command(app, "drain", "Move a node's work and copies away, so that it can leave",
@@ -273,6 +286,7 @@ void add_client_commands(CLI::App& app) {
                   "halo forget --cluster cluster.toml --run 1", forget);
   forgotten.cluster.add_to(forgetter);
   add_number(forgetter, "--run", forgotten.run, "Which run; `halo status` lists them", 1)->required();
+  add_any_owner_flag(forgetter, forgotten.any_owner);
 }
 
 }  // namespace halo::cli

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "cli/commands/commands.hpp"
+#include "cli/consent.hpp"
 #include "cli/job/job_clients.hpp"
 #include "cli/local/data_folder.hpp"
 #include "cli/local/local_run.hpp"
@@ -29,6 +30,7 @@ struct ResumeOptions : Renewal {
   uint64_t run = 0;
   uint64_t steps = 0;
   bool stored_model = false;
+  bool any_owner = false;
   bool watch = false;
   bool json = false;
 };
@@ -193,8 +195,11 @@ void resume_on_cluster(const ResumeOptions& options) {
     replace_model(connection, before.run(), std::move(*renewed));
   if (!steps_on(before, options)) have_copies_read(place, printer);
   const uint64_t ending = warn_of_passed_ending(before.definition(), options.steps, printer);
-  const auto run = connection.ask<RunStatus>(
-      [&](Client& client, auto done) { client.resume(before.run(), options.steps, done, ending); });
+  RunStatus run;
+  with_consent(connection, options.any_owner, [&] {
+    run = connection.ask<RunStatus>(
+        [&](Client& client, auto done) { client.resume(before.run(), options.steps, done, ending); });
+  });
   tell_what_resumes(before, printer);
   printer.submitted(run);
   printer.expect(run.definition());
@@ -237,6 +242,7 @@ void add_resume_command(CLI::App& app) {
   // nothing was measured. Turn it on to wait for the result. See journal/bugs/w7-another-runs-result.md, on
   // the same flag of `submit`.
   resumer.add_flag("--watch", resumed.watch, "On a cluster: then follow the run from where it had stopped");
+  add_any_owner_flag(resumer, resumed.any_owner);
   add_json_flag(resumer, resumed.json);
 }
 

@@ -6,6 +6,7 @@
 
 #include "cli/commands/commands.hpp"
 #include "cli/connection.hpp"
+#include "cli/consent.hpp"
 #include "cli/local/data_folder.hpp"
 #include "cli/local/local_run.hpp"
 #include "cli/local/printed_lines.hpp"
@@ -26,7 +27,7 @@ struct RunOptions {
   EngineOptions engine;
   LocalResources resources{.nodes = 1};
   std::string folder, parent;
-  bool reuse = false, overwrite = false;
+  bool reuse = false, overwrite = false, any_owner = false;
   bool json = false;
 };
 
@@ -174,8 +175,10 @@ bool run_in_folder(Submission& submission, const RunOptions& options, Looks& loo
       is_named ? options.folder : RunFolder::named_after(submission, options.parent).string();
   const bool replaces = RunFolder::holds_run(path), overwrites = replaces && options.overwrite;
   if (overwrites) {
-    RunFolder::existing(path).read_definition();  // a run.json of the user's own is not deleted
+    // This throws for a run.json of the user's own, which is then not deleted.
+    const RunDefinition held = RunFolder::existing(path).read_definition().definition;
     refuse_to_overwrite_origin(options, path);
+    if (!options.any_owner) require_consent_to_delete(held, path);
   } else if (replaces) {
     const RunFolder held = RunFolder::existing(path);
     if (!reuses) held.refuse(submission);
@@ -270,6 +273,7 @@ void add_run_command(CLI::App& app) {
   // Off, since it deletes a run. It only spares clearing the folder by hand; nothing was measured. Turn it on
   // when that run is not wanted. See journal/bugs/l8-users-files.md.
   runner.add_flag("--overwrite", started.overwrite, "Delete the run that the folder holds, and start anew");
+  add_any_owner_flag(runner, started.any_owner);
   add_resources(runner, started.resources, "1");
   started.engine.add_to(runner);
   add_json_flag(runner, started.json);

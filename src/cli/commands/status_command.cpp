@@ -2,12 +2,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <climits>
 
+#include "base/utf8.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/connection.hpp"
 #include "cli/local/run_folder.hpp"
 #include "cli/opened_run.hpp"
 #include "cli/shown_status.hpp"
+#include "cluster/owners.hpp"
 #include "output/archive.hpp"
 
 namespace halo::cli {
@@ -29,8 +32,10 @@ std::string in_words(std::string name) {
 void print_run(const RunStatus& run) {
   const RunDefinition& definition = run.definition();
   const std::string phase = in_words(RunPhase_Name(run.phase()).substr(std::size("RUN")));
-  fmt::print("Run {}: {}, seed {}, {} at step {} of {}\n", run.run(), definition.model_name(),
-             definition.seed(), phase, std::max(run.step(), run.saved_step()), definition.steps());
+  fmt::print("Run {}: {}, seed {}, {} at step {} of {}\n", run.run(),
+             printable(definition.model_name(), NAME_MAX), definition.seed(), phase,
+             std::max(run.step(), run.saved_step()), definition.steps());
+  if (const std::string whose = name_and_owner(definition); !whose.empty()) fmt::print("  {}\n", whose);
   if (!run.reason().empty()) fmt::print("  because {}\n", run.reason());
   if (!run.warning().empty()) fmt::print("  warning: {}\n", run.warning());
   if (!run.has_saved_step()) return fmt::print("  no step is saved yet\n");

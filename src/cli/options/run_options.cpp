@@ -1,4 +1,5 @@
 #include "cli/options/run_options.hpp"
+#include "cli/consent.hpp"
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
@@ -311,6 +312,7 @@ Submission ScenarioOptions::prepare(EventPrinter& printer, Purpose purpose, Mach
   definition.set_steps(steps);
   if (save_every) definition.set_save_every(*save_every);
   definition.set_engine_version(HALO_VERSION);
+  set_owner(definition);
   record.write_to(definition, submission.model->world, origin ? &origin->definition() : nullptr);
   if (origin) {
     const Manifest& state = origin->state(from_step);

@@ -142,7 +142,7 @@ void Client::make_latest(uint64_t run, Done<RunStatus> done, const std::vector<s
 }
 
 void Client::amend_requests(std::function<void(wire::Request&)> amend) {
-  parts_->caller.amend = std::move(amend);
+  parts_->caller.amendments.push_back(std::move(amend));
 }
 
 void Client::forget(uint64_t run, Done<ClusterStatus> done) {

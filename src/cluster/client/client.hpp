@@ -21,6 +21,7 @@ namespace halo {
 struct Refusal {
   bool bad_input = false;  ///< as opposed to a cluster that cannot be reached or cannot do it
   std::string text;
+  std::optional<wire::Question> question;  ///< if the user's yes would lift it: see owners.hpp
 };
 
 template <class Value>
@@ -121,7 +122,7 @@ class Client {
   void make_latest(uint64_t run, Done<RunStatus> done, const std::vector<std::string>& respelt = {});
   /// Deletes a run that is not active, with its saved steps.
   void forget(uint64_t run, Done<ClusterStatus> done);
-  /// From now on, `amend` adds to each request, each time that it is sent.
+  /// From now on, `amend` adds to each request, each time that it is sent, after any earlier ones.
   void amend_requests(std::function<void(wire::Request&)> amend);
   /// Answers once the node with this name or address has no region, and no copy that is needed.
   /// To be done within `seconds_left`, the drain may hold the run up.

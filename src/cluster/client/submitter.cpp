@@ -64,6 +64,7 @@ void Submitter::ask_for_places(std::function<void()> next) {
   request.mutable_prepare()->set_continues_origin(submission_.continues_origin);
   request.mutable_prepare()->mutable_supplied()->Add(supplied_.begin(), supplied_.end());
   request.mutable_prepare()->set_withdrawn(withdrawn_);
+  request.mutable_prepare()->set_forget_earlier_runs(submission_.forget_earlier_runs);
   caller_.call(std::move(request),
                lifetime_.guard([this, next = std::move(next)](const Answer<wire::Response>& answer) {
                  const wire::Response& response = answer.value;

@@ -4,6 +4,7 @@
 #include "cluster/id_set.hpp"
 #include "cluster/latest_runs.hpp"
 #include "cluster/orders.hpp"
+#include "cluster/owners.hpp"
 #include "cluster/run_ids.hpp"
 #include "cluster/timeline.hpp"
 
@@ -38,6 +39,19 @@ const RunMetadata* unarchived_run(const Request& request, const Metadata& metada
       return &run;
   }
   return nullptr;
+}
+
+/// The coordinator decides this, and not the client. A colleague's run may begin and end while a submission
+/// with --forget-earlier waits for nodes or stores its files, and a client's earlier look would have missed
+/// it.
+bool refuses_for_owners(const Request& request, const Metadata& metadata, Response& response) {
+  const std::optional<wire::Question> question = question_for(request, metadata);
+  if (!question) return false;
+  response.set_text(refusal_for(*question));
+  // A submission that has an id may have used up its import, so the client cannot repeat it.
+  const bool has_id = request.has_submit() || (request.has_prepare() && request.run() != 0);
+  if (!has_id) *response.mutable_question() = *question;
+  return true;
 }
 
 }  // namespace
@@ -188,6 +202,7 @@ Response::Outcome ClientService::attempt(Held& held, Response& response) {
       }
       if (request.run() == 0 && latest.size() > 1 && latest.back() == request.prepare().origin())
         return say(response, Response::BAD_INPUT, ask_which_run(latest));
+      if (refuses_for_owners(request, registry_.metadata(), response)) return Response::BAD_INPUT;
       if (are_voters_full()) return say(response, Response::NOT_YET, awaiting_room_on_voters);
       return admission_.prepare(held.client, request.run(), request.prepare(), response);
     }
@@ -196,6 +211,7 @@ Response::Outcome ClientService::attempt(Held& held, Response& response) {
         const auto replacing = admission_.replace_import(*same, request.submit().run(), response);
         return replacing ? *replacing : confirm_submission(*same, response);
       }
+      if (refuses_for_owners(request, registry_.metadata(), response)) return Response::BAD_INPUT;
       if (request.submit().forget_earlier_runs()) {
         if (const std::string why = why_not_forgotten(0); !why.empty())
           return say(response, Response::NOT_YET, why);
@@ -219,6 +235,7 @@ Response::Outcome ClientService::attempt(Held& held, Response& response) {
   if (const RunMetadata* run = find_run(registry_.metadata(), request.run())) {
     held.request.set_run(run->id());
     response.set_run(run->id());
+    if (refuses_for_owners(request, registry_.metadata(), response)) return Response::BAD_INPUT;
     return attempt_on_run(held, *run, response);
   }
   return attempt_on_unknown_run(held, response);

@@ -39,10 +39,11 @@ function showFigures(run) {
   const pace = phase === "running" ? secondsPerStep(run) : 0;
   const saved = run.saved_step !== null;
   const settings = Object.entries(run.settings).map(([key, value]) => `${key}=${value}`);
+  const whose = [run.name && `named “${run.name}”`, run.owner && `submitted by ${run.owner}`].filter(Boolean);
   const texts = {
     "model": run.model,
     "phase": run.reason ? `${phase}: ${run.reason}` : phase,
-    "definition": [`run ${run.id}`, `seed ${run.seed}`, ...settings].join(" · "),
+    "definition": [`run ${run.id}`, ...whose, `seed ${run.seed}`, ...settings].join(" · "),
     "step": `${whole(run.step)} of ${whole(run.last_step)}`,
     "time-left": pace > 0 && durationText(pace * (run.last_step - run.step)),
     "saved-step": saved && whole(run.saved_step),
