@@ -3,10 +3,9 @@
 
 #include <cmath>
 #include <nlohmann/json.hpp>
-#include <random>
 
-#include "agents/float_mode.hpp"
 #include "balance/capacity.hpp"
+#include "cli/census.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/machine.hpp"
 #include "cli/options/model_options.hpp"
@@ -17,8 +16,6 @@
 namespace halo::cli {
 namespace {
 
-constexpr uint64_t most_plots_counted = 4096;
-constexpr uint64_t enough_agents_counted = 4'000'000;
 constexpr double head_bytes = sizeof(Id) + sizeof(Vec3);
 /// For the slots that fall vacant between two sorts, and spare room in columns.
 constexpr double memory_allowance = 1.2;
@@ -32,6 +29,7 @@ constexpr double saves_in_passing = 2;
 struct PlanOptions {
   ModelOptions model;
   uint64_t seed = 1, agents = 0, memory_limit_bytes = 0, machines = 0, copies = 2, kept = 0;
+  uint64_t count_for_s = 30;
   bool json = false;
 };
 
@@ -51,32 +49,11 @@ struct State {
   }
 };
 
-struct Census final : detail::Nursery {
-  explicit Census(const World& world) : of_kinds(world.kinds.size()) {}
-  void add(uint32_t kind, Id, Vec3, const void*) override {
-    ++agents;
-    ++of_kinds[kind];
-  }
-
-  double agents = 0;
-  std::vector<double> of_kinds;
-};
-
-/// Populates every plot if there are few, and otherwise some that are drawn at random.
-State first_state(const Model& model, uint64_t seed) {
+/// With as many agents as the census allows for, or with those that it has counted if it cannot tell.
+State first_state(const Model& model, const Census& census) {
   const World& world = model.world;
-  const uint64_t plots = world.plots().count();
-  const bool all = plots <= most_plots_counted;
-  std::mt19937_64 random(seed);
-  Census census(world);
-  uint64_t counted = 0;
-  for (; counted < std::min(plots, most_plots_counted) && (all || census.agents < enough_agents_counted);
-       ++counted)
-    model.rules->populate(world, seed, all ? counted : random() % plots, census);
-  check_float_mode();
-
+  const double scale = census.range().high.value_or(census.agents) / std::max(census.agents, 1.0);
   State state;
-  const double scale = static_cast<double>(plots) / static_cast<double>(counted);
   for (size_t kind = 0; kind < world.kinds.size(); ++kind)
     state.add_agents(model, kind, scale * census.of_kinds[kind]);
   state.memory_bytes += grid_memory_bytes(world);
@@ -94,14 +71,15 @@ State grown_to(State state, double agents, const Model& model) {
 }
 
 struct Plan {
-  double first_agents = 0;
+  Census census;
   State state;  ///< at its largest
   double fewest_machines = 0, machines = 0, disk_bytes_per_machine = 0;
 };
 
 Plan make_plan(const Model& model, const PlanOptions& options, uint64_t node_memory_bytes) {
-  const State first = first_state(model, options.seed);
-  Plan plan{first.agents, grown_to(first, static_cast<double>(options.agents), model)};
+  const Census census =
+      take_census(model, options.seed, std::chrono::seconds(options.count_for_s), usable_cores());
+  Plan plan{census, grown_to(first_state(model, census), static_cast<double>(options.agents), model)};
   const auto copies = static_cast<double>(options.copies);
   const auto budget_bytes = static_cast<double>(std::max<uint64_t>(memory_budget(node_memory_bytes), 1));
   plan.fewest_machines =
@@ -117,27 +95,56 @@ Plan make_plan(const Model& model, const PlanOptions& options, uint64_t node_mem
 
 void print_json(const Plan& plan) {
   const auto whole = [](double value) { return std::llround(value); };
-  const nlohmann::ordered_json figures = {{"first_agents", whole(plan.first_agents)},
-                                          {"agents", whole(plan.state.agents)},
-                                          {"state_bytes", whole(plan.state.memory_bytes)},
-                                          {"save_bytes", whole(plan.state.save_bytes)},
-                                          {"fewest_machines", whole(plan.fewest_machines)},
-                                          {"machines", whole(plan.machines)},
-                                          {"disk_bytes_per_machine", whole(plan.disk_bytes_per_machine)}};
+  const auto [low, high] = plan.census.range();
+  using Json = nlohmann::ordered_json;
+  const Json figures = {{"first_agents", whole(high ? plan.census.scaled() : low)},
+                        {"first_agents_exact", plan.census.is_whole()},
+                        {"first_agents_low", whole(low)},
+                        {"first_agents_high", high ? Json(whole(*high)) : Json()},
+                        {"agents", whole(plan.state.agents)},
+                        {"state_bytes", whole(plan.state.memory_bytes)},
+                        {"save_bytes", whole(plan.state.save_bytes)},
+                        {"fewest_machines", whole(plan.fewest_machines)},
+                        {"machines", whole(plan.machines)},
+                        {"disk_bytes_per_machine", whole(plan.disk_bytes_per_machine)}};
   fmt::print("{}\n", figures.dump());
 }
 
+std::string first_agents_text(const Census& census) {
+  const auto [low, high] = census.range();
+  if (census.is_whole()) return fmt::format("{:.0f}", low);
+  if (!high) return fmt::format("unknown: {:.0f} were counted, and there may be any number more", low);
+  return fmt::format("about {:.0f}: by a sample, from {:.0f} to {:.0f}", census.scaled(), low, *high);
+}
+
 void print_sentences(const Plan& plan, const PlanOptions& options, uint64_t node_memory_bytes) {
-  fmt::print("Agents at the start   {:.0f}\n", plan.first_agents);
-  fmt::print("Agents planned for    {:.0f}{}\n", plan.state.agents,
+  const bool is_bounded =
+      plan.census.range().high || static_cast<double>(options.agents) > plan.census.agents;
+  const char* const more = is_bounded ? "" : " or more";
+  fmt::print("Agents at the start   {}\n", first_agents_text(plan.census));
+  fmt::print("Agents planned for    {:.0f}{}{}\n", plan.state.agents, more,
              options.agents == 0 ? "; if the model grows, give its peak with --agents" : "");
-  fmt::print("State in memory       {}\n", bytes_text(plan.state.memory_bytes));
-  fmt::print("One copy of a save    {} before compression\n", bytes_text(plan.state.save_bytes));
-  fmt::print("Fewest machines       {:.0f}, if a node may use {}\n", plan.fewest_machines,
+  fmt::print("State in memory       {}{}\n", bytes_text(plan.state.memory_bytes), more);
+  fmt::print("One copy of a save    {}{} before compression\n", bytes_text(plan.state.save_bytes), more);
+  fmt::print("Fewest machines       {:.0f}{}, if a node may use {}\n", plan.fewest_machines, more,
              bytes_text(static_cast<double>(node_memory_bytes)));
   fmt::print("Machines planned for  {:.0f}{}\n", plan.machines,
-             options.machines == 0 ? ", so that the run goes on if one is lost" : "");
-  fmt::print("Disk on each          {} at most\n", bytes_text(plan.disk_bytes_per_machine));
+             options.machines != 0 ? ""
+             : is_bounded          ? ", so that the run goes on if one is lost"
+                                   : more);
+  fmt::print("Disk on each          {}{}\n", bytes_text(plan.disk_bytes_per_machine),
+             is_bounded ? " at most" : more);
+}
+
+void warn_of_sample(const Census& census) {
+  const char* const doubt =
+      census.range().high
+          ? "a dense colony in some of the others would be missing from this plan"
+          : "too few of them have agents to tell how many there are. The plan may be far too small";
+  print_warning(
+      fmt::format("only {} of the first state's {} plots were counted, and {}.\nTo count all, give a longer "
+                  "--count-for, or narrow world.populated to where the agents are.",
+                  census.counted_plots, census.plots, doubt));
 }
 
 void plan(const PlanOptions& options) {
@@ -146,6 +153,7 @@ void plan(const PlanOptions& options) {
   const uint64_t node_memory_bytes =
       options.memory_limit_bytes != 0 ? options.memory_limit_bytes : usable_memory_bytes();
   const Plan plan = make_plan(*model, options, node_memory_bytes);
+  if (!plan.census.is_whole()) warn_of_sample(plan.census);
   options.json ? print_json(plan) : print_sentences(plan, options, node_memory_bytes);
   if (plan.machines < plan.fewest_machines)
     throw BadInput(
@@ -161,6 +169,9 @@ void add_plan_command(CLI::App& app) {
   options.model.add_to(command);
   add_number(command, "--seed", options.seed, "Of the first state (default 1)");
   add_number(command, "--agents", options.agents, "The most that there will be (default: as at the start)");
+  add_number(command, "--count-for", options.count_for_s,
+             "Seconds to spend on counting the first state, before a sample must do (default 30)", 1,
+             1'000'000);
   add_bytes(command, "--memory-limit", options.memory_limit_bytes,
             "Of each node (default: 90% of this machine's)");
   add_number(command, "--machines", options.machines, "Plan for this many", 1, 1'000'000);
