@@ -7,6 +7,7 @@
 #include <unistd.h>
 #include <cmath>
 
+#include <atomic>
 #include <nlohmann/json.hpp>
 #include <system_error>
 
@@ -18,6 +19,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 const auto command_start = std::chrono::steady_clock::now();
+std::atomic<double> seconds_of_compiling = 0;
 
 double seconds_since_start() {
   return std::chrono::duration<double>(std::chrono::steady_clock::now() - command_start).count();
@@ -112,6 +114,10 @@ std::string counted(uint64_t count, const char* one, const char* many) {
 
 }  // namespace
 
+CompileTimer::~CompileTimer() {
+  seconds_of_compiling += std::chrono::duration<double>(std::chrono::steady_clock::now() - start_).count();
+}
+
 void EventPrinter::expect(const RunDefinition& definition) {
   first_step_ = definition.first_step();
   last_step_ = definition.steps();
@@ -177,13 +183,18 @@ void EventPrinter::done(const RunStatus& run) {
   const double wall_seconds = last_result_seconds_.value_or(seconds_since_start());
   Json event = result_event("done", run.saved_step(), run.agents(), run.digest());
   event["wall_s"] = wall_seconds;
+  const double compile_seconds = last_result_seconds_ ? compile_seconds_ : seconds_of_compiling.load();
+  event["compile_s"] = compile_seconds;
   event.update(figures_of(run.figures()));
   std::string sentence =
       fmt::format("Done: step {}, {} agents, digest {}.", run.saved_step(), run.agents(), run.digest());
   if (updates_seen_ != 0 && timed_) {
+    const double seconds = wall_seconds - compile_seconds;
+    const std::string compiling =
+        compile_seconds == 0 ? "" : fmt::format(", after {} of compiling", duration_text(compile_seconds));
     sentence +=
-        fmt::format("\nThat took {}: {:.2f} million agent-updates a second.", duration_text(wall_seconds),
-                    static_cast<double>(updates_seen_) / wall_seconds / 1e6);
+        fmt::format("\nThat took {}{}: {:.2f} million agent-updates a second.", duration_text(seconds),
+                    compiling, static_cast<double>(updates_seen_) / seconds / 1e6);
   }
   emit(event, sentence);
 }
@@ -243,6 +254,7 @@ void EventPrinter::emit(const Json& event, const std::string& sentence) {
 }
 
 void EventPrinter::count_result(const SavedStep& result) {
+  compile_seconds_ = seconds_of_compiling;
   last_result_seconds_ = seconds_since_start();
   for (const LedgerRow& row : result.ledger()) updates_seen_ += row.agents();
 }

@@ -4,6 +4,7 @@
 
 #include <sys/types.h>
 
+#include <chrono>
 #include <filesystem>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
@@ -57,6 +58,7 @@ class EventPrinter {
   uint64_t first_step_ = 0, last_step_ = 0;
   uint64_t updates_seen_ = 0;
   std::optional<double> last_result_seconds_;  ///< since the command's start
+  double compile_seconds_ = 0;                 ///< the part of that
 };
 
 /// While it lives, what a model prints in this process goes to the reporter.
@@ -67,6 +69,17 @@ class ReportedPrinting {
   }
   ReportedPrinting(const ReportedPrinting&) = delete;
   ~ReportedPrinting() { show_model_output(); }
+};
+
+/// The time for which one lives is told apart from the run's, and does not count in its rate.
+class CompileTimer {
+ public:
+  CompileTimer() = default;
+  CompileTimer(const CompileTimer&) = delete;
+  ~CompileTimer();
+
+ private:
+  std::chrono::steady_clock::time_point start_ = std::chrono::steady_clock::now();
 };
 
 /// Writes all of it to standard output, with no buffer.

@@ -118,6 +118,7 @@ BuiltModel rebuild(const stored::Description& description, const std::string& ho
   }
   try {
     if (can_rebuild(description.source())) {
+      const CompileTimer timer;
       BuiltModel built = rebuild_model(description.source());
       if (!built.warnings.empty()) printer.warning(built.warnings);
       return built;

@@ -14,6 +14,7 @@
 #include "cli/renewal.hpp"
 #include "cli/stored_model.hpp"
 #include "cluster/model_cache.hpp"
+#include "cluster/owners.hpp"
 #include "keeper/real_etcd.hpp"
 #include "model/description.hpp"
 #include "output/late_salt.hpp"
@@ -91,13 +92,38 @@ std::optional<Amendment> settle_model(SourceOptions place, const RunStatus& run,
   return Amendment{saved->definition(), saved->stored_model()};
 }
 
-/// A user who hopes for a cure must hear that the model is the same.
-void tell_what_resumes(const RunStatus& run, EventPrinter& printer) {
-  printer.note(fmt::format("Going on with the model '{}' as it was when the run began.",
-                           run.definition().model_name()));
+/// To be called once the resume has been accepted, and the run's last step is `steps`.
+bool goes_on(const RunStatus& before, uint64_t steps) {
+  return !before.has_saved_step() || steps > before.saved_step();
+}
+
+/// A user who hopes for a cure must hear that the model is the same. `name` is such as "Run 3".
+void tell_what_resumes(const RunStatus& run, uint64_t steps, const std::string& name, EventPrinter& printer) {
+  if (!goes_on(run, steps)) {
+    return printer.note(
+        fmt::format("{} is done at step {}, so it takes no further step. A later --steps takes it further.",
+                    name, run.saved_step()));
+  }
+  printer.note(run.phase() == RUN_ACTIVE
+                   ? fmt::format("{} is already going on, to step {}.", name, steps)
+                   : fmt::format("Going on with the model '{}' as it was when the run began.",
+                                 run.definition().model_name()));
   if (run.phase() != RUN_FAILED) return;
   printer.warning(fmt::format(
       "this run has failed before: {}.\nIf that was the model's mistake, it will fail again.", run.reason()));
+}
+
+/// Whoever resumes a run that is done has most likely meant another.
+void tell_what_could_resume(Connection& connection, EventPrinter& printer) {
+  const auto cluster = connection.ask<ClusterStatus>(&Client::status);
+  for (const RunStatus& run : cluster.runs()) {
+    if (run.phase() != RUN_STOPPED && run.phase() != RUN_FAILED) continue;
+    const std::string whose = name_and_owner(run.definition());
+    printer.note(
+        fmt::format("Run {0}{1} has {2} at step {3} of {4}: `halo resume --run {0}` goes on with it.",
+                    run.run(), whose.empty() ? "" : fmt::format(", {},", whose),
+                    run.phase() == RUN_FAILED ? "failed" : "stopped", run.step(), run.definition().steps()));
+  }
 }
 
 /// If going on to `steps` passes the model's own ending, warns of that and returns its step. Otherwise 0.
@@ -149,7 +175,6 @@ void resume_here(const ResumeOptions& options) {
     const std::optional<Amendment> renewed =
         settle_model({.place = {.cluster = options.folder}}, before, options, printer);
     migrate_if_needed(!renewed);
-    tell_what_resumes(before, printer);
     const uint64_t ending = warn_of_passed_ending(metadata->definition(), options.steps, printer);
     if (!steps_on(before, options))
       folder.change(lock, [](const RunFolder& locked) { distrust_copies(locked.data_folders()); });
@@ -158,7 +183,9 @@ void resume_here(const ResumeOptions& options) {
       replace_model(local.connection(), metadata->id(), *renewed);
       write_model({.definition = before.definition(), .plugin = renewed->model});
     }
-    local.follow(local.resume(options.steps, ending), status_of(*metadata).announcements());
+    const RunStatus resumed = local.resume(options.steps, ending);
+    tell_what_resumes(before, resumed.definition().steps(), "The run", printer);
+    local.follow(resumed, status_of(*metadata).announcements());
     if (steps_on(before, options)) make_whole(local, printer);
     return;
   }
@@ -173,9 +200,10 @@ void resume_here(const ResumeOptions& options) {
     submission.definition.clear_upgrades();
     write_model(submission);
   }
-  tell_what_resumes(before, printer);
   LocalRun local(folder, lock, resources, options.json);
-  local.follow(local.submit(std::move(submission)), 0);
+  const RunStatus accepted = local.submit(std::move(submission));
+  tell_what_resumes(before, accepted.definition().steps(), "The run", printer);
+  local.follow(accepted, 0);
 }
 
 void have_copies_read(const SourceOptions& place, EventPrinter& printer) try {
@@ -200,7 +228,8 @@ void resume_on_cluster(const ResumeOptions& options) {
     run = connection.ask<RunStatus>(
         [&](Client& client, auto done) { client.resume(before.run(), options.steps, done, ending); });
   });
-  tell_what_resumes(before, printer);
+  tell_what_resumes(before, run.definition().steps(), fmt::format("Run {}", run.run()), printer);
+  if (!goes_on(before, run.definition().steps())) tell_what_could_resume(connection, printer);
   printer.submitted(run);
   printer.expect(run.definition());
   if (!options.watch) return;

@@ -76,6 +76,8 @@ void ModelOptions::add_to(CLI::App& command) {
 }
 
 BuiltModel ModelOptions::build(EventPrinter& printer, const std::string& compiler) const {
+  std::optional<CompileTimer> timer;
+  if (is_source(model)) timer.emplace();
   BuiltModel built = resolve_model(model, compiler);
   if (const size_t last = built.warnings.find_last_not_of('\n'); last != std::string::npos) {
     printer.warning(fmt::format("{} says of {}:\n{}", compiler, model, built.warnings.substr(0, last + 1)));
