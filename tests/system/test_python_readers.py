@@ -94,7 +94,7 @@ sys.path.insert(0, "{ROOT}/python")
 import halosim
 signal.signal(signal.SIGINT, signal.default_int_handler)
 model = "{probe_model}"
-halosim.{call}, dir="{folder.parent if "sweep" in call else folder}", steps=10**12, threads=1, save_every=0)
+halosim.{call}, dir="{folder.parent if "sweep" in call else folder}", steps=10**9, threads=1, save_every=0)
 """
 
     def is_stepping():

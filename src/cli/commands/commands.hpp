@@ -39,7 +39,8 @@ void watch_folder(const std::filesystem::path& folder, uint64_t run, const RunDe
 /// What `halo cluster recover --gone` does.
 void recover_cluster(const ClusterOptions& cluster, const std::vector<std::string>& gone);
 
-constexpr uint64_t most_steps = uint64_t{1} << 48;
+/// A step's key comes round again after this many, and with it the random numbers and the ids of children.
+constexpr uint64_t most_steps = uint64_t{1} << 32;
 constexpr uint64_t most_threads = 4096;
 
 /// Adds a subcommand whose help ends with `example`, and which calls `work` with its parsed options.
@@ -65,6 +66,9 @@ CLI::Option* add_number(CLI::App& command, const std::string& name, Number& valu
                         uint64_t least = 0, uint64_t most = UINT64_MAX) {
   return command.add_option(name, value, help)->transform(whole_number(least, most))->type_name("N");
 }
+
+/// Throws BadInput if a run may not go to this step.
+void require_unrepeated_ids(uint64_t last_step);
 
 /// Takes a size such as 512MiB or 4GB.
 CLI::Option* add_bytes(CLI::App& command, const std::string& name, uint64_t& bytes, const std::string& help);

@@ -49,9 +49,19 @@ Submission from_the_start(const RunFolder& folder, uint64_t steps) {
   return submission;
 }
 
+bool goes_on(const RunStatus& run, uint64_t last_step) {
+  return !run.has_saved_step() || last_step > run.saved_step();
+}
+
 /// If not, the run is resumed only to make it whole.
 bool steps_on(const RunStatus& run, const ResumeOptions& options) {
-  return !run.has_saved_step() || std::max(options.steps, run.definition().steps()) > run.saved_step();
+  return goes_on(run, std::max(options.steps, run.definition().steps()));
+}
+
+/// An earlier release may have stored a last step that is too late. Such a run can still be made whole.
+void refuse_repeating_ids(const RunStatus& run, const ResumeOptions& options) {
+  const uint64_t steps = options.steps != 0 ? options.steps : run.definition().steps();
+  if (goes_on(run, steps)) require_unrepeated_ids(steps);
 }
 
 /// A run keeps its model for life, so one whose source has been edited goes on only if the user says so.
@@ -92,12 +102,8 @@ std::optional<Amendment> settle_model(SourceOptions place, const RunStatus& run,
   return Amendment{saved->definition(), saved->stored_model()};
 }
 
-/// To be called once the resume has been accepted, and the run's last step is `steps`.
-bool goes_on(const RunStatus& before, uint64_t steps) {
-  return !before.has_saved_step() || steps > before.saved_step();
-}
-
-/// A user who hopes for a cure must hear that the model is the same. `name` is such as "Run 3".
+/// Is called once the resume has been accepted, with `steps` as the last step. A user who hopes for a cure
+/// must hear that the model is the same. `name` is such as "Run 3".
 void tell_what_resumes(const RunStatus& run, uint64_t steps, const std::string& name, EventPrinter& printer) {
   if (!goes_on(run, steps)) {
     return printer.note(
@@ -162,6 +168,7 @@ void resume_here(const ResumeOptions& options) {
 
   EventPrinter printer(options.json);
   const RunStatus before = folder.status_at_rest();
+  refuse_repeating_ids(before, options);
   const auto write_model = [&](const Submission& renewed) {
     folder.change(lock, [&](const RunFolder& locked) { locked.write_definition(renewed); });
   };
@@ -216,6 +223,7 @@ void resume_on_cluster(const ResumeOptions& options) {
   EventPrinter printer(options.json);
   Connection connection(options.cluster, printer);
   const RunStatus before = connection.status_of_run(options.run);
+  refuse_repeating_ids(before, options);
   heed_archives_of_job(options.cluster, connection);
   require_open_job(options.cluster);
   const SourceOptions place{.place = options.cluster, .run = before.run()};
@@ -252,8 +260,7 @@ void add_resume_command(CLI::App& app) {
       add_command(app, "resume", "Go on from a run's last saved step, on any number of nodes",
                   "halo resume runs/a --nodes 8 --steps 2000", resume);
   resumer.add_option("dir", resumed.folder, "The --dir of `halo run`; on a cluster, give --cluster instead");
-  add_number(resumer, "--steps", resumed.steps, "A new last step, counted from the run's start", 1,
-             most_steps);
+  add_number(resumer, "--steps", resumed.steps, "A new last step, counted from the run's start", 1);
   resumer
       .add_option("--model", resumed.model,
                   "The run's model, if it must be built again and has no stored sources")

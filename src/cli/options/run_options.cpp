@@ -235,10 +235,10 @@ void ScenarioOptions::add_to(CLI::App& command) {
   model.add_to(command);
   add_number(command, "--seed", seed, "Decides every random number; required, unless --from gives it");
   command.get_option("model")->required(false);
-  add_number(command, "--steps", steps, "The last step", 0, most_steps)->required();
+  add_number(command, "--steps", steps, "The last step")->required();
   add_number(command, "--save-every", save_every,
              "Save at multiples of this; 0: only the last step; default: chosen from the cost of a save", 0,
-             most_steps);
+             uint64_t{1} << 48);
 
   const std::string start = "Another first state than the model's own";
   CLI::Option* file =
@@ -280,8 +280,7 @@ void ScenarioOptions::add_to(CLI::App& command) {
              1)
       ->needs("--from")
       ->group(start);
-  add_number(command, "--from-step", from_step, "Which step that is (default: the last saved; 0 for a file)",
-             0, most_steps)
+  add_number(command, "--from-step", from_step, "Which step that is (default: the last saved; 0 for a file)")
       ->group(start);
   add_import_flags(command, import_flags);
   record.add_to(command);
@@ -295,6 +294,7 @@ ImportOptions ScenarioOptions::import_options() const {
 }
 
 Submission ScenarioOptions::prepare(EventPrinter& printer, Purpose purpose, MachineShare share) const {
+  require_unrepeated_ids(steps);
   std::optional<OpenedRun> opened;
   if (!from.empty())
     opened.emplace(SourceOptions{
