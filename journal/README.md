@@ -171,6 +171,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [reading-the-manual.md](reading-the-manual.md) | A newcomer's reading of ARCHITECTURE.md against the code, and how the manual was cut | Current |
 | [recording.md](recording.md) | Frames, events, births and deaths are stored as agents are, in segments that are stored as states are. Exactly once is the reader's part | Current |
 | [owners.md](owners.md) | A run has an owner, and the coordinator asks before it ends another user's | Current |
+| [counting-the-first-state.md](counting-the-first-state.md) | `halo plan` counts every plot if it can, and otherwise says what a sample cannot tell | Current |
 | [site-limits.md](site-limits.md) | `ulimit -v`, control groups, and names with only an IPv6 address | Current |
 | [newer-compilers.md](newer-compilers.md) | Models link against halo's own libstdc++, and take the rest from their compiler's | Current |
 | [first-use.md](first-use.md) | A new user's trial on a bare Debian, and each stumble | Current |

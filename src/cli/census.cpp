@@ -14,16 +14,15 @@
 namespace halo::cli {
 namespace {
 
-using Seconds = std::chrono::duration<double>;
-
 /// With fewer, the fullest plot that was seen says little of the fullest that there is.
 constexpr uint64_t least_occupied_plots = 30;
 constexpr double deviations_in_range = 4;
-/// A count that cannot be finished in time ends once its range is this narrow, and it has had this long.
-constexpr double narrow_range = 0.005;
-constexpr Seconds least_sampling{1};
+constexpr std::chrono::seconds usual_limit{30};
+constexpr int bits_of_first_sample = 10;
+/// A sample is good if it has so many agents and so narrow a range, and spares most of the work.
+constexpr double agents_of_good_sample = 50e6, narrow_range = 0.005;
 /// A thread takes twice as many plots in its next turn, while a turn is shorter than this.
-constexpr Seconds short_turn{0.002};
+constexpr std::chrono::milliseconds short_turn{2};
 constexpr uint64_t most_plots_in_turn = 4096;
 
 /// Maps the numbers below 2^bits to each other, in an order that has no pattern in space. With a constant
@@ -79,11 +78,8 @@ class Tally final : public detail::Nursery {
   std::vector<double> occupied_;  ///< the agents of each such plot
 };
 
-bool is_enough(const Census& census, Seconds spent, Seconds limit) {
-  if (census.counted_plots == 0) return false;
-  if (spent >= limit) return true;
-  const double share = static_cast<double>(census.counted_plots) / static_cast<double>(census.plots);
-  if (spent < least_sampling || spent <= share * limit) return false;
+bool is_good_sample(const Census& census) {
+  if (census.agents < agents_of_good_sample || census.counted_plots > census.plots / 4) return false;
   const Census::Range range = census.range();
   return range.high && *range.high <= range.low * (1 + narrow_range);
 }
@@ -106,35 +102,46 @@ Census::Range Census::range() const {
   return {std::max(agents, std::floor(scaled() - margin)), std::ceil(scaled() + margin)};
 }
 
-Census take_census(const Model& model, uint64_t seed, std::chrono::seconds limit, size_t threads) {
+Census take_census(const Model& model, uint64_t seed, std::optional<std::chrono::seconds> limit,
+                   size_t threads) {
+  const auto deadline = std::chrono::steady_clock::now() + limit.value_or(usual_limit);
   const uint64_t plots = model.world.plots().count();
   const int bits = static_cast<int>(std::bit_width(plots - 1));
-  const uint64_t end = uint64_t{1} << bits;
   Census census{.plots = plots, .of_kinds = std::vector<double>(model.world.kinds.size())};
   std::mutex mutex;
   std::atomic<uint64_t> next = 0;
   std::atomic<bool> has_ended = false;
-  const auto start = std::chrono::steady_clock::now();
   // Every turn that is begun is finished. Otherwise the sample would lack the plots that are slow to fill.
-  Workers(threads).for_each(threads, [&](size_t, size_t) {
+  const auto count_until = [&](uint64_t end) {
     Tally tally(model, seed);
-    try {
-      for (uint64_t size = 1, first = 0; !has_ended && (first = next.fetch_add(size)) < end;) {
-        const auto begun = std::chrono::steady_clock::now();
-        for (uint64_t place = first; place < std::min(end, first + size); ++place) {
-          if (const uint64_t plot = shuffled(place, bits, seed); plot < plots) tally.count_plot(plot);
-        }
-        const auto now = std::chrono::steady_clock::now();
-        size = now - begun < short_turn ? std::min(2 * size, most_plots_in_turn) : (size + 1) / 2;
-        const std::scoped_lock lock(mutex);
-        tally.move_to(census);
-        if (is_enough(census, now - start, limit)) has_ended = true;
+    for (uint64_t size = 1, first = 0; !has_ended && (first = next.fetch_add(size)) < end;) {
+      const auto begun = std::chrono::steady_clock::now();
+      for (uint64_t place = first; place < std::min(end, first + size); ++place) {
+        if (const uint64_t plot = shuffled(place, bits, seed); plot < plots) tally.count_plot(plot);
       }
-    } catch (...) {
-      has_ended = true;
-      throw;
+      const auto now = std::chrono::steady_clock::now();
+      size = now - begun < short_turn ? std::min(2 * size, most_plots_in_turn) : (size + 1) / 2;
+      const std::scoped_lock lock(mutex);
+      tally.move_to(census);
+      if (now >= deadline) has_ended = true;
     }
-  });
+  };
+  // Samples are judged only at fixed sizes, so that the same command gives the same plan unless time runs
+  // out.
+  Workers workers(threads);
+  for (int round = std::min(bits, bits_of_first_sample); round <= bits && !has_ended; ++round) {
+    const uint64_t end = uint64_t{1} << round;
+    workers.for_each(threads, [&](size_t, size_t) {
+      try {
+        count_until(end);
+      } catch (...) {
+        has_ended = true;
+        throw;
+      }
+    });
+    next = end;
+    if (!limit && is_good_sample(census)) break;
+  }
   return census;
 }
 

@@ -28,7 +28,9 @@ struct Census {
   Range range() const;
 };
 
-/// Counts every plot if that takes no longer than `limit`, give or take a plot. Throws if `populate` does.
-Census take_census(const Model& model, uint64_t seed, std::chrono::seconds limit, size_t threads);
+/// Counts every plot if that takes no longer than `limit`, give or take a plot. Without one it takes 30 s at
+/// most, and is content with a good sample of a very large state. Throws if `populate` does.
+Census take_census(const Model& model, uint64_t seed, std::optional<std::chrono::seconds> limit,
+                   size_t threads);
 
 }  // namespace halo::cli

@@ -201,7 +201,7 @@ void add_check_command(CLI::App& app) {
                   "halo check my_model.cpp --set cells=5000 --steps 50", check);
   options.scenario.model.add_to(command);
   add_number(command, "--seed", options.scenario.seed, "Decides every random number (default 1)");
-  add_number(command, "--steps", options.scenario.steps, "The last step (default 20)", 1, most_steps);
+  add_number(command, "--steps", options.scenario.steps, "The last step (default 20)", 1);
   add_number(command, "--most-agents", options.most_agents,
              "Refuse a larger case than this (default 200000)");
   command

@@ -39,8 +39,6 @@ void watch_folder(const std::filesystem::path& folder, uint64_t run, const RunDe
 /// What `halo cluster recover --gone` does.
 void recover_cluster(const ClusterOptions& cluster, const std::vector<std::string>& gone);
 
-/// A step's key comes round again after this many, and with it the random numbers and the ids of children.
-constexpr uint64_t most_steps = uint64_t{1} << 32;
 constexpr uint64_t most_threads = 4096;
 
 /// Adds a subcommand whose help ends with `example`, and which calls `work` with its parsed options.

@@ -29,7 +29,7 @@ constexpr double saves_in_passing = 2;
 struct PlanOptions {
   ModelOptions model;
   uint64_t seed = 1, agents = 0, memory_limit_bytes = 0, machines = 0, copies = 2, kept = 0;
-  uint64_t count_for_s = 30;
+  std::optional<uint64_t> count_for_s;
   bool json = false;
 };
 
@@ -77,8 +77,8 @@ struct Plan {
 };
 
 Plan make_plan(const Model& model, const PlanOptions& options, uint64_t node_memory_bytes) {
-  const Census census =
-      take_census(model, options.seed, std::chrono::seconds(options.count_for_s), usable_cores());
+  const Census census = take_census(model, options.seed,
+                                    std::optional<std::chrono::seconds>(options.count_for_s), usable_cores());
   Plan plan{census, grown_to(first_state(model, census), static_cast<double>(options.agents), model)};
   const auto copies = static_cast<double>(options.copies);
   const auto budget_bytes = static_cast<double>(std::max<uint64_t>(memory_budget(node_memory_bytes), 1));
@@ -141,10 +141,10 @@ void warn_of_sample(const Census& census) {
       census.range().high
           ? "a dense colony in some of the others would be missing from this plan"
           : "too few of them have agents to tell how many there are. The plan may be far too small";
-  print_warning(
-      fmt::format("only {} of the first state's {} plots were counted, and {}.\nTo count all, give a longer "
-                  "--count-for, or narrow world.populated to where the agents are.",
-                  census.counted_plots, census.plots, doubt));
+  print_warning(fmt::format(
+      "only {} of the first state's {} plots were counted, and {}.\nTo count all, give enough seconds in "
+      "--count-for, or narrow world.populated to where the agents are.",
+      census.counted_plots, census.plots, doubt));
 }
 
 void plan(const PlanOptions& options) {
@@ -170,8 +170,7 @@ void add_plan_command(CLI::App& app) {
   add_number(command, "--seed", options.seed, "Of the first state (default 1)");
   add_number(command, "--agents", options.agents, "The most that there will be (default: as at the start)");
   add_number(command, "--count-for", options.count_for_s,
-             "Seconds to spend on counting the first state, before a sample must do (default 30)", 1,
-             1'000'000);
+             "Count the whole first state, unless that takes more seconds than this", 1, 1'000'000);
   add_bytes(command, "--memory-limit", options.memory_limit_bytes,
             "Of each node (default: 90% of this machine's)");
   add_number(command, "--machines", options.machines, "Plan for this many", 1, 1'000'000);

@@ -106,9 +106,9 @@ std::optional<Amendment> settle_model(SourceOptions place, const RunStatus& run,
 /// must hear that the model is the same. `name` is such as "Run 3".
 void tell_what_resumes(const RunStatus& run, uint64_t steps, const std::string& name, EventPrinter& printer) {
   if (!goes_on(run, steps)) {
-    return printer.note(
-        fmt::format("{} is done at step {}, so it takes no further step. A later --steps takes it further.",
-                    name, run.saved_step()));
+    return printer.note(fmt::format(
+        "{} is done at step {}, so the nodes only check what it has saved. A later --steps takes it further.",
+        name, run.saved_step()));
   }
   printer.note(run.phase() == RUN_ACTIVE
                    ? fmt::format("{} is already going on, to step {}.", name, steps)

@@ -1,5 +1,4 @@
 #include "cli/options/run_options.hpp"
-#include "cli/consent.hpp"
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
@@ -10,6 +9,7 @@
 #include "base/utf8.hpp"
 #include "checkpoint/shard_format.hpp"
 #include "cli/commands/commands.hpp"
+#include "cli/consent.hpp"
 #include "cli/opened_run.hpp"
 #include "cli/options/import_flags.hpp"
 #include "cli/options/past_rules.hpp"
