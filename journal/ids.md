@@ -31,3 +31,9 @@ left 5%. (The table for wrong guesses is in [bottlenecks.md](bottlenecks.md), st
 
 Imported ids may simply count up, so the table multiplies before it takes bits, and the short sort, which
 compares upper halves, falls back when two are equal.
+
+## Where the counters wrap
+
+The step enters the key's upper 32 bits, so steps 2^32 apart have one key. `--steps` took up to 2^48. With 0.3.0, one imported cell that divides had the same draw and the same child,
+`917e0f4b...`, in step 6 and in step 2^32 + 6, and others in step 7. A wider key would have changed every run's bits, and a run at 1,000 steps a second needs 50 days to get there. So a last step beyond 2^32 is refused.
+The limit is on the step's number and not on a run's length, since a chain of runs keeps one salt.
