@@ -72,7 +72,8 @@ def advice_in(errors: str) -> str:
     )
     complaint = complaint.replace("give --as-is", "give as_is=True")
     complaint = re.sub(
-        "([gG]ive|also named) --(stored-model|from-here|past-treatments|other-compiler|without-past|any-owner)",
+        "([gG]ive|also named) "
+        "--(stored-model|from-here|past-treatments|other-compiler|without-past|any-owner)",
         lambda hint: f"{hint[1]} {hint[2].replace('-', '_')}=True",
         complaint,
     )

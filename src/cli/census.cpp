@@ -36,9 +36,9 @@ uint64_t shuffled(uint64_t number, int bits, uint64_t seed) {
   return number;
 }
 
-class Tally final : public detail::Nursery {
+class PlotCounter final : public detail::Nursery {
  public:
-  Tally(const Model& model, uint64_t seed)
+  PlotCounter(const Model& model, uint64_t seed)
       : model_(model), seed_(seed), of_kinds_(model.world.kinds.size()) {}
 
   void count_plot(uint64_t plot) {
@@ -113,16 +113,16 @@ Census take_census(const Model& model, uint64_t seed, std::optional<std::chrono:
   std::atomic<bool> has_ended = false;
   // Every turn that is begun is finished. Otherwise the sample would lack the plots that are slow to fill.
   const auto count_until = [&](uint64_t end) {
-    Tally tally(model, seed);
+    PlotCounter counter(model, seed);
     for (uint64_t size = 1, first = 0; !has_ended && (first = next.fetch_add(size)) < end;) {
       const auto begun = std::chrono::steady_clock::now();
       for (uint64_t place = first; place < std::min(end, first + size); ++place) {
-        if (const uint64_t plot = shuffled(place, bits, seed); plot < plots) tally.count_plot(plot);
+        if (const uint64_t plot = shuffled(place, bits, seed); plot < plots) counter.count_plot(plot);
       }
       const auto now = std::chrono::steady_clock::now();
       size = now - begun < short_turn ? std::min(2 * size, most_plots_in_turn) : (size + 1) / 2;
       const std::scoped_lock lock(mutex);
-      tally.move_to(census);
+      counter.move_to(census);
       if (now >= deadline) has_ended = true;
     }
   };
