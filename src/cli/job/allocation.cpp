@@ -162,9 +162,12 @@ void Allocation::take_time_limit(const Inquiry::Reply& reply) {
   std::string left, limit, state;
   uint64_t started_at = 0, preempted_at = 0;  // a word such as N/A leaves 0
   fields_in(reply, timed_job_.value_or("")) >> left >> limit >> state >> started_at >> preempted_at;
-  // squeue says INVALID of a job that is past its limit.
-  const std::optional<Duration> time = left == "INVALID" ? Duration{} : duration_of(left);
-  if (!time && left != "UNLIMITED") {
+  // squeue says INVALID of a time that is negative, and of one that is over a year. Only a job whose limit is
+  // over a year can have the second.
+  const bool is_limit_long = limit == "INVALID";
+  const bool is_end_far = left == "UNLIMITED" || (left == "INVALID" && is_limit_long);
+  const std::optional<Duration> time = left == "INVALID" && !is_end_far ? Duration{} : duration_of(left);
+  if (!time && !is_end_far) {
     if (++failures_ == 1) print_warning("squeue has not told the job's time limit. It will be asked again.");
     next_question_ = Clock::now() + std::min(failures_ * pause_after_failure, patience_with_slurm);
     return;
@@ -173,7 +176,7 @@ void Allocation::take_time_limit(const Inquiry::Reply& reply) {
   // A job that has been requeued may still show the preemption of its earlier start.
   is_preempted_ = state == "RUNNING" && preempted_at != 0 && preempted_at >= started_at;
   next_question_ = asked_at_ + asking_period;
-  time_limit_ = duration_of(limit).value_or(Duration{});
+  time_limit_ = is_limit_long ? std::chrono::years(1) : duration_of(limit).value_or(Duration{});
   ends_at_ = time ? std::optional(asked_at_ + *time) : std::nullopt;
 }
 
