@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <netdb.h>
 
 #include <regex>
 #include <set>
@@ -63,6 +64,30 @@ std::vector<std::string> host_names(const std::optional<std::string>& list = {})
   return reply.has_succeeded ? std::move(reply.lines) : std::vector<std::string>();
 }
 
+/// By machine, Slurm's NodeAddr. Empty if scontrol fails.
+std::map<std::string, std::string> addresses_in_slurm(const std::vector<std::string>& machines) {
+  static const std::regex form(R"(^NodeName=(\S+) .*? NodeAddr=(\S+))");
+  const std::string list = fmt::to_string(fmt::join(machines, ","));
+  std::map<std::string, std::string> addresses;
+  for (const std::string& line :
+       Inquiry({"scontrol", "--oneliner", "show", "nodes", list}, patience_with_slurm).await_reply().lines) {
+    if (std::smatch parts; std::regex_search(line, parts, form))
+      addresses[parts[1]] =
+          parts.str(2).find(':') == std::string::npos ? parts.str(2) : "[" + parts.str(2) + "]";
+  }
+  return addresses;
+}
+
+/// As a node would look it up.
+bool is_known_host(const std::string& host) {
+  if (host.starts_with('[')) return true;
+  const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (getaddrinfo(host.c_str(), nullptr, &hints, &found) != 0) return false;
+  freeaddrinfo(found);
+  return true;
+}
+
 int restarts() { return std::stoi(variable("SLURM_RESTART_COUNT").value_or("0")); }
 
 std::string name_of_start(const std::string& job, int start) { return fmt::format("job-{}-{}", job, start); }
@@ -84,6 +109,24 @@ Allocation::Allocation(std::vector<std::string> hosts) : machines_(std::move(hos
     throw BadInput("this is no Slurm job: submit job.sbatch with sbatch, or name machines with --hosts");
   machines_ = host_names();
   if (machines_.empty()) throw std::runtime_error("`scontrol show hostnames` names no machine");
+}
+
+std::map<std::string, std::string> Allocation::hosts() const {
+  // Slurm's addresses may be on another network than the names, so either all machines use them or none.
+  const bool are_names_known = std::ranges::all_of(machines_, is_known_host);
+  std::map<std::string, std::string> hosts;
+  if (!are_names_known && timed_job_) hosts = addresses_in_slurm(machines_);
+  for (const std::string& machine : machines_) hosts.try_emplace(machine, machine);
+  if (are_names_known) return hosts;
+  const auto is_known = [](const auto& entry) { return is_known_host(entry.second); };
+  if (const auto unknown = std::ranges::find_if_not(hosts, is_known); unknown != hosts.end()) {
+    const std::string text = fmt::format(
+        "the host name {} cannot be looked up: name the machines' network with --interface, such as eth0",
+        unknown->second);
+    if (std::ranges::none_of(hosts, is_known)) throw BadInput(text);
+    print_warning(text);
+  }
+  return hosts;
 }
 
 std::string Allocation::name() const {

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -21,6 +22,9 @@ class Allocation {
   explicit Allocation(std::vector<std::string> hosts);
 
   const std::vector<std::string>& machines() const { return machines_; }
+  /// By machine, the host at which the others reach it. That is its name, unless a name cannot be looked up:
+  /// Slurm's names may be mere labels. Throws BadInput if no host can be.
+  std::map<std::string, std::string> hosts() const;
   /// "job-ID-RESTARTS" under Slurm, and otherwise "job".
   std::string name() const;
   /// What that was before each time that Slurm requeued the job.

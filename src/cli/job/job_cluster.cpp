@@ -49,7 +49,7 @@ JobFolder::Addresses find_addresses(const JobFolder& folder, const Allocation& a
     addresses[machine] = fmt::format("{}:{}", host, options.port);
   };
   if (options.interface.empty()) {
-    for (const std::string& machine : allocation.machines()) add(machine, machine);
+    for (const auto& [machine, host] : allocation.hosts()) add(machine, host);
     return addresses;
   }
   const std::vector<std::string> task = {installation().program, "job-node", folder.path,
