@@ -7,6 +7,27 @@ from networks import needs_root
 
 pytestmark = needs_root
 
+SRUN_OF_COMPONENTS = """while (($#)); do
+  group=0 excluded= task=()
+  for (( ; $#; )); do
+    word=$1; shift
+    case $word in
+      :) break ;;
+      --het-group=*) group=${word#*=} ;;
+      --exclude=*) excluded=${word#*=} ;;
+      *) [[ $word == --* && ${#task[@]} == 0 ]] || task+=("$word") ;;
+    esac
+  done
+  list=SLURM_JOB_NODELIST_HET_GROUP_$group
+  for machine in ${!list//,/ }; do
+    [[ ,$excluded, == *,$machine,* ]] && continue
+    echo $machine >>tasks
+    SLURMD_NODENAME=$machine "${task[@]}" --threads=1 &
+  done
+done
+trap 'kill -USR1 $(jobs -p)' USR1
+until wait; do :; done"""
+
 
 @pytest.mark.parametrize(
     ("left", "limit", "ends"),
@@ -40,3 +61,13 @@ def test_a_job_that_can_look_up_no_machine_says_so_before_it_starts_any(queue):
     assert "spot-1 cannot be looked up" in errors
     assert "--interface" in errors
     assert not (queue.folder / "srun-calls").exists()
+
+
+def test_a_heterogeneous_job_has_one_node_on_each_machine_of_each_component(queue):
+    queue.add_tool("scontrol", "[[ $3 ]] && tr , '\\n' <<<$3 || seq -f 127.0.0.%g 2 3")
+    queue.add_tool("srun", SRUN_OF_COMPONENTS)
+    lists = ["127.0.0.2,127.0.0.3", "127.0.0.2", "127.0.0.3,127.0.0.4"]
+    env = {f"SLURM_JOB_NODELIST_HET_GROUP_{number}": hosts for number, hosts in enumerate(lists)}
+    queue.run(SHORT, "--nodes=3", "--timeout=20", SLURM_HET_SIZE="3", **env)
+    assert sorted((queue.folder / "tasks").read_text().split()) == ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
+    assert queue.held_by("latest") == result_of(SHORT)

@@ -145,6 +145,39 @@ def test_a_slurm_job_does_not_step_on_unarchived_without_its_first_machine(
 
 
 @pytest.mark.long
+def test_a_heterogeneous_slurm_job_has_one_node_on_each_machine(run_dir, scratch):
+    results, script = run_dir / "results", run_dir / "two.sbatch"
+    script.write_text(
+        '#!/bin/bash\n#SBATCH -N2 --exclusive\n#SBATCH hetjob\n#SBATCH -N1\nexec halo job "$@"\n'
+    )
+    settings = (
+        "SchedulerParameters=bf_interval=2",
+        "SelectType=select/cons_tres",
+        "SelectTypeParameters=CR_Core",
+    )
+    with Slurm(run_dir / "slurm", HOSTS, *settings) as slurm:
+        slurm.env |= {"HALO_PORT": str(free_port()), "HALO_SCRATCH": str(scratch)}
+        slurm.start()
+        job = slurm.command(
+            "sbatch",
+            "--parsable",
+            script,
+            results,
+            *ENDLESS.arguments(),
+            "--save-every=100",
+            "--threads=1",
+            "--nodes=3",
+        )
+        wait_until((results / "latest").exists, "the first archive")
+        nodes = " ".join(command for command in processes_using(scratch).values() if " node " in command)
+        assert sorted(re.findall(r"--machine (\S+)", nodes)) == HOSTS
+        slurm.command("scancel", "--signal=USR1", job)
+        slurm.wait_until_idle()
+    assert step_of_right_archive(results / "latest") >= 100
+    assert list(scratch.iterdir()) == []
+
+
+@pytest.mark.long
 def test_a_slurm_job_with_a_short_time_limit_steps_and_archives(run_dir, slurm):
     words = (EXAMPLES / "job.sbatch", run_dir / "results", *ENDLESS.arguments(), "--threads=1")
     job = slurm.command("sbatch", "--parsable", "--nodes=3", "--time=2", *words)

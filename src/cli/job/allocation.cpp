@@ -88,6 +88,11 @@ bool is_known_host(const std::string& host) {
   return true;
 }
 
+/// The variable in which a heterogeneous job has that setting for one of its components.
+std::string of_component(const char* name, int number) {
+  return fmt::format("{}_HET_GROUP_{}", name, number);
+}
+
 int restarts() { return std::stoi(variable("SLURM_RESTART_COUNT").value_or("0")); }
 
 std::string name_of_start(const std::string& job, int start) { return fmt::format("job-{}-{}", job, start); }
@@ -107,8 +112,21 @@ Allocation::Allocation(std::vector<std::string> hosts) : machines_(std::move(hos
   slurm_job_ = timed_job_.value_or("");
   if (slurm_job_.empty())
     throw BadInput("this is no Slurm job: submit job.sbatch with sbatch, or name machines with --hosts");
-  machines_ = host_names();
-  if (machines_.empty()) throw std::runtime_error("`scontrol show hostnames` names no machine");
+  find_machines();
+}
+
+void Allocation::find_machines() {
+  std::set<std::string> seen;
+  for (int number = 0; number < std::max(heterogeneous_size_, 1); ++number) {
+    const std::vector<std::string> names =
+        host_names(variable(of_component("SLURM_JOB_NODELIST", number).c_str()));
+    if (names.empty()) throw std::runtime_error("`scontrol show hostnames` names no machine");
+    Component component{.number = number};
+    for (const std::string& name : names)
+      (seen.insert(name).second ? machines_ : component.shared).push_back(name);
+    component.machines = names.size() - component.shared.size();
+    if (component.machines != 0) components_.push_back(std::move(component));
+  }
 }
 
 std::map<std::string, std::string> Allocation::hosts() const {
@@ -147,21 +165,35 @@ void Allocation::write_hosts(const std::filesystem::path& folder) const {
 std::vector<std::string> Allocation::on_each_machine(const std::filesystem::path& folder,
                                                      const std::vector<std::string>& task,
                                                      bool is_brief) const {
-  const std::string count = std::to_string(machines_.size());
   // However the job was divided into tasks, each machine gets one, with all the cores that the job has there.
-  std::vector<std::string> words = {"/usr/bin/env"};
-  for (const char* name :
-       {"SLURM_CPUS_PER_TASK", "SRUN_CPUS_PER_TASK", "SLURM_TRES_PER_TASK", "OMPI_COMM_WORLD_RANK"})
+  std::vector<std::string> words = {"/usr/bin/env", "-u", "OMPI_COMM_WORLD_RANK"};
+  for (const char* name : {"SLURM_CPUS_PER_TASK", "SRUN_CPUS_PER_TASK", "SLURM_TRES_PER_TASK"}) {
     words.insert(words.end(), {"-u", name});
-  if (slurm_job_.empty()) {
-    words.insert(words.end(), {"mpirun", "--hostfile", folder / hosts_file, "-n", count, "--map-by", "seq",
-                               "--bind-to", "none", "--stdin", "none", "-x", "PATH"});
-  } else {
-    words.insert(words.end(),
-                 {"srun", "--nodes=" + count, "--ntasks=" + count, "--ntasks-per-node=1", "--cpu-bind=none",
-                  "--input=none", "--no-kill", "--kill-on-bad-exit=0", is_brief ? "--wait=60" : "--wait=0"});
+    for (int number = 0; number < heterogeneous_size_; ++number)
+      words.insert(words.end(), {"-u", of_component(name, number)});
   }
-  words.insert(words.end(), task.begin(), task.end());
+  if (slurm_job_.empty()) {
+    words.insert(words.end(),
+                 {"mpirun", "--hostfile", folder / hosts_file, "-n", std::to_string(machines_.size()),
+                  "--map-by", "seq", "--bind-to", "none", "--stdin", "none", "-x", "PATH"});
+    words.insert(words.end(), task.begin(), task.end());
+  }
+  for (const Component& component : components_) {
+    words.emplace_back(component.number == 0 ? "srun" : ":");
+    std::ranges::copy(srun_options(component, is_brief), std::back_inserter(words));
+    words.insert(words.end(), task.begin(), task.end());
+  }
+  return words;
+}
+
+std::vector<std::string> Allocation::srun_options(const Component& component, bool is_brief) const {
+  const std::string count = std::to_string(component.machines);
+  std::vector<std::string> words = {
+      "--nodes=" + count, "--ntasks=" + count, "--ntasks-per-node=1",  "--cpu-bind=none",
+      "--input=none",     "--no-kill",         "--kill-on-bad-exit=0", is_brief ? "--wait=60" : "--wait=0"};
+  if (heterogeneous_size_ != 0) words.push_back(fmt::format("--het-group={}", component.number));
+  if (!component.shared.empty())
+    words.push_back(fmt::format("--exclude={}", fmt::join(component.shared, ",")));
   return words;
 }
 

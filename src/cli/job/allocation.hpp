@@ -54,12 +54,24 @@ class Allocation {
   void await_preemption(const std::function<void()>& before_waiting);
 
  private:
+  /// A part of a heterogeneous Slurm job, or all of any other.
+  struct Component {
+    int number = 0;
+    size_t machines = 0;
+    std::vector<std::string>
+        shared;  ///< machines that an earlier component has too, and that do not count here
+  };
+
+  void find_machines();
+  std::vector<std::string> srun_options(const Component& component, bool is_brief) const;
   bool is_end_near(Duration needed) const;
   void take_reply_if_any();
   void ask_for_time_limit();
   void take_time_limit(const Inquiry::Reply& reply);
 
   std::vector<std::string> machines_;
+  std::vector<Component> components_;
+  const int heterogeneous_size_ = std::stoi(variable("SLURM_HET_SIZE").value_or("0"));
   std::string slurm_job_;  ///< empty under mpirun
   /// The Slurm job whose time limit binds this one, even under mpirun.
   const std::optional<std::string> timed_job_ = variable("SLURM_JOB_ID");
