@@ -71,3 +71,19 @@ def test_a_heterogeneous_job_has_one_node_on_each_machine_of_each_component(queu
     queue.run(SHORT, "--nodes=3", "--timeout=20", SLURM_HET_SIZE="3", **env)
     assert sorted((queue.folder / "tasks").read_text().split()) == ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
     assert queue.held_by("latest") == result_of(SHORT)
+
+
+@pytest.mark.parametrize(
+    ("version", "has_option"),
+    [
+        ("slurm-wlm 22.05.8", False),
+        ("slurm 24.05.7", False),
+        ("slurm 24.11.0", True),
+        ("slurm-wlm 25.05.2", True),
+    ],
+)
+def test_a_node_that_runs_out_of_memory_is_not_to_end_the_others(queue, version, has_option):
+    """An older srun refuses the option."""
+    queue.add_tool("scontrol", f"[[ $1 == --version ]] && echo {version} || echo 127.0.0.2")
+    queue.run(SHORT)
+    assert ("--oom-kill-step=0" in (queue.folder / "srun-calls").read_text()) == has_option

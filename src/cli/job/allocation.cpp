@@ -93,6 +93,17 @@ std::string of_component(const char* name, int number) {
   return fmt::format("{}_HET_GROUP_{}", name, number);
 }
 
+/// Year and month. Zeros if scontrol does not tell.
+std::pair<int, int> version_of_slurm() {
+  static const std::regex form(R"(^slurm\S* (\d\d)\.(\d\d))");
+  for (const std::string& line :
+       Inquiry({"scontrol", "--version"}, patience_with_slurm).await_reply().lines) {
+    if (std::smatch parts; std::regex_search(line, parts, form))
+      return {std::stoi(parts[1]), std::stoi(parts[2])};
+  }
+  return {};
+}
+
 int restarts() { return std::stoi(variable("SLURM_RESTART_COUNT").value_or("0")); }
 
 std::string name_of_start(const std::string& job, int start) { return fmt::format("job-{}-{}", job, start); }
@@ -113,6 +124,7 @@ Allocation::Allocation(std::vector<std::string> hosts) : machines_(std::move(hos
   if (slurm_job_.empty())
     throw BadInput("this is no Slurm job: submit job.sbatch with sbatch, or name machines with --hosts");
   find_machines();
+  has_oom_option_ = version_of_slurm() >= std::pair(24, 11);
 }
 
 void Allocation::find_machines() {
@@ -191,6 +203,9 @@ std::vector<std::string> Allocation::srun_options(const Component& component, bo
   std::vector<std::string> words = {
       "--nodes=" + count, "--ntasks=" + count, "--ntasks-per-node=1",  "--cpu-bind=none",
       "--input=none",     "--no-kill",         "--kill-on-bad-exit=0", is_brief ? "--wait=60" : "--wait=0"};
+  // A site may have Slurm kill all tasks of a step when one process runs out of memory. The job would then
+  // lose every node for the sake of one, which its task could have started again.
+  if (has_oom_option_) words.emplace_back("--oom-kill-step=0");
   if (heterogeneous_size_ != 0) words.push_back(fmt::format("--het-group={}", component.number));
   if (!component.shared.empty())
     words.push_back(fmt::format("--exclude={}", fmt::join(component.shared, ",")));

@@ -72,6 +72,7 @@ class Allocation {
   std::vector<std::string> machines_;
   std::vector<Component> components_;
   const int heterogeneous_size_ = std::stoi(variable("SLURM_HET_SIZE").value_or("0"));
+  bool has_oom_option_ = false;
   std::string slurm_job_;  ///< empty under mpirun
   /// The Slurm job whose time limit binds this one, even under mpirun.
   const std::optional<std::string> timed_job_ = variable("SLURM_JOB_ID");
