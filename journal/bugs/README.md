@@ -689,3 +689,4 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [second-edit-hides-a-missed-dose.md](second-edit-hides-a-missed-dose.md) | A second edit hides a missed dose |
 | [stop-beside-a-frozen-node-was-not-set-up.md](stop-beside-a-frozen-node-was-not-set-up.md) | Three cases of a pending stop were now and then not set up |
 | [job-ignores-grace-time.md](job-ignores-grace-time.md) | A preempted job let its grace time pass |
+| [job-misreads-its-allocation.md](job-misreads-its-allocation.md) | A job misread what Slurm had given it |
