@@ -37,3 +37,6 @@ compares upper halves, falls back when two are equal.
 The step enters the key's upper 32 bits, so steps 2^32 apart have one key. `--steps` took up to 2^48. With 0.3.0, one imported cell that divides had the same draw and the same child,
 `917e0f4b...`, in step 6 and in step 2^32 + 6, and others in step 7. A wider key would have changed every run's bits, and a run at 1,000 steps a second needs 50 days to get there. So a last step beyond 2^32 is refused.
 The limit is on the step's number and not on a run's length, since a chain of runs keeps one salt.
+
+The counts of one call's draws and children have 32 bits too. A plot that places 1.5 billion agents at random would have put later ones on the points of earlier ones. Both counts are now tested where they rise, and so is the number of an addition,
+which has 24 bits. The test of draws is inline, and only in the branch that makes four new words: a throw inside `more_words` would have made that function impure for the compiler. The code of `cortex` went from 186,504 to 186,403 bytes. Its speed was not measured.

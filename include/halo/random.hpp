@@ -39,6 +39,13 @@ inline constexpr uint64_t first_child_key = uint64_t{1} << 31;
 /// Added to a step's key for the draws of Plot::share. No owner's own draws get so far.
 inline constexpr uint64_t share_key = uint64_t{1} << 30;
 
+/// The id under which a plot of one of world.add_agents acts as a parent. No box has over 2^40 plots.
+inline Id id_of_added_plot(uint64_t seed, uint32_t addition, uint64_t plot) {
+  if (addition >= (uint32_t{1} << 24) - 1)
+    throw_out_of_range("world.add_agents must be called fewer than 2^24 times, or ids would repeat");
+  return {seed, plot + ((uint64_t{addition} + 1) << 40)};
+}
+
 /// For a trial of a rule, whose results are thrown away. Half of the words become the least or the greatest,
 /// so that what is rare happens often.
 inline RandomWords loaded_dice(RandomWords words) {
@@ -112,7 +119,16 @@ class Random {
   bool has_drawn() const { return drawn_ != 0; }
 
  protected:
-  Id next_child_id() { return child_id(children_++); }
+  Id next_child_id() {
+    // Further keys are those of the next step's draws, and then the count wraps and gives the first ids
+    // again.
+    if (children_ == detail::first_child_key) [[unlikely]] {
+      detail::throw_out_of_range(
+          "one call may make at most 2^31 agents, or ids would repeat; spread them over more steps, or "
+          "lower world.plot_side");
+    }
+    return child_id(children_++);
+  }
   bool is_child_id(Id id) const {
     for (uint32_t child = 0; child < children_; ++child) {
       if (child_id(child) == id) return true;
@@ -143,6 +159,11 @@ class Random {
   // The words move down a place with each draw, which lets the compiler keep them in registers.
   uint32_t word() {
     if (drawn_ % 4 == 0) {
+      if (drawn_ == UINT32_MAX - 3) [[unlikely]] {
+        detail::throw_out_of_range(
+            "one call must draw fewer than 2^32 random numbers, or they would repeat; spread them over more "
+            "steps, or lower world.plot_side");
+      }
       // Word by word: after one assignment of the whole array, g++ keeps all of an Agent in memory.
       const auto [a, b, c, d] = drawn_ == 0 && firsts_ != nullptr
                                     ? firsts_[index_]

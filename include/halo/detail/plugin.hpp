@@ -244,7 +244,7 @@ class PluginOf final : public Plugin {
   void add_agents(const World& world, uint32_t addition, uint64_t seed, uint64_t step, uint64_t index,
                   Nursery& nursery) const override {
     const Addition& added = world.additions[addition];
-    const Id owner{seed, index + ((uint64_t{addition} + 1) << 40)};
+    const Id owner = id_of_added_plot(seed, addition, index);
     Plot plot(world.plots_of(added.box), index, owner, step_key(seed, step + 1), nursery);
     added.fill(plot);
   }
