@@ -2,472 +2,36 @@
 // example.
 //
 // A call keeps nothing for the next, so its result depends only on its arguments. See
-// journal/equations-in-a-cell.md.
+// journal/equations-in-a-cell.md and journal/bounds-of-equations.md.
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <cmath>
-#include <limits>
-#include <optional>
 #include <stdexcept>
-#include <utility>
-#include <vector>
 
-#include "halo/detail/ode_factors.hpp"
-#include "halo/detail/ode_slopes.hpp"
-#include "halo/detail/ode_spikes.hpp"
-#include "halo/detail/ode_traces.hpp"
-#include "halo/halo.hpp"
+#include "halo/detail/ode_bounds.hpp"
+#include "halo/detail/ode_follow.hpp"
+#include "halo/detail/ode_settings.hpp"
 
 namespace halo {
-
-/// The error that one sub-step may add to a variable: `absolute` plus `relative` times its size.
-struct Tolerance {
-  double relative = 1e-5;
-  double absolute = 1e-9;
-};
-
 namespace detail {
 
-/// Sub-steps of two methods, from one state. Each also estimates its error.
-/// A rule inlines all that it calls, so without `noinline` a model would take minutes to compile.
+/// `begin` puts `state` at the start of each attempt.
 template <size_t count, class Rates>
-class OdeSteps {
- public:
-  using State = std::array<double, count>;
-  struct Trial {
-    State change, error;
-  };
-
-  /// `follows_traces` lets the tolerances of ratios and faint balances fall below the absolute one.
-  OdeSteps(State& state, double duration, Rates& rates, Tolerance tolerance, bool follows_traces)
-      : y_(state),
-        follows_traces_(follows_traces),
-        duration_(duration),
-        rates_(rates),
-        tolerance_(tolerance) {
-    holes_ = each([&](size_t i) { return y_[i] == 0 ? 0 : tolerance.absolute + 0x1p-30 * std::abs(y_[i]); });
-    meets_ratio({});
-    fit_tolerances(duration, false);
+void integrate_from(const auto& begin, std::array<double, count>& state, double duration, Rates& rates,
+                    Tolerance tolerance, bool smooth) {
+  if (!(duration >= 0 && std::isfinite(duration) && tolerance.relative > 0 && tolerance.absolute > 0))
+    throw std::invalid_argument("integrate needs a duration of 0 or more, and tolerances above 0");
+  // Not all traces can be followed, and the tolerance does not ask for that.
+  for (const bool follows_traces : {true, false}) {
+    state = begin();
+    OdeSteps<count, Rates> steps(state, duration, rates, tolerance, follows_traces);
+    if (follow(steps, duration, smooth)) return;
+    if (!steps.has_found_traces()) break;
   }
-
-  /// Before a sub-step. One that is very short may be passing a jump, which needs the whole tolerance.
-  [[gnu::noinline]] void fit_tolerances(double h, bool seems_stuck) {
-    absolute_.fill(tolerance_.absolute);
-    rests_ = {};
-    for (size_t i = 0; i < count; ++i) {
-      if (follows_traces_ && seems_stuck && std::abs(y_[i]) <= tolerance_.absolute) {
-        const double balance = faint_balance(halo::copysign(tolerance_.absolute, y_[i] + 0.0),
-                                             [&](double value) { return rates_with(i, value)[i]; });
-        if (balance != 0) absolute_[i] = tolerance_.relative * std::max(std::abs(balance), std::abs(y_[i]));
-        has_found_balance_ |= balance != 0;
-      }
-      if (!ratios_.has(i)) continue;
-      const double size = ratios_.size(i, y_);
-      rests_[i] = size < ratios_.least_size();
-      holes_[i] = 0, has_found_ratio_ = true;
-      if (h > 0x1p-56 * duration_)
-        absolute_[i] =
-            std::min(absolute_[i], 0x1p-12 * tolerance_.relative * std::max(size, ratios_.least_size()));
-    }
-  }
-
-  bool has_found_balance() const { return has_found_balance_; }
-  bool has_found_traces() const { return has_found_balance_ || has_found_ratio_; }
-
-  /// Whether the trial leads into a ratio, and so must be taken again with that one's tolerance.
-  bool meets_ratio(const Trial& trial) {
-    return follows_traces_ && ratios_.find(y_, after(trial.change), 64 * tolerance_.absolute, rates_);
-  }
-
-  /// Of fifth order: Dormand and Prince, Journal of Computational and Applied Mathematics 6(1), 1980.
-  Trial explicit_step(double h) {
-    std::array<State, 7> slopes{slope()};
-    const auto sum_of = [&](auto... weights) {
-      return each([&](size_t i) {
-        double sum = 0;
-        size_t stage = 0;
-        ((sum += weights * slopes[stage++][i]), ...);
-        return h * sum;
-      });
-    };
-    slopes[1] = rates_after(sum_of(1.0 / 5));
-    slopes[2] = rates_after(sum_of(3.0 / 40, 9.0 / 40));
-    slopes[3] = rates_after(sum_of(44.0 / 45, -56.0 / 15, 32.0 / 9));
-    slopes[4] = rates_after(sum_of(19372.0 / 6561, -25360.0 / 2187, 64448.0 / 6561, -212.0 / 729));
-    slopes[5] = rates_after(sum_of(9017.0 / 3168, -355.0 / 33, 46732.0 / 5247, 49.0 / 176, -5103.0 / 18656));
-    const State change = sum_of(35.0 / 384, 0.0, 500.0 / 1113, 125.0 / 192, -2187.0 / 6784, 11.0 / 84);
-    slopes[6] = rates_after(change);
-    State error =
-        sum_of(71.0 / 57600, 0.0, -71.0 / 16695, 71.0 / 1920, -17253.0 / 339200, 22.0 / 525, -1.0 / 40);
-    // The estimate holds for smooth rates. A jump or a pole between the stages makes their third divided
-    // difference several times their spread, which is then all that is known of the error. The cap only keeps
-    // the next try from being far too short.
-    for (size_t i = 0; i < count; ++i) {
-      const double a = slopes[0][i], b = slopes[2][i], c = slopes[3][i],
-                   d = slopes[6][i];  // at 0, 0.3, 0.8, 1
-      const double spread = std::max({a, b, c, d}) - std::min({a, b, c, d});
-      const double third = (b - a) / 0.105 - (c - a) / 0.08 + (d - a) / 0.14;
-      const double first_turn = std::abs(slopes[1][i] - a);  // beside a pole, this stage spoils the others
-      if (!(std::max(std::abs(third), first_turn) > 1.5 * spread)) continue;
-      const double cap = 8 * tolerated(i, std::abs(y_[i]) + std::abs(change[i]));
-      error[i] = std::max(std::abs(error[i]), std::min(h * (spread + first_turn), cap));
-    }
-    return {change, error};
-  }
-
-  /// Of third order: Rodas3, of Sandu et al., Atmospheric Environment 31(20), 1997. It is stable however fast
-  /// a decay is.
-  [[gnu::noinline]] Trial implicit_step(double h) {
-    const State f1 = slope();
-    Factors factors{matrix_at(f1, h)};
-    // Otherwise the sub-step would damp what grows, or leap over the pole of y' = y * y.
-    if (!factors.eliminate_unless_growing()) return {{}, {std::numeric_limits<double>::infinity()}};
-    const State k1 = factors.solve(f1);
-    const State k2 = factors.solve(each([&](size_t i) { return f1[i] + 4 * k1[i] / h; }));
-    const State f3 = rates_after(each([&](size_t i) { return 2 * k1[i]; }));
-    const State k3 = factors.solve(each([&](size_t i) { return f3[i] + (k1[i] - k2[i]) / h; }));
-    const State rough = each([&](size_t i) { return 2 * k1[i] + k3[i]; });
-    const State f4 = rates_after(rough);
-    const State k4 =
-        factors.solve(each([&](size_t i) { return f4[i] + (k1[i] - k2[i] - 8.0 / 3 * k3[i]) / h; }));
-    const State change = each([&](size_t i) { return rough[i] + k4[i]; });
-    // The estimate k4 is usually a third of k3, but may vanish by chance.
-    Trial trial{change, each([&](size_t i) { return std::max(std::abs(k4[i]), std::abs(k3[i]) / 4); })};
-    if (excess(trial) > 1) return trial;
-    doubt_balances(trial, factors, h);
-    for (const Narrow& narrow : narrows_) {
-      const size_t own = narrow.variable;
-      const std::optional<double> way = move_to_balance(narrow, change[own] / h, 0, trial.change);
-      trial.error[own] = std::max(trial.error[own], std::abs(way.value_or(8 * tolerated(own, size_of(own)))));
-    }
-    return trial;
-  }
-
-  /// A first sub-step in which no variable changes by more than its size, but not far below the `longest`.
-  double first_length(double longest) {
-    double length = longest;
-    for (size_t i = 0; i < count; ++i) {
-      if (std::abs(length * slope()[i]) > std::abs(y_[i])) length = std::abs(y_[i] / slope()[i]);
-    }
-    return std::max(length, longest / 1024);
-  }
-
-  /// The worst error, over what is tolerated. It is infinite if any number is not finite.
-  double excess(const Trial& trial) const {
-    const State end = after(trial.change);
-    double worst = 0;
-    for (size_t i = 0; i < count; ++i) {
-      if (!std::isfinite(end[i] + trial.error[i])) return std::numeric_limits<double>::infinity();
-      worst = std::max(worst,
-                       std::abs(trial.error[i]) / tolerated(i, std::max(std::abs(y_[i]), std::abs(end[i]))));
-    }
-    return worst;
-  }
-
-  /// Rates often change abruptly near 0, where no stage may fall. So a variable changes its sign only from 0
-  /// itself. If one leaps over 0 in this trial, this gives a shorter sub-step that may land there; otherwise
-  /// `h`.
-  double time_to_zero(const Trial& trial, double h) {
-    const State end = after(trial.change), rates = slope();
-    double least = h;
-    for (size_t i = 0; i < count; ++i) {
-      if (!is_past_zero(i, end[i]) || std::abs(end[i]) <= absolute_[i]) continue;
-      const double way = y_[i] - halo::copysign(absolute_[i] / 1024, end[i]);
-      const double by_slope = -way / rates[i], by_chord = h * (way / (y_[i] - end[i]));
-      const double aim = y_[i] == 0 ? h / 4 : by_slope > 0 && by_slope < h ? by_slope : by_chord;
-      least = std::min({least, aim, 0.99 * h});
-    }
-    return least;
-  }
-
-  /// Whether the straight line to the trial's end passes a spike, or takes a variable to where its own move
-  /// has abruptly turned its rate against it. That may be within the tolerance, but the variable would then
-  /// bounce off its balance for ever, or leak through.
-  [[gnu::noinline]] bool overshoots(const Trial& trial, double h) {
-    const auto part = [&](double share) { return each([&](size_t i) { return share * trial.change[i]; }); };
-    const State noise =
-        each([&](size_t i) { return 0x1p-32 * tolerated(i, std::abs(y_[i])) / h + noise_[i]; });
-    RatesOnWay way([&](double share) { return rates_after(part(share)); }, slope(), noise);
-    bool is_too_far = way.has_spike();
-    for (size_t i = 0; i < count && !is_too_far; ++i) {
-      if (!way.is_abrupt(i) || !way.opposes(i, trial.change[i])) continue;
-      const State others =
-          each([&](size_t j) { return j != i && trial.change[j] * slope_[j] > 0 ? trial.change[j] : 0; });
-      is_too_far = rates_after(others)[i] * slope_[i] > 0;
-    }
-    has_overshot_ |= is_too_far;
-    return is_too_far;
-  }
-
-  /// The next Jacobian does not take the rates to be smooth, and nor do later ones while that makes a
-  /// difference. Each costs some 40 times the calls.
-  void doubt_smoothness() { is_rough_ = true; }
-  /// After that, no Jacobian does.
-  bool has_overshot() const { return has_overshot_; }
-
-  void accept(const Trial& trial) {
-    const State end = after(trial.change);
-    for (size_t i = 0; i < count; ++i) {
-      const bool lands = is_past_zero(i, end[i]);
-      carried_[i] = lands ? 0 : (carried_[i] + trial.change[i]) - (end[i] - y_[i]);
-      y_[i] = lands ? 0 : end[i];
-    }
-    has_slope_ = false;
-  }
-
- private:
-  using Matrix = std::array<State, count>;
-  using Factors = OdeFactors<count>;
-
-  /// A stiff variable's error is taken to be small, since the Jacobian has its rate balanced close by. If
-  /// twice that distance does not get beyond the balance, there may be none, and the error is raised.
-  void doubt_balances(Trial& trial, const Factors& factors, double h) const {
-    const auto imbalance_at = [&](const State& shift) {
-      const State rates = rates_after(each([&](size_t i) { return trial.change[i] + shift[i]; }));
-      return each([&](size_t i) { return rates[i] - (trial.change[i] + 2 * shift[i]) / h; });
-    };
-    const State imbalance = imbalance_at({}), way = factors.solve(imbalance);
-    State held = each([&](size_t i) {
-      const double size = std::abs(y_[i]), distance = std::abs(way[i]);
-      return distance > 0x1p-44 * size && std::abs(imbalance[i]) > noise_[i] &&
-                     h * std::abs(imbalance[i]) > std::max(tolerated(i, size), 8 * distance)
-                 ? way[i]
-                 : 0;
-    });
-    for (const Narrow& narrow : narrows_) held[narrow.variable] = 0;  // their balances are searched for
-    if (held == State{}) return;
-    const State way_back = factors.solve(imbalance_at(each([&](size_t i) { return 2 * way[i]; })));
-    for (size_t i = 0; i < count; ++i) {
-      if (held[i] * way_back[i] > 0)
-        trial.error[i] = 8 * tolerated(i, std::abs(y_[i]) + std::abs(trial.change[i]));
-    }
-  }
-
-  static State each(const auto& value_of) {
-    State state{};
-    for (size_t i = 0; i < count; ++i) state[i] = value_of(i);
-    return state;
-  }
-
-  double tolerated(size_t i, double size) const { return absolute_[i] + tolerance_.relative * size; }
-
-  /// A rate such as x / (1 - exp(-x)) has a *hole*: no value at 0, and only rounding error beside it. A
-  /// straight line bridges that.
-  [[gnu::noinline]] State rates_at(const State& state) const {
-    for (size_t i = 0; i < count; ++i) {
-      if (!(std::abs(state[i]) < holes_[i])) continue;
-      const auto at = [&](double value) -> State {
-        const State moved = each([&](size_t j) { return j == i ? value : state[j]; });
-        return rates_(moved);
-      };
-      const State at_zero = at(0);
-      if (!has_nan(at_zero)) {
-        holes_[i] = 0;
-        continue;
-      }
-      const State below = at(-holes_[i]), above = at(holes_[i]);
-      State rates = rates_(state);
-      for (size_t row = 0; row < count; ++row) {
-        if (!std::isnan(at_zero[row])) continue;
-        rates[row] = ((above[row] + below[row]) + (above[row] - below[row]) * (state[i] / holes_[i])) / 2;
-      }
-      if (!has_nan(rates)) return rates;
-    }
-    const State rates = rates_(state);
-    return each(
-        [&](size_t i) { return rests_[i] ? rates[i] - ratios_.shrinking(i, state, rates) : rates[i]; });
-  }
-
-  static bool has_nan(const State& rates) {
-    return std::ranges::any_of(rates, [](double rate) { return std::isnan(rate); });
-  }
-
-  const State& slope() {
-    if (!std::exchange(has_slope_, true)) slope_ = rates_at(y_);
-    return slope_;
-  }
-
-  /// A variable at 0 is on the side for which it is heading, or else on the positive one.
-  bool is_past_zero(size_t i, double value) const {
-    const double side = y_[i] != 0 ? y_[i] : slope_[i];
-    return (side >= 0 && value < 0) || (side < 0 && value > 0);
-  }
-
-  State after(const State& change) const {
-    return each([&](size_t i) { return y_[i] + (carried_[i] + change[i]); });
-  }
-
-  /// A stage may dip below 0 where the solution does not. If a root or a power has no value there, 0 stands
-  /// in.
-  [[gnu::noinline]] State plain_rates_after(const State& change) const {
-    const State stage = after(change), rates = rates_at(stage);
-    if (!has_nan(rates)) return rates;
-    const State raised = each([&](size_t i) { return y_[i] >= 0 && stage[i] < 0 ? 0 : stage[i]; });
-    const State at_zero = rates_at(raised);
-    return each([&](size_t i) { return std::isnan(rates[i]) ? at_zero[i] : rates[i]; });
-  }
-
-  /// A stiff variable whose rate is straight over far less than the tolerance, as beside a pole or a kink. If
-  /// its balance moves, no stage of a useful length would fall there.
-  struct Narrow {
-    size_t variable = 0;
-    Slopes<count> column;
-  };
-
-  /// Adds to `change` what gives that variable the `rate`, unless it is within `slack` of that. The others
-  /// move too, as its fast reaction would move them. Returns how far it has gone, or nothing if the balance
-  /// is not close by.
-  [[gnu::noinline]] std::optional<double> move_to_balance(const Narrow& narrow, double rate, double slack,
-                                                          State& change) const {
-    const size_t own = narrow.variable;
-    const State& slopes = narrow.column.slopes;
-    constexpr double here = 0.4;  // of the way that is searched, so that no halving falls on it
-    const double reach = 16 * tolerated(own, std::abs(y_[own]));
-    const auto moved = [&](const State& from, double share) {
-      return each([&](size_t i) { return from[i] + (share - here) * reach * (slopes[i] / slopes[own]); });
-    };
-    const auto surplus_at = [&](double share) {
-      return std::array{plain_rates_after(moved(change, share))[own] - rate};
-    };
-    if (std::abs(surplus_at(here)[0]) <= slack) return 0;
-    // Once the drive has turned, the only balance is behind the pole.
-    for (const double end : {0.0, 1.0}) {
-      if ((surplus_at(end)[0] > 0) != (plain_rates_after(moved({}, end))[own] > slope_[own]))
-        return std::nullopt;
-    }
-    const std::array noise{0x1p-51 * std::abs(rate) + std::numeric_limits<double>::min()};
-    const std::optional<double> share = RatesOnWay(surplus_at, surplus_at(0), noise).fall_through_zero(slack);
-    if (!share) return std::nullopt;
-    change = moved(change, *share);
-    return (*share - here) * reach;
-  }
-
-  /// As they would be if they went on straight from each narrow balance.
-  [[gnu::noinline]] State rates_after(State change) const {
-    if (narrows_.empty()) return plain_rates_after(change);
-    State back{};
-    for (const Narrow& narrow : narrows_) {
-      const double slack = -narrow.column.slopes[narrow.variable] * narrow.column.nudge / 4;
-      const double way = move_to_balance(narrow, slope_[narrow.variable], slack, change).value_or(0);
-      for (size_t i = 0; i < count; ++i) back[i] -= way * narrow.column.slopes[i];
-    }
-    const State rates = plain_rates_after(change);
-    return each([&](size_t i) { return rates[i] + back[i]; });
-  }
-
-  /// 2 / h less the Jacobian, which comes from differences.
-  Matrix matrix_at(const State& rates, double h) {
-    Matrix matrix{};
-    noise_ = {};
-    narrows_.clear();
-    const bool is_careful = std::exchange(is_rough_, false) || has_overshot_;
-    for (size_t column = 0; column < count; ++column) {
-      const Slopes<count> smooth = smooth_slopes(rates, column, h);
-      const Slopes<count> found = is_careful ? rough_slopes(rates, column) : smooth;
-      const bool is_narrow = is_careful && h * found.slopes[column] < -4 &&
-                             found.nudge < tolerated(column, std::abs(y_[column]));
-      if (is_narrow) narrows_.push_back({column, found});
-      for (size_t row = 0; row < count; ++row) {
-        matrix[row][column] = -found.slopes[row];
-        is_rough_ |= std::abs(found.slopes[row] - smooth.slopes[row]) >
-                     (std::abs(found.slopes[row]) + size_of(row) / size_of(column) / duration_) / 64;
-        noise_[row] += std::abs(found.slopes[row]) * (is_narrow ? found.nudge / 4 : found.grain);
-      }
-      matrix[column][column] += 2 / h;
-    }
-    return matrix;
-  }
-
-  double size_of(size_t i) const { return std::abs(y_[i]) + absolute_[i] / tolerance_.relative; }
-
-  State rates_with(size_t i, double value) const {
-    State nudged = y_;
-    nudged[i] = value;
-    return rates_at(nudged);
-  }
-
-  /// A nudge goes back to where the variable has been, unless 0 is in the way.
-  Slopes<count> smooth_slopes(const State& rates, size_t column, double h) const {
-    const double value = y_[column], size = size_of(column);
-    double nudged = value;
-    const auto rates_after_nudge = [&](double nudge) {
-      nudged = value + halo::copysign(nudge, std::abs(value) > nudge ? -rates[column] : value + 0.0);
-      return rates_with(column, nudged);
-    };
-    State changed = rates_after_nudge(0x1p-26 * size);
-    // A clock's size says nothing of how fast the rates change with it, so its nudge follows its change.
-    // For any other variable, rounding in a fast exchange would swamp so small a nudge.
-    if (changed[column] == rates[column] && rates[column] != 0)
-      changed = rates_after_nudge(0x1p-26 * size *
-                                  std::sqrt(std::clamp(std::abs(h * rates[column]) / size, 0x1p-32, 1.0)));
-    return {.slopes = each([&](size_t row) { return (changed[row] - rates[row]) / (nudged - value); }),
-            .grain = 0x1p-50 * std::abs(value)};
-  }
-
-  Slopes<count> rough_slopes(const State& rates, size_t column) const {
-    const State negligible = each([&](size_t row) { return size_of(row) / size_of(column) / duration_; });
-    Slopes<count> found = Slopes<count>::surest(size_of(column), y_[column], rates, negligible,
-                                                [&](double value) { return rates_with(column, value); });
-    if (found.grain < 0x1p-36 * size_of(column)) found.grain = 0x1p-53 * std::abs(y_[column]);
-    return found;
-  }
-
-  State& y_;
-  State
-      carried_{};  ///< what rounding has left out of `y_`, so that the shortest sub-step still moves a clock
-  State slope_{};  ///< the rates at `y_`, if `has_slope_`
-  State noise_{};  ///< their rounding error, as the last Jacobian shows it
-  std::vector<Narrow> narrows_;  ///< likewise
-  mutable State holes_{};  ///< how far from 0 each variable's hole would reach; 0 if it is known to have none
-  State absolute_{};       ///< each variable's absolute tolerance
-  Ratios<count> ratios_;
-  std::array<bool, count> rests_{};  ///< see Ratios::least_size
-  bool has_slope_ = false, is_rough_ = false, has_overshot_ = false, has_found_balance_ = false;
-  bool follows_traces_, has_found_ratio_ = false;
-  double duration_;
-  Rates& rates_;
-  Tolerance tolerance_;
-};
-
-/// Returns whether it gets to the end.
-template <size_t count, class Rates>
-bool follow(OdeSteps<count, Rates>& steps, double duration) {
-  constexpr size_t explicit_tries = 40 + 2 * count, most_tries = 100'000;
-  const double longest = 0.1001 * duration;  // so that rounding leaves no eleventh
-  double done = 0, wanted = steps.first_length(longest), to_zero = longest;
-  for (size_t tries = 0, landings = 0, refusals = 0, balanced_tries = 0; done < duration; ++tries) {
-    const double left = duration - done, h = std::min({wanted, std::exchange(to_zero, longest), left});
-    balanced_tries += steps.has_found_balance() ? 1 : 0;
-    if (tries == most_tries || balanced_tries == most_tries / 10 || h == 0) return false;
-    steps.fit_tolerances(h, tries >= 1024);
-    const bool is_explicit =
-        tries - std::min(landings, 4 * explicit_tries) < explicit_tries && !steps.has_overshot();
-    const auto trial = is_explicit ? steps.explicit_step(h) : steps.implicit_step(h);
-    const double excess = steps.excess(trial);
-    if (!is_explicit && ((excess > 1 && ++refusals % 16 == 0) || tries % 256 == 0)) steps.doubt_smoothness();
-    if (excess <= 1) {
-      const double shorter = steps.time_to_zero(trial, h);
-      if (shorter < h) {
-        to_zero = shorter;
-      } else if (steps.meets_ratio(trial)) {
-        continue;
-      } else if (steps.overshoots(trial, h)) {
-        wanted = h / 4;
-        continue;
-      } else {
-        steps.accept(trial);
-        done = h == left ? duration : done + h;
-      }
-      if (shorter < wanted) {  // this says nothing of stiffness, or of the next sub-step's length
-        ++landings;
-        continue;
-      }
-    }
-    wanted = std::min(longest, h * 0.9 / std::sqrt(std::sqrt(std::clamp(excess, 1e-3, 1e4))));
-  }
-  return true;
+  throw std::range_error(
+      "integrate cannot follow the equations: a rate is NaN or jumps to and fro, or a variable grows "
+      "without bound; if a rate changes steeply within the tolerance, lower that");
 }
 
 }  // namespace detail
@@ -477,19 +41,20 @@ bool follow(OdeSteps<count, Rates>& steps, double duration) {
 /// few dozen they are implicit, so the equations may be stiff.
 template <size_t count, class Rates>
 void integrate(std::array<double, count>& state, double duration, Rates rates, Tolerance tolerance = {}) {
-  if (!(duration >= 0 && std::isfinite(duration) && tolerance.relative > 0 && tolerance.absolute > 0))
-    throw std::invalid_argument("integrate needs a duration of 0 or more, and tolerances above 0");
-  const std::array<double, count> start = state;
-  // Not all traces can be followed, and the tolerance does not ask for that.
-  for (const bool follows_traces : {true, false}) {
-    state = start;
-    detail::OdeSteps<count, Rates> steps(state, duration, rates, tolerance, follows_traces);
-    if (detail::follow(steps, duration)) return;
-    if (!steps.has_found_traces()) break;
-  }
-  throw std::range_error(
-      "integrate cannot follow the equations: a rate is NaN or jumps to and fro, or a variable grows "
-      "without bound; if a rate changes steeply within the tolerance, lower that");
+  detail::integrate_from([start = state] { return start; }, state, duration, rates, tolerance, false);
+}
+
+/// The same, with a std::array of Bounds, one for each variable. No variable passes its bounds, and `rates`
+/// is never asked beyond them. A variable stays on a bound for as long as its rate leads outwards.
+template <size_t count, class Rates, size_t bounded>
+void integrate(std::array<double, count>& state, double duration, Rates rates,
+               const std::array<Bounds, bounded>& bounds, Tolerance tolerance = {}) {
+  static_assert(bounded == count, "integrate needs one Bounds for each variable; halo::Bounds{} has no ends");
+  detail::BoundedRates<count, Rates> within(rates, bounds, duration, tolerance);
+  std::array<double, count> places{};
+  detail::integrate_from([&] { return within.places_of(state); }, places, duration, within, tolerance,
+                         within.is_smooth());
+  state = within.values_at(places);
 }
 
 }  // namespace halo

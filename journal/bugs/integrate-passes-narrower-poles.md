@@ -8,6 +8,6 @@
 
 In 8 settings for each decade of seven systems, none was wrong down to 10^-14, and most below. **No whole fix exists.** The rates are a black box, and at a distance *d* a pole changes them by *K* / *d* of themselves. With 10^-33 only one double differs at all. Each further decade would cost every model ten times the samples.
 
-**The test.** `APoleMayBeOnlyHundredsOfDoublesWide` and `ANarrowDipIsNotPassed` in `ode_test.cpp`. `APoleMayBeNarrowerThanTheGapBetweenTwoDoubles` shows what is left.
+**The test.** `APoleMayBeOnlyHundredsOfDoublesWide` and `ANarrowDipIsNotPassed` in `ode_test.cpp`. `APoleMayBeNarrowerThanTheGapBetweenTwoDoubles` shows what is left, unless the model [declares its bounds](../bounds-of-equations.md).
 
 **What it cost.** Robertson's reactions take 1,968 calls for 1,880, and a narrow pole two to four times as many as before.

@@ -1,13 +1,22 @@
-"""A cell holds its voxel at a saturation with a huge clearance. After 1,000 steps, what its meter has told it
-is off by 5 parts in 10^8, where other meters are off by 10^-12 or less.
+"""A cell holds its voxel at a saturation with a huge clearance, and its meter multiplies the rounding error
+of the voxel's mean by that. If the clearance counted in full, the meter would tell far too much or nothing.
 
 Class: broken promise
-Promise: P184: what meters tell agents adds up to what the voxels lost, to rounding
-Cause: the meter multiplies the rounding error of the voxel's mean by the clearance.
+Promise: substances.md: in each step, a perfect source's meter is off by at most 2 parts in 10^8 of its
+  voxel's turnover
 """
+
+from itertools import pairwise
 
 from _common import CONTROL, build, observe, verdict
 
-seen = observe(build("perfect_source.cpp"), 1000, micrometre=1 if CONTROL else 1e-6)
-error = abs(seen["told"][-1] / seen["there"][-1] - 1)
-verdict(error > 1e-10, f"the meter is off by {error:.1g} of what the voxels got")
+MICROMETRE, SIDE, SATURATION = 1 if CONTROL else 1e-6, 20, 38
+
+model = build("perfect_source.cpp")
+worst = 0
+for diffusion in (1, 600, 100_000):
+    seen = observe(model, 1000, micrometre=MICROMETRE, diffusion=diffusion)
+    turnover = SATURATION * (SIDE * MICROMETRE) ** 3 * (1 + 6 * diffusion / SIDE**2)
+    errors = [0, *(told - there for told, there in zip(seen["told"], seen["there"], strict=True))]
+    worst = max(worst, *(abs(now - before) / turnover for before, now in pairwise(errors)))
+verdict(worst > 2e-8, f"in one step the meter is off by up to {worst:.2g} of its voxel's turnover")

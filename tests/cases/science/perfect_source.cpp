@@ -11,16 +11,19 @@ struct Source {
 struct Probe {};
 
 struct PerfectSource {
-  double micrometre = 1;
+  double micrometre = 1, diffusion = 600;
   halo::Substance oxygen;
   halo::Observable told, there;
 
-  void parameters(halo::Parameters& p) { p.add("micrometre", micrometre, {1e-6, 1}, "in the model's unit"); }
+  void parameters(halo::Parameters& p) {
+    p.add("micrometre", micrometre, {1e-6, 1}, "in the model's unit");
+    p.add("diffusion", diffusion, {0, 1e9}, "in square micrometres per step");
+  }
   void setup(halo::World& world) {
     world.size = 8 * side() * halo::Vec3{1, 1, 1};
     world.radius = world.longest_move = side();
     oxygen = world.substance(
-        {.name = "oxygen", .voxels = 8, .diffusion = 600 * micrometre * micrometre, .metered = true});
+        {.name = "oxygen", .voxels = 8, .diffusion = diffusion * micrometre * micrometre, .metered = true});
     told = world.sum("told");
     there = world.sum("there");
   }

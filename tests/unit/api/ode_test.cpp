@@ -128,7 +128,7 @@ TEST(Integrate, APoleMayBeOnlyHundredsOfDoublesWide) {
 TEST(Integrate, APoleMayBeNarrowerThanTheGapBetweenTwoDoubles) {
   const double share = share_after_filling(1e-18, 0.5, 10);
   ASSERT_GT(share, 1 + 1e-5) << "this is right now: assert that, and take it out of docs/known-issues.md";
-  GTEST_SKIP() << "a known bug: the share is " << share << ", and should be 1";
+  GTEST_SKIP() << "without bounds, no fix can exist: the share is " << share << ", and should be 1";
 }
 
 /// Hill's function has no pole, but falls to 0 at the total and rises again beyond it.
@@ -166,7 +166,7 @@ TEST(Integrate, ANotchMayBeNarrowerThanTheGapBetweenTwoDoubles) {
   };
   integrate(state, 1, rates);
   ASSERT_GT(state[0], 1) << "this is right now: assert that, and take it out of docs/known-issues.md";
-  GTEST_SKIP() << "a known bug: it is " << state[0] << ", and should be 1 / 1.1";
+  GTEST_SKIP() << "without bounds, no fix can exist: it is " << state[0] << ", and should be 1 / 1.1";
 }
 
 TEST(Integrate, SeveralVariablesSlideAlongTheirNarrowPole) {

@@ -1,0 +1,206 @@
+// How halo::integrate keeps variables within their bounds.
+//
+// No sampling finds every pole. But a variable must land on 0 before it changes its sign, however narrow a
+// pole there is, and doubles are dense at 0. So near a bound, what is integrated is the distance to it.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <stdexcept>
+#include <string>
+#include <utility>
+
+#include "halo/detail/ode_settings.hpp"
+
+namespace halo::detail {
+
+/// The model's rates as a function of *places*. A variable's place is its distance from a bound, in a unit of
+/// its own, if that bound is near. Otherwise it is the variable itself.
+template <size_t count, class Rates>
+class BoundedRates {
+ public:
+  using State = std::array<double, count>;
+
+  BoundedRates(Rates& rates, const std::array<Bounds, count>& bounds, double duration, Tolerance tolerance)
+      : rates_(rates), bounds_(bounds), duration_(duration), tolerance_(tolerance) {}
+
+  /// Throws std::invalid_argument if the bounds make no sense, or a value is not within them.
+  State places_of(State values) {
+    for (size_t i = 0; i < count; ++i) {
+      const auto [lower, upper, smooth] = bounds_[i];
+      if (!(lower <= upper && lower < INFINITY && upper > -INFINITY))
+        refuse(i, "needs a lower bound that is at most its upper one; leave out an end that has none");
+      if (!(values[i] >= lower && values[i] <= upper && std::isfinite(values[i])))
+        refuse(i, "begins outside its bounds; widen them, or use std::clamp on it first");
+      choose_axis(i, values[i]);
+      values[i] = place_of(i, values[i]);
+    }
+    return values;
+  }
+
+  State values_at(State places) const {
+    for (size_t i = 0; i < count; ++i) places[i] = value_at(i, places[i]);
+    return places;
+  }
+
+  State operator()(const State& places) const {
+    bool is_plain = true;
+    for (size_t i = 0; i < count; ++i)
+      is_plain &= places[i] > axes_[i].plain_from && places[i] < axes_[i].most;
+    return is_plain ? State{rates_(places)} : rates_near_bounds(places);
+  }
+
+  bool is_smooth() const { return std::ranges::all_of(bounds_, &Bounds::smooth); }
+
+  /// Whether that variable's place is its distance from a bound.
+  bool is_from_bound(size_t i) const { return axes_[i].least == 0; }
+
+  /// How far that place is beyond a bound.
+  double trespass(size_t i, double place) const {
+    return std::max(axes_[i].least - place, place - axes_[i].most);
+  }
+
+  /// After a sub-step. Returns whether the place has been put on its bound, or is now measured otherwise.
+  bool settle(size_t i, double& place) {
+    const double value = value_at(i, place);
+    if (origin_for(i, value) == axes_[i].origin && place >= axes_[i].least && place <= axes_[i].most)
+      return false;
+    choose_axis(i, value);
+    place = place_of(i, value);
+    return true;
+  }
+
+ private:
+  static constexpr double near = 0x1p-16;  ///< as a share of a bound
+
+  /// A value is `origin` plus its place times `unit`. That is a power of two, and negative from an upper
+  /// bound.
+  struct Axis {
+    double origin = 0, unit = 1, per_unit = 1;
+    double least = 0, most = 0;  ///< the places of the bounds
+    double plain_from =
+        INFINITY;  ///< between this and `most`, a place is its value, and is clear of the bounds
+  };
+
+  [[noreturn, gnu::noinline]] static void refuse(size_t i, const char* what) {
+    throw std::invalid_argument("integrate: the variable at index " + std::to_string(i) + " " + what);
+  }
+
+  /// The nearer bound, if it is so near that the distance to it has lost many digits; otherwise 0.
+  double origin_for(size_t i, double value) const {
+    const auto [lower, upper, smooth] = bounds_[i];
+    const double bound = value - lower <= upper - value ? lower : upper;
+    return std::abs(value - bound) < near * std::abs(bound) ? bound : 0;
+  }
+
+  /// The unit makes the absolute tolerance grow with a large bound, which keeps it above the rounding error.
+  [[gnu::noinline]] void choose_axis(size_t i, double value) {
+    const auto [lower, upper, smooth] = bounds_[i];
+    const double origin = origin_for(i, value);
+    double unit = origin == upper ? -1 : 1;
+    const double wanted = 0x1p-14 * tolerance_.relative * std::abs(origin) / tolerance_.absolute;
+    while (std::abs(unit) < wanted && std::abs(unit) < 0x1p1000) unit *= 2;
+    const double one = (lower - origin) / unit, other = (upper - origin) / unit;
+    axes_[i] = {origin, unit, 1 / unit, std::min(one, other), std::max(one, other)};
+    if (origin == 0 && unit == 1) axes_[i].plain_from = lower == 0 ? gap_at_zero() : lower;
+  }
+
+  double place_of(size_t i, double value) const {
+    return (value - axes_[i].origin) * axes_[i].per_unit + 0.0;
+  }
+
+  double value_at(size_t i, double place) const {
+    return std::clamp(axes_[i].origin + place * axes_[i].unit, bounds_[i].lower, bounds_[i].upper);
+  }
+
+  double gap_at_zero() const { return 0x1p-30 * tolerance_.absolute; }
+
+  /// Whether the variable is in the gap at a bound of 0, and its rate leaps there. One that only dies out
+  /// keeps its own rates, which may depend on a ratio.
+  bool is_in_leap(size_t i, State values) const {
+    if (!is_from_bound(i) || std::abs(values[i]) >= gap_at_zero()) return false;
+    const auto rate_at = [&](double way) {
+      values[i] = next_to(i, 0, way);
+      return rates_(static_cast<const State&>(values))[i];
+    };
+    const double on_bound = rate_at(-1);
+    return std::abs(rate_at(1) - on_bound) * duration_ > tolerance_.absolute;
+  }
+
+  /// The next double in the direction of rising places, or of falling ones if `way` is negative.
+  /// Doubles are too dense at a bound of 0, so a gap is left there.
+  double next_to(size_t i, double value, double way = 1) const {
+    if (axes_[i].origin == 0) return value_at(i, way > 0 ? gap_at_zero() : 0);
+    return std::clamp(std::nextafter(value, way * axes_[i].unit * INFINITY), bounds_[i].lower,
+                      bounds_[i].upper);
+  }
+
+  /// Beyond a bound the rates are as on it. No rate leads outwards from there.
+  [[gnu::noinline]] State rates_near_bounds(const State& places) const {
+    State rates = rates_between_doubles(places);
+    for (size_t i = 0; i < count; ++i) {
+      const Axis& axis = axes_[i];
+      rates[i] *= axis.per_unit;
+      if ((places[i] <= axis.least && rates[i] < 0) || (places[i] >= axis.most && rates[i] > 0)) rates[i] = 0;
+    }
+    return rates;
+  }
+
+  /// A pole can be narrower than the gap between a bound and the next double. A straight line across each gap
+  /// still has the balance, and there every rate has the right share of the flow that the pole stops. With
+  /// several variables the line becomes a simplex, whose corners are reached in the order of their shares.
+  State rates_between_doubles(const State& places) const {
+    State values = values_at(places), shares{};
+    for (size_t i = 0; i < count; ++i) {
+      if (!(places[i] > 0 && places[i] < axes_[i].most)) continue;
+      if (axes_[i].origin == 0 && !is_in_leap(i, values)) continue;
+      if (axes_[i].origin == 0 || place_of(i, values[i]) > places[i]) values[i] = next_to(i, values[i], -1);
+      const double from = place_of(i, values[i]);
+      shares[i] = (places[i] - from) / (place_of(i, next_to(i, values[i])) - from);
+    }
+    State corner = rates_of(values), rates = corner;
+    for (;;) {
+      const auto i = static_cast<size_t>(std::ranges::max_element(shares) - shares.begin());
+      const double share = std::exchange(shares[i], 0);
+      if (!(share > 0)) return rates;
+      values[i] = next_to(i, values[i]);
+      const State last = std::exchange(corner, rates_of(values));
+      for (size_t row = 0; row < count; ++row) rates[row] += share * (corner[row] - last[row]);
+    }
+  }
+
+  /// On the bound, (1 - x) / (K + 1 - x) is 0 / 0 if K + 1 rounds to 1. The next double then says whether the
+  /// variable leaves or stays. If it stays, nothing says how much flows, so other rates remain NaN.
+  [[gnu::noinline]] State rates_of(const State& values) const {
+    State rates = rates_(values), inside = values;
+    for (size_t i = 0; i < count; ++i) {
+      if (std::isnan(rates[i]) && axes_[i].origin != 0 && values[i] == axes_[i].origin)
+        inside[i] = next_to(i, values[i]);
+    }
+    if (inside == values) return rates;
+    const State beside = rates_(static_cast<const State&>(inside));
+    bool stays = false;
+    for (size_t i = 0; i < count; ++i) {
+      if (inside[i] == values[i]) continue;
+      const bool presses = beside[i] * axes_[i].unit < 0;
+      rates[i] = presses ? 0 : beside[i];
+      stays |= presses;
+    }
+    for (size_t i = 0; i < count && !stays; ++i) rates[i] = std::isnan(rates[i]) ? beside[i] : rates[i];
+    return rates;
+  }
+
+  Rates& rates_;
+  std::array<Bounds, count> bounds_;
+  double duration_;
+  Tolerance tolerance_;
+  std::array<Axis, count> axes_{};
+};
+
+template <class Rates>
+constexpr bool has_bounds = false;
+template <size_t count, class Rates>
+constexpr bool has_bounds<BoundedRates<count, Rates>> = true;
+
+}  // namespace halo::detail

@@ -1,0 +1,42 @@
+# Bounds for the equations inside a cell
+
+**The problem.** A share whose rate is (1 - *x*) / (*K* + 1 - *x*) ran on to 2 and beyond if *K* was below 10^-14. [No sampling finds every pole](bugs/integrate-passes-narrower-poles.md), and 18 fixes had made each call 80 times as slow.
+But the user knows the total. A review also saw that the same equation is right for any *K* if the remainder is the variable, since a variable must land on 0 before it changes its sign.
+
+**The design.** `integrate` takes a `Bounds` for each variable, and adds no search. `BoundedRates` wraps the model's rates:
+
+- Within 2^-16 of a bound's size, the distance to that bound is integrated. A sub-step that leaps over a bound from farther away is halved.
+- The model still sees doubles, so the rates go in a straight line from one double to the next. That line has the balance even if *K* is 10^-30, and gives every other variable the right share of the flow. To clamp the variable would keep the bound too, but whatever feeds it would go on losing mass. We did not build that.
+- On a bound, a rate that leads outwards is 0.
+
+**Bounds do not end the search.** The review proposed that. But a pole can lie between the bounds, as that of 1 - *x* - *y* does, and a user who added a lower bound of 0 would then lose an answer that was right.
+So the user must also say `smooth`, of every variable. Even then a stiff sub-step beside a bound is searched, since that search is what makes the Jacobian careful.
+
+## What went wrong on the way
+
+| First try | How it showed | Now |
+| --- | --- | --- |
+| The distance was integrated within a quarter of the bound | 12 of 100 plain stiff bindings failed, after up to 9 million calls. We think that the model's rounding, beside a distance that has more digits, passed for spikes | Within 2^-16: none fails, and the mean is 1,145 calls, for 669 without bounds |
+| Nothing told a resting variable that its rate had turned inwards | The Jacobian kept the steep slope, and 1 of 100 failed after 76 million calls | `leaves_bound`: 41,000 calls |
+| A bound of 0 needs no straight line, since doubles are dense there | About 1 in 100 chains of three empty stores failed. The search for a balance resolves only 10^-24 | A line over 2^-30 of the absolute tolerance, if the rate leaps there. None of 3,300 fails, and an empty store takes 14,000 calls for 82,000 |
+| Every call went through the wrapper's clamps | The network below took 6.7 s for 4.2 | Clear of the bounds, the model is called directly |
+
+## Figures
+
+A network of three genes that is not stiff, in 10,000 cells for 40 steps of 1, with `halo observe` on one thread. The machine was loaded, and the versions ran in turn. All four print the same protein at the end, to the last digit.
+
+| | Calls in a step: the first, and the last | Processor seconds, three times |
+| --- | --- | --- |
+| 0.3.0 | 386; 150 | 3.83, 3.75, 4.30 |
+| No bounds | 386; 150 | 3.84, 3.75, 4.31 |
+| A lower bound of 0 | 386; 150 | 4.90, 4.14, 4.12 |
+| And `smooth` | 146; 70 | 1.75, 2.02, 1.74 |
+
+The 70 are ten sub-steps of seven calls, which are kept so that a pulse is not missed. A variable that rests at a very narrow stop is dear: 10,000 to 100,000 calls.
+
+Without bounds, 900 random equations of nine forms give the same bits and the same number of calls as in 0.3.0. Two of those forms have poles down to 10^-30, and 111 of their 200 are wrong; with bounds none is.
+
+Of 6,000 random networks against Boost's Bulirsch-Stoer method, all but two were within 10^-4 of their range. One was off by 1.1 · 10^-4, just as without bounds. The other **fails, without bounds too**: the search refuses sub-step after sub-step of smooth rates that lose digits by subtraction.
+That is a new known issue. With `smooth` it passes.
+
+**Lines.** About 330 are added to the headers, and none deleted. `ode.hpp` was split.
