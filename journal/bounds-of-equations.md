@@ -39,4 +39,4 @@ Without bounds, 900 random equations of nine forms give the same bits and the sa
 Of 6,000 random networks against Boost's Bulirsch-Stoer method, all but two were within 10^-4 of their range. One was off by 1.1 · 10^-4, just as without bounds. The other **fails, without bounds too**: the search refuses sub-step after sub-step of smooth rates that lose digits by subtraction.
 That is a new known issue. With `smooth` it passes.
 
-**Lines.** About 330 are added to the headers, and none deleted. `ode.hpp` was split.
+**Lines.** About 310 are added to the headers, and none deleted. `ode.hpp` was split.
