@@ -21,4 +21,4 @@ It also sees forms that the tokens miss, such as a `const` object with a `mutabl
 **Cost.** Nothing, unless a static is first reached after `setup`. Then a node tries until that has taken 0.1 s of processor time, and its other threads wait meanwhile. A copy is given up after 1 s.
 With a limit of 0.5 s and every power of 2, a run of two million agents with a lazy table took 1.40, 1.36 and 1.64 s, against 0.86, 0.96 and 1.36, so both were lowered. It now takes 2.18, 2.17 and 2.31 s of processor time, against 2.00, 2.09 and 1.88, on a busy machine.
 
-**What is left.** A static that only one agent of each node reaches, or that only a grid's function does. Models that declare outside calls are not tried. `test_unseen_mistakes.py` shows the first.
+**What is left.** In code that halo has not read, [a late static now fails the run](../unread-statics.md), so the trial serves only the forms that the tokens miss. There it does not see a static that only one agent of each node reaches, or that only a grid's function does. Models that declare outside calls are not tried.

@@ -28,8 +28,10 @@
 #include "model/optimiser_settings.hpp"
 #include "model/plain_build.hpp"
 #include "model/purity.hpp"
+#include "model/read_code.hpp"
 #include "model/run_compiler.hpp"
 #include "model/sources.hpp"
+#include "model/suspensions.hpp"
 #include "model/zero_subtraction.hpp"
 #include "model/zeroing.hpp"
 
@@ -39,7 +41,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view common_flags =
-    "-std=c++20 -DNDEBUG -fPIC -fvisibility=hidden -fvisibility-inlines-hidden " HALO_MODEL_FLAGS;
+    "-std=c++20 -DNDEBUG -fPIC -fno-lto -fvisibility=hidden -fvisibility-inlines-hidden " HALO_MODEL_FLAGS;
 /// So that a crash can name its line. They do not change the code.
 constexpr std::string_view line_tables = "-g1 -gz";
 
@@ -91,14 +93,13 @@ bool is_fit_to_reuse(const fs::path& plugin) {
 Bytes preprocess(const Compiler& compiler, const std::string& flags, const fs::path& source,
                  const fs::path& text) {
   run_compiler(compiler.command,
-               fmt::format("{} -isystem {} -E -x c++ {} -o {}", flags, for_shell(installation().headers),
+               fmt::format("{} -isystem {} -include {} -E -x c++ {} -o {}", flags,
+                           for_shell(installation().headers), for_shell(header_of_read_code()),
                            for_shell(absolute_without_dots(source)), for_shell(text)));
   Bytes whole = bytes_of(with_plain_complex_arithmetic(with_sound_initialisation(text_of(read_file(text)))));
   whole.append(view_of(mark_for_waiting(text_of(whole))));
   whole.append(view_of(mark_for_single_steps(text_of(whole))));
-  write_file(text,
-             view_of(with_suspensions_marked(
-                 compiler.command, with_regex_out_of_line(without_optimiser_settings(text_of(whole))))));
+  write_file(text, view_of(with_regex_out_of_line(without_optimiser_settings(text_of(whole)))));
   return whole;
 }
 
@@ -160,6 +161,7 @@ std::string build_plugin(const std::deque<Part>& parts) {
   std::string warnings, plain_objects, objects;
   for (const Part& part : parts) {
     warnings += build_objects(part.compiler, part.source, part.scratch);
+    for (const char* object : {"plain.o", "model.o"}) mark_as_read(part.scratch / object);
     plain_objects += for_shell(part.scratch / "plain.o") + " ";
     objects += for_shell(part.scratch / "model.o") + " ";
   }
@@ -186,6 +188,7 @@ Bytes read_part(const Part& part, stored::Source& source) {
   Bytes identity = preprocess(compiler, compiler.fast_flags(), part.source, part.scratch / "model.ii");
   refuse_loose_arithmetic(text_of(identity));
   refuse_misread_data(text_of(identity));
+  refuse_compound_suspensions(text_of(identity));
 
   // The stored files must be those that are compiled, even if one has just been saved.
   const stored::Source read = read_source(compiler.command, part.source, identity);

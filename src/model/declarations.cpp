@@ -63,7 +63,8 @@ std::vector<Declarator> declarators_at(const OwnCode& code, size_t first) {
   size_t keyword = first;
   while (code[keyword] == "[" && code[keyword + 1] == "[") keyword = code.after(keyword);
   if (code.is_any(keyword, {"using", "typedef", "friend", "template", "namespace", "asm", "try", "catch"}) ||
-      code.is_any(keyword, {"return", "goto", "case", "if", "else", "for", "while", "do", "switch"}) ||
+      code.is_any(keyword,
+                  {"return", "co_return", "goto", "case", "if", "else", "for", "while", "do", "switch"}) ||
       code.is_any(keyword,
                   {"throw", "delete", "new", "sizeof", "and", "or", "xor", "not", "bitand", "bitor"}))
     return {};

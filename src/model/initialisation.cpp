@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <map>
 #include <set>
 
@@ -19,7 +18,7 @@ namespace {
 /// A pointer counts as a constant while it has its first value, and so does a number that the static itself
 /// uses. What can be written through a pointer must be
 /// frozen. A constant that is not on this stack is not read, not even ahead of time: a lambda of `setup` may
-/// have outlived it.
+/// have outlived it. Libraries get this text too, so it keeps to what both compilers take as C++14.
 constexpr std::string_view preamble = R"(
 # 1 "<halo>" 3
 #pragma GCC diagnostic push
@@ -31,12 +30,19 @@ template <class T> constexpr bool halo_is_constant<const T> = true;
 template <class T> constexpr bool halo_is_constant<const T&> = true;
 template <class T> constexpr bool halo_is_pointer = false;
 template <class T> constexpr bool halo_is_pointer<T*> = true;
-template <class T> constexpr bool halo_is_number = requires(T x) {
-  requires !__is_class(T) && !__is_union(T) && sizeof x <= sizeof(void*); (T*)nullptr; x = x * 2;
-};
 template <class Reference> Reference halo_some() { __builtin_trap(); }
+template <class T, bool = __is_class(T) || __is_union(T), class = void> constexpr bool halo_is_number = false;
+template <class T> constexpr bool halo_is_number<T, false, decltype(void((T*)nullptr), void(halo_some<T&>() = halo_some<T&>() * 2))> =
+    sizeof(T) <= sizeof(void*);
+template <class T, class = void> constexpr bool halo_has_seed = false;
+template <class T> constexpr bool halo_has_seed<T, decltype(void((typename T::HasSeedOfRun*)nullptr))> = true;
+template <class T, class = void> constexpr bool halo_can_write = false;
+template <class T> constexpr bool halo_can_write<T, decltype(void(halo_some<void*&>() = halo_some<T&>()))> = true;
+template <class T, class = void> constexpr bool halo_owns_writable = false;
+template <class T> constexpr bool halo_owns_writable<T, decltype(void((typename T::element_type*)nullptr), void(halo_some<void*&>() = halo_some<T&>().get()))> = true;
+template <class T> constexpr bool halo_is_empty(const T&) { return __is_empty(T); }
 template <class T> constexpr const void* halo_source_of_seed(const T& source) {
-  return requires { typename T::HasSeedOfRun; } ? nullptr : __builtin_addressof(source);
+  return halo_has_seed<T> ? nullptr : __builtin_addressof(source);
 }
 template <class Closure> struct halo_constant { const void *at, *writable, *held; bool is_number; unsigned char held_bytes; Closure uses; };
 template <class T, class Variable, class Closure>
@@ -45,8 +51,8 @@ constexpr halo_constant<Closure> halo_constant_of(Variable* at, Closure uses) {
   if (halo_is_constant<T> || halo_is_pointer<T> || halo_is_number<T>) constant.at = (const void*)at;
   if constexpr (halo_is_pointer<T> || halo_is_number<T>)
     __builtin_memcpy(&constant.held, constant.at, constant.held_bytes = sizeof(T));
-  if constexpr (requires(void* any) { any = *at; }) constant.writable = *at;
-  if constexpr (requires(void* any) { typename Variable::element_type; any = at->get(); }) constant.writable = at->get();
+  if constexpr (halo_can_write<Variable>) constant.writable = *at;
+  if constexpr (halo_owns_writable<Variable>) constant.writable = at->get();
   return constant;
 }
 template <class Closure, class... Constants>
@@ -54,8 +60,8 @@ void halo_static_uses(Closure uses, const char* place, const Constants*... lates
   if constexpr (!__is_empty(Closure)) {
     struct { const void* at[(sizeof(Closure) + ... + sizeof(Constants)) / sizeof(void*)]; } now{};
     unsigned count = 0;
-    const auto add = [&]<class Other>(const Other& closure) {
-      if (!__is_empty(Other)) __builtin_memcpy(now.at + count, &closure, sizeof closure);
+    const auto add = [&](const auto& closure) {
+      if (!::halo_is_empty(closure)) __builtin_memcpy(now.at + count, &closure, sizeof closure);
       count += sizeof closure / sizeof(void*);
     };
     [[maybe_unused]] const auto replace = [&](const auto* constant) {
@@ -87,15 +93,6 @@ using Insertions = std::map<size_t, std::string>;
 std::string without_warnings(const OwnCode& code, size_t beside, std::string_view text) {
   return fmt::format("\n# {0} \"{1}\" 3\n{2}\n# {0} \"{1}\"{3}\n", code.token(beside).line,
                      code.token(beside).file, text, code.token(beside).is_systems ? " 3" : "");
-}
-
-/// For a header that counts as the system's, as under -isystem: whether the user has brought it.
-bool is_users_library(std::string_view file) {
-  const auto is_in = [&](std::string_view folder) { return file.find(folder) != std::string_view::npos; };
-  return !file.starts_with('<') &&
-         std::ranges::none_of(std::array{"/usr/include/", "/c++/", "/lib/gcc/", "/lib/clang/",
-                                         "/include/halo/", "/hwy/", "/Random123/"},
-                              is_in);
 }
 
 class StaticChecks {

@@ -14,6 +14,7 @@
 #include <string>
 
 #include "base/error.hpp"
+#include "model/elf_sections.hpp"
 #include "model/tokens.hpp"
 
 namespace halo {
@@ -75,32 +76,7 @@ const Names runtime_libraries = {"libc.",       "libm.",      "libmvec.",     "l
                                  "libgcc_s.",   "libatomic.", "libsleef.",    "libasan.",
                                  "libubsan.",   "libtsan.",   "libclang_rt.", "libhalo-glibc."};
 
-/// Calls `visit(elf, header, data)` for each section of that type.
-void for_each_section(ByteView library, uint32_t type, const auto& visit) {
-  elf_version(EV_CURRENT);
-  Bytes image(library);
-  const std::unique_ptr<Elf, int (*)(Elf*)> elf(
-      elf_memory(reinterpret_cast<char*>(image.data()), image.size()), elf_end);
-  if (gelf_getclass(elf.get()) != ELFCLASS64) return;  // the loader refuses it, and says why
-  for (Elf_Scn* section = nullptr; (section = elf_nextscn(elf.get(), section)) != nullptr;) {
-    GElf_Shdr header;
-    if (gelf_getshdr(section, &header) != nullptr && header.sh_type == type)
-      visit(elf.get(), header, elf_getdata(section, nullptr));
-  }
-}
-
-/// Calls `visit(name, symbol, offset in the file)` for each symbol in the tables of that type.
-void for_each_symbol(ByteView library, uint32_t type, const auto& visit) {
-  for_each_section(library, type, [&](Elf* elf, const GElf_Shdr& header, Elf_Data* table) {
-    GElf_Sym symbol;
-    for (int index = 0; gelf_getsym(table, index, &symbol) != nullptr; ++index) {
-      const char* name = elf_strptr(elf, header.sh_link, symbol.st_name);
-      if (name != nullptr) visit(name, symbol, header.sh_offset + index * sizeof(Elf64_Sym));
-    }
-  });
-}
-
-/// The same for those that the loader sees.
+/// As for_each_symbol, for those that the loader sees.
 void for_each_dynamic_symbol(ByteView library, const auto& visit) {
   for_each_symbol(library, SHT_DYNSYM, visit);
 }

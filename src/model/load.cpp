@@ -114,14 +114,21 @@ struct LoadedModel {
   std::unique_ptr<ModelState> state = library.make<ModelState>();
 };
 
+struct Unloader {
+  LoadNumber setup_number;
+  bool has_outside_calls;
+
+  void operator()(const LoadedModel* model) const {
+    const ModelTeardown teardown(setup_number);
+    delete model;
+  }
+};
+
 ModelPtr load(ByteView plugin, const Settings& settings, const Datasets& datasets) {
   const ModelSetup setup;
   const FloatModeGuard float_mode;
-  const auto destroy = [number = setup.number()](const LoadedModel* model) {
-    const ModelTeardown teardown(number);
-    delete model;
-  };
-  const std::shared_ptr<const LoadedModel> loaded(new LoadedModel(plugin, settings, datasets), destroy);
+  const Unloader unloader{setup.number(), declares_outside_calls(plugin)};
+  const std::shared_ptr<const LoadedModel> loaded(new LoadedModel(plugin, settings, datasets), unloader);
   return {loaded, &loaded->state->model};
 }
 
@@ -144,6 +151,11 @@ ModelPtr load_model(ByteView plugin, const Settings& settings, const Datasets& d
     throw BadInput(fmt::format("the model is refused, because {}", error.what()));
   }
   return load(plugin, settings, datasets_in(plugin, datasets));
+}
+
+bool may_keep_log(const ModelPtr& model) {
+  const Unloader* const unloader = std::get_deleter<Unloader>(model);
+  return unloader != nullptr && unloader->has_outside_calls;
 }
 
 }  // namespace halo

@@ -18,4 +18,7 @@ ModelPtr load_model(const std::filesystem::path& plugin, const Settings& setting
 /// The same from the plug-in's bytes, as a node receives them.
 ModelPtr load_model(ByteView plugin, const Settings& settings, const Datasets& datasets = {});
 
+/// Whether the model has declared outside calls, and so may have streams of its own.
+bool may_keep_log(const ModelPtr& model);
+
 }  // namespace halo

@@ -139,8 +139,24 @@ struct ModelMemory::Hooks {
     abi::__cxa_atexit(thaw_at_exit, memory, memory);
   }
 
-  /// Returns 1 if this thread is to run the initialiser, and then to call end().
-  template <bool is_static>
+  /// A node that reaches a static only once gives its trial (static_trial.hpp) no second caller to compare
+  /// with. So nothing could tell whether a static that halo has not read keeps what its caller gave it. Those
+  /// of the C++ library are known not to.
+  static void refuse_unread(const std::string& name, std::unique_lock<std::mutex>& lock) {
+    if (name.starts_with("std::")) return;
+    lock.unlock();
+    fail_call(fmt::format(
+        "failed: a static or call_once, {}, is first reached after setup, in code that halo has not read: a "
+        "plug-in that was built by hand, or a library that was compiled beforehand, or is in C or C++11. It "
+        "may keep what its first caller gave it, and each node has another. Reach it once in setup, or let "
+        "`halo compile` or halo_add_model build that code. If it changes no result, declare "
+        "halo_shared_writes_change_no_result (docs/repeatable.md). It was",
+        name));
+  }
+
+  /// Returns 1 if this thread is to run the initialiser, and then to call end(). See read_code.hpp for
+  /// `is_read`.
+  template <bool is_static, bool is_read>
   static int begin(uint8_t* has_run) {
     abandon_attempt();  // a trace of a rule on lanes must leave nothing behind
     Registry& all = registry();
@@ -148,6 +164,7 @@ struct ModelMemory::Hooks {
     all.initialiser_ended.wait(lock, [&] { return !all.running.contains(has_run); });
     if (std::atomic_ref(*has_run) != 0) return 0;
     ModelMemory* const memory = frozen_owner_of(has_run);
+    if (!is_read && memory != nullptr) refuse_unread(memory->watch_.name_of(has_run), lock);
     all.running[has_run] = {memory, filling_heap};
     if (memory == nullptr) return 1;
     if (memory->initialisers_++ == 0) {
@@ -229,8 +246,9 @@ struct ModelMemory::Hooks {
   }
 
   /// In place of pthread_once, whose flag starts as 0 too.
+  template <bool is_read>
   static int once(uint8_t* has_run, void (*initialise)()) {
-    if (std::atomic_ref(*has_run) != 0 || begin<false>(has_run) == 0) return 0;
+    if (std::atomic_ref(*has_run) != 0 || begin<false, is_read>(has_run) == 0) return 0;
     try {
       initialise();
     } catch (...) {
@@ -244,18 +262,20 @@ struct ModelMemory::Hooks {
 
 const void* ModelMemory::replacement_for(std::string_view symbol) {
   const auto address = [](auto function) { return reinterpret_cast<const void*>(function); };
-  static const auto* const replacements =
-      new std::map<std::string_view, const void*>{{"exit", address(exit_unless_traced)},
-                                                  {"_exit", address(&exit_by_name<_exit>)},
-                                                  {"_Exit", address(&exit_by_name<_exit>)},
-                                                  {"quick_exit", address(&exit_by_name<std::quick_exit>)},
-                                                  {"strtok", address(next_word)},
-                                                  {"__cxa_guard_acquire", address(&Hooks::begin<true>)},
-                                                  {"__cxa_guard_release", address(&Hooks::end<true>)},
-                                                  {"__cxa_guard_abort", address(&Hooks::end<false>)},
-                                                  {"halo_check_static", address(Hooks::check_static)},
-                                                  {"mprotect", address(Hooks::protect)},
-                                                  {"pthread_once", address(Hooks::once)}};
+  static const auto* const replacements = new std::map<std::string_view, const void*>{
+      {"exit", address(exit_unless_traced)},
+      {"_exit", address(&exit_by_name<_exit>)},
+      {"_Exit", address(&exit_by_name<_exit>)},
+      {"quick_exit", address(&exit_by_name<std::quick_exit>)},
+      {"strtok", address(next_word)},
+      {"__cxa_guard_acquire", address(&Hooks::begin<true, false>)},
+      {"halo_begin_read_static", address(&Hooks::begin<true, true>)},
+      {"__cxa_guard_release", address(&Hooks::end<true>)},
+      {"__cxa_guard_abort", address(&Hooks::end<false>)},
+      {"halo_check_static", address(Hooks::check_static)},
+      {"mprotect", address(Hooks::protect)},
+      {"pthread_once", address(&Hooks::once<false>)},
+      {"halo_call_read_once", address(&Hooks::once<true>)}};
   const auto found = replacements->find(symbol);
   return found != replacements->end() ? found->second : allocator_for(symbol);
 }

@@ -4,7 +4,8 @@
 //
 // C++ builds a function's `static` table when it is first reached. So the plug-in's calls that begin and end
 // such an initialisation come here, as do its allocations. It may change only that static, new blocks, and
-// tables that are still all zeros. A std::call_once may change anything.
+// tables that are still all zeros. A std::call_once may change anything. Neither may come after setup in
+// code that halo has not read (read_code.hpp).
 // See journal/shared-writes.md.
 #pragma once
 

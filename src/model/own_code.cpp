@@ -1,5 +1,6 @@
 #include "model/own_code.hpp"
 
+#include <array>
 #include <charconv>
 
 #include "model/tokens.hpp"
@@ -14,6 +15,14 @@ bool is_long_operator(std::string_view text) {
 }
 
 }  // namespace
+
+bool is_users_library(std::string_view file) {
+  const auto is_in = [&](std::string_view folder) { return file.find(folder) != std::string_view::npos; };
+  return !file.starts_with('<') &&
+         std::ranges::none_of(std::array{"/usr/include/", "/c++/", "/lib/gcc/", "/lib/clang/",
+                                         "/include/halo/", "/hwy/", "/Random123/"},
+                              is_in);
+}
 
 OwnCode::OwnCode(std::string_view text, bool (*also_own)(std::string_view)) : text_(text) {
   // g++ also flags a user's file as the system's, for the length of a system macro's expansion.

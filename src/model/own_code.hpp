@@ -9,6 +9,9 @@
 
 namespace halo {
 
+/// For a header that counts as the system's, as under -isystem: whether the user has brought it.
+bool is_users_library(std::string_view file);
+
 class OwnCode {
  public:
   static constexpr size_t none = ~size_t{0};

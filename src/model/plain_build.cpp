@@ -1,7 +1,6 @@
 #include "model/plain_build.hpp"
 
 #include <fmt/format.h>
-#include <gelf.h>
 
 #include <algorithm>
 #include <future>
@@ -11,6 +10,7 @@
 
 #include "base/error.hpp"
 #include "model/complex_arithmetic.hpp"
+#include "model/elf_sections.hpp"
 #include "model/files.hpp"
 #include "model/included_data.hpp"
 #include "model/initialisation.hpp"
@@ -18,8 +18,10 @@
 #include "model/lane_width.hpp"
 #include "model/optimiser_settings.hpp"
 #include "model/purity.hpp"
+#include "model/read_code.hpp"
 #include "model/run_compiler.hpp"
 #include "model/sources.hpp"
+#include "model/suspensions.hpp"
 #include "model/zero_subtraction.hpp"
 #include "model/zeroing.hpp"
 
@@ -30,20 +32,38 @@ namespace {
 constexpr std::string_view section_name = ".halo_plain";
 /// Beside an object is the stored::Source of it.
 constexpr const char* source_suffix = ".source";
+/// For a file with statics, since only an object with machine code can be marked as read.
+constexpr const char* without_link_time_optimisation = " -fno-lto";
 
 /// A library may be in any version of its language, and have parts that no model links. So only its settings
-/// for the optimiser are left out, only its flags are checked, and nothing is zeroed.
-std::string compile_for_library(const std::string& compile, const std::string& source,
-                                const std::string& text, const std::string& object) {
+/// for the optimiser are left out, only its flags, statics and suspensions are checked, and nothing is
+/// zeroed.
+std::string compile_for_library(std::string compile, const std::string& source, const std::string& text,
+                                const std::string& object) {
+  const bool is_header = object.ends_with(".gch") || object.ends_with(".pch"), is_cpp = text.ends_with(".ii");
+  if (is_cpp && !is_header) compile += " -include " + for_shell(header_of_read_code());
   run_compiler(compile, fmt::format("-w -E {} -o {}", for_shell(source), for_shell(text)));
   const std::string written(text_of(read_file(text))),
       plain = without_optimiser_settings(written, /*keeps_threads=*/true);
-  write_file(text, view_of(plain));
-  const bool is_header = object.ends_with(".gch") || object.ends_with(".pch");
-  if (!is_header) refuse_loose_flags(compile, text);
-  const std::string input = plain == written || is_header ? for_shell(source) : "-w " + for_shell(text);
-  const std::string order = text.ends_with(".ii") ? flags_for_order_alone(compile, text + ".plugin.ii") : "";
-  return run_compiler(compile, fmt::format("{} -c {} -o {}", order, input, for_shell(object)));
+  const std::string order = is_cpp ? flags_for_order_alone(compile, text + ".plugin.ii") : "";
+  const auto build = [&](const std::string& from, std::string_view flags) {
+    write_file(text, view_of(from));
+    const std::string input = from == written ? for_shell(source) : "-w " + for_shell(text);
+    return run_compiler(compile, fmt::format("{} {} -c {} -o {}", order, flags, input, for_shell(object)));
+  };
+  if (is_header) return build(written, "");
+  refuse_loose_flags(compile, text);
+  if (!is_cpp) return build(plain, "");
+  refuse_compound_suspensions(plain);
+  const std::string checked = with_sound_initialisation(plain);
+  try {
+    std::string warnings = build(checked, checked != plain ? without_link_time_optimisation : "");
+    mark_as_read(object);
+    return warnings;
+  } catch (const BadInput&) {
+    if (checked == plain) throw;
+  }
+  return build(plain, "");  // The check needs C++14. Unmarked, its statics must be reached in setup.
 }
 
 }  // namespace
@@ -53,13 +73,9 @@ std::optional<Bytes> section_in(ByteView plugin, std::string_view wanted) {
   Bytes image(plugin);
   const std::unique_ptr<Elf, int (*)(Elf*)> elf(
       elf_memory(reinterpret_cast<char*>(image.data()), image.size()), elf_end);
-  size_t names = 0;
-  if (elf_getshdrstrndx(elf.get(), &names) != 0) return std::nullopt;
   for (Elf_Scn* section = nullptr; (section = elf_nextscn(elf.get(), section)) != nullptr;) {
     GElf_Shdr header;
-    if (gelf_getshdr(section, &header) == nullptr) continue;
-    const char* name = elf_strptr(elf.get(), names, header.sh_name);
-    if (name == nullptr || name != wanted) continue;
+    if (gelf_getshdr(section, &header) == nullptr || name_of_section(elf.get(), header) != wanted) continue;
     const Elf_Data* data = elf_rawdata(section, nullptr);
     if (data == nullptr || data->d_buf == nullptr) break;
     return Bytes(ByteView(static_cast<const std::byte*>(data->d_buf), data->d_size));
@@ -100,15 +116,20 @@ std::string compile_plainly(std::vector<std::string> command, const std::string&
     return compile_for_library(compile, source, text, object);
   // A model's other files need not include halo.hpp.
   if (!is_c && !is_clang(compile)) compile += " -include halo/detail/gcc_padding.hpp";
+  if (!is_c) compile += " -include " + for_shell(header_of_read_code());
 
   run_compiler(compile, fmt::format("-w -E {} -o {}", for_shell(source), for_shell(text)));
   const std::string written(text_of(read_file(text)));
   refuse_misread_data(written);
-  write_file(text, view_of(without_optimiser_settings(
-                       is_c ? written
-                            : with_plain_complex_arithmetic(with_sound_initialisation(with_suspensions_marked(
-                                                                compile, with_regex_out_of_line(written))))
-                                  .append(mark_for_single_steps(written)))));
+  std::string rewritten = written;
+  if (!is_c) {
+    refuse_compound_suspensions(written);
+    const std::string checked = with_sound_initialisation(written);
+    if (checked != written) compile += without_link_time_optimisation;
+    rewritten =
+        with_plain_complex_arithmetic(with_regex_out_of_line(checked)).append(mark_for_single_steps(written));
+  }
+  write_file(text, view_of(without_optimiser_settings(rewritten)));
   if (!is_c && !is_clang(compile)) keep_zero_subtractions(compile, text);
   if (last_flags.find("-DHALO_PLAIN_BUILD") != std::string::npos) {
     auto purity = std::async(std::launch::async, check_purity, compile, text, object + ".probe.o");
@@ -119,8 +140,11 @@ std::string compile_plainly(std::vector<std::string> command, const std::string&
                view_of(read_source(as_given, source, view_of(written)).SerializeAsString()));
   }
   // Warnings are right only for the source, in which the compiler can tell what macros wrote.
-  if (text_of(read_file(text)) == written) return compile_with_zeroing(compile, source, "-c", object);
-  return compile_with_zeroing(compile + " -w", text, "-c", object);
+  std::string warnings = text_of(read_file(text)) == written
+                             ? compile_with_zeroing(compile, source, "-c", object)
+                             : compile_with_zeroing(compile + " -w", text, "-c", object);
+  mark_as_read(object);
+  return warnings;
 }
 
 stored::Source source_of_objects(const std::vector<std::string>& objects) {

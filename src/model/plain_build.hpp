@@ -25,7 +25,7 @@ std::string assembly_that_embeds(const std::filesystem::path& plain_build);
 /// Does what the compiler's `command`, with its `-o OBJECT -c SOURCE`, would do, for either build. But
 /// `last_flags` override its own, and the source's settings for the optimiser are left out. Returns the
 /// warnings. For the plain build, it throws BadInput as compile_and_inspect and check_purity do.
-/// With -DHALO_LIBRARY among those flags, it adds nothing and checks nothing.
+/// With -DHALO_LIBRARY among those flags, it zeroes nothing and checks less.
 std::string compile_plainly(std::vector<std::string> command, const std::string& last_flags);
 
 /// What compile_plainly has made the fast build's `objects` from.

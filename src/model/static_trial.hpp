@@ -1,4 +1,5 @@
-// Judges statics by their effect, and so also those whose source halo has not read (initialisation.hpp).
+// Judges statics by their effect, and so also the forms that the check of the source misses
+// (initialisation.hpp).
 //
 // Once a static has been initialised after `setup`, some calls are *tried* in two copies of the process. In
 // one of them the statics are as `setup` left them, as they would be on a node that began with this call. If

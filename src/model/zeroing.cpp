@@ -2,14 +2,11 @@
 
 #include <fmt/format.h>
 
-#include <set>
-
 #include "base/error.hpp"
 #include "model/files.hpp"
 #include "model/installation.hpp"
 #include "model/llvm_zeroing.hpp"
 #include "model/optimiser_settings.hpp"
-#include "model/own_code.hpp"
 #include "model/run_compiler.hpp"
 
 namespace halo {
@@ -23,44 +20,30 @@ std::string plugin_flags() {
                      for_shell(fs::absolute(installation().libraries / "halo/zeroing_plugin.so")));
 }
 
-/// Empty if this g++ takes the plug-in. One can be built without support for any.
-std::string warning_of_missing_plugin(const std::string& gcc, const fs::path& probe) {
+/// A g++ can be built without support for any plug-in.
+void refuse_gcc_without_plugins(const std::string& gcc, const fs::path& probe) {
   write_file(probe, view_of(std::string_view("void probe() {}\n")));
   const std::string input = " -w -fsyntax-only -x c++-cpp-output " + for_shell(probe);
   try {
     run_compiler(gcc, plugin_flags() + input);
-    return "";
-  } catch (const BadInput&) {
+  } catch (const BadInput& error) {
     run_compiler(gcc, input);  // its own flags may be at fault
+    const std::string_view text = error.what();
+    throw BadInput(fmt::format(
+        "this g++ cannot load halo's plug-in, without which members that a constructor leaves unset would "
+        "differ between nodes. Set HALO_CXX, or CMAKE_CXX_COMPILER, to clang++ or to a g++ that was not "
+        "built "
+        "with --disable-plugin. It says:{}",
+        text.substr(std::min(text.find('\n'), text.size()))));
   }
-  return "warning: this g++ cannot load halo's plug-in. So members that a constructor leaves unset are not "
-         "zero, and two draws in one expression may come in another order than with other compilers\n";
 }
 
 }  // namespace
 
 std::string flags_for_order_alone(const std::string& compile, const fs::path& probe) {
-  if (is_clang(compile) || !warning_of_missing_plugin(compile, probe).empty()) return "";
+  if (is_clang(compile)) return "";
+  refuse_gcc_without_plugins(compile, probe);
   return plugin_flags() + " -flifetime-dse=1";  // constructors then have no mark to turn into zeros
-}
-
-std::string with_suspensions_marked(const std::string& compile, std::string text) {
-  if (text.find("co_await") == std::string::npos && text.find("co_yield") == std::string::npos) return text;
-  if (is_clang(compile)) return text;
-  const OwnCode code(text, [](std::string_view) { return true; });
-  const auto has_statements = [&](size_t at) {
-    return code[at] == "{" && code[at - 1] != "(" &&
-           code.find(at + 1, {";", "if", "for", "while", "switch"}) < code.token(at).last;
-  };
-  std::set<size_t, std::greater<>> ends;
-  for (size_t at = 0; at < code.size(); ++at) {
-    if (!code.is_any(at, {"co_await", "co_yield"}) || code[at - 1] == "operator") continue;
-    size_t block = code.token(at).parent;
-    while (block != OwnCode::none && !has_statements(block)) block = code.token(block).parent;
-    if (block != OwnCode::none && code.is_block(block)) ends.insert(code.token(code.token(block).last).begin);
-  }
-  for (const size_t end : ends) text.insert(end, "{ [[maybe_unused]] int halo_after_suspensions; }");
-  return text;
 }
 
 std::string compile_with_zeroing(const std::string& compile, const fs::path& input, const std::string& stage,
@@ -70,8 +53,8 @@ std::string compile_with_zeroing(const std::string& compile, const fs::path& inp
         compile, fmt::format("{} {} {} -o {}", flags, for_shell(from), stage, for_shell(output)), source);
   };
   if (!is_clang(compile)) {
-    const std::string warning = warning_of_missing_plugin(compile, output.string() + ".plugin.ii");
-    return warning + finish(warning.empty() ? plugin_flags() : "", input);
+    refuse_gcc_without_plugins(compile, output.string() + ".plugin.ii");
+    return finish(plugin_flags(), input);
   }
   const fs::path code = output.string() + ".ll";
   const std::string warnings =

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Scenario, halo, run
+from harness import ROOT, Scenario, halo, run
 from small_model import write_model
 from test_initialisation import observed_by_both
 
@@ -59,7 +59,11 @@ OPEN = {
     "[&](auto... x) { const int sum = ((x * n() - n()) + ...); return sum; }(1, 10)": 25,
     "Waiting<int>{n}.value": 19,
     "Made(n).value": 19,
+    "(table[1] = 5, table[n()] -= n.count - 2, table[1])": 7,
     "(table[1] = 5, table[n()] -= n.count + 2, table[1])": 3,
+    "(table[1] = 5, table[n()] += ~n.count)": 4,
+    "(table[1] = 5, table[n()] ^= n.count ^ 1)": 4,
+    "(table[0] = table[1] = 5, table[++n.count] += n.count - table[0] + 1)": 1,
     "(points[n()].x += n.count + 2, points[1].x)": 2,
     "-n() + 10 * Pair(0, n()).value": 19,
     "-Heir(n).value + 100 * n()": 288,
@@ -69,18 +73,25 @@ OPEN = {
 }
 # Statements of a coroutine, each with the last value that it yields.
 SUSPENDING = {
-    "co_yield digits(n(), number(n), n());": 123,
-    "co_yield int((n() * point(n) + point(n)).x) + 10 * n();": 45,
-    "co_yield -n() + 10 * number(n);": 19,
-    "co_yield n() < 0 ? number(n).value : n() + 10 * number(n);": 32,
-    "co_yield n() < 0 && number(n) > 0; co_yield n();": 2,
-    "co_yield std::array{n(), number(n).value}[0];": 1,
-    "co_yield digits(n(), co_await Later{n()}, number(n));": 123,
-    "const int x = -n() + 10 * co_await Later{n()}; co_yield x;": 19,
-    "if (n() < co_await Later{n()}) { co_yield n() + 10 * number(n); }": 43,
-    "std::string text(40, 'a'); for (int i : {1, 2}) co_yield i * n() + 10 * number(n);": 46,
-    "const auto with = &Pair::with; co_yield (Pair(0, 1).*with)(n(), n());": 112,
+    "const int x = digits(n(), number(n), n()); co_yield x;": 123,
+    "const int x = int((n() * point(n) + point(n)).x) + 10 * n(); co_yield x;": 45,
+    "const int x = -n() + 10 * number(n); co_yield x;": 19,
+    "const int x = n() < 0 ? number(n).value : n() + 10 * number(n); co_yield x;": 32,
+    "int x = n() < 0 && number(n) > 0; co_yield x; x = n(); co_yield x;": 2,
+    "const int x = std::array{n(), number(n).value}[0]; co_yield x;": 1,
+    "const int x = n() < 0 ? std::string(n(), 'a').size() : 10 * n(); co_yield x;": 20,
+    "const int a = n(); Later y{n()}; int b = co_await y; b = digits(a, b, number(n)); co_yield b;": 123,
+    "Later y{n()}; co_await y; if (n() == 2) co_yield 7; else co_yield 8;": 7,
+    "std::string text(40, 'a'); for (int i : {1, 2}) { int x = i * n() + 10 * number(n); co_yield x; }": 46,
+    "const auto with = &Pair::with; const int x = (Pair(0, 1).*with)(n(), n()); co_yield x;": 112,
 }
+# tests/unit/model/suspensions_test.cpp has more.
+COMPOUND = [
+    "Later y{0}; int x = 1 + (n.count > 0 ? (co_await y, 1) : 10 * n()); co_yield x;",
+    "co_await Later(n.count > 0 ? std::string(n(), 'a').size() : 0);",
+    "Later y{0}; halo::Vec3 v[4]; v[n()] = halo::Vec3{1.0 * n(), 1.0 * co_await y, 0};",
+    "co_yield digits(n(), number(n), n());",
+]
 HEAD = """#include <coroutine>
     #include <functional>
     #include <memory>
@@ -140,7 +151,7 @@ def test_every_form_goes_from_left_to_right(compiler: str, run_dir: Path, tmp_pa
         f"[&]({kind}& n) {{ const auto x = {form}; return x; }}(n)": value
         for form, value in OPEN.items()
         for kind in ("Counter", "auto")
-        if "n.count +" not in form  # a variable has no place by which to order it
+        if form != "n.count + 10 * n()"  # a variable has no place by which to order it
     }
     yielded = {
         f"[]({kind}& n) -> Yields {{ {statements} }}(n).last()": value
@@ -161,6 +172,24 @@ def test_every_form_goes_from_left_to_right(compiler: str, run_dir: Path, tmp_pa
     )
     [wrong] = observed_by_both(source, run_dir, compiler)["wrong"]
     assert wrong == -1, list(forms)[int(wrong)]
+
+
+@pytest.mark.parametrize("compiler", ["g++", "clang++"])
+@pytest.mark.parametrize("statements", COMPOUND)
+def test_a_suspension_in_a_larger_expression_is_refused(
+    statements: str, compiler: str, tmp_path: Path
+) -> None:
+    source = write_model(tmp_path, head=f"{HEAD}\nYields hops(Counter& n) {{ {statements} }}")
+    line = source.read_text().split("Yields hops")[0].count("\n") + 1
+    errors = halo("describe", source, env={"HALO_CXX": compiler}, code=2).errors
+    assert f"cells.cpp:{line}, co_" in errors and "auto operand = ...;" in errors
+
+
+@pytest.mark.parametrize("last", ["", "-DHALO_LIBRARY"])
+def test_so_it_is_in_a_cmake_project(last: str, tmp_path: Path) -> None:
+    source = write_model(tmp_path, head=f"{HEAD}\nYields hops(Counter& n) {{ {COMPOUND[1]} }}")
+    words = ["compile-plainly", f"--last={last} -O1", "--", "g++", "-std=c++20", f"-I{ROOT}/include"]
+    assert "two lines" in halo(*words, "-o", tmp_path / "cells.o", "-c", source, code=2).errors
 
 
 def test_two_draws_give_the_bits_of_two_statements(run_dir: Path, tmp_path: Path) -> None:

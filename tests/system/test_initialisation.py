@@ -459,15 +459,16 @@ def test_another_gcc_needs_no_headers_for_plugins(run_dir: Path, tmp_path: Path)
     assert observed_by_both(source, run_dir, wrapped_gcc(tmp_path, script)) == {"seen": [0]}
 
 
-@known_bug("a g++ that was built without support for plug-ins")
-def test_a_gcc_that_takes_no_plugins_zeroes_and_orders_too(run_dir: Path, tmp_path: Path) -> None:
-    """That it builds the model, and says what is missing, is no part of the expected failure."""
+def test_a_gcc_that_takes_no_plugins_is_refused(tmp_path: Path) -> None:
     compiler = wrapped_gcc(
         tmp_path, 'case "$*" in *-fplugin*) echo plugin support is disabled; exit 1;; esac'
     )
     source = model_that_needs_the_plugin(tmp_path)
-    assert "cannot load halo's plug-in" in halo("describe", source, env={"HALO_CXX": compiler}).errors
-    expect(observed_by_both(source, run_dir, compiler) == {"seen": [0]}, "it computes as a plain g++ does")
+    errors = halo("describe", source, env={"HALO_CXX": compiler}, code=2).errors
+    assert "cannot load halo's plug-in" in errors and "plugin support is disabled" in errors
+    (library := tmp_path / "library.cpp").write_text("int one() { return 1; }\n")
+    words = ["compile-plainly", "--last=-DHALO_LIBRARY", "--", compiler, "-o", f"{library}.o", "-c", library]
+    assert "cannot load halo's plug-in" in halo(*words, code=2).errors
 
 
 @known_bug("a sound static that halo cannot prove so")

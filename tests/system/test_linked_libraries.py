@@ -38,7 +38,7 @@ def test_its_static_keeps_no_first_callers_value(run_dir: Path, tmp_path: Path) 
     alone = halo("reference", *Scenario(plugin, 1).arguments(), code=1)
     spread = run(Scenario(plugin, 1), run_dir, "--nodes", 2, code=1)
     for errors in (alone.errors, spread.errors):
-        assert "first caller" in errors and "kept(double)::y" in errors
+        assert "first caller" in errors and "library.cpp:1 is initialised from an argument" in errors
 
 
 # The bodies of functions of `x`, which differs between callers.
@@ -56,27 +56,35 @@ SOUND = [
 ]
 
 
-@pytest.mark.parametrize("flag", ["-g", "-s"])
-def test_nor_does_that_of_a_plugin_built_by_hand(flag: str, tmp_path: Path) -> None:
-    cases = "".join(f"if (which == {n}) {{ {body} }}\n" for n, body in enumerate(KEEP_X + SOUND))
-    source = small_model.write_model(
-        tmp_path,
-        head=f"""#include <mutex>
-            struct Own {{ std::once_flag once; double y = 0; }};
-            const auto own = std::make_unique<Own>();
-            double kept(int which, double x) {{ {cases} return x; }}""",
-        members="""int which = 0, placing = 99;
+KEPT = """#include <memory>
+    #include <mutex>
+    #include <vector>
+    struct Own { std::once_flag once; double y = 0; };
+    const auto own = std::make_unique<Own>();
+    double kept(int which, double x) { CASES return x; }
+""".replace("CASES", "".join(f"if (which == {n}) {{ {body} }}\n" for n, body in enumerate(KEEP_X + SOUND)))
+
+
+def model_that_calls_kept(folder: Path, head: str) -> Path:
+    """Its rule calls it with `which`, `populate` with `placing`, and `setup` with `early`."""
+    return small_model.write_model(
+        folder,
+        head=head,
+        members="""int which = 0, placing = 99, early = 99;
             void parameters(halo::Parameters& list) {
               list.add("which", which, {0, 99}, ""), list.add("placing", placing, {0, 99}, "");
+              list.add("early", early, {0, 99}, "");
             }""",
-        setup="world.plot_side = 10;",
+        setup="world.plot_side = 10; kept(early, 0.5);",
         populate="""for (int n = 0; n < 50; ++n) {
               const halo::Vec3 a = plot.random_position(), b = plot.random_position();
               plot.add(Cell{}, a + kept(placing, plot.uniform()) * (b - a));
             }""",
         rule="self.move_by({kept(which, self.uniform()), 0, 0});",
     )
-    plugin = build_by_hand(source, flag)
+
+
+def check_that_only_sound_statics_pass(plugin: Path, tmp_path: Path) -> None:
     for n, body in enumerate(KEEP_X + SOUND):
         scenario, code = Scenario(plugin, 3, f"which={n}"), int(body in KEEP_X)
         alone = halo("reference", *scenario.arguments(), "--json", code=code)
@@ -87,6 +95,88 @@ def test_nor_does_that_of_a_plugin_built_by_hand(flag: str, tmp_path: Path) -> N
             assert alone.done["digest"] == spread.done["digest"], body
     placed = halo("reference", *Scenario(plugin, 1, "which=99 placing=0").arguments(), code=1)
     assert "first caller" in placed.errors
+
+
+@pytest.mark.parametrize("flag", ["-g", "-s"])
+def test_nor_does_that_of_a_header_of_the_system(flag: str, tmp_path: Path) -> None:
+    """halo adds no checks to such a header, so only its trials can tell."""
+    (folder := tmp_path / "usr/include").mkdir(parents=True)
+    (folder / "kept.hpp").write_text(KEPT)
+    source, plugin = model_that_calls_kept(tmp_path, "#include <kept.hpp>"), tmp_path / "cells.so"
+    halo("compile", source, "--out", plugin, env={"HALO_CXX": f"g++ {flag} -isystem {folder}"})
+    check_that_only_sound_statics_pass(plugin, tmp_path)
+
+
+@pytest.mark.parametrize("flags", ["-std=c++14 -pedantic-errors -Wall -Werror", "-std=c++17 -flto"])
+def test_nor_does_any_form_in_a_library_of_the_project(flags: str, tmp_path: Path) -> None:
+    """It is also linked into a program, in which nothing of halo's is at hand."""
+    model_that_calls_kept(tmp_path, "double kept(int, double);").rename(tmp_path / "dots.cpp")
+    # As in a model's own file, a static may not use an argument, even to no effect.
+    plugin = build_with_library(tmp_path, KEPT.replace("halo::exp(x - x)", "1 + own->y"), flags)
+    check_that_only_sound_statics_pass(plugin, tmp_path)
+    (tmp_path / "main.cpp").write_text("""double kept(int, double);
+        int main() { kept(0, 1), kept(2, 2); return kept(0, 7) + 10 * kept(2, 7); }""")
+    subprocess.run(["g++", "main.cpp", "out/liblibrary.a", "-o", "main"], cwd=tmp_path, check=True)
+    assert subprocess.run([tmp_path / "main"], check=False).returncode == 21
+
+
+def check_that_statics_must_be_reached_in_setup(plugin: Path, tmp_path: Path, count: int) -> None:
+    for n in range(count):
+        late, early = (Scenario(plugin, 3, f"which={n} early={early}") for early in (99, n))
+        assert "has not read" in halo("reference", *late.arguments(), code=1).errors
+        assert "has not read" in run(late, tmp_path / f"late{n}", "--threads", 2, code=1).errors
+        alone = halo("reference", *early.arguments(), "--json")
+        assert alone.done["digest"] == run(early, tmp_path / f"early{n}", "--threads", 2).done["digest"]
+    placed = halo("reference", *Scenario(plugin, 1, "which=99 placing=0").arguments(), code=1)
+    assert "has not read" in placed.errors
+
+
+@pytest.mark.parametrize("flag", ["-g", "-s"])
+def test_a_plugin_built_by_hand_must_reach_its_statics_in_setup(flag: str, tmp_path: Path) -> None:
+    plugin = build_by_hand(model_that_calls_kept(tmp_path, KEPT), flag)
+    check_that_statics_must_be_reached_in_setup(plugin, tmp_path, len(KEEP_X + SOUND))
+
+
+def test_unless_it_declares_that_they_change_no_result(tmp_path: Path) -> None:
+    plugin = build_by_hand(model_that_calls_kept(tmp_path, small_model.MAY_WRITE + KEPT))
+    halo("reference", *Scenario(plugin, 3, f"which={len(KEEP_X)}").arguments())
+
+
+def test_or_they_are_the_cpp_librarys(tmp_path: Path) -> None:
+    rule = 'if (!std::regex_match("ab", std::regex("a.", std::regex::extended))) self.die();'
+    plugin = build_by_hand(small_model.write_model(tmp_path, head="#include <regex>", rule=rule), "-O0")
+    assert halo("reference", *Scenario(plugin, 1).arguments(), "--json").done["agents"] == 200
+
+
+# The model has a table of its own, which it first reaches in a rule.
+BESIDE_A_TABLE = """double foreign(double x);
+    double kept(int which, double x) {
+      if (which == 0) return foreign(x);
+      if (which == 1) { static const std::vector<double> table(3, 0.5); return table[1] * x; }
+      return x;
+    }"""
+FOREIGN = "double foreign(double x) { static double y = x; return y; }"
+
+
+@pytest.mark.parametrize("compiler", ["g++", "clang++"])
+def test_so_must_a_library_that_was_compiled_beforehand(compiler: str, tmp_path: Path) -> None:
+    (tmp_path / "foreign.cpp").write_text(FOREIGN)
+    subprocess.run([compiler, "-O2", "-fPIC", "-c", "foreign.cpp"], cwd=tmp_path, check=True)
+    source, plugin = model_that_calls_kept(tmp_path, BESIDE_A_TABLE), tmp_path / "cells.so"
+    (wrapper := tmp_path / "link").write_text(
+        f'case "$*" in *-shared*) set -- "$@" {tmp_path}/foreign.o;; esac; exec {compiler} "$@"'
+    )
+    halo("compile", source, "--out", plugin, env={"HALO_CXX": f"sh {wrapper}"})
+    check_that_statics_must_be_reached_in_setup(plugin, tmp_path, 1)
+    assert "foreign(double)::y" in halo("reference", *Scenario(plugin, 1).arguments(), code=1).errors
+    run(Scenario(plugin, 3, "which=1"), tmp_path / "own table")
+
+
+def test_and_one_that_is_too_old_for_the_check(tmp_path: Path) -> None:
+    model_that_calls_kept(tmp_path, BESIDE_A_TABLE).rename(tmp_path / "dots.cpp")
+    plugin = build_with_library(tmp_path, FOREIGN, "-std=c++98")
+    check_that_statics_must_be_reached_in_setup(plugin, tmp_path, 1)
+    run(Scenario(plugin, 3, "which=1"), tmp_path / "own table")
 
 
 def test_its_flags_do_not_loosen_the_reference(tmp_path: Path) -> None:

@@ -16,19 +16,7 @@ only_x86 = pytest.mark.skipif(platform.machine() != "x86_64", reason="it has ins
 
 HEAD = """#include <sys/mman.h>
     #include <bit>
-    #include <coroutine>
     #include <mutex>
-    struct Counted : std::suspend_never { Counted(int& n) { ++n; } };
-    struct Given : std::suspend_never { Given(double) {} double await_resume() const { return 0; } };
-    struct Task {
-      struct promise_type {
-        Task get_return_object() { return {}; }
-        std::suspend_never initial_suspend() { return {}; }
-        std::suspend_never final_suspend() noexcept { return {}; }
-        void return_void() {}
-        void unhandled_exception() {}
-      };
-    };
     struct Changing { mutable double x = 0; };
     struct Rate { double x; double first() const { static const double y = x; return y; } };
     const Rate rates[2] = {{1}, {2}};
@@ -119,10 +107,11 @@ def test_lanes_cannot_be_told_by_a_type_in_a_step_that_is_not_sampled(run_dir: P
     expect_refusal_or_the_same_bits(Scenario(two_cells(tmp_path, [rule], lanes=True), 101), run_dir)
 
 
-@known_bug("impurities that halo cannot see")
 def test_a_static_built_by_hand_is_seen_if_each_node_has_one_caller(run_dir: Path, tmp_path: Path) -> None:
     two_cells(tmp_path, ["static const double y = self.position().x; self->value = y;"])
-    expect_refusal_or_the_same_bits(Scenario(build_by_hand(tmp_path / "cells.cpp"), 1), run_dir)
+    scenario = Scenario(build_by_hand(tmp_path / "cells.cpp"), 1)
+    assert digest_of_reference(scenario) is None
+    assert "has not read" in run(scenario, run_dir, "--nodes", 2, code=1).errors
 
 
 BY_HAND = {
@@ -153,18 +142,8 @@ BY_COMPILER = {
     "padding": """struct Gap { char c; double x; }; Gap full, copy{};
         std::memset((void*)&full, 7, sizeof full), copy = full, full = {1, 2};
         self->value = ((volatile char*)&copy)[1] + 10 * ((volatile char*)&full)[1];""",
-    "suspension_in_an_arm": """int n = 0;
-        [](int& n) -> Task { n = 1 + (n > 0 ? (co_await Counted(n), 1) : 10 * n); }(n);
-        self->value = n;""",
-    "destructor_in_an_arm": """int n = 0;
-        [](int& n) -> Task { co_await Given(n > 0 ? std::string(++n, 'a').size() : 0); }(n);
-        self->value = n;""",
-    "assignment_that_suspends": """int n = 0; std::array<halo::Vec3, 4> v{};
-        [](int& n, auto& v) -> Task {
-          const auto next = [&] { return ++n; };
-          v[std::max(0, next())] = halo::Vec3{1.0 * next(), co_await Given(0), 0};
-        }(n, v);
-        self->value = v[1].x + 10 * v[2].x;""",
+    "assignment_to_a_choice": """int n = 1, a = 0, b = 0; const auto grow = [&] { return ++n; };
+        (grow() > 0 ? a : b) = n; self->value = a;""",
     "changed_operand": """int n = 1; const auto grow = [&] { return ++n; };
         const int sum = n + grow(); self->value = sum;""",
     "default_of_an_item": """struct Item { int n = 0, x = std::pair(next(), next()).first;

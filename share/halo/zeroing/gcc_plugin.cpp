@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "operand_order.hpp"
-#include "suspension_order.hpp"
 
 int plugin_is_GPL_compatible;
 
@@ -143,7 +142,6 @@ extern "C" int plugin_init(const char* const* plugin, const void* /*version*/) {
     while (plugin_event_name[event] != name) ++event;
     return event;
   };
-  register_callback(*plugin, event_named("PLUGIN_FINISH_DECL"), settle_suspensions, nullptr);
   register_callback(*plugin, event_named("PLUGIN_PRE_GENERICIZE"), settle_function, nullptr);
   return 0;
 }

@@ -40,7 +40,6 @@ tree build_zero_cst(tree type);
 tree build1(tree_code, tree type, tree);
 tree build2(tree_code, tree type, tree, tree);
 tree build3(tree_code, tree type, tree, tree, tree);
-tree build_pointer_type(tree);
 tree alloc_stmt_list();
 void append_to_statement_list_force(tree statement, tree* list);
 tree walk_tree_without_duplicates_1(tree*, TreeVisitor, void* data, SubtreeWalker*);
@@ -54,8 +53,6 @@ tree walk_tree_without_duplicates_1(tree*, TreeVisitor, void* data, SubtreeWalke
 [[gnu::weak]] bool trivial_fn_p(tree);
 [[gnu::weak]] tree get_nsdmi(tree field, bool is_in_constructor, int complaints);
 [[gnu::weak]] tree cp_fully_fold_init(tree);
-[[gnu::weak]] tree force_target_expr(tree type, tree value, int complaints);
-[[gnu::weak]] void* current_stmt_tree();
 [[gnu::weak]] bool scalarish_type_p(const tree_node*);
 
 namespace trees {

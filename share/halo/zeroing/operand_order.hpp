@@ -25,11 +25,6 @@ inline bool is_unary(tree node) {
                        "fix_trunc_expr", "non_lvalue_expr", "truth_not_expr"});
 }
 
-inline tree without_conversions(tree value) {
-  while (is_unary(value) || kind(value) == "view_convert_expr") value = operand(value, 0);
-  return value;
-}
-
 /// Only for C++.
 inline bool is_scalar(tree node) {
   return scalarish_type_p(head(node).type) || kind(head(node).type) == "reference_type";
@@ -196,17 +191,29 @@ inline bool is_plain_assignment(tree call) {
   return kind(function) == "function_decl" && name_of(function) == "operator=" && trivial_fn_p(function);
 }
 
+/// The parts of `value` other than the old value of the target, which is known by the node `saved` in it.
+inline void find_reads_beside(tree saved, tree& value, std::vector<tree*>& reads) {
+  if (!has_effects(value)) return reads.push_back(&value);
+  if (first_of(value, {"save_expr"}) != saved || !(is_binary(value) || is_unary(value))) return;
+  find_reads_beside(saved, operand(value, 0), reads);
+  if (is_binary(value)) find_reads_beside(saved, operand(value, 1), reads);
+}
+
 /// g++ makes `a = a + b` of `a += b`, and takes `b` first only if that has effects. Those of `a` may change
-/// it.
+/// it. In an initialiser `b` may be in pieces by now, as in `(a + x) - 2`.
 inline void read_right_side_first(tree assignment) {
-  const tree target = operand(assignment, 0), value = without_conversions(operand(assignment, 1));
-  if (!has_effects(target) || !is_binary(value)) return;
-  const size_t old = has_effects(operand(value, 0)) ? 0 : 1;
-  tree &left = operand(value, old), &right = operand(value, 1 - old);
-  const tree saved = first_of(target, {"save_expr"});  // so that the effects come once
-  if (has_effects(right) || saved == nullptr || saved != first_of(left, {"save_expr"})) return;
-  right = evaluated_once(right);
-  if (has_effects(right)) left = after(right, left);
+  const tree target = operand(assignment, 0);
+  const tree saved =
+      has_effects(target) ? first_of(target, {"save_expr"}) : nullptr;  // so that the effects come once
+  if (saved == nullptr) return;
+  tree& value = operand(assignment, 1);
+  std::vector<tree*> reads;
+  if (has_effects(value)) find_reads_beside(saved, value, reads);
+  std::vector<tree> kept;
+  for (tree* const read : reads) kept.push_back(*read = evaluated_once(*read));
+  for (const tree read : kept) {
+    if (has_effects(read)) value = after(read, value);
+  }
 }
 
 /// `a - b` becomes `(x = a) - (x = a, b)`, where only the first `x = a` to be reached is evaluated. That

@@ -14,6 +14,7 @@
 #include "base/utf8.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/data_folder.hpp"
+#include "cli/local/exit.hpp"
 #include "cli/local/folder_lock.hpp"
 #include "cli/local/machine.hpp"
 #include "cli/local/private_files.hpp"
@@ -233,10 +234,10 @@ void require_utf8_names(const NodeCommandOptions& options) {
   const std::jthread lookout = leave_when_displaced(lock, watchdog, ends_with_folder);
   spdlog::info("listening on {}, with data in {}", network.address(), folder);
 
-  // A node must survive being killed at any moment, so it has nothing to put in order as it ends.
+  // A node must survive being killed at any moment, so it has nothing of its own to put in order as it ends.
   const auto end = [&] {
     watchdog.note_end();
-    _exit(0);
+    exit_at_once(0);
   };
   // The nodes of a local run end together, so none could take another's work.
   bool ends_at_once = options.ends_with_folder || options.grace_seconds == 0;

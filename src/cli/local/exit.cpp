@@ -8,11 +8,6 @@
 namespace halo::cli {
 namespace {
 
-void exit_at_once(int code, void* /*unused*/) {
-  fcloseall();  // as `exit` does: a model may keep a log
-  std::_Exit(code);
-}
-
 #ifndef HALO_SANITIZED  // the sanitizers look for leaks last of all
 /// It precedes the program's own globals, so those are still destroyed, and so are the models'.
 [[gnu::constructor(101)]] void keep_libraries_whole() {
@@ -23,6 +18,13 @@ void exit_at_once(int code, void* /*unused*/) {
 
 }  // namespace
 
-void skip_earlier_destructors() { on_exit(exit_at_once, nullptr); }
+void exit_at_once(int code) {
+  fcloseall();  // as `exit` does: a model may keep a log
+  std::_Exit(code);
+}
+
+void skip_earlier_destructors() {
+  on_exit([](int code, void* /*unused*/) { exit_at_once(code); }, nullptr);
+}
 
 }  // namespace halo::cli

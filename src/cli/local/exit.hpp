@@ -3,6 +3,9 @@
 
 namespace halo::cli {
 
+/// Writes out what C's streams hold, and runs no destructor.
+[[noreturn]] void exit_at_once(int code);
+
 /// `exit` will run only those functions and destructors that are registered after this call.
 void skip_earlier_destructors();
 

@@ -1,7 +1,10 @@
 // How a node saves its part of a state, as the stepper captures its blocks.
+#include <cstdio>
+
 #include "cluster/memory.hpp"
 #include "cluster/metadata.hpp"
 #include "cluster/node/participant.hpp"
+#include "model/load.hpp"
 
 namespace halo {
 
@@ -68,7 +71,12 @@ void Participant::finish_save() {
   snapshot_ended_ = false;
   if (const Bytes globals = std::exchange(globals_, {}); !globals.empty())
     saving_->add(compress_chunk(model_->world, unpack(model_->world, globals)), {});
-  saving_->finish();
+  if (!may_keep_log(model_)) return saving_->finish();
+  // A node can be killed as soon as its last save is announced. What the model has logged up to this step
+  // would then be lost from C's buffers, and no node would compute those steps again.
+  services_.loop.background([] { std::fflush(nullptr); }, lifetime_.guard([this] {
+    if (saving_) saving_->finish();
+  }));
 }
 
 }  // namespace halo

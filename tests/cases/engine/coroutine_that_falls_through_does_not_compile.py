@@ -2,8 +2,7 @@
 
 Class: broken promise
 Promise: P9; a sound model gives the same bits with g++ and clang++
-Cause: with_suspensions_marked in src/model/zeroing.cpp puts a statement at the end of each block that
-  suspends, and so after the attribute. It does that for clang++ too, which has no use for it.
+Cause: halo put a statement at the end of each block that suspends, and so after the attribute.
 """
 
 import os

@@ -6,10 +6,10 @@ Promise: P9; repeatable.md: "Operands and arguments are evaluated from left to r
 Cause: g++ moves the temporaries of a statement that suspends to its front, before a plug-in sees the body.
 """
 
-from _lib import CONTROL, colony, compilers_must_agree
+from _lib import CONTROL, colony, compilers_must_agree, halo, ok
 
 HOP = (
-    "const double distance = self.normal(); co_yield distance * self.random_direction();"
+    "const halo::Vec3 hop = self.normal() * self.random_direction(); co_yield hop;"
     if CONTROL
     else "co_yield self.normal() * self.random_direction();"
 )
@@ -31,4 +31,6 @@ struct Hops {
 inline Hops hops(halo::Self<Cell> self) { for (;;) { %s } }"""
     % HOP,
 )
+if not CONTROL and (result := halo("describe", source)).code == 2 and "co_yield is part" in result.error:
+    ok(f"it is refused: {result}")
 compilers_must_agree(source, 2)
