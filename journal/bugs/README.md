@@ -377,6 +377,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [two-draws-differ-by-compiler.md](two-draws-differ-by-compiler.md) | Two draws in one expression differed by compiler |
 | [clang-crashes-on-a-coroutine.md](clang-crashes-on-a-coroutine.md) | clang++ crashed on a model's coroutine |
 | [order-of-operands-had-gaps.md](order-of-operands-had-gaps.md) | Draws in a declaration or a coroutine still came from the right |
+| [compound-assignment-in-an-initialiser.md](compound-assignment-in-an-initialiser.md) | `+=` in an initialiser read its right side last |
 | [draws-in-a-statement-that-suspends.md](draws-in-a-statement-that-suspends.md) | Draws in a statement that suspends came from the right |
 | [assignment-begins-on-the-left.md](assignment-begins-on-the-left.md) | Two kinds of assignment began on the left |
 | [folded-initialisers-hide-their-order.md](folded-initialisers-hide-their-order.md) | Folded initialisers still hid the order of their draws |
