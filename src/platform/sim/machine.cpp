@@ -15,7 +15,12 @@ SimWorld& Process::world() const { return machine_.world(); }
 
 void Process::run(Loop::Task task) {
   if (!alive_) return;
-  overdue_.push_back(std::move(task));
+  if (paused_ || !overdue_.empty()) {
+    overdue_.push_back(std::move(task));
+  } else {
+    task();
+    task = nullptr;  // what it holds may refer to the objects
+  }
   while (alive_ && !paused_ && !overdue_.empty()) {
     const Loop::Task next = std::move(overdue_.front());
     overdue_.pop_front();

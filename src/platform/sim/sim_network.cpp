@@ -39,7 +39,7 @@ struct SimNetwork::Socket {
 SimNetwork::SimNetwork(Process& process) : process_(process), address_(process.machine().next_address()) {}
 
 void SimNetwork::listen(Lane lane, Listener listener) {
-  listeners_[static_cast<size_t>(lane)] = std::move(listener);
+  listeners_[static_cast<size_t>(lane)] = std::make_shared<Listener>(std::move(listener));
 }
 
 void SimNetwork::send(const Address& to, Lane lane, Bytes message) {
@@ -143,7 +143,8 @@ void SimNetwork::close(const SocketPtr& socket, Duration notice_delay) {
 void SimNetwork::fail(const SocketPtr& socket) {
   close(socket, latency());
   process_.loop().after({}, [this, peer = socket->peer, lane = socket->lane] {
-    if (const auto broken = listeners_[static_cast<size_t>(lane)].broken) broken(peer);
+    const auto listener = listeners_[static_cast<size_t>(lane)];
+    if (listener && listener->broken) listener->broken(peer);
   });
 }
 
@@ -186,9 +187,8 @@ void SimNetwork::arrive(const SocketPtr& socket) {
   socket->incoming.pop_front();
   socket->incoming_bytes -= message->size();
   if (!socket->incoming.empty()) schedule_arrival(socket, socket->incoming.front().due);
-  if (const auto received = listeners_[static_cast<size_t>(socket->lane)].received) {
-    received(socket->peer, std::move(*message));
-  }
+  const auto listener = listeners_[static_cast<size_t>(socket->lane)];
+  if (listener && listener->received) listener->received(socket->peer, std::move(*message));
 }
 
 }  // namespace halo::sim

@@ -48,7 +48,8 @@ class SimNetwork final : public Network {
 
   Process& process_;
   Address address_;
-  std::array<Listener, lane_count> listeners_;
+  /// Shared, so that a listener outlives a call in which it is replaced.
+  std::array<std::shared_ptr<const Listener>, lane_count> listeners_;
   std::array<uint64_t, lane_count> sent_bytes_{};
   std::map<std::pair<Lane, Address>, SocketPtr> sockets_;
 };

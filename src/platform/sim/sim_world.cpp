@@ -12,7 +12,8 @@ SimWorld::~SimWorld() {
   on_send = nullptr;
   for (Machine& machine : machines_) machine.crash();
   // What a task holds may schedule more as it is destroyed.
-  while (!events_.empty()) std::exchange(events_, {}).clear();
+  free_slots_.clear();
+  while (!work_.empty()) std::exchange(work_, {}).clear();
 }
 
 Machine& SimWorld::add_machine(const Address& address) { return add(address, true); }
@@ -31,7 +32,15 @@ Machine* SimWorld::find(const Address& address) {
 }
 
 void SimWorld::schedule(Duration time, Process* process, Loop::Task task) {
-  events_.push_back({std::max(time, now_), serials_++, process, std::move(task)});
+  if (free_slots_.empty()) {
+    free_slots_.push_back(work_.size());
+    work_.emplace_back();
+  }
+  const size_t slot = free_slots_.back();
+  free_slots_.pop_back();
+  work_[slot].process = process;
+  work_[slot].task.swap(task);
+  events_.push_back({std::max(time, now_).count(), serials_++, slot});
   std::push_heap(events_.begin(), events_.end(), std::greater());
 }
 
@@ -42,7 +51,7 @@ void SimWorld::run_for(Duration duration) {
 bool SimWorld::run_until(const std::function<bool()>& done, Duration limit) {
   const Duration end = now_ + limit;
   while (!done()) {
-    if (events_.empty() || events_.front().time > end) {
+    if (events_.empty() || events_.front().time > end.count()) {
       now_ = end;
       return false;
     }
@@ -53,14 +62,17 @@ bool SimWorld::run_until(const std::function<bool()>& done, Duration limit) {
 
 void SimWorld::run_next() {
   std::pop_heap(events_.begin(), events_.end(), std::greater());
-  Event event = std::move(events_.back());
+  const Event event = events_.back();
   events_.pop_back();
-  now_ = event.time;
+  Process* const process = work_[event.slot].process;
+  Loop::Task task = std::exchange(work_[event.slot].task, nullptr);
+  free_slots_.push_back(event.slot);
+  now_ = Duration(event.time);
   ++events_run_;
   trace_ = (std::rotl(trace_, 7) ^ now_.count() ^ (event.serial << 32)) * 0x9e3779b97f4a7c15;
-  if (event.process == nullptr) return event.task();
-  current_ = event.process;
-  event.process->run(std::move(event.task));
+  if (process == nullptr) return task();
+  current_ = process;
+  process->run(std::move(task));
   current_ = nullptr;
 }
 

@@ -83,13 +83,17 @@ class SimWorld {
   uint64_t trace() const { return trace_; }
 
  private:
-  struct Event {
-    Duration time;
-    uint64_t serial;
+  struct Work {
     Process* process;
     Loop::Task task;
+  };
+  /// Plain data, since the heap moves each event many times.
+  struct Event {
+    Duration::rep time;
+    uint64_t serial;
+    size_t slot;  ///< in `work_`
     bool operator>(const Event& other) const {
-      return std::tie(time, serial) > std::tie(other.time, other.serial);
+      return time != other.time ? time > other.time : serial > other.serial;
     }
   };
 
@@ -104,6 +108,8 @@ class SimWorld {
   uint64_t trace_ = 0;
   Process* current_ = nullptr;
   std::vector<Event> events_;  ///< a heap, earliest first
+  std::vector<Work> work_;
+  std::vector<size_t> free_slots_;
   std::deque<StoreService> stores_;
   std::deque<Machine> machines_;
   std::map<Address, Machine*> by_address_;
