@@ -30,6 +30,12 @@ bool wants_peer_url(const RegisterState& register_state, const std::string& url)
                              [&](const Member& m) { return m.urls().peer() == url && !m.retiring(); });
 }
 
+/// `status` is that of its node.
+bool is_said_to_have_ended(const Member& member, const Status& status) {
+  const bool restarted = status.incarnation() != 0 && status.incarnation() != member.voter_id().incarnation();
+  return restarted || (status.member().ticket() == member.ticket() && status.member().ended());
+}
+
 }  // namespace
 
 EtcdMembers::EtcdMembers(Context& context, const PeerTracker& peers, Loop::Task changed)
@@ -57,20 +63,24 @@ bool EtcdMembers::plan(RegisterState& register_state) {
 }
 
 const Health* EtcdMembers::health_of(const Member& member) const {
-  const MemberStatus& status = peers_.status(member.voter_id().address()).member();
-  const bool healthy = status.ticket() == member.ticket() && status.has_health() && may_run(member);
-  return healthy ? &status.health() : nullptr;
+  const Status& status = peers_.status(member.voter_id().address());
+  const MemberStatus& own = status.member();
+  return own.ticket() == member.ticket() && own.has_health() && may_run(member, status) ? &own.health()
+                                                                                        : nullptr;
 }
 
 bool EtcdMembers::ended(const Member& member) const {
-  const Status& status = peers_.status(member.voter_id().address());
-  const bool restarted = status.incarnation() != 0 && status.incarnation() != member.voter_id().incarnation();
-  return restarted || peers_.crashed(member.voter_id().address()) ||
-         (status.member().ticket() == member.ticket() && status.member().ended());
+  return is_said_to_have_ended(member, peers_.status(member.voter_id().address())) ||
+         peers_.crashed(member.voter_id().address());
 }
 
 bool EtcdMembers::may_run(const Member& member) const {
-  return !ended(member) && !peers_.down(member.voter_id().address());
+  return may_run(member, peers_.status(member.voter_id().address()));
+}
+
+/// A node that has crashed is down too.
+bool EtcdMembers::may_run(const Member& member, const Status& status) const {
+  return !is_said_to_have_ended(member, status) && !peers_.down(member.voter_id().address());
 }
 
 Duration EtcdMembers::patience() const { return 10s * std::clamp(failed_bootstraps_, 1, 4); }
@@ -167,15 +177,16 @@ bool EtcdMembers::is_listed(const RegisterState& register_state, const Member& m
 }
 
 bool EtcdMembers::tidy(RegisterState& register_state) {
-  bool changed = added_.has_value();
   // A member that is dropped stops at once. One that runs may be needed for the quorum that removes another.
   bool is_removing = std::ranges::any_of(register_state.members(), [&](const Member& member) {
     return health_of(member) != nullptr && health_of(member)->listed_size() > register_state.members_size();
   });
-  google::protobuf::RepeatedPtrField<Member> kept;
-  for (Member member : register_state.members()) {
+  // The list changes only at the end, since `is_listed` judges by the members as they were.
+  std::vector<int> dropped, serving;
+  for (int index = 0; index < register_state.members_size(); ++index) {
+    const Member& member = register_state.members(index);
     if (member.retiring() && !is_listed(register_state, member)) {
-      changed = true;
+      dropped.push_back(index);
       continue;
     }
     const Duration allowed = may_run(member) ? 2 * patience() : silence_allowed(register_state);
@@ -184,21 +195,22 @@ bool EtcdMembers::tidy(RegisterState& register_state) {
       is_removing = true;
       spdlog::info("the etcd member on {} is lost", member.voter_id().address());
       if (member.joins() && !member.serving()) ++failed_joins_[member.voter_id().address()];
-      changed = true;
+      dropped.push_back(index);
       continue;
     }
     if (const Health* health = health_of(member); health != nullptr && !member.serving()) {
       spdlog::info("the etcd member on {} is serving", member.voter_id().address());
-      member.set_serving(true);
+      serving.push_back(index);
       register_state.set_store_id(health->store_id());
       failed_bootstraps_ = 0;
       failed_joins_.erase(member.voter_id().address());
-      changed = true;
     }
-    kept.Add(std::move(member));
   }
-  if (added_) kept.Add(*std::exchange(added_, std::nullopt));
-  *register_state.mutable_members() = std::move(kept);
+  const bool changed = added_ || !dropped.empty() || !serving.empty();
+  auto& members = *register_state.mutable_members();
+  for (const int index : serving) members[index].set_serving(true);
+  for (; !dropped.empty(); dropped.pop_back()) members.DeleteSubrange(dropped.back(), 1);
+  if (added_) members.Add(*std::exchange(added_, std::nullopt));
   return changed;
 }
 

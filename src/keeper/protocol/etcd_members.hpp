@@ -30,6 +30,7 @@ class EtcdMembers {
   const Health* health_of(const Member& member) const;
   bool ended(const Member& member) const;
   bool may_run(const Member& member) const;
+  bool may_run(const Member& member, const Status& status) const;
   /// How long the store may commit nothing.
   Duration patience() const;
   /// How long a member on a silent machine stays in etcd.

@@ -135,10 +135,10 @@ bool Leader::plan_voters() {
     spdlog::info("the committed value is kept on {}", fmt::join(voters_of(register_state_), ", "));
     return true;
   }
-  VoterIds next = next_voters(register_state_, peers_);
-  if (std::ranges::equal(next, register_state_.voters())) return false;
+  std::optional<VoterIds> next = next_voters(register_state_, peers_);
+  if (!next) return false;
   *register_state_.mutable_outgoing() = register_state_.voters();
-  *register_state_.mutable_voters() = std::move(next);
+  *register_state_.mutable_voters() = std::move(*next);
   return true;
 }
 

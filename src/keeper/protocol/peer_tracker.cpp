@@ -122,15 +122,18 @@ bool PeerTracker::crashed(const Address& address) const {
 
 std::vector<VoterId> PeerTracker::fit(const Ballot& ballot) const {
   std::vector<VoterId> voter_ids;
+  voter_ids.reserve(peers_.size());
   for (const auto& [address, peer] : peers_) {
     const bool answers = peer.breaks == 0 && context_.since(peer.heard_at) <= leader_silence;
     if (answers && !peer.status.disk_failed() && peer.status.synced().ballot() == ballot) {
       voter_ids.push_back(make_voter_id(address, peer.status.incarnation(), peer.machine));
     }
   }
-  std::ranges::stable_sort(voter_ids, {}, [&](const VoterId& voter_id) {
+  const auto place_in_file = [&](const VoterId& voter_id) {
     return std::ranges::find(context_.file.keepers, voter_id.address(), &ClusterFile::Keeper::address);
-  });
+  };
+  if (!std::ranges::is_sorted(voter_ids, {}, place_in_file))
+    std::ranges::stable_sort(voter_ids, {}, place_in_file);
   return voter_ids;
 }
 

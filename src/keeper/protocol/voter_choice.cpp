@@ -6,65 +6,82 @@
 namespace halo::keeping {
 namespace {
 
-/// Counts only the machines that are known.
-size_t machine_count(const VoterIds& voter_ids) {
-  std::set<std::string> machines;
-  for (const VoterId& voter_id : voter_ids) machines.insert(voter_id.machine());
-  machines.erase("");
-  return machines.size();
+/// The leader chooses after each message that it hears, so nothing is copied until it has chosen.
+using Choice = std::vector<const VoterId*>;
+
+/// Counts only the machines that are known, and no more than two.
+size_t machine_count(const Choice& choice) {
+  const std::string* first = nullptr;
+  for (const VoterId* voter_id : choice) {
+    if (voter_id->machine().empty()) continue;
+    if (first != nullptr && *first != voter_id->machine()) return 2;
+    first = &voter_id->machine();
+  }
+  return first != nullptr ? 1 : 0;
 }
 
-bool includes(const VoterIds& voter_ids, const VoterId& voter_id) {
-  return std::ranges::count(voter_ids, voter_id.address(), &VoterId::address) > 0;
+bool includes(const Choice& choice, const VoterId* voter_id) {
+  return std::ranges::find(choice, voter_id->address(), &VoterId::address) != choice.end();
 }
 
 /// The first of `candidates` up to the limit: one from each machine, unless there is only one machine.
-VoterIds spread_over_machines(const VoterIds& candidates) {
+Choice spread_over_machines(const Choice& candidates) {
   const bool may_share = machine_count(candidates) < 2;
-  VoterIds chosen;
-  for (const VoterId& voter_id : candidates) {
-    const bool shares =
-        !voter_id.machine().empty() && std::ranges::count(chosen, voter_id.machine(), &VoterId::machine) > 0;
-    if (std::cmp_less(chosen.size(), max_voters) && (may_share || !shares)) *chosen.Add() = voter_id;
+  Choice chosen;
+  chosen.reserve(max_voters);
+  for (const VoterId* voter_id : candidates) {
+    const bool shares = !voter_id->machine().empty() &&
+                        std::ranges::count(chosen, voter_id->machine(), &VoterId::machine) > 0;
+    if (chosen.size() < max_voters && (may_share || !shares)) chosen.push_back(voter_id);
   }
   return chosen;
 }
 
+/// None if `choice` is the present voters.
+std::optional<VoterIds> change_to(const Choice& choice, const VoterIds& voters) {
+  if (std::ranges::equal(choice, voters, [](const VoterId* a, const VoterId& b) { return *a == b; }))
+    return std::nullopt;
+  VoterIds next;
+  for (const VoterId* voter_id : choice) *next.Add() = *voter_id;
+  return next;
+}
+
 }  // namespace
 
-VoterIds next_voters(const RegisterState& register_state, const PeerTracker& peers) {
+std::optional<VoterIds> next_voters(const RegisterState& register_state, const PeerTracker& peers) {
   const std::vector<VoterId> fit = peers.fit(register_state.version().ballot());
-  VoterIds present;
-  VoterIds alive;
-  VoterIds candidates;
+  Choice present, alive, candidates;
+  for (Choice* choice : {&present, &alive, &candidates}) choice->reserve(max_voters + fit.size());
   for (const VoterId& earlier : register_state.voters()) {
     const auto found = std::ranges::find(fit, earlier.address(), &VoterId::address);
     const VoterId& voter_id = found == fit.end() ? earlier : *found;
-    *present.Add() = voter_id;
+    present.push_back(&voter_id);
     if (found == fit.end() &&
         (peers.down(voter_id.address()) || peers.status(voter_id.address()).disk_failed()))
       continue;
-    *alive.Add() = voter_id;
-    if (!peers.leaving(voter_id.address())) *candidates.Add() = voter_id;
+    alive.push_back(&voter_id);
+    if (!peers.leaving(voter_id.address())) candidates.push_back(&voter_id);
   }
   for (const VoterId& voter_id : fit) {
-    if (!peers.leaving(voter_id.address()) && !includes(candidates, voter_id)) *candidates.Add() = voter_id;
+    if (!includes(candidates, &voter_id) && !peers.leaving(voter_id.address()))
+      candidates.push_back(&voter_id);
   }
-  const auto are_enough = [&](const VoterIds& voter_ids) {
-    return voter_ids.size() >= std::min(2, present.size()) &&
-           machine_count(voter_ids) >= std::min<size_t>(2, machine_count(present));
+  const auto are_enough = [&](const Choice& choice) {
+    return choice.size() >= std::min<size_t>(2, present.size()) &&
+           machine_count(choice) >= machine_count(present);
   };
 
   // A live voter can wait, so it stays while those who would remain are too few, or one of them is in
   // doubt.
-  const VoterIds chosen = spread_over_machines(candidates);
-  const bool keeps_all =
-      std::ranges::all_of(alive, [&](const VoterId& voter_id) { return includes(chosen, voter_id); });
-  const bool are_sound = chosen.size() >= 2 && std::ranges::all_of(chosen, [&](const VoterId& voter_id) {
-                           return std::ranges::count(fit, voter_id) > 0 && peers.prompt(voter_id.address());
-                         });
-  if (are_enough(chosen) && (keeps_all || are_sound)) return chosen;
-  return are_enough(alive) ? alive : register_state.voters();
+  const Choice chosen = spread_over_machines(candidates);
+  const auto is_chosen = [&](const VoterId* voter_id) { return includes(chosen, voter_id); };
+  const auto is_sound = [&](const VoterId* voter_id) {
+    return std::ranges::count(fit, *voter_id) > 0 && peers.prompt(voter_id->address());
+  };
+  if (are_enough(chosen) && (std::ranges::all_of(alive, is_chosen) ||
+                             (chosen.size() >= 2 && std::ranges::all_of(chosen, is_sound))))
+    return change_to(chosen, register_state.voters());
+  return are_enough(alive) ? change_to(alive, register_state.voters()) : std::nullopt;
 }
 
 }  // namespace halo::keeping

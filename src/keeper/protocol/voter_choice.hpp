@@ -1,13 +1,15 @@
 // Which nodes the leader makes voters.
 #pragma once
 
+#include <optional>
+
 #include "keeper/protocol/peer_tracker.hpp"
 
 namespace halo::keeping {
 
 /// Who should vote next. The restarted are seated anew, the lost and the leaving are dropped as long as
 /// two remain, and others are added up to the limit. Voters share a machine only while there is no second
-/// one, and those that span two machines always go on doing so.
-VoterIds next_voters(const RegisterState& register_state, const PeerTracker& peers);
+/// one, and those that span two machines always go on doing so. None if the present voters stay.
+std::optional<VoterIds> next_voters(const RegisterState& register_state, const PeerTracker& peers);
 
 }  // namespace halo::keeping
