@@ -143,15 +143,22 @@ RecordedRows Reference::take_recorded() {
 
 void Reference::sort_agent_messages() {
   const size_t agent_message_bytes = model_->world.agent_message_bytes();
-  std::vector<const std::byte*> order;
-  for (size_t at = 0; at < agent_messages_.size(); at += agent_message_bytes)
-    order.push_back(&agent_messages_[at]);
-  std::ranges::sort(order, {}, [](const std::byte* bytes) {
-    const auto agent_message = halo::load<AgentMessage>(bytes);
-    return std::tuple(agent_message.to, agent_message.from, agent_message.sequence);
-  });
+  struct Place {
+    Id to, from;
+    decltype(AgentMessage::sequence) sequence;
+    size_t at;
+    auto operator<=>(const Place&) const = default;
+  };
+  std::vector<Place> order;
+  for (size_t at = 0; at < agent_messages_.size(); at += agent_message_bytes) {
+    const auto agent_message = halo::load<AgentMessage>(&agent_messages_[at]);
+    order.push_back({agent_message.to, agent_message.from, agent_message.sequence, at});
+  }
+  std::ranges::sort(order);
   Bytes sorted;
-  for (const std::byte* agent_message : order) sorted.append({agent_message, agent_message_bytes});
+  sorted.reserve(agent_messages_.size());
+  for (const auto& [to, from, sequence, at] : order)
+    sorted.append({&agent_messages_[at], agent_message_bytes});
   agent_messages_ = std::move(sorted);
 }
 
@@ -160,6 +167,7 @@ void Reference::drop_agent_messages_to_the_dead() {
   sort_agent_messages();
   const size_t agent_message_bytes = model_->world.agent_message_bytes();
   Bytes kept;
+  kept.reserve(agent_messages_.size());
   for (const Population& agents : kinds_) {
     for (size_t agent = 0; agent < agents.size(); ++agent) {
       const std::span<std::byte> agent_messages =
