@@ -6,8 +6,8 @@
 
 **Cause.** No saved step showed it.
 
-**Fix.** The source is compared with the plug-in's line tables: see [unrecorded-options.md](../unrecorded-options.md), also for the wrong guesses and what is left.
+**Fix.** The user is always asked for the options: see [unrecorded-options.md](../unrecorded-options.md), also for the wrong guesses.
 
 **Test.** `tests/cases/archives/old_run_goes_on_without_late_option.py`.
 
-**Cost.** For an old archive, a source whose lines have only moved needs `HALO_CXX`.
+**Cost.** A user's model of 0.1.0 needs `HALO_CXX` once.

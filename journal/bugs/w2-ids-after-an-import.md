@@ -57,4 +57,4 @@ It takes 16 bytes on every node for each agent of the whole first state, and a n
 
 For a run's folder the steps are now [computed again](old-run-with-dead-twin-goes-on.md). For an archive no test can exist. We had 1c83617 import two files, with a model in which only founders divide, and all old cells die in the next step.
 One file was an export with the same seed, and the other the same with new ids for the children. Only the first run had ids twice, in step 6. The archives of step 8 have the same digest and the same observables, and
-differ in what they were given only by the hash of a file that is gone. So whatever refuses the one refuses the other, and with it the archives of ordinary imports.
+differ in what they were given only by the hash of a file that is gone. So whatever refuses the one refuses the other, and with it the archives of ordinary imports. So the user is [asked](../unrecorded-options.md#ask-always).

@@ -177,6 +177,7 @@ class Run(Results):
         stored_model: bool = False,
         other_compiler: bool = False,
         any_owner: bool = False,
+        as_is: bool = False,
     ) -> Self:
         """Goes on from the last saved step, in the background, to `steps` in all if that is given.
 
@@ -184,9 +185,11 @@ class Run(Results):
         model: the run's model, if it must be built again and the run holds no sources.
         other_compiler: as for `origin`.
         any_owner: lets `steps` change the end of a cluster's run that another user has submitted.
+        as_is: goes on with a run of halo 0.1.0 that may have had an id twice.
         """
         options = flags(steps=steps, model=model and model_argument(model))
-        options += switches(stored_model=stored_model, other_compiler=other_compiler, any_owner=any_owner)
+        options += switches(stored_model=stored_model, other_compiler=other_compiler)
+        options += switches(any_owner=any_owner, as_is=as_is)
         definition = self._record()["definition"]
         self._submitted_steps = None
         self._last_step = steps or int(definition["steps"])

@@ -148,7 +148,7 @@ def scenario_flags(
     start = stored(first_state, scratch)
     if isinstance(start, Origin):
         words += [f"--from={start.path}", *flags(from_run=start.number, from_step=start.step)]
-        words += switches(from_here=start.from_here, stored_model=start.stored_model)
+        words += switches(from_here=start.from_here, stored_model=start.stored_model, as_is=as_is)
         words += switches(other_compiler=start.other_compiler, without_past=start.without_past)
     elif model is None:
         raise BadInput("give a shipped model's name, a file's path or C++ source; or a run to start from")

@@ -31,7 +31,7 @@ OpenedRun open_with_new_model(SourceOptions place, const Renewal& renewal, Event
   if (!renewal.model.empty()) {
     if (std::optional<Bytes> renewed =
             renewed_model(run.stored_model(), run.definition(), renewal.model, printer))
-      adopt_model(opened.saved(), std::move(*renewed), renewal, printer);
+      adopt_model(opened.saved(), std::move(*renewed), renewal);
   }
   if (!was_checked && run.is_amended()) migrate::require_recorded_digest(run);
   return opened;
@@ -75,7 +75,7 @@ ClusterMigration migrate_run_on_cluster(const SourceOptions& run, const Renewal&
   if (renewal.model.empty()) {
     try {
       if (auto renewed = renewed_model(saved->stored_model(), saved->definition(), "", printer))
-        adopt_model(saved, std::move(*renewed), renewal, printer);
+        adopt_model(saved, std::move(*renewed), renewal);
     } catch (const BadInput& error) {
       printer.warning(fmt::format("the cluster cannot recompute what run {} may lose, since {}",
                                   saved->metadata().id(), error.what()));

@@ -13,7 +13,6 @@
 #include "model/resolve.hpp"
 #include "model/schema.hpp"
 #include "model/sources.hpp"
-#include "model/unrecorded_options.hpp"
 #include "output/tables/table.hpp"
 
 namespace halo::cli {
@@ -36,6 +35,20 @@ std::string misfit(const stored::Schema& then, const stored::Schema& now) {
   if (!same(then.readings(), now.readings()) || !same(then.conditions(), now.conditions()))
     return "their readings or conditions differ";
   return "";
+}
+
+/// It is read before `main`, since --other-compiler sets $HALO_CXX too, and says nothing of options.
+const bool has_stated_options = is_compiler_chosen();
+
+/// Nothing can tell an option that matters only in a step to come, so the user is always asked. A shipped
+/// model has none, and those of a plug-in that was built by hand are the user's own.
+void require_stated_options(const stored::Source& now) {
+  if (has_stated_options || !now.shipped().empty() || now.units().empty()) return;
+  const bool is_built = !now.given_plugin().path().empty();
+  throw BadInput(fmt::format(
+      "the run has no record of its compiler's options, such as -D or -include. State them this once, as in "
+      "HALO_CXX='{0} -DRATE=2'{1}. If there were none: HALO_CXX={0}",
+      now.compiler_command(), is_built ? ", and build the plug-in with them" : ""));
 }
 
 }  // namespace
@@ -80,7 +93,7 @@ void refuse_if_defective(const stored::Description& description) {
   if (description.is_defective()) throw BadInput("the run cannot go on: " + description.caution());
 }
 
-void check_rebuilt_model(ByteView model, const BuiltModel& built, EventPrinter& printer) {
+void check_rebuilt_model(ByteView model, const BuiltModel& built, EventPrinter& printer, ModelUse use) {
   const stored::Description description = description_of_run(model);
   const stored::Source &then = description.source(), &now = built.source;
   std::vector<std::string> reasons;
@@ -97,7 +110,7 @@ void check_rebuilt_model(ByteView model, const BuiltModel& built, EventPrinter& 
         description.release().version(), fmt::join(lost, ", ")));
   }
   if (then.shipped().empty() && then.units().empty()) {
-    require_stated_options(plugin_in(model), now);
+    if (use == ModelUse::to_go_on) require_stated_options(now);
     reasons.emplace_back("its compiler's options were not recorded");
   }
   if (!then.compiler().empty() && compiler_version_of(then) != compiler_version_of(now))
@@ -133,7 +146,7 @@ BuiltModel rebuild(const stored::Description& description, const std::string& ho
 }
 
 std::optional<Bytes> renewed_model(ByteView model, const RunDefinition& run, const std::string& named,
-                                   EventPrinter& printer) {
+                                   EventPrinter& printer, ModelUse use) {
   const stored::Description description = description_of_run(model);
   refuse_if_defective(description);
   const std::string branch =
@@ -162,7 +175,7 @@ std::optional<Bytes> renewed_model(ByteView model, const RunDefinition& run, con
   }
   Bytes renewed = model_to_store(plugin, built->source, *loaded, description);
   refuse_any(changed_defaults(RunIdentity(model, run), RunIdentity(renewed, run)));
-  check_rebuilt_model(model, *built, printer);
+  check_rebuilt_model(model, *built, printer, use);
   return renewed;
 }
 

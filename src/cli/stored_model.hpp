@@ -28,9 +28,13 @@ bool contradicts_stored_model(const Likeness& code, ByteView model);
 /// Throws BadInput if a migration has found that the run cannot go on.
 void refuse_if_defective(const stored::Description& description);
 
+enum class ModelUse : uint8_t { to_go_on, to_check_saved_steps };
+
 /// Warns if `built` may compute other bits than the stored model would have. For a run of another release.
-/// Throws BadInput if it may lack an option that the release did not record.
-void check_rebuilt_model(ByteView model, const BuiltModel& built, EventPrinter& printer);
+/// Throws BadInput if the run is to go on, has no record of its compiler's options, and the user has not
+/// stated them.
+void check_rebuilt_model(ByteView model, const BuiltModel& built, EventPrinter& printer,
+                         ModelUse use = ModelUse::to_go_on);
 
 /// From the stored sources. If that fails, throws BadInput, which ends with `how_to_name`.
 BuiltModel rebuild(const stored::Description& description, const std::string& how_to_name,
@@ -41,6 +45,6 @@ BuiltModel rebuild(const stored::Description& description, const std::string& ho
 /// empty. Throws BadInput if `named` is another model, if there are no sources, or if the saved steps do not
 /// fit.
 std::optional<Bytes> renewed_model(ByteView model, const RunDefinition& run, const std::string& named,
-                                   EventPrinter& printer);
+                                   EventPrinter& printer, ModelUse use = ModelUse::to_go_on);
 
 }  // namespace halo::cli

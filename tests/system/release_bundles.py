@@ -27,6 +27,7 @@ from harness import Process, halo, processes_using, wait_until
 
 BUNDLES = Path(__file__).with_name("releases")
 RELEASES = ["02fc94b", "1c83617", "ae355da"]
+DESCRIBED_RELEASES = ["3a395005", "03559665"]  # 0.2.0 and 0.3.0, whose runs hold their schema and sources
 NODES = 4  # of which the last is drained
 FURTHER_STEPS = 10
 POND = ["sources/pond.cpp", "--seed=3", "--set=cells=30", "--set=appetite=0.2"]
@@ -152,6 +153,10 @@ def main(release):
         bundle.archive("pond", "--step=20")
         bundle.archive("cortex")
         bundle.imports()
+        if release not in [*RELEASES, "3a395005"]:
+            branch = ["--from=runs/pond", "--from-step=20", "--set=appetite=0.3", "--past-treatments"]
+            bundle.run("branch", *branch, "--steps=30")
+            bundle.archive("branch")
         if release != "02fc94b":
             bundle.run("chamber", "sources/chamber.cpp", "--seed=1", "--steps=6")
         if release == "1c83617":  # which crashes if it reads this

@@ -11,6 +11,7 @@ from harness import halo
 from release_bundles import BUNDLES
 
 needs_x86 = pytest.mark.skipif(platform.machine() != "x86_64", reason="the plug-ins are for x86-64")
+NO_OPTIONS = {"HALO_CXX": "g++"}  # which a user's model of 0.1.0 needs once, to go on
 
 
 class Stored:

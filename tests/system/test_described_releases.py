@@ -1,29 +1,34 @@
-"""What 0.2.0 stored opens and goes on. From that release on, a run holds its model's schema and sources.
+"""What 0.2.0 and 0.3.0 stored opens and goes on. From 0.2.0 on, a run holds its model's schema and sources.
 
 A failure here means that a format has changed with no migration. Do not make the bundles anew to pass.
 """
 
+import re
 import shutil
 
 import pytest
 
-from harness import halo
-from release_bundles import LIBRARY_MODELS
+from harness import ROOT, halo
+from release_bundles import DESCRIBED_RELEASES, LIBRARY_MODELS
 from release_data import Stored, files_in, needs_x86, verified
 from test_earlier_releases import further, resume
 
 pytestmark = needs_x86
+RESULTS = {"3a395005": 1, "03559665": 2}
 
 
-@pytest.fixture
-def stored(run_dir):
-    stored = Stored("3a395005", run_dir)
+@pytest.fixture(params=DESCRIBED_RELEASES)
+def stored(request, run_dir):
+    stored = Stored(request.param, run_dir)
     shutil.rmtree(stored / "sources")
     return stored
 
 
-def says_that_rules_differ(outcome):
-    return any("computes some models differently" in event["text"] for event in outcome.events("warning"))
+def check_word_on_rules(stored, outcome):
+    """The warning comes if the number of the results has risen since the release."""
+    now = int(re.search(r"results_version = (\d+)", (ROOT / "src/model/description.hpp").read_text())[1])
+    is_told = any("computes some models differently" in event["text"] for event in outcome.events("warning"))
+    assert is_told == (RESULTS[stored.release.removesuffix("-archives")] != now)
 
 
 def test_all_is_read_unchanged_and_after_a_migration(stored):
@@ -42,7 +47,7 @@ def test_a_run_goes_on_in_its_folder_and_is_told_of_the_new_rules(stored, name):
     name = f"runs/{name}"
     resumed = resume(stored, name)
     assert resumed.done["digest"] == stored.expected[name]["further"]
-    assert says_that_rules_differ(resumed)
+    check_word_on_rules(stored, resumed)
     assert verified(halo("verify", stored / name, "--json"))[resumed.done["step"]] == resumed.done["digest"]
 
 
@@ -52,11 +57,12 @@ def test_so_does_an_archive(stored, name):
         "run", "--from", stored / name, *further(stored, name), "--threads=1", "--dir", stored / "new"
     )
     assert branch.done["digest"] == stored.expected[name]["further"]
-    assert says_that_rules_differ(branch)
+    check_word_on_rules(stored, branch)
 
 
 @pytest.mark.parametrize("model", LIBRARY_MODELS)
-def test_the_structs_of_the_libraries_still_fit(model, run_dir):
-    stored, name = Stored("3a395005-archives", run_dir), f"archives/{model}"
+@pytest.mark.parametrize("release", DESCRIBED_RELEASES)
+def test_the_structs_of_the_libraries_still_fit(release, model, run_dir):
+    stored, name = Stored(f"{release}-archives", run_dir), f"archives/{model}"
     stored.check_reading(name)
-    assert says_that_rules_differ(halo("reference", "--from", stored / name, *further(stored, name)))
+    check_word_on_rules(stored, halo("reference", "--from", stored / name, *further(stored, name)))

@@ -11,7 +11,7 @@ import pytest
 
 from harness import BOUND_BY_MODES, halo
 from release_bundles import FURTHER_STEPS, LIBRARY_MODELS, RELEASES
-from release_data import Stored, files_in, needs_x86, table, verified
+from release_data import NO_OPTIONS, Stored, files_in, needs_x86, table, verified
 
 pytestmark = needs_x86
 UNSALTED = ["02fc94b", "1c83617"]
@@ -111,8 +111,10 @@ def test_a_model_that_clang_has_built_keeps_the_order_of_its_draws(stored, added
     name, source = "archives/two_draws", stored / "sources/two_draws.cpp"
     source.write_text(source.read_text() + added)
     words = ["--from", stored / name, *further(stored, name)]
-    assert halo("reference", source, *words).done["digest"] == stored.expected[name]["further"]
-    halo("migrate", stored / name, source)
+    assert halo("reference", source, *words, code=2).errors.rstrip().endswith("none: HALO_CXX=clang++")
+    clang = {"HALO_CXX": "clang++"}
+    assert halo("reference", source, *words, env=clang).done["digest"] == stored.expected[name]["further"]
+    halo("migrate", stored / name, source, env=clang)
     assert halo("reference", *words).done["digest"] == stored.expected[name]["further"]
 
 
@@ -124,15 +126,20 @@ def test_a_source_with_another_default_is_refused_though_the_run_has_no_checksum
 
 
 @only("ae355da-archives")
-def test_a_macro_that_the_source_tests_must_be_stated(stored):
-    """The archive has no checksums, so this may be the source that it was built from."""
+def test_the_options_are_asked_for_though_nothing_hints_at_any(stored):
+    """One that matters only in a later step leaves no trace. Another word is no answer."""
     name, source = "archives/two_draws", stored / "sources/two_draws.cpp"
-    (stored / "sources/own.h").write_text("#ifndef OWN_H\n#define OWN_H\n#define SETTLED 1\n#endif\n")
-    conditions = "#ifndef RATE\n#define RATE 1\n#endif\n#if SETTLED && defined(TREATED) // if so\n#endif\n"
-    source.write_text(f'#include "own.h"\n{conditions}{source.read_text()}')
+    before = files_in(stored / name)
     words = ["reference", source, "--from", stored / name, *further(stored, name)]
-    assert "HALO_CXX='clang++ -URATE -UTREATED'" in halo(*words, code=2).errors
-    assert "tests RATE, TREATED:" in halo("migrate", stored / name, source, code=2).errors
+    for command in (
+        words,
+        [*words, "--from-here"],
+        [*words, "--other-compiler"],
+        ["migrate", stored / name, source],
+    ):
+        assert "no record of its compiler's options" in halo(*command, code=2).errors
+    assert files_in(stored / name) == before
+    halo("verify", stored / name, "--sample", "--model", source)
     stated = halo(*words, env={"HALO_CXX": "clang++ -DRATE=2 -UTREATED"})
     assert stated.done["digest"] == stored.expected[name]["further"]
 
@@ -157,12 +164,13 @@ def test_a_node_folder_that_was_away_may_return_after_the_migration(stored, node
 def test_a_users_model_goes_on_once_its_source_is_named(stored):
     source, before = stored / "sources/pond.cpp", files_in(stored / "runs/stopped")
     assert "--model" in resume(stored, "runs/stopped", code=2).errors
+    assert "HALO_CXX=g++" in resume(stored, "runs/stopped", "--model", source, code=2).errors
     assert files_in(stored / "runs/stopped") == before, "its own release could no longer go on with it"
-    resumed = resume(stored, "runs/stopped", "--model", source)
+    resumed = resume(stored, "runs/stopped", "--model", source, env=NO_OPTIONS)
     assert resumed.done["digest"] == stored.expected["runs/stopped"]["further"]
 
-    halo("migrate", stored / "runs/pond", source)
-    halo("migrate", stored / "archives/pond", source)
+    halo("migrate", stored / "runs/pond", source, env=NO_OPTIONS)
+    halo("migrate", stored / "archives/pond", source, env=NO_OPTIONS)
     shutil.rmtree(stored / "sources")
     assert resume(stored, "runs/pond").done["digest"] == stored.expected["runs/pond"]["further"]
     branch = halo("reference", "--from", stored / "archives/pond", *further(stored, "archives/pond"))
@@ -191,8 +199,8 @@ def test_a_run_leaves_behind_the_mistakes_of_its_solver_and_its_vectoriser(store
     run = stored / "runs/chamber"
     assert float(rows_of(run, table=".grids")[0]["value"]) > 0.9
     words = ("runs/chamber", "--model", stored / "sources/chamber.cpp")
-    assert "gives another step" in resume(stored, *words, code=2).errors
-    resumed = resume(stored, *words, env={"HALO_CXX": "g++"})
+    assert "no record of its compiler's options" in resume(stored, *words, code=2).errors
+    resumed = resume(stored, *words, env=NO_OPTIONS)
     assert any("may differ" in event["text"] for event in resumed.events("warning"))
     assert float(rows_of(run, table=".grids")[0]["value"]) == 0
     wrong = [int(row["wrong"]) for row in rows_of(run, "--format=observables")]
@@ -201,13 +209,13 @@ def test_a_run_leaves_behind_the_mistakes_of_its_solver_and_its_vectoriser(store
 
 @only("ae355da")
 def test_substances_readings_and_triggers_go_on_with_the_same_bits(stored):
-    resumed = resume(stored, "runs/chamber", "--model", stored / "sources/chamber.cpp")
+    resumed = resume(stored, "runs/chamber", "--model", stored / "sources/chamber.cpp", env=NO_OPTIONS)
     assert resumed.done["digest"] == stored.expected["runs/chamber"]["further"]
 
 
 def test_an_import_that_can_repeat_no_id_keeps_its_random_numbers(stored):
     for name in ["runs/numbered"] + ["runs/before_births"] * (stored.release not in UNSALTED):
-        resumed = resume(stored, name, "--model", stored / "sources/dividing.cpp")
+        resumed = resume(stored, name, "--model", stored / "sources/dividing.cpp", env=NO_OPTIONS)
         assert resumed.done["digest"] == stored.expected[name]["further"]
         assert "salt" not in resumed.errors
 
@@ -226,10 +234,13 @@ def test_an_import_with_no_salt_gets_one_and_repeats_no_id(stored):
             "--overwrite",
             "--json",
         ]
-        branch = halo("run", source, *words)
+        if origin != run:  # An archive lacks the first state from which its steps could be searched.
+            assert "give --as-is" in halo("run", source, *words, env=NO_OPTIONS, code=2).errors
+            words.append("--as-is")
+        branch = halo("run", source, *words, env=NO_OPTIONS)
         assert "other random numbers" in branch.errors
         assert len({row["id"] for row in rows_of(stored / "new")}) == 40
-    resumed = halo("resume", run, "--model", source, "--steps=6", "--threads=1", "--json")
+    resumed = halo("resume", run, "--model", source, "--steps=6", "--threads=1", "--json", env=NO_OPTIONS)
     assert resumed.done["digest"] == branch.done["digest"]
     assert "the steps between may have had" in halo("verify", run).errors
 
@@ -243,6 +254,31 @@ def test_a_run_with_an_id_twice_is_read_with_that_word_and_does_not_go_on(stored
         assert "Run it again" in halo("reference", source, "--from", run, "--steps=9", code=2).errors
         assert "have the id" in halo("migrate", run).errors
     assert "the steps between may have had" in halo("migrate", stored / "runs/after_births").errors
+
+
+@only(*UNSALTED)
+def test_a_twin_that_has_died_is_found_or_asked_about_also_after_a_migration(stored):
+    """Step 6 had an id twice, and the run holds only its first step and step 8."""
+    source, run, archive = stored / "sources/dividing.cpp", stored / "runs/after_births", stored / "archive"
+    halo("archive", run, "--out", archive)
+    for place in (run, archive):
+        halo("migrate", place, source, env=NO_OPTIONS)
+    assert "give --as-is" in halo("reference", "--from", archive, "--steps=12", code=2).errors
+    halo("reference", "--from", archive, "--steps=12", "--as-is")
+    for words in (["resume", run], ["reference", "--from", run]):
+        assert "two agents of step 6 had the id" in halo(*words, "--steps=12", "--as-is", code=2).errors
+
+
+@only("1c83617")
+def test_a_folder_whose_steps_cannot_be_searched_needs_the_word_once(stored):
+    run = stored / "runs/before_births"
+    halo("migrate", run, stored / "sources/dividing.cpp", env=NO_OPTIONS)
+    for shard in run.glob("nodes/*/vault/*/0-*.piece"):
+        shard.unlink()
+    words = ["resume", run, "--threads=1"]
+    assert "give --as-is" in halo(*words, "--steps=5", code=2).errors
+    halo(*words, "--steps=5", "--as-is", code=None)
+    halo("reference", "--from", run, "--from-step=5", "--steps=6")
 
 
 @only("1c83617")

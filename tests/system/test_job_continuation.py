@@ -203,10 +203,14 @@ def test_a_folder_that_the_script_of_release_ae355da_left_goes_on(queue):
     for file, edit, words in [("speed.hpp", "0.25", "speed.hpp differs"), ("agents.csv", "7", "first state")]:
         text = (queue.folder / file).read_text()
         (queue.folder / file).write_text(re.sub(r"0\.5|6", edit, text))
-        assert words in queue.run(scenario, *start, code=2).errors
+        assert words in queue.run(scenario, *start, code=2, HALO_CXX="g++").errors
         (queue.folder / file).write_text(text)
-    assert "another seed" in queue.run(dataclasses.replace(scenario, seed=2), *start, code=2).errors
-    queue.run(dataclasses.replace(scenario, steps=25), *start)
+    assert (
+        "another seed"
+        in queue.run(dataclasses.replace(scenario, seed=2), *start, code=2, HALO_CXX="g++").errors
+    )
+    assert "no record of its compiler's options" in queue.run(scenario, *start, code=2).errors
+    queue.run(dataclasses.replace(scenario, steps=25), *start, HALO_CXX="g++")
     queue.run(scenario, *start)
     assert queue.held_by("latest") == (30, "1cee354044f956fc98b994b1912cbae2")  # by that release's reference
     assert queue.archives() == ["step-10", "step-20", "step-25", "step-30"]

@@ -10,7 +10,7 @@ import pytest
 
 from harness import Scenario, halo, run
 from release_bundles import RELEASES
-from release_data import Stored, files_in, needs_x86, verified
+from release_data import NO_OPTIONS, Stored, files_in, needs_x86, verified
 
 pytestmark = needs_x86
 STAMP = "halo-format"
@@ -147,7 +147,10 @@ def test_a_plugin_that_cannot_be_loaded_here_is_replaced_by_its_source(run_dir, 
         ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=REFUSER, text=True, check=True
     )
     archive = stored / "archives/pond"
-    here = {"env": {"LD_PRELOAD": str(library), "ASAN_OPTIONS": "verify_asan_link_order=0:detect_leaks=0"}}
+    here = {
+        "env": {"LD_PRELOAD": str(library), "ASAN_OPTIONS": "verify_asan_link_order=0:detect_leaks=0"}
+        | NO_OPTIONS
+    }
     assert "halo migrate PATH MODEL" in halo("verify", archive, code=2, **here).errors
     source = stored / "sources/pond.cpp"
     header = source.with_name("pond_agents.hpp")

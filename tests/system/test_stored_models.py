@@ -183,7 +183,9 @@ def test_a_plugin_without_sources_goes_on_only_with_a_model_that_fits(earlier, t
     assert "MODEL --from" in halo("reference", "--from", run_dir, "--steps=4", code=2).errors
     other = write(tmp_path / "other.cpp", source.read_text().replace("double value", "float value"))
     assert "does not fit" in halo("resume", run_dir, "--steps=4", "--model", other, code=2).errors
-    resumed = halo("resume", run_dir, "--steps=4", "--model", source, "--json")
+    words = ["resume", run_dir, "--steps=4", "--model", source, "--json"]
+    assert "no record of its compiler's options" in halo(*words, code=2).errors
+    resumed = halo(*words, env={"HALO_CXX": "g++"})
     assert resumed.done["digest"] == reference(Scenario(source, 4)).done["digest"]
     (warning,) = warnings_of(resumed)
     assert "Results may differ" in warning

@@ -7,14 +7,16 @@ import pytest
 
 from harness import Scenario, halo, reference, wait_until
 from networks import needs_root
-from release_bundles import NODES, RELEASES
-from release_data import Stored, needs_x86, verified
+from release_bundles import DESCRIBED_RELEASES, NODES, RELEASES
+from release_data import NO_OPTIONS, Stored, needs_x86, verified
 
 pytestmark = [needs_x86, needs_root]
 
 
-@pytest.fixture(params=[*RELEASES, "3a395005"])
+@pytest.fixture(params=[*RELEASES, *DESCRIBED_RELEASES])
 def stored(request, tmp_path):
+    if request.param == "03559665" and "0.3.0" in halo("--version").output:
+        pytest.skip("a program with that release's number takes its cluster for its own")
     return Stored(request.param, tmp_path / "stored")
 
 
@@ -58,17 +60,25 @@ def test_its_runs_are_read_and_go_on_and_then_outlive_its_metadata(stored, clust
     assert resumed.done["digest"] == cortex_digest(last)
     # The earlier releases' runs are stopped by their migration. This one goes on from its last saved step.
     back_to = [event["from_step"] for event in resumed.events("recovery")]
-    assert back_to == [last - 10] * (stored.release == "3a395005")
+    assert back_to == [last - 10] * (stored.release in DESCRIBED_RELEASES)
     if stored.release == "ae355da":  # before which a drain ended with the node's process
         assert cluster.nodes[-1].shards(last) == [], "the drained node is given no copy"
     history = cluster.ask("watch", "--json").events("saved")
     assert {event["step"]: event["digest"] for event in history}[20] == cortex_digest(20)
 
-    # The runs of 0.2.0 have today's format already.
-    assert ("has been migrated" in cluster.ask("migrate").output) == (stored.release != "3a395005")
+    # From 0.2.0 on, runs have today's format already.
+    assert ("has been migrated" in cluster.ask("migrate").output) == (stored.release in RELEASES)
     assert "has been migrated" not in cluster.ask("migrate").output
     source = stored / "sources/pond.cpp"
-    halo("migrate", cluster.file, source, "--run", ids["pond"], prefix=cluster.network.client_prefix)
+    halo(
+        "migrate",
+        cluster.file,
+        source,
+        "--run",
+        ids["pond"],
+        prefix=cluster.network.client_prefix,
+        env=NO_OPTIONS,
+    )
 
     for node in cluster.nodes:
         node.kill()
@@ -86,7 +96,10 @@ def test_its_runs_are_read_and_go_on_and_then_outlive_its_metadata(stored, clust
 
 
 @pytest.mark.parametrize("stored", ["1c83617"], indirect=True)
-def test_a_model_is_replaced_though_machines_fail_and_one_returns_with_the_old_metadata(stored, cluster):
+def test_a_model_is_replaced_though_machines_fail_and_one_returns_with_the_old_metadata(
+    stored, cluster, monkeypatch
+):
+    monkeypatch.setenv("HALO_CXX", "g++")
     run = stored.expected["cluster"]["pond"]
     resume = ["resume", "--run", run, "--watch", "--json"]
     absent, present = cluster.nodes[-1], cluster.nodes[:-1]

@@ -12,7 +12,7 @@ import pytest
 from cluster import Cluster
 from harness import BUILD, Process, halo
 from release_bundles import RELEASES
-from release_data import Stored, needs_x86, verified
+from release_data import NO_OPTIONS, Stored, needs_x86, verified
 from test_migrate import lasting_files
 from test_stored_models import EARLIER, MODEL, VERSION, earlier, write  # noqa: F401
 
@@ -133,7 +133,7 @@ def test_a_folder_that_was_away_does_not_put_the_old_plugin_back(
     shutil.copytree(run / "nodes/0", stored / "away")
     if not (run / "nodes/1").exists():
         shutil.copytree(run / "nodes/0", run / "nodes/1")
-    halo("migrate", run, stored / "sources/pond.cpp" if name == "runs/pond" else "cortex")
+    halo("migrate", run, stored / "sources/pond.cpp" if name == "runs/pond" else "cortex", env=NO_OPTIONS)
     built = (run / "model.so").read_bytes()
     shutil.rmtree(run / "nodes/0")
     (stored / "away").rename(run / "nodes/0")
@@ -145,11 +145,13 @@ def test_a_folder_that_was_away_does_not_put_the_old_plugin_back(
 def test_a_late_salt_leaves_the_saved_steps_as_they_were_computed(tmp_path: Path) -> None:
     stored = Stored("1c83617", tmp_path)
     run, source = stored / "runs/before_births", stored / "sources/dividing.cpp"
-    twins = halo("resume", stored / "runs/after_births", "--model", source, "--steps=12", code=2)
+    twins = halo(
+        "resume", stored / "runs/after_births", "--model", source, "--steps=12", code=2, env=NO_OPTIONS
+    )
     assert "two agents of step 6 had the id" in twins.errors
     for unsalted in (run, stored / "runs/after_births"):
         halo("verify", unsalted, "--sample", "--model", source)
-    halo("resume", run, "--model", source, "--steps=12", "--threads=1")
+    halo("resume", run, "--model", source, "--steps=12", "--threads=1", env=NO_OPTIONS)
     definition = json.loads(halo("status", run, "--json").output)["runs"][0]["definition"]
     assert int(definition["first_salted_step"]) == 4
     halo("verify", run, "--sample")
@@ -162,7 +164,7 @@ def test_a_damaged_import_decides_no_salt(tmp_path: Path) -> None:
     run, source = stored / "runs/numbered", stored / "sources/dividing.cpp"
     files = {file: file.read_bytes() for file in run.glob("nodes/*/vault/*/0-*.piece")}
     lose(run, "0-*.piece")
-    halo("migrate", run, source, env={"HALO_CXX": "g++"})
+    halo("migrate", run, source, env=NO_OPTIONS)
     for words in (["resume", run], ["reference", "--from", run]):
         assert "first state cannot be read" in halo(*words, "--steps=16", code=2).errors
     for file, content in files.items():
@@ -178,8 +180,9 @@ def test_a_model_that_gives_other_steps_goes_on_only_once_its_options_are_stated
     header = stored / "sources/pond_agents.hpp"
     header.write_text(header.read_text().replace("0.8F", "0.9F"))
     words = ["migrate", stored / "archives/pond", stored / "sources/pond.cpp"]
-    assert "gives another step" in halo(*words, code=2).errors
-    halo(*words, env={"HALO_CXX": "g++"})
+    assert "no record of its compiler's options" in halo(*words, code=2).errors
+    assert "differs" in halo("verify", words[1], "--sample", "--model", words[2], code=1).errors
+    halo(*words, env=NO_OPTIONS)
 
 
 @needs_x86

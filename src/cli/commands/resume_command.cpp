@@ -32,6 +32,7 @@ struct ResumeOptions : Renewal {
   uint64_t steps = 0;
   bool stored_model = false;
   bool any_owner = false;
+  bool as_is = false;
   bool watch = false;
   bool json = false;
 };
@@ -95,8 +96,11 @@ std::optional<Amendment> settle_model(SourceOptions place, const RunStatus& run,
                     error.what()));
   }
   if (std::optional<Bytes> renewed = settle_model(saved->stored_model(), run, options, printer))
-    adopt_model(saved, std::move(*renewed), options, printer);
-  if (steps_on(run, options)) require_salt(saved->definition());
+    adopt_model(saved, std::move(*renewed), options);
+  if (steps_on(run, options)) {
+    require_salt(saved->definition());
+    refuse_possible_twins(saved, std::nullopt, saved->stored_model(), options.as_is);
+  }
   if (!saved->is_amended()) return std::nullopt;
   if (saved->is_on_cluster()) migrate::require_recorded_digest(*saved);
   return Amendment{saved->definition(), saved->stored_model()};
@@ -269,6 +273,9 @@ void add_resume_command(CLI::App& app) {
       .add_flag("--stored-model", resumed.stored_model,
                 "Go on with the run's own model, though its source has been edited")
       ->excludes("--model");
+  // Off, since the run's results may be wrong. It changes no speed. Turn it on when halo asks for it, and the
+  // run goes back to no import of agents that grew with its seed. See journal/unrecorded-options.md.
+  resumer.add_flag("--as-is", resumed.as_is, "Go on with a run of halo 0.1.0 that may have had an id twice");
   add_other_compiler_flag(resumer, resumed.other_compiler);
   add_resources(resumer, resumed.resources, "as before");
   resumed.cluster.add_to(resumer);

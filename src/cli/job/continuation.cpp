@@ -332,6 +332,7 @@ Submission continue_run(const ScenarioOptions& asked, const ScenarioOptions& nam
   if (!request.has_own_model()) rest.model.model = named.model.model;
   rest.other_compiler = asked.other_compiler;
   rest.without_past = asked.without_past;
+  rest.as_is = asked.as_is;
   rest.save_every = asked.save_every;
   rest.record = asked.record;
   rest.record.continues_origin = true;
@@ -377,6 +378,7 @@ Submission continue_from(const fs::path& archive, const RunDefinition& run, bool
                          EventPrinter& printer) {
   ScenarioOptions options = going_on_from(archive, run.steps());
   options.without_past = without_past;
+  options.as_is = true;  // The job's start has settled that.
   Submission submission = options.prepare(printer);
   const RunDefinition start = std::exchange(submission.definition, run);
   RunDefinition& rest = submission.definition;

@@ -247,8 +247,10 @@ void ScenarioOptions::add_to(CLI::App& command) {
   // Off, since the result is then not that of the exported run. It changes no speed. Turn it on to start a
   // new run from a part of an export, or from an old one. See journal/exports-as-one-whole.md.
   command
-      .add_flag("--as-is", as_is, "Import files that are not one whole export, or do not continue their run")
-      ->needs(file)
+      .add_flag(
+          "--as-is", as_is,
+          "Import files that are not one whole export, or do not continue their run. With --from: go on "
+          "with a run of halo 0.1.0 that may have had an id twice")
       ->group(start);
   command
       .add_option("--from", from,
@@ -303,6 +305,7 @@ Submission ScenarioOptions::prepare(EventPrinter& printer, Purpose purpose, Mach
   if (!origin && model.model.empty()) throw BadInput("name a model, or a saved step with --from");
   if (!origin && !seed) throw BadInput("--seed is required");
   if (from_step && !origin && import_path.empty()) throw BadInput("--from-step needs --from or --import");
+  if (as_is && !origin && import_path.empty()) throw BadInput("--as-is needs --from or --import");
 
   const std::optional<BuiltModel> built = build_model(*this, origin.get(), printer);
   Submission submission = with_model(*this, origin.get(), built, purpose, printer);
@@ -320,7 +323,7 @@ Submission ScenarioOptions::prepare(EventPrinter& printer, Purpose purpose, Mach
     const Likeness likeness = compare_with_origin(*this, submission, *origin);
     submission.continues_origin = likeness.is_same() && !origin->definition().has_passed_ending();
     inherit_respelt(*this, submission, *origin);
-    if (built) try_on_saved_steps(origin, submission.plugin, state.id.step, share, printer);
+    refuse_possible_twins(origin, state.id.step, submission.plugin, as_is, share);
     if (!from_here) check_treatments(submission, origin, likeness, state, import, share, printer);
     if (import.saved_state) import.saved_state->is_on_nodes = from_own_cluster;
     const bool branches = likeness.is_different() || began_as_branch_at(origin->definition(), state.id.step);

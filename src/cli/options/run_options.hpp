@@ -23,7 +23,7 @@ struct ScenarioOptions {
   std::string from;         ///< or a run whose saved step is that
   uint64_t from_run = 0;    ///< of a cluster's runs; 0 for the latest
   std::optional<uint64_t> from_step;
-  bool as_is = false;           ///< `import_path` need not be one whole export
+  bool as_is = false;  ///< `import_path` need not be one whole export, nor `from` be proved free of twins
   bool stored_model = false;    ///< that run's own model is meant, even if its source has been edited
   bool from_here = false;       ///< a branch's changes are not meant for the steps before it
   bool other_compiler = false;  ///< that run's model may be built by clang++ in place of g++, or the reverse

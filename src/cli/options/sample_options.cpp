@@ -99,7 +99,8 @@ void SampleOptions::check(SavedRun& run, std::optional<uint64_t> step, bool json
 
   std::string failure;
   EventPrinter printer(json);
-  const std::optional<Bytes> renewed = renewed_model(run.stored_model(), run.definition(), model, printer);
+  const std::optional<Bytes> renewed =
+      renewed_model(run.stored_model(), run.definition(), model, printer, ModelUse::to_check_saved_steps);
   const ModelPtr rules =
       load_plain_build(renewed ? *renewed : run.stored_model(), settings_of(run.definition()));
   check_sample(run, rules, complete, [&](const SampledWindow& sampled) {

@@ -5,6 +5,8 @@ Class: wrong answer
 Promise: archives.md: halo refuses a branch that "would already have given a dose that its origin has not"
 """
 
+import os
+
 from _common import CONTROL, attempt, main, model, must, release
 
 TREATMENT = """world.add_agents(halo::at_step(5), {{}, world.size}, [](halo::Plot& plot) {
@@ -13,6 +15,7 @@ TREATMENT = """world.add_agents(halo::at_step(5), {{}, world.size}, [](halo::Plo
 
 
 def case():
+    os.environ["HALO_CXX"] = "g++"  # which states that the old run had no options
     old = release("ae355da")
     must("run", model("colony.cpp"), "--seed=1", "--steps=10", "--threads=1", "--dir=run", program=old)
     must("archive", "run", "--out=archive", program=old)

@@ -8,6 +8,8 @@ Cause: check_treatments (run_options.cpp) looks at rules only if the sources are
   the source has a parameter that the archive's model lacks.
 """
 
+import os
+
 from _common import CONTROL, HALO, attempt, main, model, must, release
 
 EDITS = {
@@ -18,6 +20,7 @@ EDITS = {
 
 
 def case():
+    os.environ["HALO_CXX"] = "g++"  # which states that the old run had no options
     old = HALO if CONTROL else release("ae355da")
     must("run", model("colony.cpp"), "--seed=1", "--steps=10", "--threads=1", "--dir=origin", program=old)
     must("archive", "origin", "--out=archive", program=old)

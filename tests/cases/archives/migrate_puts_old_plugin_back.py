@@ -12,6 +12,7 @@ from _common import CONTROL, NoCase, attempt, main, model, must, release
 
 
 def case():
+    os.environ["HALO_CXX"] = "g++"  # which states that the old run had no options
     source = model("colony.cpp")
     must(
         "run",

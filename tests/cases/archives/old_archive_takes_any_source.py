@@ -1,5 +1,5 @@
 """An archive of 0.1.0 is given a source with another rule, which its own saved steps refute; the run goes on
-with that rule, with exit code 0.
+with that rule, unasked and with exit code 0.
 
 Class: wrong answer
 Promise: P7, P77
@@ -12,7 +12,7 @@ from _common import CONTROL, attempt, main, model, must, release
 
 
 def case():
-    os.environ.pop("HALO_CXX", None)
+    os.environ["HALO_CXX"] = "g++" if CONTROL else ""
     source, old = model("colony.cpp"), release("ae355da")
     run = (source, "--seed=1", "--json")
     must("run", *run, "--steps=10", "--save-every=2", "--threads=1", "--dir=run", program=old)
@@ -24,7 +24,7 @@ def case():
         return True, f"migrate stores the other source: {migrated.why}"
     further = attempt("reference", named, "--from=archive", "--steps=20", "--json")
     if further.code == 2 and not CONTROL:
-        return "another step 8" not in further.err, f"refused: {further.why}"
+        return "HALO_CXX" not in further.err, f"refused: {further.why}"
     return further.done["digest"] != right, f"step 20 is {further.done['digest']}, and the run's own {right}"
 
 

@@ -5,12 +5,14 @@ Class: lost data
 Promise: P17, P76 (upgrading.md excuses only steps whose bits differ)
 """
 
+import os
 from pathlib import Path
 
 from _common import CONTROL, NoCase, attempt, main, model, must, observables, release
 
 
 def case():
+    os.environ["HALO_CXX"] = "g++"  # which states that the old run had no options
     source = model(
         "colony.cpp",
         edit={

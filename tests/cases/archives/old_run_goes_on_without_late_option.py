@@ -20,7 +20,7 @@ def case():
     words = ("resume", "run", "--model", source, "--steps=20", "--threads=1", "--json")
     resumed = attempt(*words, env=options if CONTROL else os.environ)
     if resumed.code != 0:
-        return "line 31 of colony.cpp" not in resumed.err, f"resume refuses: {resumed.why}"
+        return "HALO_CXX" not in resumed.err, f"resume refuses: {resumed.why}"
     return resumed.done[
         "digest"
     ] != right, f"step 20 is {resumed.done['digest']}, and with the option {right}"

@@ -5,10 +5,13 @@ Class: wrong answer
 Promise: P3, P83
 """
 
+import os
+
 from _common import CONTROL, HERE, attempt, main, must, release
 
 
 def case():
+    os.environ["HALO_CXX"] = "g++"  # which states that the old run had no options
     source, old = HERE.parents[1] / "system/releases/sources/dividing.cpp", release("1c83617")
     run = ("run", source, "--seed=1", "--threads=1")
     must(*run, "--steps=6", "--dir=origin", program=old)

@@ -9,7 +9,7 @@ import os
 import shutil
 
 from _common import CONTROL, HALO, HERE, Bug, events, halo, main
-from _package import package
+from _package import compiler_of, package
 
 
 def case():
@@ -17,6 +17,8 @@ def case():
     old = os.path.join(os.environ["HALO_RELEASES"], "ae355da/build/bin/halo")
     halo("run", "walk.cpp", "--seed", 1, "--steps", 5, "--threads", 1, "--dir", "old", program=old)
     halo("archive", "old", "--out", "archive", program=old)
+    program = HALO if CONTROL else package()
+    os.environ["HALO_CXX"] = compiler_of(program)  # which states that the old run had no options
     done = halo(
         "run",
         "walk.cpp",
@@ -30,7 +32,7 @@ def case():
         "new",
         "--json",
         check=False,
-        program=HALO if CONTROL else package(),
+        program=program,
     )
     if done.returncode != 0:
         raise Bug(f"a model without macros is refused, with exit {done.returncode}: {done.stderr[:250]}")

@@ -10,7 +10,7 @@ import os
 import shutil
 
 from _common import CONTROL, HALO, HERE, Bug, events, halo, main
-from _package import package
+from _package import compiler_of, package
 
 
 def case():
@@ -18,6 +18,7 @@ def case():
     old = os.path.join(os.environ["HALO_RELEASES"], "ae355da/build/bin/halo")
     halo("run", "walk.cpp", "--seed", 1, "--steps", 5, "--threads", 1, "--dir", "old", program=old)
     program = HALO if CONTROL else package()
+    os.environ["HALO_CXX"] = compiler_of(program)  # which states that the old run had no options
     done = halo("resume", "old", "--steps", 10, "--model", "walk.cpp", "--json", check=False, program=program)
     if done.returncode != 0:
         raise Bug(f"the unchanged source is refused, with exit {done.returncode}: {done.stderr.strip()}")

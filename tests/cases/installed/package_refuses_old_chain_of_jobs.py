@@ -11,7 +11,7 @@ import shutil
 from pathlib import Path
 
 from _jobs import CONTROL, HALO, HERE, Process, add_tool, cut_power, latest, main, need
-from _package import package
+from _package import compiler_of, package
 
 # The old script also needs ranks, and `scancel`.
 SRUN = """while [[ $1 == --* ]]; do shift; done
@@ -54,6 +54,7 @@ def case():
     job(old, 1, 5).finish()
     need(latest() == 5, "the old job left no archive")
     cut_power()  # as Slurm ends what a job leaves
+    os.environ["HALO_CXX"] = compiler_of(new / "bin/halo")  # which states that the old run had no options
     second = job(new, 2, 10).finish(None)
     if second.code != 0 or latest() != 10:
         return f"BUG: the job exits with {second.code}, and `latest` is step {latest()}: {second.last_words}"

@@ -14,6 +14,7 @@ from _jobs import CONTROL, HALO, HERE, Process, latest, lose, main, paced, start
 
 
 def case():
+    os.environ["HALO_CXX"] = "g++"  # which states that the old run had no options
     lines = (HERE / "paced.cpp").read_text().splitlines()
     Path("model.cpp").write_text("\n".join(line for line in lines if "spikes" not in line))
     words = paced(20, "model.cpp")
