@@ -20,6 +20,7 @@ from numpy.typing import ArrayLike
 from typing_extensions import Unpack
 
 from halosim import films, pictures
+from halosim.ancestry import Ancestry, ancestry_of
 from halosim.arrays import Agents, names_in, only_name, read_rows, sorted_by_id, unescaped
 from halosim.command import call, warn
 from halosim.connectomes import Connectome
@@ -61,6 +62,7 @@ class Status:
     owner: str = field(
         default="", compare=False
     )  #: the user who submitted it; empty if halo 0.3.0 or earlier did
+    ancestry: Ancestry = field(default_factory=Ancestry)  #: the runs that it is a branch of
 
 
 def box_numbers(box: ArrayLike | None) -> list[float] | None:
@@ -132,7 +134,15 @@ class Results:
         )
         phase = run["phase"].removeprefix("RUN_").lower()
         kept, definition = [int(step) for step in run["kept_steps"]], run["definition"]
-        return Status(phase, run["reason"], saved, kept, definition["name"], definition["owner"])
+        return Status(
+            phase,
+            run["reason"],
+            saved,
+            kept,
+            definition["name"],
+            definition["owner"],
+            ancestry_of(definition),
+        )
 
     def _read_latest(self, read: Callable[[Results, int], T], status: Status | None = None) -> T:
         """For several commands that must see one step: the latest, or the one that was so in `status`.

@@ -60,6 +60,8 @@ Bytes model_to_store(ByteView plugin, const stored::Source& source, const Model&
   description.set_past(replaced.past());
   if (replaced.has_root()) *description.mutable_root() = replaced.root();
   *description.mutable_earlier_spans() = replaced.earlier_spans();
+  *description.mutable_earlier_sources() = replaced.earlier_sources();
+  *description.mutable_earlier_datasets() = replaced.earlier_datasets();
   *description.mutable_schema() = schema_of(model);
   *description.mutable_source() = source;
   *description.mutable_release() = this_release();

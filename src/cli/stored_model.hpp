@@ -13,7 +13,7 @@
 namespace halo::cli {
 
 /// What a run stores: `plugin` with its description. `model` is that plug-in, loaded with the run's settings.
-/// It keeps the caution and the past of the description that it replaces.
+/// It keeps the caution, the past and the origins' sources of the description that it replaces.
 Bytes model_to_store(ByteView plugin, const stored::Source& source, const Model& model,
                      const stored::Description& replaced = {});
 

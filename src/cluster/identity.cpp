@@ -306,6 +306,7 @@ RunDefinition without_identity(RunDefinition run) {
   run.clear_first_step();
   run.clear_salt();
   run.clear_recording();
+  run.clear_ancestry();
   return run;
 }
 

@@ -1,6 +1,7 @@
 // halo new, halo describe and halo compile: for a model's author.
 #include <fmt/format.h>
 
+#include "cli/ancestry.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/local/own_files.hpp"
 #include "cli/local/private_files.hpp"
@@ -112,9 +113,14 @@ void describe_run(const DescribeOptions& options) {
   print_title(run->definition().model_name(), run->model()->world);
   fmt::print("built for halo {}", description.release().version());
   if (!source.compiler().empty()) fmt::print(" by {}, as {}", source.compiler(), source.compiler_command());
-  fmt::print("\n");
+  fmt::print("\nseed {}\n", run->definition().seed());
   for (const stored::Parameter& parameter : description.schema().parameters())
     fmt::print("parameter {} = {}\n", parameter.name(), parameter.value());
+  fmt::print("{}", ancestry_text(whole_ancestry(run->definition(), description), ""));
+  for (const stored::EarlierSource& earlier : description.earlier_sources()) {
+    fmt::print("source {} had these files, each after its checksum:\n", earlier.checksum());
+    print_sources(earlier.source());
+  }
   print_tables(run->model()->world);
 }
 

@@ -5,13 +5,16 @@
 #include <climits>
 
 #include "base/utf8.hpp"
+#include "cli/ancestry.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/connection.hpp"
 #include "cli/local/run_folder.hpp"
 #include "cli/opened_run.hpp"
 #include "cli/shown_status.hpp"
 #include "cluster/owners.hpp"
+#include "model/description.hpp"
 #include "output/archive.hpp"
+#include "output/late_salt.hpp"
 
 namespace halo::cli {
 namespace {
@@ -36,6 +39,7 @@ void print_run(const RunStatus& run) {
              printable(definition.model_name(), NAME_MAX), definition.seed(), phase,
              std::max(run.step(), run.saved_step()), definition.steps());
   if (const std::string whose = name_and_owner(definition); !whose.empty()) fmt::print("  {}\n", whose);
+  if (definition.has_ancestry()) fmt::print("{}", ancestry_text(definition.ancestry(), "  "));
   if (!run.reason().empty()) fmt::print("  because {}\n", run.reason());
   if (!run.warning().empty()) fmt::print("  warning: {}\n", run.warning());
   if (!run.has_saved_step()) return fmt::print("  no step is saved yet\n");
@@ -78,9 +82,26 @@ ClusterStatus find_status(ClusterOptions options) {
   }
 }
 
+/// Halo 0.3.0 noted a branch's root only beside its model. A cluster is not made to read that for each run.
+void show_ancestry(const ClusterOptions& place, RunDefinition& run) {
+  if (run.import_hash().empty()) return;
+  stored::Description description;
+  if (!run.has_ancestry() && run.engine_version() != released_version &&
+      std::filesystem::is_directory(place.cluster)) {
+    try {
+      description = description_of_run(OpenedRun({.place = place}).saved()->stored_model());
+    } catch (const std::runtime_error&) {  // The rest of the status is still of use.
+      description.Clear();
+    }
+  }
+  Ancestry whole = whole_ancestry(run, description);
+  *run.mutable_ancestry() = std::move(whole);
+}
+
 void print_status(const StatusOptions& options) {
   ClusterStatus cluster = find_status(options.cluster);
   if (!is_archive(options.cluster.cluster)) std::ranges::for_each(*cluster.mutable_runs(), list_first_state);
+  for (RunStatus& run : *cluster.mutable_runs()) show_ancestry(options.cluster, *run.mutable_definition());
   if (options.json) return fmt::print("{}\n", json_of(cluster));
   if (cluster.runs().empty()) fmt::print("There is no run yet.\n");
   std::ranges::for_each(cluster.runs(), print_run);

@@ -384,6 +384,7 @@ Submission continue_from(const fs::path& archive, const RunDefinition& run, bool
   RunDefinition& rest = submission.definition;
   rest.clear_meter_reach();
   rest.clear_respelt();
+  rest.clear_ancestry();
   rest.MergeFrom(start);
   note_earlier_jobs(archive, submission);
   return submission;

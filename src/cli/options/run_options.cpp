@@ -8,6 +8,7 @@
 #include "agents/feedback.hpp"
 #include "base/utf8.hpp"
 #include "checkpoint/shard_format.hpp"
+#include "cli/ancestry.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/consent.hpp"
 #include "cli/opened_run.hpp"
@@ -328,14 +329,18 @@ Submission ScenarioOptions::prepare(EventPrinter& printer, Purpose purpose, Mach
     if (import.saved_state) import.saved_state->is_on_nodes = from_own_cluster;
     const bool branches = likeness.is_different() || began_as_branch_at(origin->definition(), state.id.step);
     start_from(std::move(import), state.id.step, branches, submission, printer);
-    if (purpose == Purpose::run || definition.has_recording())
+    note_origin(submission, *origin, state, likeness);
+    if (purpose == Purpose::run || definition.has_recording()) {
       keep_past(submission, *origin, definition.first_step(), without_past, printer);
+      keep_earlier_models(submission, *origin, printer);
+    }
   } else if (!import_path.empty()) {
     const uint64_t step = from_step.value_or(0);
     start_from(import_file(submission.model, import_path, definition.seed(), step,
                            as_is ? Incomplete::take_as_is : Incomplete::refuse, import_options(),
                            settings_of(definition)),
                step, /*branches=*/false, submission, printer);
+    note_import(definition);
   }
   return submission;
 }
