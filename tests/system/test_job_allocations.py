@@ -87,3 +87,17 @@ def test_a_node_that_runs_out_of_memory_is_not_to_end_the_others(queue, version,
     queue.add_tool("scontrol", f"[[ $1 == --version ]] && echo {version} || echo 127.0.0.2")
     queue.run(SHORT)
     assert ("--oom-kill-step=0" in (queue.folder / "srun-calls").read_text()) == has_option
+
+
+def test_hosts_of_the_slurm_job_are_started_by_srun(queue):
+    """mpirun would not outlive Slurm's notice of a preemption."""
+    queue.add_tool("mpirun", "exit 1")
+    queue.run(SHORT, "--hosts=127.0.0.4,127.0.0.2", "--nodes=2", ABSENT="127.0.0.3")
+    assert {"--nodes=2", "--exclude=127.0.0.3"} <= set((queue.folder / "srun-calls").read_text().split())
+    assert queue.held_by("latest") == result_of(SHORT)
+
+
+def test_other_hosts_are_left_to_mpirun(queue):
+    queue.add_tool("mpirun", "echo no route to the host; exit 1")
+    assert "no route to the host" in queue.run(SHORT, "--hosts=127.0.0.2,127.0.0.9", code=1).errors
+    assert not (queue.folder / "srun-calls").exists()

@@ -119,26 +119,38 @@ Allocation::Allocation(std::vector<std::string> hosts) : machines_(std::move(hos
   if (std::set(machines_.begin(), machines_.end()).size() != machines_.size())
     throw BadInput("name each host once: one node uses all of a machine");
   if (timed_job_) ask_for_time_limit();
+  // mpirun's daemons would die of Slurm's first notice of a preemption, and take every node with them. So
+  // srun starts the nodes whenever it can.
+  if (timed_job_ && find_machines_in_slurm()) {
+    slurm_job_ = *timed_job_;
+    has_oom_option_ = version_of_slurm() >= std::pair(24, 11);
+  }
   if (!machines_.empty()) return;
-  slurm_job_ = timed_job_.value_or("");
-  if (slurm_job_.empty())
-    throw BadInput("this is no Slurm job: submit job.sbatch with sbatch, or name machines with --hosts");
-  find_machines();
-  has_oom_option_ = version_of_slurm() >= std::pair(24, 11);
+  if (timed_job_) throw std::runtime_error("`scontrol show hostnames` names no machine");
+  throw BadInput("this is no Slurm job: submit job.sbatch with sbatch, or name machines with --hosts");
 }
 
-void Allocation::find_machines() {
+bool Allocation::find_machines_in_slurm() {
+  const std::set<std::string> wanted(machines_.begin(), machines_.end());
   std::set<std::string> seen;
+  std::vector<std::string> found;
+  std::vector<Component> components;
   for (int number = 0; number < std::max(heterogeneous_size_, 1); ++number) {
     const std::vector<std::string> names =
         host_names(variable(of_component("SLURM_JOB_NODELIST", number).c_str()));
-    if (names.empty()) throw std::runtime_error("`scontrol show hostnames` names no machine");
+    if (names.empty()) return false;
     Component component{.number = number};
-    for (const std::string& name : names)
-      (seen.insert(name).second ? machines_ : component.shared).push_back(name);
-    component.machines = names.size() - component.shared.size();
-    if (component.machines != 0) components_.push_back(std::move(component));
+    for (const std::string& name : names) {
+      const bool gets_node = seen.insert(name).second && (wanted.empty() || wanted.contains(name));
+      (gets_node ? found : component.excluded).push_back(name);
+    }
+    component.machines = names.size() - component.excluded.size();
+    if (component.machines != 0) components.push_back(std::move(component));
   }
+  if (found.size() < wanted.size()) return false;
+  if (wanted.empty()) machines_ = std::move(found);
+  components_ = std::move(components);
+  return true;
 }
 
 std::map<std::string, std::string> Allocation::hosts() const {
@@ -191,7 +203,7 @@ std::vector<std::string> Allocation::on_each_machine(const std::filesystem::path
     words.insert(words.end(), task.begin(), task.end());
   }
   for (const Component& component : components_) {
-    words.emplace_back(component.number == 0 ? "srun" : ":");
+    words.emplace_back(&component == &components_.front() ? "srun" : ":");
     std::ranges::copy(srun_options(component, is_brief), std::back_inserter(words));
     words.insert(words.end(), task.begin(), task.end());
   }
@@ -207,8 +219,8 @@ std::vector<std::string> Allocation::srun_options(const Component& component, bo
   // lose every node for the sake of one, which its task could have started again.
   if (has_oom_option_) words.emplace_back("--oom-kill-step=0");
   if (heterogeneous_size_ != 0) words.push_back(fmt::format("--het-group={}", component.number));
-  if (!component.shared.empty())
-    words.push_back(fmt::format("--exclude={}", fmt::join(component.shared, ",")));
+  if (!component.excluded.empty())
+    words.push_back(fmt::format("--exclude={}", fmt::join(component.excluded, ",")));
   return words;
 }
 

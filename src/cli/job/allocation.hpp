@@ -58,11 +58,11 @@ class Allocation {
   struct Component {
     int number = 0;
     size_t machines = 0;
-    std::vector<std::string>
-        shared;  ///< machines that an earlier component has too, and that do not count here
+    std::vector<std::string> excluded;  ///< not among the hosts, or in an earlier component too
   };
 
-  void find_machines();
+  /// False, and changes nothing, unless the Slurm job has every host that was named.
+  bool find_machines_in_slurm();
   std::vector<std::string> srun_options(const Component& component, bool is_brief) const;
   bool is_end_near(Duration needed) const;
   void take_reply_if_any();

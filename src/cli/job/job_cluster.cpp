@@ -142,7 +142,8 @@ std::string advice_for(const JobFolder& folder, const fs::path& scratch, const A
 
 void JobClusterOptions::add_to(CLI::App& command) {
   const std::string group = "The machines";
-  command.add_option("--hosts", hosts, "Start the nodes there with mpirun (default: on the Slurm job's)")
+  command
+      .add_option("--hosts", hosts, "Start the nodes there, outside Slurm with mpirun (default: the job's)")
       ->type_name("HOST,HOST,...")
       ->delimiter(',')
       ->allow_extra_args(false)
