@@ -1,0 +1,9 @@
+# cmake -DSOURCES=... -DOUTPUT=... -P JoinTests.cmake pastes files of tests into one. Each file's unnamed namespace gets
+# the file's name, so that their private names need not differ.
+foreach(source ${SOURCES})
+  file(READ ${source} text)
+  cmake_path(GET source STEM name)
+  string(REPLACE "\nnamespace {\n" "\nnamespace ${name} {\n" text "${text}")
+  string(APPEND joined "#line 1 \"${source}\"\n${text}")
+endforeach()
+file(WRITE ${OUTPUT} "${joined}")
