@@ -7,7 +7,10 @@ import subprocess
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
-from scheduler import CORES, Job
+from batches import Suites
+from durations import History
+from scheduler import Job, Pace
+from tidy import TIDY_FOLDER, units_of
 
 TOOLS = "build/venv/bin"
 ALL = ("format", "unit", "system", "clang", "tidy", "asan", "fuzz", "tsan")
@@ -20,8 +23,15 @@ LONGEST_TEST_S = 1800
 CTEST_PROPERTIES = {"COST", "ENVIRONMENT", "PROCESSORS", "WORKING_DIRECTORY", "SKIP_REGULAR_EXPRESSION"}
 # The unit tests that would end last if they began with the others, and their seconds in a release build.
 SLOW_SUITES = {"keeper.Schedules": 120, "solver.Solver/RandomWorlds": 15}
-# Tests of real processes keep to real time, so all other work gives way to them.
-GIVING_WAY = ("nice", "-n", "10")
+# Of each build: its place in the order, and the share of the cores that it is given. Tests of real processes
+# wait for the first, and the longest single tests for the second.
+BUILDS = {
+    "release": (4000, 1 / 2),
+    "asan": (2000, 1 / 2),
+    "tsan": (1900, 1 / 8),
+    "clang": (1800, 1 / 8),
+    "fuzz": (1700, 1 / 8),
+}
 
 
 def files(pattern: str, *folders: str) -> list[str]:
@@ -37,30 +47,36 @@ def is_shell_script(path: str) -> bool:
 
 
 class Stages:
-    def __init__(self, cores: int, long: bool) -> None:
+    def __init__(self, cores: int, long: bool, history: History, suites: Suites) -> None:
         self._cores = cores
         self._long = long
+        self._history = history
+        self._suites = suites
 
     def jobs(self, stages: Sequence[str]) -> Iterable[Job]:
         on_release = [stage for stage in stages if stage in ("unit", "system", "sample")]
         if on_release:
-            yield self._build("release", ["all"], 4000, lambda: self._jobs_of(on_release))
+            yield self._build("release", ["all"], lambda: self._jobs_of(on_release))
         yield from self._jobs_of([stage for stage in stages if stage not in on_release])
 
     def _jobs_of(self, stages: Sequence[str]) -> Iterable[Job]:
         for stage in stages:
             yield from getattr(self, f"_{stage}")()
 
-    def _build(
-        self, preset: str, targets: Sequence[str], seconds: float, then: Callable[[], Iterable[Job]]
-    ) -> Job:
-        stage = "build" if preset == "release" else preset
-        # The longest tests wait for these two. The others keep only about half of their compilers busy.
-        is_first = preset in ("release", "asan")
-        cores = max(1, self._cores // (2 if is_first else 8))
-        compilers = CORES if is_first else str(2 * cores)
-        command = [*GIVING_WAY, "scripts/ci/build-preset", preset, compilers, *targets]
-        return Job(stage, f"the {preset} build", command, seconds, cores, is_first, then=then)
+    def _seconds(self, stage: str, name: str, guess: float) -> float:
+        """Of a job that gives way. Its wall time would only show how busy the machine was."""
+        cost = self._history.cost(stage, name)
+        return cost.core_seconds if cost else guess
+
+    def _build(self, preset: str, targets: Sequence[str], then: Callable[[], Iterable[Job]]) -> Job:
+        place, share = BUILDS[preset]
+        cores = max(1, int(self._cores * share))
+        if preset == "release":
+            command = ["scripts/ci/build-preset", preset, str(self._cores), *targets]
+            return Job("build", "the release build", command, place, cores, niceness=0, then=then)
+        # A build cannot keep all its compilers busy at its start and end.
+        command = ["scripts/ci/build-preset", preset, str(cores * 3 // 2), *targets]
+        return Job(preset, f"the {preset} build", command, place, cores, then=then)
 
     def _ctest(self, stage: str, preset: str, leave_out: str = "^$") -> Iterable[Job]:
         listing = [
@@ -79,25 +95,23 @@ class Stages:
             properties = {entry["name"]: entry["value"] for entry in test["properties"]}
             if unknown := properties.keys() - CTEST_PROPERTIES:
                 raise RuntimeError(f"{test['name']} has properties that would be ignored: {sorted(unknown)}")
+            guess = slowness * properties.get("COST", SLOW_SUITES.get(test["name"].rpartition(".")[0], 1))
             yield Job(
                 stage,
                 test["name"],
-                [*GIVING_WAY, "timeout", "--foreground", str(LONGEST_TEST_S), *test["command"]],
-                slowness * properties.get("COST", SLOW_SUITES.get(test["name"].rpartition(".")[0], 1)),
+                ["timeout", "--foreground", str(LONGEST_TEST_S), *test["command"]],
+                self._seconds(stage, test["name"], guess),
                 properties.get("PROCESSORS", 1),
                 environment=dict(entry.split("=", 1) for entry in properties.get("ENVIRONMENT", [])),
                 folder=properties["WORKING_DIRECTORY"],
             )
 
-    def _pytest(self, stage: str, preset: str, marks: str, workers: int, seconds: float) -> Job:
-        command = [f"{TOOLS}/python", "-m", "pytest", "--quiet", f"--numprocesses={workers}", "-m", marks]
+    def _pytest(self, stage: str, preset: str, marks: str) -> Job:
         environment = {"HALO_BUILD": folder_of(preset), "TSAN_OPTIONS": "halt_on_error=1"}
-        # They wait for much of their time.
-        cores = max(1, workers * 2 // 3)
-        return Job(stage, f"real processes, {preset}", command, seconds, cores, environment=environment)
+        return self._suites.job(stage, f"{TOOLS}/python", ["-m", marks], environment)
 
     def _smoke(self, preset: str) -> Job:
-        return self._pytest(preset, preset, "smoke", max(1, self._cores // 8), 300)
+        return self._pytest(preset, preset, "smoke")
 
     def _format(self) -> Iterable[Job]:
         code = files("*.[ch]pp", "bench", "include", "models", "share", "src", "tests")
@@ -118,33 +132,33 @@ class Stages:
         return self._ctest("unit", "release")
 
     def _system(self) -> Iterable[Job]:
-        yield self._pytest("system", "release", "", max(2, self._cores * 5 // 8), 1500)
+        yield self._pytest("system", "release", "")
         tests = [path for pattern in PYTHON_TESTS for path in files(pattern, "tests/system")]
-        command = ["build/newest/bin/python", "-m", "pytest", "--quiet", "--numprocesses=2", *tests]
-        yield Job("system", "Python with PyPI's packages", command, 200, 2)
+        yield self._suites.job("newest", "build/newest/bin/python", [], {}, tests)
 
     def _sample(self) -> Iterable[Job]:
-        return [self._pytest("sample", "release", "smoke or sample", max(2, self._cores // 3), 1500)]
+        return [self._pytest("sample", "release", "smoke or sample")]
 
     def _tidy(self) -> Iterable[Job]:
         def check_each() -> Iterable[Job]:
-            for path in files("*.cpp", "models", "src"):
-                yield Job("tidy", path, [*GIVING_WAY, "clang-tidy", "--quiet", "-p", "build-tidy", path], 5)
+            for name, sources in units_of(files("*.cpp", "models", "src")).items():
+                command = [f"{TOOLS}/python", "-B", "scripts/ci/tidy.py", *sources]
+                yield Job("tidy", name, command, self._seconds("tidy", name, 10 + 3 * len(sources)))
 
         # It needs the compiler's commands and the generated headers, but nothing compiled.
-        protoc = ["protoc", "-Isrc", "--cpp_out=build-tidy/src", *files("*.proto", "src")]
+        protoc = ["protoc", "-Isrc", f"--cpp_out={TIDY_FOLDER}/src", *files("*.proto", "src")]
         headers = Job("tidy", "the generated headers", protoc, 3000, then=check_each)
-        configure = ["cmake", "--preset", "clang", "-B", "build-tidy", "-DHALO_UNITY=OFF"]
+        configure = ["cmake", "--preset", "clang", "-B", str(TIDY_FOLDER), "-DHALO_UNITY=OFF"]
         return [Job("tidy", "the commands", configure, 3000, then=lambda: [headers])]
 
     def _clang(self) -> Iterable[Job]:
-        return [self._build("clang", ["halo", "test_models"], 450, lambda: [self._smoke("clang")])]
+        return [self._build("clang", ["halo", "test_models"], lambda: [self._smoke("clang")])]
 
     def _asan(self) -> Iterable[Job]:
         # These repeat other schedules with bounded saves, which simulation.streamed_saves has too.
         repeats = "^$" if self._long else r"^simulation\.bounded_saves"
         tests = lambda: [self._smoke("asan"), *self._ctest("asan", "asan", repeats)]  # noqa: E731
-        return [self._build("asan", ["all"], 1000, tests)]
+        return [self._build("asan", ["all"], tests)]
 
     def _tsan(self) -> Iterable[Job]:
         threaded = ["base_test", "platform_test"]
@@ -153,9 +167,10 @@ class Stages:
             yield self._smoke("tsan")
             for name in threaded:
                 command = [f"build-tsan/bin/{name}", "--gtest_brief=1"]
-                yield Job("tsan", name, command, 100, environment={"TSAN_OPTIONS": "halt_on_error=1"})
+                environment = {"TSAN_OPTIONS": "halt_on_error=1"}
+                yield Job("tsan", name, command, 100, pace=Pace.REAL_TIME, environment=environment)
 
-        return [self._build("tsan", ["halo", "test_models", *threaded], 500, tests)]
+        return [self._build("tsan", ["halo", "test_models", *threaded], tests)]
 
     def _fuzz(self) -> Iterable[Job]:
         # A short run has a fixed seed, so that it can be repeated. 0 draws one.
@@ -164,6 +179,8 @@ class Stages:
         def fuzz_each() -> Iterable[Job]:
             for path in files("*_fuzz.cpp", "tests/fuzz"):
                 name = os.path.basename(path).removesuffix(".cpp")
-                yield Job("fuzz", name, ["scripts/ci/fuzz", name, str(seconds), str(seed)], 10 + seconds)
+                # It stops by the clock, so it would try fewer inputs if it gave way.
+                command = ["scripts/ci/fuzz", name, str(seconds), str(seed)]
+                yield Job("fuzz", name, command, 10 + seconds, pace=Pace.REAL_TIME)
 
-        return [self._build("fuzz", ["fuzzers"], 400, fuzz_each)]
+        return [self._build("fuzz", ["fuzzers"], fuzz_each)]

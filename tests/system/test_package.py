@@ -30,7 +30,8 @@ STANDARD_HEADERS = """
 def dist(tmp_path_factory):
     """Made once, by whichever of pytest's processes comes first."""
     shared = tmp_path_factory.getbasetemp()
-    folder = (shared.parent if "PYTEST_XDIST_WORKER" in os.environ else shared) / "dist"
+    has_siblings = "PYTEST_XDIST_WORKER" in os.environ or "HALO_TESTS_IN_BATCHES" in os.environ
+    folder = (shared.parent if has_siblings else shared) / "dist"
     with folder.with_suffix(".lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         if not any(folder.glob("*.whl")):
