@@ -13,11 +13,11 @@ PART = str(Path(__file__).with_name("pytest_part.py"))
 BATCH_S = 45
 SHARING_BATCH_S = 150  # for tests that share a fixture, which each batch makes again
 # A test that mostly waits still needs a core at times, and a busy one need not have all that it could use.
-LEAST_CORES, MOST_CORES = 0.35, 3
+LEAST_CORES, MOST_CORES = 0.5, 3
 # For tests that have no history, by the start of their names. The first that fits counts.
 GUESSES = {
-    "tests/system/test_cases.py::test_case[cluster/": Cost(45, 25),
-    "tests/system/test_cases.py::test_case[jobs/": Cost(45, 25),
+    "tests/system/test_cases.py::test_case[cluster/": Cost(45, 36),
+    "tests/system/test_cases.py::test_case[jobs/": Cost(45, 36),
     "tests/system/test_cases.py": Cost(20, 18),
     "": Cost(4, 3.4),
 }
