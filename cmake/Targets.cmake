@@ -35,7 +35,7 @@ function(halo_add_layer folder)
   target_include_directories(halo_${folder} SYSTEM PUBLIC ${PROJECT_BINARY_DIR}/src)
   target_link_libraries(halo_${folder} PUBLIC ${ARGN})
   if(HALO_SANITIZE MATCHES undefined AND NOT HALO_FUZZ AND CMAKE_CXX_COMPILER_ID STREQUAL Clang)
-    # The checks make even operator[] look too large to inline. See journal/quick-ci.md.
+    # The checks make even operator[] look too large to inline. See journal/cheaper-tests.md.
     target_compile_options(halo_${folder} PRIVATE
       "SHELL:-mllvm -inline-threshold=600" "SHELL:-mllvm -inlinehint-threshold=600")
   endif()

@@ -230,6 +230,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [planted-bugs.md](planted-bugs.md) | Which check catches which bug, and which got away at first |
 | [bugs.md](bugs.md) | Every bug that a fault test or a simulation found: symptom, cause and fix |
 | [quick-ci.md](quick-ci.md) | All the tests in twenty minutes |
+| [cheaper-tests.md](cheaper-tests.md) | Less work for the same tests |
 | [independent-tests.md](independent-tests.md) | Each independent test since 0.2.0, its finds by class, and the tests that were replaced |
 | [contradictions.md](contradictions.md) | Where the pages of 0.2.0 contradicted each other, and how each was settled |
 

@@ -1,4 +1,4 @@
-"""The jobs of each stage of scripts/test. journal/quick-ci.md has the measurements behind the figures."""
+"""The jobs of each stage of scripts/test. The figures come from journal/cheaper-tests.md."""
 
 import json
 import os
