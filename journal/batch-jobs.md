@@ -11,7 +11,7 @@
 | `--ntasks=6` on three machines made false machines | A rank was taken for a machine's number |
 | `--time=10` ended after 30 s | The signal was fixed at 600 s before the limit |
 
-`halo job` (`src/cli/job`) replaces it. The script is one `exec` under its `#SBATCH` lines.
+`halo job` (`src/batch`) replaces it. The script is one `exec` under its `#SBATCH` lines.
 
 ## Who may delete the nodes' data
 

@@ -55,13 +55,37 @@ halo_add_layer(job halo_platform)
 halo_add_layer(web halo_output PkgConfig::httplib PkgConfig::prometheus)
 halo_embed_folder(halo_web web/page)
 
-# The commands. They are never hot, and CLI11 is slow to optimise.
+halo_add_layer(host halo_cluster)
+
+halo_add_layer(watchdog halo_host)
+# The program may call pthread_create only through libraries, and must still have the one in thread_start.cpp.
+target_link_options(halo_watchdog INTERFACE LINKER:--undefined=pthread_create)
+
+halo_add_layer(report halo_cluster)
+
+halo_add_layer(access halo_host halo_report halo_migrate)
+
+halo_add_layer(local halo_access halo_watchdog)
+
+halo_add_layer(upgrade halo_local)
+
+halo_add_layer(branch halo_local)
+
+halo_add_layer(scenario halo_upgrade halo_branch tomlplusplus::tomlplusplus)
+
+halo_add_layer(batch halo_scenario halo_job)
+
+# The commands. Only they may use CLI11.
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS cli/*.cpp)
 add_executable(halo ${sources})
 halo_unite_folders(halo ${sources})
 target_compile_definitions(halo PRIVATE HALO_VERSION="${PROJECT_VERSION}")
-target_compile_options(halo PRIVATE -Og)
-target_link_libraries(halo PRIVATE halo_web halo_job halo_migrate halo_reference CLI11::CLI11 tomlplusplus::tomlplusplus)
+target_link_libraries(halo PRIVATE halo_batch halo_web CLI11::CLI11)
+
+# These are never hot, and would be slow to optimise.
+foreach(target halo_host halo_watchdog halo_report halo_access halo_local halo_upgrade halo_branch halo_scenario halo_batch halo)
+  target_compile_options(${target} PRIVATE -Og)
+endforeach()
 
 # What halo loads into the g++ that compiles models, whichever compiler builds halo. See model/zeroing.hpp.
 find_program(HALO_MODELS_GCC g++)

@@ -15,7 +15,7 @@ So did any command in whose process `setup` crashed. A crash in a destructor or 
 
 **A model's own threads** had no second stack for the handler, so their overflow still ended the process by the signal. What a rule printed from such a thread, or a model wrote straight to
 descriptor 1, still landed among the events of `--json`. The attack on the first fix found both.
-The program now has its own `pthread_create` (`cli/local/thread_start.cpp`), which marks each thread that a model's code starts and gives it that stack. The mark replaces a guess, and
+The program now has its own `pthread_create` (`watchdog/thread_start.cpp`), which marks each thread that a model's code starts and gives it that stack. The mark replaces a guess, and
 sends the thread's text to standard error. With `--json`, the engine keeps a copy of descriptor 1 for itself, and descriptor 1 leads to standard error. `test_stacks.py` and `test_slow_readers.py` show both.
 Each such thread costs 128 KiB of addresses. Builds with sanitizers, which replace `pthread_create` themselves, know only the threads that a `setup` starts.
 

@@ -6,6 +6,6 @@ An independent test of the commands' limits found it.
 
 **Cause.** Every folder there with a number for its name was counted, and removed whole. `--overwrite` did the same.
 
-**Fix.** Only the names that a node makes are removed, which `src/cli/local/own_files.cpp` lists. A folder with only other files is no node's.
+**Fix.** Only the names that a node makes are removed, which `src/access/own_files.cpp` lists. A folder with only other files is no node's.
 
 **Test.** `test_a_users_files_among_a_nodes_outlive_that_node` in `tests/system/test_users_files.py`.

@@ -1,30 +1,16 @@
 #include "cli/consent.hpp"
 
 #include <fmt/format.h>
-#include <pwd.h>
 #include <unistd.h>
 
-#include <CLI/CLI.hpp>
 #include <iostream>
 
 #include "base/utf8.hpp"
 #include "cluster/owners.hpp"
+#include "host/user.hpp"
 
 namespace halo::cli {
 namespace {
-
-/// Not from USER or LOGNAME, which services and batch jobs often lack, and `su` leaves as they were.
-wire::User this_user() {
-  passwd entry{};
-  passwd* found = nullptr;
-  std::vector<char> texts(size_t{1} << 16);
-  getpwuid_r(geteuid(), &entry, texts.data(), texts.size(), &found);
-  wire::User user;
-  user.set_uid(geteuid());
-  user.set_name(found != nullptr && *found->pw_name != '\0' ? to_utf8(found->pw_name)
-                                                            : name_for_uid(geteuid()));
-  return user;
-}
 
 /// A command in the background of a terminal would be suspended if it read from it.
 bool can_ask() { return isatty(STDERR_FILENO) != 0 && tcgetpgrp(STDIN_FILENO) == getpgrp(); }
@@ -40,19 +26,13 @@ void require_yes(const wire::Question& question) {
 
 }  // namespace
 
-void set_owner(RunDefinition& run) {
-  const wire::User user = this_user();
-  run.set_owner(user.name());
-  run.set_owner_uid(user.uid());
-}
-
 void add_any_owner_flag(CLI::App& command, bool& any_owner) {
   // Off, since a colleague's work is at stake. It changes no speed. Turn it on in a script that looks after
   // everybody's runs. See journal/owners.md.
   command.add_flag("--any-owner", any_owner, "Do not ask first if another user has submitted the run");
 }
 
-void with_consent(Connection& connection, bool any_owner, const std::function<void()>& ask) {
+void with_consent(ClusterConnection& connection, bool any_owner, const std::function<void()>& ask) {
   if (any_owner) return ask();
   const auto agreed = std::make_shared<std::vector<uint64_t>>();
   connection.client().amend_requests([agreed, user = this_user()](wire::Request& request) {

@@ -10,14 +10,14 @@
 #include "agents/model_output.hpp"
 #include "base/error.hpp"
 #include "base/stack_size.hpp"
+#include "cli/command_server.hpp"
 #include "cli/commands/commands.hpp"
-#include "cli/local/command_server.hpp"
-#include "cli/local/crash_report.hpp"
-#include "cli/local/load_trial.hpp"
-#include "cli/local/private_files.hpp"
+#include "host/private_files.hpp"
 #include "migrate/schema_reader.hpp"
 #include "model/parameters.hpp"
 #include "output/export/part_writer.hpp"
+#include "watchdog/crash_report.hpp"
+#include "watchdog/load_trial.hpp"
 
 namespace halo::cli {
 namespace {

@@ -3,8 +3,8 @@
 #include <set>
 #include <thread>
 
-#include "cli/local/run_folder.hpp"
-#include "cli/opened_run.hpp"
+#include "access/opened_run.hpp"
+#include "access/run_folder.hpp"
 #include "cli/shown_status.hpp"
 #include "output/archive.hpp"
 
@@ -27,7 +27,7 @@ uint64_t progress_heard(const web::Bulletin& bulletin) {
 /// Throws once the cluster does not answer.
 void follow_cluster(const ClusterOptions& source, web::Bulletin& bulletin, const std::stop_token& stop) {
   EventPrinter printer(/*json=*/false);
-  Connection connection(source, printer);
+  ClusterConnection connection(source, printer);
   std::set<uint64_t> watched;
   while (!stop.stop_requested()) {
     const auto cluster = connection.ask<ClusterStatus>(&Client::status);

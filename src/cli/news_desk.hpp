@@ -3,7 +3,7 @@
 
 #include <stop_token>
 
-#include "cli/connection.hpp"
+#include "access/cluster_connection.hpp"
 #include "web/bulletin.hpp"
 
 namespace halo::cli {

@@ -7,14 +7,15 @@
 #include <cmath>
 #include <csignal>
 
+#include "access/cluster_connection.hpp"
 #include "base/scratch_folder.hpp"
 #include "cli/commands/commands.hpp"
-#include "cli/connection.hpp"
-#include "cli/local/local_cluster.hpp"
-#include "cli/options/run_options.hpp"
+#include "cli/options/model_flags.hpp"
+#include "local/local_cluster.hpp"
 #include "model/load.hpp"
 #include "model/resolve.hpp"
 #include "reference/reference.hpp"
+#include "scenario/run_options.hpp"
 
 namespace halo::cli {
 namespace {
@@ -96,7 +97,7 @@ std::string run_trial(const Trial& trial, Submission submission, const std::vect
   EventPrinter printer(false);
   const FolderLock lock(scratch.path());
   LocalCluster cluster(RunFolder::unused(scratch.path()), lock, trial.resources, printer);
-  Connection connection(cluster.file(), {}, printer);
+  ClusterConnection connection(cluster.file(), {}, printer);
   cluster.supervise(connection.loop());
   for (const int signal : {SIGINT, SIGTERM}) {
     connection.loop().on_signal(signal, [] { throw std::runtime_error("interrupted"); });
@@ -199,7 +200,7 @@ void add_check_command(CLI::App& app) {
   auto [command, options] =
       add_command(app, "check", "Run a small case of a model on several layouts and two compilers",
                   "halo check my_model.cpp --set cells=5000 --steps 50", check);
-  options.scenario.model.add_to(command);
+  add_options(command, options.scenario.model);
   add_number(command, "--seed", options.scenario.seed, "Decides every random number (default 1)");
   add_number(command, "--steps", options.scenario.steps, "The last step (default 20)", 1);
   add_number(command, "--most-agents", options.most_agents,

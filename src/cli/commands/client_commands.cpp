@@ -2,19 +2,21 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "access/cluster_connection.hpp"
+#include "access/opened_run.hpp"
+#include "access/run_folder.hpp"
 #include "base/checksum.hpp"
+#include "batch/job_clients.hpp"
 #include "checkpoint/hold.hpp"
 #include "cli/commands/commands.hpp"
-#include "cli/connection.hpp"
 #include "cli/consent.hpp"
-#include "cli/job/job_clients.hpp"
-#include "cli/local/run_folder.hpp"
-#include "cli/opened_run.hpp"
-#include "cli/options/run_options.hpp"
+#include "cli/options/cluster_flags.hpp"
+#include "cli/options/run_flags.hpp"
 #include "cli/shown_status.hpp"
 #include "cluster/identity.hpp"
 #include "keeper/cluster_file.hpp"
 #include "output/archive.hpp"
+#include "scenario/run_options.hpp"
 
 namespace halo::cli {
 namespace {
@@ -71,7 +73,7 @@ void require_same_end(const RunStatus& run, uint64_t steps) {
 }
 
 /// The commands that follow a submission, such as `halo export`, mean the latest run.
-void make_latest(Connection& connection, uint64_t id, const std::vector<std::string>& respelt,
+void make_latest(ClusterConnection& connection, uint64_t id, const std::vector<std::string>& respelt,
                  EventPrinter& printer) {
   const auto run =
       connection.ask<RunStatus>([&](Client& client, auto done) { client.make_latest(id, done, respelt); });
@@ -99,9 +101,9 @@ void submit(const SubmitOptions& given) {
   if (!options.scenario.from.empty())
     submission.command = fingerprint_of_command(options.scenario, submission);
 
-  Connection connection(options.cluster, printer);
-  if (options.forget_earlier) heed_archives_of_job(options.cluster, connection);
-  require_open_job(options.cluster);
+  ClusterConnection connection(options.cluster, printer);
+  if (options.forget_earlier) batch::heed_archives_of_job(options.cluster, connection);
+  batch::require_open_job(options.cluster);
   const RunDefinition asked = submission.definition;
   RunStatus run;
   with_consent(connection, options.any_owner, [&] {
@@ -163,7 +165,7 @@ void watch_until(ChosenRunOptions options, const RunDefinition* asked) {
   options.cluster.watches = true;
   if (is_archive(options.cluster.cluster)) return watch_at_rest(options, told, asked, printer);
   try {
-    ask_whichever_cluster(options.cluster, printer, [&](Connection& connection) {
+    ask_whichever_cluster(options.cluster, printer, [&](ClusterConnection& connection) {
       const RunStatus run = connection.status_of_run(options.run);
       options.run = run.run();
       printer.expect(run.definition());
@@ -183,7 +185,7 @@ void watch(const ChosenRunOptions& options) { watch_until(options, nullptr); }
 void stop(const ChosenRunOptions& options) {
   EventPrinter printer(options.json);
   try {
-    Connection connection(options.cluster, printer);
+    ClusterConnection connection(options.cluster, printer);
     RunStatus run;
     with_consent(connection, options.any_owner, [&] {
       run = connection.ask<RunStatus>(
@@ -199,8 +201,8 @@ void stop(const ChosenRunOptions& options) {
 
 void forget(const ChosenRunOptions& options) {
   EventPrinter printer(false);
-  Connection connection(options.cluster, printer);
-  heed_archives_of_job(options.cluster, connection);
+  ClusterConnection connection(options.cluster, printer);
+  batch::heed_archives_of_job(options.cluster, connection);
   with_consent(connection, options.any_owner, [&] {
     connection.ask<ClusterStatus>([&](Client& client, auto done) { client.forget(options.run, done); });
   });
@@ -215,7 +217,7 @@ struct DrainOptions {
 
 void drain(const DrainOptions& options) {
   EventPrinter printer(false);
-  Connection(options.cluster, printer).ask<ClusterStatus>([&](Client& client, auto done) {
+  ClusterConnection(options.cluster, printer).ask<ClusterStatus>([&](Client& client, auto done) {
     client.drain(options.node, done,
                  options.within_seconds != 0 ? std::optional<double>(options.within_seconds) : std::nullopt);
   });
@@ -227,8 +229,8 @@ void add_submit(CLI::App& app) {
   auto [command, options] = add_command(
       app, "submit", "Start a run on a cluster; repeating the command is safe",
       "halo submit cortex --cluster cluster.toml --seed 1 --steps 1000 --set scale=50 --watch", submit);
-  options.scenario.add_to(command);
-  options.cluster.add_to(command);
+  add_options(command, options.scenario);
+  add_options(command, options.cluster);
   command.add_option("--name", options.name, "Tells apart runs that are otherwise the same");
   add_number(command, "--nodes", options.wait_for_nodes, "Wait for this many nodes before the first step", 1,
              1000000);
@@ -241,12 +243,12 @@ void add_submit(CLI::App& app) {
   // exit code becomes the run's; nothing was measured. Turn it on to wait for the result. See
   // journal/bugs/l7-job-discards-results.md.
   command.add_flag("--watch", options.watch, "Then follow the run, as `halo watch` does");
-  options.engine.add_to(command);
+  add_options(command, options.engine);
   add_json_flag(command, options.json);
 }
 
 void add_run_choice(CLI::App& command, ChosenRunOptions& options) {
-  options.cluster.add_to(command, /*positional=*/true);
+  add_options(command, options.cluster, /*positional=*/true);
   add_number(command, "--run", options.run, "Which run (default: the latest)", 1);
   add_json_flag(command, options.json);
 }
@@ -279,12 +281,12 @@ void add_client_commands(CLI::App& app) {
   drainer.add_option("node", drained.node, "Its name or address")->required();
   add_number(drainer, "--within", drained.within_seconds,
              "Seconds until the machine goes; the run may pause to meet that", 1, 86'400);
-  drained.cluster.add_to(drainer);
+  add_options(drainer, drained.cluster);
 
   auto [forgetter, forgotten] =
       add_command(app, "forget", "Delete a run that has ended, with its saved steps",
                   "halo forget --cluster cluster.toml --run 1", forget);
-  forgotten.cluster.add_to(forgetter);
+  add_options(forgetter, forgotten.cluster);
   add_number(forgetter, "--run", forgotten.run, "Which run; `halo status` lists them", 1)->required();
   add_any_owner_flag(forgetter, forgotten.any_owner);
 }

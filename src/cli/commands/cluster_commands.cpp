@@ -1,13 +1,14 @@
 // `halo cluster init` and `halo cluster recover`.
 #include <fmt/format.h>
 
+#include "access/cluster_connection.hpp"
+#include "access/cluster_recovery.hpp"
 #include "base/error.hpp"
 #include "base/ownership.hpp"
 #include "base/utf8.hpp"
 #include "cli/commands/commands.hpp"
-#include "cli/connection.hpp"
-#include "cli/local/private_files.hpp"
-#include "keeper/recovery.hpp"
+#include "cli/options/cluster_flags.hpp"
+#include "host/private_files.hpp"
 
 namespace halo::cli {
 namespace {
@@ -51,48 +52,13 @@ void init(const InitOptions& options) {
 }
 
 void recover(const RecoverOptions& options) {
-  const ClusterFile file = read_cluster_file(options.cluster.cluster);
-  std::vector<Address> contacts = options.cluster.via;
-  for (const Address& contact : contacts) host_of(contact);
   std::vector<std::string> gone = options.gone;  // a node's own address may be spelt without brackets
   for (const std::string& name : options.gone) {
     if (!is_utf8(name))
       throw BadInput(fmt::format("'{}' is not UTF-8, so no machine has that name", to_utf8(name)));
     if (with_brackets(name) != name) gone.push_back(with_brackets(name));
   }
-  std::ranges::copy(file.contacts(), std::back_inserter(contacts));
-
-  RealLoop loop;
-  TcpNetwork network(loop, {.keys = keys_in(file.keys)});
-  std::string obstacle = "no node answers; name one that is running with --via";
-  std::string obstacle_to_word = obstacle;
-  Recovery recovery(
-      loop, network, contacts, gone,
-      [&](const std::string& latest) {
-        if (latest.empty()) return loop.stop();
-        obstacle = latest;
-        if (!recovery.is_withdrawn()) obstacle_to_word = latest;
-        fmt::print(stderr, "Waiting: {}\n", obstacle);
-      },
-      file.known);
-  if (options.seats_drained_nodes) recovery.seat_drained_nodes();
-  std::string failure;
-  recovery.give_up_after(options.cluster.patience(), [&](bool has_taken_effect) {
-    failure = has_taken_effect
-                  ? "the keepers have gone on, but the cluster is still waiting: " + obstacle
-                  : "the command has run out of time and is withdrawn, and the cluster is still waiting: " +
-                        obstacle_to_word;
-    loop.stop();
-  });
-  loop.run();
-  if (!failure.empty()) throw std::runtime_error(failure);
-  const KnownCluster& known = recovery.known();
-  update_known_cluster(file.keys, file.identity,
-                       {.bootstrapped = known.bootstrapped, .generation = known.generation});
-}
-
-void recover_and_tell(const RecoverOptions& options) {
-  recover(options);
+  recover_cluster(options.cluster, gone, options.seats_drained_nodes);
   fmt::print("The cluster is working. A machine that was named may return as it is, and will catch up.\n");
 }
 
@@ -121,8 +87,8 @@ void add_init_command(CLI::App& cluster) {
 void add_recover_command(CLI::App& cluster) {
   auto [command, options] = add_command(
       cluster, "recover", "Go on without machines that are gone for good, or without the metadata",
-      "halo cluster recover --cluster cluster.toml --gone host1 host2", recover_and_tell);
-  options.cluster.add_to(command);
+      "halo cluster recover --cluster cluster.toml --gone host1 host2", recover);
+  add_options(command, options.cluster);
   command.add_option("--gone", options.gone, "What only they hold is missing until they return")
       ->type_name("HOST[:PORT]");
   // Off, since a drained node may be wiped at any time. It brings back a cluster of which no other node is
@@ -132,10 +98,6 @@ void add_recover_command(CLI::App& cluster) {
 }
 
 }  // namespace
-
-void recover_cluster(const ClusterOptions& cluster, const std::vector<std::string>& gone) {
-  recover({cluster, gone});
-}
 
 void add_cluster_commands(CLI::App& app) {
   CLI::App& cluster = *app.add_subcommand("cluster", "Set up a cluster of many machines, or rescue one");

@@ -6,7 +6,6 @@
 #include <cmath>
 
 #include "agents/model_output.hpp"
-#include "base/error.hpp"
 #include "output/tables/scalars.hpp"
 
 namespace halo::cli {
@@ -22,16 +21,6 @@ CLI::Validator whole_number(uint64_t least, uint64_t most) {
     return {};
   };
   return {check, ""};
-}
-
-void require_unrepeated_ids(uint64_t last_step) {
-  // A step's key comes round again after this many, and with it the random numbers and the ids of children.
-  constexpr uint64_t most_steps = uint64_t{1} << 32;
-  if (last_step <= most_steps) return;
-  throw BadInput(fmt::format(
-      "a run cannot go to step {}, since its random numbers and new ids would repeat after 2^32 steps: give "
-      "--steps {} or fewer",
-      last_step, most_steps));
 }
 
 CLI::Validator nearest_double() {

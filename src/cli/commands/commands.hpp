@@ -11,8 +11,6 @@
 
 namespace halo::cli {
 
-struct ClusterOptions;
-
 void add_run_command(CLI::App& app);
 void add_resume_command(CLI::App& app);
 void add_reference_command(CLI::App& app);
@@ -35,9 +33,6 @@ void add_plan_command(CLI::App& app);
 /// What `halo watch FOLDER --run RUN` does, but a run that is done with another end than that in `asked` is
 /// an error.
 void watch_folder(const std::filesystem::path& folder, uint64_t run, const RunDefinition& asked, bool json);
-
-/// What `halo cluster recover --gone` does.
-void recover_cluster(const ClusterOptions& cluster, const std::vector<std::string>& gone);
 
 constexpr uint64_t most_threads = 4096;
 
@@ -64,9 +59,6 @@ CLI::Option* add_number(CLI::App& command, const std::string& name, Number& valu
                         uint64_t least = 0, uint64_t most = UINT64_MAX) {
   return command.add_option(name, value, help)->transform(whole_number(least, most))->type_name("N");
 }
-
-/// Throws BadInput if a run may not go to this step.
-void require_unrepeated_ids(uint64_t last_step);
 
 /// Takes a size such as 512MiB or 4GB.
 CLI::Option* add_bytes(CLI::App& command, const std::string& name, uint64_t& bytes, const std::string& help);

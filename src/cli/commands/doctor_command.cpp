@@ -6,11 +6,11 @@
 
 #include <random>
 
+#include "access/cluster_connection.hpp"
 #include "cli/commands/commands.hpp"
-#include "cli/connection.hpp"
-#include "cli/local/data_folder.hpp"
-#include "cli/local/folder_lock.hpp"
-#include "cli/local/machine.hpp"
+#include "host/data_folder.hpp"
+#include "host/folder_lock.hpp"
+#include "host/machine.hpp"
 #include "keeper/real_etcd.hpp"
 #include "model/compile.hpp"
 #include "platform/real/file_systems.hpp"
@@ -195,8 +195,9 @@ Finding check_keeper(const Address& address) {
 /// A node that has other keys, or speaks another version of the protocol, refuses this, and logs why.
 Finding check_cluster(const ClusterFile& file) {
   EventPrinter printer(/*json=*/false);
-  const auto cluster = Connection(file, {.patience = cluster_patience, .watches_give_up = true}, printer)
-                           .ask<ClusterStatus>(&Client::status);
+  const auto cluster =
+      ClusterConnection(file, {.patience = cluster_patience, .watches_give_up = true}, printer)
+          .ask<ClusterStatus>(&Client::status);
   const std::string facts =
       fmt::format("takes these keys and this version, and has {} nodes", cluster.nodes_size());
   for (const RunStatus& run : cluster.runs()) {

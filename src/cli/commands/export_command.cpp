@@ -3,12 +3,13 @@
 
 #include <map>
 
+#include "access/opened_run.hpp"
+#include "access/own_files.hpp"
 #include "base/presence.hpp"
 #include "cli/commands/commands.hpp"
-#include "cli/local/machine.hpp"
-#include "cli/local/own_files.hpp"
-#include "cli/local/private_files.hpp"
-#include "cli/opened_run.hpp"
+#include "cli/options/cluster_flags.hpp"
+#include "host/machine.hpp"
+#include "host/private_files.hpp"
 #include "output/export/export.hpp"
 #include "output/output_file.hpp"
 
@@ -274,7 +275,7 @@ void add_export_command(CLI::App& app) {
   auto [command, options] =
       add_command(app, "export", "Write a saved step, the observables or a recording, for other tools",
                   "halo export runs/a --format vtkhdf --all-steps --out tissue.vtkhdf", export_run);
-  options.source.add_to(command);
+  add_options(command, options.source);
   command.add_option("--format", options.format, "See docs/files.md")
       ->check(CLI::IsMember(formats))
       ->required();

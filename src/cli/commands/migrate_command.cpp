@@ -3,11 +3,13 @@
 
 #include "base/presence.hpp"
 #include "cli/commands/commands.hpp"
-#include "cli/migration.hpp"
-#include "cli/options/model_options.hpp"
+#include "cli/options/cluster_flags.hpp"
+#include "cli/options/model_flags.hpp"
 #include "migrate/folders.hpp"
 #include "output/archive.hpp"
 #include "output/stamp.hpp"
+#include "scenario/model_options.hpp"
+#include "upgrade/migration.hpp"
 
 namespace halo::cli {
 namespace {
@@ -84,7 +86,7 @@ void migrate_cluster(const MigrateOptions& options, EventPrinter& printer) {
   if (options.source.run != 0) return migrate_run(options.source.run);
   if (!options.renewal.model.empty())
     throw BadInput("say with --run whose model that is; `halo status` lists the runs");
-  const auto cluster = Connection(options.source.place, printer).ask<ClusterStatus>(&Client::status);
+  const auto cluster = ClusterConnection(options.source.place, printer).ask<ClusterStatus>(&Client::status);
   std::vector<std::pair<std::string, std::function<void()>>> tasks;
   for (const RunStatus& run : cluster.runs())
     tasks.emplace_back(fmt::format("run {}", run.run()), [&] { migrate_run(run.run()); });
@@ -127,7 +129,7 @@ void add_migrate_command(CLI::App& app) {
   auto [command, options] =
       add_command(app, "migrate", "Convert what an earlier release has stored, for this and all later ones",
                   "halo migrate runs/a\n  halo migrate /projects/tissue/step5000 tissue.cpp", migrate_path);
-  options.source.add_to(command);
+  add_options(command, options.source);
   command.get_option("--cluster")
       ->description(
           "The folder of a run, an archive, a stopped node's data folder, a folder of those, or a running "

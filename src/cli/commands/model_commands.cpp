@@ -1,13 +1,13 @@
 // halo new, halo describe and halo compile: for a model's author.
 #include <fmt/format.h>
 
-#include "cli/ancestry.hpp"
+#include "access/opened_run.hpp"
+#include "access/own_files.hpp"
+#include "access/run_folder.hpp"
+#include "branch/ancestry.hpp"
 #include "cli/commands/commands.hpp"
-#include "cli/local/own_files.hpp"
-#include "cli/local/private_files.hpp"
-#include "cli/local/run_folder.hpp"
-#include "cli/opened_run.hpp"
-#include "cli/options/model_options.hpp"
+#include "cli/options/model_flags.hpp"
+#include "host/private_files.hpp"
 #include "model/cpp_library.hpp"
 #include "model/description.hpp"
 #include "model/files.hpp"
@@ -19,6 +19,7 @@
 #include "model/run_compiler.hpp"
 #include "output/archive.hpp"
 #include "output/output_file.hpp"
+#include "scenario/model_options.hpp"
 
 namespace halo::cli {
 namespace {
@@ -195,7 +196,7 @@ void add_model_commands(CLI::App& app) {
   auto [description, described] = add_command(
       app, "describe", "List the parameters, kinds and observables of a model, or of a stored run",
       "halo describe spheres --set side=60", describe);
-  described.model.add_to(description);
+  add_options(description, described.model);
   // Off, since it replaces the description. It lets a script see that a model or one of its headers was
   // edited; nothing was measured. Turn it on for that. See journal/self-describing-runs.md.
   description.add_flag("--sources,--all-sources", described.sources,

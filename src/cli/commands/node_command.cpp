@@ -13,15 +13,14 @@
 #include "base/signal_stack.hpp"
 #include "base/utf8.hpp"
 #include "cli/commands/commands.hpp"
-#include "cli/local/data_folder.hpp"
-#include "cli/local/exit.hpp"
-#include "cli/local/folder_lock.hpp"
-#include "cli/local/machine.hpp"
-#include "cli/local/private_files.hpp"
-#include "cli/local/rule_watchdog.hpp"
 #include "cluster/memory.hpp"
 #include "cluster/metadata_file.hpp"
 #include "cluster/node/node.hpp"
+#include "host/data_folder.hpp"
+#include "host/exit.hpp"
+#include "host/folder_lock.hpp"
+#include "host/machine.hpp"
+#include "host/private_files.hpp"
 #include "keeper/keepers.hpp"
 #include "migrate/folders.hpp"
 #include "output/export/part_files.hpp"
@@ -32,6 +31,7 @@
 #include "platform/real/tcp_network.hpp"
 #include "platform/real/thread_loop.hpp"
 #include "platform/real/work_thread.hpp"
+#include "watchdog/rule_watchdog.hpp"
 
 namespace halo::cli {
 namespace {

@@ -1,11 +1,12 @@
 // halo observe: a run that saves nothing, and prints its observables.
 #include "cli/commands/commands.hpp"
-#include "cli/local/machine.hpp"
-#include "cli/local/rule_watchdog.hpp"
-#include "cli/local/unsaved_run.hpp"
-#include "cli/options/run_options.hpp"
+#include "cli/options/run_flags.hpp"
+#include "host/machine.hpp"
+#include "local/unsaved_run.hpp"
 #include "model/description.hpp"
 #include "output/observables.hpp"
+#include "scenario/run_options.hpp"
+#include "watchdog/rule_watchdog.hpp"
 
 namespace halo::cli {
 namespace {
@@ -50,7 +51,7 @@ void add_observe_command(CLI::App& app) {
   auto [command, options] =
       add_command(app, "observe", "Run a model without saving it, and print its observables as CSV",
                   "halo observe epidemic --seed 1 --steps 1000 > measles.csv", observe);
-  options.scenario.add_to(command);
+  add_options(command, options.scenario);
   command.remove_option(command.get_option("--save-every"));
   add_number(command, "--threads", options.threads, "Default: all cores", 1, most_threads);
   add_bytes(command, "--memory-limit", options.memory_limit_bytes, "Such as 3GiB (default: the machine's)");

@@ -5,12 +5,13 @@
 #include <nlohmann/json.hpp>
 
 #include "balance/capacity.hpp"
-#include "cli/census.hpp"
 #include "cli/commands/commands.hpp"
-#include "cli/local/machine.hpp"
-#include "cli/options/model_options.hpp"
+#include "cli/options/model_flags.hpp"
 #include "cluster/memory.hpp"
+#include "host/machine.hpp"
 #include "model/load.hpp"
+#include "scenario/census.hpp"
+#include "scenario/model_options.hpp"
 #include "step/slot_store.hpp"
 
 namespace halo::cli {
@@ -166,7 +167,7 @@ void add_plan_command(CLI::App& app) {
   auto [command, options] =
       add_command(app, "plan", "Estimate the memory, disk and machines that a run needs",
                   "halo plan cortex --set scale=500 --agents 500000000 --memory-limit 56GiB", plan);
-  options.model.add_to(command);
+  add_options(command, options.model);
   add_number(command, "--seed", options.seed, "Of the first state (default 1)");
   add_number(command, "--agents", options.agents, "The most that there will be (default: as at the start)");
   add_number(command, "--count-for", options.count_for_s,

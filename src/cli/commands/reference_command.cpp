@@ -3,12 +3,13 @@
 #include <chrono>
 
 #include "cli/commands/commands.hpp"
-#include "cli/event_printer.hpp"
-#include "cli/options/run_options.hpp"
+#include "cli/options/run_flags.hpp"
 #include "model/load.hpp"
 #include "output/recorded/archived.hpp"
 #include "recording/options.hpp"
 #include "reference/reference.hpp"
+#include "report/event_printer.hpp"
+#include "scenario/run_options.hpp"
 
 namespace halo::cli {
 namespace {
@@ -134,7 +135,7 @@ void add_reference_command(CLI::App& app) {
   auto [command, options] =
       add_command(app, "reference", "Run the plain single-threaded program that every run must equal",
                   "halo reference epidemic --seed 1 --steps 1000", run_reference);
-  options.scenario.add_to(command);
+  add_options(command, options.scenario);
   command
       .add_option("--record-to", options.record_to,
                   "A new folder for what is recorded; without it, nothing is")

@@ -1,25 +1,28 @@
 // halo resume: go on with a run in a folder on this machine, or on a cluster.
 #include <fmt/format.h>
 
+#include "access/opened_run.hpp"
+#include "batch/job_clients.hpp"
 #include "cli/commands/commands.hpp"
 #include "cli/consent.hpp"
-#include "cli/job/job_clients.hpp"
-#include "cli/local/data_folder.hpp"
-#include "cli/local/local_run.hpp"
-#include "cli/local/private_files.hpp"
-#include "cli/migration.hpp"
-#include "cli/opened_run.hpp"
-#include "cli/options/model_options.hpp"
-#include "cli/options/run_options.hpp"
-#include "cli/renewal.hpp"
-#include "cli/stored_model.hpp"
+#include "cli/options/cluster_flags.hpp"
+#include "cli/options/local_flags.hpp"
+#include "cli/options/model_flags.hpp"
 #include "cluster/model_cache.hpp"
 #include "cluster/owners.hpp"
+#include "host/data_folder.hpp"
+#include "host/private_files.hpp"
 #include "keeper/real_etcd.hpp"
+#include "local/local_run.hpp"
 #include "model/description.hpp"
 #include "output/late_salt.hpp"
 #include "output/stamp.hpp"
 #include "output/verify.hpp"
+#include "scenario/model_options.hpp"
+#include "scenario/run_options.hpp"
+#include "upgrade/migration.hpp"
+#include "upgrade/renewal.hpp"
+#include "upgrade/stored_model.hpp"
 
 namespace halo::cli {
 namespace {
@@ -124,7 +127,7 @@ void tell_what_resumes(const RunStatus& run, uint64_t steps, const std::string& 
 }
 
 /// Whoever resumes a run that is done has most likely meant another.
-void tell_what_could_resume(Connection& connection, EventPrinter& printer) {
+void tell_what_could_resume(ClusterConnection& connection, EventPrinter& printer) {
   const auto cluster = connection.ask<ClusterStatus>(&Client::status);
   for (const RunStatus& run : cluster.runs()) {
     if (run.phase() != RUN_STOPPED && run.phase() != RUN_FAILED) continue;
@@ -225,11 +228,11 @@ void have_copies_read(const SourceOptions& place, EventPrinter& printer) try {
 
 void resume_on_cluster(const ResumeOptions& options) {
   EventPrinter printer(options.json);
-  Connection connection(options.cluster, printer);
+  ClusterConnection connection(options.cluster, printer);
   const RunStatus before = connection.status_of_run(options.run);
   refuse_repeating_ids(before, options);
-  heed_archives_of_job(options.cluster, connection);
-  require_open_job(options.cluster);
+  batch::heed_archives_of_job(options.cluster, connection);
+  batch::require_open_job(options.cluster);
   const SourceOptions place{.place = options.cluster, .run = before.run()};
   if (std::optional<Amendment> renewed = settle_model(place, before, options, printer))
     replace_model(connection, before.run(), std::move(*renewed));
@@ -278,7 +281,7 @@ void add_resume_command(CLI::App& app) {
   resumer.add_flag("--as-is", resumed.as_is, "Go on with a run of halo 0.1.0 that may have had an id twice");
   add_other_compiler_flag(resumer, resumed.other_compiler);
   add_resources(resumer, resumed.resources, "as before");
-  resumed.cluster.add_to(resumer);
+  add_options(resumer, resumed.cluster);
   resumer.get_option("--cluster")->required(false);
   add_number(resumer, "--run", resumed.run, "Which of a cluster's runs (default: the latest)", 1);
   // Off, since a run needs no client. It spares a second command, and the exit code becomes the run's;

@@ -4,18 +4,20 @@
 
 #include <thread>
 
+#include "access/cluster_connection.hpp"
+#include "access/opened_run.hpp"
 #include "cli/commands/commands.hpp"
-#include "cli/connection.hpp"
 #include "cli/consent.hpp"
-#include "cli/local/data_folder.hpp"
-#include "cli/local/local_run.hpp"
-#include "cli/local/printed_lines.hpp"
-#include "cli/local/private_files.hpp"
-#include "cli/opened_run.hpp"
-#include "cli/options/run_options.hpp"
+#include "cli/options/local_flags.hpp"
+#include "cli/options/run_flags.hpp"
 #include "cluster/model_cache.hpp"
+#include "host/data_folder.hpp"
+#include "host/private_files.hpp"
 #include "keeper/real_etcd.hpp"
+#include "local/local_run.hpp"
+#include "local/printed_lines.hpp"
 #include "output/verify.hpp"
+#include "scenario/run_options.hpp"
 
 namespace halo::cli {
 namespace {
@@ -77,7 +79,7 @@ void await_replicas_choice(const RunFolder& folder) {
 /// The disks have a resume before the coordinator tells of it, and a watch in between would end at once.
 void await_word_of_resume(const RunFolder& folder, uint64_t run, EventPrinter& printer) {
   try {
-    ask_whichever_cluster({.cluster = folder.path()}, printer, [&](Connection& connection) {
+    ask_whichever_cluster({.cluster = folder.path()}, printer, [&](ClusterConnection& connection) {
       for (int pauses = 0; pauses < most_pauses; ++pauses) {
         if (!is_halted(connection.status_of_run(run).phase())) return;
         if (const auto metadata = folder.metadata(); !metadata || metadata->phase() != RUN_ACTIVE) return;
@@ -257,7 +259,7 @@ void add_run_command(CLI::App& app) {
   auto [runner, started] =
       add_command(app, "run", "Run a model on this machine, on one node or several",
                   "halo run cortex --seed 1 --steps 1000 --set scale=0.1 --nodes 4 --dir runs/a", run);
-  started.scenario.add_to(runner);
+  add_options(runner, started.scenario);
   CLI::Option* folder =
       runner.add_option("--dir", started.folder, "The folder for the saved steps")->type_name("DIR");
   runner
@@ -275,7 +277,7 @@ void add_run_command(CLI::App& app) {
   runner.add_flag("--overwrite", started.overwrite, "Delete the run that the folder holds, and start anew");
   add_any_owner_flag(runner, started.any_owner);
   add_resources(runner, started.resources, "1");
-  started.engine.add_to(runner);
+  add_options(runner, started.engine);
   add_json_flag(runner, started.json);
 }
 

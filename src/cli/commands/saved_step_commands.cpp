@@ -1,11 +1,12 @@
 // halo diff and halo archive.
 #include <fmt/format.h>
 
+#include "access/opened_run.hpp"
 #include "cli/commands/commands.hpp"
-#include "cli/local/machine.hpp"
-#include "cli/local/private_files.hpp"
-#include "cli/opened_run.hpp"
+#include "cli/options/cluster_flags.hpp"
 #include "cluster/upgrades.hpp"
+#include "host/machine.hpp"
+#include "host/private_files.hpp"
 #include "model/description.hpp"
 #include "output/archive.hpp"
 #include "output/archive_chain.hpp"
@@ -132,7 +133,7 @@ void add_saved_step_commands(CLI::App& app) {
   auto [archiver, archived] =
       add_command(app, "archive", "Copy a saved step to a folder from which any cluster can go on",
                   "halo archive cluster.toml --out /projects/tissue/step5000", archive);
-  archived.source.add_to(archiver);
+  add_options(archiver, archived.source);
   add_number(archiver, "--step", archived.step, "A saved step that is kept (default: the last)");
   archiver.add_option("--out", archived.out, "A new folder")->type_name("DIR")->required();
 }

@@ -5,11 +5,12 @@
 #include <fstream>
 #include <thread>
 
+#include "access/opened_run.hpp"
+#include "access/run_folder.hpp"
 #include "cli/commands/commands.hpp"
-#include "cli/local/machine.hpp"
-#include "cli/local/run_folder.hpp"
 #include "cli/news_desk.hpp"
-#include "cli/opened_run.hpp"
+#include "cli/options/cluster_flags.hpp"
+#include "host/machine.hpp"
 #include "output/archive.hpp"
 #include "web/server.hpp"
 
@@ -81,7 +82,7 @@ void add_serve_command(CLI::App& app) {
       add_command(app, "serve", "Show a run in a browser, and give Prometheus its metrics",
                   "halo serve runs/measles", serve);
   options.source.only_looks = true;
-  options.source.add_to(command, /*positional=*/true);
+  add_options(command, options.source, /*positional=*/true);
   command.get_option("--cluster")->description("A cluster's file, the folder of a run, or an archive");
   command.add_option("--listen", options.host, "Default: 127.0.0.1")->type_name("IP");
   add_number(command, "--port", options.port, "7480 unless given; 0 for any free port", 0, UINT16_MAX);

@@ -4,12 +4,13 @@
 #include <algorithm>
 #include <climits>
 
+#include "access/cluster_connection.hpp"
+#include "access/opened_run.hpp"
+#include "access/run_folder.hpp"
 #include "base/utf8.hpp"
-#include "cli/ancestry.hpp"
+#include "branch/ancestry.hpp"
 #include "cli/commands/commands.hpp"
-#include "cli/connection.hpp"
-#include "cli/local/run_folder.hpp"
-#include "cli/opened_run.hpp"
+#include "cli/options/cluster_flags.hpp"
 #include "cli/shown_status.hpp"
 #include "cluster/owners.hpp"
 #include "model/description.hpp"
@@ -71,7 +72,7 @@ ClusterStatus find_status(ClusterOptions options) {
   try {
     EventPrinter printer(false);
     ClusterStatus status;
-    ask_whichever_cluster(options, printer, [&](Connection& connection) {
+    ask_whichever_cluster(options, printer, [&](ClusterConnection& connection) {
       status = connection.ask<ClusterStatus>(&Client::status);
     });
     return status;
@@ -113,7 +114,7 @@ void print_status(const StatusOptions& options) {
 void add_status_command(CLI::App& app) {
   auto [command, options] = add_command(app, "status", "Show the runs and the nodes",
                                         "halo status --cluster cluster.toml", print_status);
-  options.cluster.add_to(command, /*positional=*/true);
+  add_options(command, options.cluster, /*positional=*/true);
   add_json_flag(command, options.json);
 }
 

@@ -3,8 +3,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "access/opened_run.hpp"
 #include "cli/commands/commands.hpp"
-#include "cli/opened_run.hpp"
+#include "cli/options/cluster_flags.hpp"
 #include "cli/options/sample_options.hpp"
 #include "output/verify.hpp"
 
@@ -71,7 +72,7 @@ void add_verify_command(CLI::App& app) {
       add_command(app, "verify", "Read every copy of every saved step, and recompute the digests",
                   "halo verify runs/a\n  halo verify cluster.toml --sample --from 1980", verify);
   options.source.with_copies = true;
-  options.source.add_to(command);
+  add_options(command, options.source);
   add_number(command, "--step", options.step, "Only this saved step");
   options.sample.add_to(command);
   add_json_flag(command, options.json);

@@ -5,10 +5,10 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands/commands.hpp"
-#include "cli/local/machine.hpp"
-#include "cli/options/model_options.hpp"
-#include "cli/stored_model.hpp"
 #include "cluster/upgrades.hpp"
+#include "host/machine.hpp"
+#include "scenario/model_options.hpp"
+#include "upgrade/stored_model.hpp"
 
 namespace halo::cli {
 namespace {

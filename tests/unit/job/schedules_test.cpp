@@ -91,7 +91,7 @@ class Schedule {
     }
   }
 
-  /// It heeds the job as cli/job/job_clients.hpp has it.
+  /// It heeds the job as batch/job_clients.hpp has it.
   void act_as_client() {
     const auto is_active = [](const auto& entry) { return entry.second.is_active; };
     if (is_cut_ || std::ranges::any_of(job_.runs, is_active)) return;

@@ -1,0 +1,207 @@
+#include "branch/ancestry.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <climits>
+
+#include "base/utf8.hpp"
+#include "checkpoint/shard_format.hpp"
+#include "cluster/upgrades.hpp"
+#include "model/description.hpp"
+
+namespace halo {
+namespace {
+
+using AncestryChange = Ancestry::Change;
+
+std::string source_checksum(const RunIdentity& run) {
+  return fmt::format("{:016x}", fingerprint_of(run, {RunIdentity::Part::code}));
+}
+
+Ancestry stored_ancestry(const RunDefinition& run, const stored::Description& description) {
+  if (run.has_ancestry()) return run.ancestry();
+  // The jobs of a chain only continue each other, so it began where the first did.
+  Ancestry known;
+  known.set_first_step(run.has_job_origin() ? run.job_origin().step() : run.first_step());
+  known.set_import_hash(run.has_job_origin() ? run.job_origin().hash() : run.import_hash());
+  if (known.import_hash().empty()) {
+    known.set_beginning(Ancestry::OWN_FIRST_STATE);
+  } else if (description.has_root()) {
+    known.mutable_root()->set_seed(description.root().seed());
+    *known.mutable_root()->mutable_settings() = description.root().settings();
+  }
+  return known;
+}
+
+void add_changes(const RunIdentity& then, const RunIdentity& now, bool has_other_source,
+                 Ancestry::Origin& origin) {
+  const auto add = [&](AncestryChange::Of of, const std::string& before, const std::string& after) {
+    if (before == after) return;
+    AncestryChange& change = *origin.add_changes();
+    change.set_of(of), change.set_before(before), change.set_after(after);
+  };
+  add(AncestryChange::RELEASE, then.release.version(), now.release.version());
+  if (has_other_source) add(AncestryChange::SOURCE, source_checksum(then), source_checksum(now));
+  add(AncestryChange::SEED, fmt::to_string(then.seed), fmt::to_string(now.seed));
+  const Settings changed = changed_values(then, now);
+  Settings all = then.values;
+  all.insert(now.values.begin(), now.values.end());
+  for (const auto& [name, value] : all) {
+    const bool was_there = then.values.contains(name), is_there = now.values.contains(name);
+    if (was_there && is_there && !changed.contains(name)) continue;
+    AncestryChange& change = *origin.add_changes();
+    change.set_name(to_utf8(name));
+    if (was_there) change.set_before(to_utf8(value));
+    if (is_there) change.set_after(to_utf8(now.values.at(name)));
+  }
+}
+
+std::string shown_text(std::string_view text) { return printable(text, NAME_MAX); }
+
+/// Each after a comma, in order of name.
+std::string values_in_words(const google::protobuf::Map<std::string, std::string>& values) {
+  std::string text;
+  for (const auto& [name, value] : Settings(values.begin(), values.end()))
+    text += fmt::format(", {}={}", shown_text(name), shown_text(value));
+  return text;
+}
+
+std::string change_in_words(const AncestryChange& change) {
+  const std::string before = shown_text(change.before()), after = shown_text(change.after());
+  if (change.of() != AncestryChange::PARAMETER) {
+    const char* const what = change.of() == AncestryChange::SEED     ? "seed"
+                             : change.of() == AncestryChange::SOURCE ? "source"
+                                                                     : "halo";
+    return fmt::format("{} {} (was {})", what, after, before);
+  }
+  const std::string name = shown_text(change.name());
+  if (!change.has_after()) return fmt::format("no {} (was {})", name, before);
+  return fmt::format("{}={} ({})", name, after, change.has_before() ? "was " + before : "new");
+}
+
+std::string beginning_in_words(const Ancestry& ancestry) {
+  const std::string hash = shown_text(ancestry.import_hash());
+  if (ancestry.beginning() == Ancestry::IMPORTED_FILE) return "an imported file, with the hash " + hash;
+  return fmt::format("a state from another run or a file, with the hash {}", hash);
+}
+
+}  // namespace
+
+void note_import(RunDefinition& run) {
+  Ancestry& ancestry = *run.mutable_ancestry();
+  ancestry.set_beginning(Ancestry::IMPORTED_FILE);
+  ancestry.set_first_step(run.first_step());
+  ancestry.set_import_hash(run.import_hash());
+}
+
+void note_origin(Submission& run, SavedRun& origin, const Manifest& state, const Likeness& likeness) {
+  Ancestry& ancestry = *run.definition.mutable_ancestry() =
+      stored_ancestry(origin.definition(), description_of_run(origin.stored_model()));
+  RunIdentity then(origin.stored_model(), origin.definition()), now(run.plugin, run.definition);
+  std::string releases = then.release.version();
+  for (const Upgrade& upgrade : origin.definition().upgrades()) {
+    if (upgrade.first_step() > state.id.step) break;
+    releases +=
+        fmt::format(", then {} to make step {} and later ones", upgrade.release(), upgrade.first_step());
+    then.release.set_version(upgrade.release());
+  }
+  Ancestry::Origin added;
+  add_changes(
+      then, now,
+      std::ranges::count(likeness.differences, RunIdentity::Part::code, &Likeness::Difference::part) != 0,
+      added);
+  if (added.changes().empty() && releases == then.release.version()) return;
+  added.set_model_name(origin.definition().model_name());
+  added.set_source(source_checksum(then));
+  added.set_release(releases);
+  added.set_seed(then.seed);
+  if (ancestry.origins().empty()) {
+    for (const auto& [name, value] : then.values) (*added.mutable_values())[to_utf8(name)] = to_utf8(value);
+  }
+  added.set_step(state.id.step);
+  added.set_digest(state.digest.hex());
+  *ancestry.add_origins() = std::move(added);
+}
+
+void keep_earlier_models(Submission& run, SavedRun& origin, EventPrinter& printer) {
+  if (run.definition.ancestry().origins().empty()) return;
+  stored::Description earlier = description_of_run(origin.stored_model()),
+                      own = description_of_run(run.plugin);
+  stored::EarlierSource& last = *earlier.add_earlier_sources();
+  last.set_checksum(source_checksum({origin.stored_model(), origin.definition()}));
+  *last.mutable_source() = earlier.source();
+  earlier.mutable_earlier_datasets()->MergeFrom(earlier.datasets());
+
+  std::set<std::string> held{source_checksum({run.plugin, run.definition})};
+  for (const stored::Dataset& dataset : own.datasets()) held.insert(dataset.name());
+  for (const stored::EarlierSource& source : earlier.earlier_sources()) {
+    if (held.insert(source.checksum()).second) *own.add_earlier_sources() = source;
+  }
+  for (const stored::Dataset& dataset : earlier.earlier_datasets()) {
+    if (held.insert(dataset.name()).second) *own.add_earlier_datasets() = dataset;
+  }
+  if (own.earlier_sources().empty() && own.earlier_datasets().empty()) return;
+  Bytes whole = with_description(run.plugin, own);
+  if (whole.size() > max_blob_bytes) {
+    printer.warning(
+        "the origins' sources, tables and images are too large to store with this run, which names them "
+        "only by their checksums. Keep the origins, to be able to repeat it.");
+    return;
+  }
+  run.plugin = std::move(whole);
+}
+
+Ancestry whole_ancestry(const RunDefinition& run, const stored::Description& description) {
+  Ancestry whole = stored_ancestry(run, description);
+  for (int index = 1; index < whole.origins_size(); ++index) {
+    const Ancestry::Origin& before = whole.origins(index - 1);
+    auto& values = *whole.mutable_origins(index)->mutable_values() = before.values();
+    for (const AncestryChange& change : before.changes()) {
+      if (change.of() != AncestryChange::PARAMETER) continue;
+      if (change.has_after()) {
+        values[change.name()] = change.after();
+      } else {
+        values.erase(change.name());
+      }
+    }
+  }
+  return whole;
+}
+
+std::string ancestry_text(const Ancestry& whole, std::string_view indent) {
+  std::vector<std::string> lines;
+  if (!whole.origins().empty()) {
+    const Ancestry::Origin& first = whole.origins(0);
+    lines.emplace_back(
+        "a branch: to repeat it, make the first run below, and branch with --from-here at each change");
+    lines.push_back(fmt::format("  from step {}: {}, source {}, halo {}, seed {}{}", whole.first_step(),
+                                shown_text(first.model_name()), shown_text(first.source()),
+                                shown_text(first.release()), first.seed(), values_in_words(first.values())));
+  }
+  for (const Ancestry::Origin& origin : whole.origins()) {
+    std::vector<std::string> changes;
+    std::ranges::transform(origin.changes(), std::back_inserter(changes), change_in_words);
+    if (changes.empty()) changes.emplace_back("no change");
+    lines.push_back(fmt::format("  from step {}, whose digest is {}: {}", origin.step(),
+                                shown_text(origin.digest()), fmt::join(changes, ", ")));
+  }
+  if (whole.beginning() != Ancestry::OWN_FIRST_STATE)
+    lines.push_back(fmt::format("step {} is {}", whole.first_step(), beginning_in_words(whole)));
+  if (whole.beginning() == Ancestry::NOT_RECORDED) {
+    if (whole.has_root()) {
+      lines.push_back(fmt::format(
+          "that goes back to a run from step 0 with seed {}{}, and otherwise its model's defaults",
+          whole.root().seed(), values_in_words(whole.root().settings())));
+    }
+    lines.push_back(
+        fmt::format("an earlier release was given that state, and did not record what had been changed up to "
+                    "step {}, or when",
+                    whole.first_step()));
+  }
+  std::string text;
+  for (const std::string& line : lines) text += fmt::format("{}{}\n", indent, line);
+  return text;
+}
+
+}  // namespace halo
