@@ -32,15 +32,15 @@ struct PhiloxLanes {
   }
 };
 
-// Each round waits for the last, so four vectors take turns.
-inline size_t draw_vectors(const Id* ids, size_t count, uint64_t key, detail::RandomWords* out) {
-  constexpr size_t at_once = 4 * double_lanes;
-  if (count < at_once) return 0;
+/// Each round waits for the last, so several vectors take turns. `count` fills them at least once.
+template <size_t vectors>
+void draw_vectors(const Id* ids, size_t count, uint64_t key, detail::RandomWords* out) {
+  constexpr size_t at_once = vectors * double_lanes;
   for (size_t next = 0; next < count; next += at_once) {
     const size_t first = std::min(next, count - at_once);
-    std::array<PhiloxLanes, 4> turns;
+    std::array<PhiloxLanes, vectors> turns;
     HWY_UNROLL(4)
-    for (size_t i = 0; i < 4; ++i) turns[i].load(ids + first + i * double_lanes);
+    for (size_t i = 0; i < vectors; ++i) turns[i].load(ids + first + i * double_lanes);
     HWY_UNROLL(10)
     for (uint32_t round = 0; round < 10; ++round) {
       HWY_UNROLL(4)
@@ -48,19 +48,19 @@ inline size_t draw_vectors(const Id* ids, size_t count, uint64_t key, detail::Ra
         turn.mix(key + round * PHILOX_W32_0, (key >> 32) + round * PHILOX_W32_1);
     }
     HWY_UNROLL(4)
-    for (size_t i = 0; i < 4; ++i) turns[i].store(out + first + i * double_lanes);
+    for (size_t i = 0; i < vectors; ++i) turns[i].store(out + first + i * double_lanes);
   }
-  return count;
 }
 
 #endif
 
 inline void draw(const Id* ids, size_t count, uint64_t key, detail::RandomWords* out) {
-  size_t i = 0;
 #if HALO_VECTORS
-  i = draw_vectors(ids, count, key, out);
+  if (count >= 4 * double_lanes) return draw_vectors<4>(ids, count, key, out);
+  // With AVX-512, the 16 agents of a rule on lanes fill only two vectors.
+  if (count >= 2 * double_lanes) return draw_vectors<2>(ids, count, key, out);
 #endif
-  for (; i < count; ++i) out[i] = detail::philox(ids[i], key);
+  for (size_t i = 0; i < count; ++i) out[i] = detail::philox(ids[i], key);
 }
 
 }  // namespace halo::HWY_NAMESPACE
