@@ -27,6 +27,9 @@ struct BatchTransfer {
   /// Columns that no link leads into are asked for only so many agents ahead, so that they stay in the
   /// nearest cache.
   size_t lead = detail::batch_agents;
+  /// A cache line of hot words is compared before it is stored. If it is left as it is, it need not go back
+  /// to memory.
+  bool skips_unchanged_lines = false;
 };
 
 /// What it takes to follow links to one kind.
@@ -52,8 +55,9 @@ struct Movers {
   /// Fills the cells and Frame::live for the group from agent `first`. Returns the lanes that have an unknown
   /// link.
   Bits (*load)(const BatchTransfer& batch, size_t first, Frame& frame) = nullptr;
-  /// Stores the fields of the lanes in `kept`, and the outcomes of all.
-  void (*store)(const BatchTransfer& batch, size_t first, Bits present, Bits kept, Cell* cells) = nullptr;
+  /// Stores the fields of the lanes in `kept`, and the outcomes of all. True if it has skipped an unchanged
+  /// line.
+  bool (*store)(const BatchTransfer& batch, size_t first, Bits present, Bits kept, Cell* cells) = nullptr;
 };
 
 struct Kernels {

@@ -13,6 +13,9 @@
 namespace halo::on_lanes {
 namespace {
 
+/// A batch stops comparing lines after so many groups in a row in which every line has changed.
+constexpr size_t most_groups_to_compare_in_vain = 3;
+
 /// What a thread keeps from one batch to the next, so as not to allocate it again.
 struct BatchRoom {
   GroupServer server;
@@ -106,6 +109,7 @@ class BatchStep {
 
     WriteBehind& last_batch = WriteBehind::of_this_thread();
     bool wants_trial = sampler.wants_trial();
+    size_t compared_in_vain = 0;
     for (size_t first = 0; first < transfer.now.count; first += width) {
       if (const Bits unknown = movers.load(transfer, first, frame))
         look_up_links(first, unknown, plan, frame.cells());
@@ -130,7 +134,9 @@ class BatchStep {
       const Bits checked = frame.bodies_entered != 0 ? sampler.choose(frame) : 0,
                  kept = frame.live & ~checked;
       if (checked != 0) note_verdicts(first, checked, transfer, movers, frame.cells());
-      movers.store(transfer, first, present, kept, frame.cells());
+      transfer.skips_unchanged_lines = compared_in_vain < most_groups_to_compare_in_vain;
+      const bool has_skipped = movers.store(transfer, first, present, kept, frame.cells());
+      if (kept == present) compared_in_vain = has_skipped ? 0 : compared_in_vain + 1;
       if (!server.actions().empty()) server.carry_out_actions(kept);
       leave_lanes(first, present & ~frame.live);
       for (Bits left = checked; left != 0; left &= left - 1) check(first + std::countr_zero(left), false);

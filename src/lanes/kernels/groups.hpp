@@ -137,15 +137,34 @@ Bits load(const BatchTransfer& batch, size_t first, Frame& frame) {
   return load_links(batch, first, cells) & frame.live;
 }
 
-/// The lanes in `spared` keep the words that they have.
-HWY_INLINE void store_hot(const Run& run, const Cell* cells, Bits spared, Cell* hot) {
-  const Cell* const from = opaque(cells + run.cell + run.count);
+/// Returns all ones if it has written `to`, and 0 if that already held the words. `from` is then copied onto
+/// itself, since a branch could not be predicted.
+HWY_INLINE uintptr_t store_if_changed(Cell* from, Cell* to) {
+  Words changes = get(*from, 0) ^ get(*to, 0);
+  if constexpr (part < width) changes |= get(*from, part) ^ get(*to, part);
+  const uintptr_t differs = -uintptr_t{!hn::AllTrue(words, changes == hn::Zero(words))};
+  const auto source = reinterpret_cast<uintptr_t>(from), target = reinterpret_cast<uintptr_t>(to);
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  copy_line(from, reinterpret_cast<Cell*>(source ^ ((source ^ target) & differs)));
+  return differs;
+}
+
+/// The lanes in `spared` keep the words that they have. True if a line was left unwritten.
+HWY_INLINE bool store_hot(const Run& run, Cell* cells, Bits spared, bool compares, Cell* hot) {
+  Cell* const from = opaque(cells + run.cell + run.count);
   Cell* const to = opaque(hot + run.word + run.count);
-  if (spared == 0) return for_last(run.count, [&](ptrdiff_t i) HWY_ATTR { copy_line(from + i, to + i); });
-  for (ptrdiff_t i = -ptrdiff_t{run.count}; i != 0; ++i) {
-    for (size_t lane = 0; lane < width; lane += part)
-      put(chosen_by(spared, lane, get(to[i], lane), get(from[i], lane)), to[i], lane);
+  uintptr_t all_differ = UINTPTR_MAX;
+  if (spared != 0) {
+    for (ptrdiff_t i = -ptrdiff_t{run.count}; i != 0; ++i) {
+      for (size_t lane = 0; lane < width; lane += part)
+        put(chosen_by(spared, lane, get(to[i], lane), get(from[i], lane)), to[i], lane);
+    }
+  } else if (compares) {
+    for_last(run.count, [&](ptrdiff_t i) HWY_ATTR { all_differ &= store_if_changed(from + i, to + i); });
+  } else {
+    for_last(run.count, [&](ptrdiff_t i) HWY_ATTR { copy_line(from + i, to + i); });
   }
+  return all_differ == 0;
 }
 
 /// Lanes that are not kept may get any values: their slots are vacant, or are written again.
@@ -173,12 +192,14 @@ HWY_INLINE void store_visible(const BatchTransfer& batch, size_t first, Cell* ce
 }
 
 template <size_t row_bytes>
-void store(const BatchTransfer& batch, size_t first, Bits present, Bits kept, Cell* cells) {
+bool store(const BatchTransfer& batch, size_t first, Bits present, Bits kept, Cell* cells) {
   const Moves& moves = batch.moves->out;
   for (const Packed& packed : moves.packed) pack(packed, cells);
   store_visible<row_bytes>(batch, first, cells);
   Cell* const hot = reinterpret_cast<Cell*>(batch.now.written.hot + first * batch.hot_words);
-  for (const Run& run : moves.hot) store_hot(run, cells, present & ~kept, hot);
+  bool has_skipped = false;
+  for (const Run& run : moves.hot)
+    has_skipped |= store_hot(run, cells, present & ~kept, batch.skips_unchanged_lines, hot);
   for (const Quad& quad : moves.cold)
     store_quad_with_care(quad, cells, batch.now.written.cold + first * batch.cold_bytes, batch.cold_bytes,
                          kept);
@@ -194,6 +215,7 @@ void store(const BatchTransfer& batch, size_t first, Bits present, Bits kept, Ce
   std::memset(&outcomes.dead[first], 0, width);
   for (Bits dead = cells[own::dead].words[0]; dead != 0; dead &= dead - 1)
     outcomes.dead[first + std::countr_zero(dead)] = 1;
+  return has_skipped;
 }
 
 /// For rows of 0, 4, 8 ... bytes.
