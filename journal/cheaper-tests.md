@@ -18,6 +18,7 @@ are added before inlining, and make them look large. Each call that stays also k
 | Up to 1,500 | 23.4 s, and they compile 52% slower | Dropped |
 | A heap of plain events, no copy of a listener for each message, a leader that copies no list while nothing changes, and a reference that reads its sort keys once | 11% of the release build's time: 31.8 s from 35.5 for the 34. They were not timed apart | Kept |
 | Those two together, under asan | 27.1 and 29.1 s for the ten, from 31.6 and 34.1 | |
+| Two frames of each allocation's stack in the unit tests, not 30 | 25.0 and 26.3 s for 14 tests of the cluster, from 27.6 and 28.5 | Kept. With none, as the simulator has, asan finds no leaks. A test that fails runs again to print whole stacks |
 | Traps in place of the reports of undefined behaviour | 25.4 s from 27.3, and nothing beside inlining | Dropped: a failure would say less |
 | The asan library of g++ 12, or of clang 16 | 7% and 5% | Dropped: a mixed toolchain for little |
 | Huge pages for asan's heap | 10%, mostly page faults while the quarantine fills | Dropped. It needs a wrapper around a private function of asan, and maps memory where a wild pointer would have crashed |

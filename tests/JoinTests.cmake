@@ -4,6 +4,7 @@ foreach(source ${SOURCES})
   file(READ ${source} text)
   cmake_path(GET source STEM name)
   string(REPLACE "\nnamespace {\n" "\nnamespace ${name} {\n" text "${text}")
-  string(APPEND joined "#line 1 \"${source}\"\n${text}")
+  file(RELATIVE_PATH path ${CMAKE_CURRENT_LIST_DIR}/.. ${source})  # the same in every clone, for ccache
+  string(APPEND joined "#line 1 \"${path}\"\n${text}")
 endforeach()
 file(WRITE ${OUTPUT} "${joined}")

@@ -23,6 +23,14 @@ LONGEST_TEST_S = 1800
 CTEST_PROPERTIES = {"COST", "ENVIRONMENT", "PROCESSORS", "WORKING_DIRECTORY", "SKIP_REGULAR_EXPRESSION"}
 # The unit tests that would end last if they began with the others, and their seconds in a release build.
 SLOW_SUITES = {"keeper.Schedules": 120, "solver.Solver/RandomWorlds": 15}
+# Noting a whole stack for each allocation takes a tenth of the time. With under two frames, asan finds
+# no leaks. A test that has failed runs again only to print whole stacks, and has failed whatever that shows.
+WITH_SHORT_STACKS = (
+    "sh",
+    "-c",
+    'ASAN_OPTIONS=malloc_context_size=2:$ASAN_OPTIONS "$@" || { echo With whole stacks:; "$@"; exit 1; }',
+    "sh",
+)
 # Of each build: its place in the order, and the share of the cores that it is given. Tests of real processes
 # wait for the first, and the longest single tests for the second.
 BUILDS = {
@@ -96,10 +104,12 @@ class Stages:
             if unknown := properties.keys() - CTEST_PROPERTIES:
                 raise RuntimeError(f"{test['name']} has properties that would be ignored: {sorted(unknown)}")
             guess = slowness * properties.get("COST", SLOW_SUITES.get(test["name"].rpartition(".")[0], 1))
+            command = ["timeout", "--foreground", str(LONGEST_TEST_S), *test["command"]]
+            has_stacks = preset == "asan" and not test["name"].startswith("simulation.")
             yield Job(
                 stage,
                 test["name"],
-                ["timeout", "--foreground", str(LONGEST_TEST_S), *test["command"]],
+                [*WITH_SHORT_STACKS, *command] if has_stacks else command,
                 self._seconds(stage, test["name"], guess),
                 properties.get("PROCESSORS", 1),
                 environment=dict(entry.split("=", 1) for entry in properties.get("ENVIRONMENT", [])),
