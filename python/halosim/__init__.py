@@ -17,7 +17,7 @@ from halosim.exports import Column, open_export
 from halosim.films import Animation, animation
 from halosim.frames import Frame
 from halosim.labels import Labels
-from halosim.launch import build, check, describe, observe, open_run, reference, run, start, submit
+from halosim.model_commands import build, check, describe, observe, reference
 from halosim.models import Model
 from halosim.morphologies import read_swc
 from halosim.notebook import load_ipython_extension
@@ -25,7 +25,7 @@ from halosim.options import Frames, Options
 from halosim.pictures import picture
 from halosim.recording import draw_lineage
 from halosim.results import SavedStep, Status
-from halosim.runs import Run
+from halosim.runs import Run, open_run, run, start, submit
 from halosim.scenario import Origin
 from halosim.shapes import Style
 from halosim.sweeps import sweep

@@ -10,9 +10,8 @@ from typing import Any
 from halosim.children import Parent, as_children_of
 from halosim.command import advice_in, failure
 from halosim.errors import BadInput, HaloError, RunFailed
-from halosim.launch import run, submit
 from halosim.options import Options, flags
-from halosim.runs import Run
+from halosim.runs import Run, run, submit
 from halosim.scenario import Origin, Scratch, scenario_flags, setting_flags
 from halosim.series import Series
 from halosim.server import call_in_fork

@@ -391,7 +391,7 @@ def test_nor_does_python_take_it_for_the_run_that_it_found(run_dir, monkeypatch)
     monkeypatch.setenv("HALO", str(HALO))
     job = {"steps": 5, "dir": run_dir, "threads": 1}
     halosim.run("epidemic", seed=1, **job)
-    start_local = halosim.launch.start_local
+    start_local = halosim.runs.start_local
 
     def start_and_overwrite(*arguments, **options):
         process = start_local(*arguments, **options)
@@ -399,14 +399,14 @@ def test_nor_does_python_take_it_for_the_run_that_it_found(run_dir, monkeypatch)
         run(Scenario("epidemic", 5, seed=2), run_dir, "--overwrite")
         return process
 
-    monkeypatch.setattr(halosim.launch, "start_local", start_and_overwrite)
+    monkeypatch.setattr(halosim.runs, "start_local", start_and_overwrite)
     with pytest.raises(halosim.BadInput, match="no such run"):
         halosim.run("epidemic", seed=1, **job).status()
 
 
 def test_nor_for_the_run_that_it_began(run_dir, monkeypatch):
     monkeypatch.setenv("HALO", str(HALO))
-    start_local = halosim.launch.start_local
+    start_local = halosim.runs.start_local
 
     def start_and_overwrite(*arguments, **options):
         process = start_local(*arguments, **options)
@@ -414,7 +414,7 @@ def test_nor_for_the_run_that_it_began(run_dir, monkeypatch):
         run(Scenario("epidemic", 5, seed=2), run_dir, "--overwrite")
         return process
 
-    monkeypatch.setattr(halosim.launch, "start_local", start_and_overwrite)
+    monkeypatch.setattr(halosim.runs, "start_local", start_and_overwrite)
     with pytest.raises(halosim.BadInput, match="no such run"):
         halosim.run("epidemic", seed=1, steps=5, dir=run_dir, threads=1).status()
 

@@ -2,7 +2,7 @@
 
 Class: broken promise
 Promise: halosim.Cluster "can be given wherever that file can"; P192
-Cause: open_run (launch.py) gives the command `str(path)`, and not `os.fspath(path)`.
+Cause: open_run (runs.py) gives the command `str(path)`, and not `os.fspath(path)`.
 """
 
 from _common import CONTROL, Bug, cluster, main
