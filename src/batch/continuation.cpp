@@ -9,11 +9,11 @@
 #include "base/presence.hpp"
 #include "cluster/client/model_replacer.hpp"
 #include "cluster/identity.hpp"
+#include "migrate/released_datasets.hpp"
 #include "model/description.hpp"
 #include "model/load.hpp"
 #include "model/rebuild.hpp"
 #include "model/sources.hpp"
-#include "output/import/dataset_files.hpp"
 #include "output/import/input_files.hpp"
 #include "platform/real/files.hpp"
 #include "upgrade/stored_model.hpp"
@@ -111,17 +111,6 @@ void inherit_options(const RunDefinition& earlier, const EngineOptions& given, R
   if (run.rule_timeout_seconds() == 0) run.set_rule_timeout_seconds(earlier.rule_timeout_seconds());
 }
 
-/// An earlier release may have stored the same image under another name.
-Settings with_stored_names(Settings asked, SavedRun& archive) {
-  for (const auto& [key, stored] : archive.definition().settings()) {
-    if (!asked.contains(key) || asked[key] == stored) continue;
-    const Datasets datasets = datasets_in(archive.stored_model());
-    if (datasets.contains(stored) && present_name_of(stored, *datasets.at(stored)) == asked[key])
-      asked[key] = stored;
-  }
-  return asked;
-}
-
 /// What a job's words mean for the chain whose latest archive it has found.
 class ChainRequest {
  public:
@@ -179,7 +168,7 @@ class ChainRequest {
  private:
   /// A parameter that is left out is the model's default, or what --from gave the first job.
   RunIdentity with_asked_values(const Submission& rest) const {
-    Settings settings = with_stored_names(asked_.model.settings(), *archive_);
+    Settings settings = migrate::with_stored_names(asked_.model.settings(), *archive_);
     if (leaves_the_rest(asked_)) settings.merge(settings_of(archive_->definition()));
     for (const auto& [name, value] : parent_ ? parent_->definition().settings() : origin_.settings()) {
       if (held_.values.contains(name)) settings.emplace(name, value);

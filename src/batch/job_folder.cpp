@@ -11,6 +11,7 @@
 #include "base/presence.hpp"
 #include "cluster/metadata_file.hpp"
 #include "keeper/cluster_file.hpp"
+#include "migrate/released_jobs.hpp"
 #include "model/files.hpp"
 #include "platform/real/file_lock.hpp"
 #include "platform/real/file_systems.hpp"
@@ -123,11 +124,7 @@ std::vector<RunMetadata> runs_by_progress(const std::vector<std::filesystem::pat
     by_progress.emplace(std::pair(progress_of(run), run.id()), run);
   std::vector<RunMetadata> runs;
   for (auto& [key, run] : by_progress) {
-    // Release 0.2.0 did not note where a chain's rows begin.
-    const RunDefinition& own = run.definition();
-    if (own.has_recording() && own.has_job_origin() && !own.job_origin().has_recorded_from() &&
-        own.job_origin().step() < own.first_step())
-      run.mutable_definition()->mutable_job_origin()->set_recorded_from(own.job_origin().step());
+    migrate::note_first_recorded_step(*run.mutable_definition());
     runs.push_back(std::move(run));
   }
   return runs;

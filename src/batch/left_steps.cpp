@@ -11,6 +11,7 @@
 #include "batch/interruption.hpp"
 #include "cluster/metadata_file.hpp"
 #include "host/machine.hpp"
+#include "migrate/released_jobs.hpp"
 #include "model/files.hpp"
 #include "model/installation.hpp"
 #include "output/archive.hpp"
@@ -45,18 +46,15 @@ std::vector<JobFolder> jobs_with_data(const fs::path& results) {
   return jobs;
 }
 
-/// If not, it may still be of the chain, with the model as it was built for another release.
+/// Whether the job's folder names this chain. A job that names another may still be of the chain, since the
+/// name changes when the model is built again for a later release.
 bool has_noted(const JobFolder& job, const RunDefinition& chain) {
   return string_of(read_if_there(job.run_note()).value_or(Bytes())) == identity_of(chain);
 }
 
-/// Release 0.2.0 named it only in RESCUE.txt.
 fs::path scratch_of(const JobFolder& job) {
   if (const std::optional<Bytes> note = read_if_there(job.scratch_note())) return string_of(*note);
-  const std::string advice = string_of(read_file(job.rescue_note()));
-  const size_t start = advice.find('/'), end = advice.find(job.common_data_folder("/").native());
-  if (end == std::string::npos) throw Corrupt(job.rescue_note().string() + " names no data folder");
-  return advice.substr(start, end + 1 - start);
+  return migrate::scratch_in_rescue_note(job.rescue_note(), job.common_data_folder("/"));
 }
 
 /// A copy of a job's folder names the same data, which the original may still need.

@@ -8,6 +8,7 @@
 #include "base/utf8.hpp"
 #include "checkpoint/shard_format.hpp"
 #include "cluster/upgrades.hpp"
+#include "migrate/released_ancestry.hpp"
 #include "model/description.hpp"
 
 namespace halo {
@@ -17,21 +18,6 @@ using AncestryChange = Ancestry::Change;
 
 std::string source_checksum(const RunIdentity& run) {
   return fmt::format("{:016x}", fingerprint_of(run, {RunIdentity::Part::code}));
-}
-
-Ancestry stored_ancestry(const RunDefinition& run, const stored::Description& description) {
-  if (run.has_ancestry()) return run.ancestry();
-  // The jobs of a chain only continue each other, so it began where the first did.
-  Ancestry known;
-  known.set_first_step(run.has_job_origin() ? run.job_origin().step() : run.first_step());
-  known.set_import_hash(run.has_job_origin() ? run.job_origin().hash() : run.import_hash());
-  if (known.import_hash().empty()) {
-    known.set_beginning(Ancestry::OWN_FIRST_STATE);
-  } else if (description.has_root()) {
-    known.mutable_root()->set_seed(description.root().seed());
-    *known.mutable_root()->mutable_settings() = description.root().settings();
-  }
-  return known;
 }
 
 void add_changes(const RunIdentity& then, const RunIdentity& now, bool has_other_source,
@@ -97,7 +83,7 @@ void note_import(RunDefinition& run) {
 
 void note_origin(Submission& run, SavedRun& origin, const Manifest& state, const Likeness& likeness) {
   Ancestry& ancestry = *run.definition.mutable_ancestry() =
-      stored_ancestry(origin.definition(), description_of_run(origin.stored_model()));
+      migrate::ancestry_of(origin.definition(), description_of_run(origin.stored_model()));
   RunIdentity then(origin.stored_model(), origin.definition()), now(run.plugin, run.definition);
   std::string releases = then.release.version();
   for (const Upgrade& upgrade : origin.definition().upgrades()) {
@@ -153,7 +139,7 @@ void keep_earlier_models(Submission& run, SavedRun& origin, EventPrinter& printe
 }
 
 Ancestry whole_ancestry(const RunDefinition& run, const stored::Description& description) {
-  Ancestry whole = stored_ancestry(run, description);
+  Ancestry whole = migrate::ancestry_of(run, description);
   for (int index = 1; index < whole.origins_size(); ++index) {
     const Ancestry::Origin& before = whole.origins(index - 1);
     auto& values = *whole.mutable_origins(index)->mutable_values() = before.values();

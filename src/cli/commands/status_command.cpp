@@ -13,9 +13,9 @@
 #include "cli/options/cluster_flags.hpp"
 #include "cli/shown_status.hpp"
 #include "cluster/owners.hpp"
+#include "migrate/released_ancestry.hpp"
 #include "model/description.hpp"
 #include "output/archive.hpp"
-#include "output/late_salt.hpp"
 
 namespace halo::cli {
 namespace {
@@ -83,12 +83,11 @@ ClusterStatus find_status(ClusterOptions options) {
   }
 }
 
-/// Halo 0.3.0 noted a branch's root only beside its model. A cluster is not made to read that for each run.
+/// A cluster is not made to read the description of each run.
 void show_ancestry(const ClusterOptions& place, RunDefinition& run) {
   if (run.import_hash().empty()) return;
   stored::Description description;
-  if (!run.has_ancestry() && run.engine_version() != released_version &&
-      std::filesystem::is_directory(place.cluster)) {
+  if (migrate::may_describe_its_root(run) && std::filesystem::is_directory(place.cluster)) {
     try {
       description = description_of_run(OpenedRun({.place = place}).saved()->stored_model());
     } catch (const std::runtime_error&) {  // The rest of the status is still of use.

@@ -165,15 +165,9 @@ NumberArray parse_npy(ByteView file) {
   return readers.at(npy.type)(npy);
 }
 
-std::string present_name_of(const std::string& name, std::string_view stored) {
-  const DatasetContents contents = unpack_dataset(name, stored);
-  const auto* array = std::get_if<NumberArray>(&contents);
-  using Type = NumberArray::Type;
-  if (array == nullptr || (array->type != Type::f32 && array->type != Type::f64)) return name;
-  const NpyFile npy{.shape = array->shape, .values = array->values};
-  Datasets unused;
-  return add_dataset(array->type == Type::f32 ? narrowest_array<float>(npy) : narrowest_array<double>(npy),
-                     unused);
+NumberArray as_if_read(const NumberArray& array) {
+  const NpyFile npy{.shape = array.shape, .values = array.values};
+  return array.type == NumberArray::Type::f32 ? narrowest_array<float>(npy) : narrowest_array<double>(npy);
 }
 
 DatasetContents read_dataset(const std::filesystem::path& path, const CsvDialect& dialect) {

@@ -15,7 +15,7 @@ DatasetContents read_dataset(const std::filesystem::path& path, const CsvDialect
 /// The same for the bytes of NumPy's file format.
 NumberArray parse_npy(ByteView file);
 
-/// The name that a stored dataset would get if its file were read now. Release 0.2.0 kept each NaN as it was.
-std::string present_name_of(const std::string& name, std::string_view stored);
+/// An array of floats or doubles, as `parse_npy` would give it if a file held it.
+NumberArray as_if_read(const NumberArray& array);
 
 }  // namespace halo
