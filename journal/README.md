@@ -229,6 +229,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [calm-under-slow-nodes.md](calm-under-slow-nodes.md) | The balancer among slow nodes, and its strict tests |
 | [planted-bugs.md](planted-bugs.md) | Which check catches which bug, and which got away at first |
 | [bugs.md](bugs.md) | Every bug that a fault test or a simulation found: symptom, cause and fix |
+| [rooms.md](rooms.md) | The layers that were taken out of `cli`, and what still knows of earlier releases |
 | [quick-ci.md](quick-ci.md) | All the tests in twenty minutes |
 | [cheaper-tests.md](cheaper-tests.md) | Less work for the same tests |
 | [independent-tests.md](independent-tests.md) | Each independent test since 0.2.0, its finds by class, and the tests that were replaced |

@@ -6,7 +6,7 @@ another for ending, and kept timers that outlived their run. It deleted the node
 ## Decisions
 
 `src/job` is a policy without I/O. Fifty times a second it compares the last status with the archives, and says which tasks it wants: look, recover, stop, fall back, write, link, check, keep or remove.
-`Attempts` begins them, pauses after failures, and forgets the failures of whatever is no longer wanted. Ending is the same round, with stops added. `cli/job` does each task on a thread that may be abandoned.
+`Attempts` begins them, pauses after failures, and forgets the failures of whatever is no longer wanted. Ending is the same round, with stops added. `src/batch` does each task on a thread that may be abandoned.
 
 | Question | Chosen | Lost |
 | --- | --- | --- |
