@@ -9,3 +9,5 @@ A test of the fix had disks that showed room and refused all the same. Each new 
 
 **Test.** `FarApartFaults.OfFullDisks...`, and [the case](../../tests/cases/cluster/failed_save_ends_all_checkpoints.py).
 **Cost.** After a failure on disks that showed room, there is still no checkpoint until the next fault.
+
+The rest and its timer have since gone: [a checkpoint that fails is dropped](../dropped-checkpoints.md).

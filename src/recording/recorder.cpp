@@ -1,14 +1,16 @@
 #include "recording/recorder.hpp"
 
+#include "checkpoint/droppable_save.hpp"
+
 namespace halo {
 
 /// The save of a state, together with that of the segment which ends there.
 class Recorder::JointSave final : public CheckpointStore::Saving {
  public:
-  JointSave(Recorder& recorder, SaveOrder order, Done done)
-      : step(order.id.step), recorder_(recorder), done_(std::move(done)) {
+  JointSave(Recorder& recorder, SaveOrder order, bool may_drop, Done done)
+      : step(order.id.step), recorder_(recorder), may_drop_(may_drop), done_(std::move(done)) {
     recorder_.save_ = this;
-    state_ = recorder.store_.begin_save(std::move(order), [this](SaveResult result) {
+    state_ = recorder.begin_state(std::move(order), may_drop, [this](SaveResult result) {
       result_ = std::move(result);
       end_if_done();
     });
@@ -42,15 +44,21 @@ class Recorder::JointSave final : public CheckpointStore::Saving {
   /// `done_` may destroy this.
   void end_if_done() {
     if (!result_) return;
-    if (!result_->failure.empty()) return std::exchange(done_, {})(*std::exchange(result_, {}), std::nullopt);
+    if (!result_->failure.empty() && !may_drop_)
+      return std::exchange(done_, {})(*std::exchange(result_, {}), std::nullopt);
     if (!segment_ || !segment_->result) return;
     SaveResult result = *std::exchange(result_, {});
-    result.failure = segment_->result->failure;
+    if (const std::string failure = segment_->result->failure; !failure.empty()) {
+      // The rows are gone, so an epoch that went on would leave a gap in the recording.
+      if (may_drop_) return std::exchange(recorder_.failed_, {})(failure);
+      result.failure = failure;
+    }
     std::exchange(done_, {})(result, RecordedPart{std::move(segment_->result->part),
                                                   segment_->bytes <= recorder_.most_held_bytes_});
   }
 
   Recorder& recorder_;
+  const bool may_drop_;
   Done done_;
   std::unique_ptr<CheckpointStore::Saving> state_;
   std::optional<SaveResult> result_;
@@ -80,19 +88,26 @@ void Recorder::add(uint64_t step, RecordedRows rows, std::function<void()> taken
   save_ != nullptr && save_->step == step ? end_segment() : release();
 }
 
-std::unique_ptr<CheckpointStore::Saving> Recorder::begin_save(SaveOrder order, bool repeats, Done done) {
+std::unique_ptr<CheckpointStore::Saving> Recorder::begin_save(SaveOrder order, bool repeats, bool may_drop,
+                                                              Done done) {
   if (!plan_ || order.id.step < order_.id.step) {
-    return store_.begin_save(
-        std::move(order), [done = std::move(done)](const SaveResult& result) { done(result, std::nullopt); });
+    return begin_state(std::move(order), may_drop,
+                       [done = std::move(done)](const SaveResult& result) { done(result, std::nullopt); });
   }
   if (!repeats) held_.clear();
   order_.replicas = order.replicas;
   order_.redundancy = order.redundancy;
   order_.seconds = order.seconds;
   order_.beside = order.beside;
-  auto save = std::make_unique<JointSave>(*this, std::move(order), std::move(done));
+  auto save = std::make_unique<JointSave>(*this, std::move(order), may_drop, std::move(done));
   if (added_step_ == save->step) end_segment();
   return save;
+}
+
+std::unique_ptr<CheckpointStore::Saving> Recorder::begin_state(SaveOrder order, bool may_drop,
+                                                               CheckpointStore::Done<SaveResult> done) {
+  if (may_drop) return std::make_unique<DroppableSave>(store_, std::move(order), std::move(done));
+  return store_.begin_save(std::move(order), std::move(done));
 }
 
 /// A part that ends before a save has taken it has failed.

@@ -40,7 +40,10 @@ class Recorder {
 
   /// As CheckpointStore::begin_save. Call it before the rows of any later step are added. The result must not
   /// outlive this. If the segment `repeats` the last, this node has held its part of that, or has had none.
-  std::unique_ptr<CheckpointStore::Saving> begin_save(SaveOrder order, bool repeats, Done done);
+  /// If the state `may_drop`, its failure spares the segment, and holds nothing up: see DroppableSave. A
+  /// failure of the segment is then told to `failed`.
+  std::unique_ptr<CheckpointStore::Saving> begin_save(SaveOrder order, bool repeats, bool may_drop,
+                                                      Done done);
 
   /// Whether steps are waiting for the disk.
   bool is_busy() const { return !waiting_.empty(); }
@@ -55,6 +58,8 @@ class Recorder {
     std::function<void()> ended;
   };
 
+  std::unique_ptr<CheckpointStore::Saving> begin_state(SaveOrder order, bool may_drop,
+                                                       CheckpointStore::Done<SaveResult> done);
   Part& open_part();
   void store(std::vector<CompressedChunk> chunks);
   void end_segment();

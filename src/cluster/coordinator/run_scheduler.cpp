@@ -146,7 +146,7 @@ void RunScheduler::supervise() {
     return fault("the manifest was not stored: " + lister_->failure());
   if (std::optional<StoredState> state = lister_ ? lister_->advance(context_.registry) : std::nullopt) {
     lister_.reset();
-    job_->take(*epoch_, std::move(*state));
+    state->failure.empty() ? job_->take(*epoch_, std::move(*state)) : drop(*state);
   }
   if (!goes_on()) return;
   if (epoch_->fault()) return fault(context_.services.name, wire::FaultReport(*epoch_->fault()));
@@ -155,6 +155,13 @@ void RunScheduler::supervise() {
   if (goes_on() &&
       stall_watch_.is_stalled(*epoch_, context_.membership, context_.services.loop.now(), held_up))
     fault(context_.services.name, unexplained_fault("all nodes were waiting"));
+}
+
+void RunScheduler::drop(const StoredState& checkpoint) {
+  context_.services.log("step {} was not saved: {}; the run goes on without that checkpoint",
+                        checkpoint.manifest.id.step, checkpoint.failure);
+  context_.collector.drop(checkpoint.manifest.id);
+  epoch_->release(context_.membership);
 }
 
 void RunScheduler::receive(const wire::Report& report) {

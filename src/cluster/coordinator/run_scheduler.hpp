@@ -48,6 +48,7 @@ class RunScheduler final : EpochControl {
   void pass_unknown_epochs();
   void launch(EpochJob& job);
   void supervise();
+  void drop(const StoredState& checkpoint);
   void watch_members();
   void watch_speeds();
   void test_links_if_calls_failed();

@@ -100,7 +100,7 @@ class Participant {
   Redundancy redundancy_;  ///< of the latest save, as are the next three
   ReplicasPtr replicas_;
   bool saves_globals_ = false;
-  bool repeats_segment_ = false;
+  bool repeats_segment_ = false, may_drop_save_ = false;
   std::optional<std::vector<std::string>> places_;  ///< of the next save, if the plan names them
   std::vector<uint32_t> last_resorts_;              ///< places among those replicas
   Address coordinator_;

@@ -48,12 +48,13 @@ CheckpointStore::Saving& Participant::saving(uint64_t step) {
     order.replicas = replicas;
   }
   saving_ = recorder_->begin_save(
-      std::move(order), repeats_segment_, [this, step](const SaveResult& result, const auto& recorded) {
-        if (!result.failure.empty())
+      std::move(order), repeats_segment_, may_drop_save_,
+      [this, step](const SaveResult& result, const auto& recorded) {
+        if (!result.failure.empty() && !may_drop_save_)
           return give_up(wire::FaultReport::NOT_SAVED,
                          fmt::format("step {} was not saved: {}", step, result.failure));
         changed_();  // The coordinator will ask whether the disks have room for the next.
-        report_sender_->add_save(result.part, saved_memory_bytes_, recorded);
+        report_sender_->add_save(result, saved_memory_bytes_, recorded);
         saving_.reset();
       });
   if (step <= hurry_step_) saving_->hurry();

@@ -1,6 +1,7 @@
 #include "cluster/node/report_sender.hpp"
 
 #include "cluster/costs.hpp"
+#include "cluster/metadata.hpp"
 #include "cluster/timing.hpp"
 #include "cluster/wire.hpp"
 
@@ -129,13 +130,14 @@ void ReportSender::add_begun_step(uint64_t step) {
   send();
 }
 
-void ReportSender::add_save(const Manifest& manifest, uint64_t memory_bytes,
+void ReportSender::add_save(const SaveResult& state, uint64_t memory_bytes,
                             const std::optional<RecordedPart>& recorded) {
   wire::Report::SavePart& part = *batch_.add_parts();
   if (recorded) part.set_recorded(string_of(recorded->manifest.serialise()));
   part.set_holds_recorded(recorded && recorded->is_held);
   part.set_node(place_.self);
-  part.set_manifest(string_of(manifest.serialise()));
+  part.set_manifest(string_of(state.part.serialise()));
+  part.set_failure(fit_for_metadata(state.failure));
   part.set_memory_bytes(memory_bytes);
   send();
 }

@@ -33,7 +33,7 @@ class ReportSender {
   void add_step(StepReport report);
   void add_begun_step(uint64_t step);
   void add_load_report(uint64_t step, ByteView summary);
-  void add_save(const Manifest& part, uint64_t memory_bytes,
+  void add_save(const SaveResult& state, uint64_t memory_bytes,
                 const std::optional<RecordedPart>& recorded = {});
   /// Takes a child's report. Throws Corrupt.
   void relay(const wire::Report& report);

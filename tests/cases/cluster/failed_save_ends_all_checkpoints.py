@@ -1,11 +1,10 @@
-"""The disks are full for a moment, and one checkpoint of a run with `--save-every` fails. The run recovers,
+"""The disks are full for a moment, and one checkpoint of a run with `--save-every` fails. The run goes on,
 and the disks have room for dozens of saves again, but it stores no further checkpoint, however long it steps.
 The next loss of a node costs all steps since that moment.
 
 Class: broken promise
 Promise: P99 (such a run "that has had a fault stores unannounced checkpoints, if there is room")
-Cause: `Epoch::follows_failed_save_` is fixed for the life of the epoch, and `Epoch::plan_steps` stores no
-  checkpoint while it is set, whatever `has_ample_room` says.
+Cause: an epoch that followed a failed save stored no checkpoint, whatever room the disks had.
 
 In the control the second fault is a restart of a node, and the disks are never full.
 """
@@ -30,11 +29,11 @@ def case(folder):
     until(lambda: logged("is stored, in case"), 130, "checkpoint")
     if CONTROL:
         c.kill(other % 3 + 1), c.start(other % 3 + 1)
+        until(lambda: len(watcher.of("recovery")) > 1, 130, "second recovery")
     else:
         [c.leave_room(n, -60) for n in c.nodes]
         until(lambda: logged("was not saved"), 130, "failed save")
         [(c.place(n) / "filler").unlink() for n in c.nodes]
-    until(lambda: len(watcher.of("recovery")) > 1, 130, "second recovery")
     stored, step = logged("is stored, in case"), watcher.last("progress")
     if until(lambda: logged("is stored, in case") > stored, 150):
         return "ok", "the run stores checkpoints again"

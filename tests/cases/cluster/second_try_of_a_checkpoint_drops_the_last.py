@@ -4,8 +4,8 @@ back to its last announced step, here its first, though no node was lost and no 
 
 Class: broken promise (a regression)
 Promise: P99 (such a run "goes back only to the last of them")
-Cause: `Epoch::forgets_failed_save` asks `has_ample_room`, which adds up the disks, so one is enough.
-  `RunJob::note_fault` counts the failure, and the stored checkpoint gives way as if to an announced step.
+Cause: the room of all disks was added up, so one was enough for another try. `RunJob::note_fault` counted
+  the failure, and the stored checkpoint gave way as if to an announced step.
 
 In the control the third disk is full too.
 """
@@ -34,7 +34,7 @@ def case(folder):
     until(lambda: logged(r"step (\d+) was not saved"), 130, "failed save")
 
     stored = logged(r"step (\d+) is stored, in case")[-1]
-    until(lambda: len(logged(r"ends: step (\d+) was not saved")) > 1, 130)
+    until(lambda: len(logged(r"step (\d+) was not saved")) > 1, 130)
     [(c.place(n) / "filler").unlink() for n in full]
     if until(lambda: logged(r"begins at step (\d+)")[-1] < stored, 15):
         return f"step {stored} was stored, and the run is back at step 0"

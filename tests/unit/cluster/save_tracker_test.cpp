@@ -49,6 +49,28 @@ TEST_F(TrackedSaves, AreRefusedIfAShardHasOneCopy) {
   EXPECT_EQ(saves->check_stored().value().text(), "step 100 was stored with too few copies");
 }
 
+TEST_F(TrackedSaves, OnlyACheckpointThatTheEpochCanDoWithoutIsDropped) {
+  begin();
+  EXPECT_TRUE(plan_save(10, SaveKind::checkpoint).may_drop_save());
+  reach_save();
+  wire::Report::SavePart failed = part_of(0);
+  failed.set_failure("no room");
+  saves->add_part(failed);
+  for (const NodeIndex node : {1, 2}) saves->add_part(part_of(node));
+  EXPECT_EQ(saves->take_stored(now).failure, "no room");
+  saves->release();
+  EXPECT_EQ(saves->stored_step(), 0);
+  EXPECT_EQ(saves->tried_step(), 10);
+
+  wire::Plan halt;
+  saves->plan(halt, 20, SaveKind::checkpoint, now, 0.01, /*is_last=*/true);
+  EXPECT_FALSE(halt.may_drop_save());
+  finish_save();
+  EXPECT_FALSE(plan_save(100).may_drop_save());
+  failed.set_manifest(part_of(0).manifest());
+  EXPECT_THROW(saves->add_part(failed), Corrupt);
+}
+
 TEST_F(TrackedSaves, KeepTheNodesThatTheyWerePlannedWith) {
   begin();
   plan_save(100);

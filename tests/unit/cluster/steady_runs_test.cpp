@@ -1,4 +1,5 @@
 // Long runs, which faults that are far apart may not set back, nor fail.
+#include "checkpoint/server/intake.hpp"
 #include "small_cluster.hpp"
 
 namespace halo {
@@ -23,42 +24,126 @@ uint64_t latest_stored_step(SmallCluster& cluster) {
   return step;
 }
 
-/// Until a checkpoint has failed. The run has had a fault before, or it would store none.
-void fill_disks_for_a_moment(SmallCluster& cluster, const Transcript& told) {
-  const size_t rollbacks = told.rollbacks.size();
+/// The run has had a fault, or it would store no checkpoints.
+const Transcript& begin_storing_checkpoints(SmallCluster& cluster) {
+  const Transcript& told = begin_long_run(cluster);
+  cluster.followers()[0]->restart();
+  cluster.world.run_for(1min);
+  return told;
+}
+
+/// Each of three disks fails to write the files of the saves that `fails` picks.
+void fail_saves(SmallCluster& cluster, const std::function<bool(const SaveId&)>& fails) {
   for (size_t node = 0; node < 3; ++node)
-    cluster.machine(node).drive().capacity_bytes = CheckpointSettings().reserve_bytes / 2;
-  cluster.await([&] { return told.ending || told.rollbacks.size() > rollbacks; });
-  for (size_t node = 0; node < 3; ++node)
-    cluster.machine(node).drive().capacity_bytes = sim::Drive().capacity_bytes;
+    cluster.machine(node).faults.disk_fails = [fails](const std::string& path) {
+      const std::optional<SaveId> save = id_in_name(final_path(path));
+      return save && fails(*save);
+    };
 }
 
 TEST(FarApartFaults, OfFullDisksEndNeitherTheRunNorItsCheckpoints) {
   SmallCluster cluster(3);
-  const Transcript& told = begin_long_run(cluster);
-  cluster.followers()[0]->restart();
-  cluster.world.run_for(1min);
+  const Transcript& told = begin_storing_checkpoints(cluster);
+  const size_t rollbacks = told.rollbacks.size();
   for (int time = 0; time < 2; ++time) {
-    fill_disks_for_a_moment(cluster, told);
+    for (size_t node = 0; node < 3; ++node)
+      cluster.machine(node).drive().capacity_bytes = CheckpointSettings().reserve_bytes / 2;
+    const uint64_t filled_at = told.progress;
+    cluster.world.run_for(2min);
+    ASSERT_LT(latest_stored_step(cluster), filled_at + 20);
+    for (size_t node = 0; node < 3; ++node)
+      cluster.machine(node).drive().capacity_bytes = sim::Drive().capacity_bytes;
     ASSERT_FALSE(told.ending) << told.ending->reason();
     const uint64_t reached = told.progress;
     cluster.world.run_for(6min);
     ASSERT_GT(latest_stored_step(cluster), reached);
   }
+  EXPECT_EQ(told.rollbacks.size(), rollbacks);
 }
 
-TEST(FarApartFaults, DisksThatShowRoomAndRefuseAreNotTriedWithFurtherCheckpoints) {
+TEST(FarApartFaults, DisksThatShowRoomAndRefuseCostNoStepAndGetCheckpointsAgain) {
+  SmallCluster cluster(3);
+  const Transcript& told = begin_storing_checkpoints(cluster);
+  const size_t rollbacks = told.rollbacks.size();
+  fail_saves(cluster, [](const SaveId&) { return true; });
+  cluster.world.run_for(8min);
+  EXPECT_EQ(told.rollbacks.size(), rollbacks);
+
+  fail_saves(cluster, [](const SaveId&) { return false; });
+  const uint64_t reached = told.progress;
+  cluster.world.run_for(2min);
+  cluster.followers()[0]->restart();
+  cluster.await([&] { return told.rollbacks.size() > rollbacks; });
+  cluster.world.run_for(10s);
+  EXPECT_GT(told.progress, reached) << "it has gone back only to a new checkpoint";
+}
+
+TEST(DroppedCheckpoints, LeaveNoFilesAndSpareTheLastThatWasStored) {
+  SmallCluster cluster(3);
+  const Transcript& told = begin_storing_checkpoints(cluster);
+  // Two disks fail, so the third gets shards that have no second copy.
+  fail_saves(cluster, [](const SaveId&) { return true; });
+  cluster.machine(0).faults.disk_fails = {};
+  cluster.world.run_for(30s);
+  const uint64_t reached = told.progress;
+  cluster.world.run_for(5min);
+  std::set<uint64_t> steps;
+  for (const Disk::Entry& file : cluster.machine(0).drive().list(std::string(checkpoint_store_folder)))
+    steps.insert(id_in_name(file.path).value().step);
+  steps.erase(0);  // the model
+  ASSERT_THAT(steps, testing::SizeIs(testing::AllOf(testing::Ge(1), testing::Le(2))));
+  EXPECT_LT(*steps.begin(), reached);
+}
+
+TEST(DroppedCheckpoints, DoNotKeepANewcomerOut) {
   SmallCluster cluster(3);
   const Transcript& told = begin_long_run(cluster);
+  fail_saves(cluster, [](const SaveId& save) { return save.step != 0; });
+  cluster.add_node();
+  cluster.world.run_for(3min);
+  EXPECT_GT(cluster.status().nodes(3).agents(), 0);
+  EXPECT_THAT(told.rollbacks, testing::IsEmpty());
+}
+
+/// With recorded rows, and with saves that outgrow their memory, so that steps wait for their chunks.
+TEST(DroppedCheckpoints, ChangeNoResult) {
+  SmallCluster cluster(3, {.save_memory_bytes = 1});
+  cluster.world.conditions().compute = {100ms, 300ms};
+  RunDefinition definition = gossips(300);
+  definition.set_save_every(300);
+  definition.mutable_recording()->mutable_lineage();
+  cluster.submit(definition);
+  const Transcript& told = cluster.watch();
+  cluster.await([&] { return told.progress > 10; });
   cluster.followers()[0]->restart();
-  cluster.world.run_for(1min);
-  const size_t rollbacks = told.rollbacks.size();
-  for (size_t node = 0; node < 3; ++node)
-    cluster.machine(node).faults.disk_fails = [](const std::string& path) {
-      return path.find(".piece") != std::string::npos;
+  std::set<uint64_t> failed;
+  fail_saves(cluster, [&](const SaveId& save) {
+    return !save.is_recording && save.step != 0 && save.step != 300 && (failed.insert(save.step), true);
+  });
+  cluster.expect_right_ending(told);
+  EXPECT_GE(failed.size(), 2);
+  EXPECT_EQ(told.rollbacks.size(), 1);
+}
+
+TEST(Checkpoints, ThatAreInTheWayOfAnAnnouncedStepOnDisksThatShowRoomAreGivenUp) {
+  SmallCluster cluster(3);
+  RunDefinition definition = gossips(400);
+  definition.set_save_every(400);
+  cluster.submit(definition);
+  const Transcript& told = cluster.watch();
+  cluster.await([&] { return told.progress > 10; });
+  cluster.followers()[0]->restart();
+  // The disks take one state, and no second.
+  fail_saves(cluster, [&](const SaveId& save) {
+    const auto is_other = [&](const Disk::Entry& file) {
+      const uint64_t step = id_in_name(file.path).value().step;
+      return step != 0 && step != save.step;
     };
-  cluster.world.run_for(8min);
-  EXPECT_EQ(told.rollbacks.size(), rollbacks + 1);
+    return std::ranges::any_of(cluster.machine(0).drive().list(std::string(checkpoint_store_folder)),
+                               is_other);
+  });
+  cluster.expect_right_ending(told);
+  EXPECT_GT(told.rollbacks.size(), 2);
 }
 
 TEST(FarApartFaults, WithCheckpointsBetweenThemAreNotTheCoordinators) {

@@ -199,14 +199,14 @@ std::optional<StoredState> Epoch::take_stored() {
 }
 
 void Epoch::release(const Membership& membership) {
-  saves_.look_at_disks(membership, memory_bytes_);
+  look_at_disks(membership);
   saves_.release();
   last_progress_ = services_.loop.now();
   extend();
 }
 
 void Epoch::has_room(const Membership& membership) {
-  saves_.look_at_disks(membership, memory_bytes_);
+  look_at_disks(membership);
   saves_.has_room();
   last_progress_ = services_.loop.now();
   extend();
@@ -232,7 +232,7 @@ bool Epoch::set_last_step(uint64_t step) {
 
 void Epoch::expect_newcomers(bool any) {
   any ? roster_.expect_newcomers(planner_.planned_step() + 1) : roster_.expect_no_newcomers();
-  balance_control_.freeze(any && !roster_.newcomers_await_save(saves_.stored_step()));
+  balance_control_.freeze(any && !roster_.newcomers_await_save(saves_.tried_step()));
 }
 
 bool Epoch::can_change_nodes() const {
@@ -242,7 +242,7 @@ bool Epoch::can_change_nodes() const {
 /// A newcomer is told only one layout, so no cut may be on its way.
 bool Epoch::can_add_nodes() const {
   return can_change_nodes() && roster_.expects_newcomers() &&
-         !roster_.newcomers_await_save(saves_.stored_step()) &&
+         !roster_.newcomers_await_save(saves_.tried_step()) &&
          balance_control_.last_step() <= planner_.planned_step();
 }
 
@@ -270,7 +270,7 @@ std::vector<std::string> Epoch::vacated_nodes() const {
 
 bool Epoch::has_rows_of(const std::vector<std::string>& vacated) {
   if (saves_.records_from()) roster_.note_vacated(vacated, *reached_step());
-  return !roster_.vacated_await_save(saves_.stored_step());
+  return !roster_.vacated_await_save(saves_.tried_step());
 }
 
 void Epoch::change_nodes(Team team) {

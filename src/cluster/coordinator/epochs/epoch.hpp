@@ -55,9 +55,7 @@ class Epoch {
   void release(const Membership& membership);
   /// For these two, see SaveTracker.
   void has_room(const Membership& membership);
-  bool forgets_failed_save(const Membership& membership) {
-    return saves_.forgets_failed_save(membership, memory_bytes_);
-  }
+  void look_at_disks(const Membership& membership) { saves_.look_at_disks(membership, memory_bytes_); }
 
   /// While a save is wanted, the next step that is planned is saved.
   void want_save(bool wanted) { planner_.want_save(wanted); }

@@ -25,6 +25,7 @@ struct StoredState {
   Pages pages;                             ///< of the steps since the last saved step
   bool ends_run = false;                   ///< the model has chosen it as the last
   bool is_unannounced_checkpoint = false;  ///< it is not to be announced, so the next has its pages too
+  std::string failure;  ///< of such a checkpoint, if it is dropped. Only its segment is then stored
 };
 
 /// The members, and which of them are to step.
@@ -101,11 +102,11 @@ struct Launch {
   bool only_maps = false, maps_next_state = false;  ///< these and the next two: see shortages.hpp
   std::shared_ptr<const Layout> next_layout;        ///< of the second state, or null
   std::optional<uint64_t> pause_step;
-  bool awaits_room = false;  ///< see SaveTracker::awaits_room
-  bool follows_failed_save = false;
-  double share_of_forecast = 1;          ///< see SaveSchedule
-  std::string lack;                      ///< why the state does not fit, if it does not
-  std::optional<uint64_t> records_from;  ///< see wire::Begin
+  bool awaits_room = false;                                ///< see SaveTracker::awaits_room
+  bool places_by_room = false, stores_checkpoints = true;  ///< see SaveTracker
+  double share_of_forecast = 1;                            ///< see SaveSchedule
+  std::string lack;                                        ///< why the state does not fit, if it does not
+  std::optional<uint64_t> records_from;                    ///< see wire::Begin
 };
 
 Launch prepare_launch(const Model& model, const RunMetadata& run, const WorkerSet& worker_set, Source source,

@@ -14,12 +14,14 @@ SaveTracker::SaveTracker(const RunMetadata& run, uint64_t epoch, const Launch& l
       schedule_(run.definition(), launch.opening.announced_step,
                 FaultRate::of(run, launch.opening.pages.costs), launch.share_of_forecast),
       stored_step_(launch.opening.step),
+      tried_step_(stored_step_),
       torn_off_step_(std::max(launch.opening.step, launch.opening.announced_step) -
                      launch.opening.pages.told.ledger_size()),
       replicas_(launch.replicas),
       last_shards_(launch.last_saved),
       awaits_room_(launch.awaits_room),
-      follows_failed_save_(launch.follows_failed_save),
+      places_by_room_(launch.places_by_room),
+      stores_checkpoints_(launch.stores_checkpoints),
       records_from_(launch.records_from) {
   if (launch.source) cost_.set_restored_bytes(launch.source->bytes());
 }
@@ -55,7 +57,7 @@ void SaveTracker::look_at_disks(const Membership& membership, double memory_byte
   // after a failure the plan names the places. With more room the save before the last is kept, and it
   // matters more that the two share no pair.
   places_.clear();
-  if (!follows_failed_save_ || has_ample_room()) return;
+  if (!places_by_room_ || has_ample_room()) return;
   // The forecast may be far off, so the disks are loaded in proportion to their room.
   const Topology& topology = *roster_.topology();
   const double copy_bytes = static_cast<double>(std::min(disk_room_bytes(), 2 * bytes())) / topology.copies();
@@ -70,34 +72,29 @@ void SaveTracker::look_at_disks(const Membership& membership, double memory_byte
                           {topology.copies(), shares_machines_});
 }
 
-bool SaveTracker::forgets_failed_save(const Membership& membership, double memory_bytes) {
-  if (!follows_failed_save_ || !names_interval_ || awaits_room_ || save_) return false;
-  look_at_disks(membership, memory_bytes);
-  follows_failed_save_ = !has_ample_room();
-  return !follows_failed_save_;
-}
-
 uint64_t SaveTracker::next_named_after(uint64_t step) const {
   // The ledger's rows between two announced steps go into one blob, which a long interval would outgrow.
   const uint64_t full_step = std::max(step + 1, torn_off_step_ + most_steps_between_);
   return std::min(schedule_.next_after(step), full_step);
 }
 
-/// A checkpoint that fails ends the epoch, and so costs the very steps that it was to keep.
+/// On nearly full disks a checkpoint would take the room of the next announced step.
 bool SaveTracker::affords_unnamed() const {
-  return !names_interval_ || (!follows_failed_save_ && has_ample_room());
+  return !names_interval_ || (stores_checkpoints_ && has_ample_room());
 }
 
 SaveKind SaveTracker::wanted(Duration time, double seconds_left) const {
-  if (roster_.newcomers_await_save(stored_step_)) return unnamed_kind();
+  if (roster_.newcomers_await_save(tried_step_)) return unnamed_kind();
   if (schedule_.is_due(time, seconds_left) && affords_unnamed()) return unnamed_kind();
-  return roster_.vacated_await_save(stored_step_) ? SaveKind::checkpoint : SaveKind::none;
+  return roster_.vacated_await_save(tried_step_) ? SaveKind::checkpoint : SaveKind::none;
 }
 
-void SaveTracker::plan(wire::Plan& plan, uint64_t step, SaveKind kind, Duration time, double step_seconds) {
+void SaveTracker::plan(wire::Plan& plan, uint64_t step, SaveKind kind, Duration time, double step_seconds,
+                       bool is_last) {
   const std::vector<uint32_t> draining_nodes = roster_.places_without_copies();
   save_ = Save{.step = step,
                .kind = kind,
+               .may_drop = kind == SaveKind::checkpoint && !is_last,
                .topology = roster_.topology(),
                .replicas = with_draining_nodes(replicas_, draining_nodes),
                .globals_node = roster_.first_staying(),
@@ -112,6 +109,7 @@ void SaveTracker::plan(wire::Plan& plan, uint64_t step, SaveKind kind, Duration 
   cost_.begin();
 
   plan.add_snapshots(step);
+  plan.set_may_drop_save(save_->may_drop);
   plan.mutable_places()->Assign(places_.begin(), places_.end());
   for (const uint32_t place : last_resorts_in(*replicas_)) plan.add_last_resorts(place);
   wire::encode(pairs_in(last_shards_, *replicas_), *plan.mutable_used_pairs());
@@ -147,7 +145,7 @@ void SaveTracker::reach(Duration now, Ledger& ledger, const Layout& layout, bool
 bool SaveTracker::add_part(const wire::Report::SavePart& part) {
   const Manifest manifest = Manifest::parse(view_of(part.manifest()));
   if (!save_ || save_->missing_parts == 0 || !save_->topology->has(part.node()) ||
-      manifest.id != save_->state.manifest.id) {
+      manifest.id != save_->state.manifest.id || (!part.failure().empty() && !save_->may_drop)) {
     throw Corrupt("a node reported a save that was not planned");
   }
   if (std::optional<Manifest>& segment = save_->state.recorded) {
@@ -156,6 +154,7 @@ bool SaveTracker::add_part(const wire::Report::SavePart& part) {
     segment->merge(recorded);
     if (!part.holds_recorded()) repeatable_from_.reset();
   }
+  if (save_->failure.empty()) save_->failure = part.failure();
   save_->state.manifest.merge(manifest);
   save_->state.ownership.set_memory_bytes(static_cast<int>(save_->topology->place_of(part.node())),
                                           part.memory_bytes());
@@ -167,6 +166,7 @@ bool SaveTracker::is_stored() const {
 }
 
 std::optional<wire::FaultReport> SaveTracker::check_stored() {
+  if (!save_->failure.empty()) return std::nullopt;
   StoredState& state = save_->state;
   state.copies = count_copies(state.manifest.shards, *replicas());
   if (state.manifest.agents != state.agents) {
@@ -180,7 +180,15 @@ std::optional<wire::FaultReport> SaveTracker::check_stored() {
 StoredState SaveTracker::take_stored(Duration now) {
   save_->stage = Save::Stage::taken;
   StoredState& state = save_->state;
-  if (save_->kind == SaveKind::announced) last_shards_ = state.manifest.shards;
+  if (save_->kind == SaveKind::announced) {
+    last_shards_ = state.manifest.shards;
+    stores_checkpoints_ = true;
+  }
+  if (!save_->failure.empty()) {
+    state.failure = save_->failure;
+    state.manifest = {state.manifest.id};
+    places_by_room_ = true;
+  }
   schedule_.ended(now, cost_.end());
   CostSums& costs = state.pages.costs;
   costs.set_saves(costs.saves() + 1);
@@ -190,7 +198,9 @@ StoredState SaveTracker::take_stored(Duration now) {
 }
 
 void SaveTracker::release() {
-  if (save_) stored_step_ = save_->step;
+  if (!save_) return;
+  tried_step_ = save_->step;
+  if (save_->failure.empty()) stored_step_ = save_->step;
   save_.reset();
 }
 

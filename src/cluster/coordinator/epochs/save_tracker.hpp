@@ -7,6 +7,9 @@
 //   plan -> planned -- reach --> reached -- take_stored, once all parts are in --> taken -- release
 //
 // Parts come while it is planned or reached, since a node may have stored its own before another gets there.
+//
+// An unannounced checkpoint that the epoch can do without is *dropped* if it fails on any node. It passes
+// through the same stages, and the steps go on.
 #pragma once
 
 #include <optional>
@@ -32,12 +35,14 @@ class SaveTracker {
 
     uint64_t step = 0;
     SaveKind kind = SaveKind::announced;
+    bool may_drop = false;
     TopologyPtr topology;
     ReplicasPtr replicas;
     NodeIndex globals_node = 0;
     uint32_t missing_parts = 0;
     Stage stage = Stage::planned;
     Duration reached_at{};
+    std::string failure;  ///< the first that a node has reported
     StoredState state;
   };
 
@@ -54,6 +59,9 @@ class SaveTracker {
   uint64_t bytes() const;
   /// Of the last save that was released, or else the epoch's first.
   uint64_t stored_step() const { return stored_step_; }
+  /// The same, or a later one whose checkpoint was dropped. Nodes wait for no more than that to join or
+  /// leave, or a newcomer whose disk is needed could never come.
+  uint64_t tried_step() const { return tried_step_; }
   /// The first step of the next segment, if the run records.
   std::optional<uint64_t> records_from() const { return records_from_; }
   const SaveSchedule& schedule() const { return schedule_; }
@@ -64,9 +72,8 @@ class SaveTracker {
   void has_room() { awaits_room_ = false; }
   /// The next save avoids the members that have become last resorts. The state takes `memory_bytes`.
   void look_at_disks(const Membership& membership, double memory_bytes);
-  /// An epoch that follows a failed save stores no unannounced checkpoint. This ends that, if the disks have
-  /// ample room by now, and returns whether it has.
-  bool forgets_failed_save(const Membership& membership, double memory_bytes);
+  /// Whether it stores no checkpoint for now, since the disks lacked ample room at the last look.
+  bool lacks_room_for_checkpoints() const { return names_interval_ && !save_ && !has_ample_room(); }
 
   /// The first step after `step` that must be announced.
   uint64_t next_named_after(uint64_t step) const;
@@ -77,8 +84,10 @@ class SaveTracker {
   /// What the schedule and the roster want of a step that is reached at `time`, so long before the end.
   SaveKind wanted(Duration time, double seconds_left) const;
 
-  /// Adds the order to `plan`. The nodes come to that step at about `time`.
-  void plan(wire::Plan& plan, uint64_t step, SaveKind kind, Duration time, double step_seconds);
+  /// Adds the order to `plan`. The nodes come to that step at about `time`. A save that the epoch ends with
+  /// `is_last`.
+  void plan(wire::Plan& plan, uint64_t step, SaveKind kind, Duration time, double step_seconds,
+            bool is_last = false);
   /// Takes every step's sum in turn.
   void note(const wire::StepSum& sum, Duration now);
   /// All nodes have reached the save's step, in that layout. An announced step takes the ledger's rows away.
@@ -107,14 +116,15 @@ class SaveTracker {
   SaveSchedule schedule_;
 
   std::optional<Save> save_;
-  uint64_t stored_step_;
+  uint64_t stored_step_, tried_step_;
   uint64_t torn_off_step_;  ///< the ledger has rows only of later steps, once the planned save is made
 
   ReplicasPtr replicas_;            ///< those of the roster, with the latest news of their disks
   std::vector<uint32_t> places_;    ///< for the next save: see wire::Plan
   std::vector<Shard> last_shards_;  ///< of the last announced save
   bool awaits_room_;
-  bool follows_failed_save_;
+  bool places_by_room_;      ///< once a save has failed
+  bool stores_checkpoints_;  ///< false until a step is announced, if they may be in its way
 
   std::optional<uint64_t> records_from_;
   std::optional<uint64_t>

@@ -138,7 +138,7 @@ void StepPlanner::plan_steps(wire::Plan& plan, Duration now) {
       const bool is_announced = wanted == SaveKind::announced || step == next_named ||
                                 step == feedback_.end_step() || step == pause_step_;
       saves_.plan(plan, step, is_announced ? SaveKind::announced : SaveKind::checkpoint,
-                  time_of_planned_step(now), window_.step_seconds());
+                  time_of_planned_step(now), window_.step_seconds(), /*is_last=*/step == final_step_);
     }
     planned_step_ = step;
   }

@@ -68,7 +68,8 @@ Launcher::Verdict RunJob::consider_launch() {
   if (unannounced_checkpoint_ && unannounced_checkpoint_->manifest.id.step != verdict.launch->opening.step)
     set_unannounced_checkpoint(std::nullopt);
   if (save_failed_) making_way_until_ = services_.loop.now() + time_for_deletions;
-  verdict.launch->follows_failed_save = save_failed_;
+  verdict.launch->places_by_room = save_failed_;
+  verdict.launch->stores_checkpoints = stores_checkpoints_;
   verdict.launch->share_of_forecast = share_of_forecast_;
   verdict.launch->awaits_room = save_failed_ || !making_way_.empty() ||
                                 !disks_.runs_with_previous_saves(/*except_run=*/run.id()).empty();
@@ -280,7 +281,7 @@ void RunJob::commit_event(Epoch& epoch) {
     services_.log("step {} is saved", step);
     saved_at_ = services_.loop.now();
     owes_save_ = false;
-    forgotten_failures_ = 0;
+    stores_checkpoints_ = true;
     if (Epoch* running = this->epoch()) running->want_save(false);
     launcher_.note_progress(control_.nodes());
     set_unannounced_checkpoint(std::nullopt);
@@ -362,15 +363,19 @@ void RunJob::note_fault(const Epoch& epoch, const std::string& reporter, const w
   const Redundancy redundancy = epoch.saves().redundancy();
   const bool has_room =
       save_failed_ && disks_.takes(2 * epoch.saves().bytes() / redundancy.copies, redundancy);
-  // If the disks did not look full, no later look at them shows that the trouble is over.
-  if (save_failed_) save_failed_at_ = has_room ? Duration::max() : services_.loop.now();
   if (!unannounced_checkpoint_ ||
       unannounced_checkpoint_->manifest.id.step <= last_saved_step(run()).value_or(0))
     return;
   bool gives_way = false;
   if (report.kind() == wire::FaultReport::NOT_SAVED) {
-    // The next try has the room of the failed save, and of the previous ones.
+    // The next try has the room of the failed save, and of the previous ones. The stored checkpoint is not to
+    // give way to another, whose recorded rows have failed.
+    const SaveTracker::Save* save = epoch.saves().save();
+    if (save && save->may_drop) return;
     gives_way = ++failed_saves_ > (has_room ? most_failed_saves_despite_room : 1);
+    // Disks that show room may yet hold only one more state. The run would store a checkpoint again on its
+    // way back, fail at the same announced step, and go round for ever.
+    if (gives_way && has_room) stores_checkpoints_ = false;
   } else if (!epoch.reached_step() && report.kind() != wire::FaultReport::BROKEN_LINK &&
              lost_of(control_.nodes(), membership_).empty()) {
     gives_way = ++failed_restores_ > 1;
@@ -433,7 +438,7 @@ void RunJob::forget_run() {
   idle_since_.reset();
   share_of_forecast_ = 1;
   furthest_checkpoint_ = 0;
-  forgotten_failures_ = 0;
+  stores_checkpoints_ = true;
   delays_.Clear();
 }
 

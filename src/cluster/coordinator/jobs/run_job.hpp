@@ -104,8 +104,6 @@ class RunJob final : public EpochJob {
   bool members_changed_ = false;    ///< since the metadata counted them
   Duration next_look_at_drains_{};
   Duration next_look_at_room_{};
-  Duration save_failed_at_{};
-  int forgotten_failures_ = 0;  ///< of saves, since a step was announced
   Duration saved_at_{}, last_save_seen_{};
   bool owes_save_ = false;  ///< whatever its interval, since a machine that it needs is about to go
   std::optional<Announcer> announcer_;
@@ -114,6 +112,7 @@ class RunJob final : public EpochJob {
   std::set<SaveId> making_way_;  ///< previous saves that were given up, and may still be on the disks
   Duration making_way_until_{};
   int failed_restores_ = 0, failed_saves_ = 0;  ///< since the unannounced checkpoint was stored
+  bool stores_checkpoints_ = true;              ///< see note_fault
   uint64_t furthest_checkpoint_ = 0;            ///< the step of an unannounced one
   std::set<uint64_t> stop_orders_;
   std::optional<uint64_t> stop_step_;  ///< that an epoch had reached when the stop came

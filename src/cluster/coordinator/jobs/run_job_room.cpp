@@ -6,7 +6,6 @@ namespace halo {
 namespace {
 
 constexpr Duration room_period = 1s;
-constexpr Duration rest_after_failed_save = 30s;
 
 }  // namespace
 
@@ -24,14 +23,7 @@ bool RunJob::makes_room(Epoch& epoch) {
   const Duration now = services_.loop.now();
   if (now < next_look_at_room_ || !epoch.reached_step()) return false;
   next_look_at_room_ = now + (epoch.saves().awaits_room() ? tick_period / 2 : room_period);
-  // Disks may have less room than they say. The rest grows, so that failing checkpoints cannot keep the run
-  // from its next announced step.
-  const Duration rest = rest_after_failed_save * (1 << 2 * std::min(forgotten_failures_, 10));
-  if (std::ranges::any_of(membership_.sites(), &Site::is_over_quota)) save_failed_at_ = Duration::max();
-  if (now - save_failed_at_ >= rest && epoch.forgets_failed_save(membership_)) {
-    ++forgotten_failures_;
-    failed_saves_ = 0;  // The stored checkpoint is not to give way to another.
-  }
+  if (epoch.saves().lacks_room_for_checkpoints()) epoch.look_at_disks(membership_);
   const Redundancy redundancy = epoch.saves().redundancy();
   if (disks_.earlier_runs_are_in_the_way(epoch.saves().bytes() / redundancy.copies, redundancy)) {
     services_.log("earlier runs give up the save before their last, to make room");

@@ -27,6 +27,12 @@ void GarbageCollector::hold(std::optional<SaveId> save) {
   if (std::exchange(held_, save) != save) tidied_version_.reset();
 }
 
+void GarbageCollector::drop(const SaveId& save) {
+  passed_.insert(save);
+  dropped_ = save;
+  tidied_version_.reset();
+}
+
 void GarbageCollector::hold_for_replay(uint64_t run, std::optional<SaveId> save) {
   if (run != replayed_run_ || save != replayed_) tidied_version_.reset();
   replayed_run_ = run;
@@ -156,6 +162,9 @@ void GarbageCollector::keep_house() {
       for (const std::optional<SaveId>& held : {held_, replayed_}) {
         if (held && held->run == run.id() && held->epoch == metadata.epoch()) moment = *held;
       }
+      if (dropped_ && dropped_->run == run.id() && dropped_->epoch == metadata.epoch() &&
+          (moment.epoch != metadata.epoch() || moment.step < dropped_->step))
+        moment = *dropped_;
     }
     wire::Housekeeping::Keep& keep = *housekeeping.add_keep();
     *keep.mutable_versions() = run.versions();

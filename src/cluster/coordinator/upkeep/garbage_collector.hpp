@@ -34,6 +34,8 @@ class GarbageCollector {
   void broken(const Address& peer) { pins_.broken(peer); }
   /// Keeps a save that is not in the metadata, in place of the last such.
   void hold(std::optional<SaveId> save);
+  /// An unannounced checkpoint has failed, and no later save has begun. What is there of it may go.
+  void drop(const SaveId& save);
   /// The run's history is being recomputed, if `run` is not 0. Keeps that state of it, and all later ones.
   void hold_for_replay(uint64_t run, std::optional<SaveId> save);
 
@@ -71,9 +73,9 @@ class GarbageCollector {
   uint64_t readers_version_ = 0;
   std::map<SaveId, Address> held_on_;  ///< one member for each of those
   bool has_heard_members_ = false;
-  std::optional<SaveId> held_;
+  std::optional<SaveId> held_, dropped_;
   std::set<SaveId>
-      passed_;  ///< states and segments that later ones have replaced, beyond the last saved step
+      passed_;  ///< states and segments that have failed or been replaced, beyond the last saved step
   std::optional<SaveId> last_segment_;  ///< of the active run
   uint64_t replayed_run_ = 0;
   std::optional<SaveId> replayed_;
