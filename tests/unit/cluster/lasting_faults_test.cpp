@@ -11,7 +11,7 @@ using testing::Le;
 using testing::SizeIs;
 
 /// Begins a run whose saves are 40 steps and about 15 s apart, and waits for the first.
-const Transcript& begin_slow_run(SmallCluster& cluster, uint64_t steps) {
+Transcript& begin_slow_run(SmallCluster& cluster, uint64_t steps) {
   cluster.world.conditions().compute = {50ms, 150ms};
   RunDefinition definition = gossips(steps);
   definition.set_save_every(40);
@@ -159,7 +159,7 @@ bool another_coordinates(SmallCluster& cluster, const sim::Machine& first) {
 
 TEST(LastingFaults, OneThatComesBackOnAllNodesMakesTheRunWaitAndSayWhy) {
   SmallCluster cluster(4);
-  const Transcript& told = begin_slow_run(cluster, 80);
+  Transcript& told = begin_slow_run(cluster, 80);
   const sim::Machine& first_coordinator = cluster.coordinator();
   bool was_handed_on = false;  // It may come back.
   const auto is_waiting = [&] {
@@ -173,7 +173,9 @@ TEST(LastingFaults, OneThatComesBackOnAllNodesMakesTheRunWaitAndSayWhy) {
     ASSERT_LT(++damaged_epochs, 20);
     cluster.world.run_for(1s);
     for (size_t node = 0; node < 4; ++node) cluster.machine(node).faults = {};
-    cluster.await([&] { return is_waiting() || told.progress <= 45; });
+    // The next damage waits for fresh news of a step. No step up to 45 need be told: the damage may have hit
+    // an answer to the client, which then hears nothing for seconds, or only a checkpoint, which is dropped.
+    told.progress = 0;
   }
   EXPECT_TRUE(was_handed_on);
 
