@@ -19,6 +19,11 @@ class LocalCluster(contextlib.ExitStack):
         self.addresses = [f"{first + node}:7400" for node in range(size)]
         halo("cluster", "init", *self.addresses, "--out", folder / "cluster.toml")
 
+    def add_address(self) -> int:
+        """For a node that the cluster's file does not list. Returns its number."""
+        self.addresses.append(f"{IPv4Address(self.addresses[-1].split(':')[0]) + 1}:7400")
+        return len(self.addresses) - 1
+
     def start(self, node: int, *more_options: str) -> None:
         name = f"n{node}"
         options = [f"--data={self.folder / name}", f"--address={self.addresses[node]}", "--threads=1"]
