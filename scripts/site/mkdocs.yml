@@ -54,6 +54,7 @@ nav:
       - docs/saves.md
       - docs/faults.md
       - docs/draining.md
+      - docs/spot-machines.md
       - docs/upgrading.md
       - SECURITY.md
   - Reference:

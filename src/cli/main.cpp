@@ -69,6 +69,7 @@ int run_command(int count, char** arguments) {
   add_check_command(app);
   add_node_command(app);
   add_client_commands(app);
+  add_reclaim_command(app);
   add_status_command(app);
   add_serve_command(app);
   add_cluster_commands(app);

@@ -19,6 +19,7 @@ void add_check_command(CLI::App& app);
 void add_model_commands(CLI::App& app);
 void add_node_command(CLI::App& app);
 void add_client_commands(CLI::App& app);
+void add_reclaim_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_export_command(CLI::App& app);
 void add_verify_command(CLI::App& app);
