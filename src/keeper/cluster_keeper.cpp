@@ -24,7 +24,8 @@ class ClusterKeeper final : public Keeper {
       : file_(file),
         disk_(loop, options.pinned_folder, {.reserved_file = keeping::saved_path}),
         etcd_(loop, network.address(), file, options),
-        protocol_(make_agreed_keeper(loop, network, disk_, etcd_, file, fresh_seed(), options.machine)) {}
+        protocol_(make_agreed_keeper(loop, network, disk_, etcd_, file, fresh_seed(), options.machine,
+                                     options.rack)) {}
 
   void know_folder(uint64_t key) override { protocol_->know_folder(key); }
   void know_drained_folders(const std::vector<uint64_t>& keys) override {

@@ -21,6 +21,7 @@ struct KeeperOptions {
   std::string machine;                ///< as in NodeOptions
   /// The name by which this process writes there, which leads to the same folder for as long as it lives.
   std::filesystem::path pinned_folder = data_folder;
+  std::string rack;  ///< as in NodeOptions
 };
 
 /// For every node of a cluster. The node's address is `network`'s. etcd is found by $HALO_ETCD, then

@@ -94,11 +94,11 @@ class SimulatedEtcd::Host final : public Etcd {
   Duration ready_at_{};
 };
 
-Keeper& SimulatedEtcd::make_keeper(sim::Process& process, const ClusterFile& file,
-                                   const std::string& machine) {
+Keeper& SimulatedEtcd::make_keeper(sim::Process& process, const ClusterFile& file, const std::string& machine,
+                                   const std::string& rack) {
   Host& host = process.emplace<Host>(*this, process);
   return *process.emplace<std::unique_ptr<Keeper>>(make_agreed_keeper(
-      process.loop(), process.network(), process.disk(), host, file, world_.random().bits(), machine));
+      process.loop(), process.network(), process.disk(), host, file, world_.random().bits(), machine, rack));
 }
 
 SimulatedEtcd::Cluster& SimulatedEtcd::cluster_for(const Member& member, uint64_t token) {

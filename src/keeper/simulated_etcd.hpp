@@ -21,7 +21,8 @@ class SimulatedEtcd {
   explicit SimulatedEtcd(sim::SimWorld& world) : world_(world) {}
 
   /// The real protocol on this etcd. It lives as long as `process`.
-  Keeper& make_keeper(sim::Process& process, const ClusterFile& file, const std::string& machine = {});
+  Keeper& make_keeper(sim::Process& process, const ClusterFile& file, const std::string& machine = {},
+                      const std::string& rack = {});
 
   /// A fault: ends the machine's member, if it has one, and nothing else there.
   void kill_member(const sim::Machine& machine);

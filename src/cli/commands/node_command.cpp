@@ -228,7 +228,8 @@ void require_utf8_names(const NodeCommandOptions& options) {
   const std::unique_ptr<Keeper> keeper =
       options.solo ? make_solo_keeper(loop, disk)
                    : make_cluster_keeper(loop, network, cluster,
-                                         {folder, options.etcd, host, node_options.machine, lock.pinned()});
+                                         {folder, options.etcd, host, node_options.machine, lock.pinned(),
+                                          node_options.rack});
   Node node(loop, network, disk, *keeper, std::move(node_options));
   watchdog.start([&](const Death& death) { loop.post([&node, death] { node.note_crash(death); }); });
   const std::jthread lookout = leave_when_displaced(lock, watchdog, ends_with_folder);
@@ -276,7 +277,7 @@ void add_node_command(CLI::App& app) {
   NodeOptions& node = options.node;
   command.add_option("--name", node.name, "Unique in the cluster (default: the address)");
   command.add_option("--machine", node.machine, "Copies go to different machines (default: the host's name)");
-  command.add_option("--rack", node.rack, "Copies go to different racks, where nodes name one");
+  command.add_option("--rack", node.rack, "Copies and voters go to different racks, where nodes name one");
   add_number(command, "--threads", node.threads, "Default: one for each core", 1, most_threads);
   add_bytes(command, "--memory-limit", node.memory_limit_bytes,
             "Such as 3GiB (default: 90% of the machine's)");

@@ -18,8 +18,8 @@ namespace {
 class AgreedKeeper final : public Keeper {
  public:
   AgreedKeeper(Loop& loop, Network& network, Disk& disk, Etcd& etcd, ClusterFile file, uint64_t seed,
-               const std::string& machine)
-      : context_(loop, network, disk, etcd, std::move(file), seed, machine),
+               const std::string& machine, const std::string& rack)
+      : context_(loop, network, disk, etcd, std::move(file), seed, machine, rack),
         voter_(context_),
         runner_(context_, [this] { report_to_leader(); }),
         audience_(context_) {}
@@ -319,6 +319,7 @@ class AgreedKeeper final : public Keeper {
     *status.mutable_accepted() = voter_.register_state().version();
     *status.mutable_synced() = voter_.synced();
     status.set_machine(context_.voter_id.machine());
+    status.set_rack(context_.voter_id.rack());
     status.set_leaving(context_.leaving);
     status.set_folder_key(folder_key_);
     status.set_blank(voter_.blank());
@@ -388,6 +389,7 @@ class AgreedKeeper final : public Keeper {
 
 std::unique_ptr<halo::Keeper> halo::make_agreed_keeper(Loop& loop, Network& network, Disk& disk,
                                                        keeping::Etcd& etcd, ClusterFile file, uint64_t seed,
-                                                       const std::string& machine) {
-  return std::make_unique<keeping::AgreedKeeper>(loop, network, disk, etcd, std::move(file), seed, machine);
+                                                       const std::string& machine, const std::string& rack) {
+  return std::make_unique<keeping::AgreedKeeper>(loop, network, disk, etcd, std::move(file), seed, machine,
+                                                 rack);
 }

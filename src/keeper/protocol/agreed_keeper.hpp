@@ -29,8 +29,9 @@
 namespace halo {
 
 /// `seed` must differ at every start of every node. Nodes with the same `machine` can be lost together; if it
-/// is empty, the node is a machine of its own.
+/// is empty, the node is a machine of its own. The same goes for `rack`.
 std::unique_ptr<Keeper> make_agreed_keeper(Loop& loop, Network& network, Disk& disk, keeping::Etcd& etcd,
-                                           ClusterFile file, uint64_t seed, const std::string& machine = {});
+                                           ClusterFile file, uint64_t seed, const std::string& machine = {},
+                                           const std::string& rack = {});
 
 }  // namespace halo

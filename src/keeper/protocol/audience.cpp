@@ -39,12 +39,16 @@ void Audience::publish(View view, const StoredCommittedValue& carried) {
 void Audience::asked(const Address& from, const Ask& ask, const StoredCommittedValue& carried) {
   followers_[from] = {ask.generation(), context_.loop.now()};
   std::erase_if(latest_, [&](const VoterId& voter_id) { return voter_id.address() == from; });
-  if (!ask.leaving()) latest_.push_back(make_voter_id(from, 0, ask.machine()));
+  if (!ask.leaving()) latest_.push_back(make_voter_id(from, 0, ask.machine(), ask.rack()));
   if (latest_.size() > max_voters) {
-    // The many nodes of one machine must not crowd out the only node of another.
-    const auto surplus = std::ranges::find_if(latest_, [&](const VoterId& voter_id) {
-      return std::ranges::count(latest_, voter_id.machine(), &VoterId::machine) > 1;
-    });
+    // The many nodes of one machine, or of one rack, must not crowd out the only node of another.
+    const auto first_sharing = [&](const std::string& (VoterId::*place)() const) {
+      return std::ranges::find_if(latest_, [&](const VoterId& voter_id) {
+        return std::ranges::count(latest_, (voter_id.*place)(), place) > 1;
+      });
+    };
+    auto surplus = first_sharing(&VoterId::machine);
+    if (surplus == latest_.end()) surplus = first_sharing(&VoterId::rack);
     latest_.erase(surplus == latest_.end() ? latest_.begin() : surplus);
   }
   tell(from, ask.generation(), carried);

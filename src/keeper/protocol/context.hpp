@@ -31,14 +31,15 @@ constexpr size_t max_voters = 5;
 class Context {
  public:
   Context(Loop& loop, Network& network, Disk& disk, Etcd& etcd, ClusterFile file, uint64_t seed,
-          const std::string& machine)
+          const std::string& machine, const std::string& rack)
       : loop(loop),
         network(network),
         disk(disk),
         etcd(etcd),
         file(std::move(file)),
         random_(seed),
-        voter_id(make_voter_id(network.address(), draw(), machine.empty() ? network.address() : machine)) {}
+        voter_id(
+            make_voter_id(network.address(), draw(), machine.empty() ? network.address() : machine, rack)) {}
 
   /// A random number that is not zero.
   uint64_t draw() { return random_() | 1; }

@@ -71,6 +71,7 @@ void Follower::ask() {
   Ask ask;
   ask.set_generation(generation_);
   ask.set_machine(context_.voter_id.machine());
+  ask.set_rack(context_.voter_id.rack());
   ask.set_leaving(context_.leaving);
   ask.set_former_address(context_.former_address);
   context_.send(contact_, &Envelope::mutable_ask, std::move(ask));

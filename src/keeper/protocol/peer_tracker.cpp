@@ -10,21 +10,31 @@ constexpr size_t max_live_peers = max_voters + 2;
 
 }  // namespace
 
-void PeerTracker::add(const Address& address, const std::string& machine) {
-  peers_.try_emplace(address, Peer{.machine = machine, .heard_at = context_.loop.now()});
+void PeerTracker::add(const VoterId& node) {
+  peers_.try_emplace(node.address(),
+                     Peer{.machine = node.machine(), .rack = node.rack(), .heard_at = context_.loop.now()});
 }
 
-/// A spare is wanted on each further machine. While there is only one machine, spares share it.
-bool PeerTracker::wants_spare_on(const std::string& machine) const {
+/// A spare is wanted on each further machine. While there is only one machine, spares share it. Beyond the
+/// limit one is wanted only if it would get a seat for its rack, or the first machines to come, all in one
+/// rack, would keep every other rack from a seat.
+bool PeerTracker::wants_spare(const VoterId& node) const {
   size_t usable = 0;
-  std::set<std::string> machines;
+  std::set<std::string_view> machines;
+  std::multiset<std::string_view> racks;  // one for each machine that names one
   for (const auto& [address, peer] : peers_) {
     if (down(address) || leaving(address)) continue;
     ++usable;
-    machines.insert(peer.machine.empty() ? address : peer.machine);
+    if (machines.insert(peer.machine.empty() ? address : peer.machine).second && !peer.rack.empty())
+      racks.insert(peer.rack);
   }
-  if (!machines.contains(machine)) return machines.size() < max_live_peers;
-  return machines.size() == 1 && usable < max_live_peers;
+  if (machines.contains(node.machine())) return machines.size() == 1 && usable < max_live_peers;
+  // The node would come after the machines of its rack, and after one more than those of each other rack.
+  const size_t in_own_rack = racks.count(node.rack());
+  size_t ahead = machines.size() - racks.size();
+  for (auto rack = racks.begin(); rack != racks.end(); rack = racks.upper_bound(*rack))
+    ahead += std::min(racks.count(*rack), in_own_rack + 1);
+  return machines.size() < max_live_peers || ahead < max_voters;
 }
 
 void PeerTracker::update(const RegisterState& register_state) {
@@ -32,7 +42,7 @@ void PeerTracker::update(const RegisterState& register_state) {
   needed.insert(context_.address());
   for (const auto& keeper : context_.file.keepers) needed.insert(keeper.address);
   for (const Member& member : register_state.members()) needed.insert(member.voter_id().address());
-  for (const Address& address : needed) add(address, "");
+  for (const Address& address : needed) add(make_voter_id(address, 0));
   for (const Address& address : addresses()) {
     if (!needed.contains(address) && down(address)) peers_.erase(address);
   }
@@ -46,11 +56,12 @@ bool PeerTracker::heard(const Address& from, const Status& status, const Version
   const bool is_still_blank = status.blank() && !is_news;
   sender = {.status = status,
             .machine = status.machine(),
+            .rack = status.rack(),
             .heard_at = context_.loop.now(),
             .blank_since = is_still_blank ? sender.blank_since : present,
             .vouched = is_still_blank && sender.vouched};
   for (const VoterId& follower : status.followers()) {
-    if (wants_spare_on(follower.machine())) add(follower.address(), follower.machine());
+    if (wants_spare(follower)) add(follower);
   }
   return is_news;
 }
@@ -126,7 +137,7 @@ std::vector<VoterId> PeerTracker::fit(const Ballot& ballot) const {
   for (const auto& [address, peer] : peers_) {
     const bool answers = peer.breaks == 0 && context_.since(peer.heard_at) <= leader_silence;
     if (answers && !peer.status.disk_failed() && peer.status.synced().ballot() == ballot) {
-      voter_ids.push_back(make_voter_id(address, peer.status.incarnation(), peer.machine));
+      voter_ids.push_back(make_voter_id(address, peer.status.incarnation(), peer.machine, peer.rack));
     }
   }
   const auto place_in_file = [&](const VoterId& voter_id) {

@@ -56,15 +56,15 @@ class PeerTracker {
  private:
   struct Peer {
     Status status;
-    std::string machine;  ///< empty until the peer or a voter has told it
+    std::string machine, rack;  ///< empty until the peer or a voter has told them
     Duration heard_at{};
     int breaks = 0;       ///< failed connections since it was heard
     Version blank_since;  ///< while its disk is empty: the version at the time that became known
     bool vouched = false;
   };
 
-  void add(const Address& address, const std::string& machine);
-  bool wants_spare_on(const std::string& machine) const;
+  void add(const VoterId& node);
+  bool wants_spare(const VoterId& node) const;
 
   Context& context_;
   const std::set<uint64_t> cleared_empty_disks_;

@@ -26,11 +26,13 @@ bool operator==(const VoterId& a, const VoterId& b) {
   return a.address() == b.address() && a.incarnation() == b.incarnation();
 }
 
-VoterId make_voter_id(const Address& address, uint64_t incarnation, const std::string& machine) {
+VoterId make_voter_id(const Address& address, uint64_t incarnation, const std::string& machine,
+                      const std::string& rack) {
   VoterId voter_id;
   voter_id.set_address(address);
   voter_id.set_incarnation(incarnation);
   voter_id.set_machine(machine);
+  voter_id.set_rack(rack);
   return voter_id;
 }
 

@@ -22,7 +22,8 @@ inline bool operator==(const Ballot& a, const Ballot& b) { return std::is_eq(a <
 inline bool operator==(const Version& a, const Version& b) { return std::is_eq(a <=> b); }
 bool operator==(const VoterId& a, const VoterId& b);
 
-VoterId make_voter_id(const Address& address, uint64_t incarnation, const std::string& machine = {});
+VoterId make_voter_id(const Address& address, uint64_t incarnation, const std::string& machine = {},
+                      const std::string& rack = {});
 StoredCommittedValue to_stored(CommittedValue committed_value);
 CommittedValue from_stored(const StoredCommittedValue& stored);
 

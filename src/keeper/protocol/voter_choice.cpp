@@ -24,17 +24,34 @@ bool includes(const Choice& choice, const VoterId* voter_id) {
   return std::ranges::find(choice, voter_id->address(), &VoterId::address) != choice.end();
 }
 
-/// The first of `candidates` up to the limit: one from each machine, unless there is only one machine.
+/// The first of `candidates` from each machine, unless there is only one machine.
 Choice spread_over_machines(const Choice& candidates) {
   const bool may_share = machine_count(candidates) < 2;
   Choice chosen;
-  chosen.reserve(max_voters);
+  chosen.reserve(candidates.size());
   for (const VoterId* voter_id : candidates) {
     const bool shares = !voter_id->machine().empty() &&
                         std::ranges::count(chosen, voter_id->machine(), &VoterId::machine) > 0;
-    if (chosen.size() < max_voters && (may_share || !shares)) chosen.push_back(voter_id);
+    if (may_share || !shares) chosen.push_back(voter_id);
   }
   return chosen;
+}
+
+/// Leaves as many as there are seats. Each rack gets a seat before any gets a second, and so on. Among equals
+/// the earlier stays. A node that names no rack has one of its own.
+Choice spread_over_racks(Choice choice) {
+  const auto earlier_in_rack = [&](Choice::iterator node) {
+    const std::string& rack = (*node)->rack();
+    return rack.empty() ? 0 : std::ranges::count(choice.begin(), node, rack, &VoterId::rack);
+  };
+  while (choice.size() > max_voters) {
+    auto surplus = choice.begin();
+    for (auto node = choice.begin(); node != choice.end(); ++node) {
+      if (earlier_in_rack(node) >= earlier_in_rack(surplus)) surplus = node;
+    }
+    choice.erase(surplus);
+  }
+  return choice;
 }
 
 /// None if `choice` is the present voters.
@@ -73,7 +90,7 @@ std::optional<VoterIds> next_voters(const RegisterState& register_state, const P
 
   // A live voter can wait, so it stays while those who would remain are too few, or one of them is in
   // doubt.
-  const Choice chosen = spread_over_machines(candidates);
+  const Choice chosen = spread_over_racks(spread_over_machines(candidates));
   const auto is_chosen = [&](const VoterId* voter_id) { return includes(chosen, voter_id); };
   const auto is_sound = [&](const VoterId* voter_id) {
     return std::ranges::count(fit, *voter_id) > 0 && peers.prompt(voter_id->address());

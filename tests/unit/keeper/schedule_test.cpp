@@ -150,6 +150,15 @@ TEST(Schedules, TheSameHoldsWhenNodesShareMachines) {
   });
 }
 
+TEST(Schedules, AndWhenTheyShareRacks) {
+  run_schedules(50, [](SimulatedCluster& cluster) {
+    std::string racks(cluster.nodes.size(), 'a');
+    for (size_t node = 3; node < racks.size(); ++node)
+      racks[node] = "aabbcd"[cluster.world.random().below(6)];
+    cluster.share_racks(racks);
+  });
+}
+
 TEST(Schedules, ASeedReplaysExactly) {
   Schedule first(11);
   Schedule second(11);

@@ -24,9 +24,9 @@ class SimulatedCluster {
     std::string waiting;
     size_t persisted = 0;
     bool persists = true;
-    Keeper* keeper = nullptr;  ///< of its present process
-    KnownCluster known;        ///< what its next process finds beside the keys
-    std::string machine_name;  ///< of its next process
+    Keeper* keeper = nullptr;        ///< of its present process
+    KnownCluster known;              ///< what its next process finds beside the keys
+    std::string machine_name, rack;  ///< of its next process
   };
 
   SimulatedCluster(uint64_t seed, size_t node_count, size_t keepers = 3, size_t etcd_members = 3)
@@ -55,13 +55,8 @@ class SimulatedCluster {
   }
 
   /// Puts each node on the machine that its letter names. Call it before the world runs.
-  void share_machines(std::string_view letters) {
-    for (size_t node = 0; node < nodes.size(); ++node) {
-      nodes[node].machine_name = std::string(1, letters[node]);
-      nodes[node].machine->cut_power();
-      nodes[node].machine->start();
-    }
-  }
+  void share_machines(std::string_view letters) { place(letters, &Node::machine_name); }
+  void share_racks(std::string_view letters) { place(letters, &Node::rack); }
 
   /// As `halo drain`. True if the node is released within a minute.
   bool drain(size_t node) {
@@ -98,12 +93,20 @@ class SimulatedCluster {
     Keeper& keeper;
   };
 
+  void place(std::string_view letters, std::string Node::*name) {
+    for (size_t node = 0; node < nodes.size(); ++node) {
+      nodes[node].*name = std::string(1, letters[node]);
+      nodes[node].machine->cut_power();
+      nodes[node].machine->start();
+    }
+  }
+
   void run(Node& node, sim::Process& process) {
     node.generation = 0;
     node.waiting.clear();
     ClusterFile file = file_;
     file.known = node.known;
-    node.keeper = &etcd.make_keeper(process, file, node.machine_name);
+    node.keeper = &etcd.make_keeper(process, file, node.machine_name, node.rack);
     Life& life = process.emplace<Life>(Life{node, process, *node.keeper});
     life.keeper.start({[this, &node](uint64_t generation, Store&, const CommittedValue& carried) {
                          if (generation <= node.generation) violations.emplace_back("a generation went back");
