@@ -116,6 +116,8 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [restores.md](restores.md) | Fresh pages from the host were probably half of a restore's serial part; the rest is not settled | Current |
 | [memory-on-credit.md](memory-on-credit.md) | Credit for memory and not for frames; a dry step maps where migrants land | Current |
 | [recovery-points.md](recovery-points.md) | Where a fault's seconds go; points of recovery against replaying one region; deadlines and SIGTERM | Current |
+| [dropped-checkpoints.md](dropped-checkpoints.md) | An unannounced checkpoint that fails ends no epoch | Current |
+| [notices-of-reclaim.md](notices-of-reclaim.md) | A command turns a cloud's notice into a drain | Current |
 | [churn-timeline.md](churn-timeline.md) | One fault, second by second; earlier saves and fewer rests; why the aims under steady faults are missed | Current |
 | [one-table-of-suspects.md](one-table-of-suspects.md) | One back-off for nodes, links, disks and models; the slow coordinator; crowded cores | Current |
 | [slow-nodes.md](slow-nodes.md) | Telling a slow machine from a costly region, and shedding it | Current |
@@ -146,6 +148,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [stale-records.md](stale-records.md) | Quorums that an old disk, a wiped one or an operator makes of a stale record, and how long to wait for former members | Current |
 | [entries.md](entries.md) | Each run's entry on every node, to repair a record that is lost or stale; and deleting only what a commit names | Current |
 | [witnesses-and-machines.md](witnesses-and-machines.md) | Keeping the record on two machines when nodes share one | Current |
+| [voters-in-racks.md](voters-in-racks.md) | Seats and spares are spread over racks | Current |
 | [draining.md](draining.md) | Releasing witnesses and etcd's members, and finding a cluster whose first machines are gone | Superseded in part: [node-table](node-table.md) |
 | [etcd-old-disks.md](etcd-old-disks.md) | What etcd does with an old disk, and the witnesses that make up for it | Current |
 | [self-describing-runs.md](self-describing-runs.md) | Where a run keeps its schema and sources, and how another release goes on | Current |
