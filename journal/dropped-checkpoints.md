@@ -24,3 +24,6 @@ Ending the epoch after a few dropped checkpoints in a row was weighed. It would 
 
 **Figures.** In the simulator, disks that are full for two minutes, twice, cost no rollback, where each time cost one. Disks that refuse every shard for eight minutes cost none, and the checkpoints then resume.
 The change deletes the rest, its two members and `forgets_failed_save`, about 25 lines, and adds about 130. So it is not the 40 lines fewer that we had estimated.
+
+**The simulator's own faults hardly reach this:** 340 fresh schedules dropped no checkpoint. So a scratch build failed a fifth of all parts of checkpoints. Of 290 schedules with joins, drains, recordings and little memory,
+about 70 dropped 349 checkpoints, and every audit of results, rows and disks passed. One was slower than its bound, which allowed nothing for those failures; it passes without them.
