@@ -16,7 +16,9 @@ shards deleted, and plans the next checkpoint as usual. While the disks lack roo
 | An order to delete spares all that began after its moment | The moment moves on to the dropped checkpoint |
 
 **A wrong guess.** We expected the flag "store no checkpoints" to go altogether. But disks may show room and yet hold only one more state. The announced step then fails until the checkpoint is given up,
-and on its way back the run would store another, for ever. So one flag is left, with no timer: after a checkpoint has given way on such disks, none is stored until a step is announced.
+and on its way back the run would store another, for ever. So one flag is left, with no timer: after a checkpoint has given way on such disks, none is stored until a step is announced or another kind of fault comes.
+The old flag had also hidden a weak test of the room. It went by the forecast of a save's size, which in `PreviousSave.MakesWayWhenTheDisksFillUp` is so low that disks with room for one state passed it.
+It now goes by the last stored state too.
 
 **What it costs.** A failed checkpoint used to start the search for a node that spoils saves. Now only a failed announced step does, so such a node can cost the steps since the last
 checkpoint that was stored. A failing disk is still avoided at once, and calls that go unanswered still have the links tested.

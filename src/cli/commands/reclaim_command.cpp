@@ -5,10 +5,11 @@
 #include <csignal>
 #include <thread>
 
+#include "access/cluster_connection.hpp"
 #include "cli/commands/commands.hpp"
-#include "cli/connection.hpp"
-#include "cli/local/machine.hpp"
+#include "cli/options/cluster_flags.hpp"
 #include "cli/reclaim_notices.hpp"
+#include "host/machine.hpp"
 
 namespace halo::cli {
 namespace {
@@ -47,7 +48,7 @@ void reclaim(const ReclaimOptions& options) {
 
   // The nodes of a machine have one deadline, so they are drained side by side.
   EventPrinter printer(false);
-  Connection connection(options.cluster, printer);
+  ClusterConnection connection(options.cluster, printer);
   size_t unanswered = nodes.size();
   std::vector<std::string> refusals;
   for (const std::string& node : nodes) {
@@ -75,7 +76,7 @@ void add_reclaim_command(CLI::App& app) {
       ->type_name("NAME");
   command.add_option("--url", options.url, "Where to ask, in the place of the cloud's usual address")
       ->type_name("URL");
-  options.cluster.add_to(command);
+  add_options(command, options.cluster);
 }
 
 }  // namespace halo::cli

@@ -104,9 +104,10 @@ struct Launch {
   std::optional<uint64_t> pause_step;
   bool awaits_room = false;                                ///< see SaveTracker::awaits_room
   bool places_by_room = false, stores_checkpoints = true;  ///< see SaveTracker
-  double share_of_forecast = 1;                            ///< see SaveSchedule
-  std::string lack;                                        ///< why the state does not fit, if it does not
-  std::optional<uint64_t> records_from;                    ///< see wire::Begin
+  uint64_t checkpoint_bytes = 0;  ///< of one copy of the last that was stored, if no step was announced since
+  double share_of_forecast = 1;   ///< see SaveSchedule
+  std::string lack;               ///< why the state does not fit, if it does not
+  std::optional<uint64_t> records_from;  ///< see wire::Begin
 };
 
 Launch prepare_launch(const Model& model, const RunMetadata& run, const WorkerSet& worker_set, Source source,

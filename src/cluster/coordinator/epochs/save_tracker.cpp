@@ -19,6 +19,7 @@ SaveTracker::SaveTracker(const RunMetadata& run, uint64_t epoch, const Launch& l
                      launch.opening.pages.told.ledger_size()),
       replicas_(launch.replicas),
       last_shards_(launch.last_saved),
+      measured_bytes_(std::max(launch.checkpoint_bytes, Manifest{.shards = launch.last_saved}.bytes())),
       awaits_room_(launch.awaits_room),
       places_by_room_(launch.places_by_room),
       stores_checkpoints_(launch.stores_checkpoints),
@@ -41,6 +42,12 @@ uint64_t SaveTracker::disk_room_bytes() const {
       room += replica.free_bytes - std::min(replica.free_bytes, CheckpointSettings().reserve_bytes);
   }
   return room;
+}
+
+/// The forecast can be several times too low. By it alone, disks with room for one more state would get a
+/// checkpoint, and the next announced step would fail for that at every try.
+bool SaveTracker::has_ample_room() const {
+  return disk_room_bytes() >= 4 * std::max(bytes(), measured_bytes_ * roster_.topology()->copies());
 }
 
 void SaveTracker::look_at_disks(const Membership& membership, double memory_bytes) {
@@ -188,6 +195,8 @@ StoredState SaveTracker::take_stored(Duration now) {
     state.failure = save_->failure;
     state.manifest = {state.manifest.id};
     places_by_room_ = true;
+  } else {
+    measured_bytes_ = state.manifest.bytes();
   }
   schedule_.ended(now, cost_.end());
   CostSums& costs = state.pages.costs;

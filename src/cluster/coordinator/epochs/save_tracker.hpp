@@ -106,7 +106,7 @@ class SaveTracker {
 
  private:
   uint64_t disk_room_bytes() const;
-  bool has_ample_room() const { return disk_room_bytes() >= 4 * bytes(); }
+  bool has_ample_room() const;
   void plan_segment(wire::Plan& plan);
 
   const Roster& roster_;
@@ -122,6 +122,7 @@ class SaveTracker {
   ReplicasPtr replicas_;            ///< those of the roster, with the latest news of their disks
   std::vector<uint32_t> places_;    ///< for the next save: see wire::Plan
   std::vector<Shard> last_shards_;  ///< of the last announced save
+  uint64_t measured_bytes_;         ///< of one copy of the last state that was stored
   bool awaits_room_;
   bool places_by_room_;      ///< once a save has failed
   bool stores_checkpoints_;  ///< false until a step is announced, if they may be in its way

@@ -69,7 +69,9 @@ Launcher::Verdict RunJob::consider_launch() {
     set_unannounced_checkpoint(std::nullopt);
   if (save_failed_) making_way_until_ = services_.loop.now() + time_for_deletions;
   verdict.launch->places_by_room = save_failed_;
-  verdict.launch->stores_checkpoints = stores_checkpoints_;
+  checkpoints_.are_in_the_way &= save_failed_;
+  verdict.launch->stores_checkpoints = !checkpoints_.are_in_the_way;
+  verdict.launch->checkpoint_bytes = checkpoints_.bytes;
   verdict.launch->share_of_forecast = share_of_forecast_;
   verdict.launch->awaits_room = save_failed_ || !making_way_.empty() ||
                                 !disks_.runs_with_previous_saves(/*except_run=*/run.id()).empty();
@@ -281,7 +283,7 @@ void RunJob::commit_event(Epoch& epoch) {
     services_.log("step {} is saved", step);
     saved_at_ = services_.loop.now();
     owes_save_ = false;
-    stores_checkpoints_ = true;
+    checkpoints_ = {};
     if (Epoch* running = this->epoch()) running->want_save(false);
     launcher_.note_progress(control_.nodes());
     set_unannounced_checkpoint(std::nullopt);
@@ -375,7 +377,7 @@ void RunJob::note_fault(const Epoch& epoch, const std::string& reporter, const w
     gives_way = ++failed_saves_ > (has_room ? most_failed_saves_despite_room : 1);
     // Disks that show room may yet hold only one more state. The run would store a checkpoint again on its
     // way back, fail at the same announced step, and go round for ever.
-    if (gives_way && has_room) stores_checkpoints_ = false;
+    checkpoints_.are_in_the_way |= gives_way && has_room;
   } else if (!epoch.reached_step() && report.kind() != wire::FaultReport::BROKEN_LINK &&
              lost_of(control_.nodes(), membership_).empty()) {
     gives_way = ++failed_restores_ > 1;
@@ -438,11 +440,12 @@ void RunJob::forget_run() {
   idle_since_.reset();
   share_of_forecast_ = 1;
   furthest_checkpoint_ = 0;
-  stores_checkpoints_ = true;
+  checkpoints_ = {};
   delays_.Clear();
 }
 
 void RunJob::set_unannounced_checkpoint(std::optional<StoredState> state) {
+  if (state) checkpoints_.bytes = state->manifest.bytes();
   unannounced_checkpoint_ = std::move(state);
   failed_restores_ = failed_saves_ = 0;
   collector_.hold(unannounced_checkpoint_ ? std::optional(unannounced_checkpoint_->manifest.id)

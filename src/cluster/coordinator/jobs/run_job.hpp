@@ -112,8 +112,12 @@ class RunJob final : public EpochJob {
   std::set<SaveId> making_way_;  ///< previous saves that were given up, and may still be on the disks
   Duration making_way_until_{};
   int failed_restores_ = 0, failed_saves_ = 0;  ///< since the unannounced checkpoint was stored
-  bool stores_checkpoints_ = true;              ///< see note_fault
-  uint64_t furthest_checkpoint_ = 0;            ///< the step of an unannounced one
+  /// What the checkpoints since the last announced step have shown of the disks.
+  struct {
+    uint64_t bytes = 0;           ///< of the last
+    bool are_in_the_way = false;  ///< see note_fault
+  } checkpoints_;
+  uint64_t furthest_checkpoint_ = 0;  ///< the step of an unannounced one
   std::set<uint64_t> stop_orders_;
   std::optional<uint64_t> stop_step_;  ///< that an epoch had reached when the stop came
   bool stops_at_once_ = false;
