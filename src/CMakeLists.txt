@@ -13,6 +13,15 @@ target_compile_options(halo_lanes PRIVATE -fno-strict-aliasing)  # a cell holds 
 
 halo_add_layer(model halo_lanes halo_numerics PkgConfig::elf PkgConfig::dw PkgConfig::zstd ${CMAKE_DL_LIBS})
 set_source_files_properties(model/installation.cpp PROPERTIES COMPILE_DEFINITIONS HALO_VERSION="${PROJECT_VERSION}")
+# The cache of models may outlive this build, so its keys cover the code that rewrites and checks a model.
+file(GLOB builder ${CMAKE_CURRENT_SOURCE_DIR}/model/*pp)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${builder})
+set(builder_checksum "")
+foreach(file ${builder})
+  file(SHA256 ${file} part)
+  string(SHA256 builder_checksum "${builder_checksum}${part}")
+endforeach()
+set_source_files_properties(model/compile.cpp PROPERTIES COMPILE_DEFINITIONS HALO_BUILDER_CHECKSUM="${builder_checksum}")
 halo_set_model_flags()
 foreach(name HALO_MODEL_FLAGS HALO_FAST_FLAGS HALO_PLAIN_FLAGS HALO_CLANG_FLAGS HALO_GCC_FLAGS)
   list(JOIN ${name} " " flags)

@@ -2,18 +2,14 @@
 
 #include <elf.h>
 #include <fmt/format.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <cstdlib>
 #include <deque>
 #include <future>
 #include <string>
-#include <system_error>
 
 #include "base/checksum.hpp"
-#include "base/ownership.hpp"
 #include "base/scratch_folder.hpp"
 #include "model/complex_arithmetic.hpp"
 #include "model/cpp_library.hpp"
@@ -27,9 +23,11 @@
 #include "model/library.hpp"
 #include "model/optimiser_settings.hpp"
 #include "model/plain_build.hpp"
+#include "model/precompiled_headers.hpp"
 #include "model/purity.hpp"
 #include "model/read_code.hpp"
 #include "model/run_compiler.hpp"
+#include "model/shared_assembly.hpp"
 #include "model/sources.hpp"
 #include "model/suspensions.hpp"
 #include "model/zero_subtraction.hpp"
@@ -42,6 +40,11 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view common_flags =
     "-std=c++20 -DNDEBUG -fPIC -fno-lto -fvisibility=hidden -fvisibility-inlines-hidden " HALO_MODEL_FLAGS;
+/// Random123 would include the intrinsics of every x86, which are two fifths of the text and which it does
+/// not use. Those of SSE2 stay, since they bring <stdlib.h>, without which a model's abs(x) would take an
+/// int.
+constexpr std::string_view fewer_headers =
+    "-DR123_USE_X86INTRIN_H=0 -DR123_USE_XMMINTRIN_H=1 -DR123_USE_EMMINTRIN_H=1";
 /// So that a crash can name its line. They do not change the code.
 constexpr std::string_view line_tables = "-g1 -gz";
 
@@ -58,33 +61,18 @@ struct Compiler {
   }
   std::string fast_flags() const { return flags() + " -O3 " HALO_FAST_FLAGS; }
   std::string plain_flags() const { return flags() + " " HALO_PLAIN_FLAGS; }
+
+  /// All but the text that decides what is made of a model, or whether it is refused.
+  std::string identity() const {
+    return fmt::format("{} {} {} {} {} {} {} {}", halo_version, HALO_BUILDER_CHECKSUM,
+                       is_clang() ? 0 : checksum(read_file(plugin_for_gcc())), command, fast_flags(),
+                       plain_flags(), line_tables, version);
+  }
 };
 
-std::string environment(const char* name) {
-  const char* value = std::getenv(name);
-  return value == nullptr ? "" : value;
-}
-
-/// Whoever could write there could have their code run.
-bool is_only_ours_to_write(const struct stat& status) {
-  return status.st_uid == geteuid() && (status.st_mode & (S_IWGRP | S_IWOTH)) == 0;
-}
-
-void refuse_shared_cache(const fs::path& cache) {
-  struct stat status {};
-  if (stat(cache.c_str(), &status) != 0) throw std::system_error(errno, std::generic_category());
-  if (is_only_ours_to_write(status)) return;
-  throw BadInput(
-      fmt::format("another user could put code in {}: set HALO_CACHE to a folder of your own, in which only "
-                  "you can write",
-                  cache.string()));
-}
-
-/// Another user may have left the file before the cache was private, and a power cut may have damaged it.
+/// A power cut may have damaged it.
 bool is_fit_to_reuse(const fs::path& plugin) {
-  struct stat status {};
-  if (lstat(plugin.c_str(), &status) != 0 || !S_ISREG(status.st_mode) || !is_only_ours_to_write(status))
-    return false;
+  if (!is_own_entry(plugin)) return false;
   const Bytes bytes = read_file(plugin);
   return text_of(bytes).starts_with(ELFMAG) && !is_cut_short(bytes);
 }
@@ -93,7 +81,7 @@ bool is_fit_to_reuse(const fs::path& plugin) {
 Bytes preprocess(const Compiler& compiler, const std::string& flags, const fs::path& source,
                  const fs::path& text) {
   run_compiler(compiler.command,
-               fmt::format("{} -isystem {} -include {} -E -x c++ {} -o {}", flags,
+               fmt::format("{} {} -isystem {} -include {} -E -x c++ {} -o {}", flags, fewer_headers,
                            for_shell(installation().headers), for_shell(header_of_read_code()),
                            for_shell(absolute_without_dots(source)), for_shell(text)));
   Bytes whole = bytes_of(with_plain_complex_arithmetic(with_sound_initialisation(text_of(read_file(text)))));
@@ -108,44 +96,6 @@ std::string link_flags(const std::string& linker, const fs::path& library) {
                      for_shell(installation().libraries), flags_for_own_cpp_library(linker));
 }
 
-void build_plain(const Compiler& compiler, const fs::path& text) {
-  const fs::path assembly = fs::path(text).replace_extension(".s");
-  compile_and_inspect(fmt::format("{} {} {} -w", compiler.command, compiler.plain_flags(), line_tables), text,
-                      assembly);
-  run_linker(compiler.command, fmt::format("-gz -w -c {} -o plain.o", for_shell(assembly)),
-             text.parent_path());
-}
-
-/// Makes model.o from model.ii and plain.o from plain.ii, all in `scratch`, at once. Returns the compiler's
-/// warnings.
-std::string build_both(const Compiler& compiler, const fs::path& source, const ScratchFolder& scratch) {
-  auto plain = std::async(std::launch::async, build_plain, compiler, scratch / "plain.ii");
-  std::string warnings = compile_with_zeroing(
-      fmt::format("{} {} {} -Wall", compiler.command, compiler.fast_flags(), line_tables),
-      scratch / "model.ii", "-c", scratch / "model.o", source);
-  plain.get();
-  return warnings;
-}
-
-/// The same with the checks, which run beside the builds, since few models have to be built again.
-std::string build_objects(const Compiler& compiler, const fs::path& source, const ScratchFolder& scratch) {
-  const fs::path text = scratch / "model.ii", copy = scratch / "copy.ii";
-  const std::string compile = fmt::format("{} {}", compiler.command, compiler.flags());
-  fs::copy_file(text, copy);
-  auto purity =
-      std::async(std::launch::async, check_purity, compile, scratch / "plain.ii", scratch / "probe.o");
-  auto rewritten = std::async(std::launch::async,
-                              [&] { return !compiler.is_clang() && keep_zero_subtractions(compile, copy); });
-  std::string warnings = build_both(compiler, source, scratch);
-  purity.get();
-  if (rewritten.get()) {
-    fs::rename(copy, text);
-    keep_zero_subtractions(compile, scratch / "plain.ii");
-    build_both(compiler, source, scratch);
-  }
-  return warnings;
-}
-
 /// One .cpp file of a model, with a folder for what is made of it.
 struct Part {
   explicit Part(const SourceFile& file)
@@ -154,16 +104,69 @@ struct Part {
   fs::path source;
   Compiler compiler;
   ScratchFolder scratch;
+  Bytes identity;  ///< all that decides its objects
 };
 
-/// Makes model.so in the folder of the first part.
+/// Compiles model.ii and plain.ii at once, each with `more_flags`.
+Assembly compile_both(const Part& part, const std::string& more_flags, const PrecompiledHeaders& headers) {
+  const ScratchFolder& scratch = part.scratch;
+  const auto with = [&](const std::string& flags) {
+    return fmt::format("{} {} {}{}", part.compiler.command, flags, line_tables, more_flags);
+  };
+  auto plain = std::async(std::launch::async, compile_and_inspect, with(part.compiler.plain_flags()) + " -w",
+                          scratch / "plain.ii", scratch / "plain.s", headers);
+  std::string warnings =
+      compile_with_zeroing(with(part.compiler.fast_flags()) + " -Wall", scratch / "model.ii", "-S",
+                           scratch / "model.s", part.source, headers);
+  plain.get();
+  return {string_of(read_file(scratch / "model.s")), string_of(read_file(scratch / "plain.s")),
+          std::move(warnings)};
+}
+
+/// The same with the checks, which run beside the builds, since few models have to be built again.
+Assembly compile_and_check(const Part& part, const std::string& more_flags) {
+  const Compiler& compiler = part.compiler;
+  const PrecompiledHeaders headers =
+      compiler.is_clang() ? PrecompiledHeaders() : PrecompiledHeaders(compiler.identity(), more_flags);
+  const fs::path text = part.scratch / "model.ii", copy = part.scratch / "copy.ii",
+                 plain = part.scratch / "plain.ii";
+  const std::string compile = fmt::format("{} {}", compiler.command, compiler.flags());
+  fs::copy_file(text, copy);
+  auto purity =
+      std::async(std::launch::async, check_purity, compile, plain, part.scratch / "probe.o", headers);
+  auto rewritten = std::async(std::launch::async, [&] {
+    return !compiler.is_clang() && keep_zero_subtractions(compile, copy, headers);
+  });
+  Assembly assembly = compile_both(part, more_flags, headers);
+  purity.get();
+  if (!rewritten.get()) return assembly;
+  fs::rename(copy, text);
+  keep_zero_subtractions(compile, plain, {});
+  Assembly again = compile_both(part, more_flags, {});
+  again.warnings = assembly.warnings;  // which are about the text as it was written
+  return again;
+}
+
+/// Returns the object's path, as a word of a command.
+std::string assemble(const Part& part, const std::string& name, const std::string& code) {
+  const fs::path assembly = part.scratch / (name + ".s"), object = part.scratch / (name + ".o");
+  write_file(assembly, view_of(code));
+  run_linker(part.compiler.command, fmt::format("-gz -w -c {} -o {}.o", for_shell(assembly), name),
+             part.scratch.path());
+  mark_as_read(object);
+  return for_shell(object) + " ";
+}
+
+/// Makes model.so in the folder of the first part. Returns the warnings.
 std::string build_plugin(const std::deque<Part>& parts) {
   std::string warnings, plain_objects, objects;
   for (const Part& part : parts) {
-    warnings += build_objects(part.compiler, part.source, part.scratch);
-    for (const char* object : {"plain.o", "model.o"}) mark_as_read(part.scratch / object);
-    plain_objects += for_shell(part.scratch / "plain.o") + " ";
-    objects += for_shell(part.scratch / "model.o") + " ";
+    const SharedAssembly shared(part.source, text_of(part.identity));
+    std::optional<Assembly> assembly = shared.find();
+    if (!assembly) assembly = shared.keep(compile_and_check(part, shared.flag()), part.scratch / "assembly");
+    warnings += assembly->warnings;
+    plain_objects += assemble(part, "plain", assembly->plain);
+    objects += assemble(part, "model", assembly->fast);
   }
   const std::string& linker = parts.front().compiler.command;
   const ScratchFolder& scratch = parts.front().scratch;
@@ -177,9 +180,8 @@ std::string build_plugin(const std::deque<Part>& parts) {
                                plain.parent_path());
 }
 
-/// Makes model.ii and plain.ii, and adds the files behind them to `source`. Returns all that decides the
-/// objects.
-Bytes read_part(const Part& part, stored::Source& source) {
+/// Makes model.ii, plain.ii and the part's identity, and adds the files behind them to `source`.
+void read_part(Part& part, stored::Source& source) {
   const Compiler& compiler = part.compiler;
   const fs::file_time_type began =
       fs::last_write_time(part.scratch / ".");  // by the clock of files, which lags
@@ -199,37 +201,19 @@ Bytes read_part(const Part& part, stored::Source& source) {
   add_source(read, source);
 
   identity.append(plain_text.get());
-  identity.append(
-      view_of(fmt::format("{} {} {} {} {} {}", halo_version, compiler.command, compiler.fast_flags(),
-                          compiler.plain_flags(), line_tables, compiler.version)));
-  return identity;
+  identity.append(view_of(compiler.identity()));
+  part.identity = std::move(identity);
 }
 
 }  // namespace
 
-fs::path cache_folder() {
-  if (!environment("HALO_CACHE").empty()) return environment("HALO_CACHE");
-  if (!environment("XDG_CACHE_HOME").empty()) return fs::path(environment("XDG_CACHE_HOME")) / "halo";
-  if (!environment("HOME").empty()) return fs::path(environment("HOME")) / ".cache/halo";
-  throw BadInput("there is nowhere to keep its plug-in: set HALO_CACHE to a folder");
+bool is_compiler_chosen() {
+  const char* const chosen = std::getenv("HALO_CXX");
+  return chosen != nullptr && *chosen != 0;
 }
-
-ScratchFolder scratch_in_cache() {
-  const fs::path cache = cache_folder();
-  refuse_root_foreign_folders_above(cache / ".");
-  try {
-    if (fs::create_directories(cache)) fs::permissions(cache, fs::perms::owner_all);
-    refuse_shared_cache(cache);
-    return ScratchFolder(fs::absolute(cache));
-  } catch (const std::system_error&) {
-    throw BadInput(fmt::format("cannot write in {}: set HALO_CACHE to another folder", cache.string()));
-  }
-}
-
-bool is_compiler_chosen() { return !environment("HALO_CXX").empty(); }
 
 std::string usual_compiler() {
-  if (is_compiler_chosen()) return environment("HALO_CXX");
+  if (is_compiler_chosen()) return std::getenv("HALO_CXX");
   const fs::path own = installation().libraries / "halo/compiler/c++";
   return fs::exists(own) ? for_shell(own) : "g++";
 }
@@ -249,7 +233,10 @@ BuiltModel compile_model(const std::vector<SourceFile>& files) {
   BuiltModel built;
   std::deque<Part> parts;
   Bytes identity;
-  for (const SourceFile& file : files) identity.append(read_part(parts.emplace_back(file), built.source));
+  for (const SourceFile& file : files) {
+    read_part(parts.emplace_back(file), built.source);
+    identity.append(parts.back().identity);
+  }
   const ScratchFolder& scratch = parts.front().scratch;
   built.plugin =
       cache_folder() / fmt::format("{}-{:016x}.so", files.front().path.stem().string(), checksum(identity));
@@ -265,9 +252,7 @@ BuiltModel compile_model(const std::vector<SourceFile>& files) {
     write_file(scratch / "warnings", view_of(built.warnings));
     fs::rename(scratch / "warnings", warnings);
   }
-  fs::permissions(scratch / "model.so", fs::perms::group_write | fs::perms::others_write,
-                  fs::perm_options::remove);
-  fs::rename(scratch / "model.so", built.plugin);
+  put_in_cache(scratch / "model.so", built.plugin);
   return built;
 }
 

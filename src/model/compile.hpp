@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "base/scratch_folder.hpp"
+#include "model/cache.hpp"
 #include "model/description.pb.h"
 #include "model/files.hpp"
 
@@ -23,11 +23,6 @@ struct BuiltModel {
   std::string warnings;  ///< in the compiler's words
 };
 
-/// $HALO_CACHE, or else halo/ in the user's cache folder.
-std::filesystem::path cache_folder();
-/// Makes the cache if need be. Throws BadInput if it cannot be written, or if another user could write there.
-ScratchFolder scratch_in_cache();
-
 /// Whether $HALO_CXX is set.
 bool is_compiler_chosen();
 
@@ -40,8 +35,9 @@ std::string usual_compiler();
 std::optional<std::string> other_compiler();
 
 /// The plug-in, with its plain build (plain_build.hpp), is in the cache. It is built again only if the
-/// source, anything that it includes, or the compiler has changed. Many processes may do this at once. Throws
-/// BadInput, with the compiler's words, if the model does not compile, and if it is impure (purity.hpp).
+/// source, anything that it includes, the compiler or halo's own part in the build has changed. Many
+/// processes may do this at once. Throws BadInput, with the compiler's words, if the model does not compile,
+/// and if it is impure (purity.hpp).
 BuiltModel compile_model(const std::vector<SourceFile>& files);
 
 }  // namespace halo

@@ -136,12 +136,13 @@ double halo_probe(double a, double b, double c) { return a * b + c / a; }
   refuse_loose_instructions(text_of(read_file(code)));
 }
 
-void compile_and_inspect(const std::string& compile, const fs::path& text, const fs::path& assembly) {
+void compile_and_inspect(const std::string& compile, const fs::path& text, const fs::path& assembly,
+                         const PrecompiledHeaders& headers) {
   refuse_loose_flags(compile, text);
   const fs::path dump = fs::path(assembly).replace_extension(".gimple");
   write_file(dump, {});  // g++ writes none for a file without functions
   compile_with_zeroing(compile, text, is_clang(compile) ? "-S" : "-S -fdump-tree-gimple=" + for_shell(dump),
-                       assembly);
+                       assembly, {}, headers);
   refuse_remaining_settings(text_of(read_file(dump)));
   std::string code = string_of(read_file(assembly));
   code += inline_statements(code);

@@ -5,6 +5,8 @@
 #include <filesystem>
 #include <string>
 
+#include "model/precompiled_headers.hpp"
+
 namespace halo {
 
 /// `compile` is a compiler with its flags. Throws BadInput if they change arithmetic, however they are
@@ -18,6 +20,6 @@ void refuse_loose_flags(const std::string& compile, const std::filesystem::path&
 /// - computes anything but a long double with the x87, which has more digits than a double, or
 /// - has a function for which g++ still knows an `optimize` setting.
 void compile_and_inspect(const std::string& compile, const std::filesystem::path& text,
-                         const std::filesystem::path& assembly);
+                         const std::filesystem::path& assembly, const PrecompiledHeaders& headers);
 
 }  // namespace halo

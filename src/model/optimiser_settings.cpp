@@ -41,12 +41,16 @@ void read_attributes(Tokens& tokens, int depth, std::vector<Setting>& found) {
 
 std::vector<Setting> settings_in(std::string_view text) {
   std::vector<Setting> found;
+  const auto has = [&](std::string_view word) { return text.find(word) != std::string_view::npos; };
+  if (!has("optimize") && std::ranges::none_of(optimiser_pragmas, has))
+    return found;  // a search is far quicker
   Tokens tokens(text);
   for (std::string_view before, token; !(token = tokens.next()).empty();) {
     const bool opens_list = before == "[" && token == "[";
     if (opens_list) read_attributes(tokens, 2, found);
     if (token == "__attribute__" || token == "__attribute") read_attributes(tokens, 0, found);
-    if (std::ranges::any_of(optimiser_pragmas, [&](const char* pragma) { return token.starts_with(pragma); }))
+    if (token.starts_with('#') &&
+        std::ranges::any_of(optimiser_pragmas, [&](const char* pragma) { return token.starts_with(pragma); }))
       found.push_back({token, token});
     before = opens_list ? "" : token;
   }

@@ -130,10 +130,11 @@ std::string compile_plainly(std::vector<std::string> command, const std::string&
         with_plain_complex_arithmetic(with_regex_out_of_line(checked)).append(mark_for_single_steps(written));
   }
   write_file(text, view_of(without_optimiser_settings(rewritten)));
-  if (!is_c && !is_clang(compile)) keep_zero_subtractions(compile, text);
+  if (!is_c && !is_clang(compile)) keep_zero_subtractions(compile, text, {});
   if (last_flags.find("-DHALO_PLAIN_BUILD") != std::string::npos) {
-    auto purity = std::async(std::launch::async, check_purity, compile, text, object + ".probe.o");
-    compile_and_inspect(compile + " -w -fno-lto", text, object + ".s");
+    auto purity = std::async(std::launch::async, check_purity, compile, text, object + ".probe.o",
+                             PrecompiledHeaders());
+    compile_and_inspect(compile + " -w -fno-lto", text, object + ".s", {});
     purity.get();
   } else {
     write_file(object + source_suffix,

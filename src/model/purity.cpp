@@ -207,14 +207,14 @@ void refuse_impure(ByteView object) {
 }
 
 void check_purity(const std::string& compile, const std::filesystem::path& text,
-                  const std::filesystem::path& object) {
+                  const std::filesystem::path& object, const PrecompiledHeaders& headers) {
   const std::filesystem::path copy = object.string() + text.extension().string();
   write_file(copy,
              view_of(without_sign_builtins(std::string(text_of(read_file(text))), text.extension() == ".i")));
   std::string flags = "-O0 -w -fno-lto";
   for (const std::string_view name : refused_maths())
     flags += fmt::format(" -fno-builtin-{0} -fno-builtin-{0}f -fno-builtin-{0}l", name);
-  run_compiler(compile, fmt::format("{} -c {} -o {}", flags, for_shell(copy), for_shell(object)));
+  headers.compile(fmt::format("{} {}", compile, flags), copy, "-c -o " + for_shell(object));
   refuse_impure(read_file(object));
 }
 

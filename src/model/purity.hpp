@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/bytes.hpp"
+#include "model/precompiled_headers.hpp"
 
 namespace halo {
 
@@ -16,6 +17,6 @@ void refuse_impure(ByteView object);
 /// The same for preprocessed `text`. `compile` is a command with its flags. An optimiser folds exp(1.0) and
 /// inlines distributions, so this makes an `object` without one.
 void check_purity(const std::string& compile, const std::filesystem::path& text,
-                  const std::filesystem::path& object);
+                  const std::filesystem::path& object, const PrecompiledHeaders& headers);
 
 }  // namespace halo

@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cctype>
 #include <string>
 #include <string_view>
 
@@ -14,7 +13,8 @@ inline bool is_digit(char letter) { return letter >= '0' && letter <= '9'; }
 
 inline bool in_word(char letter) {
   const auto code = static_cast<unsigned char>(letter);
-  return std::isalnum(code) != 0 || letter == '_' || letter == '$' || code >= 0x80;
+  return (letter >= 'a' && letter <= 'z') || (letter >= 'A' && letter <= 'Z') || is_digit(letter) ||
+         letter == '_' || letter == '$' || code >= 0x80;
 }
 
 /// Reads preprocessed C++ one token at a time. A directive is one token, and so is a literal.
@@ -31,7 +31,10 @@ class Tokens {
 
   /// The same, but as it stands in the text, and with line markers.
   std::string_view take() {
-    rest_.remove_prefix(std::min(rest_.find_first_not_of(" \t\r\n"), rest_.size()));
+    const auto is_space = [](char letter) {
+      return letter == ' ' || letter == '\t' || letter == '\r' || letter == '\n';
+    };
+    rest_.remove_prefix(std::ranges::find_if_not(rest_, is_space) - rest_.begin());
     const std::string_view token = rest_.substr(0, rest_.empty() ? 0 : length());
     rest_.remove_prefix(token.size());
     return token;

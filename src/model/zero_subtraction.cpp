@@ -44,12 +44,13 @@ Lines lines_of(std::string_view text) {
 
 /// For each function that subtracts from the constant 0.0 after the front end has folded it, how often it
 /// does.
-std::map<std::string, size_t> count_subtractions(const std::string& gcc, const fs::path& text) {
+std::map<std::string, size_t> count_subtractions(const std::string& gcc, const fs::path& text,
+                                                 const PrecompiledHeaders& headers) {
   constexpr std::string_view heading = ";; Function ";
   std::map<std::string, size_t> counts;
   std::string function;
   for (const std::string& line :
-       lines_of(run_compiler(gcc, "-O1 -w -fsyntax-only -fdump-tree-original=stdout " + for_shell(text)))) {
+       lines_of(headers.compile(gcc + " -O1 -w -fdump-tree-original=stdout", text, "-fsyntax-only"))) {
     if (line.starts_with(heading)) function = line.substr(heading.size(), line.rfind(" (") - heading.size());
     for (size_t at = 0; (at = line.find(subtraction, at)) != std::string::npos; at += subtraction.size()) {
       if (at == 0 || line[at - 1] != '-') ++counts[function];
@@ -59,10 +60,11 @@ std::map<std::string, size_t> count_subtractions(const std::string& gcc, const f
 }
 
 /// The name of one, if there is any. It is quick, but cannot say where in the function.
-std::optional<std::string> function_that_loses_one(const std::string& gcc, const fs::path& text) {
-  const auto written = count_subtractions(gcc + " -frounding-math", text);
+std::optional<std::string> function_that_loses_one(const std::string& gcc, const fs::path& text,
+                                                   const PrecompiledHeaders& headers) {
+  const auto written = count_subtractions(gcc + " -frounding-math", text, headers);
   if (written.empty()) return std::nullopt;
-  auto kept = count_subtractions(gcc, text);
+  auto kept = count_subtractions(gcc, text, headers);
   for (const auto& [function, count] : written) {
     if (kept[function] < count) return function;
   }
@@ -147,8 +149,8 @@ std::string with_zeros_hidden(std::string_view text, const std::vector<Place>& l
 
 }  // namespace
 
-bool keep_zero_subtractions(const std::string& gcc, const fs::path& text) {
-  const std::optional<std::string> function = function_that_loses_one(gcc, text);
+bool keep_zero_subtractions(const std::string& gcc, const fs::path& text, const PrecompiledHeaders& headers) {
+  const std::optional<std::string> function = function_that_loses_one(gcc, text, headers);
   if (!function) return false;
   const Bytes written = read_file(text);
   const fs::path scratch = fs::path(text).replace_extension(".zeros.ii");

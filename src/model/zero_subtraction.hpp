@@ -8,10 +8,13 @@
 #include <filesystem>
 #include <string>
 
+#include "model/precompiled_headers.hpp"
+
 namespace halo {
 
 /// `gcc` is the command and flags of a g++, and `text` a preprocessed model. Rewrites that file if it needs
 /// it, and says whether it did. Lines keep their numbers. Throws BadInput if a subtraction cannot be kept.
-bool keep_zero_subtractions(const std::string& gcc, const std::filesystem::path& text);
+bool keep_zero_subtractions(const std::string& gcc, const std::filesystem::path& text,
+                            const PrecompiledHeaders& headers);
 
 }  // namespace halo

@@ -16,8 +16,7 @@ namespace fs = std::filesystem;
 
 std::string plugin_flags() {
   // The last keeps the plug-in's folder out of the object.
-  return fmt::format("-fplugin={} -flifetime-dse=2 -gno-record-gcc-switches",
-                     for_shell(fs::absolute(installation().libraries / "halo/zeroing_plugin.so")));
+  return fmt::format("-fplugin={} -flifetime-dse=2 -gno-record-gcc-switches", for_shell(plugin_for_gcc()));
 }
 
 /// A g++ can be built without support for any plug-in.
@@ -40,6 +39,8 @@ void refuse_gcc_without_plugins(const std::string& gcc, const fs::path& probe) {
 
 }  // namespace
 
+fs::path plugin_for_gcc() { return fs::absolute(installation().libraries / "halo/zeroing_plugin.so"); }
+
 std::string flags_for_order_alone(const std::string& compile, const fs::path& probe) {
   if (is_clang(compile)) return "";
   refuse_gcc_without_plugins(compile, probe);
@@ -47,14 +48,12 @@ std::string flags_for_order_alone(const std::string& compile, const fs::path& pr
 }
 
 std::string compile_with_zeroing(const std::string& compile, const fs::path& input, const std::string& stage,
-                                 const fs::path& output, const fs::path& source) {
-  const auto finish = [&](const std::string& flags, const fs::path& from) {
-    return run_compiler(
-        compile, fmt::format("{} {} {} -o {}", flags, for_shell(from), stage, for_shell(output)), source);
-  };
+                                 const fs::path& output, const fs::path& source,
+                                 const PrecompiledHeaders& headers) {
+  const std::string ending = fmt::format("{} -o {}", stage, for_shell(output));
   if (!is_clang(compile)) {
     refuse_gcc_without_plugins(compile, output.string() + ".plugin.ii");
-    return finish(plugin_flags(), input);
+    return headers.compile(fmt::format("{} {}", compile, plugin_flags()), input, ending, source);
   }
   const fs::path code = output.string() + ".ll";
   const std::string warnings =
@@ -65,7 +64,9 @@ std::string compile_with_zeroing(const std::string& compile, const fs::path& inp
   const Bytes emitted = read_file(code);
   refuse_loose_instructions(text_of(emitted));
   write_file(code, view_of(with_zeroing(text_of(emitted))));
-  return warnings + finish("-Qunused-arguments -x ir", code);
+  return warnings + run_compiler(compile,
+                                 fmt::format("-Qunused-arguments -x ir {} {}", for_shell(code), ending),
+                                 source);
 }
 
 }  // namespace halo

@@ -7,7 +7,12 @@
 #include <filesystem>
 #include <string>
 
+#include "model/precompiled_headers.hpp"
+
 namespace halo {
+
+/// The file that halo loads into g++.
+std::filesystem::path plugin_for_gcc();
 
 /// What makes the C++ compiler `compile` order operands, if it needs anything. It writes `probe`.
 /// Throws BadInput for a g++ that can load no plug-in.
@@ -18,6 +23,7 @@ std::string flags_for_order_alone(const std::string& compile, const std::filesys
 /// g++ that can load no plug-in.
 std::string compile_with_zeroing(const std::string& compile, const std::filesystem::path& input,
                                  const std::string& stage, const std::filesystem::path& output,
-                                 const std::filesystem::path& source = {});
+                                 const std::filesystem::path& source = {},
+                                 const PrecompiledHeaders& headers = {});
 
 }  // namespace halo

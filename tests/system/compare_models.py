@@ -82,7 +82,10 @@ class Comparison:
         self.tables = model.tables
 
     def options(self, compiler):
-        return {"code": None, "env": {"HALO_CXX": compiler, "HALO_CACHE": str(self.folder / "cache")}}
+        cache = os.environ.get(
+            "HALO_CACHE", str(self.folder / "cache")
+        )  # a campaign must not fill the user's
+        return {"code": None, "env": {"HALO_CXX": compiler, "HALO_CACHE": cache}}
 
     def reference(self, compiler):
         recording = [*RECORD, "--record-to", self.folder / compiler]

@@ -53,7 +53,8 @@ def test_the_cache_follows_what_is_included_and_is_safe_to_share(tmp_path):
     racers = [Process("describe", source, env=env) for _ in range(3)]
     for racer in racers:
         racer.finish()
-    (plugin,) = cache.iterdir()
+    (plugin,) = cache.glob("*.so")
+    assert {entry.suffix or entry.name for entry in cache.iterdir()} == {".so", ".assembly", "headers"}
     built = plugin.stat().st_mtime_ns
     first = digest_of(source, env=env)
     assert plugin.stat().st_mtime_ns == built
