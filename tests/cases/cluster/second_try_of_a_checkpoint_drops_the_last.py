@@ -29,6 +29,7 @@ def case(folder):
 
     c.kill(other := leader % 3 + 1), c.start(other)
     until(lambda: max(logged(r"step (\d+) is stored, in case"), default=0) > 100, 130, "checkpoint")
+    epochs = len(logged(r"begins at step (\d+)"))
     full = c.nodes if CONTROL else c.nodes[:2]
     [c.leave_room(n, -60) for n in full]
     until(lambda: logged(r"step (\d+) was not saved"), 130, "failed save")
@@ -36,7 +37,7 @@ def case(folder):
     stored = logged(r"step (\d+) is stored, in case")[-1]
     until(lambda: len(logged(r"step (\d+) was not saved")) > 1, 130)
     [(c.place(n) / "filler").unlink() for n in full]
-    if until(lambda: logged(r"begins at step (\d+)")[-1] < stored, 15):
+    if until(lambda: any(step < stored for step in logged(r"begins at step (\d+)")[epochs:]), 15):
         return f"step {stored} was stored, and the run is back at step 0"
     return "ok", f"the run has not gone behind step {stored}"
 
