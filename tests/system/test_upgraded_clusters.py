@@ -15,8 +15,6 @@ pytestmark = [needs_x86, needs_root]
 
 @pytest.fixture(params=[*RELEASES, *DESCRIBED_RELEASES])
 def stored(request, tmp_path):
-    if request.param == "03559665" and "0.3.0" in halo("--version").output:
-        pytest.skip("a program with that release's number takes its cluster for its own")
     return Stored(request.param, tmp_path / "stored")
 
 
