@@ -152,3 +152,4 @@
 | A confirmed import with one holder that had the entry was lost with that one disk; and a run never began if both holders refused entries (an independent attack) | The first remedy protected one copy, and the repair counted copies that had no entry | [Uploads of an earlier branch are never abandoned, and such copies are made again](attack-on-entries.md#both-remedies-are-needed) |
 | A drain never ended after every file of the model was lost (seed 900000032) | Only the draining node had the model in memory, and since the reconciler such a node wrote no copy | It writes one, as any node does |
 | The coordinator crashed during a test of speeds (seed 110000007) | One of the two nodes for comparison had been dropped, and was asked again | Only those that are still members are asked |
+| A later job could delete a copy of a killed job's first saved step while `latest` was damaged (reading, then a simulation) | A disk that listed no step was judged only by the number of `latest` | Shards go only if their run is archived ([more](job-policy.md#what-a-later-job-deletes)) |

@@ -45,6 +45,25 @@ Later, 200,000 new schedules were played, with full disks and clients' runs that
 came back, and offered a kept step that it had lost. Of 13 mistakes that were then planted, three escaped: `latest` passing an unread kept step, and two in the rule by which an archive makes way, which the
 simulated folder never asked for. Each now has a test, and four of the 13 are in `tests/planted`.
 
+## What a later job deletes
+
+A later job deletes what a killed one has left, once its archives have all of it. That rule lay in `batch/left_steps.cpp`, among the reading of folders, where only real jobs could test it. It is now `job/clearing`, with no I/O.
+Its test draws 20,000 aftermaths: three disks that are out of date, away or damaged, with archives that are missing or unsound. No disk may go with a shard that someone who knew everything would keep.
+
+The rule failed that test as it was moved, at seed 169, in a way that had been suspected on reading it. A disk with shards of a run's first save, which had not yet heard that it was saved, was deleted
+if `latest` had passed that step, even if `latest` was damaged. The other disks stayed, but the step had lost a copy. Now no shard of a run goes unless the run itself counts as archived.
+
+### Why there are still two rescues
+
+`halo job-rescue` asks restarted nodes, and a later job reads their files with no node. Keeping only the second would delete about 100 lines, and was weighed, not built. Users would lose three things:
+
+- **A rescue when the job's folder is full,** which is a common reason for one. The machines would have to copy their files to a shared place first, with room for every copy and then for the archive.
+  The `halo job-node` of a `RESCUE.txt` that is already written does not know `--out`, and could copy only into that full folder. Restarted nodes need room only for the archive.
+- **Recomputing.** Restarted nodes make a lost part of the history again. A reader of files cannot.
+- **The last saved step of a job that still runs,** whose nodes delete files while they would be copied.
+
+The two share the writer of archives, and `SavedRun::in_folders` for what was handed in. `halo job-rescue` deletes nothing.
+
 ## Costs
 
 - The job's first machine reads each archive once, and a chain's earlier rows once at its first archive and once at its last. No time was measured on a large run. The margin before the time limit counts the reading.

@@ -11,6 +11,7 @@
 #include "batch/interruption.hpp"
 #include "cluster/metadata_file.hpp"
 #include "host/machine.hpp"
+#include "job/clearing.hpp"
 #include "migrate/released_jobs.hpp"
 #include "model/files.hpp"
 #include "model/installation.hpp"
@@ -276,19 +277,26 @@ void hand_in(const fs::path& data, const fs::path& to, const std::function<bool(
   }
 }
 
-/// The rule for deleting a data folder that no node uses. Another disk may list a later step than `archived`
-/// knows of. Its shards here may go only if the chain has passed it, and it is not one that has to stay.
-bool is_expendable(const fs::path& data, const job::Coverage& archived, uint64_t latest) {
-  const std::vector<RunMetadata> runs = runs_listed_in({data});
-  const auto is_needed = [&](const std::string& name) {
+job::ListedRun as_listed(const RunMetadata& run) {
+  const RunDefinition& own = run.definition();
+  job::ListedRun listed{.id = run.id(),
+                        .first_step = own.first_step(),
+                        .last_step = own.steps(),
+                        .saved_step = last_saved_step(run),
+                        .keeps = [own](uint64_t step) { return keeps(own, step); },
+                        .next_stop_after = [own](uint64_t step) { return next_stop_after(own, step); }};
+  for (const SaveId& save : saves_of(run)) listed.saves.push_back(save.step);
+  return listed;
+}
+
+job::LeftDisk contents_of(const fs::path& data) {
+  job::LeftDisk disk{.is_in_use = FolderLock::is_held(data)};
+  for (const std::string& name : copies_in(data)) {
     const SaveId id = id_in_name(name).value_or(SaveId());
-    if (id.is_recording || is_blob(name) || job::covers(archived, {id.run, false, id.step})) return false;
-    const auto run = std::ranges::find(runs, id.run, &RunMetadata::id);
-    return id.step > latest || run == runs.end() || keeps(run->definition(), id.step) ||
-           id.step == run->definition().steps();
-  };
-  return !FolderLock::is_held(data) && std::ranges::none_of(copies_in(data), is_needed) &&
-         std::ranges::all_of(holdings_in({data}), std::bind_front(job::covers, archived));
+    if (!id.is_recording && !is_blob(name)) disk.shards.push_back({.run = id.run, .step = id.step});
+  }
+  std::ranges::transform(runs_listed_in({data}), std::back_inserter(disk.runs), as_listed);
+  return disk;
 }
 
 /// Deletes what the archives of a chain have made needless.
@@ -306,7 +314,9 @@ class Clearing {
     ask_machines(job, fmt::format("--clear={}", latest), allocation_);
     for (const auto& [machine, data] : job.lone_data_folders()) clear_own_data(job, data, machine, latest);
     bool is_clear = clear_spares(job);
-    const auto may_go = [&](const fs::path& data) { return is_expendable(data, archived, latest); };
+    const auto may_go = [&](const fs::path& data) {
+      return job::is_expendable(contents_of(data), archived, latest);
+    };
     for (const fs::path& shared : shared_data_of(job)) {
       if (std::ranges::all_of(paths_in(shared / "nodes"), may_go)) fs::remove_all(shared);
       is_clear &= !is_there(shared);
@@ -317,42 +327,23 @@ class Clearing {
   }
 
  private:
-  /// By run. It leaves out one of which any folder lists a step that lacks its archive.
   job::Coverage coverage_of(const JobFolder& job, const std::vector<fs::path>& folders) {
-    job::Coverage archived;
-    std::set<uint64_t> lacking;
-    for (const RunMetadata& run : runs_listed_in(folders)) {
-      const uint64_t last = last_saved_step(run).value_or(run.definition().first_step());
-      if (is_archived(job, run, last)) {
-        archived[run.id()] = std::max(archived[run.id()], with_unfinished_saves(job, run.definition(), last));
-      } else {
-        lacking.insert(run.id());
-      }
-    }
-    for (const uint64_t run : lacking) archived.erase(run);
-    return archived;
+    std::vector<job::LeftRun> runs;
+    for (const RunMetadata& run : runs_listed_in(folders)) runs.push_back(as_left(job, run));
+    return job::coverage_of(runs, latest_archive());
   }
 
-  bool is_archived(const JobFolder& job, const RunMetadata& run, uint64_t last) {
-    const RunDefinition& own = run.definition();
-    const auto lacks_archive = [&](const SaveId& save) {
-      return (keeps(own, save.step) || save.step == own.steps()) && !has_archive(job, own, save.step);
-    };
-    return is_same_chain(own, chain_.definition()) && last <= chain_.last_saved().step() &&
-           steps_with_lost_rows(chain_).empty() && std::ranges::none_of(saves_of(run), lacks_archive) &&
-           is_latest_sound();
+  job::LeftRun as_left(const JobFolder& job, const RunMetadata& run) {
+    return {.listed = as_listed(run),
+            .is_of_chain = is_same_chain(run.definition(), chain_.definition()),
+            .has_archive = [this, job, own = run.definition()](uint64_t step) {
+              return has_archive(job, own, step);
+            }};
   }
 
-  /// The disks may also have shards of the next few steps that were to stay. Returns how far those are
-  /// archived.
-  uint64_t with_unfinished_saves(const JobFolder& job, const RunDefinition& run, uint64_t last) {
-    constexpr int most_unfinished_saves = 4;
-    for (int count = 0; count < most_unfinished_saves && last < run.steps(); ++count) {
-      const uint64_t next = next_stop_after(run, last);
-      if (next > chain_.last_saved().step() || !has_archive(job, run, next)) break;
-      last = next;
-    }
-    return last;
+  job::LatestArchive latest_archive() {
+    return {chain_.last_saved().step(),
+            [this] { return steps_with_lost_rows(chain_).empty() && is_latest_sound(); }};
   }
 
   bool has_archive(const JobFolder& job, const RunDefinition& run, uint64_t step) {
@@ -369,7 +360,9 @@ class Clearing {
   bool clear_spares(const JobFolder& job) {
     for (const auto& [step, path] : spare_archives_of(job)) {
       const std::unique_ptr<SavedRun> spare = open_archive_if_readable(path);
-      if (!spare || !has_only_own_files(path) || !is_archived(job, spare->metadata(), step)) continue;
+      if (!spare || !has_only_own_files(path) ||
+          !job::is_archived_up_to(step, as_left(job, spare->metadata()), latest_archive()))
+        continue;
       // A user may have linked it into the chain's folder.
       const auto leads_to_it = [&spare_path = path](const fs::path& other) {
         std::error_code leads_nowhere;
@@ -487,7 +480,8 @@ void clear_left_data(const fs::path& results, Allocation& allocation, EventPrint
 
 void clear_own_data(const JobFolder& job, const fs::path& data, const std::string& machine, uint64_t latest) {
   const std::optional<job::Coverage> archived = read_coverage(archived_list(job));
-  if (!archived || !is_there(data.parent_path()) || !is_expendable(data, *archived, latest)) return;
+  if (!archived || !is_there(data.parent_path()) || !job::is_expendable(contents_of(data), *archived, latest))
+    return;
   fs::remove_all(data);
   make_folders(job.cleared_mark(machine).parent_path());
   replace_file(job.cleared_mark(machine), {});
