@@ -26,6 +26,16 @@ Bits doubtful_deposits(const World& world, const GroupServer::HeldAction& held) 
   return held.lanes & ~usual;
 }
 
+/// Applies detail::loaded_dice to each lane of four cells.
+[[gnu::noinline]] void load_dice(Cell* cells) {
+  for (size_t lane = 0; lane < width; ++lane) {
+    detail::RandomWords words{};
+    for (size_t word = 0; word < words.size(); ++word) words[word] = cells[word].words[lane];
+    words = detail::loaded_dice(words);
+    for (size_t word = 0; word < words.size(); ++word) cells[word].words[lane] = words[word];
+  }
+}
+
 }  // namespace
 
 void GroupServer::begin_batch(const World& world, const detail::Batch& batch, const KindOnLanes& kind,
@@ -67,6 +77,14 @@ Vec3 GroupServer::position(size_t lane) const {
 }
 
 const Cell* GroupServer::ask(Question question, uint32_t index) noexcept {
+  // Most draws find their word ready, and are made by just the lanes that have made all others.
+  if (question == Question::random_word && drawn_in_step_ < words_ready_ &&
+      ((frame_->active ^ in_step_) & frame_->live) == 0)
+    return &random_[drawn_in_step_++];
+  return work_out(question, index);
+}
+
+[[gnu::noinline]] const Cell* GroupServer::work_out(Question question, uint32_t index) noexcept {
   if (index == detail::unlisted) frame_->live &= ~frame_->active;  // the plain rule says what is wrong
   const Bits lanes = frame_->active & frame_->live;
   if (lanes == 0) return answer_.data();
@@ -145,18 +163,19 @@ void GroupServer::read_grid(Question question, uint32_t grid, Bits lanes) {
   }
 }
 
-const Cell& GroupServer::random_words(uint32_t number) {
-  for (; blocks_drawn_ <= number / 4; ++blocks_drawn_) {
-    if (random_.size() == blocks_drawn_) random_.emplace_back();
-    detail::RandomWords* const drawn = batch_->outcomes->first_words.data();
-    batch_->host->draw({batch_->crowds[batch_->kind].ids + batch_->first + first_, width},
-                       batch_->key + blocks_drawn_, drawn);
-    detail::prefetch(batch_->crowds[batch_->kind].ids, (batch_->next_first + first_) * sizeof(Id),
-                     width * sizeof(Id));
-    if (is_trial_) std::transform(drawn, drawn + width, drawn, detail::loaded_dice);
-    kernels_->load_random_words(drawn, random_[blocks_drawn_].data());
-  }
-  return random_[number / 4][number % 4];
+void GroupServer::prepare_four_words() {
+  if (random_.size() == words_ready_) random_.resize(random_.size() + 4);
+  Cell* const cells = &random_[words_ready_];
+  const Id* const ids = batch_->crowds[batch_->kind].ids;
+  detail::prefetch(ids, (batch_->next_first + first_) * sizeof(Id), width * sizeof(Id));
+  kernels_->draw(ids + batch_->first + first_, batch_->key + words_ready_ / 4, cells);
+  if (is_trial_) load_dice(cells);
+  words_ready_ += 4;
+}
+
+[[gnu::always_inline]] inline const Cell& GroupServer::random_words(uint32_t number) {
+  while (words_ready_ <= number) prepare_four_words();
+  return random_[number];
 }
 
 const Cell* GroupServer::draw(Bits lanes) {

@@ -25,7 +25,7 @@ class GroupServer final : public detail::lanes::Group {
     is_trial_ = is_trial;
     first_ = first;
     actions_.clear();
-    drawn_in_step_ = blocks_drawn_ = 0;
+    drawn_in_step_ = words_ready_ = 0;
     in_step_ = all_lanes;
   }
   /// Throws what the host has thrown since then, if anything.
@@ -43,8 +43,6 @@ class GroupServer final : public detail::lanes::Group {
   const Cell* follow(const Cell& link_words, uint32_t kind, uint32_t line) noexcept override;
 
  private:
-  using RandomBlock = std::array<Cell, 4>;
-
   /// One question about neighbours, answered for the whole batch.
   struct Counts {
     detail::Sought sought;
@@ -54,6 +52,8 @@ class GroupServer final : public detail::lanes::Group {
 
   Vec3 position(size_t lane) const;
   Bits take_counts_of_batch(detail::Sought sought, double range, Bits lanes, uint64_t* counts);
+  const Cell* work_out(detail::lanes::Question question, uint32_t index) noexcept;
+  void prepare_four_words();
   const Cell& random_words(uint32_t number);
   const Cell* draw(Bits lanes);
   void read_grid(detail::lanes::Question question, uint32_t grid, Bits lanes);
@@ -73,10 +73,10 @@ class GroupServer final : public detail::lanes::Group {
   std::exception_ptr failure_;
   /// The lanes that have made every draw so far, and so have drawn as many words.
   Bits in_step_ = all_lanes;
-  uint32_t drawn_in_step_ = 0, blocks_drawn_ = 0;
+  uint32_t drawn_in_step_ = 0, words_ready_ = 0;
   bool is_trial_ = false;
   std::array<uint32_t, width> drawn_{};  ///< by each of the others
-  std::vector<RandomBlock> random_;
+  std::vector<Cell> random_;             ///< the first `words_ready_` words of each lane
 };
 
 }  // namespace halo::on_lanes

@@ -17,6 +17,7 @@ HWY_BEFORE_NAMESPACE();
 
 // Each may use those before it.
 // clang-format off
+#include "lanes/kernels/philox.hpp"
 #include "lanes/kernels/quads.hpp"
 #include "lanes/kernels/fields.hpp"
 #include "lanes/kernels/space.hpp"
@@ -26,7 +27,7 @@ HWY_BEFORE_NAMESPACE();
 
 namespace halo::on_lanes::HWY_NAMESPACE {
 constexpr Kernels kernels{movers_for(std::make_index_sequence<Kernels::row_sizes>()), follow, gather,
-                          load_sums, load_random_words};
+                          load_sums, draw};
 }
 HWY_AFTER_NAMESPACE();
 #endif

@@ -77,8 +77,8 @@ struct Kernels {
                  const uint32_t* slots, size_t groups, Cell* cells, size_t stride) = nullptr;
   /// Returns the lanes whose sums are bad.
   Bits (*load_sums)(const detail::ExactSum* sums, double quantum, Cell* cells) = nullptr;
-  /// Puts word i of each lane in cell i.
-  void (*load_random_words)(const detail::RandomWords* words, Cell* cells) = nullptr;
+  /// Puts word i of philox(id, key) in cell i, for each of 16 ids.
+  void (*draw)(const Id* ids, uint64_t key, Cell* cells) = nullptr;
 };
 
 /// `simd` is not scalar.

@@ -213,9 +213,23 @@ HWY_NOINLINE inline void store_quad_with_care(const Quad& quad, Cell* cells, std
   }
 }
 
-inline void load_random_words(const detail::RandomWords* drawn, Cell* cells) {
-  load_quad_cells({0, {0, 1, 2, 3}}, RowsInOrder{reinterpret_cast<const std::byte*>(drawn), sizeof *drawn},
-                  cells);
+inline void draw(const Id* ids, uint64_t key, Cell* cells) {
+  using halo::HWY_NAMESPACE::PhiloxLanes;
+  const RowsInOrder rows{reinterpret_cast<const std::byte*>(ids), sizeof(Id)};
+  const auto every_second = [&](size_t lane) HWY_ATTR {
+    const Longs one = hn::BitCast(longs, load_every_fourth(rows, lane));
+    const Longs next = hn::BitCast(longs, load_every_fourth(rows, lane + 2));
+    return PhiloxLanes::of(hn::InterleaveLower(longs, one, next), hn::InterleaveUpper(longs, one, next));
+  };
+  HWY_UNROLL(1)
+  for (size_t lane = 0; lane < width; lane += part) {
+    PhiloxLanes even = every_second(lane), odd = every_second(lane + 1);
+    mix_in_turns(even, odd, key);
+    put(PhiloxLanes::joined(even.a, odd.a), cells[0], lane);
+    put(PhiloxLanes::joined(even.b, odd.b), cells[1], lane);
+    put(PhiloxLanes::joined(even.c, odd.c), cells[2], lane);
+    put(PhiloxLanes::joined(even.d, odd.d), cells[3], lane);
+  }
 }
 
 }  // namespace halo::on_lanes::HWY_NAMESPACE
