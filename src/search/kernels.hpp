@@ -70,7 +70,7 @@ struct ListSearch {
 /// One end of the pairs of a term.
 struct PairEnd {
   Positions positions;
-  uint32_t required_marks = 0;  ///< a pair is dropped if this end lacks them
+  uint32_t required_marks = 0;  ///< 0 or mark::anchored; a pair is dropped if this end lacks it
   double extent_tick = 0;       ///< 0 if extents are not to be tested
 };
 

@@ -36,7 +36,7 @@ class PairWriter {
     auto [low, high] = differences(selves_, others_, geometry_.self.positions.resolution, self, other);
     auto low_limit = every_double(geometry_.range), high_limit = low_limit;
     if constexpr (tested != Tested::nothing)
-      kept &= have_required(gather_marks(selves_, self), gather_marks(others_, other));
+      kept &= signs_of(have_required(gather_marks(selves_, self), gather_marks(others_, other)));
     if constexpr (tested == Tested::extents_too) {
       const auto share =
           hn::Min(reaches(gather_marks(selves_, self), gather_marks(others_, other)), hn::Set(Floats(), 1));
@@ -52,7 +52,8 @@ class PairWriter {
       return;
     auto turned = every_word(0);
     if (geometry_.oriented) {
-      coincident |= bits_of(hn::Eq(hn::Min(low_squares, high_squares), every_double(0)));
+      coincident |= (low_kept & bits_of(hn::Eq(low_squares, every_double(0)))) |
+                    (high_kept & bits_of(hn::Eq(high_squares, every_double(0))));
       turned = joined(orient(low), orient(high));
     }
     store_offsets(low, low_kept, count);
@@ -72,7 +73,9 @@ class PairWriter {
                              hn::Sub(to[3], from[3]));
     const auto self_marks = transposed(from[0], from[1], from[2], from[3]).marks,
                other_marks = hn::Add(self_marks, units.marks);
-    if constexpr (tested != Tested::nothing) kept &= have_required(self_marks, other_marks);
+    // Here and below, a condition is the sign of a word. So all are tested at once.
+    auto counts = every_word(~0U);
+    if constexpr (tested != Tested::nothing) counts = have_required(self_marks, other_marks);
 
     hn::Vec<Floats> x, y, z, squares;
     const auto convert = [&]() HWY_ATTR __attribute__((always_inline)) {
@@ -82,46 +85,52 @@ class PairWriter {
       squares = hn::MulAdd(x, x, hn::MulAdd(y, y, hn::Mul(z, z)));
     };
     const auto under = [&](hn::Vec<Floats> square) HWY_ATTR __attribute__((always_inline)) {
-      return less(hn::BitCast(Words(), squares), hn::BitCast(Words(), square));
+      return hn::Sub(hn::BitCast(Words(), squares), hn::BitCast(Words(), square));
+    };
+    const auto at_the_edge = [&]() HWY_ATTR __attribute__((always_inline)) {
+      return hn::Xor(under(inner_square_), under(outer_square_));
     };
     convert();
-    if (const auto direct = hn::Set(Floats(), direct_square_); HWY_UNLIKELY(under(direct) != all_lanes)) {
-      choose_nearest(units.x, geometry_.near_periods[0]);
-      choose_nearest(units.y, geometry_.near_periods[1]);
-      choose_nearest(units.z, geometry_.near_periods[2]);
-      convert();
-      if ((kept & ~under(direct)) != 0) return false;
+    const auto zero = every_word(0);
+    const auto is_level = [&](hn::Vec<Words> along) HWY_ATTR __attribute__((always_inline)) {
+      return hn::And(hn::VecFromMask(Words(), hn::Eq(along, zero)), turning_sign_);
+    };
+    auto deciding = units.z;
+    const auto is_usual = hn::AndNot(hn::Or(at_the_edge(), is_level(deciding)), under(direct_square_));
+    if (HWY_UNLIKELY(signs_of(hn::AndNot(is_usual, counts)) != 0)) {
+      if (signs_of(under(direct_square_)) != all_lanes) {
+        choose_nearest(units.x, geometry_.near_periods[0]);
+        choose_nearest(units.y, geometry_.near_periods[1]);
+        choose_nearest(units.z, geometry_.near_periods[2]);
+        convert();
+      }
+      if (signs_of(hn::AndNot(hn::AndNot(at_the_edge(), under(direct_square_)), counts)) != 0) return false;
+      const auto flat = hn::IfThenElse(hn::Eq(units.y, zero), units.x, units.y);
+      deciding = hn::IfThenElse(hn::Eq(units.z, zero), flat, units.z);
+      coincident |= kept & signs_of(hn::And(is_level(deciding), counts));
     }
-    const uint32_t within = under(hn::Set(Floats(), inner_square_));
-    if (HWY_UNLIKELY(under(hn::Set(Floats(), outer_square_)) != within)) return false;
-    kept &= within;
+    counts = hn::And(counts, under(inner_square_));
     if constexpr (tested == Tested::extents_too) {
       const auto limit = hn::Mul(hn::Set(Floats(), range_in_units_), reaches(self_marks, other_marks));
-      kept &= under(hn::Mul(limit, limit));
+      counts = hn::And(counts, under(hn::Mul(limit, limit)));
     }
+    kept &= signs_of(counts);
 
-    auto deciding = every_word(0);
-    if (geometry_.oriented) {
-      deciding = units.z;
-      if (const auto zero = every_word(0); HWY_UNLIKELY(equal(deciding, zero) != 0)) {
-        const auto flat = hn::IfThenElse(hn::Eq(units.y, zero), units.x, units.y);
-        deciding = hn::IfThenElse(hn::Eq(units.z, zero), flat, units.z);
-        coincident |= equal(deciding, zero);
-      }
-    }
-    const auto unit = hn::CopySignToAbs(hn::Set(Floats(), resolution_), hn::BitCast(Floats(), deciding));
+    const auto turned = hn::And(deciding, turning_sign_);
+    const auto unit = hn::Or(resolution_, hn::BitCast(Floats(), turned));
     // The product is exact, and adding zero turns -0 into 0.
     const auto scaled = [&](hn::Vec<Floats> v) HWY_ATTR { return hn::MulAdd(v, unit, hn::Zero(Floats())); };
     store_floats(scaled(x), scaled(y), scaled(z), kept);
-    store_slots(self, other, deciding, kept);
+    store_slots(self, other, turned, kept);
     return true;
   }
 
  private:
-  HWY_INLINE uint32_t have_required(hn::Vec<Words> self, hn::Vec<Words> other) const {
-    return equal(hn::Or(hn::AndNot(self, every_word(geometry_.self.required_marks)),
-                        hn::AndNot(other, every_word(geometry_.other.required_marks))),
-                 every_word(0));
+  /// Negative where both ends have the marks that are required.
+  HWY_INLINE hn::Vec<Words> have_required(hn::Vec<Words> self, hn::Vec<Words> other) const {
+    static_assert(mark::anchored == uint32_t{1} << 30);
+    const auto both = hn::And(hn::Or(self, self_needs_not_), hn::Or(other, other_needs_not_));
+    return hn::Add(both, both);
   }
 
   HWY_INLINE static void choose_nearest(hn::Vec<Words>& units, int32_t period) {
@@ -169,7 +178,7 @@ class PairWriter {
     auto turned = every_word(0);
     if (geometry_.oriented) {
       const auto least = hn::Min(hn::Min(hn::Abs(x), hn::Abs(y)), hn::Abs(z));
-      if (equal(hn::BitCast(Words(), least), turned) != 0) return false;
+      if ((kept & equal(hn::BitCast(Words(), least), turned)) != 0) return false;
       turned = hn::BitCast(Words(), z);
     }
     const auto sign = hn::And(hn::BitCast(Floats(), turned), hn::SignBit(Floats()));
@@ -211,7 +220,7 @@ class PairWriter {
     count += std::popcount(kept);
   }
 
-  static float squared(float length) { return length * length; }
+  static hn::Vec<Floats> squared(float length) { return hn::Set(Floats(), length * length); }
   float in_ranges(double length) const {
     return static_cast<float>(extent_allowance * length / geometry_.range);
   }
@@ -227,12 +236,16 @@ class PairWriter {
   const float self_tick_ = in_ranges(geometry_.self.extent_tick),
               other_tick_ = in_ranges(geometry_.other.extent_tick);
   const float gap_ = in_ranges(geometry_.gap);
-  const float resolution_ = static_cast<float>(geometry_.self.positions.resolution);
   const float range_in_units_ = in_units(geometry_.range);
-  const float direct_square_ = squared(in_units(0.999 * geometry_.direct));
+  const hn::Vec<Words> self_needs_not_ = every_word(~geometry_.self.required_marks),
+                       other_needs_not_ = every_word(~geometry_.other.required_marks);
+  const hn::Vec<Words> turning_sign_ = every_word(geometry_.oriented ? uint32_t{1} << 31 : 0);
+  const hn::Vec<Floats> resolution_ =
+      hn::Set(Floats(), static_cast<float>(geometry_.self.positions.resolution));
+  const hn::Vec<Floats> direct_square_ = squared(in_units(0.999 * geometry_.direct));
   /// Between these two, floats cannot tell whether a pair is in range.
-  const float inner_square_ = squared(range_in_units_ * (1 - 0x1p-20F)),
-              outer_square_ = squared(range_in_units_ * (1 + 0x1p-20F));
+  const hn::Vec<Floats> inner_square_ = squared(range_in_units_ * (1 - 0x1p-20F)),
+                        outer_square_ = squared(range_in_units_ * (1 + 0x1p-20F));
 };
 
 /// Takes scaled slots, in whole vectors.
@@ -241,8 +254,7 @@ HWY_NOINLINE bool measure_scaled(const PairGeometry& geometry, const uint32_t* s
                                  size_t count, PairColumns& pairs) {
   PairWriter<Position, tested> writer(geometry, pairs);
   writer.count = pairs.count;
-  for (size_t at = 0; at < count; at += lanes) {
-    const uint32_t filled = HWY_LIKELY(at + lanes <= count) ? all_lanes : filled_by(count - at);
+  const auto add = [&](size_t at, uint32_t filled) HWY_ATTR __attribute__((always_inline)) {
     if constexpr (!in_floats) {
       writer.add(self + at, other + at, filled);
     } else if (HWY_UNLIKELY(!writer.add_in_floats(self + at, other + at, filled))) {
@@ -251,7 +263,10 @@ HWY_NOINLINE bool measure_scaled(const PairGeometry& geometry, const uint32_t* s
                                                                    HWY_MIN(count - at, lanes), pairs);
       writer.count = pairs.count;
     }
-  }
+  };
+  const size_t whole = count / lanes * lanes;
+  for (size_t at = 0; at != whole; at += lanes) add(at, all_lanes);
+  if (whole != count) add(whole, filled_by(count - whole));
   pairs.count = writer.count;
   return writer.coincident != 0;
 }

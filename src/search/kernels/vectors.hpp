@@ -75,6 +75,11 @@ HWY_INLINE uint32_t equal(hn::Vec<Words> a, hn::Vec<Words> b) {
   return bits_of(hn::Eq(hn::BitCast(Ints(), a), hn::BitCast(Ints(), b)));
 }
 
+/// A bit for each lane that is negative.
+HWY_INLINE uint32_t signs_of(hn::Vec<Words> words) {
+  return bits_of(hn::MaskFromVec(hn::BitCast(Ints(), words)));
+}
+
 /// A bit for each lane that `items` would fill.
 HWY_INLINE uint32_t filled_by(size_t items) { return _bzhi_u32(~0U, HWY_MIN(items, lanes)); }
 
