@@ -5,6 +5,8 @@
 #include <cstring>
 #include <utility>
 
+#include "base/opaque.hpp"
+
 // Highway compiles this file, and so the kernels' headers, once for each instruction set.
 #define HWY_DISABLED_TARGETS (HWY_SSSE3 | HWY_SSE4 | HWY_AVX3_DL)
 #undef HWY_TARGET_INCLUDE

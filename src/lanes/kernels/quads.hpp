@@ -57,15 +57,8 @@ HWY_INLINE FourVectors transposed(const FourVectors& in) {
           hn::BitCast(words, hn::InterleaveUpper(longs, high_ab, high_cd))};
 }
 
-/// Hides a value from the optimiser. g++ would otherwise work out the addresses of all 16 rows before a loop
-/// over quads, and keep them on the stack or in vector registers, which takes twice the instructions.
-template <class T>
-HWY_INLINE T opaque(T value) {
-  asm volatile("" : "+r"(value));
-  return value;
-}
-
-/// The rows of neighbouring slots.
+/// The rows of neighbouring slots. Unless the first is opaque, g++ works out the addresses of all 16 before a
+/// loop over quads, and keeps them on the stack or in vector registers, which takes twice the instructions.
 struct RowsInOrder {
   const std::byte* first;
   size_t bytes;
