@@ -1,4 +1,4 @@
-// Stores a group's hot words with each instruction set, and compares them with a plain loop's.
+// The kernels that serve a group, with each instruction set, against plain loops.
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 
@@ -10,13 +10,34 @@
 namespace halo::on_lanes {
 namespace {
 
-class StoredGroup : public testing::TestWithParam<Simd> {
+class EachSet : public testing::TestWithParam<Simd> {
+ protected:
+  void SetUp() override {
+    if (GetParam() > detail::widest_simd()) GTEST_SKIP() << "this processor lacks these instructions";
+  }
+};
+
+TEST_P(EachSet, GivesEachLaneThePhiloxWordsOfItsId) {
+  std::mt19937_64 random(3);
+  for (const uint64_t key : {uint64_t{0}, uint64_t{UINT32_MAX}, UINT64_MAX, random(), random()}) {
+    std::array<Id, width> ids;
+    for (Id& id : ids) id = {random(), random()};
+    std::array<Cell, 4> cells{};
+    kernels_for(GetParam()).draw(ids.data(), key, cells.data());
+    for (size_t lane = 0; lane < width; ++lane) {
+      const auto word = [&](size_t i) { return cells[i].words[lane]; };
+      ASSERT_EQ((std::array{word(0), word(1), word(2), word(3)}), detail::philox(ids[lane], key));
+    }
+  }
+}
+
+class StoredGroup : public EachSet {
  protected:
   static constexpr uint32_t hot_words = 40, first_cell = detail::lanes::own::fields;
   static constexpr size_t hot_bytes = hot_words * sizeof(Cell);
 
   void SetUp() override {
-    if (GetParam() > detail::widest_simd()) GTEST_SKIP() << "this processor lacks these instructions";
+    EachSet::SetUp();
     hot = static_cast<Cell*>(
         mmap(nullptr, hot_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
     ASSERT_NE(hot, MAP_FAILED);
@@ -83,6 +104,7 @@ TEST_P(StoredGroup, TellsWhetherComparingHasSparedALine) {
   EXPECT_FALSE(store(all_lanes, false));
 }
 
+INSTANTIATE_TEST_SUITE_P(Kernels, EachSet, testing::Values(Simd::avx2, Simd::avx512));
 INSTANTIATE_TEST_SUITE_P(Movers, StoredGroup, testing::Values(Simd::avx2, Simd::avx512));
 
 }  // namespace

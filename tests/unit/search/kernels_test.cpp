@@ -178,6 +178,95 @@ TEST_P(EveryLevel, OffsetsAndSumsHaveTheBitsOfThePlainKernels) {
   }
 }
 
+/// Fixed-point agents round the corner of a periodic cube, of which some are anchored. On a coarse lattice
+/// many pairs are level, coincide, or are exactly one range apart.
+std::vector<FixedPoint> round_a_corner(uint32_t units_in_cube, uint32_t lattice, std::mt19937& random) {
+  std::vector<FixedPoint> points(60);
+  for (FixedPoint& point : points) {
+    const auto along = [&] {
+      return static_cast<uint32_t>(units_in_cube - 2048 + random() % 6144 / lattice * lattice) %
+             units_in_cube;
+    };
+    const auto other_marks = static_cast<uint32_t>(random() & mark::stray_bits);
+    point = {along(), along(), along(), (random() % 4 != 0 ? mark::anchored : 0) | other_marks};
+  }
+  return points;
+}
+
+TEST_P(EveryLevel, PairsInFloatsAreThoseOfAPlainLoop) {
+  constexpr double resolution = 0x1p-12, side = 16;
+  constexpr int32_t units_in_cube = 16 << 12;
+  using Measured = std::tuple<uint32_t, uint32_t, std::array<uint32_t, 3>>;
+  std::mt19937 random(4);
+  size_t compared = 0;
+  for (size_t round = 0; round < 2000; ++round) {
+    const std::vector<FixedPoint> fixed = round_a_corner(units_in_cube, random() % 2 != 0 ? 1 : 2048, random);
+    const auto end = [&] {
+      return PairEnd{{fixed.data(), resolution, {side, side, side}}, random() % 2 != 0 ? mark::anchored : 0};
+    };
+    const int32_t hint = random() % 4 != 0 ? units_in_cube : 0;
+    const PairGeometry geometry{.self = end(),
+                                .other = end(),
+                                .range = 1,
+                                .oriented = random() % 2 != 0,
+                                .as_floats = true,
+                                .direct = side / 2,
+                                .near_periods = {hint, hint, hint}};
+    std::vector<uint32_t> self(round % PairColumns::capacity + 1), other(self.size());
+    std::vector<Measured> expected, found;
+    bool coincide = false;
+    for (size_t i = 0; i < self.size(); ++i) {
+      uint32_t a = self[i] = random() % fixed.size(), b = other[i] = random() % fixed.size();
+      const Positions& positions = geometry.self.positions;
+      Vec3 offset = nearest_image(positions.at(b) - positions.at(a), positions.period);
+      if (dot(offset, offset) >= 1 || (geometry.self.required_marks & ~fixed[a].marks) != 0 ||
+          (geometry.other.required_marks & ~fixed[b].marks) != 0)
+        continue;
+      coincide |= geometry.oriented && offset == Vec3{};
+      if (geometry.oriented && std::array{offset.z, offset.y, offset.x} < std::array{0.0, 0.0, 0.0}) {
+        std::swap(a, b);
+        offset = Vec3{} - offset;
+      }
+      const auto bits = [](double part) { return std::bit_cast<uint32_t>(static_cast<float>(part)); };
+      expected.push_back({a, b, {bits(offset.x), bits(offset.y), bits(offset.z)}});
+    }
+
+    PairColumns pairs{.count = round % 7};
+    ASSERT_EQ(kernels.measure(geometry, self.data(), other.data(), self.size(), pairs), coincide) << round;
+    for (size_t i = round % 7; i < pairs.count; ++i) {
+      const auto bits = [&](size_t axis) { return std::bit_cast<uint32_t>(pairs.float_offsets[axis][i]); };
+      found.push_back({pairs.self[i], pairs.other[i], {bits(0), bits(1), bits(2)}});
+    }
+    std::ranges::sort(expected);
+    std::ranges::sort(found);
+    ASSERT_EQ(found, expected) << round;
+    compared += found.size();
+  }
+  EXPECT_GT(compared, 50000);
+}
+
+TEST_P(EveryLevel, BatchesOfEverySizeAddEachTermOnce) {
+  std::mt19937 random(6);
+  const std::array<uint32_t, 3> shifts{page_slots, -page_slots, -2 * page_slots};  // two pages share items
+  for (size_t count = 0; count <= PairColumns::capacity; ++count) {
+    PairColumns pairs{.count = count};
+    std::vector<detail::ExactSum> sums(size_t{2} * page_slots);
+    std::vector<std::array<int64_t, 4>> expected(sums.size());
+    for (size_t i = 0; i < count; ++i) {
+      const auto quanta = [&] { return static_cast<int32_t>(random() >> 1) - (1 << 30); };
+      pairs.x[i] = quanta(), pairs.y[i] = quanta(), pairs.z[i] = quanta();
+      for (const int64_t sign : {1, -1}) {
+        const uint32_t slot = (sign > 0 ? pairs.self : pairs.other)[i] = random() % 96 * 8;
+        auto& [x, y, z, terms] = expected[slot % page_slots + (slot < page_slots ? page_slots : 0)];
+        x += sign * pairs.x[i], y += sign * pairs.y[i], z += sign * pairs.z[i], ++terms;
+      }
+    }
+    kernels.accumulate(pairs, {sums.data(), shifts.data()}, {sums.data(), shifts.data()});
+    for (size_t i = 0; i < sums.size(); ++i)
+      ASSERT_EQ((std::array{sums[i].x, sums[i].y, sums[i].z, sums[i].terms}), expected[i]) << count;
+  }
+}
+
 TEST(ColoniesAmongStrays, ASearchFindsEveryPairAndFewOthers) {
   std::mt19937_64 random(4);
   const auto in_cube = [&](Vec3 low, double side) {
