@@ -18,7 +18,7 @@ HWY_BEFORE_NAMESPACE();
 
 // Each may use those before it.
 // clang-format off
-#include "lanes/kernels/philox.hpp"
+#include "agents/philox_vectors.hpp"
 #include "lanes/kernels/quads.hpp"
 #include "lanes/kernels/fields.hpp"
 #include "lanes/kernels/space.hpp"

@@ -1,6 +1,6 @@
 // StepKernels::draw. See search/kernels/vectors.hpp.
 #if HALO_VECTORS
-#include "lanes/kernels/philox.hpp"
+#include "agents/philox_vectors.hpp"
 #endif
 
 namespace halo::HWY_NAMESPACE {
