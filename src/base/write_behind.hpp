@@ -26,8 +26,9 @@ class WriteBehind {
   void begin(Kernel kernel, const std::array<Copy, 2>& copies, size_t expected_advances);
   /// Makes a share of the copies, if any are left. No result depends on how often it is called.
   void advance() {
-    if (lines_left() != 0) copy(share_);
+    if (is_busy()) copy(share_);
   }
+  bool is_busy() const { return lines_left() != 0; }
   void finish() { copy(lines_left()); }
 
  private:

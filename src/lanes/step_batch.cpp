@@ -109,6 +109,8 @@ class BatchStep {
 
     WriteBehind& last_batch = WriteBehind::of_this_thread();
     bool wants_trial = sampler.wants_trial();
+    // Only a kind that is streamed has left the caches by the next step, and so gains from an unwritten line.
+    const bool is_streamed = last_batch.is_busy();
     size_t compared_in_vain = 0;
     for (size_t first = 0; first < transfer.now.count; first += width) {
       if (const Bits unknown = movers.load(transfer, first, frame))
@@ -134,7 +136,7 @@ class BatchStep {
       const Bits checked = frame.bodies_entered != 0 ? sampler.choose(frame) : 0,
                  kept = frame.live & ~checked;
       if (checked != 0) note_verdicts(first, checked, transfer, movers, frame.cells());
-      transfer.skips_unchanged_lines = compared_in_vain < most_groups_to_compare_in_vain;
+      transfer.skips_unchanged_lines = is_streamed && compared_in_vain < most_groups_to_compare_in_vain;
       const bool has_skipped = movers.store(transfer, first, present, kept, frame.cells());
       if (kept == present) compared_in_vain = has_skipped ? 0 : compared_in_vain + 1;
       if (!server.actions().empty()) server.carry_out_actions(kept);
