@@ -4,6 +4,7 @@
 // where that lies. The requests are spread over the copying loops: in a burst they would wait for each other.
 //
 // `row_bytes` is the size of the visible fields, so that addresses are constants, or 0 for any size.
+// With so many copies of `load` and `store`, g++ would stop inlining their lambdas unless they are flattened.
 namespace halo::on_lanes::HWY_NAMESPACE {
 
 /// Those of the batch that holds the group BatchTransfer::lead ahead.
@@ -100,7 +101,7 @@ HWY_NOINLINE inline void load_ids_and_cold(const BatchTransfer& batch, size_t fi
 }
 
 template <size_t row_bytes>
-Bits load(const BatchTransfer& batch, size_t first, Frame& frame) {
+HWY_FLATTEN Bits load(const BatchTransfer& batch, size_t first, Frame& frame) {
   load_states(batch, first, frame);
   if (frame.live == 0) return 0;
   const Moves& moves = batch.moves->in;
@@ -192,7 +193,7 @@ HWY_INLINE void store_visible(const BatchTransfer& batch, size_t first, Cell* ce
 }
 
 template <size_t row_bytes>
-bool store(const BatchTransfer& batch, size_t first, Bits present, Bits kept, Cell* cells) {
+HWY_FLATTEN bool store(const BatchTransfer& batch, size_t first, Bits present, Bits kept, Cell* cells) {
   const Moves& moves = batch.moves->out;
   for (const Packed& packed : moves.packed) pack(packed, cells);
   store_visible<row_bytes>(batch, first, cells);
