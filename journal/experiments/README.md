@@ -13,3 +13,4 @@ Four patches were written for them, and apply to no commit that is. They can sti
 | `swept_pairs.patch` | ee4f8ea | Pairs that are summed just ahead of their rules ([in-place.md](../in-place.md)) |
 | `in_place/headers.patch` | ee4f8ea | The headers for the prototype in `in_place/`, which therefore no longer builds |
 | `terms_on_lanes_and_subpopulations.patch` | 97542c6e | Generic pair terms and their reach ([terms-on-lanes.md](../terms-on-lanes.md)), and [subpopulations](../subpopulations.md) |
+| `step_bytes/` | See each patch | Four cures for draws and pairs that did not help ([trimming-the-step.md](../trimming-the-step.md)) |
