@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <halo/clock.hpp>
 #include <regex>
 
@@ -104,16 +105,41 @@ class PastOfBranch {
     // A part of the past can show a dose, but not rule one out. So can the model's own first state.
     for (const std::optional<TrialStart>* start : {&first_, &own_start_}) {
       if (!*start) continue;
-      if (const Agreement found = side_by_side(own, control, **start); found.has_parted) return found;
+      const Agreement found = side_by_side(own, control, **start, /*is_origins=*/start == &first_);
+      if (found.has_parted) return found;
     }
     return {};
   }
 
  private:
-  Agreement side_by_side(const ModelPtr& own, const ModelPtr& control, const TrialStart& start) const {
+  /// `is_origins` says that `control` comes from `start` to the branch's first state.
+  Agreement side_by_side(const ModelPtr& own, const ModelPtr& control, const TrialStart& start,
+                         bool is_origins = true) const {
     TwoTrials both(own, control, start, room_);
     while (both.agreement.last_state < end_ && !both.agreement.has_parted) both.step_towards(end_);
-    return both.agreement;
+    if (!is_origins || both.agreement.has_parted || start.step == end_) return both.agreement;
+    const uint64_t step = first_step_with_other_feedback(both.ours);
+    return {step, step != end_};
+  }
+
+  /// Equal agents and grids can hide a treatment that is still to come: a trigger may fire long after its
+  /// condition was met, and a reading lags. `trial` is at the branch's step, which is the answer if it
+  /// agrees.
+  uint64_t first_step_with_other_feedback(const Trial& trial) const {
+    uint64_t first = end_;
+    for (const GlobalValue& ours : trial.globals()) {
+      const bool is_condition = ours.type == GlobalValue::Type::met;
+      const auto saved = std::ranges::find_if(branching_.own.globals, [&](const GlobalValue& one) {
+        return one.type == ours.type && one.index == ours.index && (is_condition || one.step == ours.step);
+      });
+      // A branch may read what its origin did not keep, and then gets the reading's `at_first`.
+      const bool differs =
+          saved == branching_.own.globals.end()
+              ? is_condition
+              : saved->value != ours.value && !(std::isnan(saved->value) && std::isnan(ours.value));
+      if (differs) first = std::min(first, ours.step);
+    }
+    return first;
   }
 
   /// For an origin that is itself a branch: its first state, if its root arrives there even with the values
@@ -177,6 +203,7 @@ class PastOfBranch {
       Trial trial(own, start, room_);
       trial.most_updates = updates_ + updates_always_tried;
       trial.step_to(end_, add);
+      if (first_step_with_other_feedback(trial) != end_) return false;
     }
     return digest == branching_.state.digest;
   } catch (const std::runtime_error&) {
