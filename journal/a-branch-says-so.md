@@ -15,6 +15,8 @@ A run that only continues adds nothing, so a chain of jobs does not grow. One th
 
 The record is no part of a run's identity. Two histories that lead to one state, with the same observables, are the same run, and either repeats it.
 
+An independent test found the compiler and its options missing from the record, although g++ and clang++ can give one source other bits. They are now a value of the first origin, and a kind of change.
+
 **What is not stored.** An imported file, which may be as large as the state. The origins' sources and tables are left out, with a warning, if the model would pass its 48 MiB.
 
 The first plan was the description alone, since the first run's seed is there already. Reading how `status` finds a cluster's runs ended it. The design adds about 300 lines, and deletes none.

@@ -8,7 +8,7 @@ from typing import Any, Literal
 
 @dataclass(frozen=True)
 class Change:
-    of: Literal["parameter", "seed", "source", "release"]
+    of: Literal["parameter", "seed", "source", "release", "compiler"]
     name: str  #: of a parameter
     before: str | None  #: this and the next are None where the model has no such parameter
     after: str | None
@@ -21,6 +21,7 @@ class Ancestor:
     model: str
     source: str  #: a checksum
     release: str
+    compiler: str  #: with its options; empty for a shipped model, or a plug-in that was built by hand
     seed: int
     parameters: dict[str, str]  #: all of them, as `parameters=` takes them; a table or an image by its hash
     step: int  #: from which the next run began
@@ -45,6 +46,7 @@ def ancestry_of(definition: Any) -> Ancestry:
             origin["model_name"],
             origin["source"],
             origin["release"],
+            origin["compiler"],
             int(origin["seed"]),
             origin["values"],
             int(origin["step"]),

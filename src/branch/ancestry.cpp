@@ -10,6 +10,7 @@
 #include "cluster/upgrades.hpp"
 #include "migrate/released_ancestry.hpp"
 #include "model/description.hpp"
+#include "model/sources.hpp"
 
 namespace halo {
 namespace {
@@ -18,6 +19,13 @@ using AncestryChange = Ancestry::Change;
 
 std::string source_checksum(const RunIdentity& run) {
   return fmt::format("{:016x}", fingerprint_of(run, {RunIdentity::Part::code}));
+}
+
+/// Empty for a shipped model, and for a plug-in that was built by hand.
+std::string compiler_in_words(const stored::Source& source) {
+  const std::vector<std::string> options = options_of(source);
+  return to_utf8(options.empty() ? source.compiler()
+                                 : fmt::format("{} with {}", source.compiler(), fmt::join(options, " ")));
 }
 
 void add_changes(const RunIdentity& then, const RunIdentity& now, bool has_other_source,
@@ -29,6 +37,9 @@ void add_changes(const RunIdentity& then, const RunIdentity& now, bool has_other
   };
   add(AncestryChange::RELEASE, then.release.version(), now.release.version());
   if (has_other_source) add(AncestryChange::SOURCE, source_checksum(then), source_checksum(now));
+  if (compiler_version_of(then.source) != compiler_version_of(now.source) ||
+      options_of(then.source) != options_of(now.source))
+    add(AncestryChange::COMPILER, compiler_in_words(then.source), compiler_in_words(now.source));
   add(AncestryChange::SEED, fmt::to_string(then.seed), fmt::to_string(now.seed));
   const Settings changed = changed_values(then, now);
   Settings all = then.values;
@@ -55,6 +66,9 @@ std::string values_in_words(const google::protobuf::Map<std::string, std::string
 
 std::string change_in_words(const AncestryChange& change) {
   const std::string before = shown_text(change.before()), after = shown_text(change.after());
+  if (change.of() == AncestryChange::COMPILER)
+    return fmt::format("built by {} (was {})", after.empty() ? "an unknown compiler" : after,
+                       before.empty() ? "unknown" : before);
   if (change.of() != AncestryChange::PARAMETER) {
     const char* const what = change.of() == AncestryChange::SEED     ? "seed"
                              : change.of() == AncestryChange::SOURCE ? "source"
@@ -64,6 +78,13 @@ std::string change_in_words(const AncestryChange& change) {
   const std::string name = shown_text(change.name());
   if (!change.has_after()) return fmt::format("no {} (was {})", name, before);
   return fmt::format("{}={} ({})", name, after, change.has_before() ? "was " + before : "new");
+}
+
+/// Empty unless the steps before the upgrade had another compiler than the run has now.
+std::string earlier_build_in_words(const Upgrade& upgrade, const RunDefinition& run) {
+  const std::string& compiler = upgrade.earlier_compiler();
+  return compiler.empty() || compiler == run.compiler() ? ""
+                                                        : fmt::format(" (with {})", shown_text(compiler));
 }
 
 std::string beginning_in_words(const Ancestry& ancestry) {
@@ -87,9 +108,13 @@ void note_origin(Submission& run, SavedRun& origin, const Manifest& state, const
   RunIdentity then(origin.stored_model(), origin.definition()), now(run.plugin, run.definition);
   std::string releases = then.release.version();
   for (const Upgrade& upgrade : origin.definition().upgrades()) {
-    if (upgrade.first_step() > state.id.step) break;
-    releases +=
-        fmt::format(", then {} to make step {} and later ones", upgrade.release(), upgrade.first_step());
+    if (upgrade.first_step() > state.id.step) {
+      then.source.set_compiler(upgrade.earlier_compiler());
+      break;
+    }
+    releases += fmt::format("{}, then {} to make step {} and later ones",
+                            earlier_build_in_words(upgrade, origin.definition()), upgrade.release(),
+                            upgrade.first_step());
     then.release.set_version(upgrade.release());
   }
   Ancestry::Origin added;
@@ -103,6 +128,7 @@ void note_origin(Submission& run, SavedRun& origin, const Manifest& state, const
   added.set_release(releases);
   added.set_seed(then.seed);
   if (ancestry.origins().empty()) {
+    added.set_compiler(compiler_in_words(then.source));
     for (const auto& [name, value] : then.values) (*added.mutable_values())[to_utf8(name)] = to_utf8(value);
   }
   added.set_step(state.id.step);
@@ -142,8 +168,11 @@ Ancestry whole_ancestry(const RunDefinition& run, const stored::Description& des
   Ancestry whole = migrate::ancestry_of(run, description);
   for (int index = 1; index < whole.origins_size(); ++index) {
     const Ancestry::Origin& before = whole.origins(index - 1);
-    auto& values = *whole.mutable_origins(index)->mutable_values() = before.values();
+    Ancestry::Origin& origin = *whole.mutable_origins(index);
+    auto& values = *origin.mutable_values() = before.values();
+    origin.set_compiler(before.compiler());
     for (const AncestryChange& change : before.changes()) {
+      if (change.of() == AncestryChange::COMPILER) origin.set_compiler(change.after());
       if (change.of() != AncestryChange::PARAMETER) continue;
       if (change.has_after()) {
         values[change.name()] = change.after();
@@ -161,9 +190,11 @@ std::string ancestry_text(const Ancestry& whole, std::string_view indent) {
     const Ancestry::Origin& first = whole.origins(0);
     lines.emplace_back(
         "a branch: to repeat it, make the first run below, and branch with --from-here at each change");
-    lines.push_back(fmt::format("  from step {}: {}, source {}, halo {}, seed {}{}", whole.first_step(),
+    lines.push_back(fmt::format("  from step {}: {}, source {}, halo {}{}, seed {}{}", whole.first_step(),
                                 shown_text(first.model_name()), shown_text(first.source()),
-                                shown_text(first.release()), first.seed(), values_in_words(first.values())));
+                                shown_text(first.release()),
+                                first.compiler().empty() ? "" : ", built by " + shown_text(first.compiler()),
+                                first.seed(), values_in_words(first.values())));
   }
   for (const Ancestry::Origin& origin : whole.origins()) {
     std::vector<std::string> changes;
@@ -187,6 +218,18 @@ std::string ancestry_text(const Ancestry& whole, std::string_view indent) {
   }
   std::string text;
   for (const std::string& line : lines) text += fmt::format("{}{}\n", indent, line);
+  return text;
+}
+
+std::string upgrades_text(const RunDefinition& run, std::string_view indent) {
+  std::string text;
+  for (const Upgrade& upgrade : run.upgrades()) {
+    if (upgrade.first_step() == 0) continue;
+    const uint64_t last = upgrade.first_step() - 1;
+    text += fmt::format("{}halo {}{} made the steps up to {}, and halo {} took over from there\n", indent,
+                        shown_text(release_of_step(run, last)), earlier_build_in_words(upgrade, run), last,
+                        shown_text(upgrade.release()));
+  }
   return text;
 }
 

@@ -29,4 +29,7 @@ Ancestry whole_ancestry(const RunDefinition& run, const stored::Description& des
 /// Lines that each begin with `indent`. None for a run that its own model, seed and parameters repeat.
 std::string ancestry_text(const Ancestry& whole, std::string_view indent);
 
+/// Likewise, a line for each time that a later release has taken over the run itself.
+std::string upgrades_text(const RunDefinition& run, std::string_view indent);
+
 }  // namespace halo

@@ -89,6 +89,20 @@ def test_the_source_from_before_an_edit_is_kept(chain):
     assert halo("describe", "--sources", chain / "0").output in halo("describe", chain / "archive").output
 
 
+def test_each_origin_has_its_compiler_and_options(chain, tmp_path, monkeypatch):
+    source = chain / "m1/cells.cpp"
+    monkeypatch.setenv("HALO", str(HALO))
+    monkeypatch.setenv("HALO_CXX", "g++ -DUNUSED=2")
+    go(tmp_path / "first", 2, source, "--seed=1")
+    monkeypatch.delenv("HALO_CXX")
+    go(tmp_path / "second", 4, source, "--from", tmp_path / "first")
+    go(tmp_path / "third", 6, "--from", tmp_path / "second", "--seed=2")
+    first, second = halosim.open_run(tmp_path / "third").status().ancestry.origins
+    assert "UNUSED" in first.compiler and first.compiler.startswith(second.compiler) and second.compiler
+    assert [(one.of, one.after) for one in first.changes][-1] == ("compiler", second.compiler)
+    assert [one.of for one in second.changes] == ["seed"]
+
+
 def test_an_imported_file_is_named_as_the_beginning(chain, tmp_path):
     (cells := tmp_path / "cells.csv").write_text("x,y,z\n5,5,5\n")
     go(tmp_path / "first", 2, chain / "m1/cells.cpp", "--seed=1", "--import", cells)
@@ -117,3 +131,12 @@ def test_a_branch_of_an_earlier_release_says_what_is_known_and_what_is_not(run_d
             assert "did not record what had been changed up to step 20" in text
         assert told(stored / name)["beginning"] == "NOT_RECORDED"
     assert "seed 9 (was 3)" in text
+
+
+@needs_x86
+def test_a_run_that_a_later_release_resumes_says_who_made_which_steps(run_dir):
+    run = Stored("03559665", run_dir) / "runs/branch"
+    last = int(json.loads(halo("status", run, "--json").output)["runs"][-1]["saved_step"])
+    halo("resume", run, "--stored-model", "--steps", last + 2, "--threads=1")
+    for command in ("describe", "status"):
+        assert re.search(rf"halo 0\.3\.0.* made the steps up to {last},", halo(command, run).output)

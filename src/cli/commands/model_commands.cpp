@@ -118,6 +118,7 @@ void describe_run(const DescribeOptions& options) {
   for (const stored::Parameter& parameter : description.schema().parameters())
     fmt::print("parameter {} = {}\n", parameter.name(), parameter.value());
   fmt::print("{}", ancestry_text(whole_ancestry(run->definition(), description), ""));
+  fmt::print("{}", upgrades_text(run->definition(), ""));
   for (const stored::EarlierSource& earlier : description.earlier_sources()) {
     fmt::print("source {} had these files, each after its checksum:\n", earlier.checksum());
     print_sources(earlier.source());

@@ -41,6 +41,7 @@ void print_run(const RunStatus& run) {
              std::max(run.step(), run.saved_step()), definition.steps());
   if (const std::string whose = name_and_owner(definition); !whose.empty()) fmt::print("  {}\n", whose);
   if (definition.has_ancestry()) fmt::print("{}", ancestry_text(definition.ancestry(), "  "));
+  fmt::print("{}", upgrades_text(definition, "  "));
   if (!run.reason().empty()) fmt::print("  because {}\n", run.reason());
   if (!run.warning().empty()) fmt::print("  warning: {}\n", run.warning());
   if (!run.has_saved_step()) return fmt::print("  no step is saved yet\n");
