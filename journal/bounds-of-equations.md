@@ -19,6 +19,7 @@ So the user must also say `smooth`, of every variable. Even then a stiff sub-ste
 | The distance was integrated within a quarter of the bound | 12 of 100 plain stiff bindings failed, after up to 9 million calls. We think that the model's rounding, beside a distance that has more digits, passed for spikes | Within 2^-16: none fails, and the mean is 1,145 calls, for 669 without bounds |
 | Nothing told a resting variable that its rate had turned inwards | The Jacobian kept the steep slope, and 1 of 100 failed after 76 million calls | `leaves_bound`: 41,000 calls |
 | A bound of 0 needs no straight line, since doubles are dense there | About 1 in 100 chains of three empty stores failed. The search for a balance resolves only 10^-24 | A line over 2^-30 of the absolute tolerance, if the rate leaps there. None of 3,300 fails, and an empty store takes 14,000 calls for 82,000 |
+| Only the end of a sub-step was tested against the bounds | An independent test drove a variable by a wave that passes the bound by up to 5%. In 1,802 of 3,000 calls the error was over 100 tolerances, and at worst 5,000: the variable had passed the bound and come back between two stages | `time_to_turn` ends the sub-step where the rate turns. With only a trial's height as the test, 14 stayed wrong, since a stage beyond the bound spoils that trial; so its error counts too. None of 42,000 is now off by over 2.1 tolerances |
 | Every call went through the wrapper's clamps | The network below took 6.7 s for 4.2 | Clear of the bounds, the model is called directly |
 
 ## Figures

@@ -27,7 +27,8 @@ bool follow(OdeSteps<count, Rates>& steps, double duration, bool smooth) {
     const double excess = steps.excess(trial);
     if (!is_explicit && ((excess > 1 && ++refusals % 16 == 0) || tries % 256 == 0)) steps.doubt_smoothness();
     if (excess <= 1) {
-      const double shorter = steps.time_to_zero(trial, h);
+      double shorter = steps.time_to_zero(trial, h);
+      if (shorter == h) shorter = steps.time_to_turn(trial, h, is_explicit);
       if (shorter < h) {
         to_zero = shorter;
       } else if (steps.meets_ratio(trial)) {

@@ -179,6 +179,27 @@ class OdeSteps {
     return least;
   }
 
+  /// A variable can reach a bound and turn back between two stages, and would then not be held there. If one
+  /// turns in this trial, and its first rate could take it to a bound, this gives the time of the turn;
+  /// otherwise `h`. A stiff rate can seem to turn where the variable hardly moves, so that is tried first.
+  double time_to_turn(const Trial& trial, double h, bool is_explicit) {
+    if constexpr (has_bounds<Rates>) {
+      const State first = slope();
+      std::optional<State> last;
+      for (size_t i = 0; i < count; ++i) {
+        const double slack = tolerated(i, std::abs(y_[i]));
+        if (!(rates_.trespass(i, y_[i] + h * first[i]) > slack)) continue;
+        if (!last) last = rates_after(trial.change);
+        if (!(first[i] * (*last)[i] < 0)) continue;
+        const double turn = h * (first[i] / (first[i] - (*last)[i])), way = first[i] > 0 ? 1 : -1;
+        const Trial part = is_explicit ? explicit_step(turn) : implicit_step(turn);
+        if (excess(part) > 1 || way * part.change[i] > std::max(way * trial.change[i], 0.0) + slack)
+          return turn;
+      }
+    }
+    return h;
+  }
+
   /// Whether the straight line to the trial's end passes a spike, or takes a variable to where its own move
   /// has abruptly turned its rate against it. That may be within the tolerance, but the variable would then
   /// bounce off its balance for ever, or leak through.

@@ -255,6 +255,19 @@ TEST(IntegrateWithBounds, RoundingErrorIsNotTakenForASpike) {
   GTEST_SKIP() << "a known bug: the step fails unless the rates are declared smooth";
 }
 
+TEST(IntegrateWithBounds, AnExtremelyFastVariableFollowsAWave) {
+  const auto rates = [](const auto& y) {
+    return std::array{1e12 * (0.5 + 0.499 * std::sin(y[1]) - y[0]), 1.0};
+  };
+  std::array state{0.0, 0.0};
+  integrate(state, 10, rates, std::array{Bounds{0, 1, true}, Bounds{.smooth = true}});
+  EXPECT_NEAR(state[0], 0.5 + 0.499 * std::sin(10), 1e-9);
+  state = {};
+  ASSERT_THROW(integrate(state, 10, rates), std::range_error)
+      << "this works now: assert that, and take it out of docs/known-issues.md";
+  GTEST_SKIP() << "a known bug: the step fails unless the rates are declared smooth";
+}
+
 TEST_P(IntegrateWithin, WhatMakesNoSenseIsRefusedAndLeavesTheState) {
   const auto refusal = [](double first, Bounds bounds, double rate = 1) -> std::string {
     std::array state{5.0, first};
@@ -295,6 +308,21 @@ TEST_P(IntegrateWithin, AFlowThatIsNaNOnTheBoundIsNotGuessed) {
   };
   EXPECT_THROW(after(0.5), std::range_error);
   EXPECT_THAT(after(2), testing::Pointwise(testing::DoubleNear(1e-9), {0.5, 0.5}));
+}
+
+/// It is held from when it reaches the bound until its rate turns, so it stays below the free wave by as much
+/// as that would have passed the bound.
+TEST_P(IntegrateWithin, AVariableThatOnlyBrushesABoundIsHeldThere) {
+  for_seeds(300, [](Random& dice, auto /*power*/) {
+    const double way = dice.chance(0.5) ? 1 : -1, height = dice.uniform(1, 1.05),
+                 duration = dice.uniform(3, 30);
+    const double end = std::array{0.0, way, 5.0}[dice.pick(3)];
+    std::array state{end - way, 0.0};
+    const auto rates = [&](const auto& y) { return std::array{way * height * std::cos(y[1]), 1.0}; };
+    advance(state, duration, rates,
+            std::array{way > 0 ? between(-INFINITY, end) : between(end, INFINITY), free()});
+    EXPECT_NEAR(state[0], end + way * height * (std::sin(duration) - 1), 2e-4);
+  });
 }
 
 TEST(IntegrateWithBounds, APoleBetweenTheBoundsIsStillSoughtUnlessAllAreSmooth) {
