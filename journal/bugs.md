@@ -153,3 +153,7 @@
 | A drain never ended after every file of the model was lost (seed 900000032) | Only the draining node had the model in memory, and since the reconciler such a node wrote no copy | It writes one, as any node does |
 | The coordinator crashed during a test of speeds (seed 110000007) | One of the two nodes for comparison had been dropped, and was asked again | Only those that are still members are asked |
 | A later job could delete a copy of a killed job's first saved step while `latest` was damaged (reading, then a simulation) | A disk that listed no step was judged only by the number of `latest` | Shards go only if their run is archived ([more](job-policy.md#what-a-later-job-deletes)) |
+| A branch missed a delayed treatment or an ending, with exit code 0, after a change of a threshold or of what is read (an independent test; also in 0.3.0) | The past was compared by its agents and grids, without its readings and met conditions | Those are compared too |
+| A branch's record named no compiler or options of its origins, and a resumed run of an earlier release showed only the later release (an independent test) | The compiler was not recorded, and upgrades were only in the JSON | [Both are shown](a-branch-says-so.md) |
+| `integrate` was off by thousands of tolerances if a variable only brushed a bound (an independent test) | Only the end of a sub-step was tested against the bounds | [The sub-step ends where the rate turns](bounds-of-equations.md#what-went-wrong-on-the-way) |
+| `integrate` fails on a variable that follows a wave at a rate of 10^12, unless it is declared smooth (an independent test; also in 0.3.0) | We think that the search takes rounding error for spikes | Open: see docs/known-issues.md |
