@@ -18,6 +18,7 @@ def places(events):
 
 @pytest.fixture
 def memory():
+    """A test names this before `make_cluster`, so that its nodes have ended when the folder is removed."""
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
         yield Path(folder)
 
@@ -130,7 +131,7 @@ def test_saves_in_memory_count_against_the_limit(memory):
         assert sum(file.stat().st_size for file in memory.rglob("*.piece")) <= 50 << 20
 
 
-def test_where_only_some_machines_have_a_disk_each_shard_is_on_one(make_cluster, memory):
+def test_where_only_some_machines_have_a_disk_each_shard_is_on_one(memory, make_cluster):
     cluster = make_cluster(4)
     for node in cluster.nodes[1:]:
         node.data = memory / node.name
@@ -147,7 +148,7 @@ def test_where_only_some_machines_have_a_disk_each_shard_is_on_one(make_cluster,
 
 @pytest.mark.parametrize("disks", [0, 1])
 def test_a_cluster_in_memory_confirms_nothing_without_the_operators_word(
-    make_cluster, memory, monkeypatch, disks
+    memory, make_cluster, monkeypatch, disks
 ):
     monkeypatch.delenv("HALO_ALLOW_MEMORY", raising=False)
     cluster = make_cluster(3)
