@@ -50,7 +50,7 @@ A typical step took 0.23 s, the slowest 1% over 1.7 s, and the longest 6.6 s. Th
 | Starting, and finished | 5.2 | 2% |
 
 The kernel's own counters agree: 50% user, 5.5% system and network, 2.4% taken by the host, 0.1% waiting for disks, 42% idle.
-The median machine sent 4.9 GB, of which 0.9 were halos, and wrote 6.5 GB, which kept its disk busy for 7 s. Its memory peaked at 8.7 GiB. So neither links nor disks are near their limits.
+The median machine sent 4.9 GB, of which 0.9 were halos, and wrote 6.5 GB, which kept its disk busy for 7 s. Its memory peaked at 8.7 GiB. So neither links nor disks limit the steps.
 
 ## Why the last ones were last
 
@@ -67,7 +67,7 @@ The median machine sent 4.9 GB, of which 0.9 were halos, and wrote 6.5 GB, which
   A machine's cost goes with the time that its host took from it (a correlation of 0.69).
 - **Few machines matter.** Over windows of 100 steps the slowest adds up to 248 s, the sixth slowest to 203, the 90th percentile to 180, and the mean to 156.
 - **Moves stall everyone.** Eight moves sent 143 GB. Their steps and the next five took 49 s, against 13 at the pace before. The largest moved 68 GB in six steps, and cost 14 s. This overlaps the figures above.
-- **The last save has the only tail at the end.** The last machine waited 13 s for its save's bytes to leave, and the mean one 4, though no disk was busy for over 14 s in the whole run. Why they leave so slowly was not traced; three machines showed the same, with 3.5 to 5.7 s.
+- **The last save has the only tail at the end.** The last machine waited 13 s for its save's bytes to leave, and the mean one 4, since a save that is waited for goes straight to both its replicas, through a buffer of 36 MiB. The median machine then sent its 1.35 GB at 166 MB/s (115 to 247 from the 10th to the 90th percentile), with its disk busy for a quarter of the time. So the links, or the window of an upload, set that pace; the links' own rate was not measured.
 - **The first 100 steps** took 84 ms each, for 14 ms of the mean machine's work and about 45 of the slowest's. The rest was not traced.
 
 ## What follows
