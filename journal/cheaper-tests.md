@@ -54,7 +54,7 @@ pytest was one job with 20 workers. It took no cores that came free, and did not
 | Workers that ask the scheduler for tests | Each collects all tests, for 5 s, and the scheduler needs a protocol | Not tried |
 | Batches of one file, of about 45 s | About 680 starts with no history | Kept. Tests that share a fixture get batches of 150 s. A batch fails if a listed test did not run |
 
-Jobs have one of two paces. Those of real time fill three quarters of the cores, by what each used last time, and count as at least half a core. They never wait for the others,
+Jobs have one of two paces. Those of real time fill three quarters of the cores, by what each used last time, and count as at least three quarters of a core. They never wait for the others,
 which run at a low priority and fill the machine to 1.2 times its cores, as before. The fuzzers count as real time, since they stop by the clock.
 
 The design adds about 450 lines to `scripts/ci` and `tests`, and 160 of tests for them. It deletes about 70.

@@ -12,8 +12,9 @@ from scheduler import Job, Pace
 PART = str(Path(__file__).with_name("pytest_part.py"))
 BATCH_S = 45
 SHARING_BATCH_S = 150  # for tests that share a fixture, which each batch makes again
-# A test that mostly waits still needs a core at times, and a busy one need not have all that it could use.
-LEAST_CORES, MOST_CORES = 0.5, 3
+# A test that was timed on a busy machine seems to wait more than it does, so none counts as much less than a
+# core. One that compiles need not have all the cores that it could use.
+LEAST_CORES, MOST_CORES = 0.75, 3
 # For tests that have no history, by the start of their names. The first that fits counts.
 GUESSES = {
     "tests/system/test_cases.py::test_case[cluster/": Cost(45, 36),

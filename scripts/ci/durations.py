@@ -5,7 +5,7 @@ from pathlib import Path
 
 LATEST = Path("build/test-history.txt")
 # For a fresh clone. To renew it after a full run:
-#   awk '$1 >= 8' build/test-history.txt >scripts/ci/usual-times.txt
+#   awk '$1 >= 20' build/test-history.txt >scripts/ci/usual-times.txt
 USUAL = Path(__file__).with_name("usual-times.txt")
 
 

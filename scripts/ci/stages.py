@@ -84,7 +84,8 @@ class Stages:
             return Job("build", "the release build", command, place, cores, niceness=0, then=then)
         # A build cannot keep all its compilers busy at its start and end.
         command = ["scripts/ci/build-preset", preset, str(cores * 3 // 2), *targets]
-        return Job(preset, f"the {preset} build", command, place, cores, then=then)
+        niceness = 5 if preset == "asan" else 10
+        return Job(preset, f"the {preset} build", command, place, cores, niceness=niceness, then=then)
 
     def _ctest(self, stage: str, preset: str, leave_out: str = "^$") -> Iterable[Job]:
         listing = [

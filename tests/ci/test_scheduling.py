@@ -88,7 +88,7 @@ def test_batches_have_each_test_once_and_a_slow_one_alone(tmp_path):
     batches = list(batches_of(tests, "system", History(tmp_path / "times", tmp_path / "absent")))
     assert sorted(name for batch in batches for name in batch.names) == sorted(name for name, _ in tests)
     slowest = max(batches, key=lambda batch: batch.seconds)
-    assert slowest.names == [tests[7][0]] and slowest.cores() == 0.5
+    assert slowest.names == [tests[7][0]] and slowest.cores() == 0.75
 
 
 def suite_in_this_folder():
