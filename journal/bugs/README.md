@@ -691,3 +691,4 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [stop-beside-a-frozen-node-was-not-set-up.md](stop-beside-a-frozen-node-was-not-set-up.md) | Three cases of a pending stop were now and then not set up |
 | [job-ignores-grace-time.md](job-ignores-grace-time.md) | A preempted job let its grace time pass |
 | [job-misreads-its-allocation.md](job-misreads-its-allocation.md) | A job misread what Slurm had given it |
+| [stale-hits-of-the-shared-assembly.md](stale-hits-of-the-shared-assembly.md) | A copy of a model got a build that was not its own |

@@ -64,9 +64,11 @@ struct Compiler {
 
   /// All but the text that decides what is made of a model, or whether it is refused.
   std::string identity() const {
-    return fmt::format("{} {} {} {} {} {} {} {}", halo_version, HALO_BUILDER_CHECKSUM,
+    // The command may be a script, which adds other options in another folder or after an edit.
+    const std::string expanded = run_compiler(command, "-### -fsyntax-only -x c++ /dev/null");
+    return fmt::format("{} {} {} {} {} {} {} {} {}", halo_version, HALO_BUILDER_CHECKSUM,
                        is_clang() ? 0 : checksum(read_file(plugin_for_gcc())), command, fast_flags(),
-                       plain_flags(), line_tables, version);
+                       plain_flags(), line_tables, version, expanded);
   }
 };
 

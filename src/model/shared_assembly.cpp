@@ -24,13 +24,14 @@ bool needs_no_escapes(std::string_view folder) {
   });
 }
 
-/// Whether the compiler may compute with a file's path. halo's own headers only keep it, which shows in the
-/// assembly.
+/// Whether the compiler may compute with a file's path. One header of halo's only keeps it, which shows in
+/// the assembly.
 bool asks_for_path(std::string_view text) {
+  constexpr std::string_view keeps_paths = "/include/halo/lanes/abi.hpp\"";
   for (const std::string_view builtin : {"__builtin_FILE", "__builtin_source_location"}) {
     for (size_t at = 0; (at = text.find(builtin, at)) != std::string_view::npos; ++at) {
       const std::string_view after_marker = text.substr(text.rfind("\n# ", at) + 1);
-      if (after_marker.substr(0, after_marker.find('\n')).find("/include/halo/") == std::string_view::npos)
+      if (after_marker.substr(0, after_marker.find('\n')).find(keeps_paths) == std::string_view::npos)
         return true;
     }
   }
@@ -82,7 +83,9 @@ std::optional<Assembly> SharedAssembly::find() const {
 Assembly SharedAssembly::keep(Assembly compiled, const std::filesystem::path& scratch) const {
   if (entry_.empty()) return compiled;
   // A path may have got into the code itself, as with `when` on lanes, or in the name of a lambda.
-  const auto can_move = [&](const std::string& code) {
+  const auto can_move = [&](std::string code) {
+    // g++ writes a long text in pieces.
+    for (const char* seam : {"\"\n\t.ascii\t\"", "\"\n\t.string\t\""}) boost::replace_all(code, seam, "");
     return code.find(folder_) == std::string::npos && code.find('\0') == std::string::npos;
   };
   if (can_move(compiled.fast) && can_move(compiled.plain)) {
