@@ -80,3 +80,18 @@ Each was read by someone who had not changed it.
 | The simulator's surplus deletions and last stop, the damaged metadata files, `files_on`, and the stored run with two draws | Reviews had called them weaker | Stricter than before, and the first two about as strict as in 0.2.0 |
 | The simulator's overtime and mixed storage, again | Likewise, and six new schedules failed | Overtime is stricter, but still weaker than in 0.2.0. Two new allowances are narrow: nodes in memory restart on disks when the faults end, and disks that were once missing go on excusing copies |
 | Three long tests in which a replica refuses the metadata file | Its sketch shows that the run is missing, so the cluster rightly waits for a second `recover`. They now require that, and give it. Two of them then find the run rebuilt | As strict on data. It asked for a check that `status` is refused first, which is there now. It did not see the check of the rebuilt run |
+
+### After 0.3.0
+
+| Test | Why | The review |
+| --- | --- | --- |
+| `LastingFaults.OneThatComesBackOnAllNodes...` | It waited for the client to hear of a step up to 45 after each damage | As strict on what is promised. It no longer demands a rollback after each damage, and 2 of 14 rightly cause none, since they hit only messages that are ignored. Those count against its bound of 20 |
+| `second_try_of_a_checkpoint_drops_the_last`, `failed_save_ends_all_checkpoints`, and two of `FarApartFaults` | A failed checkpoint is now dropped | Stricter: the first looks at every later epoch, and the last two allow no rollback. A dropped checkpoint is logged once, so the first still awaits a second try |
+| `meter_of_a_perfect_source_drifts` | Its error is rounding, whose bound is now stated | Weaker at first: a bound for each step let 1,000 steps drift by 4 · 10^-7, where the control had allowed 10^-10. That limit is back, and the small unit's drift of 5.3 · 10^-8 may not pass 6 |
+| Tests that were given `--from-here`, `--as-is` or `HALO_CXX` | halo now asks | As strict, or stricter. Each keeps its check, and the refusal without the word is tested |
+| `old_archive_takes_any_source`, and the tests of what hinted at an option | halo asks for the options, and no longer searches | They follow the new behaviour. A wrong source with stated options is refuted only by `verify --sample`, as before |
+| Compound suspensions, a g++ without plug-ins, statics in unread code, and the ratio of floats | They are refused now, or were no bug | As strict. The old forms of statics still run, in a system header and in a library |
+| The scheduler, joined unit tests, joined and cached clang-tidy, and asan's short stacks | Cheaper tests | As strict. Of 3,323 tests of pytest, the 20 whose names are gone were renamed or replaced as above. The joined files have all 1,442 test macros, a leak is still found with two frames, and a batch fails if a listed test does not run |
+
+The same review used `halo reclaim` against a mock to replace seven machines, with no rollback; lost, cut off or paused a rack five times; and filled the disks under checkpoints. All digests were the reference's.
+In the model cache it found [three stale hits](bugs/stale-hits-of-the-shared-assembly.md).
