@@ -157,3 +157,4 @@
 | A branch's record named no compiler or options of its origins, and a resumed run of an earlier release showed only the later release (an independent test) | The compiler was not recorded, and upgrades were only in the JSON | [Both are shown](a-branch-says-so.md) |
 | `integrate` was off by thousands of tolerances if a variable only brushed a bound (an independent test) | Only the end of a sub-step was tested against the bounds | [The sub-step ends where the rate turns](bounds-of-equations.md#what-went-wrong-on-the-way) |
 | `integrate` fails on a variable that follows a wave at a rate of 10^12, unless it is declared smooth (an independent test; also in 0.3.0) | We think that the search takes rounding error for spikes | Open: see docs/known-issues.md |
+| A job ended, since it "cannot write any archive", while its nodes only recovered or recomputed (reading, after a test of a split job had once waited in vain; then a simulation) | Failures of the nodes, once excused, counted against the folder. Whether that test failed for this reason is not known: ten real runs did not repeat it | The folder's patience counts only the folder's own failures |

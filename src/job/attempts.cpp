@@ -63,7 +63,8 @@ void Attempts::finish(uint64_t number, const Outcome& outcome, Duration now) {
   failures.last = last_failures_[task.kind] = now;
   ++failures.count;
   failures.first_of_nodes = failures.first_of_nodes.value_or(now);
-  if (!outcome.is_fault_of_nodes) failures.first_of_nodes.reset();
+  failures.first_of_folder = failures.first_of_folder.value_or(now);
+  (outcome.is_fault_of_nodes ? failures.first_of_folder : failures.first_of_nodes).reset();
 }
 
 bool Attempts::is_running(uint64_t number) const { return running_.contains(number); }

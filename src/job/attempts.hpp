@@ -18,7 +18,8 @@ class Attempts {
     Task task;
     std::string text;
     Duration first{}, last{};
-    std::optional<Duration> first_of_nodes;  ///< all since then were the nodes' fault
+    std::optional<Duration> first_of_nodes;   ///< all since then were the nodes' fault
+    std::optional<Duration> first_of_folder;  ///< none since then was
     int count = 0, hangs = 0;
     bool is_wanted = true;
   };

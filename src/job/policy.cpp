@@ -220,10 +220,14 @@ void Policy::judge_failures() {
   if (const RunView* run = own_view(); run != nullptr && run->is_being_mended) attempts_.excuse_nodes();
   for (const auto& [key, failures] : attempts_.failures()) {
     if (!failures.task.writes()) continue;
-    if (!failures.first_of_nodes) {
-      if (!last_archived_ && failures.last - failures.first > settings_.patience.value_or(least_patience))
+    // A cluster is split before the first archive, and its nodes are excused once it has recovered. If their
+    // failures then counted against the folder, the job would end just as it could go on.
+    if (failures.first_of_folder) {
+      if (!last_archived_ &&
+          failures.last - *failures.first_of_folder > settings_.patience.value_or(least_patience))
         cut_short("the job ends, since it cannot write any archive");
-    } else if (is_view_fresh() && failures.last - *failures.first_of_nodes > time_for_machines_to_return) {
+    } else if (failures.first_of_nodes && is_view_fresh() &&
+               failures.last - *failures.first_of_nodes > time_for_machines_to_return) {
       note_unreadable(failures.task.run);
     }
   }

@@ -26,6 +26,7 @@ from _jobs import (
     paced,
     start_job,
     wait_for,
+    within,
 )
 
 KEEP_EVERY = 200
@@ -69,7 +70,7 @@ def case():
         "add rule inet cut i iifname far drop; add rule inet cut o oifname far drop'"
     )
     before = job.told()
-    wait_for("the job's side to go on", lambda: job.told() >= before + 60, 240)
+    need(within(240, lambda: job.told() >= before + 60), f"the job's side did not go on: {job.errors}")
     job.signal().finish(None)  # the time limit is near
     cut_power()
     told = watcher.told()

@@ -183,6 +183,24 @@ TEST_F(JobWithARun, WaitsForAClusterThatRecomputesAKeptStep) {
   EXPECT_EQ(job.fallbacks, 0);
 }
 
+TEST_F(JobWithARun, BlamesNotItsFolderForAFirstArchiveThatTheNodesCannotGive) {
+  for (uint64_t step = 0; step <= 400; step += SimulatedJob::save_every) job.runs[1].lost.insert(step);
+  job.is_mending = true;
+  reach(400);
+  job.runs[1].lost.clear();
+  job.is_mending = false;
+  EXPECT_EQ(job.finish(), "");
+  EXPECT_EQ(job.policy.trouble(), "");
+  EXPECT_EQ(folder.latest, 1000);
+}
+
+TEST_F(JobWithARun, EndsIfItsFolderTakesNoFirstArchive) {
+  job.is_folder_full = true;
+  EXPECT_THAT(job.finish(), HasSubstr("no room"));
+  EXPECT_THAT(job.policy.trouble(), HasSubstr("cannot write any archive"));
+  EXPECT_LT(job.runs[1].saved, 400);
+}
+
 TEST_F(JobWithARun, LetsLatestPassNoKeptStepThatIsYetToBeReadBack) {
   ASSERT_TRUE(job.advance_until([&] { return folder.latest == 10; }));
   job.is_folder_full = true;
