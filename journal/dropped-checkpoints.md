@@ -20,6 +20,9 @@ and on its way back the run would store another, for ever. So one flag is left, 
 The old flag had also hidden a weak test of the room. It went by the forecast of a save's size, which in `PreviousSave.MakesWayWhenTheDisksFillUp` is so low that disks with room for one state passed it.
 It now goes by the last stored state too.
 
+**A bug that it made.** An ordinary save calls itself busy even after it has ended, and that had covered the wait for a recording's segment. The droppable one does not.
+So a checkpoint whose rows took over 30 s longer than its state was taken for a deadlock, and rolled back. Seed 100120920083 showed it. A joint save is now busy until both parts are stored.
+
 **What it costs.** A failed checkpoint used to start the search for a node that spoils saves. Now only a failed announced step does, so such a node can cost the steps since the last
 checkpoint that was stored. A failing disk is still avoided at once, and calls that go unanswered still have the links tested.
 Ending the epoch after a few dropped checkpoints in a row was weighed. It would bring back the run that never reaches its announced step.

@@ -31,7 +31,9 @@ class Recorder::JointSave final : public CheckpointStore::Saving {
   }
   void place_as(const SaveOrder& order) override { state_->place_as(order); }
   void finish() override { state_->finish(); }
-  bool is_busy() const override { return state_->is_busy(); }
+  /// Many rows can take minutes longer than the state. If no node were busy meanwhile, the coordinator would
+  /// take the wait for a deadlock and roll back, at every try.
+  bool is_busy() const override { return result_ || state_->is_busy(); }
   void hurry() override {
     is_hurried_ = true;
     state_->hurry();
