@@ -22,6 +22,26 @@ So the user must also say `smooth`, of every variable. Even then a stiff sub-ste
 | Only the end of a sub-step was tested against the bounds | An independent test drove a variable by a wave that passes the bound by up to 5%. In 1,802 of 3,000 calls the error was over 100 tolerances, and at worst 5,000: the variable had passed the bound and come back between two stages | `time_to_turn` ends the sub-step where the rate turns. With only a trial's height as the test, 14 stayed wrong, since a stage beyond the bound spoils that trial; so its error counts too. None of 42,000 is now off by over 2.1 tolerances |
 | Every call went through the wrapper's clamps | The network below took 6.7 s for 4.2 | Clear of the bounds, the model is called directly |
 
+## A stop that moves
+
+An independent test found that 26 of 150 stiff calls with the factor (1 - *x* - *y*) / (*K* + 1 - *x* - *y*) failed with bounds of 0 and 1. We drew 1,200 such equations of four forms, with *K* from 10^-13 to 10^-2, and compared them with SciPy's LSODA on the remainder.
+Then we drew 1,500 of the form in which both shares fill the total and decay, and checked only that the sum stays at 1.
+
+| | Of 1,200: fail; wrong in silence | Mean calls | Of 1,500: wrong in silence |
+| --- | --- | --- | --- |
+| No bounds, as in 0.3.0 | 0; 6 | 38,000 | 11 |
+| Bounds, at first | 34; 0 | 91,000 | 4 |
+| And the search for a balance ends at the bound | 1; 0 | 39,000 | 4 |
+| And level rates are not stairs | 1; 0 | 39,000 | 0 |
+| No bounds, with that last change (not kept) | 0; 3 | 39,000 | 0 |
+
+A call was stopped, and counted as failed, after 2 million calls of the rates. The other answers were within 2.4 · 10^-5.
+
+- **The failures came from the bounds.** Behind the pole the rate leads outwards again, and it falls to 0 at the bound. `move_to_balance` took that for the balance once the stop was within 10^-4 of the bound. It now reaches no farther than the bound, unless the variable rests there. Without that exception, 4 of 600 calls with resting variables began to fail and 9 ceased to; with it, none changed.
+- **Most wrong answers came from false stairs.** Far from the pole, one share changes the other's rate by less than its last digit over a short nudge. That passed for the stairs of a `float`, and the noise allowed for those hid the pole. Our first guesses were the limit of 256 halvings and the test for rounding error; neither changed any answer. With bounds, a rate that should not change over the nudge now says nothing of stairs. Calls without bounds keep their bits, and so the bug.
+- **Still open.** In the other three wrong answers, *y* dies out and *x* gets through a pole of 10^-13 to 3 · 10^-12. With bounds two of them are right, and the third is the one failure. We did not find the cause.
+- **Stops at a bound under a wave are dear,** as they were before these changes. Of those 600 calls, with *K* down to 10^-20, 75 took over 3 million calls of the rates, which we counted as failing. With no such limit 1 of 100 fails, at *K* = 2 · 10^-20; without bounds that one is wrong in silence.
+
 ## Figures
 
 A network of three genes that is not stiff, in 10,000 cells for 40 steps of 1, with `halo observe` on one thread. The machine was loaded, and the versions ran in turn. All four print the same protein at the end, to the last digit.

@@ -338,6 +338,61 @@ TEST(IntegrateWithBounds, APoleBetweenTheBoundsIsStillSoughtUnlessAllAreSmooth) 
   }
 }
 
+/// x fills what y leaves as it decays, so the stop comes ever nearer to the bound of x.
+TEST(IntegrateWithBounds, AVariableFollowsAStopThatMovesTowardsItsBound) {
+  for (const double half : {1e-7, 1e-9, 1e-11}) {
+    for (const double decay : {9.0, 14.0, 25.0}) {
+      std::array state{0.3, 0.3};
+      const auto rates = [&](const auto& y) {
+        return std::array{100 * (1 - y[0] - y[1]) / (half + 1 - y[0] - y[1]) - y[0], -decay * y[1]};
+      };
+      EXPECT_NO_THROW(integrate(state, 1, rates, std::array{Bounds{0, 1}, Bounds{0, 1}}));
+      EXPECT_NEAR(state[0], 1 - 0.3 * std::exp(-decay), 1e-6) << half << " " << decay;
+    }
+  }
+}
+
+TEST(IntegrateWithBounds, AVeryNarrowStopEndsWithinTheToleranceOfABound) {
+  constexpr double half = 1.8780330847229787e-13, gain = 270.56827028304235, loss = 7.7925320072014879,
+                   decay = 39.966169586259348;
+  std::array state{0.38531466605711778, 0.034853961906794462};
+  std::array remainder{1 - state[0] - state[1], state[1]};
+  const std::array bounds{Bounds{0, 1}, Bounds{0, 1}};
+  const auto remainder_rates = [&](const auto& y) {
+    return std::array{loss * (1 - y[0] - y[1]) + decay * y[1] - gain * y[0] / (half + y[0]), -decay * y[1]};
+  };
+  integrate(remainder, 1, remainder_rates, bounds);
+  EXPECT_NEAR(remainder[0] + remainder[1], 0, 1e-9);
+  const auto rates = [&](const auto& y) {
+    return std::array{gain * ((1 - y[0] - y[1]) / (half + 1 - y[0] - y[1])) - loss * y[0], -decay * y[1]};
+  };
+  ASSERT_THROW(integrate(state, 1, rates, bounds), std::range_error)
+      << "this works now: assert that, and take it out of docs/known-issues.md";
+  GTEST_SKIP() << "a known bug: the step fails unless the remainder is the variable";
+}
+
+/// Two shares fill one total far faster than they decay, so their sum ends at 1.
+double sum_of_two_shares(const auto&... bounds) {
+  std::array state{0.16150270962055183, 0.33164742454079232};
+  const auto rates = [](const auto& y) {
+    const double flow = (1 - y[0] - y[1]) / (1.0861022866050704e-12 + 1 - y[0] - y[1]);
+    return std::array{139.57954274664272 * flow - 0.647797740648966 * y[0],
+                      133.20935963919379 * flow - 0.91415642522023577 * y[1]};
+  };
+  integrate(state, 1, rates, bounds...);
+  return state[0] + state[1];
+}
+
+TEST(IntegrateWithBounds, TheLevelFlankOfAPoleIsNotTakenForStairs) {
+  EXPECT_NEAR(sum_of_two_shares(std::array{Bounds{0, 1}, Bounds{0, 1}}), 1, 1e-9);
+}
+
+TEST(IntegrateWithoutBounds, TheLevelFlankOfAPoleIsNotTakenForStairs) {
+  const double sum = sum_of_two_shares();
+  ASSERT_GT(sum, 1 + 1e-5) << "this is right now: assert that, and take it out of docs/known-issues.md";
+  GTEST_SKIP() << "a known bug: the sum is " << sum << ", and should be 1";
+}
+
 TEST(IntegrateWithBounds, SmoothEquationsTakeHalfTheCalls) {
   const auto calls_with = [](Bounds bounds) {
     int calls = 0;
