@@ -57,4 +57,15 @@ pytest was one job with 20 workers. It took no cores that came free, and did not
 Jobs have one of two paces. Those of real time fill three quarters of the cores, by what each used last time, and count as at least three quarters of a core. They never wait for the others,
 which run at a low priority and fill the machine to 1.2 times its cores, as before. The fuzzers count as real time, since they stop by the clock.
 
-The design adds about 450 lines to `scripts/ci` and `tests`, and 160 of tests for them. It deletes about 70.
+The design adds about 540 lines to `scripts` and `tests`, and 150 of tests for them. It deletes about 80.
+
+## What it took
+
+The first full run shared the machine with a load of up to 180, so its wall time says nothing. Real processes took 14,900 core-seconds, from 18,500, which is the gain of
+cheaper builds of models. The four clang++ builds took 9,800, from 10,300: asan 4,500, tsan 1,800, fuzz 1,800 and plain 1,700. More inlining and more code took most of what joining the tests gave.
+
+With the samples above for the rest, a fresh clone needs about 53,000 core-seconds, or 28 minutes, and one with warm caches about 20. Both are estimates, and miss the aims of 25 and 18.
+The next things to try are the 112 compilations of models in each build, which were the largest part of asan's, and huge pages for its heap.
+
+**A wrong guess:** that `nice` decides who gives way. Where Linux groups processes by session, each process that a test starts in a session of its own weighs as much as all the builds together.
+Beside other work they had 2 of 32 cores until the real processes had ended.
