@@ -33,12 +33,12 @@ Then we drew 1,500 of the form in which both shares fill the total and decay, an
 | Bounds, at first | 34; 0 | 91,000 | 4 |
 | And the search for a balance ends at the bound | 1; 0 | 39,000 | 4 |
 | And level rates are not stairs | 1; 0 | 39,000 | 0 |
-| No bounds, with that last change (not kept) | 0; 3 | 39,000 | 0 |
+| No bounds, with that last change, as now | 0; 3 | 39,000 | 0 |
 
 A call was stopped, and counted as failed, after 2 million calls of the rates. The other answers were within 2.4 · 10^-5.
 
 - **The failures came from the bounds.** Behind the pole the rate leads outwards again, and it falls to 0 at the bound. `move_to_balance` took that for the balance once the stop was within 10^-4 of the bound. It now reaches no farther than the bound, unless the variable rests there. Without that exception, 4 of 600 calls with resting variables began to fail and 9 ceased to; with it, none changed.
-- **Most wrong answers came from false stairs.** Far from the pole, one share changes the other's rate by less than its last digit over a short nudge. That passed for the stairs of a `float`, and the noise allowed for those hid the pole. Our first guesses were the limit of 256 halvings and the test for rounding error; neither changed any answer. With bounds, a rate that should not change over the nudge now says nothing of stairs. Calls without bounds keep their bits, and so the bug.
+- **Most wrong answers came from false stairs.** Far from the pole, one share changes the other's rate by less than its last digit over a short nudge. That passed for the stairs of a `float`, and the noise allowed for those hid the pole. Our first guesses were the limit of 256 halvings and the test for rounding error; neither changed any answer. A rate that should not change over the nudge now says nothing of stairs. We first kept that from calls without bounds, to spare their bits; but a wrong answer weighs more, so all calls have it.
 - **Still open.** In the other three wrong answers, *y* dies out and *x* gets through a pole of 10^-13 to 3 · 10^-12. With bounds two of them are right, and the third is the one failure. We did not find the cause.
 - **Stops at a bound under a wave are dear,** as they were before these changes. Of those 600 calls, with *K* down to 10^-20, 75 took over 3 million calls of the rates, which we counted as failing. With no such limit 1 of 100 fails, at *K* = 2 · 10^-20; without bounds that one is wrong in silence.
 
@@ -55,7 +55,7 @@ A network of three genes that is not stiff, in 10,000 cells for 40 steps of 1, w
 
 The 70 are ten sub-steps of seven calls, which are kept so that a pulse is not missed. A variable that rests at a very narrow stop is dear: 10,000 to 100,000 calls.
 
-Without bounds, 900 random equations of nine forms give the same bits and the same number of calls as in 0.3.0. Two of those forms have poles down to 10^-30, and 111 of their 200 are wrong; with bounds none is.
+Before the change of stairs above, and without bounds, 900 random equations of nine forms gave the same bits and the same number of calls as in 0.3.0. Two of those forms have poles down to 10^-30, and 111 of their 200 are wrong; with bounds none is.
 
 Of 6,000 random networks against Boost's Bulirsch-Stoer method, all but two were within 10^-4 of their range. One was off by 1.1 · 10^-4, just as without bounds. The other **fails, without bounds too**: the search refuses sub-step after sub-step of smooth rates that lose digits by subtraction.
 That is a new known issue. With `smooth` it passes.

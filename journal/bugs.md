@@ -159,4 +159,4 @@
 | `integrate` fails on a variable that follows a wave at a rate of 10^12, unless it is declared smooth (an independent test; also in 0.3.0) | We think that the search takes rounding error for spikes | Open: see docs/known-issues.md |
 | A job ended, since it "cannot write any archive", while its nodes only recovered or recomputed (reading, after a test of a split job had once waited in vain; then a simulation) | Failures of the nodes, once excused, counted against the folder. Whether that test failed for this reason is not known: ten real runs did not repeat it | The folder's patience counts only the folder's own failures |
 | With bounds, `integrate` failed on a stop that moves towards a bound (an independent test) | The rate's fall to 0 at the bound passed for the balance | [The search ends at the bound](bounds-of-equations.md#a-stop-that-moves) |
-| `integrate` passed a pole of two variables that is narrower than 10^-11 (also in 0.3.0) | Rates that are level to the last digit passed for stairs | [Mended with bounds](bounds-of-equations.md#a-stop-that-moves). Without them it is open: see docs/known-issues.md |
+| `integrate` passed a pole of two variables that is narrower than 10^-11 (also in 0.3.0) | Rates that are level to the last digit passed for stairs | [Such rates say nothing of stairs](bounds-of-equations.md#a-stop-that-moves). Without bounds, a form in which one variable dies out is open: see docs/known-issues.md |

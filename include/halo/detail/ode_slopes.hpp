@@ -41,9 +41,8 @@ struct Slopes {
 
   /// With the nudge that is least in doubt: the rates are straight within it, and a shorter one agrees.
   /// Slopes below `negligible` need not. The longest nudge is a small share of `size`.
-  /// A rate shows no stairs unless it should change by `least_step` of itself over a tread.
   static Slopes surest(double size, double value, const State& rates, const State& negligible,
-                       double least_step, const auto& rates_at) {
+                       const auto& rates_at) {
     constexpr double most_doubt = 0.5;
     constexpr uint64_t exponent_bits = uint64_t{0x7ff} << 52;
     const double last_place = 0x1p-53 * (value != 0 ? std::max(std::abs(value), 0x1p-100 * size) : size);
@@ -74,7 +73,9 @@ struct Slopes {
     const Slopes tread = over(0x1p-34 * size, value, rates, rates_at);
     bool has_stairs = false;
     for (size_t i = 0; i < count; ++i) {
-      if (std::abs(best.slopes[i]) * tread.nudge < least_step * std::abs(rates[i])) continue;
+      // Far from its pole a rate is level to the last digit. If that passed for stairs, their noise would
+      // hide the pole.
+      if (std::abs(best.slopes[i]) * tread.nudge < 0x1p-50 * std::abs(rates[i])) continue;
       has_stairs |= std::abs(std::abs(tread.slopes[i]) - tread.bends[i] / 2) < std::abs(best.slopes[i]) / 4;
     }
     if (!has_stairs || best.grain < 0x1p-32 * size) best.grain = last_place;

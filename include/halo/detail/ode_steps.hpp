@@ -461,10 +461,7 @@ class OdeSteps {
 
   Slopes<count> rough_slopes(const State& rates, size_t column) const {
     const State negligible = each([&](size_t row) { return size_of(row) / size_of(column) / duration_; });
-    // Far from its pole a rate is level to the last digit. If that passes for stairs, their noise hides the
-    // pole. Calls without bounds still have that bug, since its cure changes their bits.
-    constexpr double least_step = has_bounds<Rates> ? 0x1p-50 : 0;
-    Slopes<count> found = Slopes<count>::surest(size_of(column), y_[column], rates, negligible, least_step,
+    Slopes<count> found = Slopes<count>::surest(size_of(column), y_[column], rates, negligible,
                                                 [&](double value) { return rates_with(column, value); });
     if (found.grain < 0x1p-36 * size_of(column)) found.grain = 0x1p-53 * std::abs(y_[column]);
     return found;

@@ -388,9 +388,7 @@ TEST(IntegrateWithBounds, TheLevelFlankOfAPoleIsNotTakenForStairs) {
 }
 
 TEST(IntegrateWithoutBounds, TheLevelFlankOfAPoleIsNotTakenForStairs) {
-  const double sum = sum_of_two_shares();
-  ASSERT_GT(sum, 1 + 1e-5) << "this is right now: assert that, and take it out of docs/known-issues.md";
-  GTEST_SKIP() << "a known bug: the sum is " << sum << ", and should be 1";
+  EXPECT_NEAR(sum_of_two_shares(), 1, 1e-9);
 }
 
 TEST(IntegrateWithBounds, SmoothEquationsTakeHalfTheCalls) {
