@@ -2,7 +2,7 @@
 
 **The problem.** On a full machine an update of `cortex` moves about 410 bytes, which is 80% of what the memory can give. Its rule needs 253 of them.
 `spheres` is bound by instructions instead, and pairs take 55 of its 95 ns. We aimed at 1.25 times for `cortex` and 1.5 for `spheres`, with the same digests.
-**Both aims are missed by far.** What was built gives `spheres` about 5%, and `cortex` nothing that we can measure.
+**Both aims are missed by far.** What was built gives `spheres` 2 to 5%, and `cortex` nothing that we can measure.
 
 **Method.** A quiet Zen 3 of 32 virtual cores, with AVX2. **No machine with AVX-512 was to be had,** so that path was neither profiled nor timed.
 Variants took turns of 50 ms, by `bench/turns.py`, with seed 9241, and gave one digest. Six comparisons on one core ran side by side. Runs of 3 s have only 60 turns, and variants with the same code for AVX2 differed by up to 5% on one core.
@@ -33,6 +33,30 @@ Comparing cost `cortex` 10 instructions an update. Part of that was g++ reaching
 Only a streamed kind compares, since any other is still in the cache, and a batch stops after three groups in vain.
 
 Together they add about 300 lines to the engine, and delete 150.
+
+## Against 0.3.0
+
+7e349c0e against 03559665, in turns, on the same kind of machine, with seed 70613 and equal digests. The nine comparisons on one core ran side by side. 7e349c0e also has everything else that changed since the release.
+
+| Case | Seconds of 0.3.0 | Speed, in three trials | Aim |
+| --- | --- | --- | ---: |
+| `cortex`, scale 19.2, 32 threads | 41.8, 40.7, 39.6 | 1.00, 1.01, 1.00 | 1.25 |
+| `cortex`, scale 9.6 to step 500, 32 nodes | 9.3, 8.7, 8.9 | **0.97, 0.95, 0.97** | 1.3, at scale 19.2 |
+| `cortex`, scale 0.4, one core | 14.6, 13.5, 13.4 | 1.01, 0.98, 1.02 | 1.2 |
+| `spheres`, side 120, one core, 100 steps | 17.2, 14.8, 14.6 | 1.04, 1.05, 1.08 | 1.5 |
+| The same on 32 threads, 700 steps | 4.3, 4.4, 4.4 | 1.03, 1.02, 1.02 | 1.5 |
+| `tumour`, one core, as are all below | 11.9, 11.3, 11.1 | 0.98, 1.00, 1.03 | 1.25 |
+| `jumpers` | 13.8, 12.9, 12.8 | **0.98, 1.00, 0.98** | 1.25 |
+| `clustering` | 13.2, 12.8, 12.3 | 1.04, 1.00, 0.98 | 1.25 |
+| `network` | 20.6, 19.5, 19.4 | 1.01, 0.99, 1.02 | 1 |
+| `epidemic` | 10.5, 10.3, 9.8 | **0.97, 0.97, 0.93** | 1 |
+| `plain_spheres` | 11.4, 11.1, 10.8 | **0.98, 0.99, 0.95** | 1 |
+| `plain_cortex` | 13.3, 12.1, 12.1 | **1.00, 0.96, 0.96** | 1 |
+
+**Every aim for a gain is missed, and five cases are 2 to 4% slower by their medians.** We have not found why. Four of them have plain rules. `epidemic` has no pair sums, so of this entry's code it runs only the draws,
+which are under 3% of its profile. In `jumpers` those took 3.4 ns against 3.2. So the cause probably lies in another change since the release. We suspect the new test of the count of draws in `Random::word`, which plain rules inline, but did not try without it.
+
+The main job takes 129 ns of a virtual core for an update. Moving its 410 bytes takes 107 on such a machine, so it is at 83% of that roofline. The bytes were not counted again.
 
 ## Other losers
 
