@@ -309,8 +309,9 @@ class ManyRuns {
   void finish_and_read(uint64_t id) {
     stop_active_run();
     const auto resumed =
-        ask<RunStatus>([&](auto done) { client_->resume(id, last_step(), done); }, longest_wait);
-    findings_.expect(resumed.has_value(), "run {} cannot be resumed", id);
+        answer_to<RunStatus>([&](auto done) { client_->resume(id, last_step(), done); }, longest_wait);
+    findings_.expect(resumed && !resumed->refusal, "run {} cannot be resumed: {}", id,
+                     !resumed ? "no answer" : resumed->refusal.value_or(Refusal()).text);
     last_resumed_ = id;
     uint64_t rows = 0;
     const auto saved = [&](const SavedStep& step) {
