@@ -48,9 +48,10 @@ class ManyRuns {
     loss_.relent();
     await_whole_cluster();
     const ClusterStatus cluster = status();
-    for (const RunStatus& run : cluster.runs()) {
-      if (!loss_.has_lost_files()) expect_files_on_disk(run.run());
-      finish_and_read(run.run());
+    for (const RunStatus& run : cluster.runs()) last_runs_.push_back(run.run());
+    for (size_t next = 0; next < last_runs_.size(); ++next) {
+      if (!loss_.has_lost_files()) expect_files_on_disk(last_runs_[next]);
+      finish_and_read(last_runs_[next]);
     }
     forget_everything();
   }
@@ -125,8 +126,10 @@ class ManyRuns {
     }
     submission.forget_earlier_runs = random_.chance(0.15);
     for (auto& [id, promise] : promises_) promise.may_be_forgotten |= submission.forget_earlier_runs;
-    const auto run = ask<RunStatus>([&](auto done) { client_->submit(submission, done); });
-    if (!run) return;
+    const auto answer = answer_to<RunStatus>([&](auto done) { client_->submit(submission, done); }, 90s);
+    if (!answer) unanswered_names_.insert(submission.definition.name());
+    if (!answer || answer->refusal) return;
+    const RunStatus* run = &answer->value;
     spdlog::debug("USER: run {} is confirmed", run->run());
     findings_.count("a run is confirmed");
     note_name(*run);
@@ -306,10 +309,28 @@ class ManyRuns {
     }
   }
 
+  /// A submit that got no answer may still take effect, even after the runs were listed. If `refusal` says
+  /// that the cluster is busy with such a run, this adds it to the list.
+  bool lists_late_run(const Refusal& refusal) {
+    const ClusterStatus cluster = status();
+    for (const RunStatus& run : cluster.runs()) {
+      if (!refusal.text.starts_with(fmt::format("the cluster is busy with run {}:", run.run())) ||
+          !unanswered_names_.contains(run.definition().name()) ||
+          std::ranges::count(last_runs_, run.run()) != 0)
+        continue;
+      last_runs_.push_back(run.run());
+      return true;
+    }
+    return false;
+  }
+
   void finish_and_read(uint64_t id) {
-    stop_active_run();
-    const auto resumed =
-        answer_to<RunStatus>([&](auto done) { client_->resume(id, last_step(), done); }, longest_wait);
+    const auto stop_and_resume = [&] {
+      stop_active_run();
+      return answer_to<RunStatus>([&](auto done) { client_->resume(id, last_step(), done); }, longest_wait);
+    };
+    auto resumed = stop_and_resume();
+    if (resumed && resumed->refusal && lists_late_run(*resumed->refusal)) resumed = stop_and_resume();
     findings_.expect(resumed && !resumed->refusal, "run {} cannot be resumed: {}", id,
                      !resumed ? "no answer" : resumed->refusal.value_or(Refusal()).text);
     last_resumed_ = id;
@@ -401,6 +422,8 @@ class ManyRuns {
   std::map<uint64_t, Promise> promises_;  ///< by run, as is the next
   std::map<uint64_t, std::string> names_;
   size_t submissions_ = 0;
+  std::set<std::string> unanswered_names_;
+  std::vector<uint64_t> last_runs_;       ///< those that are finished and read once the faults have ended
   std::optional<uint64_t> last_resumed_;  ///< since the faults ended
 };
 
