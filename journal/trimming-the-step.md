@@ -78,3 +78,8 @@ The profile is flat: measuring has 17% of `spheres`, adding 13%, the model 11%, 
 - **Fusing the passes over tiles.** No trial was made.
 - **Sums without a table of pages.** In a stand-alone loop a pair's two additions took 2.5 ns, and 1.5 without the lookup. If a block's pages lay in a few runs, vectors could work out the places. That is about 4% of `spheres`.
 - **`clustering`'s gradients** are read one agent at a time, and take 13% of its step.
+
+## On separate machines
+
+**The question,** written before the machines were asked for. Against 0.3.0, 32 local nodes had 0.95 to 0.97 of their speed, for no reason that we could find, and local nodes share their cores and caches.
+Is the main job slower on separate machines too? And does it keep its digest there, where the changed kernels run with AVX-512? The smallest cluster for which we have earlier figures is 16 machines of 8 cores, at scale 205.
