@@ -83,3 +83,13 @@ The profile is flat: measuring has 17% of `spheres`, adding 13%, the model 11%, 
 
 **The question,** written before the machines were asked for. Against 0.3.0, 32 local nodes had 0.95 to 0.97 of their speed, for no reason that we could find, and local nodes share their cores and caches.
 Is the main job slower on separate machines too? And does it keep its digest there, where the changed kernels run with AVX-512? The smallest cluster for which we have earlier figures is 16 machines of 8 cores, at scale 205.
+
+The two versions ran in turn on the same 16, with seed 42. All six runs ended with `dc06a446`.
+
+| | Seconds | The mean machine's computing |
+| --- | --- | --- |
+| 0.3.0 | 104.5, 118.6, 100.4 | 82.5, 86.2, 79.5 |
+| 8f6008ef | 107.7, 108.0, 112.7 | 83.0, 82.4, 83.0 |
+
+The medians differ by 3%, again for the worse, but 0.3.0's own runs differ by 18%, and the computing is the same. So the first question stays open at that size of effect.
+**So does the second:** none of the 16 had AVX-512. The changed kernels have run with it only in emulation.

@@ -7,11 +7,11 @@ One machine cannot show how much the slowest of hundreds costs, nor what a save 
 2. Is the rest work, a long tail, or waiting, and for what?
 3. Does anything break above 2^32 agents?
 
-At most 2,048 cores could be rented, so **this is an eighth of the target's machines, each with the target's agents.** Three such machines tried the scripts first.
+At most 2,048 cores could be rented, so **this is an eighth of the target's machines, each with the target's agents.** Three machines tried the scripts first.
 
 ## The run
 
-One run of 03559665 with a patch that traces it: seed 42, 1,000 steps, default settings, no fault. Each machine had 8 virtual cores of an AMD EPYC with AVX-512, and 32 GiB, on hosts that they shared with each other and with other tenants.
+One run of 03559665 with a patch that traces it: seed 42, 1,000 steps, default settings, no fault. Each machine had 8 virtual cores of an AMD EPYC with AVX2 but no AVX-512, and 32 GiB, on hosts that they shared with each other and with other tenants.
 [experiments/where_time_goes](experiments/where_time_goes) has the patch, the scripts, and each machine's work and agents in each step (`work.npz`), on which a balancer can be tried.
 
 It ended with 4,796,284,529 agents and the digest `50880871`, at **7.9 billion saved updates a second.** Every step's ledger balanced. No reference and no second run checked that digest.
@@ -78,5 +78,5 @@ The median machine sent 4.9 GB, of which 0.9 were halos, and wrote 6.5 GB, which
 | A cheaper step | 85 s of the mean machine's 156, and as much again in proportion of the waiting |
 | Hide the last save | 20 s |
 
-**The wrong guesses.** We expected about 160 s. Sixteen such machines had kept 73% of their lone rate, and 240 keep 44%. We also expected each machine alone to take 80 s, as three did; 240 at once took 136 in the median, presumably because they share hosts.
+**The wrong guesses.** We expected about 160 s. Sixteen machines of 8 cores had kept 73% of their lone rate, and 240 keep 44%. We also expected each machine alone to take 80 s, as the first three did. But those had newer processors, with AVX-512, and the 240 took 136 s in the median.
 And we had taken slow machines for noise that changes by the second, as it does on machines of one core. On these it lasts for minutes, so it can be followed.
