@@ -64,8 +64,8 @@ The design adds about 540 lines to `scripts` and `tests`, and 150 of tests for t
 The first full run shared the machine with a load of up to 180, so its wall time says nothing. Real processes took 14,900 core-seconds, from 18,500, which is the gain of
 cheaper builds of models. The four clang++ builds took 9,800, from 10,300: asan 4,500, tsan 1,800, fuzz 1,800 and plain 1,700. More inlining and more code took most of what joining the tests gave.
 
-That whole run took 45,200 core-seconds, from 63,900; the tests under asan took 15,300 of them, from 24,300. With the release build, which came from a cache, a fresh clone needs about 50,000, or 26 minutes if no core idles.
-That is an estimate, and misses the aim of 25.
+That whole run took 45,200 core-seconds, from 63,900; the tests under asan took 15,300 of them, from 24,300. On a quiet machine with empty caches, a fresh clone of 8795b7c8 then took 1,701 s, or 28.4 minutes, in one run.
+That misses the aim of 25.
 The next things to try are the 112 compilations of models in each build, which were the largest part of asan's, and huge pages for its heap.
 
 **A wrong guess:** that `nice` decides who gives way. Where Linux groups processes by session, each process that a test starts in a session of its own weighs as much as all the builds together.

@@ -17,6 +17,9 @@ struct Bounds {
   double upper = std::numeric_limits<double>::infinity();
   /// Your word that no rate has a pole, or a narrow dip or notch, as this variable goes from one bound to the
   /// other. At and beyond a bound it may. If all variables have this, the search for those is left out.
+  // Off, since halo cannot check that word, and a variable may pass a stop that it denies. It halves the
+  // calls of equations that are not stiff. Turn it on if you know your rates to have no such stop. See
+  // journal/bounds-of-equations.md.
   bool smooth = false;
 };
 
