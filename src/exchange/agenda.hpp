@@ -5,10 +5,12 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <vector>
 
 #include "agents/feedback.hpp"
+#include "exchange/heirs.hpp"
 #include "space/layout_path.hpp"
 
 namespace halo {
@@ -21,6 +23,10 @@ struct Plan {
   std::vector<LayoutChange> layouts;
   std::vector<uint64_t> load_reports;  ///< states at which to tell the blocks' loads
   std::vector<Moment> moments;         ///< of every step, if the model has readings
+  /// States, and the peers whose frames for them must depend on no earlier one. Nor may the solver's.
+  std::vector<std::pair<uint64_t, NodeIndex>> key_frames;
+  std::optional<std::vector<Heir>> heirs;  ///< all that need frames, if that has changed
+  std::vector<Succession> successions;
 };
 
 /// All plans so far. What has been done is taken out.
@@ -29,6 +35,7 @@ struct Agenda {
   uint64_t through_step = 0;
   std::set<uint64_t> snapshots, load_reports;
   std::map<uint64_t, Moment> moments;
+  std::multimap<uint64_t, NodeIndex> key_frames;
 
   Moment take_moment(uint64_t step) {
     auto known = moments.extract(step);
@@ -41,6 +48,7 @@ struct Agenda {
     through_step = std::max(through_step, plan.through_step);
     snapshots.insert(plan.snapshots.begin(), plan.snapshots.end());
     load_reports.insert(plan.load_reports.begin(), plan.load_reports.end());
+    key_frames.insert(plan.key_frames.begin(), plan.key_frames.end());
     for (const LayoutChange& change : plan.layouts) layouts.add(change);
   }
 };

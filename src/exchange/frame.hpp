@@ -9,6 +9,9 @@
 
 namespace halo {
 
+/// Names one stepper of an epoch. It is the index of its node, unless the stepper began as an heir.
+using StepperId = uint32_t;
+
 /// What a frame is for. See stepper.hpp.
 enum class Round : uint8_t {
   introduce,  ///< a peer's frame for an epoch's first state
@@ -19,10 +22,11 @@ enum class Round : uint8_t {
   tally_up,
   tally_down,
   solve,
+  digest,  ///< of a node's last state, for its heir
 };
 
 struct FrameHeader {
-  static constexpr uint16_t current_version = 4;
+  static constexpr uint16_t current_version = 5;
 
   uint64_t checksum = 0;  ///< of all that follows it
   uint16_t version = current_version;
@@ -32,7 +36,8 @@ struct FrameHeader {
   uint64_t run = 0;
   uint64_t epoch = 0;
   uint64_t step = 0;  ///< the state that it belongs to
-  uint64_t part = 0;  ///< how many frames the sender has sent to this node before, in this epoch
+  uint64_t part = 0;  ///< how many frames have gone from the one stepper to the other before
+  StepperId from_stepper = 0, to_stepper = 0;
 };
 
 /// Reads the header without testing the checksum, to find out whose frame this is.

@@ -8,7 +8,19 @@
 namespace halo {
 namespace {
 
-/// The parts of `block` within `sight` of `other` or of its periodic images, faces included.
+double sight_of(const Model& model, uint32_t kind) {
+  double sight = model.rules->sight_of(model.world, kind);
+  for (const detail::PairSumSpec& sum : model.world.pair_sums) {
+    for (const detail::PairTerm& term : sum.terms) {
+      if (term.self_kind == kind || term.other_kind == kind)
+        sight = std::max(sight, term.range_or(model.world.radius));
+    }
+  }
+  return sight;
+}
+
+}  // namespace
+
 std::vector<Box> parts_in_sight(const Domain& domain, const Box& block, const Box& other, double sight) {
   const double reach = sight + domain.slack();
   std::vector<Box> parts{block};
@@ -27,19 +39,6 @@ std::vector<Box> parts_in_sight(const Domain& domain, const Box& block, const Bo
   }
   return parts;
 }
-
-double sight_of(const Model& model, uint32_t kind) {
-  double sight = model.rules->sight_of(model.world, kind);
-  for (const detail::PairSumSpec& sum : model.world.pair_sums) {
-    for (const detail::PairTerm& term : sum.terms) {
-      if (term.self_kind == kind || term.other_kind == kind)
-        sight = std::max(sight, term.range_or(model.world.radius));
-    }
-  }
-  return sight;
-}
-
-}  // namespace
 
 GhostSender::GhostSender(const StepRules& rules) : rules_(rules), domain_(rules.model->domain) {
   for (uint32_t kind = 0; kind < rules.formats.size(); ++kind)

@@ -5,7 +5,7 @@
 //
 //   GhostSection, the numbers of the dropped rows (u32, padded to eight bytes), and what GhostCodec makes
 //
-// A table that a frame does not name has lost all its rows.
+// A table that a frame does not name has lost all its rows. So has one whose section says that it had none.
 #pragma once
 
 #include "exchange/ghost_codec.hpp"
@@ -19,6 +19,9 @@ struct GhostSection {
   uint32_t unused = 0;
 };
 
+/// The parts of `block` within `sight` of `other` or of its periodic images, faces included.
+std::vector<Box> parts_in_sight(const Domain& domain, const Box& block, const Box& other, double sight);
+
 /// Each thread has one. The tables are the blocks'.
 ///
 /// For a block's step, call `aim`, then `look` with each page of its next state, and then `encode` for each
@@ -30,6 +33,8 @@ class GhostSender {
 
   /// At the block at `index` of Transition::from.
   void aim(const Transition& transition, uint32_t index);
+  /// Instead, for a step whose frames nobody gets.
+  void aim_at_nobody() { views_.clear(); }
   /// Finds who of one page is in sight. That is cheap while the page is still in the cache.
   void look(uint32_t kind, size_t page, const SlotColumns& columns);
   void look_at_all(const SlotStore::Access& access, uint64_t state);

@@ -30,6 +30,8 @@ class JobRunner {
 
   /// No two calls at once may have the same `thread`. Whatever is thrown ends up in job.failure.
   void run(StepJob& job, size_t thread);
+  /// Of the node's part of a stage that is done. No job may be running.
+  Digest digest_of_state(const Stage& stage);
 
  private:
   struct Thread {
@@ -66,6 +68,7 @@ class JobRunner {
   StagePlanner planner_{rules_, solver_};
   MigrantPacker migrant_packer_{*rules_.model};
   StripedDeposits solver_deposits_;
+  uint64_t solver_key_state_ = 0;
 };
 
 }  // namespace halo

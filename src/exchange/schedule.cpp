@@ -16,13 +16,14 @@ bool is_for_block(TaskType type) {
 
 }  // namespace
 
-Schedule::Schedule(const StepRules& rules, std::shared_ptr<const Layout> layout, Settings settings)
+Schedule::Schedule(const StepRules& rules, LayoutPath layouts, Settings settings)
     : rules_(rules),
       settings_(settings),
       lock_step_(rules.is_lock_step()),
       queues_(rules.threads, rules.homes),
       times_(rules.threads),
-      agenda_{LayoutPath(0, std::move(layout))} {}
+      agenda_{std::move(layouts)},
+      replays_through_(settings.is_heir ? std::optional(UINT64_MAX) : std::nullopt) {}
 
 void Schedule::follow(const Plan& plan) {
   const std::scoped_lock lock(mutex_);
@@ -36,11 +37,27 @@ uint64_t Schedule::withdraw_steps() {
   return agenda_.through_step;
 }
 
+void Schedule::end_replay_at(uint64_t state) {
+  const std::scoped_lock lock(mutex_);
+  replays_through_ = state;
+}
+
+void Schedule::take_over() {
+  const std::scoped_lock lock(mutex_);
+  replays_through_.reset();
+  open_next_stage();
+}
+
+const Stage& Schedule::last_stage() const {
+  const std::scoped_lock lock(mutex_);
+  return *stages_.back();
+}
+
 bool Schedule::receive(Bytes frame) {
   const FrameHeader header = peek_frame(frame);
   const std::scoped_lock lock(mutex_);
   if (header.round == Round::solve) {
-    solver_frames_.emplace(header.sender, std::move(frame));
+    solver_frames_.emplace(std::pair(header.step, header.sender), std::move(frame));
   } else if (!stages_.empty() && header.step < next_report_) {
     throw Corrupt("a frame came for a state that is complete");
   } else if (Stage* stage = find_prepared(header.step)) {
@@ -140,15 +157,17 @@ void Schedule::equip(StepJob& job) {
 
 bool Schedule::solver_can_go() const {
   return solving_ != nullptr && solving_->state < failed_state_ &&
-         std::ranges::all_of(solver_awaits_, [&](NodeIndex node) { return solver_frames_.contains(node); });
+         std::ranges::all_of(solver_awaits_, [&](NodeIndex node) { return has_solver_frame(node); });
 }
 
 std::optional<StepJob> Schedule::take_exclusive() {
   const std::scoped_lock lock(mutex_);
   if (stopped_ || !solver_can_go()) return std::nullopt;
   StepJob job{TaskType::solve, std::exchange(solving_, nullptr)};
-  for (const NodeIndex node : std::exchange(solver_awaits_, {}))
-    job.received.insert(solver_frames_.extract(solver_frames_.lower_bound(node)));
+  for (const NodeIndex node : std::exchange(solver_awaits_, {})) {
+    const auto oldest = solver_frames_.lower_bound({job.stage->state, node});
+    job.received[node] = std::move(solver_frames_.extract(oldest).mapped());
+  }
   return job;
 }
 
@@ -245,7 +264,7 @@ std::vector<NodeIndex> Schedule::waiting_for() const {
     }
     if (stage.get() == solving_) {
       std::ranges::copy_if(solver_awaits_, std::back_inserter(nodes),
-                           [&](NodeIndex node) { return !solver_frames_.contains(node); });
+                           [&](NodeIndex node) { return !has_solver_frame(node); });
     }
   }
   return nodes;

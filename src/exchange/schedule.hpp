@@ -24,6 +24,7 @@ class Schedule {
     /// No more blocks are captured while so many bytes of chunks have not been freed.
     uint64_t snapshot_bytes = UINT64_MAX;
     uint64_t memory_budget = UINT64_MAX;
+    bool is_heir = false;
   };
 
   // What the loop is to hear of, in order.
@@ -39,17 +40,21 @@ class Schedule {
     StepReport report;
     bool captured = false;
     std::optional<std::vector<BlockLoad>> loads;
+    uint64_t spare_bytes = 0;  ///< of the memory budget
   };
   using Event = std::variant<FarClosed, SnapshotChunk, Reached, StepFailure>;
 
   /// `rules` must outlive this.
-  Schedule(const StepRules& rules, std::shared_ptr<const Layout> layout, Settings settings);
+  Schedule(const StepRules& rules, LayoutPath layouts, Settings settings);
 
   // These take news. They throw Corrupt for a frame that no node would have sent.
   void start(uint64_t state, std::shared_ptr<const Transition> first);
   void follow(const Plan& plan);
   /// See Stepper::withdraw_steps.
   uint64_t withdraw_steps();
+  /// For an heir: opens no later stage than this one's until `take_over`.
+  void end_replay_at(uint64_t state);
+  void take_over();
   /// A whole frame that is not of a tally. True if there are now events.
   bool receive(Bytes frame);
   /// For a step with moves of any length: how many nodes have sent far frames.
@@ -76,6 +81,8 @@ class Schedule {
 
   std::vector<Event> take_events();
   bool is_busy() const;
+  /// It lasts for as long as no plan allows another.
+  const Stage& last_stage() const;
   /// The nodes whose frames the earliest unfinished state lacks, although it has sent its own.
   std::vector<NodeIndex> waiting_for() const;
   /// About how many jobs a step has.
@@ -117,6 +124,7 @@ class Schedule {
   void closed_far(Stage& stage, const std::vector<NodeIndex>& sent_to);
   void solved(StepJob& job);
   void capture_solved(Stage& stage);
+  bool has_solver_frame(NodeIndex node) const { return solver_frames_.contains({solving_->state, node}); }
   bool solver_can_go() const;
   void fail(uint64_t state, StepFailure failure);
   Reached report(Stage& stage);
@@ -144,6 +152,7 @@ class Schedule {
   std::vector<Event> events_;
 
   Agenda agenda_;
+  std::optional<uint64_t> replays_through_;    ///< only while an heir is catching up
   std::deque<std::unique_ptr<Stage>> stages_;  ///< of consecutive states; the first may have been reported
   uint64_t next_report_ = 0;
   std::multimap<uint64_t, Bytes> early_frames_;  ///< for stages that have not been prepared
@@ -152,7 +161,8 @@ class Schedule {
 
   Stage* solving_ = nullptr;  ///< if its next round only waits for `solver_awaits_`
   std::vector<NodeIndex> solver_awaits_;
-  std::multimap<NodeIndex, Bytes> solver_frames_;  ///< oldest first
+  /// By state and sender, and then oldest first. An heir's first frame may overtake the last of its node.
+  std::multimap<std::pair<uint64_t, NodeIndex>, Bytes> solver_frames_;
   uint64_t solver_bytes_ = 0;
 
   /// A model's mistake in making this state is told once all earlier states have been reported.

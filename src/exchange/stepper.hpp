@@ -9,6 +9,7 @@
 //   tally   If there is no such range, only nodes that get something do, and counts go up and down a tree to
 //           tell each node how many senders to wait for.
 //   solve   Only in a step in which the solver acts: its rounds (solver/solver.hpp).
+//   digest  Only from a node that leaves to its heir (heirs.hpp).
 // No block is more than one step ahead of a block within its reach, on any node, which bounds every queue. No
 // block that a frame can concern is stepped before that frame is in, so a lost one can stall a run but not
 // falsify it.
@@ -30,6 +31,12 @@
 
 namespace halo {
 
+/// What makes a stepper an heir of the node `self`.
+struct Inheritance {
+  StepperId id = first_heir_id;
+  LayoutPath layouts;  ///< with the changes that were planned before the first plan that it follows
+};
+
 struct StepperSettings {
   uint64_t run = 0;
   uint64_t epoch = 0;
@@ -45,6 +52,7 @@ struct StepperSettings {
   uint64_t memory_budget = UINT64_MAX;  ///< pairs are kept only while they fit in it beside the state
   StepTesting testing = StepTesting::from_environment();
   RecordPlanPtr recording;  ///< null if the run records nothing
+  std::optional<Inheritance> inheritance;
 };
 
 class Stepper {
@@ -54,7 +62,7 @@ class Stepper {
   /// All but `send` are called on the loop. Those may call the stepper, or destroy it.
   struct Hooks {
     /// Called by the thread that has made the frame, perhaps after the stepper has been destroyed.
-    std::function<void(NodeIndex to, Bytes frame)> send;
+    std::function<void(StepperId to, Bytes frame)> send;
     std::function<void(StepReport)> stepped;
     /// Each chunk of this node's part of a state that is to be saved, as its block comes to that state.
     std::function<void(uint64_t step, CompressedChunk chunk, std::function<void()> freed)> captured;
@@ -64,6 +72,8 @@ class Stepper {
     std::function<void(uint64_t step, std::vector<BlockLoad>)> loads_reported;
     /// Nothing is called after this.
     std::function<void(Failure)> failed;
+    /// A node has sent its heir the digest of its last state; or an heir has found its own to be the same.
+    std::function<void()> handed_over;
   };
 
   Stepper(Loop& loop, std::shared_ptr<Workers> workers, ModelPtr model, std::shared_ptr<const Layout> layout,
@@ -82,6 +92,8 @@ class Stepper {
   /// Makes the region's part of the first state: the grids, and with `agents` the model's own population.
   /// Fails as soon as that takes more than `most_bytes`; a map is then scaled up from what it has.
   void generate(bool agents = true, uint64_t most_bytes = UINT64_MAX);
+  /// Where the chunks lie that it must be given: the region and, for an heir, a rim round that.
+  std::vector<Box> space_to_load() const;
   /// Adds whatever of a chunk lies in the region. `done` tells when its memory is free again. Fails
   /// if the region then takes more than `most_bytes`.
   void load(Bytes chunk, std::function<void()> done, uint64_t most_bytes = UINT64_MAX);
@@ -100,8 +112,15 @@ class Stepper {
 
   /// Whether it has work, and is not only waiting.
   bool is_busy() const;
-  /// The nodes whose frames are holding this one up.
-  std::vector<NodeIndex> waiting_for() const;
+  /// The steppers whose frames are holding this one up.
+  std::vector<StepperId> waiting_for() const;
+
+  /// What the frames that wait for heirs may take: a part of what the state leaves of the memory budget.
+  uint64_t room_for_logs() const;
+  /// The heir gets no more frames. That is also so once its log has outgrown the room.
+  void abandon(StepperId heir);
+  /// Those of the heirs that the plans list.
+  std::vector<StepperId> abandoned_heirs() const;
 
  private:
   class Parts;

@@ -99,13 +99,36 @@ void Solver::generate() {
 void Solver::load(const GridPart& part) {
   const Voxel low = part.range.low;
   const ptrdiff_t row = part.range.high[0] - low[0], plane = row * (part.range.high[1] - low[1]);
-  const std::vector<VoxelRange> ranges = ranges_of(loaded_[part.grid], mail_.self());
+  if (!next_.has(part.grid)) return;
+  const Partition& partition = *next_.grids_[part.grid].partition;
+  const std::vector<VoxelRange> ranges =
+      ranges_of(loads_margins_ ? partition.held : loaded_[part.grid], mail_.self());
   for (size_t tile = 0; tile < ranges.size(); ++tile) {
-    for_each_row(intersection(part.range, ranges[tile]), [&](Voxel first, size_t width) {
-      const ptrdiff_t at = (first[0] - low[0]) + (first[1] - low[1]) * row + (first[2] - low[2]) * plane;
-      std::copy_n(part.values + at, width, (*workspaces_[part.grid].next)[tile].at(first));
+    partition.shape.mesh.for_each_image(part.range, ranges[tile], [&](const VoxelRange& image, Voxel shift) {
+      for_each_row(image, [&](Voxel first, size_t width) {
+        const auto along = [&](size_t axis) { return first[axis] - shift[axis] - low[axis]; };
+        std::copy_n(part.values + along(0) + along(1) * row + along(2) * plane, width,
+                    (*workspaces_[part.grid].next)[tile].at(first));
+      });
     });
   }
+}
+
+double Solver::margin_reach() const {
+  double reach = 0;
+  for (const GridShape& shape : shapes_) {
+    for (size_t axis = 0; axis < 3; ++axis) {
+      const int32_t voxels = std::max(shape.margin, shape.meter_margins[axis]) + Partition::agent_margin;
+      reach = std::max(reach, voxels * shape.rule.spacing[axis]);
+    }
+  }
+  return reach;
+}
+
+/// A multigrid sends the equations of its coarse levels only once, and keeps their tiles while cuts move a
+/// little.
+void Solver::forget_earlier_messages() {
+  for (Workspace& workspace : workspaces_) workspace.implicit_grid.reset();
 }
 
 Solver::Round Solver::introduce(uint64_t state) { return start(state, fill_margins()); }
@@ -113,7 +136,8 @@ Solver::Round Solver::introduce(uint64_t state) { return start(state, fill_margi
 Task Solver::fill_margins() {
   std::vector<Transfer> transfers;
   for (const GridShape& shape : shapes_) {
-    transfers.emplace_back(shape.mesh, std::exchange(loaded_[shape.grid], {}),
+    const Tiling owners = std::exchange(loaded_[shape.grid], {});
+    transfers.emplace_back(shape.mesh, loads_margins_ ? Tiling() : owners,
                            next_.grids_[shape.grid].partition->held, mail_.self(), true);
     transfers.back().send(mail_, *workspaces_[shape.grid].next);
   }

@@ -49,6 +49,13 @@ class Solver {
   void load(const GridPart& part);
   /// After those two, on all nodes: fills the margins of state `state`.
   Round introduce(uint64_t state);
+  /// Before anything is loaded, on a node that starts while the others run: `load` is to fill the margins
+  /// too, and `introduce` then needs no messages.
+  void load_margins() { loads_margins_ = true; }
+  /// How far from our region the centres of those voxels may lie.
+  double margin_reach() const;
+  /// Between two operations, on all nodes: later messages are to depend on no earlier one.
+  void forget_earlier_messages();
 
   /// Whether values change in this step. If not, rules leave no deposits for the solver in it either.
   bool changes_values(const Moment& moment) const;
@@ -105,6 +112,7 @@ class Solver {
   Mail mail_;
   std::vector<GridShape> shapes_;  ///< of the grids that we step
   std::vector<Tiling> loaded_;     ///< by grid, until introduce()
+  bool loads_margins_ = false;
   Values next_;
   std::shared_ptr<const Values> values_;
   std::vector<Workspace> workspaces_;  ///< by grid

@@ -30,6 +30,9 @@ class LayoutPath {
   /// Where the changes so far end.
   const Layout& last() const { return *(changes_.empty() ? settled_ : changes_.back().layout); }
   uint64_t last_step() const { return last_step_; }
+  /// A path that begins with this layout and gets those changes is the same from the step last asked for.
+  const Layout& settled() const { return *settled_; }
+  const std::deque<LayoutChange>& changes() const { return changes_; }
 
   /// Steps must not go down from call to call. The same layout is returned as the same pointer.
   const std::shared_ptr<const Layout>& at(uint64_t step);

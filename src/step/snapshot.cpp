@@ -48,13 +48,13 @@ class CopiedAgents {
 
 /// Packs the agents and agent messages, which lie in `box`, into chunks of bounded size.
 void pack_agents(const World& world, const SlotStore::Access& access, const Block& block, uint64_t state,
-                 const Box& box, std::vector<CompressedChunk>& chunks) {
+                 const Box& box, const ChunkVisitor& visit) {
   ChunkView chunk{box, std::vector<AgentColumns>(block.kinds.size())};
   const size_t share = even_share(block);
   size_t room = share;
   std::vector<CopiedAgents> copies(block.kinds.size());
   const auto flush = [&] {
-    if (room != share) chunks.push_back(compress_chunk(world, chunk));
+    if (room != share) visit(chunk);
     chunk = {box, std::vector<AgentColumns>(block.kinds.size())};
     room = share;
   };
@@ -86,18 +86,16 @@ void pack_agents(const World& world, const SlotStore::Access& access, const Bloc
 }  // namespace
 
 void capture(const StepRules& rules, const SlotStore::Access& access, Block& block, const Box& region,
-             const VoxelStore& voxels, uint64_t state, BlockGrids& grids,
-             std::vector<CompressedChunk>& chunks) {
+             const VoxelStore& voxels, uint64_t state, BlockGrids& grids, const ChunkVisitor& visit) {
   const Box box = intersection(block.box, region);
   if (box.empty()) return;
-  pack_agents(rules.model->world, access, block, state, box, chunks);
+  pack_agents(rules.model->world, access, block, state, box, visit);
   if (rules.grids.all().empty()) return;
   grids.enter(box, block.voxels, voxels, state);
   std::vector<Bytes> plain;
   grids.capture(plain);
-  const World& world = rules.model->world;
   for (Bytes& chunk : plain) {
-    chunks.push_back(compress_chunk(world, unpack(world, chunk)));
+    visit(unpack(rules.model->world, chunk));
     chunk = {};
   }
 }
