@@ -6,7 +6,7 @@ namespace halo {
 namespace {
 
 /// Bounds what a damaged message can make a node allocate.
-constexpr uint32_t most_indices = 1 << 20;
+constexpr uint32_t most_indices = first_heir_id;
 
 Layout renumbered(Layout layout, uint32_t nodes, const auto& number_of) {
   for (BoxTree::Index index = 0; index < layout.tree.branches().size(); ++index)
@@ -22,6 +22,7 @@ Topology::Topology(uint64_t first_step, uint32_t nodes, ReplicasPtr replicas, ui
   if (nodes > replicas_->size()) throw Corrupt("an epoch does not list its nodes");
   nodes_.resize(nodes);
   std::iota(nodes_.begin(), nodes_.end(), 0);
+  steppers_ = nodes_;
   index_places();
 }
 
@@ -29,12 +30,14 @@ Topology::Topology(const wire::Topology& message)
     : version_(message.version()),
       first_step_(message.first_step()),
       nodes_(message.nodes().begin(), message.nodes().end()),
+      steppers_(message.steppers().begin(), message.steppers().end()),
       indices_(message.indices()),
       copies_(message.copies()),
       replicas_(wire::decode(message.replicas())) {
   index_places();
-  if (nodes_.empty() || nodes_.size() > replicas_->size() || places_.size() != nodes_.size() ||
-      places_.rbegin()->first >= indices_ || indices_ > most_indices)
+  if (steppers_.empty()) steppers_ = nodes_;
+  if (nodes_.empty() || steppers_.size() != nodes_.size() || nodes_.size() > replicas_->size() ||
+      places_.size() != nodes_.size() || places_.rbegin()->first >= indices_ || indices_ > most_indices)
     throw Corrupt("a change of an epoch's nodes does not list them");
 }
 
@@ -42,16 +45,24 @@ void Topology::index_places() {
   for (uint32_t place = 0; place < nodes_.size(); ++place) places_[nodes_[place]] = place;
 }
 
-Topology Topology::followed_by(uint64_t first_step, uint32_t nodes, ReplicasPtr replicas,
-                               uint32_t copies) const {
+Topology Topology::followed_by(uint64_t first_step, uint32_t nodes, ReplicasPtr replicas, uint32_t copies,
+                               const std::map<std::string, Heir>& heirs) const {
   std::map<std::string_view, NodeIndex> known;
   for (const NodeIndex node : nodes_) known.emplace(replica_of(node).name, node);
   Topology next(first_step, nodes, std::move(replicas), copies);
   next.version_ = version_ + 1;
   next.indices_ = indices_;
   for (uint32_t place = 0; place < nodes; ++place) {
-    const auto found = known.find((*next.replicas_)[place].name);
-    next.nodes_[place] = found != known.end() ? found->second : next.indices_++;
+    const std::string& name = (*next.replicas_)[place].name;
+    if (const auto heir = heirs.find(name); heir != heirs.end()) {
+      next.nodes_[place] = heir->second.node;
+      next.steppers_[place] = heir->second.id;
+    } else if (const auto found = known.find(name); found != known.end()) {
+      next.nodes_[place] = found->second;
+      next.steppers_[place] = stepper_of(found->second);
+    } else {
+      next.nodes_[place] = next.steppers_[place] = next.indices_++;
+    }
   }
   next.places_.clear();
   next.index_places();
@@ -63,6 +74,7 @@ wire::Topology Topology::encode() const {
   message.set_version(version_);
   message.set_first_step(first_step_);
   message.mutable_nodes()->Add(nodes_.begin(), nodes_.end());
+  if (steppers_ != nodes_) message.mutable_steppers()->Add(steppers_.begin(), steppers_.end());
   message.set_indices(indices_);
   message.set_copies(copies_);
   *message.mutable_replicas() = wire::encode(*replicas_);
@@ -88,6 +100,18 @@ std::vector<NodeIndex> Topology::children_of(std::optional<NodeIndex> node) cons
   std::vector<NodeIndex> children = halo::children_of(node ? std::optional(place_of(*node)) : node, size());
   for (NodeIndex& child : children) child = nodes_[child];
   return children;
+}
+
+std::vector<StepperId> Topology::steppers_below(std::optional<NodeIndex> node) const {
+  std::vector<StepperId> steppers;
+  for (const NodeIndex child : children_of(node)) steppers.push_back(stepper_of(child));
+  return steppers;
+}
+
+std::vector<NodeIndex> Topology::nodes_not_in(const Topology& other) const {
+  std::vector<NodeIndex> nodes = nodes_;
+  std::erase_if(nodes, [&](NodeIndex node) { return other.has(node, stepper_of(node)); });
+  return nodes;
 }
 
 Layout Topology::by_place(Layout layout) const {

@@ -81,6 +81,13 @@ ReplicasPtr decode(const ReplicaList& list) {
   return replicas;
 }
 
+void encode(const LayoutChange& change, LayoutChanges& list) {
+  Plan::LayoutChange& added = *list.Add();
+  added.set_step(change.first_step);
+  added.set_steps(change.steps);
+  added.set_layout(string_of(change.layout->serialise()));
+}
+
 void encode(const ReplicaPairs& pairs, PairList& list) {
   for (const auto& [one, other] : pairs) {
     list.Add(one);

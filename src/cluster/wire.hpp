@@ -8,6 +8,7 @@
 #include "checkpoint/placement.hpp"
 #include "cluster/wire.pb.h"
 #include "platform/network.hpp"
+#include "space/layout_path.hpp"
 
 namespace halo::wire {
 
@@ -52,6 +53,9 @@ halo::SaveId decode(const SaveId& id);
 using ReplicaList = google::protobuf::RepeatedPtrField<Replica>;
 ReplicaList encode(const Replicas& replicas);
 ReplicasPtr decode(const ReplicaList& replicas);
+
+using LayoutChanges = google::protobuf::RepeatedPtrField<Plan::LayoutChange>;
+void encode(const LayoutChange& change, LayoutChanges& list);
 
 using PairList = google::protobuf::RepeatedField<uint32_t>;
 void encode(const ReplicaPairs& pairs, PairList& list);

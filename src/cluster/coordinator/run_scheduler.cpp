@@ -170,7 +170,16 @@ void RunScheduler::receive(const wire::Report& report) {
 
 void RunScheduler::faulty(const Member& member) {
   run_job_.note_death(member);
-  if (!member.latest.has_fault() || !epoch_ || member.latest.epoch() != epoch_->number()) return;
+  if (!epoch_ || member.latest.epoch() != epoch_->number()) return;
+  for (const wire::HeirFailure& failure : member.latest.heir_failures()) {
+    const HandOver* hand_over = epoch_->roster().hand_overs().find(failure.heir());
+    if (!hand_over) continue;
+    if (hand_over->stage == HandOver::Stage::taking_over)
+      return fault(fmt::format("node {} could not take over: {}", hand_over->name, failure.text()));
+    epoch_->note_failure(failure);
+    context_.changed();
+  }
+  if (!member.latest.has_fault()) return;
   if (!nodes_.contains(member.name())) return;  // It has left the epoch.
   const wire::FaultReport& report = member.latest.fault();
   report.kind() == wire::FaultReport::MISTAKE ? epoch_->note_mistake(report) : fault(member.name(), report);

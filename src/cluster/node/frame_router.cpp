@@ -7,24 +7,23 @@
 #include <shared_mutex>
 #include <vector>
 
-#include "exchange/frame.hpp"
-
 namespace halo {
 
 struct FrameRouter::State : std::enable_shared_from_this<State> {
   struct Route {
     Address address;
+    bool is_awaited = true;
     size_t frames_on_loop = 0;  ///< later frames must not overtake them
   };
 
   State(Loop& its_loop, Network& its_network) : loop(its_loop), network(its_network) {}
 
-  void send(uint64_t of_attempt, NodeIndex to, Bytes frame) {
+  void send(uint64_t of_attempt, StepperId to, Bytes frame) {
     const std::shared_lock keeps_open(gate);
     if (of_attempt != attempt) return;
     std::unique_lock lock(tables);
     const Route route = routes.at(to);
-    note_peer(route.address, true);
+    note_peer(route.address, route.is_awaited);
     lock.unlock();
     if (route.frames_on_loop == 0 && network.try_send_halo(route.address, frame)) return;
     lock.lock();
@@ -73,7 +72,7 @@ struct FrameRouter::State : std::enable_shared_from_this<State> {
   Receiver receiver;
 
   std::mutex tables;  ///< guards the rest
-  std::map<NodeIndex, Route> routes;
+  std::map<StepperId, Route> routes;
   std::set<Address> connected, in_use;
   /// By epoch: the present one between `begin` and `open`, and the newest that has not begun here.
   std::map<uint64_t, std::vector<std::pair<Address, Bytes>>> held;
@@ -106,9 +105,11 @@ void FrameRouter::begin(uint64_t epoch) {
   state.in_use.clear();
 }
 
-void FrameRouter::set_address(NodeIndex node, const Address& address) {
+void FrameRouter::set_address(StepperId stepper, const Address& address, bool is_awaited) {
   const std::scoped_lock lock(state_->tables);
-  state_->routes[node].address = address;
+  State::Route& route = state_->routes[stepper];
+  route.address = address;
+  route.is_awaited = is_awaited;
 }
 
 FrameRouter::Sender FrameRouter::sender() const {

@@ -11,9 +11,9 @@
 #include <memory>
 #include <set>
 
+#include "exchange/frame.hpp"
 #include "platform/loop.hpp"
 #include "platform/network.hpp"
-#include "space/layout.hpp"
 
 namespace halo {
 
@@ -22,7 +22,7 @@ class FrameRouter {
  public:
   /// Is called on any thread, and on several at once for different peers. It must not call the router.
   using Receiver = std::function<void(const Address& from, Bytes frame)>;
-  using Sender = std::function<void(NodeIndex to, Bytes frame)>;
+  using Sender = std::function<void(StepperId to, Bytes frame)>;
 
   /// Listens to the halo lane. `broken` is called on the loop.
   FrameRouter(Loop& loop, Network& network, std::function<void(const Address& peer)> broken);
@@ -30,7 +30,8 @@ class FrameRouter {
 
   /// The epoch's frames are held from now on, and those of earlier epochs are dropped.
   void begin(uint64_t epoch);
-  void set_address(NodeIndex node, const Address& address);
+  /// Frames that the run does not wait for, as those for an heir, do not put that peer in use.
+  void set_address(StepperId stepper, const Address& address, bool is_awaited = true);
   /// Any thread may use the result, at any time. After `close` it drops its frames.
   Sender sender() const;
   /// Delivers the frames that were held, and then all that come.

@@ -43,6 +43,8 @@ struct NodeOptions {
   size_t expected_nodes = 0;
   /// The operator's word that copies in memory are enough to confirm a step. That of any member counts.
   bool allows_memory = false;
+  /// It gets no work until the cluster has fewer nodes than it had, or too few.
+  bool is_spare = false;
   uint64_t incarnation = 0;  ///< differs each time that the node starts: give a random number
 
   CheckpointSettings checkpoint_store;    ///< the name is filled in

@@ -1,6 +1,8 @@
 // One node's part in one epoch: restores its region, steps it as the plans allow, and saves it.
 //
-// A node may also join an epoch that is running, or leave it (cluster/topology.hpp).
+// A node may also join an epoch that is running, or leave it (cluster/topology.hpp). It may join as an heir
+// (exchange/heirs.hpp), which is outside the tree, and has its plans from the coordinator, until one of them
+// gives it its node's place.
 //
 // While it loads the model it reports itself as busy, and keeps what arrives for later.
 //
@@ -57,19 +59,44 @@ class Participant {
   std::vector<std::string> node_names() const;
 
  private:
+  enum class Role : uint8_t {
+    node,         ///< also one that has left the tree with no space
+    heir,         ///< outside the tree. Its faults end no epoch
+    named_heir,   ///< in the tree, but its digest has yet to be found equal
+    replaced,     ///< its heir has its place, and waits for its last steps
+    handed_over,  ///< those are made, and the heir has its digest
+  };
+
+  // In participant_tree.cpp.
   void join_tree(const wire::Begin& begin);
+  void change_topology(TopologyPtr next);
+  void note_successions(const Topology& next);
+  void begin_reports();
+  std::shared_ptr<const Layout> parse_next_layout(const std::string& bytes) const;
+  std::vector<LayoutChange> parse_layout_changes(const wire::LayoutChanges& changes) const;
+
+  // In participant_heirs.cpp.
+  bool is_heir() const { return role_ == Role::heir || role_ == Role::named_heir; }
+  std::optional<Inheritance> inherit(const wire::Begin& begin);
+  void adopt_heirs(const wire::Plan& message, Plan& plan);
+  void replay(Plan& plan);
+  void tell_progress();
+  void handed_over();
+  void watch_heirs();
+  bool abandons_heir_at(const Address& peer);
+  void describe_heirs(wire::Heartbeat& heartbeat) const;
+
   void load_model(const wire::Begin& begin);
   void start(const wire::Begin& begin, const ModelPtr& model);
   void give_up_start();
   bool is_loading() const { return !model_ && !fault_; }
   void make_stepper(const wire::Begin& begin);
+  void make_recorder(uint64_t first_step);
   void load_state(const wire::Begin& begin);
   void restore_failed(const RestoreResult& result);
   void pass_on_and_adopt(const wire::Plan& plan);
   void adopt(const wire::Plan& plan);
-  void change_topology(TopologyPtr next);
   void take_places(const wire::Plan& plan);
-  std::shared_ptr<const Layout> parse_next_layout(const std::string& bytes) const;
   void stop_tracing();
   void stepped(StepReport report);
   void lack_room(uint64_t step, const std::string& text);
@@ -79,8 +106,7 @@ class Participant {
   void finish_save();
   void stepper_failed(const Stepper::Failure& failure);
   void give_up(wire::FaultReport::Kind kind, const std::string& text, const Address& peer = {});
-  bool has_left() const { return !topology_->has(self_); }
-  const Address& address_of(NodeIndex node) const { return addresses_.at(node); }
+  bool has_left() const { return role_ != Role::heir && !topology_->has(self_, id_); }
   std::vector<Address> tree_peers() const {
     return report_sender_ ? report_sender_->tree_peers() : std::vector<Address>();
   }
@@ -105,13 +131,22 @@ class Participant {
   std::vector<uint32_t> last_resorts_;              ///< places among those replicas
   Address coordinator_;
   NodeIndex self_ = 0;
+  StepperId id_ = 0;
+  Role role_ = Role::node;
   TopologyPtr topology_;
-  std::map<NodeIndex, Address> addresses_;  ///< of all who have been in one
-  std::vector<wire::Plan> early_plans_;     ///< from a parent in a tree that is not known yet
+  std::map<StepperId, Address> addresses_;         ///< of all who have been in one
+  std::vector<wire::Plan> early_plans_;            ///< from a parent in a tree that is not known yet
+  std::vector<wire::Report> early_reports_;        ///< the same from an heir's children
+  std::vector<Succession> successions_;            ///< that the stepper has yet to be told of
+  std::multimap<uint64_t, Address> former_peers_;  ///< with the first step that needs no frame of theirs
+  std::map<StepperId, Address> heirs_;
+  Duration next_progress_{};  ///< when an heir tells of its steps again
 
   ModelPtr model_;
   std::vector<Loop::Task> after_load_;  ///< handles what arrived while the model was being loaded
   ModelWork work_;
+  RecordPlanPtr recording_;
+  uint64_t records_from_ = 0;
   std::shared_ptr<const Layout> layout_;  ///< of the first state
   uint64_t plans_ = 0;
   uint64_t saves_ = 0;

@@ -24,6 +24,19 @@ uint64_t Participant::save_memory_bytes() const {
                                          : (4 + 4 * uint64_t{workers_->threads()}) << 20;
 }
 
+void Participant::make_recorder(uint64_t first_step) {
+  records_from_ = first_step;
+  recorder_.emplace(services_.checkpoint_store, recording_,
+                    SaveOrder{.id = {run(), first_step, epoch()},
+                              .part = id_,
+                              .replicas = replicas_,
+                              .redundancy = redundancy_,
+                              .memory_bytes = save_memory_bytes() / 2},
+                    options_.checkpoint_store.slice_bytes, [this](const std::string& failure) {
+                      give_up(wire::FaultReport::NOT_SAVED, "recorded rows were not saved: " + failure);
+                    });
+}
+
 /// Begins the save when its first block comes.
 CheckpointStore::Saving& Participant::saving(uint64_t step) {
   if (saving_) return *saving_;
@@ -31,7 +44,7 @@ CheckpointStore::Saving& Participant::saving(uint64_t step) {
   save_id_.step = step;
   SaveOrder order{
       .id = save_id_,
-      .part = self_,
+      .part = id_,
       .model = model_,
       .replicas = with_last_resorts(replicas_, last_resorts_),
       .redundancy = redundancy_,

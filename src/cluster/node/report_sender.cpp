@@ -11,13 +11,6 @@ namespace {
 /// The weight of the latest step in a node's recent times.
 constexpr double recent_weight = 0.1;
 
-std::vector<NodeIndex> sources_of(const Topology& tree, NodeIndex self) {
-  if (!tree.has(self)) return {};
-  std::vector<NodeIndex> sources = tree.children_of(self);
-  sources.push_back(self);
-  return sources;
-}
-
 StepSplit split_of(const StepTimes& times) {
   StepSplit split;
   split.set_compute(times.compute);
@@ -36,15 +29,22 @@ ReportSender::ReportSender(const Services& services, const World& world, Place p
     : services_(services),
       world_(world),
       place_(std::move(place)),
-      merger_(world, place_.topology->first_step(), sources_of(*place_.topology, place_.self)),
+      merger_(world, place_.topology->first_step(), sources_in(*place_.topology)),
       next_step_(place_.topology->first_step()),
       halo_bytes_counted_(services.network.sent_bytes(Lane::halo)) {
   own_.set_step(place_.first_step);
 }
 
+std::vector<StepperId> ReportSender::sources_in(const Topology& tree) const {
+  if (!is_in(tree)) return {};
+  std::vector<StepperId> sources = tree.steppers_below(place_.self);
+  sources.push_back(id_);
+  return sources;
+}
+
 void ReportSender::change_tree(TopologyPtr next) {
   if (next_step_ < place_.topology->first_step()) throw Corrupt("an epoch's nodes changed too soon");
-  merger_.change_sources(next->first_step(), sources_of(*next, place_.self));
+  merger_.change_sources(next->first_step(), sources_in(*next));
   earlier_ = std::exchange(place_.topology, std::move(next));
   for (const wire::Report& report : std::exchange(early_reports_, {})) relay(report);
 }
@@ -58,7 +58,7 @@ std::vector<Address> ReportSender::tree_peers() const {
   std::vector<Address> peers;
   const bool needs_earlier = next_step_ < place_.topology->first_step();
   for (const Topology* tree : {place_.topology.get(), needs_earlier ? earlier_.get() : nullptr}) {
-    if (tree == nullptr || !tree->has(place_.self)) continue;
+    if (tree == nullptr || !is_in(*tree)) continue;
     peers.push_back(parent_in(*tree));
     for (const NodeIndex child : tree->children_of(place_.self))
       peers.push_back(tree->replica_of(child).address);
@@ -82,7 +82,7 @@ void ReportSender::add_step(StepReport report) {
   own_.set_step(report.step);
   own_.set_agents(report.agents);
   own_.set_memory_bytes(report.memory_bytes);
-  merger_.add(place_.self, std::move(total));
+  merger_.add(id_, std::move(total));
   send_soon();
 }
 
@@ -177,13 +177,12 @@ void ReportSender::send() {
     *(next_step_++ < tree.first_step() ? earlier_steps : batch_).add_steps() = std::move(step.sum);
   }
   if (!earlier_steps.steps().empty()) send_up(*earlier_, std::move(earlier_steps));
-  if (batch_.ByteSizeLong() != 0)
-    send_up(tree.has(place_.self) ? tree : *earlier_, std::exchange(batch_, {}));
+  if (batch_.ByteSizeLong() != 0) send_up(is_in(tree) ? tree : *earlier_, std::exchange(batch_, {}));
 }
 
 void ReportSender::send_up(const Topology& tree, wire::Report report) {
   report.set_epoch(place_.epoch);
-  report.set_sender(place_.self);
+  report.set_sender(id_);
   report.set_topology_version(tree.version());
   report.set_is_for_parent(tree.parent_of(place_.self).has_value());
   wire::send(services_.network, parent_in(tree), std::move(report));

@@ -42,6 +42,8 @@ class ReportSender {
   void describe(NodeStatus& status) const;
 
  private:
+  bool is_in(const Topology& tree) const { return tree.has(place_.self, id_); }
+  std::vector<StepperId> sources_in(const Topology& tree) const;
   wire::StepSum sum_of(const StepReport& report);
   void send_soon();
   void send();
@@ -51,6 +53,7 @@ class ReportSender {
   const Services& services_;
   const World& world_;
   Place place_;
+  const StepperId id_ = place_.topology->stepper_of(place_.self);
   TopologyPtr earlier_;                      ///< the one before place_.topology, if this node was in it
   std::vector<wire::Report> early_reports_;  ///< from children in a tree that is not known yet
   StepMerger merger_;

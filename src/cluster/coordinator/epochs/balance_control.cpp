@@ -65,12 +65,7 @@ void BalanceControl::add_random_layouts(uint64_t from_step, uint64_t through_ste
 void BalanceControl::add_to(wire::Plan& plan, uint64_t from_step, uint64_t final_step, double step_seconds) {
   const uint64_t through_step = plan.through_step();
   if (random_every_ != 0 && !frozen_ && !is_resizing()) add_random_layouts(from_step, through_step);
-  for (const LayoutChange& change : std::exchange(unsent_, {})) {
-    wire::Plan::LayoutChange& sent = *plan.add_layouts();
-    sent.set_step(change.first_step);
-    sent.set_steps(change.steps);
-    sent.set_layout(string_of(change.layout->serialise()));
-  }
+  for (const LayoutChange& change : std::exchange(unsent_, {})) wire::encode(change, *plan.mutable_layouts());
   while (random_every_ == 0 || is_resizing()) {
     const uint64_t step =
         std::max(load_report_step_ + steps_between_load_reports(step_seconds), from_step + 1);

@@ -35,6 +35,7 @@ class BalanceControl {
   void change(LayoutChange change);
   /// While frozen, it plans no further change of layout.
   void freeze(bool frozen) { frozen_ = frozen; }
+  const LayoutPath& path() const { return path_; }
   /// Where the changes that have been planned lead, and the step in which they end.
   const Layout& last_layout() const { return path_.last(); }
   uint64_t last_step() const { return path_.last_step(); }

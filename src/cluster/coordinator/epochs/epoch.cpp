@@ -64,7 +64,7 @@ Epoch::Epoch(const Services& services, const RunMetadata& run, uint64_t number, 
       planner_(run, launch, roster_, saves_, feedback_),
       balance_control_(model_->domain, roster_.topology(), launch.capacities, run.definition(), launch.layout,
                        std::move(launch.speeds)),
-      merger_(model_->world, first_step_, roster_.topology()->children_of(std::nullopt)),
+      merger_(model_->world, first_step_, roster_.topology()->steppers_below(std::nullopt)),
       ledger_(launch.opening),
       last_progress_(services.loop.now()) {
   if (launch.only_maps) unmapped_nodes_ = roster_.topology()->size();
@@ -104,6 +104,10 @@ void Epoch::note_speeds(SpeedMemory& memory) const {
 
 void Epoch::receive(const wire::Report& report) {
   if (fault_ || report.epoch() != number_) return;
+  if (report.has_catch_up()) {
+    roster_.hand_overs().receive(report, reached_step().value_or(first_step_));
+    changed_();
+  }
   try {
     merger_.add(report);
     for (const StepTotal& step : merger_.take_complete()) enter(step);
@@ -195,7 +199,9 @@ std::optional<StoredState> Epoch::take_stored() {
     give_up(std::move(*flaw));
     return std::nullopt;
   }
-  return saves_.take_stored(services_.loop.now());
+  StoredState state = saves_.take_stored(services_.loop.now());
+  roster_.hand_overs().note_stored(state.manifest, services_.network);
+  return state;
 }
 
 void Epoch::release(const Membership& membership) {
@@ -246,18 +252,40 @@ bool Epoch::can_add_nodes() const {
          balance_control_.last_step() <= planner_.planned_step();
 }
 
-void Epoch::vacate(const std::set<std::string>& names, bool hurried) {
-  roster_.set_leaving(names);
+void Epoch::vacate(const std::set<std::string>& names, bool hurried,
+                   const std::set<std::string>& with_space) {
+  roster_.set_leaving(names, with_space);
   balance_control_.hurry(hurried);
   balance_control_.vacate(roster_.leaving());
+}
+
+bool Epoch::plans_no_space_for(const std::string& name) const {
+  return balance_control_.last_layout().region(roster_.topology()->find(name).value()).empty();
+}
+
+StepperId Epoch::add_heir(const std::string& of_node, const Replica& heir) {
+  return roster_.hand_overs().add(roster_.topology()->find(of_node).value(), heir);
+}
+
+void Epoch::dismiss_heir(StepperId heir) {
+  roster_.hand_overs().dismiss(heir);
+  extend();
+}
+
+bool Epoch::can_take_over(const HandOver& hand_over) const {
+  // A peer that has left may have taken frames with it, unless the heir has had them all. And a node that has
+  // been replaced gets no plan with the global values.
+  const SaveTracker::Save* save = saves_.save();
+  return can_change_nodes() && !roster_.hand_overs().keep_logs() &&
+         hand_over.reached_step >= roster_.topology()->first_step() &&
+         !(save && save->globals_node == hand_over.heir.node);
 }
 
 /// A removed node gets no more plans. So it must have no save that may need hurrying, or the global values.
 std::vector<std::string> Epoch::vacated_nodes() const {
   const SaveTracker::Save* save = saves_.save();
-  const uint64_t last_move = balance_control_.last_step();
-  if (roster_.leaving().empty() || !can_change_nodes() || reached_step() < last_move ||
-      (save && save->step < last_move))
+  if (roster_.leaving().empty() || !can_change_nodes() || roster_.hand_overs().keep_logs() ||
+      reached_step() < last_move() || (save && save->step < last_move()))
     return {};
   const std::vector<Box> regions = balance_control_.last_layout().regions();
   std::vector<std::string> names;
@@ -278,7 +306,7 @@ void Epoch::change_nodes(Team team) {
   roster_.change(step + 1, team);
   const Topology &earlier = *roster_.earlier(), &topology = *roster_.topology();
   saves_.change_nodes(team);
-  merger_.change_sources(topology.first_step(), topology.children_of(std::nullopt));
+  merger_.change_sources(topology.first_step(), topology.steppers_below(std::nullopt));
   balance_control_.change_nodes(roster_.topology(), std::move(team.capacities), std::move(team.speeds));
 
   wire::Plan plan = planner_.plan_of_no_steps();
@@ -318,7 +346,9 @@ bool Epoch::add_news(wire::Plan& plan) {
   const double clock_seconds = balance_control_.is_resizing() ? seconds_of(window.time_between_steps()) : 0;
   balance_control_.add_to(plan, from_step, planner_.final_step(),
                           std::max(window.step_seconds(), clock_seconds));
-  return has_steps || !plan.layouts().empty();
+  if (!plan.snapshots().empty() && roster_.heirs_await_save())
+    roster_.hand_overs().use_save(plan, common_begin(), *roster_.topology(), balance_control_.path());
+  return has_steps || !plan.layouts().empty() || roster_.hand_overs().has_news();
 }
 
 void Epoch::extend() {
@@ -336,6 +366,7 @@ void Epoch::stamp(wire::Plan& plan) {
 void Epoch::send_down(wire::Plan plan, const Topology& tree, const Topology* next) {
   stamp(plan);
   plan.set_topology_version(tree.version());
+  roster_.hand_overs().pass_on(plan, services_.network);
   pass_down(services_.network, plan, std::nullopt, tree, next);
 }
 

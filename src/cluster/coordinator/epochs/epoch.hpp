@@ -70,8 +70,14 @@ class Epoch {
   /// Says whether any nodes are waiting to join. While some are, it works towards `can_add_nodes`.
   void expect_newcomers(bool any);
   bool can_add_nodes() const;
-  /// These nodes are to give up their space, and no others. Later saves put no copy on them.
-  void vacate(const std::set<std::string>& names, bool hurried = false);
+  /// These nodes are to give up their space, and no others. Later saves put no copy on them, nor on those
+  /// that are to go `with_space`.
+  void vacate(const std::set<std::string>& names, bool hurried = false,
+              const std::set<std::string>& with_space = {});
+  void note_deadlines(bool any) { roster_.note_deadlines(any); }
+  /// Whether the changes of layout that are planned leave the node nothing, and the step in which they end.
+  bool plans_no_space_for(const std::string& name) const;
+  uint64_t last_move() const { return balance_control_.last_step(); }
   /// Whether that waits, because the others lack the memory.
   bool lacks_room_to_vacate() const { return balance_control_.lacks_room(); }
   bool fits_staying_nodes() const {
@@ -82,7 +88,13 @@ class Epoch {
   std::vector<std::string> vacated_nodes() const;
   /// Whether all that those have recorded is stored. If not, it plans a save.
   bool has_rows_of(const std::vector<std::string>& vacated);
-  /// `team` has the present nodes and then new ones, or lacks some that are vacated.
+  /// For these three, see HandOvers.
+  StepperId add_heir(const std::string& of_node, const Replica& heir);
+  void dismiss_heir(StepperId heir);
+  void note_failure(const wire::HeirFailure& failure) { roster_.hand_overs().note_failure(failure); }
+  bool can_take_over(const HandOver& hand_over) const;
+  /// `team` has the present nodes and then new ones, or lacks some that are vacated, or has heirs in their
+  /// nodes' places.
   void change_nodes(Team team);
   /// Gives out, once, the removed nodes on which nothing depends any longer, and has the others hang up on
   /// them.

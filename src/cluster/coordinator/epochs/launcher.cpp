@@ -71,7 +71,7 @@ Launcher::Launcher(const Services& services, const Registry& registry, Membershi
       replica_index_(replica_index),
       links_(links),
       blame_(membership.suspects(), services.name),
-      chooser_(services, membership, blame_, links),
+      chooser_(services, registry, membership, blame_, links),
       models_(services, membership, replica_index, changed),
       relay_(services, membership, replica_index, links, changed) {}
 
@@ -187,6 +187,7 @@ void Launcher::expect_equal_boxes(const Sessions& nodes) {
 }
 
 void Launcher::note_work(const Member& member) {
+  membership_.note_work(member.name());
   membership_.suspects().note_use({Suspect::node, member.name()}, services_.loop.now());
 }
 
@@ -420,7 +421,9 @@ bool Launcher::gathered(const RunMetadata& run, Verdict& verdict) {
   }
   const size_t wanted = run.definition().wait_for_nodes();
   if (!run.stepping() && !run.has_last_saved() && wanted != 0) {
-    if (membership_.members().size() >= wanted) return true;
+    const auto is_spare = [](const auto& entry) { return entry.second.is_spare(); };
+    if (membership_.members().size() >= wanted + std::ranges::count_if(membership_.members(), is_spare))
+      return true;
     verdict.waiting = fmt::format("waiting for {} nodes", wanted);
     return false;
   }

@@ -13,12 +13,15 @@ bool Resizer::advance(const RunMetadata& run, Epoch& epoch, Sessions& nodes) {
   if (!epoch.reached_step()) return false;
   const bool dismissed = dismiss(epoch, nodes);
   look_at_worker_set(run, epoch, nodes);
+  review_departures(run, epoch);
+  hand_over(run, epoch, nodes);
   retire(run, epoch);
   return admit(run, epoch, nodes) || dismissed;
 }
 
 bool Resizer::has_newcomer(const RunMetadata& run, Epoch& epoch, const Sessions& nodes) {
   look_at_worker_set(run, epoch, nodes);
+  review_departures(run, epoch);
   next_look_ = std::min(next_look_, services_.loop.now() + tick_period / 4);
   return !ready_newcomers(run).empty();
 }
@@ -26,7 +29,8 @@ bool Resizer::has_newcomer(const RunMetadata& run, Epoch& epoch, const Sessions&
 std::vector<std::string> Resizer::ready_newcomers(const RunMetadata& run) const {
   std::vector<std::string> ready;
   for (const auto& [name, session] : newcomers_) {
-    if (membership_.find(name)->latest.loaded_run() == run.id()) ready.push_back(name);
+    if (membership_.find(name)->latest.loaded_run() == run.id() && !departures_.holds_back(name))
+      ready.push_back(name);
   }
   return ready;
 }
@@ -43,24 +47,41 @@ void Resizer::look_at_worker_set(const RunMetadata& run, Epoch& epoch, const Ses
   newcomers_.clear();
   const std::vector<std::string> names = epoch.roster().names();
   const std::set<std::string> stepping(names.begin(), names.end());
-  std::set<std::string> leaving = stepping;
+  leavers_ = stepping;
   for (const Member* member : worker_set.nodes) {
-    leaving.erase(member->name());
+    leavers_.erase(member->name());
     if (worker_set.lack.empty() && !nodes.contains(member->name()))
       newcomers_[member->name()] = member->session;
   }
-  launcher_.supply_model(run, newcomers_);
+  Sessions in_need_of_model = newcomers_;
+  for (const auto& [name, member] : membership_.members()) {
+    if (member.is_spare() && !member.leaving) in_need_of_model[name] = member.session;
+  }
+  launcher_.supply_model(run, in_need_of_model);
 
   const auto is_out = [&](const std::string& name) {
-    return !stepping.contains(name) || leaving.contains(name);
+    return !stepping.contains(name) || leavers_.contains(name);
   };
-  if (!leaving.empty() && !worker_set_without(membership_, run.definition(), is_out).lack.empty())
-    leaving.clear();
-  // Only a drain with no deadline can take its time. A node that is set aside is holding the others up.
-  const auto is_urgent = [&](const std::string& name) {
-    return membership_.find(name)->last_call || !membership_.find(name)->leaving;
-  };
-  epoch.vacate(leaving, std::ranges::any_of(leaving, is_urgent));
+  are_enough_ = leavers_.empty() || worker_set_without(membership_, run.definition(), is_out).lack.empty();
+}
+
+void Resizer::review_departures(const RunMetadata& run, Epoch& epoch) {
+  std::erase_if(leavers_, [&](const std::string& name) { return !epoch.roster().topology()->find(name); });
+  std::set<std::string> newcomers;
+  for (const auto& [name, session] : newcomers_) newcomers.insert(name);
+  departures_.review(run, epoch, leavers_, are_enough_, newcomers);
+}
+
+void Resizer::hand_over(const RunMetadata& run, Epoch& epoch, Sessions& nodes) {
+  const std::optional<std::vector<std::string>> names = departures_.names_with_heirs(epoch);
+  if (!names) return;
+  for (const std::string& name : *names) {
+    if (!nodes.try_emplace(name, membership_.find(name)->session).second) continue;
+    newcomers_.erase(name);
+    launcher_.note_work(*membership_.find(name));
+  }
+  change_to(*names, run, epoch);
+  next_look_ = {};
 }
 
 bool Resizer::admit(const RunMetadata& run, Epoch& epoch, Sessions& nodes) {

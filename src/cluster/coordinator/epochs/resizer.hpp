@@ -3,11 +3,13 @@
 //   To join    The node loads the model. If the run names its save interval, the epoch stores an unannounced
 //              checkpoint beside its steps, so that a newcomer that fails costs no earlier work. The node
 //              then enters the tree with no space, and is given some (balance/resize.hpp).
-//   To leave   Its space goes to the others. It is then taken out of the tree, and of the replicas for new
-//              saves. It counts as one of the epoch's nodes until nothing under way can pass through it.
+//   To leave   Its space goes to the others, or to an heir (departures.hpp). It is then taken out of the
+//   tree,
+//              and of the replicas for new saves. It counts as one of the epoch's nodes until nothing under
+//              way can pass through it.
 #pragma once
 
-#include "cluster/coordinator/epochs/epoch.hpp"
+#include "cluster/coordinator/epochs/departures.hpp"
 #include "cluster/coordinator/epochs/launcher.hpp"
 
 namespace halo {
@@ -23,11 +25,14 @@ class Resizer {
   bool advance(const RunMetadata& run, Epoch& epoch, Sessions& nodes);
   /// For an epoch that is still restoring: whether a node that it lacks is ready to step.
   bool has_newcomer(const RunMetadata& run, Epoch& epoch, const Sessions& nodes);
+  const Departures& departures() const { return departures_; }
 
  private:
   std::vector<std::string> ready_newcomers(const RunMetadata& run) const;
   void look_at_worker_set(const RunMetadata& run, Epoch& epoch, const Sessions& nodes);
   bool admit(const RunMetadata& run, Epoch& epoch, Sessions& nodes);
+  void review_departures(const RunMetadata& run, Epoch& epoch);
+  void hand_over(const RunMetadata& run, Epoch& epoch, Sessions& nodes);
   void retire(const RunMetadata& run, Epoch& epoch);
   bool dismiss(Epoch& epoch, Sessions& nodes);
   void change_to(const std::vector<std::string>& names, const RunMetadata& run, Epoch& epoch);
@@ -38,7 +43,10 @@ class Resizer {
 
   Duration next_look_{};
   uint64_t membership_version_ = 0;
-  Sessions newcomers_;  ///< of the worker set, as it was last seen
+  Sessions newcomers_;             ///< of the worker set, as it was last seen
+  std::set<std::string> leavers_;  ///< the roster's nodes that it lacked
+  bool are_enough_ = true;         ///< the roster's others
+  Departures departures_{services_, membership_};
 };
 
 }  // namespace halo

@@ -22,13 +22,21 @@ bool Roster::sends_to(const Address& node) const {
     return std::ranges::any_of(tree.children_of(std::nullopt),
                                [&](NodeIndex child) { return tree.replica_of(child).address == node; });
   };
-  return is_child_in(*topology_) || (earlier_ && is_child_in(*earlier_));
+  // The plan by which an heir takes over goes straight to it.
+  const auto is_named_heir = [&](const HandOver& one) {
+    return one.stage == HandOver::Stage::taking_over && one.address == node;
+  };
+  return std::ranges::any_of(hand_overs_.all(), is_named_heir) || is_child_in(*topology_) ||
+         (earlier_ && is_child_in(*earlier_));
 }
 
-void Roster::set_leaving(const std::set<std::string>& names) {
+void Roster::set_leaving(const std::set<std::string>& names, const std::set<std::string>& with_space) {
   std::set<NodeIndex> nodes;
+  going_.clear();
   for (const NodeIndex node : topology_->nodes()) {
-    if (names.contains(topology_->replica_of(node).name)) nodes.insert(node);
+    const std::string& name = topology_->replica_of(node).name;
+    if (names.contains(name)) nodes.insert(node);
+    if (names.contains(name) || with_space.contains(name)) going_.insert(node);
   }
   // A node that had no space may get some while it is not leaving, and record again.
   if (nodes != leaving_) vacated_.clear();
@@ -41,13 +49,12 @@ bool Roster::is_leaving(const std::string& name) const {
 }
 
 NodeIndex Roster::first_staying() const {
-  return *std::ranges::find_if(topology_->nodes(),
-                               [this](NodeIndex node) { return !leaving_.contains(node); });
+  return *std::ranges::find_if(topology_->nodes(), [this](NodeIndex node) { return !going_.contains(node); });
 }
 
 std::vector<uint32_t> Roster::places_without_copies() const {
   std::vector<uint32_t> places;
-  for (const NodeIndex node : leaving_) places.push_back(topology_->place_of(node));
+  for (const NodeIndex node : going_) places.push_back(topology_->place_of(node));
   if (topology_->size() - places.size() < topology_->copies()) places.clear();
   return places;
 }
@@ -60,17 +67,18 @@ void Roster::change(uint64_t first_step, const Team& team) {
   const auto nodes = static_cast<uint32_t>(team.capacities.size());
   earlier_ = topology_;
   topology_ = std::make_shared<const Topology>(
-      earlier_->followed_by(first_step, nodes, team.replicas, team.redundancy.copies));
+      earlier_->followed_by(first_step, nodes, team.replicas, team.redundancy.copies,
+                            hand_overs_.take_over(std::span(*team.replicas).first(nodes))));
   memory_budget_ = memory_of(team.capacities);
-  std::erase_if(leaving_, [this](NodeIndex node) { return !topology_->has(node); });
+  for (const NodeIndex node : earlier_->nodes_not_in(*topology_)) leaving_.erase(node), going_.erase(node);
   vacated_.clear();
 }
 
 Replicas Roster::finish_change() {
   Replicas departed;
-  for (const NodeIndex node : earlier_->nodes()) {
-    if (!topology_->has(node)) departed.push_back(earlier_->replica_of(node));
-  }
+  for (const NodeIndex node : earlier_->nodes_not_in(*topology_))
+    departed.push_back(earlier_->replica_of(node));
+  hand_overs_.finish();
   earlier_.reset();
   return departed;
 }

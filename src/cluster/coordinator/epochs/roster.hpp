@@ -8,6 +8,7 @@
 #include <optional>
 #include <set>
 
+#include "cluster/coordinator/epochs/hand_overs.hpp"
 #include "cluster/coordinator/epochs/launch.hpp"
 #include "cluster/topology.hpp"
 
@@ -37,13 +38,13 @@ class Roster {
   /// first.
   bool newcomers_await_save(uint64_t stored_step) const { return stored_step < step_for_newcomers_; }
 
-  /// These nodes are to give up their space, and no others.
-  void set_leaving(const std::set<std::string>& names);
+  /// The first are to give up their space, and no others. The second are to go with theirs.
+  void set_leaving(const std::set<std::string>& names, const std::set<std::string>& with_space = {});
   const std::set<NodeIndex>& leaving() const { return leaving_; }
   bool is_leaving(const std::string& name) const;
   NodeIndex first_staying() const;
-  /// Those of the leaving nodes. None if the other nodes are too few for the copies, as they may be on one
-  /// machine.
+  /// Those of the leaving nodes, of both sorts. None if the other nodes are too few for the copies, as they
+  /// may be on one machine.
   std::vector<uint32_t> places_without_copies() const;
   /// These nodes have no space, and so have recorded nothing after `step`. The first such call counts.
   void note_vacated(const std::vector<std::string>& names, uint64_t step);
@@ -51,7 +52,15 @@ class Roster {
   /// them.
   bool vacated_await_save(uint64_t stored_step) const { return stored_step < vacated_step_; }
 
-  /// From `first_step` on, `team` steps. No other change may be under way.
+  HandOvers& hand_overs() { return hand_overs_; }
+  const HandOvers& hand_overs() const { return hand_overs_; }
+  /// An heir is told only one topology.
+  bool heirs_await_save() const { return hand_overs_.any_in(HandOver::Stage::awaits_plan) && !earlier_; }
+  void note_deadlines(bool any) { has_deadlines_ = any; }
+  /// Whether somebody is waiting for each save to end.
+  bool hurries_saves() const { return has_deadlines_ || !hand_overs_.all().empty(); }
+
+  /// From `first_step` on, `team` steps. No other change may be under way. Heirs in the team take over.
   void change(uint64_t first_step, const Team& team);
   /// The topology before the change that is under way, or null if none is.
   const TopologyPtr& earlier() const { return earlier_; }
@@ -63,6 +72,9 @@ class Roster {
   double memory_budget_;
   std::optional<uint64_t> step_for_newcomers_;
   std::set<NodeIndex> leaving_;
+  std::set<NodeIndex> going_;  ///< those, and the ones that keep their space
+  HandOvers hand_overs_;
+  bool has_deadlines_ = false;
   std::vector<std::string> vacated_;
   uint64_t vacated_step_ = 0;
 };

@@ -91,7 +91,7 @@ bool SaveTracker::affords_unnamed() const {
 }
 
 SaveKind SaveTracker::wanted(Duration time, double seconds_left) const {
-  if (roster_.newcomers_await_save(tried_step_)) return unnamed_kind();
+  if (roster_.newcomers_await_save(tried_step_) || roster_.heirs_await_save()) return unnamed_kind();
   if (schedule_.is_due(time, seconds_left) && affords_unnamed()) return unnamed_kind();
   return roster_.vacated_await_save(tried_step_) ? SaveKind::checkpoint : SaveKind::none;
 }
@@ -219,8 +219,7 @@ void SaveTracker::change_nodes(const Team& team) {
   places_.clear();
   // A node that leaves takes its part of the last segment away, so a segment that repeated those steps would
   // lack its rows.
-  const auto stays = [&](NodeIndex node) { return topology.has(node); };
-  if (!std::ranges::all_of(roster_.earlier()->nodes(), stays)) repeatable_from_.reset();
+  if (!roster_.earlier()->nodes_not_in(topology).empty()) repeatable_from_.reset();
   cost_.set_nodes(team.capacities, topology.copies(), topology.is_on_one_machine());
 }
 

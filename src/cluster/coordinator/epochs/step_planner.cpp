@@ -144,6 +144,7 @@ void StepPlanner::plan_steps(wire::Plan& plan, Duration now) {
   }
   // Saves are paced so as not to slow the steps, which is of no use where none follows.
   if (planned_step_ == final_step_ || mistake_step_ || rests_at(planned_step_)) hurry_step_ = planned_step_;
+  if (saves_.save() && roster_.hurries_saves()) hurry_step_ = std::max(hurry_step_, saves_.save()->step);
 }
 
 bool StepPlanner::extend(wire::Plan& plan, Duration now) {

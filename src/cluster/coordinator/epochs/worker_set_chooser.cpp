@@ -78,7 +78,7 @@ WorkerSet WorkerSetChooser::choose(const RunMetadata& run, bool with_draining) {
     if (membership_.find(name))
       suspected.try_emplace(name, "a fault keeps coming back, and the run is being tried without it");
   }
-  Reasons unfit = with_sentenced(suspected);
+  Reasons unfit = with_spares(with_sentenced(suspected));
   if (!blame_.trial().empty() && !without(unfit, definition).lack.empty()) unfit = std::move(suspected);
   unfit = unfit.size() == unable.size() ? left_out_ : with_unlinked(std::move(unfit), definition);
   return choose_among_linked(linked, std::move(unfit), definition);
@@ -117,6 +117,20 @@ WorkerSetChooser::Reasons WorkerSetChooser::with_sentenced(Reasons unfit) const 
     unfit.try_emplace(
         name, fmt::format("it or its links keep failing; it gets work again once it has lasted {:.0f} s",
                           seconds_of(*term)));
+  }
+  return unfit;
+}
+
+WorkerSetChooser::Reasons WorkerSetChooser::with_spares(Reasons unfit) const {
+  std::vector<std::string> spares;
+  size_t nodes = 0;
+  for (const auto& [name, member] : membership_.members()) {
+    if (member.leaving || unfit.contains(name)) continue;
+    member.is_spare() ? spares.push_back(name) : void(++nodes);
+  }
+  for (const std::string& name : spares) {
+    if (nodes++ >= registry_.metadata().epoch_nodes())
+      unfit[name] = "it is a spare; it gets work when another node leaves or is lost";
   }
   return unfit;
 }
@@ -202,8 +216,10 @@ void WorkerSetChooser::expect_equal_boxes(const Ownership& old) {
 
 void WorkerSetChooser::note_launch(const WorkerSet& worker_set) {
   room_launched_ = room_of(worker_set);
-  for (const Member* member : worker_set.nodes)
+  for (const Member* member : worker_set.nodes) {
     suspects_.note_use({Suspect::node, member->name()}, services_.loop.now());
+    membership_.note_work(member->name());
+  }
 }
 
 bool WorkerSetChooser::note_shortage(const RunMetadata& run) {

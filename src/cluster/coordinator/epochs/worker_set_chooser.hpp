@@ -3,7 +3,8 @@
 // It leaves out, in this order:
 //   1. those that cannot load the model;
 //   2. as few as it takes for the rest to reach each other;
-//   3. those that are sentenced or on trial (suspects/), and those too small for their share.
+//   3. those that are sentenced or on trial (suspects/), those too small for their share, and spares, but for
+//      as many of these as make up the nodes of the last epoch.
 // If the rest are too few, or lack the memory, it takes the third kind after all, and then the second, since
 // nodes whose link is broken may not need it. A worker set's *room* is the size of the state that it could
 // hold if every node had an equal share: its smallest node's memory times their number.
@@ -11,14 +12,17 @@
 
 #include "cluster/coordinator/epochs/launch.hpp"
 #include "cluster/coordinator/facts/link_graph.hpp"
+#include "cluster/coordinator/facts/registry.hpp"
 #include "cluster/coordinator/suspects/blame.hpp"
 
 namespace halo {
 
 class WorkerSetChooser {
  public:
-  WorkerSetChooser(const Services& services, Membership& membership, const Blame& blame, LinkGraph& links)
+  WorkerSetChooser(const Services& services, const Registry& registry, Membership& membership,
+                   const Blame& blame, LinkGraph& links)
       : services_(services),
+        registry_(registry),
         membership_(membership),
         suspects_(membership.suspects()),
         blame_(blame),
@@ -49,10 +53,12 @@ class WorkerSetChooser {
   Reasons with_unlinked(Reasons left_out, const RunDefinition& definition);
   void review_nodes();
   Reasons with_sentenced(Reasons unfit) const;
+  Reasons with_spares(Reasons unfit) const;
   WorkerSet choose_among_linked(const WorkerSet& linked, Reasons unfit, const RunDefinition& definition);
 
   const Services& services_;
-  const Membership& membership_;
+  const Registry& registry_;
+  Membership& membership_;
   SuspectTable& suspects_;
   const Blame& blame_;
   LinkGraph& links_;

@@ -194,7 +194,8 @@ void Membership::update(Member& member, wire::Heartbeat heartbeat) {
   if (lists_metadata_files) hooks_.listed_metadata_files(member);
   google::protobuf::RepeatedPtrField<wire::Heartbeat::Copy>().Swap(member.inventory.mutable_copies());
   member.inventory.clear_removed();
-  if (member.latest.has_fault() || member.latest.has_death()) hooks_.faulty(member);
+  if (member.latest.has_fault() || member.latest.has_death() || !member.latest.heir_failures().empty())
+    hooks_.faulty(member);
   if (member.latest.fault().kind() == wire::FaultReport::CRASH) return drop(member.name(), "it has crashed");
   if (news) hooks_.changed();
 }
@@ -431,10 +432,11 @@ void Membership::ask_to_leave(const std::string& name, NodeTable::State state) {
 }
 
 void Membership::set_deadline(const std::string& name, double seconds_left) {
-  const double seconds = seconds_left > 0 ? std::min(seconds_left / 2, 1e6) : 0;
-  std::optional<Duration>& last_call = members_.at(name).last_call;
-  last_call = std::min(last_call.value_or(Duration::max()),
-                       services_.loop.now() + duration_cast<Duration>(seconds * 1s));
+  const Duration half =
+      duration_cast<Duration>((seconds_left > 0 ? std::min(seconds_left / 2, 1e6) : 0) * 1s);
+  Member& member = members_.at(name);
+  member.last_call = std::min(member.last_call.value_or(Duration::max()), services_.loop.now() + half);
+  member.deadline = std::min(member.deadline.value_or(Duration::max()), services_.loop.now() + 2 * half);
 }
 
 void Membership::let_end(const std::string& name) {

@@ -36,8 +36,10 @@ struct Member {
   uint64_t session = 0;           ///< differs each time that a node is taken on
   bool leaving = false;           ///< by the table of nodes, or by its own word
   bool is_draining = false;       ///< it is leaving, and the table has not retired it yet
-  /// If it leaves by a deadline: half way to that, by the loop's clock. A region that it has then is saved.
+  /// If it leaves by a deadline: half way to that, by the loop's clock. See epochs/departures.hpp.
   std::optional<Duration> last_call;
+  std::optional<Duration> deadline;
+  bool has_had_work = false;
   bool ends_after_save = false;  ///< it has been given notice, and the others cannot take its work
   bool may_end = false;          ///< as in the heartbeat reply
   uint64_t issued_folder_id = 0;
@@ -56,6 +58,7 @@ struct Member {
   uint64_t link_test = 0, speed_test = 0;  ///< the latest that it has been asked for
 
   bool is_retired() const { return leaving && !is_draining; }
+  bool is_spare() const { return latest.is_spare() && !has_had_work; }
   bool has_notice() const { return latest.has_seconds_left(); }
   bool counts(bool with_draining) const { return !leaving || (with_draining && is_draining); }
   uint64_t folder_key() const { return halo::folder_key(latest.folder_id(), name()); }
@@ -178,6 +181,7 @@ class Membership {
   void ask_to_leave(const std::string& name, NodeTable::State state);
   /// The member's machine goes in so many seconds, or sooner if that has been said before.
   void set_deadline(const std::string& name, double seconds_left);
+  void note_work(const std::string& name) { members_.at(name).has_had_work = true; }
   void have_end_after_save(const std::string& name) { members_.at(name).ends_after_save = true; }
   bool any_ends_after_save() const {
     return std::ranges::any_of(members_, [](const auto& entry) { return entry.second.ends_after_save; });

@@ -391,6 +391,7 @@ void RunJob::epoch_ends(const Epoch& epoch) {
   share_of_forecast_ = epoch.saves().schedule().share_of_forecast();
   announcer_.reset();
   resizer_.reset();
+  collector_.hold_for_heirs({});
   manifest_writer_.reset();
   members_changed_ = false;
   next_look_at_room_ = {};

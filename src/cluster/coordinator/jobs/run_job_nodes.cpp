@@ -10,7 +10,6 @@ void RunJob::watch_members(Epoch& epoch) {
   }
   if (epoch.reached_step()) launcher_.note_memory(epoch.memory_bytes());
   const RunMetadata& run = this->run();
-  if (must_halt_for_drain(epoch)) return epoch.halt();
   if (!resizer_) resizer_.emplace(services_, membership_, launcher_);
   // A newcomer that restores the lost region costs far less than one to which the others hand space over.
   if (may_relaunch_ && !epoch.reached_step() && registry_.idle() &&
@@ -20,6 +19,8 @@ void RunJob::watch_members(Epoch& epoch) {
     return control_.end_epoch();
   }
   members_changed_ |= resizer_->advance(run, epoch, control_.nodes());
+  collector_.hold_for_heirs(epoch.roster().hand_overs().saves_in_use());
+  if (must_halt_for_drain(epoch)) return epoch.halt();
   if (is_held_up_by_slow_node(epoch)) epoch.halt_to_change_nodes();
 }
 
@@ -52,8 +53,7 @@ bool RunJob::must_halt_for_drain(const Epoch& epoch) {
     const auto& [name, member] = entry;
     if (!member.leaving) return false;
     const bool steps = control_.nodes().contains(name);
-    const bool is_due = name == services_.name ? member.last_call || membership_.settled()
-                                               : steps && now >= member.last_call.value_or(Duration::max());
+    const bool is_due = resizer_->departures().needs_save(member, epoch);
     if (!is_due || !steps || epoch.memory_bytes() <= comfortable_fill * room_bytes_of(membership_))
       return is_due;
     // The node steps on, since its machine may stay after all.

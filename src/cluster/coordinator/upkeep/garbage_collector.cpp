@@ -177,6 +177,7 @@ void GarbageCollector::keep_house() {
     for (const SaveId& save : all_saves_of(run)) append(*keep.mutable_saves(), save);
     std::vector<std::optional<SaveId>> in_use{held_, replayed_};
     in_use.insert(in_use.end(), being_read_.begin(), being_read_.end());
+    in_use.insert(in_use.end(), inherited_.begin(), inherited_.end());
     for (const RecordedSegment& spare : spare_segments_of(run)) in_use.emplace_back(spare.id);
     for (const std::optional<SaveId>& save : in_use) {
       if (!save || save->run != run.id()) continue;

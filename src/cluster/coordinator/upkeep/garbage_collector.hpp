@@ -36,6 +36,10 @@ class GarbageCollector {
   void hold(std::optional<SaveId> save);
   /// An unannounced checkpoint has failed, and no later save has begun. What is there of it may go.
   void drop(const SaveId& save);
+  /// Keeps the saves that heirs are restoring, in place of the last such.
+  void hold_for_heirs(std::set<SaveId> saves) {
+    if (std::exchange(inherited_, saves) != saves) tidied_version_.reset();
+  }
   /// The run's history is being recomputed, if `run` is not 0. Keeps that state of it, and all later ones.
   void hold_for_replay(uint64_t run, std::optional<SaveId> save);
 
@@ -74,6 +78,7 @@ class GarbageCollector {
   std::map<SaveId, Address> held_on_;  ///< one member for each of those
   bool has_heard_members_ = false;
   std::optional<SaveId> held_, dropped_;
+  std::set<SaveId> inherited_;
   std::set<SaveId>
       passed_;  ///< states and segments that have failed or been replaced, beyond the last saved step
   std::optional<SaveId> last_segment_;  ///< of the active run
