@@ -2,6 +2,7 @@
 #pragma once
 
 #include "disk_auditor.hpp"
+#include "frame_auditor.hpp"
 #include "keeper/simulated_etcd.hpp"
 #include "recording_auditor.hpp"
 #include "rule_tap.hpp"
@@ -21,8 +22,10 @@ enum class Moment : uint8_t {
   persisted,  ///< it has, and may now announce it
   announced,  ///< a client has heard of a saved step
   topology,   ///< a message that adds nodes to a running epoch, or removes some
+  heir,       ///< a message that names, begins or promotes an heir, or a digest for one
+  catch_up,   ///< a frame for an heir that has not taken over, or a report from one
 };
-/// Of those that any schedule aims at. The last is only for Operation::resize.
+/// Of those that any schedule aims at. The others are only for Operation::resize and Operation::hand_over.
 constexpr size_t moment_count = 9;
 
 class Cluster {
@@ -55,6 +58,8 @@ class Cluster {
   keeping::SimulatedEtcd etcd{world};
   DiskAuditor auditor;
   RecordingAuditor recording_auditor;
+  FrameAuditor frame_auditor;
+  std::set<const sim::Machine*> started_as_spares;
   std::vector<sim::Machine*> machines;        ///< in service
   std::vector<sim::Machine*> spare_machines;  ///< off, until an operator sets them up
   KnownCluster clients_know;

@@ -24,8 +24,9 @@ class Operator {
   void replace_next();
   void drain_oldest();
   void resize(size_t rounds);
+  void hand_over(size_t rounds);
   void await_newcomer(const Machine& newcomer, Loop::Task then);
-  void drain(Machine& machine, Loop::Task then);
+  void drain(Machine& machine, Loop::Task then, std::optional<double> seconds_left = {});
   void take_out_of_service(Machine& machine);
   void put_into_service(Machine& machine);
   void remove_old_drain_mark(Machine& machine);

@@ -10,7 +10,7 @@ constexpr Duration time_to_act = 2 * tick_period;
 constexpr uint64_t small_lag = 2;
 /// An heir has stopped gaining if it has come no nearer in that time, and in that of so many steps.
 constexpr Duration time_to_gain = 3s;
-constexpr int steps_to_gain = 16;
+constexpr int steps_to_gain = 16, steps_to_stand_still = 4;
 constexpr Duration longest_idle_heir = 15s;
 /// What these take, in the time of so many steps: a hurried glide, with its load report and its migrants; a
 /// save and its restore; the digests and the removal of a node. See journal/heirs.md.
@@ -96,6 +96,7 @@ void Departures::watch_heir(const std::string& name, Leaver& leaver, Epoch& epoc
       std::exchange(leaver.reached_step, hand_over->reached_step) != hand_over->reached_step;
   const bool has_nothing_to_do =
       hand_over->stage < HandOver::Stage::begun || hand_over->reached_step >= epoch.reached_step();
+  if (has_stepped) leaver.stepped_at = now;
   if (has_stepped || has_nothing_to_do || (heir && heir->latest.busy())) leaver.worked_at = now;
   // Its first step takes as long as twenty others, and says nothing of its pace.
   if (hand_over->reached_step > hand_over->heir.saved_state && hand_over->lag_steps < leaver.least_lag)
@@ -167,10 +168,8 @@ Departures::Way Departures::way_without_heir(const Member& member, const RunMeta
       epoch.memory_bytes() > comfortable_fill * room_bytes_of(membership_))
     return Way::glide;
   const double steps = steps_left_of_glide(epoch, member.name());
-  if (member.name() == services_.name || !ends_in_time(member, epoch, steps))
-    return awaits_replacement(member) ? Way::waiting : Way::save;
-  return awaits_replacement(member) && ends_in_time(member, epoch, steps, time_to_act) ? Way::waiting
-                                                                                       : Way::glide;
+  if (awaits_replacement(member) && ends_in_time(member, epoch, steps, time_to_act)) return Way::waiting;
+  return member.name() != services_.name && ends_in_time(member, epoch, steps) ? Way::glide : Way::save;
 }
 
 /// The node steps on meanwhile, so the wait costs the run nothing.
@@ -189,17 +188,24 @@ bool Departures::ends_in_time(const Member& member, const Epoch& epoch, double s
                               services_.loop.now() - slack);
 }
 
+bool Departures::is_ready(const Member& member, const Leaver& leaver, const HandOver& hand_over,
+                          const Epoch& epoch) const {
+  if (hand_over.lag_steps <= small_lag) return true;
+  const Duration now = services_.loop.now(), step_time = epoch.planner().window().time_between_steps();
+  // An heir that lacks a peer's frames does not gain either. If it took over, its failure would cost a
+  // rollback.
+  if (now - leaver.stepped_at > std::max(time_to_act, steps_to_stand_still * step_time)) return false;
+  return now - leaver.gained_at > std::max(time_to_gain, steps_to_gain * step_time) ||
+         !ends_in_time(member, epoch, steps_left_of(hand_over, epoch), time_to_act);
+}
+
 std::optional<std::vector<std::string>> Departures::names_with_heirs(const Epoch& epoch) {
   std::optional<std::vector<std::string>> names;
   for (const auto& [name, leaver] : leavers_) {
     const HandOver* hand_over =
         leaver.way == Way::heir ? epoch.roster().hand_overs().find(leaver.heir) : nullptr;
     if (!hand_over || leaver.least_lag == UINT64_MAX || !epoch.can_take_over(*hand_over)) continue;
-    const Duration patience =
-        std::max<Duration>(time_to_gain, steps_to_gain * epoch.planner().window().time_between_steps());
-    if (hand_over->lag_steps > small_lag && services_.loop.now() - leaver.gained_at < patience &&
-        ends_in_time(*membership_.find(name), epoch, steps_left_of(*hand_over, epoch), time_to_act))
-      continue;
+    if (!is_ready(*membership_.find(name), leaver, *hand_over, epoch)) continue;
     std::vector<std::string> next = with_heir(names.value_or(epoch.roster().names()), name, hand_over->name);
     if (!keeps_machines(next, epoch)) continue;
     services_.log("node {} takes over from node {}, and is {} steps behind", hand_over->name, name,
@@ -212,10 +218,9 @@ std::optional<std::vector<std::string>> Departures::names_with_heirs(const Epoch
 bool Departures::needs_save(const Member& leaver, const Epoch& epoch) const {
   const auto found = leavers_.find(leaver.name());
   const bool is_known = found != leavers_.end();
-  if (leaver.name() == services_.name) {
-    // Its successor begins on the members that are there by then.
-    return leaver.last_call ? !awaits_replacement(leaver) : membership_.settled();
-  }
+  // The coordinator's successor begins on the members that are there by then.
+  if (leaver.name() == services_.name)
+    return leaver.last_call ? !is_known || found->second.way != Way::waiting : membership_.settled();
   // Once a plan has removed the node, no halt could come sooner.
   if (!leaver.last_call || !epoch.roster().topology()->find(leaver.name())) return false;
   if (is_known && found->second.way == Way::save) return true;

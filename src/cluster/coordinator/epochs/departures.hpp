@@ -51,11 +51,13 @@ class Departures {
     uint64_t session = 0;
     std::optional<uint64_t> reached_step;
     uint64_t least_lag = UINT64_MAX;
-    Duration gained_at{}, worked_at{};
+    Duration gained_at{}, stepped_at{}, worked_at{};
   };
 
   void watch_heir(const std::string& name, Leaver& leaver, Epoch& epoch);
   std::string why_heir_fails(const Leaver& leaver, const HandOver& hand_over, const Epoch& epoch) const;
+  bool is_ready(const Member& member, const Leaver& leaver, const HandOver& hand_over,
+                const Epoch& epoch) const;
   const Member* find_heir(const Member& leaver, const Epoch& epoch, const Names& newcomers) const;
   bool keeps_machines(const std::vector<std::string>& names, const Epoch& epoch) const;
   Way way_without_heir(const Member& member, const RunMetadata& run, const Epoch& epoch) const;

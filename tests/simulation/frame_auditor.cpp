@@ -1,0 +1,42 @@
+#include "frame_auditor.hpp"
+
+#include "exchange/ghost_sender.hpp"
+#include "exchange/heirs.hpp"
+
+namespace halo::simulation {
+namespace {
+
+bool is_key_frame(ByteView frame) {
+  return std::ranges::all_of(sections_of(frame, UINT16_MAX), [](const Section& section) {
+    return section.type != SectionType::ghosts || load<GhostSection>(section.bytes.data()).rows_before == 0;
+  });
+}
+
+}  // namespace
+
+void FrameAuditor::note(ByteView frame, Findings& findings) {
+  const FrameHeader header = peek_frame(frame);
+  const Stepper from(header.epoch, header.from_stepper), to(header.epoch, header.to_stepper);
+  Link& link = links_[{from, header.to_stepper}];
+  findings.expect(header.part == link.frames++, "a link or a log has a gap before step {}", header.step);
+  if (header.round == Round::digest) {
+    findings.expect(
+        last_states_.emplace(from, header.step).second && first_states_.emplace(to, header.step + 1).second,
+        "a region was handed over twice at step {}", header.step);
+    return findings.count("a node sends its heir a digest");
+  }
+  const auto last = last_states_.find(from), first = first_states_.find(from);
+  findings.expect(last == last_states_.end() || header.step <= last->second,
+                  "a node sent a frame for step {}, which is its heir's", header.step);
+  findings.expect(
+      header.from_stepper < first_heir_id || (first != first_states_.end() && header.step >= first->second),
+      "an heir sent a frame for step {} without its node's digest of the step before", header.step);
+  if (header.round > Round::hand_over) return;
+  findings.expect(std::exchange(link.has_near_frame, true) || is_key_frame(frame),
+                  "the first frame of a link or a log, for step {}, is no key frame", header.step);
+  const auto [latest, is_new] = latest_near_.try_emplace({to, header.sender}, header.step);
+  findings.expect(is_new || std::exchange(latest->second, header.step) < header.step,
+                  "a link took two frames for step {}", header.step);
+}
+
+}  // namespace halo::simulation

@@ -1,0 +1,296 @@
+// Nodes that leave their regions to heirs, and what a drain does if there is none. All times are simulated.
+#include "exchange/heirs.hpp"
+#include "resizing.hpp"
+
+namespace halo::resizing {
+namespace {
+
+using testing::HasSubstr;
+
+class Heirs : public Resizing {
+ protected:
+  void begin(size_t nodes, const RunDefinition& definition) {
+    Resizing::begin(nodes, definition);
+    cluster->world.on_send = [this](sim::Machine& from, const Address& to, Lane lane, ByteView message) {
+      if (lane == Lane::halo) see_frame(from, to, peek_frame(message));
+      if (lane == Lane::control) see_message(wire::open(message));
+    };
+  }
+
+  /// Returns once it has had time to load the model.
+  sim::Machine& add_spare() {
+    cluster->options.is_spare = true;
+    sim::Machine& spare = cluster->add_node();
+    cluster->world.run_for(4s);
+    cluster->options.is_spare = false;
+    return spare;
+  }
+
+  void give_notice(sim::Machine& machine, Duration time) {
+    machine.process().loop().after({}, [this, &machine, time] {
+      cluster->node(machine).give_notice(time, [&machine] { machine.crash(); });
+    });
+  }
+
+  /// The cuts then move only for nodes that join or leave.
+  static RunDefinition unbalanced(uint64_t steps, const std::string& jump = "1") {
+    RunDefinition definition = long_run(steps, jump);
+    definition.set_balance_off(true);
+    return definition;
+  }
+
+  void see_frame(sim::Machine& from, const Address& to, const FrameHeader& header) {
+    moved_space |= header.round == Round::hand_over;
+    digests += header.round == Round::digest ? 1 : 0;
+    on_frame(from, to, header);
+  }
+
+  void see_message(const wire::Envelope& message) {
+    snapshots.insert(message.plan().snapshots().begin(), message.plan().snapshots().end());
+    on_message(message);
+  }
+
+  bool moved_space = false;
+  size_t digests = 0;
+  std::set<uint64_t> snapshots;
+  std::function<void(sim::Machine&, const Address&, const FrameHeader&)> on_frame = [](auto&&...) {};
+  std::function<void(const wire::Envelope&)> on_message = [](const auto&) {};
+};
+
+TEST_F(Heirs, ASpareWaitsIdleAndThenTakesARegionOverForOneSave) {
+  begin(4, unbalanced(1500));
+  sim::Machine& spare = add_spare();
+  cluster->world.run_for(3s);
+  EXPECT_EQ(agents_on(spare), 0);
+  snapshots.clear();
+  drain({cluster->followers()[0]});
+  EXPECT_THAT(snapshots, SizeIs(1));
+  await_agents(spare, 30);
+  expect_undisturbed_ending();
+  EXPECT_EQ(digests, 1);
+  EXPECT_FALSE(moved_space);
+}
+
+TEST_F(Heirs, NoOtherNodeWaitsLongerThanItDoesAnyway) {
+  RunDefinition definition = unbalanced(1500);
+  definition.set_save_every(100);
+  begin(4, definition);
+  add_spare();
+  std::map<Address, std::pair<uint64_t, Duration>> latest;  // the step of its frames, and since when
+  Duration longest{};
+  on_frame = [&](sim::Machine& from, const Address&, const FrameHeader& header) {
+    auto& last = latest.try_emplace(from.address(), header.step, cluster->world.now()).first->second;
+    if (header.step <= last.first) return;
+    longest = std::max(longest, cluster->world.now() - last.second);
+    last = {header.step, cluster->world.now()};
+  };
+  cluster->await([&] { return told->progress > 500; });
+  const Duration calm = std::exchange(longest, {});
+  drain({cluster->followers()[0]});
+  EXPECT_EQ(digests, 1);
+  EXPECT_LT(longest, 2 * calm);
+  expect_undisturbed_ending();
+}
+
+TEST_F(Heirs, ANodeWithNoticeWaitsForAReplacementThatComesSoonAfter) {
+  begin(4, unbalanced(1500, "0"));
+  sim::Machine& leaver = *cluster->followers()[0];
+  give_notice(leaver, 30s);
+  cluster->world.run_for(3s);
+  sim::Machine& replacement = cluster->add_node();
+  ASSERT_TRUE(cluster->world.run_until([&] { return !leaver.running(); }, 26s));
+  await_agents(replacement, 30);
+  expect_undisturbed_ending();
+  EXPECT_EQ(digests, 1);
+  EXPECT_FALSE(moved_space);
+}
+
+TEST_F(Heirs, ANodeThatComesJustBeforeADrainIsItsHeir) {
+  begin(4, unbalanced(1200));
+  sim::Machine& leaver = *cluster->followers()[0];
+  cluster->add_node();
+  cluster->world.run_for(1s);
+  drain({&leaver});
+  expect_undisturbed_ending();
+  EXPECT_EQ(digests, 1);
+  EXPECT_FALSE(moved_space);
+}
+
+TEST_F(Heirs, NeighboursHandOverAtOverlappingTimesWhileCutsMoveAndSoDoTheirHeirs) {
+  RunDefinition definition = long_run(2500, "5");
+  definition.set_random_layout_every(7);
+  definition.set_save_every(9);
+  begin(5, definition);
+  for (int round = 0; round < 2; ++round) {
+    std::vector<sim::Machine*> leavers = cluster->followers();
+    leavers.erase(leavers.begin(), leavers.end() - 3);
+    for (int spares = 0; spares < 3; ++spares) add_spare();
+    for (sim::Machine* leaver : leavers) {
+      start_draining({leaver});
+      cluster->world.run_for(700ms);
+    }
+    cluster->await([&] { return draining == 0; });
+    cluster->world.run_for(1s);
+  }
+  expect_undisturbed_ending();
+  EXPECT_EQ(digests, 6);
+}
+
+TEST_F(Heirs, TheNodeThatSavesTheGlobalValuesHandsOverInARunWithASolver) {
+  RunDefinition definition = long_run(900);
+  definition.set_model_name("foragers");
+  *definition.mutable_settings() = {};
+  definition.mutable_settings()->insert({{"length", "128"}, {"every", "3"}});
+  definition.set_save_every(3);
+  begin(4, definition);
+  ASSERT_NE(&cluster->coordinator(), &cluster->machine(0)) << "the first node by name saves them";
+  add_spare();
+  drain({&cluster->machine(0)});
+  expect_undisturbed_ending();
+  EXPECT_EQ(digests, 1);
+}
+
+TEST_F(Heirs, AnInnerNodeOfTheTreeHandsOverThoughItsHeirHearsOfThatLast) {
+  seconds_per_agent = 0.02;
+  RunDefinition definition = long_run(300);
+  (*definition.mutable_settings())["side"] = "36";
+  begin(36, definition);
+  sim::Machine& leaver = cluster->machine(0);
+  ASSERT_NE(&cluster->coordinator(), &leaver);
+  sim::Machine& heir = add_spare();
+  on_message = [&](const wire::Envelope& message) {
+    if (!message.plan().has_next_topology() || heir.process().paused()) return;
+    heir.pause();
+    cluster->world.after(700ms, [&] { heir.resume(); });
+  };
+  drain({&leaver});
+  expect_undisturbed_ending();
+  EXPECT_EQ(digests, 1);
+}
+
+TEST_F(Heirs, TwoNodesThatCannotDoWithoutOneHandItOver) {
+  begin(2, unbalanced(1200));
+  add_spare();
+  drain({cluster->followers()[0]});
+  expect_undisturbed_ending();
+  EXPECT_EQ(digests, 1);
+}
+
+TEST_F(Heirs, ASpareTakesTheRegionOfALostNodeAndNoMoreSparesThanThat) {
+  begin(4, long_run(1200));
+  sim::Machine &first = add_spare(), &second = add_spare();
+  cluster->followers()[0]->cut_power();
+  await_agents(first, 30);
+  cluster->world.run_for(10s);
+  EXPECT_EQ(agents_on(second), 0);
+  cluster->expect_right_ending(*told);
+  EXPECT_THAT(told->rollbacks, SizeIs(1));
+}
+
+TEST_F(Heirs, TheCoordinatorSavesOnceAndItsReplacementRestoresItsRegion) {
+  begin(4, unbalanced(1500));
+  sim::Machine& leaver = cluster->coordinator();
+  give_notice(leaver, 30s);
+  cluster->world.run_for(2s);
+  sim::Machine& replacement = cluster->add_node();
+  ASSERT_TRUE(cluster->world.run_until([&] { return !leaver.running(); }, 27s));
+  await_agents(replacement, 30);
+  EXPECT_EQ(epoch(), first_epoch + 1);
+  cluster->expect_right_ending(*told);
+  EXPECT_THAT(told->rollbacks, IsEmpty());
+  EXPECT_FALSE(moved_space);
+}
+
+class DrainWithNoHeir : public Heirs, public testing::WithParamInterface<int> {};
+
+/// From steps that are quick to some that leave no time for a glide.
+TEST_P(DrainWithNoHeir, GlidesOrSavesButNotBoth) {
+  begin(4, unbalanced(100'000));
+  cluster->world.conditions().compute = {1ms * GetParam(), 2ms * GetParam()};
+  const uint64_t slowed = told->progress;
+  cluster->await([&] { return told->progress > slowed + 150; });
+  sim::Machine& leaver = *cluster->followers()[0];
+  give_notice(leaver, 30s);
+  ASSERT_TRUE(cluster->world.run_until([&] { return !leaver.running(); }, 29s));
+  cluster->world.run_for(5s);
+  EXPECT_NE(moved_space, epoch() != first_epoch);
+  EXPECT_THAT(told->rollbacks, IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(MillisecondsOfABurst, DrainWithNoHeir,
+                         testing::Values(2, 5, 10, 14, 18, 22, 26, 32, 40, 100));
+
+enum class Victim : uint8_t { heir, leaver, peer, coordinator, link };
+enum class Stage : uint8_t { listed, begun, listening, catching_up, named, digest, first_frame };
+
+class FaultInAHandOver : public Heirs, public testing::WithParamInterface<std::tuple<Victim, Stage>> {};
+
+/// `link` is a peer's to the heir, which is cut for longer than a connection bears.
+TEST_P(FaultInAHandOver, CostsNothingIfOnlyAnHeirThatIsCatchingUpIsHitAndElseOneRollback) {
+  const auto [who, when] = GetParam();
+  RunDefinition definition = long_run(1100, "5");
+  definition.set_save_every(40);
+  begin(5, definition);
+  const std::vector<sim::Machine*> followers = cluster->followers();
+  sim::Machine &heir = add_spare(), &leaver = *followers[0], &peer = *followers[1];
+  const std::array victims{&heir, &leaver, &peer, &cluster->coordinator()};
+  bool has_struck = false;
+  const auto reach = [&, who = who, when = when](Stage stage) {
+    if (stage != when || std::exchange(has_struck, true)) return;
+    if (who != Victim::link)
+      return cluster->world.after({}, [&, who] { victims[static_cast<size_t>(who)]->cut_power(); });
+    cluster->world.cut(peer, heir);
+    cluster->world.after(20s, [&] { cluster->world.heal(); });
+  };
+  on_message = [&](const wire::Envelope& message) {
+    if (message.plan().has_next_topology()) reach(Stage::named);
+    if (message.plan().heirs().all_size() != 0)
+      reach(message.plan().heirs().all(0).is_listening() ? Stage::listening : Stage::listed);
+    if (message.begin().has_inheritance()) reach(Stage::begun);
+  };
+  on_frame = [&](sim::Machine&, const Address&, const FrameHeader& header) {
+    if (header.round == Round::digest) reach(Stage::digest);
+    if (header.to_stepper == first_heir_id && header.part == 2) reach(Stage::catching_up);
+    if (header.from_stepper == first_heir_id) reach(Stage::first_frame);
+  };
+  who == Victim::leaver ? cluster->client().drain(leaver.address(), [](const auto&) {})
+                        : start_draining({&leaver});
+  cluster->expect_right_ending(*told);
+  EXPECT_TRUE(has_struck);
+  const bool hits_only_heir = (who == Victim::heir || who == Victim::link) && when < Stage::named;
+  // The leaver's work is done by then, and the epoch may do without it before its loss is noticed.
+  const bool may_pass = who == Victim::leaver && when == Stage::first_frame;
+  EXPECT_THAT(told->rollbacks.size(),
+              testing::AnyOf(hits_only_heir ? 0 : 1, hits_only_heir || may_pass ? 0 : 1));
+  cluster->await([&] { return draining == 0; });
+}
+
+INSTANTIATE_TEST_SUITE_P(Anywhere, FaultInAHandOver,
+                         testing::Combine(testing::Values(Victim::heir, Victim::leaver, Victim::peer,
+                                                          Victim::coordinator, Victim::link),
+                                          testing::Values(Stage::listed, Stage::begun, Stage::listening,
+                                                          Stage::catching_up, Stage::named, Stage::digest,
+                                                          Stage::first_frame)));
+
+TEST_F(Heirs, OneThatComputesOtherBitsIsFoundOutAndNothingOfItIsUsed) {
+  begin(4, unbalanced(1200));
+  const ModelLoader load = cluster->options.load_model;
+  cluster->options.load_model = [load](ByteView plugin, Settings settings) {
+    settings["crowded"] = "1";
+    return load(plugin, settings);
+  };
+  sim::Machine& heir = add_spare();
+  on_frame = [&](sim::Machine& from, const Address&, const FrameHeader&) { EXPECT_NE(&from, &heir); };
+  on_message = [&](const wire::Envelope& message) {
+    if (message.heartbeat().heir_failures_size() != 0) cluster->world.after(50ms, [&] { heir.cut_power(); });
+    // It would step in the next epoch as any node does, with nothing to hold it to.
+    if (digests != 0 && message.has_begin()) heir.cut_power();
+  };
+  start_draining({cluster->followers()[0]});
+  cluster->expect_right_ending(*told);
+  ASSERT_THAT(told->rollbacks, testing::Not(IsEmpty()));
+  EXPECT_THAT(told->rollbacks[0].reason(), HasSubstr("an heir has digest"));
+}
+
+}  // namespace
+}  // namespace halo::resizing
