@@ -173,7 +173,8 @@ void RunScheduler::faulty(const Member& member) {
   if (!epoch_ || member.latest.epoch() != epoch_->number()) return;
   for (const wire::HeirFailure& failure : member.latest.heir_failures()) {
     const HandOver* hand_over = epoch_->roster().hand_overs().find(failure.heir());
-    if (!hand_over) continue;
+    // A node that has left knows only an old list of heirs, and takes their hanging up for a failure.
+    if (!hand_over || (member.name() != hand_over->name && !nodes_.contains(member.name()))) continue;
     if (hand_over->stage == HandOver::Stage::taking_over)
       return fault(fmt::format("node {} could not take over: {}", hand_over->name, failure.text()));
     epoch_->note_failure(failure);

@@ -105,6 +105,7 @@ class Participant {
   void snapshot_ended(uint64_t step);
   void finish_save();
   void stepper_failed(const Stepper::Failure& failure);
+  void lose_link_to(const Address& peer);
   void give_up(wire::FaultReport::Kind kind, const std::string& text, const Address& peer = {});
   bool has_left() const { return role_ != Role::heir && !topology_->has(self_, id_); }
   std::vector<Address> tree_peers() const {

@@ -15,6 +15,10 @@ std::optional<Inheritance> Participant::inherit(const wire::Begin& begin) {
 
 void Participant::adopt_heirs(const wire::Plan& message, Plan& plan) {
   plan.successions = std::exchange(successions_, {});
+  // The coordinator may have named the heir before it heard that this node had abandoned it.
+  for (const StepperId heir : stepper_->abandoned_heirs()) {
+    if (addresses_.contains(heir)) return lose_link_to(addresses_[heir]);
+  }
   for (const uint64_t saved : plan.snapshots) {
     for (const NodeIndex node : message.key_frames()) plan.key_frames.emplace_back(saved + 1, node);
   }
@@ -81,11 +85,12 @@ void Participant::watch_heirs() {
   if (!stepper_->abandoned_heirs().empty()) services_.loop.after({}, lifetime_.guard([this] { changed_(); }));
 }
 
-/// Returns whether the peer is an heir. Frames may have been lost, so it must not take over.
+/// Returns whether the peer is an heir. Frames may have been lost, so it must not take over, or go on if it
+/// has.
 bool Participant::abandons_heir_at(const Address& peer) {
   for (const auto& [id, address] : heirs_) {
     if (address != peer || !stepper_) continue;
-    stepper_->abandon(id);
+    addresses_.contains(id) ? lose_link_to(peer) : stepper_->abandon(id);
     services_.loop.after({}, lifetime_.guard([this] { changed_(); }));
     return true;
   }
