@@ -50,7 +50,7 @@ void Participant::replay(Plan& plan) {
 /// The first report tells that the heir listens.
 void Participant::tell_progress() {
   if (role_ != Role::heir || services_.loop.now() < next_progress_) return;
-  next_progress_ = services_.loop.now() + report_period(1);
+  next_progress_ = services_.loop.now() + report_period(topology_->size());
   wire::Report report;
   report.set_epoch(epoch());
   report.set_sender(id_);
@@ -65,7 +65,7 @@ void Participant::handed_over() {
     return services_.loop.post(lifetime_.guard([this] { role_ = Role::handed_over; }));
   }
   role_ = Role::node;
-  services_.log("has taken over at step {}, with the same digest", *reached_step_ + 1);
+  services_.log("has taken over at step {}, with the same digest, which took {:.2f} s", *reached_step_ + 1, seconds_of(services_.loop.now() - *stepped_at_));
 }
 
 void Participant::watch_heirs() {

@@ -9,7 +9,7 @@ constexpr Duration time_to_act = 2 * tick_period;
 /// An heir that is so near has caught up. The steps that are planned give it time for the rest.
 constexpr uint64_t small_lag = 2;
 /// An heir has stopped gaining if it has come no nearer in that time, and in that of so many steps.
-constexpr Duration time_to_gain = 3s;
+constexpr Duration time_to_gain = 5s;
 constexpr int steps_to_gain = 16, steps_to_stand_still = 4;
 constexpr Duration longest_idle_heir = 15s;
 /// What these take, in the time of so many steps: a hurried glide, with its load report and its migrants; a
@@ -43,6 +43,7 @@ std::vector<std::string> with_heir(std::vector<std::string> names, const std::st
 
 void Departures::review(const RunMetadata& run, Epoch& epoch, const Names& leavers, bool are_enough,
                         const Names& newcomers) {
+  if (leavers.empty() && leavers_.empty() && epoch.roster().leaving().empty()) return;
   std::erase_if(leavers_, [&](const auto& entry) {
     return !leavers.contains(entry.first) && entry.second.way != Way::heir;
   });
