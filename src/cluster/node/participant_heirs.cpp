@@ -65,7 +65,8 @@ void Participant::handed_over() {
     return services_.loop.post(lifetime_.guard([this] { role_ = Role::handed_over; }));
   }
   role_ = Role::node;
-  services_.log("has taken over at step {}, with the same digest, which took {:.2f} s", *reached_step_ + 1, seconds_of(services_.loop.now() - *stepped_at_));
+  services_.log("has taken over at step {}, with the same digest, which took {:.2f} s", *reached_step_ + 1,
+                seconds_of(services_.loop.now() - *stepped_at_));
 }
 
 void Participant::watch_heirs() {

@@ -200,7 +200,7 @@ std::optional<StoredState> Epoch::take_stored() {
     return std::nullopt;
   }
   StoredState state = saves_.take_stored(services_.loop.now());
-  roster_.hand_overs().note_stored(state.manifest, services_.network);
+  roster_.hand_overs().note_stored(state, services_.network);
   return state;
 }
 

@@ -48,9 +48,14 @@ void HandOvers::use_save(wire::Plan& plan, wire::Begin begin, const Topology& to
   }
 }
 
-void HandOvers::note_stored(const Manifest& save, Network& network) {
+void HandOvers::note_stored(const StoredState& state, Network& network) {
+  const Manifest& save = state.manifest;
   for (HandOver& one : all_) {
     if (one.stage != HandOver::Stage::awaits_save || one.heir.saved_state != save.id.step) continue;
+    if (!state.failure.empty()) {
+      one.failure = fmt::format("step {} was not saved", save.id.step);
+      continue;
+    }
     one.stage = HandOver::Stage::begun;
     wire::Begin begin = one.begin;
     begin.set_source(string_of(save.serialise()));

@@ -12,7 +12,7 @@
 
 #include <set>
 
-#include "checkpoint/manifest.hpp"
+#include "cluster/coordinator/epochs/launch.hpp"
 #include "cluster/topology.hpp"
 
 namespace halo {
@@ -47,7 +47,7 @@ class HandOvers {
   /// `plan` orders a save, and `begin` is what every node of the epoch would begin with now. `layouts` has
   /// the plan's changes.
   void use_save(wire::Plan& plan, wire::Begin begin, const Topology& topology, const LayoutPath& layouts);
-  void note_stored(const Manifest& save, Network& network);
+  void note_stored(const StoredState& state, Network& network);
   /// All nodes have reached `step`.
   void receive(const wire::Report& report, uint64_t step);
   void note_failure(const wire::HeirFailure& failure);
