@@ -1,4 +1,5 @@
 // Nodes that leave their regions to heirs, and what a drain does if there is none. All times are simulated.
+#include "checkpoint/server/intake.hpp"
 #include "exchange/heirs.hpp"
 #include "resizing.hpp"
 
@@ -120,6 +121,7 @@ TEST_F(Heirs, NeighboursHandOverAtOverlappingTimesWhileCutsMoveAndSoDoTheirHeirs
   RunDefinition definition = long_run(2500, "5");
   definition.set_random_layout_every(7);
   definition.set_save_every(9);
+  definition.mutable_recording()->mutable_lineage();
   begin(5, definition);
   for (int round = 0; round < 2; ++round) {
     std::vector<sim::Machine*> leavers = cluster->followers();
@@ -185,6 +187,55 @@ TEST_F(Heirs, ASpareTakesTheRegionOfALostNodeAndNoMoreSparesThanThat) {
   EXPECT_EQ(agents_on(second), 0);
   cluster->expect_right_ending(*told);
   EXPECT_THAT(told->rollbacks, SizeIs(1));
+}
+
+TEST_F(Heirs, OneWhoseCheckpointIsDroppedJoinsAsOthersDo) {
+  RunDefinition definition = unbalanced(2000);
+  definition.set_save_every(2000);
+  begin(4, definition);
+  sim::Machine& spare = add_spare();
+  for (size_t node = 0; node < 5; ++node) {
+    cluster->machine(node).faults.disk_fails = [this](const std::string& path) {
+      const std::optional<SaveId> save = id_in_name(final_path(path));
+      return save && !snapshots.empty() && save->step == *snapshots.begin();
+    };
+  }
+  drain({cluster->followers()[0]});
+  await_agents(spare, 30);
+  expect_undisturbed_ending();
+  EXPECT_EQ(digests, 0);
+}
+
+TEST_F(Heirs, OneThatIsPausedIsDismissedAndHoldsNobodyUp) {
+  begin(4, unbalanced(1500));
+  sim::Machine& spare = add_spare();
+  on_message = [&](const wire::Envelope& message) {
+    if (!message.begin().has_inheritance()) return;
+    spare.pause();
+    cluster->world.after(8s, [&] { spare.resume(); });
+  };
+  drain({cluster->followers()[0]});
+  await_agents(spare, 30);
+  expect_undisturbed_ending();
+  EXPECT_EQ(digests, 0);
+}
+
+TEST_F(Heirs, OneThatIsTooSlowToCatchUpTakesOverAllTheSame) {
+  begin(4, unbalanced(1200));
+  sim::Machine& spare = add_spare();
+  spare.faults.compute_slowdown = 2;
+  uint64_t heirs_step = 0, lag = 0;
+  on_message = [&](const wire::Envelope& message) {
+    heirs_step = std::max(heirs_step, message.report().catch_up().step());
+    if (message.plan().has_reached_step() && digests == 0 && heirs_step != 0)
+      lag =
+          std::max(lag, message.plan().reached_step() - std::min(heirs_step, message.plan().reached_step()));
+  };
+  drain({cluster->followers()[0]});
+  spare.faults.compute_slowdown = 1;
+  expect_undisturbed_ending();
+  EXPECT_EQ(digests, 1);
+  EXPECT_GT(lag, 10);
 }
 
 TEST_F(Heirs, TheCoordinatorSavesOnceAndItsReplacementRestoresItsRegion) {
