@@ -26,7 +26,7 @@ struct Plan {
   /// States, and the peers whose frames for them must depend on no earlier one. Nor may the solver's.
   std::vector<std::pair<uint64_t, NodeIndex>> key_frames;
   std::optional<std::vector<Heir>> heirs;  ///< all that need frames, if that has changed
-  std::vector<Succession> successions;
+  std::vector<TakeOver> take_overs;
 };
 
 /// All plans so far. What has been done is taken out.

@@ -8,7 +8,7 @@
 //   which
 //      depend on no earlier one, and the node's peers keep them and all later ones in a *log*.
 //   2. Once the heir listens, the peers send it their logs, and then each new frame.
-//   3. A Succession ends the node's steps. It sends the heir the digest of its last state.
+//   3. A TakeOver ends the node's steps. It sends the heir the digest of its last state.
 //   4. The heir takes the next step only if its own digest is the same. From then on it is the node.
 #pragma once
 
@@ -27,7 +27,7 @@ struct Heir {
 };
 
 /// From `first_state` on, the node's frames come from that stepper and go to it.
-struct Succession {
+struct TakeOver {
   NodeIndex node = 0;
   StepperId stepper = 0;
   uint64_t first_state = 0;  ///< 0 if that was so before the stepper that is told of it began

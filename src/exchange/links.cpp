@@ -15,15 +15,15 @@ Links::Link& Links::link_to(StepperId peer) {
   return links_[peer];
 }
 
-void Links::add(const Succession& succession) {
+void Links::add(const TakeOver& take_over) {
   const std::scoped_lock lock(mutex_);
-  successions_.emplace(succession.node, succession);
+  take_overs_.emplace(take_over.node, take_over);
 }
 
 StepperId Links::stepper_of(NodeIndex node, uint64_t state) const {
   const std::scoped_lock lock(mutex_);
   StepperId stepper = node;
-  for (auto [entry, end] = successions_.equal_range(node); entry != end; ++entry) {
+  for (auto [entry, end] = take_overs_.equal_range(node); entry != end; ++entry) {
     if (entry->second.first_state <= state) stepper = entry->second.stepper;
   }
   return stepper;

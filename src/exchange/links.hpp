@@ -33,7 +33,7 @@ class Links {
   std::optional<Bytes> receive(Bytes frame);
 
   /// Call the next two before any frame is sent that they concern, and on one thread.
-  void add(const Succession& succession);
+  void add(const TakeOver& take_over);
   /// Begins a log for each new heir, sends those of heirs that now listen, and drops those of all others.
   void set_heirs(const std::vector<Heir>& heirs);
   StepperId stepper_of(NodeIndex node, uint64_t state) const;
@@ -78,7 +78,7 @@ class Links {
 
   mutable std::mutex mutex_;  ///< guards the rest
   std::map<StepperId, Link> links_;
-  std::multimap<NodeIndex, Succession> successions_;  ///< oldest first
+  std::multimap<NodeIndex, TakeOver> take_overs_;  ///< oldest first
   std::vector<Heir> heirs_;
 };
 

@@ -70,7 +70,7 @@ class Participant {
   // In participant_tree.cpp.
   void join_tree(const wire::Begin& begin);
   void change_topology(TopologyPtr next);
-  void note_successions(const Topology& next);
+  void note_take_overs(const Topology& next);
   void begin_reports();
   std::shared_ptr<const Layout> parse_next_layout(const std::string& bytes) const;
   std::vector<LayoutChange> parse_layout_changes(const wire::LayoutChanges& changes) const;
@@ -138,7 +138,7 @@ class Participant {
   std::map<StepperId, Address> addresses_;         ///< of all who have been in one
   std::vector<wire::Plan> early_plans_;            ///< from a parent in a tree that is not known yet
   std::vector<wire::Report> early_reports_;        ///< the same from an heir's children
-  std::vector<Succession> successions_;            ///< that the stepper has yet to be told of
+  std::vector<TakeOver> take_overs_;               ///< that the stepper has yet to be told of
   std::multimap<uint64_t, Address> former_peers_;  ///< with the first step that needs no frame of theirs
   std::map<StepperId, Address> heirs_;
   Duration next_progress_{};  ///< when an heir tells of its steps again

@@ -14,7 +14,7 @@ std::optional<Inheritance> Participant::inherit(const wire::Begin& begin) {
 }
 
 void Participant::adopt_heirs(const wire::Plan& message, Plan& plan) {
-  plan.successions = std::exchange(successions_, {});
+  plan.take_overs = std::exchange(take_overs_, {});
   // The coordinator may have named the heir before it heard that this node had abandoned it.
   for (const StepperId heir : stepper_->abandoned_heirs()) {
     if (addresses_.contains(heir)) return lose_link_to(addresses_[heir]);

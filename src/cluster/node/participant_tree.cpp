@@ -62,18 +62,18 @@ void Participant::change_topology(TopologyPtr next) {
     if (topology_ && !topology_->has(node, stepper))
       services_.network.disconnect(addresses_[stepper], Lane::bulk);
   }
-  note_successions(*next);
+  note_take_overs(*next);
   topology_ = std::move(next);
   peers_.set_members(*topology_->replicas());
   if (report_sender_) return report_sender_->change_tree(topology_);
   if (role_ == Role::named_heir) begin_reports();
 }
 
-void Participant::note_successions(const Topology& next) {
+void Participant::note_take_overs(const Topology& next) {
   for (const NodeIndex node : next.nodes()) {
     const StepperId stepper = next.stepper_of(node);
     if (stepper == node || (topology_ && topology_->has(node, stepper))) continue;
-    successions_.push_back({node, stepper, topology_ ? next.first_step() : 0});
+    take_overs_.push_back({node, stepper, topology_ ? next.first_step() : 0});
     if (topology_ && node == self_) role_ = stepper == id_ ? Role::named_heir : Role::replaced;
   }
 }

@@ -67,8 +67,8 @@ class NodesWithHeirs : public Nodes {
       const bool jumps = random_() % 3 == 0;
       const Layout next = jumps ? random_layout(model_->domain, shape_.nodes, random_())
                                 : randomly_shifted(path_.last(), random_());
-      path_.add(
-          plan.layouts.emplace_back(step, jumps ? 1 : 1 + random_() % 5, std::make_shared<Layout>(next)));
+      plan.layouts.push_back({step, jumps ? 1 : 1 + random_() % 5, std::make_shared<Layout>(next)});
+      path_.add(plan.layouts.back());
     }
     path_.at(step);
     for (size_t will = 0; will < wills_.size(); ++will) {
@@ -82,7 +82,7 @@ class NodesWithHeirs : public Nodes {
     tell_all(plan);
     for (size_t will = 0; will < wills_.size(); ++will) {
       if (wills_[will].saved == step)
-        pupils_[will] = {path_, {{.key_frames = plan.key_frames, .heirs = heirs_, .successions = past_}}};
+        pupils_[will] = {path_, {{.key_frames = plan.key_frames, .heirs = heirs_, .take_overs = past_}}};
     }
   }
 
@@ -112,7 +112,7 @@ class NodesWithHeirs : public Nodes {
 
   void hand_over(size_t will) {
     const NodeIndex node = wills_[will].node;
-    tell_all({.successions = {{node, id_of(will), planned_ + 1}}});
+    tell_all({.take_overs = {{node, id_of(will), planned_ + 1}}});
     past_.push_back({node, id_of(will)});
     replaced_.push_back(std::exchange(playing_[node], pupils_.extract(will).mapped().stepper));
   }
@@ -135,7 +135,7 @@ class NodesWithHeirs : public Nodes {
   std::vector<Stepper*> replaced_;
   std::map<size_t, Pupil> pupils_;
   std::vector<Heir> heirs_;
-  std::vector<Succession> past_;
+  std::vector<TakeOver> past_;
 };
 
 /// Two nodes hand over at random steps, which often overlap. If there is time, the first heir does so too.

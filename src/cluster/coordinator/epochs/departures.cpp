@@ -49,7 +49,7 @@ void Departures::review(const RunMetadata& run, Epoch& epoch, const Names& leave
   });
   for (const std::string& name : leavers) leavers_.try_emplace(name, Leaver{services_.loop.now()});
   for (auto& [name, leaver] : leavers_) {
-    if (leaver.way == Way::heir) watch_heir(name, leaver, epoch);
+    if (leaver.way == Way::heir) watch_heir(name, leaver, epoch, newcomers);
   }
   reserved_.clear();
   holds_all_back_ = false;
@@ -87,7 +87,7 @@ void Departures::review(const RunMetadata& run, Epoch& epoch, const Names& leave
   epoch.note_deadlines(has_deadline);
 }
 
-void Departures::watch_heir(const std::string& name, Leaver& leaver, Epoch& epoch) {
+void Departures::watch_heir(const std::string& name, Leaver& leaver, Epoch& epoch, const Names& newcomers) {
   const HandOver* hand_over = epoch.roster().hand_overs().find(leaver.heir);
   if (!hand_over) leaver.way = Way::waiting;
   if (!hand_over || hand_over->stage == HandOver::Stage::taking_over) return;
@@ -103,7 +103,8 @@ void Departures::watch_heir(const std::string& name, Leaver& leaver, Epoch& epoc
   if (hand_over->reached_step > hand_over->heir.saved_state && hand_over->lag_steps < leaver.least_lag)
     leaver.least_lag = hand_over->lag_steps, leaver.gained_at = now;
 
-  const std::string failure = why_heir_fails(leaver, *hand_over, epoch);
+  std::string failure = why_heir_fails(leaver, *hand_over, epoch);
+  if (failure.empty() && !newcomers.contains(hand_over->name)) failure = "it is set aside";
   if (failure.empty()) return;
   services_.log("node {} is not to take over from node {}: {}", hand_over->name, name, failure);
   failed_sessions_.insert(leaver.session);

@@ -54,7 +54,7 @@ class Departures {
     Duration gained_at{}, stepped_at{}, worked_at{};
   };
 
-  void watch_heir(const std::string& name, Leaver& leaver, Epoch& epoch);
+  void watch_heir(const std::string& name, Leaver& leaver, Epoch& epoch, const Names& newcomers);
   std::string why_heir_fails(const Leaver& leaver, const HandOver& hand_over, const Epoch& epoch) const;
   bool is_ready(const Member& member, const Leaver& leaver, const HandOver& hand_over,
                 const Epoch& epoch) const;
