@@ -49,14 +49,14 @@ that forecast are guesses from earlier measurements: a region's move stalls its 
 
 ## Wrong guesses
 
-- **That the solver's frames could just be logged.** A multigrid sends the equations of its coarse levels only in its first cycle, and keeps their tiles while the cuts move a little. A fresh heir read
+- **That the solver's frames could just be logged.** A multigrid sends the equations of its coarse levels only in its first cycle, and keeps their tiles while the cuts move a little. A fresh heir would read
   messages of the wrong length. So at a key frame every node builds its solver's workspace anew. Its frames are also filed by state now, and not only by sender.
 - **That a node which has handed over is done.** It may still have a log for another node's heir. The first test of overlapping hand-overs stalled on that, hence invariant 5.
 - **That an heir which no longer gains is slow.** One whose link was cut did not gain either, took over, and cost a rollback. It must now have stepped lately.
 
 ## Measured
 
-On a shared machine of 32 cores with a load of 25 to 50, so only the counts are sure. Four nodes of one thread; one that did not coordinate got SIGTERM every 20 s, and its replacement started then. One run each, with equal digests.
+On a shared machine of 32 cores with a load of 20 to 80, so only the counts are sure. Four nodes of one thread; one that did not coordinate got SIGTERM every 20 s, and its replacement started then. One run each, with equal digests.
 
 | | Notices | Glides | Restores | Heirs' lags when they took over, steps | Time of a calm run over this one's |
 | --- | ---: | ---: | ---: | --- | ---: |
@@ -64,7 +64,8 @@ On a shared machine of 32 cores with a load of 25 to 50, so only the counts are 
 | The same, with heirs | 3 | 0 | 0 | 2, 2, 2 | 113%, which is the noise |
 | `spheres`, 2 million, 2400 steps, with heirs | 6 | 0 | 0 | 19, 2, 13, 2, 2, 2 | 97% |
 
-From the notice to the node's end took 4 to 8 s. DIGESTS
+From the notice to the node's end took 4 to 8 s. In a third run, of `spheres` on three nodes with steps of 0.06 s, four notices left 95%. The heirs waited 0.04 to 0.14 s for the two digests,
+so the check costs one or two steps.
 
 ## Tested
 
@@ -84,6 +85,6 @@ Six bugs were planted by hand, and each was caught: no key frame; no fresh solve
 - The digests cover the region's state, and not the rows that the heir recorded on its way there.
 - Frames that an heir has yet to work through are bounded only by its memory limit, at which it fails.
 - If a substance is metered and moves may be of any length, the rim is the whole world, and the heir reads all of the save.
-- Nothing was measured on a quiet machine, on more than 9 real processes, or over a real network. `bench/churn.py --faults notice:22` is the benchmark.
+- Nothing was measured on a quiet machine, with more than four real nodes stepping, or over a real network. `bench/churn.py --faults notice:22` is the benchmark.
 
 The change adds about 1,750 lines to `src`, and deletes 300.
