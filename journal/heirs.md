@@ -44,7 +44,7 @@ shards' names go by ids. So an heir's first frame or report may overtake its nod
 
 An heir encodes no ghosts while it catches up, which makes it a little quicker than its node. It also means that its first frames are key frames by themselves.
 
-A leaver with a deadline waits a fifth of its time for a replacement. It steps meanwhile, so that costs the run nothing. With no heir, a forecast chooses between a glide and a save. The three constants of
+A leaver with a deadline waits a fifth of its time for a replacement, and 6 s at most. It steps meanwhile, so that costs the run nothing. The limit was 20 s at first, which held up every plain restart with a long grace period. With no heir, a forecast chooses between a glide and a save. The three constants of
 that forecast are guesses from earlier measurements: a region's move stalls its receiver for 24 to 35 steps, a capture takes 7, and a load with its first step 20. They have not been fitted.
 
 ## Wrong guesses

@@ -55,15 +55,15 @@ def test_a_spare_takes_over_from_a_drained_node_and_then_hands_over_itself(make_
     cluster.finish()
 
 
-def test_a_node_that_starts_after_a_sigterm_takes_over(make_cluster):
+def test_a_spare_takes_over_from_a_node_that_gets_sigterm(make_cluster):
     cluster = make_cluster(4)
     for node in cluster.nodes:
         node.options = ["--grace-period=600"]
     cluster.begin(jumpers(40), save_every=20)
     before, recoveries, leaver = epochs(cluster), cluster.heard("recovery"), cluster.role("keeper")
+    add_spare(cluster)
+    cluster.goes_on()
     leaver.process.terminate()
-    wait_until(lambda: cluster.logged("is to end within"), "the notice")
-    cluster.add_node().start()
     assert leaver.process.wait() == 0
     cluster.goes_on(cluster.without(leaver))
     assert cluster.logged(TAKEN_OVER)

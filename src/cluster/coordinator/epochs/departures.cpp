@@ -3,7 +3,7 @@
 namespace halo {
 namespace {
 
-constexpr Duration longest_wait_for_replacement = 20s, longest_wait_for_model = 10s;
+constexpr Duration longest_wait_for_replacement = 6s, longest_wait_for_model = 10s;
 /// A forecast is acted on so long before it would come true, since the coordinator only looks now and then.
 constexpr Duration time_to_act = 2 * tick_period;
 /// An heir that is so near has caught up. The steps that are planned give it time for the rest.
