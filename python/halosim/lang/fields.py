@@ -1,0 +1,187 @@
+"""The types that a field may have, and how a class declares them."""
+
+from __future__ import annotations
+
+import enum
+import functools
+import inspect
+import linecache
+import sys
+import typing
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING, Annotated, Any, ClassVar, Generic, NoReturn, TypeVar
+
+from halosim.errors import BadInput
+from halosim.lang.numbers import Vec3, Vec3f, f32
+
+T = TypeVar("T")
+Kind = TypeVar("Kind", covariant=True)
+MOST_FIELDS = 64
+
+
+class ModelError(BadInput):
+    """A model is refused. The message names the line, and says what to write."""
+
+
+@dataclass(frozen=True)
+class Whole:
+    """How an integer is stored. It is read as an ordinary int."""
+
+    name: str
+    low: int
+    high: int
+
+
+U8, U16, U32, U64 = (Whole(f"u{bits}", 0, 2**bits - 1) for bits in (8, 16, 32, 64))
+I8, I16, I32, I64 = (Whole(f"i{bits}", -(2 ** (bits - 1)), 2 ** (bits - 1) - 1) for bits in (8, 16, 32, 64))
+u8 = Annotated[int, U8]
+u16 = Annotated[int, U16]
+u32 = Annotated[int, U32]
+u64 = Annotated[int, U64]
+i8 = Annotated[int, I8]
+i16 = Annotated[int, I16]
+i32 = Annotated[int, I32]
+Visible = Annotated[T, "visible"]
+"""Visible[float] is a field that neighbours may read."""
+
+
+@dataclass(frozen=True)
+class LinkTo:
+    kinds: tuple[str, ...]
+
+
+@dataclass(frozen=True)
+class ListOf:
+    item: Any
+    size: int
+
+
+@dataclass(frozen=True, order=True)
+class Link(Generic[Kind]):
+    """An agent's id, or no id. A field of type Link["Segment | Soma"] can be followed to those kinds."""
+
+    high: int = 0
+    low: int = 0
+    kinds: tuple[str, ...] = field(default=(), compare=False, repr=False)
+
+    def __bool__(self) -> bool:
+        return bool(self.high | self.low)
+
+    def __class_getitem__(cls, kinds: Any) -> Any:
+        given = kinds if isinstance(kinds, tuple) else typing.get_args(kinds) or (kinds,)
+        names = "|".join(getattr(k, "__forward_arg__", None) or getattr(k, "__name__", str(k)) for k in given)
+        return Annotated[cls, LinkTo(tuple(name.strip() for name in names.split("|")))]
+
+
+if TYPE_CHECKING:
+    Id = Link[Any]
+else:
+    Id = Link
+
+
+@dataclass(frozen=True)
+class Origin:
+    """Where a class was defined. `text` is its file as it was then, so that a later edit does not count."""
+
+    file: str
+    line: int
+    text: str
+    names: dict[str, Any]
+
+
+class Declared:
+    """A class of a model."""
+
+    _origin: ClassVar[Origin]
+
+    def __init_subclass__(cls) -> None:
+        frame = sys._getframe(1)
+        file = frame.f_code.co_filename
+        linecache.checkcache(file)
+        text = "".join(linecache.getlines(file, frame.f_globals))
+        cls._origin = Origin(file, frame.f_lineno, text, frame.f_globals)
+
+
+def refuse_class(cls: type[Declared], name: str, problem: str) -> NoReturn:
+    """Names the line that declares the attribute, or else the class's."""
+    owner = next((base for base in cls.__mro__ if name in {*vars(base), *own_annotations(base)}), cls)
+    origin = getattr(owner, "_origin", cls._origin)
+    lines = list(enumerate(origin.text.split("\n"), 1))[origin.line - 1 :] or [(origin.line, "")]
+    starts = (f"{name}:", f"{name} =", f"def {name}(")
+    number, line = next((each for each in lines if each[1].strip().startswith(starts)), lines[0])
+    raise ModelError(f'File "{origin.file}", line {number}\n    {line.strip()}\n{problem}')
+
+
+def own_annotations(cls: type) -> dict[str, Any]:
+    read = getattr(inspect, "get_annotations", lambda cls: vars(cls).get("__annotations__", {}))
+    return dict(read(cls))
+
+
+def annotations_of(cls: type[Declared]) -> dict[str, Any]:
+    """Those of the user's classes, bases first. One of `model` is only for the editor."""
+    found = {}
+    for base in reversed(cls.__mro__):
+        if issubclass(base, Declared) and not base.__module__.startswith("halosim."):
+            for name, hint in own_annotations(base).items():
+                try:
+                    if name != "model":
+                        found[name] = eval(hint, base._origin.names) if isinstance(hint, str) else hint
+                except (NameError, SyntaxError, TypeError) as error:
+                    refuse_class(cls, name, f"{error}: define the type at the top level of the file")
+    return {name: hint for name, hint in found.items() if (typing.get_origin(hint) or hint) is not ClassVar}
+
+
+def is_enum(type_: Any) -> bool:
+    return isinstance(type_, enum.EnumMeta)
+
+
+def is_record(type_: Any) -> bool:
+    return isinstance(type_, type) and issubclass(type_, Declared) and hasattr(type_, "_is_record")
+
+
+def stored_type(hint: Any, default: Any = None) -> Any:
+    """The type that an annotation stands for. Raises TypeError if a field cannot have it."""
+    if typing.get_origin(hint) is Annotated:
+        inner, *notes = typing.get_args(hint)
+        return next((n for n in notes if isinstance(n, (Whole, LinkTo))), None) or stored_type(inner, default)
+    if typing.get_origin(hint) is list:
+        if not isinstance(default, (list, tuple)) or not default:
+            raise TypeError("a list takes its length from its default: write `= [0] * 6`, for six items")
+        return ListOf(stored_type(typing.get_args(hint)[0], default[0]), len(default))
+    if is_enum(hint) and not (issubclass(hint, enum.IntEnum) and all(0 <= each <= 255 for each in hint)):
+        raise TypeError(f"derive {hint.__name__} from enum.IntEnum, and give it values from 0 to 255")
+    if hint in (bool, float, f32, Vec3, Vec3f, Id) or is_enum(hint) or is_record(hint):
+        return hint
+    if hint is int:
+        return I64
+    raise TypeError("a field must be a number, a bool, an IntEnum, a vector, an Id, a Link, a Record or a list")
+
+
+@dataclass(frozen=True)
+class Field:
+    type: Any
+    default: Any
+    is_visible: bool
+
+
+@functools.cache
+def fields_of(cls: type[Declared]) -> dict[str, Field]:
+    fields = {}
+    for name, hint in annotations_of(cls).items():
+        if any(name in vars(base) for base in cls.__mro__ if base.__module__.startswith("halosim.")):
+            refuse_class(cls, name, f"halo uses the name `{name}` itself: give this field another")
+        try:
+            type_ = stored_type(hint, getattr(cls, name, None))
+        except TypeError as error:
+            refuse_class(cls, name, str(error))
+        default = getattr(cls, name) if hasattr(cls, name) else zero_of(type_)
+        fields[name] = Field(type_, default, "visible" in getattr(hint, "__metadata__", ()))
+        if sum(each.is_visible == fields[name].is_visible for each in fields.values()) > MOST_FIELDS:
+            refuse_class(cls, name, f"there are over {MOST_FIELDS} fields: put some in a list or a Record")
+    return fields
+
+
+def zero_of(type_: Any) -> Any:
+    if is_enum(type_):
+        return next(iter(type_))
+    return 0 if isinstance(type_, Whole) else Id() if isinstance(type_, LinkTo) else type_()

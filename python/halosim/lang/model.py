@@ -1,0 +1,116 @@
+"""A model, its parameters, and the plots that it fills with the first agents."""
+
+from __future__ import annotations
+
+import functools
+import sys
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any, ClassVar
+
+from halosim.lang.agent import Agent
+from halosim.lang.binding import bound
+from halosim.lang.draws import Random
+from halosim.lang.fields import (
+    Declared,
+    Id,
+    Whole,
+    annotations_of,
+    is_enum,
+    refuse_class,
+    stored_type,
+    u64,
+)
+from halosim.lang.numbers import Vec3, f32
+from halosim.lang.records import stored
+from halosim.lang.world import World
+
+LARGEST = sys.float_info.max
+
+
+class Plot(Random):
+    """One box of space, as `populate` fills it. Plots know nothing of each other."""
+
+    @bound()
+    def random_position(self) -> Vec3:
+        return Vec3(*map(self.uniform, self._turn.box.low, self._turn.box.high))
+
+    @bound()
+    def share(self, total: u64) -> u64:
+        """This plot's part of `total`. The parts differ by at most one, and add up to `total` exactly."""
+        return int(self._turn.share(total)[1])
+
+    @bound()
+    def share_before(self, total: u64) -> u64:
+        """The sum of the earlier plots' parts. Counting on from it numbers the agents."""
+        return int(self._turn.share(total)[0])
+
+    @bound()
+    def contains(self, point: Vec3) -> bool:
+        """True for exactly one plot, if the point is in the populated part of the world."""
+        return bool(self._turn.contains(Vec3(*point)))
+
+    @bound()
+    def add(self, agent: Agent, position: Vec3) -> Id:
+        """Adds a copy of the agent, in the plot or on its faces."""
+        return self._turn.add(agent, Vec3(*position))  # type: ignore[no-any-return]
+
+
+@dataclass(frozen=True)
+class Parameter:
+    default: Any
+    lowest: float
+    highest: float
+    help: str
+    type: Any = None
+
+
+def parameter(default: Any, lowest: float = -LARGEST, highest: float = LARGEST, help: str = "") -> Any:
+    """A setting that `--set` may change, with no new translation: `rate: float = parameter(0.1, 0, 1)`."""
+    return Parameter(default, lowest, highest, help)
+
+
+class Model(Declared):
+    """It lists its `kinds`, and has parameters, `setup` and `populate`. Only `setup` may change it."""
+
+    kinds: ClassVar[Sequence[type[Agent]]] = ()
+    on_lanes: ClassVar[bool] = True
+    """False runs all rules and terms for one agent at a time. That changes no result."""
+
+    @property
+    def steps(self) -> int:
+        """For rules: the number of the state that is being read, which is 0 in the first step."""
+        return int(vars(self)["<steps>"])
+
+    def setup(self, world: World) -> None:
+        """Describes space, and makes grids, pair sums and observables."""
+
+    def populate(self, plot: Plot) -> None:
+        """Adds the first agents. It is called once for each plot."""
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        if "<is set up>" in vars(self):
+            raise AttributeError("only setup may change the model, since rules run on many machines at once")
+        declared = parameters_of(type(self)).get(name)
+        vars(self)[name] = stored(declared.type, value) if declared else value
+
+
+@functools.cache
+def parameters_of(model: type[Model]) -> dict[str, Parameter]:
+    found, hints = {}, annotations_of(model)
+    for name in dict.fromkeys(name for base in reversed(model.__mro__) for name in vars(base)):
+        if isinstance(declared := getattr(model, name, None), Parameter):
+            try:
+                type_ = stored_type(hints.get(name))
+                if not (type_ in (bool, float, f32) or isinstance(type_, Whole) or is_enum(type_)):
+                    raise TypeError
+            except TypeError:
+                refuse_class(model, name, "annotate this parameter as a float, f32, int, bool or IntEnum")
+            try:
+                default = stored(type_, declared.default)
+            except (OverflowError, TypeError, ValueError) as error:
+                refuse_class(model, name, f"give this parameter a default of its type: {error}")
+            if not declared.lowest <= float(declared.default) <= declared.highest:
+                refuse_class(model, name, "give this parameter a default within its range")
+            found[name] = Parameter(default, declared.lowest, declared.highest, declared.help, type_)
+    return found

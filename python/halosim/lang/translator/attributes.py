@@ -1,0 +1,187 @@
+"""What follows a dot."""
+
+from __future__ import annotations
+
+import dataclasses
+import enum
+import inspect
+import types
+from dataclasses import replace
+from typing import Any
+
+from halosim.lang.agent import Sum
+from halosim.lang.fields import I32, I64, Id, fields_of, is_record
+from halosim.lang.model import parameters_of
+from halosim.lang.numbers import Vec3
+from halosim.lang.translator import arithmetic, bindings, calls, integers, paths, places
+from halosim.lang.translator.code import Assign
+from halosim.lang.translator.context import Context, Phase
+from halosim.lang.translator.cpp import SubpopulationOf
+from halosim.lang.translator.values import (
+    NUMBERS,
+    VECTORS,
+    Method,
+    Other,
+    Place,
+    Receiver,
+    Value,
+    describe,
+    is_static,
+    type_of,
+)
+from halosim.lang.world import Handle, World
+
+ONLY_SETUP = "only setup may change the model, since rules run on many machines at once: use a field"
+ABSENT = object()
+
+
+def frozen(t: Context, value: Any) -> Any:
+    """A constant from outside the function, as it is now."""
+    if type(value) in (list, tuple):
+        return tuple(frozen(t, each) for each in value)
+    is_number = isinstance(value, (int, float)) or type(value).__module__ == "numpy" and not callable(value)
+    if is_number and type(value) not in NUMBERS and not isinstance(value, enum.IntEnum):
+        t.refuse(f"this constant is a {type(value).__name__}: convert it where it is made, with float() or .tolist()")
+    return value
+
+
+def attribute(t: Context, owner: Any, name: str) -> Any:
+    if isinstance(owner, Other):
+        return of_other(t, owner, name)
+    if isinstance(owner, Place) and name in owner.extras:
+        return t.let(owner.extras[name].code, owner.extras[name].type, varies=True, lanes=owner.on_lanes)
+    if isinstance(owner, Place) and is_record(owner.type):
+        if name in fields_of(owner.type) or not hasattr(owner.type, name):
+            return places.load(t, places.field(t, owner, name))
+        return of_class(t, owner, owner.type, name)
+    if isinstance(owner, Receiver):
+        return of_receiver(t, owner, name)
+    if isinstance(owner, Value):
+        return of_value(t, owner, name)
+    return of_constant(t, owner, name)
+
+
+def of_class(t: Context, owner: Any, cls: type, name: str) -> Any:
+    found = inspect.getattr_static(cls, name, ABSENT)
+    if found is ABSENT or (name.startswith("_") and not isinstance(found, (types.FunctionType, *NUMBERS))):
+        t.refuse(f"AttributeError: {cls.__name__} has no `{name}`")
+    if isinstance(found, property) and found.fget:
+        return calls.call(t, Method(found.fget, owner), (), {})
+    if isinstance(found, (staticmethod, classmethod)):
+        return found.__func__ if isinstance(found, staticmethod) else Method(found.__func__, cls)
+    return Method(found, owner) if isinstance(found, types.FunctionType) else frozen(t, found)
+
+
+def of_constant(t: Context, owner: Any, name: str) -> Any:
+    """Only what is stored is read, so that no code of the user's runs now instead of in the model."""
+    if not is_static(owner) or not hasattr(owner, name) and not hasattr(type(owner), name):
+        t.refuse(f"AttributeError: {describe(owner)} has no `{name}`")
+    is_stored = (
+        isinstance(owner, (types.ModuleType, type, *VECTORS))
+        or (isinstance(owner, enum.Enum) and name in ("name", "value"))
+        or name in getattr(owner, "_fields", ())
+        or (dataclasses.is_dataclass(owner) and name in {each.name for each in dataclasses.fields(owner)})
+    )
+    if is_stored:
+        found = getattr(owner, name)
+        return Method(found.__func__, found.__self__) if inspect.ismethod(found) else frozen(t, found)
+    if not isinstance(inspect.getattr_static(type(owner), name, None), (types.FunctionType, property)):
+        t.refuse(f"a model cannot use `{name}` of {describe(owner)}. Its lists and constants cannot change")
+    return of_class(t, owner, type(owner), name)
+
+
+def of_value(t: Context, owner: Value, name: str) -> Any:
+    if owner.type in VECTORS and name in ("x", "y", "z"):
+        return t.let(f"{owner.code}.{name}", owner.type.real, owner)
+    if owner.type is Sum and name == "count":
+        return t.let(f"fn::convert<int32_t>({owner.code}.count)", int, owner, low=0, high=I32.high)
+    if owner.type is Sum and name in ("vector", "number"):
+        return t.let(f"{owner.code}.{name}", Vec3 if name == "vector" else float, owner)
+    if owner.type is int and owner.tag and name == "value":
+        return replace(owner, tag=None)
+    t.refuse(f"AttributeError: in a model, {describe(owner)} has no `{name}`")
+
+
+def of_other(t: Context, other: Other, name: str) -> Any:
+    t.check(arithmetic.negation(t, other.exists), f"AttributeError: None has no `{name}`: test it first")
+    own = {"id": Id, "offset": Vec3, "distance": float, "position": Vec3}
+    if name in own:
+        if other.follow and name != "position":
+            code = paths.copy_from_link(t, other, f"end.{name}()", t.names.type(own[name]))
+            return t.let(code, own[name], varies=True)
+        return t.let(f"{paths.neighbour_of(t, other)}.{name}()", own[name], varies=True, lanes=False)
+    if len(other.kinds) == 1 and name not in fields_of(other.kinds[0]) and hasattr(other.kinds[0], name):
+        return of_class(t, other, other.kinds[0], name)
+    shown = Place(f"(*{other.code}.operator->())", None, places.NOT_YOURS, only_visible=True, scope=other.scope)
+    found = [places.field(t, replace(shown, type=kind), name) for kind in other.kinds]
+    if len({each.type for each in found}) > 1:
+        t.refuse(f"give `{name}` one type in all the kinds that the link may lead to")
+    if not other.follow:
+        return places.load(t, replace(found[0], on_lanes=False))
+    member, on_lanes = t.names.of(name), not places.has_links(found[0].type)
+    type_ = f"decltype(halo::Visible<{t.names.of(other.kinds[0])}>::{member})"
+    code = paths.copy_from_link(t, other, f"end->{member}", type_, on_lanes)
+    return places.load(t, replace(found[0], code=code, on_lanes=on_lanes))
+
+
+def of_receiver(t: Context, owner: Receiver, name: str) -> Any:
+    def loaded(member: Any) -> Any:
+        return tuple(map(loaded, member)) if isinstance(member, tuple) else places.load(t, member)
+
+    if owner.type is World and t.phase is not Phase.setup:
+        t.refuse("only setup itself may use the world: store what you need in the model")
+    if owner.type is World and name in World.__annotations__:
+        if name not in ("size", "radius", "longest_move", "plot_side"):
+            t.refuse(f"world.{name} can be set but not read: keep it in a variable")
+        return t.let(f"world.{name}", Vec3 if name == "size" else float)
+    if owner.type is t.model and name == "steps":
+        if t.phase is not Phase.rule:
+            t.refuse("only a rule can read the number of the step")
+        return t.let("fn::convert<int64_t>(self.step())", int, low=0, high=2**53, whole=I64)
+    if owner.type is t.model and name in t.assigned:
+        return loaded(t.members[name])
+    if owner.type is t.model and not hasattr(t.model, name):
+        t.refuse(f"the model has no `{name}` on some path to here: make it a parameter, or set it in setup first")
+    return of_class(t, owner, owner.type, name)
+
+
+def new_member(t: Context, name: str, type_: Any) -> Place:
+    identifier = f"m{len(t.member_types)}_{t.names.of(name)[3:]}".rstrip("_")
+    t.member_types[identifier] = type_
+    return Place(f"this->{identifier}", type_, varies=False)
+
+
+def member_type(t: Context, value: Any) -> Any:
+    type_ = type_of(value)
+    if getattr(value, "may_be_int", False):
+        t.refuse(arithmetic.AMBIGUOUS)
+    if type_ is int:
+        return t.lift(value).tag or I64
+    if type_ in (*NUMBERS, *VECTORS) or isinstance(type_, SubpopulationOf) or issubclass(type_, Handle):
+        return type_
+    t.refuse(f"setup can store only numbers, vectors and handles: make {describe(value)} a method or a constant")
+
+
+def stored_member(t: Context, name: str, member: Any, value: Any) -> Any:
+    if type(value) is tuple and (member is None or (isinstance(member, tuple) and len(member) == len(value))):
+        return tuple(stored_member(t, name, member and member[i], each) for i, each in enumerate(value))
+    member = member or new_member(t, name, member_type(t, value))
+    if name not in parameters_of(t.model) and getattr(member, "type", None) != member_type(t, value):
+        t.refuse(f"`{name}` has held another type: keep to one, as in 0.0 for a float")
+    places.store(t, member, integers.settled(t, value))
+    return member
+
+
+def set_attribute(t: Context, owner: Receiver, name: str, value: Any) -> None:
+    if t.phase is not Phase.setup:
+        t.refuse(ONLY_SETUP)
+    if owner.type is World:
+        if name not in World.__annotations__:
+            t.refuse(f"the world has no setting `{name}`. It has {', '.join(World.__annotations__)}")
+        code = bindings.argument(t, value, bindings.hints_of(World)[name])
+        t.emit(Assign(f"world.{name}", code, None))
+    elif hasattr(t.model, name) and name not in parameters_of(t.model):
+        t.refuse(f"the class has `{name}` already: use another name, or make it a parameter")
+    else:
+        t.members[name] = stored_member(t, name, t.members.get(name), value)
+        t.assigned |= {name}

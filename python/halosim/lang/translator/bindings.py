@@ -1,0 +1,226 @@
+"""Calls of the C++ API. Most follow from the annotations of the Python method: see ../binding.py."""
+
+from __future__ import annotations
+
+import collections.abc
+import enum
+import functools
+import inspect
+import sys
+import typing
+from typing import Any, Callable
+
+from halosim.lang.agent import Agent
+from halosim.lang.binding import BINDINGS
+from halosim.lang.draws import Random
+from halosim.lang.fields import Id, LinkTo, Whole, stored_type
+from halosim.lang.model import Plot
+from halosim.lang.numbers import Vec3, Vec3f, f32
+from halosim.lang.records import Message
+from halosim.lang.translator import arithmetic, calls, functions, integers, paths, places
+from halosim.lang.translator.code import Declare, Follow, Group
+from halosim.lang.translator.context import Context, Phase
+from halosim.lang.translator.cpp import SubpopulationOf, quoted
+from halosim.lang.translator.values import (
+    NUMBERS,
+    VECTORS,
+    Inbox,
+    Neighbours,
+    Other,
+    Place,
+    Receiver,
+    Value,
+    describe,
+    is_static,
+    type_of,
+)
+from halosim.lang.world import Box, World
+
+SELF = "(*self)"
+
+
+@functools.cache
+def hints_of(owner: Any) -> dict[str, Any]:
+    """Python 3.9 cannot evaluate `A | B`, so that becomes a tuple here."""
+    names = vars(sys.modules[owner.__module__])
+    return {name: eval(hint.replace(" | ", ", "), names) for name, hint in owner.__annotations__.items()}
+
+
+def argument(t: Context, value: Any, hint: Any) -> str:
+    """The C++ for a value that the API takes as `hint`."""
+    hint = hint[0] if isinstance(hint, tuple) else hint
+    if typing.get_origin(hint) is typing.Union:  # PerAxis
+        hint = typing.get_args(hint)[0]
+        if isinstance(value, tuple) and len(value) == 3:
+            return f"{{{', '.join(argument(t, each, hint) for each in value)}}}"
+    if typing.get_origin(hint) is collections.abc.Callable:
+        at = Value(t.fresh("at"), Vec3, True)
+        head = f"[[maybe_unused]] halo::Vec3 {at.code}"
+        return calls.callback(t, value, head, (at,), lambda result: places.converted(t, result, float)).name
+    if hint is str and isinstance(value, str):
+        return quoted(value)
+    if hint is Box and isinstance(value, Box):
+        value = functions.box(t, value.low, value.high)
+    if isinstance(hint, enum.EnumMeta) and isinstance(value, hint):
+        return f"halo::{hint.__name__}::{getattr(value, 'name', '')}"
+    return places.converted(t, value, stored_type(hint) if typing.get_origin(hint) is typing.Annotated else hint)
+
+
+def call(t: Context, function: Any, arguments: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
+    name, signature = function.__name__, inspect.signature(function)
+    try:
+        bound = signature.bind(*arguments, **keywords)
+    except TypeError as error:
+        t.refuse(f"{name}(): {error}")
+    owner, *_ = bound.args
+    allowed = {Phase.rule: SELF, Phase.populate: "plot", Phase.setup: "world"}.get(t.phase)
+    if not (isinstance(owner, (Place, Receiver)) and owner.code == allowed and hasattr(owner.type, name)):
+        t.refuse(f"`{name}` belongs to the agent whose rule is running, or in setup to the world: call it on that")
+    if function in SPECIAL:
+        return SPECIAL[function](t, *arguments[1:], **keywords)
+    if function is Random.uniform and len(bound.arguments) == 2:
+        t.refuse("uniform() takes both ends of the range, or neither")
+    given = dict(list(bound.arguments.items())[1:])
+    hints, binding = hints_of(function), BINDINGS[function]
+    if any(each.kind is each.KEYWORD_ONLY for each in signature.parameters.values()):
+        settings = [f".{n} = {argument(t, value, hints[n])}" for n, value in given.items() if value is not None]
+        text = f"{{{', '.join(settings)}}}"
+    else:
+        if given:
+            bound.apply_defaults()
+        text = ", ".join(argument(t, value, hints[n]) for n, value in list(bound.arguments.items())[1:])
+    result, facts = hints["return"], dict[str, Any]()
+    if typing.get_origin(result) is typing.Annotated:
+        whole: Whole = stored_type(result)
+        result, facts = int, {"low": whole.low, "high": whole.high, "whole": whole}
+        if function in (Random.pick, Plot.share, Plot.share_before):
+            most = integers.integer(t, *given.values()).high
+            facts["high"] = min(max(most - (function is Random.pick), 0), whole.high)
+    code, has_effect = f"{owner.code.strip('(*)')}.{name}({text})", not binding.only_reads
+    facts.update(lanes=binding.on_lanes, effect=has_effect, throws=has_effect, varies=True)
+    made = t.let(code, result, **facts)
+    return None if result is None else made
+
+
+def listed(t: Context, kind: Any) -> str:
+    """The identifier of one of the model's kinds."""
+    if not (isinstance(kind, type) and kind in t.model.kinds):
+        t.refuse(f"a kind that the model lists in `kinds` is needed here, and not {getattr(kind, '__name__', 'this')}")
+    return t.names.of(kind)
+
+
+def neighbours(t: Context, kind: Any = None, within: Any = None) -> Neighbours:
+    reach = [] if within is None else [arithmetic.real(t, within, float)]
+    if isinstance(kind, Value) and isinstance(kind.type, SubpopulationOf):
+        kind, text = kind.type.kind, f"neighbours({', '.join(each.code for each in [kind, *reach])})"
+    else:
+        kind = kind or t.kind
+        text = f"template neighbours<{listed(t, kind)}>({', '.join(each.code for each in reach)})"
+    varies = any(each.varies for each in reach)
+    # Lanes only count neighbours, and check the range when they do.
+    lanes = "0" if within is None else False if varies else f"self.{text}.size()"
+    plain = t.let(f"self.{text}", "neighbours", lanes=lanes, varies=True, throws=True)
+    return Neighbours(kind, plain.code, None if varies else f"self.{text}", t.body)
+
+
+def find(t: Context, kind: Any, id: Any) -> Other:
+    code = f"self.find<{listed(t, kind)}>({places.converted(t, id, Id)})"
+    found = t.let(code, "neighbour", lanes=False, varies=True)
+    return Other((kind,), f"(*{found.code})", t.let(f"{found.code}.has_value()", bool, found), scope=t.body)
+
+
+def follow(t: Context, link: Any) -> Other:
+    if not isinstance(getattr(link, "tag", None), LinkTo):
+        t.refuse('follow() takes a field of type Link["Kind"], as it is read: for any other id use find()')
+    copies, exists = t.emit(Group()), t.emit(Declare(t.fresh("is_linked"), "bool")).name
+    statement = t.emit(Follow(link.code, {exists: "true"}))
+    kinds = tuple(t.names.kinds[name] for name in link.tag.kinds)
+    return Other(kinds, "", Value(exists, bool, True, scope=t.body), statement, copies, t.body)
+
+
+def messages(t: Context, type_: Any) -> Inbox:
+    if not (isinstance(type_, type) and issubclass(type_, Message)):
+        t.refuse("a class that derives from Message is needed here")
+    t.messages.add(type_)
+    return Inbox(type_)
+
+
+def whole_record(t: Context, record: Any) -> Place:
+    if not isinstance(record, Place) or record.only_visible:
+        t.refuse(f"an agent or a message that this rule has made is needed here, and not {describe(record)}")
+    return record
+
+
+def send(t: Context, to: Any, message: Any) -> None:
+    if not isinstance(to, Other):
+        t.refuse(f"send() takes a neighbour, and not {describe(to)}: use self.find(Kind, id)")
+    messages(t, whole_record(t, message).type)
+    t.check(arithmetic.negation(t, to.exists), "AttributeError: a message was sent to None: test it first")
+    t.let(f"self.send({paths.neighbour_of(t, to)}, {message.code})", None, lanes=False, effect=True, throws=True)
+
+
+def birth(t: Context, member: str, agent: Any, where: Any) -> Value:
+    listed(t, whole_record(t, agent).type)
+    code = f"{member}({agent.code}, {places.converted(t, where, Vec3)})"
+    return t.let(code, Id, lanes=False, effect=True, throws=True, varies=True)
+
+
+def shown(code: str, kind: type, **extras: Value) -> Place:
+    return Place(code, kind, "this function cannot change an agent", extras=extras, only_visible=True)
+
+
+def add_term(
+    t: Context, sum: Any, kind: Any, other_kind: Any, term: Any, real: Any = float, within: Any = None, **how: Any
+) -> None:
+    def convert(result: Any) -> str:
+        is_whole = type_of(result) in (int, bool)
+        if type_of(result) not in (*NUMBERS, *VECTORS):
+            t.refuse(f"a term must give a number or a vector, and not {describe(result)}")
+        return (arithmetic.real(t, result, float) if is_whole else t.lift(result)).code
+
+    in_contact = how.get("in_contact", False)
+    if real not in (float, f32) or not is_static(in_contact):
+        t.refuse("give real=float or real=f32, and in_contact=True or False")
+    pair = f"{listed(t, kind)}, {listed(t, other_kind)}, {t.names.type(real)}"
+    me = shown("pair.self", kind, id=Value("pair.self_id", Id))
+    other = shown("pair.other", other_kind, id=Value("pair.other_id", Id), distance=Value("pair.distance", real))
+    other.extras["offset"] = Value("pair.offset", Vec3f if real is f32 else Vec3)
+    if in_contact and within is None:
+        t.refuse("in_contact needs `within`: no two agents touch if they are that far apart")
+    codes = [places.converted(t, sum, hints_of(World.pair_sum)["return"])]
+    function = calls.callback(t, term, f"[[maybe_unused]] const halo::Pair<{pair}>& pair", (me, other), convert)
+    function.pair, codes = pair, [*codes, function.name]
+    if within is not None:
+        codes.append(f"{'halo::in_contact_within' * bool(in_contact)}({arithmetic.real(t, within, float).code})")
+    t.let(f"world.add_term({', '.join(codes)})", None, effect=True, throws=True)
+
+
+def of_visible(t: Context, member: str, kind: Any, function: Any, gives: Any, handle: Any = None) -> Value:
+    head = f"[[maybe_unused]] const halo::Visible<{listed(t, kind)}>& agent"
+    made = calls.callback(t, function, head, (shown("agent", kind),), lambda x: places.converted(t, x, gives))
+    return t.let(f"world.{member}<{listed(t, kind)}>({made.name})", handle, effect=True)
+
+
+def longest_link(t: Context, kind: Any, length: Any) -> None:
+    t.let(f"world.longest_link<{listed(t, kind)}>({places.converted(t, length, float)})", None, effect=True)
+
+
+def extent(t: Context, kind: Any, function: Any) -> None:
+    of_visible(t, "extent", kind, function, f32)
+
+
+SPECIAL: dict[Any, Callable[..., Any]] = {
+    Agent.find: find,
+    Agent.follow: follow,
+    Agent.give_birth: lambda t, child, offset=(0, 0, 0): birth(t, "self.give_birth", child, offset),
+    Agent.give_birth_at: lambda t, child, place: birth(t, "self.give_birth_at", child, place),
+    Agent.messages: messages,
+    vars(Agent)["model"].fget: lambda t: Receiver("this", t.model),
+    Agent.neighbours: neighbours,
+    Agent.send: send,
+    Plot.add: lambda t, agent, position: birth(t, "plot.add", agent, position),
+    World.add_term: add_term,
+    World.extent: extent,
+    World.longest_link: longest_link,
+    World.subpopulation: lambda t, kind, test: of_visible(t, "subpopulation", kind, test, bool, SubpopulationOf(kind)),
+}

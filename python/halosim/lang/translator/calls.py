@@ -1,0 +1,120 @@
+"""Calls. The user's functions are inlined."""
+
+from __future__ import annotations
+
+import ast
+import sysconfig
+import types
+from collections.abc import Sequence
+from typing import Any, Callable
+
+from halosim.lang.binding import BINDINGS
+from halosim.lang.fields import is_record
+from halosim.lang.translator import attributes, bindings, expressions, functions, paths, places, statements
+from halosim.lang.translator.code import Callback, Group
+from halosim.lang.translator.context import Context, Phase, stored_names
+from halosim.lang.translator.values import Choice, Closure, Method, describe
+
+STANDARD_LIBRARY = sysconfig.get_path("stdlib")
+ADVICE = {
+    "random": "draw with self.uniform(), self.chance(p) and so on, which the seed decides",
+    "numpy": "use Vec3, lists and the functions of halosim.lang",
+    "math": "its bits differ between machines: take the function of that name from halosim.lang",
+    "print": "it works only under halosim.lang.interpret; in a run, use self.observe",
+    "breakpoint": "it works only under halosim.lang.interpret",
+}
+
+
+def call(t: Context, function: Any, arguments: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
+    if choice := next((each for each in arguments if isinstance(each, Choice)), None):
+        return paths.choose(
+            t, choice, lambda one: call(t, function, tuple(one if x is choice else x for x in arguments), keywords)
+        )
+    if isinstance(function, Method):
+        function, arguments = function.function, (function.receiver, *arguments)
+    if isinstance(function, Closure):
+        return inline(t, function, arguments, keywords)
+    if not callable(function):
+        t.refuse(f"{describe(function)} cannot be called")
+    if function in BINDINGS:
+        return bindings.call(t, function, arguments, keywords)
+    if function in functions.FUNCTIONS:
+        return functions.call(t, function, arguments, keywords)
+    if is_record(function):
+        return places.new_record(t, function, arguments, keywords)
+    return inline(t, closure_of(t, function), arguments, keywords)
+
+
+def closure_of(t: Context, function: Any) -> Closure:
+    name = getattr(function, "__name__", describe(function))
+    module = getattr(function, "__module__", None) or type(getattr(function, "__self__", function)).__module__
+    file = function.__code__.co_filename if isinstance(function, types.FunctionType) else STANDARD_LIBRARY
+    advice = ADVICE.get(name) or ADVICE.get(module.partition(".")[0])
+    if module.startswith("halosim.") and name in ("offset", "distance", "sender"):
+        t.refuse(f"only {'a message that has arrived' if name == 'sender' else 'a neighbour'} has `{name}`")
+    if advice or module.startswith("halosim.") or (file.startswith(STANDARD_LIBRARY) and "-packages" not in file):
+        t.refuse(f"a model cannot call {name}(): {advice or 'it can call its own functions, and those of halo'}")
+    try:
+        node = t.sources.node_of(function)
+    except LookupError as error:
+        t.refuse(str(error))
+    code = function.__code__
+    cells = dict(zip(code.co_freevars, (cell.cell_contents for cell in function.__closure__ or ())))
+    defaults = dict(zip(reversed(code.co_varnames[: code.co_argcount]), reversed(function.__defaults__ or ())))
+    defaults = {name: attributes.frozen(t, x) for name, x in {**defaults, **(function.__kwdefaults__ or {})}.items()}
+    return Closure(node, file, function.__globals__, cells, defaults)
+
+
+def matched(t: Context, closure: Closure, arguments: Sequence[Any], keywords: dict[str, Any]) -> dict[str, Any]:
+    given = closure.node.args
+    if given.vararg or given.kwarg:
+        t.refuse("a function of a model cannot take * or **: name each argument")
+    ordered = [each.arg for each in given.posonlyargs + given.args]
+    expected = ordered + [each.arg for each in given.kwonlyargs]
+    by_keyword = expected[max(len(arguments), len(given.posonlyargs)) :]
+    names = {**closure.defaults, **dict(zip(ordered, arguments)), **keywords}
+    if len(arguments) > len(ordered) or set(names) != set(expected) or not set(keywords) <= set(by_keyword):
+        t.refuse(f"TypeError: this function takes {', '.join(expected) or 'nothing'}")
+    return names
+
+
+def inline(t: Context, closure: Closure, arguments: Sequence[Any], keywords: dict[str, Any]) -> Any:
+    node = closure.node
+    if sum(frame.closure.node is node for frame in t.frames) > 8:
+        t.refuse("a function cannot call itself: use a loop")
+    with t.calling(closure, matched(t, closure, arguments, keywords), stored_names(node), node.lineno) as frame:
+        if any(isinstance(each, (ast.Yield, ast.YieldFrom)) for each in ast.walk(node)):
+            t.refuse("a model has no generator functions: return a tuple")
+        if isinstance(node, ast.Lambda):
+            result = expressions.value(t, node.body)
+        elif isinstance(last := node.body[-1], ast.Return) and not any(map(may_return, node.body[:-1])):
+            statements.run(t, node.body[:-1])
+            frame.line = last.lineno
+            result = expressions.value(t, last.value) if last.value and not t.is_over else None
+        else:
+            with paths.block(t, only=[paths.RESULT]) as frame.returns:
+                statements.run(t, node.body)
+            frame.has_many_ends, result = True, frame.names[paths.RESULT]
+    return t.usable(result)
+
+
+def may_return(node: ast.AST) -> bool:
+    inner = () if isinstance(node, ast.FunctionDef) else ast.iter_child_nodes(node)
+    return isinstance(node, ast.Return) or any(map(may_return, inner))
+
+
+def callback(
+    t: Context, function: Any, head: str, arguments: tuple[Any, ...], convert: Callable[[Any], str]
+) -> Callback:
+    """A C++ lambda that halo calls after setup. It has copies of the variables that it reads."""
+    if t.loop_depth:
+        t.refuse("a function can be given to halo only in a loop over a tuple or a short, constant range")
+    statement, records = t.emit(Callback(t.fresh("function"), head, [])), t.records
+    with t.inside(statement.body):
+        t.phase, t.records = Phase.callback, t.emit(Group())
+        result = call(t, function, arguments, {})
+        if t.is_over:
+            t.refuse("this function always fails")
+        statement.result = convert(result)
+    t.phase, t.records = Phase.setup, records
+    return statement

@@ -1,0 +1,76 @@
+"""The user's records and enums, as C++ types."""
+
+from __future__ import annotations
+
+from typing import Any
+
+from halosim.lang.fields import (
+    Declared,
+    LinkTo,
+    ListOf,
+    Whole,
+    fields_of,
+    is_enum,
+    is_record,
+    refuse_class,
+)
+from halosim.lang.records import stored
+from halosim.lang.translator.context import Context
+
+HARMLESS = ("__annotate_func__", "__repr__", "__str__")
+
+
+def check_class(t: Context, cls: type[Declared]) -> None:
+    """CPython would call a special method where the translation does not. Also keeps the class's text."""
+    for base in cls.__mro__[:-1]:
+        if not base.__module__.startswith("halosim."):
+            t.sources.add_class(getattr(base, "_origin", cls._origin))
+            for name, member in vars(base).items():
+                if name.startswith("__") and callable(member) and name not in HARMLESS:
+                    refuse_class(cls, name, f"a model's class cannot have {name}: use defaults and plain methods")
+    for name, field in fields_of(cls).items() if is_record(cls) else ():
+        type_ = field.type
+        while isinstance(type_, ListOf):
+            type_ = type_.item
+        if isinstance(type_, LinkTo) and not set(type_.kinds) <= set(t.names.kinds):
+            refuse_class(cls, name, f"a Link must name kinds that the model lists: {', '.join(t.names.kinds)}")
+        if is_record(type_):
+            check_class(t, type_)
+            if field.is_visible and not any(each.is_visible for each in fields_of(type_).values()):
+                refuse_class(cls, name, f"declare some field of {type_.__name__} as Visible too")
+        try:
+            constant(t, field.type, stored(field.type, field.default))
+        except (AttributeError, OverflowError, TypeError, ValueError) as error:
+            refuse_class(cls, name, f"give this field a default of its type: {error}")
+
+
+def constant(t: Context, type_: Any, value: Any) -> str:
+    """`value` is as a field of that type holds it."""
+    if isinstance(type_, ListOf):
+        return f"{{{{{', '.join(constant(t, type_.item, each) for each in value)}}}}}"
+    if is_record(type_):
+        fields = fields_of(type_).items()
+        return f"{{{', '.join(constant(t, field.type, getattr(value, name)) for name, field in fields)}}}"
+    code = t.lift(value).code
+    return f"{t.names.type(type_)}({code})" if is_enum(type_) or isinstance(type_, Whole) else code
+
+
+def define(t: Context, type_: Any, defined: dict[Any, str]) -> None:
+    """Adds its definition, after those of its fields' types."""
+    if isinstance(type_, ListOf):
+        define(t, type_.item, defined)
+    elif is_enum(type_):
+        values = ", ".join(f"{t.names.of(each.name)} = {each.value}" for each in type_)
+        defined[type_] = f"enum class {t.names.of(type_)} : uint8_t {{ {values} }};"
+    elif is_record(type_) and type_ not in defined:
+        check_class(t, type_)
+        fields, lines = fields_of(type_), [f"struct {t.names.of(type_)} {{"]
+        for name, field in fields.items():
+            define(t, field.type, defined)
+            value = constant(t, field.type, stored(field.type, field.default))
+            lines.append(f"  {t.names.type(field.type)} {t.names.of(name)} = {value};")
+        for macro, is_visible in (("HALO_VISIBLE", True), ("HALO_PRIVATE", False)):
+            names = [t.names.of(name) for name, field in fields.items() if field.is_visible == is_visible]
+            if names or not is_visible:
+                lines.append(f"  {macro}({', '.join(names)})")
+        defined[type_] = "\n".join([*lines, "};"])

@@ -1,0 +1,170 @@
+"""What the translator knows of a value that exists only when the model runs.
+
+Anything else, such as a number, a function or a tuple, is *static*: it is held as the Python object that it is.
+"""
+
+from __future__ import annotations
+
+import ast
+import enum
+from dataclasses import dataclass, field
+from typing import Any, Callable
+
+from halosim.lang.fields import I32, I64, U32, U64, Id, ListOf, Whole
+from halosim.lang.numbers import Vec3, Vec3f, f32
+from halosim.lang.translator.code import Body, Follow, Group
+
+NUMBERS, VECTORS = (bool, int, float, f32), (Vec3, Vec3f)
+
+
+class Dynamic:
+    scope: Body | None = None  # the statements among which it can be named; None for anywhere
+
+
+@dataclass(eq=False)
+class Value(Dynamic):
+    """A number, vector, id or handle. `code` is a literal, or a variable that keeps this value."""
+
+    code: str
+    type: Any
+    varies: bool = False  # between agents, so that it is 16 values on lanes
+    low: int = 0  # an int's bounds, which choose its C++ type and spare most checks
+    high: int = 0
+    whole: Whole = I64  # that C++ type
+    tag: Any = None  # an int's enum, or an id's LinkTo
+    may_be_int: bool = False  # a float that on some path is a small int in Python, as is max(x, 0)
+    scope: Body | None = None
+
+
+@dataclass(eq=False)
+class Pending(Dynamic):
+    """Integer arithmetic that is not yet written out, since `& MASK` may follow and let it wrap round."""
+
+    sign: str
+    a: Any
+    b: Any
+
+
+@dataclass(eq=False)
+class Place(Dynamic):
+    """A record, a list or a field. As in Python, to name one is not to copy it."""
+
+    code: str
+    type: Any
+    fixed: str | None = None  # why it cannot be changed
+    varies: bool = True
+    on_lanes: bool = True
+    only_visible: bool = False
+    is_partial: bool = False  # it has an index that is not constant
+    extras: dict[str, Value] = field(default_factory=dict)  # attributes that are not fields
+    function: Group | None = None  # of a local record, the records of its C++ function
+    scope: Body | None = None
+
+
+@dataclass(eq=False)
+class Other(Dynamic):
+    """A neighbour or the end of a link, or None unless `exists`."""
+
+    kinds: tuple[type, ...]
+    code: str = ""  # a halo::Neighbour, unless it has a `follow`
+    exists: Any = True
+    follow: Follow | None = None
+    copies: Group | None = None  # where the variables that `follow` fills are declared
+    scope: Body | None = None
+
+
+@dataclass(eq=False)
+class Neighbours(Dynamic):
+    kind: type
+    plain: str
+    lanes: str | None
+    scope: Body | None = None
+
+
+@dataclass(eq=False)
+class Inbox(Dynamic):
+    type: type
+
+
+@dataclass(eq=False)
+class Range(Dynamic):
+    start: Any
+    stop: Any
+    stride: int
+    scope: Body | None = None
+
+
+@dataclass(eq=False)
+class Choice(Dynamic):
+    """One of several handles. A call that takes it is written once for each."""
+
+    index: Value
+    options: tuple[Any, ...]
+    scope: Body | None = None
+
+
+@dataclass(eq=False)
+class Receiver(Dynamic):
+    """The model, the world or a plot."""
+
+    code: str
+    type: type
+
+
+@dataclass(eq=False)
+class Closure(Dynamic):
+    node: ast.FunctionDef | ast.Lambda
+    file: str
+    globals: dict[str, Any]
+    outer: Any  # a Frame, or the values of a Python closure
+    defaults: dict[str, Any]
+
+
+@dataclass(eq=False)
+class Method(Dynamic):
+    function: Callable[..., Any]
+    receiver: Any
+
+
+@dataclass(eq=False)
+class Unusable(Dynamic):
+    """What a name holds if it cannot be read. That is refused only when it is read."""
+
+    reason: str
+
+
+UNSET = Unusable("")  # the translator's own variables start so, and are not read on such a path
+
+
+def holding(low: int, high: int) -> Whole | None:
+    """The C++ type in which to compute with such ints."""
+    return next((each for each in (I32, U32, I64, U64) if each.low <= low and high <= each.high), None)
+
+
+def is_static(value: Any) -> bool:
+    return all(map(is_static, value)) if isinstance(value, tuple) else not isinstance(value, Dynamic)
+
+
+def type_of(value: Any) -> Any:
+    if isinstance(value, Value):
+        return value.type
+    return int if isinstance(value, (Pending, enum.IntEnum)) else type(value)
+
+
+def describe(value: Any) -> str:
+    """For messages."""
+    if isinstance(value, (Place, Receiver)):
+        return "a list" if isinstance(value.type, ListOf) else f"a {value.type.__name__}"
+    words = {
+        type(None): "None",
+        int: "an int",
+        f32: "an f32",
+        Id: "an id",
+        Other: "another agent",
+        Neighbours: "a list of neighbours",
+        Inbox: "a list of messages",
+        Choice: "an item that is chosen as the model runs",
+        Closure: "a function",
+        Method: "a method",
+    }
+    return words.get(type_of(value)) or f"a {getattr(type_of(value), '__name__', 'subpopulation')}"

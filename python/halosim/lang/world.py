@@ -1,0 +1,183 @@
+"""What a model says about itself in `setup`."""
+
+from __future__ import annotations
+
+import enum
+import math
+from dataclasses import dataclass, field
+from typing import Any, Callable, Generic, TypeVar, Union
+
+from halosim.lang.binding import bound
+from halosim.lang.fields import i32
+from halosim.lang.numbers import Vec3
+
+T = TypeVar("T")
+Kind = TypeVar("Kind")
+Other = TypeVar("Other")
+PerAxis = Union[T, tuple[T, T, T]]  # one value for each axis, or one for all three
+
+
+class Wall(enum.Enum):
+    closed = 0  # an agent that would pass it stops on it
+    absorbing = 1  # an agent that passes it dies
+    periodic = 2  # an agent that passes it comes in at the other side
+
+
+class GridWall(enum.Enum):
+    no_flux = 0
+    fixed = 1
+    periodic = 2
+
+
+@dataclass(frozen=True)
+class Box:
+    low: Vec3
+    high: Vec3
+
+
+class Handle:
+    """Names something that `setup` has made. A model can only store it, and give it back to halo."""
+
+
+@dataclass(eq=False)
+class Observable(Handle):
+    _name: str
+    _total: Callable[[list[float]], Any]
+
+
+@dataclass(eq=False)
+class Grid(Handle):
+    _settings: dict[str, Any]
+
+
+@dataclass(eq=False)
+class PairSum(Handle):
+    _largest_term: float
+    _is_antisymmetric: bool
+    _terms: list[dict[str, Any]] = field(default_factory=list)
+
+
+@dataclass(eq=False)
+class Subpopulation(Handle, Generic[Kind]):
+    _kind: type[Kind]
+    _test: Callable[[Kind], object]
+
+
+def _extreme(choose: Callable[..., float]) -> Callable[[list[float]], float]:
+    return lambda values: (
+        math.nan
+        if any(map(math.isnan, values))
+        else choose(values, key=lambda value: (value, math.copysign(1, value)), default=math.nan)
+    )
+
+
+class World:
+    size: Vec3 | tuple[float, float, float] = Vec3()
+    """Space runs from the origin to here. A side of 0 makes the world flat."""
+    walls: PerAxis[Wall] = Wall.closed
+    radius: float = 1.0
+    """Agents nearer than this are neighbours."""
+    longest_move: float = math.inf
+    """No agent moves, or is born, farther away in one step. Saying so spares a cluster a barrier."""
+    fixed_point_bits: i32 = 0
+    """If not 0, positions are multiples of 2 ** -fixed_point_bits."""
+    populated: Box = Box(Vec3(), Vec3())
+    """The part of space that `populate` fills; all of it unless set."""
+    plot_side: float = 0.0
+    """That part is cut into equal plots with sides of at most this; 16 radii unless set."""
+
+    def __init__(self) -> None:
+        self._grids: list[Grid] = []
+        self._observables: list[Observable] = []
+        self._extents: dict[type, Callable[[Any], float]] = {}
+        self._longest_links: dict[type, float] = {}
+
+    def _observable(self, name: str, total: Callable[[list[float]], Any]) -> Observable:
+        self._observables.append(Observable(name, total))
+        return self._observables[-1]
+
+    @bound()
+    def count(self, name: str) -> Observable:
+        """A time series of how often agents observe it in each step."""
+        return self._observable(name, len)
+
+    @bound()
+    def sum(self, name: str) -> Observable:
+        """A time series of the exact sum of what they observe."""
+        return self._observable(name, math.fsum)
+
+    @bound()
+    def min(self, name: str) -> Observable:
+        return self._observable(name, _extreme(min))
+
+    @bound()
+    def max(self, name: str) -> Observable:
+        return self._observable(name, _extreme(max))
+
+    @bound()
+    def grid(
+        self,
+        *,
+        name: str,
+        voxels: PerAxis[i32] = 1,
+        diffusion: float = 0.0,
+        decay: float = 0.0,
+        time_step: float = 1.0,
+        walls: PerAxis[GridWall] = GridWall.no_flux,
+        wall_value: float = 0.0,
+        initial: Callable[[Vec3], float] | None = None,
+        source: Callable[[Vec3], float] | None = None,
+    ) -> Grid:
+        """A signal that diffuses slowly. `initial` and `source` are given the centre of a voxel."""
+        self._grids.append(Grid(dict(locals())))
+        return self._grids[-1]
+
+    @bound()
+    def pair_sum(self, *, largest_term: float = 1.0, antisymmetric: bool = False) -> PairSum:
+        """A sum over neighbours that depends on no order, and is much faster than a loop."""
+        return PairSum(float(largest_term), bool(antisymmetric))
+
+    @bound()
+    def add_term(
+        self,
+        sum: PairSum,
+        kind: type[Kind],
+        other_kind: type[Other],
+        term: Callable[[Kind, Other], object],
+        *,
+        real: type = float,
+        within: float | None = None,
+        in_contact: bool = False,
+    ) -> None:
+        """`term(me, other)` gives a number or a vector, from visible fields, `other.offset` and `other.distance`.
+
+        real: f32 makes those two single, which is faster.
+        in_contact: only neighbours that are nearer than the sum of the two extents give a term.
+        """
+        extents = [self._extents[each] for each in (kind, other_kind)] if in_contact else None
+        sum._terms.append(dict(kinds=(kind, other_kind), term=term, real=real, within=within, extents=extents))
+
+    @bound()
+    def extent(self, kind: type[Kind], function: Callable[[Kind], float]) -> None:
+        """Says, from its visible fields, how far from its position an agent can touch others."""
+        self._extents[kind] = function
+
+    @bound()
+    def subpopulation(self, kind: type[Kind], test: Callable[[Kind], object]) -> Subpopulation[Kind]:
+        """The agents whose visible fields pass the test. A search for them does not meet the others."""
+        return Subpopulation(kind, test)
+
+    @bound()
+    def longest_link(self, kind: type, length: float) -> None:
+        """A link that an agent of this kind follows is broken if it is longer."""
+        self._longest_links[kind] = float(length)
+
+
+def _set(world: World, name: str, value: Any) -> None:
+    if not name.startswith("_") and name not in World.__annotations__:
+        raise AttributeError(f"the world has no setting `{name}`")
+    is_real = World.__annotations__.get(name) == "float"
+    vars(world)[name] = Vec3(*value) if name == "size" else float(value) if is_real else value
+
+
+setattr(World, "__setattr__", _set)  # noqa: B010 (an editor would take any name for a setting)
