@@ -9,7 +9,7 @@ import linecache
 import sys
 import typing
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, Annotated, Any, ClassVar, Generic, NoReturn, TypeVar
+from typing import TYPE_CHECKING, Annotated, Any, Callable, ClassVar, Generic, NoReturn, TypeVar
 
 from halosim.errors import BadInput
 from halosim.lang.numbers import Vec3, Vec3f, f32
@@ -164,7 +164,11 @@ class Field:
     is_visible: bool
 
 
-@functools.cache
+def once_for_each_class(function: Callable[[Any], T]) -> Callable[[type], T]:
+    return functools.cache(function)
+
+
+@once_for_each_class
 def fields_of(cls: type[Declared]) -> dict[str, Field]:
     fields = {}
     for name, hint in annotations_of(cls).items():

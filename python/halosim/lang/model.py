@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import functools
 import sys
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -17,6 +16,7 @@ from halosim.lang.fields import (
     Whole,
     annotations_of,
     is_enum,
+    once_for_each_class,
     refuse_class,
     stored_type,
     u64,
@@ -95,7 +95,7 @@ class Model(Declared):
         vars(self)[name] = stored(declared.type, value) if declared else value
 
 
-@functools.cache
+@once_for_each_class
 def parameters_of(model: type[Model]) -> dict[str, Parameter]:
     found, hints = {}, annotations_of(model)
     for name in dict.fromkeys(name for base in reversed(model.__mro__) for name in vars(base)):

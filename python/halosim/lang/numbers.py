@@ -36,7 +36,7 @@ class f32:
     __mul__, __rmul__ = _rounded(operator.mul), _rounded(operator.mul, True)
     __truediv__, __rtruediv__ = _rounded(operator.truediv), _rounded(operator.truediv, True)
     __lt__, __le__, __gt__, __ge__ = map(_rounded, (operator.lt, operator.le, operator.gt, operator.ge))
-    __eq__, __ne__ = map(_rounded, (operator.eq, operator.ne))  # type: ignore[assignment]
+    __eq__, __ne__ = map(_rounded, (operator.eq, operator.ne))
 
     def __float__(self) -> float:
         return self.value

@@ -23,7 +23,7 @@ class Voxels:
         self.diffusion, self.decay, self.time_step, self.wall_value = (
             float(settings[name]) for name in ("diffusion", "decay", "time_step", "wall_value")
         )
-        self.sides = [side / count for side, count in zip(size, self.counts)]
+        self.sides: list[float] = [side / count for side, count in zip(size, self.counts)]
         self.values, self.sources = self.filled(settings["initial"]), self.filled(settings["source"])
         self.deposits: dict[Cell, list[tuple[float, float]]] = defaultdict(list)
         rate = 0.0

@@ -22,7 +22,7 @@ from halosim.lang.translator import (
     reductions,
     statements,
 )
-from halosim.lang.translator.context import Context, Frame, stored_names
+from halosim.lang.translator.context import Context, Frame, Target, stored_names
 from halosim.lang.translator.values import (
     NUMBERS,
     VECTORS,
@@ -37,7 +37,7 @@ from halosim.lang.translator.values import (
     type_of,
 )
 
-SIGNS = {
+SIGNS: dict[type, str] = {
     **{ast.Add: "+", ast.Sub: "-", ast.Mult: "*", ast.Div: "/", ast.FloorDiv: "//", ast.Mod: "%", ast.Pow: "**"},
     **{ast.BitAnd: "&", ast.BitOr: "|", ast.BitXor: "^", ast.LShift: "<<", ast.RShift: ">>"},
     **{ast.Lt: "<", ast.LtE: "<=", ast.Gt: ">", ast.GtE: ">=", ast.Eq: "==", ast.NotEq: "!="},
@@ -70,6 +70,14 @@ def condition(t: Context, node: ast.expr) -> Any:
     if isinstance(node, ast.BoolOp):
         return short_circuit(t, node, condition)
     return arithmetic.truth(t, value(t, node))
+
+
+def leave_unless(t: Context, test: ast.expr, target: Target) -> None:
+    """What follows can read the names that `a and (b := c)` gives, since it is reached only through both."""
+    for each in test.values if isinstance(test, ast.BoolOp) and isinstance(test.op, ast.And) else [test]:
+        if not t.is_over:
+            fails = arithmetic.negation(t, condition(t, each))
+            paths.branch(t, fails, lambda: paths.leave(t, target), lambda: None)
 
 
 def short_circuit(t: Context, node: ast.BoolOp, evaluate: Callable[..., Any] = value, first: int = 0) -> Any:

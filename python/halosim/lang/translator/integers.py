@@ -77,7 +77,10 @@ def bounds_of(sign: str, a: Value, b: Value) -> tuple[int, int]:
 def exact(t: Context, pending: Pending) -> Value:
     a, b, sign = integer(t, pending.a), integer(t, pending.b), pending.sign
     low, high = bounds_of(sign, a, b)
-    if whole := holding(low, high):  # an operand that does not fit wraps round, and the result is still right
+    whole = holding(low, high)
+    if whole is U64 and sign == "+" and max(a.high, b.high) <= I64.high:
+        whole = None  # a counter stays signed, so that it can still meet a negative number
+    if whole:  # an operand that does not fit wraps round, and the result is still right
         a, b = held_as(t, a, whole), held_as(t, b, whole)
         return t.let(f"{a.code} {sign} {b.code}", int, a, b, low=low, high=high)
     if sign not in CHECKED:

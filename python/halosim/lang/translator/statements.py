@@ -96,7 +96,17 @@ def augmented_assign(t: Context, node: ast.AugAssign) -> None:
 
 
 def if_(t: Context, node: ast.If) -> None:
-    paths.branch(t, expressions.condition(t, node.test), lambda: run(t, node.body), lambda: run(t, node.orelse))
+    if not (isinstance(node.test, ast.BoolOp) and stored_names(node.test)):
+        holds = expressions.condition(t, node.test)
+        paths.branch(t, holds, lambda: run(t, node.body), lambda: run(t, node.orelse))
+        return
+    with paths.block(t) as end:
+        with paths.block(t) as otherwise:
+            expressions.leave_unless(t, node.test, otherwise)
+            run(t, node.body)
+            if not t.is_over:
+                paths.leave(t, end)
+        run(t, node.orelse)
 
 
 def refuse_else(t: Context, node: ast.For | ast.While) -> None:
@@ -116,8 +126,7 @@ def for_(t: Context, node: ast.For) -> None:
 def while_(t: Context, node: ast.While) -> None:
     def body() -> None:
         t.frame.line = node.lineno
-        is_done = arithmetic.negation(t, expressions.condition(t, node.test))
-        paths.branch(t, is_done, lambda: paths.leave(t, t.frame.loops[-1][0]), lambda: None)
+        expressions.leave_unless(t, node.test, t.frame.loops[-1][0])
         run(t, node.body)
 
     refuse_else(t, node)

@@ -1,0 +1,1 @@
+"""Models in Python, and what compares their translations with CPython."""

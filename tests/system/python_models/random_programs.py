@@ -1,0 +1,91 @@
+"""Writes a model from a seed: frame.txt, with random functions from the forms of grammar.py."""
+
+import random
+import re
+import textwrap
+from collections import Counter
+from pathlib import Path
+
+from python_models import grammar
+
+KINDS = 6
+FUNCTIONS = 3 * KINDS + 2  # a rule, a method and a term for each kind; one for setup and one for populate
+
+
+class Dealer:
+    """Prefers the forms that it has dealt least, so that a few models have them all."""
+
+    def __init__(self, seed):
+        self.dice, self.dealt = random.Random(seed), Counter()
+
+    def deal(self, forms, may_leave):
+        allowed = [form for form in forms if may_leave or not form.startswith("!")]
+        form = min(self.dice.sample(allowed, (len(allowed) + 1) // 2), key=self.dealt.__getitem__)
+        self.dealt[form] += 1
+        return form.removeprefix("!")
+
+
+class Function:
+    def __init__(self, dealer, leaves, result, leaves_lanes):
+        """`leaves_lanes` is the depth of nesting from which it may use forms that lanes cannot do."""
+        self.dealer, self.leaves, self.result, self.leaves_lanes = dealer, leaves, result, leaves_lanes
+        self.is_rule, self.loops = result == "return", 0
+
+    def filled(self, form, levels, depth):
+        def expression(hole):
+            dice, may_leave = self.dealer.dice, depth >= self.leaves_lanes
+            if levels and dice.random() < 0.6:
+                return self.filled(self.dealer.deal(grammar.EXPRESSIONS[hole[1]], may_leave), levels - 1, depth)
+            if dice.random() < 0.4:
+                return dice.choice(grammar.COMMON[hole[1]])
+            return self.dealer.deal(self.leaves[hole[1]], may_leave)
+
+        return re.sub(r"\$([IRSBV])\b", expression, form)
+
+    def statements(self, count, depth, in_loop):
+        lines = []
+        for _ in range(count):
+            forms = grammar.STATEMENTS + grammar.RULE_STATEMENTS * self.is_rule
+            forms = [form for form in forms if depth < 2 or not re.search(r"\$(BODY|LOOP)", form)]
+            branches = [form for form in forms if form.startswith("if $B") and re.search(r"\$(BODY|EXIT)", form)]
+            form = self.dealer.deal(branches if self.dealer.dice.random() < 0.2 else forms, depth >= self.leaves_lanes)
+            self.loops += 1
+            for line in form.replace("$N", str(self.loops)).split("\n"):
+                indent, hole = line[: -len(line.lstrip())], line.strip()
+                if hole in ("$BODY", "$LOOP"):
+                    inner = self.statements(self.dealer.dice.randint(1, 3), depth + 1, in_loop or hole == "$LOOP")
+                    lines += [indent + each for each in inner]
+                else:
+                    exit = self.dealer.dice.choice([self.result, *["break", "continue"] * 2 * in_loop])
+                    lines.append(self.filled(line.replace("$EXIT", exit), 2, depth))
+            lines += ["self.trace(i, r, s, b, v)"] * self.is_rule
+        return lines
+
+    def text(self, head, count, last):
+        starts = [[x for x in self.leaves[hole] if not re.search(r"^!|\b[irsbv]\b", x)] for hole in "IRSBV"]
+        first = f"i, r, s, b, v = {', '.join(map(self.dealer.dice.choice, starts))}"
+        lines = [first, *self.statements(count, 0, False), self.filled(last, 1, 0)]
+        return f"    def {head}:\n" + textwrap.indent("\n".join(lines), " " * 8) + "\n\n"
+
+
+def model_text(seed):
+    dealer, kinds, methods = Dealer(seed), "", ""
+    everything = "r + float(s) + i + b + v.x"
+    for number in range(KINDS):
+        leaves_lanes = (0, 1, 9)[number % 3]  # anywhere, only in a branch, or nowhere
+        kinds += f"\nclass Kind{number}(Subject):\n    is_single = {number % 2 == 1}\n\n"
+        blend = Function(dealer, grammar.IN_RULE, "return $R", leaves_lanes)
+        kinds += blend.text("blend(self, x, n)", 1, f"return {everything} + x * n")
+        rule = Function(dealer, grammar.IN_RULE, "return", leaves_lanes)
+        kinds += rule.text("step(self)", 10, "self.real = tame(self.blend(self.sum(self.model.total).number, 2))")
+        term = Function(dealer, grammar.IN_TERM, "return sin($R)", leaves_lanes and 9)
+        methods += term.text(f"term{number}(self, me, other)", 2, f"return sin({everything})")
+    methods += Function(dealer, grammar.OF_MODEL, "return sin($R)", 0).text("derive(self)", 4, f"return sin({everything})")
+    methods += Function(dealer, grammar.IN_PLOT, "return sin($R)", 0).text("draw(self, plot)", 3, f"return sin({everything})")
+    parts = {
+        "KINDS": kinds,
+        "METHODS": methods,
+        "NAMES": ", ".join(f"Kind{number}" for number in range(KINDS)),
+        "TERMS": ", ".join(f"self.term{number}" for number in range(KINDS)),
+    }
+    return re.sub(r"\$(\w+)", lambda hole: parts[hole[1]], Path(__file__).with_name("frame.txt").read_text())
