@@ -4,6 +4,11 @@ foreach(folder include share)
   install(DIRECTORY ${folder} DESTINATION . USE_SOURCE_PERMISSIONS)
 endforeach()
 
+# It translates models in Python with a halosim of its own version.
+file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/lib/halo/python)
+file(CREATE_LINK ${PROJECT_SOURCE_DIR}/python/halosim ${PROJECT_BINARY_DIR}/lib/halo/python/halosim SYMBOLIC)
+install(DIRECTORY python/halosim DESTINATION lib/halo/python PATTERN __pycache__ EXCLUDE)
+
 # The old kind of search path also serves the libraries' own needs, and those of plug-ins.
 set_target_properties(halo PROPERTIES INSTALL_RPATH "$ORIGIN/../lib")
 target_link_options(halo PRIVATE LINKER:--disable-new-dtags)

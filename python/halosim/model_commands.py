@@ -7,7 +7,7 @@ from pathlib import Path
 import pandas as pd
 
 from halosim.command import call, events_of, verdict
-from halosim.options import PathLike, flags, model_argument
+from halosim.options import ModelLike, PathLike, flags, model_argument
 from halosim.results import SavedStep
 from halosim.runs import saved_step_of
 from halosim.scenario import Parameters, Scratch, Start, scenario_flags, setting_flags
@@ -15,7 +15,7 @@ from halosim.series import Series
 
 
 def reference(
-    model: PathLike | None = None,
+    model: ModelLike | None = None,
     *,
     seed: int | None = None,
     steps: int,
@@ -30,7 +30,7 @@ def reference(
 
 
 def observe(
-    model: PathLike | None = None,
+    model: ModelLike | None = None,
     *,
     seed: int | None = None,
     steps: int,
@@ -45,19 +45,19 @@ def observe(
         return Series.parse(call("observe", "--labels", *arguments, *flags(threads=threads))).to_frame()
 
 
-def build(model: PathLike, out: PathLike) -> Path:
+def build(model: ModelLike, out: PathLike) -> Path:
     """Compiles a model to the plug-in `out`, a .so file. Runs of that start sooner, and need no compiler."""
     call("compile", model_argument(model), *flags(out=out))
     return Path(out).absolute()
 
 
-def describe(model: PathLike, parameters: Parameters | None = None) -> str:
+def describe(model: ModelLike, parameters: Parameters | None = None) -> str:
     """Lists its parameters, kinds, grids and observables."""
     with Scratch() as keep:
         return call("describe", model_argument(model), *setting_flags(parameters, keep)).rstrip()
 
 
-def check(model: PathLike, *, steps: int | None = None, parameters: Parameters | None = None) -> str:
+def check(model: ModelLike, *, steps: int | None = None, parameters: Parameters | None = None) -> str:
     """Compares a small case on several layouts with the reference. Raises RunFailed if they differ."""
     with Scratch() as keep:
         return verdict("check", model_argument(model), *flags(steps=steps), *setting_flags(parameters, keep))

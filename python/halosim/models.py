@@ -24,6 +24,22 @@ def with_own_headers_found(source: str) -> str:
     return re.sub(r'^(\s*#\s*include\s*)"([^"]+)"', found, source, flags=re.MULTILINE)
 
 
+def cached_source(name: str, text: bytes) -> str:
+    """The same text has the same path, so that it is compiled once, and its runs are known again."""
+    cache = cache_folder()
+    path = cache / "sources" / hashlib.sha256(text).hexdigest()[:16] / f"{name}.cpp"
+    try:
+        if not path.exists():
+            cache.mkdir(mode=0o700, parents=True, exist_ok=True)
+            path.parent.mkdir(parents=True, exist_ok=True)
+            with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as file:
+                file.write(text)
+            os.replace(file.name, path)
+    except OSError as error:
+        raise BadInput(f"cannot write in {cache}: set HALO_CACHE to another folder") from error
+    return str(path)
+
+
 class Model:
     """A model's C++ source. It can be given wherever a .cpp file can, and so can the source itself.
 
@@ -44,19 +60,7 @@ class Model:
         return f"<halosim.Model {self.name}>"
 
     def __fspath__(self) -> str:
-        """The same text has the same path, so that it is compiled once, and its runs are known again."""
-        cache = cache_folder()
-        path = cache / "sources" / hashlib.sha256(self._text).hexdigest()[:16] / f"{self.name}.cpp"
-        try:
-            if not path.exists():
-                cache.mkdir(mode=0o700, parents=True, exist_ok=True)
-                path.parent.mkdir(parents=True, exist_ok=True)
-                with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as file:
-                    file.write(self._text)
-                os.replace(file.name, path)
-        except OSError as error:
-            raise BadInput(f"cannot write in {cache}: set HALO_CACHE to another folder") from error
-        return str(path)
+        return cached_source(self.name, self._text)
 
     def describe(self) -> str:
         """Compiles it, and lists its parameters, kinds, grids and observables."""

@@ -10,9 +10,12 @@ from typing import Any, Literal, TypedDict, Union
 import numpy as np
 
 from halosim.errors import BadInput
-from halosim.models import Model
+from halosim.lang import Model as PythonModel
+from halosim.lang import translate
+from halosim.models import Model, cached_source
 
 PathLike = Union[str, "os.PathLike[str]"]
+ModelLike = Union[PathLike, type[PythonModel]]
 
 
 class Frames(TypedDict, total=False):
@@ -108,7 +111,10 @@ def frames_flag(frames: Any) -> str:
     return "--frames=" + ",".join(word.removeprefix("--") for word in flags(**values))
 
 
-def model_argument(model: PathLike) -> str:
+def model_argument(model: ModelLike) -> str:
+    if isinstance(model, type) and issubclass(model, PythonModel):
+        translation = translate(model)
+        return cached_source(translation.name, translation.cpp.encode())
     if not isinstance(model, (str, os.PathLike)):
         raise BadInput(f"model must be a shipped model's name, a file's path or C++ source, not {model!r}")
     is_source = isinstance(model, str) and ("\n" in model or "HALO_MODEL" in model)

@@ -1,6 +1,7 @@
 """A run, on this machine or on a cluster: getting one, following it, and reading what it has saved.
 
-`model` is a shipped model's name, a .cpp file, a built plug-in, or C++ source as a string or a Model.
+`model` is a shipped model's name, a .py or .cpp file, a built plug-in, a class that derives from
+halosim.lang.Model, or C++ source as a string or a Model.
 `parameters` are the model's own, which `describe` lists; a table is a DataFrame, an image is an array, and
 either may be a file's Path. `first_state` takes the place of its `populate`: DataFrames or arrays, or a CSV
 or HDF5 file. With `as_is`, that may be a part of an export whose other files are missing or have been edited.
@@ -21,7 +22,7 @@ from typing_extensions import Self, Unpack
 from halosim.command import Background, Event, call, completed, events_of, failure, pass_on, verdict
 from halosim.display import is_watched, progress_bar, say
 from halosim.errors import BadInput, HaloError, HaloWarning, RunFailed
-from halosim.options import Options, PathLike, flags, model_argument, option_flags, switches
+from halosim.options import ModelLike, Options, PathLike, flags, model_argument, option_flags, switches
 from halosim.results import Results, SavedStep
 from halosim.scenario import Origin, Parameters, Scratch, Start, scenario_flags
 
@@ -185,7 +186,7 @@ class Run(Results):
         *,
         steps: int | None = None,
         nodes: int | None = None,
-        model: PathLike | None = None,
+        model: ModelLike | None = None,
         stored_model: bool = False,
         other_compiler: bool = False,
         any_owner: bool = False,
@@ -329,7 +330,7 @@ class StartOptions(Options, total=False):
 
 
 def start(
-    model: PathLike | None = None,
+    model: ModelLike | None = None,
     *,
     seed: int | None = None,
     steps: int,
@@ -379,7 +380,7 @@ def start(
 
 
 def run(
-    model: PathLike | None = None,
+    model: ModelLike | None = None,
     *,
     seed: int | None = None,
     steps: int,
@@ -404,7 +405,7 @@ def run(
 
 
 def submit(
-    model: PathLike | None = None,
+    model: ModelLike | None = None,
     *,
     seed: int | None = None,
     steps: int,

@@ -20,7 +20,7 @@ from numpy.typing import NDArray
 from halosim.arrays import FirstState, array_of, write_first_state
 from halosim.errors import BadInput
 from halosim.labelled import by_labels, flat_table, table_if_labelled
-from halosim.options import PathLike, flags, model_argument, switches, text_of
+from halosim.options import ModelLike, PathLike, flags, model_argument, switches, text_of
 
 #: A table is a DataFrame or a CSV file. An image is an array that is indexed [x, y, z], or a .npy file.
 Value = Union[bool, int, float, str, "os.PathLike[str]", pd.DataFrame, xr.DataArray, NDArray[Any]]
@@ -136,7 +136,7 @@ def stored(first_state: Start | None, scratch: Scratch) -> Origin | Path | None:
 
 
 def scenario_flags(
-    model: PathLike | None,
+    model: ModelLike | None,
     seed: int | None,
     steps: int,
     parameters: Parameters | None,

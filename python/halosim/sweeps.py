@@ -25,7 +25,7 @@ from halosim.children import new_parent
 from halosim.command import cache_folder, call, pass_on, warn
 from halosim.display import progress_bar
 from halosim.errors import BadInput, HaloError, RunFailed, SweepFailed
-from halosim.options import Options, PathLike, model_argument, option_flags
+from halosim.options import ModelLike, Options, PathLike, model_argument, option_flags
 from halosim.runs import Run
 from halosim.scenario import Origin, Parameters, Scratch, Start, Value, setting_of
 from halosim.series import Series
@@ -130,7 +130,7 @@ def plain_columns(rows: Sequence[Parameters]) -> dict[str, Any]:
     }
 
 
-def frozen(model: PathLike, start: Origin | Path | None, scratch: Scratch) -> str:
+def frozen(model: ModelLike, start: Origin | Path | None, scratch: Scratch) -> str:
     """The model as it is now, whatever becomes of its files. A shipped one keeps its name."""
     source = model_argument(model)
     if not source.endswith(".cpp") and not os.path.isfile(source):
@@ -227,7 +227,7 @@ def seeds_in(seeds: Iterable[int] | None, start: Origin | Path | None) -> list[i
 
 
 def sweep(
-    model: PathLike | None = None,
+    model: ModelLike | None = None,
     *,
     steps: int,
     seeds: Iterable[int] | None = None,

@@ -15,7 +15,14 @@ from tidy import TIDY_FOLDER, units_of
 TOOLS = "build/venv/bin"
 ALL = ("format", "unit", "system", "clang", "tidy", "asan", "fuzz", "tsan")
 QUICK = ("format", "unit", "sample")
-TYPED = ("bench/performance.py", "bench/turns.py", "python/halosim", "scripts/ci", "scripts/site")
+TYPED = (
+    "bench/performance.py",
+    "bench/turns.py",
+    "python/halosim",
+    "scripts/ci",
+    "scripts/site",
+    "share/halo/translate.py",
+)
 # These also run with the packages that users of the wheel get.
 PYTHON_TESTS = ("test_labels.py", "test_python*.py", "test_random_round_trips.py", "test_sweeps.py")
 LONGEST_TEST_S = 1800

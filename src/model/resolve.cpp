@@ -11,6 +11,7 @@
 #include "model/isolation.hpp"
 #include "model/parameters.hpp"
 #include "model/purity.hpp"
+#include "model/python.hpp"
 #include "model/sources.hpp"
 
 namespace halo {
@@ -38,6 +39,13 @@ BuiltModel resolve_plugin(const fs::path& file) {
   return built;
 }
 
+BuiltModel resolve_python(const fs::path& file, const std::string& compiler) {
+  const Translation translation = translate_python(file);
+  BuiltModel built = resolve_sources({{translation.cpp, compiler}});
+  built.source.mutable_files()->Add(translation.python.begin(), translation.python.end());
+  return built;
+}
+
 }  // namespace
 
 std::vector<std::string> shipped_models() {
@@ -51,7 +59,8 @@ std::vector<std::string> shipped_models() {
 }
 
 bool is_source(const fs::path& model) {
-  return model.extension() == ".cpp" || model.extension() == ".cc" || model.extension() == ".cxx";
+  return model.extension() == ".cpp" || model.extension() == ".cc" || model.extension() == ".cxx" ||
+         is_python(model);
 }
 
 BuiltModel resolve_sources(const std::vector<SourceFile>& files) {
@@ -66,6 +75,7 @@ BuiltModel resolve_model(const std::string& model, const std::string& compiler) 
     return {installation().models / (model + ".so"), source_of_shipped(model)};
   if (std::error_code unreadable; !fs::is_regular_file(model, unreadable)) refuse_name(model, shipped);
   try {
+    if (is_python(model)) return resolve_python(model, compiler);
     return is_source(model) ? resolve_sources({{model, compiler}}) : resolve_plugin(model);
   } catch (const BadInput& error) {
     throw BadInput(fmt::format("{} is refused, because {}", model, error.what()));

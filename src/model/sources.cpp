@@ -15,6 +15,7 @@
 #include "model/compile.hpp"
 #include "model/files.hpp"
 #include "model/installation.hpp"
+#include "model/python.hpp"
 #include "model/run_compiler.hpp"
 
 namespace halo {
@@ -166,6 +167,8 @@ bool is_of_halo(const fs::path& file) {
 /// The packages of earlier releases listed their libraries' headers among a model's files.
 std::vector<stored::File> users_files(const stored::Source& source) {
   std::vector<stored::File> files(source.files().begin(), source.files().end());
+  // A translation has the text of its Python in it, and so stands for that, wherever it was loaded from.
+  std::erase_if(files, [](const stored::File& file) { return is_python(file.path()); });
   for (const char* library : packaged_libraries) {
     const std::string folder = fmt::format("/include/{}/", library);
     std::erase_if(files,
@@ -291,6 +294,9 @@ std::vector<std::string> edited_files(const stored::Source& source) {
     }
   };
   std::ranges::for_each(users_files(source), look_at);
+  for (const stored::File& file : source.files()) {
+    if (is_python(file.path())) look_at(file);
+  }
   look_at(source.given_plugin());
   return edited;
 }

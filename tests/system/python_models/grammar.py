@@ -8,7 +8,7 @@ the lanes. Every function has the variables i, r, s, b and v, of those types.
 EXPRESSIONS = {
     "I": [
         "($I + $I)", "($I - $I)", "($I % 64 * $I)", "(-$I)", "(+$I)", "(~$I)", "($I & $I)", "($I | $I)",
-        "($I ^ $I)", "(12 & $I)", "($I >> 3)", "($I % 256 >> 40)", "($I << 5)", "!($I % 7)", "($I % 16)",
+        "($I ^ $I)", "(12 & $I)", "($I % 64 & $I)", "($I >> 3)", "($I % 256 >> 40)", "($I << 5)", "!($I % 7)", "($I % 16)",
         "!($I % -5)", "!($I // 3)", "!($I // -4)", "!($I // ($I | 1))", "!($I % ($I | 1))", "($I % 128 // 3)",
         "($I % 128 % ($I % 8 + 1))", "abs($I)", "abs($B)", "min($I, $I)", "max($I, $I, $I)", "($I if $B else $I)",
         "($B + $I)", "($B - $B)", "int(tame($R))", "int($B)", "!round(tame($R))", "!round($I % 8 / 2)",
@@ -23,7 +23,7 @@ EXPRESSIONS = {
     "R": [
         "($R + $R)", "($R - $R)", "($R * $R)", "($R * $I)", "($I - $R)", "(0.0 - $I)", "(-$R)", "(+$R)",
         "($R / (abs($R) + 0.5))", "($I / 3)", "($I / ($I | 1))", "float($S)", "float($I)", "sqrt(abs($R))",
-        "math.sqrt(abs($S))", "min($R, $R)", "max($R, $R)", "(max($R, 0) * 1.5)", "float(2 * min(tame($R), 1) - 3)",
+        "math.sqrt(abs($S))", "min($R, $R)", "max($R, $R)", "(max($R, 0) * 1.5)", "float(2 * min(tame(r + $R), 1) - 3)",
         "float(abs(-1 if $B else $R))", "($R if $B else $R)", "!($R % 0.7)", "!($R // -0.3)", "!($I % -1.5)",
         "!($R // ($I | 1))", "$V.y", "$V[$I % 4 - 2]", "dot($V, $V)", "length($V)", "max($V)", "($R or $R)",
         "SETTINGS.rate", "(2.0**-3)", "scaled(2.5)($R)", "mixed($R, $R, by=$R)", "mixed($R, high=$R)",
@@ -37,7 +37,7 @@ EXPRESSIONS = {
     "S": [
         "($S + $S)", "($S - tame($R))", "(tame($R) * $S)", "($S * ($I % 8))", "(-$S)", "($S / (abs($S) + 1))",
         "f32(tame($R))", "f32($I)", "sqrt(abs($S))", "min($S, $S)", "($S if $B else $S)", "narrow($V).x",
-        "length(Vec3f($S, z=$I % 4) * 0.1)", "sum([$S, $S], f32(0))",
+        "length(Vec3f(s + $S, z=$I % 4) * 0.1)", "sum([$S, $S], f32(0))",
     ],
     "B": [
         "($R < $R)", "($S >= $R)", "($I == $I)", "($I != $I)", "($I <= $I)", "($I > $R)", "($I % 4 < 9)",
@@ -61,6 +61,20 @@ COMMON = {
     "B": ["b"],
     "V": ["v", "v", "Vec3(1, 0, -1)"],
 }
+ALWAYS_VARYING = {
+    "I": ["(self.small - 99)", "self.medium", "self.small"],
+    "R": ["self.real", "self.uniform(-2, 2)"],
+    "S": ["self.single"],
+    "B": ["self.flag", "self.chance(0.5)"],
+    "V": ["self.vector", "self.jitter(1)"],
+}
+TRACES = {
+    "I": "self.whole_trace = (self.whole_trace * 31 + $) % 2**32",
+    "R": "self.real_trace += $",
+    "S": "self.real_trace += float($)",
+    "B": "self.whole_trace = (self.whole_trace * 31 + $) % 2**32",
+    "V": "self.real_trace += dot($, Vec3(1, 2, 3))",
+}
 OF_MODEL = {
     "I": ["self.whole"],
     "R": ["self.rate"],
@@ -76,7 +90,7 @@ IN_PLOT = {
     "V": ["plot.random_position()"],
 }
 IN_TERM = {
-    "I": ["me.small", "other.small", "self.whole"],
+    "I": ["me.small", "other.small", "self.whole", "other.pair[1]", "!me.pair[self.whole % 2]"],
     "R": ["float(other.distance)", "me.real", "self.rate", "other.doubled"],
     "S": ["other.single"],
     "B": ["me.flag", "other.flag", "(me.id == other.id)"],
@@ -123,6 +137,8 @@ STATEMENTS = [
     "!for k in range($I % 4):\n    i = (i + k) % 256\n    $LOOP", "!for k in range(40, $I % 8, -9):\n    i += k\n    $LOOP",
     "!for k in range(20):\n    r, s = float(s), f32(tame(r + k))",
     "!total = 0\nfor k in range($I % 4):\n    total += tame($R)\n    if $B:\n        total = 1\nr = tame(total + 0.5)",
+    "!total = 0\nfor k in range(i % 4):\n    r, total = tame(r + total), r if k else 2\nfor k in range(i % 2):\n    r, total = total + 0.5, 1",
+    "if $B:\n    $EXIT\n    i = 99",
     "!turns$N = 0\nwhile turns$N < 3 and $B:\n    turns$N += 1\n    $LOOP\ni = turns$N if $B else -1",
     "!one, two = 1, 2\nfor k in range($I % 8):\n    one, two = two, one + two\ni = one",
     "def inner(x, *, k=2):\n    if x > k:\n        return r\n    return x + i\nr = tame(inner($R))",
@@ -145,7 +161,7 @@ RULE_STATEMENTS = [
     "if self.chance(0.05):\n    self.die()",
     "if friend := self.follow(self.friend):\n    r = tame(friend.distance + float(friend.part.weight) * friend.offset.x + friend.real)\n    b = friend.id == self.friend",
     "friend = self.follow(self.either)\nif friend is not None:\n    i = friend.small",
-    "!if friend := self.follow(self.friend):\n    self.send(friend, Call($I % 8))\n    v = friend.position",
+    "!if friend := self.follow(self.friend):\n    self.send(friend, Call($I % 8))\n    v, i = friend.position, friend.pair[0]",
     "for call in self.messages(Call):\n    i = (3 * i + call.pitch) % 256\n    self.known = call.sender",
     "!if known := self.find(Anchor, self.known):\n    r = known.distance",
     "!for o$N in self.neighbours():\n    r = tame(r + o$N.real * o$N.offset.y)\n    $LOOP",

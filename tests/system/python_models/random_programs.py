@@ -9,18 +9,17 @@ from pathlib import Path
 from python_models import grammar
 
 KINDS = 6
-FUNCTIONS = 3 * KINDS + 2  # a rule, a method and a term for each kind; one for setup and one for populate
 
 
 class Dealer:
-    """Prefers the forms that it has dealt least, so that a few models have them all."""
+    """Deals one of the forms that it has dealt least, so that a few models have them all."""
 
     def __init__(self, seed):
         self.dice, self.dealt = random.Random(seed), Counter()
 
     def deal(self, forms, may_leave):
         allowed = [form for form in forms if may_leave or not form.startswith("!")]
-        form = min(self.dice.sample(allowed, (len(allowed) + 1) // 2), key=self.dealt.__getitem__)
+        form = min(self.dice.sample(allowed, len(allowed)), key=self.dealt.__getitem__)
         self.dealt[form] += 1
         return form.removeprefix("!")
 
@@ -61,10 +60,21 @@ class Function:
             lines += ["self.trace(i, r, s, b, v)"] * self.is_rule
         return lines
 
-    def text(self, head, count, last):
+    def sweep(self, half):
+        """Every other form of expression once, where every agent comes to it, unless it is for other lanes."""
+        lines = []
+        for hole, forms in grammar.EXPRESSIONS.items():
+            for form in forms[half::2]:
+                if form.startswith("!") == (self.leaves_lanes == 0):
+                    leaf = lambda found: self.dealer.dice.choice(grammar.ALWAYS_VARYING[found[1]])  # noqa: E731
+                    value = re.sub(r"\$([IRSBV])\b", leaf, form.removeprefix("!"))
+                    lines.append(grammar.TRACES[hole].replace("$", value))
+        return lines
+
+    def text(self, head, count, last, before=()):
         starts = [[x for x in self.leaves[hole] if not re.search(r"^!|\b[irsbv]\b", x)] for hole in "IRSBV"]
         first = f"i, r, s, b, v = {', '.join(map(self.dealer.dice.choice, starts))}"
-        lines = [first, *self.statements(count, 0, False), self.filled(last, 1, 0)]
+        lines = [first, *before, *self.statements(count, 0, False), self.filled(last, 1, 0)]
         return f"    def {head}:\n" + textwrap.indent("\n".join(lines), " " * 8) + "\n\n"
 
 
@@ -77,7 +87,8 @@ def model_text(seed):
         blend = Function(dealer, grammar.IN_RULE, "return $R", leaves_lanes)
         kinds += blend.text("blend(self, x, n)", 1, f"return {everything} + x * n")
         rule = Function(dealer, grammar.IN_RULE, "return", leaves_lanes)
-        kinds += rule.text("step(self)", 10, "self.real = tame(self.blend(self.sum(self.model.total).number, 2))")
+        last = "self.real = tame(self.blend(self.sum(self.model.total).number, 2))"
+        kinds += rule.text("step(self)", 10, last, rule.sweep(seed % 2) if number in (0, 2) else ())
         term = Function(dealer, grammar.IN_TERM, "return sin($R)", leaves_lanes and 9)
         methods += term.text(f"term{number}(self, me, other)", 2, f"return sin({everything})")
     methods += Function(dealer, grammar.OF_MODEL, "return sin($R)", 0).text("derive(self)", 4, f"return sin({everything})")

@@ -25,6 +25,11 @@ class Seen:
     def __init__(self, shown: Shown, offset: Vector | None = None) -> None:
         vars(self).update(shown, **({} if offset is None else {"offset": offset, "distance": length(offset)}))
 
+    @property  # type: ignore[misc]
+    def __class__(self) -> type:
+        """So that super() works in those methods."""
+        return vars(self)["<kind>"]  # type: ignore[no-any-return]
+
     def __getattr__(self, name: str) -> Any:
         kind = vars(self)["<kind>"]
         if name in fields_of(kind):

@@ -160,9 +160,10 @@ def vector_binary(t: Context, sign: str, a: Any, b: Any) -> Value:
             t.check(is_zero, "ZeroDivisionError: division by zero")
         if y.varies:
             x, y = spread(t, x, y)
+    elif {vector, type_of(b)} == set(VECTORS):
+        t.refuse("a Vec3 and a Vec3f do not mix: use widen() or narrow()")
     else:
-        hint = ": use widen() or narrow()" if {vector, type_of(b)} == set(VECTORS) else ""
-        t.refuse(f"{sign} does not take {describe(a)} and {describe(b)}{hint}")
+        t.refuse(f"{sign} does not take {describe(a)} and {describe(b)}")
     return t.let(f"{x.code} {sign} {y.code}", vector, x, y)
 
 

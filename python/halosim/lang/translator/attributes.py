@@ -10,7 +10,7 @@ from dataclasses import replace
 from typing import Any
 
 from halosim.lang.agent import Sum
-from halosim.lang.fields import I32, I64, Id, fields_of, is_record
+from halosim.lang.fields import I32, I64, Id, ListOf, fields_of, is_record
 from halosim.lang.model import parameters_of
 from halosim.lang.numbers import Vec3
 from halosim.lang.translator import arithmetic, bindings, calls, integers, paths, places
@@ -24,6 +24,7 @@ from halosim.lang.translator.values import (
     Other,
     Place,
     Receiver,
+    Super,
     Value,
     describe,
     is_static,
@@ -56,6 +57,9 @@ def attribute(t: Context, owner: Any, name: str) -> Any:
         return of_class(t, owner, owner.type, name)
     if isinstance(owner, Receiver):
         return of_receiver(t, owner, name)
+    if isinstance(owner, Super):
+        base = next((each for each in owner.bases if name in vars(each)), object)
+        return of_class(t, owner.receiver, base, name)
     if isinstance(owner, Value):
         return of_value(t, owner, name)
     return of_constant(t, owner, name)
@@ -119,6 +123,7 @@ def of_other(t: Context, other: Other, name: str) -> Any:
     if not other.follow:
         return places.load(t, replace(found[0], on_lanes=False))
     member, on_lanes = t.names.of(name), not places.has_links(found[0].type)
+    on_lanes &= not isinstance(found[0].type, ListOf)
     type_ = f"decltype(halo::Visible<{t.names.of(other.kinds[0])}>::{member})"
     code = paths.copy_from_link(t, other, f"end->{member}", type_, on_lanes)
     return places.load(t, replace(found[0], code=code, on_lanes=on_lanes))

@@ -117,8 +117,8 @@ def neighbours(t: Context, kind: Any = None, within: Any = None) -> Neighbours:
         kind = kind or t.kind
         text = f"template neighbours<{listed(t, kind)}>({', '.join(each.code for each in reach)})"
     varies = any(each.varies for each in reach)
-    # Lanes only count neighbours, and check the range when they do.
-    lanes = "0" if within is None else False if varies else f"self.{text}.size()"
+    # Lanes have no list, and would check the range only if they came to count its items.
+    lanes = "0" if within is None else False if varies else f"py::checked_range({reach[0].code}, this->radius)"
     plain = t.let(f"self.{text}", "neighbours", lanes=lanes, varies=True, throws=True)
     return Neighbours(kind, plain.code, None if varies else f"self.{text}", t.body)
 

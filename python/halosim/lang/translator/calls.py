@@ -8,14 +8,17 @@ import types
 from collections.abc import Sequence
 from typing import Any, Callable
 
+from halosim.lang.agent import Agent
+from halosim.lang.model import Model
 from halosim.lang.binding import BINDINGS
 from halosim.lang.fields import is_record
 from halosim.lang.translator import attributes, bindings, expressions, functions, paths, places, statements
 from halosim.lang.translator.code import Callback, Group
 from halosim.lang.translator.context import Context, Phase, stored_names
-from halosim.lang.translator.values import Choice, Closure, Method, describe
+from halosim.lang.translator.values import Choice, Closure, Method, Other, Place, Receiver, Super, describe
 
 STANDARD_LIBRARY = sysconfig.get_path("stdlib")
+DOING_NOTHING = (Agent.step, Model.setup, Model.populate)
 ADVICE = {
     "random": "draw with self.uniform(), self.chance(p) and so on, which the seed decides",
     "numpy": "use Vec3, lists and the functions of halosim.lang",
@@ -36,6 +39,10 @@ def call(t: Context, function: Any, arguments: tuple[Any, ...], keywords: dict[s
         return inline(t, function, arguments, keywords)
     if not callable(function):
         t.refuse(f"{describe(function)} cannot be called")
+    if function in DOING_NOTHING:
+        return None
+    if function is super and not arguments:
+        return superclass(t)
     if function in BINDINGS:
         return bindings.call(t, function, arguments, keywords)
     if function in functions.FUNCTIONS:
@@ -43,6 +50,17 @@ def call(t: Context, function: Any, arguments: tuple[Any, ...], keywords: dict[s
     if is_record(function):
         return places.new_record(t, function, arguments, keywords)
     return inline(t, closure_of(t, function), arguments, keywords)
+
+
+def superclass(t: Context) -> Super:
+    closure = t.frame.closure
+    owner = closure.outer.get("__class__") if isinstance(closure.outer, dict) else None
+    first = [*closure.node.args.posonlyargs, *closure.node.args.args][:1]
+    receiver = t.frame.names.get(first[0].arg) if first else None
+    if owner is None or not isinstance(receiver, (Other, Place, Receiver)):
+        t.refuse("super() works only directly in a method: name the base class, as in Cell.step(self)")
+    bases = (receiver.kinds[0] if isinstance(receiver, Other) else receiver.type).__mro__
+    return Super(receiver, bases[bases.index(owner) + 1 :])
 
 
 def closure_of(t: Context, function: Any) -> Closure:

@@ -87,9 +87,6 @@ class Group(Statement):
 
     body: Body = field(default_factory=list)
 
-    def bodies(self) -> list[Body]:
-        return [self.body]
-
 
 @dataclass(eq=False)
 class If(Statement):

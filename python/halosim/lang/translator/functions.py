@@ -29,7 +29,7 @@ ON_LANES = ("exp", "expm1", "log", "log1p", "cbrt", "sin", "cos", "acos", "tanh"
 
 
 def call(t: Context, function: Any, arguments: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
-    translate, name = FUNCTIONS[function], "Id" if function is Id else function.__name__
+    translate, name = FUNCTIONS[function], function.__name__
     try:
         inspect.signature(translate).bind(t, *arguments, **keywords)
     except TypeError as error:
@@ -113,6 +113,10 @@ def of_vectors(name: str, t: Context, *given: Any, takes: Any = VECTORS, gives: 
     return t.let(code, type_.real if gives == "real" else gives or type_, *values)
 
 
+def no_id(t: Context, *_: Any, **__: Any) -> Id:
+    t.refuse("only halo makes ids: write Id() for no agent's")
+
+
 def box(t: Context, low: Any, high: Any) -> Value:
     return t.let(f"halo::Box{{{places.converted(t, low, Vec3)}, {places.converted(t, high, Vec3)}}}", Box)
 
@@ -134,7 +138,7 @@ FUNCTIONS: dict[Any, Callable[..., Any]] = {
     math.sqrt: lambda t, x, /: root(t, x),
     f32: lambda t, x, /: arithmetic.real(t, x, f32),
     Box: box,
-    Id: lambda t: Id(),
+    Id: no_id,
     Vec3: lambda t, x=0, y=0, z=0: places.vector(t, Vec3, (x, y, z)),
     Vec3f: lambda t, x=0, y=0, z=0: places.vector(t, Vec3f, (x, y, z)),
     numbers.at_most: lambda t, a, longest, /: of_vectors("at_most", t, a, longest),

@@ -53,7 +53,7 @@ def translate(model: type[Model]) -> Translation:
 
 def translated(t: Context, phase: Phase, owner: Any, name: str, *arguments: Any) -> Body:
     function, body = getattr(owner, name), Body()
-    if function.__module__.startswith("halosim."):
+    if function in calls.DOING_NOTHING:
         return body
     t.phase, t.records = phase, Group()
     body.append(t.records)
@@ -67,11 +67,11 @@ def translated(t: Context, phase: Phase, owner: Any, name: str, *arguments: Any)
     return tidied(body)
 
 
-def plain(t: Context, head: str, body: Body, first: str = "") -> str:
+def plain(t: Context, head: str, body: Body, first: str = "", last: str = "") -> str:
     form = PlainForm(t.model.on_lanes)
     form.all(body)
     start = f"  {head} {{\n    namespace fn = py::plain;{first}\n    {LOCATED[0]}"
-    return f"{start}\n{printed(form.lines)}\n    {LOCATED[1]}\n  }}"
+    return f"{start}\n{printed(form.lines)}\n    {LOCATED[1]}{last}\n  }}"
 
 
 def rule(t: Context, kind: type[Agent], body: Body) -> str:
@@ -130,7 +130,7 @@ def whole_file(t: Context) -> str:
         structs.define(t, named, defined)
     names = ((x, getattr(named, "__name__", named)) for named, x in t.names.identifiers.items())
     first += f"\n    halo::rename(world, {{{', '.join(f'{{{quoted(x)}, {quoted(name)}}}' for x, name in names)}}});"
-    members.insert(0, plain(t, "void setup(halo::World& world)", setup, first))
+    members.insert(0, plain(t, "void setup(halo::World& world)", setup, first, "\n    radius = world.radius;"))
     has_lanes = any("halo::lanes::" in each for each in members)
     return "\n".join(
         [
@@ -142,6 +142,7 @@ def whole_file(t: Context) -> str:
             *(f"struct {kind};" for kind in kinds),
             *defined.values(),
             f"struct {model.__name__} {{",
+            "  double radius = 0;",
             *variables,
             f"  void parameters([[maybe_unused]] halo::Parameters& list) {{\n{parameters}  }}",
             *members,

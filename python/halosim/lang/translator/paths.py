@@ -83,8 +83,8 @@ def variable_for(t: Context, name: str, values: Sequence[Any], declarations: Gro
         found = declared(f"halo::Found<{t.names.of(others[0].kinds[0])}>", on_lanes=False)
         return Other(others[0].kinds, f"(*{found})", Value(declared("bool"), bool, True, scope=t.body), scope=t.body)
     types, what = {type_of(each) for each in values}, "the result" if name[0] == "<" else f"`{name}`"
-    ints = [each for each in values if type_of(each) is int]
-    lows, highs = ([int(getattr(each, end, each)) for each in ints] for end in ("low", "high"))
+    ints = [t.lift(each) for each in values if type_of(each) is int]
+    lows, highs = [each.low for each in ints], [each.high for each in ints]
     may_be_int = any(getattr(each, "may_be_int", False) for each in values)
     if types == {int, float} and lows == highs and max(map(abs, lows)) < 2**32:
         types, may_be_int = {float}, True
@@ -99,7 +99,7 @@ def variable_for(t: Context, name: str, values: Sequence[Any], declarations: Gro
         variable.low, variable.high = min(lows), max(highs)
         if not (whole := holding(variable.low, variable.high)):
             return Unusable(f"{what} may need more than 64 bits: keep it in range with & or %")
-        tags = {t.lift(each).tag for each in ints}
+        tags = {each.tag for each in ints}
         variable.whole, variable.tag = whole, tags.pop() if len(tags) == 1 else None
     variable.code = declared(t.names.type(variable.whole if variable.type is int else variable.type))
     return variable

@@ -5,6 +5,7 @@ from __future__ import annotations
 import ast
 import math
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, Callable
 
 from halosim.lang.translator import arithmetic, calls, expressions, functions, integers, loops, paths, statements
@@ -113,27 +114,24 @@ def sum_(t: Context, terms: Terms, start: Any = 0) -> Any:
     return t.usable(t.frame.names.get(TOTAL))
 
 
-def extreme(sign: str) -> Callable[..., Any]:
-    def translate(t: Context, terms: Terms, key: Any = None, default: Any = UNSET) -> Any:
-        def consider(term: Any) -> None:
-            its_key = term if key is None else calls.call(t, key, (term,), {})
-            best_key, has_any = t.frame.names[KEY], t.frame.names[HAS_ANY]
-            is_better = best_key is UNSET or paths.branch(
-                t, has_any, lambda: arithmetic.compare(t, sign, its_key, t.usable(best_key)), lambda: True
-            )
-            better = {TOTAL: term, KEY: its_key, HAS_ANY: True}
-            paths.branch(t, is_better, lambda: t.frame.names.update(better), lambda: None)
+def extreme(sign: str, t: Context, terms: Terms, key: Any = None, default: Any = UNSET) -> Any:
+    def consider(term: Any) -> None:
+        its_key = term if key is None else calls.call(t, key, (term,), {})
+        best_key, has_any = t.frame.names[KEY], t.frame.names[HAS_ANY]
+        is_better = best_key is UNSET or paths.branch(
+            t, has_any, lambda: arithmetic.compare(t, sign, its_key, t.usable(best_key)), lambda: True
+        )
+        better = {TOTAL: term, KEY: its_key, HAS_ANY: True}
+        paths.branch(t, is_better, lambda: t.frame.names.update(better), lambda: None)
 
-        terms.for_each(t, {TOTAL: UNSET, KEY: UNSET, HAS_ANY: False}, consider)
-        best, has_any = t.frame.names[TOTAL], t.frame.names[HAS_ANY]
-        if default is not UNSET:
-            return paths.branch(t, has_any, lambda: t.usable(best), lambda: default)
-        if has_any is False:
-            t.refuse("ValueError: there are no items: give a default")
-        t.check(arithmetic.negation(t, has_any), "ValueError: there is nothing to choose from: give a default")
-        return t.usable(best)
-
-    return translate
+    terms.for_each(t, {TOTAL: UNSET, KEY: UNSET, HAS_ANY: False}, consider)
+    best, has_any = t.frame.names[TOTAL], t.frame.names[HAS_ANY]
+    if default is not UNSET:
+        return paths.branch(t, has_any, lambda: t.usable(best), lambda: default)
+    if has_any is False:
+        t.refuse("ValueError: there are no items: give a default")
+    t.check(arithmetic.negation(t, has_any), "ValueError: there is nothing to choose from: give a default")
+    return t.usable(best)
 
 
 # With the arguments that each takes after the first.
@@ -141,7 +139,7 @@ REDUCTIONS: dict[Any, tuple[Callable[..., Any], tuple[str, ...]]] = {
     all: (all_, ()),
     any: (any_, ()),
     math.fsum: (exact_sum, ()),
-    max: (extreme(">"), ("key", "default")),
-    min: (extreme("<"), ("key", "default")),
+    max: (partial(extreme, ">"), ("key", "default")),
+    min: (partial(extreme, "<"), ("key", "default")),
     sum: (sum_, ("start",)),
 }

@@ -17,17 +17,21 @@ from halosim.lang.fields import (
 from halosim.lang.records import stored
 from halosim.lang.translator.context import Context
 
+YOURS_TO_DEFINE = ("step", "setup", "populate", "kinds", "on_lanes", "_origin")
 HARMLESS = ("__annotate_func__", "__repr__", "__str__")
 
 
 def check_class(t: Context, cls: type[Declared]) -> None:
     """CPython would call a special method where the translation does not. Also keeps the class's text."""
+    taken = {name for base in cls.__mro__ if base.__module__.startswith("halosim.") for name in vars(base)}
     for base in cls.__mro__[:-1]:
         if not base.__module__.startswith("halosim."):
             t.sources.add_class(getattr(base, "_origin", cls._origin))
             for name, member in vars(base).items():
                 if name.startswith("__") and callable(member) and name not in HARMLESS:
                     refuse_class(cls, name, f"a model's class cannot have {name}: use defaults and plain methods")
+                if name in taken and not name.startswith("__") and name not in YOURS_TO_DEFINE:
+                    refuse_class(cls, name, f"halo uses the name `{name}` itself: choose another")
     for name, field in fields_of(cls).items() if is_record(cls) else ():
         type_ = field.type
         while isinstance(type_, ListOf):

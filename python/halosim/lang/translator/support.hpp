@@ -63,6 +63,11 @@ T convert(auto value) {
 }  // namespace plain
 
 #ifdef PY_ON_LANES
+inline double checked_range(double range, double radius) {
+  if (!(range >= 0 && range <= radius)) fail("the plain form will say what is wrong");
+  return range;
+}
+
 /// A term that has failed is NaN, which halo treats as one that threw.
 auto nan_if(const auto& has_failed, auto value) {
   if constexpr (requires { value.x; }) {

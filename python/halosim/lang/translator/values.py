@@ -127,6 +127,12 @@ class Method(Dynamic):
 
 
 @dataclass(eq=False)
+class Super(Dynamic):
+    receiver: Any
+    bases: tuple[type, ...]  # those in which super() looks
+
+
+@dataclass(eq=False)
 class Unusable(Dynamic):
     """What a name holds if it cannot be read. That is refused only when it is read."""
 

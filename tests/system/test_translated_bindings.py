@@ -1,0 +1,54 @@
+"""Each public member of the C++ API is bound in halosim.lang, or is listed here."""
+
+import json
+import subprocess
+
+import pytest
+
+from halosim import lang
+from harness import BUILD
+
+# What a model in Python has no use for, or says in another way.
+NOT_NEEDED = {
+    "Random": "has_drawn",
+    "Clock": "step_for_pacing",
+    "Agent": "dead each flattened rarely send_to_self target turn_notes when world",
+    "Plot": "",
+    "World": "agent_message_bytes message plots plots_of",
+}
+NOT_YET = {
+    "Random": "",
+    "Clock": "fires has_fired read seed steps_since",
+    "Agent": "consume has_just_made produce produce_towards record sum_or_nan",
+    "Plot": "box indices lattice seed",
+    "World": "add_agents allow_long_moves change_grid end_run histogram hold reaction reading substance table when",
+}
+HEADERS_NOT_YET = "cell image neurite ode places substance triggers"
+HEADERS = "clock fields geometry halo id lanes math names neighbours pair parameters plot random self walls world"
+
+
+def public_methods(owner):
+    dump = ["-Xclang", "-ast-dump=json", "-Xclang", f"-ast-dump-filter=halo::{owner}"]
+    command = ["clang++", "-std=c++20", "-fsyntax-only", f"-I{BUILD}/include", *dump, "-x", "c++", "-"]
+    text = subprocess.check_output(command, input="#include <halo/halo.hpp>", text=True)
+    while (start := text.find("{")) >= 0:
+        node, end = json.JSONDecoder().raw_decode(text, start)
+        text = text[end:]
+        for record in [node, *node.get("inner", [])] if node.get("name") == owner else []:
+            is_public = record.get("tagUsed") == "struct"
+            for member in record.get("inner", []) if record.get("completeDefinition") else []:
+                is_public = member["access"] == "public" if member["kind"] == "AccessSpecDecl" else is_public
+                if is_public and member["kind"] in ("CXXMethodDecl", "FunctionTemplateDecl"):
+                    yield member["name"]
+
+
+@pytest.mark.parametrize("owner", NOT_YET)
+def test_each_public_method_is_bound_or_listed(owner):
+    methods = {name for name in public_methods(owner) if not name.startswith("operator")}
+    unbound = {name for name in methods if not hasattr(getattr(lang, owner, lang.Agent), name)}
+    assert methods > unbound
+    assert unbound == set(f"{NOT_NEEDED[owner]} {NOT_YET[owner]}".split())
+
+
+def test_each_public_header_is_listed():
+    assert {path.stem for path in (BUILD / "include/halo").glob("*.hpp")} == set(f"{HEADERS} {HEADERS_NOT_YET}".split())

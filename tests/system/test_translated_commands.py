@@ -1,0 +1,137 @@
+"""A model in Python works wherever a .cpp file does, and a stored run of it needs no Python."""
+
+import os
+import subprocess
+import sys
+
+import nbclient
+import nbformat
+import pytest
+
+import halosim
+from halosim import lang
+from harness import HALO, ROOT, Scenario, halo, reference, run
+from python_models.digests import by_cpython, load
+
+KIND = '''from enum import IntEnum
+from halosim.lang import Agent, Message, Model, Plot, Record, Visible, World, parameter, u8
+
+class signed(IntEnum):
+    default = 0
+    größe = 1
+
+class EOF(Record):
+    errno: Visible[u8] = 7
+
+class delete(Message):
+    new: float
+
+class Zellé(Agent):  # */ ??/ \\
+    model: "NULL"
+    switch: Visible[signed] = signed.größe
+    linux: Visible[EOF]
+    α: float
+    β: float = 2
+
+    def step(self) -> None:
+        for double in self.messages(delete):
+            self.α += double.new
+        for this in self.neighbours():
+            self.send(this, delete(this.linux.errno * self.model.union))
+        self.observe(self.model.template)
+        self.move_by(self.jitter(0.5))
+'''
+MODEL = '''
+class NULL(Model):
+    kinds = [Zellé]
+    union: float = parameter(0.5, 0, 1, 'a "rate" \\\\ {%s} ??/ µm')
+
+    def setup(self, world: World) -> None:
+        world.size = (9, 9, 0)
+        self.template = world.count("cells")
+
+    def populate(self, plot: Plot) -> None:
+        for _ in range(plot.share(50)):
+            plot.add(Zellé(), plot.random_position())
+'''
+WITHOUT_PYTHON = {"HALO_PYTHON": "/nonexistent"}
+
+
+@pytest.fixture
+def path(run_dir, monkeypatch):
+    """Its names are keywords and macros of C++, or are not ASCII, and its lines end as on Windows."""
+    monkeypatch.setenv("HALO", str(HALO))
+    (path := run_dir.with_name("it's a \"model\".py")).write_text(KIND + MODEL, newline="\r\n")
+    return path
+
+
+def test_a_file_and_its_class_make_one_run_which_keeps_every_name_and_resumes_without_python(path, run_dir):
+    module, scenario = load(path), Scenario(path, 4)
+    assert run(scenario, run_dir, "--nodes", 2).done["digest"] == by_cpython(module, module.NULL, scenario)[0]
+    again = halosim.run(module.NULL, seed=1, steps=4, dir=run_dir)
+    assert again.reused
+    cells = again.agents("Zellé")
+    assert {"switch", "linux.errno", "α", "β"} <= set(cells.columns)
+    assert set(cells["switch"]) == {"größe"}
+    described = halo("describe", path).output
+    assert 'a "rate" \\ {%s} ??/ µm' in described and "NULL" in described and "py_" not in described
+
+    expected = [reference(Scenario(path, steps)).done["digest"] for steps in (6, 8)]
+    assert halo("resume", run_dir, "--steps", 6, "--json", env=WITHOUT_PYTHON).done["digest"] == expected[0]
+    path.write_text(KIND.replace("0.5", "0.25") + MODEL)
+    assert str(path) in halo("resume", run_dir, "--steps", 8, code=2).errors
+    resumed = halo("resume", run_dir, "--steps", 8, "--stored-model", "--json", env=WITHOUT_PYTHON)
+    assert resumed.done["digest"] == expected[1]
+
+
+def test_a_notebook_runs_a_model_from_its_cells_and_knows_the_run_in_a_later_session(path, run_dir):
+    start = f"import halosim\nrun = halosim.run(NULL, seed=1, steps=4, dir={str(run_dir)!r}, progress=False)"
+    module = load(path)
+    digest, _ = by_cpython(module, module.NULL, Scenario(path, 4))
+    for is_reused in (False, True):
+        cells = ["pass"] * is_reused + [KIND, MODEL, start, f"assert run.reused == {is_reused}"]
+        notebook = nbformat.v4.new_notebook(cells=list(map(nbformat.v4.new_code_cell, cells)))
+        nbclient.NotebookClient(notebook).execute(env=os.environ | {"PYTHONPATH": str(ROOT / "python")})
+    assert halosim.open_run(run_dir).saved.digest == digest
+
+
+def test_an_edit_after_the_import_is_never_taken_for_the_loaded_text(path, monkeypatch):
+    monkeypatch.syspath_prepend(path.parent)
+    monkeypatch.delitem(sys.modules, "sizes", raising=False)
+    (helper := path.with_name("sizes.py")).write_text("def width():\n    return 0.5\n")
+    path.write_text("from sizes import width\n" + KIND.replace("jitter(0.5)", "jitter(width())") + MODEL)
+    model = load(path).NULL
+    before = lang.translate(model)
+    path.write_text(path.read_text().replace("share(50)", "share(51)"))
+    assert lang.translate(model) == before
+    for edited in ("def width():\n    return 0.25\n", "\ndef width():\n    return 0.5\n", "def width(:"):
+        helper.write_text(edited)
+        with pytest.raises(lang.ModelError, match="sizes.py has been edited since Python loaded `width`"):
+            lang.translate(model)
+
+
+@pytest.mark.parametrize(
+    ("text", "environment", "said"),
+    [
+        (KIND.replace("self.α +=", "self.γ +=") + MODEL, {}, ["line 23\n", "has no field `γ`"]),
+        ("print('loading')\nx = (", {}, ["line 2\n", "SyntaxError"]),
+        ("print('loading')\nimport halosim\nhalosim.Run, 1 / 0", {}, ["line 3,", "ZeroDivisionError"]),
+        (KIND, {}, ["one class that derives from halosim.lang.Model, and it has none"]),
+        (KIND + MODEL + MODEL.replace("NULL", "Other"), {}, ["it has NULL, Other"]),
+        (KIND + MODEL, WITHOUT_PYTHON, ["set HALO_PYTHON"]),
+    ],
+    ids=["mistake", "syntax", "exception", "no model", "two models", "no Python"],
+)
+def test_a_file_that_cannot_be_translated_is_refused(text, environment, said, path):
+    path.write_text(text)
+    outcome = halo("describe", path, code=2, env=environment | {"HALO_PYTHON": environment.get("HALO_PYTHON", sys.executable)})
+    assert outcome.output == "" and all(each in outcome.errors for each in said), outcome.errors
+
+
+def test_an_editor_understands_a_model(path):
+    mistakes = KIND.replace("this.linux.errno", "this.linux.erno").replace("self.α +=", "self.γ =")
+    (typed := path.with_name("typed.py")).write_text(mistakes.replace("model.union", "model.onion") + MODEL.replace("        self.template =", "        world.radius = 'wide'\n        self.template ="))
+    command = [sys.executable, "-m", "mypy", "--strict", "--follow-imports=silent", "--ignore-missing-imports", typed]
+    said = subprocess.run(command, cwd=path.parent, env=os.environ | {"MYPYPATH": str(ROOT / "python")}, capture_output=True, text=True).stdout
+    errors = [line for line in said.splitlines() if ": error:" in line]
+    assert len(errors) == 4 and all(map(str.__contains__, errors, ['"γ"', '"erno"', '"onion"', '"str"'])), said

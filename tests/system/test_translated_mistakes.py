@@ -1,0 +1,157 @@
+"""A model in Python is refused, or fails, with its own line and what to write."""
+
+import re
+
+import pytest
+
+from halosim import lang
+from harness import Scenario, run
+from python_models.digests import load
+
+MODEL = """import enum, math, random, time
+import numpy as np
+from halosim.lang import *
+LOG, WEIGHTS = [], np.ones(3)
+class Cell(Agent):
+    size: Visible[float] = 1
+    age: u8 = 250
+    weight: f32
+    wide: int = 3
+    genes: list[f32] = [0] * 3
+    mother: Link["Cell"]
+    {kind}
+    def step(self):
+        {rule}
+class Dish(Model):
+    kinds = [Cell]
+    case: int = parameter(0, 0, 99)
+    {model}
+    def setup(self, world):
+        world.size = (9, 9, 9)
+        {setup}
+    def populate(self, plot):
+        for _ in range(plot.share(900)):
+            plot.add(Cell(), plot.random_position())
+"""
+# The mistake is on the last line, or on the one that ends with #.
+IN_RULES = {
+    "self.size = random.random()": "draw with self.uniform()",
+    "self.size = random.gauss(0, 1)": "draw with self.uniform()",
+    "self.size = np.random.rand()": "a model cannot call rand()",
+    "self.size = np.exp(self.size)": "the functions of halosim.lang",
+    "self.size = WEIGHTS[0]": "with float() or .tolist()",
+    "self.size = time.time()": "a model cannot call time()",
+    "self.size = hash(self.age)": "a model cannot call hash()",
+    "print(self.age)": "halosim.lang.interpret",
+    "LOG.append(self.size)": "cannot change",
+    "LOG[0] = 1": "keep it in a field",
+    "global LOG": "use a field",
+    "self.model.case += 1": "only setup may change the model",
+    "self.size = self.model.rate": "make it a parameter",
+    "self.size = math.exp(self.size)": "take the function of that name from halosim.lang",
+    "self.size = self.size ** 2": "write x * x",
+    "self.sise = 2": "has no field `sise`",
+    "self.age = self.size": "write int(x) or round(x)",
+    "self.age = 1 << self.age": "by a constant",
+    "self.step()": "cannot call itself",
+    "names = {1: 2}": "no dictionaries",
+    "x = self.genes[1:]": "no slices",
+    "x = self.genes[3]": "only 3 items",
+    "x = 1 / 0": "ZeroDivisionError",
+    "x = [1] == (1,)": "cannot be compared",
+    "x = [1]; x += [2]": "cannot grow",
+    "x = enumerate(self.genes)": "directly after `for ... in`",
+    "x = (g for g in self.genes)": "directly inside any()",
+    "x = [g for g in self.genes if g]": "fixed length",
+    "x = self.size in (self.size, 1)": "write a == b or a == c",
+    "x = self.age is 3": "use ==",
+    "x = -max(self.size, 0)": "such as 0.0",
+    "try: pass #\n        finally: pass": "test for the case",
+    "for _ in range(self.age): pass #\n        else: pass": "cannot have an `else`",
+    "for other in self.neighbours(): other.size = 0": "send it a message",
+    "for other in self.neighbours(): self.age = other.age": "declare it as Visible",
+    "self.neighbours()[0].die()": "whose rule is running",
+    "Cell().chance(0.5)": "whose rule is running",
+    "self.size = self.distance": "only a neighbour has `distance`",
+    "self.size = sum(other.size for other in self.neighbours())": "use math.fsum()",
+    "self.size = self.weight if self.age else 0.0": "as in float(x) or f32(0)",
+    "if self.age: x = 1\n        self.age = x": "`x` has no value on some path",
+    "c = Cell(); c.genes, self.genes = self.genes, c.genes": "would not swap",
+    "self.follow(self.id)": "use find()",
+    "self.move_by(1)": "a Vec3 is needed",
+    "self.chance()": "missing a required argument",
+    "self.size = self.uniform(5)": "both ends",
+    "self.position.x = 3": "make a new one",
+    "self.size = None": "a number is needed here, and not None",
+    "self.size = round(self.size, 2)": "round() does not take these arguments",
+}
+REFUSED = [
+    *(("rule", mistake, advice) for mistake, advice in IN_RULES.items()),
+    ("kind", "name: str = 'a'", "a field must be"),
+    ("kind", "ages: list[int]", "takes its length from its default"),
+    ("kind", "level: u8 = 256", "a default of its type"),
+    ("kind", "position: Vec3", "halo uses the name `position`"),
+    ("kind", "def uniform(self): return 0.5", "halo uses the name `uniform`"),
+    ("kind", "def __init__(self): pass", "cannot have __init__"),
+    ("kind", "host: Link['Mouse']", "kinds that the model lists: Cell"),
+    ("kind", "fate: enum.Enum('Fate', 'a b')", "derive Fate from enum.IntEnum"),
+    ("model", "rate = parameter(0.5)", "annotate this parameter"),
+    ("model", "rate: float = parameter(2, 0, 1)", "within its range"),
+    ("setup", "world.raduis = 2", "no setting `raduis`"),
+    ("setup", "self.rate = 0.5; self.rate = 1", "has held another type"),
+    ("setup", "if self.case: self.rate = 0.5\n        world.radius = self.rate", "on some path"),
+    ("setup", "k = 1; world.grid(name='g', initial=lambda at: k); k = 2", "later value of `k`"),
+    ("setup", "world.grid(name='g', initial=lambda at: world.radius)", "only setup itself"),
+    ("setup", "world.count(self.steps)", "only a rule"),
+]
+
+
+def written(path, **parts):
+    path.write_text(MODEL.format(**{"kind": "", "rule": "pass", "model": "", "setup": "", **parts}))
+    return path
+
+
+@pytest.mark.filterwarnings("ignore::SyntaxWarning")
+@pytest.mark.parametrize(("part", "mistake", "advice"), REFUSED, ids=[each[1] for each in REFUSED])
+def test_a_mistake_is_refused_with_its_line_and_advice(part, mistake, advice, tmp_path):
+    path = written(tmp_path / "dish.py", **{part: mistake})
+    line = MODEL[: MODEL.index(f"{{{part}}}")].count("\n") + 1 + mistake.partition("#")[0].count("\n")
+    with pytest.raises(lang.ModelError) as refusal:
+        lang.translate(load(path).Dish)
+    *_, place, text, problem = str(refusal.value).splitlines()
+    assert (place, text.strip()) == (f'File "{path}", line {line}', path.read_text().splitlines()[line - 1].strip())
+    assert advice in problem
+
+
+# What the run says. CPython fails too.
+FAILING = {
+    "self.age += 2": "OverflowError: this must be from 0 to 255",
+    "self.size = 1 / (self.age - 250)": "ZeroDivisionError",
+    "self.wide = self.wide // (self.age - 250)": "ZeroDivisionError",
+    "self.weight = self.weight / self.weight": "ZeroDivisionError",
+    "self.move_by(self.position / self.weight)": "ZeroDivisionError",
+    "self.wide *= self.wide": "OverflowError: an int needs over 64 bits",
+    "self.wide = int(self.size * 1e300)": "OverflowError",
+    "self.size = sqrt(-self.size)": "ValueError: the square root of a negative number",
+    "self.weight = self.genes[self.wide]": "IndexError",
+    "self.size = self.follow(self.mother).size": "AttributeError: None has no `size`",
+    "self.wide = min(k for k in range(self.age - 250))": "ValueError: there is nothing to choose from",
+    "self.neighbours(within=5)": "it asked for a range of 5",
+    "self.size = self.neighbours()[99].size": "it read neighbour 99",
+    "self.pick(self.age - 250)": "pick(0) has nothing to pick from",
+    "assert self.model.steps < 2, 'too \"late\" {é}'": 'AssertionError: too "late" {é}',
+    "raise KeyError('no such cell')": "KeyError: no such cell",
+}
+
+
+def test_a_rule_that_fails_on_a_node_names_its_line(run_dir):
+    rule = "\n        ".join(f"if self.model.case == {case}: {line}" for case, line in enumerate(FAILING))
+    module = load(path := written(run_dir.with_name("dish.py"), rule=rule))
+    assert "in_two_forms" in lang.translate(module.Dish).cpp
+    first_line = MODEL[: MODEL.index("{rule}")].count("\n") + 1
+    run(Scenario(path, 9, "case=99"), run_dir)
+    for case, (line, said) in enumerate(FAILING.items()):
+        errors = run(Scenario(path, 9, f"case={case}"), run_dir, "--overwrite", code=1).errors
+        assert re.search(rf"\(Cell\) threw: dish\.py:{first_line + case}: {re.escape(said)}", errors), line
+        with pytest.raises((ArithmeticError, AssertionError, AttributeError, LookupError, ValueError)):
+            lang.interpret(module.Dish, seed=1, steps=9, parameters={"case": case})

@@ -1,0 +1,40 @@
+"""The shipped models, written in Python, have the shipped models' results."""
+
+import os
+import signal
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+
+from harness import HALO, Scenario, halo, start_run
+from python_models.digests import by_cpython, by_halo, load
+
+FOLDER = Path(__file__).with_name("python_models")
+# What halo runs, and the smaller case that CPython does.
+CASES = {
+    "epidemic": (Scenario("epidemic", 500, "scale=4", 7), Scenario("epidemic", 20, "scale=0.5", 7)),
+    "spheres": (Scenario("spheres", 210, "side=24", 7), Scenario("spheres", 8, "side=6", 7)),
+    "cortex": (Scenario("cortex", 1000, "scale=0.02", 7), Scenario("cortex", 200, "scale=0.004", 7)),
+}
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_translated_it_has_the_shipped_results_on_one_node_and_on_five_with_a_kill(name, run_dir):
+    shipped, plugin = CASES[name][0], run_dir.with_name(f"{name}.so")
+    assert halo("compile", FOLDER / f"{name}.py", "--out", plugin).errors == ""
+    scenario, one_node = replace(shipped, model=plugin), ("run", "--dir", run_dir, "--overwrite", "--threads", 1)
+    expected = by_halo(shipped, *one_node)
+    assert by_halo(scenario, *one_node) == expected
+    with start_run(scenario, run_dir, "--overwrite", "--nodes", 5, "--save-every", 10) as run:
+        run.wait_for("saved", lambda event: event["step"] > 0)
+        os.kill(run.node_pid(3), signal.SIGKILL)
+        assert run.finish().done["digest"] == expected[0]
+        assert run.events("recovered")
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_under_cpython_it_has_the_shipped_results(name, monkeypatch):
+    monkeypatch.setenv("HALO", str(HALO))
+    module, scenario = load(FOLDER / f"{name}.py"), CASES[name][1]
+    assert by_cpython(module, getattr(module, name.title()), scenario) == by_halo(scenario, "reference")
