@@ -12,7 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import halosim
-from halosim.command import find_halo
+from halosim.installation import find_halo
 
 
 def processor_seconds() -> float:

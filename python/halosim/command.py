@@ -7,55 +7,22 @@ import contextlib
 import json
 import os
 import re
-import shutil
 import signal
-import stat
 import subprocess
 import tempfile
 import threading
 import warnings
 from collections.abc import Iterator
-from pathlib import Path
 from typing import IO, Any
 
 from halosim.children import adopt
 from halosim.display import say
 from halosim.errors import BadInput, HaloError, HaloWarning, RunFailed
+from halosim.installation import cache_folder, find_halo
 
 Event = dict[str, Any]
 BAD_INPUT_CODE = 2
 WITH_PANDAS = "\nIn Python, do that with pandas, and give the DataFrame."
-
-
-def is_own_build(program: Path) -> bool:
-    """Whether no other user can have put CLONE/build/bin/halo there, as anyone could in /tmp."""
-    try:
-        statuses = [
-            status for path in (program, *program.parents[:3]) for status in (path.lstat(), path.stat())
-        ]
-    except OSError:
-        return False
-    return all(
-        status.st_uid in (0, os.geteuid())
-        and (stat.S_ISLNK(status.st_mode) or not status.st_mode & stat.S_IWOTH)
-        for status in statuses
-    )
-
-
-def find_halo() -> str:
-    """The first of: what $HALO names, the wheel's own, the one on the PATH, that of the clone we are in."""
-    if named := os.environ.get("HALO"):
-        if found := shutil.which(named):
-            return found
-        raise HaloError(f"$HALO is {named!r}, which is no program; set it to the path of build/bin/halo")
-    if (own := Path(__file__).parents[1] / "halosim_engine" / "bin" / "halo").exists():
-        return str(own)
-    builds = [folder / "build" / "bin" / "halo" for folder in (Path.cwd(), *Path.cwd().parents)]
-    if found := next(
-        filter(None, map(shutil.which, ["halo", *map(str, filter(is_own_build, builds))])), None
-    ):
-        return found
-    raise HaloError("cannot find the halo command; run scripts/build, and put build/bin on the PATH")
 
 
 def advice_in(errors: str) -> str:
@@ -80,12 +47,6 @@ def advice_in(errors: str) -> str:
     if re.search(r" --(decimal-comma|skip-lines|rename|recode|kind-column|ignore|origin)\b", complaint):
         complaint = complaint.removesuffix(WITH_PANDAS) + WITH_PANDAS
     return re.sub(r"^--([a-z-]+)", lambda option: option[1].replace("-", "_"), complaint)
-
-
-def cache_folder() -> Path:
-    """The one in which the command keeps compiled models."""
-    usual = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "halo")
-    return Path(os.environ.get("HALO_CACHE") or usual).absolute()
 
 
 def with_short_paths(text: str) -> str:

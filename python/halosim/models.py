@@ -2,14 +2,13 @@
 
 from __future__ import annotations
 
-import hashlib
 import os
 import re
-import tempfile
 from pathlib import Path
 
-from halosim.command import cache_folder, call
+from halosim.command import call
 from halosim.errors import BadInput
+from halosim.installation import cached_source
 
 HEADER = "#include <halo/halo.hpp>"
 
@@ -22,22 +21,6 @@ def with_own_headers_found(source: str) -> str:
         return f'{include[1]}"{header.absolute()}"' if header.exists() else include[0]
 
     return re.sub(r'^(\s*#\s*include\s*)"([^"]+)"', found, source, flags=re.MULTILINE)
-
-
-def cached_source(name: str, text: bytes) -> str:
-    """The same text has the same path, so that it is compiled once, and its runs are known again."""
-    cache = cache_folder()
-    path = cache / "sources" / hashlib.sha256(text).hexdigest()[:16] / f"{name}.cpp"
-    try:
-        if not path.exists():
-            cache.mkdir(mode=0o700, parents=True, exist_ok=True)
-            path.parent.mkdir(parents=True, exist_ok=True)
-            with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as file:
-                file.write(text)
-            os.replace(file.name, path)
-    except OSError as error:
-        raise BadInput(f"cannot write in {cache}: set HALO_CACHE to another folder") from error
-    return str(path)
 
 
 class Model:

@@ -4,15 +4,17 @@ from __future__ import annotations
 
 import difflib
 import os
+import sys
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Literal, TypedDict, Union
 
 import numpy as np
 
 from halosim.errors import BadInput
+from halosim.installation import cached_source
 from halosim.lang import Model as PythonModel
 from halosim.lang import translate
-from halosim.models import Model, cached_source
+from halosim.models import Model
 
 PathLike = Union[str, "os.PathLike[str]"]
 ModelLike = Union[PathLike, type[PythonModel]]
@@ -117,5 +119,6 @@ def model_argument(model: ModelLike) -> str:
         return cached_source(translation.name, translation.cpp.encode())
     if not isinstance(model, (str, os.PathLike)):
         raise BadInput(f"model must be a shipped model's name, a file's path or C++ source, not {model!r}")
+    os.environ.setdefault("HALO_PYTHON", sys.executable)  # for a .py file, which may import our packages
     is_source = isinstance(model, str) and ("\n" in model or "HALO_MODEL" in model)
     return os.fspath(Model(str(model)) if is_source else model)

@@ -9,8 +9,8 @@ import threading
 import weakref
 
 from halosim.children import adopt
-from halosim.command import find_halo
 from halosim.errors import BadInput
+from halosim.installation import find_halo
 
 OWN = threading.local()
 

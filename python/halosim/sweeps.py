@@ -22,9 +22,10 @@ import xarray as xr
 from typing_extensions import Unpack
 
 from halosim.children import new_parent
-from halosim.command import cache_folder, call, pass_on, warn
+from halosim.command import call, pass_on, warn
 from halosim.display import progress_bar
 from halosim.errors import BadInput, HaloError, RunFailed, SweepFailed
+from halosim.installation import cache_folder
 from halosim.options import ModelLike, Options, PathLike, model_argument, option_flags
 from halosim.runs import Run
 from halosim.scenario import Origin, Parameters, Scratch, Start, Value, setting_of

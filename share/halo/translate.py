@@ -32,8 +32,8 @@ def provide_halosim(folder: str) -> None:
 
 
 def translated(file: Path) -> list[bytes]:
+    from halosim.installation import cached_source
     from halosim.lang import Model, ModelError, translate
-    from halosim.models import cached_source
 
     module = sys.modules["<model>"] = types.ModuleType("<model>")
     module.__file__, sys.path[0], sys.argv[:] = str(file), str(file.parent), [str(file)]

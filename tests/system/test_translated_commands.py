@@ -4,14 +4,13 @@ import os
 import subprocess
 import sys
 
-import nbclient
-import nbformat
 import pytest
 
 import halosim
 from halosim import lang
 from harness import HALO, ROOT, Scenario, halo, reference, run
 from python_models.digests import by_cpython, load
+from test_notebook import execute
 
 KIND = '''from enum import IntEnum
 from halosim.lang import Agent, Message, Model, Plot, Record, Visible, World, parameter, u8
@@ -61,6 +60,7 @@ WITHOUT_PYTHON = {"HALO_PYTHON": "/nonexistent"}
 def path(run_dir, monkeypatch):
     """Its names are keywords and macros of C++, or are not ASCII, and its lines end as on Windows."""
     monkeypatch.setenv("HALO", str(HALO))
+    monkeypatch.setenv("PYTHONPATH", str(ROOT / "python"))
     (path := run_dir.with_name("it's a \"model\".py")).write_text(KIND + MODEL, newline="\r\n")
     return path
 
@@ -70,7 +70,7 @@ def test_a_file_and_its_class_make_one_run_which_keeps_every_name_and_resumes_wi
     assert run(scenario, run_dir, "--nodes", 2).done["digest"] == by_cpython(module, module.NULL, scenario)[0]
     again = halosim.run(module.NULL, seed=1, steps=4, dir=run_dir)
     assert again.reused
-    cells = again.agents("Zellé")
+    cells = again.agents("Zellé", names=True)
     assert {"switch", "linux.errno", "α", "β"} <= set(cells.columns)
     assert set(cells["switch"]) == {"größe"}
     described = halo("describe", path).output
@@ -90,9 +90,8 @@ def test_a_notebook_runs_a_model_from_its_cells_and_knows_the_run_in_a_later_ses
     digest, _ = by_cpython(module, module.NULL, Scenario(path, 4))
     for is_reused in (False, True):
         cells = ["pass"] * is_reused + [KIND, MODEL, start, f"assert run.reused == {is_reused}"]
-        notebook = nbformat.v4.new_notebook(cells=list(map(nbformat.v4.new_code_cell, cells)))
-        nbclient.NotebookClient(notebook).execute(env=os.environ | {"PYTHONPATH": str(ROOT / "python")})
-    assert halosim.open_run(run_dir).saved.digest == digest
+        assert [each for outputs in execute(*cells) for each in outputs if each.output_type == "error"] == []
+    assert halosim.open_run(run_dir).status().saved.digest == digest
 
 
 def test_an_edit_after_the_import_is_never_taken_for_the_loaded_text(path, monkeypatch):
@@ -124,12 +123,12 @@ def test_an_edit_after_the_import_is_never_taken_for_the_loaded_text(path, monke
 )
 def test_a_file_that_cannot_be_translated_is_refused(text, environment, said, path):
     path.write_text(text)
-    outcome = halo("describe", path, code=2, env=environment | {"HALO_PYTHON": environment.get("HALO_PYTHON", sys.executable)})
+    outcome = halo("describe", path, code=2, env={"HALO_PYTHON": sys.executable} | environment)
     assert outcome.output == "" and all(each in outcome.errors for each in said), outcome.errors
 
 
 def test_an_editor_understands_a_model(path):
-    mistakes = KIND.replace("this.linux.errno", "this.linux.erno").replace("self.α +=", "self.γ =")
+    mistakes = KIND.replace("this.linux.errno", "this.linux.erno").replace("self.α +=", "self.γ +=")
     (typed := path.with_name("typed.py")).write_text(mistakes.replace("model.union", "model.onion") + MODEL.replace("        self.template =", "        world.radius = 'wide'\n        self.template ="))
     command = [sys.executable, "-m", "mypy", "--strict", "--follow-imports=silent", "--ignore-missing-imports", typed]
     said = subprocess.run(command, cwd=path.parent, env=os.environ | {"MYPYPATH": str(ROOT / "python")}, capture_output=True, text=True).stdout

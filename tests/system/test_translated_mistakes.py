@@ -1,6 +1,7 @@
 """A model in Python is refused, or fails, with its own line and what to write."""
 
 import re
+import sys
 
 import pytest
 
@@ -144,7 +145,8 @@ FAILING = {
 }
 
 
-def test_a_rule_that_fails_on_a_node_names_its_line(run_dir):
+def test_a_rule_that_fails_on_a_node_names_its_line(run_dir, monkeypatch):
+    monkeypatch.setenv("HALO_PYTHON", sys.executable)
     rule = "\n        ".join(f"if self.model.case == {case}: {line}" for case, line in enumerate(FAILING))
     module = load(path := written(run_dir.with_name("dish.py"), rule=rule))
     assert "in_two_forms" in lang.translate(module.Dish).cpp

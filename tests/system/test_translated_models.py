@@ -30,7 +30,7 @@ def test_translated_it_has_the_shipped_results_on_one_node_and_on_five_with_a_ki
         run.wait_for("saved", lambda event: event["step"] > 0)
         os.kill(run.node_pid(3), signal.SIGKILL)
         assert run.finish().done["digest"] == expected[0]
-        assert run.events("recovered")
+        assert run.events("recovery")
 
 
 @pytest.mark.parametrize("name", CASES)

@@ -11,8 +11,29 @@ from halosim.lang.agent import Agent, Sum
 from halosim.lang.draws import Random
 from halosim.lang.fields import Id, Link, ModelError, Visible, i8, i16, i32, u8, u16, u32, u64
 from halosim.lang.maths import (
-    acos, asin, atan, atan2, cbrt, cos, cosh, erf, exp, exp2, expm1, hypot, lgamma, log, log1p, log2, log10,
-    pow, sin, sinh, tan, tanh, tgamma,
+    acos,
+    asin,
+    atan,
+    atan2,
+    cbrt,
+    cos,
+    cosh,
+    erf,
+    exp,
+    exp2,
+    expm1,
+    hypot,
+    lgamma,
+    log,
+    log1p,
+    log2,
+    log10,
+    pow,
+    sin,
+    sinh,
+    tan,
+    tanh,
+    tgamma,
 )  # fmt: skip
 from halosim.lang.model import Model, Plot, parameter
 from halosim.lang.numbers import Vec3, Vec3f, at_most, cross, dot, length, narrow, sqrt, unit, widen

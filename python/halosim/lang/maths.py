@@ -14,8 +14,8 @@ import subprocess
 from pathlib import Path
 from typing import Callable
 
-from halosim.command import cache_folder, find_halo
 from halosim.errors import HaloError
+from halosim.installation import cache_folder, find_halo
 
 ARGUMENTS: dict[str, int] = {}  # how many each function takes
 

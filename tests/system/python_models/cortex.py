@@ -3,8 +3,36 @@
 from enum import IntEnum
 
 from halosim.lang import (
-    Agent, Box, GridWall, Id, Link, Message, Model, Record, Vec3, Vec3f, Visible, Wall, at_most, cos, cosh,
-    cross, dot, f32, length, narrow, parameter, pi, sin, sqrt, tanh, u8, u16, u32, unit, widen,
+    Agent,
+    Box,
+    GridWall,
+    Id,
+    Link,
+    Message,
+    Model,
+    Record,
+    Vec3,
+    Vec3f,
+    Visible,
+    Wall,
+    at_most,
+    cos,
+    cosh,
+    cross,
+    dot,
+    f32,
+    length,
+    narrow,
+    parameter,
+    pi,
+    sin,
+    sqrt,
+    tanh,
+    u8,
+    u16,
+    u32,
+    unit,
+    widen,
 )  # fmt: skip
 
 LAYERS = 6

@@ -29,10 +29,10 @@ EXPRESSIONS = {
         "SETTINGS.rate", "(2.0**-3)", "scaled(2.5)($R)", "mixed($R, $R, by=$R)", "mixed($R, high=$R)",
         "mixed(*($R, $R))", "min(math.inf, $R)", "pow(abs(tame($R)) + 0.5, 0.3)", "!atan2($R, $I)",
         "!hypot($R, $S)", "Helpers.half($R)",
-        *(f"{name}($R)" for name in "sin cos tanh cbrt".split()),
-        *(f"!{name}($R)" for name in "tan atan erf".split()),
-        *(f"{name}(0.6 + 0.3 * sin($R))" for name in "exp expm1 log log1p acos".split()),
-        *(f"!{name}(0.6 + 0.3 * sin($R))" for name in "exp2 log2 log10 asin sinh cosh tgamma lgamma".split()),
+        *(f"{name}($R)" for name in ["sin", "cos", "tanh", "cbrt"]),
+        *(f"!{name}($R)" for name in ["tan", "atan", "erf"]),
+        *(f"{name}(0.6 + 0.3 * sin($R))" for name in ["exp", "expm1", "log", "log1p", "acos"]),
+        *(f"!{name}(0.6 + 0.3 * sin($R))" for name in ["exp2", "log2", "log10", "asin", "sinh", "cosh", "tgamma", "lgamma"]),
     ],
     "S": [
         "($S + $S)", "($S - tame($R))", "(tame($R) * $S)", "($S * ($I % 8))", "(-$S)", "($S / (abs($S) + 1))",
@@ -141,6 +141,7 @@ STATEMENTS = [
     "if $B:\n    $EXIT\n    i = 99",
     "!turns$N = 0\nwhile turns$N < 3 and $B:\n    turns$N += 1\n    $LOOP\ni = turns$N if $B else -1",
     "!one, two = 1, 2\nfor k in range($I % 8):\n    one, two = two, one + two\ni = one",
+    "!one, two = r, 0.5\nfor k in range($I % 4):\n    one, two = two, one\nr = one - two / 2",
     "def inner(x, *, k=2):\n    if x > k:\n        return r\n    return x + i\nr = tame(inner($R))",
     "late = lambda: i\ni = $I % 8\ni = late() + 1",
 ]  # fmt: skip

@@ -9,6 +9,7 @@ from pathlib import Path
 from python_models import grammar
 
 KINDS = 6
+NESTING = re.compile(r"\$(BODY|LOOP|EXIT)")
 
 
 class Dealer:
@@ -61,15 +62,19 @@ class Function:
         return lines
 
     def sweep(self, half):
-        """Every other form of expression once, where every agent comes to it, unless it is for other lanes."""
-        lines = []
-        for hole, forms in grammar.EXPRESSIONS.items():
-            for form in forms[half::2]:
-                if form.startswith("!") == (self.leaves_lanes == 0):
-                    leaf = lambda found: self.dealer.dice.choice(grammar.ALWAYS_VARYING[found[1]])  # noqa: E731
-                    value = re.sub(r"\$([IRSBV])\b", leaf, form.removeprefix("!"))
-                    lines.append(grammar.TRACES[hole].replace("$", value))
-        return lines
+        """Half of the forms that nest nothing, where every agent comes to them, with operands that vary."""
+
+        def leaf(hole):
+            return self.dealer.dice.choice(grammar.ALWAYS_VARYING[hole[1]])
+
+        simple = [form for form in grammar.STATEMENTS + grammar.RULE_STATEMENTS if not NESTING.search(form)]
+        uses = [(form, "$\nself.trace(i, r, s, b, v)") for form in simple]
+        uses += [(form, grammar.TRACES[hole]) for hole, forms in grammar.EXPRESSIONS.items() for form in forms]
+        return [
+            use.replace("$", re.sub(r"\$([IRSBV])\b", leaf, form.removeprefix("!")))
+            for form, use in uses[half::2]
+            if form.startswith("!") == (self.leaves_lanes == 0)
+        ]
 
     def text(self, head, count, last, before=()):
         starts = [[x for x in self.leaves[hole] if not re.search(r"^!|\b[irsbv]\b", x)] for hole in "IRSBV"]
@@ -88,9 +93,10 @@ def model_text(seed):
         kinds += blend.text("blend(self, x, n)", 1, f"return {everything} + x * n")
         rule = Function(dealer, grammar.IN_RULE, "return", leaves_lanes)
         last = "self.real = tame(self.blend(self.sum(self.model.total).number, 2))"
-        kinds += rule.text("step(self)", 10, last, rule.sweep(seed % 2) if number in (0, 2) else ())
+        kinds += rule.text("step(self)", 8, last, rule.sweep(seed % 2) if number in (0, 2) else ())
         term = Function(dealer, grammar.IN_TERM, "return sin($R)", leaves_lanes and 9)
-        methods += term.text(f"term{number}(self, me, other)", 2, f"return sin({everything})")
+        nested_exit = ["if me.flag:\n    if other.real > 0:\n        return sin(r)\n    r += 1"]
+        methods += term.text(f"term{number}(self, me, other)", 2, f"return sin({everything})", nested_exit)
     methods += Function(dealer, grammar.OF_MODEL, "return sin($R)", 0).text("derive(self)", 4, f"return sin({everything})")
     methods += Function(dealer, grammar.IN_PLOT, "return sin($R)", 0).text("draw(self, plot)", 3, f"return sin({everything})")
     parts = {

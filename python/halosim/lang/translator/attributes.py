@@ -78,6 +78,8 @@ def of_class(t: Context, owner: Any, cls: type, name: str) -> Any:
 
 def of_constant(t: Context, owner: Any, name: str) -> Any:
     """Only what is stored is read, so that no code of the user's runs now instead of in the model."""
+    if type(owner) is tuple:
+        t.refuse(f"in a model a list has no `{name}`, and cannot change: make a new one, or use a field")
     if not is_static(owner) or not hasattr(owner, name) and not hasattr(type(owner), name):
         t.refuse(f"AttributeError: {describe(owner)} has no `{name}`")
     is_stored = (

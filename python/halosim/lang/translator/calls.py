@@ -9,9 +9,9 @@ from collections.abc import Sequence
 from typing import Any, Callable
 
 from halosim.lang.agent import Agent
-from halosim.lang.model import Model
 from halosim.lang.binding import BINDINGS
 from halosim.lang.fields import is_record
+from halosim.lang.model import Model
 from halosim.lang.translator import attributes, bindings, expressions, functions, paths, places, statements
 from halosim.lang.translator.code import Callback, Group
 from halosim.lang.translator.context import Context, Phase, stored_names

@@ -8,7 +8,16 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, Callable
 
-from halosim.lang.translator import arithmetic, calls, expressions, functions, integers, loops, paths, statements
+from halosim.lang.translator import (
+    arithmetic,
+    calls,
+    expressions,
+    functions,
+    integers,
+    loops,
+    paths,
+    statements,
+)
 from halosim.lang.translator.code import Declare, Loop
 from halosim.lang.translator.context import Context, stored_names
 from halosim.lang.translator.values import UNSET, Neighbours, Other, Value, type_of
