@@ -20,15 +20,16 @@ Translation translate_python(const std::filesystem::path& file) {
   const ScratchFolder scratch = scratch_in_cache();
   // What the file prints must not get among the command's events. HALO serves halosim.lang's exp and log.
   const std::string command =
-      fmt::format("HALO={} {} {} {} {} {} >&2 </dev/null", for_shell(installation().program), for_shell(python),
-                  for_shell(installation().shared_files / "translate.py"),
+      fmt::format("HALO={} {} {} {} {} {} >&2 </dev/null", for_shell(installation().program),
+                  for_shell(python), for_shell(installation().shared_files / "translate.py"),
                   for_shell(installation().libraries / "halo/python/halosim"),
                   for_shell(absolute_without_dots(file)), for_shell(scratch / "answer"));
   const int status = std::system(command.c_str());  // NOLINT(cert-env33-c): every word is quoted
   if (!WIFEXITED(status)) throw std::runtime_error("Python was interrupted");
   if (!std::filesystem::exists(scratch / "answer")) {
     throw BadInput(fmt::format(
-        "'{}' could not translate it: install Python 3.9 or later, or set HALO_PYTHON to such a program", python));
+        "'{}' could not translate it: install Python 3.9 or later, or set HALO_PYTHON to such a program",
+        python));
   }
   const std::string answer = string_of(read_file(scratch / "answer"));
   if (status != 0) throw BadInput("it cannot be translated:\n" + answer);

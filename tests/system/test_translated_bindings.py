@@ -18,13 +18,14 @@ NOT_NEEDED = {
 }
 NOT_YET = {
     "Random": "",
-    "Clock": "fires has_fired read seed steps_since",
-    "Agent": "consume has_just_made produce produce_towards record sum_or_nan",
-    "Plot": "box indices lattice seed",
-    "World": "add_agents allow_long_moves change_grid end_run histogram hold reaction reading substance table when",
+    "Clock": "steps_since",
+    "Agent": "consume produce produce_towards record sum_or_nan",
+    "Plot": "indices",
+    "World": "hold reaction substance table",
 }
-HEADERS_NOT_YET = "cell image neurite ode places substance triggers"
-HEADERS = "clock fields geometry halo id lanes math names neighbours pair parameters plot random self walls world"
+HEADERS_NOT_YET = "cell image neurite ode places substance"
+HEADERS = """clock fields geometry halo id lanes math names neighbours pair parameters plot random self
+    triggers walls world"""
 
 
 def public_methods(owner):
@@ -51,4 +52,6 @@ def test_each_public_method_is_bound_or_listed(owner):
 
 
 def test_each_public_header_is_listed():
-    assert {path.stem for path in (BUILD / "include/halo").glob("*.hpp")} == set(f"{HEADERS} {HEADERS_NOT_YET}".split())
+    assert {path.stem for path in (BUILD / "include/halo").glob("*.hpp")} == set(
+        f"{HEADERS} {HEADERS_NOT_YET}".split()
+    )

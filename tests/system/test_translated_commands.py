@@ -12,7 +12,7 @@ from harness import HALO, ROOT, Scenario, halo, reference, run
 from python_models.digests import by_cpython, load
 from test_notebook import execute
 
-KIND = '''from enum import IntEnum
+KIND = """from enum import IntEnum
 from halosim.lang import Agent, Message, Model, Plot, Record, Visible, World, parameter, u8
 
 class signed(IntEnum):
@@ -39,8 +39,8 @@ class Zellé(Agent):  # */ ??/ \\
             self.send(this, delete(this.linux.errno * self.model.union))
         self.observe(self.model.template)
         self.move_by(self.jitter(0.5))
-'''
-MODEL = '''
+"""
+MODEL = """
 class NULL(Model):
     kinds = [Zellé]
     union: float = parameter(0.5, 0, 1, 'a "rate" \\\\ {%s} ??/ µm')
@@ -52,7 +52,7 @@ class NULL(Model):
     def populate(self, plot: Plot) -> None:
         for _ in range(plot.share(50)):
             plot.add(Zellé(), plot.random_position())
-'''
+"""
 WITHOUT_PYTHON = {"HALO_PYTHON": "/nonexistent"}
 
 
@@ -61,7 +61,7 @@ def path(run_dir, monkeypatch):
     """Its names are keywords and macros of C++, or are not ASCII, and its lines end as on Windows."""
     monkeypatch.setenv("HALO", str(HALO))
     monkeypatch.setenv("PYTHONPATH", str(ROOT / "python"))
-    (path := run_dir.with_name("it's a \"model\".py")).write_text(KIND + MODEL, newline="\r\n")
+    (path := run_dir.with_name('it\'s a "model".py')).write_text(KIND + MODEL, newline="\r\n")
     return path
 
 
@@ -129,8 +129,27 @@ def test_a_file_that_cannot_be_translated_is_refused(text, environment, said, pa
 
 def test_an_editor_understands_a_model(path):
     mistakes = KIND.replace("this.linux.errno", "this.linux.erno").replace("self.α +=", "self.γ +=")
-    (typed := path.with_name("typed.py")).write_text(mistakes.replace("model.union", "model.onion") + MODEL.replace("        self.template =", "        world.radius = 'wide'\n        self.template ="))
-    command = [sys.executable, "-m", "mypy", "--strict", "--follow-imports=silent", "--ignore-missing-imports", typed]
-    said = subprocess.run(command, cwd=path.parent, env=os.environ | {"MYPYPATH": str(ROOT / "python")}, capture_output=True, text=True).stdout
+    (typed := path.with_name("typed.py")).write_text(
+        mistakes.replace("model.union", "model.onion")
+        + MODEL.replace("        self.template =", "        world.radius = 'wide'\n        self.template =")
+    )
+    command = [
+        sys.executable,
+        "-m",
+        "mypy",
+        "--strict",
+        "--follow-imports=silent",
+        "--ignore-missing-imports",
+        typed,
+    ]
+    said = subprocess.run(
+        command,
+        cwd=path.parent,
+        env=os.environ | {"MYPYPATH": str(ROOT / "python")},
+        capture_output=True,
+        text=True,
+    ).stdout
     errors = [line for line in said.splitlines() if ": error:" in line]
-    assert len(errors) == 4 and all(map(str.__contains__, errors, ['"γ"', '"erno"', '"onion"', '"str"'])), said
+    assert len(errors) == 4 and all(map(str.__contains__, errors, ['"γ"', '"erno"', '"onion"', '"str"'])), (
+        said
+    )

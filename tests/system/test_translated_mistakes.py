@@ -120,7 +120,10 @@ def test_a_mistake_is_refused_with_its_line_and_advice(part, mistake, advice, tm
     with pytest.raises(lang.ModelError) as refusal:
         lang.translate(load(path).Dish)
     *_, place, text, problem = str(refusal.value).splitlines()
-    assert (place, text.strip()) == (f'File "{path}", line {line}', path.read_text().splitlines()[line - 1].strip())
+    assert (place, text.strip()) == (
+        f'File "{path}", line {line}',
+        path.read_text().splitlines()[line - 1].strip(),
+    )
     assert advice in problem
 
 

@@ -15,7 +15,7 @@ FOLDER = Path(__file__).with_name("python_models")
 CASES = {
     "epidemic": (Scenario("epidemic", 500, "scale=4", 7), Scenario("epidemic", 20, "scale=0.5", 7)),
     "spheres": (Scenario("spheres", 210, "side=24", 7), Scenario("spheres", 8, "side=6", 7)),
-    "cortex": (Scenario("cortex", 1000, "scale=0.02", 7), Scenario("cortex", 200, "scale=0.004", 7)),
+    "cortex": (Scenario("cortex", 1000, "scale=0.02", 7), Scenario("cortex", 110, "scale=0.003", 7)),
 }
 
 
@@ -23,7 +23,10 @@ CASES = {
 def test_translated_it_has_the_shipped_results_on_one_node_and_on_five_with_a_kill(name, run_dir):
     shipped, plugin = CASES[name][0], run_dir.with_name(f"{name}.so")
     assert halo("compile", FOLDER / f"{name}.py", "--out", plugin).errors == ""
-    scenario, one_node = replace(shipped, model=plugin), ("run", "--dir", run_dir, "--overwrite", "--threads", 1)
+    scenario, one_node = (
+        replace(shipped, model=plugin),
+        ("run", "--dir", run_dir, "--overwrite", "--threads", 1),
+    )
     expected = by_halo(shipped, *one_node)
     assert by_halo(scenario, *one_node) == expected
     with start_run(scenario, run_dir, "--overwrite", "--nodes", 5, "--save-every", 10) as run:

@@ -1,4 +1,4 @@
-"""Random programs give the same bits translated as under CPython, cover all that is accepted, and catch bugs."""
+"""Random programs have CPython's bits when translated, cover all that is accepted, and catch bugs."""
 
 import ast
 import os
@@ -17,7 +17,7 @@ from python_models.digests import by_cpython, by_halo, load, results_of
 from python_models.random_programs import model_text
 
 SEEDS = (1, 2)
-STEPS = 5
+STEPS = 9  # but the model ends the run after five
 PACKAGE = Path(lang.__file__).parent
 
 
@@ -32,7 +32,9 @@ def running(folder):
 
 
 @pytest.mark.parametrize("form", ["RandomModel", "WithoutLanes"])
-@pytest.mark.parametrize("seed", [*SEEDS, *(pytest.param(seed, marks=pytest.mark.long) for seed in range(3, 103))])
+@pytest.mark.parametrize(
+    "seed", [*SEEDS, *(pytest.param(seed, marks=pytest.mark.long) for seed in range(3, 103))]
+)
 def test_a_random_model_has_the_results_that_cpython_gives(seed, form, run_dir):
     module = written(seed, run_dir)
     text = lang.translate(getattr(module, form)).cpp
@@ -51,10 +53,16 @@ def refusing_lines(tree):
 
     def refuses(statement):
         call = getattr(statement, "value", getattr(statement, "exc", None))
-        return isinstance(call, ast.Call) and any(map(ast.unparse(call.func).__contains__, ("refuse", "Unusable", "ModelError")))
+        return isinstance(call, ast.Call) and any(
+            map(ast.unparse(call.func).__contains__, ("refuse", "Unusable", "ModelError"))
+        )
 
     for node in ast.walk(tree):
-        if isinstance(node, ast.ExceptHandler) or getattr(node, "name", "") in ("refuse", "describe", "no_id"):
+        if isinstance(node, ast.ExceptHandler) or getattr(node, "name", "") in (
+            "refuse",
+            "describe",
+            "no_id",
+        ):
             yield from range(node.lineno, node.end_lineno + 1)
         elif isinstance(node, ast.If) and refuses(node.body[-1]):
             yield from range(node.lineno, node.body[-1].end_lineno + 1)
@@ -103,7 +111,11 @@ def test_the_random_programs_use_everything_that_is_accepted(tmp_path):
             sys.settrace(None)
 
     tables = [BINDINGS, functions.FUNCTIONS, reductions.REDUCTIONS, statements.STATEMENTS]
-    missed = [str(each) for table in (*tables, expressions.EXPRESSIONS, expressions.SIGNS) for each in set(table) - used]
+    missed = [
+        str(each)
+        for table in (*tables, expressions.EXPRESSIONS, expressions.SIGNS)
+        for each in set(table) - used
+    ]
     for file in sorted(set((PACKAGE / "translator").glob("*.py")) - {PACKAGE / "translator/sources.py"}):
         text = file.read_text()
         excused = set(refusing_lines(ast.parse(text)))
@@ -120,7 +132,9 @@ def test_the_oracle_and_the_translator_use_nothing_of_each_other():
     for file in PACKAGE.rglob("*.py"):
         imports = [each for each in ast.walk(ast.parse(file.read_text())) if isinstance(each, ast.ImportFrom)]
         foreign = "oracle" if file.parent.name == "translator" else "translator"
-        assert file == PACKAGE / "__init__.py" or not [each for each in imports if foreign in each.module], file
+        assert file == PACKAGE / "__init__.py" or not [each for each in imports if foreign in each.module], (
+            file
+        )
 
 
 # The file, what it says, and what a mistake would make of that.
@@ -141,12 +155,23 @@ PLANTED = {
     "else on lanes": ("lanes_form.py", 'self.when(s, f"!{s.condition}", s.no', 'self.when(s, "each(true)", s.no'),
     "nested mask": ("lanes_form.py", "= {outer} & each(", "= each("),
     "loop on lanes": ("lanes_form.py", "self.leave(s, s.has_turns)", "pass"),
-}  # fmt: skip
-IN_EVERY_RUN = ["none", "carried neighbour", "record in a loop", "overlapping store", "exit on lanes", "nested mask"]
+}
+IN_EVERY_RUN = [
+    "none",
+    "carried neighbour",
+    "record in a loop",
+    "overlapping store",
+    "exit on lanes",
+    "nested mask",
+]
 
 
 @pytest.mark.parametrize(
-    "bug", [*IN_EVERY_RUN, *(pytest.param(bug, marks=pytest.mark.long) for bug in PLANTED if bug not in IN_EVERY_RUN)]
+    "bug",
+    [
+        *IN_EVERY_RUN,
+        *(pytest.param(bug, marks=pytest.mark.long) for bug in PLANTED if bug not in IN_EVERY_RUN),
+    ],
 )
 def test_the_random_programs_catch_a_planted_bug(bug, run_dir):
     file, right, wrong = PLANTED.get(bug, ("lanes_form.py", "NONE", "NONE"))
@@ -157,14 +182,17 @@ def test_the_random_programs_catch_a_planted_bug(bug, run_dir):
     for seed in SEEDS[: 1 if bug == "none" else None]:
         module = written(seed, run_dir)
         script = f"import halosim.lang, random{seed} as m; print(halosim.lang.translate(m.{form}).cpp)"
-        text = subprocess.check_output([sys.executable, "-c", script], cwd=run_dir, env=os.environ | {"PYTHONPATH": ""})
+        text = subprocess.check_output(
+            [sys.executable, "-c", script], cwd=run_dir, env=os.environ | {"PYTHONPATH": ""}
+        )
         # By hand and without optimising, which takes a sixth of the time.
-        flags = "-std=c++20 -w -shared -fPIC -ffp-contract=off -fwrapv -fvisibility=hidden -x c++ - -l:libsleef.so.3"
-        plugin = run_dir / f"model{seed}.so"
+        flags = "-std=c++20 -w -shared -fPIC -fwrapv -fvisibility=hidden -x c++ - -l:libsleef.so.3"plugin = run_dir / f"model{seed}.so"
         subprocess.run(["g++", f"-I{BUILD}/include", *flags.split(), "-o", plugin], input=text, check=True)
         scenario = Scenario(plugin, STEPS)
         outcome = halo(*running(run_dir), *scenario.arguments(), "--json", code=None)
         assert outcome.code in (0, 1), outcome.errors
-        if is_caught := outcome.code == 1 or results_of(outcome) != by_cpython(module, module.RandomModel, scenario):
+        if is_caught := outcome.code == 1 or results_of(outcome) != by_cpython(
+            module, module.RandomModel, scenario
+        ):
             break
     assert is_caught == (bug != "none")

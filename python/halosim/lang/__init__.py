@@ -35,11 +35,12 @@ from halosim.lang.maths import (
     tanh,
     tgamma,
 )  # fmt: skip
-from halosim.lang.model import Model, Plot, parameter
+from halosim.lang.model import Model, Plot, Site, parameter
 from halosim.lang.numbers import Vec3, Vec3f, at_most, cross, dot, length, narrow, sqrt, unit, widen
 from halosim.lang.oracle.run import Interpreted, interpret
 from halosim.lang.records import Message, Record
 from halosim.lang.translator.model_file import translate
+from halosim.lang.triggers import Reading, Trigger, at_step
 from halosim.lang.world import Box, Grid, GridWall, Observable, PairSum, Subpopulation, Wall, World
 
 if TYPE_CHECKING:
@@ -49,9 +50,10 @@ else:
 
 __all__ = [
     "Agent", "Box", "Grid", "GridWall", "Id", "Interpreted", "Link", "Message", "Model", "ModelError",
-    "Observable", "PairSum", "Plot", "Random", "Record", "Subpopulation", "Sum", "Vec3", "Vec3f", "Visible",
-    "Wall", "World", "acos", "asin", "at_most", "atan", "atan2", "cbrt", "cos", "cosh", "cross", "dot", "erf",
-    "exp", "exp2", "expm1", "f32", "hypot", "i8", "i16", "i32", "interpret", "length", "lgamma", "log",
-    "log1p", "log2", "log10", "narrow", "parameter", "pi", "pow", "sin", "sinh", "sqrt", "tan", "tanh",
-    "tgamma", "translate", "u8", "u16", "u32", "u64", "unit", "widen",
+    "Observable", "PairSum", "Plot", "Random", "Reading", "Record", "Site", "Subpopulation", "Sum",
+    "Trigger", "Vec3", "Vec3f", "Visible", "Wall", "World", "acos", "asin", "at_most", "at_step", "atan",
+    "atan2", "cbrt", "cos", "cosh", "cross", "dot", "erf", "exp", "exp2", "expm1", "f32", "hypot", "i16",
+    "i32", "i8", "interpret", "length", "lgamma", "log", "log10", "log1p", "log2", "narrow", "parameter",
+    "pi", "pow", "sin", "sinh", "sqrt", "tan", "tanh", "tgamma", "translate", "u16", "u32", "u64", "u8",
+    "unit", "widen",
 ]  # fmt: skip

@@ -11,6 +11,7 @@ from halosim.lang.draws import Random
 from halosim.lang.fields import Id, Link, u64
 from halosim.lang.numbers import Vec3, unit
 from halosim.lang.records import Message, Record
+from halosim.lang.triggers import Reading, Trigger
 from halosim.lang.world import Grid, Observable, PairSum, Subpopulation
 
 Kind = TypeVar("Kind", bound="Agent")
@@ -67,7 +68,22 @@ class Agent(Record, Random):
         """Of a neighbour: the length of its offset."""
         raise AttributeError("only a neighbour has a distance")
 
-    @bound()
+    @bound(on_lanes=True, is_same_for_all=True)
+    def read(self, reading: Reading) -> float:
+        """What was observed in the whole world, the reading's lag ago."""
+        return float(self._turn.run.feedback.read(reading))
+
+    @bound(on_lanes=True, only_reads=True, is_same_for_all=True)
+    def fires(self, trigger: Trigger) -> bool:
+        """In this step."""
+        return bool(self._turn.run.feedback.fires(trigger))
+
+    @bound(on_lanes=True, only_reads=True, is_same_for_all=True)
+    def has_fired(self, trigger: Trigger) -> bool:
+        """In this step or before."""
+        return bool(self._turn.run.feedback.has_fired(trigger))
+
+    @bound(on_lanes=True, is_same_for_all=True)
     def every(self, steps: u64) -> bool:
         """True in steps 0, `steps`, 2 `steps` and so on, for all agents at once."""
         return bool(self.model.steps % steps == 0)
@@ -80,10 +96,12 @@ class Agent(Record, Random):
     @overload
     def neighbours(self: Kind, *, within: float | None = None) -> Sequence[Kind]: ...
     @overload
-    def neighbours(self, kind: type[Kind] | Subpopulation[Kind], within: float | None = None) -> Sequence[Kind]: ...
+    def neighbours(
+        self, kind: type[Kind] | Subpopulation[Kind], within: float | None = None
+    ) -> Sequence[Kind]: ...
     @bound(on_lanes=True)
     def neighbours(self, kind: Any = None, within: float | None = None) -> Sequence[Any]:
-        """Those of its own kind, another kind or a subpopulation that are within the radius, in order of id."""
+        """Those within the radius, in order of id: of its own kind, another, or a subpopulation."""
         return tuple(self._turn.neighbours(kind or type(self), within))
 
     @bound()
@@ -123,6 +141,11 @@ class Agent(Record, Random):
     def give_birth_at(self, child: Agent, place: Vec3) -> Id:
         return self._turn.give_birth(child, Vec3(*place))  # type: ignore[no-any-return]
 
+    @bound(only_reads=True)
+    def has_just_made(self, child: Id) -> bool:
+        """Whether it has given birth to that agent in this step, so that no search finds it yet."""
+        return child in self._turn.stream.children
+
     @bound(on_lanes=True)
     def sum(self, which: PairSum) -> Sum:
         return Sum(*self._turn.pair_sum(which))
@@ -150,7 +173,7 @@ class Agent(Record, Random):
     @bound(on_lanes=True)
     def observe(self, observable: Observable, value: float = 1.0) -> None:
         """Adds a value to this step's entry in a time series. A count needs none."""
-        self._turn.run.observing[observable].append(float(value))
+        self._turn.run.feedback.values[observable].append(float(value))
 
     @bound(on_lanes=True)
     def concentration(self, grid: Grid) -> float:

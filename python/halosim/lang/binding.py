@@ -18,14 +18,21 @@ Function = TypeVar("Function", bound=Callable[..., Any])
 class Binding:
     on_lanes: bool  # whether halo::lanes::Agents has the member too
     only_reads: bool  # it changes nothing and cannot fail, so a call whose result is unused can go
+    is_same_for_all: bool  # on lanes it takes and gives plain numbers
+
+
+class Handle:
+    """Names something that `setup` has made. A model can store it, and give it back to halo."""
 
 
 BINDINGS: dict[Callable[..., Any], Binding] = {}
 
 
-def bound(on_lanes: bool = False, only_reads: bool = False) -> Callable[[Function], Function]:
+def bound(
+    on_lanes: bool = False, only_reads: bool = False, is_same_for_all: bool = False
+) -> Callable[[Function], Function]:
     def mark(function: Function) -> Function:
-        BINDINGS[function] = Binding(on_lanes, only_reads)
+        BINDINGS[function] = Binding(on_lanes, only_reads, is_same_for_all)
         return function
 
     return mark

@@ -19,6 +19,12 @@ class Random:
     def _word(self) -> int:
         return int(self._turn.stream.word())
 
+    @property
+    @bound(on_lanes=True, only_reads=True, is_same_for_all=True)
+    def seed(self) -> u64:
+        """The run's, for what all must agree on, such as a random landscape."""
+        return int(self._turn.run.seed)
+
     @bound()
     def random_bits(self) -> u64:
         """64 of them."""

@@ -154,7 +154,9 @@ def stored_type(hint: Any, default: Any = None) -> Any:
         return hint
     if hint is int:
         return I64
-    raise TypeError("a field must be a number, a bool, an IntEnum, a vector, an Id, a Link, a Record or a list")
+    raise TypeError(
+        "a field must be a number, a bool, an IntEnum, a vector, an Id, a Link, a Record or a list"
+    )
 
 
 @dataclass(frozen=True)

@@ -24,7 +24,8 @@ ARGUMENTS: dict[str, int] = {}  # how many each function takes
 def _library() -> ctypes.CDLL:
     root = Path(find_halo()).resolve().parents[1]
     text = (root / "include/halo/math.hpp").read_text() + "".join(
-        f'extern "C" double of_{name}(double x, double y) {{ return halo::{name}({", ".join("xy"[:count])}); }}\n'
+        f'extern "C" double of_{name}(double x, double y) '
+        f"{{ return halo::{name}({', '.join('xy'[:count])}); }}\n"
         for name, count in ARGUMENTS.items()
     )
     path = cache_folder() / f"maths-{hashlib.sha256(f'{root}{text}'.encode()).hexdigest()[:16]}.so"
@@ -40,7 +41,9 @@ def _library() -> ctypes.CDLL:
             raise HaloError(f"halo's mathematical functions do not compile:\n{done.stderr}")
         draft.replace(path)
     if any(each.stat().st_uid != os.geteuid() for each in (path, path.parent)):
-        raise HaloError(f"another user could put code in {path.parent}: set HALO_CACHE to a folder of your own")
+        raise HaloError(
+            f"another user could put code in {path.parent}: set HALO_CACHE to a folder of your own"
+        )
     return ctypes.CDLL(str(path))
 
 

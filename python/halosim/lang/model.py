@@ -3,11 +3,11 @@
 from __future__ import annotations
 
 import sys
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any, ClassVar
 
-from halosim.lang.agent import Agent
+from halosim.lang.agent import HERE, Agent
 from halosim.lang.binding import bound
 from halosim.lang.draws import Random
 from halosim.lang.fields import (
@@ -23,13 +23,31 @@ from halosim.lang.fields import (
 )
 from halosim.lang.numbers import Vec3, f32
 from halosim.lang.records import stored
-from halosim.lang.world import World
+from halosim.lang.world import Box, PerAxis, World
 
 LARGEST = sys.float_info.max
 
 
+@dataclass(frozen=True)
+class Site:
+    """A point of a lattice."""
+
+    position: Vec3
+    index: tuple[int, int, int]
+
+
 class Plot(Random):
     """One box of space, as `populate` fills it. Plots know nothing of each other."""
+
+    @property
+    @bound(only_reads=True)
+    def box(self) -> Box:
+        return self._turn.box  # type: ignore[no-any-return]
+
+    @bound()
+    def lattice(self, *, spacing: PerAxis[float] = 1.0, origin: Vec3 = HERE) -> Iterable[Site]:
+        """This plot's points of origin + spacing * (i, j, k), along x first, then y, then z."""
+        return tuple(self._turn.lattice(spacing, origin))
 
     @bound()
     def random_position(self) -> Vec3:

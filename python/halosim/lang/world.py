@@ -5,11 +5,15 @@ from __future__ import annotations
 import enum
 import math
 from dataclasses import dataclass, field
-from typing import Any, Callable, Generic, TypeVar, Union
+from typing import TYPE_CHECKING, Any, Callable, Generic, TypeVar, Union
 
-from halosim.lang.binding import bound
+from halosim.lang.binding import Handle, bound
 from halosim.lang.fields import i32
 from halosim.lang.numbers import Vec3
+from halosim.lang.triggers import Condition, Reading, Trigger, at_step
+
+if TYPE_CHECKING:
+    from halosim.lang.model import Plot
 
 T = TypeVar("T")
 Kind = TypeVar("Kind")
@@ -34,9 +38,8 @@ class Box:
     low: Vec3
     high: Vec3
 
-
-class Handle:
-    """Names something that `setup` has made. A model can only store it, and give it back to halo."""
+    def __post_init__(self) -> None:
+        vars(self).update(low=Vec3(*self.low), high=Vec3(*self.high))
 
 
 @dataclass(eq=False)
@@ -91,6 +94,12 @@ class World:
         self._observables: list[Observable] = []
         self._extents: dict[type, Callable[[Any], float]] = {}
         self._longest_links: dict[type, float] = {}
+        self._conditions: list[Condition] = []
+        self._readings: list[Reading] = []
+        self._additions: list[tuple[Trigger, Box, Callable[[Plot], None]]] = []
+        self._changes: list[tuple[Trigger, Grid, Box, Callable[[float, Vec3], float]]] = []
+        self._long_moves: list[tuple[Trigger, type, float]] = []
+        self._endings: list[Trigger] = []
 
     def _observable(self, name: str, total: Callable[[list[float]], Any]) -> Observable:
         self._observables.append(Observable(name, total))
@@ -113,6 +122,16 @@ class World:
     @bound()
     def max(self, name: str) -> Observable:
         return self._observable(name, _extreme(max))
+
+    @bound()
+    def histogram(self, name: str, low: float, high: float, bins: i32) -> Observable:
+        """Values beyond either end are counted in the bin at that end."""
+
+        def counts(values: list[float]) -> list[int]:
+            places = [(x - float(low)) * bins / (float(high) - float(low)) for x in values if x == x]
+            return list(map([int(min(max(at, 0), bins - 1)) for at in places].count, range(bins)))
+
+        return self._observable(name, counts)
 
     @bound()
     def grid(
@@ -149,13 +168,15 @@ class World:
         within: float | None = None,
         in_contact: bool = False,
     ) -> None:
-        """`term(me, other)` gives a number or a vector, from visible fields, `other.offset` and `other.distance`.
+        """`term(me, other)` gives a number or a vector, from visible fields and the offset and distance.
 
-        real: f32 makes those two single, which is faster.
+        real: f32 makes `other.offset` and `other.distance` single, which is faster.
         in_contact: only neighbours that are nearer than the sum of the two extents give a term.
         """
         extents = [self._extents[each] for each in (kind, other_kind)] if in_contact else None
-        sum._terms.append(dict(kinds=(kind, other_kind), term=term, real=real, within=within, extents=extents))
+        sum._terms.append(
+            dict(kinds=(kind, other_kind), term=term, real=real, within=within, extents=extents)
+        )
 
     @bound()
     def extent(self, kind: type[Kind], function: Callable[[Kind], float]) -> None:
@@ -171,6 +192,43 @@ class World:
     def longest_link(self, kind: type, length: float) -> None:
         """A link that an agent of this kind follows is broken if it is longer."""
         self._longest_links[kind] = float(length)
+
+    @bound()
+    def reading(self, observable: Observable, lag: i32, at_first: float = 0.0) -> Reading:
+        """Lets rules and conditions read what was observed `lag` steps earlier. A long lag is cheaper.
+
+        Until there is such a step, rules read `at_first`.
+        """
+        self._readings.append(Reading(observable, lag, float(at_first)))
+        return self._readings[-1]
+
+    @bound()
+    def when(self, condition: Condition) -> Trigger:
+        """Fires once, in the first step in which the condition holds."""
+        self._conditions.append(condition)
+        return Trigger(len(self._conditions) - 1)
+
+    @bound()
+    def add_agents(self, trigger: Trigger, box: Box, fill: Callable[[Plot], None]) -> None:
+        """Calls `fill` for each plot of the box, like `populate`. The agents are born in that step."""
+        self._additions.append((trigger, box, fill))
+
+    @bound()
+    def change_grid(
+        self, trigger: Trigger, grid: Grid, box: Box, new_value: Callable[[float, Vec3], float]
+    ) -> None:
+        """Each voxel whose centre is in the box becomes new_value(its value, its centre)."""
+        self._changes.append((trigger, grid, box, new_value))
+
+    @bound()
+    def allow_long_moves(self, kind: type, distance: float, trigger: Trigger | None = None) -> None:
+        """Lets one kind move, or give birth, beyond longest_move: always, or when the trigger fires."""
+        self._long_moves.append((trigger or at_step(0).every(1), kind, float(distance)))
+
+    @bound()
+    def end_run(self, trigger: Trigger) -> None:
+        """The step in which it fires is the run's last."""
+        self._endings.append(trigger)
 
 
 def _set(world: World, name: str, value: Any) -> None:

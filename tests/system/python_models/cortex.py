@@ -153,8 +153,15 @@ class Soma(Agent):
         self.observe(self.model.neurons_settled)
 
     def start_neurite(self, type, direction, reach):
-        root = Segment(neuron=self.id, type=type, parent=self.id, heading=narrow(unit(direction)), reach=reach,
-                       full_length=LARGEST_SOMA / 2 + SEGMENT_LENGTH, receptors=self.receptors)  # fmt: skip
+        root = Segment(
+            neuron=self.id,
+            type=type,
+            parent=self.id,
+            heading=narrow(unit(direction)),
+            reach=reach,
+            full_length=LARGEST_SOMA / 2 + SEGMENT_LENGTH,
+            receptors=self.receptors,
+        )
         return self.give_birth(root, root.advance(self.model))
 
     def feed_neurites(self, springs):
@@ -279,14 +286,25 @@ class Segment(Agent):
         model = self.model
         course = widen(self.heading + model.signal_attraction * self.attraction) + self.jitter(model.waver)
         if self.type == NeuriteType.apical:
-            course += (model.apical_guidance if self.on_main_shaft else 0.015) * unit(self.gradient(model.cue))
+            course += (model.apical_guidance if self.on_main_shaft else 0.015) * unit(
+                self.gradient(model.cue)
+            )
         self.heading = narrow(unit(course))
         self.attraction *= 0.8
 
     def successor(self):
-        return Segment(neuron=self.neuron, supply=self.supply, type=self.type, parent=self.id, order=self.order,
-                       heading=self.heading, attraction=self.attraction, full_length=SEGMENT_LENGTH,
-                       reach=self.reach, receptors=self.receptors)  # fmt: skip
+        return Segment(
+            neuron=self.neuron,
+            supply=self.supply,
+            type=self.type,
+            parent=self.id,
+            order=self.order,
+            heading=self.heading,
+            attraction=self.attraction,
+            full_length=SEGMENT_LENGTH,
+            reach=self.reach,
+            receptors=self.receptors,
+        )
 
     def sprout(self, daughter):
         offset = daughter.advance(self.model)

@@ -58,7 +58,14 @@ def digest(run, message_types):
             head = struct.pack("<4Q24x2I", id.high, id.low, sender.high, sender.low, order, number)
             total += thing(head, 2 << 32, message)
     for number, voxels in enumerate(run.voxels.values()):
-        total += sum(thing(struct.pack("<3i4xd", *at, u), 3 << 32 | number) for at, u in voxels.values.items())
+        total += sum(
+            thing(struct.pack("<3i4xd", *at, u), 3 << 32 | number) for at, u in voxels.values.items()
+        )
+    for number, observable in enumerate(run.world._observables):
+        lag = max((each._lag for each in run.world._readings if each._observable is observable), default=0)
+        for step, value in list(enumerate(run.observed[observable._name]))[max(run.steps - lag, 0) :]:
+            total += thing(struct.pack("<2IQ", 0, number, step) + packed(float, value)[0], 4 << 32)
+    total += sum(thing(struct.pack("<2IQ8x", 1, *met), 4 << 32) for met in run.feedback.met_in.items())
     return f"{total % 2**128:032x}"
 
 
@@ -78,7 +85,7 @@ def by_cpython(module, model, scenario):
 
 
 def without_nan(values):
-    return [None if value is None or math.isnan(float(value)) else float(value) for value in values]
+    return [x if isinstance(x, list) else None if x is None or math.isnan(float(x)) else x for x in values]
 
 
 def results_of(outcome):

@@ -17,9 +17,9 @@ class Person(Agent):
     def step(self):
         model = self.model
         self.observe(model.counts[self.health])
-        if self.health == Health.susceptible and self.chance(model.infection):
-            if any(other.health == Health.infected for other in self.neighbours()):
-                self.health = Health.infected
+        is_at_risk = self.health == Health.susceptible and self.chance(model.infection)
+        if is_at_risk and any(other.health == Health.infected for other in self.neighbours()):
+            self.health = Health.infected
         if self.health == Health.infected and self.chance(model.recovery):
             self.health = Health.recovered
         self.move_by(model.speed * self.random_direction())

@@ -35,7 +35,9 @@ class Function:
         def expression(hole):
             dice, may_leave = self.dealer.dice, depth >= self.leaves_lanes
             if levels and dice.random() < 0.6:
-                return self.filled(self.dealer.deal(grammar.EXPRESSIONS[hole[1]], may_leave), levels - 1, depth)
+                return self.filled(
+                    self.dealer.deal(grammar.EXPRESSIONS[hole[1]], may_leave), levels - 1, depth
+                )
             if dice.random() < 0.4:
                 return dice.choice(grammar.COMMON[hole[1]])
             return self.dealer.deal(self.leaves[hole[1]], may_leave)
@@ -47,13 +49,19 @@ class Function:
         for _ in range(count):
             forms = grammar.STATEMENTS + grammar.RULE_STATEMENTS * self.is_rule
             forms = [form for form in forms if depth < 2 or not re.search(r"\$(BODY|LOOP)", form)]
-            branches = [form for form in forms if form.startswith("if $B") and re.search(r"\$(BODY|EXIT)", form)]
-            form = self.dealer.deal(branches if self.dealer.dice.random() < 0.2 else forms, depth >= self.leaves_lanes)
+            branches = [
+                form for form in forms if form.startswith("if $B") and re.search(r"\$(BODY|EXIT)", form)
+            ]
+            form = self.dealer.deal(
+                branches if self.dealer.dice.random() < 0.2 else forms, depth >= self.leaves_lanes
+            )
             self.loops += 1
             for line in form.replace("$N", str(self.loops)).split("\n"):
                 indent, hole = line[: -len(line.lstrip())], line.strip()
                 if hole in ("$BODY", "$LOOP"):
-                    inner = self.statements(self.dealer.dice.randint(1, 3), depth + 1, in_loop or hole == "$LOOP")
+                    inner = self.statements(
+                        self.dealer.dice.randint(1, 3), depth + 1, in_loop or hole == "$LOOP"
+                    )
                     lines += [indent + each for each in inner]
                 else:
                     exit = self.dealer.dice.choice([self.result, *["break", "continue"] * 2 * in_loop])
@@ -69,7 +77,9 @@ class Function:
 
         simple = [form for form in grammar.STATEMENTS + grammar.RULE_STATEMENTS if not NESTING.search(form)]
         uses = [(form, "$\nself.trace(i, r, s, b, v)") for form in simple]
-        uses += [(form, grammar.TRACES[hole]) for hole, forms in grammar.EXPRESSIONS.items() for form in forms]
+        uses += [
+            (form, grammar.TRACES[hole]) for hole, forms in grammar.EXPRESSIONS.items() for form in forms
+        ]
         return [
             use.replace("$", re.sub(r"\$([IRSBV])\b", leaf, form.removeprefix("!")))
             for form, use in uses[half::2]
@@ -97,8 +107,12 @@ def model_text(seed):
         term = Function(dealer, grammar.IN_TERM, "return sin($R)", leaves_lanes and 9)
         nested_exit = ["if me.flag:\n    if other.real > 0:\n        return sin(r)\n    r += 1"]
         methods += term.text(f"term{number}(self, me, other)", 2, f"return sin({everything})", nested_exit)
-    methods += Function(dealer, grammar.OF_MODEL, "return sin($R)", 0).text("derive(self)", 4, f"return sin({everything})")
-    methods += Function(dealer, grammar.IN_PLOT, "return sin($R)", 0).text("draw(self, plot)", 3, f"return sin({everything})")
+    methods += Function(dealer, grammar.OF_MODEL, "return sin($R)", 0).text(
+        "derive(self)", 4, f"return sin({everything})"
+    )
+    methods += Function(dealer, grammar.IN_PLOT, "return sin($R)", 0).text(
+        "draw(self, plot)", 3, f"return sin({everything})"
+    )
     parts = {
         "KINDS": kinds,
         "METHODS": methods,

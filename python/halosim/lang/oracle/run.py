@@ -11,13 +11,14 @@ from halosim.lang.agent import Agent
 from halosim.lang.fields import Id, fields_of, is_enum
 from halosim.lang.model import Model, parameters_of
 from halosim.lang.numbers import Vec3
+from halosim.lang.oracle.feedback import Feedback
 from halosim.lang.oracle.plots import plots_of
 from halosim.lang.oracle.space import Cell, Space
 from halosim.lang.oracle.streams import key_of
 from halosim.lang.oracle.turn import Shown, Turn
 from halosim.lang.oracle.voxels import Voxels
 from halosim.lang.records import Message, stored
-from halosim.lang.world import Observable, World
+from halosim.lang.world import Box, World
 
 
 class Living(NamedTuple):
@@ -32,7 +33,11 @@ def model_with(model_type: type[Model], values: Mapping[str, Any]) -> Model:
         raise BadInput(f"there is no parameter {min(unknown)!r}; there are: {', '.join(declared)}")
     for name, parameter in declared.items():
         value = values.get(name, parameter.default)
-        setattr(model, name, parameter.type[value] if is_enum(parameter.type) and isinstance(value, str) else value)
+        setattr(
+            model,
+            name,
+            parameter.type[value] if is_enum(parameter.type) and isinstance(value, str) else value,
+        )
         if name in values and not parameter.lowest <= getattr(model, name) <= parameter.highest:
             raise BadInput(f"{name} must be from {parameter.lowest} to {parameter.highest}")
     return model
@@ -50,41 +55,62 @@ class Interpreted:
         self.agents: list[Living] = []
         self.in_flight: dict[Id, list[tuple[Id, int, Message]]] = defaultdict(list)  # sender, order, message
         self.index: dict[tuple[type[Agent], Cell], list[Shown]] = {}
-        self.observing: dict[Observable, list[float]] = defaultdict(list)
-        self.observed: dict[str, list[float]] = {each._name: [] for each in self.world._observables}
-        for plot in plots_of(self):
+        self.feedback, self.has_ended = Feedback(self.world), False
+        self.observed = self.feedback.observed
+        is_given = self.world.populated != World.populated
+        whole = self.world.populated if is_given else Box(Vec3(), self.space.size)
+        for plot in plots_of(self, whole, 0, key_of(seed, 0)):
             self.model.populate(plot)
 
-    def add(self, agent: Agent, id: Id, target: Vec3, start: Vec3 | None = None) -> Id:
+    def add(self, agent: Agent, id: Id, target: Vec3, mover: Shown | None = None) -> Id:
+        """`mover` is the agent itself, or its parent."""
         if type(agent) not in self.model.kinds:
             raise TypeError(f"list {type(agent).__name__} in the model's kinds")
         if (position := self.space.place(target)) is not None:
-            if start is not None:
-                self.space.check_move(start, position)
+            if mover is not None:
+                self.space.check_move(mover["position"], position, self.longest_move(mover["<kind>"]))
             self.agents.append(Living(stored(type(agent), agent), id, position))
         return id
 
+    def longest_move(self, kind: type) -> float:
+        allowed = (
+            far for when, each, far in self.world._long_moves if each is kind and self.feedback.fires(when)
+        )
+        return max([self.world.longest_move, *allowed])
+
     def step(self) -> None:
+        self.feedback.begin_step()
+        key, fires = key_of(self.seed, self.steps + 1), self.feedback.fires
+        self.run_rules(key)
+        for number, (trigger, box, fill) in enumerate(self.world._additions):
+            for plot in plots_of(self, box, number + 1 << 40, key) if fires(trigger) else ():
+                fill(plot)
+        for grid, voxels in self.voxels.items():
+            voxels.step(
+                [(box, new) for when, each, box, new in self.world._changes if each is grid and fires(when)]
+            )
+        self.in_flight = defaultdict(list, {each.id: self.in_flight[each.id] for each in self.agents})
+        self.has_ended = any(map(fires, self.world._endings))
+        self.feedback.end_step()
+        self.steps += 1
+
+    def run_rules(self, key: int) -> None:
         before, arrived, everyone = self.agents, self.in_flight, []
         self.agents, self.in_flight, self.index = [], defaultdict(list), defaultdict(list)
         for agent, id, position in before:
             fields = fields_of(type(agent)).items()
-            shown = {name: stored(each.type, getattr(agent, name)) for name, each in fields if each.is_visible}
+            shown = {
+                name: stored(each.type, getattr(agent, name)) for name, each in fields if each.is_visible
+            }
             everyone.append({**shown, "id": id, "position": position, "<kind>": type(agent)})
             self.index[type(agent), self.space.cell(position)].append(everyone[-1])
-        vars(self.model)["<steps>"], key = self.steps, key_of(self.seed, self.steps + 1)
-        for (agent, id, position), shown in zip(before, everyone):
+        vars(self.model)["<steps>"] = self.steps
+        for (agent, id, _), shown in zip(before, everyone):
             inbox = [message for _, _, message in sorted(arrived[id], key=lambda entry: entry[:2])]
             turn = vars(agent)["_turn"] = Turn(self, shown, key, inbox)
             agent.step()
             if not turn.is_dead:
-                self.add(agent, id, turn.target, position)
-        for voxels in self.voxels.values():
-            voxels.step()
-        for observable in self.world._observables:
-            self.observed[observable._name].append(float(observable._total(self.observing.pop(observable, []))))
-        self.in_flight = defaultdict(list, {each.id: self.in_flight[each.id] for each in self.agents})
-        self.steps += 1
+                self.add(agent, id, turn.target, shown)
 
 
 def interpret(
@@ -92,6 +118,6 @@ def interpret(
 ) -> Interpreted:
     """Runs a model under CPython, where `print` and `pdb` work. That is slow, so keep the world small."""
     run = Interpreted(model, seed, parameters or {})
-    for _ in range(steps):
+    while run.steps < steps and not run.has_ended:
         run.step()
     return run

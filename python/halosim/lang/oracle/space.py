@@ -45,8 +45,8 @@ class Space:
             placed.append(0.0 if at == 0 or (period and at == side) else at)
         return Vec3(*placed)
 
-    def check_move(self, start: Vec3, end: Vec3) -> None:
-        limit = self.world.longest_move * (1 + 2**-20) + max(self.size) * 2**-44 + self.unit
+    def check_move(self, start: Vec3, end: Vec3, longest: float) -> None:
+        limit = longest * (1 + 2**-20) + max(self.size) * 2**-44 + self.unit
         if (way := length(self.offset(start, end))) > limit:
             raise ValueError(f"a move or a birth of length {way} is beyond world.longest_move")
 

@@ -85,7 +85,7 @@ class Turn:
         self.sent += 1
 
     def give_birth(self, child: Agent, place: Vec3) -> Id:
-        return self.run.add(child, self.stream.child(), place, self.position)
+        return self.run.add(child, self.stream.child(), place, self.shown)
 
     def pair_sum(self, which: PairSum) -> tuple[Vec3, float, int]:
         fraction, exponent = math.frexp(which._largest_term)

@@ -10,7 +10,7 @@ from typing import Any, Callable
 
 from halosim.lang.numbers import Vec3
 from halosim.lang.oracle.space import Cell, per_axis
-from halosim.lang.world import GridWall
+from halosim.lang.world import Box, GridWall
 
 
 def shifted(at: Cell, axis: int, shift: int) -> Cell:
@@ -32,9 +32,12 @@ class Voxels:
             rate += faces * self.diffusion / (side * side) if side else 0
         self.sub_steps = max(1, math.ceil(self.time_step * (self.decay + rate / 0.8)))
 
+    def centre(self, at: Cell) -> Vec3:
+        return Vec3(*((index + 0.5) * side for index, side in zip(at, self.sides)))
+
     def filled(self, function: Callable[[Vec3], float] | None) -> dict[Cell, float]:
         return {
-            at: float(function(Vec3(*((i + 0.5) * side for i, side in zip(at, self.sides))))) if function else 0.0
+            at: float(function(self.centre(at))) if function else 0.0
             for at in itertools.product(*map(range, self.counts))
         }
 
@@ -54,7 +57,9 @@ class Voxels:
         at = tuple(min(math.floor(p / side), count - 1) if side else 0 for p, side, count in along)
         return at, [min(p / side, count) - i if side else 0.5 for (p, side, count), i in zip(along, at)]
 
-    def blend(self, read: Callable[[Cell], float], at: Cell, shares: list[float], axes: Sequence[int]) -> float:
+    def blend(
+        self, read: Callable[[Cell], float], at: Cell, shares: list[float], axes: Sequence[int]
+    ) -> float:
         if not axes:
             return read(at)
         *inner, axis = axes
@@ -73,7 +78,9 @@ class Voxels:
                 below, own, above = (self.value(shifted(voxel, axis, shift)) for shift in (-1, 0, 1))
                 return (own - below) + shares[axis] * ((above - own) - (own - below))
 
-            return self.blend(slope, at, shares, [each for each in range(3) if each != axis]) / self.sides[axis]
+            return (
+                self.blend(slope, at, shares, [each for each in range(3) if each != axis]) / self.sides[axis]
+            )
 
         return Vec3(*(along(axis) if self.sides[axis] else 0.0 for axis in range(3)))
 
@@ -82,18 +89,24 @@ class Voxels:
             raise ValueError("an amount must be finite, and a rate of uptake also at least 0")
         self.deposits[self.locate(position)[0]].append((amount, rate))
 
-    def step(self) -> None:
+    def step(self, changes: list[tuple[Box, Callable[[float, Vec3], float]]]) -> None:
         time, share = self.time_step / self.sub_steps, 1 / self.sub_steps
         weights = [self.diffusion * time / (side * side) if side else 0.0 for side in self.sides]
-        for _ in range(self.sub_steps):
+        for sub_step in range(1, self.sub_steps + 1):
             after = {}
             for at, value in self.values.items():
                 x, y, z = (
-                    weight * ((self.value(shifted(at, axis, -1)) + self.value(shifted(at, axis, 1))) - 2 * value)
+                    weight
+                    * ((self.value(shifted(at, axis, -1)) + self.value(shifted(at, axis, 1))) - 2 * value)
                     for axis, weight in enumerate(weights)
                 )
                 value = ((1 - self.decay * time) * value + ((x + y) + z)) + time * self.sources[at]
                 after[at] = value if abs(value) >= 2.0**-900 else 0.0
+            for (box, new_value), at in itertools.product(
+                changes if sub_step == self.sub_steps else (), after
+            ):
+                if all(low <= along <= high for low, along, high in zip(box.low, self.centre(at), box.high)):
+                    after[at] = float(new_value(after[at], self.centre(at)))
             for at, deposits in self.deposits.items():
                 amount, rate = map(math.fsum, zip(*deposits))
                 after[at] = (after[at] + amount * share) / (1 + rate * share)

@@ -23,6 +23,7 @@ from halosim.lang.translator.values import (
     is_static,
     type_of,
 )
+from halosim.lang.triggers import Condition, Reading
 
 OPERATORS: dict[str, Callable[[Any, Any], Any]] = {
     "+": operator.add,
@@ -67,7 +68,9 @@ def real(t: Context, value: Any, type_: type) -> Value:
 def exact_real(t: Context, value: Any) -> Value:
     """Python compares and divides ints exactly, and so do floats if they hold them."""
     if type_of(value) is int:
-        value = integers.within(t, value, -EXACT, EXACT, "OverflowError: write float(x) for an int beyond 2**53")
+        value = integers.within(
+            t, value, -EXACT, EXACT, "OverflowError: write float(x) for an int beyond 2**53"
+        )
     return real(t, value, float)
 
 
@@ -90,6 +93,10 @@ def truth(t: Context, value: Any) -> Any:
     if isinstance(value, Neighbours):
         lanes = f"!{value.lanes}.empty()" if value.lanes else False
         return t.let(f"!{value.plain}.empty()", bool, lanes=lanes, varies=True, throws=True)
+    if type_of(value) is Condition:
+        t.refuse(
+            "join such conditions with &, and give them to world.when(). In a rule, compare self.read(x)"
+        )
     if type_of(value) not in (*NUMBERS, Id):
         t.refuse(f"{describe(value)} is no condition: compare it with something")
     return value if type_of(value) is bool else compare(t, "!=", value, Id() if type_of(value) is Id else 0)
@@ -112,6 +119,11 @@ def compare(t: Context, sign: str, a: Any, b: Any) -> Any:
         return by_cpython(t, COMPARISONS[sign], a, b)
     if types <= {int, bool}:
         return integers.compare(t, sign, a, b)
+    if Reading in types and len(types & set(NUMBERS)) == 1 and sign not in ("==", "!="):
+        if type_of(b) is Reading:
+            a, b, sign = b, a, sign.translate(str.maketrans("<>", "><"))
+        number = real(t, b, float)
+        return t.let(f"({a.code} {sign} {number.code})", Condition, number, lanes=False)
     if types <= set(NUMBERS):
         x, y = (real(t, each, f32) if f32 in types else exact_real(t, each) for each in (a, b))
     elif len(types) == 1 and types <= {Id, *VECTORS} and sign in ("==", "!="):
@@ -136,7 +148,9 @@ def real_binary(t: Context, sign: str, a: Any, b: Any) -> Value:
         t.refuse(AMBIGUOUS)
     x, y = (exact_real(t, each) if may_be_ints else real(t, each, type_) for each in (a, b))
     if sign in ("/", "//", "%"):
-        t.check(type_(b) == 0 if is_static(b) else compare(t, "==", y, 0.0), "ZeroDivisionError: division by zero")
+        t.check(
+            type_(b) == 0 if is_static(b) else compare(t, "==", y, 0.0), "ZeroDivisionError: division by zero"
+        )
     if sign in ("//", "%"):
         code = f"py::{'modulo' if sign == '%' else 'floor_divide'}({x.code}, {y.code})"
         return t.let(code, float, x, y, lanes=False)
@@ -179,6 +193,8 @@ def binary(t: Context, sign: str, a: Any, b: Any) -> Any:
             t.refuse("** on floats differs between machines: write x * x, or use halosim.lang's pow(x, y)")
         a = settled(t, a)
         return Pending("*", a, a)
+    if types == {Condition} and sign == "&":
+        return t.let(f"{a.code} && {b.code}", Condition, a, b, lanes=False)
     if types == {bool} and sign in "&|^":
         x, y = t.lift(a), t.lift(b)
         return t.let(f"fn::convert<bool>({x.code} {sign} {y.code})", bool, x, y)

@@ -10,8 +10,9 @@ from dataclasses import replace
 from typing import Any
 
 from halosim.lang.agent import Sum
+from halosim.lang.binding import Handle
 from halosim.lang.fields import I32, I64, Id, ListOf, fields_of, is_record
-from halosim.lang.model import parameters_of
+from halosim.lang.model import Site, parameters_of
 from halosim.lang.numbers import Vec3
 from halosim.lang.translator import arithmetic, bindings, calls, integers, paths, places
 from halosim.lang.translator.code import Assign
@@ -30,7 +31,8 @@ from halosim.lang.translator.values import (
     is_static,
     type_of,
 )
-from halosim.lang.world import Handle, World
+from halosim.lang.triggers import Trigger
+from halosim.lang.world import Box, World
 
 ONLY_SETUP = "only setup may change the model, since rules run on many machines at once: use a field"
 ABSENT = object()
@@ -42,7 +44,7 @@ def frozen(t: Context, value: Any) -> Any:
         return tuple(frozen(t, each) for each in value)
     is_number = isinstance(value, (int, float)) or type(value).__module__ == "numpy" and not callable(value)
     if is_number and type(value) not in NUMBERS and not isinstance(value, enum.IntEnum):
-        t.refuse(f"this constant is a {type(value).__name__}: convert it where it is made, with float() or .tolist()")
+        t.refuse(f"this is a {type(value).__name__}: convert it where it is made, with float() or .tolist()")
     return value
 
 
@@ -103,6 +105,14 @@ def of_value(t: Context, owner: Value, name: str) -> Any:
         return t.let(f"fn::convert<int32_t>({owner.code}.count)", int, owner, low=0, high=I32.high)
     if owner.type is Sum and name in ("vector", "number"):
         return t.let(f"{owner.code}.{name}", Vec3 if name == "vector" else float, owner)
+    if (owner.type, name) in ((Box, "low"), (Box, "high"), (Site, "position")):
+        return t.let(f"{owner.code}.{name}", Vec3, owner)
+    if owner.type is Site and name == "index":
+        return tuple(
+            t.let(f"{owner.code}.index[{axis}]", int, owner, low=-(2**40), high=2**40) for axis in range(3)
+        )
+    if owner.type is Trigger:
+        return of_class(t, owner, Trigger, name)
     if owner.type is int and owner.tag and name == "value":
         return replace(owner, tag=None)
     t.refuse(f"AttributeError: in a model, {describe(owner)} has no `{name}`")
@@ -118,7 +128,9 @@ def of_other(t: Context, other: Other, name: str) -> Any:
         return t.let(f"{paths.neighbour_of(t, other)}.{name}()", own[name], varies=True, lanes=False)
     if len(other.kinds) == 1 and name not in fields_of(other.kinds[0]) and hasattr(other.kinds[0], name):
         return of_class(t, other, other.kinds[0], name)
-    shown = Place(f"(*{other.code}.operator->())", None, places.NOT_YOURS, only_visible=True, scope=other.scope)
+    shown = Place(
+        f"(*{other.code}.operator->())", None, places.NOT_YOURS, only_visible=True, scope=other.scope
+    )
     found = [places.field(t, replace(shown, type=kind), name) for kind in other.kinds]
     if len({each.type for each in found}) > 1:
         t.refuse(f"give `{name}` one type in all the kinds that the link may lead to")
@@ -148,7 +160,9 @@ def of_receiver(t: Context, owner: Receiver, name: str) -> Any:
     if owner.type is t.model and name in t.assigned:
         return loaded(t.members[name])
     if owner.type is t.model and not hasattr(t.model, name):
-        t.refuse(f"the model has no `{name}` on some path to here: make it a parameter, or set it in setup first")
+        t.refuse(
+            f"the model has no `{name}` on some path to here: make it a parameter, or set it in setup first"
+        )
     return of_class(t, owner, owner.type, name)
 
 
@@ -164,9 +178,15 @@ def member_type(t: Context, value: Any) -> Any:
         t.refuse(arithmetic.AMBIGUOUS)
     if type_ is int:
         return t.lift(value).tag or I64
-    if type_ in (*NUMBERS, *VECTORS) or isinstance(type_, SubpopulationOf) or issubclass(type_, Handle):
+    if (
+        type_ in (*NUMBERS, *VECTORS)
+        or isinstance(type_, SubpopulationOf)
+        or Handle in getattr(type_, "__mro__", ())
+    ):
         return type_
-    t.refuse(f"setup can store only numbers, vectors and handles: make {describe(value)} a method or a constant")
+    t.refuse(
+        f"setup can store only numbers, vectors and handles: make {describe(value)} a method or a constant"
+    )
 
 
 def stored_member(t: Context, name: str, member: Any, value: Any) -> Any:

@@ -34,6 +34,7 @@ from halosim.lang.translator.values import (
     is_static,
     type_of,
 )
+from halosim.lang.triggers import Trigger
 from halosim.lang.world import Box, World
 
 SELF = "(*self)"
@@ -42,7 +43,7 @@ SELF = "(*self)"
 @functools.cache
 def hints_of(owner: Any) -> dict[str, Any]:
     """Python 3.9 cannot evaluate `A | B`, so that becomes a tuple here."""
-    names = vars(sys.modules[owner.__module__])
+    names = {"Plot": Plot, **vars(sys.modules[owner.__module__])}
     return {name: eval(hint.replace(" | ", ", "), names) for name, hint in owner.__annotations__.items()}
 
 
@@ -54,16 +55,22 @@ def argument(t: Context, value: Any, hint: Any) -> str:
         if isinstance(value, tuple) and len(value) == 3:
             return f"{{{', '.join(argument(t, each, hint) for each in value)}}}"
     if typing.get_origin(hint) is collections.abc.Callable:
-        at = Value(t.fresh("at"), Vec3, True)
-        head = f"[[maybe_unused]] halo::Vec3 {at.code}"
-        return calls.callback(t, value, head, (at,), lambda result: places.converted(t, result, float)).name
+        takes, gives = typing.get_args(hint)
+        if takes == [Plot]:
+            head, plot = "[[maybe_unused]] halo::Plot& plot", Receiver("plot", Plot)
+            return calls.callback(t, value, head, (plot,), lambda _: "", Phase.populate).name
+        given = tuple(Value(t.fresh("given"), each, True) for each in takes)
+        head = ", ".join(f"[[maybe_unused]] {t.names.type(each.type)} {each.code}" for each in given)
+        return calls.callback(t, value, head, given, lambda result: places.converted(t, result, gives)).name
     if hint is str and isinstance(value, str):
         return quoted(value)
     if hint is Box and isinstance(value, Box):
         value = functions.box(t, value.low, value.high)
     if isinstance(hint, enum.EnumMeta) and isinstance(value, hint):
         return f"halo::{hint.__name__}::{getattr(value, 'name', '')}"
-    return places.converted(t, value, stored_type(hint) if typing.get_origin(hint) is typing.Annotated else hint)
+    return places.converted(
+        t, value, stored_type(hint) if typing.get_origin(hint) is typing.Annotated else hint
+    )
 
 
 def call(t: Context, function: Any, arguments: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
@@ -73,9 +80,17 @@ def call(t: Context, function: Any, arguments: tuple[Any, ...], keywords: dict[s
     except TypeError as error:
         t.refuse(f"{name}(): {error}")
     owner, *_ = bound.args
-    allowed = {Phase.rule: SELF, Phase.populate: "plot", Phase.setup: "world"}.get(t.phase)
-    if not (isinstance(owner, (Place, Receiver)) and owner.code == allowed and hasattr(owner.type, name)):
-        t.refuse(f"`{name}` belongs to the agent whose rule is running, or in setup to the world: call it on that")
+    if type_of(owner) is Trigger:
+        is_allowed = t.phase is Phase.setup and isinstance(owner, Value)
+    else:
+        own = {Phase.rule: SELF, Phase.populate: "plot", Phase.setup: "world"}.get(t.phase)
+        is_allowed = isinstance(owner, (Place, Receiver)) and owner.code == own
+    if not (
+        is_allowed and function.__qualname__.split(".")[0] in [each.__name__ for each in owner.type.__mro__]
+    ):
+        t.refuse(
+            f"`{name}` belongs to the agent whose rule is running, or in setup to the world: call it on that"
+        )
     if function in SPECIAL:
         return SPECIAL[function](t, *arguments[1:], **keywords)
     if function is Random.uniform and len(bound.arguments) == 2:
@@ -83,7 +98,9 @@ def call(t: Context, function: Any, arguments: tuple[Any, ...], keywords: dict[s
     given = dict(list(bound.arguments.items())[1:])
     hints, binding = hints_of(function), BINDINGS[function]
     if any(each.kind is each.KEYWORD_ONLY for each in signature.parameters.values()):
-        settings = [f".{n} = {argument(t, value, hints[n])}" for n, value in given.items() if value is not None]
+        settings = [
+            f".{n} = {argument(t, value, hints[n])}" for n, value in given.items() if value is not None
+        ]
         text = f"{{{', '.join(settings)}}}"
     else:
         if given:
@@ -97,7 +114,9 @@ def call(t: Context, function: Any, arguments: tuple[Any, ...], keywords: dict[s
             most = integers.integer(t, *given.values()).high
             facts["high"] = min(max(most - (function is Random.pick), 0), whole.high)
     code, has_effect = f"{owner.code.strip('(*)')}.{name}({text})", not binding.only_reads
-    facts.update(lanes=binding.on_lanes, effect=has_effect, throws=has_effect, varies=True)
+    varies = not binding.is_same_for_all or any(getattr(each, "varies", False) for each in given.values())
+    on_lanes = binding.on_lanes and not (binding.is_same_for_all and varies)
+    facts.update(lanes=on_lanes, effect=has_effect, throws=has_effect, varies=varies)
     made = t.let(code, result, **facts)
     return None if result is None else made
 
@@ -105,7 +124,7 @@ def call(t: Context, function: Any, arguments: tuple[Any, ...], keywords: dict[s
 def listed(t: Context, kind: Any) -> str:
     """The identifier of one of the model's kinds."""
     if not (isinstance(kind, type) and kind in t.model.kinds):
-        t.refuse(f"a kind that the model lists in `kinds` is needed here, and not {getattr(kind, '__name__', 'this')}")
+        t.refuse(f"one of the model's `kinds` is needed here, and not {getattr(kind, '__name__', 'this')}")
     return t.names.of(kind)
 
 
@@ -118,7 +137,9 @@ def neighbours(t: Context, kind: Any = None, within: Any = None) -> Neighbours:
         text = f"template neighbours<{listed(t, kind)}>({', '.join(each.code for each in reach)})"
     varies = any(each.varies for each in reach)
     # Lanes have no list, and would check the range only if they came to count its items.
-    lanes = "0" if within is None else False if varies else f"py::checked_range({reach[0].code}, this->radius)"
+    lanes = (
+        "0" if within is None else False if varies else f"py::checked_range({reach[0].code}, this->radius)"
+    )
     plain = t.let(f"self.{text}", "neighbours", lanes=lanes, varies=True, throws=True)
     return Neighbours(kind, plain.code, None if varies else f"self.{text}", t.body)
 
@@ -156,7 +177,9 @@ def send(t: Context, to: Any, message: Any) -> None:
         t.refuse(f"send() takes a neighbour, and not {describe(to)}: use self.find(Kind, id)")
     messages(t, whole_record(t, message).type)
     t.check(arithmetic.negation(t, to.exists), "AttributeError: a message was sent to None: test it first")
-    t.let(f"self.send({paths.neighbour_of(t, to)}, {message.code})", None, lanes=False, effect=True, throws=True)
+    t.let(
+        f"self.send({paths.neighbour_of(t, to)}, {message.code})", None, lanes=False, effect=True, throws=True
+    )
 
 
 def birth(t: Context, member: str, agent: Any, where: Any) -> Value:
@@ -170,7 +193,14 @@ def shown(code: str, kind: type, **extras: Value) -> Place:
 
 
 def add_term(
-    t: Context, sum: Any, kind: Any, other_kind: Any, term: Any, real: Any = float, within: Any = None, **how: Any
+    t: Context,
+    sum: Any,
+    kind: Any,
+    other_kind: Any,
+    term: Any,
+    real: Any = float,
+    within: Any = None,
+    **how: Any,
 ) -> None:
     def convert(result: Any) -> str:
         is_whole = type_of(result) in (int, bool)
@@ -183,15 +213,21 @@ def add_term(
         t.refuse("give real=float or real=f32, and in_contact=True or False")
     pair = f"{listed(t, kind)}, {listed(t, other_kind)}, {t.names.type(real)}"
     me = shown("pair.self", kind, id=Value("pair.self_id", Id))
-    other = shown("pair.other", other_kind, id=Value("pair.other_id", Id), distance=Value("pair.distance", real))
+    other = shown(
+        "pair.other", other_kind, id=Value("pair.other_id", Id), distance=Value("pair.distance", real)
+    )
     other.extras["offset"] = Value("pair.offset", Vec3f if real is f32 else Vec3)
     if in_contact and within is None:
         t.refuse("in_contact needs `within`: no two agents touch if they are that far apart")
     codes = [places.converted(t, sum, hints_of(World.pair_sum)["return"])]
-    function = calls.callback(t, term, f"[[maybe_unused]] const halo::Pair<{pair}>& pair", (me, other), convert)
+    function = calls.callback(
+        t, term, f"[[maybe_unused]] const halo::Pair<{pair}>& pair", (me, other), convert
+    )
     function.pair, codes = pair, [*codes, function.name]
     if within is not None:
-        codes.append(f"{'halo::in_contact_within' * bool(in_contact)}({arithmetic.real(t, within, float).code})")
+        codes.append(
+            f"{'halo::in_contact_within' * bool(in_contact)}({arithmetic.real(t, within, float).code})"
+        )
     t.let(f"world.add_term({', '.join(codes)})", None, effect=True, throws=True)
 
 
@@ -203,6 +239,14 @@ def of_visible(t: Context, member: str, kind: Any, function: Any, gives: Any, ha
 
 def longest_link(t: Context, kind: Any, length: Any) -> None:
     t.let(f"world.longest_link<{listed(t, kind)}>({places.converted(t, length, float)})", None, effect=True)
+
+
+def allow_long_moves(t: Context, kind: Any, distance: Any, trigger: Any = None) -> None:
+    codes = [
+        places.converted(t, distance, float),
+        *([places.converted(t, trigger, Trigger)] if trigger else []),
+    ]
+    t.let(f"world.allow_long_moves<{listed(t, kind)}>({', '.join(codes)})", None, effect=True)
 
 
 def extent(t: Context, kind: Any, function: Any) -> None:
@@ -220,7 +264,10 @@ SPECIAL: dict[Any, Callable[..., Any]] = {
     Agent.send: send,
     Plot.add: lambda t, agent, position: birth(t, "plot.add", agent, position),
     World.add_term: add_term,
+    World.allow_long_moves: allow_long_moves,
     World.extent: extent,
     World.longest_link: longest_link,
-    World.subpopulation: lambda t, kind, test: of_visible(t, "subpopulation", kind, test, bool, SubpopulationOf(kind)),
+    World.subpopulation: lambda t, kind, test: of_visible(
+        t, "subpopulation", kind, test, bool, SubpopulationOf(kind)
+    ),
 }

@@ -31,7 +31,9 @@ ADVICE = {
 def call(t: Context, function: Any, arguments: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
     if choice := next((each for each in arguments if isinstance(each, Choice)), None):
         return paths.choose(
-            t, choice, lambda one: call(t, function, tuple(one if x is choice else x for x in arguments), keywords)
+            t,
+            choice,
+            lambda one: call(t, function, tuple(one if x is choice else x for x in arguments), keywords),
         )
     if isinstance(function, Method):
         function, arguments = function.function, (function.receiver, *arguments)
@@ -70,20 +72,32 @@ def closure_of(t: Context, function: Any) -> Closure:
     advice = ADVICE.get(name) or ADVICE.get(module.partition(".")[0])
     if module.startswith("halosim.") and name in ("offset", "distance", "sender"):
         t.refuse(f"only {'a message that has arrived' if name == 'sender' else 'a neighbour'} has `{name}`")
-    if advice or module.startswith("halosim.") or (file.startswith(STANDARD_LIBRARY) and "-packages" not in file):
-        t.refuse(f"a model cannot call {name}(): {advice or 'it can call its own functions, and those of halo'}")
+    if (
+        advice
+        or module.startswith("halosim.")
+        or (file.startswith(STANDARD_LIBRARY) and "-packages" not in file)
+    ):
+        t.refuse(
+            f"a model cannot call {name}(): {advice or 'it can call its own functions, and those of halo'}"
+        )
     try:
         node = t.sources.node_of(function)
     except LookupError as error:
         t.refuse(str(error))
     code = function.__code__
     cells = dict(zip(code.co_freevars, (cell.cell_contents for cell in function.__closure__ or ())))
-    defaults = dict(zip(reversed(code.co_varnames[: code.co_argcount]), reversed(function.__defaults__ or ())))
-    defaults = {name: attributes.frozen(t, x) for name, x in {**defaults, **(function.__kwdefaults__ or {})}.items()}
+    defaults = dict(
+        zip(reversed(code.co_varnames[: code.co_argcount]), reversed(function.__defaults__ or ()))
+    )
+    defaults = {
+        name: attributes.frozen(t, x) for name, x in {**defaults, **(function.__kwdefaults__ or {})}.items()
+    }
     return Closure(node, file, function.__globals__, cells, defaults)
 
 
-def matched(t: Context, closure: Closure, arguments: Sequence[Any], keywords: dict[str, Any]) -> dict[str, Any]:
+def matched(
+    t: Context, closure: Closure, arguments: Sequence[Any], keywords: dict[str, Any]
+) -> dict[str, Any]:
     given = closure.node.args
     if given.vararg or given.kwarg:
         t.refuse("a function of a model cannot take * or **: name each argument")
@@ -100,7 +114,9 @@ def inline(t: Context, closure: Closure, arguments: Sequence[Any], keywords: dic
     node = closure.node
     if sum(frame.closure.node is node for frame in t.frames) > 8:
         t.refuse("a function cannot call itself: use a loop")
-    with t.calling(closure, matched(t, closure, arguments, keywords), stored_names(node), node.lineno) as frame:
+    with t.calling(
+        closure, matched(t, closure, arguments, keywords), stored_names(node), node.lineno
+    ) as frame:
         if any(isinstance(each, (ast.Yield, ast.YieldFrom)) for each in ast.walk(node)):
             t.refuse("a model has no generator functions: return a tuple")
         if isinstance(node, ast.Lambda):
@@ -122,14 +138,19 @@ def may_return(node: ast.AST) -> bool:
 
 
 def callback(
-    t: Context, function: Any, head: str, arguments: tuple[Any, ...], convert: Callable[[Any], str]
+    t: Context,
+    function: Any,
+    head: str,
+    arguments: tuple[Any, ...],
+    convert: Callable[[Any], str],
+    phase: Phase = Phase.callback,
 ) -> Callback:
     """A C++ lambda that halo calls after setup. It has copies of the variables that it reads."""
     if t.loop_depth:
         t.refuse("a function can be given to halo only in a loop over a tuple or a short, constant range")
     statement, records = t.emit(Callback(t.fresh("function"), head, [])), t.records
     with t.inside(statement.body):
-        t.phase, t.records = Phase.callback, t.emit(Group())
+        t.phase, t.records = phase, t.emit(Group())
         result = call(t, function, arguments, {})
         if t.is_over:
             t.refuse("this function always fails")

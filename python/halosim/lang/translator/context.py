@@ -164,7 +164,7 @@ class Context:
         varies: bool = False,
         **facts: Any,
     ) -> Value:
-        """A new constant; with the type None, only a call. `lanes` is whether they can do it, or their code."""
+        """A new constant, or a call if its type is None. `lanes` is whether they can, or their code."""
         varies = varies or any(each.varies for each in operands)
         if type_ is int:
             facts.setdefault("whole", holding(facts["low"], facts["high"]))

@@ -10,6 +10,7 @@ from typing import Any
 from halosim.lang.agent import Sum
 from halosim.lang.fields import Id, LinkTo, ListOf, Whole, is_enum, is_record
 from halosim.lang.numbers import Vec3, Vec3f, f32
+from halosim.lang.triggers import Reading, Trigger
 from halosim.lang.world import Grid, Observable, PairSum
 
 SIMPLE_TYPES: dict[Any, str] = {
@@ -17,7 +18,10 @@ SIMPLE_TYPES: dict[Any, str] = {
     float: "double",
     f32: "float",
     Id: "halo::Id",
-    **{each: f"halo::{each.__name__}" for each in (Vec3, Vec3f, Sum, Grid, Observable, PairSum)},
+    **{
+        each: f"halo::{each.__name__}"
+        for each in (Vec3, Vec3f, Sum, Grid, Observable, PairSum, Reading, Trigger)
+    },
 }
 
 
@@ -29,7 +33,10 @@ class SubpopulationOf:
 
 
 def quoted(text: str) -> str:
-    plain = [chr(c) if 32 <= c < 127 and c not in b'"\\?{}' else f"\\{c:03o}" for c in text.encode(errors="replace")]
+    plain = [
+        chr(c) if 32 <= c < 127 and c not in b'"\\?{}' else f"\\{c:03o}"
+        for c in text.encode(errors="replace")
+    ]
     return f'"{"".join(plain)}"'
 
 

@@ -38,7 +38,15 @@ from halosim.lang.translator.values import (
 )
 
 SIGNS: dict[type, str] = {
-    **{ast.Add: "+", ast.Sub: "-", ast.Mult: "*", ast.Div: "/", ast.FloorDiv: "//", ast.Mod: "%", ast.Pow: "**"},
+    **{
+        ast.Add: "+",
+        ast.Sub: "-",
+        ast.Mult: "*",
+        ast.Div: "/",
+        ast.FloorDiv: "//",
+        ast.Mod: "%",
+        ast.Pow: "**",
+    },
     **{ast.BitAnd: "&", ast.BitOr: "|", ast.BitXor: "^", ast.LShift: "<<", ast.RShift: ">>"},
     **{ast.Lt: "<", ast.LtE: "<=", ast.Gt: ">", ast.GtE: ">=", ast.Eq: "==", ast.NotEq: "!="},
 }
@@ -169,7 +177,9 @@ def walrus(t: Context, node: ast.NamedExpr) -> Any:
 def text(t: Context, node: ast.JoinedStr) -> str:
     parts = []
     for each in node.values:
-        is_plain = not isinstance(each, ast.FormattedValue) or (each.conversion == -1 and not each.format_spec)
+        is_plain = not isinstance(each, ast.FormattedValue) or (
+            each.conversion == -1 and not each.format_spec
+        )
         parts.append(value(t, each.value if isinstance(each, ast.FormattedValue) else each))
         if not is_plain or type(parts[-1]) not in (str, int):
             t.refuse("an f-string can hold only texts and ints that are constants, with no format")
@@ -179,7 +189,9 @@ def text(t: Context, node: ast.JoinedStr) -> str:
 def spread(t: Context, nodes: list[ast.expr]) -> tuple[Any, ...]:
     values: list[Any] = []
     for each in nodes:
-        values += loops.unpacked(t, iterable(t, each.value)) if isinstance(each, ast.Starred) else [value(t, each)]
+        values += (
+            loops.unpacked(t, iterable(t, each.value)) if isinstance(each, ast.Starred) else [value(t, each)]
+        )
     return tuple(values)
 
 
@@ -221,7 +233,9 @@ def subscript(t: Context, node: ast.Subscript) -> Any:
     if isinstance(owner, Place):
         return places.load(t, places.item(t, owner, index))
     if isinstance(owner, Neighbours):
-        at = integers.within(t, index, 0, I64.high, "IndexError: count neighbours from 0, and not from the end")
+        at = integers.within(
+            t, index, 0, I64.high, "IndexError: count neighbours from 0, and not from the end"
+        )
         found = t.let(f"{owner.plain}[{at.code}]", "neighbour", lanes=False, varies=True, throws=True)
         return Other((owner.kind,), found.code, scope=t.body)
     if not isinstance(owner, (tuple, range)) and type_of(owner) not in VECTORS:
@@ -231,7 +245,10 @@ def subscript(t: Context, node: ast.Subscript) -> Any:
     if at.low == at.high:
         return items[at.low]
     choice = Choice(at, items, t.body)
-    if all(isinstance(each, Value) and each.type not in (*NUMBERS, *VECTORS) and not each.varies for each in items):
+    if all(
+        isinstance(each, Value) and each.type not in (*NUMBERS, *VECTORS) and not each.varies
+        for each in items
+    ):
         return choice
     return paths.choose(t, choice, lambda option: option)
 

@@ -9,10 +9,10 @@ from functools import partial
 from typing import Any, Callable
 
 from halosim.lang import maths, numbers
-from halosim.lang.fields import I32, Id
+from halosim.lang.fields import I32, U64, Id
 from halosim.lang.numbers import Vec3, Vec3f, f32
 from halosim.lang.translator import arithmetic, integers, loops, paths, places
-from halosim.lang.translator.context import Context
+from halosim.lang.translator.context import Context, Phase
 from halosim.lang.translator.values import (
     VECTORS,
     Neighbours,
@@ -23,6 +23,7 @@ from halosim.lang.translator.values import (
     is_static,
     type_of,
 )
+from halosim.lang.triggers import Trigger, at_step
 from halosim.lang.world import Box
 
 ON_LANES = ("exp", "expm1", "log", "log1p", "cbrt", "sin", "cos", "acos", "tanh", "pow")
@@ -35,7 +36,11 @@ def call(t: Context, function: Any, arguments: tuple[Any, ...], keywords: dict[s
     except TypeError as error:
         t.refuse(f"in a model, {name}() does not take these arguments: {error}")
     # halo's mathematical functions are left to the C++, so that translating needs no compiler.
-    if is_static((*arguments, *keywords.values())) and function.__module__ != maths.__name__:
+    if (
+        is_static((*arguments, *keywords.values()))
+        and function.__module__ != maths.__name__
+        and function is not at_step
+    ):
         return arithmetic.by_cpython(t, function, *arguments, **keywords)
     return translate(t, *arguments, **keywords)
 
@@ -44,7 +49,9 @@ def absolute(t: Context, x: Any, /) -> Any:
     if type_of(x) in (int, bool):
         whole = replace(integers.integer(t, x), tag=None)
         is_negative = integers.compare(t, "<", whole, 0)
-        size = paths.branch(t, is_negative, lambda: integers.settled(t, arithmetic.minus(t, whole)), lambda: whole)
+        size = paths.branch(
+            t, is_negative, lambda: integers.settled(t, arithmetic.minus(t, whole)), lambda: whole
+        )
         return replace(size, low=max(size.low, 0))
     number = arithmetic.real(t, x, f32 if type_of(x) is f32 else float)
     return t.let(f"fn::abs({number.code})", number.type, number, may_be_int=x.may_be_int)
@@ -113,12 +120,19 @@ def of_vectors(name: str, t: Context, *given: Any, takes: Any = VECTORS, gives: 
     return t.let(code, type_.real if gives == "real" else gives or type_, *values)
 
 
+def trigger_at(t: Context, step: Any, /) -> Value:
+    if t.phase is not Phase.setup:
+        t.refuse("make triggers in setup, and store them in the model")
+    return t.let(f"halo::at_step({places.converted(t, step, U64)})", Trigger)
+
+
 def no_id(t: Context, *_: Any, **__: Any) -> Id:
     t.refuse("only halo makes ids: write Id() for no agent's")
 
 
 def box(t: Context, low: Any, high: Any) -> Value:
-    return t.let(f"halo::Box{{{places.converted(t, low, Vec3)}, {places.converted(t, high, Vec3)}}}", Box)
+    corners = [t.let(places.converted(t, each, Vec3), Vec3, varies=True, lanes=False) for each in (low, high)]
+    return t.let(f"halo::Box{{{corners[0].code}, {corners[1].code}}}", Box, *corners, lanes=False)
 
 
 FUNCTIONS: dict[Any, Callable[..., Any]] = {
@@ -137,6 +151,7 @@ FUNCTIONS: dict[Any, Callable[..., Any]] = {
     math.isnan: lambda t, x, /: arithmetic.compare(t, "!=", *[arithmetic.real(t, x, float)] * 2),
     math.sqrt: lambda t, x, /: root(t, x),
     f32: lambda t, x, /: arithmetic.real(t, x, f32),
+    at_step: trigger_at,
     Box: box,
     Id: no_id,
     Vec3: lambda t, x=0, y=0, z=0: places.vector(t, Vec3, (x, y, z)),

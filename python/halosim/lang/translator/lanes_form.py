@@ -63,7 +63,7 @@ class RuleForm:
         return exits
 
     def all(self, body: Body, ending: Labels = NONE) -> Labels:
-        """`ending` has the blocks that end when this list does. Returns those whose flags may have been set."""
+        """`ending` has the blocks that end with this list. Returns those whose flags may have been set."""
         for index, s in enumerate(body):
             rest = body[index + 1 :]
             if isinstance(s, If) and rest and not s.no and s.yes and isinstance(s.yes[-1], Exit):
@@ -102,7 +102,9 @@ class RuleForm:
                 self.assign(s, s.label, "true")
                 return frozenset([s.label])
         elif isinstance(s, Follow):
-            self.put(s, following(s.link, {name: x for name, x in s.copies.items() if name not in self.absent}))
+            self.put(
+                s, following(s.link, {name: x for name, x in s.copies.items() if name not in self.absent})
+            )
         else:
             raise NotOnLanes
         return NONE
@@ -126,7 +128,9 @@ class RuleForm:
 
     def check(self, s: Check) -> None:
         """The plain form then fails, with the message."""
-        self.put(s, f"self.rarely({s.condition}, [](auto&) {{}});" if s.varies else f"if ({s.condition}) throw 0;")
+        self.put(
+            s, f"self.rarely({s.condition}, [](auto&) {{}});" if s.varies else f"if ({s.condition}) throw 0;"
+        )
 
     def block(self, s: Block, ending: Labels) -> Labels:
         start = len(self.lines)
@@ -139,7 +143,9 @@ class RuleForm:
 
     def branch(self, s: If, ending: Labels) -> Labels:
         if not s.varies:
-            return self.nest(s, f"if ({s.condition}) {{", s.yes, ending, "}") | self.nest(s, "else {", s.no, ending, "}")
+            return self.nest(s, f"if ({s.condition}) {{", s.yes, ending, "}") | self.nest(
+                s, "else {", s.no, ending, "}"
+            )
         exits = self.when(s, s.condition, s.yes, ending) if s.yes else NONE
         return exits | (self.when(s, f"!{s.condition}", s.no, ending) if s.no else NONE)
 

@@ -2,11 +2,12 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
 from typing import Any, Callable
 
 from halosim.lang.fields import I64, U64, Id, ListOf, is_enum
+from halosim.lang.model import Site
 from halosim.lang.translator import integers, paths, places
 from halosim.lang.translator.code import Group, Loop
 from halosim.lang.translator.context import Context, Target
@@ -79,11 +80,18 @@ def for_each(t: Context, items: Any, stored: set[str], body: Callable[[Any], Non
         head, item = f"const auto {name} : {items.plain}", Other((items.kind,), name)
         has_turns = items.lanes and f"!{items.lanes}.empty()"
     elif isinstance(items, Inbox):
-        head, has_turns = f"const auto {name} : self.messages<{t.names.of(items.type)}>()", "self.has_messages()"
+        head, has_turns = (
+            f"const auto {name} : self.messages<{t.names.of(items.type)}>()",
+            "self.has_messages()",
+        )
         item = Place(f"(*{name}.operator->())", items.type, "a message cannot be changed", on_lanes=False)
         item.extras["sender"] = Value(f"{name}.sender()", Id, True)
+    elif type_of(items) == Iterable[Site]:
+        head, item = f"const auto& {name} : {items.code}", Value(name, Site, True)
     elif isinstance(items, Range) or (isinstance(items, range) and items[MOST_UNROLLED:]):
-        head, item = counting(t, name, items if isinstance(items, Range) else Range(items.start, items.stop, items.step))
+        head, item = counting(
+            t, name, items if isinstance(items, Range) else Range(items.start, items.stop, items.step)
+        )
     else:
         with paths.block(t) as breaks:
             for read in readers(t, items):
@@ -104,7 +112,9 @@ def counting(t: Context, name: str, items: Range) -> tuple[str, Value]:
         for each in (items.start, items.stop, items.stride)
     )
     low, high = (start.low, stop.high - 1) if items.stride > 0 else (stop.low + 1, start.high)
-    head = f"int64_t {name} = {start.code}; {name} {'<>'[items.stride < 0]} {stop.code}; {name} += {stride.code}"
+    head = (
+        f"int64_t {name} = {start.code}; {name} {'<>'[items.stride < 0]} {stop.code}; {name} += {stride.code}"
+    )
     return head, Value(name, int, True, low, max(low, high), I64)
 
 
@@ -156,7 +166,9 @@ def fits(t: Context, variable: Any, value: Any) -> bool:
         return value is None or (isinstance(value, Other) and value.kinds == variable.kinds)
     if variable.type is int and type_of(value) is int:
         whole = t.lift(value)
-        return bool(variable.low <= whole.low and whole.high <= variable.high and variable.tag in (None, whole.tag))
+        return bool(
+            variable.low <= whole.low and whole.high <= variable.high and variable.tag in (None, whole.tag)
+        )
     if variable.may_be_int and type_of(value) is int:
         return is_static(value) and abs(value) < 2**32
     return type_of(value) is variable.type and variable.may_be_int >= getattr(value, "may_be_int", False)
@@ -166,4 +178,6 @@ def widened(value: Any) -> Any:
     """An int whose bounds keep growing gets the widest at once."""
     if type_of(value) is not int or is_static(value):
         return value
-    return replace(value, low=0 if value.low >= 0 else I64.low, high=U64.high if value.high > I64.high else I64.high)
+    return replace(
+        value, low=0 if value.low >= 0 else I64.low, high=U64.high if value.high > I64.high else I64.high
+    )

@@ -128,14 +128,21 @@ def whole_file(t: Context) -> str:
     defined: dict[Any, str] = {}
     for named in list(t.names.identifiers):
         structs.define(t, named, defined)
-    names = ((x, getattr(named, "__name__", named)) for named, x in t.names.identifiers.items())
-    first += f"\n    halo::rename(world, {{{', '.join(f'{{{quoted(x)}, {quoted(name)}}}' for x, name in names)}}});"
-    members.insert(0, plain(t, "void setup(halo::World& world)", setup, first, "\n    radius = world.radius;"))
+    names = ", ".join(
+        f"{{{quoted(identifier)}, {quoted(getattr(named, '__name__', named))}}}"
+        for named, identifier in t.names.identifiers.items()
+    )
+    first += f"\n    halo::rename(world, {{{names}}});"
+    members.insert(
+        0, plain(t, "void setup(halo::World& world)", setup, first, "\n    radius = world.radius;")
+    )
     has_lanes = any("halo::lanes::" in each for each in members)
     return "\n".join(
         [
             "// Translated from Python. That is at the end, so that a stored run has it too.",
-            "#include <halo/lanes/forms.hpp>\n#define PY_ON_LANES" if has_lanes else "#include <halo/halo.hpp>",
+            "#include <halo/lanes/forms.hpp>\n#define PY_ON_LANES"
+            if has_lanes
+            else "#include <halo/halo.hpp>",
             "#include <halo/names.hpp>",
             (Path(__file__).parent / "support.hpp").read_text(),
             f"namespace model {{\n#undef {model.__name__}",

@@ -81,7 +81,9 @@ def variable_for(t: Context, name: str, values: Sequence[Any], declarations: Gro
         return None
     if all(isinstance(each, Other) for each in others) and len({k for x in others for k in x.kinds}) == 1:
         found = declared(f"halo::Found<{t.names.of(others[0].kinds[0])}>", on_lanes=False)
-        return Other(others[0].kinds, f"(*{found})", Value(declared("bool"), bool, True, scope=t.body), scope=t.body)
+        return Other(
+            others[0].kinds, f"(*{found})", Value(declared("bool"), bool, True, scope=t.body), scope=t.body
+        )
     types, what = {type_of(each) for each in values}, "the result" if name[0] == "<" else f"`{name}`"
     ints = [t.lift(each) for each in values if type_of(each) is int]
     lows, highs = [each.low for each in ints], [each.high for each in ints]
@@ -141,7 +143,10 @@ def move(t: Context, variable: Any, value: Any, moves: Group) -> None:
         elif variable.type is int:
             assign(variable.code, integers.held_as(t, t.lift(value), variable.whole).code)
         else:
-            assign(variable.code, (arithmetic.real(t, value, float) if variable.type is float else t.lift(value)).code)
+            assign(
+                variable.code,
+                (arithmetic.real(t, value, float) if variable.type is float else t.lift(value)).code,
+            )
     t.is_over = was_over
 
 
@@ -172,7 +177,10 @@ def choose(t: Context, choice: Choice, use: Callable[[Any], Any], first: int = 0
     middle = (first + end) // 2
     is_below = integers.compare(t, "<", choice.index, middle)
     return branch(
-        t, is_below, lambda: choose(t, choice, use, first, middle), lambda: choose(t, choice, use, middle, end)
+        t,
+        is_below,
+        lambda: choose(t, choice, use, first, middle),
+        lambda: choose(t, choice, use, middle, end),
     )
 
 

@@ -79,13 +79,18 @@ def converted(t: Context, value: Any, type_: Any) -> str:
         return t.lift(arithmetic.truth(t, value)).code
     if isinstance(type_, Whole):
         error = f"OverflowError: this must be from {type_.low} to {type_.high}: widen its type or range"
-        return f"fn::convert<{whole_type(type_)}>({integers.within(t, value, type_.low, type_.high, error).code})"
+        fitting = integers.within(t, value, type_.low, type_.high, error)
+        return f"fn::convert<{whole_type(type_)}>({fitting.code})"
     if is_enum(type_) and type_of(value) is int and t.lift(value).tag is type_:
         return f"fn::convert<{t.names.of(type_)}>({t.lift(value).code})"
     if type_ is Vec3 and isinstance(value, tuple) and len(value) == 3:
         return vector(t, Vec3, value).code
     if type_of(value) != (Id if isinstance(type_, LinkTo) else type_):
-        needed = "an id" if type_ is Id or isinstance(type_, LinkTo) else f"a {getattr(type_, '__name__', 'handle')}"
+        needed = (
+            "an id"
+            if type_ is Id or isinstance(type_, LinkTo)
+            else f"a {getattr(type_, '__name__', 'handle')}"
+        )
         t.refuse(f"{needed} is needed here, and not {describe(value)}")
     return t.lift(value).code
 
@@ -106,7 +111,9 @@ def leaves(t: Context, place: Place, value: Any) -> Iterator[tuple[Place, str]]:
             yield from leaves(t, item(t, place, index), each)
     elif is_record(place.type):
         if not (isinstance(value, Place) and value.type is place.type):
-            t.refuse(f"a {place.type.__name__} that the model has made is needed here, and not {describe(value)}")
+            t.refuse(
+                f"a {place.type.__name__} that the model has made is needed here, and not {describe(value)}"
+            )
         for name in fields_of(place.type):
             yield from leaves(t, field(t, place, name), load(t, field(t, value, name)))
     else:

@@ -33,7 +33,9 @@ class Terms:
     items: Any
     generator: ast.GeneratorExp | None
 
-    def use(self, t: Context, item: Any, body: Callable[[Any], Any], otherwise: Any = None, test: int = 0) -> Any:
+    def use(
+        self, t: Context, item: Any, body: Callable[[Any], Any], otherwise: Any = None, test: int = 0
+    ) -> Any:
         """Gives body(the term for this item), or `otherwise` if the generator leaves it out."""
         if self.generator is None:
             return body(item)
@@ -43,7 +45,9 @@ class Terms:
         if test == len(source.ifs):
             return body(expressions.value(t, self.generator.elt))
         passes = expressions.condition(t, source.ifs[test])
-        return paths.branch(t, passes, lambda: self.use(t, item, body, otherwise, test + 1), lambda: otherwise)
+        return paths.branch(
+            t, passes, lambda: self.use(t, item, body, otherwise, test + 1), lambda: otherwise
+        )
 
     def for_each(self, t: Context, first: dict[str, Any], body: Callable[[Any], None]) -> None:
         t.frame.names.update(first)
@@ -64,7 +68,9 @@ def reduce(t: Context, function: Any, node: ast.Call) -> Any:
     first = node.args[0]
     generator = first if isinstance(first, ast.GeneratorExp) else None
     source = expressions.source_of(t, generator) if generator else expressions.iterable(t, first)
-    values = [expressions.value(t, each) for each in (*node.args[1:], *(each.value for each in node.keywords))]
+    values = [
+        expressions.value(t, each) for each in (*node.args[1:], *(each.value for each in node.keywords))
+    ]
     with expressions.comprehension(t, generator):
         return translate(t, Terms(source, generator), **dict(zip(map(str, names), values)))
 
@@ -75,7 +81,9 @@ def ask_neighbours(t: Context, terms: Terms, member: str, convert: Callable[[Any
     result = Value(t.emit(Declare(t.fresh(member), t.names.type(type_))).name, type_, True, scope=t.body)
     other = Other((items.kind,), t.fresh("other"))
     head = f"{result.code} = {items.plain}.{member}([&]([[maybe_unused]] const auto {other.code})"
-    loop = t.emit(Loop(f"{head} -> {t.names.type(type_)}", [], items.lanes and f"!{items.lanes}.empty()", ");"))
+    loop = t.emit(
+        Loop(f"{head} -> {t.names.type(type_)}", [], items.lanes and f"!{items.lanes}.empty()", ");")
+    )
     t.loop_depth += 1
     with t.inside(loop.body):
         other.scope = t.body
@@ -101,7 +109,9 @@ def any_(t: Context, terms: Terms) -> Any:
 
 
 def all_(t: Context, terms: Terms) -> Any:
-    return arithmetic.negation(t, finds(t, terms, lambda term: arithmetic.negation(t, arithmetic.truth(t, term))))
+    return arithmetic.negation(
+        t, finds(t, terms, lambda term: arithmetic.negation(t, arithmetic.truth(t, term)))
+    )
 
 
 def exact_sum(t: Context, terms: Terms) -> Value:

@@ -62,7 +62,9 @@ class Sources:
                 tree = ast.Module([], [])  # it has been edited, which node_of will say
             names = (each.name for each in tree.body if isinstance(each, (ast.ClassDef, ast.FunctionDef)))
             # A notebook names each cell anew in every session.
-            is_cell = not os.path.isfile(file) and not os.path.basename(file).removesuffix(".py").isidentifier()
+            is_cell = (
+                not os.path.isfile(file) and not os.path.basename(file).removesuffix(".py").isidentifier()
+            )
             label = f"<cell of {next(names, 'constants')}>" if is_cell else os.path.basename(file)
             self.files[file] = Source(label, text, tree)
         return self.files[file]

@@ -28,13 +28,17 @@ def run(t: Context, statements: Sequence[ast.stmt]) -> None:
             return
         t.frame.line = statement.lineno
         if type(statement) not in STATEMENTS:
-            t.refuse(ADVICE.get(type(statement), "a model cannot use this statement: write `if`, `for` or `while`"))
+            t.refuse(
+                ADVICE.get(type(statement), "a model cannot use this statement: write `if`, `for` or `while`")
+            )
         try:
             STATEMENTS[type(statement)](t, statement)
         except ModelError:
             raise
         except (AttributeError, LookupError, RecursionError, TypeError, ValueError) as error:
-            t.refuse(f"this cannot be translated: write it in simpler steps ({type(error).__name__}: {error})")
+            t.refuse(
+                f"this cannot be translated: write it in simpler steps ({type(error).__name__}: {error})"
+            )
 
 
 def bind(t: Context, target: ast.expr, value: Any) -> None:
@@ -45,7 +49,9 @@ def bind(t: Context, target: ast.expr, value: Any) -> None:
             t.refuse(f"there are {len(values)} values for {len(target.elts)} names")
         for each, part in zip(target.elts, values):
             if isinstance(part, Place) and not isinstance(each, (ast.Name, ast.Tuple, ast.List)):
-                t.refuse("a store to a field copies, so this would not swap: store lists and records one by one")
+                t.refuse(
+                    "a store to a field copies, so this would not swap: store lists and records one by one"
+                )
             bind(t, each, part)
     else:
         locate(t, target)[1](value)
@@ -53,7 +59,9 @@ def bind(t: Context, target: ast.expr, value: Any) -> None:
 
 def bind_name(t: Context, name: str, value: Any) -> None:
     if name in t.frame.captured:
-        t.refuse(f"a function that was given to halo would see this later value of `{name}`: use another name")
+        t.refuse(
+            f"a function that was given to halo would see this later value of `{name}`: use another name"
+        )
     t.frame.names[name] = value
 
 
@@ -146,12 +154,17 @@ def words(node: ast.expr) -> str:
 
 def raise_(t: Context, node: ast.Raise) -> None:
     error = node.exc or t.refuse("say what to raise, as in raise ValueError('why')")
-    t.check(True, ": ".join(map(words, [error.func, *error.args] if isinstance(error, ast.Call) else [error])))
+    t.check(
+        True, ": ".join(map(words, [error.func, *error.args] if isinstance(error, ast.Call) else [error]))
+    )
     t.is_over = True
 
 
 def assert_(t: Context, node: ast.Assert) -> None:
-    t.check(arithmetic.negation(t, expressions.condition(t, node.test)), f"AssertionError: {words(node.msg or node.test)}")
+    t.check(
+        arithmetic.negation(t, expressions.condition(t, node.test)),
+        f"AssertionError: {words(node.msg or node.test)}",
+    )
 
 
 def define(t: Context, node: ast.FunctionDef) -> None:

@@ -29,7 +29,9 @@ def check_class(t: Context, cls: type[Declared]) -> None:
             t.sources.add_class(getattr(base, "_origin", cls._origin))
             for name, member in vars(base).items():
                 if name.startswith("__") and callable(member) and name not in HARMLESS:
-                    refuse_class(cls, name, f"a model's class cannot have {name}: use defaults and plain methods")
+                    refuse_class(
+                        cls, name, f"a model's class cannot have {name}: use defaults and plain methods"
+                    )
                 if name in taken and not name.startswith("__") and name not in YOURS_TO_DEFINE:
                     refuse_class(cls, name, f"halo uses the name `{name}` itself: choose another")
     for name, field in fields_of(cls).items() if is_record(cls) else ():
@@ -37,7 +39,9 @@ def check_class(t: Context, cls: type[Declared]) -> None:
         while isinstance(type_, ListOf):
             type_ = type_.item
         if isinstance(type_, LinkTo) and not set(type_.kinds) <= set(t.names.kinds):
-            refuse_class(cls, name, f"a Link must name kinds that the model lists: {', '.join(t.names.kinds)}")
+            refuse_class(
+                cls, name, f"a Link must name kinds that the model lists: {', '.join(t.names.kinds)}"
+            )
         if is_record(type_):
             check_class(t, type_)
             if field.is_visible and not any(each.is_visible for each in fields_of(type_).values()):

@@ -10,7 +10,8 @@ __extension__ using Wide = __int128;
   throw std::runtime_error(std::string(line) + ": " + error.what());
 }
 
-inline constexpr const char* too_large = "OverflowError: an int needs over 64 bits: keep it in range with & or %";
+inline constexpr const char* too_large =
+    "OverflowError: an int needs over 64 bits: keep it in range with & or %";
 inline int64_t add(auto a, auto b) {
   int64_t result;
   if (__builtin_add_overflow(a, b, &result)) throw std::out_of_range(too_large);

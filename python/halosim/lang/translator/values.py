@@ -1,6 +1,6 @@
 """What the translator knows of a value that exists only when the model runs.
 
-Anything else, such as a number, a function or a tuple, is *static*: it is held as the Python object that it is.
+Anything else, such as a number, a function or a tuple, is *static*, and is held as a Python object.
 """
 
 from __future__ import annotations
