@@ -141,18 +141,42 @@ def test_the_oracle_and_the_translator_use_nothing_of_each_other():
 PLANTED = {
     "carried neighbour": ("loops.py", 'f"(*{found.code})", snapshot', "variable.code, snapshot"),
     "carried number": ("loops.py", 'code=t.let(variable.code, "copy", variable).code, ', ""),
-    "record in a loop": ("places.py", '    t.emit(Assign(variable, f"{name}{{}}", f"each({name}{{}})"))\n', ""),
+    "record in a loop": (
+        "places.py",
+        '    t.emit(Assign(variable, f"{name}{{}}", f"each({name}{{}})"))\n',
+        "",
+    ),
     "overlapping store": ("places.py", "in list(leaves(t, place, value)):", "in leaves(t, place, value):"),
-    "items read early": ("functions.py", "return lambda: tuple(read() for read in row)", "return (lambda x: lambda: x)(tuple(read() for read in row))"),
+    "items read early": (
+        "functions.py",
+        "return lambda: tuple(read() for read in row)",
+        "return (lambda x: lambda: x)(tuple(read() for read in row))",
+    ),
     "negative index": ("places.py", 'Pending("+", given, size)', 'Pending("-", -1, given)'),
-    "remainder of C++": ("support.hpp", "return rest != 0 && (rest < 0) != (b < 0) ? rest + b : rest;", "return rest;"),
+    "remainder of C++": (
+        "support.hpp",
+        "return rest != 0 && (rest < 0) != (b < 0) ? rest + b : rest;",
+        "return rest;",
+    ),
     "rounding of C++": ("support.hpp", "std::abs(away - x) == 0.5 ?", "false ?"),
-    "bounds of a mask": ("integers.py", "low=0, high=mask, whole=whole)\n    return held_as(t, result,", "low=0, high=mask // 2, whole=whole)\n    return held_as(t, result,"),
+    "bounds of a mask": (
+        "integers.py",
+        "low=0, high=mask, whole=whole)\n    return held_as(t, result,",
+        "low=0, high=mask // 2, whole=whole)\n    return held_as(t, result,",
+    ),
     "comparison by bounds": ("integers.py", "a.high < b.low or", "a.high <= b.low + 1 or"),
-    "f32 in double": ("arithmetic.py", "real(t, each, type_) for each in (a, b))", "real(t, each, float) for each in (a, b))"),
+    "f32 in double": (
+        "arithmetic.py",
+        "real(t, each, type_) for each in (a, b))",
+        "real(t, each, float) for each in (a, b))",
+    ),
     "last of equals": ("reductions.py", 'extreme, "<")', 'extreme, "<=")'),
     "exit on lanes": ("lanes_form.py", "if exits and rest:", "if False:"),
-    "else on lanes": ("lanes_form.py", 'self.when(s, f"!{s.condition}", s.no', 'self.when(s, "each(true)", s.no'),
+    "else on lanes": (
+        "lanes_form.py",
+        'self.when(s, f"!{s.condition}", s.no',
+        'self.when(s, "each(true)", s.no',
+    ),
     "nested mask": ("lanes_form.py", "= {outer} & each(", "= each("),
     "loop on lanes": ("lanes_form.py", "self.leave(s, s.has_turns)", "pass"),
 }
@@ -186,7 +210,8 @@ def test_the_random_programs_catch_a_planted_bug(bug, run_dir):
             [sys.executable, "-c", script], cwd=run_dir, env=os.environ | {"PYTHONPATH": ""}
         )
         # By hand and without optimising, which takes a sixth of the time.
-        flags = "-std=c++20 -w -shared -fPIC -fwrapv -fvisibility=hidden -x c++ - -l:libsleef.so.3"plugin = run_dir / f"model{seed}.so"
+        flags = "-std=c++20 -w -shared -fPIC -fwrapv -fvisibility=hidden -x c++ - -l:libsleef.so.3"
+        plugin = run_dir / f"model{seed}.so"
         subprocess.run(["g++", f"-I{BUILD}/include", *flags.split(), "-o", plugin], input=text, check=True)
         scenario = Scenario(plugin, STEPS)
         outcome = halo(*running(run_dir), *scenario.arguments(), "--json", code=None)
