@@ -33,6 +33,7 @@ nav:
       - docs/from-physicell.md
   - Models:
       - docs/api.md
+      - docs/python.md
       - docs/cells.md
       - docs/neurites.md
       - docs/substances.md
