@@ -212,6 +212,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [files-as-people-have-them.md](files-as-people-have-them.md) | Separators without detection, and options for columns | Current |
 | [whole-trees.md](whole-trees.md) | SWC's radii, and `--box` by roots | Current |
 | [failed-runs-in-a-sweep.md](failed-runs-in-a-sweep.md) | NaN, a warning and the reason | Current |
+| [python-models.md](python-models.md) | Models in Python: the contract, the translator, its oracle, and what is left | Current |
 | [always-a-token.md](always-a-token.md) | `halo serve` on a shared machine | Current |
 | [job-policy.md](job-policy.md) | A job compares states, and deletes only on proof | Current |
 

@@ -33,12 +33,12 @@ HALO_DETAIL_ONLY_IN_SETUP inline void rename_words(std::string& text, std::initi
 
 }  // namespace detail
 
-/// Gives kinds, messages, their fields and the values of enums the names that results show. Call it in
-/// `setup`, after the last message has been declared.
+/// Gives kinds, messages, fields and the values of enums the names that results show. Call it at the end of
+/// `setup`.
 HALO_DETAIL_ONLY_IN_SETUP inline void rename(World& world, std::initializer_list<NewName> names) {
-  for (std::vector<detail::Schema>* schemas : {&world.kinds, &world.messages}) {
+  for (std::vector<detail::Schema>* schemas : {&world.kinds, &world.messages, &world.event_tables}) {
     for (detail::Schema& schema : *schemas) {
-      detail::rename_words(schema.name, names);
+      if (schemas != &world.event_tables) detail::rename_words(schema.name, names);
       for (detail::Field& field : schema.fields) {
         detail::rename_words(field.name, names);
         for (std::string& value : field.value_names) detail::rename_words(value, names);

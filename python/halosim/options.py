@@ -118,7 +118,9 @@ def model_argument(model: ModelLike) -> str:
         translation = translate(model)
         return cached_source(translation.name, translation.cpp.encode())
     if not isinstance(model, (str, os.PathLike)):
-        raise BadInput(f"model must be a shipped model's name, a file's path or C++ source, not {model!r}")
+        raise BadInput(
+            f"model must be a shipped model's name, a file's path, a class or C++ source, not {model!r}"
+        )
     os.environ.setdefault("HALO_PYTHON", sys.executable)  # for a .py file, which may import our packages
     is_source = isinstance(model, str) and ("\n" in model or "HALO_MODEL" in model)
     return os.fspath(Model(str(model)) if is_source else model)

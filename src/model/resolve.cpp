@@ -21,9 +21,9 @@ namespace fs = std::filesystem;
 
 [[noreturn]] void refuse_name(const std::string& model, const std::vector<std::string>& shipped) {
   const std::string near = nearest_name(model, shipped);
-  throw BadInput(fmt::format("there is no model '{}'{} Give a .cpp file, a built plug-in, or one of: {}",
-                             model, near.empty() ? "." : fmt::format("; did you mean '{}'?", near),
-                             fmt::join(shipped, ", ")));
+  throw BadInput(
+      fmt::format("there is no model '{}'{} Give a .cpp or .py file, a built plug-in, or one of: {}", model,
+                  near.empty() ? "." : fmt::format("; did you mean '{}'?", near), fmt::join(shipped, ", ")));
 }
 
 void refuse_unfit(ByteView plugin) {

@@ -12,7 +12,7 @@ namespace halo {
 /// In alphabetical order.
 std::vector<std::string> shipped_models();
 
-/// `model` is a shipped model's name, a C++ source, or a built plug-in.
+/// `model` is a shipped model's name, a source in C++ or Python, or a built plug-in.
 /// Throws BadInput if it is none of these, does not compile, or is impure.
 BuiltModel resolve_model(const std::string& model, const std::string& compiler = usual_compiler());
 

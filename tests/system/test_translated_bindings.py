@@ -19,9 +19,9 @@ NOT_NEEDED = {
 NOT_YET = {
     "Random": "",
     "Clock": "steps_since",
-    "Agent": "consume produce produce_towards record sum_or_nan",
+    "Agent": "consume produce produce_towards sum_or_nan",
     "Plot": "indices",
-    "World": "hold reaction substance table",
+    "World": "hold reaction substance",
 }
 HEADERS_NOT_YET = "cell image neurite ode places substance"
 HEADERS = """clock fields geometry halo id lanes math names neighbours pair parameters plot random self

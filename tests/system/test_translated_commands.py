@@ -1,16 +1,19 @@
 """A model in Python works wherever a .cpp file does, and a stored run of it needs no Python."""
 
 import os
+import re
 import subprocess
 import sys
+from dataclasses import replace
 
 import pytest
 
 import halosim
 from halosim import lang
 from harness import HALO, ROOT, Scenario, halo, reference, run
-from python_models.digests import by_cpython, load
+from python_models.digests import by_cpython, by_halo, load
 from test_notebook import execute
+from test_stored_models import earlier  # noqa: F401 (a fixture)
 
 KIND = """from enum import IntEnum
 from halosim.lang import Agent, Message, Model, Plot, Record, Visible, World, parameter, u8
@@ -153,3 +156,53 @@ def test_an_editor_understands_a_model(path):
     assert len(errors) == 4 and all(map(str.__contains__, errors, ['"γ"', '"erno"', '"onion"', '"str"'])), (
         said
     )
+
+
+@pytest.fixture
+def starter(run_dir, monkeypatch):
+    monkeypatch.setenv("HALO", str(HALO))
+    halo("new", path := run_dir.with_name("colony.py"))
+    return path
+
+
+def test_the_starter_serves_every_command_that_takes_a_model(starter, run_dir):
+    scenario, module = Scenario(starter, 120, "founders=20"), load(starter)
+    expected = reference(scenario).done
+    assert expected["agents"] > 20
+    halo("plan", starter)
+    halo("check", starter, "--steps=5", "--other-compiler=g++")
+    run(replace(scenario, steps=60), run_dir)
+    halo("verify", run_dir, "--sample")
+    branch = halo("reference", starter, "--from", run_dir, "--steps=120", "--json")
+    assert branch.done["digest"] == expected["digest"]
+    swept = halosim.sweep(module.Colony, seeds=[1], steps=2, parameters={"founders": [3, 5]})
+    assert list(swept.agents.sel(step=2).values.flat) == [3, 5]
+
+
+def test_nodes_need_no_python(starter, make_cluster, monkeypatch):
+    cluster = make_cluster(2)
+    monkeypatch.setenv("HALO_PYTHON", WITHOUT_PYTHON["HALO_PYTHON"])
+    for node in cluster.nodes:
+        node.start()
+    monkeypatch.delenv("HALO_PYTHON")
+    scenario = Scenario(starter, 10)
+    submitted = cluster.ask("submit", *scenario.arguments(), "--nodes=2", "--watch", "--json")
+    assert submitted.done["digest"] == reference(scenario).done["digest"]
+
+
+def test_another_release_builds_the_stored_model_with_no_translator(starter, earlier, run_dir):  # noqa: F811
+    expected = reference(Scenario(starter, 4)).done["digest"]
+    run(Scenario(starter, 2), run_dir, program=earlier)
+    starter.unlink()
+    resumed = halo("resume", run_dir, "--steps=4", "--json", env=WITHOUT_PYTHON)
+    assert (resumed.done["digest"], resumed.events("warning")) == (expected, [])
+    assert "has been built again" in resumed.errors + resumed.output
+    assert str(starter) in halo("describe", run_dir, "--sources").output
+
+
+def test_the_model_of_the_manual_runs_under_cpython_as_translated(path, run_dir):
+    path.write_text(re.search(r"```python\n(.*?)```", (ROOT / "docs/python.md").read_text(), re.DOTALL)[1])
+    module, scenario = load(path), Scenario(path, 5)
+    digest, observed = by_cpython(module, module.Outbreak, scenario)
+    assert by_halo(scenario, "reference") == (digest, observed)
+    assert observed["cases"][-1] > observed["cases"][0]

@@ -9,11 +9,15 @@ from halosim import lang
 from harness import Scenario, run
 from python_models.digests import load
 
-MODEL = """import enum, math, random, time
+MODEL = """import enum, functools, math, random, time
 import numpy as np
 from halosim.lang import *
 LOG, WEIGHTS = [], np.ones(3)
+class Fate(enum.IntEnum):
+    alive = 0
+    def __bool__(self): return True
 class Cell(Agent):
+    is_big = functools.cached_property(lambda self: False)
     size: Visible[float] = 1
     age: u8 = 250
     weight: f32
@@ -79,6 +83,8 @@ IN_RULES = {
     "if self.age: x = 1\n        self.age = x": "`x` has no value on some path",
     "c = Cell(); c.genes, self.genes = self.genes, c.genes": "would not swap",
     "self.follow(self.id)": "use find()",
+    "if self.is_big: pass": "plain method or property",
+    "x = Fate.alive": "cannot have __bool__",
     "self.move_by(1)": "a Vec3 is needed",
     "self.chance()": "missing a required argument",
     "self.size = self.uniform(5)": "both ends",
@@ -96,6 +102,7 @@ REFUSED = [
     ("kind", "def __init__(self): pass", "cannot have __init__"),
     ("kind", "host: Link['Mouse']", "kinds that the model lists: Cell"),
     ("kind", "fate: enum.Enum('Fate', 'a b')", "derive Fate from enum.IntEnum"),
+    ("kind", "fate: Fate", "cannot have __bool__"),
     ("model", "rate = parameter(0.5)", "annotate this parameter"),
     ("model", "rate: float = parameter(2, 0, 1)", "within its range"),
     ("setup", "world.raduis = 2", "no setting `raduis`"),

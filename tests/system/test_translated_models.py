@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from halosim.lang import translate
 from harness import HALO, Scenario, halo, start_run
 from python_models.digests import by_cpython, by_halo, load
 
@@ -41,3 +42,12 @@ def test_under_cpython_it_has_the_shipped_results(name, monkeypatch):
     monkeypatch.setenv("HALO", str(HALO))
     module, scenario = load(FOLDER / f"{name}.py"), CASES[name][1]
     assert by_cpython(module, getattr(module, name.title()), scenario) == by_halo(scenario, "reference")
+
+
+def test_odd_shapes_of_fields_and_terms_have_the_results_that_cpython_gives(run_dir):
+    module, scenario = load(FOLDER / "corners.py"), Scenario(FOLDER / "corners.py", 6)
+    assert translate(module.Corners).cpp.count("in_two_forms") == 2
+    expected = by_cpython(module, module.Corners, scenario)
+    assert halo("compile", scenario.model, "--out", run_dir.with_name("corners.so")).errors == ""
+    assert by_halo(scenario, "reference") == expected
+    assert by_halo(scenario, "run", "--dir", run_dir, "--threads", 1) == expected

@@ -9,16 +9,22 @@ from pathlib import Path
 
 import pytest
 
+import halosim
 from halosim import lang
 from halosim.lang.binding import BINDINGS
 from halosim.lang.translator import bindings, expressions, functions, reductions, statements
-from harness import BUILD, ROOT, Scenario, halo
+from harness import BUILD, HALO, ROOT, Scenario, halo
 from python_models.digests import by_cpython, by_halo, load, results_of
 from python_models.random_programs import model_text
 
 SEEDS = (1, 2)
 STEPS = 9  # but the model ends the run after five
 PACKAGE = Path(lang.__file__).parent
+
+
+@pytest.fixture(autouse=True)
+def own_halo(monkeypatch):
+    monkeypatch.setenv("HALO", str(HALO))
 
 
 def written(seed, folder):
@@ -46,6 +52,11 @@ def test_a_random_model_has_the_results_that_cpython_gives(seed, form, run_dir):
     assert by_halo(scenario, "reference") == expected
     assert by_halo(scenario, *running(run_dir)) == expected
     assert by_halo(scenario, *running(run_dir), "--nodes", 2) == expected
+    rows = lang.interpret(module.RandomModel, seed=1, steps=STEPS).events["py_Part"]
+    recorded = halosim.open_run(run_dir / "run").table("py_Part")
+    assert sorted(zip(recorded["step"], recorded["weight"], strict=True)) == sorted(
+        (step, float(row.weight)) for step, _, row in rows
+    )
 
 
 def refusing_lines(tree):

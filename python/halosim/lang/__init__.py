@@ -41,7 +41,17 @@ from halosim.lang.oracle.run import Interpreted, interpret
 from halosim.lang.records import Message, Record
 from halosim.lang.translator.model_file import translate
 from halosim.lang.triggers import Reading, Trigger, at_step
-from halosim.lang.world import Box, Grid, GridWall, Observable, PairSum, Subpopulation, Wall, World
+from halosim.lang.world import (
+    Box,
+    EventTable,
+    Grid,
+    GridWall,
+    Observable,
+    PairSum,
+    Subpopulation,
+    Wall,
+    World,
+)
 
 if TYPE_CHECKING:
     f32 = float  # any number can be stored in one, and it mixes with any
@@ -49,11 +59,11 @@ else:
     from halosim.lang.numbers import f32
 
 __all__ = [
-    "Agent", "Box", "Grid", "GridWall", "Id", "Interpreted", "Link", "Message", "Model", "ModelError",
-    "Observable", "PairSum", "Plot", "Random", "Reading", "Record", "Site", "Subpopulation", "Sum",
-    "Trigger", "Vec3", "Vec3f", "Visible", "Wall", "World", "acos", "asin", "at_most", "at_step", "atan",
-    "atan2", "cbrt", "cos", "cosh", "cross", "dot", "erf", "exp", "exp2", "expm1", "f32", "hypot", "i16",
-    "i32", "i8", "interpret", "length", "lgamma", "log", "log10", "log1p", "log2", "narrow", "parameter",
-    "pi", "pow", "sin", "sinh", "sqrt", "tan", "tanh", "tgamma", "translate", "u16", "u32", "u64", "u8",
-    "unit", "widen",
+    "Agent", "Box", "EventTable", "Grid", "GridWall", "Id", "Interpreted", "Link", "Message", "Model",
+    "ModelError", "Observable", "PairSum", "Plot", "Random", "Reading", "Record", "Site", "Subpopulation",
+    "Sum", "Trigger", "Vec3", "Vec3f", "Visible", "Wall", "World", "acos", "asin", "at_most", "at_step",
+    "atan", "atan2", "cbrt", "cos", "cosh", "cross", "dot", "erf", "exp", "exp2", "expm1", "f32", "hypot",
+    "i16", "i32", "i8", "interpret", "length", "lgamma", "log", "log10", "log1p", "log2", "narrow",
+    "parameter", "pi", "pow", "sin", "sinh", "sqrt", "tan", "tanh", "tgamma", "translate", "u16", "u32",
+    "u64", "u8", "unit", "widen",
 ]  # fmt: skip

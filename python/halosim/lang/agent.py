@@ -12,10 +12,11 @@ from halosim.lang.fields import Id, Link, u64
 from halosim.lang.numbers import Vec3, unit
 from halosim.lang.records import Message, Record
 from halosim.lang.triggers import Reading, Trigger
-from halosim.lang.world import Grid, Observable, PairSum, Subpopulation
+from halosim.lang.world import EventTable, Grid, Observable, PairSum, Subpopulation
 
 Kind = TypeVar("Kind", bound="Agent")
 Sent = TypeVar("Sent", bound=Message)
+Row = TypeVar("Row", bound=Record)
 HERE = Vec3()
 
 
@@ -174,6 +175,11 @@ class Agent(Record, Random):
     def observe(self, observable: Observable, value: float = 1.0) -> None:
         """Adds a value to this step's entry in a time series. A count needs none."""
         self._turn.run.feedback.values[observable].append(float(value))
+
+    @bound()
+    def record(self, table: EventTable[Row], row: Row) -> None:
+        """Adds a row to a table of events, with the step and this agent's id and position."""
+        self._turn.record(table._name, row)
 
     @bound(on_lanes=True)
     def concentration(self, grid: Grid) -> float:

@@ -17,6 +17,7 @@ from halosim.lang.numbers import Vec3, Vec3f, f32
 T = TypeVar("T")
 Kind = TypeVar("Kind", covariant=True)
 MOST_FIELDS = 64
+HARMLESS = ("__annotate__", "__annotate_func__", "__format__", "__repr__", "__str__")
 
 
 class ModelError(BadInput):
@@ -139,6 +140,17 @@ def is_record(type_: Any) -> bool:
     return isinstance(type_, type) and issubclass(type_, Declared) and hasattr(type_, "_is_record")
 
 
+def special_method_of(cls: type) -> str | None:
+    """One that the user has defined, and that CPython would call where a translation does not."""
+    for base in cls.__mro__:
+        for name, member in vars(base).items():
+            package = str(getattr(member, "__module__", "enum")).partition(".")[0]
+            is_users = callable(member) and package not in ("builtins", "enum", "halosim", "None")
+            if is_users and name.startswith("__") and name not in HARMLESS:
+                return name
+    return None
+
+
 def stored_type(hint: Any, default: Any = None) -> Any:
     """The type that an annotation stands for. Raises TypeError if a field cannot have it."""
     if typing.get_origin(hint) is Annotated:
@@ -150,6 +162,8 @@ def stored_type(hint: Any, default: Any = None) -> Any:
         return ListOf(stored_type(typing.get_args(hint)[0], default[0]), len(default))
     if is_enum(hint) and not (issubclass(hint, enum.IntEnum) and all(0 <= each <= 255 for each in hint)):
         raise TypeError(f"derive {hint.__name__} from enum.IntEnum, and give it values from 0 to 255")
+    if is_enum(hint) and (method := special_method_of(hint)):
+        raise TypeError(f"a model's enum cannot have {method}: use a plain method")
     if hint in (bool, float, f32, Vec3, Vec3f, Id) or is_enum(hint) or is_record(hint):
         return hint
     if hint is int:

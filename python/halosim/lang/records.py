@@ -3,10 +3,12 @@
 from __future__ import annotations
 
 import operator
-from typing import Any, ClassVar
+from typing import Any, ClassVar, TypeVar
 
 from halosim.lang.fields import Declared, Id, LinkTo, ListOf, Whole, fields_of, is_record
 from halosim.lang.numbers import Vec3, Vec3f
+
+Same = TypeVar("Same", bound="Record")
 
 
 class Items:
@@ -68,6 +70,10 @@ class Record(Declared):
             raise TypeError(f"{type(self).__name__} has only these fields: {', '.join(fields)}")
         for name, field in fields.items():
             vars(self)[name] = stored(field.type, given.get(name, field.default))
+
+    def copy(self: Same, /, **changes: Any) -> Same:
+        """A new one with the same fields, but for those that are given."""
+        return type(self)(**{**{name: getattr(self, name) for name in fields_of(type(self))}, **changes})
 
     def __repr__(self) -> str:
         values = (f"{name}={getattr(self, name)!r}" for name in fields_of(type(self)))

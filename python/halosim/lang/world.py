@@ -66,6 +66,19 @@ class Subpopulation(Handle, Generic[Kind]):
     _test: Callable[[Kind], object]
 
 
+@dataclass(eq=False)
+class EventTable(Handle, Generic[T]):
+    _name: str
+
+
+def _exact_sum(values: list[float]) -> float:
+    return (
+        math.fsum(values)
+        if all(map(math.isfinite, values))
+        else sum(x for x in values if not math.isfinite(x))
+    )
+
+
 def _extreme(choose: Callable[..., float]) -> Callable[[list[float]], float]:
     return lambda values: (
         math.nan
@@ -113,7 +126,7 @@ class World:
     @bound()
     def sum(self, name: str) -> Observable:
         """A time series of the exact sum of what they observe."""
-        return self._observable(name, math.fsum)
+        return self._observable(name, _exact_sum)
 
     @bound()
     def min(self, name: str) -> Observable:
@@ -192,6 +205,11 @@ class World:
     def longest_link(self, kind: type, length: float) -> None:
         """A link that an agent of this kind follows is broken if it is longer."""
         self._longest_links[kind] = float(length)
+
+    @bound()
+    def table(self, row: type[T], name: str) -> EventTable[T]:
+        """A table of events, which every run records. `row` derives from Record."""
+        return EventTable(name)
 
     @bound()
     def reading(self, observable: Observable, lag: i32, at_first: float = 0.0) -> Reading:

@@ -41,10 +41,11 @@ struct NewOptions {
 void write_starter(const NewOptions& options) {
   fs::path file = options.file;
   if (!file.has_extension()) file += ".cpp";
-  if (file.extension() != ".cpp") throw BadInput(fmt::format("{} must end in .cpp", file.string()));
+  if (file.extension() != ".cpp" && file.extension() != ".py")
+    throw BadInput(fmt::format("{} must end in .cpp or .py", file.string()));
   if (fs::exists(fs::symlink_status(file)))
     throw BadInput(fmt::format("{} exists already; choose another name", file.string()));
-  write_whole(read_file(installation().shared_files / "starter.cpp"), file);
+  write_whole(read_file(installation().shared_files / ("starter" + file.extension().string())), file);
   fmt::print("Wrote {0}. Run it with:\n  halo run {0} --seed 1 --steps 500 --dir runs/{1}\n", file.string(),
              file.stem().string());
 }
@@ -192,7 +193,7 @@ void launch_linker(const LauncherOptions& options) {
 void add_model_commands(CLI::App& app) {
   auto [starter, starter_options] =
       add_command(app, "new", "Write a small model to start from", "halo new colony.cpp", write_starter);
-  starter.add_option("file", starter_options.file, "The .cpp file to make")->required();
+  starter.add_option("file", starter_options.file, "The .cpp or .py file to make")->required();
 
   auto [description, described] = add_command(
       app, "describe", "List the parameters, kinds and observables of a model, or of a stored run",
@@ -206,7 +207,7 @@ void add_model_commands(CLI::App& app) {
   auto [compiler, files] =
       add_command(app, "compile", "Build a model's plug-in, for machines with no compiler",
                   "halo compile colony.cpp --out colony.so", compile);
-  compiler.add_option("model", files.source, "The model's .cpp file")->required();
+  compiler.add_option("model", files.source, "The model's .cpp or .py file")->required();
   compiler.add_option("--out", files.out, "Where to write the plug-in")->type_name("FILE.so")->required();
 
   // Only halo_add_model calls these three, so the help does not list them.

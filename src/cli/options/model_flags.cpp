@@ -3,7 +3,8 @@
 namespace halo::cli {
 
 void add_options(CLI::App& command, ModelOptions& options) {
-  command.add_option("model", options.model, "A shipped model's name, a .cpp file, or a built plug-in")
+  command
+      .add_option("model", options.model, "A shipped model's name, a .cpp or .py file, or a built plug-in")
       ->required();
   command
       .add_option(

@@ -4,6 +4,7 @@ import ctypes
 import importlib.util
 import math
 import struct
+import sys
 
 from halosim.lang import Id, Message, Vec3, Vec3f, f32, interpret
 from halosim.lang.fields import LinkTo, ListOf, Whole, fields_of, is_enum, is_record
@@ -70,8 +71,9 @@ def digest(run, message_types):
 
 
 def load(path):
-    spec = importlib.util.spec_from_file_location(path.stem, path)
-    spec.loader.exec_module(module := importlib.util.module_from_spec(spec))
+    spec = importlib.util.spec_from_file_location(f"model {path.stem}", path)
+    module = sys.modules[spec.name] = importlib.util.module_from_spec(spec)
+    spec.loader.exec_module(module)
     return module
 
 

@@ -17,7 +17,7 @@ from halosim.lang.oracle.space import Cell, Space
 from halosim.lang.oracle.streams import key_of
 from halosim.lang.oracle.turn import Shown, Turn
 from halosim.lang.oracle.voxels import Voxels
-from halosim.lang.records import Message, stored
+from halosim.lang.records import Message, Record, stored
 from halosim.lang.world import Box, World
 
 
@@ -55,6 +55,7 @@ class Interpreted:
         self.agents: list[Living] = []
         self.in_flight: dict[Id, list[tuple[Id, int, Message]]] = defaultdict(list)  # sender, order, message
         self.index: dict[tuple[type[Agent], Cell], list[Shown]] = {}
+        self.events: dict[str, list[tuple[int, Id, Record]]] = defaultdict(list)  # step, agent, row
         self.feedback, self.has_ended = Feedback(self.world), False
         self.observed = self.feedback.observed
         is_given = self.world.populated != World.populated

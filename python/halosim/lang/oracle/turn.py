@@ -10,7 +10,7 @@ from halosim.lang.agent import Agent
 from halosim.lang.fields import Id, fields_of
 from halosim.lang.numbers import Vec3, Vector, dot, f32, length, narrow
 from halosim.lang.oracle.streams import Stream
-from halosim.lang.records import Message, stored
+from halosim.lang.records import Message, Record, stored
 from halosim.lang.world import PairSum, Subpopulation
 
 if TYPE_CHECKING:
@@ -83,6 +83,9 @@ class Turn:
         vars(copy)["<sender>"] = self.stream.owner
         self.run.in_flight[to.id].append((self.stream.owner, self.sent, copy))
         self.sent += 1
+
+    def record(self, table: str, row: Record) -> None:
+        self.run.events[table].append((self.run.steps + 1, self.stream.owner, stored(type(row), row)))
 
     def give_birth(self, child: Agent, place: Vec3) -> Id:
         return self.run.add(child, self.stream.child(), place, self.shown)

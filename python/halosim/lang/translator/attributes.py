@@ -11,13 +11,13 @@ from typing import Any
 
 from halosim.lang.agent import Sum
 from halosim.lang.binding import Handle
-from halosim.lang.fields import I32, I64, Id, ListOf, fields_of, is_record
+from halosim.lang.fields import I32, I64, Id, ListOf, fields_of, is_enum, is_record, special_method_of
 from halosim.lang.model import Site, parameters_of
 from halosim.lang.numbers import Vec3
 from halosim.lang.translator import arithmetic, bindings, calls, integers, paths, places
 from halosim.lang.translator.code import Assign
 from halosim.lang.translator.context import Context, Phase
-from halosim.lang.translator.cpp import SubpopulationOf
+from halosim.lang.translator.cpp import HandleOf
 from halosim.lang.translator.values import (
     NUMBERS,
     VECTORS,
@@ -45,6 +45,9 @@ def frozen(t: Context, value: Any) -> Any:
     is_number = isinstance(value, (int, float)) or type(value).__module__ == "numpy" and not callable(value)
     if is_number and type(value) not in NUMBERS and not isinstance(value, enum.IntEnum):
         t.refuse(f"this is a {type(value).__name__}: convert it where it is made, with float() or .tolist()")
+    cls = value if is_enum(value) else type(value)
+    if is_enum(cls) and (method := special_method_of(cls)):
+        t.refuse(f"a model's enum cannot have {method}: use a plain method")
     return value
 
 
@@ -69,13 +72,17 @@ def attribute(t: Context, owner: Any, name: str) -> Any:
 
 def of_class(t: Context, owner: Any, cls: type, name: str) -> Any:
     found = inspect.getattr_static(cls, name, ABSENT)
-    if found is ABSENT or (name.startswith("_") and not isinstance(found, (types.FunctionType, *NUMBERS))):
+    if found is ABSENT or name.startswith("__") or name in ("_turn", "_origin", "_is_record"):
         t.refuse(f"AttributeError: {cls.__name__} has no `{name}`")
     if isinstance(found, property) and found.fget:
         return calls.call(t, Method(found.fget, owner), (), {})
     if isinstance(found, (staticmethod, classmethod)):
         return found.__func__ if isinstance(found, staticmethod) else Method(found.__func__, cls)
-    return Method(found, owner) if isinstance(found, types.FunctionType) else frozen(t, found)
+    if isinstance(found, types.FunctionType):
+        return Method(found, owner)
+    if hasattr(type(found), "__get__"):
+        t.refuse(f"`{name}` is a {type(found).__name__}: make it a plain method or property")
+    return frozen(t, found)
 
 
 def of_constant(t: Context, owner: Any, name: str) -> Any:
@@ -180,7 +187,7 @@ def member_type(t: Context, value: Any) -> Any:
         return t.lift(value).tag or I64
     if (
         type_ in (*NUMBERS, *VECTORS)
-        or isinstance(type_, SubpopulationOf)
+        or isinstance(type_, HandleOf)
         or Handle in getattr(type_, "__mro__", ())
     ):
         return type_

@@ -13,14 +13,14 @@ from typing import Any, Callable
 from halosim.lang.agent import Agent
 from halosim.lang.binding import BINDINGS
 from halosim.lang.draws import Random
-from halosim.lang.fields import Id, LinkTo, Whole, stored_type
+from halosim.lang.fields import Id, LinkTo, Whole, is_record, stored_type
 from halosim.lang.model import Plot
 from halosim.lang.numbers import Vec3, Vec3f, f32
 from halosim.lang.records import Message
 from halosim.lang.translator import arithmetic, calls, functions, integers, paths, places
 from halosim.lang.translator.code import Declare, Follow, Group
 from halosim.lang.translator.context import Context, Phase
-from halosim.lang.translator.cpp import SubpopulationOf, quoted
+from halosim.lang.translator.cpp import HandleOf, quoted
 from halosim.lang.translator.values import (
     NUMBERS,
     VECTORS,
@@ -35,7 +35,7 @@ from halosim.lang.translator.values import (
     type_of,
 )
 from halosim.lang.triggers import Trigger
-from halosim.lang.world import Box, World
+from halosim.lang.world import Box, EventTable, Subpopulation, World
 
 SELF = "(*self)"
 
@@ -130,8 +130,8 @@ def listed(t: Context, kind: Any) -> str:
 
 def neighbours(t: Context, kind: Any = None, within: Any = None) -> Neighbours:
     reach = [] if within is None else [arithmetic.real(t, within, float)]
-    if isinstance(kind, Value) and isinstance(kind.type, SubpopulationOf):
-        kind, text = kind.type.kind, f"neighbours({', '.join(each.code for each in [kind, *reach])})"
+    if isinstance(kind, Value) and getattr(kind.type, "template", None) is Subpopulation:
+        kind, text = kind.type.argument, f"neighbours({', '.join(each.code for each in [kind, *reach])})"
     else:
         kind = kind or t.kind
         text = f"template neighbours<{listed(t, kind)}>({', '.join(each.code for each in reach)})"
@@ -167,8 +167,10 @@ def messages(t: Context, type_: Any) -> Inbox:
 
 
 def whole_record(t: Context, record: Any) -> Place:
-    if not isinstance(record, Place) or record.only_visible:
-        t.refuse(f"an agent or a message that this rule has made is needed here, and not {describe(record)}")
+    if not (isinstance(record, Place) and is_record(record.type)) or record.only_visible:
+        t.refuse(
+            f"an agent, a message or a row that this rule has made is needed here, and not {describe(record)}"
+        )
     return record
 
 
@@ -249,6 +251,19 @@ def allow_long_moves(t: Context, kind: Any, distance: Any, trigger: Any = None) 
     t.let(f"world.allow_long_moves<{listed(t, kind)}>({', '.join(codes)})", None, effect=True)
 
 
+def table(t: Context, row: Any, name: Any) -> Value:
+    if not is_record(row):
+        t.refuse("a class that derives from Record is needed here")
+    code = f"world.table<{t.names.of(row)}>({argument(t, name, str)})"
+    return t.let(code, HandleOf(EventTable, row), effect=True)
+
+
+def record(t: Context, table: Any, row: Any) -> None:
+    if type_of(table) != HandleOf(EventTable, whole_record(t, row).type):
+        t.refuse(f"record() takes what world.table({row.type.__name__}, name) has made, and then the row")
+    t.let(f"self.record({table.code}, {row.code})", None, lanes=False, effect=True, throws=True)
+
+
 def extent(t: Context, kind: Any, function: Any) -> None:
     of_visible(t, "extent", kind, function, f32)
 
@@ -261,13 +276,15 @@ SPECIAL: dict[Any, Callable[..., Any]] = {
     Agent.messages: messages,
     vars(Agent)["model"].fget: lambda t: Receiver("this", t.model),
     Agent.neighbours: neighbours,
+    Agent.record: record,
     Agent.send: send,
     Plot.add: lambda t, agent, position: birth(t, "plot.add", agent, position),
     World.add_term: add_term,
     World.allow_long_moves: allow_long_moves,
     World.extent: extent,
     World.longest_link: longest_link,
+    World.table: table,
     World.subpopulation: lambda t, kind, test: of_visible(
-        t, "subpopulation", kind, test, bool, SubpopulationOf(kind)
+        t, "subpopulation", kind, test, bool, HandleOf(Subpopulation, kind)
     ),
 }

@@ -12,6 +12,7 @@ from halosim.lang.agent import Agent
 from halosim.lang.binding import BINDINGS
 from halosim.lang.fields import is_record
 from halosim.lang.model import Model
+from halosim.lang.records import Record
 from halosim.lang.translator import attributes, bindings, expressions, functions, paths, places, statements
 from halosim.lang.translator.code import Callback, Group
 from halosim.lang.translator.context import Context, Phase, stored_names
@@ -45,6 +46,8 @@ def call(t: Context, function: Any, arguments: tuple[Any, ...], keywords: dict[s
         return None
     if function is super and not arguments:
         return superclass(t)
+    if function is Record.copy and len(arguments) == 1:
+        return places.copy(t, bindings.whole_record(t, arguments[0]), keywords)
     if function in BINDINGS:
         return bindings.call(t, function, arguments, keywords)
     if function in functions.FUNCTIONS:
@@ -69,17 +72,15 @@ def closure_of(t: Context, function: Any) -> Closure:
     name = getattr(function, "__name__", describe(function))
     module = getattr(function, "__module__", None) or type(getattr(function, "__self__", function)).__module__
     file = function.__code__.co_filename if isinstance(function, types.FunctionType) else STANDARD_LIBRARY
-    advice = ADVICE.get(name) or ADVICE.get(module.partition(".")[0])
-    if module.startswith("halosim.") and name in ("offset", "distance", "sender"):
+    package, is_standard = (
+        module.partition(".")[0],
+        file.startswith(STANDARD_LIBRARY) and "-packages" not in file,
+    )
+    if package == "halosim" and name in ("offset", "distance", "sender"):
         t.refuse(f"only {'a message that has arrived' if name == 'sender' else 'a neighbour'} has `{name}`")
-    if (
-        advice
-        or module.startswith("halosim.")
-        or (file.startswith(STANDARD_LIBRARY) and "-packages" not in file)
-    ):
-        t.refuse(
-            f"a model cannot call {name}(): {advice or 'it can call its own functions, and those of halo'}"
-        )
+    if is_standard or package in ("halosim", "numpy"):
+        advice = ADVICE.get(name) or ADVICE.get(package) or "it can call its own functions, and those of halo"
+        t.refuse(f"a model cannot call {name}(): {advice}")
     try:
         node = t.sources.node_of(function)
     except LookupError as error:

@@ -26,10 +26,11 @@ SIMPLE_TYPES: dict[Any, str] = {
 
 
 @dataclass(frozen=True)
-class SubpopulationOf:
-    """The type of a subpopulation's handle."""
+class HandleOf:
+    """The type of a handle that is a template."""
 
-    kind: type
+    template: type
+    argument: type
 
 
 def quoted(text: str) -> str:
@@ -83,8 +84,8 @@ class Names:
             return f"std::array<{self.type(type_.item)}, {type_.size}>"
         if isinstance(type_, LinkTo):
             return f"halo::Link<{', '.join(self.of(self.kinds[name]) for name in type_.kinds)}>"
-        if isinstance(type_, SubpopulationOf):
-            return f"halo::Subpopulation<{self.of(type_.kind)}>"
+        if isinstance(type_, HandleOf):
+            return f"halo::{type_.template.__name__}<{self.of(type_.argument)}>"
         if isinstance(type_, Whole):
             return whole_type(type_)
         return self.of(type_) if is_enum(type_) or is_record(type_) else SIMPLE_TYPES[type_]

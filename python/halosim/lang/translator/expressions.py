@@ -9,7 +9,7 @@ from contextlib import AbstractContextManager
 from dataclasses import replace
 from typing import Any, Callable
 
-from halosim.lang.fields import I64
+from halosim.lang.fields import I64, Id
 from halosim.lang.translator import (
     arithmetic,
     attributes,
@@ -130,8 +130,8 @@ def is_among(t: Context, item: Any, items: Any) -> Any:
     found = False
     for each in loops.unpacked(t, items):
         # Python takes a NaN to be in a list that has the very same object.
-        if type_of(item) not in (int, bool) and not (is_static(each) and each == each):
-            t.refuse("`in` takes ints, or a tuple of constants: write a == b or a == c")
+        if type_of(item) not in (int, bool, Id) and not (is_static(each) and each == each):
+            t.refuse("`in` takes ints, ids, or a tuple of constants: write a == b or a == c")
         found = arithmetic.binary(t, "|", found, arithmetic.compare(t, "==", item, each))
     return found
 

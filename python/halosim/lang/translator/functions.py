@@ -175,8 +175,10 @@ def zipped(t: Context, /, *lists: Any) -> loops.Readers:
     return loops.Readers([reader(row) for row in zip(*(loops.readers(t, each) for each in lists))])
 
 
-def enumerated(t: Context, items: Any, /) -> loops.Readers:
-    return zipped(t, range(len(loops.readers(t, items))), items)
+def enumerated(t: Context, items: Any, start: Any = 0, /) -> loops.Readers:
+    if type(start) is not int:
+        t.refuse("enumerate() can start only from a constant: add the start to its count")
+    return zipped(t, range(start, start + len(loops.readers(t, items))), items)
 
 
 def backwards(t: Context, items: Any, /) -> loops.Readers:

@@ -58,6 +58,8 @@ def compare(t: Context, sign: str, left: Any, right: Any) -> Any:
     ends = {COMPARISONS[sign](x, y) for x in (a.low, a.high) for y in (b.low, b.high)}
     if a.high < b.low or b.high < a.low or (len(ends) == 1 and sign not in ("==", "!=")):
         return ends.pop()
+    if a.code == b.code:  # a compiler would warn
+        return COMPARISONS[sign](0, 0)
     if whole := holding(min(a.low, b.low), max(a.high, b.high)):
         a, b = held_as(t, a, whole), held_as(t, b, whole)
         return t.let(f"({a.code} {sign} {b.code})", bool, a, b)

@@ -132,10 +132,8 @@ def whole_file(t: Context) -> str:
         f"{{{quoted(identifier)}, {quoted(getattr(named, '__name__', named))}}}"
         for named, identifier in t.names.identifiers.items()
     )
-    first += f"\n    halo::rename(world, {{{names}}});"
-    members.insert(
-        0, plain(t, "void setup(halo::World& world)", setup, first, "\n    radius = world.radius;")
-    )
+    last = f"\n    halo::rename(world, {{{names}}});\n    radius = world.radius;"
+    members.insert(0, plain(t, "void setup(halo::World& world)", setup, first, last))
     has_lanes = any("halo::lanes::" in each for each in members)
     return "\n".join(
         [

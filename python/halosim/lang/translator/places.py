@@ -144,3 +144,8 @@ def new_record(t: Context, type_: Any, values: tuple[Any, ...], named: dict[str,
     for each, value in [*zip(fields, values), *named.items()]:
         store(t, field(t, place, each), value)
     return place
+
+
+def copy(t: Context, record: Place, changes: dict[str, Any]) -> Place:
+    kept = {name: load(t, field(t, record, name)) for name in fields_of(record.type) if name not in changes}
+    return new_record(t, record.type, (), {**kept, **changes})

@@ -13,25 +13,23 @@ from halosim.lang.fields import (
     is_enum,
     is_record,
     refuse_class,
+    special_method_of,
 )
 from halosim.lang.records import stored
 from halosim.lang.translator.context import Context
 
 YOURS_TO_DEFINE = ("step", "setup", "populate", "kinds", "on_lanes", "_origin")
-HARMLESS = ("__annotate_func__", "__repr__", "__str__")
 
 
 def check_class(t: Context, cls: type[Declared]) -> None:
-    """CPython would call a special method where the translation does not. Also keeps the class's text."""
+    """Refuses what would mean one thing to CPython and another in C++. Also keeps the class's text."""
+    if method := special_method_of(cls):
+        refuse_class(cls, method, f"a model's class cannot have {method}: use defaults and plain methods")
     taken = {name for base in cls.__mro__ if base.__module__.startswith("halosim.") for name in vars(base)}
     for base in cls.__mro__[:-1]:
         if not base.__module__.startswith("halosim."):
             t.sources.add_class(getattr(base, "_origin", cls._origin))
-            for name, member in vars(base).items():
-                if name.startswith("__") and callable(member) and name not in HARMLESS:
-                    refuse_class(
-                        cls, name, f"a model's class cannot have {name}: use defaults and plain methods"
-                    )
+            for name in vars(base):
                 if name in taken and not name.startswith("__") and name not in YOURS_TO_DEFINE:
                     refuse_class(cls, name, f"halo uses the name `{name}` itself: choose another")
     for name, field in fields_of(cls).items() if is_record(cls) else ():

@@ -173,4 +173,4 @@ def describe(value: Any) -> str:
         Closure: "a function",
         Method: "a method",
     }
-    return words.get(type_of(value)) or f"a {getattr(type_of(value), '__name__', 'subpopulation')}"
+    return words.get(type_of(value)) or f"a {getattr(type_of(value), '__name__', 'handle')}"
