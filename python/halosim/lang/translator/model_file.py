@@ -138,10 +138,8 @@ def whole_file(t: Context) -> str:
     return "\n".join(
         [
             "// Translated from Python. That is at the end, so that a stored run has it too.",
-            "#include <halo/lanes/forms.hpp>\n#define PY_ON_LANES"
-            if has_lanes
-            else "#include <halo/halo.hpp>",
-            "#include <halo/names.hpp>",
+            f"#include <halo/{'lanes/forms' if has_lanes else 'halo'}.hpp>\n#include <halo/names.hpp>",
+            "#define PY_ON_LANES" * has_lanes,
             (Path(__file__).parent / "support.hpp").read_text(),
             f"namespace model {{\n#undef {model.__name__}",
             *(f"struct {kind};" for kind in kinds),
