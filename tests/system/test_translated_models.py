@@ -30,11 +30,15 @@ def test_translated_it_has_the_shipped_results_on_one_node_and_on_five_with_a_ki
     )
     expected = by_halo(shipped, *one_node)
     assert by_halo(scenario, *one_node) == expected
-    with start_run(scenario, run_dir, "--overwrite", "--nodes", 5, "--save-every", 10) as run:
+    endless = replace(scenario, steps=10**6)  # so that it cannot end before the kill
+    with start_run(endless, run_dir, "--overwrite", "--nodes", 5, "--save-every", 50) as run:
         run.wait_for("saved", lambda event: event["step"] > 0)
         os.kill(run.node_pid(3), signal.SIGKILL)
-        assert run.finish().done["digest"] == expected[0]
-        assert run.events("recovery")
+        later = max(run.wait_for("recovery")["from_step"], shipped.steps // 2)
+        saved = run.wait_for("saved", lambda event: event["step"] > later)
+        run.popen.terminate()
+        run.finish(code=1)
+    assert saved["digest"] == by_halo(replace(shipped, steps=saved["step"]), *one_node)[0]
 
 
 @pytest.mark.parametrize("name", CASES)
