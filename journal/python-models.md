@@ -56,6 +56,8 @@ Reading the prototype against CPython showed more ways to a wrong answer. Each i
 - Nothing is filtered out: a program that is refused, or that fails, fails the test. That found `if a and (b := c)` to be refused.
 - **Dealing forms at random was too weak.** Two of the first twelve planted bugs survived, since a form that is dealt once mostly lands in a branch that few agents take. Each model now also has half of all forms at the top of a rule, with operands that vary. All 16 are then caught.
 - A planted bug is compiled by hand at `-O0`: 9 s of a core without lanes and 15 s with, where `halo compile` took 60 and 90.
+- Of 25 further seeds, built in that way with lanes, 22 equalled CPython in the reference and in a run. The other three were not run, since g++ warned of `i <= i`, which is now folded. Seed 1 also agreed with clang++.
+- All `test_translated_*.py` together took 810 s of processor time on a crowded machine, without those marked `long`.
 
 ## To extend it
 
@@ -89,4 +91,4 @@ These can be done side by side, except where one names another.
 | 13 | Constants that are dictionaries, NumPy's numbers or records; tuples that a loop carries; `other.offset` has the type `Any` for editors | All but the last are refused |
 | 14 | The README and the tutorial in Python, a page for users of Mesa, two real examples, promises, and a test by someone with only the manual | |
 | 15 | The wheel and the tarball, and `halo job`, have not been run with a Python model | `test_package.py`. Both take `lib/halo/python` from the installation |
-| 16 | A campaign of 2,000 random models; rules that fail among them | `HALO_LONG=1` runs 100 seeds. Failures are tested only by hand, in 16 cases |
+| 16 | A campaign of 2,000 random models; rules that fail among them; AVX2 as well as this machine's widest vectors | `HALO_LONG=1` runs 100 seeds. Failures are tested only by hand, in 16 cases |
