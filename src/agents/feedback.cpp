@@ -7,6 +7,7 @@
 
 #include "agents/grid_rule.hpp"
 #include "agents/model_call.hpp"
+#include "agents/plots_near.hpp"
 #include "agents/thrown.hpp"
 #include "base/error.hpp"
 #include "base/memory_credit.hpp"
@@ -117,49 +118,33 @@ std::string name_of(const World& world, const GlobalValue& global) {
   return fmt::format("the value of '{}' in step {}", world.observables[global.index].name, global.step);
 }
 
-std::vector<uint64_t> plots_touching(const Domain& domain, const detail::Plots& plots,
-                                     const std::vector<Box>& boxes) {
-  const double reach = domain.resolution();  // rounding can carry an agent over a face
-  std::vector<uint64_t> touching;
-  for (const Box& box : boxes) {
-    std::array<std::vector<uint64_t>, 3> along;
-    for (size_t axis = 0; axis < 3; ++axis) {
-      for (uint64_t index = 0; index < plots.along(axis); ++index) {
-        Box slice = box;
-        slice.low[axis] = plots.edge(axis, index);
-        slice.high[axis] = plots.edge(axis, index + 1);
-        if (domain.near(slice, box, reach)) along[axis].push_back(index);
-      }
-    }
-    for (const uint64_t z : along[2]) {
-      for (const uint64_t y : along[1]) {
-        for (const uint64_t x : along[0]) touching.push_back(x + plots.along(0) * (y + plots.along(1) * z));
-      }
-    }
-  }
-  std::ranges::sort(touching);
-  touching.erase(std::unique(touching.begin(), touching.end()), touching.end());
-  return touching;
-}
-
 void add_agents(const Model& model, Seed seed, const Moment& moment, const std::vector<Box>& boxes,
                 detail::Nursery& nursery) {
   const World& world = model.world;
+  const auto fill = [&](uint32_t addition, uint64_t plot) {
+    MemoryCredit::claim(0);
+    try {
+      const ModelCall call(model, moment.step + 1, plot);
+      model.rules->add_agents(world, addition, seed.value, seed.salted(moment.step), plot, nursery);
+      check_float_mode();
+    } catch (const std::bad_alloc&) {
+      throw;
+    } catch (...) {
+      throw ModelFailure(
+          fmt::format("step {}: adding agents threw in plot {}: {}", moment.step + 1, plot, thrown_text()));
+    }
+  };
   for (uint32_t index = 0; index < world.additions.size(); ++index) {
     if (!moment.fires(world.additions[index].trigger)) continue;
-    for (const uint64_t plot :
-         plots_touching(model.domain, {world.additions[index].box, world.plot_side}, boxes)) {
-      MemoryCredit::claim(0);
-      try {
-        const ModelCall call(model, moment.step + 1, plot);
-        model.rules->add_agents(world, index, seed.value, seed.salted(moment.step), plot, nursery);
-        check_float_mode();
-      } catch (const std::bad_alloc&) {
-        throw;
-      } catch (...) {
-        throw ModelFailure(
-            fmt::format("step {}: adding agents threw in plot {}: {}", moment.step + 1, plot, thrown_text()));
+    std::vector<PlotsNear> filled;
+    for (const Box& box : boxes) {
+      PlotsNear plots(model.domain, {world.additions[index].box, world.plot_side}, box);
+      for (uint64_t place = 0; place < plots.size(); ++place) {
+        const uint64_t plot = plots[place];
+        if (std::ranges::none_of(filled, [&](const PlotsNear& some) { return some.contains(plot); }))
+          fill(index, plot);
       }
+      filled.push_back(std::move(plots));
     }
   }
 }

@@ -62,10 +62,6 @@ std::string name_of(const World& world, const GlobalValue& global);
 void add_agents(const Model& model, Seed seed, const Moment& moment, const std::vector<Box>& boxes,
                 detail::Nursery& nursery);
 
-/// The plots that may put an agent in any of `boxes`, in order.
-std::vector<uint64_t> plots_touching(const Domain& domain, const detail::Plots& plots,
-                                     const std::vector<Box>& boxes);
-
 /// Those whose centres are in its box, faces included.
 VoxelRange voxels_changed(const World& world, const detail::GridChange& change);
 /// What a change of a grid makes of one voxel's value. Throws ModelFailure.

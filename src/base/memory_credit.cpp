@@ -33,7 +33,7 @@ struct Account {
 };
 constinit thread_local Account account;
 
-void renew_credit(int64_t claimed_bytes) {
+bool renew_credit(int64_t claimed_bytes) {
   const int64_t wanted = claimed_bytes + usual_credit_bytes + rounding_bytes;
   all_granted_bytes += wanted - std::exchange(account.granted_bytes, wanted);
   const auto spare_bytes = [] {
@@ -44,9 +44,10 @@ void renew_credit(int64_t claimed_bytes) {
   is_near_limit = spare < usable_bytes / 4;
   if (spare < 0) {
     return_unused_memory();
-    if (spare_bytes() < 0) throw OverMemoryLimit();
+    if (spare_bytes() < 0) return false;
   }
   account.left_bytes = usual_credit_bytes;
+  return true;
 }
 
 }  // namespace
@@ -76,7 +77,13 @@ MemoryCredit::~MemoryCredit() {
 void MemoryCredit::claim(size_t bytes) {
   if (account.holders == 0 || usable_bytes == 0) return;
   account.left_bytes -= static_cast<int64_t>(bytes);
-  if (account.left_bytes < 0 && !account.may_overdraw) renew_credit(static_cast<int64_t>(bytes));
+  if (account.left_bytes < 0 && !account.may_overdraw && !renew_credit(static_cast<int64_t>(bytes)))
+    throw OverMemoryLimit();
+}
+
+bool MemoryCredit::settle_overdraft() {
+  return account.holders == 0 || usable_bytes == 0 || account.left_bytes >= 0 ||
+         renew_credit(-account.left_bytes);
 }
 
 void MemoryCredit::allow_overdraft(bool allowed) { account.may_overdraw = allowed; }

@@ -34,6 +34,8 @@ class MemoryCredit {
   static void claim(size_t bytes);
   /// While it is allowed, claims only add up, since a model's code might catch the exception.
   static void allow_overdraft(bool allowed);
+  /// For the engine's code when a model's calls it: false if the overdraft does not fit.
+  static bool settle_overdraft();
 };
 
 }  // namespace halo

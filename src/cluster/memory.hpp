@@ -21,6 +21,13 @@ constexpr uint64_t memory_budget(uint64_t limit_bytes) {
   return std::max((limit_bytes - std::min(limit_bytes, program_bytes)) / 3 * 2, limit_bytes / 16 * 5);
 }
 
+/// How many of the `wanted` threads a node runs. Each has its own searches, buffers and credit, 10 to 15 MiB
+/// in all, which must fit beside a full state.
+constexpr size_t threads_within(uint64_t limit_bytes, size_t wanted) {
+  constexpr uint64_t limit_for_a_thread = uint64_t{64} << 20;
+  return limit_bytes <= program_bytes ? wanted : std::min<uint64_t>(wanted, limit_bytes / limit_for_a_thread);
+}
+
 /// Shares of that budget. Past the first a run saves and stops. Past the second the machine might run out of
 /// memory, and the run ends at once.
 constexpr double fullness_to_stop = 1.1;

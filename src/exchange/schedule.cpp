@@ -23,7 +23,10 @@ Schedule::Schedule(const StepRules& rules, LayoutPath layouts, Settings settings
       queues_(rules.threads, rules.homes),
       times_(rules.threads),
       agenda_{std::move(layouts)},
-      replays_through_(settings.is_heir ? std::optional(UINT64_MAX) : std::nullopt) {}
+      replays_through_(settings.is_heir ? std::optional(UINT64_MAX) : std::nullopt) {
+  // Blocks may step before the first state has been counted. A node has this much beside a full state.
+  rules.search.allow_keeping(settings.memory_budget / 8);
+}
 
 void Schedule::follow(const Plan& plan) {
   const std::scoped_lock lock(mutex_);

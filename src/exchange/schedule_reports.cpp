@@ -53,6 +53,7 @@ Schedule::Reached Schedule::report(Stage& stage) {
     for (const auto part : StepTimes::of_jobs) made.times.*part += std::exchange(thread.times.*part, 0);
   }
   const uint64_t used_bytes = std::min(made.memory_bytes + kept_bytes, settings_.memory_budget);
+  rules_.search.allow_keeping(settings_.memory_budget - used_bytes);
   return {std::move(made), stage.snapshots,
           stage.load_reports ? std::optional(finish_load_report(stage)) : std::nullopt,
           settings_.memory_budget - used_bytes};

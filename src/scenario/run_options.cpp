@@ -52,6 +52,22 @@ std::optional<BuiltModel> build_model(const ScenarioOptions& options, SavedRun* 
   return built;
 }
 
+/// Only the model knows which plots are empty, so each is filled, at a few million a second for each core.
+void warn_of_countless_plots(const World& world, bool populates, EventPrinter& printer) {
+  constexpr uint64_t most_quick_plots = 250'000'000;
+  const auto look_at = [&](const Box& box, std::string_view name) {
+    const uint64_t plots = world.plots_of(box).count();
+    if (plots <= most_quick_plots) return;
+    printer.warning(fmt::format(
+        "world.plot_side = {:g} cuts {} into {} plots, and even an empty one takes time to fill. If most are "
+        "empty, raise world.plot_side, or narrow {} to where the agents are.",
+        world.plot_side, name, plots, name));
+  };
+  if (populates) look_at(world.populated, "world.populated");
+  for (const detail::Addition& addition : world.additions)
+    look_at(addition.box, "the box of world.add_agents");
+}
+
 /// What `options` do not give is taken from `origin`, which may be null.
 Submission with_model(const ScenarioOptions& options, SavedRun* origin,
                       const std::optional<BuiltModel>& built, ScenarioOptions::Purpose purpose,
@@ -284,6 +300,7 @@ Submission ScenarioOptions::prepare(EventPrinter& printer, Purpose purpose, Mach
                step, /*branches=*/false, submission, printer);
     note_import(definition);
   }
+  warn_of_countless_plots(submission.model->world, !origin && import_path.empty(), printer);
   return submission;
 }
 

@@ -188,34 +188,45 @@ void PairSums::add_fresh_pairs(const Job& job, Group& selves, Group& others) {
   search(selves, others, job.range, [&](auto... batch) { add_batch(job, geometry, batch...); });
 }
 
-const KeptSearch::Pairs& PairSums::list_pairs(const Job& job, Group& selves, Group& others) {
-  PairGeometry generous = geometry_of(job, selves, others);
+bool PairSums::list_pairs(const Job& job, Group& selves, Group& others) {
+  const PairGeometry geometry = geometry_of(job, selves, others);
+  PairGeometry generous = geometry;
   generous.gap = surroundings_.drift(selves) + surroundings_.drift(others) + rules_.domain.slack();
   generous.range += generous.gap;
   generous.oriented = false;
   generous.as_floats = true;
   listed_.self.clear();
   listed_.other.clear();
+  const auto add = [&](auto... batch) { add_batch(job, geometry, batch...); };
+  const auto are_too_many = [&] {
+    return listed_.self.size() > most_kept_pairs_each * std::max(selves.members.own, others.members.own);
+  };
   search(selves, others, job.range, [&](auto... batch) {
+    if (are_too_many()) return add(batch...);
     kernels_.measure(generous, batch..., pairs_);
     const size_t count = std::exchange(pairs_.count, 0);
     listed_.self.append({pairs_.self.data(), count});
     listed_.other.append({pairs_.other.data(), count});
   });
-  if (listed_.self.size() > most_kept_pairs_each * std::max(selves.members.own, others.members.own)) {
+  if (are_too_many()) {
+    in_batches(listed_.self.data(), listed_.other.data(), listed_.self.size(), add);
     for (const uint32_t kind : {selves.kind, others.kind}) surroundings_.scene().own->give_up(kind);
+    return false;
   }
   for (Array<uint32_t>& foreign : listed_.foreign) foreign.clear();
   list_foreign_lines(listed_.self, job.self_sums, position_bytes_, listed_.foreign[0]);
   list_foreign_lines(listed_.other, job.other_sums, position_bytes_, listed_.foreign[1]);
-  return listed_;
+  return true;
 }
 
 void PairSums::add_kept_pairs(const Job& job, Group& selves, Group& others) {
   const PairGeometry geometry = geometry_of(job, selves, others);
   auto& by_key = surroundings_.kept().pairs;
   const KeptSearch::PairKey key{selves.kind, others.kind, job.range, job.term.in_contact};
-  if (!by_key.contains(key)) by_key.emplace(key, list_pairs(job, selves, others));
+  if (!by_key.contains(key)) {
+    if (!list_pairs(job, selves, others)) return;
+    by_key.emplace(key, listed_);
+  }
   const KeptSearch::Pairs& kept = by_key.at(key);
   // Measuring would wait for a few cache lines at a time. These short loops fetch many at once.
   if (&selves == &others) warm_own_positions(surroundings_.scene(), selves.kind, geometry.self.positions);

@@ -51,7 +51,9 @@ class PairSums {
   void add_term(const Job& job);
   PairGeometry geometry_of(const Job& job, const Group& selves, const Group& others) const;
   void add_fresh_pairs(const Job& job, Group& selves, Group& others);
-  const KeptSearch::Pairs& list_pairs(const Job& job, Group& selves, Group& others);
+  /// Puts in `listed_` the pairs to keep, of two anchored groups. Once they are more than a few for each
+  /// agent it lists no more, but adds the terms of all itself, and returns false.
+  bool list_pairs(const Job& job, Group& selves, Group& others);
   void add_kept_pairs(const Job& job, Group& selves, Group& others);
   /// Calls take(self, other, count) with batches of candidates, among which is each pair that is within
   /// `reach`. If both groups are anchored, so is each pair that may drift to within that.

@@ -33,6 +33,9 @@ struct SearchRules {
   Window window(const Box& box, double reach) const;
   /// Sets the period that costs least, if this share of the kind's agents turns fast in each step.
   void plan_renewals(uint32_t kind, double turning_fast) const;
+  void allow_keeping(uint64_t more_bytes) const {
+    room_to_keep = static_cast<int64_t>(std::min<uint64_t>(more_bytes, INT64_MAX / 2));
+  }
 
   const Model& model;
   const Domain& domain;
@@ -43,6 +46,8 @@ struct SearchRules {
   double direct = 0;  ///< as in PairGeometry
   /// False while the node has no memory to spare. Sources then give up their anchors, and nothing is kept.
   mutable std::atomic<bool> may_keep = true;
+  /// By how many bytes what the blocks keep may grow, until the node next counts its memory.
+  mutable std::atomic<int64_t> room_to_keep = INT64_MAX / 2;
   /// For each kind: its anchors are renewed in the states that this divides, or never if it is 0. All sources
   /// do that together, since a block lists its pairs anew whenever one that it reads has new anchors.
   mutable std::vector<std::atomic<uint64_t>> renewal_periods;

@@ -5,16 +5,19 @@
 #include <algorithm>
 
 #include "agents/model_call.hpp"
+#include "agents/plots_near.hpp"
 #include "agents/thrown.hpp"
 #include "step/sorting.hpp"
 
 namespace halo {
 namespace {
 
-constexpr size_t sampled_plots = 16;
+constexpr uint64_t sampled_plots = 16;
+constexpr double least_agent_bytes = sizeof(Id) + sizeof(Vec3);
 /// By each thread, between looks at the map's sum.
 constexpr size_t mapped_plots = 16;
-/// Blocks are looked at, and so is the memory, whenever about so many agents for each thread have been made.
+/// Blocks are looked at, and so is the memory, whenever about so many agents for each thread have been made,
+/// or most_rows_bytes of them.
 constexpr uint64_t batch_agents = 65536;
 /// A thread adds the bytes of the agents that it has made to the common sum whenever they are this many.
 constexpr uint64_t batch_bytes = 65536;
@@ -48,22 +51,29 @@ class alignas(64) Founders final : public detail::Nursery {
     format.write_migrant(rows_[kind].extend(format.migrant_bytes), id, *placed, record);
   }
 
-  /// Returns how many they were.
-  uint64_t move_to(const BlockSet& blocks, size_t thread) {
+  bool has_rows() const { return !full_rows_.empty() || !std::ranges::all_of(rows_, &Bytes::empty); }
+
+  /// Only some, if they are many: a block that is cut takes its memory twice, so none may get far too full.
+  /// Returns what they count for, in agents of a batch.
+  uint64_t move_some_to(const BlockSet& blocks, size_t thread) {
     SlotStore::Access access(*rules_.store, thread);
-    for (; !full_rows_.empty(); full_rows_.pop_back())
-      place(access, full_rows_.back().first, full_rows_.back().second, blocks);
+    if (!full_rows_.empty()) {
+      const auto [kind, rows] = std::move(full_rows_.back());
+      full_rows_.pop_back();
+      return place(access, kind, rows, blocks);
+    }
+    uint64_t moved = 0;
     for (uint32_t kind = 0; kind < rows_.size(); ++kind) {
-      place(access, kind, rows_[kind], blocks);
+      moved += place(access, kind, rows_[kind], blocks);
       rows_[kind].clear();
     }
-    return std::exchange(count, 0);
+    return moved;
   }
 
   uint64_t count = 0;
 
  private:
-  void place(SlotStore::Access& access, uint32_t kind, const Bytes& rows, const BlockSet& blocks) {
+  uint64_t place(SlotStore::Access& access, uint32_t kind, const Bytes& rows, const BlockSet& blocks) {
     const size_t row_bytes = rules_.formats[kind].migrant_bytes;
     homes_.clear();
     for (size_t at = 0; at < rows.size(); at += row_bytes)
@@ -81,6 +91,7 @@ class alignas(64) Founders final : public detail::Nursery {
         table.append(access, 0, load<Id>(row), RowFormat::migrant_position(row), row + RowFormat::record_at);
       }
     }
+    return std::max<uint64_t>(homes_.size(), rows.size() * batch_agents / most_rows_bytes);
   }
 
   const StepRules& rules_;
@@ -158,63 +169,85 @@ void FirstState::make_plot(uint64_t plot, detail::Nursery& nursery) const {
 void FirstState::populate(uint64_t most_bytes) {
   if (region_.empty()) return;
   const Model& model = *rules_.model;
-  const std::vector<uint64_t> plots = plots_touching(model.domain, model.world.plots(), {region_});
+  const PlotsNear plots(model.domain, model.world.plots(), region_);
   std::atomic<uint64_t> made_bytes = 0;
   std::vector<Founders> founders(workers_.threads(), Founders(rules_, region_, made_bytes, most_bytes));
-  std::vector<uint8_t> made(plots.size());  // not bits, since threads set them at once
-
-  // A few plots from all over tell how many agents to plan for.
-  const size_t samples = std::min(sampled_plots, plots.size() / 8);
-  const auto sample = [&](size_t index) {
-    const size_t stride = plots.size() / samples;
-    return index * stride + index * index * 7919 % stride;
-  };
-  for (size_t index = 0; index < samples; ++index) made[sample(index)] = 1;
-  workers_.for_each(samples,
-                    [&](size_t index, size_t thread) { make_plot(plots[sample(index)], founders[thread]); });
-  double sampled = 0;
-  for (const Founders& some : founders) sampled += static_cast<double>(some.count);
-  const double plot_agents = samples != 0 ? sampled / static_cast<double>(samples) : 0;
-  if (samples != 0)
-    plan_for(
-        {{intersection(model.world.populated, region_), plot_agents * static_cast<double>(plots.size())}});
-
-  // Plots that are made at the same time lie far apart, so that threads seldom wait for the same block.
-  const size_t lanes = founders.size(), lane_plots = (plots.size() + lanes - 1) / lanes;
-  std::vector<std::atomic<size_t>> taken(lanes);
-  std::atomic<size_t> next = 0;
-  const auto take_plot = [&](size_t thread) {
-    for (size_t turn = 0; turn < lanes; ++turn) {
-      const size_t lane = (thread + turn) % lanes, place = taken[lane]++, index = lane * lane_plots + place;
-      if (place < lane_plots && index < plots.size()) return ++next, index;
-    }
-    return plots.size();
-  };
-  while (next < plots.size() && !abandoned_) {
-    const BlockSet& all = blocks();
-    std::atomic<uint64_t> batch = 0;  // shared, so that no thread waits for a slower one to do its part
-    workers_.for_each(founders.size(), [&](size_t thread, size_t) {
-      Founders& own = founders[thread];
-      for (size_t index = 0; (batch += own.move_to(all, thread)) < lanes * batch_agents &&
-                             (index = take_plot(thread)) < plots.size();) {
-        if (std::exchange(made[index], 1) == 0) make_plot(plots[index], own);
-      }
-    });
-    cut_overfull_blocks();
-    const uint64_t bytes = std::max<uint64_t>(memory_bytes(), made_bytes);
-    if (bytes <= most_bytes) continue;
-    const double share_made =
-        static_cast<double>(std::ranges::count(made, 1)) / static_cast<double>(plots.size());
+  const auto refuse_beyond_limit = [&](uint64_t bytes, uint64_t made_plots) {
+    if (bytes <= most_bytes) return;
+    const double share_made = static_cast<double>(made_plots) / static_cast<double>(plots.size());
     throw DoesNotFit(fmt::format(
         "the first state does not fit: one region needs about {:.1f} times the memory of its node",
         static_cast<double>(bytes) / static_cast<double>(most_bytes) / share_made));
+  };
+
+  // A few plots from all over tell how many agents to plan for. Blocks take memory too, so none are planned
+  // for more agents than can fit.
+  std::vector<uint64_t> samples(std::min(sampled_plots, plots.size() / 8));
+  for (uint64_t index = 0; index < samples.size(); ++index) {
+    const uint64_t stride = plots.size() / samples.size();
+    samples[index] = index * stride + index * index * 7919 % stride;
+  }
+  workers_.for_each(samples.size(),
+                    [&](size_t index, size_t thread) { make_plot(plots[samples[index]], founders[thread]); });
+  double sampled = 0;
+  for (const Founders& some : founders) sampled += static_cast<double>(some.count);
+  if (!samples.empty()) {
+    const double agents = sampled / static_cast<double>(samples.size()) * static_cast<double>(plots.size());
+    plan_for({{intersection(model.world.populated, region_),
+               std::min(agents, static_cast<double>(most_bytes) / least_agent_bytes)}});
+  }
+
+  // Plots that are made at the same time lie far apart, so that threads seldom wait for the same block.
+  struct alignas(64) Lane {
+    std::atomic<uint64_t> next = 0;
+    uint64_t first = 0, end = 0;
+  };
+  std::vector<Lane> lanes(founders.size());
+  for (size_t index = 0; index < lanes.size(); ++index) {
+    lanes[index].next = lanes[index].first = plots.size() * index / lanes.size();
+    lanes[index].end = plots.size() * (index + 1) / lanes.size();
+  }
+  const auto make_next_plot = [&](size_t thread) {
+    for (size_t turn = 0; turn < lanes.size(); ++turn) {
+      Lane& lane = lanes[(thread + turn) % lanes.size()];
+      const uint64_t place = lane.next < lane.end ? lane.next++ : lane.end;
+      if (place >= lane.end) continue;
+      if (!std::ranges::binary_search(samples, place)) make_plot(plots[place], founders[thread]);
+      return true;
+    }
+    return false;
+  };
+  const auto made_plots = [&] {
+    uint64_t made = samples.size();
+    for (const Lane& lane : lanes) {
+      const uint64_t next = std::min<uint64_t>(lane.next, lane.end);
+      made += next - lane.first -
+              (std::ranges::lower_bound(samples, next) - std::ranges::lower_bound(samples, lane.first));
+    }
+    return made;
+  };
+  while (!abandoned_ && (made_plots() < plots.size() || std::ranges::any_of(founders, &Founders::has_rows))) {
+    const BlockSet& all = blocks();
+    std::atomic<uint64_t> batch = 0;  // shared, so that no thread waits for a slower one to do its part
+    workers_.for_each(founders.size(), [&](size_t thread, size_t) {
+      while (batch < lanes.size() * batch_agents && made_bytes <= most_bytes && !abandoned_) {
+        if (founders[thread].has_rows()) {
+          batch += founders[thread].move_some_to(all, thread);
+        } else if (!make_next_plot(thread)) {
+          return;
+        }
+      }
+    });
+    refuse_beyond_limit(made_bytes, made_plots());
+    cut_overfull_blocks();
+    refuse_beyond_limit(memory_bytes(), made_plots());
   }
 }
 
 double FirstState::map_population(MemoryMap& map, uint64_t most_bytes) {
   if (region_.empty()) return 1;
   const Model& model = *rules_.model;
-  const std::vector<uint64_t> plots = plots_touching(model.domain, model.world.plots(), {region_});
+  const PlotsNear plots(model.domain, model.world.plots(), region_);
   MapNursery nursery(model.domain, map);
   size_t made = 0;
   while (made < plots.size() && map.bytes() <= most_bytes && !abandoned_) {

@@ -1,12 +1,9 @@
 """Agent messages and migrants on their way between blocks count towards a node's `--memory-limit`."""
 
-import contextlib
-import re
-from pathlib import Path
-
 import pytest
 
-from harness import Scenario, halo, run, start_run, wait_until
+from harness import Scenario, halo, run
+from peaks import run_with_peak
 from small_model import scattered, write_model
 
 LIMIT_MIB = 600
@@ -41,19 +38,8 @@ def jumpers(folder, cells, when="true", children=0):
 
 def run_and_measure(source, run_dir, least_mib=100):
     """Returns the ended command, and its node's peak of resident memory in MiB."""
-    peak_mib = 0
-    with start_run(Scenario(source, 6), run_dir, "--threads", 2, f"--memory-limit={LIMIT_MIB}MiB") as process:
-        status = Path(f"/proc/{process.wait_for('node')['pid']}/status")
-
-        def has_ended():
-            nonlocal peak_mib
-            with contextlib.suppress(OSError):
-                if found := re.search(r"VmHWM:\s+(\d+)", status.read_text()):
-                    peak_mib = int(found[1]) / 1024
-            return process.popen.poll() is not None
-
-        wait_until(has_ended, "the run to end")
-        process.finish(code=None)
+    limit = f"--memory-limit={LIMIT_MIB}MiB"
+    process, peak_mib = run_with_peak(Scenario(source, 6), run_dir, "--threads", 2, limit)
     assert peak_mib > least_mib
     return process, peak_mib
 

@@ -65,16 +65,10 @@ struct NodeCommandOptions {
 
 /// They read and decrypt frames, which is a few percent of a step's work, and all comes at once. On one core
 /// the compute thread does that.
-size_t halo_threads(const NodeOptions& options) {
-  const size_t threads = options.threads != 0 ? options.threads : usable_cores();
-  return threads == 1 ? 1 : std::clamp<size_t>(threads / 4, 2, 32);
-}
+size_t halo_threads(size_t threads) { return threads == 1 ? 1 : std::clamp<size_t>(threads / 4, 2, 32); }
 
 /// A node sends a save to four others, and takes one from four.
-size_t bulk_threads(const NodeOptions& options) {
-  const size_t threads = options.threads != 0 ? options.threads : usable_cores();
-  return threads == 1 ? 0 : std::min<size_t>(threads, 8);
-}
+size_t bulk_threads(size_t threads) { return threads == 1 ? 0 : std::min<size_t>(threads, 8); }
 
 NodeOptions with_defaults(NodeOptions options) {
   if (options.threads == 0) options.threads = usable_cores();
@@ -82,6 +76,18 @@ NodeOptions with_defaults(NodeOptions options) {
   std::random_device device;
   options.incarnation = uint64_t{device()} << 32 | device();
   return options;
+}
+
+size_t threads_to_run(const NodeOptions& options) {
+  const size_t threads = threads_within(options.memory_limit_bytes, options.threads);
+  if (threads != options.threads)
+    spdlog::warn("this node has memory for {} threads, and not for {}", threads, options.threads);
+  return threads;
+}
+
+void warn_of_memory_folder(const std::string& folder, const NodeOptions& options) {
+  spdlog::warn("{} is in memory, so a power cut empties it; beside its files this node has {}", folder,
+               bytes_text(static_cast<double>(options.memory_limit_bytes)));
 }
 
 /// A machine often knows its own name as a loopback address, so a name is not bound as it resolves.
@@ -175,10 +181,8 @@ void require_utf8_names(const NodeCommandOptions& options) {
   node_options.allows_memory |= options.ends_with_folder;
   const RealDisk::Storage storage =
       divide_storage(lock.pinned(), node_options.memory_limit_bytes, options.has_shared_data);
-  if (storage.medium == Medium::memory) {
-    spdlog::warn("{} is in memory, so a power cut empties it; beside its files this node has {}", folder,
-                 bytes_text(static_cast<double>(node_options.memory_limit_bytes)));
-  }
+  if (storage.medium == Medium::memory) warn_of_memory_folder(folder, node_options);
+  node_options.threads = threads_to_run(node_options);
   RuleWatchdog watchdog(folder, node_options);
   node_options.last_death = watchdog.last_death();
   node_options.folder = open_folder_files(lock.pinned(), node_options.incarnation);
@@ -222,8 +226,8 @@ void require_utf8_names(const NodeCommandOptions& options) {
                             .listen = host + port,
                             .advertise = port == ":0" ? "" : address,
                             .encrypt_bulk = cluster.encrypt_bulk,
-                            .bulk_threads = bulk_threads(options.node),
-                            .halo_threads = halo_threads(options.node)});
+                            .bulk_threads = bulk_threads(node_options.threads),
+                            .halo_threads = halo_threads(node_options.threads)});
   RealDisk disk(loop, lock.pinned(), storage);
   const std::unique_ptr<Keeper> keeper =
       options.solo ? make_solo_keeper(loop, disk)
