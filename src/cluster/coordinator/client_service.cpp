@@ -96,9 +96,10 @@ void ClientService::advance() {
       } catch (const Corrupt& error) {
         response.set_outcome(say(response, Response::BAD_INPUT, error.what()));
       }
-      // The client is to know the step of its stop at once, for the next coordinator.
+      // The client is to know the step of its stop, or the folder that it drains, at once.
       const bool is_urgent =
-          held.request.has_stop() && !held.request.stop().has_step() && response.has_step();
+          (held.request.has_stop() && !held.request.stop().has_step() && response.has_step()) ||
+          (!held.request.has_folder_key() && response.has_folder_key());
       if (response.outcome() == Response::NOT_YET && waited < longest_hold && !is_urgent) return false;
     } else {
       if (waited < time_to_prove_leadership) return false;

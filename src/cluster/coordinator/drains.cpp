@@ -115,9 +115,18 @@ void Drains::issue_folder_ids() {
 Response::Outcome Drains::drain(const wire::Request& request, Response& response) {
   const std::string& node = request.drain();
   const Member* member = membership_.find(node) ? membership_.find(node) : membership_.at(node);
-  // Another node may have taken the name since.
-  if (member && request.has_folder_key() && member->folder_key() != request.folder_key() && !member->leaving)
-    member = nullptr;
+  // Nothing is done until the request names the folder. A client that had not heard which folder it drains
+  // would ask again by the name alone, and drain the node that has taken that name since.
+  if (member && !request.has_folder_key()) {
+    if (member->leaving || has_own_folder_id(*member)) response.set_folder_key(member->folder_key());
+    return Response::NOT_YET;
+  }
+  if (member && member->folder_key() != request.folder_key() && !member->leaving) {
+    return say(response, Response::BAD_INPUT,
+               fmt::format("node {} has another data folder than when this drain was asked for: repeat the "
+                           "drain if that one is to leave too",
+                           node));
+  }
   if (member && member->leaving) response.set_folder_key(member->folder_key());
   if (member && request.has_seconds_left() && why_refused(*member).empty()) {
     membership_.set_deadline(member->name(), request.seconds_left());
@@ -150,13 +159,17 @@ std::string Drains::why_refused(const Member& member) const {
   return can_keep_metadata_without(membership_, member) ? "" : "the metadata of runs";
 }
 
-/// Does nothing until the member has a folder id of its own, and the registry is idle.
-void Drains::begin(const Member& member) {
+bool Drains::has_own_folder_id(const Member& member) const {
   const auto shares_id = [&](const auto& other) {
     return &other.second != &member && other.second.folder_key() == member.folder_key();
   };
-  if (!registry_.idle() || member.awaits_folder_id() || std::ranges::any_of(membership_.members(), shares_id))
-    return;
+  return member.latest.folder_id() != 0 && !member.awaits_folder_id() &&
+         std::ranges::none_of(membership_.members(), shares_id);
+}
+
+/// Does nothing until the member has a folder id of its own, and the registry is idle.
+void Drains::begin(const Member& member) {
+  if (!registry_.idle() || !has_own_folder_id(member)) return;
   // A cluster is bootstrapped by its first submission, and not by this.
   if (registry_.metadata().version() == 0) return membership_.ask_to_leave(member.name(), NodeTable::RETIRED);
   // A run that stands still even with the node has no claim on it.

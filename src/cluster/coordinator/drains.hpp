@@ -36,6 +36,7 @@ class Drains {
   void serve_notice(const Member& member);
   void issue_folder_ids();
   std::string why_refused(const Member& member) const;
+  bool has_own_folder_id(const Member& member) const;
   void begin(const Member& member);
   std::string obstacle(const Member& member);
   std::string node_in_setup();

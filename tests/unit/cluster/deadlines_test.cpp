@@ -109,6 +109,30 @@ TEST_F(Deadlines, ANodeThatIsDrainedDuringItsNoticeStaysDrained) {
   EXPECT_EQ(status_of(machine).state(), NodeStatus::DRAINED);
 }
 
+TEST_F(Deadlines, ADrainWhoseAnswersAreLostDrainsOneFolderOnly) {
+  begin(4);
+  sim::Machine &machine = *cluster->followers()[0], &admin = cluster->world.add_client("operator");
+  sim::Process& process = admin.process();
+  const ClientOptions options{.nodes = {cluster->coordinator().address()}};
+  std::optional<Answer<ClusterStatus>> answer;
+  process.emplace<Client>(process.loop(), process.network(), options)
+      .drain(machine.address(), [&](const auto& given) { answer = given; });
+  cluster->await([&] { return status_of(machine).state() == NodeStatus::DRAINING; });
+  admin.faults.deaf = admin.faults.mute = true;
+  admin.pause();
+  cluster->await([&] { return status_of(machine).state() == NodeStatus::DRAINED; });
+  machine.crash();
+  machine.drive().restore({});
+  machine.start();
+  cluster->await([&] { return status_of(machine).agents() != 0; });
+  process.network().reset_connections();
+  admin.faults = {};
+  admin.resume();
+  cluster->await([&] { return answer.has_value(); });
+  EXPECT_TRUE(answer->refusal);
+  EXPECT_EQ(status_of(machine).state(), NodeStatus::STEPPING);
+}
+
 TEST_F(Deadlines, ANoticeThatIsTooShortCostsOneRollback) {
   begin(4);
   sim::Machine& machine = *cluster->followers()[0];
