@@ -159,7 +159,8 @@ uint64_t agents_that_fit(const World& world, uint64_t memory_bytes) {
 }  // namespace
 
 void check_sample(SavedRun& run, const ModelPtr& rules, const SampleOrder& order,
-                  const std::function<void(const SampledWindow&)>& report) {
+                  const std::function<void(const SampledWindow&)>& report,
+                  const std::function<void(uint64_t step, uint64_t last_step)>& progress) {
   const Manifest& later = run.state(order.to_step);
   const Manifest* earlier = earlier_state(run, order.from_step, later.id.step);
   std::mutex turn;  // the run is read, and results are reported, by one thread at a time
@@ -194,6 +195,12 @@ void check_sample(SavedRun& run, const ModelPtr& rules, const SampleOrder& order
   const std::vector<Vec3> centres =
       order.centres.empty() ? draw_centres(run, later, regions, order, half_side) : order.centres;
 
+  uint64_t steps_made = 0;
+  progress(stretch.from_step, stretch.to_step);
+  stretch.stepped = [&] {
+    const std::scoped_lock lock(turn);
+    progress(stretch.from_step + ++steps_made / centres.size(), stretch.to_step);
+  };
   Workers workers(std::min(order.threads, centres.size()));
   const uint64_t most_agents = agents_that_fit(model.world, order.memory_bytes / workers.threads());
   workers.for_each(centres.size(), [&](size_t index, size_t /*thread*/) {

@@ -30,9 +30,10 @@ struct SampledWindow {
   WindowResult result;
 };
 
-/// Recomputes with `rules`, a build of the run's model. Calls `report` for each window, one at a time. Throws
-/// BadInput.
+/// Recomputes with `rules`, a build of the run's model. Calls `report` for each window, and `progress` with
+/// the step that the windows have reached on average, one call at a time. Throws BadInput.
 void check_sample(SavedRun& run, const ModelPtr& rules, const SampleOrder& order,
-                  const std::function<void(const SampledWindow&)>& report);
+                  const std::function<void(const SampledWindow&)>& report,
+                  const std::function<void(uint64_t step, uint64_t last_step)>& progress);
 
 }  // namespace halo

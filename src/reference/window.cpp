@@ -149,6 +149,7 @@ Contents recompute(const Stretch& stretch, const SampleWindow& window, uint64_t&
     }
     reference.step_within(grown_by(std::min(sees_all, window.margin)), observed);
     updates += reference.ledger().agents;
+    stretch.stepped();
   }
 
   Contents contents(model.world, grown_by(0));

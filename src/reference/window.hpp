@@ -36,6 +36,7 @@ struct Stretch {
   ChunkSource later;
   /// The ledger's numbers for each state after the earlier. Only a model with readings needs them.
   std::map<uint64_t, std::vector<double>> observed;
+  std::function<void()> stepped = [] {};  ///< called after each step of each window
 };
 
 struct SampleWindow {

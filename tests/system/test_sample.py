@@ -1,8 +1,13 @@
 """halo verify --sample: windows of a saved step, recomputed by the reference."""
 
+import contextlib
+import os
+import pty
+import subprocess
+
 import pytest
 
-from harness import Scenario, halo, plugin_for_tests, run, start_run
+from harness import HALO, PATIENCE_S, Scenario, halo, plugin_for_tests, run, start_run
 
 LONG_MEDLEY = Scenario(plugin_for_tests("medley"), 8, "x=120 y=12 z=6")
 
@@ -78,3 +83,18 @@ def test_an_archive_is_sampled_only_if_its_run_began_with_the_models_first_state
             check_agrees(sample(tmp_path / "archive", *chosen).events("window"), (0, 4), regions=1)
         else:
             assert "no earlier step" in sample(tmp_path / "archive", *chosen, code=2).errors
+
+
+def test_a_terminal_shows_how_far_the_windows_are(run_dir):
+    run(LONG_MEDLEY, run_dir)
+    screen, terminal = pty.openpty()
+    code = subprocess.run(
+        [HALO, "verify", run_dir, "--sample"], stderr=terminal, timeout=PATIENCE_S
+    ).returncode
+    os.close(terminal)
+    shown = b""
+    with open(screen, "rb", 0) as lines, contextlib.suppress(OSError):  # how a terminal ends
+        while more := lines.read(4096):
+            shown += more
+    assert code == 0
+    assert all(b"step %d/8" % step in shown for step in range(9))

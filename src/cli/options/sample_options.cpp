@@ -7,6 +7,7 @@
 #include "cli/commands/commands.hpp"
 #include "cluster/upgrades.hpp"
 #include "host/machine.hpp"
+#include "report/progress_bar.hpp"
 #include "scenario/model_options.hpp"
 #include "upgrade/stored_model.hpp"
 
@@ -103,7 +104,9 @@ void SampleOptions::check(SavedRun& run, std::optional<uint64_t> step, bool json
       renewed_model(run.stored_model(), run.definition(), model, printer, ModelUse::to_check_saved_steps);
   const ModelPtr rules =
       load_plain_build(renewed ? *renewed : run.stored_model(), settings_of(run.definition()));
-  check_sample(run, rules, complete, [&](const SampledWindow& sampled) {
+  ProgressBar bar;
+  const auto report = [&](const SampledWindow& sampled) {
+    bar.erase();
     fmt::print("{}\n", json ? event_of(sampled) : sentence_of(sampled));
     std::fflush(stdout);
     if (sampled.result.difference.empty()) return;
@@ -115,7 +118,9 @@ void SampleOptions::check(SavedRun& run, std::optional<uint64_t> step, bool json
               : sampled.full_margin
                   ? "the saved step differs from the reference; try `halo check` on the model"
                   : "a window differs, which may be only because --margin is too narrow";
-  });
+  };
+  check_sample(run, rules, complete, report,
+               [&](uint64_t step, uint64_t last_step) { bar.draw(step, last_step); });
   if (!failure.empty()) throw std::runtime_error(failure);
 }
 
