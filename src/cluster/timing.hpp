@@ -29,6 +29,8 @@ constexpr Duration tick_period = 250ms;
 
 /// A request that cannot be granted yet is answered after this long, to show that it was heard.
 constexpr Duration longest_hold = 1s;
+/// A busy process may take this long to answer over a sound link.
+constexpr double least_slow_round_trip_seconds = 0.05;
 
 /// Calls `task` every `period` for as long as it lives. The task may destroy it.
 class Ticker {

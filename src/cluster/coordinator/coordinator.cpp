@@ -59,7 +59,7 @@ bool Coordinator::should_resign(const std::vector<Address>& complainants) {
   if (registry_.superseded()) return true;
   if (run_scheduler_.needs_other_coordinator())
     return successor_choice_.avoid(run_scheduler_.damaging_nodes()) != SuccessorChoice::Outcome::pending;
-  if (run_scheduler_.run_job().keeps_being_stopped() && run_scheduler_.run_job().is_at_rest())
+  if (run_scheduler_.run_job().is_too_slow_to_coordinate() && run_scheduler_.run_job().is_at_rest())
     return successor_choice_.avoid({services_.name}) != SuccessorChoice::Outcome::pending;
   return hears_too_few(complainants) ||
          (self && self->leaving && membership_.others_can_lead() && run_scheduler_.run_job().is_at_rest());

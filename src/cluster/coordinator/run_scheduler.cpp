@@ -96,6 +96,7 @@ void RunScheduler::watch_speeds() {
   const Duration now = context_.services.loop.now();
   if (now < next_look_at_speeds_) return;
   next_look_at_speeds_ = now + std::ssize(membership.members()) * 500us;
+  const double own_round_trip = membership.own_round_trip_seconds();
   std::vector<SlowNodes::Pace> paces;
   for (const auto& [name, member] : membership.members()) {
     const NodeStatus& status = member.status();
@@ -104,6 +105,8 @@ void RunScheduler::watch_speeds() {
                      step.compute() + step.codec(), step.compute() + step.codec() + step.waiting()});
     paces.back().stops_slowness = 1 / (1 - std::clamp(member.latest.stopped_share(), 0.0, 0.99));
     paces.back().round_trip_seconds = member.latest.round_trip_seconds();
+    if (own_round_trip > 0)
+      paces.back().round_trip_seconds = name == context_.services.name ? own_round_trip : 0;
     if (!member.owes_speed_test()) paces.back().test_seconds = member.latest.speed_test_seconds();
   }
   const SlowNodes::Orders orders = slow_nodes_.review(paces, now);

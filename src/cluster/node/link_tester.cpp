@@ -25,6 +25,12 @@ void LinkTester::begin(const wire::LinkTest& test) {
   tick();
 }
 
+void LinkTester::answer(const Address& asker, wire::Probe probe) const {
+  probe.set_is_answer(true);
+  wire::pad(probe);
+  wire::send(services_.network, asker, std::move(probe));
+}
+
 void LinkTester::answered(const Address& peer) {
   if (unanswered_.erase(peer) != 0) finish_if_known();
 }

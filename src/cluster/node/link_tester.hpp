@@ -21,6 +21,7 @@ class LinkTester {
 
   /// Does nothing if that test has begun already.
   void begin(const wire::LinkTest& test);
+  void answer(const Address& asker, wire::Probe probe) const;
   void answered(const Address& peer);
   void tick();
   void describe(wire::Heartbeat& heartbeat) const;

@@ -41,9 +41,10 @@ class SpeedTest {
     heartbeat.set_speed_test_seconds(seconds_);
     heartbeat.set_stopped_share(std::min(last_share_, share_before_));
     heartbeat.set_sent_at(loop_.now().count());
-    heartbeat.set_round_trip_seconds(seconds_of(std::ranges::min(past_round_trips_)));
+    heartbeat.set_round_trip_seconds(round_trip_seconds());
   }
 
+  double round_trip_seconds() const { return seconds_of(std::ranges::min(past_round_trips_)); }
   void note_round_trip(Duration time) { longest_round_trip_ = std::max(longest_round_trip_, time); }
 
  private:

@@ -57,6 +57,28 @@ TEST(SlowLink, OfAFollowerDoesNotHoldUpTheRun) {
   EXPECT_THAT(told.rollbacks, IsEmpty());
 }
 
+TEST(SlowLink, OfTheCoordinatorCostsItTheRole) {
+  SmallCluster cluster(4, {}, SmallCluster::Keepers::agreed);
+  const Transcript& told = cluster.run_until_saved(gossips(100'000), 20);
+  const uint64_t usual = steps_in(cluster, told, 10s);
+  sim::Machine& first = cluster.coordinator();
+  first.faults.per_byte_in = 40us;
+  ASSERT_TRUE(cluster.world.run_until([&] { return !cluster.node(first).is_coordinator(); }, 60s));
+  cluster.world.run_for(20s);
+  EXPECT_NE(cluster.status().coordinator(), first.address());
+  EXPECT_GT(steps_in(cluster, told, 10s), usual / 2);
+  EXPECT_THAT(told.rollbacks, IsEmpty());
+}
+
+TEST(SlowLink, OfEveryNodeMovesNoRole) {
+  SmallCluster cluster(4, {}, SmallCluster::Keepers::agreed);
+  cluster.run_until_saved(gossips(100'000), 20);
+  const uint64_t epoch = cluster.status().runs(0).epoch();
+  cluster.world.conditions().latency = {120ms, 140ms};
+  cluster.world.run_for(150s);
+  EXPECT_EQ(cluster.status().runs(0).epoch(), epoch);
+}
+
 TEST(SlowSave, ThatTheRunWaitsForIsGivenAsTheReason) {
   SmallCluster cluster(3);
   const Transcript& told = cluster.run_until_saved(gossips(100), 20);

@@ -378,6 +378,17 @@ void Membership::invite_absentees() {
   for (const Address& node : absentees()) wire::send(services_.network, node, heartbeat_reply_for(nullptr));
 }
 
+double Membership::own_round_trip_seconds() const {
+  std::vector<double> trips;
+  for (const Address& address : services_.known.voters) {
+    const Member* voter = at(address);
+    if (voter && voter->name() != services_.name)
+      trips.push_back(voter->latest.coordinators_round_trip_seconds());
+  }
+  std::ranges::sort(trips);
+  return trips.empty() ? 0 : trips[(trips.size() - 1) / 2];
+}
+
 bool Membership::others_can_lead() const {
   return std::ranges::any_of(
       members_, [this](const auto& entry) { return entry.first != services_.name && !entry.second.leaving; });

@@ -150,6 +150,8 @@ class Membership {
   uint64_t latest_epoch() const { return latest_epoch_; }
   /// Whether some member but this node is not leaving.
   bool others_can_lead() const;
+  /// What most voters' round trips to this node take, if they lay them to its own link; otherwise 0.
+  double own_round_trip_seconds() const;
   /// Whether nodes have stopped arriving.
   bool settled() const;
   Duration since_opening() const { return clock_.now() - opened_; }

@@ -455,7 +455,7 @@ void RunJob::set_unannounced_checkpoint(std::optional<StoredState> state) {
 
 bool RunJob::gives_up_role() const {
   const Member* self = membership_.find(services_.name);
-  return (self && self->leaving) || keeps_being_stopped();
+  return (self && self->leaving) || is_too_slow_to_coordinate();
 }
 
 std::string RunJob::reason() const {

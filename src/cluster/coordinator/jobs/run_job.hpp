@@ -47,8 +47,8 @@ class RunJob final : public EpochJob {
   Reconciler::Pace pace_of_repairs() const;
   /// Whether the run waits for the coordinator to load its model.
   bool is_in_own_setup() const;
-  /// Whether this node is stopped so much that it holds the run up even without a region.
-  bool keeps_being_stopped() const;
+  /// Whether this node's stops or its slow link hold the run up even without a region.
+  bool is_too_slow_to_coordinate() const;
   /// Whether another coordinator could take over with no work lost.
   bool is_at_rest() const;
 

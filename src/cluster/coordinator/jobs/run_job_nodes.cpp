@@ -35,9 +35,9 @@ bool RunJob::is_held_up_by_slow_node(const Epoch& epoch) {
          epoch.fits_staying_nodes();
 }
 
-bool RunJob::keeps_being_stopped() const {
+bool RunJob::is_too_slow_to_coordinate() const {
   const Member* self = membership_.find(services_.name);
-  return self && self->latest.stopped_share() > 0.5 &&
+  return self && (self->latest.stopped_share() > 0.5 || membership_.own_round_trip_seconds() > 0) &&
          membership_.suspects().is_sentenced({Suspect::processor, services_.name}) &&
          membership_.others_can_lead();
 }
@@ -48,7 +48,7 @@ bool RunJob::must_halt_for_drain(const Epoch& epoch) {
   if (now < next_look_at_drains_ || !epoch.reached_step() || epoch.reached_step() < last_saved_step(run()))
     return false;
   next_look_at_drains_ = now + tick_period / 2;
-  if (membership_.any_ends_after_save() || keeps_being_stopped()) return true;
+  if (membership_.any_ends_after_save() || is_too_slow_to_coordinate()) return true;
   const auto must_go = [&](const auto& entry) {
     const auto& [name, member] = entry;
     if (!member.leaving) return false;

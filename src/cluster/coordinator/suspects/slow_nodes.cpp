@@ -13,8 +13,6 @@ constexpr int tests_to_fail = 3;
 constexpr double least_busy_share = 0.1;
 /// These bound what tests cost a run whose regions differ in cost.
 constexpr Duration time_between_suspicions = 1s, time_to_test_again = 60s;
-/// A busy process may take this long to answer over a sound link.
-constexpr double least_slow_round_trip_seconds = 0.05;
 
 double median_of(std::vector<const SlowNodes::Pace*> nodes, double SlowNodes::Pace::*figure) {
   const auto middle = nodes.begin() + std::ssize(nodes) / 2;
