@@ -1,10 +1,13 @@
 // Ordinary differential equations inside an agent, such as a signalling pathway. docs/cells.md has an
 // example.
 //
-// A call keeps nothing for the next, so its result depends only on its arguments. See
-// journal/equations-in-a-cell.md and journal/bounds-of-equations.md.
+// A call first tries the short way of detail/ode_smooth.hpp, if a formula or the user's word can show the
+// rates to be smooth. If that gives up, the call starts again on the long way, which searches each sub-step
+// and may be implicit. It keeps nothing for the next call, so its result depends only on its arguments. See
+// journal/equations-in-a-cell.md, journal/bounds-of-equations.md and journal/cheap-equations.md.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <stdexcept>
@@ -12,6 +15,7 @@
 #include "halo/detail/ode_bounds.hpp"
 #include "halo/detail/ode_follow.hpp"
 #include "halo/detail/ode_settings.hpp"
+#include "halo/detail/ode_smooth.hpp"
 
 namespace halo {
 namespace detail {
@@ -19,14 +23,14 @@ namespace detail {
 /// `begin` puts `state` at the start of each attempt.
 template <size_t count, class Rates>
 void integrate_from(const auto& begin, std::array<double, count>& state, double duration, Rates& rates,
-                    Tolerance tolerance, bool smooth) {
+                    Tolerance tolerance) {
   if (!(duration >= 0 && std::isfinite(duration) && tolerance.relative > 0 && tolerance.absolute > 0))
     throw std::invalid_argument("integrate needs a duration of 0 or more, and tolerances above 0");
   // Not all traces can be followed, and the tolerance does not ask for that.
   for (const bool follows_traces : {true, false}) {
     state = begin();
     OdeSteps<count, Rates> steps(state, duration, rates, tolerance, follows_traces);
-    if (follow(steps, duration, smooth)) return;
+    if (follow(steps, duration)) return;
     if (!steps.has_found_traces()) break;
   }
   throw std::range_error(
@@ -34,27 +38,110 @@ void integrate_from(const auto& begin, std::array<double, count>& state, double 
       "without bound; if a rate changes steeply within the tolerance, lower that");
 }
 
+template <size_t count, class Rates, class Limits>
+[[gnu::noinline]] void go_long_way(std::array<double, count>& state, double duration, Rates& rates,
+                                   const Limits& bounds, Tolerance tolerance) {
+  if constexpr (std::is_same_v<Limits, NoBounds>) {
+    integrate_from([start = state] { return start; }, state, duration, rates, tolerance);
+  } else {
+    BoundedRates<count, Rates> within(rates, bounds, duration, tolerance);
+    std::array<double, count> places{};
+    integrate_from([&] { return within.places_of(state); }, places, duration, within, tolerance);
+    state = within.values_at(places);
+  }
+}
+
+/// Only the number of parameters tells the two forms apart, since to try a generic lambda with intervals
+/// could be an error.
+template <class Rates, class State>
+concept IsFormula = !std::is_invocable_v<Rates&, const State&>;
+
+template <class Number, size_t count, class Rates>
+std::array<Number, count> evaluate(Rates& rates, const std::array<Number, count>& state) {
+  using State = std::array<Number, count>;
+  if constexpr (IsFormula<Rates, State>) {
+    State change{};
+    rates(state, change);
+    return change;
+  } else {
+    return rates(state);
+  }
+}
+
+/// Returns whether it has got to the end. Otherwise `state` is as it was.
+template <class Real, size_t count, class Rates, class Limits>
+ConditionOf<Real> try_short_way(std::array<Real, count>& state, const Real& duration, Rates& rates,
+                                const Limits& bounds, Tolerance tolerance) {
+  using State = std::array<Real, count>;
+  constexpr bool is_formula = IsFormula<Rates, State>;
+  if constexpr (!is_formula && std::is_same_v<Limits, NoBounds>) {
+    return false;
+  } else {
+    if (!(tolerance.relative > 0 && tolerance.absolute > 0)) return false;
+    if constexpr (!is_formula) {
+      if (!std::ranges::all_of(bounds, &Bounds::smooth)) return false;
+    }
+    const auto rates_at = [&](const auto& at) { return evaluate(rates, at); };
+    const auto judge = std::get<is_formula>(std::pair(UsersWord{}, rates_at));
+    try {
+      SmoothSteps steps(state, rates_at, judge, bounds, tolerance);
+      const ConditionOf<Real> is_done = steps.follow(duration);
+      only_for(is_done, [&] { state = steps.state(); });
+      return is_done;
+    } catch (const std::exception&) {  // a long trial may reach a state that the model refuses
+      if constexpr (!is_single<Real>) throw;
+      return false;
+    }
+  }
+}
+
+template <class Real, size_t count, class Rates, class Limits>
+void go_either_way(std::array<Real, count>& state, const Real& duration, Rates& rates, const Limits& bounds,
+                   Tolerance tolerance) {
+  static_assert(std::is_same_v<lanes::NumberOf<Real>, double>, "integrate needs a std::array of double");
+  const ConditionOf<Real> is_done = try_short_way(state, duration, rates, bounds, tolerance);
+  if constexpr (!is_single<Real>) {
+    lanes::set_aside(!is_done);
+  } else if constexpr (lanes::OnLanes<Real>) {
+    if (is_done.held) return;
+    const auto plain = [](const auto& numbers) {
+      return array_of<count>([&](size_t i) { return numbers[i].held; });
+    };
+    const auto wrapped = [](const auto& numbers) {
+      return array_of<count>([&](size_t i) { return Real(numbers[i]); });
+    };
+    auto rates_at = [&](const std::array<double, count>& at) { return plain(evaluate(rates, wrapped(at))); };
+    std::array<double, count> values = plain(state);
+    go_long_way(values, duration.held, rates_at, bounds, tolerance);
+    state = wrapped(values);
+  } else if (!is_done) {
+    auto rates_at = [&](const std::array<double, count>& at) { return evaluate(rates, at); };
+    go_long_way(state, duration, rates_at, bounds, tolerance);
+  }
+}
+
 }  // namespace detail
 
-/// Advances `state` by `duration`. `rates` takes such an array, returns how fast each number changes, and
-/// does nothing else. It takes as many sub-steps as the tolerance needs, and at least ten. Beyond the first
-/// few dozen they are implicit, so the equations may be stiff.
-template <size_t count, class Rates>
-void integrate(std::array<double, count>& state, double duration, Rates rates, Tolerance tolerance = {}) {
-  detail::integrate_from([start = state] { return start; }, state, duration, rates, tolerance, false);
+/// Advances `state`, an array of doubles or of their lanes, by `duration`. The equations may be stiff.
+/// `rates` says how fast each number changes, and does nothing else. It is a *formula*, `(const auto& state,
+/// auto& change)`, which is written as a rule on lanes is. Or it takes only the state and returns an array;
+/// that may be any C++, but takes ten searched sub-steps or more.
+template <size_t count, class Rates, class Real>
+void integrate(std::array<Real, count>& state, const std::type_identity_t<Real>& duration, Rates rates,
+               Tolerance tolerance = {}) {
+  static_assert(!detail::lanes::OnLanes<Real> || detail::IsFormula<Rates, std::array<Real, count>>,
+                "on lanes, rates are a formula: write [&](const auto& y, auto& change) { change[0] = ...; }");
+  detail::go_either_way(state, duration, rates, detail::NoBounds{}, tolerance);
 }
 
 /// The same, with a std::array of Bounds, one for each variable. No variable passes its bounds, and `rates`
-/// is never asked beyond them. A variable stays on a bound for as long as its rate leads outwards.
-template <size_t count, class Rates, size_t bounded>
-void integrate(std::array<double, count>& state, double duration, Rates rates,
+/// is never asked for numbers beyond them. A variable stays on a bound for as long as its rate leads
+/// outwards.
+template <size_t count, class Rates, size_t bounded, class Real>
+void integrate(std::array<Real, count>& state, const std::type_identity_t<Real>& duration, Rates rates,
                const std::array<Bounds, bounded>& bounds, Tolerance tolerance = {}) {
   static_assert(bounded == count, "integrate needs one Bounds for each variable; halo::Bounds{} has no ends");
-  detail::BoundedRates<count, Rates> within(rates, bounds, duration, tolerance);
-  std::array<double, count> places{};
-  detail::integrate_from([&] { return within.places_of(state); }, places, duration, within, tolerance,
-                         within.is_smooth());
-  state = within.values_at(places);
+  detail::go_either_way(state, duration, rates, bounds, tolerance);
 }
 
 }  // namespace halo

@@ -51,8 +51,6 @@ class BoundedRates {
     return is_plain ? State{rates_(places)} : rates_near_bounds(places);
   }
 
-  bool is_smooth() const { return std::ranges::all_of(bounds_, &Bounds::smooth); }
-
   /// Whether that variable's place is its distance from a bound.
   bool is_from_bound(size_t i) const { return axes_[i].least == 0; }
 

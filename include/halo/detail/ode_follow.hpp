@@ -9,10 +9,9 @@
 
 namespace halo::detail {
 
-/// Returns whether it gets to the end. If the rates are `smooth`, only a stiff sub-step beside a bound is
-/// searched for spikes, since a balance may lie there.
+/// Returns whether it gets to the end.
 template <size_t count, class Rates>
-bool follow(OdeSteps<count, Rates>& steps, double duration, bool smooth) {
+bool follow(OdeSteps<count, Rates>& steps, double duration) {
   constexpr size_t explicit_tries = 40 + 2 * count, most_tries = 100'000;
   const double longest = 0.1001 * duration;  // so that rounding leaves no eleventh
   double done = 0, wanted = steps.first_length(longest), to_zero = longest;
@@ -33,7 +32,7 @@ bool follow(OdeSteps<count, Rates>& steps, double duration, bool smooth) {
         to_zero = shorter;
       } else if (steps.meets_ratio(trial)) {
         continue;
-      } else if ((!smooth || (!is_explicit && steps.is_beside_bound())) && steps.overshoots(trial, h)) {
+      } else if (steps.overshoots(trial, h)) {
         wanted = h / 4;
         continue;
       } else {

@@ -15,11 +15,12 @@ struct Tolerance {
 struct Bounds {
   double lower = -std::numeric_limits<double>::infinity();
   double upper = std::numeric_limits<double>::infinity();
-  /// Your word that no rate has a pole, or a narrow dip or notch, as this variable goes from one bound to the
-  /// other. At and beyond a bound it may. If all variables have this, the search for those is left out.
-  // Off, since halo cannot check that word, and a variable may pass a stop that it denies. It halves the
-  // calls of equations that are not stiff. Turn it on if you know your rates to have no such stop. See
-  // journal/bounds-of-equations.md.
+  /// Your word that no rate has a pole, a kink, a jump, or a narrow dip or pulse, as this variable goes from
+  /// one bound to the other. At and beyond a bound it may. If all variables have this, the rates are as cheap
+  /// as a formula.
+  // Off, since halo cannot check that word, and a variable may pass a stop that it denies. It makes
+  // equations that are not stiff over ten times as fast. Turn it on for smooth rates that cannot be a
+  // formula. See journal/cheap-equations.md.
   bool smooth = false;
 };
 

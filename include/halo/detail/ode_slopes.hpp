@@ -12,6 +12,8 @@
 #include <limits>
 #include <utility>
 
+#include "halo/math.hpp"
+
 namespace halo::detail {
 
 template <size_t count>
@@ -36,6 +38,27 @@ struct Slopes {
       found.slopes[i] = is_central ? (first + second) / 2 : first;
       found.bends[i] = std::abs(first - second);
     }
+    return found;
+  }
+
+  /// From one nudge of the variable at index `own`. It goes back to where that has been, unless 0 is in the
+  /// way.
+  static Slopes if_smooth(double size, double value, size_t own, const State& rates, double h,
+                          const auto& rates_at) {
+    double nudged = value;
+    const auto rates_after_nudge = [&](double nudge) {
+      nudged = value + halo::copysign(nudge, std::abs(value) > nudge ? -rates[own] : value + 0.0);
+      return rates_at(nudged);
+    };
+    State changed = rates_after_nudge(0x1p-26 * size);
+    // A clock's size says nothing of how fast the rates change with it, so its nudge follows its change.
+    // For any other variable, rounding in a fast exchange would swamp so small a nudge.
+    if (changed[own] == rates[own] && rates[own] != 0)
+      changed = rates_after_nudge(0x1p-26 * size *
+                                  std::sqrt(std::clamp(std::abs(h * rates[own]) / size, 0x1p-32, 1.0)));
+    Slopes found{.grain = 0x1p-50 * std::abs(value)};
+    for (size_t row = 0; row < count; ++row)
+      found.slopes[row] = (changed[row] - rates[row]) / (nudged - value);
     return found;
   }
 

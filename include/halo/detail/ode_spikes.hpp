@@ -20,9 +20,10 @@ class RatesOnWay {
  public:
   using State = std::array<double, count>;
 
-  /// `first` has the rates at 0. `noise` is by how much each may be off, besides its own rounding.
-  RatesOnWay(RatesAt rates_at, const State& first, const State& noise)
-      : rates_at_(rates_at), whole_{.width = 1, .rates = {first}}, faintest_(noise) {
+  /// `first` has the rates at 0. `noise` is by how much each may be off, besides its own rounding. A leap
+  /// that is less than `harmless` is followed, since it may be a flank, but does not count.
+  RatesOnWay(RatesAt rates_at, const State& first, const State& noise, const State& harmless = {})
+      : rates_at_(rates_at), whole_{.width = 1, .rates = {first}}, faintest_(noise), harmless_(harmless) {
     for (size_t at = 1; at <= gaps; ++at) sample(whole_, at);
     for (size_t i = 0; i < count; ++i) {
       std::array<double, gaps + 1> sizes{};
@@ -38,7 +39,8 @@ class RatesOnWay {
         const auto [rise, fall] = stretch.rise_and_fall(i);
         const double swing = std::min(rise, fall);
         if (std::isinf(rise + fall)) return true;
-        if (swing > usual_[i] / 2 + 8 * faintest_[i] && 64 * stretch.roughness(i) > swing) return true;
+        if (swing > usual_[i] / 2 + 8 * faintest_[i] + harmless_[i] && 64 * stretch.roughness(i) > swing)
+          return true;
       }
       return false;
     });
@@ -80,7 +82,7 @@ class RatesOnWay {
   bool opposes(size_t i, double move) {
     const double first = whole_.rates[0][i], last = whole_.rates[gaps][i];
     const bool ends_agree = first * move > 0 && last * move > 0;
-    const double least = (ends_agree ? 0 : std::abs(first) / 2) + 8 * faintest_[i];
+    const double least = (ends_agree ? 0 : std::abs(first) / 2) + 8 * faintest_[i] + harmless_[i];
     const auto is_against = [&](const Stretch& stretch) {
       return std::ranges::any_of(stretch.rates, [&](const State& at) {
         return move > 0 ? at[i] < -least : move < 0 && at[i] > least;
@@ -165,7 +167,8 @@ class RatesOnWay {
   RatesAt rates_at_;
   Stretch whole_;
   State faintest_;  ///< the least roughness that counts
-  State usual_{};   ///< the size of each rate, as it seems from afar
+  State harmless_;
+  State usual_{};  ///< the size of each rate, as it seems from afar
   int halvings_left_ = 256;
 };
 

@@ -13,6 +13,7 @@
 #include "halo/detail/ode_factors.hpp"
 #include "halo/detail/ode_slopes.hpp"
 #include "halo/detail/ode_spikes.hpp"
+#include "halo/detail/ode_stages.hpp"
 #include "halo/detail/ode_traces.hpp"
 #include "halo/halo.hpp"
 
@@ -69,35 +70,19 @@ class OdeSteps {
     return follows_traces_ && ratios_.find(y_, after(trial.change), 64 * tolerance_.absolute, rates_);
   }
 
-  /// Of fifth order: Dormand and Prince, Journal of Computational and Applied Mathematics 6(1), 1980.
   Trial explicit_step(double h) {
-    std::array<State, 7> slopes{slope()};
-    const auto sum_of = [&](auto... weights) {
-      return each([&](size_t i) {
-        double sum = 0;
-        size_t stage = 0;
-        ((sum += weights * slopes[stage++][i]), ...);
-        return h * sum;
-      });
-    };
-    slopes[1] = rates_after(sum_of(1.0 / 5));
-    slopes[2] = rates_after(sum_of(3.0 / 40, 9.0 / 40));
-    slopes[3] = rates_after(sum_of(44.0 / 45, -56.0 / 15, 32.0 / 9));
-    slopes[4] = rates_after(sum_of(19372.0 / 6561, -25360.0 / 2187, 64448.0 / 6561, -212.0 / 729));
-    slopes[5] = rates_after(sum_of(9017.0 / 3168, -355.0 / 33, 46732.0 / 5247, 49.0 / 176, -5103.0 / 18656));
-    const State change = sum_of(35.0 / 384, 0.0, 500.0 / 1113, 125.0 / 192, -2187.0 / 6784, 11.0 / 84);
-    slopes[6] = rates_after(change);
-    State error =
-        sum_of(71.0 / 57600, 0.0, -71.0 / 16695, 71.0 / 1920, -17253.0 / 339200, 22.0 / 525, -1.0 / 40);
+    const ExplicitStages<double, count> stages(slope(), h,
+                                               [&](const State& change) { return rates_after(change); });
+    const State& change = stages.change;
+    State error = stages.error;
     // The estimate holds for smooth rates. A jump or a pole between the stages makes their third divided
     // difference several times their spread, which is then all that is known of the error. The cap only keeps
     // the next try from being far too short.
     for (size_t i = 0; i < count; ++i) {
-      const double a = slopes[0][i], b = slopes[2][i], c = slopes[3][i],
-                   d = slopes[6][i];  // at 0, 0.3, 0.8, 1
+      const double a = slope_[i], b = stages.c[i], c = stages.d[i], d = stages.at_end[i];
       const double spread = std::max({a, b, c, d}) - std::min({a, b, c, d});
       const double third = (b - a) / 0.105 - (c - a) / 0.08 + (d - a) / 0.14;
-      const double first_turn = std::abs(slopes[1][i] - a);  // beside a pole, this stage spoils the others
+      const double first_turn = std::abs(stages.b[i] - a);  // beside a pole, it spoils the others
       if (!(std::max(std::abs(third), first_turn) > 1.5 * spread)) continue;
       const double cap = 8 * tolerated(i, std::abs(y_[i]) + std::abs(change[i]));
       error[i] = std::max(std::abs(error[i]), std::min(h * (spread + first_turn), cap));
@@ -127,7 +112,11 @@ class OdeSteps {
     doubt_balances(trial, factors, h);
     for (const Narrow& narrow : narrows_) {
       const size_t own = narrow.variable;
+      const State before = trial.change;
       const std::optional<double> way = move_to_balance(narrow, change[own] / h, 0, trial.change);
+      // The move takes other variables along, and could throw one over its pole.
+      for (size_t i = 0; i < count; ++i)
+        trial.error[i] = std::max(trial.error[i], std::abs(trial.change[i] - before[i]));
       if constexpr (has_bounds<Rates>) {
         if (!way && leaves_bound(trial, own, h)) continue;
       }
@@ -207,8 +196,13 @@ class OdeSteps {
     const auto part = [&](double share) { return each([&](size_t i) { return share * trial.change[i]; }); };
     const State noise =
         each([&](size_t i) { return 0x1p-32 * tolerated(i, std::abs(y_[i])) / h + noise_[i]; });
-    RatesOnWay way([&](double share) { return rates_after(part(share)); }, slope(), noise);
-    bool is_too_far = way.has_spike();
+    // A rate that subtracts large numbers has more rounding error than the Jacobian shows. But no leap
+    // matters that could not move its variable by a thousandth of the tolerance, in all the time that it has.
+    const State harmless = each([&](size_t i) {
+      return 0x1p-10 * tolerated(i, std::abs(y_[i])) * std::max(1 / duration_, relaxation_[i] / 64);
+    });
+    RatesOnWay way([&](double share) { return rates_after(part(share)); }, slope(), noise, harmless);
+    bool is_too_far = way.has_spike() || lands_too_far(trial, noise, harmless);
     for (size_t i = 0; i < count && !is_too_far; ++i) {
       if (!way.is_abrupt(i) || !way.opposes(i, trial.change[i])) continue;
       const State others =
@@ -217,15 +211,6 @@ class OdeSteps {
     }
     has_overshot_ |= is_too_far;
     return is_too_far;
-  }
-
-  bool is_beside_bound() const {
-    if constexpr (has_bounds<Rates>) {
-      for (size_t i = 0; i < count; ++i) {
-        if (rates_.is_from_bound(i) && y_[i] * tolerance_.relative < tolerance_.absolute) return true;
-      }
-    }
-    return false;
   }
 
   /// The next Jacobian does not take the rates to be smooth, and nor do later ones while that makes a
@@ -250,6 +235,25 @@ class OdeSteps {
  private:
   using Matrix = std::array<State, count>;
   using Factors = OdeFactors<count>;
+
+  /// `accept` puts a variable that ends just past 0 back on it. That can take another one over its pole.
+  bool lands_too_far(const Trial& trial, const State& noise, const State& harmless) const {
+    const State end = after(trial.change);
+    const State back = each([&](size_t i) { return is_past_zero(i, end[i]) ? -end[i] : 0; });
+    if (back == State{}) return false;
+    const auto landing = [&](double share) {
+      return plain_rates_after(each([&](size_t i) { return trial.change[i] + share * back[i]; }));
+    };
+    const State before = landing(0), landed = landing(1);
+    // The noise that is allowed a narrow variable would hide its pole, so it must not lose its balance at
+    // all.
+    const auto is_upset = [&](const Narrow& narrow) {
+      const size_t own = narrow.variable;
+      return back[own] == 0 && std::abs(landed[own] - before[own]) > noise[own];
+    };
+    return std::ranges::any_of(narrows_, is_upset) ||
+           RatesOnWay(landing, before, noise, harmless).has_spike();
+  }
 
   /// A stiff variable's error is taken to be small, since the Jacobian has its rate balanced close by. If
   /// twice that distance does not get beyond the balance, there may be none, and the error is raised.
@@ -351,18 +355,26 @@ class OdeSteps {
   /// Adds to `change` what gives that variable the `rate`, unless it is within `slack` of that. The others
   /// move too, as its fast reaction would move them. Returns how far it has gone, or nothing if the balance
   /// is not close by.
-  [[gnu::noinline]] std::optional<double> move_to_balance(const Narrow& narrow, double rate, double slack,
-                                                          State& change) const {
+  std::optional<double> move_to_balance(const Narrow& narrow, double rate, double slack,
+                                        State& change) const {
+    const size_t own = narrow.variable;
+    const double reach = 16 * tolerated(own, std::abs(y_[own]));
+    // Behind a pole the rate leads outwards again, and its fall to 0 at a bound would pass for the balance.
+    // So that counts only if the variable rests at the bound, and has no balance before it.
+    if constexpr (has_bounds<Rates>) {
+      const double room = -std::max(rates_.trespass(own, y_[own]), rates_.trespass(own, after(change)[own]));
+      const auto way =
+          room > 0 ? move_within(std::min(reach, room), narrow, rate, slack, change) : std::nullopt;
+      if (way || room > absolute_[own] / 1024) return way;
+    }
+    return move_within(reach, narrow, rate, slack, change);
+  }
+
+  [[gnu::noinline]] std::optional<double> move_within(double reach, const Narrow& narrow, double rate,
+                                                      double slack, State& change) const {
     const size_t own = narrow.variable;
     const State& slopes = narrow.column.slopes;
     constexpr double here = 0.4;  // of the way that is searched, so that no halving falls on it
-    double reach = 16 * tolerated(own, std::abs(y_[own]));
-    // Behind a pole the rate leads outwards again, and its fall to 0 at a bound would pass for the balance.
-    // Only a variable that rests at the bound may have its balance there.
-    if constexpr (has_bounds<Rates>) {
-      const double room = -std::max(rates_.trespass(own, y_[own]), rates_.trespass(own, after(change)[own]));
-      if (room > absolute_[own] / 1024) reach = std::min(reach, room);
-    }
     const auto moved = [&](const State& from, double share) {
       return each([&](size_t i) { return from[i] + (share - here) * reach * (slopes[i] / slopes[own]); });
     };
@@ -417,10 +429,14 @@ class OdeSteps {
     narrows_.clear();
     const bool is_careful = std::exchange(is_rough_, false) || has_overshot_;
     for (size_t column = 0; column < count; ++column) {
-      const Slopes<count> smooth = smooth_slopes(rates, column, h);
+      const auto smooth = Slopes<count>::if_smooth(size_of(column), y_[column], column, rates, h,
+                                                   [&](double value) { return rates_with(column, value); });
       const Slopes<count> found = is_careful ? rough_slopes(rates, column) : smooth;
-      const bool is_narrow = is_careful && h * found.slopes[column] < -4 &&
-                             found.nudge < tolerated(column, std::abs(y_[column]));
+      const bool is_stiff = is_careful && h * found.slopes[column] < -4;
+      const bool is_narrow = is_stiff && bends_within_tolerance(found, rates, column);
+      relaxation_[column] = is_careful && !is_narrow && found.nudge >= tolerated(column, std::abs(y_[column]))
+                                ? -found.slopes[column]
+                                : 0;
       if (is_narrow) narrows_.push_back({column, found});
       for (size_t row = 0; row < count; ++row) {
         matrix[row][column] = -found.slopes[row];
@@ -433,30 +449,21 @@ class OdeSteps {
     return matrix;
   }
 
+  /// A short nudge does not show that, since it may be short for the sake of another variable's rate.
+  bool bends_within_tolerance(const Slopes<count>& found, const State& rates, size_t own) const {
+    const double tolerance = tolerated(own, std::abs(y_[own])), slope = found.slopes[own];
+    if (!(found.nudge < tolerance)) return false;
+    const auto wide =
+        Slopes<count>::over(tolerance, y_[own], rates, [&](double value) { return rates_with(own, value); });
+    return !(std::abs(wide.slopes[own] - slope) + wide.bends[own] < std::abs(slope) / 64);
+  }
+
   double size_of(size_t i) const { return std::abs(y_[i]) + absolute_[i] / tolerance_.relative; }
 
   State rates_with(size_t i, double value) const {
     State nudged = y_;
     nudged[i] = value;
     return rates_at(nudged);
-  }
-
-  /// A nudge goes back to where the variable has been, unless 0 is in the way.
-  Slopes<count> smooth_slopes(const State& rates, size_t column, double h) const {
-    const double value = y_[column], size = size_of(column);
-    double nudged = value;
-    const auto rates_after_nudge = [&](double nudge) {
-      nudged = value + halo::copysign(nudge, std::abs(value) > nudge ? -rates[column] : value + 0.0);
-      return rates_with(column, nudged);
-    };
-    State changed = rates_after_nudge(0x1p-26 * size);
-    // A clock's size says nothing of how fast the rates change with it, so its nudge follows its change.
-    // For any other variable, rounding in a fast exchange would swamp so small a nudge.
-    if (changed[column] == rates[column] && rates[column] != 0)
-      changed = rates_after_nudge(0x1p-26 * size *
-                                  std::sqrt(std::clamp(std::abs(h * rates[column]) / size, 0x1p-32, 1.0)));
-    return {.slopes = each([&](size_t row) { return (changed[row] - rates[row]) / (nudged - value); }),
-            .grain = 0x1p-50 * std::abs(value)};
   }
 
   Slopes<count> rough_slopes(const State& rates, size_t column) const {
@@ -472,6 +479,7 @@ class OdeSteps {
       carried_{};  ///< what rounding has left out of `y_`, so that the shortest sub-step still moves a clock
   State slope_{};  ///< the rates at `y_`, if `has_slope_`
   State noise_{};  ///< their rounding error, as the last Jacobian shows it
+  State relaxation_{};  ///< likewise: how fast each returns to its balance, if its rate is straight there
   std::vector<Narrow> narrows_;  ///< likewise
   mutable State holes_{};  ///< how far from 0 each variable's hole would reach; 0 if it is known to have none
   State absolute_{};       ///< each variable's absolute tolerance

@@ -205,6 +205,9 @@ struct Vectors {
     frame().active = active;  // so that it stays known, even if the compiler cannot tell where `to` is
   }
 
+  /// For long code that a rule calls in several places. Each copy would take seconds to compile.
+  [[gnu::noinline, gnu::flatten]] static auto call_apart(const auto& work) { return work(); }
+
   template <class Work, class... Arguments>
   [[gnu::flatten]] static void run(Arguments... arguments) noexcept {
     Work::template run<Vectors>(arguments...);

@@ -250,9 +250,8 @@ TEST(IntegrateWithBounds, RoundingErrorIsNotTakenForASpike) {
   integrate(state, network.duration, network, network.bounds);
   network.expect_answer(state);
   state = network.state;
-  ASSERT_THROW(integrate(state, network.duration, network), std::range_error)
-      << "this works now: assert that, and take it out of docs/known-issues.md";
-  GTEST_SKIP() << "a known bug: the step fails unless the rates are declared smooth";
+  integrate(state, network.duration, network);
+  network.expect_answer(state);
 }
 
 TEST(IntegrateWithBounds, AnExtremelyFastVariableFollowsAWave) {
@@ -263,9 +262,8 @@ TEST(IntegrateWithBounds, AnExtremelyFastVariableFollowsAWave) {
   integrate(state, 10, rates, std::array{Bounds{0, 1, true}, Bounds{.smooth = true}});
   EXPECT_NEAR(state[0], 0.5 + 0.499 * std::sin(10), 1e-9);
   state = {};
-  ASSERT_THROW(integrate(state, 10, rates), std::range_error)
-      << "this works now: assert that, and take it out of docs/known-issues.md";
-  GTEST_SKIP() << "a known bug: the step fails unless the rates are declared smooth";
+  integrate(state, 10, rates);
+  EXPECT_NEAR(state[0], 0.5 + 0.499 * std::sin(10), 1e-9);
 }
 
 TEST_P(IntegrateWithin, WhatMakesNoSenseIsRefusedAndLeavesTheState) {
@@ -366,9 +364,25 @@ TEST(IntegrateWithBounds, AVeryNarrowStopEndsWithinTheToleranceOfABound) {
   const auto rates = [&](const auto& y) {
     return std::array{gain * ((1 - y[0] - y[1]) / (half + 1 - y[0] - y[1])) - loss * y[0], -decay * y[1]};
   };
-  ASSERT_THROW(integrate(state, 1, rates, bounds), std::range_error)
-      << "this works now: assert that, and take it out of docs/known-issues.md";
-  GTEST_SKIP() << "a known bug: the step fails unless the remainder is the variable";
+  std::array unbounded = state;
+  integrate(state, 1, rates, bounds);
+  EXPECT_NEAR(state[0], 1, 1e-9);
+  integrate(unbounded, 1, rates);
+  EXPECT_NEAR(unbounded[0], 1, 1e-9);
+}
+
+/// The stop moves as y dies out, and once more when y is put on 0.
+TEST(IntegrateWithoutBounds, AStopThatMovesIsNotPassedAsItsMoverDiesOut) {
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    Random dice({seed, 0}, 0);
+    const auto power = [&](double low, double high) { return std::pow(10, dice.uniform(low, high)); };
+    const double half = power(-13, -11), gain = power(1.2, 3), loss = power(-1, 1), decay = power(1.5, 2);
+    std::array state{dice.uniform(0, 0.5), dice.uniform(0, 0.4)};
+    integrate(state, 1, [&](const auto& y) {
+      return std::array{gain * ((1 - y[0] - y[1]) / (half + 1 - y[0] - y[1])) - loss * y[0], -decay * y[1]};
+    });
+    EXPECT_NEAR(state[0], 1, 1e-8) << seed;
+  }
 }
 
 /// Two shares fill one total far faster than they decay, so their sum ends at 1.
@@ -391,7 +405,7 @@ TEST(IntegrateWithoutBounds, TheLevelFlankOfAPoleIsNotTakenForStairs) {
   EXPECT_NEAR(sum_of_two_shares(), 1, 1e-9);
 }
 
-TEST(IntegrateWithBounds, SmoothEquationsTakeHalfTheCalls) {
+TEST(IntegrateWithBounds, SmoothEquationsMayTakeOneSubStep) {
   const auto calls_with = [](Bounds bounds) {
     int calls = 0;
     std::array state{1.0};
@@ -400,7 +414,7 @@ TEST(IntegrateWithBounds, SmoothEquationsTakeHalfTheCalls) {
     EXPECT_NEAR(state[0], std::exp(-0.1), 1e-9);
     return calls;
   };
-  EXPECT_EQ(calls_with({.lower = 0, .smooth = true}), 70);
+  EXPECT_EQ(calls_with({.lower = 0, .smooth = true}), 7);
   EXPECT_GE(calls_with({.lower = 0}), 140);
 }
 

@@ -1,0 +1,183 @@
+// Rates as formulas. The answers come from closed forms; test_equations.py compares with SciPy.
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <halo/ode.hpp>
+
+namespace halo {
+namespace {
+
+/// Calls check(power) for each seed. power(low, high) draws 10 to a power between those.
+void for_drawn_powers(uint64_t seeds, const auto& check) {
+  for (uint64_t seed = 0; seed < seeds; ++seed) {
+    SCOPED_TRACE(seed);
+    Random dice({seed, 0}, 0);
+    check([&](double low, double high) { return std::pow(10, dice.uniform(low, high)); });
+  }
+}
+
+/// So that all tests share one instance of the solver, which takes long to compile.
+struct AnyFormula {
+  using Range = detail::Interval<double>;
+  std::function<void(const std::array<double, 2>&, std::array<double, 2>&)> of_numbers;
+  std::function<void(const std::array<Range, 2>&, std::array<Range, 2>&)> of_ranges;
+
+  void operator()(const std::array<double, 2>& y, std::array<double, 2>& change) const {
+    of_numbers(y, change);
+  }
+  void operator()(const std::array<Range, 2>& y, std::array<Range, 2>& change) const { of_ranges(y, change); }
+};
+
+std::array<double, 2> solved(std::array<double, 2> state, double duration, const auto& formula,
+                             const auto&... bounds) {
+  integrate(state, duration, AnyFormula{formula, formula}, bounds...);
+  return state;
+}
+
+TEST(IntegrateAFormula, TheManualsExampleTakesOneSubStep) {
+  int calls = 0;
+  const auto [rna, protein] = solved({0, 0}, 0.1, [&](const auto& y, auto& change) {
+    ++calls;
+    change = {1 - 0.2 * y[0], 5 * y[0] - 0.01 * y[1]};
+  });
+  EXPECT_EQ(calls, 7 + 1);  // the last is with intervals
+  EXPECT_NEAR(rna, -5 * std::expm1(-0.02), 1e-9);
+  EXPECT_NEAR(protein, -2500 * std::expm1(-0.001) + 25 / 0.19 * (std::exp(-0.02) - std::exp(-0.001)), 1e-9);
+}
+
+TEST(IntegrateAFormula, ADecayOrAGrowthIsRightAtAnyRateAndHoweverFaint) {
+  for (const double rate : {0.0, 0.01, 1.0, 2.5, 4.0, 10.0, 50.0, 1e3, 1e9, -1.0, -5.0, -20.0}) {
+    const auto decay = [&](const auto& y, auto& change) { change[0] = -rate * y[0]; };
+    const auto [level, unset] = solved({1, 3}, 1, decay);
+    EXPECT_NEAR(level, std::exp(-rate), 1e-9 + 1e-4 * std::exp(-rate)) << rate;
+    EXPECT_GE(level, 0);
+    EXPECT_EQ(unset, 3);
+    EXPECT_NEAR(solved({1e-15, 0}, 1, decay)[0] / 1e-15, std::exp(-rate), 1 + 0.01 * std::exp(-rate)) << rate;
+  }
+}
+
+/// Each of these rates is level but for a narrow stop at 1, so a long sub-step that passes it seems exact.
+TEST(IntegrateAFormula, NoOperationHidesAStop) {
+  for_drawn_powers(40, [](auto power) {
+    const double width = power(-12, -5), wide = power(-3.2, -2.5), first = power(-2, -0.1),
+                 duration = power(0.5, 2);
+    const auto check = [&](const char* name, const auto& flow) {
+      const auto formula = [&](const auto& y, auto& change) { change[0] = flow(1 - y[0]) - 0.5; };
+      EXPECT_NEAR(solved({first, 0}, duration, formula)[0], 1, 0.01) << name;
+    };
+    check("a pole", [&](const auto& left) { return left / (width + left); });
+    check("a dip", [&](const auto& left) { return left * left / (width + left * left); });
+    check("a power", [&](const auto& left) { return 1 - 1 / (1 + lanes::pow(left / wide, 4)); });
+    check("a negative power", [&](const auto& left) { return 1 - width * lanes::pow(width + left, -1); });
+    check("a notch", [&](const auto& left) { return lanes::abs(left) / (width + lanes::abs(left)); });
+  });
+}
+
+/// The long way may miss a pulse of under a tenth of the duration. The short one must never leap over one.
+TEST(IntegrateAFormula, NoOperationHidesAPulse) {
+  for_drawn_powers(100, [](auto power) {
+    const double middle = 0.2 + 0.6 * power(-1, 0), half = 0.06;
+    const auto area = [&](const auto& height) {
+      const auto formula = [&](const auto& y, auto& change) { change = {height((y[1] - middle) / half), 1}; };
+      return solved({0, 0}, 1, formula)[0] / half;
+    };
+    EXPECT_NEAR(area([](const auto& t) { return lanes::where((t > -1) & (t <= 1), 1.0, 0.0); }), 2, 0.01);
+    EXPECT_NEAR(area([](const auto& t) { return lanes::where((t < -1) | (t >= 1), 0.0, 1.0); }), 2, 0.01);
+    EXPECT_NEAR(area([](const auto& t) { return lanes::max(0, lanes::min(1 + t, 1 - t)); }), 1, 0.03);
+    EXPECT_NEAR(area([](const auto& t) { return 1 - lanes::clamp(t * t, 0, 1); }), 4.0 / 3, 0.03);
+    EXPECT_NEAR(area([](const auto& t) { return lanes::exp(-4 * t * t); }), std::sqrt(pi) / 2, 0.01);
+    EXPECT_NEAR(area([](const auto& t) { return lanes::tanh(20 * (t + 1)) - lanes::tanh(20 * (t - 1)); }), 4,
+                0.01);
+  });
+}
+
+TEST(IntegrateAFormula, AKinkAddsNoMoreErrorThanIsTolerated) {
+  double worst = 0;
+  for (double middle = 0.2; middle < 0.8; middle += 0.001) {
+    const auto tent = [&](const auto& y, auto& change) {
+      change = {lanes::max(0, 1 - lanes::abs(y[1] - middle) / 0.06) / 0.06, 1};
+    };
+    worst = std::max(worst, std::abs(solved({0, 0}, 1, tent)[0] - 1));
+  }
+  ASSERT_GT(worst, 1e-3) << "this is right now: assert that, and take it out of docs/known-issues.md";
+  GTEST_SKIP() << "a known bug: the area is off by up to " << worst;
+}
+
+TEST(IntegrateAFormula, AnIntervalThatIsSmoothHoldsEveryValue) {
+  int smooth = 0;
+  for_drawn_powers(3000, [&](auto power) {
+    const auto signed_power = [&] { return power(-1, 0.7) - power(-1, 0.3); };
+    const double x = signed_power(), y = signed_power(), dx = power(-2, 0.5), dy = power(-2, 0.5);
+    const AnyFormula::Range xs(x - dx * power(-2, 0), x + dx, true), ys(y - dy, y + dy * power(-2, 0), true);
+    const auto all = [](const auto& a, const auto& b) {
+      auto sum = a;
+      sum += b, sum *= a, sum -= 1, sum /= -3;
+      return std::array{sum,
+                        a - b,
+                        a * b,
+                        a / b,
+                        2 / b,
+                        lanes::abs(a),
+                        lanes::min(a, b),
+                        lanes::max(a, b),
+                        lanes::sqrt(a),
+                        lanes::cbrt(a),
+                        lanes::log(a),
+                        lanes::log1p(a),
+                        lanes::exp(a),
+                        lanes::expm1(a),
+                        lanes::tanh(a),
+                        lanes::sin(a),
+                        lanes::cos(a),
+                        lanes::pow(a, 2),
+                        lanes::pow(a, 3),
+                        lanes::pow(a, 0),
+                        lanes::pow(a, -1.5),
+                        lanes::pow(a, b),
+                        lanes::pow(2, b),
+                        lanes::where((a < b) & !(b >= 1), a, b),
+                        lanes::where(true, a, b)};
+    };
+    const auto ranges = all(xs, ys);
+    const auto values = all(x, y);
+    for (size_t i = 0; i < values.size(); ++i) {
+      if (!ranges[i].is_smooth) continue;
+      ++smooth;
+      EXPECT_TRUE(ranges[i].low <= values[i] && values[i] <= ranges[i].high) << i;
+    }
+  });
+  EXPECT_GT(smooth, 30'000);
+}
+
+TEST(IntegrateAFormula, VariablesThatDieOutKeepTheirProportions) {
+  const auto [well, ill] = solved({0.9, 0.1}, 3, [](const auto& y, auto& change) {
+    const auto infected = y[0] * y[1] / (y[0] + y[1]);
+    change = {-infected - 12 * y[0], infected - 12 * y[1]};
+  });
+  EXPECT_NEAR(ill / (well + ill), 1 / (1 + 9 * std::exp(-3)), 1e-4);
+}
+
+TEST(IntegrateAFormula, ABoundThatIsOnlyBrushedHoldsTheVariable) {
+  for_drawn_powers(100, [](auto power) {
+    const double peak = power(-0.5, -0.1), over = power(-3, -1);
+    const auto parabola = [&](const auto& y, auto& change) {
+      change = {2 * (1 + over) * (peak - y[1]) / (peak * peak), 1};
+    };
+    const double fall = (1 + over) * (1 - peak) * (1 - peak) / (peak * peak);
+    EXPECT_NEAR(solved({0, 0}, 1, parabola, std::array{Bounds{.upper = 1}, Bounds{}})[0], 1 - fall, 1e-4);
+  });
+}
+
+TEST(IntegrateAFormula, WhatHasNoAnswerIsRefused) {
+  const auto square = [](const auto& y, auto& change) { change[0] = y[0] * y[0]; };
+  EXPECT_THROW(solved({1, 0}, 2, square), std::range_error);
+  EXPECT_THROW(solved({1, 0}, 1, [](const auto& y, auto& change) { change[0] = lanes::sqrt(-y[0]); }),
+               std::range_error);
+  for (const double duration : {-1.0, double{NAN}, double{INFINITY}})
+    EXPECT_THROW(solved({0, 0}, duration, square), std::invalid_argument);
+  EXPECT_THROW(solved({2, 0}, 0, square, std::array{Bounds{0, 1}, Bounds{}}), std::invalid_argument);
+  EXPECT_EQ(solved({2, 0}, 0, square)[0], 2);
+}
+
+}  // namespace
+}  // namespace halo
