@@ -39,7 +39,7 @@ A call was stopped, and counted as failed, after 2 million calls of the rates. T
 
 - **The failures came from the bounds.** Behind the pole the rate leads outwards again, and it falls to 0 at the bound. `move_to_balance` took that for the balance once the stop was within 10^-4 of the bound. It now reaches no farther than the bound, unless the variable rests there. Without that exception, 4 of 600 calls with resting variables began to fail and 9 ceased to; with it, none changed.
 - **Most wrong answers came from false stairs.** Far from the pole, one share changes the other's rate by less than its last digit over a short nudge. That passed for the stairs of a `float`, and the noise allowed for those hid the pole. Our first guesses were the limit of 256 halvings and the test for rounding error; neither changed any answer. A rate that should not change over the nudge now says nothing of stairs. We first kept that from calls without bounds, to spare their bits; but a wrong answer weighs more, so all calls have it.
-- **Still open.** In the other three wrong answers, *y* dies out and *x* gets through a pole of 10^-13 to 3 · 10^-12. With bounds two of them are right, and the third is the one failure. We did not find the cause.
+- **Still open.** In the other three wrong answers, *y* dies out and *x* gets through a pole of 10^-13 to 3 · 10^-12. With bounds two of them are right, and the third is the one failure. We did not find the cause; [a later entry](cheap-equations.md) did, and gave `smooth` a wider meaning.
 - **Stops at a bound under a wave are dear,** as they were before these changes. Of those 600 calls, with *K* down to 10^-20, 75 took over 3 million calls of the rates, which we counted as failing. With no such limit 1 of 100 fails, at *K* = 2 · 10^-20; without bounds that one is wrong in silence.
 
 ## Figures

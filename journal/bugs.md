@@ -156,9 +156,10 @@
 | A branch missed a delayed treatment or an ending, with exit code 0, after a change of a threshold or of what is read (an independent test; also in 0.3.0) | The past was compared by its agents and grids, without its readings and met conditions | Those are compared too |
 | A branch's record named no compiler or options of its origins, and a resumed run of an earlier release showed only the later release (an independent test) | The compiler was not recorded, and upgrades were only in the JSON | [Both are shown](a-branch-says-so.md) |
 | `integrate` was off by thousands of tolerances if a variable only brushed a bound (an independent test) | Only the end of a sub-step was tested against the bounds | [The sub-step ends where the rate turns](bounds-of-equations.md#what-went-wrong-on-the-way) |
-| `integrate` fails on a variable that follows a wave at a rate of 10^12, unless it is declared smooth (an independent test; also in 0.3.0) | We think that the search takes rounding error for spikes | Open: see docs/known-issues.md |
+| `integrate` failed on a variable that follows a wave at a rate of 10^12 (an independent test; also in 0.3.0) | The search took rounding error for spikes | [A leap that cannot move its variable does not count](cheap-equations.md#wrong-answers-and-failures-of-the-long-way) |
 | A job ended, since it "cannot write any archive", while its nodes only recovered or recomputed (reading, after a test of a split job had once waited in vain; then a simulation) | Failures of the nodes, once excused, counted against the folder. Whether that test failed for this reason is not known: ten real runs did not repeat it | The folder's patience counts only the folder's own failures |
 | With bounds, `integrate` failed on a stop that moves towards a bound (an independent test) | The rate's fall to 0 at the bound passed for the balance | [The search ends at the bound](bounds-of-equations.md#a-stop-that-moves) |
-| `integrate` passed a pole of two variables that is narrower than 10^-11 (also in 0.3.0) | Rates that are level to the last digit passed for stairs | [Such rates say nothing of stairs](bounds-of-equations.md#a-stop-that-moves). Without bounds, a form in which one variable dies out is open: see docs/known-issues.md |
+| `integrate` passed a pole of two variables that is narrower than 10^-11 (also in 0.3.0) | Rates that are level to the last digit passed for stairs | [Such rates say nothing of stairs](bounds-of-equations.md#a-stop-that-moves) |
+| `integrate` passed a stop whose mover died out, and a pole in a rising rate (random equations; also in 0.3.0) | A landing on 0 was not searched; a move to a balance was not charged as error; two slopes that cancel passed for stairs | [All three are mended](cheap-equations.md#wrong-answers-and-failures-of-the-long-way) |
 | A checkpoint whose recorded rows took 30 s longer than its state was rolled back as a deadlock (seed 100120920083; made by dropped checkpoints) | Only the state's save counted as work | [A joint save is busy until both parts are stored](dropped-checkpoints.md) |
 | Seed 10850000009 said that a run cannot be resumed | The check was wrong. A submit was committed from 0.7 s before its user gave up until just after the runs were listed, so "busy" was true | Only that answer, for such a run, gets a second try, and that run is finished and read too. We first waited 5 s before the listing; an independent review called that weaker, and proposed this |

@@ -93,15 +93,22 @@ struct Slopes {
       }
     }
     // A spike close by also spoils some nudges, but stairs are level on one side of a very short one.
-    const Slopes tread = over(0x1p-34 * size, value, rates, rates_at);
-    bool has_stairs = false;
-    for (size_t i = 0; i < count; ++i) {
-      // Far from its pole a rate is level to the last digit. If that passed for stairs, their noise would
-      // hide the pole.
-      if (std::abs(best.slopes[i]) * tread.nudge < 0x1p-50 * std::abs(rates[i])) continue;
-      has_stairs |= std::abs(std::abs(tread.slopes[i]) - tread.bends[i] / 2) < std::abs(best.slopes[i]) / 4;
-    }
-    if (!has_stairs || best.grain < 0x1p-32 * size) best.grain = last_place;
+    const auto is_level_at = [&](double place) {
+      const Slopes tread = over(0x1p-34 * size, place, place == value ? rates : rates_at(place), rates_at);
+      bool is_level = false;
+      for (size_t i = 0; i < count; ++i) {
+        // Far from its pole a rate is level to the last digit. If that passed for stairs, their noise would
+        // hide the pole.
+        if (std::abs(best.slopes[i]) * tread.nudge < 0x1p-50 * std::abs(rates[i])) continue;
+        is_level |= std::abs(std::abs(tread.slopes[i]) - tread.bends[i] / 2) < std::abs(best.slopes[i]) / 4;
+      }
+      return is_level;
+    };
+    // A pole's flank can cancel another slope, but only in one place.
+    const double aside = std::min(4 * best.grain, std::abs(value) / 2);
+    if (best.grain < 0x1p-32 * size || !is_level_at(value) || !is_level_at(value - aside) ||
+        !is_level_at(value + aside))
+      best.grain = last_place;
     return best;
   }
 };

@@ -106,6 +106,18 @@ TEST(Integrate, AnAmountStaysBelowItsTotalHoweverNarrowThePoleThere) {
   });
 }
 
+/// On the way, the rate's rise and the pole's flank cancel.
+TEST(Integrate, ARisingRateDoesNotHideItsPole) {
+  for_many_settings([](auto power) {
+    const double half = power(-12, -7), back = power(-3, -1), rise = power(-1, 1);
+    std::array state{power(-2, -0.3)};
+    integrate(state, power(0.5, 1), [&](const auto& y) {
+      return std::array{((1 - y[0]) / (half + (1 - y[0])) - back) * (1 + rise * y[0])};
+    });
+    EXPECT_NEAR(state[0], 1, 1e-5) << half;
+  });
+}
+
 /// The same with 20 seeds, for equations that take many calls.
 void for_some_settings(auto check) { for_many_settings(check, 20); }
 

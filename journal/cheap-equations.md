@@ -1,0 +1,54 @@
+# Cheap equations inside a cell
+
+**The problem.** `integrate` took 95% of a new model's time. Three genes that are not stiff cost 150 calls of the rates and 10 µs, where SciPy needs 20 calls.
+Ten sub-steps were forced so that no pulse is missed, and each was searched for a pole. It did not compile on lanes.
+
+**The design.** A call first tries a *short way*: Dormand and Prince's method with sub-steps of any length, and no search. It takes a sub-step only if the rates are known to be smooth in a box around it.
+If it cannot get to the end in 128 tries, the call starts again on the old, *long way*. So whatever is stiff or rough gets the old answer.
+
+- A *formula* is also called with intervals, once for each sub-step. Each operation tests its own operands: a divisor stays within a factor of 3, a condition does not turn, the argument of `exp` sweeps at most 2. No width of a pole is too small for that.
+- For other rates, `smooth` bounds are the user's word for the same. A bound is then treated as a divisor, since a pole may lie there.
+- The short way is one text for `double` and for lanes. Each lane has its own sub-steps under a mask, so the bits are equal. A lane that gives up is run again singly.
+
+The box holds the stages and the cubic through both ends, with a margin. That is not a proof that it holds the solution: Picard's enclosure is one, but it fails for any sub-step longer than the fastest decay, which here is a fifth of the duration.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Call 0.3.0's generic lambdas with intervals | Not built. `std::max(0.0, y[0])` or `std::array{y[0], 1.0}` would be a hard error, which C++ cannot try and take back. So a formula has a second parameter |
+| Treat a lambda of one parameter as a formula on lanes | Not built. One text would have other bits than in a plain rule. It is refused, with the form to write |
+| `smooth` only skips the search, as before | 70 calls, twice as fast |
+| `smooth` takes the short way, but not from a bound | 7 times as fast. The first step, from levels of 0, took 429 calls |
+| And it may leave a bound if the error is 75 times below its aim | 162 calls in that step, and 16 times as fast. A jump at the first stage has 75 times the error that is estimated |
+| A formula | 22 times as fast |
+| On lanes, with the box widened by masked assignments at each stage | 0.22 µs for a cell, with AVX2 |
+| With the box built once from the stages | 0.18 µs |
+| One copy of the formula for all stages, in place of seven | The same speed. A test model compiled in 54 processor seconds for 73, on a busy machine |
+
+Those figures are from single runs on a busy machine.
+
+## Wrong answers and failures of the long way
+
+We drew equations with the stop (1 - *x* - *y*) / (*K* + 1 - *x* - *y*), *K* from 10^-13 to 10^-10, in which *y* decays at up to 100. One in six was wrong in silence, far more than the 3 in 2,700 that we knew of.
+
+| | Wrong |
+| --- | --- |
+| Before | 94 of 600 |
+| A move to a balance counts as error for every variable that it takes along. It had thrown *x* by 172 | 57 of 600 |
+| And *y* is no longer taken for narrow because *x*'s rate needs a short nudge | 447 of 3,000 |
+| And the way that is searched ends where *y* is put back on 0 | 447 of 3,000. The search moves *x* to its balance, and so hid the pole. Taken back |
+| The landing on 0 is searched by itself | 68 of 3,000. The noise that a narrow variable is allowed hid the pole |
+| And a landing must leave each narrow variable in balance | 0 of 3,000 |
+
+The main cause was the landing: *y* ended at -10^-11, was put on 0, and that took the sum over the pole. Now every change of the state is either searched or charged as error.
+
+- With bounds, 22 of 1,000 of those took over 2 million calls. Within 10^-12 of a bound, the fall to 0 there still passed for the balance. A balance before the bound now comes first, and 0 of 1,500 fail.
+- Two smooth equations failed, since their rounding error passed for spikes. A leap now counts only if it could move its variable by a thousandth of the tolerance.
+- To compare with 0.3.0 we drew 4,800 equations of eight forms. That showed an unknown wrong answer, in both: 64 of 600 poles in a rising rate were passed, with *K* up to 3 · 10^-8. The pole's flank cancels the rise, which passed for the stairs of a `float`.
+  A limit on the length of stairs left 31. To ask for stairs in three places leaves 1, at 3 · 10^-14.
+
+**Still wrong, as in 0.3.0.** Of 600 each: 169 notches abs(1 - *x*) / (*K* + abs(1 - *x*)), with *K* up to 2 · 10^-6; 2 dips below 10^-11; 1 moving pole at 10^-14; and 3 triangular pulses by over 0.5%.
+A formula's intervals do refuse those sub-steps, but the long way does not use them. They could guide its search, which we have not built.
+
+**Lines.** About 600 are added to the headers, and 60 deleted.
