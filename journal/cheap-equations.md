@@ -28,6 +28,22 @@ The box holds the stages and the cubic through both ends, with a margin. That is
 
 Those figures are from single runs on a busy machine.
 
+## Figures
+
+The three genes, in 10,000 cells for 40 steps, with `halo observe` on one thread. The versions ran in turn on a busy machine with AVX2. The times include the start of the process.
+The error is the protein's largest in any step, as a share of SciPy's answer at a tolerance of 10^-13.
+
+| | Processor seconds, three times | Error |
+| --- | --- | --- |
+| 0.3.0 | 3.79, 3.83, 3.82 | 2.4 · 10^-7 |
+| The same text now | 4.00, 4.10, 4.16 | 2.4 · 10^-7 |
+| With `smooth` bounds | 0.224, 0.229, 0.229 | 1.5 · 10^-7 |
+| With those, on lanes | 0.144, 0.176, 0.147 | 1.5 · 10^-7 |
+| A formula | 0.173, 0.174, 0.185 | 1.5 · 10^-7 |
+| A formula on lanes | 0.114, 0.117, 0.129 | 1.5 · 10^-7 |
+
+The unchanged text is 7% slower. We have not found out which of the changes to the long way costs that.
+
 ## Wrong answers and failures of the long way
 
 We drew equations with the stop (1 - *x* - *y*) / (*K* + 1 - *x* - *y*), *K* from 10^-13 to 10^-10, in which *y* decays at up to 100. One in six was wrong in silence, far more than the 3 in 2,700 that we knew of.
