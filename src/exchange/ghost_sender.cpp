@@ -124,13 +124,12 @@ void GhostSender::audit(const AgentTable& agents, const SlotColumns& columns, co
 
 uint64_t GhostSender::encode(const SlotStore::Access& access, const Transition::Peer& peer, uint64_t state,
                              GhostCodec& codec, Bytes& sections) {
-  Block& block = *block_;
   uint64_t ghosts = 0;
   for (const View& view : views_) {
     if (view.peer != &peer) continue;
     const uint32_t kind = view.kind;
-    const AgentTable& agents = block.kinds[kind].agents;
-    SentGhosts& table = block.kinds[kind].sent[peer.node];
+    const AgentTable& agents = block_->kinds[kind].agents;
+    SentGhosts& table = block_->kinds[kind].sent[peer.node];
     const SlotColumns columns = access.columns(kind, state);
     const GhostSection section = update_rows(agents, view, table);
     if (rules_.testing.audits) audit(agents, columns, peer.region_after);
