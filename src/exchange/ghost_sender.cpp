@@ -138,7 +138,7 @@ uint64_t GhostSender::encode(const SlotStore::Access& access, const Transition::
     const size_t begin = begin_section(sections);
     put(sections, section);
     if (section.rows_before == 0) {
-      put(sections, block.box);
+      put(sections, block_->box);
       table.history = std::make_shared<GhostHistory>();
     }
     sections.append(std::as_bytes(std::span(dropped_)));
@@ -146,7 +146,7 @@ uint64_t GhostSender::encode(const SlotStore::Access& access, const Transition::
     const GhostRows rows{kind,   access.columns(kind, state - 1), columns, dropped_,
                          slots_, slots_.size() - section.added};
     codec.encode(rows, *table.history, sections);
-    end_section(sections, begin, SectionType::ghosts, kind, block.serial);
+    end_section(sections, begin, SectionType::ghosts, kind, block_->serial);
 
     table.state = state;
     table.memory_bytes = slots_.size() * (rules_.store->slot_bytes(kind) + 3 * sizeof(Slot)) +
