@@ -5,6 +5,7 @@ from __future__ import annotations
 import difflib
 import os
 import sys
+import warnings
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Literal, TypedDict, Union
 
@@ -116,6 +117,8 @@ def frames_flag(frames: Any) -> str:
 def model_argument(model: ModelLike) -> str:
     if isinstance(model, type) and issubclass(model, PythonModel):
         translation = translate(model)
+        for note in translation.notes:
+            warnings.warn(note, stacklevel=2)
         return cached_source(translation.name, translation.cpp.encode())
     if not isinstance(model, (str, os.PathLike)):
         raise BadInput(

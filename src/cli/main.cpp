@@ -67,6 +67,7 @@ int run_command(int count, char** arguments) {
   add_observe_command(app);
   add_model_commands(app);
   add_check_command(app);
+  add_oracle_command(app);
   add_node_command(app);
   add_client_commands(app);
   add_reclaim_command(app);

@@ -1,9 +1,10 @@
-// Has halosim translate a model that is written in Python.
+// Has halosim translate a model that is written in Python, or run it under CPython.
 #pragma once
 
 #include <filesystem>
 #include <vector>
 
+#include "agents/model.hpp"
 #include "model/description.pb.h"
 
 namespace halo {
@@ -17,5 +18,15 @@ inline bool is_python(const std::filesystem::path& file) { return file.extension
 
 /// Runs the file with $HALO_PYTHON, or else python3. Throws BadInput, which names the Python line.
 Translation translate_python(const std::filesystem::path& file);
+
+struct InterpretedStep {
+  std::string digest;
+  std::vector<double> observed;
+};
+
+/// Runs the model under CPython, which has this program's terminal, so that `print` and `pdb` work. Gives the
+/// first state and those after it. Throws BadInput, with Python's traceback, if the model fails.
+std::vector<InterpretedStep> interpret_python(const std::filesystem::path& file, const Settings& settings,
+                                              uint64_t seed, uint64_t steps);
 
 }  // namespace halo

@@ -26,6 +26,13 @@ def test_a_job_with_an_import_can_be_repeated(queue):
     assert queue.held_by("latest") == result_of(dataclasses.replace(SHORT, steps=30))
 
 
+def test_a_job_goes_on_with_a_model_in_python(queue):
+    halo("new", model := queue.folder / "colony.py")
+    for steps in (5, 10):
+        queue.run(Scenario(model, steps))
+    assert queue.held_by("latest") == result_of(Scenario(model, 10))
+
+
 def test_a_branch_from_an_ending_that_is_archived_at_its_first_step_is_not_done(queue):
     origin, model = queue.folder / "origin", plugin_for_tests("treatment")
     end = halo("run", *Scenario(model, 1000).arguments(), "--dir", origin, "--json").done["step"]

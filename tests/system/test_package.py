@@ -206,6 +206,15 @@ def test_the_wheel_in_a_root_that_has_only_python(dist, run_dir):
     assert found == f"{site}/halosim_engine/bin/halo\n"
 
 
+@needs_root
+def test_the_wheel_translates_a_model_and_runs_it_under_cpython(dist, run_dir):
+    root = BareRoot(run_dir).with_only_python()
+    root.give_user(wheel_in(dist), ROOT / "tests/system/python_models/spheroid.py")
+    root.run("python3 -m venv env; env/bin/pip install --no-index --no-deps *.whl")
+    checked = root.run("env/bin/halo check spheroid.py --steps 2 --set side=160 --set first_radius=35")
+    assert re.search("CPython +equals the reference in every step", checked)
+
+
 PICTURE = """
 import halosim
 

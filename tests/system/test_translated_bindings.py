@@ -6,7 +6,9 @@ import subprocess
 import pytest
 
 from halosim import lang
-from harness import BUILD
+from halosim.lang.binding import CPP_NAMES
+from halosim.lang.oracle.library import Call, default_in_cpp
+from harness import BUILD, HALO
 
 # What a model in Python has no use for, or says in another way.
 NOT_NEEDED = {
@@ -18,14 +20,14 @@ NOT_NEEDED = {
 }
 NOT_YET = {
     "Random": "",
-    "Clock": "steps_since",
-    "Agent": "consume produce produce_towards sum_or_nan",
+    "Clock": "",
+    "Agent": "sum_or_nan",
     "Plot": "indices",
-    "World": "hold reaction substance",
+    "World": "",
 }
-HEADERS_NOT_YET = "cell image neurite ode places substance"
-HEADERS = """clock fields geometry halo id lanes math names neighbours pair parameters plot random self
-    triggers walls world"""
+HEADERS_NOT_YET = "neurite places"
+HEADERS = """cell clock fields geometry halo id image lanes math names neighbours ode pair parameters plot
+    random self substance triggers walls world"""
 
 
 def public_methods(owner):
@@ -55,3 +57,15 @@ def test_each_public_header_is_listed():
     assert {path.stem for path in (BUILD / "include/halo").glob("*.hpp")} == set(
         f"{HEADERS} {HEADERS_NOT_YET}".split()
     )
+
+
+def test_the_cell_library_has_the_defaults_that_python_declares(monkeypatch):
+    def numbers(value):
+        words = Call(lang.cell.hill, {}).words(type(value), value)
+        return [float(lang.f32(each)) for each in words]
+
+    monkeypatch.setenv("HALO", str(HALO))
+    parts = [cls for cls, name in CPP_NAMES.items() if "::cell::" in name and cls is not lang.cell.Fate]
+    assert len(parts) > 25
+    for cls in parts:
+        assert numbers(cls()) == numbers(default_in_cpp(cls)), cls

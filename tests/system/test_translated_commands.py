@@ -70,7 +70,7 @@ def path(run_dir, monkeypatch):
 
 def test_a_file_and_its_class_make_one_run_which_keeps_every_name_and_resumes_without_python(path, run_dir):
     module, scenario = load(path), Scenario(path, 4)
-    assert run(scenario, run_dir, "--nodes", 2).done["digest"] == by_cpython(module, module.NULL, scenario)[0]
+    assert run(scenario, run_dir, "--nodes", 2).done["digest"] == by_cpython(module.NULL, scenario)[0]
     again = halosim.run(module.NULL, seed=1, steps=4, dir=run_dir)
     assert again.reused
     cells = again.agents("Zellé", names=True)
@@ -90,7 +90,7 @@ def test_a_file_and_its_class_make_one_run_which_keeps_every_name_and_resumes_wi
 def test_a_notebook_runs_a_model_from_its_cells_and_knows_the_run_in_a_later_session(path, run_dir):
     start = f"import halosim\nrun = halosim.run(NULL, seed=1, steps=4, dir={str(run_dir)!r}, progress=False)"
     module = load(path)
-    digest, _ = by_cpython(module, module.NULL, Scenario(path, 4))
+    digest, _ = by_cpython(module.NULL, Scenario(path, 4))
     for is_reused in (False, True):
         cells = ["pass"] * is_reused + [KIND, MODEL, start, f"assert run.reused == {is_reused}"]
         assert [each for outputs in execute(*cells) for each in outputs if each.output_type == "error"] == []
@@ -170,13 +170,23 @@ def test_the_starter_serves_every_command_that_takes_a_model(starter, run_dir):
     expected = reference(scenario).done
     assert expected["agents"] > 20
     halo("plan", starter)
-    halo("check", starter, "--steps=5", "--other-compiler=g++")
+    checked = halo("check", starter, "--steps=5", "--set=growth=0.5", "--other-compiler=g++").output
+    assert re.search("CPython +equals the reference in every step", checked)
     run(replace(scenario, steps=60), run_dir)
     halo("verify", run_dir, "--sample")
     branch = halo("reference", starter, "--from", run_dir, "--steps=120", "--json")
     assert branch.done["digest"] == expected["digest"]
     swept = halosim.sweep(module.Colony, seeds=[1], steps=2, parameters={"founders": [3, 5]})
     assert list(swept.agents.sel(step=2).values.flat) == [3, 5]
+
+
+def test_check_lets_a_rule_print_and_finds_a_global_that_is_not_the_same_each_time(path):
+    rule = "print(f'α is {self.α:.1f}'); self.β = LOADS; self.observe("
+    counting = "import os\nLOADS = 1 + os.path.exists(__file__ + '.seen')\nopen(__file__ + '.seen', 'w')\n"
+    path.write_text(KIND.replace("self.observe(", rule) + MODEL + counting)
+    checked = halo("check", path, "--steps=2", "--other-compiler=g++", code=1)
+    assert checked.output.count("α is ") == 100 and "print() acts only in `halo check`" in checked.errors
+    assert re.search("CPython +first differs from the reference in step 1", checked.output)
 
 
 def test_nodes_need_no_python(starter, make_cluster, monkeypatch):
@@ -203,6 +213,6 @@ def test_another_release_builds_the_stored_model_with_no_translator(starter, ear
 def test_the_model_of_the_manual_runs_under_cpython_as_translated(path, run_dir):
     path.write_text(re.search(r"```python\n(.*?)```", (ROOT / "docs/python.md").read_text(), re.DOTALL)[1])
     module, scenario = load(path), Scenario(path, 5)
-    digest, observed = by_cpython(module, module.Outbreak, scenario)
+    digest, observed = by_cpython(module.Outbreak, scenario)
     assert by_halo(scenario, "reference") == (digest, observed)
     assert observed["cases"][-1] > observed["cases"][0]

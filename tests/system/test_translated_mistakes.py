@@ -6,13 +6,13 @@ import sys
 import pytest
 
 from halosim import lang
-from harness import Scenario, run
+from harness import HALO, Scenario, run
 from python_models.digests import load
 
 MODEL = """import enum, functools, math, random, time
 import numpy as np
 from halosim.lang import *
-LOG, WEIGHTS = [], np.ones(3)
+LOG, WEIGHTS, SINGLES, NAMES = [], np.ones(3), np.ones(3, 'f4'), {{1: 2}}
 class Fate(enum.IntEnum):
     alive = 0
     def __bool__(self): return True
@@ -44,10 +44,14 @@ IN_RULES = {
     "self.size = random.gauss(0, 1)": "draw with self.uniform()",
     "self.size = np.random.rand()": "a model cannot call rand()",
     "self.size = np.exp(self.size)": "the functions of halosim.lang",
-    "self.size = WEIGHTS[0]": "with float() or .tolist()",
+    "self.size = SINGLES[0]": "with float() or .tolist()",
+    "x = WEIGHTS * 2": "does not take an array",
+    "x = 1 == WEIGHTS": "cannot be compared",
+    "x = self.random_bits() + int(WEIGHTS[0])": "its ints end at 2**63",
+    "if WEIGHTS: pass": "is no condition",
+    "x = (WEIGHTS[0] > self.size) + (WEIGHTS[1] > self.size)": "write int(x)",
     "self.size = time.time()": "a model cannot call time()",
     "self.size = hash(self.age)": "a model cannot call hash()",
-    "print(self.age)": "halosim.lang.interpret",
     "LOG.append(self.size)": "cannot change",
     "LOG[0] = 1": "keep it in a field",
     "global LOG": "use a field",
@@ -59,7 +63,18 @@ IN_RULES = {
     "self.age = self.size": "write int(x) or round(x)",
     "self.age = 1 << self.age": "by a constant",
     "self.step()": "cannot call itself",
-    "names = {1: 2}": "no dictionaries",
+    "NAMES[1] = 3": "make it whole",
+    "x = NAMES[2]": "KeyError: 2",
+    "x = {self.age: 2}": "keys must be constants",
+    "x = NAMES[self.size]": "only ints and enums",
+    "integrate(self.genes, 1, lambda y: y)": "store that",
+    "x = integrate([1], 1, lambda y: [self.uniform()])": "may only compute",
+    "x = integrate([1], 1, lambda y: [1, 2])": "give as many rates",
+    "x = integrate([1], 1, lambda y: y, bounds=[0, 1])": "no fixed number of items",
+    "cell.divide(self)": "needs the field `body: cell.Body`",
+    "cell.divide(Cell())": "that halo has given this call",
+    "cell.start_apoptosis(cell.Death(), cell.Body())": "must be a field of the agent",
+    "x = cell.Oxygen(thickness=2)": "takes only",
     "x = self.genes[1:]": "no slices",
     "x = self.genes[3]": "only 3 items",
     "x = 1 / 0": "ZeroDivisionError",
@@ -111,6 +126,10 @@ REFUSED = [
     ("setup", "k = 1; world.grid(name='g', initial=lambda at: k); k = 2", "later value of `k`"),
     ("setup", "world.grid(name='g', initial=lambda at: world.radius)", "only setup itself"),
     ("setup", "world.count(self.steps)", "only a rule"),
+    ("setup", "cell.Oxygen().setup(world, 1, 1)", "store that"),
+    ("setup", "x = cell.Mechanics().add(world, Cell, Cell, cell.Contact())", "`radius: Visible[f32]`"),
+    ("kind", "cues: cell.Cues", "cannot be a field"),
+    ("model", "mask: Image = parameter(Image(WEIGHTS))", "default is Image()"),
 ]
 
 
@@ -151,12 +170,16 @@ FAILING = {
     "self.size = self.neighbours()[99].size": "it read neighbour 99",
     "self.pick(self.age - 250)": "pick(0) has nothing to pick from",
     "assert self.model.steps < 2, 'too \"late\" {é}'": 'AssertionError: too "late" {é}',
+    "self.size = NAMES[self.age]": "KeyError",
+    "self.size = 1 + (self.size if self.age < 9 else None)": "TypeError: this is None",
+    "self.size, = integrate([1], 1, lambda y: [1 / (self.age - 250)])": "integrate cannot follow",
     "raise KeyError('no such cell')": "KeyError: no such cell",
 }
 
 
 def test_a_rule_that_fails_on_a_node_names_its_line(run_dir, monkeypatch):
     monkeypatch.setenv("HALO_PYTHON", sys.executable)
+    monkeypatch.setenv("HALO", str(HALO))
     rule = "\n        ".join(f"if self.model.case == {case}: {line}" for case, line in enumerate(FAILING))
     module = load(path := written(run_dir.with_name("dish.py"), rule=rule))
     assert "in_two_forms" in lang.translate(module.Dish).cpp
@@ -165,5 +188,7 @@ def test_a_rule_that_fails_on_a_node_names_its_line(run_dir, monkeypatch):
     for case, (line, said) in enumerate(FAILING.items()):
         errors = run(Scenario(path, 9, f"case={case}"), run_dir, "--overwrite", code=1).errors
         assert re.search(rf"\(Cell\) threw: dish\.py:{first_line + case}: {re.escape(said)}", errors), line
-        with pytest.raises((ArithmeticError, AssertionError, AttributeError, LookupError, ValueError)):
+        with pytest.raises(
+            (ArithmeticError, AssertionError, AttributeError, LookupError, TypeError, ValueError)
+        ):
             lang.interpret(module.Dish, seed=1, steps=9, parameters={"case": case})

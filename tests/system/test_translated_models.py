@@ -17,6 +17,20 @@ CASES = {
     "epidemic": (Scenario("epidemic", 500, "scale=4", 7), Scenario("epidemic", 20, "scale=0.5", 7)),
     "spheres": (Scenario("spheres", 210, "side=24", 7), Scenario("spheres", 8, "side=6", 7)),
     "cortex": (Scenario("cortex", 1000, "scale=0.02", 7), Scenario("cortex", 110, "scale=0.003", 7)),
+    "spheroid": (
+        Scenario(
+            "spheroid",
+            400,
+            "side=400 first_radius=90 therapy_radius=80 immune_cells=300 diffusion=2000 minutes=0.5",
+            7,
+        ),
+        Scenario(
+            "spheroid",
+            30,
+            "side=160 first_radius=35 therapy_radius=30 immune_cells=30 diffusion=300 minutes=0.5",
+            7,
+        ),
+    ),
 }
 
 
@@ -45,13 +59,13 @@ def test_translated_it_has_the_shipped_results_on_one_node_and_on_five_with_a_ki
 def test_under_cpython_it_has_the_shipped_results(name, monkeypatch):
     monkeypatch.setenv("HALO", str(HALO))
     module, scenario = load(FOLDER / f"{name}.py"), CASES[name][1]
-    assert by_cpython(module, getattr(module, name.title()), scenario) == by_halo(scenario, "reference")
+    assert by_cpython(getattr(module, name.title()), scenario) == by_halo(scenario, "reference")
 
 
 def test_odd_shapes_of_fields_and_terms_have_the_results_that_cpython_gives(run_dir):
     module, scenario = load(FOLDER / "corners.py"), Scenario(FOLDER / "corners.py", 6)
     assert translate(module.Corners).cpp.count("in_two_forms") == 2
-    expected = by_cpython(module, module.Corners, scenario)
+    expected = by_cpython(module.Corners, scenario)
     assert halo("compile", scenario.model, "--out", run_dir.with_name("corners.so")).errors == ""
     assert by_halo(scenario, "reference") == expected
     assert by_halo(scenario, "run", "--dir", run_dir, "--threads", 1) == expected

@@ -7,15 +7,17 @@ import subprocess
 import sys
 from pathlib import Path
 
+import numpy as np
+import pandas as pd
 import pytest
 
 import halosim
 from halosim import lang
-from halosim.lang.binding import BINDINGS
-from halosim.lang.translator import bindings, expressions, functions, reductions, statements
+from halosim.lang.binding import BINDINGS, LIBRARY
+from halosim.lang.translator import bindings, expressions, functions, libraries, reductions, statements
 from harness import BUILD, HALO, ROOT, Scenario, halo
 from python_models.digests import by_cpython, by_halo, load, results_of
-from python_models.random_programs import model_text
+from python_models.random_programs import model_text, tissue_text
 
 SEEDS = (1, 2)
 STEPS = 9  # but the model ends the run after five
@@ -27,9 +29,9 @@ def own_halo(monkeypatch):
     monkeypatch.setenv("HALO", str(HALO))
 
 
-def written(seed, folder):
+def written(seed, folder, text=model_text):
     folder.mkdir(parents=True, exist_ok=True)
-    (path := folder / f"random{seed}.py").write_text(model_text(seed))
+    (path := folder / f"random{seed}.py").write_text(text(seed))
     return load(path)
 
 
@@ -48,7 +50,7 @@ def test_a_random_model_has_the_results_that_cpython_gives(seed, form, run_dir):
     (source := run_dir / "model.cpp").write_text(text)
     assert halo("compile", source, "--out", run_dir / "model.so").errors == ""  # not even a warning
     scenario = Scenario(run_dir / "model.so", STEPS)
-    expected = by_cpython(module, module.RandomModel, scenario)
+    expected = by_cpython(module.RandomModel, scenario)
     assert by_halo(scenario, "reference") == expected
     assert by_halo(scenario, *running(run_dir)) == expected
     assert by_halo(scenario, *running(run_dir), "--nodes", 2) == expected
@@ -57,6 +59,23 @@ def test_a_random_model_has_the_results_that_cpython_gives(seed, form, run_dir):
     assert sorted(zip(recorded["step"], recorded["weight"], strict=True)) == sorted(
         (step, float(row.weight)) for step, _, row in rows
     )
+
+
+@pytest.mark.parametrize("seed", [1, *(pytest.param(seed, marks=pytest.mark.long) for seed in range(2, 22))])
+def test_a_random_tissue_has_the_results_that_cpython_gives(seed, run_dir):
+    model = written(seed, run_dir, tissue_text).Tissue
+    text = lang.translate(model).cpp
+    assert "in_two_forms" in text
+    (source := run_dir / "model.cpp").write_text(text)
+    assert halo("compile", source, "--out", run_dir / "model.so").errors == ""
+    np.save(run_dir / "mask.npy", mask := np.random.default_rng(seed).integers(0, 3, (5, 4, 3)))
+    (run_dir / "doses.csv").write_text("level,step,stage\n2.5,0,high\n0,2,young\n7,3,old\n")
+    doses = pd.read_csv(run_dir / "doses.csv")
+    scenario, given = Scenario(run_dir / "model.so", STEPS), ["--set", f"mask=@{run_dir}/mask.npy"]
+    assert by_halo(scenario, "reference", *given) == by_cpython(model, scenario, mask=mask)
+    given += ["--set", f"doses=@{run_dir}/doses.csv"]
+    expected = by_cpython(model, scenario, mask=mask, doses=doses)
+    assert by_halo(scenario, *running(run_dir), *given, "--nodes", 2) == expected
 
 
 def refusing_lines(tree):
@@ -96,6 +115,7 @@ def test_the_random_programs_use_everything_that_is_accepted(tmp_path):
         for each, argument in [
             (bindings.call, "function"),
             (functions.call, "function"),
+            (libraries.call, "function"),
             (reductions.reduce, "function"),
             (expressions.pending, "node"),
             (expressions.sign_of, "operator"),
@@ -113,15 +133,19 @@ def test_the_random_programs_use_everything_that_is_accepted(tmp_path):
         return trace
 
     for seed in SEEDS:
-        module = written(seed, tmp_path)
-        used.update(map(type, ast.walk(ast.parse(model_text(seed)))))
+        module, tissue = written(seed, tmp_path), written(seed, tmp_path / "tissue", tissue_text)
+        used.update(map(type, ast.walk(ast.parse(model_text(seed) + tissue_text(seed)))))
         sys.settrace(trace)
         try:
-            lang.translate(module.RandomModel), lang.translate(module.WithoutLanes)
+            (
+                lang.translate(module.RandomModel),
+                lang.translate(module.WithoutLanes),
+                lang.translate(tissue.Tissue),
+            )
         finally:
             sys.settrace(None)
 
-    tables = [BINDINGS, functions.FUNCTIONS, reductions.REDUCTIONS, statements.STATEMENTS]
+    tables = [BINDINGS, LIBRARY, functions.FUNCTIONS, reductions.REDUCTIONS, statements.STATEMENTS]
     missed = [
         str(each)
         for table in (*tables, expressions.EXPRESSIONS, expressions.SIGNS)
@@ -227,8 +251,6 @@ def test_the_random_programs_catch_a_planted_bug(bug, run_dir):
         scenario = Scenario(plugin, STEPS)
         outcome = halo(*running(run_dir), *scenario.arguments(), "--json", code=None)
         assert outcome.code in (0, 1), outcome.errors
-        if is_caught := outcome.code == 1 or results_of(outcome) != by_cpython(
-            module, module.RandomModel, scenario
-        ):
+        if is_caught := outcome.code == 1 or results_of(outcome) != by_cpython(module.RandomModel, scenario):
             break
     assert is_caught == (bug != "none")

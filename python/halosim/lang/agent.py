@@ -11,6 +11,7 @@ from halosim.lang.draws import Random
 from halosim.lang.fields import Id, Link, u64
 from halosim.lang.numbers import Vec3, unit
 from halosim.lang.records import Message, Record
+from halosim.lang.substances import Meter, Substance
 from halosim.lang.triggers import Reading, Trigger
 from halosim.lang.world import EventTable, Grid, Observable, PairSum, Subpopulation
 
@@ -69,7 +70,7 @@ class Agent(Record, Random):
         """Of a neighbour: the length of its offset."""
         raise AttributeError("only a neighbour has a distance")
 
-    @bound(on_lanes=True, is_same_for_all=True)
+    @bound(on_lanes=True, is_same_for_all=True, may_only_fail=True)
     def read(self, reading: Reading) -> float:
         """What was observed in the whole world, the reading's lag ago."""
         return float(self._turn.run.feedback.read(reading))
@@ -84,7 +85,12 @@ class Agent(Record, Random):
         """In this step or before."""
         return bool(self._turn.run.feedback.has_fired(trigger))
 
-    @bound(on_lanes=True, is_same_for_all=True)
+    @bound()
+    def steps_since(self, trigger: Trigger) -> int | None:
+        """How long ago it last fired: 0 if it fires in this step, and None if it has not yet."""
+        return self._turn.run.feedback.steps_since(trigger)  # type: ignore[no-any-return]
+
+    @bound(on_lanes=True, is_same_for_all=True, may_only_fail=True)
     def every(self, steps: u64) -> bool:
         """True in steps 0, `steps`, 2 `steps` and so on, for all agents at once."""
         return bool(self.model.steps % steps == 0)
@@ -181,12 +187,12 @@ class Agent(Record, Random):
         """Adds a row to a table of events, with the step and this agent's id and position."""
         self._turn.record(table._name, row)
 
-    @bound(on_lanes=True)
-    def concentration(self, grid: Grid) -> float:
+    @bound(on_lanes=True, may_only_fail=True)
+    def concentration(self, grid: Grid | Substance) -> float:
         return float(self._turn.run.voxels[grid].concentration(self.position))
 
-    @bound(on_lanes=True)
-    def gradient(self, grid: Grid) -> Vec3:
+    @bound(on_lanes=True, may_only_fail=True)
+    def gradient(self, grid: Grid | Substance) -> Vec3:
         return Vec3(*self._turn.run.voxels[grid].gradient(self.position))
 
     @bound(on_lanes=True)
@@ -198,3 +204,39 @@ class Agent(Record, Random):
     def take_up(self, grid: Grid, rate: float) -> None:
         """The concentration of the agent's voxel is divided by one plus the sum of these rates."""
         self._turn.run.voxels[grid].deposit(self.position, 0.0, float(rate))
+
+    @bound(on_lanes=True)
+    def produce(self, substance: Substance, mass_per_time: float) -> None:
+        """Adds this mass for each unit of time, throughout the step."""
+        self._turn.set_rates(substance, mass_per_time, 0.0)
+
+    @overload
+    def consume(self, substance: Substance, clearance: float) -> None: ...
+    @overload
+    def consume(self, substance: Substance, clearance: float, meter: Meter) -> float: ...
+    @bound(on_lanes=True)
+    def consume(self, substance: Substance, clearance: float, meter: Meter | None = None) -> float | None:
+        """Takes `clearance` times the concentration for each unit of time: an uptake rate times a volume.
+
+        With a meter, it gives the mass that the call with that meter took in the step before.
+        """
+        if meter is None:
+            return self._turn.set_rates(substance, 0.0, clearance)  # type: ignore[no-any-return]
+        return 0 - self.produce_towards(substance, clearance, 0.0, meter)
+
+    @overload
+    def produce_towards(self, substance: Substance, clearance: float, saturation: float) -> None: ...
+    @overload
+    def produce_towards(
+        self, substance: Substance, clearance: float, saturation: float, meter: Meter
+    ) -> float: ...
+    @bound(on_lanes=True)
+    def produce_towards(
+        self, substance: Substance, clearance: float, saturation: float, meter: Meter | None = None
+    ) -> float | None:
+        """Adds `clearance` * (`saturation` - the concentration) for each unit of time.
+
+        With a meter, it gives the mass that the call with that meter gave in the step before.
+        """
+        given: float | None = self._turn.exchange(substance, float(clearance), float(saturation), meter)
+        return given

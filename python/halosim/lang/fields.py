@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Annotated, Any, Callable, ClassVar, Generic, NoReturn, TypeVar
 
 from halosim.errors import BadInput
+from halosim.lang.binding import CPP_NAMES
 from halosim.lang.numbers import Vec3, Vec3f, f32
 
 T = TypeVar("T")
@@ -113,6 +114,11 @@ def refuse_class(cls: type[Declared], name: str, problem: str) -> NoReturn:
     raise ModelError(f'File "{origin.file}", line {number}\n    {line.strip()}\n{problem}')
 
 
+def is_halos(cls: type) -> bool:
+    """Whether it is a base such as Agent, whose attributes are no fields."""
+    return cls.__module__.startswith("halosim.") and cls not in CPP_NAMES
+
+
 def own_annotations(cls: type) -> dict[str, Any]:
     read = getattr(inspect, "get_annotations", lambda cls: vars(cls).get("__annotations__", {}))
     return dict(read(cls))
@@ -122,7 +128,7 @@ def annotations_of(cls: type[Declared]) -> dict[str, Any]:
     """Those of the user's classes, bases first. One of `model` is only for the editor."""
     found = {}
     for base in reversed(cls.__mro__):
-        if issubclass(base, Declared) and not base.__module__.startswith("halosim."):
+        if issubclass(base, Declared) and not is_halos(base):
             for name, hint in own_annotations(base).items():
                 try:
                     if name != "model":
@@ -188,7 +194,7 @@ def once_for_each_class(function: Callable[[Any], T]) -> Callable[[type], T]:
 def fields_of(cls: type[Declared]) -> dict[str, Field]:
     fields = {}
     for name, hint in annotations_of(cls).items():
-        if any(name in vars(base) for base in cls.__mro__ if base.__module__.startswith("halosim.")):
+        if any(name in vars(base) for base in cls.__mro__ if is_halos(base)):
             refuse_class(cls, name, f"halo uses the name `{name}` itself: give this field another")
         try:
             type_ = stored_type(hint, getattr(cls, name, None))

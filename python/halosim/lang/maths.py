@@ -7,44 +7,21 @@ from __future__ import annotations
 
 import ctypes
 import functools
-import hashlib
-import os
-import shlex
-import subprocess
-from pathlib import Path
 from typing import Callable
 
-from halosim.errors import HaloError
-from halosim.installation import cache_folder, find_halo
+from halosim.lang import native
 
 ARGUMENTS: dict[str, int] = {}  # how many each function takes
 
 
 @functools.cache
 def _library() -> ctypes.CDLL:
-    root = Path(find_halo()).resolve().parents[1]
-    text = (root / "include/halo/math.hpp").read_text() + "".join(
+    functions = (
         f'extern "C" double of_{name}(double x, double y) '
         f"{{ return halo::{name}({', '.join('xy'[:count])}); }}\n"
         for name, count in ARGUMENTS.items()
     )
-    path = cache_folder() / f"maths-{hashlib.sha256(f'{root}{text}'.encode()).hexdigest()[:16]}.so"
-    if not path.exists():
-        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        own, draft = root / "lib/halo/compiler/c++", path.with_suffix(f".{os.getpid()}")
-        compiler = shlex.split(os.environ.get("HALO_CXX", "")) or [str(own) if own.exists() else "g++"]
-        options = ["-std=c++20", "-O1", "-ffp-contract=off", "-shared", "-fPIC", f"-I{root}/include"]
-        linked = [f"-L{root}/lib", f"-Wl,-rpath,{root}/lib", "-l:libsleef.so.3", "-o", str(draft)]
-        command = [*compiler, *options, "-x", "c++", "-", *linked]
-        done = subprocess.run(command, input=text, text=True, capture_output=True)
-        if done.returncode != 0:
-            raise HaloError(f"halo's mathematical functions do not compile:\n{done.stderr}")
-        draft.replace(path)
-    if any(each.stat().st_uid != os.geteuid() for each in (path, path.parent)):
-        raise HaloError(
-            f"another user could put code in {path.parent}: set HALO_CACHE to a folder of your own"
-        )
-    return ctypes.CDLL(str(path))
+    return native.compiled("".join(["#include <halo/math.hpp>\n", *functions]))
 
 
 def _repeatable(name: str, count: int = 1) -> Callable[..., float]:

@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import copy
 import sys
+import typing
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, ClassVar
 
 from halosim.lang.agent import HERE, Agent
@@ -15,12 +17,15 @@ from halosim.lang.fields import (
     Id,
     Whole,
     annotations_of,
+    fields_of,
     is_enum,
+    is_record,
     once_for_each_class,
     refuse_class,
     stored_type,
     u64,
 )
+from halosim.lang.images import Image
 from halosim.lang.numbers import Vec3, f32
 from halosim.lang.records import stored
 from halosim.lang.world import Box, PerAxis, World
@@ -75,12 +80,39 @@ class Plot(Random):
 
 
 @dataclass(frozen=True)
+class Table:
+    """The type of a parameter that is a list of records."""
+
+    row: Any
+
+    def row_from(self, given: Any) -> Any:
+        def cell(name: str, type_: Any) -> Any:
+            value = given[name] if isinstance(given, dict) else getattr(given, name)
+            return type_[value] if is_enum(type_) and isinstance(value, str) else value
+
+        return self.row(**{name: cell(name, field.type) for name, field in fields_of(self.row).items()})
+
+
+@dataclass(frozen=True)
 class Parameter:
     default: Any
     lowest: float
     highest: float
     help: str
     type: Any = None
+
+    @property
+    def is_data(self) -> bool:
+        return self.type is Image or isinstance(self.type, Table)
+
+    def held(self, value: Any) -> Any:
+        """A copy. A table takes records, dictionaries or a DataFrame, and an image an array."""
+        if self.type is Image:
+            return copy.copy(value) if isinstance(value, Image) else Image(value)
+        if not isinstance(self.type, Table):
+            return stored(self.type, value)
+        rows = value.to_dict("records") if hasattr(value, "to_dict") else value
+        return tuple(map(self.type.row_from, rows))
 
 
 def parameter(default: Any, lowest: float = -LARGEST, highest: float = LARGEST, help: str = "") -> Any:
@@ -110,7 +142,21 @@ class Model(Declared):
         if "<is set up>" in vars(self):
             raise AttributeError("only setup may change the model, since rules run on many machines at once")
         declared = parameters_of(type(self)).get(name)
-        vars(self)[name] = stored(declared.type, value) if declared else value
+        vars(self)[name] = declared.held(value) if declared else value
+
+
+def is_single(type_: Any) -> bool:
+    return type_ in (bool, float, f32) or isinstance(type_, Whole) or is_enum(type_)
+
+
+def parameter_type(hint: Any) -> Any:
+    """Raises TypeError if a parameter cannot have it."""
+    if typing.get_origin(hint) is list and is_record(row := typing.get_args(hint)[0]):
+        if fields_of(row) and all(is_single(field.type) for field in fields_of(row).values()):
+            return Table(row)
+    elif hint is Image or is_single(hint := stored_type(hint)):
+        return hint
+    raise TypeError
 
 
 @once_for_each_class
@@ -119,16 +165,23 @@ def parameters_of(model: type[Model]) -> dict[str, Parameter]:
     for name in dict.fromkeys(name for base in reversed(model.__mro__) for name in vars(base)):
         if isinstance(declared := getattr(model, name, None), Parameter):
             try:
-                type_ = stored_type(hints.get(name))
-                if not (type_ in (bool, float, f32) or isinstance(type_, Whole) or is_enum(type_)):
-                    raise TypeError
+                declared = replace(declared, type=parameter_type(hints.get(name)))
             except TypeError:
-                refuse_class(model, name, "annotate this parameter as a float, f32, int, bool or IntEnum")
+                refuse_class(
+                    model,
+                    name,
+                    "annotate this parameter as a float, f32, int, bool, IntEnum or Image, "
+                    "or as a list of a Record that has only numbers",
+                )
             try:
-                default = stored(type_, declared.default)
-            except (OverflowError, TypeError, ValueError) as error:
+                default = declared.held(declared.default)
+            except (AttributeError, KeyError, OverflowError, TypeError, ValueError) as error:
                 refuse_class(model, name, f"give this parameter a default of its type: {error}")
-            if not declared.lowest <= float(declared.default) <= declared.highest:
+            if declared.type is Image and not default.empty():
+                refuse_class(
+                    model, name, "an image's default is Image(): give its values when you run the model"
+                )
+            if not declared.is_data and not declared.lowest <= float(declared.default) <= declared.highest:
                 refuse_class(model, name, "give this parameter a default within its range")
-            found[name] = Parameter(default, declared.lowest, declared.highest, declared.help, type_)
+            found[name] = replace(declared, default=default)
     return found

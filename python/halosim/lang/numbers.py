@@ -6,6 +6,7 @@ import ctypes
 import math
 import operator
 from collections.abc import Iterator
+from numbers import Real
 from typing import Any, Callable, ClassVar, TypeVar
 
 V = TypeVar("V", bound="Vector")
@@ -14,7 +15,7 @@ V = TypeVar("V", bound="Vector")
 def _rounded(function: Callable[[float, float], Any], reflected: bool = False) -> Callable[[f32, Any], Any]:
     # A float has over twice the digits of an f32, so rounding its result again gives the f32's own.
     def method(self: f32, other: Any) -> Any:
-        if not isinstance(other, (int, float, f32)):
+        if not isinstance(other, (Real, f32)):
             return NotImplemented
         a, b = self.value, f32(other).value
         result = function(b, a) if reflected else function(a, b)
@@ -27,6 +28,7 @@ class f32:
     """A binary32 number. As in NumPy 2, a float or an int that meets one is first rounded to binary32."""
 
     __slots__ = ("value",)
+    __array_ufunc__ = None  # so NumPy's numbers leave the arithmetic to this class
 
     def __init__(self, value: Any = 0.0, /) -> None:
         self.value: float = ctypes.c_float(float(value)).value
@@ -70,6 +72,7 @@ class Vector:
     """Three numbers, which cannot be changed. A number that scales it is first given its precision."""
 
     __slots__ = ("x", "y", "z")
+    __array_ufunc__ = None  # so NumPy's numbers leave the arithmetic to this class
     real: ClassVar[Any]
     x: float
     y: float

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import operator
+from collections.abc import Iterator
 from typing import Any, ClassVar, TypeVar
 
 from halosim.lang.fields import Declared, Id, LinkTo, ListOf, Whole, fields_of, is_record
@@ -27,6 +28,10 @@ class Items:
 
     def __setitem__(self, index: int, value: Any) -> None:
         self.values[index] = overwritten(self[index], stored(self.type.item, value))
+
+    def __iter__(self) -> Iterator[Any]:
+        """Each item is read when its turn comes, as a list's is."""
+        return map(self.__getitem__, range(len(self)))
 
     def __repr__(self) -> str:
         return repr(self.values)

@@ -4,12 +4,14 @@ from __future__ import annotations
 
 import enum
 import math
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, Any, Callable, Generic, TypeVar, Union
+from typing import TYPE_CHECKING, Any, Callable, Generic, Optional, TypeVar, Union
 
 from halosim.lang.binding import Handle, bound
-from halosim.lang.fields import i32
+from halosim.lang.fields import i32, u64
 from halosim.lang.numbers import Vec3
+from halosim.lang.substances import Face, Substance
 from halosim.lang.triggers import Condition, Reading, Trigger, at_step
 
 if TYPE_CHECKING:
@@ -40,6 +42,16 @@ class Box:
 
     def __post_init__(self) -> None:
         vars(self).update(low=Vec3(*self.low), high=Vec3(*self.high))
+
+
+@dataclass(frozen=True)
+class Units:
+    """What a model's numbers mean. They label exports and plots, and change no result."""
+
+    length: str = ""
+    time: str = ""
+    time_step: float = 1.0  # the time that passes in one step
+    of: Mapping[str, str] | None = None  # the unit of a field, a grid, a substance or an observable
 
 
 @dataclass(eq=False)
@@ -101,16 +113,19 @@ class World:
     """The part of space that `populate` fills; all of it unless set."""
     plot_side: float = 0.0
     """That part is cut into equal plots with sides of at most this; 16 radii unless set."""
+    units: Units = Units()
 
     def __init__(self) -> None:
-        self._grids: list[Grid] = []
+        self._grids: list[Grid | Substance] = []
+        self._reactions: list[tuple[Any, ...]] = []
+        self._holds: list[tuple[Trigger, Substance, Any]] = []
         self._observables: list[Observable] = []
         self._extents: dict[type, Callable[[Any], float]] = {}
         self._longest_links: dict[type, float] = {}
         self._conditions: list[Condition] = []
         self._readings: list[Reading] = []
         self._additions: list[tuple[Trigger, Box, Callable[[Plot], None]]] = []
-        self._changes: list[tuple[Trigger, Grid, Box, Callable[[float, Vec3], float]]] = []
+        self._changes: list[tuple[Trigger, Grid | Substance, Box, Callable[[float, Vec3], float]]] = []
         self._long_moves: list[tuple[Trigger, type, float]] = []
         self._endings: list[Trigger] = []
 
@@ -155,14 +170,74 @@ class World:
         diffusion: float = 0.0,
         decay: float = 0.0,
         time_step: float = 1.0,
+        sub_steps: i32 = 0,
         walls: PerAxis[GridWall] = GridWall.no_flux,
         wall_value: float = 0.0,
         initial: Callable[[Vec3], float] | None = None,
         source: Callable[[Vec3], float] | None = None,
     ) -> Grid:
         """A signal that diffuses slowly. `initial` and `source` are given the centre of a voxel."""
-        self._grids.append(Grid(dict(locals())))
-        return self._grids[-1]
+        self._grids.append(grid := Grid(dict(locals())))
+        return grid
+
+    @bound()
+    def substance(
+        self,
+        *,
+        name: str,
+        voxels: PerAxis[i32] = 1,
+        diffusion: float = 0.0,
+        decay: float = 0.0,
+        time_step: float = 1.0,
+        every: i32 = 1,
+        steady: bool = False,
+        sub_steps: i32 = 0,
+        tolerance: float = 0.01,
+        walls: PerAxis[GridWall] = GridWall.no_flux,
+        wall_value: float = 0.0,
+        faces: Sequence[tuple[Face, GridWall, float]] = (),
+        initial: Callable[[Vec3], float] | None = None,
+        source: Callable[[Vec3], float] | None = None,
+        fixed: Callable[[Vec3], Optional[float]] | None = None,  # noqa: UP045 (hints_of splits at the bar)
+        relative_diffusion: Callable[[Vec3], float] | None = None,
+        metered: bool = False,
+    ) -> Substance:
+        """Something like oxygen, which diffuses at any speed. The functions are given the centre of a voxel.
+
+        steady: each advance, once in `every` steps, goes all the way to the steady state.
+        faces: exceptions to `walls` and `wall_value`, such as [(Face.z_high, GridWall.fixed, 38)].
+        fixed: gives the concentration at which a voxel is held, as in a vessel, or None.
+        metered: agents may use a Meter.
+        """
+        settings = {name: value for name, value in locals().items() if name != "self"}
+        self._grids.append(substance := Substance(settings))
+        return substance
+
+    @bound()
+    def reaction(
+        self,
+        *,
+        name: str,
+        reactants: Sequence[Substance] = (),
+        products: Sequence[Substance] = (),
+        rate: float = 0.0,
+        law: Callable[..., float] | None = None,
+    ) -> None:
+        """In every voxel. Its speed is `rate` times the product of the reactants' concentrations.
+
+        law: gives the speed instead, from one argument for each reactant.
+        """
+        self._reactions.append((name, tuple(reactants), tuple(products), rate, law))
+
+    @bound()
+    def hold(
+        self, trigger: Trigger, substance: Substance, value: float | Callable[[u64, Vec3], float]
+    ) -> None:
+        """Holds the substance's fixed voxels at a value, until another hold's trigger fires.
+
+        A function gives it from the steps since the trigger last fired, and the centre of the voxel.
+        """
+        self._holds.append((trigger, substance, value))
 
     @bound()
     def pair_sum(self, *, largest_term: float = 1.0, antisymmetric: bool = False) -> PairSum:
@@ -233,7 +308,7 @@ class World:
 
     @bound()
     def change_grid(
-        self, trigger: Trigger, grid: Grid, box: Box, new_value: Callable[[float, Vec3], float]
+        self, trigger: Trigger, grid: Grid | Substance, box: Box, new_value: Callable[[float, Vec3], float]
     ) -> None:
         """Each voxel whose centre is in the box becomes new_value(its value, its centre)."""
         self._changes.append((trigger, grid, box, new_value))

@@ -1,5 +1,5 @@
-// halo check: runs a model in several ways on this machine, and as another compiler builds it, and compares
-// every step with the reference.
+// halo check: runs a model in several ways on this machine, as another compiler builds it, and if it is
+// written in Python under CPython. It compares every step with the reference.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -13,6 +13,8 @@
 #include "cli/options/model_flags.hpp"
 #include "local/local_cluster.hpp"
 #include "model/load.hpp"
+#include "model/parameters.hpp"
+#include "model/python.hpp"
 #include "model/resolve.hpp"
 #include "reference/reference.hpp"
 #include "scenario/run_options.hpp"
@@ -48,13 +50,15 @@ struct Result {
   std::string digest;
   uint64_t births = 0, deaths = 0;
   std::vector<double> observed;
+  uint64_t agents = 0;  ///< the digest covers it
 
   static Result of(const Reference& reference) {
     const auto numbers = reference.observations().numbers();
     return {reference.digest().hex(),
             reference.ledger().births,
             reference.ledger().deaths,
-            {numbers.begin(), numbers.end()}};
+            {numbers.begin(), numbers.end()},
+            reference.ledger().agents};
   }
 
   /// As in the digest, all NaNs are alike, and 0 is not -0.
@@ -170,10 +174,57 @@ bool compilers_agree(const CheckOptions& options, Submission submission, const s
   return problem.empty();
 }
 
+/// As many steps as CPython does in a few seconds, or nothing if even one is too much.
+std::optional<uint64_t> steps_for_cpython(const World& world, const std::vector<Result>& expected) {
+  constexpr double most_updates = 50000, updates_for_a_voxel = 0.25;
+  double voxels = 0, updates = 0;
+  for (const GridSettings& grid : world.grids)
+    voxels += 1.0 * grid.voxels[0] * grid.voxels[1] * grid.voxels[2];
+  uint64_t steps = 0;
+  for (; steps + 1 < expected.size(); ++steps) {
+    updates += static_cast<double>(expected[steps].agents) + updates_for_a_voxel * voxels;
+    if (updates > most_updates) return steps == 0 ? std::nullopt : std::optional(steps);
+  }
+  return steps;
+}
+
+/// Returns false if the translation's results differ from those of the Python itself.
+bool cpython_agrees(const CheckOptions& options, const Submission& submission,
+                    const std::vector<Result>& expected) {
+  const ModelOptions& model = options.scenario.model;
+  const auto verdict = [](const std::string& text, bool agrees) {
+    print_row("CPython", text);
+    return agrees;
+  };
+  if (!is_python(model.model)) return true;
+  if (!model.datasets().empty())
+    return verdict("not compared: give tables and images to halosim.lang.interpret", true);
+  const std::optional<uint64_t> steps = steps_for_cpython(submission.model->world, expected);
+  if (!steps) return verdict("not compared: it is slow, so give fewer agents or voxels with --set", true);
+  Settings settings;
+  for (const auto& each : submission.model->parameters) settings[each.name] = value_text(each);
+  try {
+    const auto results = interpret_python(model.model, settings, options.scenario.seed.value(), *steps);
+    for (uint64_t step = 0; step <= *steps; ++step) {
+      const Result& wanted = expected[step];
+      if (step >= results.size() || wanted != Result{results[step].digest, wanted.births, wanted.deaths,
+                                                     step == 0 ? wanted.observed : results[step].observed})
+        return verdict(fmt::format("first differs from the reference in step {}", step), false);
+    }
+  } catch (const BadInput& failure) {
+    return verdict(fmt::format("failed:\n{}", failure.what()), false);
+  }
+  return verdict(*steps + 1 == expected.size()
+                     ? agreement
+                     : fmt::format("equals the reference up to step {}, where it stopped", *steps),
+                 true);
+}
+
 void check(const CheckOptions& options) {
   EventPrinter printer(false);
   const Submission submission = options.scenario.prepare(printer);
   const std::vector<Result> expected = expected_results(submission, options.most_agents, printer);
+  const bool is_faithful = cpython_agrees(options, submission, expected);
   bool all_agree = true;
   for (const Trial& trial : trials()) {
     const std::string problem = run_trial(trial, submission, expected);
@@ -186,6 +237,12 @@ void check(const CheckOptions& options) {
         "the model's results depend on how it is run. Look for a global, static or mutable variable that a "
         "rule changes, and for reads of uninitialised memory; docs/repeatable.md lists the usual causes. If "
         "there is none, suspect the compiler and its flags: the reference runs a plain build of the rules");
+  }
+  if (!is_faithful) {
+    throw std::runtime_error(
+        "the model's results under CPython are not those of its translation. Look for a global that is "
+        "random, or "
+        "that the file changes. If there is none, this is a bug in halo: please report it");
   }
   if (!portable) {
     throw std::runtime_error(

@@ -15,11 +15,12 @@ NESTING = re.compile(r"\$(BODY|LOOP|EXIT)")
 class Dealer:
     """Deals one of the forms that it has dealt least, so that a few models have them all."""
 
-    def __init__(self, seed):
-        self.dice, self.dealt = random.Random(seed), Counter()
+    def __init__(self, seed, left_out="$^"):
+        self.dice, self.dealt, self.left_out = random.Random(seed), Counter(), re.compile(left_out)
 
     def deal(self, forms, may_leave):
         allowed = [form for form in forms if may_leave or not form.startswith("!")]
+        allowed = [form for form in allowed if not self.left_out.search(form)]
         form = min(self.dice.sample(allowed, len(allowed)), key=self.dealt.__getitem__)
         self.dealt[form] += 1
         return form.removeprefix("!")
@@ -91,6 +92,16 @@ class Function:
         first = f"i, r, s, b, v = {', '.join(map(self.dealer.dice.choice, starts))}"
         lines = [first, *before, *self.statements(count, 0, False), self.filled(last, 1, 0)]
         return f"    def {head}:\n" + textwrap.indent("\n".join(lines), " " * 8) + "\n\n"
+
+
+def tissue_text(seed):
+    """tissue.txt has the substances, equations, data and libraries, with a random expression in each hole."""
+    dealer = Dealer(
+        seed, left_out=r"2\*\*6[34]|0x\w{16}|\$B - \$B"
+    )  # a model with NumPy's constants cannot have these
+    function = Function(dealer, {hole: [hole.lower()] for hole in "IRSBV"}, "", 9)
+    head = Path(__file__).with_name("frame.txt").read_text().partition("class Call(")[0]
+    return head + function.filled(Path(__file__).with_name("tissue.txt").read_text(), 2, 0)
 
 
 def model_text(seed):

@@ -28,6 +28,12 @@ class Feedback:
         turns, rest = divmod(self.since_first(trigger), trigger._period)
         return 0 <= turns < trigger._times and rest == 0
 
+    def steps_since(self, trigger: Trigger) -> int | None:
+        since = self.since_first(trigger)
+        return (
+            None if since < 0 else since - min(since // trigger._period, trigger._times - 1) * trigger._period
+        )
+
     def since_first(self, trigger: Trigger) -> int:
         """Negative before it has fired."""
         start = 0 if trigger._condition is None else self.met_in.get(trigger._condition)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 from collections import defaultdict
 from collections.abc import Mapping
 from typing import Any, NamedTuple
@@ -9,16 +10,19 @@ from typing import Any, NamedTuple
 from halosim.errors import BadInput
 from halosim.lang.agent import Agent
 from halosim.lang.fields import Id, fields_of, is_enum
+from halosim.lang.images import Image
 from halosim.lang.model import Model, parameters_of
 from halosim.lang.numbers import Vec3
+from halosim.lang.oracle.engine import Engine
 from halosim.lang.oracle.feedback import Feedback
 from halosim.lang.oracle.plots import plots_of
+from halosim.lang.oracle.solver import Solver
 from halosim.lang.oracle.space import Cell, Space
 from halosim.lang.oracle.streams import key_of
 from halosim.lang.oracle.turn import Shown, Turn
 from halosim.lang.oracle.voxels import Voxels
 from halosim.lang.records import Message, Record, stored
-from halosim.lang.world import Box, World
+from halosim.lang.world import Box, Grid, Wall, World
 
 
 class Living(NamedTuple):
@@ -38,7 +42,11 @@ def model_with(model_type: type[Model], values: Mapping[str, Any]) -> Model:
             name,
             parameter.type[value] if is_enum(parameter.type) and isinstance(value, str) else value,
         )
-        if name in values and not parameter.lowest <= getattr(model, name) <= parameter.highest:
+        if (
+            name in values
+            and not parameter.is_data
+            and not parameter.lowest <= getattr(model, name) <= parameter.highest
+        ):
             raise BadInput(f"{name} must be from {parameter.lowest} to {parameter.highest}")
     return model
 
@@ -51,7 +59,16 @@ class Interpreted:
         self.model.setup(self.world)
         vars(self.model)["<is set up>"] = True
         self.space, self.steps = Space(self.world), 0
-        self.voxels = {grid: Voxels(grid._settings, self.space.size) for grid in self.world._grids}
+        for image in (each for each in vars(self.model).values() if isinstance(each, Image)):
+            image._world = (True, *self.space.size, *(wall is Wall.periodic for wall in self.space.walls))
+        self.voxels: dict[Any, Any] = {}  # in the order of the run's grids
+        for grid in self.world._grids:
+            if isinstance(grid, Grid):
+                self.voxels[grid] = Voxels(grid._settings, self.space.size)
+            else:
+                self.voxels[grid] = self.solver.voxels[grid]
+                if grid in self.solver.means:
+                    self.voxels[grid, "mean"] = self.solver.means[grid]
         self.agents: list[Living] = []
         self.in_flight: dict[Id, list[tuple[Id, int, Message]]] = defaultdict(list)  # sender, order, message
         self.index: dict[tuple[type[Agent], Cell], list[Shown]] = {}
@@ -62,6 +79,14 @@ class Interpreted:
         whole = self.world.populated if is_given else Box(Vec3(), self.space.size)
         for plot in plots_of(self, whole, 0, key_of(seed, 0)):
             self.model.populate(plot)
+
+    @functools.cached_property
+    def engine(self) -> Engine:
+        return Engine()
+
+    @functools.cached_property
+    def solver(self) -> Solver:
+        return Solver(self.engine, self.world)
 
     def add(self, agent: Agent, id: Id, target: Vec3, mover: Shown | None = None) -> Id:
         """`mover` is the agent itself, or its parent."""
@@ -86,8 +111,10 @@ class Interpreted:
         for number, (trigger, box, fill) in enumerate(self.world._additions):
             for plot in plots_of(self, box, number + 1 << 40, key) if fires(trigger) else ():
                 fill(plot)
-        for grid, voxels in self.voxels.items():
-            voxels.step(
+        if not all(isinstance(grid, Grid) for grid in self.world._grids):
+            self.solver.step(self.feedback)
+        for grid in (each for each in self.world._grids if isinstance(each, Grid)):
+            self.voxels[grid].step(
                 [(box, new) for when, each, box, new in self.world._changes if each is grid and fires(when)]
             )
         self.in_flight = defaultdict(list, {each.id: self.in_flight[each.id] for each in self.agents})

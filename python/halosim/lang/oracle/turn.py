@@ -10,7 +10,8 @@ from halosim.lang.agent import Agent
 from halosim.lang.fields import Id, fields_of
 from halosim.lang.numbers import Vec3, Vector, dot, f32, length, narrow
 from halosim.lang.oracle.streams import Stream
-from halosim.lang.records import Message, Record, stored
+from halosim.lang.records import Message, Record, overwritten, stored
+from halosim.lang.substances import Meter, Substance
 from halosim.lang.world import PairSum, Subpopulation
 
 if TYPE_CHECKING:
@@ -49,7 +50,8 @@ class Turn:
     def __init__(self, run: Interpreted, shown: Shown, key: int, inbox: list[Message]) -> None:
         self.run, self.shown, self.stream, self.inbox = run, shown, Stream(shown["id"], key), inbox
         self.position = self.target = shown["position"]
-        self.is_dead, self.sent = False, 0
+        self.is_dead, self.sent, self.has_used_library = False, 0, False
+        self.lent: list[Record] = []  # the fields that a library has changed, which it knows by their places
 
     def near(self, kind: type[Agent], within: float | None) -> list[tuple[Shown, Vec3]]:
         radius, found = self.run.world.radius, []
@@ -89,6 +91,21 @@ class Turn:
 
     def give_birth(self, child: Agent, place: Vec3) -> Id:
         return self.run.add(child, self.stream.child(), place, self.shown)
+
+    def set_rates(self, substance: Substance, mass_per_time: float, clearance: float) -> None:
+        self.run.solver.set_rates(substance, self.run.steps, self.position, mass_per_time, clearance)
+
+    def exchange(
+        self, substance: Substance, clearance: float, saturation: float, meter: Meter | None
+    ) -> float | None:
+        given, solver, step, owner = None, self.run.solver, self.run.steps, self.stream.owner.low
+        if meter is not None:
+            given = solver.given(substance, step, owner, meter)
+            now = Meter(self.position, clearance, saturation, step + 1, owner)
+            overwritten(meter, now if clearance and step % substance._settings["every"] == 0 else Meter())
+            clearance = solver.metered_clearance(substance, now)
+        self.set_rates(substance, clearance * saturation, clearance)
+        return given
 
     def pair_sum(self, which: PairSum) -> tuple[Vec3, float, int]:
         fraction, exponent = math.frexp(which._largest_term)

@@ -30,7 +30,9 @@ class Voxels:
         for side, count, wall in zip(self.sides, self.counts, self.walls):
             faces = (3 if count > 1 else 4) if wall is GridWall.fixed else 2 * (count > 1)
             rate += faces * self.diffusion / (side * side) if side else 0
-        self.sub_steps = max(1, math.ceil(self.time_step * (self.decay + rate / 0.8)))
+        self.sub_steps = settings["sub_steps"] or max(
+            1, math.ceil(self.time_step * (self.decay + rate / 0.8))
+        )
 
     def centre(self, at: Cell) -> Vec3:
         return Vec3(*((index + 0.5) * side for index, side in zip(at, self.sides)))

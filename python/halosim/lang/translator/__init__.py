@@ -8,8 +8,10 @@ annotations, and only the operations that are written out here can reach the C++
     paths, loops              where control flow parts and meets
     integers, arithmetic      operators
     places, attributes        fields, and what else follows a dot
+    containers                tuples, dictionaries, arrays and tables
     calls, functions,         the user's functions; Python's and halo's; those that take a generator;
       reductions, bindings    and members of the C++ API
+    libraries                 integrate, images and the cell library
     code                      the statements that come of all this, with one effect each
     plain_form, lanes_form    those as C++, for one agent and for 16
     sources, cpp, model_file  the user's text; names, types and literals; and the whole file

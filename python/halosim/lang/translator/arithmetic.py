@@ -15,9 +15,11 @@ from halosim.lang.translator.integers import COMPARISONS, settled
 from halosim.lang.translator.values import (
     NUMBERS,
     VECTORS,
+    Maybe,
     Neighbours,
     Other,
     Pending,
+    Rows,
     Value,
     describe,
     is_static,
@@ -51,8 +53,22 @@ def by_cpython(t: Context, function: Callable[..., Any], *arguments: Any, **keyw
     return t.refuse("this is a complex number") if isinstance(result, complex) else result
 
 
+def definite(t: Context, value: Any) -> Any:
+    """The run fails if it is None."""
+    if isinstance(value, Maybe):
+        t.check(negation(t, value.exists), "TypeError: this is None: test it with `is None` first")
+        return value.value
+    return value
+
+
+def note_sum_of_bools(t: Context, *operands: Any) -> None:
+    if all(type_of(each) is bool for each in operands):
+        t.unlike_numpy = t.unlike_numpy or t.traceback()
+
+
 def real(t: Context, value: Any, type_: type) -> Value:
     """A number as a float or an f32."""
+    value = definite(t, value)
     if type_of(value) not in NUMBERS:
         t.refuse(f"a number is needed here, and not {describe(value)}")
     if is_static(value):
@@ -90,6 +106,10 @@ def truth(t: Context, value: Any) -> Any:
         return bool(value)
     if isinstance(value, Other):
         return value.exists
+    if isinstance(value, Maybe):
+        return binary(t, "&", value.exists, truth(t, value.value))
+    if isinstance(value, Rows):
+        return t.let(f"!{value.code}.empty()", bool)
     if isinstance(value, Neighbours):
         lanes = f"!{value.lanes}.empty()" if value.lanes else False
         return t.let(f"!{value.plain}.empty()", bool, lanes=lanes, varies=True, throws=True)
@@ -114,6 +134,15 @@ def spread(t: Context, *values: Value) -> list[Value]:
 
 
 def compare(t: Context, sign: str, a: Any, b: Any) -> Any:
+    if sign in ("==", "!=") and (a is None) != (b is None):
+        other = a if b is None else b
+        exists = other.exists if isinstance(other, (Maybe, Other)) else True
+        return exists if sign == "!=" else negation(t, exists)
+    if sign in ("==", "!=") and isinstance(a, Maybe) != isinstance(b, Maybe):
+        maybe, other = (a, b) if isinstance(a, Maybe) else (b, a)
+        is_equal = binary(t, "&", maybe.exists, compare(t, "==", maybe.value, other))
+        return is_equal if sign == "==" else negation(t, is_equal)
+    a, b = definite(t, a), definite(t, b)
     types = {type_of(a), type_of(b)}
     if is_static(a) and is_static(b) and not isinstance(a, tuple):
         return by_cpython(t, COMPARISONS[sign], a, b)
@@ -149,7 +178,9 @@ def real_binary(t: Context, sign: str, a: Any, b: Any) -> Value:
     x, y = (exact_real(t, each) if may_be_ints else real(t, each, type_) for each in (a, b))
     if sign in ("/", "//", "%"):
         t.check(
-            type_(b) == 0 if is_static(b) else compare(t, "==", y, 0.0), "ZeroDivisionError: division by zero"
+            type_(b) == 0 if is_static(b) else compare(t, "==", y, 0.0),
+            "ZeroDivisionError: division by zero",
+            True,
         )
     if sign in ("//", "%"):
         code = f"py::{'modulo' if sign == '%' else 'floor_divide'}({x.code}, {y.code})"
@@ -171,7 +202,7 @@ def vector_binary(t: Context, sign: str, a: Any, b: Any) -> Value:
         x, y = t.lift(a), real(t, b, vector.real)
         if sign == "/":
             is_zero = vector.real(b) == 0 if is_static(b) else compare(t, "==", y, 0.0)
-            t.check(is_zero, "ZeroDivisionError: division by zero")
+            t.check(is_zero, "ZeroDivisionError: division by zero", True)
         if y.varies:
             x, y = spread(t, x, y)
     elif {vector, type_of(b)} == set(VECTORS):
@@ -183,11 +214,15 @@ def vector_binary(t: Context, sign: str, a: Any, b: Any) -> Value:
 
 def binary(t: Context, sign: str, a: Any, b: Any) -> Any:
     """The result may be Pending."""
+    a, b = definite(t, a), definite(t, b)
+    a, b = integers.noted(t, a), integers.noted(t, b)
+    if sign not in "&|^":
+        note_sum_of_bools(t, a, b)
     types = {type_of(a), type_of(b)}
     if sign == "*" and isinstance(a, tuple) and type(b) is int:
         return a * b
     if is_static(a) and is_static(b) and (types <= {*NUMBERS, *VECTORS} or (types, sign) == ({str}, "+")):
-        return by_cpython(t, OPERATORS[sign], a, b)
+        return integers.noted(t, by_cpython(t, OPERATORS[sign], a, b))
     if sign == "**":
         if not (type(b) is int and b == 2 and type_of(a) is int):
             t.refuse("** on floats differs between machines: write x * x, or use halosim.lang's pow(x, y)")

@@ -10,21 +10,34 @@ from dataclasses import replace
 from typing import Any
 
 from halosim.lang.agent import Sum
-from halosim.lang.binding import Handle
+from halosim.lang.binding import CPP_NAMES, Handle, hints_of
 from halosim.lang.fields import I32, I64, Id, ListOf, fields_of, is_enum, is_record, special_method_of
 from halosim.lang.model import Site, parameters_of
 from halosim.lang.numbers import Vec3
-from halosim.lang.translator import arithmetic, bindings, calls, integers, paths, places
+from halosim.lang.translator import (
+    arithmetic,
+    bindings,
+    calls,
+    containers,
+    integers,
+    libraries,
+    paths,
+    places,
+)
 from halosim.lang.translator.code import Assign
 from halosim.lang.translator.context import Context, Phase
-from halosim.lang.translator.cpp import HandleOf
+from halosim.lang.translator.cpp import HandleOf, ascii_word
 from halosim.lang.translator.values import (
     NUMBERS,
     VECTORS,
+    Array,
+    Choice,
+    Dictionary,
     Method,
     Other,
     Place,
     Receiver,
+    Rows,
     Super,
     Value,
     describe,
@@ -36,15 +49,26 @@ from halosim.lang.world import Box, World
 
 ONLY_SETUP = "only setup may change the model, since rules run on many machines at once: use a field"
 ABSENT = object()
+MOST_IN_ARRAY = 4096  # each item becomes a branch
 
 
 def frozen(t: Context, value: Any) -> Any:
     """A constant from outside the function, as it is now."""
     if type(value) in (list, tuple):
         return tuple(frozen(t, each) for each in value)
-    is_number = isinstance(value, (int, float)) or type(value).__module__ == "numpy" and not callable(value)
-    if is_number and type(value) not in NUMBERS and not isinstance(value, enum.IntEnum):
-        t.refuse(f"this is a {type(value).__name__}: convert it where it is made, with float() or .tolist()")
+    if type(value) is dict:
+        return containers.dictionary(t, list(value), [frozen(t, each) for each in value.values()])
+    is_numpys = type(value).__module__ == "numpy" and not callable(value)
+    if is_numpys and str(getattr(value, "dtype", "")) in ("float64", "int64") and value.size <= MOST_IN_ARRAY:
+        t.has_numpy = True
+        return Array(tuple(frozen(t, each) for each in value)) if value.ndim else value.item()
+    if is_numpys:
+        t.refuse(
+            f"of NumPy's values a model takes float64 and int64, and arrays of up to {MOST_IN_ARRAY}: "
+            "convert this with float() or .tolist() where it is made, or make it a table or an image"
+        )
+    if isinstance(value, (int, float)) and type(value) not in NUMBERS and not isinstance(value, enum.IntEnum):
+        t.refuse(f"this is a {type(value).__name__}: convert it where it is made, with float() or int()")
     cls = value if is_enum(value) else type(value)
     if is_enum(cls) and (method := special_method_of(cls)):
         t.refuse(f"a model's enum cannot have {method}: use a plain method")
@@ -52,6 +76,11 @@ def frozen(t: Context, value: Any) -> Any:
 
 
 def attribute(t: Context, owner: Any, name: str) -> Any:
+    owner = arithmetic.definite(t, owner)
+    if isinstance(owner, Dictionary) and name in ("get", "items", "keys", "values"):
+        return Method(getattr(dict, name), owner)
+    if isinstance(owner, Choice):
+        return containers.chosen(t, owner, lambda each: attribute(t, each, name))
     if isinstance(owner, Other):
         return of_other(t, owner, name)
     if isinstance(owner, Place) and name in owner.extras:
@@ -118,8 +147,10 @@ def of_value(t: Context, owner: Value, name: str) -> Any:
         return tuple(
             t.let(f"{owner.code}.index[{axis}]", int, owner, low=-(2**40), high=2**40) for axis in range(3)
         )
-    if owner.type is Trigger:
-        return of_class(t, owner, Trigger, name)
+    if libraries.is_settings(owner.type) and name in owner.type.__annotations__:
+        return libraries.setting(t, owner, name)
+    if owner.type is Trigger or owner.type in CPP_NAMES:
+        return of_class(t, owner, owner.type, name)
     if owner.type is int and owner.tag and name == "value":
         return replace(owner, tag=None)
     t.refuse(f"AttributeError: in a model, {describe(owner)} has no `{name}`")
@@ -152,7 +183,11 @@ def of_other(t: Context, other: Other, name: str) -> Any:
 
 def of_receiver(t: Context, owner: Receiver, name: str) -> Any:
     def loaded(member: Any) -> Any:
-        return tuple(map(loaded, member)) if isinstance(member, tuple) else places.load(t, member)
+        if isinstance(member, Dictionary):
+            return Dictionary({key: loaded(each) for key, each in member.entries.items()})
+        if isinstance(member, tuple):
+            return tuple(map(loaded, member))
+        return member if isinstance(member, Rows) else places.load(t, member)
 
     if owner.type is World and t.phase is not Phase.setup:
         t.refuse("only setup itself may use the world: store what you need in the model")
@@ -174,7 +209,7 @@ def of_receiver(t: Context, owner: Receiver, name: str) -> Any:
 
 
 def new_member(t: Context, name: str, type_: Any) -> Place:
-    identifier = f"m{len(t.member_types)}_{t.names.of(name)[3:]}".rstrip("_")
+    identifier = f"m{len(t.member_types)}_{ascii_word(name)}".rstrip("_")
     t.member_types[identifier] = type_
     return Place(f"this->{identifier}", type_, varies=False)
 
@@ -188,6 +223,7 @@ def member_type(t: Context, value: Any) -> Any:
     if (
         type_ in (*NUMBERS, *VECTORS)
         or isinstance(type_, HandleOf)
+        or libraries.is_settings(type_)
         or Handle in getattr(type_, "__mro__", ())
     ):
         return type_
@@ -199,6 +235,8 @@ def member_type(t: Context, value: Any) -> Any:
 def stored_member(t: Context, name: str, member: Any, value: Any) -> Any:
     if type(value) is tuple and (member is None or (isinstance(member, tuple) and len(member) == len(value))):
         return tuple(stored_member(t, name, member and member[i], each) for i, each in enumerate(value))
+    if isinstance(value, Dictionary) and member is None:
+        return Dictionary({key: stored_member(t, name, None, each) for key, each in value.entries.items()})
     member = member or new_member(t, name, member_type(t, value))
     if name not in parameters_of(t.model) and getattr(member, "type", None) != member_type(t, value):
         t.refuse(f"`{name}` has held another type: keep to one, as in 0.0 for a float")
@@ -212,8 +250,10 @@ def set_attribute(t: Context, owner: Receiver, name: str, value: Any) -> None:
     if owner.type is World:
         if name not in World.__annotations__:
             t.refuse(f"the world has no setting `{name}`. It has {', '.join(World.__annotations__)}")
-        code = bindings.argument(t, value, bindings.hints_of(World)[name])
+        code = bindings.argument(t, value, hints_of(World)[name])
         t.emit(Assign(f"world.{name}", code, None))
+    elif getattr(parameters_of(t.model).get(name), "is_data", False):
+        t.refuse("a table or an image cannot be replaced: use another name")
     elif hasattr(t.model, name) and name not in parameters_of(t.model):
         t.refuse(f"the class has `{name}` already: use another name, or make it a parameter")
     else:

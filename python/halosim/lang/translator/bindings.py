@@ -4,27 +4,41 @@ from __future__ import annotations
 
 import collections.abc
 import enum
-import functools
 import inspect
-import sys
+import itertools
+import types
 import typing
 from typing import Any, Callable
 
 from halosim.lang.agent import Agent
-from halosim.lang.binding import BINDINGS
+from halosim.lang.binding import BINDINGS, hints_of
 from halosim.lang.draws import Random
-from halosim.lang.fields import Id, LinkTo, Whole, is_record, stored_type
+from halosim.lang.fields import I64, Id, LinkTo, Whole, is_record, stored_type
 from halosim.lang.model import Plot
 from halosim.lang.numbers import Vec3, Vec3f, f32
 from halosim.lang.records import Message
-from halosim.lang.translator import arithmetic, calls, functions, integers, paths, places
+from halosim.lang.substances import Meter, Substance
+from halosim.lang.translator import (
+    arithmetic,
+    attributes,
+    calls,
+    functions,
+    integers,
+    libraries,
+    loops,
+    paths,
+    places,
+)
 from halosim.lang.translator.code import Declare, Follow, Group
 from halosim.lang.translator.context import Context, Phase
 from halosim.lang.translator.cpp import HandleOf, quoted
 from halosim.lang.translator.values import (
     NUMBERS,
     VECTORS,
+    Closure,
     Inbox,
+    Maybe,
+    Method,
     Neighbours,
     Other,
     Place,
@@ -35,33 +49,72 @@ from halosim.lang.translator.values import (
     type_of,
 )
 from halosim.lang.triggers import Trigger
-from halosim.lang.world import Box, EventTable, Subpopulation, World
+from halosim.lang.world import Box, EventTable, Subpopulation, Units, World
 
 SELF = "(*self)"
 
 
-@functools.cache
-def hints_of(owner: Any) -> dict[str, Any]:
-    """Python 3.9 cannot evaluate `A | B`, so that becomes a tuple here."""
-    names = {"Plot": Plot, **vars(sys.modules[owner.__module__])}
-    return {name: eval(hint.replace(" | ", ", "), names) for name, hint in owner.__annotations__.items()}
+def bound_to(
+    t: Context, function: Any, arguments: tuple[Any, ...], keywords: dict[str, Any]
+) -> inspect.BoundArguments:
+    try:
+        return inspect.signature(function).bind(*arguments, **keywords)
+    except TypeError as error:
+        t.refuse(f"{function.__name__}(): {error}")
+
+
+def option_for(value: Any, hint: Any) -> Any:
+    """Of a hint that is `A | B`."""
+    options = hint if isinstance(hint, tuple) else (hint,)
+    is_function = isinstance(value, (Closure, Method, types.FunctionType))
+    wanted = collections.abc.Callable if is_function else type_of(value)
+    return next((each for each in options if (typing.get_origin(each) or each) == wanted), options[0])
+
+
+def optional(t: Context, value: Any) -> str:
+    if isinstance(value, Maybe):
+        return f"{value.exists.code} ? {optional(t, value.value)} : std::nullopt"
+    return f"std::optional<double>({'' if value is None else places.converted(t, value, float)})"
+
+
+def function_argument(t: Context, function: Any, takes: list[Any], gives: Any) -> str:
+    if takes == [Plot]:
+        head, plot = "[[maybe_unused]] halo::Plot& plot", Receiver("plot", Plot)
+        return calls.callback(t, function, head, (plot,), lambda _: "", Phase.populate).name
+    given = tuple(
+        Value(t.fresh("given"), each, True)
+        if each in (float, Vec3)
+        else Value(t.fresh("steps"), int, True, 0, 2**53)
+        for each in takes
+    )
+    head = ", ".join(
+        f"[[maybe_unused]] {t.names.type(I64 if x.type is int else x.type)} {x.code}" for x in given
+    )
+    return calls.callback(
+        t,
+        function,
+        head,
+        given,
+        lambda x: places.converted(t, x, float) if gives is float else optional(t, x),
+    ).name
 
 
 def argument(t: Context, value: Any, hint: Any) -> str:
     """The C++ for a value that the API takes as `hint`."""
-    hint = hint[0] if isinstance(hint, tuple) else hint
+    hint = option_for(value, hint)
     if typing.get_origin(hint) is typing.Union:  # PerAxis
         hint = typing.get_args(hint)[0]
         if isinstance(value, tuple) and len(value) == 3:
             return f"{{{', '.join(argument(t, each, hint) for each in value)}}}"
     if typing.get_origin(hint) is collections.abc.Callable:
-        takes, gives = typing.get_args(hint)
-        if takes == [Plot]:
-            head, plot = "[[maybe_unused]] halo::Plot& plot", Receiver("plot", Plot)
-            return calls.callback(t, value, head, (plot,), lambda _: "", Phase.populate).name
-        given = tuple(Value(t.fresh("given"), each, True) for each in takes)
-        head = ", ".join(f"[[maybe_unused]] {t.names.type(each.type)} {each.code}" for each in given)
-        return calls.callback(t, value, head, given, lambda result: places.converted(t, result, gives)).name
+        return function_argument(t, value, *typing.get_args(hint))
+    if typing.get_origin(hint) in (collections.abc.Sequence, tuple):
+        items, hints = loops.unpacked(t, value), typing.get_args(hint)
+        if len(hints) not in (1, len(items)):
+            t.refuse(f"{len(hints)} values are needed here, and not {len(items)}")
+        return f"{{{', '.join(argument(t, *each) for each in zip(items, itertools.cycle(hints)))}}}"
+    if hint is Units and isinstance(value, Units):
+        value = functions.units(t, *attributes.frozen(t, tuple(vars(value).values())))
     if hint is str and isinstance(value, str):
         return quoted(value)
     if hint is Box and isinstance(value, Box):
@@ -75,10 +128,7 @@ def argument(t: Context, value: Any, hint: Any) -> str:
 
 def call(t: Context, function: Any, arguments: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
     name, signature = function.__name__, inspect.signature(function)
-    try:
-        bound = signature.bind(*arguments, **keywords)
-    except TypeError as error:
-        t.refuse(f"{name}(): {error}")
+    bound = bound_to(t, function, arguments, keywords)
     owner, *_ = bound.args
     if type_of(owner) is Trigger:
         is_allowed = t.phase is Phase.setup and isinstance(owner, Value)
@@ -96,6 +146,8 @@ def call(t: Context, function: Any, arguments: tuple[Any, ...], keywords: dict[s
     if function is Random.uniform and len(bound.arguments) == 2:
         t.refuse("uniform() takes both ends of the range, or neither")
     given = dict(list(bound.arguments.items())[1:])
+    if given.get("meter") is not None:
+        return metered(t, name, **given)
     hints, binding = hints_of(function), BINDINGS[function]
     if any(each.kind is each.KEYWORD_ONLY for each in signature.parameters.values()):
         settings = [
@@ -105,8 +157,10 @@ def call(t: Context, function: Any, arguments: tuple[Any, ...], keywords: dict[s
     else:
         if given:
             bound.apply_defaults()
-        text = ", ".join(argument(t, value, hints[n]) for n, value in list(bound.arguments.items())[1:])
-    result, facts = hints["return"], dict[str, Any]()
+        text = ", ".join(
+            argument(t, value, hints[n]) for n, value in list(bound.arguments.items())[1:] if n != "meter"
+        )
+    result, facts = None if "meter" in hints else hints["return"], dict[str, Any]()
     if typing.get_origin(result) is typing.Annotated:
         whole: Whole = stored_type(result)
         result, facts = int, {"low": whole.low, "high": whole.high, "whole": whole}
@@ -116,9 +170,43 @@ def call(t: Context, function: Any, arguments: tuple[Any, ...], keywords: dict[s
     code, has_effect = f"{owner.code.strip('(*)')}.{name}({text})", not binding.only_reads
     varies = not binding.is_same_for_all or any(getattr(each, "varies", False) for each in given.values())
     on_lanes = binding.on_lanes and not (binding.is_same_for_all and varies)
-    facts.update(lanes=on_lanes, effect=has_effect, throws=has_effect, varies=varies)
+    facts.update(
+        lanes=on_lanes, effect=has_effect and not binding.may_only_fail, throws=has_effect, varies=varies
+    )
     made = t.let(code, result, **facts)
     return None if result is None else made
+
+
+def metered(t: Context, name: str, substance: Any, meter: Any, **rates: Any) -> Value:
+    codes = [
+        places.converted(t, substance, Substance),
+        *(places.converted(t, x, float) for x in rates.values()),
+    ]
+    codes.append(libraries.record_argument(t, meter, Meter, is_changed=True))
+    return t.let(
+        f"self.{name}({', '.join(codes)})", float, lanes=False, effect=True, throws=True, varies=True
+    )
+
+
+def reaction(t: Context, law: Any = None, **given: Any) -> None:
+    hints = hints_of(World.reaction)
+    settings = [f".{name} = {argument(t, given[name], hints[name])}" for name in hints if name in given]
+    if law is not None:
+        name = t.fresh("levels")
+        levels = [
+            Value(f"{name}[{i}]", float, True)
+            for i in range(len(loops.readers(t, given.get("reactants", ()))))
+        ]
+        head = f"[[maybe_unused]] std::span<const double> {name}"
+        made = calls.callback(t, law, head, tuple(levels), lambda speed: places.converted(t, speed, float))
+        settings.append(f".law = {made.name}")
+    t.let(f"world.reaction({{{', '.join(settings)}}})", None, effect=True)
+
+
+def steps_since(t: Context, trigger: Any) -> Maybe:
+    found = t.let(f"self.steps_since({places.converted(t, trigger, Trigger)})", "optional")
+    steps = t.let(f"fn::convert<int64_t>({found.code}.value_or(0))", int, low=0, high=2**53, whole=I64)
+    return Maybe(t.let(f"{found.code}.has_value()", bool), steps, t.body)
 
 
 def listed(t: Context, kind: Any) -> str:
@@ -146,7 +234,10 @@ def neighbours(t: Context, kind: Any = None, within: Any = None) -> Neighbours:
 
 def find(t: Context, kind: Any, id: Any) -> Other:
     code = f"self.find<{listed(t, kind)}>({places.converted(t, id, Id)})"
-    found = t.let(code, "neighbour", lanes=False, varies=True)
+    return found_neighbour(t, kind, t.let(code, "neighbour", lanes=False, varies=True))
+
+
+def found_neighbour(t: Context, kind: Any, found: Value) -> Other:
     return Other((kind,), f"(*{found.code})", t.let(f"{found.code}.has_value()", bool, found), scope=t.body)
 
 
@@ -174,13 +265,17 @@ def whole_record(t: Context, record: Any) -> Place:
     return record
 
 
+def existing_neighbour(t: Context, other: Any) -> str:
+    if not isinstance(other, Other):
+        t.refuse(f"a neighbour is needed here, and not {describe(other)}: use self.find(Kind, id)")
+    t.check(arithmetic.negation(t, other.exists), "AttributeError: this neighbour is None: test it first")
+    return paths.neighbour_of(t, other)
+
+
 def send(t: Context, to: Any, message: Any) -> None:
-    if not isinstance(to, Other):
-        t.refuse(f"send() takes a neighbour, and not {describe(to)}: use self.find(Kind, id)")
     messages(t, whole_record(t, message).type)
-    t.check(arithmetic.negation(t, to.exists), "AttributeError: a message was sent to None: test it first")
     t.let(
-        f"self.send({paths.neighbour_of(t, to)}, {message.code})", None, lanes=False, effect=True, throws=True
+        f"self.send({existing_neighbour(t, to)}, {message.code})", None, lanes=False, effect=True, throws=True
     )
 
 
@@ -278,11 +373,13 @@ SPECIAL: dict[Any, Callable[..., Any]] = {
     Agent.neighbours: neighbours,
     Agent.record: record,
     Agent.send: send,
+    Agent.steps_since: steps_since,
     Plot.add: lambda t, agent, position: birth(t, "plot.add", agent, position),
     World.add_term: add_term,
     World.allow_long_moves: allow_long_moves,
     World.extent: extent,
     World.longest_link: longest_link,
+    World.reaction: reaction,
     World.table: table,
     World.subpopulation: lambda t, kind, test: of_visible(
         t, "subpopulation", kind, test, bool, HandleOf(Subpopulation, kind)

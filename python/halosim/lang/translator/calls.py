@@ -9,12 +9,22 @@ from collections.abc import Sequence
 from typing import Any, Callable
 
 from halosim.lang.agent import Agent
-from halosim.lang.binding import BINDINGS
-from halosim.lang.fields import is_record
+from halosim.lang.binding import BINDINGS, LIBRARY
+from halosim.lang.equations import integrate
+from halosim.lang.fields import is_enum, is_record
 from halosim.lang.model import Model
 from halosim.lang.records import Record
-from halosim.lang.translator import attributes, bindings, expressions, functions, paths, places, statements
-from halosim.lang.translator.code import Callback, Group
+from halosim.lang.translator import (
+    attributes,
+    bindings,
+    expressions,
+    functions,
+    libraries,
+    paths,
+    places,
+    statements,
+)
+from halosim.lang.translator.code import LOCAL, Assign, Callback, Group, Let, flatten, walk
 from halosim.lang.translator.context import Context, Phase, stored_names
 from halosim.lang.translator.values import Choice, Closure, Method, Other, Place, Receiver, Super, describe
 
@@ -24,20 +34,20 @@ ADVICE = {
     "random": "draw with self.uniform(), self.chance(p) and so on, which the seed decides",
     "numpy": "use Vec3, lists and the functions of halosim.lang",
     "math": "its bits differ between machines: take the function of that name from halosim.lang",
-    "print": "it works only under halosim.lang.interpret; in a run, use self.observe",
-    "breakpoint": "it works only under halosim.lang.interpret",
 }
 
 
 def call(t: Context, function: Any, arguments: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
+    if isinstance(function, Method):
+        function, arguments = function.function, (function.receiver, *arguments)
+    if isinstance(function, Choice):
+        return paths.choose(t, function, lambda one: call(t, one, arguments, keywords))
     if choice := next((each for each in arguments if isinstance(each, Choice)), None):
         return paths.choose(
             t,
             choice,
             lambda one: call(t, function, tuple(one if x is choice else x for x in arguments), keywords),
         )
-    if isinstance(function, Method):
-        function, arguments = function.function, (function.receiver, *arguments)
     if isinstance(function, Closure):
         return inline(t, function, arguments, keywords)
     if not callable(function):
@@ -52,9 +62,23 @@ def call(t: Context, function: Any, arguments: tuple[Any, ...], keywords: dict[s
         return bindings.call(t, function, arguments, keywords)
     if function in functions.FUNCTIONS:
         return functions.call(t, function, arguments, keywords)
+    if function is integrate:
+        return libraries.integrate(t, **bindings.bound_to(t, integrate, arguments, keywords).arguments)
+    if function in LIBRARY:
+        return libraries.call(t, function, arguments, keywords)
+    if libraries.is_settings(function):
+        return libraries.new_settings(t, function, arguments, keywords)
+    if is_enum(function) and len(arguments) == 1 and not keywords:
+        return functions.member(t, function, *arguments)
     if is_record(function):
         return places.new_record(t, function, arguments, keywords)
     return inline(t, closure_of(t, function), arguments, keywords)
+
+
+def changes_nothing(function: Any) -> bool:
+    """Whether it only gives a new value, where the C++ function of that name changes the old one."""
+    function = function.function if isinstance(function, Method) else function
+    return function is integrate or any(function is each and LIBRARY[each].gives_copy for each in LIBRARY)
 
 
 def superclass(t: Context) -> Super:
@@ -158,3 +182,27 @@ def callback(
         statement.result = convert(result)
     t.phase, t.records = Phase.setup, records
     return statement
+
+
+def local_function(
+    t: Context, function: Any, head: str, arguments: tuple[Any, ...], convert: Callable[[Any], str]
+) -> Callback:
+    """A C++ lambda that a library calls before it returns."""
+    statement = t.emit(Callback(t.fresh("function"), head, [], is_local=True))
+    with t.inside(statement.body):
+        result = call(t, function, arguments, {})
+        if t.is_over:
+            t.refuse("this function always fails")
+        statement.result = convert(result)
+    return statement
+
+
+def refuse_effects(t: Context, function: Callback) -> None:
+    """It is for the library to say how often it calls the function."""
+    for each in walk(flatten(function.body)):
+        is_store = isinstance(each, Assign) and not LOCAL.fullmatch(each.target)
+        if is_store or (isinstance(each, Let) and each.has_effect):
+            t.refuse(
+                f"the function that is given here may only compute, but at {each.line} it draws, stores, or "
+                "asks halo for more than a concentration: do that before this call"
+            )

@@ -76,6 +76,8 @@ class Check(Statement):
     condition: str
     varies: bool
     message: str | None
+    is_undefined: bool = False  # the arithmetic has no result, as for a division by zero
+    instead: str = ""  # what to do in place of failing
 
     def reads(self) -> str:
         return self.condition
@@ -145,13 +147,14 @@ class Follow(Statement):
 
 @dataclass(eq=False)
 class Callback(Statement):
-    """A constant that is a lambda, which halo calls after `setup`."""
+    """A constant that is a lambda, which halo calls after `setup`, or if it `is_local` at once."""
 
     name: str
     arguments: str
     body: Body
     result: str = ""
     pair: str | None = None  # of a term, the arguments of halo::Pair
+    is_local: bool = False
 
     def reads(self) -> str:
         return self.result

@@ -19,6 +19,7 @@ from halosim.lang.translator.sources import Sources
 from halosim.lang.translator.values import (
     VECTORS,
     Closure,
+    Dictionary,
     Dynamic,
     Other,
     Unusable,
@@ -78,7 +79,7 @@ def stored_names(node: ast.AST) -> set[str]:
             names.add(child.name)
         elif isinstance(child, ast.Name) and isinstance(child.ctx, ast.Store):
             names.add(child.id)
-        elif not isinstance(child, (ast.Lambda, ast.GeneratorExp, ast.ListComp)):
+        elif not isinstance(child, (ast.Lambda, ast.GeneratorExp, ast.ListComp, ast.DictComp)):
             names |= stored_names(child)
     return names
 
@@ -90,6 +91,11 @@ class Context:
         self.member_types: dict[str, Any] = {}  # the C++ members that those are, by identifier
         self.assigned: frozenset[str] = frozenset()  # the attributes that have a value on every path to here
         self.messages: set[type] = set()
+        self.constants: dict[tuple[str, str], str] = {}  # further members, by their C++ types and values
+        self.headers: set[str] = set()  # of the libraries that are used
+        self.notes: dict[str, None] = {}  # for the user, in order
+        self.has_numpy = False
+        self.unlike_numpy = ""  # where the first arithmetic is that NumPy's numbers would do otherwise
         self.phase = Phase.setup
         self.kind: Any = None  # whose rule this is
         self.frames: list[Frame] = []
@@ -111,8 +117,11 @@ class Context:
         return Line(self.sources.label(self.frame.closure.file), self.frame.line)
 
     def refuse(self, problem: str) -> NoReturn:
+        raise ModelError(self.traceback() + problem)
+
+    def traceback(self) -> str:
         calls = dict.fromkeys((frame.closure.file, frame.line) for frame in self.frames)
-        raise ModelError("".join(self.sources.quote(*call) for call in calls) + problem)
+        return "".join(self.sources.quote(*call) for call in calls)
 
     def fresh(self, hint: str = "") -> str:
         return f"v{next(self.counter)}_{cpp.ascii_word(hint)}".rstrip("_")
@@ -140,6 +149,8 @@ class Context:
     def is_in_scope(self, value: Any) -> bool:
         if isinstance(value, tuple):
             return all(map(self.is_in_scope, value))
+        if isinstance(value, Dictionary):
+            return self.is_in_scope(tuple(value.entries.values()))
         if isinstance(value, Other) and not self.is_in_scope(value.exists):
             return False
         scope = value.scope if isinstance(value, Dynamic) else None
@@ -174,11 +185,13 @@ class Context:
         self.emit(Let(result.code, declared, code, on_lanes, effect, throws, partial))
         return result
 
-    def check(self, condition: Any, error: str | None) -> None:
+    def check(self, condition: Any, error: str | None, is_undefined: bool = False) -> None:
         """The run fails if the condition holds. With no error, the agent only leaves the lanes."""
         if condition is not False:
             condition = self.lift(condition)
-            self.emit(Check(condition.code, condition.varies, error and f"{self.line()}: {error}"))
+            self.emit(
+                Check(condition.code, condition.varies, error and f"{self.line()}: {error}", is_undefined)
+            )
 
     def lift(self, value: Any) -> Value:
         """As a Value."""

@@ -8,8 +8,11 @@ from dataclasses import dataclass
 from typing import Any
 
 from halosim.lang.agent import Sum
-from halosim.lang.fields import Id, LinkTo, ListOf, Whole, is_enum, is_record
+from halosim.lang.binding import CPP_NAMES
+from halosim.lang.fields import Id, LinkTo, ListOf, Whole, fields_of, is_record
+from halosim.lang.model import Table
 from halosim.lang.numbers import Vec3, Vec3f, f32
+from halosim.lang.substances import Substance
 from halosim.lang.triggers import Reading, Trigger
 from halosim.lang.world import Grid, Observable, PairSum
 
@@ -20,7 +23,7 @@ SIMPLE_TYPES: dict[Any, str] = {
     Id: "halo::Id",
     **{
         each: f"halo::{each.__name__}"
-        for each in (Vec3, Vec3f, Sum, Grid, Observable, PairSum, Reading, Trigger)
+        for each in (Vec3, Vec3f, Sum, Grid, Observable, PairSum, Reading, Substance, Trigger)
     },
 }
 
@@ -68,10 +71,15 @@ class Names:
 
     def __init__(self, kinds: tuple[type, ...]) -> None:
         self.identifiers: dict[Any, str] = {}
+        # The libraries name the fields of their own records, and find some of an agent's by name.
+        self.kept = {name for cls in CPP_NAMES if is_record(cls) for name in fields_of(cls)}
+        self.kept |= {"attachment", "body", "cycle", "death", "sisters"}
         self.kinds = {kind.__name__: kind for kind in kinds}
 
     def of(self, named: str | type) -> str:
         """Two classes with one name get two."""
+        if named in CPP_NAMES or named in self.kept:
+            return CPP_NAMES.get(named, str(named))
         if named not in self.identifiers:
             identifier = f"py_{ascii_word(named if isinstance(named, str) else named.__name__)}"
             while identifier in self.identifiers.values():
@@ -86,6 +94,8 @@ class Names:
             return f"halo::Link<{', '.join(self.of(self.kinds[name]) for name in type_.kinds)}>"
         if isinstance(type_, HandleOf):
             return f"halo::{type_.template.__name__}<{self.of(type_.argument)}>"
+        if isinstance(type_, Table):
+            return f"std::vector<{self.of(type_.row)}>"
         if isinstance(type_, Whole):
             return whole_type(type_)
-        return self.of(type_) if is_enum(type_) or is_record(type_) else SIMPLE_TYPES[type_]
+        return SIMPLE_TYPES.get(type_) or self.of(type_)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import ast
 import builtins
 import enum
+import typing
 from contextlib import AbstractContextManager
 from dataclasses import replace
 from typing import Any, Callable
@@ -14,6 +15,7 @@ from halosim.lang.translator import (
     arithmetic,
     attributes,
     calls,
+    containers,
     functions,
     integers,
     loops,
@@ -26,12 +28,15 @@ from halosim.lang.translator.context import Context, Frame, Target, stored_names
 from halosim.lang.translator.values import (
     NUMBERS,
     VECTORS,
+    Array,
     Choice,
     Closure,
+    Dictionary,
+    Maybe,
     Neighbours,
     Other,
     Place,
-    Value,
+    Rows,
     describe,
     is_static,
     type_of,
@@ -51,7 +56,6 @@ SIGNS: dict[type, str] = {
     **{ast.Lt: "<", ast.LtE: "<=", ast.Gt: ">", ast.GtE: ">=", ast.Eq: "==", ast.NotEq: "!="},
 }
 ADVICE = {
-    ast.Dict: "a model has no dictionaries: use a Record, or a tuple that an IntEnum indexes",
     ast.Set: "a model has no sets: use a tuple",
     ast.Slice: "a model has no slices: loop over a range",
     ast.GeneratorExp: "write a generator directly inside any(), all(), sum(), math.fsum(), min() or max()",
@@ -108,7 +112,8 @@ def sign_of(t: Context, operator: ast.AST) -> str:
 def unary(t: Context, node: ast.UnaryOp) -> Any:
     if isinstance(node.op, ast.Not):
         return arithmetic.negation(t, condition(t, node.operand))
-    operand = pending(t, node.operand)
+    operand = arithmetic.definite(t, pending(t, node.operand))
+    arithmetic.note_sum_of_bools(t, operand)
     if isinstance(node.op, ast.USub):
         return arithmetic.minus(t, operand)
     if type_of(operand) not in ((int,) if isinstance(node.op, ast.Invert) else NUMBERS):
@@ -120,13 +125,16 @@ def unary(t: Context, node: ast.UnaryOp) -> Any:
 
 def is_identical(t: Context, a: Any, b: Any) -> Any:
     if b is None:
-        return arithmetic.negation(t, a.exists) if isinstance(a, Other) else a is None
-    if isinstance(b, enum.IntEnum) and type_of(a) is int and t.lift(a).tag is type(b):
+        return arithmetic.negation(t, a.exists) if isinstance(a, (Other, Maybe)) else a is None
+    member = a.value if isinstance(a, Maybe) else a
+    if isinstance(b, enum.IntEnum) and type_of(member) is int and t.lift(member).tag is type(b):
         return arithmetic.compare(t, "==", a, b)
     t.refuse("`is` can test only for None, or for a member of the same IntEnum: use ==")
 
 
 def is_among(t: Context, item: Any, items: Any) -> Any:
+    if isinstance(items, Dictionary):
+        return arithmetic.compare(t, "!=", containers.number_of(t, items, item), 0)
     found = False
     for each in loops.unpacked(t, items):
         # Python takes a NaN to be in a list that has the very same object.
@@ -195,27 +203,29 @@ def spread(t: Context, nodes: list[ast.expr]) -> tuple[Any, ...]:
     return tuple(values)
 
 
-def source_of(t: Context, node: ast.ListComp | ast.GeneratorExp) -> Any:
+def source_of(t: Context, node: ast.ListComp | ast.DictComp | ast.GeneratorExp) -> Any:
     """What it loops over."""
     if len(node.generators) > 1 or any(isinstance(each, ast.NamedExpr) for each in ast.walk(node)):
         t.refuse("a comprehension can have only one `for`, and no `:=`: write loops as statements")
     return iterable(t, node.generators[0].iter)
 
 
-def comprehension(t: Context, node: ast.ListComp | ast.GeneratorExp | None) -> AbstractContextManager[Frame]:
+def comprehension(
+    t: Context, node: ast.ListComp | ast.DictComp | ast.GeneratorExp | None
+) -> AbstractContextManager[Frame]:
     """Its names are in a frame of their own."""
     stored = stored_names(node.generators[0]) if node else set()
     return t.calling(replace(t.frame.closure, outer=t.frame), {}, stored, t.frame.line)
 
 
-def listed(t: Context, node: ast.ListComp) -> tuple[Any, ...]:
+def each_of(t: Context, node: ast.ListComp | ast.DictComp, evaluate: Callable[[], Any]) -> tuple[Any, ...]:
     if node.generators[0].ifs:
         t.refuse("a list must have a fixed length: use a loop, or a generator inside sum() or any()")
     items, values = source_of(t, node), []
     with comprehension(t, node):
         for read in loops.readers(t, items):
             statements.bind(t, node.generators[0].target, read())
-            values.append(value(t, node.elt))
+            values.append(evaluate())
     return tuple(values)
 
 
@@ -229,7 +239,17 @@ def lambda_(t: Context, node: ast.Lambda | ast.FunctionDef) -> Closure:
 
 
 def subscript(t: Context, node: ast.Subscript) -> Any:
-    owner, index = value(t, node.value), value(t, node.slice)
+    return indexed(t, *(arithmetic.definite(t, value(t, each)) for each in (node.value, node.slice)))
+
+
+def indexed(t: Context, owner: Any, index: Any) -> Any:
+    if isinstance(owner, Choice):
+        return containers.chosen(t, owner, lambda each: indexed(t, each, index))
+    if isinstance(owner, (Array, Dictionary, Rows)):
+        find: Any = {Array: containers.of_array, Dictionary: containers.entry, Rows: containers.row_at}[
+            type(owner)
+        ]
+        return find(t, owner, index)
     if isinstance(owner, Place):
         return places.load(t, places.item(t, owner, index))
     if isinstance(owner, Neighbours):
@@ -240,21 +260,31 @@ def subscript(t: Context, node: ast.Subscript) -> Any:
         return Other((owner.kind,), found.code, scope=t.body)
     if not isinstance(owner, (tuple, range)) and type_of(owner) not in VECTORS:
         t.refuse(f"{describe(owner)} has no items that a model can index: use a tuple")
-    items = tuple(attributes.frozen(t, each) for each in loops.unpacked(t, owner))
-    at = places.index_in(t, index, len(items) or t.refuse("IndexError: there are no items"))
-    if at.low == at.high:
-        return items[at.low]
-    choice = Choice(at, items, t.body)
-    if all(
-        isinstance(each, Value) and each.type not in (*NUMBERS, *VECTORS) and not each.varies
-        for each in items
-    ):
-        return choice
-    return paths.choose(t, choice, lambda option: option)
+    return containers.item(t, tuple(attributes.frozen(t, each) for each in loops.unpacked(t, owner)), index)
 
 
-def call(t: Context, node: ast.Call, is_iterated: bool = False) -> Any:
+def discard(t: Context, node: ast.expr) -> None:
+    """Evaluates it only for what it does."""
+    if isinstance(node, ast.Call):
+        call(t, node, is_discarded=True)
+    elif isinstance(node, (ast.JoinedStr, ast.FormattedValue)):
+        for each in ast.iter_child_nodes(node):
+            discard(t, typing.cast(ast.expr, each))
+    else:
+        value(t, node)
+
+
+def call(t: Context, node: ast.Call, is_iterated: bool = False, is_discarded: bool = False) -> Any:
     function = value(t, node.func)
+    if function is print or function is breakpoint:
+        t.notes[f"{t.line()}: {function.__name__}() acts only in `halo check` and halosim.lang.interpret"] = (
+            None
+        )
+        for each in (*node.args, *(each.value for each in node.keywords)):
+            discard(t, each)
+        return None
+    if is_discarded and calls.changes_nothing(function):
+        t.refuse("this changes nothing, but gives a new value: store that, as in x = f(x)")
     if any(each.arg is None for each in node.keywords):
         t.refuse("a model cannot use **: name each argument")
     if any(function is each for each in functions.ITERATORS):
@@ -278,13 +308,15 @@ EXPRESSIONS: dict[type, Callable[[Context, Any], Any]] = {
     ast.Call: call,
     ast.Compare: comparison,
     ast.Constant: lambda t, node: node.value,
+    ast.Dict: lambda t, node: containers.written_out(t, node),
+    ast.DictComp: lambda t, node: containers.comprehended(t, node),
     ast.IfExp: lambda t, node: paths.branch(
         t, condition(t, node.test), lambda: value(t, node.body), lambda: value(t, node.orelse)
     ),
     ast.JoinedStr: text,
     ast.Lambda: lambda_,
     ast.List: lambda t, node: spread(t, node.elts),
-    ast.ListComp: listed,
+    ast.ListComp: lambda t, node: each_of(t, node, lambda: value(t, node.elt)),
     ast.Name: name,
     ast.NamedExpr: walrus,
     ast.Subscript: subscript,

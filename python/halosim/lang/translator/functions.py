@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import enum
 import inspect
 import math
 from dataclasses import replace
@@ -11,12 +12,15 @@ from typing import Any, Callable
 from halosim.lang import maths, numbers
 from halosim.lang.fields import I32, U64, Id
 from halosim.lang.numbers import Vec3, Vec3f, f32
-from halosim.lang.translator import arithmetic, integers, loops, paths, places
+from halosim.lang.translator import arithmetic, containers, integers, loops, paths, places
 from halosim.lang.translator.context import Context, Phase
+from halosim.lang.translator.cpp import quoted
 from halosim.lang.translator.values import (
     VECTORS,
+    Dictionary,
     Neighbours,
     Range,
+    Rows,
     Value,
     describe,
     holding,
@@ -24,7 +28,7 @@ from halosim.lang.translator.values import (
     type_of,
 )
 from halosim.lang.triggers import Trigger, at_step
-from halosim.lang.world import Box
+from halosim.lang.world import Box, Units
 
 ON_LANES = ("exp", "expm1", "log", "log1p", "cbrt", "sin", "cos", "acos", "tanh", "pow")
 
@@ -39,9 +43,11 @@ def call(t: Context, function: Any, arguments: tuple[Any, ...], keywords: dict[s
     if (
         is_static((*arguments, *keywords.values()))
         and function.__module__ != maths.__name__
-        and function is not at_step
+        and function not in (at_step, Units)
     ):
         return arithmetic.by_cpython(t, function, *arguments, **keywords)
+    if function not in (bool, dict.get):
+        arguments = tuple(arithmetic.definite(t, each) for each in arguments)
     return translate(t, *arguments, **keywords)
 
 
@@ -59,7 +65,7 @@ def absolute(t: Context, x: Any, /) -> Any:
 
 def root(t: Context, x: Any, /, keeps_f32: bool = False) -> Value:
     number = arithmetic.real(t, x, f32 if keeps_f32 and type_of(x) is f32 else float)
-    t.check(arithmetic.compare(t, "<", number, 0.0), "ValueError: the square root of a negative number")
+    t.check(arithmetic.compare(t, "<", number, 0.0), "ValueError: the square root of a negative number", True)
     return t.let(f"fn::sqrt({number.code})", number.type, number)
 
 
@@ -83,6 +89,8 @@ def extreme(name: str, t: Context, a: Any, b: Any, /, *more: Any) -> Any:
 
 
 def count(t: Context, items: Any, /) -> Any:
+    if isinstance(items, Rows):
+        return t.let(f"fn::convert<int32_t>({items.code}.size())", int, low=0, high=I32.high)
     if not isinstance(items, Neighbours):
         return len(loops.readers(t, items))
     plain, lanes = (each and f"fn::convert<int32_t>({each}.size())" for each in (items.plain, items.lanes))
@@ -126,6 +134,15 @@ def trigger_at(t: Context, step: Any, /) -> Value:
     return t.let(f"halo::at_step({places.converted(t, step, U64)})", Trigger)
 
 
+def member(t: Context, cls: Any, number: Any) -> Any:
+    """The one of an enum that has this value."""
+    if is_static(number):
+        return arithmetic.by_cpython(t, cls, number)
+    if not issubclass(cls, enum.IntEnum):
+        t.refuse(f"derive {cls.__name__} from enum.IntEnum")
+    return containers.entry(t, Dictionary({each.value: each for each in cls}), number)
+
+
 def no_id(t: Context, *_: Any, **__: Any) -> Id:
     t.refuse("only halo makes ids: write Id() for no agent's")
 
@@ -133,6 +150,20 @@ def no_id(t: Context, *_: Any, **__: Any) -> Id:
 def box(t: Context, low: Any, high: Any) -> Value:
     corners = [t.let(places.converted(t, each, Vec3), Vec3, varies=True, lanes=False) for each in (low, high)]
     return t.let(f"halo::Box{{{corners[0].code}, {corners[1].code}}}", Box, *corners, lanes=False)
+
+
+def units(t: Context, length: Any = "", time: Any = "", time_step: Any = 1.0, of: Any = None) -> Value:
+    pairs = of.entries.items() if isinstance(of, Dictionary) else () if of is None else [(of, of)]
+    if not all(isinstance(each, str) for each in (length, time, *(text for pair in pairs for text in pair))):
+        t.refuse('units are texts, as in Units(length="µm", of={"oxygen": "mmHg"})')
+    listed = ", ".join(f"{{{quoted(name)}, {quoted(unit)}}}" for name, unit in pairs)
+    step = arithmetic.real(t, time_step, float).code
+    return t.let(
+        f"halo::Units{{{quoted(length)}, {quoted(time)}, {step}, {{{listed}}}}}",
+        Units,
+        lanes=False,
+        varies=True,
+    )
 
 
 FUNCTIONS: dict[Any, Callable[..., Any]] = {
@@ -154,6 +185,11 @@ FUNCTIONS: dict[Any, Callable[..., Any]] = {
     at_step: trigger_at,
     Box: box,
     Id: no_id,
+    Units: units,
+    dict.get: lambda t, owner, key, default=None, /: containers.get(t, owner, key, default),
+    dict.items: lambda t, owner, /: containers.view(t, owner.entries.items()),
+    dict.keys: lambda t, owner, /: containers.view(t, owner.entries),
+    dict.values: lambda t, owner, /: containers.view(t, owner.entries.values()),
     Vec3: lambda t, x=0, y=0, z=0: places.vector(t, Vec3, (x, y, z)),
     Vec3f: lambda t, x=0, y=0, z=0: places.vector(t, Vec3f, (x, y, z)),
     numbers.at_most: lambda t, a, longest, /: of_vectors("at_most", t, a, longest),

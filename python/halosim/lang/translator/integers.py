@@ -22,8 +22,16 @@ COMPARISONS: dict[str, Callable[[Any, Any], Any]] = {
 }
 
 
+def noted(t: Context, value: Any) -> Any:
+    """NumPy's ints end at 2**63."""
+    size = value.high if isinstance(value, Value) else abs(value) if type(value) is int else 0
+    if size > I64.high:
+        t.unlike_numpy = t.unlike_numpy or t.traceback()
+    return value
+
+
 def settled(t: Context, value: Any) -> Any:
-    return exact(t, value) if isinstance(value, Pending) else value
+    return noted(t, exact(t, value)) if isinstance(value, Pending) else value
 
 
 def integer(t: Context, value: Any) -> Value:

@@ -8,18 +8,22 @@ from typing import Any, Callable
 
 from halosim.lang.fields import I64, U64, Id, ListOf, is_enum
 from halosim.lang.model import Site
-from halosim.lang.translator import integers, paths, places
+from halosim.lang.translator import containers, integers, paths, places
 from halosim.lang.translator.code import Group, Loop
 from halosim.lang.translator.context import Context, Target
 from halosim.lang.translator.values import (
     UNSET,
     VECTORS,
+    Array,
+    Dictionary,
     Dynamic,
     Inbox,
+    Maybe,
     Neighbours,
     Other,
     Place,
     Range,
+    Rows,
     Unusable,
     Value,
     describe,
@@ -56,6 +60,8 @@ def readers(t: Context, items: Any) -> Sequence[Reader]:
         count = 3
     elif isinstance(items, (tuple, range, *VECTORS)) or is_enum(items):
         count = len(known := tuple(items))
+    elif isinstance(items, (Array, Dictionary)):
+        count = len(known := items.items if isinstance(items, Array) else tuple(items.entries))
     else:
         t.refuse(f"{describe(items)} has no fixed number of items: write a plain `for` loop over it")
     return [reader(index) for index in range(count)]
@@ -86,6 +92,8 @@ def for_each(t: Context, items: Any, stored: set[str], body: Callable[[Any], Non
         )
         item = Place(f"(*{name}.operator->())", items.type, "a message cannot be changed", on_lanes=False)
         item.extras["sender"] = Value(f"{name}.sender()", Id, True)
+    elif isinstance(items, Rows):
+        head, item, has_turns = f"const auto& {name} : {items.code}", containers.row(name, items, t), None
     elif type_of(items) == Iterable[Site]:
         head, item = f"const auto& {name} : {items.code}", Value(name, Site, True)
     elif isinstance(items, Range) or (isinstance(items, range) and items[MOST_UNROLLED:]):
@@ -151,6 +159,8 @@ def snapshot(t: Context, variable: Any) -> Any:
     """Its value as a turn begins, which the moves at the turn's end leave alone."""
     if isinstance(variable, Value):
         return replace(variable, code=t.let(variable.code, "copy", variable).code, scope=t.body)
+    if isinstance(variable, Maybe):
+        return Maybe(snapshot(t, variable.exists), snapshot(t, variable.value), t.body)
     if isinstance(variable, Other):
         found = t.let(variable.code[2:-1], "copy", lanes=False, varies=True)
         return Other(variable.kinds, f"(*{found.code})", snapshot(t, variable.exists), scope=t.body)
@@ -164,6 +174,8 @@ def fits(t: Context, variable: Any, value: Any) -> bool:
         return True
     if isinstance(variable, Other):
         return value is None or (isinstance(value, Other) and value.kinds == variable.kinds)
+    if isinstance(variable, Maybe):
+        return value is None or fits(t, variable.value, value.value if isinstance(value, Maybe) else value)
     if variable.type is int and type_of(value) is int:
         whole = t.lift(value)
         return bool(
@@ -176,6 +188,8 @@ def fits(t: Context, variable: Any, value: Any) -> bool:
 
 def widened(value: Any) -> Any:
     """An int whose bounds keep growing gets the widest at once."""
+    if isinstance(value, Maybe):
+        return replace(value, value=widened(value.value))
     if type_of(value) is not int or is_static(value):
         return value
     return replace(

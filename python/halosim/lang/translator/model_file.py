@@ -10,14 +10,15 @@ from pathlib import Path
 from typing import Any
 
 from halosim.lang.agent import Agent
-from halosim.lang.fields import ModelError, Whole, is_enum, refuse_class
-from halosim.lang.model import Model, Plot, parameters_of
+from halosim.lang.fields import ModelError, Whole, fields_of, is_enum, refuse_class
+from halosim.lang.images import Image
+from halosim.lang.model import Model, Plot, Table, parameters_of
 from halosim.lang.translator import attributes, calls, lanes_form, structs
 from halosim.lang.translator.code import Body, Group, tidied
 from halosim.lang.translator.context import Context, Phase
 from halosim.lang.translator.cpp import quoted, real_literal
 from halosim.lang.translator.plain_form import LOCATED, PlainForm, printed
-from halosim.lang.translator.values import Place, Receiver
+from halosim.lang.translator.values import Place, Receiver, Rows
 from halosim.lang.world import World
 
 RECURSION_LIMIT = 10_000  # each level of the user's nesting takes some tens of the translator's
@@ -28,6 +29,8 @@ class Translation:
     name: str
     cpp: str  # it ends with the Python, and depends on no path
     files: dict[str, str]  # the text of each Python file that went into it
+    messages: tuple[type, ...]  # in the order that numbers them
+    notes: tuple[str, ...]  # for the user
 
 
 def translate(model: type[Model]) -> Translation:
@@ -48,7 +51,17 @@ def translate(model: type[Model]) -> Translation:
         text = whole_file(t)
     finally:
         sys.setrecursionlimit(limit)
-    return Translation(model.__name__, text, {file: source.text for file, source in t.sources.files.items()})
+    if t.has_numpy and t.unlike_numpy:
+        raise ModelError(
+            f"{t.unlike_numpy}NumPy would do this otherwise, since it adds bools as `or`, and its ints "
+            "end at 2**63: write int(x) for a bool, or convert the NumPy constants with .tolist()"
+        )
+    files = {file: source.text for file, source in t.sources.files.items()}
+    return Translation(model.__name__, text, files, messages_of(t), tuple(t.notes))
+
+
+def messages_of(t: Context) -> tuple[type, ...]:
+    return tuple(sorted(t.messages, key=lambda each: each.__name__))
 
 
 def translated(t: Context, phase: Phase, owner: Any, name: str, *arguments: Any) -> Body:
@@ -90,6 +103,18 @@ def rule(t: Context, kind: type[Agent], body: Body) -> str:
   }}"""
 
 
+def choices(t: Context, name: str, type_: Any) -> list[str]:
+    if list(type_) != list(range(len(type_))):
+        refuse_class(t.model, name, f"number the values of {type_.__name__} 0, 1, 2 and so on")
+    return [quoted(each.name) for each in type_]
+
+
+def columns(t: Context, name: str, row: type) -> Iterator[str]:
+    for column, field in fields_of(row).items():
+        limits = f", {{{', '.join(choices(t, name, field.type))}}}" if is_enum(field.type) else ""
+        yield f"{{{quoted(column)}, &{t.names.of(row)}::{t.names.of(column)}{limits}}}"
+
+
 def add_parameters(t: Context) -> Iterator[str]:
     """Makes their members, and gives the C++ that declares each."""
     for name, declared in parameters_of(t.model).items():
@@ -97,15 +122,19 @@ def add_parameters(t: Context) -> Iterator[str]:
         place = t.members[name] = attributes.new_member(t, name, type_)
         t.assigned |= {name}
         limits = [real_literal(float(end), float) for end in (declared.lowest, declared.highest)]
-        if is_enum(type_):
-            if list(type_) != list(range(len(type_))):
-                refuse_class(t.model, name, f"number the values of {type_.__name__} 0, 1, 2 and so on")
-            limits = [quoted(each.name) for each in type_]
+        if isinstance(type_, Table):
+            t.members[name], limits = Rows(place.code, type_.row), list(columns(t, name, type_.row))
+            yield from (
+                f"{place.code}.push_back({structs.constant(t, type_.row, x)});" for x in declared.default
+            )
+        elif is_enum(type_):
+            limits = choices(t, name, type_)
         elif isinstance(type_, Whole):  # its range bounds it, which spares checks
             low, high = int(max(type_.low, declared.lowest)), int(min(type_.high, declared.highest))
             t.members[name] = replace(place, type=replace(type_, low=low, high=high))
-        yield f"{place.code} = {structs.constant(t, type_, declared.default)};"
-        limited = "" if type_ is bool else f"{{{', '.join(limits)}}}, "
+        if not declared.is_data:
+            yield f"{place.code} = {structs.constant(t, type_, declared.default)};"
+        limited = "" if type_ in (bool, Image) else f"{{{', '.join(limits)}}}, "
         yield f"list.add({quoted(name)}, {place.code}, {limited}{quoted(declared.help)});"
 
 
@@ -120,11 +149,12 @@ def whole_file(t: Context) -> str:
     for t.kind in model.kinds:
         members.append(rule(t, t.kind, translated(t, Phase.rule, t.kind, "step", Place("(*self)", t.kind))))
 
-    kinds, messages = list(map(t.names.of, model.kinds)), sorted(t.messages, key=lambda each: each.__name__)
+    kinds, messages = list(map(t.names.of, model.kinds)), messages_of(t)
     if len({each.__name__ for each in messages}) != len(messages):
         refuse_class(model, "", "give each of this model's classes of message a name of its own")
     first = "".join(f"\n    world.message<{t.names.of(each)}>();" for each in messages)
     variables = [f"  {t.names.type(type_)} {name}{{}};" for name, type_ in t.member_types.items()]
+    variables += [f"  {type_} {name} = {value};" for (type_, value), name in t.constants.items()]
     defined: dict[Any, str] = {}
     for named in list(t.names.identifiers):
         structs.define(t, named, defined)
@@ -135,10 +165,13 @@ def whole_file(t: Context) -> str:
     last = f"\n    halo::rename(world, {{{names}}});\n    radius = world.radius;"
     members.insert(0, plain(t, "void setup(halo::World& world)", setup, first, last))
     has_lanes = any("halo::lanes::" in each for each in members)
+    if any("halo::cell::" in each for each in (*members, *variables, *defined.values())):
+        t.headers.add("cell")
     return "\n".join(
         [
             "// Translated from Python. That is at the end, so that a stored run has it too.",
             f"#include <halo/{'lanes/forms' if has_lanes else 'halo'}.hpp>\n#include <halo/names.hpp>",
+            *(f"#include <halo/{each}.hpp>" for each in sorted(t.headers)),
             "#define PY_ON_LANES" * has_lanes,
             (Path(__file__).parent / "support.hpp").read_text(),
             f"namespace model {{\n#undef {model.__name__}",

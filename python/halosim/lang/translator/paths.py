@@ -15,6 +15,7 @@ from halosim.lang.translator.values import (
     UNSET,
     VECTORS,
     Choice,
+    Maybe,
     Other,
     Place,
     Unusable,
@@ -84,6 +85,10 @@ def variable_for(t: Context, name: str, values: Sequence[Any], declarations: Gro
         return Other(
             others[0].kinds, f"(*{found})", Value(declared("bool"), bool, True, scope=t.body), scope=t.body
         )
+    if len(others) < len(values) or any(isinstance(each, Maybe) for each in others):
+        inner = variable_for(t, name, [x.value if isinstance(x, Maybe) else x for x in others], declarations)
+        exists = Value(declared("bool"), bool, True, scope=t.body)
+        return Maybe(exists, inner, t.body) if isinstance(inner, Value) else inner
     types, what = {type_of(each) for each in values}, "the result" if name[0] == "<" else f"`{name}`"
     ints = [t.lift(each) for each in values if type_of(each) is int]
     lows, highs = [each.low for each in ints], [each.high for each in ints]
@@ -130,7 +135,7 @@ def move(t: Context, variable: Any, value: Any, moves: Group) -> None:
     def assign(target: str, code: str) -> None:
         t.emit(Assign(target, code, code))
 
-    if value is UNSET or not isinstance(variable, (Value, Other)):
+    if value is UNSET or not isinstance(variable, (Value, Other, Maybe)):
         return
     was_over = t.is_over
     with t.inside(moves.body):
@@ -140,6 +145,10 @@ def move(t: Context, variable: Any, value: Any, moves: Group) -> None:
                 code = neighbour_of(t, value)
                 found = f"halo::Found<{t.names.of(value.kinds[0])}>({code})"
                 assign(variable.code[2:-1], code[2:-1] if code.startswith("(*") else found)
+        elif isinstance(variable, Maybe):
+            assign(variable.exists.code, t.lift(getattr(value, "exists", value is not None)).code)
+            if value is not None:
+                move(t, variable.value, value.value if isinstance(value, Maybe) else value, t.emit(Group()))
         elif variable.type is int:
             assign(variable.code, integers.held_as(t, t.lift(value), variable.whole).code)
         else:

@@ -7,12 +7,13 @@ from dataclasses import replace
 from typing import Any
 
 from halosim.lang.agent import Agent
+from halosim.lang.binding import CPP_NAMES
 from halosim.lang.fields import Id, LinkTo, ListOf, Whole, fields_of, is_enum, is_record
 from halosim.lang.numbers import Vec3, f32
 from halosim.lang.records import Message
-from halosim.lang.translator import arithmetic, integers, loops, paths
+from halosim.lang.translator import arithmetic, integers, libraries, loops, paths
 from halosim.lang.translator.code import Assign, Declare
-from halosim.lang.translator.context import Context
+from halosim.lang.translator.context import Context, Phase
 from halosim.lang.translator.cpp import SIMPLE_TYPES, whole_type
 from halosim.lang.translator.values import Pending, Place, Value, describe, holding, is_static, type_of
 
@@ -37,6 +38,7 @@ def field(t: Context, record: Place, name: str) -> Place:
 
 def index_in(t: Context, index: Any, size: int) -> Value:
     """From 0, even if it counts from the end."""
+    index = arithmetic.definite(t, index)
     if is_static(index) and type_of(index) is int and not -size <= index < size:
         t.refuse(f"IndexError: there are only {size} items")
     given = integers.within(t, index, -size, size - 1, "IndexError: index out of range")
@@ -66,6 +68,8 @@ def load(t: Context, place: Place) -> Any:
         low, high, tag = (0, 255, type_) if is_enum(type_) else (type_.low, type_.high, None)
         code = f"fn::convert<{t.names.type(holding(low, high))}>({place.code})"
         return t.let(code, int, low=low, high=high, tag=tag, **how)
+    if type_ in CPP_NAMES and t.phase is not Phase.setup:  # it cannot change, and may be large
+        return Value(place.code, type_)
     if isinstance(type_, LinkTo):
         return t.let(place.code, Id, tag=type_, **how)
     return t.let(place.code, type_, **how)
@@ -73,10 +77,11 @@ def load(t: Context, place: Place) -> Any:
 
 def converted(t: Context, value: Any, type_: Any) -> str:
     """The C++ for a value that a field or a function takes as that type."""
-    if type_ in (float, f32):
-        return arithmetic.real(t, value, type_).code
     if type_ is bool:
         return t.lift(arithmetic.truth(t, value)).code
+    value = arithmetic.definite(t, value)
+    if type_ in (float, f32):
+        return arithmetic.real(t, value, type_).code
     if isinstance(type_, Whole):
         error = f"OverflowError: this must be from {type_.low} to {type_.high}: widen its type or range"
         fitting = integers.within(t, value, type_.low, type_.high, error)
@@ -92,7 +97,7 @@ def converted(t: Context, value: Any, type_: Any) -> str:
             else f"a {getattr(type_, '__name__', 'handle')}"
         )
         t.refuse(f"{needed} is needed here, and not {describe(value)}")
-    return t.lift(value).code
+    return (libraries.settings(t, value) if libraries.is_settings(type_) else t.lift(value)).code
 
 
 def vector(t: Context, type_: Any, parts: tuple[Any, ...]) -> Value:
@@ -137,7 +142,7 @@ def new_record(t: Context, type_: Any, values: tuple[Any, ...], named: dict[str,
     fields, name = fields_of(type_), t.names.of(type_)
     if len(values) > len(fields) or set(list(fields)[: len(values)]) & set(named):
         t.refuse(f"{type_.__name__}() takes each of these at most once: {', '.join(fields)}")
-    on_lanes = not issubclass(type_, (Agent, Message)) and not has_links(type_)
+    on_lanes = not issubclass(type_, (Agent, Message)) and not has_links(type_) and type_ not in CPP_NAMES
     variable = t.emit(Declare(t.fresh(type_.__name__), name, on_lanes), t.records).name
     t.emit(Assign(variable, f"{name}{{}}", f"each({name}{{}})"))
     place = Place(variable, type_, on_lanes=on_lanes, function=t.records)

@@ -49,7 +49,7 @@ class PlainForm:
         elif isinstance(s, Assign):
             self.put(s, f"{s.target} = {s.value};")
         elif isinstance(s, Check) and s.message:
-            self.put(s, f"if ({s.condition}) py::fail({quoted(s.message)});")
+            self.put(s, f"if ({s.condition}) {s.instead or f'py::fail({quoted(s.message)});'}")
         elif isinstance(s, If):
             self.nest(s, f"if ({s.condition}) {{", s.yes)
             if s.no:
@@ -66,7 +66,9 @@ class PlainForm:
             self.callback(s)
 
     def callback(self, s: Callback) -> None:
-        if s.pair and self.terms_on_lanes and (lines := lanes_form.term(s)):
+        if s.is_local:
+            self.nest(s, f"const auto {s.name} = [&]({s.arguments}) {{", s.body, f"return {s.result}; }};")
+        elif s.pair and self.terms_on_lanes and (lines := lanes_form.term(s)):
             self.put(s, f"const auto {s.name} = halo::lanes::term<{s.pair}>([=, this](const auto& pair) {{")
             self.lines += lines
             self.put(s, "});")
@@ -76,7 +78,7 @@ class PlainForm:
 
 
 # Round a function's body, so that what halo throws names the Python line too.
-LOCATED = 'const char* at = ""; try {', "} catch (const std::logic_error& error) { py::fail_at(at, error); }"
+LOCATED = 'const char* at = ""; try {', "} catch (...) { py::fail_at(at); }"
 
 
 def printed(lines: list[tuple[Line, str]]) -> str:

@@ -126,7 +126,7 @@ def sum_(t: Context, terms: Terms, start: Any = 0) -> Any:
     def add(term: Any) -> None:
         total = integers.settled(t, arithmetic.binary(t, "+", t.usable(t.frame.names[TOTAL]), term))
         if type_of(total) is float:
-            t.refuse("sum() of floats differs between versions of Python: use math.fsum(), or a loop")
+            t.refuse("sum() of floats differs between Pythons: use math.fsum() over neighbours, or a loop")
         t.frame.names[TOTAL] = total
 
     terms.for_each(t, {TOTAL: start}, add)

@@ -10,7 +10,7 @@ from halosim.lang.fields import ModelError, is_record
 from halosim.lang.translator import arithmetic, attributes, expressions, integers, loops, paths, places
 from halosim.lang.translator.code import Loop
 from halosim.lang.translator.context import Context, stored_names
-from halosim.lang.translator.values import Other, Place, Receiver, describe
+from halosim.lang.translator.values import Dictionary, Other, Place, Receiver, describe
 
 ADVICE = {
     ast.Global: "a model cannot change a global, since it runs on many machines: use a field",
@@ -83,6 +83,8 @@ def locate(t: Context, target: ast.expr) -> tuple[Callable[[], Any], Callable[[A
         place = places.item(t, owner, expressions.value(t, target.slice))
     elif isinstance(owner, Other):
         t.refuse(places.NOT_YOURS)
+    elif isinstance(owner, Dictionary):
+        t.refuse("a dictionary cannot be changed: make it whole, as in {key: f(key) for key in keys}")
     else:
         t.refuse(f"{describe(owner)} cannot be changed: make a new one, or keep it in a field of a Record")
     return lambda: places.load(t, place), lambda value: places.store(t, place, value)
@@ -180,7 +182,7 @@ STATEMENTS: dict[type, Callable[[Context, Any], Any]] = {
     ast.AugAssign: augmented_assign,
     ast.Break: lambda t, _: paths.leave(t, t.frame.loops[-1][0]),
     ast.Continue: lambda t, _: paths.leave(t, t.frame.loops[-1][1]),
-    ast.Expr: lambda t, node: expressions.value(t, node.value),
+    ast.Expr: lambda t, node: expressions.discard(t, node.value),
     ast.For: for_,
     ast.FunctionDef: define,
     ast.If: if_,

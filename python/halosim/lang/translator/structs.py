@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from typing import Any
 
+from halosim.lang.binding import CPP_NAMES
 from halosim.lang.fields import (
     Declared,
     LinkTo,
@@ -23,6 +24,10 @@ YOURS_TO_DEFINE = ("step", "setup", "populate", "kinds", "on_lanes", "_origin")
 
 def check_class(t: Context, cls: type[Declared]) -> None:
     """Refuses what would mean one thing to CPython and another in C++. Also keeps the class's text."""
+    if cls in CPP_NAMES:
+        return
+    if any(base in CPP_NAMES for base in cls.__mro__):
+        refuse_class(cls, "", "a class cannot derive from one of a library: make that a field of it")
     if method := special_method_of(cls):
         refuse_class(cls, method, f"a model's class cannot have {method}: use defaults and plain methods")
     taken = {name for base in cls.__mro__ if base.__module__.startswith("halosim.") for name in vars(base)}
@@ -40,6 +45,8 @@ def check_class(t: Context, cls: type[Declared]) -> None:
             refuse_class(
                 cls, name, f"a Link must name kinds that the model lists: {', '.join(t.names.kinds)}"
             )
+        if CPP_NAMES.get(type_, "").endswith(("Cues", "Freedom")):
+            refuse_class(cls, name, f"{type_.__name__} cannot be a field: store its numbers")
         if is_record(type_):
             check_class(t, type_)
             if field.is_visible and not any(each.is_visible for each in fields_of(type_).values()):
@@ -63,6 +70,8 @@ def constant(t: Context, type_: Any, value: Any) -> str:
 
 def define(t: Context, type_: Any, defined: dict[Any, str]) -> None:
     """Adds its definition, after those of its fields' types."""
+    if type_ in CPP_NAMES:
+        return
     if isinstance(type_, ListOf):
         define(t, type_.item, defined)
     elif is_enum(type_):

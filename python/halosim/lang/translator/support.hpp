@@ -6,8 +6,28 @@ __extension__ using Wide = __int128;
 [[noreturn, gnu::cold, gnu::noinline]] inline void fail(const char* message) {
   throw std::runtime_error(message);
 }
-[[noreturn, gnu::cold, gnu::noinline]] inline void fail_at(const char* line, const std::exception& error) {
-  throw std::runtime_error(std::string(line) + ": " + error.what());
+[[noreturn, gnu::cold, gnu::noinline]] inline void fail_at(const char* line) {
+  try {
+    throw;
+  } catch (const std::logic_error& error) {
+    throw std::runtime_error(std::string(line) + ": " + error.what());
+  } catch (const std::range_error& error) {
+    throw std::runtime_error(std::string(line) + ": " + error.what());
+  }
+}
+
+const auto& row_at(const auto& rows, int64_t index) {
+  const auto count = static_cast<int64_t>(rows.size());
+  if (index < -count || index >= count) throw std::out_of_range("IndexError: the table has no such row");
+  return rows[index < 0 ? index + count : index];
+}
+
+/// halo::integrate then tries other numbers.
+template <size_t count>
+std::array<double, count> no_rates() {
+  std::array<double, count> rates;
+  rates.fill(std::numeric_limits<double>::quiet_NaN());
+  return rates;
 }
 
 inline constexpr const char* too_large =

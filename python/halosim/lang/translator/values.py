@@ -74,6 +74,35 @@ class Other(Dynamic):
 
 
 @dataclass(eq=False)
+class Maybe(Dynamic):
+    """A number, vector or id, or None unless `exists`."""
+
+    exists: Value
+    value: Value
+    scope: Body | None = None
+
+
+@dataclass(eq=False)
+class Dictionary(Dynamic):
+    entries: dict[Any, Any]  # the keys are static
+
+
+@dataclass(eq=False)
+class Array(Dynamic):
+    """A constant of NumPy's. It is no tuple, since operators mean other things for it."""
+
+    items: tuple[Any, ...]
+
+
+@dataclass(eq=False)
+class Rows(Dynamic):
+    """A parameter that is a table."""
+
+    code: str
+    type: type
+
+
+@dataclass(eq=False)
 class Neighbours(Dynamic):
     kind: type
     plain: str
@@ -96,7 +125,7 @@ class Range(Dynamic):
 
 @dataclass(eq=False)
 class Choice(Dynamic):
-    """One of several handles. A call that takes it is written once for each."""
+    """One of several things that no variable can hold, such as handles. Each use is written once for each."""
 
     index: Value
     options: tuple[Any, ...]
@@ -167,6 +196,10 @@ def describe(value: Any) -> str:
         f32: "an f32",
         Id: "an id",
         Other: "another agent",
+        Maybe: "a value that may be None",
+        Dictionary: "a dictionary",
+        Array: "an array",
+        Rows: "a table",
         Neighbours: "a list of neighbours",
         Inbox: "a list of messages",
         Choice: "an item that is chosen as the model runs",

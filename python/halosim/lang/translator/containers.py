@@ -1,0 +1,133 @@
+"""What has items but is no field: tuples, dictionaries, NumPy's arrays, and the rows of a table."""
+
+from __future__ import annotations
+
+import ast
+from functools import partial
+from typing import Any, Callable
+
+from halosim.lang.fields import I64, Id
+from halosim.lang.translator import arithmetic, expressions, integers, loops, paths, places
+from halosim.lang.translator.context import Context
+from halosim.lang.translator.values import (
+    NUMBERS,
+    VECTORS,
+    Array,
+    Choice,
+    Dictionary,
+    Maybe,
+    Other,
+    Place,
+    Rows,
+    describe,
+    is_static,
+    type_of,
+)
+
+
+def item(t: Context, items: tuple[Any, ...], index: Any) -> Any:
+    at = places.index_in(t, index, len(items) or t.refuse("IndexError: there are no items"))
+    if at.low == at.high:
+        return items[at.low]
+    choice = Choice(at, items, t.body)
+    if not any(
+        each is None or type_of(each) in (*NUMBERS, *VECTORS, Id, tuple, Other, Maybe) for each in items
+    ):
+        return choice
+    return paths.choose(t, choice, lambda option: option)
+
+
+def chosen(t: Context, choice: Choice, part_of: Callable[[Any], Any]) -> Any:
+    """The same attribute or item of whichever is chosen. Only constants and methods can stay a choice."""
+    start = len(t.body)
+    parts = tuple(map(part_of, choice.options))
+    if len(t.body) == start:
+        return item(t, parts, choice.index)
+    del t.body[start:]
+    t.is_over = False
+    return paths.choose(t, choice, part_of)
+
+
+def of_array(t: Context, array: Array, index: Any) -> Any:
+    def indexed(part: Any, indices: tuple[Any, ...]) -> Any:
+        if not indices:
+            return part
+        if not isinstance(part, Array) or type_of(indices[0]) is not int:
+            t.refuse("an array takes one int for each of its dimensions, as in rates[i, j]")
+        at = places.index_in(t, indices[0], len(part.items))
+        if at.low == at.high:
+            return indexed(part.items[at.low], indices[1:])
+        return paths.choose(t, Choice(at, part.items, t.body), lambda each: indexed(each, indices[1:]))
+
+    return indexed(array, index if isinstance(index, tuple) else (index,))
+
+
+def row(code: str, rows: Rows, t: Context) -> Place:
+    return Place(code, rows.type, "a table cannot be changed", on_lanes=False, is_partial=True, scope=t.body)
+
+
+def row_at(t: Context, rows: Rows, index: Any) -> Place:
+    at = integers.within(t, index, I64.low, I64.high, "IndexError: index out of range")
+    found = t.let(f"&py::row_at({rows.code}, {at.code})", "row", lanes=False, varies=True, throws=True)
+    return row(f"(*{found.code})", rows, t)
+
+
+def dictionary(t: Context, keys: list[Any], values: list[Any]) -> Dictionary:
+    if not all(is_static(key) and (key is None or isinstance(key, (int, str, tuple, type))) for key in keys):
+        t.refuse(
+            "a dictionary's keys must be constants: texts, ints, members of an IntEnum, or tuples of those"
+        )
+    return Dictionary(dict(zip(keys, values)))
+
+
+def written_out(t: Context, node: ast.Dict) -> Dictionary:
+    if None in node.keys:
+        t.refuse("a model cannot use **: write out each entry")
+    pairs = [[expressions.value(t, each) for each in pair if each] for pair in zip(node.keys, node.values)]
+    return dictionary(t, [key for key, _ in pairs], [value for _, value in pairs])
+
+
+def comprehended(t: Context, node: ast.DictComp) -> Dictionary:
+    pairs = expressions.each_of(
+        t, node, lambda: (expressions.value(t, node.key), expressions.value(t, node.value))
+    )
+    return dictionary(t, [key for key, _ in pairs], [value for _, value in pairs])
+
+
+def is_key(t: Context, key: Any, candidate: Any) -> Any:
+    if is_static(key):
+        return key == candidate
+    if isinstance(key, tuple) and isinstance(candidate, tuple) and len(key) == len(candidate):
+        is_same = True
+        for part, other in zip(key, candidate):
+            is_same = arithmetic.binary(t, "&", is_same, is_key(t, part, other))
+        return is_same
+    if type_of(key) not in (int, bool) or not isinstance(candidate, int):
+        t.refuse(f"as the model runs, only ints and enums can choose among keys, and not {describe(key)}")
+    return arithmetic.compare(t, "==", key, candidate)
+
+
+def number_of(t: Context, owner: Dictionary, key: Any) -> Any:
+    """Of the entry with that key, from 1. If there is none, it is 0."""
+    number = 0
+    for count, candidate in enumerate(owner.entries, 1):
+        share = arithmetic.binary(t, "*", is_key(t, key, candidate), count)
+        number = integers.settled(t, arithmetic.binary(t, "+", number, share))
+    return number
+
+
+def entry(t: Context, owner: Dictionary, key: Any) -> Any:
+    if is_static(key) and key not in owner.entries:
+        t.refuse(f"KeyError: {key!r}")
+    number = integers.within(
+        t, number_of(t, owner, key), 1, len(owner.entries), "KeyError: there is no such key"
+    )
+    return item(t, tuple(owner.entries.values()), integers.settled(t, arithmetic.binary(t, "-", number, 1)))
+
+
+def get(t: Context, owner: Dictionary, key: Any, default: Any) -> Any:
+    return item(t, (default, *owner.entries.values()), number_of(t, owner, key))
+
+
+def view(t: Context, items: Any) -> loops.Readers:
+    return loops.Readers([partial(t.usable, each) for each in items])
