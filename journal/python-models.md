@@ -22,6 +22,8 @@ A prototype showed that ordinary Python can be translated to the public C++ API,
 | `halosim/lang/*.py` | What a model imports. Each method that is marked `@bound` is the editor's help, the binding and the meaning under CPython | |
 | `lang/oracle/` | A step as [semantics.md](../docs/semantics.md) defines it | The above |
 | `lang/translator/` | Runs the model's functions on descriptions of values, inlining every call. Its `__init__.py` is the map | The above, but only names and annotations of bound methods |
+| `lang/cell.py`, `equations.py`, `images.py`, `native.py` | Declarations of the C++ libraries, and the calls of that same C++ from CPython | halo's headers, and its compiler |
+| `halo serve-oracle` | The reference's solver of substances and the digest's hash, for CPython, over a pipe | `src/reference` |
 | `share/halo/translate.py`, `src/model/python.cpp` | A `.py` file as a MODEL, in `resolve_model` | halo's own copy of `halosim`, in `lib/halo/python`. No package |
 | `halo/names.hpp`, `halo/lanes/forms.hpp` | The two things that a generated model needs and the API lacked. Stored runs use them, so they must stay | |
 
@@ -48,11 +50,30 @@ Reading the prototype against CPython showed more ways to a wrong answer. Each i
 
 **A wrong guess of our own:** bounds were read with `getattr(value, "low", value)`, which is wrong for an enum with a member named `low`. We found it by reading. The random models' enum now has one.
 
+## Substances and libraries under CPython
+
+Their logic is to be written once, in C++, and yet CPython must run a model that uses them, or that model has no oracle and no `pdb`.
+
+| For | Options | Chosen, and why |
+| --- | --- | --- |
+| The solver | Write multigrid again in Python; a shared library of the reference; **a hidden command, over a pipe** | The wheel has one static program. A library would have to be packaged, with all that it links |
+| The cell library | Translate a Python copy of it; pass calls through with no oracle; **compile the real headers against a specialisation of `halo::Agent` that asks Python** | No equation is repeated. One declaration in `cell.py` gives the editor's help, the translator's call and the oracle's. Only the defaults are there twice, and a test compares them |
+| Settings that C++ changes, as `Mechanics::add` does | Mutable records; **methods that give a changed copy** | Two names for one object would mean one thing in Python and another in C++. To drop the copy is refused |
+| A division by zero in `rates` | Fail; **all rates are NaN** | The solver asks at 0 on purpose, and C++ gives NaN there |
+| NumPy's constants | Refuse them; convert them; **convert `float64` and `int64`, and refuse sums of bools, and ints beyond 2^63, in such a model** | CPython keeps NumPy's types, whose `True + True` is `True`. An array is not made a tuple, since `2 * array` would then repeat it |
+| `print` in a run | Refuse it; print from C++; **evaluate its arguments, print nothing, and say so** | A refusal would stop `halo check` before CPython. Its arguments may draw |
+
+The oracle and the translation share the libraries' C++, so a mistake in a library is for its own tests to find. What they compare is all that leads there: arguments, their order, draws and stores.
+`spheroid` in Python has the shipped digest both translated and under CPython.
+
+**What failed:** the pipe first used `stdout`, which halo diverts while a model's function runs, so both ends waited for ever.
+
 ## The tests
 
 `test_translated_programs.py` writes models from the forms in `tests/system/python_models/*.txt`. Each has 20 random functions.
 
 - **Coverage is measured, not listed.** The test traces the translator over the two seeds of every run, and fails if a line that does not refuse has not run, or if an entry of its tables is unused. It has so failed for `continue` and for `raise`.
+- `tissue.txt` is a second frame, for substances, equations, containers and the cell library. Its statements are fixed, and only its expressions are random. No bug has been planted for it.
 - Nothing is filtered out: a program that is refused, or that fails, fails the test. That found `if a and (b := c)` to be refused.
 - **Dealing forms at random was too weak.** Two of the first twelve planted bugs survived, since a form that is dealt once mostly lands in a branch that few agents take. Each model now also has half of all forms at the top of a rule, with operands that vary. All 16 are then caught.
 - A planted bug is compiled by hand at `-O0`: 9 s of a core without lanes and 15 s with, where `halo compile` took 60 and 90.
@@ -64,6 +85,7 @@ Reading the prototype against CPython showed more ways to a wrong answer. Each i
 | To add | Do |
 | --- | --- |
 | A member of the API with plain arguments | Write the method with `@bound`, and its meaning in `oracle/`. Add a form, and take it off the list in `test_translated_bindings.py` |
+| A function of the cell library | Declare it in `cell.py`, and call it in `tissue.txt`. If it uses a new member of `Agent`, add that to `oracle/library.hpp` |
 | One that takes kinds, or gives agents | The same, and a function in `SPECIAL` of `translator/bindings.py` |
 | A function | An entry in `FUNCTIONS` of `translator/functions.py`, and a form |
 | A statement or an expression | An entry in `STATEMENTS` or `EXPRESSIONS`, and a form |
@@ -72,23 +94,19 @@ A new form deals all others anew, so the coverage test may then ask for somethin
 
 ## What is left
 
-These can be done side by side, except where one names another.
-
 | | Left | Where to begin |
 | --- | --- | --- |
-| 1 | Substances, reactions, meters and holds | Their bindings are plain, but the oracle has no solver. Have the C++ reference's solver serve it, as `maths.py` has `halo::exp` do, so that no logic is written twice. Untried |
-| 2 | `integrate`, and the cell and neurite libraries; then `spheroid` in Python | They need fields of C++ types, and callbacks within a rule. `calls.callback` serves only `setup`. The oracle must call the C++, which needs 1 |
-| 3 | Tables and images as parameters, `Places`, units, `sub_steps` of a grid, `steps_since`, `sum_or_nan`, a link that may break | `test_translated_bindings.py` lists the methods and headers, but not members of settings or free functions. `steps_since` needs a value that is a number or None |
-| 4 | Nodes time both forms of a rule, and keep the faster | `lanes::in_two_forms` gives them both. Until then lanes are used wherever they can be. In the prototype they slowed `epidemic` by a third |
-| 5 | Speed: 90% of the shipped models', benchmarks, and Mesa beside it | **Nothing has been timed.** The prototype had 84 to 96% for `cortex` |
+| 1 | The neurite library | As `cell.py`. Its `Mechanics` is a template of two kinds, and follows links, so `oracle/library.hpp` needs two stand-in kinds, `follow`, extents and subpopulations |
+| 2 | `integrate` uses the form with one parameter, which is up to 20 times as slow as a formula, and takes the rule off the lanes | A formula is also called with intervals, which the oracle's `rates` would have to take |
+| 3 | `Places`, `Plot::indices`, `sum_or_nan`, a link that may break, `Bounds::smooth`, `swallow`, forces of one's own in `Mechanics`, and ranges of a table's columns | `test_translated_bindings.py` lists the methods and headers, but not members of settings or free functions |
+| 4 | Nodes time both forms of a rule, and keep the faster | `lanes::in_two_forms` gives them both. Until then lanes are used wherever they can be |
+| 5 | 90% of the shipped models' speed | See the figures above |
 | 6 | Under 4 s from an edit to a step | One pass at `-O1`, without lanes or the checks of purity |
-| 7 | A hint for a loop that could be a pair sum, and a note of what keeps a rule off the lanes | `RuleForm.leave` knows the line. `BuiltModel::warnings` can carry it |
-| 8 | `halo check` compares with CPython, and a command runs a file under it | The oracle's digest is in the tests, since it needs libxxhash |
-| 9 | `print` in a translated run | It is refused. It needs Python's text for floats, and a test that compares the output |
-| 10 | Errors that name no Python line | A term that fails names only the `self.sum` that reads it. A move that is too long, or NaN, is found after the rule, and names only the agent |
-| 11 | Any edit of a file makes another model, also of the `halosim.run(...)` at the end of a script | Store only the statements that were used, with lines counted from those |
-| 12 | `resume` does not notice an edit if the run began from a class; a file that gives only constants is not stored | Their values are in the C++, so no result is in doubt |
-| 13 | Constants that are dictionaries, NumPy's numbers or records; tuples that a loop carries; `other.offset` has the type `Any` for editors | All but the last are refused |
-| 14 | The README and the tutorial in Python, a page for users of Mesa, two real examples, promises, and a test by someone with only the manual | |
-| 15 | The wheel and the tarball, and `halo job`, have not been run with a Python model | `test_package.py`. Both take `lib/halo/python` from the installation |
-| 16 | A campaign of 2,000 random models; rules that fail among them; AVX2 as well as this machine's widest vectors | `HALO_LONG=1` runs 100 seeds. Failures are tested only by hand, in 16 cases |
+| 7 | A hint for a loop that could be a pair sum, and a note of what keeps a rule off the lanes | `RuleForm.leave` knows the line, and `Translation.notes` can carry it |
+| 8 | `halo check` leaves CPython out if a table or an image is given | Hand it the datasets that the command has read |
+| 9 | Errors that name no Python line | A term that fails names only the `self.sum` that reads it. A move that is too long, or NaN, is found after the rule, and names only the agent. Refusals of a substance's settings are in the words of C++ |
+| 10 | Any edit of a file makes another model, also of the `halosim.run(...)` at the end of a script | Store only the statements that were used, with lines counted from those |
+| 11 | `resume` does not notice an edit if the run began from a class; a file that gives only constants is not stored | Their values are in the C++, so no result is in doubt |
+| 12 | Constants that are records, and tuples that a loop carries, are refused. `other.offset` has the type `Any` for editors | |
+| 13 | Promises in `promises.md`, and a test by someone with only the manual | |
+| 14 | A campaign of 2,000 random models; rules that fail among them; AVX2 as well as this machine's widest vectors; planted bugs for `tissue.txt` | `HALO_LONG=1` runs 100 seeds, and 20 tissues. Failures are tested only by hand, in 19 cases |

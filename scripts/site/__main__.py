@@ -53,7 +53,9 @@ def link_to_pages(document: Path) -> None:
     def replace(link: re.Match[str]) -> str:
         return f"]({page_for(document.parent / link[1]).relative_to(document.parent)}"
 
-    document.write_text(re.sub(r"\]\(([\w.][\w./-]*)(?=[)#])", replace, document.read_text()))
+    # The tests read a file's name after a block's language, but Markdown here would not see a block.
+    text = re.sub(r"(?m)^(```\w+) \S+$", r"\1", document.read_text())
+    document.write_text(re.sub(r"\]\(([\w.][\w./-]*)(?=[)#])", replace, text))
 
 
 shutil.rmtree(PAGES, ignore_errors=True)

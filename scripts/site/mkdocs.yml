@@ -24,11 +24,14 @@ nav:
   - Begin:
       - docs/install.md
       - docs/tutorial.md
+      - docs/examples.md
+      - docs/cpp.md
       - models/README.md
       - docs/recipes.md
       - Python: python/README.md
       - python/tumour_study.md
       - python/cortex_study.md
+      - docs/from-mesa.md
       - docs/from-biodynamo.md
       - docs/from-physicell.md
   - Models:

@@ -36,10 +36,10 @@ def warnings_of(outcome):
     return texts
 
 
-@pytest.mark.parametrize("document", ["README.md", "share/halo/starter.cpp"])
+@pytest.mark.parametrize("document", ["docs/cpp.md", "share/halo/starter.cpp"])
 def test_the_models_that_users_copy_agree_between_compilers_and_draw_no_warning(document, tmp_path):
     text = (ROOT / document).read_text()
-    block = re.search(r"```cpp\n(.*?)```", text, re.DOTALL)
+    block = re.search(r"```cpp outbreak.cpp\n(.*?)```", text, re.DOTALL)
     source = tmp_path / "model.cpp"
     source.write_text(block[1] if block else text)
     arguments = ["reference", source, "--seed=1", "--steps=30", "--json"]

@@ -11,14 +11,14 @@ from harness import HALO, ROOT, halo
 
 def test_the_readmes_model_runs_as_shown(tmp_path):
     text = (ROOT / "README.md").read_text()
-    (tmp_path / "outbreak.cpp").write_text(re.search(r"```cpp\n(.*?)```", text, re.DOTALL)[1])
+    model, script = re.findall(r"```python\n(.*?)```", text, re.DOTALL)
+    (tmp_path / "outbreak.py").write_text(model)
     commands = [shlex.split(line) for line in re.findall(r"^    halo (.*outbreak.*)", text, re.MULTILINE)]
     printed = {command[0]: halo(*command, cwd=tmp_path).output for command in commands}
     digest = re.search(r"digest (\w+)", printed["reference"])[1]
     assert digest in printed["run"]
     assert "Done: step 400" in printed["resume"]
 
-    script = re.search(r"```python\n(.*?)```", text, re.DOTALL)[1]
     environment = os.environ | {"HALO": str(HALO), "PYTHONPATH": str(ROOT / "python")}
     shown = subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path, env=environment, text=True)
     assert float(shown.split()[0]) > 20

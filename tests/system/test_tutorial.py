@@ -1,4 +1,4 @@
-"""The tutorial, and the Python package's README, work as they are written."""
+"""The tutorials, the examples, and the Python package's README, work as they are written."""
 
 import gzip
 import os
@@ -51,6 +51,28 @@ def test_the_tutorial(environment, run_dir):
     assert output.count(f"Done: step 500, 2010 agents, digest {shipped_digest}") == 3
     assert 90 < int(re.search(r"The peak is at step (\d+)", output)[1]) < 170
     assert {file.name for file in run_dir.glob("*.png")} == {"measles.png", "flatten.png", "hunt.png"}
+    assert re.search(r"CPython +equals the reference in every step", output)
+
+
+def test_the_tutorial_in_cpp(environment, run_dir):
+    run_dir.mkdir()
+    output = follow(ROOT / "docs" / "cpp.md", run_dir, environment)
+    shipped_digest = reference(Scenario("epidemic", 500)).done["digest"]
+    assert output.count(f"Done: step 500, 2010 agents, digest {shipped_digest}") == 3
+
+
+def test_the_examples(environment, run_dir):
+    run_dir.mkdir()
+    output = follow(ROOT / "docs" / "examples.md", run_dir, environment)
+    core, rim = map(float, re.search(r"HIF is (\S+) in the core, and (\S+) at the rim", output).groups())
+    assert core > 2 * rim > 0
+    tips, rise = map(float, re.search(r"(\d+) tips, which have risen by (\S+)", output).groups())
+    assert tips > 3 * 4 and rise > 20
+
+
+def test_the_page_for_users_of_mesa(environment, run_dir):
+    run_dir.mkdir()
+    assert "All 1000 coins are there" in follow(ROOT / "docs" / "from-mesa.md", run_dir, environment)
 
 
 def test_the_python_readme(environment, run_dir):
