@@ -41,9 +41,9 @@ TEST(SlowSteps, ArePlannedOnlyAMinuteAheadAndAfterAFaultOneIsTimedFirst) {
   EXPECT_EQ(RunAheadWindow(37).through_step(0, 0), 9U);
   RunAheadWindow window(37, /*follows_fault=*/true);
   window.note({}, 0s);
-  EXPECT_EQ(window.through_step(0, 0), 2U);
+  EXPECT_EQ(window.through_step(0, 0), 1U);
   window.note({}, 15s);
-  EXPECT_EQ(window.through_step(1, 2), 5U);
+  EXPECT_EQ(window.through_step(1, 1), 5U);
 }
 
 }  // namespace

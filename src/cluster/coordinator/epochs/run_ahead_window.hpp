@@ -20,7 +20,7 @@ namespace halo {
 class RunAheadWindow {
  public:
   /// No save can be put among the steps that are planned. So an epoch that `follows_fault`, and is to save
-  /// soon, times one step before it plans many.
+  /// soon, times one step before it plans another.
   explicit RunAheadWindow(uint32_t nodes, bool follows_fault = false)
       : nodes_(nodes), follows_fault_(follows_fault) {}
 
@@ -66,6 +66,7 @@ class RunAheadWindow {
 
  private:
   uint64_t steps() const {
+    if (follows_fault_ && heard_.size() < 2) return 1;
     // In a larger cluster, nodes that are far apart drift further.
     const auto least = static_cast<double>(3 + std::bit_width(nodes_));
     // With no parent to hold them back, reports come as soon as in the smallest cluster: a node sends them
@@ -93,7 +94,6 @@ class RunAheadWindow {
     if (const double heard_seconds = seconds_of(time_between_steps()); heard_seconds > 0)
       steps = std::min(
           {steps, least + most_seconds / heard_seconds, std::max(2.0, most_unsaved_seconds / heard_seconds)});
-    if (follows_fault_ && heard_.size() < 2) steps = 2;
     if (growth_ > 0) steps = std::clamp((fullness_to_stop - fullness_) / growth_ / 4, 2.0, steps);
     return static_cast<uint64_t>(steps);
   }
