@@ -119,6 +119,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [what-does-not-shrink.md](what-does-not-shrink.md) | The main job's account outside its steps; the allocator was the largest waste, and the codec is near its floor | Current |
 | [restores.md](restores.md) | Fresh pages from the host were probably half of a restore's serial part; the rest is not settled | Current |
 | [memory-on-credit.md](memory-on-credit.md) | Credit for memory and not for frames; a dry step maps where migrants land | Current |
+| [memory-follows-agents.md](memory-follows-agents.md) | Memory that followed pairs, plots, threads or voxels; a step that moves most agents; the target's world | Current |
 | [recovery-points.md](recovery-points.md) | Where a fault's seconds go; points of recovery against replaying one region; deadlines and SIGTERM | Current |
 | [dropped-checkpoints.md](dropped-checkpoints.md) | An unannounced checkpoint that fails ends no epoch | Current |
 | [notices-of-reclaim.md](notices-of-reclaim.md) | A command turns a cloud's notice into a drain | Current |

@@ -9,8 +9,11 @@
 #include <cstdint>
 #include <cstdlib>
 #include <cstring>
+#include <map>
+#include <mutex>
 #include <new>
 #include <thread>
+#include <vector>
 
 #include "base/arenas.hpp"
 #include "base/bytes.hpp"
@@ -39,6 +42,7 @@ constexpr size_t most_arenas = 64, least_arena_bytes = size_t{256} << 20;
 
 Arenas* huge_pages = nullptr;  // never destroyed: arrays in static and thread storage may outlive it
 thread_local size_t own_arena = 0;
+thread_local int sweep_credits = 0;
 
 constinit thread_local SizeClasses own_parts;
 /// Arrays in static and thread storage may still be freed after that.
@@ -83,6 +87,44 @@ bool resize_part(void* start, size_t bytes, size_t new_bytes) {
 }
 
 bool is_huge(const void* start) { return huge_pages != nullptr && huge_pages->holds(start); }
+
+/// The arrays whose pages the system clears as they are first used. Until then they are not resident, so
+/// credit alone would let a process have any number of them. Safe for threads.
+class LazyArrays {
+ public:
+  static LazyArrays& all() {
+    static auto* const arrays = new LazyArrays;  // never destroyed, as huge_pages is not
+    return *arrays;
+  }
+
+  void add(const void* start, std::span<std::byte> pages) {
+    const std::scoped_lock lock(mutex_);
+    pages_[start] = pages;
+  }
+
+  /// Those that are yet to become resident.
+  size_t absent_bytes() {
+    const std::scoped_lock lock(mutex_);
+    const auto small_page_bytes = static_cast<size_t>(sysconf(_SC_PAGESIZE));
+    size_t absent = 0;
+    std::vector<unsigned char> marks;
+    for (const auto& [array, some] : pages_) {
+      marks.assign(some.size() / small_page_bytes, 1);
+      mincore(some.data(), some.size(), marks.data());
+      absent += std::ranges::count_if(marks, [](unsigned char mark) { return (mark & 1) == 0; });
+    }
+    return absent * small_page_bytes;
+  }
+
+  void remove(const void* start) {
+    const std::scoped_lock lock(mutex_);
+    pages_.erase(start);
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<const void*, std::span<std::byte>> pages_;
+};
 
 /// The arenas count against `ulimit -v` and `-d` even where they are unused. So they get only what such a
 /// limit allows beyond the machine's memory, and all of that memory can still be had from malloc.
@@ -143,17 +185,33 @@ void return_unused_memory() {
   huge_pages->return_gaps();
 }
 
+void discard_pages(const void* start, size_t bytes) {
+  const auto unit = static_cast<size_t>(sysconf(_SC_PAGESIZE));
+  const size_t head = std::min(-reinterpret_cast<uintptr_t>(start) % unit, bytes);
+  madvise(static_cast<std::byte*>(const_cast<void*>(start)) + head, (bytes - head) / unit * unit,
+          MADV_DONTNEED);
+}
+
+SweepCredit::SweepCredit() { ++sweep_credits; }
+SweepCredit::~SweepCredit() { --sweep_credits; }
+
 void clear_for_sweeps(void* start, size_t bytes) {
   auto* const first = static_cast<std::byte*>(start);
   const size_t head = std::min(-reinterpret_cast<uintptr_t>(start) % page_bytes, bytes);
   size_t pages_bytes = (bytes - head) / page_bytes * page_bytes;
   if (pages_bytes != 0) madvise(first + head, pages_bytes, MADV_HUGEPAGE);
   if (bytes <= most_bytes || madvise(first + head, pages_bytes, MADV_DONTNEED) != 0) pages_bytes = 0;
+  if (pages_bytes != 0) LazyArrays::all().add(start, {first + head, pages_bytes});
+  if (pages_bytes != 0 && sweep_credits != 0) {
+    const MemoryCredit credit;
+    MemoryCredit::claim(LazyArrays::all().absent_bytes());
+  }
   std::memset(first, 0, head);
   std::memset(first + head + pages_bytes, 0, bytes - head - pages_bytes);
 }
 
 void free_array(void* start, size_t bytes) noexcept {
+  if (bytes > most_bytes) LazyArrays::all().remove(start);
   is_huge(start) ? give_back_part(start, part_bytes(bytes)) : std::free(start);
 }
 

@@ -23,7 +23,7 @@ constexpr int64_t parts_of_limit = 64;
 int64_t usable_bytes = 0;
 std::atomic<int64_t> all_granted_bytes = 0;
 /// Arrays fill their spare room without a claim. So near the limit, credit does not outlast its MemoryCredit.
-std::atomic<bool> is_near_limit = false;
+std::atomic<bool> was_near_limit = false;
 
 struct Account {
   int holders = 0;
@@ -41,7 +41,7 @@ bool renew_credit(int64_t claimed_bytes) {
     return usable_bytes - granted - static_cast<int64_t>(resident_bytes());
   };
   const int64_t spare = spare_bytes();
-  is_near_limit = spare < usable_bytes / 4;
+  was_near_limit = spare < usable_bytes / 4;
   if (spare < 0) {
     return_unused_memory();
     if (spare_bytes() < 0) return false;
@@ -63,8 +63,10 @@ void MemoryCredit::set_limit(uint64_t bytes) {
   usable_bytes = static_cast<int64_t>(std::min<uint64_t>(bytes - bytes / parts_of_limit, INT64_MAX));
 }
 
+bool MemoryCredit::is_near_limit() { return was_near_limit.load(std::memory_order_relaxed); }
+
 MemoryCredit::MemoryCredit() {
-  if (account.holders == 0 && usable_bytes != 0 && is_near_limit.load(std::memory_order_relaxed))
+  if (account.holders == 0 && usable_bytes != 0 && was_near_limit.load(std::memory_order_relaxed))
     account.left_bytes = -1;
   ++account.holders;
 }

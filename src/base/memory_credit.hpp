@@ -16,6 +16,8 @@ namespace halo {
 uint64_t resident_bytes(int process = 0);
 /// Has the allocator give the system all pages that no array uses, even if that breaks up huge ones.
 void return_unused_memory();
+/// These bytes of an array are no longer of value, so the system may have the pages that lie within them.
+void discard_pages(const void* start, size_t bytes);
 
 struct OverMemoryLimit : std::bad_alloc {};
 
@@ -24,6 +26,9 @@ class MemoryCredit {
  public:
   /// For the whole process; 0 for none, as at first. Call it while no thread has credit.
   static void set_limit(uint64_t bytes);
+
+  /// Whether less than a quarter of the limit was left, when a thread last looked.
+  static bool is_near_limit();
 
   MemoryCredit();
   MemoryCredit(const MemoryCredit&) = delete;
@@ -36,6 +41,15 @@ class MemoryCredit {
   static void allow_overdraft(bool allowed);
   /// For the engine's code when a model's calls it: false if the overdraft does not fit.
   static bool settle_overdraft();
+};
+
+/// For a thread that may not fail just anywhere, since others wait for it. While this lives, clear_for_sweeps
+/// throws OverMemoryLimit unless all large arrays that it has cleared would fit once they are used.
+class SweepCredit {
+ public:
+  SweepCredit();
+  SweepCredit(const SweepCredit&) = delete;
+  ~SweepCredit();
 };
 
 }  // namespace halo

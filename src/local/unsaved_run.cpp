@@ -72,7 +72,9 @@ class UnsavedRun::Parts {
   [[noreturn]] static void fail(const std::string& reason,
                                 StepFailure::Cause cause = StepFailure::Cause::model) {
     using enum StepFailure::Cause;
-    const std::string text = "the run has failed: " + reason;
+    const std::string text =
+        "the run has failed: " +
+        (cause == credit ? "a step needs more memory than --memory-limit allows" : reason);
     if (cause == model || cause == frame) throw std::runtime_error(text);
     throw ShortOfMemory(text);
   }

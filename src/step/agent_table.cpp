@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "step/slices.hpp"
+
 namespace halo {
 namespace {
 
@@ -37,11 +39,12 @@ std::array<Quad, 4> transposed_quads(Quad a, Quad b, Quad c, Quad d) {
 // Both of these read and write their columns in order, and scatter only within `staged`, which is in the
 // cache. Gathering one agent straight from a grouped column would touch a cache line for each of its words.
 
-/// Moves four agents at a time. The slots after the last agent get `unused`.
-void move_groups(SlabRows& column, const SlabRows& from, const Placement& placement, uint32_t unused) {
+/// Moves `words` of four agents at a time, after the `skipped` ones. The slots after the last agent get
+/// `unused`.
+void move_words(SlabRows& column, const SlabRows& from, const Placement& placement, uint32_t unused,
+                size_t skipped, size_t words) {
   constexpr size_t word_stride = group_slots / 4;
-  const size_t words = column.row_bytes() / sizeof(uint32_t), quads = (words + 3) / 4;
-  if (words == 0 || placement.count == 0) return;
+  const size_t quads = (words + 3) / 4, start = skipped * group_slots;
   // Staged rows are for the indices from `first` to `end`, and one more takes the agents that go nowhere.
   const size_t first = placement.first / 4 * 4, last_agent = placement.first + placement.count - 1;
   const size_t end = round_up(last_agent + 1, group_slots);
@@ -57,19 +60,19 @@ void move_groups(SlabRows& column, const SlabRows& from, const Placement& placem
       rows[0][quad] = a, rows[1][quad] = b, rows[2][quad] = c, rows[3][quad] = d;
     }
   };
-  stage(first_word<uint32_t>(column, first),
+  stage(first_word<uint32_t>(column, first) + start,
         {row_of(first), row_of(first + 1), row_of(first + 2), row_of(end)});
   const auto row_for = [&, indices = placement.new_indices](size_t old) {
     return row_of(old < indices.size() ? indices[old] : end);
   };
   for (size_t old = 0; old < placement.new_indices.size(); old += 4) {
     const std::array rows{row_for(old), row_for(old + 1), row_for(old + 2), row_for(old + 3)};
-    if (std::ranges::min(rows) != row_of(end)) stage(first_word<const uint32_t>(from, old), rows);
+    if (std::ranges::min(rows) != row_of(end)) stage(first_word<const uint32_t>(from, old) + start, rows);
   }
   std::fill(row_of(last_agent + 1), row_of(end), Quad{} + unused);
 
   for (size_t index = first; index < end; index += 4) {
-    auto* const to = reinterpret_cast<Quad*>(first_word<uint32_t>(column, index));
+    auto* const to = reinterpret_cast<Quad*>(first_word<uint32_t>(column, index) + start);
     const Quad* row = row_of(index);
     for (size_t word = 0; word < words; word += 4, ++row) {
       const auto made = transposed_quads(row[0], row[quads], row[2 * quads], row[3 * quads]);
@@ -78,14 +81,22 @@ void move_groups(SlabRows& column, const SlabRows& from, const Placement& placem
   }
 }
 
+void move_groups(SlabRows& column, const SlabRows& from, const Placement& placement, uint32_t unused) {
+  if (placement.count == 0) return;
+  for_each_slice_across(placement.count, column.row_bytes(), [&](size_t offset, size_t bytes) {
+    move_words(column, from, placement, unused, offset / sizeof unused, bytes / sizeof unused);
+  });
+}
+
 void move_rows(SlabRows& column, const SlabRows& from, const Placement& placement) {
-  const size_t bytes = column.row_bytes();
-  Bytes staged(placement.count * bytes);
-  with_copier(bytes, [&](auto copy) {
-    placement.for_each(
-        [&](size_t index, size_t place) { copy(staged.data() + place * bytes, from.row(index)); });
-    for (size_t place = 0; place < placement.count; ++place)
-      copy(column.row(placement.first + place), staged.data() + place * bytes);
+  for_each_slice_across(placement.count, column.row_bytes(), [&](size_t offset, size_t bytes) {
+    Bytes staged(placement.count * bytes);
+    with_copier(bytes, [&](auto copy) {
+      placement.for_each(
+          [&](size_t index, size_t place) { copy(staged.data() + place * bytes, from.row(index) + offset); });
+      for (size_t place = 0; place < placement.count; ++place)
+        copy(column.row(placement.first + place) + offset, staged.data() + place * bytes);
+    });
   });
 }
 
@@ -166,17 +177,23 @@ void AgentTable::append(SlotStore::Access& access, uint64_t state, const AgentCo
   }
 }
 
-void AgentTable::add_rows(SlotStore::Access& access, uint64_t state, ByteView rows, bool refills,
+void AgentTable::add_rows(SlotStore::Access& access, uint64_t state, Bytes& rows, bool refills,
                           Array<uint32_t>& indices) {
   indices.clear();
   if (rows.empty()) return;
-  const size_t count = rows.size() / format.migrant_bytes;
+  spend_rows(rows, format.migrant_bytes,
+             [&](ByteView some) { add_some_rows(access, state, some, refills, indices); });
+}
+
+void AgentTable::add_some_rows(SlotStore::Access& access, uint64_t state, ByteView rows, bool refills,
+                               Array<uint32_t>& indices) {
+  const size_t count = rows.size() / format.migrant_bytes, earlier = indices.size();
   if (refills) refill(count, indices);
-  const size_t appended = count - indices.size();
+  const size_t appended = earlier + count - indices.size();
   uint32_t* const first = indices.extend(appended);
   std::iota(first, first + appended, extend(access, appended));
   const SlotColumns columns = access.columns(kind(), state);
-  const uint32_t *index = indices.data(), *ahead = index;
+  const uint32_t *index = indices.data() + earlier, *ahead = index;
   for_each_row(rows, format.migrant_bytes, [&](const std::byte* row) {
     // Refilled slots are scattered, and have left the cache since the block's step.
     for (; ahead != first && ahead - index < slots_ahead; ++ahead) {
@@ -187,6 +204,11 @@ void AgentTable::add_rows(SlotStore::Access& access, uint64_t state, ByteView ro
     }
     set(columns, *index++, load<Id>(row), RowFormat::migrant_position(row), row + RowFormat::record_at);
   });
+}
+
+void AgentTable::discard_private(size_t first, size_t count) {
+  for (SlabRows* column : {&private_.cold, &private_.hot})
+    discard_pages(column->row(first), count * column->row_bytes());
 }
 
 void AgentTable::append_from(SlotStore::Access& access, uint64_t state, const AgentTable& other,

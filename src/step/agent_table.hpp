@@ -23,8 +23,13 @@ class AgentTable : public SlotTable {
   void append(SlotStore::Access& access, uint64_t state, const AgentColumns& agents, size_t first,
               size_t end);
   /// Adds rows of migrants, first in the vacant slots if it `refills`. Sets `indices` to where they went.
-  void add_rows(SlotStore::Access& access, uint64_t state, ByteView rows, bool refills,
+  /// The rows are then of no value.
+  void add_rows(SlotStore::Access& access, uint64_t state, Bytes& rows, bool refills,
                 Array<uint32_t>& indices);
+  /// Of one agent, without its links.
+  size_t private_bytes() const { return private_.cold.row_bytes() + private_.hot.row_bytes(); }
+  /// Gives the system the memory of those, for the first `count` slots of a page, which must all be vacant.
+  void discard_private(size_t first, size_t count);
   /// Appends copies of the agents of another table. Their links still lead where they did.
   void append_from(SlotStore::Access& access, uint64_t state, const AgentTable& other,
                    const Placement& placement);
@@ -81,6 +86,8 @@ class AgentTable : public SlotTable {
   };
 
   size_t extend(SlotStore::Access& access, size_t count);
+  void add_some_rows(SlotStore::Access& access, uint64_t state, ByteView rows, bool refills,
+                     Array<uint32_t>& indices);
   void set(const SlotColumns& columns, size_t index, Id id, const Vec3& position, const std::byte* record);
 
   const detail::Plugin& plugin_;

@@ -45,6 +45,10 @@ class BlockStepper final : detail::Host {
   void end_moves(AgentTable& table, size_t first, size_t count);
   /// Ends a move that is not plain. The agent's slot is vacant unless it stays.
   bool stays_after_move(const AgentTable& table, size_t index, Vec3 from);
+  /// For a page that most agents have left. Unless that gains nothing, the others become migrants too, though
+  /// to their own block, and the system gets the memory of the page's private fields.
+  void abandon_page(AgentTable& table, size_t first, size_t count, const SlotColumns& origins);
+  void migrate(const AgentTable& table, size_t index, Vec3 from, Vec3 to);
   Slot slot_of(size_t agent) const { return first_slot_ + static_cast<Slot>(agent); }
   Culprit culprit(size_t agent) const { return {kind_, now_.ids[slot_of(agent)], state_ + 1}; }
 

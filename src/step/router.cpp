@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "step/slices.hpp"
+
 namespace halo {
 namespace {
 
@@ -46,7 +48,7 @@ void Router::with_held_back(uint32_t index, const auto& add) {
 
 void Router::flush() {
   const auto move = [](Bytes& rows, Bytes& to) {
-    to.append(rows);
+    spend_rows(rows, 1, [&](ByteView some) { to.append(some); });
     rows.clear();
     if (rows.capacity() > most_kept_route_bytes) rows = {};
   };

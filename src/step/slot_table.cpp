@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "step/slices.hpp"
+
 namespace halo {
 
 void SlotTable::mark(size_t first, size_t end) {
@@ -52,19 +54,25 @@ void SlotTable::close_up(size_t count) {
 }
 
 void SlotTable::take(const SlotColumns& columns, const SlotTable& from, const Placement& placement) {
-  Bytes staged(placement.count * std::max({sizeof(Id), columns.visible_bytes, columns.position_bytes}));
+  Bytes staged;
+  staged.reserve(std::min(
+      placement.count * std::max({sizeof(Id), columns.visible_bytes, columns.position_bytes}), slice_bytes));
   const auto take_column = [&](std::byte* column, size_t width) {
-    if (width == 0) return;
-    with_copier(width, [&](auto copy) {
-      placement.for_each([=, rows = staged.data(), pages = from.pages_.data()](size_t index, size_t place) {
-        copy(rows + place * width, column + (pages[index / page_slots].first + index % page_slots) * width);
+    for_each_slice_across(placement.count, width, [&](size_t offset, size_t bytes) {
+      staged.clear();
+      std::byte* const rows = staged.extend(placement.count * bytes);
+      std::byte* const slice = column + offset;
+      with_copier(bytes, [&](auto copy) {
+        placement.for_each([=, pages = from.pages_.data()](size_t index, size_t place) {
+          copy(rows + place * bytes, slice + (pages[index / page_slots].first + index % page_slots) * width);
+        });
       });
+      for (size_t done = 0, run = 0; done < placement.count; done += run) {
+        const size_t index = placement.first + done;
+        run = bytes != width ? 1 : std::min(page_slots - index % page_slots, placement.count - done);
+        std::memcpy(slice + slot(index) * width, rows + done * bytes, run * bytes);
+      }
     });
-    for (size_t done = 0, run = 0; done < placement.count; done += run) {
-      const size_t index = placement.first + done;
-      run = std::min(page_slots - index % page_slots, placement.count - done);
-      std::memcpy(column + slot(index) * width, staged.data() + done * width, run * width);
-    }
   };
   take_column(reinterpret_cast<std::byte*>(columns.ids), sizeof(Id));
   take_column(columns.visible, columns.visible_bytes);

@@ -4,8 +4,9 @@ import re
 
 import pytest
 
-from harness import Scenario, plugin_for_tests, reference, run, start_run
+from harness import Scenario, halo, plugin_for_tests, reference, run, start_run
 from peaks import run_with_peak, watch_peak
+from small_model import scattered, write_model
 
 LIMIT_MIB = 320
 LIMIT = f"--memory-limit={LIMIT_MIB}MiB"
@@ -65,3 +66,79 @@ def test_so_is_an_addition_of_which_one_plot_is_too_large(run_dir):
     process, peak_mib = run_with_peak(throngs("dose=10000000 plot_side=100"), run_dir, LIMIT)
     assert process.code == 1 and "in step 3 node node0 needs more" in process.errors, process.errors
     assert peak_mib <= LIMIT_MIB
+
+
+def test_also_by_a_run_without_nodes():
+    errors = halo("observe", *throngs("dose=10000000 plot_side=100").arguments(), LIMIT, code=None).errors
+    assert "a step needs more memory than --memory-limit allows" in errors
+
+
+@pytest.mark.parametrize(
+    "voxels", ["grid_voxels=20000", "grid_voxels=500 sub_steps=3", "substance_voxels=500"]
+)
+def test_so_are_too_many_voxels(run_dir, voxels):
+    process, peak_mib = run_with_peak(throngs(f"{voxels} side=100000"), run_dir, LIMIT)
+    assert process.code == 1 and "have too many voxels" in process.errors, process.errors
+    assert peak_mib <= LIMIT_MIB
+
+
+def test_grids_are_shared_out_though_the_agents_begin_in_a_corner(run_dir, tmp_path):
+    scenario = throngs("substance_voxels=210 side=1000 filled=10", 1)
+    process, peak_mib = run_with_peak(scenario, run_dir, "--nodes=4", LIMIT)
+    assert process.code == 0 and not process.events("recovery"), process.errors
+    assert peak_mib <= LIMIT_MIB
+
+
+BULKY_DOSE = """
+#include <halo/halo.hpp>
+#include <halo/lanes.hpp>
+struct Cell {
+  std::array<float, 50> shown{}, genes{};
+  std::array<double, 25> memories{};
+  HALO_VISIBLE(shown)
+  HALO_PRIVATE(genes, memories)
+};
+struct Dosed {
+  void setup(halo::World& world) {
+    world.size = {60, 60, 60};
+    world.longest_move = 1;
+    world.add_agents(halo::at_step(0), {{}, world.size}, [](halo::Plot& plot) {
+      for (auto left = plot.share(200'000); left > 0; --left) {
+        Cell cell;
+        const double first = plot.pick(1000);
+        for (int at = 0; at < 50; ++at) cell.shown[at] = cell.genes[at] = cell.memories[at / 2] = first + at;
+        plot.add(cell, plot.random_position());
+      }
+    });
+  }
+  void populate(halo::Plot&) const {}
+  void step(halo::lanes::Agents<Cell> auto& self) const { self->genes[49] = self->genes[0] + self->shown[1]; }
+};
+HALO_MODEL(Dosed, Cell)
+"""
+
+
+def test_an_addition_to_one_block_is_merged_and_sorted_in_slices(run_dir, tmp_path):
+    """Its rows take 122 MiB, so each of the block's columns has several."""
+    source = tmp_path / "dosed.cpp"
+    source.write_text(BULKY_DOSE)
+    scenario = Scenario(source, 1)
+    outcome = run(scenario, run_dir, env={"HALO_SORT_SEED": "8"})
+    assert outcome.done["digest"] == reference(scenario).done["digest"]
+
+
+def test_a_step_may_move_most_of_a_state_that_takes_half_of_the_limit(run_dir, tmp_path):
+    """The cells take 565 MiB, and nine in ten jump, so the node cannot hold them before and after at once."""
+    source = write_model(
+        tmp_path,
+        fields="std::array<double, 500> genes{}; HALO_PRIVATE(genes)",
+        setup="world.size = {60, 60, 60}; world.walls = halo::Wall::periodic; world.longest_move = 25;",
+        populate=scattered(146_000),
+        rule="""self->genes[self.pick(500)] += self.neighbours().size();
+            self.move_by((self.chance(0.9) ? 24 : 0.1) * self.random_direction());""",
+    )
+    scenario = Scenario(source, 2)
+    process, peak_mib = run_with_peak(scenario, run_dir, "--memory-limit=1150MiB")
+    assert process.code == 0 and not process.events("recovery"), process.errors
+    assert peak_mib <= 1150
+    assert process.done["digest"] == reference(scenario).done["digest"]

@@ -141,20 +141,19 @@ def test_one_step_may_take_most_agents_to_one_corner(run_dir):
 def test_so_it_may_if_they_would_take_that_node_past_its_limit(run_dir, rest):
     """Here the limit is on the whole process, so the step is given up halfway."""
     scenario = Scenario(
-        plugin_for_tests("huddles"), 3, f"cells=400000 pull=0.9 pulled_steps=1 rest_steps={rest}"
+        plugin_for_tests("huddles"), 3, f"cells=800000 pull=0.9 pulled_steps=1 rest_steps={rest}"
     )
     outcome = run(scenario, run_dir, "--nodes=4", "--memory-limit=450MiB")
-    assert "needs more than its 450.0 MiB" in str(outcome.events("recovery"))
-    assert outcome.done["agents"] > 399_000
+    # Clients hear of no recovery if a node is full before all have reported the first state.
+    told = str(outcome.events("recovery")) if rest else (run_dir / "logs/node0.log").read_text()
+    assert "needs more than its 450.0 MiB" in told
+    assert outcome.done["agents"] > 799_000
 
 
 @pytest.mark.long
-@known_bug("Stalls and failures")
 def test_so_it_may_on_large_nodes_that_are_under_half_full(run_dir):
     scenario = Scenario(plugin_for_tests("huddles"), 3, "cells=3300000 pull=0.9 pulled_steps=1 rest_steps=1")
-    outcome = run(scenario, run_dir, "--nodes=4", "--memory-limit=1400MiB", code=None)
-    expect("add machines or memory" not in outcome.errors, outcome.errors)
-    assert outcome.code == 0, outcome.errors
+    run(scenario, run_dir, "--nodes=4", "--memory-limit=1400MiB")
 
 
 @pytest.mark.parametrize("rest", [0, 1])
@@ -169,3 +168,17 @@ def test_the_dry_step_that_maps_such_a_move_records_nothing(run_dir, tmp_path, r
     )
     assert len(wanted) > 4000
     assert found == wanted
+
+
+@pytest.mark.long
+@known_bug("Stalls and failures")
+def test_one_step_may_move_all_small_agents_of_a_nearly_full_node(run_dir, tmp_path):
+    source = write_model(
+        tmp_path,
+        setup="world.size = {300, 300, 300}; world.walls = halo::Wall::periodic; world.longest_move = 100;",
+        populate=scattered(35_000_000),
+        rule="self.move_by(99 * self.random_direction());",
+    )
+    outcome = run(Scenario(source, 1), run_dir, "--threads", 2, "--memory-limit=3GiB", code=None)
+    expect("in step 1 node node0 needs more" not in outcome.errors, outcome.errors)
+    assert outcome.code == 0, outcome.errors

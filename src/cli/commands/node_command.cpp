@@ -8,11 +8,11 @@
 
 #include "agents/model_output.hpp"
 #include "base/allocator.hpp"
-#include "base/memory_credit.hpp"
 #include "base/presence.hpp"
 #include "base/signal_stack.hpp"
 #include "base/utf8.hpp"
 #include "cli/commands/commands.hpp"
+#include "cli/memory_limit.hpp"
 #include "cluster/memory.hpp"
 #include "cluster/metadata_file.hpp"
 #include "cluster/node/node.hpp"
@@ -41,15 +41,6 @@ constexpr int exit_without_folder = 3;
 /// They decompress the chunks of a restore. More would only wait for the disk.
 constexpr size_t most_background_threads = 32;
 
-// A sanitizer takes several times the memory of the program, which no limit allows for.
-#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
-constexpr bool has_shadow_memory = true;
-#elif defined(__has_feature)
-constexpr bool has_shadow_memory = __has_feature(address_sanitizer) || __has_feature(thread_sanitizer);
-#else
-constexpr bool has_shadow_memory = false;
-#endif
-
 struct NodeCommandOptions {
   std::string cluster_file, data_folder;
   Address address;
@@ -76,13 +67,6 @@ NodeOptions with_defaults(NodeOptions options) {
   std::random_device device;
   options.incarnation = uint64_t{device()} << 32 | device();
   return options;
-}
-
-size_t threads_to_run(const NodeOptions& options) {
-  const size_t threads = threads_within(options.memory_limit_bytes, options.threads);
-  if (threads != options.threads)
-    spdlog::warn("this node has memory for {} threads, and not for {}", threads, options.threads);
-  return threads;
 }
 
 void warn_of_memory_folder(const std::string& folder, const NodeOptions& options) {
@@ -182,7 +166,7 @@ void require_utf8_names(const NodeCommandOptions& options) {
   const RealDisk::Storage storage =
       divide_storage(lock.pinned(), node_options.memory_limit_bytes, options.has_shared_data);
   if (storage.medium == Medium::memory) warn_of_memory_folder(folder, node_options);
-  node_options.threads = threads_to_run(node_options);
+  keep_within_memory_limit(node_options);
   RuleWatchdog watchdog(folder, node_options);
   node_options.last_death = watchdog.last_death();
   node_options.folder = open_folder_files(lock.pinned(), node_options.incarnation);
@@ -199,8 +183,6 @@ void require_utf8_names(const NodeCommandOptions& options) {
   node_options.unwanted_load = [&watchdog](uint64_t run) { watchdog.note_unwanted_load(run); };
 
   use_huge_pages();
-  if (node_options.memory_limit_bytes > program_bytes && !has_shadow_memory)
-    MemoryCredit::set_limit(node_options.memory_limit_bytes);
   RealLoop loop;
   loop.widen_background(std::min(node_options.threads, most_background_threads));
   RealSharedFiles shared_files(loop);

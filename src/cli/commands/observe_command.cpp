@@ -1,5 +1,6 @@
 // halo observe: a run that saves nothing, and prints its observables.
 #include "cli/commands/commands.hpp"
+#include "cli/memory_limit.hpp"
 #include "cli/options/run_flags.hpp"
 #include "host/machine.hpp"
 #include "local/unsaved_run.hpp"
@@ -31,6 +32,7 @@ void observe(const ObserveOptions& options) {
   node.threads = options.threads != 0 ? options.threads : usable_cores();
   node.memory_limit_bytes =
       options.memory_limit_bytes != 0 ? options.memory_limit_bytes : usable_memory_bytes();
+  keep_within_memory_limit(node);
   RuleWatchdog::guard_command(
       node, {.model = scenario.model, .rule_timeout = rule_timeout_of(scenario.definition)});
 

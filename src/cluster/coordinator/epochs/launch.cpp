@@ -39,6 +39,14 @@ double least_memory_bytes(const World& world, const Manifest& state) {
   return static_cast<double>(std::max(state.bytes(), state.agents * agent_bytes));
 }
 
+/// Every voxel has a present and a next value.
+double least_grid_bytes(const World& world) {
+  double voxels = 0;
+  for (const GridSettings& grid : world.grids)
+    voxels += 1.0 * grid.voxels[0] * grid.voxels[1] * grid.voxels[2];
+  return 2 * sizeof(double) * voxels;
+}
+
 /// For a state that no node has held yet. If it has several shards, their boxes and lengths tell where it
 /// lies.
 Layout unmeasured_layout(const Model& model, const Launch& launch) {
@@ -53,6 +61,21 @@ Layout unmeasured_layout(const Model& model, const Launch& launch) {
   return first_layout(model.domain, intersection(populated, model.domain.box()), launch.capacities);
 }
 
+/// Grids fill the whole world, so a layout that follows the agents may give one node nearly all of them.
+void make_room_for_grids(Launch& launch, const Model& model, double budget) {
+  const Loads grids{{.box = model.domain.box(), .bytes = least_grid_bytes(model.world)}};
+  if (grids[0].bytes > fullness_to_stop * budget) {
+    launch.lack =
+        "the grids and substances have too many voxels: " + memory_shortfall(grids[0].bytes, budget);
+  } else if (grids[0].bytes > 0) {
+    for (size_t node = 0; const Loads& parts : parts_by_node(launch.layout, grids)) {
+      if (total(parts, &Load::bytes) <= static_cast<double>(launch.capacities[node++].memory_bytes)) continue;
+      launch.layout = evenly_filled(model.domain, grids, launch.capacities);
+      return;
+    }
+  }
+}
+
 void lay_out(Launch& launch, const Model& model, const RunDefinition& definition, const Ownership& old,
              const WorkerSet& worker_set) {
   const auto nodes = static_cast<uint32_t>(worker_set.nodes.size());
@@ -60,6 +83,7 @@ void lay_out(Launch& launch, const Model& model, const RunDefinition& definition
   for (const Capacity& node : launch.capacities) budget += static_cast<double>(node.memory_bytes);
   if (old.layout().empty()) {
     launch.layout = unmeasured_layout(model, launch);
+    make_room_for_grids(launch, model, budget);
     if (launch.source) needed = least_memory_bytes(model.world, *launch.source);
     if (needed <= budget) needed = 0;
   } else {
