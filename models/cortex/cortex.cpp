@@ -16,7 +16,7 @@ struct Cortex {
   Tissue tissue;
 
   void parameters(halo::Parameters& parameters) {
-    parameters.add("scale", scale, {0.002, 10'000}, "about how many million agents there are at step 1,000");
+    parameters.add("scale", scale, {0.002, 40'000}, "about how many million agents there are at step 1,000");
     tissue.add_to(parameters);
   }
 
@@ -29,7 +29,7 @@ struct Cortex {
     world.walls = {halo::Wall::periodic, halo::Wall::periodic, halo::Wall::closed};
     world.radius = radius;
     world.longest_move = longest_move;
-    world.fixed_point_bits = 16;
+    world.fixed_point_bits = tissue.side < 0x1p16 ? 16 : 15;  // a position has 32 bits
     world.populated = {{0, 0, sheet_height}, {tissue.side, tissue.side, tissue.layer_height(0) + 10}};
     world.plot_side = std::max(96.0, world.populated.size().z);  // each plot spans the whole height
 

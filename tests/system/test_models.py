@@ -157,6 +157,10 @@ def test_cortex_starts_at_any_height_of_its_first_layer(settings):
     reference(Scenario("cortex", 2, f"scale=0.01 {settings}"))
 
 
+def test_cortex_takes_the_scale_of_40_billion_agents():
+    halo("describe", "cortex", "--set", "scale=40000")
+
+
 def test_cortex_refuses_layers_above_its_surface():
     assert "lower first_layer" in halo("describe", "cortex", "--set", "layer_spacing=45", code=2).errors
 

@@ -361,7 +361,7 @@ def push(me, other):
 
 class Cortex(Model):
     kinds = [Soma, Segment, Signal]
-    scale: float = parameter(1, 0.002, 10_000, "about how many million agents there are at step 1,000")
+    scale: float = parameter(1, 0.002, 40_000, "about how many million agents there are at step 1,000")
     cycle_steps: float = parameter(240, 10, 1e6)
     unevenness: float = parameter(1, 0, 1.6)
     steps_per_layer: f32 = parameter(130, 1, 1e6)
@@ -400,7 +400,7 @@ class Cortex(Model):
         world.walls = (Wall.periodic, Wall.periodic, Wall.closed)
         world.radius = 8
         world.longest_move = LONGEST_MOVE
-        world.fixed_point_bits = 16
+        world.fixed_point_bits = 16 if side < 65_536 else 15
         world.populated = Box(Vec3(0, 0, SHEET_HEIGHT), Vec3(side, side, top))
         world.plot_side = max(96.0, top - SHEET_HEIGHT)
 
