@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from harness import Scenario, halo, plugin_for_tests, reference, run, start_run
+from harness import Scenario, halo, plugin_for_tests, reference, run, start_run, wait_until
 from peaks import run_with_peak, watch_peak
 from small_model import scattered, write_model
 
@@ -42,7 +42,8 @@ def test_billions_of_plots_take_no_memory_and_are_warned_of(run_dir):
                 return sum(map(int, status.read().rpartition(")")[2].split()[11:13])) > 100
 
         assert watch_peak(process, has_worked_for_a_second) < LIMIT_MIB / 2
-        assert "world.plot_side = 16 cuts world.populated into 1953125000" in process.output + process.errors
+        warning = "world.plot_side = 16 cuts world.populated into 1953125000 plots"
+        wait_until(lambda: warning in process.output + process.errors, "the warning")
 
 
 def test_a_node_runs_only_the_threads_that_it_has_memory_for(run_dir, tmp_path):
