@@ -21,13 +21,12 @@ namespace halo::bench {
 namespace {
 
 const Settings usual{
-    {"model", "cortex"}, {"seed", "1"}, {"nodes", "2"}, {"threads", "2"},
-    {"first", "640"},  // the step from which both runs begin
-    {"state", ""},     // a file that keeps that step for the next time
-    {"moves", "4"},
-    {"share", "0.2"},      // of its agents that a node gives or takes in a move
-    {"steps", "2"},        // that a move takes
-    {"mb_per_s", "1000"},  // of each node's link
+    {"model", "cortex"},  {"seed", "1"},    {"nodes", "2"},
+    {"threads", "2"},     {"first", "640"},  // the step from which both runs begin
+    {"state", ""},                           // a file that keeps that step for the next time
+    {"moves", "4"},       {"share", "0.2"},  // of its agents that a node gives or takes in a move
+    {"steps", "2"},                          // that a move takes
+    {"mb_per_s", "1000"},                    // of each node's link
 };
 constexpr uint64_t warm_up_steps = 20, steps_between_moves = 32;
 
@@ -146,7 +145,8 @@ class Benchmark {
     const double moved = number("share") / 2 * static_cast<double>(calm.updates) / steps_between_moves;
     const double update_ns = 1e9 * calm.processor_seconds / static_cast<double>(calm.updates);
     const double agent_ns = 1e9 * (moving.processor_seconds - calm.processor_seconds) / moved;
-    const double lost_seconds = moving.seconds - calm.seconds, bytes = static_cast<double>(moving.moved_bytes);
+    const double lost_seconds = moving.seconds - calm.seconds,
+                 bytes = static_cast<double>(moving.moved_bytes);
     fmt::print("{} agents, digest {}; a step takes {:.1f} ms, and an update {:.0f} ns of a processor\n",
                calm.agents, calm.digest.hex().substr(0, 8), 1e3 * step_seconds, update_ns);
     fmt::print("a moved agent: {:.0f} bytes, and {:.0f} ns of processors, or {:.1f} updates\n", bytes / moved,
@@ -172,14 +172,16 @@ class Benchmark {
     std::vector<Bytes> chunks;
     std::ifstream in(options_.at("state"));
     for (size_t bytes = 0; in >> bytes && in.ignore();)
-      in.read(reinterpret_cast<char*>(chunks.emplace_back(bytes).data()), static_cast<std::streamsize>(bytes));
+      in.read(reinterpret_cast<char*>(chunks.emplace_back(bytes).data()),
+              static_cast<std::streamsize>(bytes));
     if (!chunks.empty()) return chunks;
     Cluster cluster(model_, options_, layout(0));
     cluster.start(0, {});
     chunks = cluster.follow({.through_step = count("first"), .snapshots = {count("first")}}).chunks;
     std::ofstream out(options_.at("state"));
     for (const Bytes& chunk : chunks)
-      out << chunk.size() << ' ' << std::string_view(reinterpret_cast<const char*>(chunk.data()), chunk.size());
+      out << chunk.size() << ' '
+          << std::string_view(reinterpret_cast<const char*>(chunk.data()), chunk.size());
     return chunks;
   }
 
@@ -193,6 +195,8 @@ class Benchmark {
       plan.through_step += steps_between_moves;
     }
     Result result = cluster.follow(plan);
+    fmt::print(stderr, "WINDOW {} {}\n", now(CLOCK_MONOTONIC) - result.seconds,
+               now(CLOCK_MONOTONIC));  // TEMP
     const uint64_t last = plan.through_step + 1;
     result.digest = cluster.follow({.through_step = last, .snapshots = {last}}).digest;
     return result;

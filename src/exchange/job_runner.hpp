@@ -56,6 +56,7 @@ class JobRunner {
   void merge_arrivals(StepJob& job, const Tools& tools);
   void send(StepJob& job);
   void receive(StepJob& job, const Tools& tools);
+  void unpack_parcel(const StepJob& job, Router& router) const;
   void close_far(StepJob& job);
   void deliver(const Stage& stage, const std::vector<Section>& sections, Router& router) const;
   void solve(StepJob& job);

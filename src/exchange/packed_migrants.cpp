@@ -13,13 +13,18 @@ constexpr uint32_t most_doublings_of_pause = 8;
 
 CompressedChunk compress(const Model& model, uint32_t kind, ByteView rows) {
   const RowFormat format(model, kind);
-  AgentRows agents;
-  for_each_row(rows, format.migrant_bytes, [&](const std::byte* row) {
-    agents.add(load<Id>(row), RowFormat::migrant_position(row),
-               {row + RowFormat::record_at, format.record_bytes});
-  });
+  const size_t count = rows.size() / format.migrant_bytes;
+  Array<Id> ids(count);
+  Array<double> x(count), y(count), z(count);
+  Bytes records(count * format.record_bytes);
+  for (size_t index = 0; index < count; ++index) {
+    const std::byte* const row = &rows[index * format.migrant_bytes];
+    const Vec3 at = RowFormat::migrant_position(row);
+    ids[index] = load<Id>(row), x[index] = at.x, y[index] = at.y, z[index] = at.z;
+    copy_small(records.data() + index * format.record_bytes, row + RowFormat::record_at, format.record_bytes);
+  }
   ChunkView chunk{model.domain.box(), std::vector<AgentColumns>(model.world.kinds.size())};
-  chunk.kinds[kind] = agents.columns();
+  chunk.kinds[kind] = {count, ids.data(), x.data(), y.data(), z.data(), records.data()};
   return compress_chunk(model.world, chunk);
 }
 

@@ -147,6 +147,8 @@ void Schedule::equip(StepJob& job) {
   Stage& stage = *job.stage;
   if (job.type == TaskType::receive) {
     job.received[0] = std::move(stage.peers[job.index].incoming);
+  } else if (job.type == TaskType::unpack) {
+    job.parcels = {stage.parcels[job.index]};
   } else if (job.type == TaskType::receive_far) {
     job.received[0] = std::move(stage.far->incoming.front());
     stage.far->incoming.pop_front();

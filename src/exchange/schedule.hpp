@@ -120,6 +120,7 @@ class Schedule {
   /// Returns the nodes that the job has sent to.
   std::vector<NodeIndex> pass_on_output(StepJob& job);
   void complete(StepJob& job);
+  void queue_parcels(StepJob& job);
   void received(Stage& stage, uint32_t peer);
   void closed_far(Stage& stage, const std::vector<NodeIndex>& sent_to);
   void solved(StepJob& job);

@@ -40,7 +40,8 @@ void StageGraph::link_blocks(const Transition& transition, const auto& link) con
     for (const uint32_t ancestor : transition.targets[index].ancestors)
       link(merge, {TaskType::retire, ancestor});
     for (const uint32_t near : (*transition.to)[index].near) {
-      if (near == index || shape_.shows_late) link(merge, {TaskType::release, near});
+      if (near == index || shape_.shows_late || transition.targets[index].is_renewed)
+        link(merge, {TaskType::release, near});
     }
     link(merge, {TaskType::all_merged});
     link({TaskType::next_prepared}, {TaskType::release, index});

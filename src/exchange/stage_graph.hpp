@@ -5,7 +5,8 @@
 //     Those are also all the blocks that read its last state, so it may then sort its slots in place.
 //   - So no block is two steps ahead of one within reach, and two generations of columns, arrivals and voxels
 //     are enough.
-//   - In a state with a sort, a block steps on only when those near it have merged too.
+//   - In a state with a sort, a block steps on only when those near it have merged too. In any state it
+//     waits so for those that are renewed.
 //   - A peer's frame is taken in only after ours for the same state has gone, which is after every block that
 //     reads its ghosts has used the last ones.
 #pragma once
@@ -38,6 +39,7 @@ enum class TaskType : uint8_t {
   // Jobs that are not in the graph.
   prepare,         ///< works out the stage's transition and its graph
   receive_far,     ///< takes in one far frame
+  unpack,          ///< takes in parcel `index` of Stage::parcels. Its frame's `receive` ends with the last
   solve,           ///< one round. It uses all threads, so no other job runs meanwhile
   capture_solved,  ///< part `index` of Stage::solved_parts
 };

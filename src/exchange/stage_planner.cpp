@@ -18,14 +18,17 @@ std::shared_ptr<const BlockSet> StagePlanner::choose_blocks(const Stage& stage, 
   const Box region = stage.layout->region(rules_.self), span = hull(last.region_after, region);
   const Box& room = blocks.voxels().box();
   const bool cramped = !rules_.grids.all().empty() && hull(room, span) != room;
-  if (!replans && !cramped && blocks.plan().covers(region)) return last.to;
+  const auto is_needed = [&](const BlockSet::Entry& entry) { return overlap(entry.block->box, region); };
+  if (!replans && !cramped && blocks.plan().covers(region) && std::ranges::all_of(blocks, is_needed))
+    return last.to;
 
   census_.clear();
   for (const BlockSet::Entry& entry : blocks) {
     const std::scoped_lock lock(entry.block->mutex);
     census_.push_back(entry.block->census);
   }
-  BlockPlan plan = plan_blocks(rules_, region, census_, &blocks.plan());
+  BlockPlan plan =
+      plan_blocks(rules_, region, census_, &blocks.plan(), replans ? Revision::all : Revision::faces);
   const bool changes = cramped || !blocks.follows(plan);
   if (replans) may_hasten_plan_ = changes;
   return changes ? std::make_shared<BlockSet>(rules_, std::move(plan), span, &blocks) : last.to;
@@ -71,9 +74,9 @@ void StagePlanner::prepare(const StepJob& job) {
   if (!job.counts.empty()) agents_ = 0;
   for (const SlotCounts& counts : job.counts) agents_ += counts.agents;
   const bool follows_burst = 2 * lost_in_bursts_.exchange(0) > agents_;
+  if (transition.before != transition.after) sorts_->note_move(stage.state);
   stage.sorted = sorts_->choose(stage.moment, follows_burst);
-  StageGraph::Shape shape{changes_blocks, stage.solves, stage.far.has_value(),
-                          !rules_.model->world.messages.empty()};
+  StageGraph::Shape shape{false, stage.solves, stage.far.has_value(), !rules_.model->world.messages.empty()};
   for (size_t kind = 0; kind < stage.sorted.size(); ++kind)
     shape.shows_late |= stage.sorted[kind] && rules_.formats[kind].has_ghosts;
   const auto known = std::ranges::find(graphs_, shape, &StageGraph::shape);

@@ -106,12 +106,12 @@ void SearchSource::begin(uint64_t state, const Box& box) {
   }
 }
 
-void SearchSource::restart(uint32_t k) {
+void SearchSource::restart(uint32_t k, bool may_pause) {
   Kind& kind = kinds_[k];
   Shown& shown = current(k);
   if (!rules_.kinds[k].is_seen || kind.anchors == Marking::Anchors::set) return;
   // One early sort may be chance, so only a second one starts a pause.
-  if (shown.anchored != nullptr) {
+  if (shown.anchored != nullptr && may_pause) {
     note_lifetime(kind, shown, states_between_sorts);
     if (kind.pause == first_pause) kind.paused_until = 0;
   }

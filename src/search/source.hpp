@@ -39,8 +39,9 @@ class SearchSource {
   /// All its agents are in `box`.
   void begin(uint64_t state, const Box& box);
   /// Sets a kind's anchors anew. Call it after `begin` if the kind's slots were renumbered. It is implied if
-  /// the state does not follow the last, or if a renewal is due.
-  void restart(uint32_t kind);
+  /// the state does not follow the last, or if a renewal is due. If it comes early again and again, and
+  /// `may_pause`, no anchors are set for a while.
+  void restart(uint32_t kind, bool may_pause = true);
   /// Takes each shown agent once, and writes the marks of its position in `now`. Those must be 0, or copied
   /// from `before`, which is the column of the last state. Pass null for that if the slots are new and were
   /// not marked as vacant there. A page may come several times.

@@ -10,6 +10,8 @@ namespace {
 /// Against 1 for an agent that is appended. A kind that refills has no links or kept pairs, so order gains it
 /// less.
 constexpr double disorder_of_a_refill = 1.0 / 16;
+/// Agents that a cut has passed come in the order that they had.
+constexpr double disorder_of_a_move = 1.0 / 8;
 
 /// From a sample of the agents, of which there must be some.
 void find_spread(const SlotStore::Access& access, const Block& block, uint64_t state, BlockLoad& load) {
@@ -61,8 +63,9 @@ void add_visitors(SlotStore::Access& access, Block& block, uint32_t kind, uint64
 }
 
 void show_kind(const SlotStore::Access& access, Block& block, uint32_t kind, uint64_t state,
-               bool has_new_slots) {
-  if (has_new_slots) block.shown.restart(kind);
+               const StepTraits& step) {
+  const bool has_new_slots = step.sorted[kind] || step.renews;
+  if (has_new_slots) block.shown.restart(kind, /*may_pause=*/step.sorted[kind]);
   const detail::Crowd now = access.columns(kind, state).crowd();
   const void* const before = has_new_slots ? nullptr : access.columns(kind, state - 1).positions;
   for (const PageSlots& page : block.kinds[kind].agents.pages()) block.shown.add(kind, now, before, page);
@@ -76,21 +79,24 @@ void take_in_agents(const MergeTools& tools, Block& block, uint64_t state, const
   for (uint32_t index = 0; index < block.kinds.size(); ++index) {
     Block::Kind& kind = block.kinds[index];
     AgentTable& table = kind.agents;
-    if (step.shows_late && !step.sorted[index]) show_kind(tools.access, block, index, state, step.made_block);
+    const bool shows_arrivals = step.sorted[index] || step.renews;
+    if (step.shows_late && !shows_arrivals) show_kind(tools.access, block, index, state, step);
     Bytes& migrants = arrived.kinds[index].migrants;
     tools.sorter.note_linkable(table);
     // Only links and kept pairs remember a slot. Pairs are kept only where anchors were set, and until
     // they are next set.
-    const bool refills = !table.format.is_link_target &&
-                         (step.sorted[index] || block.shown.shown(state, index).anchoring == 0);
+    const bool refills =
+        !table.format.is_link_target && (shows_arrivals || block.shown.shown(state, index).anchoring == 0);
     const size_t size_before = table.size();
     table.add_rows(tools.access, state, migrants, refills, filled);
     kind.unsorted += std::lerp(static_cast<double>(table.size() - size_before),
-                               static_cast<double>(filled.size()), disorder_of_a_refill);
-    if (!step.sorted[index]) {
+                               static_cast<double>(filled.size()), disorder_of_a_refill) *
+                     (step.renews ? disorder_of_a_move : 1);
+    if (!shows_arrivals) {
       for (const uint32_t one : filled) block.arrived.push_back({index, table.slot(one)});
-      if (refills) kind.ids.note_refilled(table, tools.access.columns(index, state).ids, filled);
     }
+    if (refills && !step.sorted[index])
+      kind.ids.note_refilled(table, tools.access.columns(index, state).ids, filled);
     release(migrants);
     const size_t spent_visitors = table.format.is_link_target ? kind.visitors.size() : 0;
     tally.slots[index] += {.agents = table.agents(),
@@ -100,7 +106,8 @@ void take_in_agents(const MergeTools& tools, Block& block, uint64_t state, const
   }
   tools.sorter.sort(tools.access, tools.search, block, state, step.sorted, step.is_at_home);
   for (uint32_t index = 0; index < block.kinds.size(); ++index) {
-    if (step.shows_late && step.sorted[index]) show_kind(tools.access, block, index, state, true);
+    if (step.shows_late && (step.sorted[index] || step.renews))
+      show_kind(tools.access, block, index, state, step);
     Bytes& ghosts = arrived.kinds[index].loose_ghosts;
     add_visitors(tools.access, block, index, state, ghosts);
     release(ghosts);

@@ -11,8 +11,8 @@ namespace halo {
 /// Of the step that made a state.
 struct StepTraits {
   const SortedKinds& sorted;
-  bool shows_late = false;  ///< blocks show the state only now, and not as they step
-  bool made_block = false;
+  bool shows_late = false;          ///< the block shows the state only now, and not as it stepped
+  bool renews = false;              ///< see Transition::Target
   bool replaced_neighbour = false;  ///< whose pages any block may be given from now on
   bool is_at_home = false;          ///< this thread has the home of the block's own
 };

@@ -38,11 +38,13 @@ inline double work_of(double agents, double voxels) { return agents + voxels / 8
 /// The time that a block should take, for the threads to share a step whose blocks take `all_seconds`.
 double block_seconds_for(const StepRules& rules, double all_seconds);
 
+/// What may change of a plan that is kept. Blocks are always added and dropped where the region's faces move.
+enum class Revision : uint8_t { all, splits, faces };
+
 /// Blocks that cover `region`, with at most about StepRules::block_agents each, and fewer where they are
-/// costly. As long as the `last` plan,
-/// if any, still suits the region, only the blocks that need it change. Unless it `may_merge`, it only adds
-/// cuts.
+/// costly. As long as the `last` plan, if any, still suits the region, only the blocks that need it change.
+/// Space that the region gains is taken to be as dense as the space that it had.
 BlockPlan plan_blocks(const StepRules& rules, const Box& region, const std::vector<Clump>& clumps,
-                      const BlockPlan* last, bool may_merge = true);
+                      const BlockPlan* last, Revision revision = Revision::all);
 
 }  // namespace halo

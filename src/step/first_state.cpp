@@ -332,7 +332,7 @@ void FirstState::cut_overfull_blocks() {
     std::vector<Clump> clumps;
     for (const BlockSet::Entry& entry : *blocks_)
       clumps.push_back(census_of(rules_, {*rules_.store, 0}, blocks_->plan(), *entry.block, region_, 0));
-    BlockPlan plan = plan_blocks(rules_, region_, clumps, &blocks_->plan(), false);
+    BlockPlan plan = plan_blocks(rules_, region_, clumps, &blocks_->plan(), Revision::splits);
     if (blocks_->follows(plan)) return;
     const auto last =
         std::exchange(blocks_, std::make_shared<BlockSet>(rules_, std::move(plan), region_, blocks_.get()));

@@ -16,7 +16,7 @@ void Outbox::begin(const Transition& transition, const Moment& moment, const Sor
   transition_ = &transition;
   tally_ = &tally;
   has_far_moves_ = rules_.far_move(moment) != 0;
-  router_.aim(*transition.to, moment.step + 1, sorted);
+  router_.aim(transition, moment.step + 1, sorted);
   const Box& region = transition.region_after;
   const double margin = std::max(domain_.radius(), rules_.near_move) + 2 * domain_.slack();
   unshared_ = region;

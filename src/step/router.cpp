@@ -17,13 +17,14 @@ Router::Router(const StepRules& rules)
       domain_(rules.model->domain),
       agent_message_bytes_(rules.model->world.agent_message_bytes()) {}
 
-void Router::aim(const BlockSet& blocks, uint64_t state, const SortedKinds& sorted,
+void Router::aim(const Transition& transition, uint64_t state, const SortedKinds& sorted,
                  const std::vector<bool>* open) {
   sorted_ = &sorted;
-  blocks_ = &blocks;
+  blocks_ = transition.to.get();
+  targets_ = transition.targets;
   parity_ = state % 2;
   open_ = open;
-  place_in_held_.resize(blocks.size(), 0);
+  place_in_held_.resize(blocks_->size(), 0);
 }
 
 void Router::with_arrivals(uint32_t index, const auto& add) {
@@ -116,7 +117,7 @@ void Router::add_migrant(uint32_t kind, Id id, const Vec3& position, const void*
   with_held_back(home, [&](Arrivals& arrived) {
     format.write_migrant(arrived.kinds[kind].migrants.extend(format.migrant_bytes), id, position, record);
   });
-  if (!format.has_ghosts || (*sorted_)[kind]) return;
+  if (!needs_loose_ghosts(kind, home)) return;
   const std::byte* visible = nullptr;
   for_each_reader(home, position, [&](uint32_t reader) {
     if (visible == nullptr) visible = visible_of(kind, record);
@@ -136,7 +137,7 @@ void Router::add_migrants(uint32_t kind, ByteView rows) {
     const Vec3 position = RowFormat::migrant_position(row);
     const uint32_t home = home_of(position);
     to_homes_.push_back({home, static_cast<uint32_t>(to_homes_.size())});
-    if (!format.has_ghosts || (*sorted_)[kind]) return;
+    if (!needs_loose_ghosts(kind, home)) return;
     const size_t before = to_readers_.size();
     for_each_reader(home, position, [&](uint32_t reader) { to_readers_.push_back({reader, ghosts}); });
     if (to_readers_.size() == before) return;

@@ -3,8 +3,8 @@
 
 #include <vector>
 
-#include "step/block_set.hpp"
 #include "step/sort_planner.hpp"
+#include "step/transition.hpp"
 
 namespace halo {
 
@@ -13,13 +13,14 @@ class Router {
   /// `rules` must outlive this.
   explicit Router(const StepRules& rules);
 
-  /// All that follows is for `state`, which `blocks` hold. If `open` is given, it marks the only blocks that
-  /// are waiting for these rows. Others may be running, so they are left alone, whatever a peer claims.
-  void aim(const BlockSet& blocks, uint64_t state, const SortedKinds& sorted,
+  /// All that follows is for `state`, which the transition makes. If `open` is given, it marks the only
+  /// blocks that are waiting for these rows. Others may be running, so they are left alone, whatever a peer
+  /// claims.
+  void aim(const Transition& transition, uint64_t state, const SortedKinds& sorted,
            const std::vector<bool>* open = nullptr);
 
-  /// The other blocks that can see the agent get a loose ghost, unless its kind is sorted: its new block then
-  /// shows it. Throws Corrupt if no open block is there.
+  /// The other blocks that can see the agent get a loose ghost, unless its kind is sorted or its new block is
+  /// renewed: that block then shows it. Throws Corrupt if no open block is there.
   void add_migrant(uint32_t kind, Id id, const Vec3& position, const void* record);
   /// The same for rows of migrants, which locks each block once for many of them.
   void add_migrants(uint32_t kind, ByteView rows);
@@ -48,6 +49,9 @@ class Router {
   /// Valid until the next call.
   const std::byte* visible_of(uint32_t kind, const void* record);
   uint32_t home_of(const Vec3& position) const;
+  bool needs_loose_ghosts(uint32_t kind, uint32_t home) const {
+    return rules_.formats[kind].has_ghosts && !(*sorted_)[kind] && !targets_[home].is_renewed;
+  }
   /// Calls visit(index) for each other block that can see a place in block `home`.
   void for_each_reader(uint32_t home, const Vec3& position, const auto& visit) const;
   /// Appends each addressed row to that table of its block's arrivals.
@@ -62,6 +66,7 @@ class Router {
   const Domain& domain_;
   size_t agent_message_bytes_;
   const BlockSet* blocks_ = nullptr;
+  std::span<const Transition::Target> targets_;
   const SortedKinds* sorted_ = nullptr;
   size_t parity_ = 0;
   const std::vector<bool>* open_ = nullptr;

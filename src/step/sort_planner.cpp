@@ -15,6 +15,10 @@ constexpr double table_cost = 32, other_agent_cost = 1.0 / 32;
 /// Vacant slots take memory, so they should stay below this share of the agents.
 constexpr double most_vacant_share = 1.0 / 8;
 constexpr double longest_period = 1024;
+/// The waste that a move has left counts as if it had built up over so many steps.
+constexpr uint64_t steps_for_a_move = 64;
+/// For so many steps after a move, the new ghosts would be taken for agents that have turned fast.
+constexpr uint64_t steps_of_new_ghosts = 8;
 
 uint64_t period_for(const SlotCounts& counts, uint64_t all_agents, uint64_t steps) {
   const auto real = [](uint64_t count) { return static_cast<double>(count); };
@@ -48,12 +52,20 @@ void SortPlanner::learn(uint64_t state, std::span<const SlotCounts> counts) {
   for (const SlotCounts& some : counts) all_agents += some.agents;
   for (size_t index = 0; index < counts.size(); ++index) {
     Kind& kind = kinds_[index];
-    rules_.search.plan_renewals(index,
-                                counts[index].turning_fast / static_cast<double>(counts[index].agents + 1));
+    if (!moved_state_ || state > *moved_state_ + steps_of_new_ghosts)
+      rules_.search.plan_renewals(index,
+                                  counts[index].turning_fast / static_cast<double>(counts[index].agents + 1));
     const auto later = std::ranges::lower_bound(kind.sorts, state);
     if (later == kind.sorts.begin()) continue;
     kind.sorts.erase(kind.sorts.begin(), later - 1);
-    kind.period = period_for(counts[index], all_agents, state - kind.sorts.front());
+    const uint64_t steps = state - kind.sorts.front();
+    if (!moved_state_ || *moved_state_ < kind.sorts.front()) {
+      kind.period = kind.calm_period = period_for(counts[index], all_agents, steps);
+    } else {
+      kind.period = period_for(counts[index], all_agents, std::max(steps, steps_for_a_move));
+      if (kind.calm_period != 0 && (kind.period == 0 || kind.period > kind.calm_period))
+        kind.period = kind.calm_period;
+    }
   }
 }
 

@@ -6,6 +6,7 @@
 // telling each other, and none waits for another's sort.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "step/step_rules.hpp"
@@ -31,6 +32,8 @@ class SortPlanner {
 
   /// States must rise from call to call, in both. The counts may be some states behind the choices.
   void learn(uint64_t state, std::span<const SlotCounts> counts);
+  /// The cuts move in this state. The waste that this makes does not go on growing.
+  void note_move(uint64_t state) { moved_state_ = state; }
   /// For the state that the step at `moment` makes.
   SortedKinds choose(const Moment& moment, bool sorts_all);
 
@@ -38,11 +41,13 @@ class SortPlanner {
   struct Kind {
     std::vector<uint64_t> sorts;  ///< from the last before the state that was counted
     uint64_t period = 0;          ///< 0 while sorting would gain nothing
+    uint64_t calm_period = 0;     ///< the last that no move had a part in
     bool went_far = false;        ///< or could, in the last step
   };
 
   const StepRules& rules_;
   std::vector<Kind> kinds_;
+  std::optional<uint64_t> moved_state_;  ///< the last
 };
 
 }  // namespace halo

@@ -5,6 +5,9 @@
 namespace halo {
 namespace {
 
+/// Of a block's part of the region. Fewer arrivals are cheaper to search for until the next regular renewal.
+constexpr double least_gain_to_renew = 1.0 / 32;
+
 /// For each node, the least box that holds its regions in both layouts. Nodes may join in the later one.
 std::vector<Box> spans_of(const Layout& before, const Layout& after) {
   std::vector<Box> spans = after.regions();
@@ -56,7 +59,11 @@ void Transition::link_blocks(const StepRules& rules) {
     }
   }
   for (uint32_t index = 0; index < to->size(); ++index) {
-    targets[index].is_new = from->with_box((*to)[index].block->box) == BlockSet::none;
+    const Box &box = (*to)[index].block->box, part = intersection(box, region_after);
+    Target& target = targets[index];
+    target.is_new = from->with_box(box) == BlockSet::none;
+    target.is_renewed =
+        target.is_new || volume(intersection(part, region_before)) < (1 - least_gain_to_renew) * volume(part);
   }
 }
 

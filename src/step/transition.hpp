@@ -31,6 +31,9 @@ struct Transition {
   struct Target {
     uint32_t depth = 0;  ///< how many blocks lie between it and the nearest that waits for a frame
     bool is_new = false;
+    /// It is new, or gains so much space that its agents get new anchors, the arrivals among them. It then
+    /// shows the state only once it has merged it, and the blocks round it wait for that.
+    bool is_renewed = false;
     bool loses_neighbour = false;     ///< a block of `from` within its reach is replaced or dropped
     std::vector<uint32_t> ancestors;  ///< of a new one: the blocks of `from` that overlap it
   };
@@ -49,6 +52,10 @@ struct Transition {
   std::vector<Target> targets;
 
   bool changes_nothing() const { return from == to && before == after; }
+  /// Whether that block of `from` shows the next state as it steps, unless the whole node shows it late.
+  bool shows_early(uint32_t index) const {
+    return successors[index] != BlockSet::none && !targets[successors[index]].is_renewed;
+  }
   /// Null if it is not a peer.
   const Peer* find_peer(NodeIndex node) const;
   /// The other nodes whose space, before or after, is within `reach` of ours. It is the same from both ends.

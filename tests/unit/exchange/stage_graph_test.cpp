@@ -69,8 +69,13 @@ class StageOrder {
       }
     } else if (task.type == TaskType::release) {
       EXPECT_TRUE(ended_.contains({TaskType::merge_arrivals, task.index}));
-      if (graph_.shape().shows_late)
-        expect_ended(TaskType::merge_arrivals, to, to[task.index].block->box, domain.radius());
+      for (uint32_t other = 0; other < to.size(); ++other) {
+        const Box& box = to[other].block->box;
+        const bool is_late = graph_.shape().shows_late || from.with_box(box) == BlockSet::none ||
+                             transition_.targets[other].is_renewed;
+        EXPECT_TRUE(!is_late || ended_.contains({TaskType::merge_arrivals, other}) ||
+                    !domain.near(box, to[task.index].block->box, domain.radius()));
+      }
     } else if (task.type == TaskType::retire) {
       const Box& box = from[task.index].block->box;
       EXPECT_EQ(to.with_box(box), BlockSet::none);
@@ -126,8 +131,7 @@ TEST_F(Stages, NoTaskStartsBeforeAllThatItCouldDisturbOrMissHasEnded) {
   const Transition growing(rules, coarse, fine, before, after), shrinking(rules, fine, coarse, after, before);
   for (uint64_t seed = 0; seed < 60; ++seed) {
     for (const Transition* transition : {&std::as_const(steady), &growing, &shrinking}) {
-      StageOrder order(rules, *transition,
-                       {.shows_late = transition != &steady || seed % 2 == 0, .solves = seed % 5 == 0});
+      StageOrder order(rules, *transition, {.shows_late = seed % 2 == 0, .solves = seed % 5 == 0});
       const std::set<StageTask>& ended = order.run(seed);
       ASSERT_TRUE(ended.contains({TaskType::done}));
       ASSERT_EQ(count(ended, TaskType::release), transition->to->size());
@@ -144,6 +148,13 @@ TEST_F(Stages, ALateFrameHoldsUpOnlyTheBlocksNearItsSender) {
   EXPECT_EQ(count(ended, TaskType::send), steady.peers.size());
   EXPECT_EQ(count(ended, TaskType::release), coarse->size() - steady.peers[0].receivers.size());
   EXPECT_GT(count(ended, TaskType::release), coarse->size() / 2);
+}
+
+TEST_F(Stages, ABlockThatAMoveFillsHoldsUpOnlyThoseRoundIt) {
+  const Transition growing(rules, coarse, blocks(*after, 1500 * 1.1, coarse.get()), before, after);
+  const auto renewed = std::ranges::count_if(growing.targets, &Transition::Target::is_renewed);
+  EXPECT_GT(renewed, 0);
+  EXPECT_LT(renewed, growing.to->size() / 3);
 }
 
 }  // namespace

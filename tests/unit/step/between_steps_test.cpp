@@ -17,11 +17,16 @@ struct LoneBlock {
 
   /// One agent leaves and another comes, in a state without a sort.
   void exchange_an_agent(bool has_anchors) {
+    if (has_anchors) merge({.sorted = none, .shows_late = true, .renews = true});
     table.remove(3);
     access.columns(kind, 1).vacate(table.slot(3));
-    table.format.write_migrant(block.arrivals[1].kinds[kind].migrants.extend(table.format.migrant_bytes),
-                               {2, 0}, {2, 2, 2}, record.data());
-    merge({.sorted = none, .shows_late = has_anchors, .made_block = has_anchors});
+    add_arrival({2, 0});
+    merge({.sorted = none});
+  }
+
+  void add_arrival(Id id) {
+    table.format.write_migrant(block.arrivals[1].kinds[kind].migrants.extend(table.format.migrant_bytes), id,
+                               {2, 2, 2}, record.data());
   }
 
   void merge(const StepTraits& step) {
@@ -58,6 +63,20 @@ TEST(BetweenSteps, ASlotThatALinkOrAKeptPairMayRememberStaysVacant) {
   EXPECT_FALSE(segments.table.holds(3));
   people.exchange_an_agent(true);
   EXPECT_FALSE(people.table.holds(3));
+}
+
+TEST(BetweenSteps, ARenewedBlockAnchorsItsArrivalsAndKeepsItsSlots) {
+  LoneBlock segments("cortex", cortex_segment);
+  for (uint64_t round = 0; round < 4; ++round) {
+    segments.add_arrival({2, round});
+    segments.merge({.sorted = segments.none, .shows_late = true, .renews = true});
+    const SearchSource::Shown& shown = segments.block.shown.shown(1, cortex_segment);
+    ASSERT_NE(shown.anchored, nullptr);
+    EXPECT_EQ(shown.anchored->all().size(), 11 + round);
+    EXPECT_TRUE(segments.block.arrived.empty());
+  }
+  for (uint64_t index = 0; index < 10; ++index)
+    EXPECT_EQ(segments.access.columns(cortex_segment, 1).ids[segments.table.slot(index)], (Id{1, index}));
 }
 
 TEST(BetweenSteps, LinksOutOfABlockAreForgottenWhenANeighbourIsReplaced) {

@@ -110,6 +110,28 @@ TEST_F(Blocks, AFaceThatMovesChangesOnlyThoseBesideIt) {
   }
 }
 
+TEST_F(Blocks, InGainedSpaceAreCutBeforeItsAgentsCome) {
+  const auto blocks = plan(cube);
+  const auto largest = [](const BlockSet& set) {
+    double most = 0;
+    for (const BlockSet::Entry& entry : set) most = std::max(most, volume(entry.block->box));
+    return most;
+  };
+  for (const Vec3 shift : {Vec3{30, 0, 0}, {20, -20, 0}, {200, 200, 0}}) {
+    const Box region{cube.low + shift, cube.high + shift};
+    const BlockSet next(*rules, plan_blocks(*rules, region, {{cube, 2e6}}, &blocks->plan(), Revision::faces),
+                        region, blocks.get());
+    EXPECT_LT(largest(next), 2.5 * largest(*blocks));
+    EXPECT_LT(next.size(), 2 * blocks->size());
+  }
+}
+
+TEST_F(Blocks, ADenseClumpSaysLittleOfAVastSpaceThatIsGained) {
+  const Box small{{10, 10, 10}, {20, 20, 20}};
+  const BlockPlan last = plan_blocks(*rules, small, {{small, 1e5}}, nullptr);
+  EXPECT_LT(BlockSet(*rules, plan_blocks(*rules, cube, {{small, 1e5}}, &last), cube, nullptr).size(), 200U);
+}
+
 TEST_F(Blocks, AreCutWhereAgentsCrowdAndJoinedWhenTheyHaveGone) {
   const auto even = plan(cube);
   const auto crowded = plan(cube, even.get(), {{{{170, 170, 170}, {180, 180, 180}}, 2e5}});
