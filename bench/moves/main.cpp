@@ -9,6 +9,7 @@
 #include <condition_variable>
 #include <ctime>
 #include <fstream>
+#include <sstream>
 #include <thread>
 
 #include "balance/first_layout.hpp"
@@ -25,7 +26,7 @@ const Settings usual{
     {"threads", "2"},     {"first", "640"},  // the step from which both runs begin
     {"state", ""},                           // a file that keeps that step for the next time
     {"moves", "4"},       {"share", "0.2"},  // of its agents that a node gives or takes in a move
-    {"steps", "2"},                          // that a move takes
+    {"steps", "2"},                          // that a move takes; there may be several, with commas
     {"mb_per_s", "1000"},                    // of each node's link
 };
 constexpr uint64_t warm_up_steps = 20, steps_between_moves = 32;
@@ -139,24 +140,33 @@ class Benchmark {
 
   void run() {
     const std::vector<Bytes> chunks = first_state();
-    const Result calm = take_steps(chunks, false), moving = take_steps(chunks, true);
-    if (calm.digest != moving.digest) throw std::runtime_error("the moves have changed the digest");
-    const double steps = number("moves") * steps_between_moves, step_seconds = calm.seconds / steps;
-    const double moved = number("share") / 2 * static_cast<double>(calm.updates) / steps_between_moves;
-    const double update_ns = 1e9 * calm.processor_seconds / static_cast<double>(calm.updates);
-    const double agent_ns = 1e9 * (moving.processor_seconds - calm.processor_seconds) / moved;
-    const double lost_seconds = moving.seconds - calm.seconds,
-                 bytes = static_cast<double>(moving.moved_bytes);
+    const Result calm = take_steps(chunks, 0);
     fmt::print("{} agents, digest {}; a step takes {:.1f} ms, and an update {:.0f} ns of a processor\n",
-               calm.agents, calm.digest.hex().substr(0, 8), 1e3 * step_seconds, update_ns);
-    fmt::print("a moved agent: {:.0f} bytes, and {:.0f} ns of processors, or {:.1f} updates\n", bytes / moved,
-               agent_ns, agent_ns / update_ns);
-    fmt::print("a move: {:.1f} steps, or {:.2f} ns for each byte that a node sends or receives\n",
-               lost_seconds / number("moves") / step_seconds,
-               1e9 * lost_seconds / (2 * bytes / number("nodes")));
+               calm.agents, calm.digest.hex().substr(0, 8), 1e3 * calm.seconds / all_steps(),
+               update_ns(calm));
+    std::istringstream list(options_.at("steps"));
+    for (uint64_t steps = 0; list >> steps; list.ignore()) compare(calm, take_steps(chunks, steps), steps);
   }
 
  private:
+  double all_steps() const { return number("moves") * steps_between_moves; }
+  static double update_ns(const Result& run) {
+    return 1e9 * run.processor_seconds / static_cast<double>(run.updates);
+  }
+
+  void compare(const Result& calm, const Result& moving, uint64_t steps) const {
+    if (calm.digest != moving.digest) throw std::runtime_error("the moves have changed the digest");
+    const double moved = number("share") / 2 * static_cast<double>(calm.updates) / steps_between_moves;
+    const double agent_ns = 1e9 * (moving.processor_seconds - calm.processor_seconds) / moved;
+    const double lost_seconds = moving.seconds - calm.seconds,
+                 bytes = static_cast<double>(moving.moved_bytes);
+    fmt::print("in {} steps: an agent is {:.0f} bytes and {:.0f} ns of processors, or {:.1f} updates; ",
+               steps, bytes / moved, agent_ns, agent_ns / update_ns(calm));
+    fmt::print("a move loses {:.1f} steps, or {:.2f} ns for each byte that a node sends or receives\n",
+               lost_seconds / calm.seconds * steps_between_moves,
+               1e9 * lost_seconds / (2 * bytes / number("nodes")));
+  }
+
   double number(const std::string& name) const { return std::stod(options_.at(name)); }
   uint64_t count(const std::string& name) const { return std::stoul(options_.at(name)); }
 
@@ -185,18 +195,17 @@ class Benchmark {
     return chunks;
   }
 
-  Result take_steps(const std::vector<Bytes>& chunks, bool moves) const {
+  /// Each move takes so many steps. With 0 there are none.
+  Result take_steps(const std::vector<Bytes>& chunks, uint64_t steps) const {
     Cluster cluster(model_, options_, layout(0));
     cluster.start(count("first"), chunks);
     Plan plan{.through_step = count("first") + warm_up_steps};
     cluster.follow(plan);
     for (uint64_t move = 1; move <= count("moves"); ++move) {
-      if (moves) plan.layouts.push_back({plan.through_step + 1, count("steps"), layout(move)});
+      if (steps != 0) plan.layouts.push_back({plan.through_step + 1, steps, layout(move)});
       plan.through_step += steps_between_moves;
     }
     Result result = cluster.follow(plan);
-    fmt::print(stderr, "WINDOW {} {}\n", now(CLOCK_MONOTONIC) - result.seconds,
-               now(CLOCK_MONOTONIC));  // TEMP
     const uint64_t last = plan.through_step + 1;
     result.digest = cluster.follow({.through_step = last, .snapshots = {last}}).digest;
     return result;
