@@ -61,6 +61,8 @@ void SortPlanner::learn(uint64_t state, std::span<const SlotCounts> counts) {
     const uint64_t steps = state - kind.sorts.front();
     if (!moved_state_ || *moved_state_ < kind.sorts.front()) {
       kind.period = kind.calm_period = period_for(counts[index], all_agents, steps);
+    } else if (kind.sorts.size() > 1) {
+      kind.period = kind.calm_period;  // A later sort has cleared what the move left.
     } else {
       kind.period = period_for(counts[index], all_agents, std::max(steps, steps_for_a_move));
       if (kind.calm_period != 0 && (kind.period == 0 || kind.period > kind.calm_period))
