@@ -16,8 +16,10 @@ namespace {
 constexpr double least_contrast = 1.1, most_contrast = 1.6, contrast_for_noise = 6;
 /// No machine is taken to be this many times slower, or faster, than it usually is.
 constexpr double widest_spell = 2.6;
-/// With more noise than this, a cost beyond the counts must last, and may then grow so much in a load report.
-constexpr double quiet_noise = 0.04, growth_of_excess = 1.5;
+/// A cost beyond the counts must last, and may then grow so much in a load report.
+constexpr double growth_of_excess = 1.5;
+/// With less noise, one that no slow machine could explain is believed at once.
+constexpr double quiet_noise = 0.04;
 /// A node's slowness is not judged by less of its time than this.
 constexpr double least_telling_share = 0.1;
 /// How hard the first guesses of the weights pull against the fit.
@@ -195,8 +197,22 @@ Costs CostModel::price(const Layout& layout, std::span<const LoadSummary> summar
   }
   excess = excess_.unproven(layout, std::move(excess));
   shortfall = shortfall_.unproven(layout, std::move(shortfall));
-  for (size_t patch = 0; noise > quiet_noise && patch < excess.size(); ++patch)
-    costs.loads[patch].work += shortfall[patch].work - excess[patch].work;
+  for (size_t node = 0, first = 0; node < summaries.size(); first += summaries[node++].patches.size()) {
+    double seconds = 0, believed = 0, proven = 0;
+    for (size_t patch = first; const LoadPatch& reported : summaries[node].patches) {
+      seconds += reported.work;
+      believed += costs.loads[patch].work;
+      proven += costs.loads[patch].work + shortfall[patch].work - excess[patch].work;
+      ++patch;
+    }
+    if (noise <= quiet_noise && believed > widest_spell * proven) continue;
+    for (size_t patch = first; patch < first + summaries[node].patches.size(); ++patch)
+      costs.loads[patch].work += shortfall[patch].work - excess[patch].work;
+    // A host takes its time from single threads, so only some patches show it, and others in the next load
+    // report. If that time were charged to neither the space nor the machine, the node would keep its share.
+    if (std::optional<double>& slowness = costs.slowness[node]; slowness && proven > 0)
+      slowness = std::clamp(seconds / proven, *slowness / widest_spell, *slowness * widest_spell);
+  }
   return costs;
 }
 

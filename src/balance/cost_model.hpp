@@ -4,10 +4,10 @@
 // the times of the whole cluster. Counts have no noise, so growth and clumps can be followed at once. A
 // machine's slowness is its time over those counts.
 //
-// A rule may be costly in ways that no count shows. A slow machine slows all its patches alike, so a patch
-// that differs much from the rest of its node is taken to be such a place, and its cost is *timed* instead.
-// It stays so, on whichever node, until its time agrees with its counts again, or until its whole node takes
-// as long as an ordinary machine would.
+// A rule may be costly in ways that no count shows. A patch that differs much from the rest of its node, for
+// three load reports, is taken to be such a place, and its cost is *timed* instead. Until then the difference
+// is put down to the machine. The patch stays timed, on whichever node, until its time agrees with its counts
+// again, or until its whole node takes as long as an ordinary machine would.
 #pragma once
 
 #include <optional>

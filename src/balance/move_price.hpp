@@ -15,6 +15,10 @@ class MovePrice {
  public:
   /// Between machines, and between the nodes of one machine. They only serve until a move has been timed.
   static constexpr double over_network = 12e-9, over_loopback = 2e-9;
+  /// Threads share the packing and the unpacking, and the network's part stays.
+  static double over_network_for(double threads) {
+    return over_loopback + (over_network - over_loopback) / threads;
+  }
 
   struct Planned {
     uint64_t first_step = 0, steps = 0;
@@ -52,7 +56,7 @@ class MovePrice {
     const double trust = 0.8 * expected / (expected + error + least_telling_seconds);
     if (expected > 0)
       seconds_per_byte_ *= std::pow(std::clamp((seconds_in_move_ - usual) / expected, 0.125, 4.0), trust);
-    seconds_per_byte_ = std::clamp(seconds_per_byte_, 0.5e-9, 100e-9);
+    seconds_per_byte_ = std::clamp(seconds_per_byte_, 0.1e-9, 100e-9);
     timed_.reset();
   }
 

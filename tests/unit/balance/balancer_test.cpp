@@ -78,6 +78,30 @@ TEST_P(BalancerWithRunAheadWindow, EvensOutSlowMachinesEarly) {
   }
 }
 
+// A host takes its time from single threads, so only a part of the region shows it at any moment.
+TEST(Balancer, RelievesAMachineWhoseLostTimeFallsOnOtherPatchesInEachLoadReport) {
+  Layout layout = equal_boxes(cube(200), 8);
+  Balancer balancer(std::vector<Capacity>(8), {.seconds_per_byte = MovePrice::over_loopback});
+  for (uint64_t report = 1; report <= 40; ++report) {
+    LoadReport load_report{.step = 4 * report, .steps = 4, .run_ahead_steps = 1, .steps_left = 1000};
+    for (const Box& region : layout.regions()) {
+      const bool is_slow = load_report.summaries.empty();
+      std::vector<LoadPatch>& patches = load_report.summaries.emplace_back().patches;
+      for (uint64_t part = 0; part < 8; ++part) {
+        Box box = region;
+        box.low.x = std::lerp(region.low.x, region.high.x, part / 8.0);
+        box.high.x = std::lerp(region.low.x, region.high.x, (part + 1) / 8.0);
+        patches.push_back({crowd(box, volume(box), is_slow && part == 3 * report % 8 ? 5 : 1)});
+        patches.back().counts.of[0] = volume(box);
+      }
+    }
+    if (const std::optional<Move> move = balancer.advise(layout, load_report).move) layout = move->last();
+  }
+  const std::vector<double> slowness = balancer.speeds().usual_slowness();
+  EXPECT_NEAR(slowness[0] / slowness[7], 1.5, 0.1);
+  EXPECT_NEAR(volume_of(layout, 0) / volume_of(layout, 7), 1 / 1.5, 0.06);
+}
+
 TEST(Balancer, LeavesRoomOnMachinesWhoseSpeedWanders) {
   ToyCluster cluster = unequal(64, 480, 2000);
   const ToyCluster::Result run = cluster.run();

@@ -52,6 +52,18 @@ TEST(EarlyLoadReports, AMachineThatTheyRatedFarOffIsTimedAgain) {
   }
 }
 
+TEST(EarlyLoadReports, AMachineThatWasSlowInThemGetsItsShareBack) {
+  for (const double slowness : {1.8, 2.4}) {
+    ToyCluster cluster = even(16, 300);
+    cluster.run_ahead_steps = 16;
+    cluster.recorded_slowness.assign(16, std::vector<double>(cluster.steps, 1));
+    std::fill_n(cluster.recorded_slowness[5].begin(), 80, slowness);
+    const ToyCluster::Result run = cluster.run();
+    EXPECT_LT(run.move_steps.at(0), 100U);
+    EXPECT_GT(volume_of(run.layout, 5) * 16 / (300 * 300 * 300), 0.82) << slowness;
+  }
+}
+
 // A move's price grows with the tissue, so one that is put off never seems to be due.
 TEST(EarlyLoadReports, DoNotPutOffTheSizingOfMachinesUnderAGrowingTissue) {
   ToyCluster cluster = on_recorded_machines(even(64, 480), "cortex_e");

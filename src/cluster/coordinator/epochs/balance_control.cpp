@@ -7,6 +7,15 @@
 #include "cluster/wire.hpp"
 
 namespace halo {
+namespace {
+
+double guessed_price(const Topology& topology, std::span<const Capacity> nodes) {
+  return topology.is_on_one_machine()
+             ? MovePrice::over_loopback
+             : MovePrice::over_network_for(std::ranges::min(nodes, {}, &Capacity::threads).threads);
+}
+
+}  // namespace
 
 BalanceControl::BalanceControl(const Domain& domain, TopologyPtr topology, std::vector<Capacity> nodes,
                                const RunDefinition& definition, Layout layout,
@@ -16,8 +25,7 @@ BalanceControl::BalanceControl(const Domain& domain, TopologyPtr topology, std::
       seed_(definition.seed()),
       topology_(std::move(topology)),
       nodes_(std::move(nodes)),
-      settings_{domain.radius(), !definition.balance_off(),
-                topology_->is_on_one_machine() ? MovePrice::over_loopback : MovePrice::over_network},
+      settings_{domain.radius(), !definition.balance_off(), guessed_price(*topology_, nodes_)},
       balancer_(nodes_, settings_, std::move(speeds)),
       path_(topology_->first_step(), std::make_shared<const Layout>(std::move(layout))),
       noted_(path_.at(topology_->first_step())),
@@ -28,7 +36,7 @@ void BalanceControl::change_nodes(TopologyPtr topology, std::vector<Capacity> no
   const bool spreads_out = topology_->is_on_one_machine() && !topology->is_on_one_machine();
   topology_ = std::move(topology);
   nodes_ = std::move(nodes);
-  settings_.seconds_per_byte = spreads_out ? MovePrice::over_network : balancer_.seconds_per_byte();
+  settings_.seconds_per_byte = spreads_out ? guessed_price(*topology_, nodes_) : balancer_.seconds_per_byte();
   balancer_ = Balancer(nodes_, settings_, std::move(speeds));
   load_reports_.clear();
   has_resized_ = true;
