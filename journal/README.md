@@ -101,7 +101,8 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [earlier-clusters.md](earlier-clusters.md) | The figures of earlier engines on 8 to 216 real machines, with their cost model | Superseded: [a thousand machines](a-thousand-machines.md) |
 | [a-thousand-machines.md](a-thousand-machines.md) | 1,000 nodes as processes, the main job on 500 real machines, and what the coordinator costs there | Current |
 | [where-the-time-goes.md](where-the-time-goes.md) | 4.8 billion agents on 240 machines, beside the limit: the slowest few machines cost more than all else but the step | Current |
-| [slow-machines.md](slow-machines.md) | A replay of those machines under other balancers: cheap moves win; local moves, several boxes and dropping do not | Current; modelled, not built |
+| [slow-machines.md](slow-machines.md) | A replay of those machines under other balancers: cheap moves win; local moves, several boxes and dropping do not | Modelled; built in [cheap-moves](cheap-moves.md) |
+| [cheap-moves.md](cheap-moves.md) | Why a move cost 80 updates for each agent, and why the balancer missed slow machines | Current |
 | [nudges.md](nudges.md) | Why small, frequent moves were not built, and the bound on any balancer | Superseded: [moves](moves.md) |
 | [waiting.md](waiting.md) | What nodes lose against running alone, and stepping ahead while frames are late | Superseded: [slack](slack.md) |
 | [slack.md](slack.md) | Blocks that step on their own, at first in shells, so that slow moments are absorbed | Superseded in part: [large-blocks](large-blocks.md) |
