@@ -1,4 +1,4 @@
-"""dump.py FOLDER [TRACE.npz...]: writes the traces, and one of pure noise, as real_balancer.cpp reads them."""
+"""dump.py FOLDER [TRACE.npz...]: writes the traces, and one of pure noise, for real_balancer.cpp."""
 
 import sys
 from pathlib import Path

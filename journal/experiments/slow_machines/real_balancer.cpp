@@ -51,7 +51,8 @@ int main(int, char** arguments) {
     const uint64_t begun = path.changes_begun();
     const auto last = std::exchange(layout, path.at(step));
     const std::vector<Box> boxes = layout->regions();
-    const Row carried = last == layout ? Row(nodes) : bytes_carried(*last, *layout, {{domain.box(), 0, 1.0 * nodes}});
+    const Row carried =
+        last == layout ? Row(nodes) : bytes_carried(*last, *layout, {{domain.box(), 0, 1.0 * nodes}});
     if (peers.empty() || last != layout) {
       peers.assign(nodes, {});
       for (size_t a = 0; a < nodes; ++a) {
@@ -77,8 +78,8 @@ int main(int, char** arguments) {
       double before = 0, now = 0;
       for (const size_t peer : peers[node])
         before = std::max(before, ended[step][peer]), now = std::max(now, ended[step + 1][peer]);
-      ended[step + 2][node] =
-          work + std::max({ended[step + 1][node], planned, before + latency_s, now + latency_s - (slack - 1) * work});
+      ended[step + 2][node] = work + std::max({ended[step + 1][node], planned, before + latency_s,
+                                               now + latency_s - (slack - 1) * work});
       moved += carried[node] / 2 * agents * wire_bytes;
     }
     const double seconds = mean(ended[step + 2]) - mean(ended[step + 1]);
@@ -87,7 +88,8 @@ int main(int, char** arguments) {
     if (step != next_report) continue;
 
     const uint64_t first = std::max(step + lead_steps - 1, path.last_step()) + 1;
-    LoadReport report{step, step - std::exchange(reported, step), first - step, steps - std::min(steps, first)};
+    LoadReport report{step, step - std::exchange(reported, step), first - step,
+                      steps - std::min(steps, first)};
     for (size_t node = 0; node < nodes; ++node) {
       LoadSummary& summary = report.summaries.emplace_back();
       std::mt19937 random(node + nodes * (uneven == 0 ? 0 : reports / uneven));
@@ -109,17 +111,19 @@ int main(int, char** arguments) {
     }
     ++reports;
     const double least_seconds = std::max(0.1, 2e-3 * nodes);
-    next_report += std::max(std::clamp(1 / step_seconds, 2.0, 8.0), std::min(least_seconds / step_seconds, 64.0));
+    next_report +=
+        std::max(std::clamp(1 / step_seconds, 2.0, 8.0), std::min(least_seconds / step_seconds, 64.0));
     const Layout from = path.last();
     if (const std::optional<Move> move = balancer.advise(from, report).move) {
       path.add({first, move->steps, std::make_shared<Layout>(move->layout)});
       if (move->then) path.add({first + move->steps, 1, std::make_shared<Layout>(*move->then)});
       if (tells) {
         const Row shares = bytes_carried(from, move->last(), {{domain.box(), 0, 1.0 * nodes}});
-        std::printf("step %lu: %lu steps, %s, mean %.2f and most %.2f of a share, believed %.2f ns, noise %.2f\n", first,
-                    move->steps, same_shape(from, move->last()) ? "shift" : "new cuts", mean(shares),
-                    std::ranges::max(shares), 1e9 * balancer.seconds_per_byte() * held_bytes / wire_bytes,
-                    balancer.speeds().noise());
+        std::printf(
+            "step %lu: %lu steps, %s, mean %.2f and most %.2f of a share, believed %.2f ns, noise %.2f\n",
+            first, move->steps, same_shape(from, move->last()) ? "shift" : "new cuts", mean(shares),
+            std::ranges::max(shares), 1e9 * balancer.seconds_per_byte() * held_bytes / wire_bytes,
+            balancer.speeds().noise());
       }
     }
   }
