@@ -68,6 +68,27 @@ The oracle and the translation share the libraries' C++, so a mistake in a libra
 
 **What failed:** the pipe first used `stdout`, which halo diverts while a model's function runs, so both ends waited for ever.
 
+## Speed
+
+[docs/python.md](../docs/python.md#speed) has the figures. They are single runs on a machine with three times as much work as cores, so differences below a twentieth are noise.
+
+| Change | Model | Processor time for an update, over that of the C++ |
+| --- | --- | --- |
+| Lanes wherever they can be | `epidemic` | 1.28 |
+| **A rule that searches, with fewer than 8 operations, stays off them** | `epidemic` | 1.05 |
+| Lanes wherever they can be | `cortex` | 1.32 |
+| The same rule, which takes its signals off them | `cortex` | 1.31 and 1.36 |
+| With it, `leave_lanes` for the growth cones, as the C++ has `rarely` | `cortex` | 1.38 |
+| With both, **a name in place of each copy whose source does not change** | `cortex` | 1.11 |
+| With all three, `[[gnu::uninitialized]]` on each constant. Not kept | `cortex` | 1.10 |
+
+**A wrong guess:** we took the growth cones for the whole gap. Taking them off the lanes made the engine's loads and stores as cheap as for the C++, but the rule's own code then took three times as long as that of the C++.
+Its hottest instructions cleared temporaries: a model is built to zero every variable, and a vector on lanes has 384 bytes. The names were not measured without `leave_lanes`.
+
+**Timing both forms on the nodes was not built.** A kind on lanes has another layout of its columns, so a node cannot turn from one form to the other between steps. The count of operations is a guess that one model has tested.
+
+Mesa did not finish three steps of 100,000 people in six minutes.
+
 ## The tests
 
 `test_translated_programs.py` writes models from the forms in `tests/system/python_models/*.txt`. Each has 20 random functions.
@@ -75,7 +96,7 @@ The oracle and the translation share the libraries' C++, so a mistake in a libra
 - **Coverage is measured, not listed.** The test traces the translator over the two seeds of every run, and fails if a line that does not refuse has not run, or if an entry of its tables is unused. It has so failed for `continue` and for `raise`.
 - `tissue.txt` is a second frame, for substances, equations, containers and the cell library. Its statements are fixed, and only its expressions are random. No bug has been planted for it.
 - Nothing is filtered out: a program that is refused, or that fails, fails the test. That found `if a and (b := c)` to be refused.
-- **Dealing forms at random was too weak.** Two of the first twelve planted bugs survived, since a form that is dealt once mostly lands in a branch that few agents take. Each model now also has half of all forms at the top of a rule, with operands that vary. All 16 are then caught.
+- **Dealing forms at random was too weak.** Two of the first twelve planted bugs survived, since a form that is dealt once mostly lands in a branch that few agents take. Each model now also has half of all forms at the top of a rule, with operands that vary. All 16 were then caught.
 - A planted bug is compiled by hand at `-O0`: 9 s of a core without lanes and 15 s with, where `halo compile` took 60 and 90.
 - Of 25 further seeds, built in that way with lanes, 22 equalled CPython in the reference and in a run. The other three were not run, since g++ warned of `i <= i`, which is now folded. Seed 1 also agreed with clang++.
 - All `test_translated_*.py` together took 810 s of processor time on a crowded machine, without those marked `long`.
@@ -99,9 +120,9 @@ A new form deals all others anew, so the coverage test may then ask for somethin
 | 1 | The neurite library | As `cell.py`. Its `Mechanics` is a template of two kinds, and follows links, so `oracle/library.hpp` needs two stand-in kinds, `follow`, extents and subpopulations |
 | 2 | `integrate` uses the form with one parameter, which is up to 20 times as slow as a formula, and takes the rule off the lanes | A formula is also called with intervals, which the oracle's `rates` would have to take |
 | 3 | `Places`, `Plot::indices`, `sum_or_nan`, a link that may break, `Bounds::smooth`, `swallow`, forces of one's own in `Mechanics`, and ranges of a table's columns | `test_translated_bindings.py` lists the methods and headers, but not members of settings or free functions |
-| 4 | Nodes time both forms of a rule, and keep the faster | `lanes::in_two_forms` gives them both. Until then lanes are used wherever they can be |
-| 5 | 90% of the shipped models' speed | See the figures above |
-| 6 | Under 4 s from an edit to a step | One pass at `-O1`, without lanes or the checks of purity |
+| 4 | Nodes time both forms of a rule, and keep the faster | It needs a kind's columns to be laid out anew during a run. Until then the translator guesses |
+| 5 | `cortex` is only just at 90%, by one run, and with a hint in its text. No figure is from a quiet machine | On lanes each read through a link tests again that it exists |
+| 6 | Under 4 s from an edit to a step | It takes 6 s on a crowded machine, and 9 s of processor time. One pass at `-O1`, without lanes or the checks of purity |
 | 7 | A hint for a loop that could be a pair sum, and a note of what keeps a rule off the lanes | `RuleForm.leave` knows the line, and `Translation.notes` can carry it |
 | 8 | `halo check` leaves CPython out if a table or an image is given | Hand it the datasets that the command has read |
 | 9 | Errors that name no Python line | A term that fails names only the `self.sum` that reads it. A move that is too long, or NaN, is found after the rule, and names only the agent. Refusals of a substance's settings are in the words of C++ |

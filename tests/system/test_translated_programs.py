@@ -213,6 +213,7 @@ PLANTED = {
         'self.when(s, "each(true)", s.no',
     ),
     "nested mask": ("lanes_form.py", "= {outer} & each(", "= each("),
+    "name for what changes": ("lanes_form.py", "if not any(stores.search", "if True or any(stores.search"),
     "loop on lanes": ("lanes_form.py", "self.leave(s, s.has_turns)", "pass"),
 }
 IN_EVERY_RUN = [

@@ -172,6 +172,10 @@ class Agent(Record, Random):
     def move_to(self, position: Vec3) -> None:
         self._turn.target = Vec3(*position)
 
+    @bound()
+    def leave_lanes(self) -> None:
+        """Begin with it a long branch that few agents take, and the others run faster. No result changes."""
+
     @bound(on_lanes=True)
     def die(self) -> None:
         """The agent is gone when the step ends. What else its rule does still happens."""

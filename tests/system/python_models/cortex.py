@@ -265,6 +265,7 @@ class Segment(Agent):
         return widen(growth)
 
     def grow(self):
+        self.leave_lanes()
         model = self.model
         self.steer()
         if self.reach <= 0:

@@ -368,6 +368,7 @@ SPECIAL: dict[Any, Callable[..., Any]] = {
     Agent.follow: follow,
     Agent.give_birth: lambda t, child, offset=(0, 0, 0): birth(t, "self.give_birth", child, offset),
     Agent.give_birth_at: lambda t, child, place: birth(t, "self.give_birth_at", child, place),
+    Agent.leave_lanes: lambda t: t.check(True, None),
     Agent.messages: messages,
     vars(Agent)["model"].fget: lambda t: Receiver("this", t.model),
     Agent.neighbours: neighbours,

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import re
+
 from halosim.lang.translator.code import (
     LOCAL,
     Assign,
@@ -17,10 +19,15 @@ from halosim.lang.translator.code import (
     Line,
     Loop,
     Statement,
+    walk,
 )
 
 Labels = frozenset[str]
 NONE: Labels = frozenset()
+COPY = re.compile(r".* const auto (?P<name>\w+) = (?P<whole>v\d+\w*|\(\*self\)\.\w+)(\.\w+|\[\d+\])*;")
+ARITHMETIC = re.compile(r" [-+*/] |\b(exp|log|pow|sin|cos|sqrt|unit|length|dot)\(")
+# Lanes search for one agent at a time, and again for one that then leaves. Less arithmetic cannot repay that.
+LEAST_ARITHMETIC = 8
 
 
 class NotOnLanes(Exception):
@@ -184,11 +191,30 @@ class TermForm(RuleForm):
         self.put(s, f"failed = failed | ({self.mask} & each({s.condition}));")
 
 
+def without_copies(lines: list[tuple[Line, str]]) -> list[tuple[Line, str]]:
+    """A copy of 16 vectors is slow, so a variable that does not change while it is needed is only named."""
+    last_use = {name: at for at, (_, text) in enumerate(lines) for name in LOCAL.findall(text)}
+    named: dict[str, str] = {}  # for each such name, the variable or the field of which it is a part
+    for at, (line, text) in enumerate(lines):
+        if copy := COPY.fullmatch(text):
+            whole = named.get(copy["whole"], copy["whole"])
+            stores = re.compile(re.escape(whole) + r"\S* = ")
+            if not any(stores.search(later) for _, later in lines[at + 1 : last_use[copy["name"]]]):
+                lines[at], named[copy["name"]] = (line, text.replace("const auto", "const auto&")), whole
+    return lines
+
+
 def rule(body: Body) -> list[tuple[Line, str]] | None:
     """None if lanes would gain nothing."""
     form = RuleForm()
     form.all(body)
-    return None if form.is_futile or not body else form.lines
+    searches = any(isinstance(each, Loop) and "neighbours" in (each.has_turns or "") for each in walk(body))
+    arithmetic = sum(bool(ARITHMETIC.search(text)) for _, text in form.lines)
+    return (
+        None
+        if form.is_futile or not body or (searches and arithmetic < LEAST_ARITHMETIC)
+        else without_copies(form.lines)
+    )
 
 
 def term(function: Callback) -> list[tuple[Line, str]] | None:
