@@ -49,6 +49,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [kept-pairs.md](kept-pairs.md) | The search on stable slots: anchors, kept pairs, and when keeping loses | Current |
 | [rules-on-lanes.md](rules-on-lanes.md) | One template for one agent, for 16 and for symbols; what stops silent differences | Current |
 | [movers.md](movers.md) | The roofline of a rule on lanes; what tuning its loads, links and prefetches gave, and what lost | Current |
+| [profiles.md](profiles.md) | Telling where a model's time goes, by samples; why no stack is unwound | Current |
 | [compiled-traces.md](compiled-traces.md) | A rule's trace as machine code: half the instructions, 1.14 times the speed, not merged | Current |
 | [links-in-order.md](links-in-order.md) | Links that were never prefetched, and a sort order that follows links | Current |
 | [streamed-generations.md](streamed-generations.md) | Writing a large kind past the caches, for when all cores are busy | Current |

@@ -17,12 +17,13 @@ from halosim.exports import Column, open_export
 from halosim.films import Animation, animation
 from halosim.frames import Frame
 from halosim.labels import Labels
-from halosim.model_commands import build, check, describe, observe, reference
+from halosim.model_commands import build, check, describe, observe, profile, reference
 from halosim.models import Model
 from halosim.morphologies import read_swc
 from halosim.notebook import load_ipython_extension
 from halosim.options import Frames, Options
 from halosim.pictures import picture
+from halosim.profiles import Profile
 from halosim.recording import draw_lineage
 from halosim.results import SavedStep, Status
 from halosim.runs import Run, open_run, run, start, submit
@@ -61,6 +62,8 @@ __all__ = [
     "draw_lineage",
     "load_ipython_extension",
     "observe",
+    "profile",
+    "Profile",
     "open_export",
     "open_run",
     "picture",

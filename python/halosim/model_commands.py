@@ -8,6 +8,7 @@ import pandas as pd
 
 from halosim.command import call, events_of, verdict
 from halosim.options import ModelLike, PathLike, flags, model_argument
+from halosim.profiles import Profile
 from halosim.results import SavedStep
 from halosim.runs import saved_step_of
 from halosim.scenario import Parameters, Scratch, Start, scenario_flags, setting_flags
@@ -43,6 +44,21 @@ def observe(
     with Scratch() as keep:
         arguments = scenario_flags(model, seed, steps, parameters, first_state, as_is, keep)
         return Series.parse(call("observe", "--labels", *arguments, *flags(threads=threads))).to_frame()
+
+
+def profile(
+    model: ModelLike | None = None,
+    *,
+    steps: int,
+    seed: int | None = None,
+    parameters: Parameters | None = None,
+    first_state: Start | None = None,
+    threads: int | None = None,
+) -> Profile:
+    """Runs the model without saving it, and tells where the time went."""
+    with Scratch() as keep:
+        arguments = scenario_flags(model, seed, steps, parameters, first_state, False, keep)
+        return Profile.of_command(*arguments, *flags(threads=threads))
 
 
 def build(model: ModelLike, out: PathLike) -> Path:

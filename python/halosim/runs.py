@@ -23,6 +23,7 @@ from halosim.command import Background, Event, call, completed, events_of, failu
 from halosim.display import is_watched, progress_bar, say
 from halosim.errors import BadInput, HaloError, HaloWarning, RunFailed
 from halosim.options import ModelLike, Options, PathLike, flags, model_argument, option_flags, switches
+from halosim.profiles import Profile
 from halosim.results import Results, SavedStep
 from halosim.scenario import Origin, Parameters, Scratch, Start, scenario_flags
 
@@ -280,6 +281,10 @@ class Run(Results):
         sample: has the reference recompute windows of the last step instead.
         """
         return verdict("verify", *self._where(), *switches(sample=sample))
+
+    def profile(self, seconds: int = 5) -> Profile:
+        """Samples the nodes for so long while the run goes on, and tells where their time went."""
+        return Profile.of_command(*flags(cluster=self.path, seconds=seconds))
 
     def diff(self, other: Run, *, step: int | None = None, other_step: int | None = None) -> str:
         """Names the first agent and field in which two saved steps differ. It is empty if they are equal.

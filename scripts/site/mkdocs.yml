@@ -41,6 +41,7 @@ nav:
       - docs/neurites.md
       - docs/substances.md
       - docs/lanes.md
+      - docs/profile.md
       - docs/tables.md
       - docs/repeatable.md
       - docs/compiling.md

@@ -24,6 +24,12 @@ using Settings = std::map<std::string, std::string>;
 /// Tables and images, compressed, by the names that settings give them. See model/dataset.hpp.
 using Datasets = std::map<std::string, std::shared_ptr<const std::string>>;
 
+/// Why rules and terms that are written for lanes run singly. Each completes "it cannot run on lanes, since".
+struct OffLanes {
+  std::map<uint32_t, std::string> kinds;
+  std::map<std::pair<uint32_t, uint32_t>, std::string> terms;  ///< by their two kinds
+};
+
 struct Model {
   Datasets datasets;  ///< those that its parameters have
   std::map<std::string, std::shared_ptr<detail::ImageData>>
@@ -33,6 +39,7 @@ struct Model {
   World world;
   Domain domain;
   std::set<uint32_t> unseen_kinds;  ///< no rule or pair term can look at these, so they need no ghosts
+  OffLanes off_lanes = {};
 };
 
 using ModelPtr = std::shared_ptr<const Model>;

@@ -10,6 +10,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/activity.hpp"
 #include "base/allocator.hpp"
 #include "base/numa.hpp"
 #include "base/signal_stack.hpp"
@@ -45,7 +46,11 @@ struct Workers::Pool {
       : limit(tbb::global_control::max_allowed_parallelism, threads), arena(static_cast<int>(threads)) {}
 
   /// Calls work(0) to work(count - 1), side by side.
-  void run(size_t count, const auto& work) {
+  void run(size_t count, const auto& unmarked_work) {
+    const auto work = [&, activity = Doing::now()](size_t index) {
+      const Doing doing(activity);
+      unmarked_work(index);
+    };
 #ifdef HALO_THREAD_SANITIZER  // it cannot see into TBB's library, and would take every task for a race
     std::vector<std::future<void>> threads(count);
     for (size_t i = 0; i < count; ++i) threads[i] = std::async(std::launch::async, work, i);
@@ -67,6 +72,7 @@ struct Workers::Pool {
   /// Within work(index).
   void begin_as(size_t index, size_t thread) const {
     ensure_signal_stack();
+    enlist_for_profiles();
     use_arena(thread);
     // The caller is not confined, since the threads and processes that it starts would be too.
     const size_t number = lasting_number(index);

@@ -65,6 +65,7 @@ int run_command(int count, char** arguments) {
   add_resume_command(app);
   add_reference_command(app);
   add_observe_command(app);
+  add_profile_command(app);
   add_model_commands(app);
   add_check_command(app);
   add_oracle_command(app);

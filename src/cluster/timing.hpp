@@ -29,6 +29,7 @@ constexpr Duration tick_period = 250ms;
 
 /// A request that cannot be granted yet is answered after this long, to show that it was heard.
 constexpr Duration longest_hold = 1s;
+constexpr uint32_t longest_profile_seconds = 3600;
 /// A busy process may take this long to answer over a sound link.
 constexpr double least_slow_round_trip_seconds = 0.05;
 

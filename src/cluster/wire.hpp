@@ -21,7 +21,8 @@ Bytes seal(Message message) {
       std::make_tuple(&E::mutable_heartbeat, &E::mutable_heartbeat_reply, &E::mutable_begin, &E::mutable_plan,
                       &E::mutable_report, &E::mutable_probe, &E::mutable_directions, &E::mutable_load_trial,
                       &E::mutable_request, &E::mutable_response, &E::mutable_store_metadata_file,
-                      &E::mutable_fetch_metadata_file, &E::mutable_fetch_manifest, &E::mutable_metadata_file);
+                      &E::mutable_fetch_metadata_file, &E::mutable_fetch_manifest, &E::mutable_metadata_file,
+                      &E::mutable_profile_order, &E::mutable_node_profile);
   Envelope envelope;
   (envelope.*std::get<Message* (E::*)()>(fields))()->Swap(&message);
   return seal_envelope(std::move(envelope));

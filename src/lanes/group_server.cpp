@@ -92,8 +92,10 @@ const Cell* GroupServer::ask(Question question, uint32_t index) noexcept {
     if (question == Question::random_word) return draw(lanes);
     if (question == Question::pair_sum) {
       if (sums_[index] == nullptr) sums_[index] = batch_->host->pair_sums(index);
-      frame_->live &= ~(lanes & kernels_->load_sums(sums_[index] + first_, world_->pair_sums[index].quantum,
-                                                    answer_.data()));
+      const Bits unfit = lanes & kernels_->load_sums(sums_[index] + first_, world_->pair_sums[index].quantum,
+                                                     answer_.data());
+      frame_->live &= ~unfit;
+      if (unfit != 0) unfit_sums_ += static_cast<size_t>(std::popcount(unfit));
     } else {
       read_grid(question, index, lanes);
     }

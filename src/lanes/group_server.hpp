@@ -41,6 +41,8 @@ class GroupServer final : public detail::lanes::Group {
   void act(detail::lanes::Action action, uint32_t index, const Cell* first,
            const Cell* second) noexcept override;
   const Cell* follow(const Cell& link_words, uint32_t kind, uint32_t line) noexcept override;
+  /// How many agents have left the lanes for a pair sum since the last call.
+  size_t take_count_of_unfit_sums() { return std::exchange(unfit_sums_, 0); }
 
  private:
   /// One question about neighbours, answered for the whole batch.
@@ -77,6 +79,7 @@ class GroupServer final : public detail::lanes::Group {
   bool is_trial_ = false;
   std::array<uint32_t, width> drawn_{};  ///< by each of the others
   std::vector<Cell> random_;             ///< the first `words_ready_` words of each lane
+  size_t unfit_sums_ = 0;
 };
 
 }  // namespace halo::on_lanes

@@ -46,7 +46,7 @@ Trace trace_first_steps(const detail::lanes::Rule& rule, const CellMap& map, con
   const std::vector<uint64_t> met_in(world.conditions.size(), Trigger::never);
   detail::Batch batch{.kind = kind, .readings = readings.data(), .met_in = met_in.data()};
   Trace usual = trace_rule(rule, map, world, batch, /*knows_seed=*/false);
-  if (!usual.uses_clock || !usual.fits_lanes) return usual;
+  if (!usual.uses_clock || !usual.fits_lanes()) return usual;
   while (!usual.awaits_seed && ++batch.step < known_steps && usual.operations < operations_to_judge_by) {
     Trace later = trace_rule(rule, map, world, batch, /*knows_seed=*/false);
     usual.awaits_seed = later.awaits_seed;
@@ -64,7 +64,8 @@ Trace trace_first_steps(const detail::lanes::Rule& rule, const CellMap& map, con
 }  // namespace
 
 std::unique_ptr<const KindOnLanes> KindOnLanes::make(const detail::Plugin& rules, const World& world,
-                                                     uint32_t kind, const WhileFrozen& while_frozen) {
+                                                     uint32_t kind, const WhileFrozen& while_frozen,
+                                                     std::string& obstacle) {
   const detail::lanes::Rule* const rule = rules.rule_on_lanes(kind);
   if (rule == nullptr || rule->traced == nullptr) return nullptr;
   *rule->frame_source = current_frame;
@@ -75,11 +76,15 @@ std::unique_ptr<const KindOnLanes> KindOnLanes::make(const detail::Plugin& rules
     if (field.visible) field.visible_offset = (shown++)->visible_offset;
   }
   CellMap map(fields, detail::lanes::own::id, detail::lanes::own::fields);
-  if (map.end != rule->cells || !map.is_aligned) return nullptr;
+  if (map.end != rule->cells || !map.is_aligned) {
+    obstacle = "its kind has a field that is not aligned";
+    return nullptr;
+  }
 
   Trace usual;
   while_frozen([&] { usual = trace_first_steps(*rule, map, world, kind); });
-  if (rule->in(detail::widest_simd()) == nullptr || !usual.fits_lanes) return nullptr;
+  if (!usual.fits_lanes()) obstacle = usual.reason();
+  if (rule->in(detail::widest_simd()) == nullptr || !usual.fits_lanes()) return nullptr;
   return std::unique_ptr<const KindOnLanes>(new KindOnLanes(rules, world, kind, std::move(map), usual));
 }
 
@@ -109,7 +114,7 @@ void KindOnLanes::to_slot(const std::byte* fields, const detail::Columns& column
 
 Plan KindOnLanes::plan(const World& world, const Trace& trace) const {
   namespace linked = detail::lanes::linked;
-  Plan plan{.own_cells = map.end, .fits_lanes = trace.fits_lanes};
+  Plan plan{.own_cells = map.end, .fits_lanes = trace.fits_lanes()};
   plan.own = plan_transfer(map, trace.uses, record.visible_bytes(), record.places(), plan.own_cells);
   for (uint32_t cell = detail::lanes::own::position; cell < detail::lanes::own::target; ++cell)
     plan.reads_position |= trace.uses[cell] != Use::none;

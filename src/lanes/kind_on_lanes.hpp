@@ -26,9 +26,11 @@ struct Plan {
 
 class KindOnLanes {
  public:
-  /// Null if the kind cannot go on lanes. Throws BadInput for a rule that would go wrong on them.
+  /// Null if the kind cannot go on lanes; if its rule is to blame, `obstacle` says why. Throws BadInput for a
+  /// rule that would go wrong on them.
   static std::unique_ptr<const KindOnLanes> make(const detail::Plugin& rules, const World& world,
-                                                 uint32_t kind, const WhileFrozen& while_frozen);
+                                                 uint32_t kind, const WhileFrozen& while_frozen,
+                                                 std::string& obstacle);
 
   detail::SlotLayout layout() const;
   void to_slot(const std::byte* record, const detail::Columns& columns, size_t slot) const;

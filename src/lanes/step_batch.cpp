@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "agents/moves.hpp"
+#include "base/activity.hpp"
 #include "base/write_behind.hpp"
 #include "lanes/frame.hpp"
 #include "lanes/group_server.hpp"
@@ -51,10 +52,16 @@ class BatchStep {
     const Plan& plan = kind_.plan_for(world_, batch_);
     if (kind_.rule.in(simd) != nullptr && plan.fits_lanes) {
       step_groups(plan, simd);
+      const size_t for_sums = room_.server.take_count_of_unfit_sums();
+      if (for_sums != 0) count_for_profile(batch_.kind, Stepped::singly_for_sum, for_sums);
+      if (single_count_ > for_sums)
+        count_for_profile(batch_.kind, Stepped::singly_in_rarely, single_count_ - for_sums);
     } else {
       for (size_t agent = 0; agent < batch_.count; ++agent)
         leave_lanes(agent, batch_.states[agent] != detail::SlotState::skipped ? 1 : 0);
+      count_for_profile(batch_.kind, Stepped::singly_in_this_step, single_count_);
     }
+    const Doing doing(Part::rule_singly, batch_.kind);
     for (const uint8_t agent : std::span(singles_).first(single_count_)) step_singly(agent, *batch_.host);
   }
 
@@ -255,6 +262,8 @@ class BatchStep {
   }
 
   [[gnu::noinline]] void check(size_t agent, bool is_trial) {
+    const Doing doing(Part::rule_singly, batch_.kind);
+    count_for_profile(batch_.kind, Stepped::singly_as_check, 1);
     Verdict alone;
     RecordingHost host(*batch_.host, alone, is_trial);
     step_singly(agent, host, is_trial);

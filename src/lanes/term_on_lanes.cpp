@@ -64,7 +64,8 @@ struct TermOnLanes {
 
 }  // namespace
 
-void put_term_on_lanes(detail::PairTerm& term, const World& world, const WhileFrozen& while_frozen) {
+void put_term_on_lanes(detail::PairTerm& term, const World& world, const WhileFrozen& while_frozen,
+                       std::string& obstacle) {
   if (!term.on_lanes || term.on_lanes->in(detail::widest_simd()) == nullptr) return;
   const Term& code = *term.on_lanes;
   *code.frame_source = current_frame;
@@ -76,7 +77,10 @@ void put_term_on_lanes(detail::PairTerm& term, const World& world, const WhileFr
 
   Trace trace;
   while_frozen([&] { trace = trace_term(code, world); });
-  if (!trace.fits_lanes) return;
+  if (!trace.fits_lanes()) {
+    obstacle = trace.reason();
+    return;
+  }
   uint32_t cells = others.end;
   Moves of_selves = plan_transfer(selves, trace.uses, self.visible_bytes, {}, cells).in;
   Moves of_others = plan_transfer(others, trace.uses, other.visible_bytes, {}, cells).in;

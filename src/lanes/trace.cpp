@@ -72,7 +72,10 @@ class SymbolicRun final : public detail::lanes::Tracer {
     has_allocated = false;
     stack_top_ = __builtin_frame_address(0);
     if (!attempt(code_)) {
-      trace_.fits_lanes &= trace_.awaits_seed;
+      if (!trace_.awaits_seed)
+        refuse(
+            "it throws, crashes, initialises a static or writes to shared memory when halo enters all its "
+            "bodies");
       suspects_.clear();
       return true;
     }
@@ -133,7 +136,9 @@ class SymbolicRun final : public detail::lanes::Tracer {
     body(argument);
     has_allocated = reaches_heap;
     if (!choice_ && (reaches_heap || hash_of_stack(callers, stack_top_) != before)) {
-      trace_.fits_lanes = false;
+      refuse(reaches_heap ? "it allocates memory, as a local std::vector does, before a `when` or a `follow`"
+                          : "a `when` or a `follow` may change a plain variable",
+             site);
       if (suspects_.size() < most_suspects) suspects_.push_back(open_.back().body);
     }
     leave();
@@ -161,7 +166,8 @@ class SymbolicRun final : public detail::lanes::Tracer {
   const Cell* follow(const Cell& link_words, uint32_t kind, uint32_t line) noexcept override {
     const Symbol& link = symbol_in(link_words);
     note(mixed(kind, line), &link, nullptr);
-    trace_.fits_lanes &= std::ranges::count(links_, link.source - 1, &LinkField::cell) != 0;
+    if (std::ranges::count(links_, link.source - 1, &LinkField::cell) == 0)
+      refuse("it follows a link that is not one of the agent's own fields");
     trace_.followed.insert(link.source - 1);
     const size_t index = follow_on(line, kind);
     if (linked_.size() < open_.size()) linked_.resize(open_.size());
@@ -185,11 +191,20 @@ class SymbolicRun final : public detail::lanes::Tracer {
     uint64_t hash = 0;
   };
 
+  void refuse(const char* obstacle, std::optional<Site> site = {}) noexcept {
+    if (!trace_.fits_lanes()) return;
+    trace_.obstacle = obstacle;
+    trace_.site_of_obstacle = site;
+  }
+
   bool enter(const Symbol& condition, Site site) noexcept {
     const uint64_t name = note(entry, &condition, nullptr).name;
     // A body may set the plain flag of a loop round it, which then never ends if the body is always entered,
     // or never. So after a disagreement, or too many bodies, coins decide.
-    if (bodies() == most_bodies) agrees_ = trace_.fits_lanes = false;
+    if (bodies() == most_bodies) {
+      agrees_ = false;
+      refuse("it enters over 1,024 bodies of `when` or `follow`");
+    }
     if (!choice_ && agrees_) {
       numbers_[name] = bodies_.size();
       bodies_.push_back({site});
@@ -266,6 +281,12 @@ class SymbolicRun final : public detail::lanes::Tracer {
 }
 
 }  // namespace
+
+std::string Trace::reason() const {
+  return site_of_obstacle
+             ? fmt::format("{} ({}:{})", obstacle, site_of_obstacle->file, site_of_obstacle->line)
+             : obstacle;
+}
 
 Trace trace_rule(const detail::lanes::Rule& rule, const CellMap& map, const World& world,
                  const detail::Batch& batch, bool knows_seed) {

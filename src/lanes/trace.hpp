@@ -8,7 +8,9 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "lanes/transfer.hpp"
@@ -29,8 +31,12 @@ struct Trace {
   bool uses_clock = false;      ///< if not, this holds for every step of every run
   bool awaits_seed = false;     ///< it was cut short where the rule read a seed that is not known yet
   uint64_t operations = 0;
-  /// False if it follows another agent's link, for which there is no link word, or if there is no proof.
-  bool fits_lanes = true;
+  const char* obstacle = nullptr;  ///< the first reason for which it cannot run on lanes
+  std::optional<detail::lanes::Site> site_of_obstacle;
+
+  bool fits_lanes() const { return obstacle == nullptr; }
+  /// Completes "it cannot run on lanes, since".
+  std::string reason() const;
 };
 
 /// Runs a function while the model that is being loaded is read-only.

@@ -10,15 +10,21 @@ namespace {
 class RulesWithLanes final : public ForwardingRules {
  public:
   RulesWithLanes(std::unique_ptr<detail::Plugin> rules, World& world,
-                 const on_lanes::WhileFrozen& while_frozen)
+                 const on_lanes::WhileFrozen& while_frozen, OffLanes& off_lanes)
       : ForwardingRules(*rules), rules_(std::move(rules)), kinds_(world.kinds.size()) {
     if (!while_frozen) return;
     for (uint32_t kind = 0; kind < world.kinds.size(); ++kind) {
-      kinds_[kind] = on_lanes::KindOnLanes::make(*rules_, world, kind, while_frozen);
+      std::string obstacle;
+      kinds_[kind] = on_lanes::KindOnLanes::make(*rules_, world, kind, while_frozen, obstacle);
+      if (!obstacle.empty()) off_lanes.kinds[kind] = obstacle;
       if (kinds_[kind]) world.slot_layouts[kind] = kinds_[kind]->layout();
     }
     for (detail::PairSumSpec& sum : world.pair_sums) {
-      for (detail::PairTerm& term : sum.terms) on_lanes::put_term_on_lanes(term, world, while_frozen);
+      for (detail::PairTerm& term : sum.terms) {
+        std::string obstacle;
+        on_lanes::put_term_on_lanes(term, world, while_frozen, obstacle);
+        if (!obstacle.empty()) off_lanes.terms[{term.self_kind, term.other_kind}] = obstacle;
+      }
     }
   }
 
@@ -57,8 +63,8 @@ class RulesWithLanes final : public ForwardingRules {
 }  // namespace
 
 std::unique_ptr<detail::Plugin> with_lanes(std::unique_ptr<detail::Plugin> rules, World& world,
-                                           const on_lanes::WhileFrozen& while_frozen) {
-  return std::make_unique<RulesWithLanes>(std::move(rules), world, while_frozen);
+                                           const on_lanes::WhileFrozen& while_frozen, OffLanes& off_lanes) {
+  return std::make_unique<RulesWithLanes>(std::move(rules), world, while_frozen, off_lanes);
 }
 
 }  // namespace halo

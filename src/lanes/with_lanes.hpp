@@ -15,6 +15,6 @@ namespace halo {
 /// the terms of `world`. Throws BadInput for a rule that would go wrong on lanes.
 /// If `while_frozen` is empty, nothing is traced, and all agents are stepped singly.
 std::unique_ptr<detail::Plugin> with_lanes(std::unique_ptr<detail::Plugin> rules, World& world,
-                                           const on_lanes::WhileFrozen& while_frozen);
+                                           const on_lanes::WhileFrozen& while_frozen, OffLanes& off_lanes);
 
 }  // namespace halo

@@ -93,7 +93,7 @@ struct LoadedModel {
       on_lanes::WhileFrozen while_frozen;
       if (!declares_shared_writes(plugin) && dlsym(library.handle(), single_steps_mark) == nullptr)
         while_frozen = std::bind_front(&Library::while_frozen, &library);
-      model.rules = with_lanes(std::move(model.rules), model.world, while_frozen);
+      model.rules = with_lanes(std::move(model.rules), model.world, while_frozen, model.off_lanes);
       // A trial would make the outside calls again.
       if (library.memory() != nullptr && !declares_outside_calls(plugin))
         model.rules = with_static_trials(std::move(model.rules), model.world, *library.memory());

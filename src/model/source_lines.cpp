@@ -5,9 +5,11 @@
 #include <elfutils/libdw.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <link.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstring>
 #include <vector>
 
 namespace halo {
@@ -19,13 +21,17 @@ constexpr size_t most_lines = 4;
 class LineList {
  public:
   void add(const char* file, uint64_t number) {
-    if (file == nullptr || number == 0 || !is_users(file)) return;
+    if (file == nullptr || number == 0) return;
+    if (const char* header = std::strstr(file, "/include/halo/"))
+      outermost_header_ = header + std::strlen("/include/");
+    if (!is_users(file)) return;
     std::string line = fmt::format("{}:{}", file, number);
     if (lines_.size() < most_lines && std::ranges::count(lines_, line) == 0)
       lines_.push_back(std::move(line));
   }
 
   std::string text() const { return fmt::to_string(fmt::join(lines_, ", called from ")); }
+  std::string place() const { return lines_.empty() ? outermost_header_ : lines_.front(); }
 
  private:
   static bool is_users(std::string_view file) {
@@ -36,6 +42,7 @@ class LineList {
   }
 
   std::vector<std::string> lines_;
+  std::string outermost_header_;
 };
 
 uint64_t number_in(Dwarf_Die& entry, unsigned name) {
@@ -77,7 +84,49 @@ bool is_plugin(const char* name) {
   return library != nullptr && dlsym(library, "halo_make_plugin") != nullptr;
 }
 
+struct LoadedCode {
+  std::string file;
+  uintptr_t base = 0, first = 0, end = 0;
+};
+
+/// Copies, since a model may be unloaded meanwhile.
+std::vector<LoadedCode> loaded_code() {
+  std::vector<LoadedCode> all;
+  dl_iterate_phdr(
+      [](dl_phdr_info* object, size_t, void* list) {
+        for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+          if (segment.p_type != PT_LOAD || (segment.p_flags & PF_X) == 0) continue;
+          const uintptr_t first = object->dlpi_addr + segment.p_vaddr;
+          static_cast<std::vector<LoadedCode>*>(list)->push_back(
+              {object->dlpi_name, object->dlpi_addr, first, first + segment.p_memsz});
+        }
+        return 0;
+      },
+      &all);
+  return all;
+}
+
 }  // namespace
+
+void name_places(std::map<uintptr_t, std::string>& places) {
+  for (const auto& [name, base, first, end] : loaded_code()) {
+    const auto from = places.lower_bound(first), to = places.lower_bound(end);
+    if (name.empty() || from == to) continue;
+    if (!name.starts_with("/proc/")) {
+      for (auto place = from; place != to; ++place) place->second = name.substr(name.rfind('/') + 1);
+      continue;
+    }
+    const int file = open(name.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK);
+    Dwarf* const plugin = file >= 0 ? dwarf_begin(file, DWARF_C_READ) : nullptr;
+    for (auto place = from; place != to; ++place) {
+      LineList lines;
+      if (plugin != nullptr) add_lines_at(plugin, place->first - base, lines);
+      place->second = lines.place();
+    }
+    dwarf_end(plugin);
+    if (file >= 0) close(file);
+  }
+}
 
 std::string source_lines_of(const CallStack& stack) {
   LineList lines;

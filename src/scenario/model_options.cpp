@@ -80,6 +80,17 @@ ModelPtr ModelOptions::load(const BuiltModel& built) const {
   return load_model(built.plugin, settings(), datasets());
 }
 
+void warn_if_off_lanes(const Model& model, EventPrinter& printer) {
+  const auto warn = [&](const std::string& what, const std::string& reason) {
+    printer.warning(
+        fmt::format("{} cannot run on lanes, since {}. It runs singly, which is slower.", what, reason));
+  };
+  const std::vector<Schema>& kinds = model.world.kinds;
+  for (const auto& [kind, reason] : model.off_lanes.kinds) warn("the rule of " + kinds[kind].name, reason);
+  for (const auto& [pair, reason] : model.off_lanes.terms)
+    warn(fmt::format("the term of {} with {}", kinds[pair.first].name, kinds[pair.second].name), reason);
+}
+
 ModelPtr load_plain_build(ByteView plugin, const Settings& settings, const Datasets& datasets) {
   if (const std::optional<Bytes> plain = plain_build_in(plugin))
     return load_model(*plain, settings, datasets_in(plugin, datasets));

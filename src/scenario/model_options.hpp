@@ -37,6 +37,9 @@ struct ModelOptions {
   ModelPtr load(const BuiltModel& built) const;
 };
 
+/// Warns of each rule or term that is written for lanes, and cannot run on them.
+void warn_if_off_lanes(const Model& model, EventPrinter& printer);
+
 /// For a command that vouches for a run. Throws BadInput if the plug-in has no plain build.
 ModelPtr load_plain_build(ByteView plugin, const Settings& settings, const Datasets& datasets = {});
 

@@ -90,6 +90,7 @@ Submission with_model(const ScenarioOptions& options, SavedRun* origin,
     }
   }
   if (!is_reference) require_savable(submission.model->world);
+  if (!is_reference) warn_if_off_lanes(*submission.model, printer);
   submission.plugin =
       model_to_store(plugin, built ? built->source : description_of_run(plugin).source(), *submission.model);
   const std::filesystem::path named = options.model.model;

@@ -144,6 +144,7 @@ Task Solver::step(Moment moment, const Layout& before, const Layout& after, Stri
               std::make_unique<ExplicitGrid>(world_.grids[shape.grid], entry.partition, processors_);
         workspace.explicit_grid->follow(entry.partition);
         tasks.push_back(workspace.explicit_grid->diffuse(mail_, *entry.arrays, deposits, workspace.next));
+        tasks.back().note_grid(shape.grid);
       } else if (workspace.implicit_grid) {
         workspace.implicit_grid->follow(before, entry.partition);
       } else {
@@ -212,6 +213,7 @@ Task Solver::advance_substances(const Moment& moment) {
     for (const SubstanceRule* rule : due) {
       ImplicitGrid& grid = *workspaces_[rule->handle.index].implicit_grid;
       tasks.push_back(grid.sub_step(mail_, step, next_.grids_[rule->handle.index].arrays));
+      tasks.back().note_grid(rule->handle.index);
     }
     while (run_all(tasks)) co_yield next_round;
     const std::vector<Mixture> mixtures = mixtures_of(due);

@@ -7,8 +7,11 @@
 
 #include <coroutine>
 #include <exception>
+#include <optional>
 #include <utility>
 #include <vector>
+
+#include "base/activity.hpp"
 
 namespace halo {
 
@@ -29,18 +32,23 @@ class [[nodiscard]] Task {
   };
 
   Task() = default;
-  Task(Task&& other) noexcept : handle_(std::exchange(other.handle_, {})) {}
+  Task(Task&& other) noexcept : handle_(std::exchange(other.handle_, {})), activity_(other.activity_) {}
   Task& operator=(Task&& other) noexcept {
     std::swap(handle_, other.handle_);
+    activity_ = other.activity_;
     return *this;
   }
   ~Task() {
     if (handle_) handle_.destroy();
   }
 
+  /// A profile lays the task's time to that grid.
+  void note_grid(uint32_t grid) { activity_ = {Part::substance, static_cast<uint16_t>(grid)}; }
+
   /// Runs until the task needs another round, and is false if it has ended instead. Throws what it throws.
   bool run() {
     if (!handle_ || handle_.done()) return false;
+    const Doing doing(activity_.value_or(Doing::now()));
     handle_.resume();
     if (handle_.promise().failure) std::rethrow_exception(handle_.promise().failure);
     return !handle_.done();
@@ -51,6 +59,7 @@ class [[nodiscard]] Task {
   explicit Task(Handle handle) : handle_(handle) {}
 
   Handle handle_;
+  std::optional<Activity> activity_;
 };
 
 /// Runs several tasks in the same rounds. False once all have ended.

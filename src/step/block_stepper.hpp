@@ -6,6 +6,7 @@
 
 #include "agents/exact_total.hpp"
 #include "agents/moves.hpp"
+#include "base/activity.hpp"
 #include "search/search.hpp"
 #include "solver/values.hpp"
 #include "step/outbox.hpp"
@@ -56,10 +57,14 @@ class BlockStepper final : detail::Host {
                                        detail::Order order) override;
   void count_neighbours(std::span<const detail::SlotState>, detail::Sought sought, double range,
                         uint32_t* counts) override {
+    const Doing doing(Part::neighbours, kind_);
     search_.count_neighbours(sought, range, counts);
   }
   uint32_t find(size_t agent, uint32_t kind, Id id) override;
-  const detail::ExactSum* pair_sums(uint32_t sum) override { return search_.pair_sums(sum); }
+  const detail::ExactSum* pair_sums(uint32_t sum) override {
+    const Doing doing(Part::pair_sum, sum);
+    return search_.pair_sums(sum);
+  }
   ByteView inbox(size_t agent) override;
   double exact_total(std::span<const double> terms) override { return exact_sum(terms); }
   void draw(std::span<const Id> ids, uint64_t key, detail::RandomWords* words) override;

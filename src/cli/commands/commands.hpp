@@ -15,6 +15,7 @@ void add_run_command(CLI::App& app);
 void add_resume_command(CLI::App& app);
 void add_reference_command(CLI::App& app);
 void add_observe_command(CLI::App& app);
+void add_profile_command(CLI::App& app);
 void add_check_command(CLI::App& app);
 void add_oracle_command(CLI::App& app);
 void add_model_commands(CLI::App& app);

@@ -136,6 +136,7 @@ void describe(const DescribeOptions& options) {
   const BuiltModel built = options.model.build(printer);
   if (options.sources) return print_sources(built.source);
   const ModelPtr model = options.model.load(built);
+  warn_if_off_lanes(*model, printer);
   print_title(model->rules->name(), model->world);
   for (const detail::Parameter& parameter : model->parameters) {
     fmt::print("parameter {} = {}: {} ({})\n", parameter.name, value_text(parameter), parameter.help,

@@ -165,6 +165,14 @@ void Client::drain(const std::string& node, Done<ClusterStatus> done, std::optio
   parts_->caller.call(std::move(request), with_cluster_status(std::move(done)));
 }
 
+void Client::profile(const ProfileOrder& order, Done<Profile> done) {
+  wire::Request request;
+  *request.mutable_profile() = order;
+  parts_->caller.call(std::move(request), [done = std::move(done)](const Answer<wire::Response>& answer) {
+    done({answer.refusal, answer.value.profile()});
+  });
+}
+
 void Client::catalogue(uint64_t run, Done<RunCatalogue> done, bool with_history, std::optional<SaveId> state,
                        bool with_copies) {
   wire::Request request = about(run);

@@ -13,6 +13,7 @@
 
 #include "checkpoint/transfer/order.hpp"
 #include "cluster/metadata.hpp"
+#include "cluster/profile.pb.h"
 #include "cluster/wire.pb.h"
 #include "keeper/known_cluster.hpp"
 
@@ -127,6 +128,9 @@ class Client {
   /// Answers once the node with this name or address has no region, and no copy that is needed.
   /// To be done within `seconds_left`, the drain may hold the run up.
   void drain(const std::string& node, Done<ClusterStatus> done, std::optional<double> seconds_left = {});
+
+  /// Of the run that is going on. The order's id must be random.
+  void profile(const ProfileOrder& order, Done<Profile> done);
 
   /// This coordinator deletes no save that is listed while the client is connected. A Hold binds the next
   /// too. `with_history` waits until any part of the history that is lost has been recomputed.

@@ -220,6 +220,8 @@ Response::Outcome ClientService::attempt(Held& held, Response& response) {
       return admission_.submit(held.client, request.submit(), response);
     case Request::kStatus:
       return seat_watch_.waits(services_.loop.now()) ? await_work(response) : tell_of_cluster(response);
+    case Request::kProfile:
+      return profiles_.attempt(request.profile(), registry_.active_run() != nullptr, response);
     case Request::kDrain: {
       const Outcome outcome = drains_.drain(request, response);
       if (outcome == Response::GRANTED) return tell_of_cluster(response);

@@ -12,6 +12,7 @@
 #include "cluster/coordinator/facts/seat_watch.hpp"
 #include "cluster/coordinator/history/history_reader.hpp"
 #include "cluster/coordinator/jobs/run_job.hpp"
+#include "cluster/coordinator/profile_gatherer.hpp"
 #include "cluster/coordinator/upkeep/metadata_repairer.hpp"
 #include "cluster/coordinator/upkeep/run_search.hpp"
 
@@ -32,6 +33,7 @@ class ClientService {
   void broken(const Address& peer);
   /// Call it after every change, and at every tick.
   void advance();
+  ProfileGatherer& profiles() { return profiles_; }
 
  private:
   struct Held {
@@ -91,6 +93,7 @@ class ClientService {
   Admission admission_;
   HistoryReader history_reader_;
   SeatWatch seat_watch_;
+  ProfileGatherer profiles_{services_, membership_};
   std::list<Held> held_;
   const uint64_t issuer_ = services_.random() | 1;  ///< of tickets
 };

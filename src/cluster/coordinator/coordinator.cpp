@@ -41,6 +41,10 @@ void Coordinator::receive(const Address& from, wire::Envelope message) {
     metadata_repairer_.receive(std::move(*message.mutable_metadata_file()));
     wake();
   }
+  if (message.has_node_profile()) {
+    client_service_.profiles().receive(from, message.node_profile());
+    wake();
+  }
   if (message.has_request()) {
     client_service_.receive(from, std::move(*message.mutable_request()));
     wake();

@@ -1,0 +1,57 @@
+#include "cluster/coordinator/profile_gatherer.hpp"
+
+#include "cluster/coordinator/admission.hpp"
+#include "cluster/profile.hpp"
+
+namespace halo {
+namespace {
+
+constexpr size_t most_profiled_nodes = 32;
+/// For a node to read its model's debug information, and answer.
+constexpr Duration time_to_describe_profile = 30s;
+
+}  // namespace
+
+wire::Response::Outcome ProfileGatherer::attempt(const ProfileOrder& order, bool has_active_run,
+                                                 wire::Response& response) {
+  using wire::Response;
+  if (!(order.seconds() > 0 && order.seconds() <= longest_profile_seconds))
+    return say(response, Response::BAD_INPUT, "a profile takes at most an hour");
+  const Duration now = services_.loop.now();
+  // The client of a profile that nobody has fetched by then is gone.
+  const bool is_abandoned = gathering_ && now > gathering_->deadline + 2 * longest_hold;
+  if (gathering_ && gathering_->id != order.id() && !is_abandoned)
+    return say(response, Response::NOT_YET, "another profile is being taken");
+  if (!gathering_ || gathering_->id != order.id()) {
+    if (!has_active_run)
+      return say(response, Response::BAD_INPUT, "no run is going on, so there is nothing to profile");
+    std::vector<Address> stepping;
+    for (const auto& [name, member] : membership_.members()) {
+      if (member.status().state() == NodeStatus::STEPPING) stepping.push_back(member.address());
+    }
+    if (stepping.empty()) return say(response, Response::NOT_YET, "no node is stepping yet");
+    gathering_ = {order.id(), now + duration_cast<Duration>(order.seconds() * 1s) + time_to_describe_profile};
+    gathering_->sum.set_stepping_nodes(static_cast<uint32_t>(stepping.size()));
+    std::ranges::sample(stepping, std::inserter(gathering_->awaited, gathering_->awaited.end()),
+                        most_profiled_nodes, services_.random);
+    for (const Address& node : gathering_->awaited) wire::send(services_.network, node, order);
+  }
+  std::erase_if(gathering_->awaited, [&](const Address& node) { return membership_.at(node) == nullptr; });
+  if (!gathering_->awaited.empty() && now < gathering_->deadline) {
+    response.set_is_at_work(true);
+    return Response::NOT_YET;
+  }
+  *response.mutable_profile() = std::move(gathering_->sum);
+  gathering_.reset();
+  if (response.profile().nodes() != 0) return Response::GRANTED;
+  return say(response, Response::REFUSED,
+             "no node has kept the run's model for long enough to give a profile");
+}
+
+void ProfileGatherer::receive(const Address& from, const NodeProfile& answer) {
+  if (!gathering_ || gathering_->id != answer.id() || gathering_->awaited.erase(from) == 0) return;
+  add_profile(gathering_->sum, answer.profile());
+  if (gathering_->awaited.empty()) gathering_->deadline = services_.loop.now();
+}
+
+}  // namespace halo
