@@ -15,7 +15,7 @@ using checkpoint_wire::Reply;
 constexpr size_t most_open_shards = 16;
 /// Reading draws on several replicas at once.
 constexpr size_t windows = 6;
-constexpr size_t most_batch_entries = 1024;
+constexpr size_t most_batch_entries = 1024, most_slices_unpacked = 6;
 /// A connection may have broken only because its peer restarted, so a replica gets a second chance.
 constexpr int most_strikes = 2;
 constexpr Duration pause_for_return = std::chrono::milliseconds(500);
@@ -114,12 +114,17 @@ void Fetch::open_shards() {
 
 std::optional<Fetch::Batch> Fetch::next_batch(const std::shared_ptr<Open>& open) {
   Batch batch{.from = open, .first_serial = asked_entries_};
+  const size_t slice_bytes = calls_.settings().slice_bytes;
+  const bool restores_region = order_.region && !calls_.settings().name.empty();
   uint64_t bytes = 0;
   for (; open->next < open->entries.size(); open->next_offset += open->entries[open->next++].stored_bytes) {
     const IndexEntry& entry = open->entries[open->next];
-    const bool full =
-        bytes + weight_of(entry) > calls_.settings().slice_bytes || batch.count == most_batch_entries;
-    if (batch.count != 0 && (full || !wanted(entry.box))) break;
+    // A disk serves a short read through the page cache, and a very short one alone. So a node that restores
+    // its region, and has the memory for it, asks for at least a slice as it is stored.
+    const bool full = restores_region ? open->next_offset - batch.offset >= slice_bytes ||
+                                            bytes >= most_slices_unpacked * slice_bytes
+                                      : bytes + weight_of(entry) > slice_bytes;
+    if (batch.count != 0 && (full || batch.count == most_batch_entries || !wanted(entry.box))) break;
     if (!wanted(entry.box)) continue;
     if (batch.count++ == 0) {
       batch.first = open->next;

@@ -18,6 +18,8 @@ constexpr size_t rows_to_fit_code = 384;
 /// A column is coded only if that spares so many bits in each row.
 constexpr double least_gain_bits = 1;
 constexpr size_t most_bytes_of_word = 5;
+/// A tile's column is read in runs if it begins with one so long.
+constexpr uint32_t least_run_rows = 6;
 
 /// Finds the rows' relatives, in order.
 class Relatives {
@@ -169,6 +171,43 @@ class ColumnReader {
       });
       return in;
     }
+    if (entries_[0].length == 1 && in.peek() % (1U << least_run_rows) == 0)
+      return read_runs(table, relatives, rows, in);
+    return read_singly(table, relatives, rows, in);
+  }
+
+ private:
+  struct Entry {
+    uint8_t symbol, length;
+  };
+
+  /// For a column whose usual word takes one bit, which is 0. Such words need not wait for each other's
+  /// codes.
+  BitReader read_runs(WordTable& table, const Relatives& relatives, Rows rows, BitReader in) const {
+    const Residual usual{entries_[0].symbol};
+    while (rows.first < rows.end) {
+      const size_t run =
+          std::min<size_t>(std::countr_zero(in.peek() | uint64_t{1} << 56), rows.end - rows.first);
+      if (run == 0) {
+        in = read_singly(table, relatives, {rows.first, rows.first + 1}, in);
+        ++rows.first;
+        continue;
+      }
+      const Rows same{rows.first, rows.first + run};
+      if (usual.symbol == 0) {
+        predict(table, relatives, column_, same,
+                [](uint32_t& word, uint32_t predicted) { word = predicted; });
+      } else {
+        predict(table, relatives, column_, same,
+                [&](uint32_t& word, uint32_t predicted) { word = usual.word(predicted); });
+      }
+      in.skip(static_cast<uint32_t>(run));
+      rows.first += run;
+    }
+    return in;
+  }
+
+  BitReader read_singly(WordTable& table, const Relatives& relatives, Rows rows, BitReader in) const {
     // A word takes at most 40 of the 56 bits in `next`. So the next code is there too, and finding its length
     // need not wait for the stream.
     uint64_t code = in.peek();
@@ -184,11 +223,6 @@ class ColumnReader {
     });
     return in;
   }
-
- private:
-  struct Entry {
-    uint8_t symbol, length;
-  };
 
   ColumnCode column_;
   Array<Entry> entries_;
