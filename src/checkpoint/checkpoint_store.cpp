@@ -100,7 +100,7 @@ CheckpointStore::JobPtr CheckpointStore::store_manifest(const SaveId& id, Bytes 
   SaveOrder order{.id = id,
                   .replicas = std::move(replicas),
                   .redundancy = redundancy,
-                  .beside = std::move(beside),
+                  .beside = {std::move(beside)},
                   .blob_name = manifest_name(id, content)};
   return parts_->store(std::move(order), std::move(content), std::move(done));
 }
@@ -111,7 +111,7 @@ CheckpointStore::JobPtr CheckpointStore::store_sketch(uint64_t run, uint64_t cha
                   .replicas = std::move(replicas),
                   .redundancy = {.copies = 1},
                   .blob_name = sketch_name(run, changes, content)};
-  std::ranges::transform(*order.replicas, std::back_inserter(order.beside.emplace()), &Replica::name);
+  std::ranges::transform(*order.replicas, std::back_inserter(order.beside.emplace_back()), &Replica::name);
   return parts_->store(std::move(order), std::move(content), std::move(done));
 }
 
@@ -200,7 +200,7 @@ DiskRefusal CheckpointStore::disk_refusal() const { return parts_->server.value(
 
 DiskHealth CheckpointStore::disk_health() const { return parts_->own_disk.health(); }
 
-std::set<SaveId> CheckpointStore::saves_being_read() const { return parts_->server.value().holds().saves(); }
+std::vector<PlacedHold> CheckpointStore::placed_holds() const { return parts_->server.value().holds().all(); }
 
 std::set<std::pair<uint64_t, uint64_t>> CheckpointStore::runs_being_read() const {
   return parts_->server.value().holds().runs();

@@ -95,8 +95,9 @@ struct SaveOrder {
   uint32_t most_shards = most_shards_of_part;
   /// For an import: how many shards its earlier parts have. Its shards then go round the nodes.
   std::optional<size_t> first_shard;
-  /// The replicas to take first, in place of this node.
-  std::optional<std::vector<std::string>> beside;
+  /// The replicas to take first, in place of this node: a list for each shard. There are then as many shards
+  /// as lists, if the chunks suffice.
+  std::vector<std::vector<std::string>> beside;
   std::string blob_name;  ///< only if there is no model
 
   // Only for CheckpointStore::begin_save.
@@ -167,6 +168,12 @@ struct KeepOrder {
 struct DamagedMessages {
   uint64_t count = 0;
   std::vector<Address> latest_senders;  ///< of the last few, the latest first
+};
+
+struct PlacedHold {
+  SaveId save;
+  Address reader;
+  bool is_broken = false;  ///< its connection, so that it will soon lapse
 };
 
 class CheckpointStore {
@@ -271,8 +278,8 @@ class CheckpointStore {
   uint64_t unanswered_calls() const;
   const DamagedMessages& damaged_messages() const;
 
-  /// Those on which readers have placed a Hold here.
-  std::set<SaveId> saves_being_read() const;
+  /// Each Hold that a reader has placed here.
+  std::vector<PlacedHold> placed_holds() const;
   /// The runs of those whose readers are still connected, each with its Hold's `reader`.
   std::set<std::pair<uint64_t, uint64_t>> runs_being_read() const;
   /// Deletes from this node's disk what the run no longer needs, and no reader holds.

@@ -13,8 +13,35 @@
 namespace halo {
 namespace {
 
+/// Of one node in one save. More would bring a lost part back sooner, and make more losses fatal:
+/// journal/few-pairs-of-machines.md.
+constexpr size_t most_partners = 4;
+
 bool has(const std::vector<std::string>& names, const std::string& name) {
   return std::ranges::find(names, name) != names.end();
+}
+
+/// Orders the `places` for a node's second copies, which go round the list from that node. The node is one of
+/// `alike` neighbours in the list that fail together, and `places` begins at its counterpart in the next such
+/// group.
+///
+/// Each place is followed by its mirror image, the one that has this node in that position of its own order.
+/// So nodes exchange copies, and half as many pairs of machines hold a shard as if each sent to some and took
+/// from others. The first places are halfway round, since machines with like names tend to fail together.
+std::vector<const Replica*> in_mirrored_pairs(const std::vector<const Replica*>& places, size_t alike) {
+  const auto distance = [](size_t value, size_t period) {
+    return std::min(value % period, period - value % period);
+  };
+  std::vector<std::tuple<bool, size_t, size_t, size_t>> order;
+  for (size_t place = 0; place < places.size(); ++place) {
+    const size_t from_middle = distance(2 * place + alike + places.size(), 2 * places.size());
+    const bool is_own_image = from_middle % places.size() == 0;
+    order.emplace_back(is_own_image, distance(place, alike), from_middle, place);
+  }
+  std::ranges::sort(order);
+  std::vector<const Replica*> ordered;
+  for (const auto& key : order) ordered.push_back(places[std::get<3>(key)]);
+  return ordered;
 }
 
 /// Chooses among the first few of `places` that share no shard of the other save with `first`.
@@ -23,9 +50,10 @@ const Replica* place_apart(const Replica& first, std::vector<const Replica*> pla
   const auto unit = [&](const Replica& replica) -> std::string_view {
     return wanted.share_machines ? replica.name : replica.machine;
   };
-  // A node that sends to n others also takes from n, and two saves must not meet.
-  const size_t spread = std::max<size_t>((places.size() + 1) / 4, 1);
-  std::set<std::string_view> partners;
+  // The next save needs as many other partners.
+  std::set<std::string_view> units, partners;
+  for (const Replica* place : places) units.insert(unit(*place));
+  const size_t spread = std::clamp<size_t>(units.size() / 4 * 2, 1, most_partners);
   for (const auto& [one, other] : *wanted.used_pairs) {
     if (unit(replicas[one]) == unit(first)) partners.insert(unit(replicas[other]));
     if (unit(replicas[other]) == unit(first)) partners.insert(unit(replicas[one]));
@@ -195,7 +223,8 @@ CopyCount count_copies(const std::vector<Shard>& shards, const Replicas& replica
   return least;
 }
 
-/// The largest parts go first, each to the disks with the most room left.
+/// The largest parts go first, each to the disks with the most room left, in other racks if those have
+/// enough.
 std::vector<uint32_t> place_by_room(const std::vector<uint64_t>& part_bytes, const Replicas& replicas,
                                     const Redundancy& wanted) {
   std::set<std::pair<int64_t, uint32_t>, std::greater<>> disks;
@@ -212,8 +241,15 @@ std::vector<uint32_t> place_by_room(const std::vector<uint64_t>& part_bytes, con
       return gain_of(replicas[disk.second], chosen) >= (wanted.share_machines ? Gain::node : Gain::machine);
     };
     while (chosen.size() < wanted.copies) {
-      const auto disk = std::ranges::find_if(disks, adds_safety);
+      auto disk = std::ranges::find_if(disks, adds_safety);
       if (disk == disks.end()) return {};
+      for (auto other = disk; other != disks.end() && !replicas[other->second].rack.empty() &&
+                              std::cmp_greater_equal(other->first, part_bytes[part]);
+           ++other) {
+        if (gain_of(replicas[other->second], chosen) != Gain::rack) continue;
+        disk = other;
+        break;
+      }
       const auto [room, place] = *disk;
       disks.erase(disk);
       disks.emplace(room - static_cast<int64_t>(part_bytes[part]), place);
@@ -257,11 +293,16 @@ const Replica* place_copy(const Shard& shard, const Replicas& replicas, const Re
   if (places.empty()) return nullptr;
 
   // Neighbours in one rack or machine all find the same places first, so each starts one further on.
+  const auto is_alike = [&](size_t place) {
+    return gain_of(replicas[place], {present.front()}) < best.gain();
+  };
   size_t rank = 0;
-  while (rank < home && gain_of(replicas[home - rank - 1], {present.front()}) < best.gain()) ++rank;
+  while (rank < home && is_alike(home - rank - 1)) ++rank;
   if (!wanted.used_pairs || present.size() != 1) return places[(rank + turn) % places.size()];
   std::rotate(places.begin(), places.begin() + static_cast<ptrdiff_t>(rank % places.size()), places.end());
-  return place_apart(*present.front(), std::move(places), replicas, wanted, turn);
+  size_t end = home + 1;
+  while (end < replicas.size() && is_alike(end)) ++end;
+  return place_apart(*present.front(), in_mirrored_pairs(places, rank + end - home), replicas, wanted, turn);
 }
 
 }  // namespace halo

@@ -96,6 +96,9 @@ void Save::finish() {
   finished_ = true;
   if (uploads_.empty() && early_.empty()) return end("");
   if (uploads_.empty() && done_) begin();
+  // There may have been fewer chunks than shards. Nothing has been sent of those that got none.
+  while (uploads_.size() > 1 && uploads_.back().bytes == 0) uploads_.pop_back();
+  part_.shards.resize(uploads_.size());
   for (const Stream& stream : uploads_) stream.upload->finish();
 }
 
@@ -108,9 +111,10 @@ void Save::hurry() {
 void Save::begin() {
   const CheckpointSettings& settings = calls_.settings();
   const uint64_t bytes = expected_bytes();
-  const uint64_t most =
-      finished_ ? std::min<uint64_t>(order_.most_shards, early_.size()) : order_.most_shards;
-  const auto shards = static_cast<uint32_t>(std::clamp<uint64_t>(bytes / settings.shard_bytes, 1, most));
+  const uint64_t by_size = std::clamp<uint64_t>(bytes / settings.shard_bytes, 1, order_.most_shards);
+  const uint64_t wanted =
+      order_.beside.size() > 1 && !order_.id.is_recording ? order_.beside.size() : by_size;
+  const auto shards = static_cast<uint32_t>(finished_ ? std::min(wanted, early_.size()) : wanted);
   const bool by_disk = goes_by_disk(bytes);
   // On one core the shards share a window. More cores can fill a window for each link.
   const size_t windows = std::clamp<size_t>(order_.threads, 1, shards);
@@ -123,7 +127,8 @@ void Save::begin() {
     const Replicas targets = by_disk ? Replicas{calls_.self()} : choose_targets(shard, index);
     if (targets.empty()) return end("no node has room on its disk for " + shard.name);
     uploads_.push_back({std::make_unique<Upload>(calls_, shard.name, shard.bytes, targets, flow,
-                                                 std::bind_front(&Save::uploaded, this, index))});
+                                                 std::bind_front(&Save::uploaded, this, index)),
+                        order_.beside.empty() ? targets.back().name : ""});
   }
   for (Held& held : std::exchange(early_, {})) deal(std::move(held));
 }
@@ -140,7 +145,7 @@ uint64_t Save::expected_bytes() const {
 
 /// The disk must have room for other nodes' shards too, and for an estimate that is too low.
 bool Save::goes_by_disk(uint64_t bytes) const {
-  if (finished_ || hurried_ || order_.beside || own_disk_.disk == nullptr || own_disk_.has_failed ||
+  if (finished_ || hurried_ || !order_.beside.empty() || own_disk_.disk == nullptr || own_disk_.has_failed ||
       own_disk_.health().fails)
     return false;
   const Replica* self = find_replica(*order_.replicas, calls_.settings().name);
@@ -167,9 +172,11 @@ Replicas Save::choose_targets(Shard shard, uint32_t index) const {
     shard.replicas.push_back(target.name);
     targets.push_back(target);
   };
-  for (const std::string& name : order_.beside.value_or(std::vector{calls_.settings().name})) {
+  const bool is_named = !order_.beside.empty();
+  for (const std::string& name :
+       is_named ? order_.beside[index % order_.beside.size()] : std::vector{calls_.settings().name}) {
     const Replica* near = find_replica(*order_.replicas, name);
-    if (near != nullptr && !near->leaving && (!near->last_resort || order_.beside) &&
+    if (near != nullptr && !near->leaving && (!near->last_resort || is_named) &&
         near->free_bytes >= shard.bytes)
       add(*near);
   }
@@ -181,13 +188,18 @@ Replicas Save::choose_targets(Shard shard, uint32_t index) const {
   return targets;
 }
 
-/// To the shard that is shortest so far.
+/// To the shortest shard of the replica that has the least waiting for it. With even shards, the chunks for
+/// the slowest replica would fill the bound on memory, and the other links would stand idle.
 void Save::deal(Held held) {
   const size_t bytes = held.entry.bytes.size();
-  Stream& stream = *std::ranges::min_element(uploads_, {}, &Stream::bytes);
+  Stream& stream = *std::ranges::min_element(uploads_, {}, [&](const Stream& one) {
+    return std::tuple(one.bytes != 0, finished_ ? 0 : waiting_bytes_[one.replica], one.bytes);
+  });
   stream.bytes += bytes;
-  stream.upload->add(std::move(held.entry), [this, bytes, freed = std::move(held.freed)] {
+  uint64_t& waiting = waiting_bytes_[stream.replica] += bytes;
+  stream.upload->add(std::move(held.entry), [this, bytes, &waiting, freed = std::move(held.freed)] {
     held_bytes_ -= bytes;
+    waiting -= bytes;
     if (freed) freed();
   });
 }

@@ -1,7 +1,7 @@
 // Saves one node's chunks as they come, or one blob, within a bound on memory.
 //
-// Chunks are dealt to a few shards, which travel side by side, each to replicas of its own. There are two
-// routes:
+// Chunks are dealt to a few shards, which travel side by side, each to replicas of its own, and a faster
+// replica gets more. There are two routes:
 //   direct    To all replicas at once. It is paced if the whole save fits the bound, since then nobody waits.
 //   by disk   Only to this node's disk, at full speed, so that steps wait for no network. The other replicas
 //             then copy the shards from there, at a pace. It is for a larger save that is not hurried.
@@ -40,6 +40,7 @@ class Save : public StoreOperationOf<CheckpointStore::Saving> {
   };
   struct Stream {
     std::unique_ptr<Upload> upload;
+    std::string replica;  ///< its last; empty if the places were chosen by room, for shards of one size
     uint64_t bytes = 0;
   };
 
@@ -63,6 +64,7 @@ class Save : public StoreOperationOf<CheckpointStore::Saving> {
   std::vector<Held> early_;  ///< until the uploads begin
   uint64_t held_bytes_ = 0;  ///< that are not yet freed
   std::vector<Stream> uploads_;
+  std::map<std::string, uint64_t> waiting_bytes_;  ///< of those, by Stream::replica
   size_t uploads_done_ = 0;
   std::vector<std::string> failed_replicas_;
   std::unique_ptr<Repair> repair_;

@@ -143,7 +143,7 @@ void Recorder::end_segment() {
   store(rows_.take_chunks(/*with_rest=*/true));
   held_ = std::move(open_->chunks);
   order_.id.step = save_->step + 1;
-  order_.beside.reset();
+  order_.beside.clear();
   std::exchange(save_, nullptr)->take(std::move(open_));
   release();
 }

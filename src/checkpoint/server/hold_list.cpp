@@ -19,6 +19,14 @@ void HoldList::add(const Address& reader, const SaveId& save, uint64_t command) 
   held.lapse.reset();
 }
 
+std::vector<PlacedHold> HoldList::all() const {
+  std::vector<PlacedHold> all;
+  for (const auto& [reader, held] : holds_) {
+    for (const SaveId& save : held.saves) all.push_back({save, reader, held.lapse != nullptr});
+  }
+  return all;
+}
+
 std::set<SaveId> HoldList::saves() const {
   std::set<SaveId> saves;
   for (const auto& [reader, held] : holds_) saves.insert(held.saves.begin(), held.saves.end());

@@ -4,9 +4,7 @@
 #include <map>
 #include <set>
 
-#include "checkpoint/manifest.hpp"
-#include "platform/loop.hpp"
-#include "platform/network.hpp"
+#include "checkpoint/checkpoint_store.hpp"
 
 namespace halo {
 
@@ -17,6 +15,7 @@ class HoldList {
   void add(const Address& reader, const SaveId& save, uint64_t command = 0);
   /// Its holds end after Hold::grace, unless it adds one meanwhile.
   void broken(const Address& reader);
+  std::vector<PlacedHold> all() const;
   std::set<SaveId> saves() const;
   /// The runs of the readers that are still connected, or fell silent first, each with its reader's
   /// `command`.

@@ -129,13 +129,20 @@ uint64_t Intake::free_after_writes() {
 /// reserve is lent where a refusal would cost far more than it spares:
 /// - to a model, since `--forget-earlier` makes room only once that is stored;
 /// - to a manifest or a log segment, without which a save that has fitted is given up;
-/// - to the last quarter of a shard, so that a save fits disks whose room is not a whole number of shards.
+/// - to the last quarter of what this disk has of a save, so that a save fits disks whose room is not a whole
+///   number of shards. If each shard had its own quarter, a large one would shut out a small one that came
+///   later.
 uint64_t Intake::room_for(const std::string& name, uint64_t file_bytes) {
   const uint64_t reserve = calls_.settings().reserve_bytes;
-  const bool is_model = is_blob(name) && !is_manifest(name) && id_in_name(name).value_or(SaveId()).epoch == 0;
+  const SaveId save = id_in_name(name).value_or(SaveId());
+  const bool is_model = is_blob(name) && !is_manifest(name) && save.epoch == 0;
+  uint64_t save_bytes = file_bytes + local_store_.bytes_of(save);
+  for (const auto& [key, arrival] : arrivals_) {
+    if (key.first != name && key.first.starts_with(name_prefix(save))) save_bytes += arrival.expected_bytes;
+  }
   const uint64_t lent = is_model        ? reserve / 2
                         : is_blob(name) ? reserve / 4
-                                        : std::min(reserve / 8, file_bytes / 4);
+                                        : std::min(reserve / 8, save_bytes / 4);
   uint64_t bytes = free_after_writes();
   bytes -= std::min(bytes, reserve - lent);
   for (const auto& [key, arrival] : arrivals_) {

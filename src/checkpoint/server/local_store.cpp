@@ -361,6 +361,15 @@ std::vector<Shard> LocalStore::held() const {
   return shards;
 }
 
+uint64_t LocalStore::bytes_of(const SaveId& save) const {
+  const std::string prefix = name_prefix(save);
+  uint64_t bytes = 0;
+  for (auto file = whole_.lower_bound(prefix); file != whole_.end() && file->first.starts_with(prefix);
+       ++file)
+    bytes += file->second.bytes;
+  return bytes;
+}
+
 std::vector<std::string> LocalStore::suspects() const {
   std::vector<std::string> names;
   for (const std::string& name : suspects_.names()) {

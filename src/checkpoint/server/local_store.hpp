@@ -27,6 +27,8 @@ class LocalStore {
 
   void inventory(CheckpointStore::Done<std::vector<Shard>> done);
   std::vector<Shard> held() const;
+  /// Of those that belong to one save.
+  uint64_t bytes_of(const SaveId& save) const;
   bool holds(const std::string& name) const { return whole_.contains(name); }
   std::vector<std::string> suspects() const;
   std::vector<std::string> held_or_suspect() const;

@@ -163,8 +163,13 @@ void CoordinatorLink::beat() {
     *heartbeat.mutable_metadata_files() = metadata_files_.list(tie_->term.cluster_id());
   // Padding confirms that large heartbeat replies arrive, so one from long ago must not be confirmed again.
   if (tie_->padded && in_touch()) wire::pad(heartbeat);
-  for (const SaveId& save : services_.checkpoint_store.saves_being_read())
-    *heartbeat.add_held_saves() = wire::encode(save);
+  for (const PlacedHold& placed : services_.checkpoint_store.placed_holds()) {
+    wire::Hold& hold = *heartbeat.add_holds();
+    *hold.mutable_save() = wire::encode(placed.save);
+    hold.set_reader(placed.reader);
+    hold.set_is_broken(placed.is_broken);
+  }
+  *heartbeat.mutable_told_holds() = told_holds_;
   for (const auto& [run, reader] : services_.checkpoint_store.runs_being_read()) {
     wire::Heartbeat::Reading& reading = *heartbeat.add_readings();
     reading.set_run(run);
@@ -181,6 +186,7 @@ void CoordinatorLink::beat() {
 
 void CoordinatorLink::tidy(const wire::Housekeeping& housekeeping) {
   tie_->housekeeping = housekeeping.version();
+  told_holds_ = housekeeping.open_holds();
   // A metadata file shows that the upload became a run after all, on a timeline that the coordinator does not
   // know.
   const auto is_unwanted = [&](uint64_t run) {

@@ -79,6 +79,7 @@ class CoordinatorLink {
   std::map<std::string, Change> changes_;  ///< the last of each file
   uint64_t unlisted_through_ = 0;          ///< removals up to this version are no longer among those
   uint64_t latest_epoch_held_ = 0;
+  google::protobuf::RepeatedPtrField<wire::Hold> told_holds_;
   bool disk_hung_ = false;
   bool scanned_ = false;
   ModelCopy model_copy_{services_};

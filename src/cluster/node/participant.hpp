@@ -128,8 +128,8 @@ class Participant {
   ReplicasPtr replicas_;
   bool saves_globals_ = false;
   bool repeats_segment_ = false, may_drop_save_ = false;
-  std::optional<std::vector<std::string>> places_;  ///< of the next save, if the plan names them
-  std::vector<uint32_t> last_resorts_;              ///< places among those replicas
+  std::vector<std::vector<std::string>> places_;  ///< of the next save's shards, if the plan names them
+  std::vector<uint32_t> last_resorts_;            ///< places among those replicas
   Address coordinator_;
   NodeIndex self_ = 0;
   StepperId id_ = 0;

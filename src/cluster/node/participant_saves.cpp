@@ -9,13 +9,15 @@
 namespace halo {
 
 void Participant::take_places(const wire::Plan& plan) {
-  places_.reset();
-  if (plan.places_size() != int64_t{topology_->size()} * redundancy_.copies || has_left()) return;
-  places_.emplace();
-  for (const uint32_t place :
-       std::span(plan.places().data(), plan.places_size())
-           .subspan(size_t{topology_->place_of(self_)} * redundancy_.copies, redundancy_.copies)) {
-    if (place < replicas_->size()) places_->push_back((*replicas_)[place].name);
+  places_.clear();
+  if (has_left()) return;
+  places_.resize(plan.places().size() / (size_t{topology_->size()} * redundancy_.copies));
+  const uint32_t* place =
+      plan.places().data() + topology_->place_of(self_) * places_.size() * redundancy_.copies;
+  for (std::vector<std::string>& of_shard : places_) {
+    for (uint32_t copy = 0; copy < redundancy_.copies; ++copy, ++place) {
+      if (*place < replicas_->size()) of_shard.push_back((*replicas_)[*place].name);
+    }
   }
 }
 
@@ -54,7 +56,7 @@ CheckpointStore::Saving& Participant::saving(uint64_t step) {
       .beside = places_,
       .plain_bytes = static_cast<uint64_t>(chunk_bytes_per_state_byte * static_cast<double>(memory_bytes_)),
       .memory_bytes = save_memory_bytes()};
-  if (places_) {
+  if (!places_.empty()) {
     // This list is from the start of the epoch, when the save that had failed still took room.
     auto replicas = std::make_shared<Replicas>(*order.replicas);
     for (Replica& replica : *replicas) replica.free_bytes = Replica().free_bytes;

@@ -121,6 +121,72 @@ TEST(Placement, NoTwoMachinesHoldAShardOfTwoSavesInARow) {
   }
 }
 
+/// For two saves in a row: the two nodes of each shard, as the bits of a number.
+std::array<std::set<uint64_t>, 2> holders_in_two_saves(size_t nodes, uint32_t shards_of_part) {
+  const Replicas replicas = racked(nodes, 1, no_rack);
+  auto used = std::make_shared<ReplicaPairs>();
+  std::array<std::set<uint64_t>, 2> saves;
+  for (std::set<uint64_t>& save : saves) {
+    const Redundancy wanted{.used_pairs = std::exchange(used, std::make_shared<ReplicaPairs>())};
+    for (uint32_t first = 0; first < nodes; ++first) {
+      for (uint32_t index = 0; index < shards_of_part; ++index) {
+        const auto second =
+            place_copy({.replicas = {replicas[first].name}}, replicas, wanted, index) - replicas.data();
+        used->emplace_back(first, second);
+        save.insert(uint64_t{1} << first | uint64_t{1} << second);
+      }
+    }
+  }
+  return saves;
+}
+
+bool loses_a_shard(const std::set<uint64_t>& save, uint64_t lost_nodes) {
+  return std::ranges::any_of(save, [&](uint64_t holders) { return (holders & ~lost_nodes) == 0; });
+}
+
+TEST(Placement, ANodeSharesASaveWithOnlyFourOthers) {
+  for (size_t nodes = 9; nodes <= 64; ++nodes) {
+    for (const std::set<uint64_t>& save : holders_in_two_saves(nodes, 4)) {
+      for (size_t node = 0; node < nodes; ++node)
+        EXPECT_EQ(std::ranges::count_if(save, [&](uint64_t pair) { return pair >> node & 1; }), 4) << nodes;
+    }
+  }
+}
+
+/// Each of the 80 pairs is in 38 triples. That counts a node with two of its four partners twice.
+TEST(Placement, AsFewTriplesOfFortyMachinesAreFatalAsArithmeticSays) {
+  for (const std::set<uint64_t>& save : holders_in_two_saves(40, 4)) {
+    int fatal = 0;
+    for (uint64_t a = 1; a >> 40 == 0; a *= 2) {
+      for (uint64_t b = 1; b < a; b *= 2) {
+        for (uint64_t c = 1; c < b; c *= 2) fatal += loses_a_shard(save, a | b | c) ? 1 : 0;
+      }
+    }
+    EXPECT_EQ(fatal, 80 * 38 - 40 * 6);
+  }
+}
+
+TEST(Placement, AQuarterOfTheMachinesInARowTakeNoShardWithThem) {
+  for (size_t nodes = 20; nodes <= 64; ++nodes) {
+    const uint64_t row = (uint64_t{1} << nodes / 4) - 1;
+    for (const uint32_t shards_of_part : {1, 4}) {
+      for (const std::set<uint64_t>& save : holders_in_two_saves(nodes, shards_of_part)) {
+        for (size_t first = 0; first + nodes / 4 <= nodes; ++first)
+          EXPECT_FALSE(loses_a_shard(save, row << first)) << nodes << " from " << first;
+      }
+    }
+  }
+}
+
+TEST(Placement, ByRoomKeepsCopiesInTwoRacksWhileThoseHaveRoom) {
+  Replicas replicas = racked(4, 1, [](size_t node) { return std::to_string(node / 2); });
+  for (size_t node = 0; node < 4; ++node) replicas[node].free_bytes = node < 2 ? 100 : 10;
+  const std::vector<uint32_t> places = place_by_room({10, 10, 10}, replicas, {});
+  ASSERT_EQ(places.size(), 6);
+  for (size_t part = 0; part < 3; ++part)
+    EXPECT_EQ(replicas[places[2 * part]].rack != replicas[places[2 * part + 1]].rack, part < 2);
+}
+
 TEST(Placement, IsEvenAndKeepsCopiesApart) {
   for (const Replicas& replicas : {racked(24, 1, no_rack), racked(24, 4, no_rack),
                                    racked(24, 1, [](size_t node) { return std::to_string(node / 8); }),

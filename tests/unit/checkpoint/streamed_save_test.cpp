@@ -16,7 +16,8 @@ class Feeder {
   static constexpr uint64_t memory_bytes = 30'000;
   static constexpr size_t rounds = 8;
 
-  explicit Feeder(CheckpointStores& stores, uint64_t step = 10, double seconds = 0, size_t threads = 1)
+  explicit Feeder(CheckpointStores& stores, uint64_t step = 10, double seconds = 0, size_t threads = 1,
+                  size_t rounds = Feeder::rounds)
       : stores_(stores) {
     const World& world = stores.model->world;
     SaveOrder order{.id = {CheckpointStores::run, step, 1},
@@ -113,6 +114,42 @@ TEST(StreamedSave, AHurriedOneOnManyThreadsMakesTheSameShards) {
   hurried.job->hurry();
   hurried.expect_saved();
   EXPECT_EQ(hurried.result->part.shards, calm.await().part.shards);
+}
+
+TEST(StreamedSave, AHurriedOneSendsLessToASlowReplica) {
+  CheckpointStores stores(6);
+  stores.machine(2).faults.disk_slowdown = 100;
+  Feeder feeder(stores, 10, 0, 1, /*rounds=*/40);
+  feeder.job->hurry();
+  feeder.expect_saved();
+  const Manifest& part = feeder.result->part;
+  ASSERT_EQ(part.shards.size(), 4);
+  ASSERT_THAT(part.shards[1].replicas, testing::Contains("n2"));
+  EXPECT_LT(part.shards[1].bytes, part.bytes() / 8);
+}
+
+TEST(StreamedSave, HasAShardForEachListOfPlacesIfTheChunksSuffice) {
+  for (const size_t chunks : {2, 12}) {
+    CheckpointStores stores(4);
+    const World& world = stores.model->world;
+    const std::vector<std::vector<std::string>> places{{"n1", "n2"}, {"n3", "n0"}, {"n2", "n3"}};
+    const SaveResult result = stores.wait<SaveResult>([&](auto done) {
+      auto job = stores[0].begin_save({.id = {CheckpointStores::run, 10, 1},
+                                       .model = stores.model,
+                                       .replicas = stores.listed(),
+                                       .beside = places,
+                                       .memory_bytes = 1},
+                                      done);
+      for (size_t index = 0; index < chunks; ++index)
+        job->add(compress_chunk(world, unpack(world, stores.chunks(0)[index])), {});
+      job->finish();
+      return job;
+    });
+    ASSERT_EQ(result.part.shards.size(), std::min(chunks, places.size())) << result.failure;
+    for (size_t index = 0; index < result.part.shards.size(); ++index)
+      EXPECT_EQ(result.part.shards[index].replicas, places[index]);
+    EXPECT_EQ(stores.verify(result.part.shards).digest, result.part.digest);
+  }
 }
 
 TEST(StreamedSave, SlowDisksOnlyDelayIt) {

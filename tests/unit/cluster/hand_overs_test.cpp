@@ -272,7 +272,7 @@ INSTANTIATE_TEST_SUITE_P(MillisecondsOfABurst, DrainWithNoHeir,
                          testing::Values(2, 5, 10, 14, 18, 22, 26, 32, 40, 100));
 
 enum class Victim : uint8_t { heir, leaver, peer, coordinator, link };
-enum class Stage : uint8_t { listed, begun, listening, catching_up, named, digest, first_frame };
+enum class Stage : uint8_t { listed, begun, listening, catching_up, named, digest, first_frame, lost_digest };
 
 class FaultInAHandOver : public Heirs, public testing::WithParamInterface<std::tuple<Victim, Stage>> {};
 
@@ -285,9 +285,10 @@ TEST_P(FaultInAHandOver, CostsNothingIfOnlyAnHeirThatIsCatchingUpIsHitAndElseOne
   const std::vector<sim::Machine*> followers = cluster->followers();
   sim::Machine &heir = add_spare(), &leaver = *followers[0], &peer = *followers[1];
   const std::array victims{&heir, &leaver, &peer, &cluster->coordinator()};
-  bool has_struck = false;
+  bool has_struck = false, has_taken_over = false;
   const auto reach = [&, who = who, when = when](Stage stage) {
     if (stage != when || std::exchange(has_struck, true)) return;
+    if (when == Stage::lost_digest) cluster->world.cut(leaver, heir);
     if (who != Victim::link)
       return cluster->world.after({}, [&, who] { victims[static_cast<size_t>(who)]->cut_power(); });
     cluster->world.cut(peer, heir);
@@ -300,7 +301,8 @@ TEST_P(FaultInAHandOver, CostsNothingIfOnlyAnHeirThatIsCatchingUpIsHitAndElseOne
     if (message.begin().has_inheritance()) reach(Stage::begun);
   };
   on_frame = [&](sim::Machine&, const Address&, const FrameHeader& header) {
-    if (header.round == Round::digest) reach(Stage::digest);
+    if (header.round == Round::digest) reach(Stage::digest), reach(Stage::lost_digest);
+    has_taken_over |= header.from_stepper == first_heir_id;
     if (header.to_stepper == first_heir_id && header.part == 2) reach(Stage::catching_up);
     if (header.from_stepper == first_heir_id) reach(Stage::first_frame);
   };
@@ -310,7 +312,8 @@ TEST_P(FaultInAHandOver, CostsNothingIfOnlyAnHeirThatIsCatchingUpIsHitAndElseOne
   EXPECT_TRUE(has_struck);
   const bool hits_only_heir = (who == Victim::heir || who == Victim::link) && when < Stage::named;
   // The leaver's work is done by then, and the epoch may do without it before its loss is noticed.
-  const bool may_pass = who == Victim::leaver && when == Stage::first_frame;
+  const bool may_pass =
+      who == Victim::leaver && (when == Stage::first_frame || (when == Stage::digest && has_taken_over));
   EXPECT_THAT(told->rollbacks.size(),
               testing::AnyOf(hits_only_heir ? 0 : 1, hits_only_heir || may_pass ? 0 : 1));
   cluster->await([&] { return draining == 0; });
@@ -322,6 +325,8 @@ INSTANTIATE_TEST_SUITE_P(Anywhere, FaultInAHandOver,
                                           testing::Values(Stage::listed, Stage::begun, Stage::listening,
                                                           Stage::catching_up, Stage::named, Stage::digest,
                                                           Stage::first_frame)));
+INSTANTIATE_TEST_SUITE_P(WithItsDigest, FaultInAHandOver,
+                         testing::Values(std::tuple(Victim::leaver, Stage::lost_digest)));
 
 TEST_F(Heirs, OneThatComputesOtherBitsIsFoundOutAndNothingOfItIsUsed) {
   begin(4, unbalanced(1200));

@@ -441,6 +441,26 @@ TEST(PreviousSave, IsDeletedBeforeTheNextBeginsOnDisksThatHoldOnlyTwo) {
   EXPECT_THAT(told.rollbacks, IsEmpty());
 }
 
+/// Beside the last save, the disks have room for 1.7, 1.7, 2.7 and 2.7 of the next one's eight parts.
+TEST(PreviousSave, ASaveIsCutToFitDisksThatWholePartsWouldNot) {
+  SmallCluster cluster(4);
+  RunDefinition definition = gossips(4);
+  (*definition.mutable_settings())["agents"] = "14000";
+  definition.set_block_agents(100);
+  definition.set_save_every(2);
+  cluster.world.conditions().compute = {1s, 2s};
+  const Transcript& told = cluster.run_until_saved(definition, 2);
+  uint64_t bytes = 0;
+  for (size_t node = 0; node < 4; ++node) bytes += cluster.machine(node).drive().used_bytes();
+  for (size_t node = 0; node < 4; ++node) {
+    sim::Drive& drive = cluster.machine(node).drive();
+    drive.capacity_bytes =
+        CheckpointSettings().reserve_bytes + drive.used_bytes() + bytes / 8 * (node < 2 ? 17 : 27) / 10;
+  }
+  cluster.expect_right_ending(told);
+  EXPECT_THAT(told.rollbacks, IsEmpty());
+}
+
 TEST(PreviousSave, MakesWayWhenTheDisksFillUp) {
   SmallCluster cluster(3);
   const Transcript& told = cluster.run_until_saved(rarely_saved(), 300);

@@ -78,6 +78,53 @@ TEST_F(HeldSave, OutlastsARestartOfEachNodeInTurn) {
   EXPECT_THAT(verify(cluster, catalogue).faults, IsEmpty());
 }
 
+/// No node then has the reader's connection, and the coordinator has changed.
+class UnseenHold : public HeldSave {
+ protected:
+  UnseenHold() {
+    reader.pause();
+    for (size_t turn = 0; turn < 8; ++turn) {
+      cluster.machine(turn % 4).restart();
+      go_on_for(Hold::grace / 2);
+    }
+    go_on_for(2 * Hold::grace);
+  }
+
+  bool is_deleted() {
+    return verify(cluster, catalogue).unreadable.size() == last_save(catalogue).shards.size();
+  }
+};
+
+TEST_F(UnseenHold, KeepsItsSaveUntilTheReaderWakesAndEnds) {
+  EXPECT_THAT(verify(cluster, catalogue).faults, IsEmpty());
+  reader.resume();
+  go_on_for(Hold::grace);
+  EXPECT_THAT(verify(cluster, catalogue).faults, IsEmpty());
+  reader.crash();
+  go_on_for(2 * Hold::grace);
+  EXPECT_TRUE(is_deleted());
+}
+
+TEST_F(UnseenHold, IsNotEndedByAnotherReaderOfItsSave) {
+  sim::Machine& other = cluster.world.add_client("other");
+  other.process().emplace<Hold>(other.process().loop(), other.process().network(), catalogue.replicas,
+                                last_save(catalogue).id, [] {});
+  go_on_for(5s);
+  other.crash();
+  go_on_for(2 * Hold::grace);
+  EXPECT_THAT(verify(cluster, catalogue).faults, IsEmpty());
+}
+
+TEST_F(UnseenHold, GivesWayWhenTheDisksAreShortOfRoom) {
+  ASSERT_FALSE(is_deleted());
+  for (size_t node = 0; node < 4; ++node) {
+    sim::Drive& drive = cluster.machine(node).drive();
+    drive.capacity_bytes = CheckpointSettings().reserve_bytes + drive.used_bytes();
+  }
+  cluster.world.run_for(Hold::grace);
+  EXPECT_TRUE(is_deleted());
+}
+
 TEST_F(HeldSave, OutlastsItsConnections) {
   reader.process().network().reset_connections();
   go_on_for(2 * Hold::grace);

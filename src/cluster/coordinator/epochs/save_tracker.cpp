@@ -1,6 +1,13 @@
 #include "cluster/coordinator/epochs/save_tracker.hpp"
 
 namespace halo {
+namespace {
+
+/// On tight disks a part is cut into so many shards, which two, three or six disks can share evenly. A shard
+/// has whole chunks, so a smaller one than this would miss its share by too much.
+constexpr uint64_t most_shards_by_room = 6, least_shard_bytes_by_room = uint64_t{2} << 20;
+
+}  // namespace
 
 SaveTracker::SaveTracker(const RunMetadata& run, uint64_t epoch, const Launch& launch, const Roster& roster,
                          uint64_t most_steps_between)
@@ -46,8 +53,23 @@ uint64_t SaveTracker::disk_room_bytes() const {
 
 /// The forecast can be several times too low. By it alone, disks with room for one more state would get a
 /// checkpoint, and the next announced step would fail for that at every try.
-bool SaveTracker::has_ample_room() const {
-  return disk_room_bytes() >= 4 * std::max(bytes(), measured_bytes_ * roster_.topology()->copies());
+uint64_t SaveTracker::likely_bytes() const {
+  return std::max(bytes(), measured_bytes_ * roster_.topology()->copies());
+}
+
+bool SaveTracker::has_ample_room() const { return disk_room_bytes() >= 4 * likely_bytes(); }
+
+/// If nodes choose their own replicas, a disk takes a copy of its own part and about as much for each further
+/// copy. With room for three saves the one before the last is kept, and it matters more that the two share no
+/// pair of machines.
+bool SaveTracker::may_fill_a_disk(double largest_share) const {
+  constexpr double margin = 1.5;
+  const uint64_t needed = whole_bytes(margin * largest_share * static_cast<double>(likely_bytes()));
+  return disk_room_bytes() < 3 * likely_bytes() &&
+         std::ranges::any_of(*replicas_, [&](const Replica& replica) {
+           return !replica.leaving && !replica.last_resort &&
+                  replica.free_bytes < needed + CheckpointSettings().reserve_bytes;
+         });
 }
 
 void SaveTracker::look_at_disks(const Membership& membership, double memory_bytes) {
@@ -60,22 +82,29 @@ void SaveTracker::look_at_disks(const Membership& membership, double memory_byte
   }
   replicas_ = replicas;
 
-  // Nodes that each choose their own replicas can fill one disk while another has room, and so fail again. So
-  // after a failure the plan names the places. With more room the save before the last is kept, and it
-  // matters more that the two share no pair.
+  // Nodes that each choose their own replicas can fill one disk while another has room. The plan then names
+  // the places.
   places_.clear();
-  if (!places_by_room_ || has_ample_room()) return;
-  // The forecast may be far off, so the disks are loaded in proportion to their room.
+  if (has_ample_room()) return;
   const Topology& topology = *roster_.topology();
-  const double copy_bytes = static_cast<double>(std::min(disk_room_bytes(), 2 * bytes())) / topology.copies();
-  std::vector<uint64_t> part_bytes;
+  std::vector<double> shares;
   for (const std::string& name : roster_.names()) {
     const Member* member = membership.find(name);
     const auto reported = static_cast<double>(member ? member->status().memory_bytes() : 0);
-    part_bytes.push_back(
-        whole_bytes(copy_bytes * (reported > 0 ? reported / memory_bytes : 1.0 / topology.size())));
+    shares.push_back(reported > 0 && memory_bytes > 0 ? reported / memory_bytes : 1.0 / topology.size());
   }
-  places_ = place_by_room(part_bytes, *with_draining_nodes(replicas_, roster_.places_without_copies()),
+  if (!places_by_room_ && !may_fill_a_disk(std::ranges::max(shares))) return;
+  // The forecast may be far off, so the disks are loaded in proportion to their room.
+  const uint64_t copy_bytes = std::min(disk_room_bytes(), 2 * likely_bytes()) / topology.copies();
+  // Whole parts of uneven sizes may fit in no order, and the balancer may yet change their sizes.
+  const uint64_t shards = std::clamp<uint64_t>(
+      2 * likely_bytes() / topology.copies() / topology.size() / least_shard_bytes_by_room, 1,
+      most_shards_by_room);
+  std::vector<uint64_t> shard_bytes;
+  for (const double share : shares)
+    shard_bytes.insert(shard_bytes.end(), shards,
+                       whole_bytes(share * static_cast<double>(copy_bytes)) / shards);
+  places_ = place_by_room(shard_bytes, *with_draining_nodes(replicas_, roster_.places_without_copies()),
                           {topology.copies(), shares_machines_});
 }
 

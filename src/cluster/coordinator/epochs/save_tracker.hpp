@@ -72,8 +72,8 @@ class SaveTracker {
   void has_room() { awaits_room_ = false; }
   /// The next save avoids the members that have become last resorts. The state takes `memory_bytes`.
   void look_at_disks(const Membership& membership, double memory_bytes);
-  /// Whether it stores no checkpoint for now, since the disks lacked ample room at the last look.
-  bool lacks_room_for_checkpoints() const { return names_interval_ && !save_ && !has_ample_room(); }
+  /// Whether the disks lacked ample room at the last look, so that the next save depends on a fresh one.
+  bool is_short_of_room() const { return !save_ && !has_ample_room(); }
 
   /// The first step after `step` that must be announced.
   uint64_t next_named_after(uint64_t step) const;
@@ -106,7 +106,9 @@ class SaveTracker {
 
  private:
   uint64_t disk_room_bytes() const;
+  uint64_t likely_bytes() const;
   bool has_ample_room() const;
+  bool may_fill_a_disk(double largest_share) const;
   void plan_segment(wire::Plan& plan);
 
   const Roster& roster_;

@@ -23,8 +23,11 @@ bool RunJob::makes_room(Epoch& epoch) {
   const Duration now = services_.loop.now();
   if (now < next_look_at_room_ || !epoch.reached_step()) return false;
   next_look_at_room_ = now + (epoch.saves().awaits_room() ? tick_period / 2 : room_period);
-  if (epoch.saves().lacks_room_for_checkpoints()) epoch.look_at_disks(membership_);
+  if (epoch.saves().is_short_of_room()) epoch.look_at_disks(membership_);
   const Redundancy redundancy = epoch.saves().redundancy();
+  if (!collector_.being_read().empty() &&
+      !disks_.takes(2 * epoch.saves().bytes() / redundancy.copies, redundancy))
+    collector_.end_unseen_holds();
   if (disks_.earlier_runs_are_in_the_way(epoch.saves().bytes() / redundancy.copies, redundancy)) {
     services_.log("earlier runs give up the save before their last, to make room");
     give_up_previous_saves(/*except_run=*/run().id());

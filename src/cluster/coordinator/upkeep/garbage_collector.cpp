@@ -66,13 +66,27 @@ std::set<SaveId> GarbageCollector::saves_being_read() {
     pins_.add(node, save);
     pins_.broken(node);
   }
-  std::set<SaveId> saves = pins_.saves();
+  bool has_refusing_disk = false;
   for (const auto& [name, member] : membership_.members()) {
-    for (const wire::SaveId& save : member.latest.held_saves())
-      held_on_.try_emplace(wire::decode(save), member.address());
+    has_refusing_disk |= member.latest.disk_refuses();
+    for (const wire::Hold& hold : member.latest.holds())
+      held_on_.try_emplace(wire::decode(hold.save()), member.address());
   }
+  const Duration now = services_.loop.now();
+  const auto is_forgotten = [&](const SaveId& save) { return !find_run(registry_.metadata(), save.run); };
+  if (open_holds_.look(membership_, now)) tidied_version_.reset();
+  if (open_holds_.end_unseen(now, is_forgotten) != 0) tidied_version_.reset();
+  if (has_refusing_disk) end_unseen_holds();
+  std::set<SaveId> saves = pins_.saves();
+  saves.merge(open_holds_.saves());
   for (const auto& [save, node] : held_on_) saves.insert(save);
   return saves;
+}
+
+void GarbageCollector::end_unseen_holds() {
+  if (open_holds_.end_unseen(services_.loop.now(), [](const SaveId&) { return true; }) == 0) return;
+  services_.log("to make room, steps are no longer kept for readers that no node is connected to");
+  tidied_version_.reset();
 }
 
 bool GarbageCollector::has_readers(uint64_t run) const {
@@ -147,6 +161,7 @@ void GarbageCollector::keep_house() {
   housekeeping.set_timeline(metadata.timeline());
   *housekeeping.mutable_forgotten() = metadata.forgotten();
   *housekeeping.mutable_abandoned_uploads() = metadata.abandoned_uploads();
+  open_holds_.add_to(housekeeping);
   housekeeping.mutable_lost_models()->Assign(lost_models_.begin(), lost_models_.end());
   if (!lost_models_.empty()) *housekeeping.mutable_places() = wire::encode(*membership_.replicas());
   for (const RunMetadata& run : metadata.runs()) {

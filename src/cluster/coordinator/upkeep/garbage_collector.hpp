@@ -10,6 +10,7 @@
 //
 // A node whose own metadata file knows better than the order does not obey it: see CoordinatorLink::tidy.
 // A save that a reader holds on any member is kept on all, since a node that restarts forgets its holds.
+// When all have forgotten it, it is kept until the disks need the room: see open_holds.hpp.
 #pragma once
 
 #include <set>
@@ -17,6 +18,7 @@
 #include "checkpoint/server/hold_list.hpp"
 #include "cluster/coordinator/facts/metadata_file_replicator.hpp"
 #include "cluster/coordinator/facts/registry.hpp"
+#include "cluster/coordinator/upkeep/open_holds.hpp"
 
 namespace halo {
 
@@ -42,6 +44,9 @@ class GarbageCollector {
   }
   /// The run's history is being recomputed, if `run` is not 0. Keeps that state of it, and all later ones.
   void hold_for_replay(uint64_t run, std::optional<SaveId> save);
+
+  /// The disks are short of room, so the saves of readers that no node sees any more may go.
+  void end_unseen_holds();
 
   /// The runs of which members have files, and of which the metadata says nothing. Their files stay.
   std::set<uint64_t> unknown_runs() const;
@@ -72,6 +77,7 @@ class GarbageCollector {
   const MetadataFileReplicator& replicator_;
 
   HoldList pins_{services_.loop};
+  OpenHolds open_holds_;
   std::set<SaveId> being_read_;      ///< at the last look
   std::set<uint64_t> newly_pinned_;  ///< runs, since then
   uint64_t readers_version_ = 0;

@@ -40,7 +40,7 @@ bool lacks_only_room(const Want& want, uint64_t bytes, const Holders& holders, c
 }  // namespace
 
 Reconciler::Reconciler(const Services& services, Registry& registry, const Membership& membership,
-                       ReplicaIndex& index, const GarbageCollector& collector, std::function<void()> changed)
+                       ReplicaIndex& index, GarbageCollector& collector, std::function<void()> changed)
     : services_(services),
       registry_(registry),
       membership_(membership),

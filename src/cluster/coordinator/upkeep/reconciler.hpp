@@ -17,7 +17,7 @@ namespace halo {
 class Reconciler {
  public:
   Reconciler(const Services& services, Registry& registry, const Membership& membership, ReplicaIndex& index,
-             const GarbageCollector& collector, std::function<void()> changed);
+             GarbageCollector& collector, std::function<void()> changed);
 
   /// Call it in each turn, after ReplicaIndex::advance.
   void survey();
@@ -119,7 +119,7 @@ class Reconciler {
   Registry& registry_;
   const Membership& membership_;
   ReplicaIndex& index_;
-  const GarbageCollector& collector_;
+  GarbageCollector& collector_;
   std::function<void()> changed_;
   SketchWriter sketches_{services_, registry_, index_, changed_};
 

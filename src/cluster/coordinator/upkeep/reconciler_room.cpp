@@ -27,7 +27,7 @@ void Reconciler::settle_metadata() {
     RunMetadata settled = run;
     has_spares_to_settle |= settle(settled);
   }
-  lacks_room_ = false;
+  if (std::exchange(lacks_room_, false)) collector_.end_unseen_holds();
   if (making_room.size() > 1 && registry_.active_run()) making_room.erase(registry_.active_run()->id());
   if (!making_room.empty())
     services_.log("{} runs give up the save before their last, to make room for copies", making_room.size());

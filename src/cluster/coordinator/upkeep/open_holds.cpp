@@ -1,0 +1,43 @@
+#include "cluster/coordinator/upkeep/open_holds.hpp"
+
+#include "checkpoint/hold.hpp"
+
+namespace halo {
+
+bool OpenHolds::look(const Membership& membership, Duration now) {
+  const auto key_of = [](const wire::Hold& hold) { return Key(wire::decode(hold.save()), hold.reader()); };
+  std::set<Key> open, broken;
+  for (const auto& [name, member] : membership.members()) {
+    for (const wire::Hold& hold : member.latest.holds())
+      (hold.is_broken() ? broken : open).insert(key_of(hold));
+    // Later the members only repeat this coordinator's list, and would bring back what it has just ended.
+    if (has_inherited_) continue;
+    for (const wire::Hold& hold : member.latest.told_holds()) last_seen_[key_of(hold)] = now;
+  }
+  bool has_changed = !std::exchange(has_inherited_, true);
+  for (const Key& hold : open) has_changed |= last_seen_.insert_or_assign(hold, now).second;
+  for (const Key& hold : broken) has_changed |= !open.contains(hold) && last_seen_.erase(hold) != 0;
+  return has_changed;
+}
+
+size_t OpenHolds::end_unseen(Duration now, const std::function<bool(const SaveId&)>& may_go) {
+  return std::erase_if(last_seen_, [&](const auto& hold) {
+    return now - hold.second >= Hold::grace && may_go(hold.first.first);
+  });
+}
+
+std::set<SaveId> OpenHolds::saves() const {
+  std::set<SaveId> saves;
+  for (const auto& [hold, seen] : last_seen_) saves.insert(hold.first);
+  return saves;
+}
+
+void OpenHolds::add_to(wire::Housekeeping& housekeeping) const {
+  for (const auto& [hold, seen] : last_seen_) {
+    wire::Hold& listed = *housekeeping.add_open_holds();
+    *listed.mutable_save() = wire::encode(hold.first);
+    listed.set_reader(hold.second);
+  }
+}
+
+}  // namespace halo
