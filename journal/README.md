@@ -120,6 +120,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | --- | --- | --- |
 | [what-does-not-shrink.md](what-does-not-shrink.md) | The main job's account outside its steps; the allocator was the largest waste, and the codec is near its floor | Current |
 | [restores.md](restores.md) | Fresh pages from the host were probably half of a restore's serial part; the rest is not settled | Current |
+| [limits-of-a-save.md](limits-of-a-save.md) | Restores in longer reads; why the last save is not hidden | Current |
 | [memory-on-credit.md](memory-on-credit.md) | Credit for memory and not for frames; a dry step maps where migrants land | Current |
 | [memory-follows-agents.md](memory-follows-agents.md) | Memory that followed pairs, plots, threads or voxels; a step that moves most agents; the target's world | Current |
 | [recovery-points.md](recovery-points.md) | Where a fault's seconds go; points of recovery against replaying one region; deadlines and SIGTERM | Current |
@@ -145,7 +146,8 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [streamed-saves.md](streamed-saves.md) | Saving without a second copy, on all cores, and knowing the cost early | Current |
 | [streamed-restores.md](streamed-restores.md) | Restores, imports and exports in fixed memory, and disks that hold only two saves | Current |
 | [cheaper-faults.md](cheaper-faults.md) | Where a recovery's time goes, and why the replica is not on the heir | Current |
-| [placement-of-copies.md](placement-of-copies.md) | The size of a piece, and where its copies go | Superseded in part: [manifests-as-blobs](manifests-as-blobs.md) |
+| [placement-of-copies.md](placement-of-copies.md) | The size of a piece, and where its copies go | Superseded in part: [manifests-as-blobs](manifests-as-blobs.md), [few-pairs-of-machines](few-pairs-of-machines.md) |
+| [few-pairs-of-machines.md](few-pairs-of-machines.md) | Nodes exchange copies with four partners far away in the list, so that fewer losses are fatal | Current |
 | [failure-detection.md](failure-detection.md) | Telling a lost node from a busy one | Superseded in part: [one-table-of-suspects](one-table-of-suspects.md) |
 | [unreliable-nodes.md](unreliable-nodes.md) | Nodes that keep failing, drop large packets, are too small or pause; and why the simulation missed them | Superseded in part: [one-table-of-suspects](one-table-of-suspects.md) |
 | [broken-links.md](broken-links.md) | Finding nodes that all reach each other, the copies and a coordinator; and nodes that cannot load the model | Superseded in part: [one-table-of-suspects](one-table-of-suspects.md) |

@@ -164,3 +164,5 @@
 | A checkpoint whose recorded rows took 30 s longer than its state was rolled back as a deadlock (seed 100120920083; made by dropped checkpoints) | Only the state's save counted as work | [A joint save is busy until both parts are stored](dropped-checkpoints.md) |
 | Seed 10850000009 said that a run cannot be resumed | The check was wrong. A submit was committed from 0.7 s before its user gave up until just after the runs were listed, so "busy" was true | Only that answer, for such a run, gets a second try, and that run is finished and read too. We first waited 5 s before the listing; an independent review called that weaker, and proposed this |
 | Memory followed pairs, plots, threads and voxels, and passed the limit (an independent test; also in 0.3.0) | Each was sized before anything counted it | [Each is bounded where it is made](memory-follows-agents.md) |
+| A save failed on disks with room for 2.15 (an independent test) | Whole parts of uneven sizes fitted in no order | [The coordinator places finer shards](bugs/save-fails-on-disks-that-hold-two.md) |
+| A paused reader lost its step in a rolling restart (an independent test) | No node had its connection any more | [A hold that nobody saw end lasts until the room is needed](bugs/paused-reader-loses-step-in-rolling-restart.md) |

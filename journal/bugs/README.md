@@ -613,7 +613,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [run-fails-for-disk-while-machine-is-away.md](run-fails-for-disk-while-machine-is-away.md) | A run failed for its disks while a machine was away |
 | [failed-save-ends-all-checkpoints.md](failed-save-ends-all-checkpoints.md) | One failed save ended all checkpoints |
 | [checkpoints-were-no-progress.md](checkpoints-were-no-progress.md) | Faults that were far apart were added up |
-| [save-fails-on-disks-that-hold-two.md](save-fails-on-disks-that-hold-two.md) | A save fails on disks that hold two |
+| [save-fails-on-disks-that-hold-two.md](save-fails-on-disks-that-hold-two.md) | A save failed on disks that hold two |
 | [upgraded-cluster-of-many-runs-stands-still.md](upgraded-cluster-of-many-runs-stands-still.md) | An upgraded cluster with many runs stood still |
 | [diff-waits-for-a-silent-node.md](diff-waits-for-a-silent-node.md) | `diff` waited for a node that it did not need |
 | [trailing-slash-ties-latest-to-the-old-folder.md](trailing-slash-ties-latest-to-the-old-folder.md) | Trailing slash ties latest to the old folder |
@@ -666,7 +666,7 @@ How it showed, its cause, its fix with the attempts that failed, its test and it
 | [old-run-with-a-table-cannot-resume.md](old-run-with-a-table-cannot-resume.md) | A run of 0.2.0 with a table could not be resumed |
 | [old-run-with-dead-twin-goes-on.md](old-run-with-dead-twin-goes-on.md) | An old run went on after one of two twins had died |
 | [page-shows-frame-that-no-run-has.md](page-shows-frame-that-no-run-has.md) | The live page showed a frame that no run had |
-| [paused-reader-loses-step-in-rolling-restart.md](paused-reader-loses-step-in-rolling-restart.md) | A paused reader loses its step when every node is restarted in turn |
+| [paused-reader-loses-step-in-rolling-restart.md](paused-reader-loses-step-in-rolling-restart.md) | A paused reader lost its step when every node was restarted in turn |
 | [refused-resume-cancels-a-stop.md](refused-resume-cancels-a-stop.md) | A refused resume cancelled a stop |
 | [repeated-chain-takes-rows-of-old-release.md](repeated-chain-takes-rows-of-old-release.md) | A repeated chain took an earlier release's rows |
 | [reuse-forgets-a-given-default.md](reuse-forgets-a-given-default.md) | A reuse forgot a default that was given |

@@ -4,8 +4,8 @@ deleted, and it fails when it is woken.
 Class: broken promise
 Promise: P124 ("even if the command is paused or the coordinator changes"); limits.md excepts only nodes that
   "all restart at once"
-Cause: a paused reader does not connect to a restarted node, and `GarbageCollector::saves_being_read` keeps a
-  save only while some member has the reader's own connection.
+Cause: a paused reader does not connect to a restarted node, and `GarbageCollector::saves_being_read` kept a
+  save only while some member had the reader's own connection.
 """
 
 import signal

@@ -3,9 +3,9 @@ fails for lack of room, and the run rolls back and computes all steps since the 
 
 Class: broken promise
 Promise: P64 (no save fails "because the disks hold only two")
-Cause: `Epoch` uses `place_by_room` only if it `follows_failed_save_`. Until then each node picks the places
-  of its copies alone, so several pick the same disk, while another keeps a large part of its room. And a
-  part is one shard, so uneven parts may not fit however they are placed.
+Cause: the coordinator named the places of copies only after a save had failed. Until then each node picked
+  them alone, so several picked the same disk, while another kept a large part of its room. And a part was
+  one shard, so uneven parts might not fit however they were placed.
 
 In the control the disks have room for five saves.
 """
