@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times the restore of a grown `cortex` on one node, and checks the digest of the step after it.
 
-The state is made once, and kept in --states. A restore is timed by the node's log, from the start of its epoch.
+The state is made once, and kept in --states. The time is from the node's log, since the start of its epoch.
 """
 
 import argparse
