@@ -95,6 +95,41 @@ ConditionOf<Real> try_short_way(std::array<Real, count>& state, const Real& dura
   }
 }
 
+template <class Real, size_t count>
+std::array<double, count> unwrapped(const std::array<Real, count>& numbers) {
+  return array_of<count>([&](size_t i) -> double { return lanes::plain(numbers[i]); });
+}
+template <class Real, size_t count>
+std::array<Real, count> wrapped(const std::array<double, count>& numbers) {
+  return array_of<count>([&](size_t i) { return Real(numbers[i]); });
+}
+
+/// The rates for plain numbers. `Real` is double, or one lane of it.
+template <class Real, size_t count, class Rates>
+auto for_long_way(Rates& rates) {
+  using State = std::array<double, count>;
+  auto at_state = [&rates](const State& at) {
+    if constexpr (lanes::OnLanes<Real>) {
+      return unwrapped(evaluate(rates, wrapped<Real>(at)));
+    } else {
+      return evaluate(rates, at);
+    }
+  };
+  if constexpr (IsFormula<Rates, std::array<Real, count>>) {
+    auto in_box = [&rates](const State& one, const State& other) __attribute__((noinline)) {
+      const auto ranges = evaluate(
+          rates, array_of<count>([&](size_t i) { return Interval<Real>::between(one[i], other[i], true); }));
+      return array_of<count>([&](size_t i) {
+        return Interval<double>(lanes::plain(ranges[i].low), lanes::plain(ranges[i].high),
+                                lanes::plain(ranges[i].is_smooth));
+      });
+    };
+    return RatesWithRanges<decltype(at_state), decltype(in_box)>{at_state, in_box};
+  } else {
+    return at_state;
+  }
+}
+
 template <class Real, size_t count, class Rates, class Limits>
 void go_either_way(std::array<Real, count>& state, const Real& duration, Rates& rates, const Limits& bounds,
                    Tolerance tolerance) {
@@ -102,21 +137,11 @@ void go_either_way(std::array<Real, count>& state, const Real& duration, Rates& 
   const ConditionOf<Real> is_done = try_short_way(state, duration, rates, bounds, tolerance);
   if constexpr (!is_single<Real>) {
     lanes::set_aside(!is_done);
-  } else if constexpr (lanes::OnLanes<Real>) {
-    if (is_done.held) return;
-    const auto plain = [](const auto& numbers) {
-      return array_of<count>([&](size_t i) { return numbers[i].held; });
-    };
-    const auto wrapped = [](const auto& numbers) {
-      return array_of<count>([&](size_t i) { return Real(numbers[i]); });
-    };
-    auto rates_at = [&](const std::array<double, count>& at) { return plain(evaluate(rates, wrapped(at))); };
-    std::array<double, count> values = plain(state);
-    go_long_way(values, duration.held, rates_at, bounds, tolerance);
-    state = wrapped(values);
-  } else if (!is_done) {
-    auto rates_at = [&](const std::array<double, count>& at) { return evaluate(rates, at); };
-    go_long_way(state, duration, rates_at, bounds, tolerance);
+  } else if (!lanes::plain(is_done)) {
+    auto plain_rates = for_long_way<Real, count>(rates);
+    std::array<double, count> values = unwrapped(state);
+    go_long_way(values, lanes::plain(duration), plain_rates, bounds, tolerance);
+    state = wrapped<Real>(values);
   }
 }
 

@@ -11,6 +11,7 @@
 #include <string>
 #include <utility>
 
+#include "halo/detail/ode_ranges.hpp"
 #include "halo/detail/ode_settings.hpp"
 
 namespace halo::detail {
@@ -49,6 +50,13 @@ class BoundedRates {
     for (size_t i = 0; i < count; ++i)
       is_plain &= places[i] > axes_[i].plain_from && places[i] < axes_[i].most;
     return is_plain ? State{rates_(places)} : rates_near_bounds(places);
+  }
+
+  /// The ranges of the rates in the box between two places.
+  auto between(const State& one, const State& other) const requires HasRanges<Rates, State> {
+    auto ranges = rates_.between(values_at(one), values_at(other));
+    for (size_t i = 0; i < count; ++i) ranges[i] *= axes_[i].per_unit;
+    return ranges;
   }
 
   /// Whether that variable's place is its distance from a bound.

@@ -15,6 +15,7 @@ bool follow(OdeSteps<count, Rates>& steps, double duration) {
   constexpr size_t explicit_tries = 40 + 2 * count, most_tries = 100'000;
   const double longest = 0.1001 * duration;  // so that rounding leaves no eleventh
   double done = 0, wanted = steps.first_length(longest), to_zero = longest;
+  [[maybe_unused]] int kinks_left = 256;
   for (size_t tries = 0, landings = 0, refusals = 0, balanced_tries = 0; done < duration; ++tries) {
     const double left = duration - done, h = std::min({wanted, std::exchange(to_zero, longest), left});
     balanced_tries += steps.has_found_balance() ? 1 : 0;
@@ -28,6 +29,13 @@ bool follow(OdeSteps<count, Rates>& steps, double duration) {
     if (excess <= 1) {
       double shorter = steps.time_to_zero(trial, h);
       if (shorter == h) shorter = steps.time_to_turn(trial, h, is_explicit);
+      if constexpr (HasRanges<Rates, std::array<double, count>>) {
+        // The error's estimate can miss a kink. But rates that are nearly always rough must not hold it up.
+        if (shorter == h && kinks_left > 0) {
+          shorter = h * steps.ranges_along(trial).share_to_kink();
+          kinks_left -= shorter < h ? 1 : 0;
+        }
+      }
       if (shorter < h) {
         to_zero = shorter;
       } else if (steps.meets_ratio(trial)) {

@@ -1,10 +1,13 @@
 // What a formula gives for all the states of a box at once, and whether it is smooth there.
 //
 // A formula can change abruptly only where a divisor, or the argument of a root or a logarithm, is near 0;
-// where a condition turns; or where the argument of exp, tanh or a wave sweeps a wide range. Each operation
+// where a condition turns; where the argument of exp, tanh or a wave sweeps a wide range; or where a product
+// of many factors does. Each operation
 // tests that of its own operands, so no width of a pole or a dip is too small. Ends are not rounded outwards,
 // since the box has a margin that is far wider than that.
 #pragma once
+
+#include <algorithm>
 
 #include "halo/lanes.hpp"
 
@@ -18,15 +21,22 @@ template <class Real>
 struct Interval {
   Real low, high;
   ConditionOf<Real> is_smooth;  ///< otherwise the ends mean nothing
+  int factors = 1;              ///< at most so many untested ranges have been multiplied to give it
 
-  Interval(const Real& low, const Real& high, const ConditionOf<Real>& is_smooth)
-      : low(low), high(high), is_smooth(is_smooth) {}
+  Interval(const Real& low, const Real& high, const ConditionOf<Real>& is_smooth, int factors = 1)
+      : low(low), high(high), is_smooth(is_smooth), factors(factors) {}
   template <lanes::Number Value = double>
   Interval(const Value& value = 0)
       : low(value), high(low), is_smooth(true) {}  // NOLINT(google-explicit-constructor)
 
-  static Interval between(const Real& one, const Real& other, const ConditionOf<Real>& is_smooth) {
-    return {halo::lanes::min(one, other), halo::lanes::max(one, other), is_smooth};
+  static Interval between(const Real& one, const Real& other, const ConditionOf<Real>& is_smooth,
+                          int factors = 1) {
+    return {halo::lanes::min(one, other), halo::lanes::max(one, other), is_smooth, factors};
+  }
+
+  /// A product of a few factors is smooth at 0 too. One of many, such as (1 - x * x)^500, can be a pulse.
+  Interval as_product_of(int count) const {
+    return count <= 32 ? Interval(low, high, is_smooth, count) : Interval(low, high, is_clear_of_zero());
   }
 
   /// Whether 0 is at least half of the width away.
@@ -87,14 +97,15 @@ using IntervalFor = std::conditional_t<IsInterval<A>, A, B>;
 
 template <class Real>
 Interval<Real> operator-(const Interval<Real>& a) {
-  return {-a.high, -a.low, a.is_smooth};
+  return {-a.high, -a.low, a.is_smooth, a.factors};
 }
 
 template <class A, class B>
 requires WithInterval<A, B> IntervalFor<A, B>
 operator+(const A& first, const B& second) {
   const IntervalFor<A, B> a(first), b(second);
-  return IntervalFor<A, B>(a.low + b.low, a.high + b.high, a.is_smooth & b.is_smooth);
+  return IntervalFor<A, B>(a.low + b.low, a.high + b.high, a.is_smooth & b.is_smooth,
+                           std::max(a.factors, b.factors));
 }
 
 template <class A, class B>
@@ -107,11 +118,12 @@ operator*(const A& a, const B& b) {
   if constexpr (!IsInterval<A>) {
     return b * a;
   } else if constexpr (!IsInterval<B>) {
-    return A::between(a.low * b, a.high * b, a.is_smooth);
+    return A::between(a.low * b, a.high * b, a.is_smooth, a.factors);
   } else {
     const A one = a * b.low, other = a * b.high;
     return A(halo::lanes::min(one.low, other.low), halo::lanes::max(one.high, other.high),
-             a.is_smooth & b.is_smooth);
+             a.is_smooth & b.is_smooth)
+        .as_product_of(a.factors + b.factors);
   }
 }
 
@@ -121,7 +133,7 @@ operator/(const A& a, const B& b) {
   if constexpr (IsInterval<B>) {
     return a * B(1 / b.high, 1 / b.low, b.is_clear_of_zero());
   } else {
-    return A::between(a.low / b, a.high / b, a.is_smooth);
+    return A::between(a.low / b, a.high / b, a.is_smooth, a.factors);
   }
 }
 
@@ -158,6 +170,12 @@ auto operator<=(const A& a, const B& b) { return !(b < a); }
 template <class A, class B>
 requires WithInterval<A, B>
 auto operator>=(const A& a, const B& b) { return !(a < b); }
+template <class A, class B>
+requires WithInterval<A, B>
+auto operator==(const A& a, const B& b) { return (a <= b) & (a >= b); }
+template <class A, class B>
+requires WithInterval<A, B>
+auto operator!=(const A& a, const B& b) { return (a < b) | (a > b); }
 
 }  // namespace halo::detail
 
@@ -168,7 +186,8 @@ template <class Real, detail::Quantity A, detail::Quantity B>
 detail::Interval<Real> where(const detail::Verdict<Real>& which, const A& if_so, const B& if_not) {
   const detail::Interval<Real> yes(if_so), no(if_not);
   return {lanes::where(which.holds, yes.low, no.low), lanes::where(which.holds, yes.high, no.high),
-          detail::ConditionOf<Real>(which.is_sure & lanes::where(which.holds, yes.is_smooth, no.is_smooth))};
+          detail::ConditionOf<Real>(which.is_sure & lanes::where(which.holds, yes.is_smooth, no.is_smooth)),
+          std::max(yes.factors, no.factors)};
 }
 template <class A, class B>
 requires detail::WithInterval<A, B>
@@ -206,7 +225,7 @@ HALO_DETAIL_RISING(cbrt, a.is_clear_of_zero())
 HALO_DETAIL_RISING(log, a.is_clear_of_zero() & (a.low > 0))
 HALO_DETAIL_RISING(log1p, (a + 1).is_clear_of_zero() & (a.low > -1))
 HALO_DETAIL_RISING(exp, a.is_narrower_than(2) | (a.is_smooth & (a.high < -750)))
-HALO_DETAIL_RISING(expm1, a.is_narrower_than(2))
+HALO_DETAIL_RISING(expm1, a.is_narrower_than(2) | (a.is_smooth & (a.high < -40)))
 HALO_DETAIL_RISING(tanh, a.is_narrower_than(1) | (a.is_smooth & ((a.low > 20) | (a.high < -20))))
 #undef HALO_DETAIL_RISING
 
@@ -233,7 +252,7 @@ requires detail::WithInterval<A, B> detail::IntervalFor<A, B> pow(const A& base,
     const auto is_gentle = base.is_clear_of_zero() & (base.low > 0) & (ends.high <= 8 * ends.low);
     const Real low =
         lanes::where((base.low < 0) & (base.high > 0) & (power > 0), lanes::min(ends.low, 0), ends.low);
-    return A(low, ends.high, (base.is_smooth & is_whole) | is_gentle);
+    return A(low, ends.high, (base.is_smooth & is_whole) | is_gentle).as_product_of(8 * base.factors);
   }
 }
 

@@ -11,6 +11,8 @@
 
 #include "halo/detail/ode_bounds.hpp"
 #include "halo/detail/ode_factors.hpp"
+#include "halo/detail/ode_holes.hpp"
+#include "halo/detail/ode_ranges.hpp"
 #include "halo/detail/ode_slopes.hpp"
 #include "halo/detail/ode_spikes.hpp"
 #include "halo/detail/ode_stages.hpp"
@@ -193,7 +195,9 @@ class OdeSteps {
   /// has abruptly turned its rate against it. That may be within the tolerance, but the variable would then
   /// bounce off its balance for ever, or leak through.
   [[gnu::noinline]] bool overshoots(const Trial& trial, double h) {
-    const auto part = [&](double share) { return each([&](size_t i) { return share * trial.change[i]; }); };
+    const auto part = [&](double share) {
+      return array_of<count>([&](size_t i) { return share * trial.change[i]; });
+    };
     const State noise =
         each([&](size_t i) { return 0x1p-32 * tolerated(i, std::abs(y_[i])) / h + noise_[i]; });
     // A rate that subtracts large numbers has more rounding error than the Jacobian shows. But no leap
@@ -203,6 +207,8 @@ class OdeSteps {
     });
     RatesOnWay way([&](double share) { return rates_after(part(share)); }, slope(), noise, harmless);
     bool is_too_far = way.has_spike() || lands_too_far(trial, noise, harmless);
+    if constexpr (HasRanges<Rates, State>)
+      is_too_far = is_too_far || ranges_along(trial).passes_dip(has_overshot_, noise);
     for (size_t i = 0; i < count && !is_too_far; ++i) {
       if (!way.is_abrupt(i) || !way.opposes(i, trial.change[i])) continue;
       const State others =
@@ -211,6 +217,10 @@ class OdeSteps {
     }
     has_overshot_ |= is_too_far;
     return is_too_far;
+  }
+
+  RangesOnWay<count, Rates> ranges_along(const Trial& trial) const {
+    return {rates_, y_, after(trial.change)};
   }
 
   /// The next Jacobian does not take the rates to be smooth, and nor do later ones while that makes a
@@ -279,6 +289,8 @@ class OdeSteps {
     }
   }
 
+  /// The copy out of this stalls the processor, so what runs for each sample uses `array_of`. That would be
+  /// slow to compile for all.
   static State each(const auto& value_of) {
     State state{};
     for (size_t i = 0; i < count; ++i) state[i] = value_of(i);
@@ -289,35 +301,14 @@ class OdeSteps {
 
   double hole_for(size_t i) const { return y_[i] == 0 ? 0 : tolerance_.absolute + 0x1p-30 * std::abs(y_[i]); }
 
-  /// A rate such as x / (1 - exp(-x)) has a *hole*: no value at 0, and only rounding error beside it. A
-  /// straight line bridges that.
   [[gnu::noinline]] State rates_at(const State& state) const {
     for (size_t i = 0; i < count; ++i) {
       if (!(std::abs(state[i]) < holes_[i])) continue;
-      const auto at = [&](double value) -> State {
-        const State moved = each([&](size_t j) { return j == i ? value : state[j]; });
-        return rates_(moved);
-      };
-      const State at_zero = at(0);
-      if (!has_nan(at_zero)) {
-        holes_[i] = 0;
-        continue;
-      }
-      const State below = at(-holes_[i]), above = at(holes_[i]);
-      State rates = rates_(state);
-      for (size_t row = 0; row < count; ++row) {
-        if (!std::isnan(at_zero[row])) continue;
-        rates[row] = ((above[row] + below[row]) + (above[row] - below[row]) * (state[i] / holes_[i])) / 2;
-      }
-      if (!has_nan(rates)) return rates;
+      if (const std::optional<State> bridged = bridge_hole(rates_, state, i, holes_[i])) return *bridged;
     }
     const State rates = rates_(state);
-    return each(
+    return array_of<count>(
         [&](size_t i) { return rests_[i] ? rates[i] - ratios_.shrinking(i, state, rates) : rates[i]; });
-  }
-
-  static bool has_nan(const State& rates) {
-    return std::ranges::any_of(rates, [](double rate) { return std::isnan(rate); });
   }
 
   const State& slope() {
@@ -332,7 +323,7 @@ class OdeSteps {
   }
 
   State after(const State& change) const {
-    return each([&](size_t i) { return y_[i] + (carried_[i] + change[i]); });
+    return array_of<count>([&](size_t i) { return y_[i] + (carried_[i] + change[i]); });
   }
 
   /// A stage may dip below 0 where the solution does not. If a root or a power has no value there, 0 stands
@@ -410,8 +401,10 @@ class OdeSteps {
   }
 
   /// As they would be if they went on straight from each narrow balance.
-  [[gnu::noinline]] State rates_after(State change) const {
-    if (narrows_.empty()) return plain_rates_after(change);
+  State rates_after(const State& change) const {
+    return narrows_.empty() ? plain_rates_after(change) : straightened_rates_after(change);
+  }
+  [[gnu::noinline]] State straightened_rates_after(State change) const {
     State back{};
     for (const Narrow& narrow : narrows_) {
       const double slack = -narrow.column.slopes[narrow.variable] * narrow.column.nudge / 4;

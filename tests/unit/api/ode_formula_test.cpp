@@ -91,16 +91,85 @@ TEST(IntegrateAFormula, NoOperationHidesAPulse) {
   });
 }
 
-TEST(IntegrateAFormula, AKinkAddsNoMoreErrorThanIsTolerated) {
+TEST(IntegrateAFormula, AProductOfManySmoothFactorsHidesNoPulse) {
+  for (double middle = 0.2; middle < 0.8; middle += 0.01) {
+    const auto area = [&](const auto& power_256) {
+      const auto formula = [&](const auto& y, auto& change) {
+        change = {power_256(1 - (y[1] - middle) * (y[1] - middle)), 1};
+      };
+      return solved({0, 0}, 1, formula)[0];
+    };
+    const auto by_pow = [](const auto& x) { return lanes::pow(lanes::pow(lanes::pow(x, 8), 8), 4); };
+    const auto by_squaring = [](auto x) {
+      for (int i = 0; i < 8; ++i) x *= x;
+      return x;
+    };
+    const double expected = std::sqrt(pi) * std::exp(std::lgamma(257) - std::lgamma(257.5));
+    EXPECT_NEAR(area(by_pow), expected, 1e-4) << middle;
+    EXPECT_NEAR(area(by_squaring), expected, 1e-4) << middle;
+  }
+}
+
+double worst_error_of_a_tent(const auto& solve) {
   double worst = 0;
   for (double middle = 0.2; middle < 0.8; middle += 0.001) {
     const auto tent = [&](const auto& y, auto& change) {
       change = {lanes::max(0, 1 - lanes::abs(y[1] - middle) / 0.06) / 0.06, 1};
     };
-    worst = std::max(worst, std::abs(solved({0, 0}, 1, tent)[0] - 1));
+    worst = std::max(worst, std::abs(solve(tent) - 1));
   }
+  return worst;
+}
+
+TEST(IntegrateAFormula, AKinkAddsNoMoreErrorThanIsTolerated) {
+  EXPECT_LT(worst_error_of_a_tent([](const auto& tent) { return solved({0, 0}, 1, tent)[0]; }), 1e-4);
+}
+
+TEST(IntegrateAFormula, AKinkAddsNoMoreErrorToOtherRatesEither) {
+  const double worst = worst_error_of_a_tent([](const auto& tent) {
+    std::array<double, 2> state{};
+    integrate(state, 1, [&](const auto& y) { return detail::evaluate(tent, y); });
+    return state[0];
+  });
   ASSERT_GT(worst, 1e-3) << "this is right now: assert that, and take it out of docs/known-issues.md";
   GTEST_SKIP() << "a known bug: the area is off by up to " << worst;
+}
+
+/// Most of these are level to the last digit on both sides, so that no sample shows them.
+TEST(IntegrateAFormula, NoNotchIsPassed) {
+  for_drawn_powers(10, [](auto power) {
+    const double width = power(-4.5, -2), narrow = power(-12, -8), first = power(-2, -0.1),
+                 duration = power(0.5, 1);
+    const auto check = [&](const char* name, const auto& flow) {
+      for (const double loss : {0.0, 0.5}) {
+        const auto formula = [&](const auto& y, auto& change) { change[0] = flow(1 - y[0]) - loss; };
+        EXPECT_NEAR(solved({first, 0}, duration, formula)[0], 1, 0.01) << name << " less " << loss;
+        EXPECT_NEAR(solved({first, 0}, duration, formula, std::array{Bounds{0, 2}, Bounds{}})[0], 1, 0.01)
+            << name << " less " << loss << ", within bounds";
+      }
+    };
+    check("saturable", [&](const auto& left) { return lanes::abs(left) / (width + lanes::abs(left)); });
+    check("min", [&](const auto& left) { return lanes::min(1, lanes::abs(left) / width); });
+    check("tanh", [&](const auto& left) { return lanes::tanh(lanes::abs(left) / width); });
+    check("expm1", [&](const auto& left) { return -lanes::expm1(-lanes::abs(left) / width); });
+    check("exp", [&](const auto& left) { return 1 - lanes::exp(-lanes::pow(left / width, 2)); });
+    check("Hill", [&](const auto& left) { return left * left / (narrow * narrow + left * left); });
+  });
+}
+
+TEST(IntegrateAFormula, ANotchThatStopsNothingIsPassed) {
+  for_drawn_powers(40, [](auto power) {
+    const double width = power(-18, -2), floor = power(-3, -0.1), first = power(-2, -0.1);
+    const auto shallow = [&](const auto& y, auto& change) {
+      change[0] = floor + (1 - floor) * lanes::min(1, lanes::abs(1 - y[0]) / width);
+    };
+    const double delay = 2 * width * (-std::log(floor) / (1 - floor) - 1);
+    EXPECT_NEAR(solved({first, 0}, 3, shallow)[0], first + 3 - delay, 1e-3);
+    // The tip overtakes the variable at the time `meeting`.
+    const auto moving = [](const auto& y, auto& change) { change = {lanes::abs(y[0] - y[1]), 2}; };
+    const double meeting = std::log(2 / (2 - first));
+    EXPECT_NEAR(solved({first, 0}, 3, moving)[0], 4 + 2 * std::exp(meeting - 3), 1e-3);
+  });
 }
 
 TEST(IntegrateAFormula, AnIntervalThatIsSmoothHoldsEveryValue) {
@@ -136,6 +205,8 @@ TEST(IntegrateAFormula, AnIntervalThatIsSmoothHoldsEveryValue) {
                         lanes::pow(a, b),
                         lanes::pow(2, b),
                         lanes::where((a < b) & !(b >= 1), a, b),
+                        lanes::where(lanes::max(a, b) == b, a, b),
+                        lanes::where(lanes::min(a, 1) != 1, a, b),
                         lanes::where(true, a, b)};
     };
     const auto ranges = all(xs, ys);
