@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <limits>
 #include <numeric>
 #include <optional>
 
@@ -45,8 +46,9 @@ class RangesOnWay {
     };
     if (is_smooth(edge, 1 - edge) || !is_smooth(edge, edge + shortest)) return 1;
     halvings_left_ = 64;
-    return find(edge, 1 - edge, is_smooth, [&](double from, double to) { return to - from <= shortest; })
-        .value_or(1);
+    const auto kink =
+        find(edge, 1 - edge, is_smooth, [&](double from, double to) { return to - from <= shortest; });
+    return kink ? *kink + shortest / 2 : 1;
   }
 
   /// Whether a variable leaps over a dip in its own rate. The floor of a dip may be smooth, so smooth rates
@@ -59,36 +61,54 @@ class RangesOnWay {
     return false;
   }
 
- private:
-  /// A *dip* is a place at which the variable has under half of its speed at both ends, or is driven back.
-  /// It must stay put: one that moves can overtake the variable, and then has to be passed.
-  bool has_dip(size_t own, double noise, bool is_smooth) {
-    const double way = end_[own] > start_[own] ? 1 : -1;
-    const auto with = [&](State state, double value) { return state[own] = value, state; };
-    const auto speed = [&](const State& state) { return way * rates_(state)[own]; };
-    const double first = speed(start_), last = speed(with(start_, end_[own]));
-    // At a balance the signs are rounding error. But a variable creeps just as near to the tip of a notch.
-    const double doubt = is_smooth || !(first > 0) ? noise : 0;
-    if (!(last > doubt) || !rates_.between(start_, start_)[own].is_smooth) return false;
-    const double low = std::max(std::min(first, last), 0.0) / 2 - doubt;
-    const auto is_clear = [&](double from, double to) {
-      const Interval<double> speeds = way * rates_.between(with(start_, from), with(start_, to))[own];
-      return speeds.is_smooth && speeds.low >= low;
-    };
-    const auto is_in_dip = [&](double from, double to) {
-      const double middle = std::midpoint(from, to);
-      return speed(with(start_, middle)) < low && speed(with(end_, middle)) < low;
-    };
-    halvings_left_ = 2048;  // the flank of exp(-x * x) alone has 500 smooth stretches
-    return find(start_[own], end_[own], is_clear, is_in_dip).has_value();
+  /// The first place at which that variable does not go on, if its rate is exactly 0 there.
+  std::optional<double> standstill(size_t own) {
+    const std::optional<double> place = slower_than(std::numeric_limits<double>::min(), own);
+    return place && speed(start_, own, *place) == 0 && speed(end_, own, *place) == 0 ? place : std::nullopt;
   }
 
-  /// Halves each stretch that is not clear, the nearer half first. Returns the end of the one sought.
+ private:
+  /// A *dip* is a place at which the variable has under half of its speed at both ends, or is driven back.
+  bool has_dip(size_t own, double noise, bool is_smooth) {
+    const double first = speed(start_, own, start_[own]), last = speed(start_, own, end_[own]);
+    // At a balance the signs are rounding error. But a variable creeps just as near to the tip of a notch.
+    const double doubt = is_smooth || !(first > 0) ? noise : 0;
+    return last > doubt && rates_.between(start_, start_)[own].is_smooth &&
+           slower_than(std::max(std::min(first, last), 0.0) / 2 - doubt, own);
+  }
+
+  /// The place must stay put: one that moves can overtake the variable, and then has to be passed.
+  std::optional<double> slower_than(double low, size_t own) {
+    const auto is_clear = [&](double from, double to) {
+      const Interval<double> speeds =
+          way(own) * rates_.between(with(start_, own, from), with(start_, own, to))[own];
+      return speeds.is_smooth && speeds.low >= low;
+    };
+    const auto is_slower = [&](double from, double to) {
+      const double middle = std::midpoint(from, to);
+      return speed(start_, own, middle) < low && speed(end_, own, middle) < low;
+    };
+    halvings_left_ = 2048;  // the flank of exp(-x * x) alone has 500 smooth stretches
+    return find(start_[own], end_[own], is_clear, is_slower);
+  }
+
+  double way(size_t own) const { return end_[own] > start_[own] ? 1 : -1; }
+
+  [[gnu::noinline]] double speed(const State& others, size_t own, double value) const {
+    return way(own) * rates_(with(others, own, value))[own];
+  }
+
+  static State with(State state, size_t own, double value) {
+    state[own] = value;
+    return state;
+  }
+
+  /// Halves each stretch that is not clear, the nearer half first. Returns the middle of the one sought.
   [[gnu::noinline]] std::optional<double> find(double from, double to, const auto& is_clear,
                                                const auto& is_sought) {
     const double middle = std::midpoint(from, to);
     if (middle == from || middle == to || halvings_left_ == 0 || is_clear(from, to)) return std::nullopt;
-    if (is_sought(from, to)) return to;
+    if (is_sought(from, to)) return middle;
     --halvings_left_;
     const std::optional<double> nearer = find(from, middle, is_clear, is_sought);
     return nearer ? nearer : find(middle, to, is_clear, is_sought);

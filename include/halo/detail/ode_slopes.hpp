@@ -113,4 +113,12 @@ struct Slopes {
   }
 };
 
+/// A stiff variable whose rate is straight over far less than the tolerance, as beside a pole or a kink. If
+/// its balance moves, no stage of a useful length would fall there.
+template <size_t count>
+struct NarrowVariable {
+  size_t variable = 0;
+  Slopes<count> column;
+};
+
 }  // namespace halo::detail

@@ -1,7 +1,9 @@
 // The explicit method of halo::integrate, for plain numbers and for lanes.
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <cmath>
 #include <cstddef>
 #include <utility>
 
@@ -60,5 +62,16 @@ struct ExplicitStages {
 
   State to_b, b, to_c, c, to_d, d, to_e, e, to_f, f, change, at_end, error;
 };
+
+/// A first sub-step in which no variable changes by more than its size, but not far below the `longest`.
+template <size_t count>
+double first_sub_step(const std::array<double, count>& state, const std::array<double, count>& rates,
+                      double longest) {
+  double length = longest;
+  for (size_t i = 0; i < count; ++i) {
+    if (std::abs(length * rates[i]) > std::abs(state[i])) length = std::abs(state[i] / rates[i]);
+  }
+  return std::max(length, longest / 1024);
+}
 
 }  // namespace halo::detail

@@ -122,19 +122,15 @@ class OdeSteps {
       if constexpr (has_bounds<Rates>) {
         if (!way && leaves_bound(trial, own, h)) continue;
       }
+      if constexpr (HasRanges<Rates, State>) {
+        if (!way && lands_in_notch(trial, own, h)) continue;
+      }
       trial.error[own] = std::max(trial.error[own], std::abs(way.value_or(8 * tolerated(own, size_of(own)))));
     }
     return trial;
   }
 
-  /// A first sub-step in which no variable changes by more than its size, but not far below the `longest`.
-  double first_length(double longest) {
-    double length = longest;
-    for (size_t i = 0; i < count; ++i) {
-      if (std::abs(length * slope()[i]) > std::abs(y_[i])) length = std::abs(y_[i] / slope()[i]);
-    }
-    return std::max(length, longest / 1024);
-  }
+  double first_length(double longest) { return first_sub_step(y_, slope(), longest); }
 
   /// The worst error, over what is tolerated. It is infinite if any number is not finite.
   double excess(const Trial& trial) const {
@@ -244,6 +240,7 @@ class OdeSteps {
 
  private:
   using Matrix = std::array<State, count>;
+  using Narrow = NarrowVariable<count>;
   using Factors = OdeFactors<count>;
 
   /// `accept` puts a variable that ends just past 0 back on it. That can take another one over its pole.
@@ -336,13 +333,6 @@ class OdeSteps {
     return each([&](size_t i) { return std::isnan(rates[i]) ? at_zero[i] : rates[i]; });
   }
 
-  /// A stiff variable whose rate is straight over far less than the tolerance, as beside a pole or a kink. If
-  /// its balance moves, no stage of a useful length would fall there.
-  struct Narrow {
-    size_t variable = 0;
-    Slopes<count> column;
-  };
-
   /// Adds to `change` what gives that variable the `rate`, unless it is within `slack` of that. The others
   /// move too, as its fast reaction would move them. Returns how far it has gone, or nothing if the balance
   /// is not close by.
@@ -394,10 +384,26 @@ class OdeSteps {
     if (!rates_.is_from_bound(own) || y_[own] > change[own]) return false;
     const State rates = plain_rates_after(change);
     if (!(rates[own] > 0)) return false;
+    end_at(change, rates, h, trial);
+    return true;
+  }
+
+  /// At the tip of a notch the rate only touches 0, which is no balance. So the trial ends on the tip.
+  bool lands_in_notch(Trial& trial, size_t own, double h) const {
+    State change = trial.change;
+    change[own] = halo::copysign(0x1p-40 * y_[own], slope_[own]);
+    const std::optional<double> tip = ranges_along({change, {}}).standstill(own);
+    if (!tip) return false;
+    change[own] = (*tip - y_[own]) - carried_[own];
+    end_at(change, plain_rates_after(change), h, trial);
+    return true;
+  }
+
+  /// Whatever the `rates` at that end would not give counts as error.
+  static void end_at(const State& change, const State& rates, double h, Trial& trial) {
     for (size_t i = 0; i < count; ++i)
       trial.error[i] = std::max(trial.error[i], std::abs(h * rates[i] - trial.change[i]));
     trial.change = change;
-    return true;
   }
 
   /// As they would be if they went on straight from each narrow balance.

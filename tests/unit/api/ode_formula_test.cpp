@@ -153,8 +153,33 @@ TEST(IntegrateAFormula, NoNotchIsPassed) {
     check("tanh", [&](const auto& left) { return lanes::tanh(lanes::abs(left) / width); });
     check("expm1", [&](const auto& left) { return -lanes::expm1(-lanes::abs(left) / width); });
     check("exp", [&](const auto& left) { return 1 - lanes::exp(-lanes::pow(left / width, 2)); });
+    check("narrow", [&](const auto& left) { return lanes::abs(left) / (narrow + lanes::abs(left)); });
     check("Hill", [&](const auto& left) { return left * left / (narrow * narrow + left * left); });
   });
+}
+
+TEST(IntegrateAFormula, AFlowEndsAtTheTipOfANarrowNotch) {
+  for_drawn_powers(20, [](auto power) {
+    const double width = power(-13, -6), first = power(-2, -0.1);
+    int calls = 0;
+    const auto [share, product] = solved({first, 0}, 4, [&](const auto& y, auto& change) {
+      ++calls;
+      const auto flow = lanes::abs(1 - y[0]) / (width + lanes::abs(1 - y[0]));
+      change = {flow, flow};
+    });
+    EXPECT_NEAR(share, 1, 1e-9);
+    EXPECT_NEAR(product, 1 - first, 1e-4);
+    EXPECT_LT(calls, 1'000'000);
+  });
+}
+
+TEST(IntegrateAFormula, ANotchWithLevelSidesHoldsAVariableHoweverNarrow) {
+  const auto notch = [](const auto& y, auto& change) {
+    change[0] = lanes::min(1, lanes::abs(1 - y[0]) / 1e-10) - 0.5;
+  };
+  ASSERT_THROW(solved({0.3, 0}, 4, notch), std::range_error)
+      << "if this is right now, assert that, and take it out of docs/known-issues.md";
+  GTEST_SKIP() << "a known bug: integrate gives up";
 }
 
 TEST(IntegrateAFormula, ANotchThatStopsNothingIsPassed) {
