@@ -42,7 +42,8 @@ The error is the protein's largest in any step, as a share of SciPy's answer at 
 | A formula | 0.173, 0.174, 0.185 | 1.5 · 10^-7 |
 | A formula on lanes | 0.114, 0.117, 0.129 | 1.5 · 10^-7 |
 
-The unchanged text is 7% slower. We have not found out which of the changes to the long way costs that.
+The unchanged text was at first 7% slower than in 0.3.0. A profile put that in the new stages and in the search, but showed a larger cost in both versions: the state was stored number by number and at once copied in pairs, which stalls the processor.
+Three arrays are now built in place, and one is no longer passed by value. The bits are the same. To build all in place gained no more, and compiled slower.
 
 ## Wrong answers and failures of the long way
 
@@ -64,7 +65,24 @@ The main cause was the landing: *y* ended at -10^-11, was put on 0, and that too
 - To compare with 0.3.0 we drew 4,800 equations of eight forms. That showed an unknown wrong answer, in both: 64 of 600 poles in a rising rate were passed, with *K* up to 3 · 10^-8. The pole's flank cancels the rise, which passed for the stairs of a `float`.
   A limit on the length of stairs left 31. To ask for stairs in three places leaves 1, at 3 · 10^-14.
 
-**Still wrong, as in 0.3.0.** Of 600 each: 169 notches abs(1 - *x*) / (*K* + abs(1 - *x*)), with *K* up to 2 · 10^-6; 2 dips below 10^-11; 1 moving pole at 10^-14; and 3 triangular pulses by over 0.5%.
-A formula's intervals do refuse those sub-steps, but the long way does not use them. They could guide its search, which we have not built.
+**Still wrong for rates that are no formula, as in 0.3.0.** Of 600 each: 169 notches abs(1 - *x*) / (*K* + abs(1 - *x*)), with *K* up to 2 · 10^-6; 2 dips below 10^-11; 1 moving pole at 10^-14; and 3 triangular pulses by over 0.5%.
 
-**Lines.** About 600 are added to the headers, and 60 deleted.
+## Intervals on the long way
+
+A formula's intervals refused those sub-steps, but the long way then took them on samples alone. To refuse every rough sub-step there cannot work, since a variable that rests at a pole is always in a rough box.
+So the way is halved wherever intervals do not clear it, for two purposes.
+
+- **A kink.** The sub-step ends just behind the first place that stays rough in 2^-13 of the way. The worst error of a triangular pulse fell from 1.2% to below 10^-4.
+- **A dip.** One variable is moved alone. If it would pass a place where it has under half of its speed at both ends, the sub-step is refused. The place must be there for the other variables' old and new values, or a notch that overtakes the variable could never be passed.
+
+| Of 1,800 stops of 60 forms, with *K* from 10^-12 to 10^-2 | Passed | What else |
+| --- | --- | --- |
+| 0.3.0 | 681 | Formulas were at first no better |
+| With 256 halvings | 133 | The flank of exp(-*x*²) used them up, and a variable at its balance was not looked at |
+| With 2,048, and the rates' rounding error allowed for | 149 | That allowance hid the tip of a notch |
+| With that allowance only at a balance | 0 | A variable hovered a few digits before a tip, for up to 10^8 calls |
+| And held where it is, if a stop is within 2^-40 | 0 | Nearly none failed. Taken back: the other rates would still get the flow that the stop should end |
+| And put on the tip, with the other rates' difference as error | 1, at 4 · 10^-12 | 40,000 calls. 130 more than in 0.3.0 fail or need over a million calls, most with level sides and *K* below 10^-6 |
+
+
+**Lines.** About 850 are added to the headers, and 60 deleted.

@@ -46,6 +46,18 @@ The fourth had 160 runs, 12,057 commands and 611 faults, most of which overlappe
 It covered 87 promises. Of the others, 91 are about models, files, jobs, releases, security or speed, and there was no time for 27. The same check on f3e9473e, with new seeds, had 48 runs, 4,007 commands and 198 faults, and found nothing.
 Both flagged `saved` events on mixed storage, where `machines` counts durable places, as commands.md says.
 
+## An independent test of `integrate`
+
+It tested cbcca8e6 from the manual: 16 systems such as the repressilator, Goodwin's, NF-κB, Hodgkin and Huxley's and Robertson's against SciPy; 212 pulses and random expressions of every function against sums; and 60 forms of stops. Each was also run with 0.3.0.
+One model with every function, floats, bounds and `when` had the same digest on lanes, in a plain rule, on three nodes, with both compilers and in the reference. A run of 0.3.0 went on with the warning that results may differ.
+
+| Find | Class | Now |
+| --- | --- | --- |
+| A formula leapt over the pulse (1 - *t*²)^512 in 9 of 30 tries, if it was written with small powers. 0.3.0 was right | Wrong answer, new | Mended: a product of over 32 factors must stay within a factor of 3 |
+| Notches were passed with *K* up to 0.01, where the manual said 10^-5: nearly always if their sides were level or their rate only touched 0 | Wrong answer, also in 0.3.0 | [Mended for formulas](cheap-equations.md#intervals-on-the-long-way), but for 1 in 1,800. The narrowest now fail loudly. Listed for other rates |
+| A steep but smooth switch added 400 times the tolerance, and a root of nearly 0 added 280 | Wrong answer, also in 0.3.0 | Listed |
+| `==` and `!=` did not compile in a formula, and the message spoke of functions | Confusing | Mended |
+
 ## Tests that were replaced
 
 Each was read by someone who had not changed it.
