@@ -33,14 +33,14 @@ Those figures are from single runs on a busy machine.
 The three genes, in 10,000 cells for 40 steps, with `halo observe` on one thread. The versions ran in turn on a busy machine with AVX2. The times include the start of the process.
 The error is the protein's largest in any step, as a share of SciPy's answer at a tolerance of 10^-13.
 
-| | Processor seconds, three times | Error |
+| | Processor seconds, four times | Error |
 | --- | --- | --- |
-| 0.3.0 | 3.79, 3.83, 3.82 | 2.4 · 10^-7 |
-| The same text now | 4.00, 4.10, 4.16 | 2.4 · 10^-7 |
-| With `smooth` bounds | 0.224, 0.229, 0.229 | 1.5 · 10^-7 |
-| With those, on lanes | 0.144, 0.176, 0.147 | 1.5 · 10^-7 |
-| A formula | 0.173, 0.174, 0.185 | 1.5 · 10^-7 |
-| A formula on lanes | 0.114, 0.117, 0.129 | 1.5 · 10^-7 |
+| 0.3.0 | 3.87, 4.08, 4.27, 4.06 | 2.4 · 10^-7 |
+| The same text now | 4.02, 3.37, 3.20, 3.11 | 2.4 · 10^-7 |
+| With `smooth` bounds | 0.334, 0.267, 0.226, 0.336 | 1.5 · 10^-7 |
+| With those, on lanes, in an earlier series | 0.144, 0.176, 0.147 | 1.5 · 10^-7 |
+| A formula | 0.237, 0.185, 0.216, 0.196 | 1.5 · 10^-7 |
+| A formula on lanes | 0.126, 0.124, 0.127, 0.127 | 1.5 · 10^-7 |
 
 The unchanged text was at first 7% slower than in 0.3.0. A profile put that in the new stages and in the search, but showed a larger cost in both versions: the state was stored number by number and at once copied in pairs, which stalls the processor.
 Three arrays are now built in place, and one is no longer passed by value. The bits are the same. To build all in place gained no more, and compiled slower.

@@ -205,8 +205,8 @@ class BoundedRates {
 };
 
 template <class Rates>
-constexpr bool has_bounds = false;
+inline constexpr bool has_bounds = false;
 template <size_t count, class Rates>
-constexpr bool has_bounds<BoundedRates<count, Rates>> = true;
+inline constexpr bool has_bounds<BoundedRates<count, Rates>> = true;
 
 }  // namespace halo::detail
