@@ -8,6 +8,7 @@ namespace halo {
 
 void SearchAudit::enter(const Scene& scene) {
   scene_ = scene;
+  noted_.clear();
   for (std::vector<Agent>& agents : agents_) agents.clear();
   const auto add = [&](Scene::KindSlot agent, bool is_own) {
     if (!rules_.kinds[agent.kind].is_seen) return;
@@ -68,7 +69,8 @@ std::vector<uint32_t> SearchAudit::neighbours(Scene::KindSlot asker, uint32_t ki
   return slots;
 }
 
-void SearchAudit::note_pairs(const detail::PairTerm& term, const PairColumns& pairs) {
+void SearchAudit::note_pairs(const detail::PairSumSpec& sum, const detail::PairTerm& term,
+                             const PairColumns& pairs) {
   const double range = term.range_or(rules_.domain.radius());
   for (size_t i = 0; i < pairs.count; ++i) {
     const Vec3 offset = rules_.domain.offset(position({term.self_kind, pairs.self[i]}),
@@ -77,40 +79,44 @@ void SearchAudit::note_pairs(const detail::PairTerm& term, const PairColumns& pa
     for (size_t axis = 0; axis < 3; ++axis)
       HALO_CHECK(term.takes_floats ? pairs.float_offsets[axis][i] == narrow(offset)[axis]
                                    : pairs.offsets[axis][i] == offset[axis]);
-    pairs_.emplace_back(pairs.self[i], pairs.other[i]);
+    noted_[{&term, term.self_kind, pairs.self[i] / page_slots}].pairs.emplace_back(pairs.self[i],
+                                                                                   pairs.other[i]);
+    if (sum.antisymmetric)
+      noted_[{&term, term.other_kind, pairs.other[i] / page_slots}].pairs.emplace_back(pairs.other[i],
+                                                                                       pairs.self[i]);
   }
 }
 
-void SearchAudit::check_term(const detail::PairSumSpec& sum, const detail::PairTerm& term) {
-  const bool one_kind = term.self_kind == term.other_kind;
-  const auto check_ends = [&](uint32_t kind, uint32_t other_kind) {
-    std::ranges::sort(pairs_);
-    for (const Agent& agent : agents_[kind]) {
-      if (!agent.is_own) continue;
-      auto noted = std::ranges::lower_bound(pairs_, std::pair(agent.slot, 0U));
-      for (const uint32_t other :
-           neighbours({kind, agent.slot}, other_kind, term.range_or(rules_.domain.radius()))) {
-        if (noted != pairs_.end() && *noted == std::pair(agent.slot, other)) {
-          ++noted;
-          continue;
-        }
-        const double distance = length(rules_.domain.offset(agent.position, position({other_kind, other})));
-        const bool pair_was_missed =
-            !term.in_contact ||
-            distance < (1 + 0x1p-20) * (extent({kind, agent.slot}) + extent({other_kind, other}));
-        HALO_CHECK(!pair_was_missed);
-      }
-      const bool pair_is_extra = noted != pairs_.end() && noted->first == agent.slot;
-      HALO_CHECK(!pair_is_extra);
-    }
-  };
-  if (one_kind && sum.antisymmetric) {
-    for (size_t i = pairs_.size(); i-- > 0;) pairs_.emplace_back(+pairs_[i].second, +pairs_[i].first);
+void SearchAudit::check_sums(const detail::PairSumSpec& sum, uint32_t kind, uint32_t first_slot) {
+  for (const detail::PairTerm& term : sum.terms) {
+    if (term.self_kind == kind || (sum.antisymmetric && term.other_kind == kind))
+      check_term(term, kind, first_slot / page_slots);
   }
-  check_ends(term.self_kind, term.other_kind);
-  if (one_kind || !sum.antisymmetric) return;
-  for (auto& [self, other] : pairs_) std::swap(self, other);
-  check_ends(term.other_kind, term.self_kind);
+}
+
+void SearchAudit::check_term(const detail::PairTerm& term, uint32_t kind, uint32_t page) {
+  auto& [pairs, checked] = noted_[{&term, kind, page}];
+  if (std::exchange(checked, pairs.size()) == pairs.size()) return;
+  const uint32_t other_kind = term.self_kind + term.other_kind - kind;
+  std::ranges::sort(pairs);
+  for (const Agent& agent : agents_[kind]) {
+    if (!agent.is_own || agent.slot / page_slots != page) continue;
+    auto noted = std::ranges::lower_bound(pairs, std::pair(agent.slot, 0U));
+    for (const uint32_t other :
+         neighbours({kind, agent.slot}, other_kind, term.range_or(rules_.domain.radius()))) {
+      if (noted != pairs.end() && *noted == std::pair(agent.slot, other)) {
+        ++noted;
+        continue;
+      }
+      const double distance = length(rules_.domain.offset(agent.position, position({other_kind, other})));
+      const bool pair_was_missed =
+          !term.in_contact ||
+          distance < (1 + 0x1p-20) * (extent({kind, agent.slot}) + extent({other_kind, other}));
+      HALO_CHECK(!pair_was_missed);
+    }
+    const bool pair_is_extra = noted != pairs.end() && noted->first == agent.slot;
+    HALO_CHECK(!pair_is_extra);
+  }
 }
 
 void SearchAudit::check_list(Scene::KindSlot asker, detail::Sought sought, double range, detail::Order order,

@@ -18,10 +18,9 @@ class SearchAudit {
   /// Checks that no slot that is shown is vacant, and that no agent within sight is shown twice.
   void enter(const Scene& scene);
 
-  void begin_term() { pairs_.clear(); }
-  void note_pairs(const detail::PairTerm& term, const PairColumns& pairs);
-  /// Each pair that counts for one of the block's agents must have been noted once.
-  void check_term(const detail::PairSumSpec& sum, const detail::PairTerm& term);
+  void note_pairs(const detail::PairSumSpec& sum, const detail::PairTerm& term, const PairColumns& pairs);
+  /// Each pair that counts for an agent in this page of the block must have been noted once.
+  void check_sums(const detail::PairSumSpec& sum, uint32_t kind, uint32_t first_slot);
 
   void check_list(Scene::KindSlot asker, detail::Sought sought, double range, detail::Order order,
                   std::span<const uint32_t> slots) const;
@@ -33,7 +32,13 @@ class SearchAudit {
     uint32_t slot = 0;
     bool is_own = false;
   };
+  /// The pairs of one term that were added to the sums of one page. The page's agent comes first in each.
+  struct Noted {
+    std::vector<std::pair<uint32_t, uint32_t>> pairs;
+    size_t checked = SIZE_MAX;  ///< how many there were at the last check
+  };
 
+  void check_term(const detail::PairTerm& term, uint32_t kind, uint32_t page);
   Vec3 position(Scene::KindSlot agent) const {
     return rules_.positions(scene_.crowds[agent.kind]).at(agent.slot);
   }
@@ -44,7 +49,8 @@ class SearchAudit {
   const SearchRules& rules_;
   Scene scene_;
   std::vector<std::vector<Agent>> agents_;  ///< of each kind that are within sight, by x
-  std::vector<std::pair<uint32_t, uint32_t>> pairs_;
+  std::map<std::tuple<const detail::PairTerm*, uint32_t, uint32_t>, Noted>
+      noted_;  ///< by term, kind and page
 };
 
 }  // namespace halo

@@ -1,6 +1,7 @@
 #include "search/pair_sums.hpp"
 
 #include <algorithm>
+#include <bit>
 
 #include "agents/model_call.hpp"
 
@@ -19,6 +20,10 @@ constexpr size_t full_enough_batch = PairColumns::capacity * 3 / 4;
 /// Narrower rows of visible fields share their cache lines with so many others that pairs seldom miss them.
 constexpr size_t narrowest_row_to_prefetch = 16;
 
+// See journal/fused-step.md for both. With more pairs for each agent, ordering them costs more than it
+// spares.
+constexpr size_t usual_pages_in_a_tile = 8, most_tiled_pairs_each = 1;
+
 bool is_anchored(const Surroundings::Group& group) {
   return group.part == Surroundings::Group::Part::anchored;
 }
@@ -34,32 +39,6 @@ std::array<int32_t, 3> near_periods(const Domain& domain, const Box& box) {
     if (units == std::floor(units)) periods[axis] = static_cast<int32_t>(units);
   }
   return periods;
-}
-
-void warm_own_positions(const Scene& scene, uint32_t kind, const Positions& positions) {
-  const size_t bytes = detail::Space{positions.resolution}.position_bytes();
-  for (const PageSlots& page : scene.own->shown(scene.state, kind).pages)
-    read_through(static_cast<const std::byte*>(positions.column) + page.first * bytes, page_slots * bytes);
-}
-
-/// Lists one foreign slot for each cache line of positions, and a few twice.
-void list_foreign_lines(std::span<const uint32_t> slots, const SumTable& table, size_t position_bytes,
-                        Array<uint32_t>& foreign) {
-  std::array<uint32_t, 512> recent{};
-  const int line_bits = std::countr_zero(64 / position_bytes);
-  append_slots(foreign, slots.size(), [&](uint32_t* room) {
-    size_t count = 0;
-    for (const uint32_t slot : slots) {
-      room[count] = slot;
-      count += table.is_foreign(slot) ? 1 : 0;
-    }
-    for (const uint32_t slot : std::span(room, std::exchange(count, 0))) {
-      const uint32_t line = slot >> line_bits;
-      room[count] = slot;
-      count += std::exchange(recent[line % recent.size()], line) != line ? 1 : 0;
-    }
-    return count;
-  });
 }
 
 /// Asks for the cache line in the middle of each slot's row.
@@ -92,12 +71,17 @@ const detail::ExactSum* PairSums::of(uint32_t sum, uint32_t kind, uint32_t first
   const auto table = sums_[sum].tables.find(kind);
   if (table == sums_[sum].tables.end()) return zeros.data();
   if (!sums_[sum].is_computed) compute(sum);
+  for (Sweep& sweep : sums_[sum].sweeps) {
+    if (sweep.job.term.self_kind == kind) add_tiles_through(sweep, first_slot);
+  }
+  if (audit_ != nullptr) audit_->check_sums(rules_.model.world.pair_sums[sum], kind, first_slot);
   return table->second.of_page(first_slot);
 }
 
 void PairSums::compute(uint32_t index) {
   const Scene& scene = surroundings_.scene();
   Sum& totals = sums_[index];
+  totals.sweeps.clear();
   totals.is_dense = std::exchange(totals.pairs, 0) > std::exchange(totals.most_sparse_pairs, 0);
   for (auto& [kind, table] : totals.tables) {
     table.reset(scene, kind, surroundings_.end_slot(kind), totals.is_dense);
@@ -116,7 +100,6 @@ void PairSums::compute(uint32_t index) {
 }
 
 void PairSums::add_term(const Job& job) {
-  if (audit_ != nullptr) audit_->begin_term();
   pairs_.count = 0;
   Group &selves = surroundings_.fresh(job.term.self_kind), &others = surroundings_.fresh(job.term.other_kind);
   Group* const anchored_selves = surroundings_.anchored(job.term.self_kind);
@@ -127,7 +110,6 @@ void PairSums::add_term(const Job& job) {
   if (anchored_selves != nullptr && &selves != &others) add_fresh_pairs(job, *anchored_selves, others);
   add_fresh_pairs(job, selves, others);
   if (pairs_.count != 0) add_measured(job);
-  if (audit_ != nullptr) audit_->check_term(job.sum, job.term);
 }
 
 PairGeometry PairSums::geometry_of(const Job& job, const Group& selves, const Group& others) const {
@@ -195,27 +177,24 @@ bool PairSums::list_pairs(const Job& job, Group& selves, Group& others) {
   generous.range += generous.gap;
   generous.oriented = false;
   generous.as_floats = true;
-  listed_.self.clear();
-  listed_.other.clear();
+  listed_selves_.clear();
+  listed_others_.clear();
   const auto add = [&](auto... batch) { add_batch(job, geometry, batch...); };
   const auto are_too_many = [&] {
-    return listed_.self.size() > most_kept_pairs_each * std::max(selves.members.own, others.members.own);
+    return listed_selves_.size() > most_kept_pairs_each * std::max(selves.members.own, others.members.own);
   };
   search(selves, others, job.range, [&](auto... batch) {
     if (are_too_many()) return add(batch...);
     kernels_.measure(generous, batch..., pairs_);
     const size_t count = std::exchange(pairs_.count, 0);
-    listed_.self.append({pairs_.self.data(), count});
-    listed_.other.append({pairs_.other.data(), count});
+    listed_selves_.append({pairs_.self.data(), count});
+    listed_others_.append({pairs_.other.data(), count});
   });
   if (are_too_many()) {
-    in_batches(listed_.self.data(), listed_.other.data(), listed_.self.size(), add);
+    in_batches(listed_selves_.data(), listed_others_.data(), listed_selves_.size(), add);
     for (const uint32_t kind : {selves.kind, others.kind}) surroundings_.scene().own->give_up(kind);
     return false;
   }
-  for (Array<uint32_t>& foreign : listed_.foreign) foreign.clear();
-  list_foreign_lines(listed_.self, job.self_sums, position_bytes_, listed_.foreign[0]);
-  list_foreign_lines(listed_.other, job.other_sums, position_bytes_, listed_.foreign[1]);
   return true;
 }
 
@@ -225,21 +204,44 @@ void PairSums::add_kept_pairs(const Job& job, Group& selves, Group& others) {
   const KeptSearch::PairKey key{selves.kind, others.kind, job.range, job.term.in_contact};
   if (!by_key.contains(key)) {
     if (!list_pairs(job, selves, others)) return;
-    by_key.emplace(key, listed_);
+    const std::array<KeptPairs::End, 2> ends{
+        {{listed_selves_, job.self_sums.pages()}, {listed_others_, job.other_sums.pages()}}};
+    by_key.try_emplace(key, ends, pages_in_a_tile(job, selves), position_bytes_);
   }
-  const KeptSearch::Pairs& kept = by_key.at(key);
+  Sweep sweep{job, geometry, by_key.at(key)};
+  &selves == &others ? job.totals.sweeps.push_back(sweep) : add_next_tile(sweep);
+}
+
+size_t PairSums::pages_in_a_tile(const Job& job, const Group& group) const {
+  if (audit_ != nullptr) return 1;  // audited runs are small, and should still have several tiles
+  const bool pays = listed_selves_.size() <= most_tiled_pairs_each * group.members.own;
+  return pays ? usual_pages_in_a_tile : std::bit_ceil(job.self_sums.pages().pages());
+}
+
+void PairSums::add_tiles_through(Sweep& sweep, uint32_t first_slot) {
+  if (sweep.next_tile == sweep.pairs.tiles()) return;
+  pairs_.count = 0;
+  for (const size_t end = sweep.pairs.first_tile_after(first_slot); sweep.next_tile < end;)
+    add_next_tile(sweep);
+  if (pairs_.count != 0) add_measured(sweep.job);
+}
+
+void PairSums::add_next_tile(Sweep& sweep) {
+  const KeptPairs::Tile tile = sweep.pairs.tile(sweep.next_tile++);
+  const auto position = [&](size_t end, uint32_t slot) {
+    const PairEnd& its = end == 0 ? sweep.geometry.self : sweep.geometry.other;
+    return static_cast<const std::byte*>(its.positions.column) + slot * position_bytes_;
+  };
   // Measuring would wait for a few cache lines at a time. These short loops fetch many at once.
-  if (&selves == &others) warm_own_positions(surroundings_.scene(), selves.kind, geometry.self.positions);
-  for (const bool other : {false, true}) {
-    const auto* const column =
-        static_cast<const std::byte*>((other ? geometry.other : geometry.self).positions.column);
-    for (const uint32_t slot : kept.foreign[other]) read_through(column + slot * position_bytes_, 1);
+  for (const uint32_t first : tile.pages) read_through(position(0, first), page_slots * position_bytes_);
+  for (size_t end = 0; end < tile.outside.size(); ++end) {
+    for (const uint32_t slot : tile.outside[end]) read_through(position(end, slot), 1);
   }
-  in_batches(kept.self.data(), kept.other.data(), kept.self.size(),
+  in_batches(tile.ends[0].data(), tile.ends[1].data(), tile.ends[0].size(),
              [&](const uint32_t* self, const uint32_t* other, size_t count) {
                for (const uint32_t* next : {self + count, other + count})
                  detail::prefetch(next, 0, count * sizeof *next);
-               add_batch(job, geometry, self, other, count);
+               add_batch(sweep.job, sweep.geometry, self, other, count);
              });
 }
 
@@ -285,7 +287,7 @@ void PairSums::evaluate(const Job& job) {
     if (job.term.takes_floats) return pairs_.float_offsets[axis].data();
     return pairs_.offsets[axis].data();
   };
-  if (audit_ != nullptr) audit_->note_pairs(job.term, pairs_);
+  if (audit_ != nullptr) audit_->note_pairs(job.sum, job.term, pairs_);
   job.term.evaluate({pairs_.count, crowds[job.term.self_kind], crowds[job.term.other_kind],
                      pairs_.self.data(), pairs_.other.data(), offsets(0), offsets(1), offsets(2),
                      1 / job.sum.quantum, pairs_.x.data(), pairs_.y.data(), pairs_.z.data()},

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "search/cell_index.hpp"
+#include "search/kept_pairs.hpp"
 #include "search/source.hpp"
 
 namespace halo {
@@ -48,25 +49,17 @@ struct KeptSearch {
 
     auto operator<=>(const PairKey&) const = default;
   };
-  /// All pairs that can come within the range while both agents are anchored.
-  struct Pairs {
-    Array<uint32_t> self, other;
-    /// For each of those two, a slot in each cache line of positions that it has outside the block.
-    std::array<Array<uint32_t>, 2> foreign;
-  };
 
   Box box;
   std::vector<Kind> kinds;
-  std::map<PairKey, Pairs> pairs;
+  std::map<PairKey, KeptPairs> pairs;
 
   size_t bytes() const {
     size_t total = 0;
     for (const Kind& kind : kinds) {
       for (const MemberIndex& index : kind.indices) total += index.cells.bytes();
     }
-    for (const auto& [term, some] : pairs)
-      total += sizeof(uint32_t) *
-               (2 * some.self.capacity() + some.foreign[0].capacity() + some.foreign[1].capacity());
+    for (const auto& [term, some] : pairs) total += some.bytes();
     return total;
   }
 };

@@ -25,6 +25,8 @@ class SlotMap {
   }
   /// Covered pages are numbered from 1, in the order of their items. All others are page 0.
   uint32_t page_of(uint32_t slot) const { return (slot + shifts_[slot / page_slots]) / page_slots; }
+  /// In that order, each as its first slot over page_slots.
+  std::span<const uint32_t> covered() const { return covered_; }
   size_t pages() const { return covered_.size() + 1; }
   /// Call it once all pages are covered. The items' bytes are zeros.
   void make_items() {

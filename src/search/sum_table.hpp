@@ -16,7 +16,7 @@ class SumTable {
   /// Makes all sums zero. Terms may then be added for any slot below `end_slot`.
   void reset(const Scene& scene, uint32_t kind, uint32_t end_slot, bool dense);
 
-  bool is_foreign(uint32_t slot) const { return sums_.page_of(slot) == 0; }
+  const SlotMap<detail::ExactSum>& pages() const { return sums_; }
   /// Only if it is dense.
   SlotView<detail::ExactSum> sums() { return sums_.view(); }
   /// Only if it is not. Adds each pair's term, times `sign`, for its slot.
