@@ -17,6 +17,10 @@ class SlotList {
  public:
   /// Empties the list. The agents outside `inner`, a closed box, will be its boundary layer.
   void reset(const Box& inner);
+  /// Makes room for about so many, since a long list would be copied often as it grew.
+  void expect(size_t count) {
+    if (count > page_slots) all_.reserve(count + count / 64 + CellView::overrun);
+  }
   void add(const SearchKernels& kernels, const Positions& positions, const PageSlots& page);
 
   std::span<const uint32_t> all() const { return all_; }

@@ -123,6 +123,7 @@ void SearchSource::restart(uint32_t k, bool may_pause) {
   shown.end_slot = 0;
   SlotList& list = kind.anchored[kind.shown[(state_ + 1) % 2].anchored == kind.anchored.data() ? 1 : 0];
   list.reset(inner_box(rules_.domain.radius() + rules_.kinds[k].skin));
+  if (anchors) list.expect(kind.shown[(state_ + 1) % 2].count);
   shown.anchored = anchors ? &list : nullptr;
 }
 

@@ -36,8 +36,9 @@ class SlabRows {
     for (size_t index = rows_ >> shift_; index < slabs_.size(); ++index) {
       Array<Line>& slab = slabs_[index];
       const size_t rows = std::min(count - (index << shift_), slab_rows());
-      if (lines_of(rows) > slab.capacity())
-        slab.reserve(lines_of(std::min(rows + rows / 16 + 1, slab_rows())));
+      // Growing copies the slab, so a long table takes more spare room.
+      const size_t spare = std::max(rows / 16, count / 64) + 1;
+      if (lines_of(rows) > slab.capacity()) slab.reserve(lines_of(std::min(rows + spare, slab_rows())));
       slab.resize(lines_of(rows));
     }
     rows_ = count;
