@@ -218,6 +218,7 @@ void GroupServer::carry_out_actions(Bits lanes) {
 }
 
 const Cell* GroupServer::follow(const Cell& link_words, uint32_t kind, uint32_t line) noexcept {
+  prefetch_wanted(share_of_lines_);
   const size_t first_cell = plan_->own_cells + frame_->depth * plan_->linked_cells;
   for (const LinkTarget& target : targets_) {
     if (target.line == line && target.kind == kind && first_cell < plan_->all_cells)

@@ -28,8 +28,15 @@ class GroupServer final : public detail::lanes::Group {
     drawn_in_step_ = words_ready_ = 0;
     in_step_ = all_lanes;
   }
+  /// Asks for these cache lines in the course of the rule: a share of them whenever it follows a link. While
+  /// the memory is busy, a burst of requests would stall the core (journal/fused-step.md).
+  void prefetch_gradually(std::span<const Cell> lines, size_t share) {
+    wanted_lines_ = lines;
+    share_of_lines_ = share;
+  }
   /// Throws what the host has thrown since then, if anything.
   void end_group() {
+    prefetch_wanted(SIZE_MAX);
     if (failure_) std::rethrow_exception(std::exchange(failure_, nullptr));
   }
 
@@ -52,6 +59,11 @@ class GroupServer final : public detail::lanes::Group {
     std::array<uint32_t, detail::batch_agents> listed{};
   };
 
+  void prefetch_wanted(size_t most) {
+    const std::span lines = wanted_lines_.first(std::min(most, wanted_lines_.size()));
+    for (const Cell& line : lines) detail::prefetch(&line, 0);
+    wanted_lines_ = wanted_lines_.subspan(lines.size());
+  }
   Vec3 position(size_t lane) const;
   Bits take_counts_of_batch(detail::Sought sought, double range, Bits lanes, uint64_t* counts);
   const Cell* work_out(detail::lanes::Question question, uint32_t index) noexcept;
@@ -71,6 +83,8 @@ class GroupServer final : public detail::lanes::Group {
   std::vector<Counts> counts_;
 
   size_t first_ = 0;
+  std::span<const Cell> wanted_lines_;
+  size_t share_of_lines_ = 0;
   std::vector<HeldAction> actions_;
   std::exception_ptr failure_;
   /// The lanes that have made every draw so far, and so have drawn as many words.

@@ -30,6 +30,17 @@ struct BatchTransfer {
   /// A cache line of hot words is compared before it is stored. If it is left as it is, it need not go back
   /// to memory.
   bool skips_unchanged_lines = false;
+  /// If false, whoever calls Movers::load asks for hot_ahead().
+  bool asks_for_hot = true;
+
+  /// Those of the batch that holds the group `lead` ahead.
+  const detail::Columns& soon(size_t first) const {
+    return (first + lead < detail::batch_agents ? now : next).written;
+  }
+  /// That group's hot words.
+  const Cell* hot_ahead(size_t first) const {
+    return reinterpret_cast<const Cell*>(soon(first).hot + (first + lead) % detail::batch_agents * hot_words);
+  }
 };
 
 /// What it takes to follow links to one kind.

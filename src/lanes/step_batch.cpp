@@ -79,8 +79,9 @@ class BatchStep {
   BatchTransfer transfer_by(const Plan& plan) const {
     const bool links_own_kind = !kind_.guesses.empty() && kind_.guesses[0].kinds[0] == batch_.kind;
     constexpr size_t lines_ahead = 96;
-    size_t lines = std::max(schema_.visible_bytes / 4, 1U);
-    for (const Run& run : plan.own.in.hot) lines += run.count;
+    size_t hot_lines = 0;
+    for (const Run& run : plan.own.in.hot) hot_lines += run.count;
+    const size_t lines = hot_lines + std::max(schema_.visible_bytes / 4, 1U);
     return {.moves = &plan.own,
             .now = slots_from(batch_.first, batch_.count, batch_.columns),
             .next = batch_.next_count != 0
@@ -97,7 +98,8 @@ class BatchStep {
             .cold_bytes = kind_.record.cold_bytes(),
             .hot_words = kind_.record.hot_words(),
             .link_words = kind_.links.size(),
-            .lead = std::clamp(lines_ahead / lines * width, width, detail::batch_agents)};
+            .lead = std::clamp(lines_ahead / lines * width, width, detail::batch_agents),
+            .asks_for_hot = plan.follows.empty() || hot_lines != kind_.record.hot_words()};
   }
 
   void step_groups(const Plan& plan, Simd simd) {
@@ -119,6 +121,7 @@ class BatchStep {
     // Only a kind that is streamed has left the caches by the next step, and so gains from an unwritten line.
     const bool is_streamed = last_batch.is_busy();
     size_t compared_in_vain = 0;
+    const size_t share_of_hot = (transfer.hot_words + plan.follows.size()) / (plan.follows.size() + 1);
     for (size_t first = 0; first < transfer.now.count; first += width) {
       if (const Bits unknown = movers.load(transfer, first, frame))
         look_up_links(first, unknown, plan, frame.cells());
@@ -137,6 +140,8 @@ class BatchStep {
       last_batch.advance();
       frame.note_entry(0, present);
       server.begin_group(first);
+      if (!transfer.asks_for_hot)
+        server.prefetch_gradually({transfer.hot_ahead(first), transfer.hot_words}, share_of_hot);
       rule(kind_.rule.subject);
       server.end_group();
 

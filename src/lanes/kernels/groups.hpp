@@ -7,11 +7,6 @@
 // With so many copies of `load` and `store`, g++ would stop inlining their lambdas unless they are flattened.
 namespace halo::on_lanes::HWY_NAMESPACE {
 
-/// Those of the batch that holds the group BatchTransfer::lead ahead.
-HWY_INLINE const detail::Columns& soon(const BatchTransfer& batch, size_t first) {
-  return (first + batch.lead < detail::batch_agents ? batch.now : batch.next).written;
-}
-
 HWY_INLINE void copy_line(const void* from, void* to) {
   for (size_t lane = 0; lane < width; lane += part)
     hn::StoreU(hn::LoadU(words, static_cast<const uint32_t*>(from) + lane), words,
@@ -109,8 +104,7 @@ HWY_FLATTEN Bits load(const BatchTransfer& batch, size_t first, Frame& frame) {
   Cell* const cells = frame.cells();
 
   const Cell* const hot = reinterpret_cast<const Cell*>(now.written.hot + first * batch.hot_words);
-  const Cell* const next_hot = reinterpret_cast<const Cell*>(
-      soon(batch, first).hot + (first + batch.lead) % detail::batch_agents * batch.hot_words);
+  const Cell* const next_hot = batch.asks_for_hot ? batch.hot_ahead(first) : hot;
   for (const Run& run : moves.hot) {
     const Cell *const from = opaque(hot + run.word + run.count), *const ahead =
                                                                      opaque(next_hot + run.word + run.count);
@@ -177,7 +171,7 @@ HWY_INLINE void store_visible(const BatchTransfer& batch, size_t first, Cell* ce
   if (bytes % 4 == 0) {
     const std::byte* const next_before = opaque(batch.next.read.visible + start);
     const std::byte* const next_rows =
-        opaque(soon(batch, first).visible + (first + batch.lead) % detail::batch_agents * bytes);
+        opaque(batch.soon(first).visible + (first + batch.lead) % detail::batch_agents * bytes);
     for (size_t at = 0; at != width * bytes; at += sizeof(Cell)) {
       detail::prefetch(next_before, at);
       detail::prefetch(next_rows, at);
