@@ -55,6 +55,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [streamed-generations.md](streamed-generations.md) | Writing a large kind past the caches, for when all cores are busy | Current |
 | [search-costs.md](search-costs.md) | The search part by part beside a hand-made stepper; anchors renewed without a sort; dropped prefetches | Current |
 | [trimming-the-step.md](trimming-the-step.md) | Cheaper draws and pairs, and private lines that are not written; why that is far from its aim | Current |
+| [fused-step.md](fused-step.md) | Pairs are added a tile at a time, just before their rules; why two steps of a cached tile lose | Current |
 | [search-misses.md](search-misses.md) | What the search touches that a hand-made stepper does not; `spheres` against tuned LAMMPS; gradients on vectors | Current |
 | [voxels-on-vectors.md](voxels-on-vectors.md) | Grids and the solver on explicit vectors, with one stencil | Current |
 | [refilled-slots.md](refilled-slots.md) | Models that the slots had made slower: vacant slots for arrivals, unseen kinds, and a survey | Superseded in part: [plain-rules](plain-rules.md) |

@@ -75,7 +75,7 @@ The profile is flat: measuring has 17% of `spheres`, adding 13%, the model 11%, 
 
 - **Holding constant visible fields once.** A stand-in measured 1.04 to 1.07 for `cortex`. Plain rules, terms, ghosts and the codec all read a row as one struct, so it changes the plug-in's interface and the frames.
   Skipping lines cannot stand in for it, since each line of rows also holds fields that change in every step. So an update still moves about 410 bytes, and a node holds as much as before.
-- **Fusing the passes over tiles.** No trial was made.
+- **Fusing the passes over tiles.** It was [tried later](fused-step.md).
 - **Sums without a table of pages.** In a stand-alone loop a pair's two additions took 2.5 ns, and 1.5 without the lookup. If a block's pages lay in a few runs, vectors could work out the places. That is about 4% of `spheres`.
 - **`clustering`'s gradients** are read one agent at a time, and take 13% of its step.
 
