@@ -30,8 +30,8 @@ Arrivals are not sorted. They come in the order that they had, and a sort just t
 | Spread thin | 1,200 | | |
 | All | 6,100 | 1,600 | 800 |
 
-These come from two kinds of profile on a crowded machine, and are good to about a third. With 8 threads, and 80 bytes at each end, 1,600 ns are 1.3 ns a byte. A link of 166 MB/s, which the saves of the 240 reached, adds up to 6.
-**So on such links the network is now the larger part.** It is hidden only as far as a node's inside can step meanwhile.
+These come from two kinds of profile on a crowded machine, and are good to about a third. With 8 threads, and 80 bytes at each end, 1,600 ns would be 1.3 ns a byte; 3 to 6 were timed. A link of 166 MB/s, which the saves of the 240 reached, adds up to 6.
+**So on such links the network is now half of the price, or more.** It is hidden only as far as a node's inside can step meanwhile.
 
 ## Timed
 
@@ -46,8 +46,30 @@ The figures are ms for 32 steps with one move, in each of three runs. With no mo
 | 166 MB/s | 4 | 2,859, 2,716, 2,766 | 2,448, 2,218, 2,360 | 856 to 450 | 14 to 8 |
 | 166 MB/s | 16 | 2,594, 2,694, 2,694 | 2,591, 2,470, 2,579 | 784 to 669 | 12 to 10 |
 
-The calm runs differ by 400 ms, so the last two columns are rough: against the quickest calm run, the second row is 16 to 6 ns. The aim of 1 ns is missed.
+The calm runs differ by 400 ms, so the last two columns are rough: against the quickest calm run, the second row is 16 to 6 ns. The aim of 1 ns is missed by far.
 The benchmark is hard on the link, since the node that takes the agents then has the most work. A slow node that gives them has an inside to catch up with.
+
+### Each cure by itself, and other models
+
+A second series, with moves of 2 steps, no limit on the link, and 6.3 million agents (`49d1efcf`). Each row leaves out one cure. The figures are ms for 32 steps with one move, in three runs.
+
+| | | Over the new engine's median of six |
+| --- | --- | ---: |
+| No move; old, then new | 1,403, 1,664, 1,433; 1,451, 1,648, 1,490 | |
+| Old | 1,983, 2,301, 2,186 | 420 |
+| **New,** first in each run; last | 1,721, 1,916, 1,784; 2,263, 1,751, 1,706 | |
+| The sorts are not told of the move | 1,739, 1,911, 1,887 | 120 |
+| Emptied blocks stay | 1,717, 2,002, 1,980 | 210 |
+| Gained space is one block | 1,846, 2,051, 2,066 | 280 |
+| Only new blocks are renewed | 1,849, 1,749, 1,955 | 80 |
+| All blocks show late | 2,253, 1,744, 1,918 | 150 |
+| One thread unpacks | 2,525, 1,798, 2,120 | 350 |
+
+The machine's speed drifted by a tenth, and by a third in the first run, so **no single row is beyond the noise.** The whole is: against its own run's calm steps, a move added 580, 637 and 753 ms before, and 270, 268 and 294 after.
+That is 13 against 5.5 ns a byte. The processors' time fell much less than in the profile, from 4,300 to 6,200 ns an agent to about 3,400. This move was half as large, and threads that wait spin; we did not find out which of those explains it.
+
+- **`spheres` gains nothing:** a move added 371, 401 and 277 ms before, and 463, 286 and 406 after (`11033fa0`). Its migrants do not compress, so its frames are over three times as long for an agent. We suspect their copying by single threads, but took no profile.
+- **Nor does `tumour`** at side 126, for 2,000 steps on 27 nodes of one thread: 45.0, 48.6 and 47.2 s before, and 51.7, 45.6 and 45.0 after (`a165882b`). The imbalance stays at 1.18.
 
 ## The 24 seconds
 
