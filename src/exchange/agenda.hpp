@@ -27,6 +27,8 @@ struct Plan {
   std::vector<std::pair<uint64_t, NodeIndex>> key_frames;
   std::optional<std::vector<Heir>> heirs;  ///< all that need frames, if that has changed
   std::vector<TakeOver> take_overs;
+  std::optional<uint64_t> reached_step;  ///< by all nodes
+  uint64_t stored_step = 0;              ///< no recovery that needs the logs will begin before it
 };
 
 /// All plans so far. What has been done is taken out.

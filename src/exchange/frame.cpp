@@ -24,7 +24,7 @@ FrameHeader peek_frame(ByteView frame) {
     throw Corrupt(
         fmt::format("a frame is of version {}, not {}", header.version, FrameHeader::current_version));
   }
-  if (header.round > Round::digest) throw Corrupt("a frame is of no known round");
+  if (header.round > Round::answer) throw Corrupt("a frame is of no known round");
   return header;
 }
 

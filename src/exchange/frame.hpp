@@ -12,6 +12,9 @@ namespace halo {
 /// Names one stepper of an epoch. It is the index of its node, unless the stepper began as an heir.
 using StepperId = uint32_t;
 
+/// Stands for all of a node's peers in Plan::key_frames.
+constexpr NodeIndex every_peer = UINT32_MAX;
+
 /// What a frame is for. See stepper.hpp.
 enum class Round : uint8_t {
   introduce,  ///< a peer's frame for an epoch's first state
@@ -23,10 +26,12 @@ enum class Round : uint8_t {
   tally_down,
   solve,
   digest,  ///< of a node's last state, for its heir
+  ask,     ///< how many fragments have come. These two are not counted: see links.hpp
+  answer,  ///< as many as `part` says
 };
 
 struct FrameHeader {
-  static constexpr uint16_t current_version = 5;
+  static constexpr uint16_t current_version = 6;
 
   uint64_t checksum = 0;  ///< of all that follows it
   uint16_t version = current_version;

@@ -1,4 +1,4 @@
-// One node's part of one epoch: holds its region's state, and steps it in time with its neighbours.
+// One node's part of an epoch: holds its region's state, and steps it in time with its neighbours.
 //
 // Blocks step on their own, as schedule.hpp says. These frames lead to a state:
 //   step    One to each peer, even if empty, as soon as the blocks near that peer have stepped. It has
@@ -10,14 +10,16 @@
 //           tell each node how many senders to wait for.
 //   solve   Only in a step in which the solver acts: its rounds (solver/solver.hpp).
 //   digest  Only from a node that leaves to its heir (heirs.hpp).
-// No block is more than one step ahead of a block within its reach, on any node, which bounds every queue. No
-// block that a frame can concern is stepped before that frame is in, so a lost one can stall a run but not
-// falsify it.
+// They are logged, so a later epoch can *adopt* the stepper, and have those sent again that were lost
+// (links.hpp). No block is more than one step ahead of a block within its reach, on any node, which bounds
+// every queue. No block that a frame can concern is stepped before that frame is in, so a lost one can stall
+// a run but not falsify it.
 #pragma once
 
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "agents/compression/compressed_chunk.hpp"
@@ -74,6 +76,9 @@ class Stepper {
     std::function<void(Failure)> failed;
     /// A node has sent its heir the digest of its last state; or an heir has found its own to be the same.
     std::function<void()> handed_over;
+    /// A frame was damaged, or one before it was lost. The stepper is unharmed, and can be adopted. Without
+    /// this hook it has `failed`.
+    std::function<void(Failure)> missed_frame;
   };
 
   Stepper(Loop& loop, std::shared_ptr<Workers> workers, ModelPtr model, std::shared_ptr<const Layout> layout,
@@ -110,12 +115,23 @@ class Stepper {
   /// `sender` only goes into a Failure.
   void receive(Bytes frame, const std::string& sender = {});
 
+  /// It sends nothing until `resume`, and goes as far as the frames that it has allow. The caller must give
+  /// it no frame meanwhile.
+  void hold();
+  /// It goes on in that epoch, with those steppers, and `send` in the hook's place. Throws Corrupt.
+  void resume(uint64_t epoch, const std::set<StepperId>& steppers, decltype(Hooks::send) send);
+  /// No frame for this state or a later one has been dropped from its logs for those steppers.
+  uint64_t first_logged_state(const std::set<StepperId>& steppers) const;
+  /// Whether those have the frames that a peer is likely to lack.
+  bool has_recent_frames(const std::set<StepperId>& steppers) const;
+  bool logs_are_half_full() const;
+
   /// Whether it has work, and is not only waiting.
   bool is_busy() const;
   /// The steppers whose frames are holding this one up.
   std::vector<StepperId> waiting_for() const;
 
-  /// What the frames that wait for heirs may take: a part of what the state leaves of the memory budget.
+  /// What the logs may take: a part of what the state leaves of the memory budget.
   uint64_t room_for_logs() const;
   /// The heir gets no more frames. That is also so once its log has outgrown the room.
   void abandon(StepperId heir);

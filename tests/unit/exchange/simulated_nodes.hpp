@@ -40,6 +40,7 @@ struct Shape {
       0;  ///< of the equal boxes, and different in each layout; the cuts then move incrementally
   bool audits = false;  ///< which take several times as long as the steps
   std::vector<std::vector<int>> cores_by_numa_node;
+  bool survives_missed_frames = false;
 };
 
 class Nodes {
@@ -159,7 +160,8 @@ class Nodes {
             .snapshot_ended = [](uint64_t) {},
             .loads_reported = [](uint64_t, const std::vector<BlockLoad>&) {},
             .failed = [this](const Stepper::Failure& failure) { failures.push_back(failure); },
-            .handed_over = [this] { ++hand_overs; }};
+            .handed_over = [this] { ++hand_overs; },
+            .missed_frame = shape_.survives_missed_frames ? +[](const Stepper::Failure&) {} : nullptr};
   }
 
   ModelPtr model_;
