@@ -78,8 +78,8 @@ void note_command(const Metadata& metadata, RunMetadata& run) {
   *run.mutable_commanded_at() = run.versions();
 }
 
-void open_epoch(const Metadata& metadata, RunMetadata& run) {
-  close_epochs(run, metadata.first_epoch());
+void open_epoch(const Metadata& metadata, RunMetadata& run, bool goes_on) {
+  if (!goes_on) close_epochs(run, metadata.first_epoch());
   run.add_open_epochs(metadata.epoch());
   if (run.open_epochs_size() > most_listed_epochs)
     run.mutable_open_epochs()->erase(run.open_epochs().begin());

@@ -37,8 +37,9 @@ void count_on_new_timeline(const Metadata& before, Metadata& metadata);
 /// The change that is being made to the run is a user's submit, stop or resume.
 void note_command(const Metadata& metadata, RunMetadata& run);
 
-/// The metadata's latest epoch is this run's, and the run's earlier ones on this timeline are over.
-void open_epoch(const Metadata& metadata, RunMetadata& run);
+/// The metadata's latest epoch is this run's, and the run's earlier ones on this timeline are over. If it
+/// `goes_on` with their steppers, it may yet announce a save that they began, so they stay open.
+void open_epoch(const Metadata& metadata, RunMetadata& run, bool goes_on = false);
 /// Names the unlisted saves of the run's epochs from `first` on as abandoned. An epoch of an earlier timeline
 /// may have confirmed saves that stale metadata lacks. So `first` should be the timeline's first epoch,
 /// unless the disks need the room.

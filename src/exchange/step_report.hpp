@@ -44,6 +44,7 @@ struct StepReport {
   uint64_t halo_bytes_sent = 0;       ///< in all frames
   uint64_t hand_over_bytes_sent = 0;  ///< the part of that which a change of layout caused
   uint64_t memory_bytes = 0;          ///< of the state, without the buffers of a save
+  bool logs_are_half_full = false;    ///< and a save would empty them
   StepTimes times;                    ///< since the last report, whichever states they were spent on
   double compute_seconds = 0;         ///< spent on this state
   SaveSample save_sample;

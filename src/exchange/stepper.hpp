@@ -124,7 +124,6 @@ class Stepper {
   uint64_t first_logged_state(const std::set<StepperId>& steppers) const;
   /// Whether those have the frames that a peer is likely to lack.
   bool has_recent_frames(const std::set<StepperId>& steppers) const;
-  bool logs_are_half_full() const;
 
   /// Whether it has work, and is not only waiting.
   bool is_busy() const;

@@ -336,6 +336,8 @@ class Stepper::Parts : public std::enable_shared_from_this<Parts> {
     }
     reached_step_ = step;
     limit_logs(reached.spare_bytes);
+    report.logs_are_half_full =
+        !solver_.has_grids() && links_.logged_bytes() > links_.most_logged_bytes() / 2;
     digest_last_state();
     hooks_.stepped(std::move(report));
     if (reached.captured && !stopped_) hooks_.snapshot_ended(step);

@@ -8,7 +8,11 @@ namespace halo {
 class Recorder::JointSave final : public CheckpointStore::Saving {
  public:
   JointSave(Recorder& recorder, SaveOrder order, bool may_drop, Done done)
-      : step(order.id.step), recorder_(recorder), may_drop_(may_drop), done_(std::move(done)) {
+      : step(order.id.step),
+        epoch(order.id.epoch),
+        recorder_(recorder),
+        may_drop_(may_drop),
+        done_(std::move(done)) {
     recorder_.save_ = this;
     state_ = recorder.begin_state(std::move(order), may_drop, [this](SaveResult result) {
       result_ = std::move(result);
@@ -40,7 +44,7 @@ class Recorder::JointSave final : public CheckpointStore::Saving {
     if (segment_) segment_->saving->hurry();
   }
 
-  const uint64_t step;
+  const uint64_t step, epoch;
 
  private:
   /// `done_` may destroy this.
@@ -144,6 +148,7 @@ void Recorder::end_segment() {
   held_ = std::move(open_->chunks);
   order_.id.step = save_->step + 1;
   order_.beside.clear();
+  order_.id.epoch = save_->epoch;
   std::exchange(save_, nullptr)->take(std::move(open_));
   release();
 }

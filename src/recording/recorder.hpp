@@ -1,8 +1,8 @@
-// Stores what one node records in one epoch, as its parts of segments (segments.hpp).
+// Stores what one stepper records, as its parts of segments (segments.hpp).
 //
 // Each save of a state ends the open segment, and is done only when both are synced. Until then the rows
-// wait in memory or, beyond a few megabytes, on the node's own disk. If the epoch ends first they are
-// dropped, since the next one computes those steps again.
+// wait in memory or, beyond a few megabytes, on the node's own disk. If the run rolls back first they are
+// dropped, since those steps are computed again. A segment's id has the epoch of the save before it.
 //
 // Segments are all kept, and a restart or a repair takes time for each file. So a node holds on to a part
 // that is small. If all nodes do, the next segment *repeats* those steps, and takes the place of the small

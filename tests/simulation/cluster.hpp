@@ -24,8 +24,11 @@ enum class Moment : uint8_t {
   topology,   ///< a message that adds nodes to a running epoch, or removes some
   heir,       ///< a message that names, begins or promotes an heir, or a digest for one
   catch_up,   ///< a frame for an heir that has not taken over, or a report from one
+  plan,       ///< one that tells of a step which all nodes have reached
+  adoption,   ///< a heartbeat with a held stepper, a Begin that adopts it, or a question about its frames
 };
-/// Of those that any schedule aims at. The others are only for Operation::resize and Operation::hand_over.
+/// Of those that any schedule aims at. The others are only for Operation::resize, Operation::hand_over and
+/// PassingFaults.
 constexpr size_t moment_count = 9;
 
 class Cluster {
@@ -44,6 +47,7 @@ class Cluster {
   KnownCluster& known_to(const sim::Machine& machine);
   /// With even seeds their files keep no runs or generation, so that a stale side goes on taking commands.
   void tell_clients(KnownCluster known);
+  const RuleTap& rule_tap() const { return rule_tap_; }
   bool is_operated() const { return scenario_.operation != Operation::none; }
   void reach(Moment moment, sim::Machine& actor) const;
 

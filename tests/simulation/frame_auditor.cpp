@@ -1,5 +1,6 @@
 #include "frame_auditor.hpp"
 
+#include "base/checksum.hpp"
 #include "exchange/ghost_sender.hpp"
 #include "exchange/heirs.hpp"
 
@@ -14,11 +15,27 @@ bool is_key_frame(ByteView frame) {
 
 }  // namespace
 
+bool FrameAuditor::is_sent_again(Link& link, ByteView frame, Findings& findings) {
+  const FrameHeader header = peek_frame(frame);
+  // An epoch may begin with any frame that an earlier one has sent.
+  if (link.epoch < header.epoch) link.next_part = std::min<uint64_t>(header.part, link.hashes.size());
+  findings.expect(std::exchange(link.epoch, header.epoch) <= header.epoch, "a frame names an ended epoch");
+  findings.expect(header.part == link.next_part++, "a link or a log has a gap before step {}", header.step);
+  const uint64_t hash = checksum(after_header(frame)) + header.step;
+  if (header.part >= link.hashes.size()) return link.hashes.push_back(hash), false;
+  findings.expect(hash == link.hashes[header.part], "a frame for step {} was sent again with other bytes",
+                  header.step);
+  findings.count("a frame is sent again from a log");
+  return true;
+}
+
 void FrameAuditor::note(ByteView frame, Findings& findings) {
   const FrameHeader header = peek_frame(frame);
-  const Stepper from(header.epoch, header.from_stepper), to(header.epoch, header.to_stepper);
+  if (header.round == Round::ask || header.round == Round::answer) return;
+  const uint64_t origin = origins_.at(header.epoch);
+  const Stepper from(origin, header.from_stepper), to(origin, header.to_stepper);
   Link& link = links_[{from, header.to_stepper}];
-  findings.expect(header.part == link.frames++, "a link or a log has a gap before step {}", header.step);
+  if (is_sent_again(link, frame, findings)) return;
   if (header.round == Round::digest) {
     findings.expect(
         last_states_.emplace(from, header.step).second && first_states_.emplace(to, header.step + 1).second,

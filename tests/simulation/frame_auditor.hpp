@@ -1,4 +1,5 @@
-// Holds every frame that is sent to the rules of a hand-over, which src/exchange/heirs.hpp gives.
+// Holds every frame that is sent to the rules of logs and of hand-overs, which src/exchange/links.hpp and
+// heirs.hpp give. Epochs that adopt each other's steppers count as one.
 #pragma once
 
 #include <map>
@@ -11,16 +12,22 @@ namespace halo::simulation {
 
 class FrameAuditor {
  public:
+  /// The steppers of `epoch` began in `origin`.
+  void note_epoch(uint64_t epoch, uint64_t origin) { origins_[epoch] = origin; }
   void note(ByteView frame, Findings& findings);
 
  private:
-  using Stepper = std::pair<uint64_t, StepperId>;  ///< with its epoch
+  using Stepper = std::pair<uint64_t, StepperId>;  ///< with the epoch in which it began
 
   struct Link {
-    uint64_t frames = 0;
+    std::vector<uint64_t> hashes;  ///< of each frame's state and body
+    uint64_t epoch = 0, next_part = 0;
     bool has_near_frame = false;
   };
 
+  bool is_sent_again(Link& link, ByteView frame, Findings& findings);
+
+  std::map<uint64_t, uint64_t> origins_;
   std::map<std::pair<Stepper, StepperId>, Link> links_;
   std::map<Stepper, uint64_t> last_states_;                         ///< of nodes that have sent their digests
   std::map<Stepper, uint64_t> first_states_;                        ///< of the heirs to which they did

@@ -116,6 +116,24 @@ void Nemesis::list_network_faults() {
       [this](Machine& victim) { victim.process().network().reset_connections(random_.fraction()); }, {});
 }
 
+/// Each comes a moment later, so that it can fall anywhere in a step.
+void Nemesis::list_passing_faults() {
+  const auto add_soon = [this](const char* name, int weight, const std::function<void(Machine&)>& cause) {
+    passing_.push_back({name, weight, [=, this](Machine& victim) {
+                          world_.after(random_.within({0s, 200ms}), [cause, &victim] { cause(victim); });
+                          return true;
+                        }});
+  };
+  add_soon("a node's connections are reset", 2, [this](Machine& victim) {
+    if (victim.running()) victim.process().network().reset_connections(random_.chance(0.5) ? 1 : 0.3);
+  });
+  add_soon("a frame or a copy is damaged", 2, [](Machine& victim) { victim.faults.messages_to_garble = 1; });
+  add_soon("the coordinator loses its lease", 1, [this](Machine&) {
+    StoreState& store = world_.newest_store().state();
+    for (const Store::LeaseId lease : store.leases()) store.revoke(lease);
+  });
+}
+
 void Nemesis::list_disk_faults() {
   add(
       "full disk", 3, [](Machine& victim) { victim.drive().capacity_bytes = victim.drive().used_bytes(); },

@@ -28,6 +28,8 @@ RuleTap::RuleTap(const ModelPtr& model, const sim::SimWorld& world, Findings& fi
                                                  .domain = model->domain})) {}
 
 void RuleTap::note_batch(const detail::Batch& batch) {
+  updates_[batch.step] +=
+      batch.count - std::count(batch.states, batch.states + batch.count, detail::SlotState::skipped);
   uint64_t& highest = highest_steps_[&world_.current()->machine()];
   highest = std::max(highest, batch.step);
   // This block is still at the state that it reads, and another has made the one after `highest`.

@@ -14,6 +14,8 @@ class RuleTap {
 
   /// The same model, for the nodes to run.
   const ModelPtr& model() const { return model_; }
+  /// By the state that they have read: how many agents have been stepped.
+  const std::map<uint64_t, uint64_t>& updates() const { return updates_; }
   /// The node whose process is running has begun an epoch, and so may go back to an earlier step.
   void note_epoch() { highest_steps_.erase(&world_.current()->machine()); }
 
@@ -24,6 +26,7 @@ class RuleTap {
   const sim::SimWorld& world_;
   Findings& findings_;
   ModelPtr model_;
+  std::map<uint64_t, uint64_t> updates_;
   std::map<const sim::Machine*, uint64_t> highest_steps_;  ///< that a rule has read, in the present epoch
 };
 

@@ -27,6 +27,8 @@ std::set<std::string> RunScheduler::damaging_nodes() const {
 void RunScheduler::advance() {
   if (job_) watch_members();
   if (!job_ && context_.registry.idle()) pass_unknown_epochs();
+  if (job_ ? epoch_->reached_step().has_value() : !context_.registry.active_run())
+    context_.membership.have_steppers_held(false);
   advance(replay_job_);
   advance(run_job_);
 }
@@ -45,6 +47,7 @@ void RunScheduler::pass_unknown_epochs() {
 
 void RunScheduler::start_afresh() {
   if (job_) fault(repaired_metadata);
+  context_.membership.have_steppers_held(false);
   for (EpochJob* job : std::initializer_list<EpochJob*>{&replay_job_, &run_job_}) job->start_afresh();
 }
 
@@ -60,6 +63,7 @@ void RunScheduler::launch(EpochJob& job) {
   nodes_ = std::move(verdict.nodes);
   context_.services.charge(nodes_.size(), 10us);
   const uint64_t step = verdict.launch->opening.step;
+  if (!verdict.launch->adoption) context_.membership.have_steppers_held(false);
   context_.registry.change(
       [&](Metadata& metadata) {
         begin_epoch(metadata, nodes_);
@@ -197,10 +201,13 @@ void RunScheduler::fault(const std::string& reporter, const wire::FaultReport& r
   context_.services.log("epoch {} ends: {}", epoch_->number(), report.text());
   job_->note_fault(*epoch_, reporter, report);
   context_.replica_index.forget_credits();
-  end_epoch();
+  // A node that seems lost may be back before the next epoch can begin.
+  const bool may_adopt = spares_steppers(report.kind()) || !lost_of(nodes_, context_.membership).empty();
+  end_epoch(may_adopt && job_ == &run_job_);
 }
 
-void RunScheduler::end_epoch() {
+void RunScheduler::end_epoch(bool holds_steppers) {
+  context_.membership.have_steppers_held(holds_steppers);
   std::exchange(job_, nullptr)->epoch_ends(*epoch_);
   EpochNodes ended{epoch_->number()};
   for (const auto& [name, session] : nodes_) ended.names.push_back(name);

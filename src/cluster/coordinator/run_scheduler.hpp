@@ -49,6 +49,7 @@ class RunScheduler final : EpochControl {
   void launch(EpochJob& job);
   void supervise();
   void drop(const StoredState& checkpoint);
+  void end_epoch(bool holds_steppers);
   void watch_members();
   void watch_speeds();
   void test_links_if_calls_failed();
@@ -56,7 +57,7 @@ class RunScheduler final : EpochControl {
 
   Epoch* epoch_of(const EpochJob& job) override { return job_ == &job ? &*epoch_ : nullptr; }
   Sessions& nodes() override { return nodes_; }
-  void end_epoch() override;
+  void end_epoch() override { end_epoch(/*holds_steppers=*/false); }
   void fault(const std::string& text) override { fault(context_.services.name, passing_fault(text)); }
 
   LinkGraph links_;

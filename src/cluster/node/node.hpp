@@ -27,7 +27,8 @@ struct ModelWork {
   uint64_t run = 0;
   uint64_t epoch = 0;
   Duration rule_timeout{};
-  bool traced = false;  ///< if the process is killed, the next should learn which rules were running
+  bool traced = false;        ///< if the process is killed, the next should learn which rules were running
+  uint64_t origin_epoch = 0;  ///< in which its stepper, or that of the first nodes, began
 };
 
 struct NodeOptions {
@@ -63,6 +64,9 @@ struct NodeOptions {
   /// Is called when the node first coordinates. By default it gives a ModelledSideLoop.
   std::function<std::unique_ptr<SideLoop>()> make_coordinator_loop;
 };
+
+/// Fills in what is left empty.
+NodeOptions with_defaults(NodeOptions options, Loop& loop, const Network& network);
 
 class Node {
  public:

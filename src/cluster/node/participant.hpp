@@ -1,4 +1,5 @@
-// One node's part in one epoch: restores its region, steps it as the plans allow, and saves it.
+// One node's part in an epoch, and in those that adopt it: restores its region, steps it as the plans allow,
+// and saves it.
 //
 // A node may also join an epoch that is running, or leave it (cluster/topology.hpp). It may join as an heir
 // (exchange/heirs.hpp), which is outside the tree, and has its plans from the coordinator, until one of them
@@ -7,7 +8,8 @@
 // While it loads the model it reports itself as busy, and keeps what arrives for later.
 //
 // It mends nothing. At the first sign of fault it stops, and says why in every heartbeat until the
-// coordinator ends the epoch.
+// coordinator ends the epoch. If only messages were lost, it *holds* its stepper for the next epoch
+// (coordinator/epochs/adoption.hpp).
 #pragma once
 
 #include <atomic>
@@ -16,6 +18,7 @@
 #include <optional>
 #include <set>
 
+#include "cluster/node/kept_agenda.hpp"
 #include "cluster/node/known_peers.hpp"
 #include "cluster/node/link_watch.hpp"
 #include "cluster/node/node.hpp"
@@ -34,13 +37,21 @@ class Participant {
               std::function<void()> changed);
   ~Participant();
 
-  uint64_t epoch() const { return save_id_.epoch; }
+  uint64_t epoch() const { return epoch_; }
   uint64_t run() const { return save_id_.run; }
   std::optional<Duration> stepped_at() const { return stepped_at_; }
 
   /// Whether `begin` gives the node a new part in this epoch, which it has left or is about to hear that it
   /// has.
   bool is_taken_back_by(const wire::Begin& begin) const;
+
+  /// The epoch has ended. Returns whether the next might adopt the stepper. Until then, call only the next
+  /// three.
+  bool hold();
+  void describe_held(wire::Heartbeat& heartbeat) const;
+  bool is_adopted_by(const wire::Begin& begin) const;
+  /// Passes `begin` on down the tree.
+  void resume(const wire::Begin& begin);
 
   void follow(const wire::Plan& plan);
   void relay(const wire::Report& report);
@@ -67,7 +78,20 @@ class Participant {
     handed_over,  ///< those are made, and the heir has its digest
   };
 
+  enum class Standing : uint8_t {
+    stepping,
+    held,     ///< it takes no frames or plans, and sends none
+    dropped,  ///< it has no stepper
+  };
+
+  // In participant_adoption.cpp.
+  std::set<StepperId> steppers() const;
+  bool can_be_held() const;
+  bool can_be_adopted() const;
+  void hold_for(wire::FaultReport::Kind kind, const std::string& text, const Address& peer = {});
+
   // In participant_tree.cpp.
+  void pass_begin_down(const wire::Begin& begin);
   void join_tree(const wire::Begin& begin);
   void change_topology(TopologyPtr next);
   void note_take_overs(const Topology& next);
@@ -79,7 +103,7 @@ class Participant {
   bool is_heir() const { return role_ == Role::heir || role_ == Role::named_heir; }
   std::optional<Inheritance> inherit(const wire::Begin& begin);
   void adopt_heirs(const wire::Plan& message, Plan& plan);
-  void replay(Plan& plan);
+  void replay(Plan& plan, uint64_t of_epoch);
   void tell_progress();
   void handed_over();
   void watch_heirs();
@@ -91,11 +115,14 @@ class Participant {
   void give_up_start();
   bool is_loading() const { return !model_ && !fault_; }
   void make_stepper(const wire::Begin& begin);
-  void make_recorder(uint64_t first_step);
+  void receive_frames();
+  void make_recorder(uint64_t first_step, uint64_t of_epoch);
   void load_state(const wire::Begin& begin);
   void restore_failed(const RestoreResult& result);
   void pass_on_and_adopt(const wire::Plan& plan);
   void adopt(const wire::Plan& plan);
+  void take_globals(const std::string& globals);
+  void take_order_to_save(const wire::Plan& plan);
   void take_places(const wire::Plan& plan);
   void stop_tracing();
   void stepped(StepReport report);
@@ -107,6 +134,7 @@ class Participant {
   void stepper_failed(const Stepper::Failure& failure);
   void lose_link_to(const Address& peer);
   void give_up(wire::FaultReport::Kind kind, const std::string& text, const Address& peer = {});
+  void report_fault(wire::FaultReport::Kind kind, const std::string& text, const Address& peer);
   bool has_left() const { return role_ != Role::heir && !topology_->has(self_, id_); }
   std::vector<Address> tree_peers() const {
     return report_sender_ ? report_sender_->tree_peers() : std::vector<Address>();
@@ -120,6 +148,14 @@ class Participant {
   std::function<void()> changed_;
   std::optional<wire::FaultReport> fault_;
   std::optional<wire::FaultReport> mistake_;  ///< ends the stepping, but not the saving of earlier steps
+
+  Standing standing_ = Standing::stepping;
+  uint64_t epoch_;
+  const uint64_t origin_epoch_;
+  KeptAgenda agenda_;
+  bool is_adoptable_;            ///< as far as its agenda tells all that the coordinator has asked
+  uint32_t idle_adoptions_ = 0;  ///< since its last step
+  Duration save_ordered_at_ = services_.loop.now();
 
   SaveId save_id_;  ///< of the epoch's first state, then of its latest save
   uint64_t first_step_;
@@ -151,14 +187,14 @@ class Participant {
   std::shared_ptr<const Layout> layout_;  ///< of the first state
   uint64_t plans_ = 0;
   uint64_t saves_ = 0;
-  const uint64_t earlier_unanswered_calls_ = services_.checkpoint_store.unanswered_calls();
+  uint64_t earlier_unanswered_calls_ = services_.checkpoint_store.unanswered_calls();
   uint64_t through_step_ = 0;
   uint64_t hurry_step_ = 0;
   std::optional<uint64_t> single_steps_through_;
   bool restores_;  ///< its first state, for which no rule runs
   const Duration began_ = services_.loop.now();
   double save_seconds_ = 0;
-  bool is_held_ = false;  ///< see wire::Plan::withdraws_steps
+  bool is_withdrawn_ = false;  ///< see wire::Plan::withdraws_steps
   std::optional<uint64_t> reached_by_all_;
   Duration stepping_since_{};  ///< when a plan first told that
   std::optional<uint64_t> reached_step_;
@@ -168,7 +204,7 @@ class Participant {
   uint64_t saved_memory_bytes_ = 0;  ///< at the step that is being saved
 
   /// One node saves the global values too, which come from the coordinator after the snapshot.
-  bool snapshot_ended_ = false;
+  bool snapshot_ended_ = false, has_had_globals_ = false;
   Bytes globals_;
 
   LinkWatch link_watch_;

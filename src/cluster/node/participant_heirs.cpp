@@ -17,9 +17,12 @@ void Participant::adopt_heirs(const wire::Plan& message, Plan& plan) {
   plan.take_overs = std::exchange(take_overs_, {});
   // The coordinator may have named the heir before it heard that this node had abandoned it.
   for (const StepperId heir : stepper_->abandoned_heirs()) {
-    if (addresses_.contains(heir)) return lose_link_to(addresses_[heir]);
+    if (!addresses_.contains(heir)) continue;
+    is_adoptable_ = false;
+    return lose_link_to(addresses_[heir]);
   }
   for (const uint64_t saved : plan.snapshots) {
+    plan.key_frames.emplace_back(saved + 1, every_peer);
     for (const NodeIndex node : message.key_frames()) plan.key_frames.emplace_back(saved + 1, node);
   }
   if (!message.has_heirs()) return;
@@ -40,10 +43,10 @@ void Participant::adopt_heirs(const wire::Plan& message, Plan& plan) {
 
 /// The node still saves those steps, with the rows that it has recorded up to them. The heir keeps its rows
 /// of the segment that follows, since the node will drop its own if it is replaced before the next save.
-void Participant::replay(Plan& plan) {
+void Participant::replay(Plan& plan, uint64_t of_epoch) {
   plan.load_reports.clear();
   for (const uint64_t saved : std::exchange(plan.snapshots, {})) {
-    if (recording_ && saved >= records_from_) make_recorder(saved + 1);
+    if (recording_ && saved >= records_from_) make_recorder(saved + 1, of_epoch);
   }
 }
 

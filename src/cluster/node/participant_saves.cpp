@@ -8,6 +8,31 @@
 
 namespace halo {
 
+/// An epoch that adopts the stepper sends them again.
+void Participant::take_globals(const std::string& globals) {
+  if (report_sender_ && agenda_.saved_step()) report_sender_->keep_globals(*agenda_.saved_step(), globals);
+  if (!saves_globals_ || std::exchange(has_had_globals_, true)) return;
+  globals_ = bytes_of(globals);
+  unpack(model_->world, globals_);
+  if (snapshot_ended_) finish_save();
+}
+
+void Participant::take_order_to_save(const wire::Plan& plan) {
+  save_id_.epoch = plan.epoch();
+  save_ordered_at_ = services_.loop.now();
+  save_seconds_ = plan.save_seconds();
+  repeats_segment_ = plan.repeats_segment();
+  may_drop_save_ = plan.may_drop_save();
+  saves_globals_ = plan.globals_node() == self_;
+  has_had_globals_ = false;
+  replicas_ = with_draining_nodes(topology_->replicas(),
+                                  {plan.draining_nodes().begin(), plan.draining_nodes().end()});
+  redundancy_.copies = topology_->copies();
+  redundancy_.used_pairs = wire::decode(plan.used_pairs(), replicas_->size());
+  last_resorts_.assign(plan.last_resorts().begin(), plan.last_resorts().end());
+  take_places(plan);
+}
+
 void Participant::take_places(const wire::Plan& plan) {
   places_.clear();
   if (has_left()) return;
@@ -26,10 +51,10 @@ uint64_t Participant::save_memory_bytes() const {
                                          : (4 + 4 * uint64_t{workers_->threads()}) << 20;
 }
 
-void Participant::make_recorder(uint64_t first_step) {
+void Participant::make_recorder(uint64_t first_step, uint64_t of_epoch) {
   records_from_ = first_step;
   recorder_.emplace(services_.checkpoint_store, recording_,
-                    SaveOrder{.id = {run(), first_step, epoch()},
+                    SaveOrder{.id = {run(), first_step, of_epoch},
                               .part = id_,
                               .replicas = replicas_,
                               .redundancy = redundancy_,
@@ -69,7 +94,7 @@ CheckpointStore::Saving& Participant::saving(uint64_t step) {
           return give_up(wire::FaultReport::NOT_SAVED,
                          fmt::format("step {} was not saved: {}", step, result.failure));
         changed_();  // The coordinator will ask whether the disks have room for the next.
-        report_sender_->add_save(result, saved_memory_bytes_, recorded);
+        report_sender_->add_save(step, result, saved_memory_bytes_, recorded);
         saving_.reset();
       });
   if (step <= hurry_step_) saving_->hurry();

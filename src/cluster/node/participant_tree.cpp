@@ -40,7 +40,10 @@ void Participant::join_tree(const wire::Begin& begin) {
   if (comes_late) plans_ = begin.plan().serial();
   const std::set<Address> kept = comes_late ? std::set<Address>() : addresses_in(*topology_);
   frames_.disconnect_if([&](const Address& peer) { return !kept.contains(peer); });
-  if (is_heir()) return;
+  if (!is_heir()) pass_begin_down(begin);
+}
+
+void Participant::pass_begin_down(const wire::Begin& begin) {
   const std::vector<NodeIndex> children = topology_->children_of(self_);
   const Bytes message = children.empty() ? Bytes() : wire::seal(begin);
   for (const NodeIndex child : children)

@@ -10,6 +10,18 @@ namespace {
 
 /// The weight of the latest step in a node's recent times.
 constexpr double recent_weight = 0.1;
+/// Past this the oldest sums are dropped. All must fit in one message.
+constexpr size_t most_kept_bytes = size_t{16} << 20;
+
+size_t bytes_to_keep(const wire::StepSum& sum) {
+  return sizeof(sum) + sizeof(StepSplit) + sum.observations().size();
+}
+
+void write_observations(const Observations& observations, wire::StepSum& sum) {
+  Bytes bytes;
+  observations.write(bytes);
+  sum.set_observations(string_of(bytes));
+}
 
 StepSplit split_of(const StepTimes& times) {
   StepSplit split;
@@ -29,7 +41,7 @@ ReportSender::ReportSender(const Services& services, const World& world, Place p
     : services_(services),
       world_(world),
       place_(std::move(place)),
-      merger_(world, place_.topology->first_step(), sources_in(*place_.topology)),
+      merger_(std::in_place, world, place_.topology->first_step(), sources_in(*place_.topology)),
       next_step_(place_.topology->first_step()),
       halo_bytes_counted_(services.network.sent_bytes(Lane::halo)) {
   own_.set_step(place_.first_step);
@@ -44,7 +56,7 @@ std::vector<StepperId> ReportSender::sources_in(const Topology& tree) const {
 
 void ReportSender::change_tree(TopologyPtr next) {
   if (next_step_ < place_.topology->first_step()) throw Corrupt("an epoch's nodes changed too soon");
-  merger_.change_sources(next->first_step(), sources_in(*next));
+  merger_->change_sources(next->first_step(), sources_in(*next));
   earlier_ = std::exchange(place_.topology, std::move(next));
   for (const wire::Report& report : std::exchange(early_reports_, {})) relay(report);
 }
@@ -82,8 +94,51 @@ void ReportSender::add_step(StepReport report) {
   own_.set_step(report.step);
   own_.set_agents(report.agents);
   own_.set_memory_bytes(report.memory_bytes);
-  merger_.add(id_, std::move(total));
+  keep(total);
+  if (is_held_) return;
+  merger_->add(id_, std::move(total));
   send_soon();
+}
+
+void ReportSender::keep(const StepTotal& total) {
+  write_observations(total.observations, kept_sums_.emplace_back(total.sum));
+  kept_bytes_ += bytes_to_keep(kept_sums_.back());
+  while (kept_bytes_ > most_kept_bytes) forget_before(kept_sums_.front().step() + 1);
+}
+
+void ReportSender::forget_before(uint64_t step) {
+  for (; !kept_sums_.empty() && kept_sums_.front().step() < step; kept_sums_.pop_front())
+    kept_bytes_ -= bytes_to_keep(kept_sums_.front());
+}
+
+void ReportSender::keep_globals(uint64_t step, const std::string& globals) {
+  const auto sum = std::ranges::lower_bound(kept_sums_, step, {}, &wire::StepSum::step);
+  if (sum != kept_sums_.end() && sum->step() == step) sum->set_globals(globals);
+}
+
+std::optional<uint64_t> ReportSender::first_kept_step() const {
+  return kept_sums_.empty() ? std::nullopt : std::optional(kept_sums_.front().step());
+}
+
+void ReportSender::restart(uint64_t epoch, TopologyPtr topology, Address coordinator) {
+  next_step_ = topology->first_step();
+  merger_.emplace(world_, next_step_, sources_in(*topology));
+  place_.epoch = epoch;
+  place_.topology = std::move(topology);
+  place_.coordinator = std::move(coordinator);
+  earlier_.reset();
+  early_reports_.clear();
+  batch_.Clear();
+  is_held_ = false;
+
+  wire::Report own;
+  own.set_sender(id_);
+  for (const wire::StepSum& sum : kept_sums_) {
+    if (sum.step() >= next_step_) *own.add_steps() = sum;
+  }
+  merger_->add(own);
+  if (last_part_ && last_part_->first > next_step_) *batch_.add_parts() = last_part_->second;
+  send();
 }
 
 wire::StepSum ReportSender::sum_of(const StepReport& report) {
@@ -101,6 +156,7 @@ wire::StepSum ReportSender::sum_of(const StepReport& report) {
   sum.set_sampled_memory_bytes(report.save_sample.memory_bytes);
   sum.set_sampled_save_bytes(report.save_sample.save_bytes);
   sum.set_sampled_seconds(report.save_sample.seconds);
+  sum.set_logs_are_half_full(report.logs_are_half_full);
   sum.set_fullest(static_cast<double>(report.memory_bytes) / static_cast<double>(place_.memory_budget));
   *sum.mutable_seconds() = split_of(report.times);
 
@@ -130,7 +186,7 @@ void ReportSender::add_begun_step(uint64_t step) {
   send();
 }
 
-void ReportSender::add_save(const SaveResult& state, uint64_t memory_bytes,
+void ReportSender::add_save(uint64_t step, const SaveResult& state, uint64_t memory_bytes,
                             const std::optional<RecordedPart>& recorded) {
   wire::Report::SavePart& part = *batch_.add_parts();
   if (recorded) part.set_recorded(string_of(recorded->manifest.serialise()));
@@ -139,12 +195,13 @@ void ReportSender::add_save(const SaveResult& state, uint64_t memory_bytes,
   part.set_manifest(string_of(state.part.serialise()));
   part.set_failure(fit_for_metadata(state.failure));
   part.set_memory_bytes(memory_bytes);
+  last_part_ = {step, part};
   send();
 }
 
 void ReportSender::relay(const wire::Report& report) {
   if (report.topology_version() > place_.topology->version()) return early_reports_.push_back(report);
-  merger_.add(report);
+  merger_->add(report);
   batch_.mutable_load_reports()->MergeFrom(report.load_reports());
   batch_.mutable_parts()->MergeFrom(report.parts());
   batch_.mutable_begun_steps()->MergeFrom(report.begun_steps());
@@ -154,7 +211,7 @@ void ReportSender::relay(const wire::Report& report) {
 void ReportSender::describe(NodeStatus& status) const { status.MergeFrom(own_); }
 
 void ReportSender::send_soon() {
-  const uint64_t steps = merger_.complete_steps();
+  const uint64_t steps = merger_->complete_steps();
   if (steps == 0 && batch_.load_reports().empty() && batch_.parts().empty()) return;
   const bool past_half_way = steps > 0 && next_step_ + 2 * steps > through_step_;
   const Duration wait = next_batch_ - services_.loop.now();
@@ -167,13 +224,12 @@ void ReportSender::send_soon() {
 }
 
 void ReportSender::send() {
+  if (is_held_) return;
   const Topology& tree = *place_.topology;
   next_batch_ = services_.loop.now() + report_period(tree.size());
   wire::Report earlier_steps;
-  for (StepTotal& step : merger_.take_complete()) {
-    Bytes observations;
-    step.observations.write(observations);
-    step.sum.set_observations(string_of(observations));
+  for (StepTotal& step : merger_->take_complete()) {
+    write_observations(step.observations, step.sum);
     *(next_step_++ < tree.first_step() ? earlier_steps : batch_).add_steps() = std::move(step.sum);
   }
   if (!earlier_steps.steps().empty()) send_up(*earlier_, std::move(earlier_steps));

@@ -1,5 +1,8 @@
-// Sends what a node and those below it have to report up the tree, in batches.
+// Sends what a node and those below it have to report up the tree, in batches. It keeps the node's own
+// reports since the last announced step, for an epoch that adopts its stepper.
 #pragma once
+
+#include <deque>
 
 #include "cluster/services.hpp"
 #include "cluster/topology.hpp"
@@ -33,10 +36,21 @@ class ReportSender {
   void add_step(StepReport report);
   void add_begun_step(uint64_t step);
   void add_load_report(uint64_t step, ByteView summary);
-  void add_save(const SaveResult& state, uint64_t memory_bytes,
+  void add_save(uint64_t step, const SaveResult& state, uint64_t memory_bytes,
                 const std::optional<RecordedPart>& recorded = {});
   /// Takes a child's report. Throws Corrupt.
   void relay(const wire::Report& report);
+
+  /// Reports of earlier steps are no longer kept.
+  void forget_before(uint64_t step);
+  /// Those of the saved `step`, with which an epoch that opens there must be told them.
+  void keep_globals(uint64_t step, const std::string& globals);
+  std::optional<uint64_t> first_kept_step() const;
+  /// It sends nothing until `restart`.
+  void hold() { is_held_ = true; }
+  /// Reports all steps from the topology's first once more, and the node's part of any later save. Throws
+  /// Corrupt.
+  void restart(uint64_t epoch, TopologyPtr topology, Address coordinator);
 
   /// Fills in the node's own figures, as of its last step.
   void describe(NodeStatus& status) const;
@@ -45,6 +59,7 @@ class ReportSender {
   bool is_in(const Topology& tree) const { return tree.has(place_.self, id_); }
   std::vector<StepperId> sources_in(const Topology& tree) const;
   wire::StepSum sum_of(const StepReport& report);
+  void keep(const StepTotal& total);
   void send_soon();
   void send();
   void send_up(const Topology& tree, wire::Report report);
@@ -56,12 +71,17 @@ class ReportSender {
   const StepperId id_ = place_.topology->stepper_of(place_.self);
   TopologyPtr earlier_;                      ///< the one before place_.topology, if this node was in it
   std::vector<wire::Report> early_reports_;  ///< from children in a tree that is not known yet
-  StepMerger merger_;
+  std::optional<StepMerger> merger_;
   wire::Report batch_;
   uint64_t through_step_ = 0;
   uint64_t next_step_;  ///< the first that has not been sent
   Duration next_batch_{};
   bool timer_set_ = false;
+
+  bool is_held_ = false;
+  std::deque<wire::StepSum> kept_sums_;  ///< of consecutive steps
+  size_t kept_bytes_ = 0;
+  std::optional<std::pair<uint64_t, wire::Report::SavePart>> last_part_;  ///< with its step
 
   double window_compute_ = 0;
   uint64_t halo_bytes_counted_;

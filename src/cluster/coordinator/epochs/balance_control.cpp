@@ -31,6 +31,22 @@ BalanceControl::BalanceControl(const Domain& domain, TopologyPtr topology, std::
       noted_(path_.at(topology_->first_step())),
       load_report_step_(topology_->first_step()) {}
 
+void BalanceControl::take_over(const wire::Agenda& agenda) {
+  const auto parse = [](const std::string& bytes) {
+    return std::make_shared<const Layout>(Layout::parse(view_of(bytes)));
+  };
+  path_ = LayoutPath(0, parse(agenda.layout()));
+  for (const wire::Plan::LayoutChange& change : agenda.layouts())
+    path_.add({change.step(), change.steps(), parse(change.layout())});
+  noted_ = path_.at(topology_->first_step());
+  adopted_step_ = load_report_step_ = agenda.through_step();
+  // A node that was leaving may not be any longer, and one that has just joined may still lack its share.
+  const std::vector<Box> regions = path_.last().regions();
+  const auto lacks_space = [&](NodeIndex node) { return regions.at(node).empty(); };
+  if (agenda.is_resizing() || std::ranges::any_of(topology_->nodes(), lacks_space))
+    resize_.emplace(std::vector<bool>(nodes_.size()));
+}
+
 void BalanceControl::change_nodes(TopologyPtr topology, std::vector<Capacity> nodes, MachineSpeeds speeds) {
   const bool grows = topology->indices() != topology_->indices();
   const bool spreads_out = topology_->is_on_one_machine() && !topology->is_on_one_machine();
@@ -72,6 +88,7 @@ void BalanceControl::add_random_layouts(uint64_t from_step, uint64_t through_ste
 
 void BalanceControl::add_to(wire::Plan& plan, uint64_t from_step, uint64_t final_step, double step_seconds) {
   const uint64_t through_step = plan.through_step();
+  plan.set_is_resizing(resize_ && !resize_->is_done());
   if (random_every_ != 0 && !frozen_ && !is_resizing()) add_random_layouts(from_step, through_step);
   for (const LayoutChange& change : std::exchange(unsent_, {})) wire::encode(change, *plan.mutable_layouts());
   while (random_every_ == 0 || is_resizing()) {
@@ -92,7 +109,7 @@ void BalanceControl::change(LayoutChange change) {
 }
 
 void BalanceControl::take(const wire::Report::LoadReport& part, uint64_t last_step, uint64_t planned_step) {
-  if (part.step() < topology_->first_step()) return;
+  if (part.step() < topology_->first_step() || part.step() <= adopted_step_) return;
   const auto open = load_reports_.find(part.step());
   if (open == load_reports_.end() || !topology_->has(part.node()))
     throw Corrupt("a load report was not asked for");

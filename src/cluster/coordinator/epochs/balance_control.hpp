@@ -23,6 +23,9 @@ class BalanceControl {
   BalanceControl(const Domain& domain, TopologyPtr topology, std::vector<Capacity> nodes,
                  const RunDefinition& definition, Layout layout, std::optional<MachineSpeeds> speeds);
 
+  /// For an epoch that adopts steppers: goes on from the layouts that they have been told. Throws Corrupt.
+  void take_over(const wire::Agenda& agenda);
+
   /// Adds what is to happen after `from_step`, up to the plan's end.
   void add_to(wire::Plan& plan, uint64_t from_step, uint64_t final_step, double step_seconds);
 
@@ -92,6 +95,7 @@ class BalanceControl {
   std::shared_ptr<const Layout> noted_;
   std::vector<LayoutChange> unsent_;
 
+  uint64_t adopted_step_ = 0;  ///< load reports up to this one were asked for by an earlier epoch
   uint64_t load_report_step_;  ///< the last that has been planned
   std::map<uint64_t, OpenLoadReport> load_reports_;
   uint64_t bytes_needed_ = 0;

@@ -6,6 +6,8 @@ namespace {
 constexpr Duration longest_wait_for_replacement = 6s, longest_wait_for_model = 10s;
 /// A forecast is acted on so long before it would come true, since the coordinator only looks now and then.
 constexpr Duration time_to_act = 2 * tick_period;
+/// From a coordinator's resignation until its successor's epoch steps.
+constexpr Duration time_to_pass_role = 4s;
 /// An heir that is so near has caught up. The steps that are planned give it time for the rest.
 constexpr uint64_t small_lag = 2;
 /// An heir has stopped gaining if it has come no nearer in that time, and in that of so many steps.
@@ -71,11 +73,11 @@ void Departures::review(const RunMetadata& run, Epoch& epoch, const Names& leave
     if (heir) reserved_.insert(heir->name());
     const bool awaits_model =
         heir && services_.loop.now() < std::max(leaver.since, heir->joined) + longest_wait_for_model;
-    const bool may_choose =
-        leaver.way == Way::waiting || (leaver.way == Way::save && epoch.planner().goes_on());
+    const bool may_choose = leaver.way == Way::waiting || leaver.way == Way::resign ||
+                            (leaver.way == Way::save && epoch.planner().goes_on());
     if (may_choose && !awaits_model) leaver.way = way_without_heir(member, run, epoch);
 
-    holds_all_back_ |= leaver.way == Way::waiting || leaver.way == Way::save ||
+    holds_all_back_ |= leaver.way == Way::waiting || leaver.way == Way::resign || leaver.way == Way::save ||
                        (leaver.way == Way::glide && member.last_call && !stands_still);
     (leaver.way == Way::glide ? gliding : others).insert(name);
     // Only a drain with no deadline can take its time. A node that is set aside is holding the others up.
@@ -169,9 +171,27 @@ Departures::Way Departures::way_without_heir(const Member& member, const RunMeta
   if (!member.leaving || !epoch.reached_step() || epoch.reached_step() < last_saved_step(run) ||
       epoch.memory_bytes() > comfortable_fill * room_bytes_of(membership_))
     return Way::glide;
+  if (member.name() == services_.name && may_resign(member, epoch)) return Way::resign;
   const double steps = steps_left_of_glide(epoch, member.name());
   if (awaits_replacement(member) && ends_in_time(member, epoch, steps, time_to_act)) return Way::waiting;
   return member.name() != services_.name && ends_in_time(member, epoch, steps) ? Way::glide : Way::save;
+}
+
+/// The successor needs the time for a save at least. Another node's deadline might pass during the election.
+bool Departures::may_resign(const Member& coordinator, const Epoch& epoch) const {
+  const auto stands_in_way = [&](const std::string& name) {
+    const Member& node = *membership_.find(name);
+    return !node.latest.is_adoptable() || (node.last_call && &node != &coordinator);
+  };
+  const double steps = (epoch.can_be_adopted() ? 1 : 2) * (planned_steps(epoch) + steps_for_restore);
+  return epoch.planner().goes_on() && membership_.others_can_lead() &&
+         ends_in_time(coordinator, epoch, steps, time_to_pass_role) &&
+         std::ranges::none_of(epoch.roster().names(), stands_in_way);
+}
+
+bool Departures::is_to_resign() const {
+  const auto self = leavers_.find(services_.name);
+  return self != leavers_.end() && self->second.way == Way::resign;
 }
 
 /// The node steps on meanwhile, so the wait costs the run nothing.
@@ -220,6 +240,7 @@ std::optional<std::vector<std::string>> Departures::names_with_heirs(const Epoch
 bool Departures::needs_save(const Member& leaver, const Epoch& epoch) const {
   const auto found = leavers_.find(leaver.name());
   const bool is_known = found != leavers_.end();
+  if (is_known && found->second.way == Way::resign) return false;
   // The coordinator's successor begins on the members that are there by then.
   if (leaver.name() == services_.name)
     return leaver.last_call ? !is_known || found->second.way != Way::waiting : membership_.settled();

@@ -1,13 +1,14 @@
 // Chooses how each leaving node gives up its region, so that the run pays for that once.
 //
 //   waiting    For a replacement: a fifth of a node's notice, or while one is loading the model.
-//   heir       A replacement catches up beside the run (hand_overs.hpp). It takes over when it has, or when
-//   it no
+//   heir       A replacement catches up beside the run (hand_overs.hpp). It takes over when it has, when it
+//   no
 //              longer gains, or when time runs out. The others then wait for the steps that it is behind.
 //   glide      The region goes to the others, a little in each step.
-//   save       The run saves a step, and restores it without the node. That is the way of the coordinator,
-//   and of
-//              a node whose glide would end too late.
+//   resign     The coordinator passes its role on while the run steps, after a save if the nodes have changed
+//              since the last. Its successor adopts the steppers (adoption.hpp), and chooses one of these
+//              ways.
+//   save       The run saves a step, and restores it without the node, if no other way would end in time.
 //
 // A node whose heir fails chooses again. One with a deadline is to be gone when three quarters of its time
 // have passed. If, at half of it or later, a forecast says that it will not be, the run saves after all.
@@ -40,9 +41,10 @@ class Departures {
   std::optional<std::vector<std::string>> names_with_heirs(const Epoch& epoch);
   /// Whether the node's region is to be saved now.
   bool needs_save(const Member& leaver, const Epoch& epoch) const;
+  bool is_to_resign() const;
 
  private:
-  enum class Way : uint8_t { waiting, heir, glide, save };
+  enum class Way : uint8_t { waiting, heir, glide, resign, save };
   struct Leaver {
     Duration since{};
     Way way = Way::waiting;
@@ -61,6 +63,7 @@ class Departures {
   const Member* find_heir(const Member& leaver, const Epoch& epoch, const Names& newcomers) const;
   bool keeps_machines(const std::vector<std::string>& names, const Epoch& epoch) const;
   Way way_without_heir(const Member& member, const RunMetadata& run, const Epoch& epoch) const;
+  bool may_resign(const Member& coordinator, const Epoch& epoch) const;
   bool awaits_replacement(const Member& member) const;
   bool ends_in_time(const Member& member, const Epoch& epoch, double steps, Duration slack = {}) const;
 

@@ -10,8 +10,10 @@ constexpr double grains_in_a_node = 64;
 /// No layout is expected to bring the fullest node nearer to the mean than this many times.
 constexpr double even_fullness = 1.1;
 
-wire::Begin begin_of_epoch(const Services& services, const RunMetadata& run, uint64_t epoch) {
+wire::Begin begin_of_epoch(const Services& services, const RunMetadata& run, uint64_t epoch,
+                           const Adoption* adoption) {
   wire::Begin begin;
+  begin.set_origin_epoch(adoption ? adoption->origin_epoch : epoch);
   begin.set_run(run.id());
   begin.set_epoch(epoch);
   *begin.mutable_definition() = run.definition();
@@ -22,12 +24,16 @@ wire::Begin begin_of_epoch(const Services& services, const RunMetadata& run, uin
 }
 
 wire::Begin begin_message(wire::Begin begin, const Services& services, const Launch& launch) {
+  begin.set_step(launch.opening.step);
+  if (launch.adoption) {
+    *begin.mutable_adoption() = launch.adoption->message;
+    return begin;
+  }
   if (launch.stored_plugin) *begin.mutable_stored_plugin() = *launch.stored_plugin;
   if (launch.send_plugin && !launch.stored_plugin) begin.set_plugin(*services.models.plugin_of(begin.run()));
   *begin.mutable_replicas() = wire::encode(*launch.replicas);
   begin.set_layout(string_of(launch.layout.serialise()));
   begin.set_copies(launch.redundancy.copies);
-  begin.set_step(launch.opening.step);
   if (launch.single_steps) begin.set_single_steps_through(launch.single_steps->last_step);
   if (launch.source) begin.set_source(string_of(launch.source->serialise()));
   if (launch.only_maps) {
@@ -39,9 +45,15 @@ wire::Begin begin_message(wire::Begin begin, const Services& services, const Lau
   return begin;
 }
 
+TopologyPtr first_topology_of(const Launch& launch) {
+  if (launch.adoption) return std::make_shared<const Topology>(launch.adoption->agenda().topology());
+  return std::make_shared<const Topology>(launch.opening.step, launch.layout.nodes, launch.replicas,
+                                          launch.redundancy.copies);
+}
+
 bool saves_first_state(const RunMetadata& run, const Launch& launch) {
   const uint64_t step = launch.opening.step;
-  if (launch.only_maps || (launch.source && launch.source->id.epoch != 0)) return false;
+  if (launch.only_maps || launch.adoption || (launch.source && launch.source->id.epoch != 0)) return false;
   if (!run.saves().empty()) return step == launch.opening.announced_step;
   return step == run.definition().steps() || std::ranges::count(run.definition().keep_steps(), step) > 0;
 }
@@ -54,11 +66,9 @@ Epoch::Epoch(const Services& services, const RunMetadata& run, uint64_t number, 
       number_(number),
       first_step_(launch.opening.step),
       model_(services.models.model()),
-      begin_(begin_of_epoch(services, run, number)),
+      begin_(begin_of_epoch(services, run, number, launch.adoption.get())),
       changed_(std::move(changed)),
-      roster_(std::make_shared<const Topology>(first_step_, launch.layout.nodes, launch.replicas,
-                                               launch.redundancy.copies),
-              launch.capacities),
+      roster_(first_topology_of(launch), launch.capacities),
       saves_(run, number, launch, roster_, most_steps_between_saves(model_->world)),
       feedback_(model_->world, first_step_, launch.source.has_value(), launch.may_end_after),
       planner_(run, launch, roster_, saves_, feedback_),
@@ -69,6 +79,12 @@ Epoch::Epoch(const Services& services, const RunMetadata& run, uint64_t number, 
       last_progress_(services.loop.now()) {
   if (launch.only_maps) unmapped_nodes_ = roster_.topology()->size();
   if (launch.next_layout) balance_control_.change({first_step_ + 1, 1, launch.next_layout});
+  if (const Adoption* adoption = launch.adoption.get()) {
+    plans_ = adoption->plans;
+    roster_.hand_overs().number_from(adoption->next_heir);
+    balance_control_.take_over(adoption->agenda());
+    feedback_.take_over(adoption->agenda(), launch.source && launch.source->id.epoch != 0);
+  }
   vacate(launch.draining);
   begin(run, launch);
 }
@@ -82,6 +98,8 @@ void Epoch::begin(const RunMetadata& run, const Launch& launch) {
     *plan.mutable_snapshots() = first.snapshots();
     *plan.mutable_last_resorts() = first.last_resorts();
     *plan.mutable_draining_nodes() = first.draining_nodes();
+    if (first.has_segment()) *plan.mutable_segment() = first.segment();
+    plan.set_recorded_from(first.recorded_from());
   }
   add_news(plan);
   stamp(plan);
@@ -95,6 +113,7 @@ void Epoch::begin(const RunMetadata& run, const Launch& launch) {
 wire::Begin Epoch::common_begin() const {
   wire::Begin begin = begin_;
   if (saves_.records_from()) begin.set_records_from(*saves_.records_from());
+  begin.set_segment_epoch(saves_.segment_epoch());
   return begin;
 }
 
@@ -245,6 +264,11 @@ bool Epoch::can_change_nodes() const {
   return !fault_ && reached_step() && planner_.goes_on() && !roster_.earlier();
 }
 
+bool Epoch::can_be_adopted() const {
+  return can_change_nodes() && roster_.hand_overs().all().empty() &&
+         roster_.topology()->first_step() <= saves_.announced_step();
+}
+
 /// A newcomer is told only one layout, so no cut may be on its way.
 bool Epoch::can_add_nodes() const {
   return can_change_nodes() && roster_.expects_newcomers() &&
@@ -355,12 +379,17 @@ void Epoch::extend() {
   if (fault_) return;
   if (planner_.has_come_to_mistake()) return give_up(fatal_fault(mistake_));
   wire::Plan plan;
-  if (add_news(plan)) send_down(std::move(plan), *roster_.topology());
+  const bool has_news = add_news(plan);
+  if (feedback_.contradicts_agenda())
+    return give_up(passing_fault("the readings that the nodes were given do not follow from their reports"));
+  if (has_news) send_down(std::move(plan), *roster_.topology());
 }
 
 void Epoch::stamp(wire::Plan& plan) {
   plan.set_epoch(number_);
   plan.set_serial(plans_++);
+  plan.set_stored_step(saves_.stored_step());
+  plan.set_announced_step(saves_.announced_step());
 }
 
 void Epoch::send_down(wire::Plan plan, const Topology& tree, const Topology* next) {

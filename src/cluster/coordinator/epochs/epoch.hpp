@@ -65,6 +65,8 @@ class Epoch {
   void halt_to_change_nodes();
   /// Returns false if the nodes may already be past it.
   bool set_last_step(uint64_t step);
+  /// Whether a new coordinator could adopt the steppers, as far as the plans tell. See adoption.hpp.
+  bool can_be_adopted() const;
 
   // Nodes join and leave by the rest. See resizer.hpp.
   /// Says whether any nodes are waiting to join. While some are, it works towards `can_add_nodes`.

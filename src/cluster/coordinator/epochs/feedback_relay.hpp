@@ -18,6 +18,12 @@ class FeedbackRelay {
   /// The run has gone on from any ending up to the step `may_end_after`.
   FeedbackRelay(const World& world, uint64_t first_step, bool is_restored, uint64_t may_end_after);
 
+  /// For an epoch that adopts steppers. The moments that they have been sent are worked out again, and
+  /// compared. A first state that `was_saved` by this run must come with its global values.
+  void take_over(const wire::Agenda& agenda, bool was_saved);
+  /// Whether one of those has come out otherwise. No plan may be sent from then on.
+  bool contradicts_agenda() const { return contradicts_agenda_; }
+
   /// Takes every step in turn. If that `is_saved`, the next plan brings its global values. Throws Corrupt.
   void observe(const StepTotal& step, bool is_saved);
   /// Returns how far towards `step` the readings allow the nodes to go, and the model wants them to.
@@ -34,6 +40,9 @@ class FeedbackRelay {
   std::deque<Moment> unsent_;         ///< the moments that no plan has had
   uint64_t known_step_;               ///< that the moments so far lead to
   std::optional<uint64_t> end_step_;
+  std::deque<wire::Plan::Moment> adopted_;  ///< that have yet to be compared
+  uint64_t adopted_step_ = 0;               ///< that those lead to
+  bool needs_globals_ = false, contradicts_agenda_ = false;
   Bytes globals_;  ///< of the save, until a plan takes them
 };
 

@@ -33,6 +33,9 @@ struct HandOver {
 
 class HandOvers {
  public:
+  /// Heirs get this id and greater ones.
+  void number_from(StepperId id) { next_id_ = id; }
+
   const std::vector<HandOver>& all() const { return all_; }
   const HandOver* find(StepperId heir) const;
   bool any_in(HandOver::Stage stage) const { return std::ranges::count(all_, stage, &HandOver::stage) != 0; }

@@ -216,14 +216,13 @@ Team team_of(const std::vector<std::string>& names, const Membership& membership
   return team;
 }
 
-Launch prepare_launch(const Model& model, const RunMetadata& run, const WorkerSet& worker_set, Source source,
-                      const StoredState* unannounced_checkpoint, const SpeedMemory& speeds,
-                      const Shortages& shortages) {
+Launch launch_on(const WorkerSet& worker_set, const RunMetadata& run, const Source& source,
+                 const StoredState* unannounced_checkpoint, const SpeedMemory& speeds) {
   Launch launch;
   launch.replicas = worker_set.replicas;
   launch.redundancy = worker_set.redundancy;
-  launch.source = std::move(source.manifest);
-  launch.last_saved = std::move(source.last_saved);
+  launch.source = source.manifest;
+  launch.last_saved = source.last_saved;
   std::vector<std::string> names;
   for (const Member* member : worker_set.nodes) {
     names.push_back(member->name());
@@ -239,6 +238,13 @@ Launch prepare_launch(const Model& model, const RunMetadata& run, const WorkerSe
                     .nodes = static_cast<uint32_t>(worker_set.nodes.size())};
   if (launch.source) launch.opening.agents = launch.source->agents;
   if (source.is_unannounced_checkpoint) launch.opening.pages = unannounced_checkpoint->pages;
+  return launch;
+}
+
+Launch prepare_launch(const Model& model, const RunMetadata& run, const WorkerSet& worker_set,
+                      const Source& source, const StoredState* unannounced_checkpoint,
+                      const SpeedMemory& speeds, const Shortages& shortages) {
+  Launch launch = launch_on(worker_set, run, source, unannounced_checkpoint, speeds);
   const Ownership& old =
       source.is_unannounced_checkpoint ? unannounced_checkpoint->ownership : source.ownership();
   lay_out(launch, model, run.definition(), old, worker_set);

@@ -85,6 +85,8 @@ struct SingleSteps {
   std::string rest_reason;
 };
 
+struct Adoption;
+
 struct Launch {
   ReplicasPtr replicas;
   Redundancy redundancy;
@@ -107,12 +109,16 @@ struct Launch {
   uint64_t checkpoint_bytes = 0;  ///< of one copy of the last that was stored, if no step was announced since
   double share_of_forecast = 1;   ///< see SaveSchedule
   std::string lack;               ///< why the state does not fit, if it does not
-  std::optional<uint64_t> records_from;  ///< see wire::Begin
+  std::optional<uint64_t> records_from;      ///< see wire::Begin
+  std::shared_ptr<const Adoption> adoption;  ///< null if the nodes are to restore the source
 };
 
-Launch prepare_launch(const Model& model, const RunMetadata& run, const WorkerSet& worker_set, Source source,
-                      const StoredState* unannounced_checkpoint, const SpeedMemory& speeds,
-                      const Shortages& shortages);
+/// It lacks a layout.
+Launch launch_on(const WorkerSet& worker_set, const RunMetadata& run, const Source& source,
+                 const StoredState* unannounced_checkpoint, const SpeedMemory& speeds);
+Launch prepare_launch(const Model& model, const RunMetadata& run, const WorkerSet& worker_set,
+                      const Source& source, const StoredState* unannounced_checkpoint,
+                      const SpeedMemory& speeds, const Shortages& shortages);
 
 /// The sum of memory_budget() over the members that stay, and the leaving ones that `counts`.
 double room_bytes_of(const Membership& membership, const std::function<bool(const Member&)>& counts = {});

@@ -246,7 +246,8 @@ Launcher::Verdict Launcher::consider(const RunMetadata& run, const StoredState* 
     if (!verdict.waiting.empty()) note_lack_of_nodes(true);
     return verdict;
   }
-  if (models_.awaits_retries(run)) return verdict;
+  if (models_.awaits_retries(run) || adopts(run, unannounced_checkpoint, source, finding, verdict))
+    return verdict;
   if (!bring_within_reach(run, unannounced_checkpoint, chosen, source, verdict) ||
       !may_fall_back(run, source, verdict))
     return verdict;
@@ -255,8 +256,8 @@ Launcher::Verdict Launcher::consider(const RunMetadata& run, const StoredState* 
   if (verdict.rollback.empty() && run.stepping() && !hands_on) {
     verdict.rollback = cause_.empty() ? "the coordinator was lost" : cause_;
   }
-  Launch launch = prepare_launch(*services_.models.model(), run, chosen, std::move(source),
-                                 unannounced_checkpoint, membership_.speeds(), shortages_);
+  Launch launch = prepare_launch(*services_.models.model(), run, chosen, source, unannounced_checkpoint,
+                                 membership_.speeds(), shortages_);
   if (!launch.lack.empty() && (takes_draining_nodes(run) || chooser_.widen()))
     return consider(run, unannounced_checkpoint, orderly);
   note_lack_of_nodes(!launch.lack.empty() || chooser_.has_broken_link(chosen));
@@ -271,22 +272,13 @@ Launcher::Verdict Launcher::consider(const RunMetadata& run, const StoredState* 
     }
     return verdict;
   }
-  for (const Member* member : chosen.nodes) verdict.nodes[member->name()] = member->session;
   if (launch.send_plugin) launch.stored_plugin = models_.stored_plugin_of(run);
   launch.single_steps = finding.single_steps;
   if (!launch.only_maps) shortage_.clear();
-  shortages_.note_launch(room_bytes(run));
   verdict.launch = std::move(launch);
-  verdict.suspicions = {
-      run.unexplained_faults() + (unexplained_epoch_ == registry_.metadata().epoch() ? 1 : 0),
-      std::move(finding.vanishings)};
-  has_launched_ = true;
-  damaged_messages_.clear();
-  for (const auto& [name, member] : membership_.members())
-    damaged_messages_[name] = member.latest.damaged_messages();
-  relay_.reset();
-  blame_.note_launch([&](const std::string& name) { return verdict.nodes.contains(name); });
-  chooser_.note_launch(chosen);
+  if (!why_not_adopted_.empty())
+    services_.log("the nodes cannot go on from where they are: {}", why_not_adopted_);
+  note_launch(run, chosen, finding, verdict);
   return verdict;
 }
 

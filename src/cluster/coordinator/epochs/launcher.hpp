@@ -3,7 +3,8 @@
 // It begins once every member has answered a roll call, so has left the last epoch, and there are enough
 // machines, the model, a state and the memory for it. If the last saved step cannot be had, its replicas
 // get some time to come back, and then it is recomputed from an older state. If no lost node explains
-// the last fault, the members first test their links.
+// the last fault, the members first test their links. If they can, they go on with the steppers that they
+// hold (adoption.hpp).
 //
 // No fault comes back for ever. suspects/blame.hpp says whom the next epoch does without, and when the
 // coordinator passes its role on. An unexplained fault that outlasts a second coordinator fails the run.
@@ -12,6 +13,7 @@
 #include <optional>
 #include <set>
 
+#include "cluster/coordinator/epochs/adoption.hpp"
 #include "cluster/coordinator/epochs/fault_reports.hpp"
 #include "cluster/coordinator/epochs/model_supply.hpp"
 #include "cluster/coordinator/epochs/relay.hpp"
@@ -110,6 +112,10 @@ class Launcher {
 
   double room_bytes(const RunMetadata& run) const;
   bool takes_draining_nodes(const RunMetadata& run);
+  bool adopts(const RunMetadata& run, const StoredState* unannounced_checkpoint, const Source& source,
+              VanishingWatch::Finding& finding, Verdict& verdict);
+  void note_launch(const RunMetadata& run, const WorkerSet& chosen, VanishingWatch::Finding& finding,
+                   Verdict& verdict);
   void count_last_coordinators_failure(const RunMetadata& run);
   void judge(const Fault& fault);
   Blame::Evidence evidence_of(const Fault& fault) const;
@@ -145,7 +151,7 @@ class Launcher {
   std::optional<Fault> fault_;                 ///< until the roll call tells whose it was
   std::optional<Blame::Evidence> link_fault_;  ///< from then until the links have been tested
   Sessions may_be_left_out_;                   ///< for the last fault, which clients are yet to be told
-  std::string cause_;
+  std::string cause_, why_not_adopted_;
   uint64_t try_with_free_bytes_ = 0;  ///< with more than this, full disks are tried again at once
   bool has_launched_ = false;
   Duration judged_at_{};                              ///< the latest fault

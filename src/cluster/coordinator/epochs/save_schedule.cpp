@@ -8,6 +8,7 @@ namespace {
 
 /// While nothing fails.
 constexpr double costs_per_interval = 40;
+constexpr double costs_per_cheap_interval = 100;
 constexpr double costs_until_first_save = 25;
 constexpr double shortest_calm_interval_seconds = 10;
 /// Faults come in bursts, and until the next save some shards have one copy.
@@ -71,7 +72,7 @@ uint64_t SaveSchedule::next_after(uint64_t step) const {
 
 void SaveSchedule::reached(Duration now, double forecast_seconds) {
   forecast_seconds_ = forecast_seconds;
-  if (!started_) started_ = last_begin_ = last_end_ = now;
+  if (!started_) started_ = last_begin_ = last_end_ = now - since_earlier_save_;
 }
 
 double SaveSchedule::begin(Duration now, uint64_t step, double step_seconds) {
@@ -124,6 +125,12 @@ bool SaveSchedule::can_wait_for_end(Duration now, double seconds_left) const {
   if (seconds_left < 2 * cost) return true;
   return seconds_left < std::max(4 * cost, share_left_to_end * interval_seconds(now)) &&
          seconds_of(now - last_end_) + seconds_left + cost < longest_gap_seconds;
+}
+
+bool SaveSchedule::is_cheap(Duration now, double seconds_left) const {
+  return started_ && !can_wait_for_end(now, seconds_left) &&
+         seconds_of(now - last_begin_) >=
+             std::max(shortest_calm_interval_seconds, costs_per_cheap_interval * cost_seconds());
 }
 
 bool SaveSchedule::is_due(Duration now, double seconds_left) const {

@@ -42,6 +42,9 @@ class SaveSchedule {
   /// The first step after `step` that must be saved. At most the last step.
   uint64_t next_after(uint64_t step) const;
 
+  /// The epoch has adopted steppers whose last save began so long ago. If each such epoch began the interval
+  /// anew, a link that kept breaking would put off every save.
+  void backdate(Duration since_save) { since_earlier_save_ = since_save; }
   /// All nodes have reached a step, whose save is forecast to cost so much.
   void reached(Duration now, double forecast_seconds);
   /// A save of `step` is being planned. Returns how many seconds it may take, so that no step is slowed much,
@@ -51,6 +54,8 @@ class SaveSchedule {
   void ended(Duration now, double cost_seconds);
   /// Whether it is time for a save that the run does not name.
   bool is_due(Duration now, double seconds_left) const;
+  /// Whether saves would take next to none of the time, if one began now.
+  bool is_cheap(Duration now, double seconds_left) const;
 
  private:
   double cost_seconds() const;
@@ -65,6 +70,7 @@ class SaveSchedule {
   std::optional<Duration> started_;  ///< the epoch's stepping
   Duration last_begin_{};            ///< of a save, or of the epoch
   Duration last_end_{};
+  Duration since_earlier_save_{};
   bool has_saved_ = false;
   double forecast_seconds_ = 0;
   double saved_forecast_seconds_ = 0;  ///< when the last save began

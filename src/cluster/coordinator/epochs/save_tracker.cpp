@@ -22,6 +22,7 @@ SaveTracker::SaveTracker(const RunMetadata& run, uint64_t epoch, const Launch& l
                 FaultRate::of(run, launch.opening.pages.costs), launch.share_of_forecast),
       stored_step_(launch.opening.step),
       tried_step_(stored_step_),
+      announced_step_(launch.opening.announced_step),
       torn_off_step_(std::max(launch.opening.step, launch.opening.announced_step) -
                      launch.opening.pages.told.ledger_size()),
       replicas_(launch.replicas),
@@ -32,6 +33,15 @@ SaveTracker::SaveTracker(const RunMetadata& run, uint64_t epoch, const Launch& l
       stores_checkpoints_(launch.stores_checkpoints),
       records_from_(launch.records_from) {
   if (launch.source) cost_.set_restored_bytes(launch.source->bytes());
+  if (launch.adoption) take_over(*launch.adoption);
+}
+
+void SaveTracker::take_over(const Adoption& adoption) {
+  const wire::Agenda& agenda = adoption.agenda();
+  schedule_.backdate(adoption.since_save);
+  if (adoption.has_save) expect(agenda.save(), agenda.save().epoch());
+  records_from_ = agenda.has_records_from() ? std::optional(agenda.records_from()) : std::nullopt;
+  segment_epoch_ = agenda.segment_epoch();
 }
 
 Redundancy SaveTracker::redundancy() const {
@@ -121,50 +131,62 @@ bool SaveTracker::affords_unnamed() const {
 
 SaveKind SaveTracker::wanted(Duration time, double seconds_left) const {
   if (roster_.newcomers_await_save(tried_step_) || roster_.heirs_await_save()) return unnamed_kind();
-  if (schedule_.is_due(time, seconds_left) && affords_unnamed()) return unnamed_kind();
+  const bool is_due =
+      schedule_.is_due(time, seconds_left) || (logs_are_half_full_ && schedule_.is_cheap(time, seconds_left));
+  if (is_due && affords_unnamed()) return unnamed_kind();
   return roster_.vacated_await_save(tried_step_) ? SaveKind::checkpoint : SaveKind::none;
 }
 
 void SaveTracker::plan(wire::Plan& plan, uint64_t step, SaveKind kind, Duration time, double step_seconds,
                        bool is_last) {
   const std::vector<uint32_t> draining_nodes = roster_.places_without_copies();
-  save_ = Save{.step = step,
-               .kind = kind,
-               .may_drop = kind == SaveKind::checkpoint && !is_last,
-               .topology = roster_.topology(),
-               .replicas = with_draining_nodes(replicas_, draining_nodes),
-               .globals_node = roster_.first_staying(),
-               .missing_parts = roster_.topology()->size()};
-  save_->state.manifest.id = {run_, step, epoch_};
-  save_->state.is_unannounced_checkpoint = kind == SaveKind::checkpoint;
-  for (const std::string& name : roster_.names()) {
-    save_->state.ownership.add_nodes(name);
-    save_->state.ownership.add_memory_bytes(0);
-  }
-  if (kind == SaveKind::announced) torn_off_step_ = std::max(torn_off_step_, step);
   cost_.begin();
 
   plan.add_snapshots(step);
-  plan.set_may_drop_save(save_->may_drop);
+  plan.set_is_checkpoint(kind == SaveKind::checkpoint);
+  plan.set_may_drop_save(kind == SaveKind::checkpoint && !is_last);
   plan.mutable_places()->Assign(places_.begin(), places_.end());
   for (const uint32_t place : last_resorts_in(*replicas_)) plan.add_last_resorts(place);
   wire::encode(pairs_in(last_shards_, *replicas_), *plan.mutable_used_pairs());
   plan.set_save_seconds(schedule_.begin(time, step, step_seconds));
-  plan.set_globals_node(save_->globals_node);
+  plan.set_globals_node(roster_.first_staying());
   plan.mutable_draining_nodes()->Assign(draining_nodes.begin(), draining_nodes.end());
-  if (records_from_ && *records_from_ <= step) plan_segment(plan);
+  if (records_from_ && *records_from_ <= step) {  // See recording/recorder.hpp.
+    *plan.mutable_segment() =
+        wire::encode(SaveId{run_, *records_from_, segment_epoch_, /*is_recording=*/true});
+    plan.set_repeats_segment(repeatable_from_.has_value());
+    plan.set_recorded_from(repeatable_from_.value_or(*records_from_));
+  }
+  expect(plan, epoch_);
 }
 
-/// See recording/recorder.hpp.
-void SaveTracker::plan_segment(wire::Plan& plan) {
-  save_->state.recorded = Manifest{{run_, *records_from_, epoch_, /*is_recording=*/true}};
-  plan.set_repeats_segment(repeatable_from_.has_value());
-  repeatable_from_ = save_->state.recorded_from = repeatable_from_.value_or(*records_from_);
-  records_from_ = save_->step + 1;
+void SaveTracker::expect(const wire::Plan& order, uint64_t epoch) {
+  const uint64_t step = order.snapshots(0);
+  save_ = Save{.step = step,
+               .kind = order.is_checkpoint() ? SaveKind::checkpoint : SaveKind::announced,
+               .may_drop = order.may_drop_save(),
+               .topology = roster_.topology(),
+               .replicas = with_draining_nodes(
+                   replicas_, {order.draining_nodes().begin(), order.draining_nodes().end()}),
+               .globals_node = order.globals_node(),
+               .missing_parts = roster_.topology()->size()};
+  save_->state.manifest.id = {run_, step, epoch};
+  save_->state.is_unannounced_checkpoint = order.is_checkpoint();
+  for (const std::string& name : roster_.names()) {
+    save_->state.ownership.add_nodes(name);
+    save_->state.ownership.add_memory_bytes(0);
+  }
+  if (!order.is_checkpoint()) torn_off_step_ = std::max(torn_off_step_, step);
+  if (!order.has_segment()) return;
+  save_->state.recorded = Manifest{wire::decode(order.segment())};
+  repeatable_from_ = save_->state.recorded_from = order.recorded_from();
+  records_from_ = step + 1;
+  segment_epoch_ = epoch;
 }
 
 void SaveTracker::note(const wire::StepSum& sum, Duration now) {
   cost_.note(sum);
+  logs_are_half_full_ = sum.logs_are_half_full();
   schedule_.reached(now, cost_.forecast_seconds());
 }
 
@@ -239,6 +261,7 @@ void SaveTracker::release() {
   if (!save_) return;
   tried_step_ = save_->step;
   if (save_->failure.empty()) stored_step_ = save_->step;
+  if (save_->kind == SaveKind::announced) announced_step_ = std::max(announced_step_, save_->step);
   save_.reset();
 }
 

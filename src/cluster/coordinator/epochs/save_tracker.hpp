@@ -14,6 +14,7 @@
 
 #include <optional>
 
+#include "cluster/coordinator/epochs/adoption.hpp"
 #include "cluster/coordinator/epochs/fault_reports.hpp"
 #include "cluster/coordinator/epochs/roster.hpp"
 #include "cluster/coordinator/epochs/save_cost.hpp"
@@ -62,8 +63,11 @@ class SaveTracker {
   /// The same, or a later one whose checkpoint was dropped. Nodes wait for no more than that to join or
   /// leave, or a newcomer whose disk is needed could never come.
   uint64_t tried_step() const { return tried_step_; }
-  /// The first step of the next segment, if the run records.
+  /// Of the last announced save that was released, or else as the epoch began.
+  uint64_t announced_step() const { return announced_step_; }
+  /// The first step of the next segment, if the run records, and the epoch in its id.
   std::optional<uint64_t> records_from() const { return records_from_; }
+  uint64_t segment_epoch() const { return segment_epoch_; }
   const SaveSchedule& schedule() const { return schedule_; }
   void set_last_step(uint64_t step) { schedule_.set_last_step(step); }
 
@@ -109,7 +113,8 @@ class SaveTracker {
   uint64_t likely_bytes() const;
   bool has_ample_room() const;
   bool may_fill_a_disk(double largest_share) const;
-  void plan_segment(wire::Plan& plan);
+  void take_over(const Adoption& adoption);
+  void expect(const wire::Plan& order, uint64_t epoch);
 
   const Roster& roster_;
   const uint64_t run_, epoch_, most_steps_between_;
@@ -118,7 +123,8 @@ class SaveTracker {
   SaveSchedule schedule_;
 
   std::optional<Save> save_;
-  uint64_t stored_step_, tried_step_;
+  uint64_t stored_step_, tried_step_, announced_step_;
+  bool logs_are_half_full_ = false;
   uint64_t torn_off_step_;  ///< the ledger has rows only of later steps, once the planned save is made
 
   ReplicasPtr replicas_;            ///< those of the roster, with the latest news of their disks
@@ -130,6 +136,7 @@ class SaveTracker {
   bool stores_checkpoints_;  ///< false until a step is announced, if they may be in its way
 
   std::optional<uint64_t> records_from_;
+  uint64_t segment_epoch_ = epoch_;
   std::optional<uint64_t>
       repeatable_from_;  ///< the last segment's first step, if every node has kept its part
 };

@@ -11,7 +11,7 @@ StepPlanner::StepPlanner(const RunMetadata& run, const Launch& launch, const Ros
       single_steps_(launch.single_steps.value_or(SingleSteps())),
       first_step_(launch.opening.step),
       pause_step_(launch.pause_step.value_or(UINT64_MAX)),
-      planned_step_(first_step_),
+      planned_step_(launch.adoption ? launch.adoption->agenda().through_step() : first_step_),
       final_step_(std::min(run.definition().steps(), pause_step_)),
       pace_(launch.single_steps ? Pace::single : Pace::ahead) {
   for (const Death& death : run.deaths()) {

@@ -491,6 +491,7 @@ wire::HeartbeatReply Membership::heartbeat_reply_for(const Member* member) const
   *heartbeat_reply.mutable_term() = term_;
   heartbeat_reply.set_roll_call(roll_call_);
   heartbeat_reply.set_ended_epoch(ended_epoch_);
+  heartbeat_reply.set_drops_steppers(drops_steppers_);
   heartbeat_reply.set_nodes(static_cast<uint32_t>(members_.size()));
   if (!member) return heartbeat_reply;
   heartbeat_reply.set_inventory(member->inventory.version());

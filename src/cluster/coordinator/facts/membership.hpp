@@ -178,6 +178,8 @@ class Membership {
   /// Tells the members that the term is over, so that they look for a successor at once.
   void dismiss() const;
   void end_epoch(uint64_t epoch);
+  /// Whether nodes are to keep the steppers of ended epochs, as at first. See epochs/adoption.hpp.
+  void have_steppers_held(bool held) { drops_steppers_ = !held; }
   bool roll_answered() const { return unanswered_ == 0; }
 
   void ask_to_leave(const std::string& name, NodeTable::State state);
@@ -262,6 +264,7 @@ class Membership {
   size_t unanswered_ = 0;
   EpochNodes epoch_nodes_;
   uint64_t ended_epoch_ = 0;
+  bool drops_steppers_ = false;
   uint64_t latest_epoch_ = 0;
   wire::Housekeeping housekeeping_;
   std::vector<Address> outsiders_;

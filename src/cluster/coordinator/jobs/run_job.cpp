@@ -78,7 +78,8 @@ Launcher::Verdict RunJob::consider_launch() {
   verdict.launch->may_end_after = verdict.launch->opening.announced_step;
   // An epoch that gave way before its first state has lost nothing more.
   if (orderly_ && recovering_ && has_just_announced(run, verdict)) verdict.rollback.clear();
-  if (!verdict.rollback.empty()) {
+  adopts_ = verdict.launch->adoption != nullptr;
+  if (adopts_ || !verdict.rollback.empty()) {
     recovering_ = true;
     idle_since_ = std::min(*idle_since_, membership_.last_step_time(run.id()).value_or(*idle_since_));
   }
@@ -94,7 +95,7 @@ void RunJob::metadata_launch(Metadata& metadata, uint64_t step, const std::strin
     for (RunMetadata& run : *metadata.mutable_runs()) close_epochs(run, 0);
   }
   RunMetadata& run = latest_run(metadata);
-  open_epoch(metadata, run);
+  open_epoch(metadata, run, /*goes_on=*/adopts_);
   run.set_stepping(true);
   run.set_unexplained_faults(suspicions_.unexplained_faults);
   *run.mutable_vanishings() = suspicions_.vanishings;
@@ -124,6 +125,8 @@ std::string RunJob::describe_launch(const Launch& launch) {
   if (launch.only_maps)
     return fmt::format("maps where the memory of step {} lies",
                        launch.opening.step + (launch.maps_next_state ? 1 : 0));
+  if (launch.adoption)
+    return fmt::format("adopts the {} running nodes, and repeats no step", control_.nodes().size());
   return fmt::format("begins at step {} on {} nodes", launch.opening.step, control_.nodes().size());
 }
 
@@ -167,7 +170,8 @@ void RunJob::steer(Epoch& epoch) {
     if (epoch.reached_step().value_or(epoch.first_step()) >= step_owed_to_stop()) epoch.halt();
   }
   // The run gives way at a save, and its next regular one may be far off.
-  epoch.want_save(replay_job_.has_work() || has_lost_last_save(epoch) || owes_save_);
+  epoch.want_save(replay_job_.has_work() || has_lost_last_save(epoch) || owes_save_ ||
+                  saves_to_resign(epoch));
   if (makes_room(epoch) || !std::exchange(members_changed_, false)) return;
   registry_.change([this](Metadata& metadata) {
     metadata.set_epoch_nodes(control_.nodes().size());
@@ -464,36 +468,6 @@ std::string RunJob::reason() const {
       services_.loop.now() - epoch()->last_step_time() < unremarkable_save_time)
     return waiting();
   return fmt::format("waiting for the save of step {} to be stored", *save);
-}
-
-bool RunJob::needs(const Member& member) const {
-  if (!registry_.active_run()) return false;
-  return step() ? control_.nodes().contains(member.name())
-                : epoch() || waiting_.empty() || needs_memory_of(member);
-}
-
-bool RunJob::needs_memory_of(const Member& draining_node) const {
-  const RunMetadata* run = registry_.active_run();
-  if (!run || !draining_node.is_draining) return false;
-  if (step()) return epoch()->lacks_room_to_vacate() && control_.nodes().contains(draining_node.name());
-  return !waiting_.empty() && launcher_.needs_draining_nodes(*run);
-}
-
-Reconciler::Pace RunJob::pace_of_repairs() const {
-  if (step()) return Reconciler::Pace::gentle;
-  const bool starting = registry_.active_run() && (epoch() || waiting_.empty());
-  return starting ? Reconciler::Pace::paused : Reconciler::Pace::hurried;
-}
-
-bool RunJob::is_in_own_setup() const {
-  const RunMetadata* run = registry_.active_run();
-  return run && services_.models.loading_run() == run->id();
-}
-
-bool RunJob::is_at_rest() const {
-  const RunMetadata* run = registry_.active_run();
-  return registry_.idle() && !epoch() &&
-         (!run || !run->stepping() || launcher_.lacks_nodes() || is_in_own_setup());
 }
 
 }  // namespace halo

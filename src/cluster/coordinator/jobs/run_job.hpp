@@ -1,13 +1,13 @@
 // The job of stepping the active run, and of announcing the steps that it saves.
 //
-// After a fault the next epoch starts from the last saved step, or from a later *unannounced checkpoint*: a
-// stored state that is not announced, and lives in this coordinator's memory. Those are stored while a lost
-// saved step is being recomputed. A run that names its save interval also stores them before nodes join, and
-// regularly once it has had a fault. One stays until it is superseded, cannot be restored, or is in the way.
+// After a fault the next epoch adopts the running steppers (epochs/adoption.hpp). If it cannot, it starts
+// from the last saved step, or from a later *unannounced checkpoint*: a stored state that is not announced,
+// and lives in this coordinator's memory. Those are stored while a lost saved step is being recomputed. A run
+// that names its save interval also stores them before nodes join, and regularly once it has had a fault. One
+// stays until it is superseded, cannot be restored, or is in the way.
 //
-// Nodes join and leave while the epoch runs (epochs/resizer.hpp). A coordinator that is drained, or keeps
-// being stopped, saves and ends the epoch, since its successor must begin a new one. So does a drain that
-// would miss its deadline.
+// Nodes join and leave while the epoch runs (epochs/resizer.hpp). A coordinator that keeps being stopped
+// saves and ends the epoch, and so does a drain that would miss its deadline.
 #pragma once
 
 #include <set>
@@ -77,6 +77,8 @@ class RunJob final : public EpochJob {
   void judge_deaths();
   bool is_held_up_by_slow_node(const Epoch& epoch);
   bool must_halt_for_drain(const Epoch& epoch);
+  bool is_to_resign() const;
+  bool saves_to_resign(const Epoch& epoch) const;
   bool makes_room();
   bool makes_room(Epoch& epoch);
   void give_up_previous_saves(uint64_t except_run = 0);
@@ -122,6 +124,7 @@ class RunJob final : public EpochJob {
   std::optional<uint64_t> stop_step_;  ///< that an epoch had reached when the stop came
   bool stops_at_once_ = false;
   bool orderly_ = false;
+  bool adopts_ = false;              ///< the launch that is beginning
   bool may_relaunch_ = false;        ///< once in a recovery, so that a trickle of nodes cannot hold it up
   bool save_failed_ = false;         ///< since the last launch
   Launcher::Suspicions suspicions_;  ///< of the launch that is beginning

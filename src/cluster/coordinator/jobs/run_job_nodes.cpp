@@ -42,7 +42,7 @@ bool RunJob::is_too_slow_to_coordinate() const {
          membership_.others_can_lead();
 }
 
-/// The coordinator can leave only by way of a save, and so can a node whose time is running out.
+/// A node whose time is running out can leave only by way of a save.
 bool RunJob::must_halt_for_drain(const Epoch& epoch) {
   const Duration now = services_.loop.now();
   if (now < next_look_at_drains_ || !epoch.reached_step() || epoch.reached_step() < last_saved_step(run()))
@@ -61,6 +61,50 @@ bool RunJob::must_halt_for_drain(const Epoch& epoch) {
     return false;
   };
   return std::ranges::any_of(membership_.members(), must_go) && launcher_.worker_set(run()).lack.empty();
+}
+
+/// A stop is served first, and so is a node that ends after a save.
+bool RunJob::is_to_resign() const {
+  return resizer_ && resizer_->departures().is_to_resign() && !is_stopping() &&
+         !membership_.any_ends_after_save();
+}
+
+bool RunJob::saves_to_resign(const Epoch& epoch) const {
+  const SaveTracker::Save* save = epoch.saves().save();
+  const uint64_t announced =
+      save && save->kind == SaveKind::announced ? save->step : epoch.saves().announced_step();
+  return is_to_resign() && epoch.roster().hand_overs().all().empty() &&
+         announced < epoch.roster().topology()->first_step();
+}
+
+bool RunJob::needs(const Member& member) const {
+  if (!registry_.active_run()) return false;
+  return step() ? control_.nodes().contains(member.name())
+                : epoch() || waiting_.empty() || needs_memory_of(member);
+}
+
+bool RunJob::needs_memory_of(const Member& draining_node) const {
+  const RunMetadata* run = registry_.active_run();
+  if (!run || !draining_node.is_draining) return false;
+  if (step()) return epoch()->lacks_room_to_vacate() && control_.nodes().contains(draining_node.name());
+  return !waiting_.empty() && launcher_.needs_draining_nodes(*run);
+}
+
+Reconciler::Pace RunJob::pace_of_repairs() const {
+  if (step()) return Reconciler::Pace::gentle;
+  const bool starting = registry_.active_run() && (epoch() || waiting_.empty());
+  return starting ? Reconciler::Pace::paused : Reconciler::Pace::hurried;
+}
+
+bool RunJob::is_in_own_setup() const {
+  const RunMetadata* run = registry_.active_run();
+  return run && services_.models.loading_run() == run->id();
+}
+
+bool RunJob::is_at_rest() const {
+  const RunMetadata* run = registry_.active_run();
+  if (epoch()) return registry_.idle() && is_to_resign() && epoch()->can_be_adopted();
+  return registry_.idle() && (!run || !run->stepping() || launcher_.lacks_nodes() || is_in_own_setup());
 }
 
 }  // namespace halo
