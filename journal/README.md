@@ -113,6 +113,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [long-moves.md](long-moves.md) | Going straight to where a growth leads, relocating nodes, and what a survey costs | Current |
 | [sizing.md](sizing.md) | Sizing machines while moves are cheap, how much any sizing can win, and making room for fast growth | Current |
 | [joining-and-draining.md](joining-and-draining.md) | Changing the nodes of a running epoch, and what still stops it | Current |
+| [adoption.md](adoption.md) | An epoch adopts the running steppers, so a broken link or a new coordinator repeats no step | Current |
 | [heirs.md](heirs.md) | A replacement catches up from logged frames and takes a leaving node's place; a drain pays once | Current |
 
 ## Saves and faults
