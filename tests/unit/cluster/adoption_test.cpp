@@ -226,7 +226,7 @@ TEST_P(SecondFault, InAnAdoptionCostsOneRollbackAtMost) {
   if (blow >= Blow::power_of_node) {
     EXPECT_THAT(told->rollbacks, SizeIs(1));
   }
-  EXPECT_THAT(told->saved, SizeIs(10));
+  EXPECT_EQ(told->saved.size(), 10);
 }
 
 INSTANTIATE_TEST_SUITE_P(Anywhere, SecondFault,
