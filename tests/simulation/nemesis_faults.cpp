@@ -129,8 +129,10 @@ void Nemesis::list_passing_faults() {
   });
   add_soon("a frame or a copy is damaged", 2, [](Machine& victim) { victim.faults.messages_to_garble = 1; });
   add_soon("the coordinator loses its lease", 1, [this](Machine&) {
-    StoreState& store = world_.newest_store().state();
-    for (const Store::LeaseId lease : store.leases()) store.revoke(lease);
+    Machine* coordinator = cluster_.coordinator();
+    if (coordinator == nullptr) return;
+    coordinator->faults.cut_from_store = true;
+    world_.after(12s, [coordinator] { coordinator->faults.cut_from_store = false; });
   });
 }
 

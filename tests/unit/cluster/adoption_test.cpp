@@ -11,6 +11,7 @@ class Adoptions : public Resizing {
  protected:
   void begin(size_t nodes, const RunDefinition& definition, NodeOptions options = {}) {
     Resizing::begin(nodes, definition, std::move(options));
+    first_coordinator = &cluster->coordinator();
     cluster->world.on_send = [this](sim::Machine& from, const Address&, Lane lane, ByteView message) {
       if (lane == Lane::halo) see_frame(from, message);
       if (lane == Lane::control) see_message(from, wire::open(message));
@@ -40,8 +41,8 @@ class Adoptions : public Resizing {
     if (mishap == Mishap::connections) victim.process().network().reset_connections(1);
     if (mishap == Mishap::frame) garbler = &victim;
     if (mishap != Mishap::coordinator) return;
-    StoreState& store = cluster->world.store().state();
-    for (const Store::LeaseId lease : store.leases()) store.revoke(lease);
+    first_coordinator->faults.cut_from_store = true;
+    cluster->world.after(12s, [this] { first_coordinator->faults.cut_from_store = false; });
   }
 
   void expect_no_repeated_step() {
@@ -63,6 +64,7 @@ class Adoptions : public Resizing {
     on_message(from, message);
   }
 
+  sim::Machine* first_coordinator = nullptr;
   sim::Machine* garbler = nullptr;  ///< of its next frame
   std::set<uint64_t> adopting_epochs, restoring_epochs;
   std::function<void(sim::Machine&, ByteView)> on_frame = [](auto&&...) {};
@@ -141,8 +143,8 @@ TEST_F(Adoptions, GiveWayToARollbackIfAFaultOutlastsThem) {
 TEST_F(Adoptions, DoNotPutTheNextSaveOffHoweverOftenTheyCome) {
   begin(3, long_run(100'000));
   for (int round = 0; round < 8; ++round) {
-    cluster->world.run_for(6s);
-    cause(Mishap::coordinator, cluster->coordinator());
+    cluster->world.run_for(7s);
+    cause(Mishap::frame, *cluster->followers()[round % 2]);
   }
   EXPECT_GE(adopting_epochs.size(), 7);
   EXPECT_GE(told->saved.size(), 3);
