@@ -125,7 +125,8 @@ void Nemesis::list_passing_faults() {
                         }});
   };
   add_soon("a node's connections are reset", 2, [this](Machine& victim) {
-    if (victim.running()) victim.process().network().reset_connections(random_.chance(0.5) ? 1 : 0.3);
+    if (victim.running())
+      victim.process().network().reset_connections_to_others(random_.chance(0.5) ? 1 : 0.3);
   });
   add_soon("a frame or a copy is damaged", 2, [](Machine& victim) { victim.faults.messages_to_garble = 1; });
   add_soon("the coordinator loses its lease", 1, [this](Machine&) {

@@ -91,6 +91,12 @@ void SimNetwork::reset_connections(double probability) {
   }
 }
 
+void SimNetwork::reset_connections_to_others(double probability) {
+  for (const auto& [key, socket] : std::map(sockets_)) {
+    if (key.second != address() && process_.world().random().chance(probability)) fail(socket);
+  }
+}
+
 void SimNetwork::shut_down(bool closes_connections) {
   SimWorld& world = process_.world();
   const Range silence{{}, world.conditions().link_timeout};

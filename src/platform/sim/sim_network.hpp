@@ -27,6 +27,8 @@ class SimNetwork final : public Network {
 
   /// A fault: breaks each connection with this probability, losing some of what is on its way.
   void reset_connections(double probability = 1);
+  /// The same, but spares what the process sends to itself, which no real network carries.
+  void reset_connections_to_others(double probability);
   size_t connections() const { return sockets_.size(); }
 
   /// For the end of the process. Peers hear of it soon if `closes_connections`, otherwise by a time-out.

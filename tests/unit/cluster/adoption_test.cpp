@@ -38,7 +38,7 @@ class Adoptions : public Resizing {
   }
 
   void cause(Mishap mishap, sim::Machine& victim) {
-    if (mishap == Mishap::connections) victim.process().network().reset_connections(1);
+    if (mishap == Mishap::connections) victim.process().network().reset_connections_to_others(1);
     if (mishap == Mishap::frame) garbler = &victim;
     if (mishap != Mishap::coordinator) return;
     first_coordinator->faults.cut_from_store = true;
