@@ -15,15 +15,19 @@ class StoredManifests {
   struct State {
     Manifest manifest;
     Shard blob;
+    size_t disks = 0;  ///< that had it at the last `read`
   };
 
   void read(sim::SimWorld& world) {
+    for (auto& [path, state] : states_) state.disks = 0;
     for (sim::Machine& machine : world.machines()) read_image(machine.drive().durable());
   }
 
   void read_image(const auto& files) {
     for (const auto& [path, bytes] : files) {
-      if (is_manifest(path) && !states_.contains(path)) take(path, *bytes);
+      if (!is_manifest(path)) continue;
+      if (!states_.contains(path)) take(path, *bytes);
+      if (const auto state = states_.find(path); state != states_.end()) ++state->second.disks;
     }
   }
 
@@ -31,8 +35,28 @@ class StoredManifests {
   const State* find(const RunMetadata& run, const SaveId& id) const {
     const std::string name =
         id == import_of(run) ? parse_shard(view_of(run.imported().manifest())).name : name_prefix(id);
-    const auto found = states_.lower_bound(name);
-    return found != states_.end() && found->first.starts_with(name) ? &found->second : nullptr;
+    const State* best = nullptr;
+    for (auto found = states_.lower_bound(name); found != states_.end() && found->first.starts_with(name);
+         ++found) {
+      if (best == nullptr || found->second.disks > best->disks) best = &found->second;
+    }
+    return best;
+  }
+
+  /// The file's name and, if it is a save's manifest, those of others with the same shards. An epoch that
+  /// adopts a save writes its manifest, whether or not the one before had begun to.
+  std::vector<std::string> equals_of(const std::string& path) const {
+    std::vector<std::string> names{path};
+    const auto own = states_.find(path);
+    if (own == states_.end() || own->second.manifest.id.epoch == 0) return names;
+    const Manifest& manifest = own->second.manifest;
+    const std::string prefix = name_prefix(manifest.id);
+    for (auto other = states_.lower_bound(prefix); other != states_.end() && other->first.starts_with(prefix);
+         ++other) {
+      if (other != own && std::ranges::is_permutation(other->second.manifest.shards, manifest.shards))
+        names.push_back(other->first);
+    }
+    return names;
   }
 
   /// Without the previous save, and those that `find` does not.

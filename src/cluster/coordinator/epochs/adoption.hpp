@@ -15,7 +15,8 @@
 //      frames that it lacks (exchange/links.hpp).
 //
 // A save, and the segment that follows it, keep the number of the epoch that ordered them. So an epoch that
-// adopts closes none of those before it.
+// adopts closes none of those before it. It writes the save's manifest, perhaps beside one that is there;
+// either will do.
 //
 // Whatever is in doubt ends in a rollback, as does a fault that outlasts two adoptions with no step made.
 #pragma once
