@@ -45,7 +45,9 @@ TEST_F(Resizing, TheCoordinatorCanBeDrainedWhileTheRunWaitsForMachines) {
 TEST_F(Resizing, ARunThatIsBeingHandedOnWaitsForALostMachine) {
   begin(4, tissue(100), {.memory_limit_bytes = 8 << 20});
   sim::Machine &draining_node = cluster->coordinator(), &lost = *cluster->followers()[0];
-  cluster->client().drain(draining_node.address(), [](const auto&) {});
+  // With so little time it saves and halts the run, and does not pass its role on while that steps.
+  cluster->client().drain(
+      draining_node.address(), [](const auto&) {}, 4);
   cluster->await([&] { return !cluster->node(draining_node).is_coordinator(); });
   lost.cut_power();
   draining_node.cut_power();
@@ -203,18 +205,30 @@ TEST_F(DrainThatWaitsForMemory, GoesOnWaitingAfterASecondFaultDuringARollback) {
   EXPECT_TRUE(goes_on_waiting());
 }
 
+/// A frame that is soundly sealed, and makes no sense, costs the stepper.
 TEST_F(DrainThatWaitsForMemory, GoesOnWaitingAfterAFaultThatNoLostNodeExplains) {
-  Bytes damaged;
+  Bytes wrong;
   cluster->world.on_send = [&](sim::Machine& from, const Address& to, Lane lane, ByteView message) {
-    if (lane != Lane::halo || &from != other || !damaged.empty()) return;
-    damaged = Bytes(message);
-    damaged[damaged.size() - 1] ^= std::byte{1};
-    cluster->world.after({}, [&, to] { other->process().network().send(to, Lane::halo, Bytes(damaged)); });
+    if (lane != Lane::halo || &from != other || !wrong.empty()) return;
+    FrameHeader header = peek_frame(message);
+    ++header.part;
+    header.step = 0;
+    seal_frame(header, wrong = Bytes(message));
+    cluster->world.after({}, [&, to] { other->process().network().send(to, Lane::halo, Bytes(wrong)); });
   };
   cluster->await([&] { return !told->rollbacks.empty(); });
   cluster->world.on_send = nullptr;
   ASSERT_TRUE(goes_on_waiting());
   expect_end_with_another_machine();
+}
+
+TEST_F(DrainThatWaitsForMemory, GoesOnWaitingInAnEpochThatAdoptsTheNodes) {
+  other->faults.messages_to_garble = 1;
+  for (int tries = 0; epoch() == first_epoch && tries < 100; ++tries) cluster->world.run_for(500ms);
+  ASSERT_GT(epoch(), first_epoch);
+  ASSERT_TRUE(goes_on_waiting());
+  expect_end_with_another_machine();
+  EXPECT_THAT(told->rollbacks, IsEmpty());
 }
 
 TEST_F(Resizing, ADrainThatBeginsDuringARecoveryWaitsForMemory) {

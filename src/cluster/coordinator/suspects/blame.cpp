@@ -46,7 +46,11 @@ Blame::Finding Blame::judge(const Evidence& fault, Duration now) {
 
 void Blame::search_for_cause(const Evidence& fault, Finding& finding) {
   const bool is_unsaved = fault.kind == FaultReport::NOT_SAVED && !fault.has_bad_disk;
-  finding.is_damaged = (fault.in_restore || is_unsaved) && !fault.damaging.empty();
+  // A coordinator with no region restores nothing. Its damage shows only in the manifests that it cannot
+  // store.
+  const bool is_own = fault.kind == FaultReport::PASSING && fault.reporter == coordinator_ &&
+                      fault.damaging.contains(coordinator_);
+  finding.is_damaged = (fault.in_restore || is_unsaved || is_own) && !fault.damaging.empty();
   if (finding.is_damaged) streak_.damaging.insert(fault.damaging.begin(), fault.damaging.end());
   // Any other failed restore or save is down to a link, a disk or a few nodes, which are avoided or mended.
   finding.is_unexplained = fault.kind == FaultReport::UNEXPLAINED ||
