@@ -423,6 +423,8 @@ bool Launcher::gathered(const RunMetadata& run, Verdict& verdict) {
   if (has_launched_) return true;
   // This coordinator is new. If just one node is absent, it is most likely the old one.
   const size_t absent = absent_nodes();
+  // It may have lost only the store, and so cannot look its successor up. Without it, all would roll back.
+  if (absent == 1) membership_.invite_absentees();
   if (absent == 0 || (absent == 1 && membership_.since_last_arrival() > time_for_old_coordinator))
     return true;
   // The others may still trust the old one, so they get as long to be heard as any member does.
