@@ -6,7 +6,7 @@ import pytest
 
 from cluster import CORTEX, ENDLESS, PORT
 from harness import Scenario, plugin_for_tests, wait_until
-from network import needs_root
+from networks import needs_root
 from test_heirs import TAKEN_OVER, add_spare
 from test_recording import ENDLESS as SPROUTS
 from test_recording import RECORD, tables_of, tables_of_reference

@@ -37,10 +37,10 @@ TEST_F(RecoveryCost, ARunThatNamesALongIntervalGetsOnThoughFaultsComeMoreOften) 
     cluster.followers()[0]->crash();
     cluster.add_node();
     cluster.world.run_for(3s);
+    ASSERT_LT(latest().step(), 1000) << "it has restored an announced step";
     EXPECT_TRUE(fault == 0 || latest().step() > restored_step + 50) << latest().step();
     restored_step = latest().step();
   }
-  ASSERT_THAT(told.saved_steps(), testing::IsEmpty());
   cluster.expect_right_ending(told);
   EXPECT_THAT(told.saved_steps(), testing::ElementsAre(1000, 1500));
 }
