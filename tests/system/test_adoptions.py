@@ -10,9 +10,12 @@ from networks import needs_root
 from test_heirs import TAKEN_OVER, add_spare
 from test_recording import ENDLESS as SPROUTS
 from test_recording import RECORD, tables_of, tables_of_reference
-from test_resizing import epochs
 
 ADOPTS = "running nodes, and repeats no step"
+
+
+def restores(cluster):
+    return cluster.logged("begins at step")
 
 
 def reset_connections(node, peers):
@@ -30,26 +33,30 @@ def reset_connections(node, peers):
 )
 def test_connections_that_break_cost_no_step(make_cluster, scenario):
     cluster = make_cluster(4).begin(scenario, save_every=20)
-    before, recoveries = epochs(cluster), cluster.heard("recovery")
+    before, recoveries = restores(cluster), cluster.heard("recovery")
     victim = cluster.role("other")
     reset_connections(victim, cluster.without(victim, cluster.role("coordinator")))
-    wait_until(lambda: cluster.logged(ADOPTS) or epochs(cluster) != before, "the next epoch")
+    wait_until(lambda: cluster.logged(ADOPTS) or restores(cluster) != before, "the next epoch")
     cluster.goes_on(cluster.nodes)
-    assert (epochs(cluster), cluster.heard("recovery")) == (before, recoveries)
+    assert (restores(cluster), cluster.heard("recovery")) == (before, recoveries)
     cluster.finish()
 
 
-def test_a_drained_coordinator_gets_an_heir_and_every_row_comes_out_once(make_cluster):
-    cluster = make_cluster(4).begin(SPROUTS, *RECORD, save_every=40)
-    before, recoveries, leaver = epochs(cluster), cluster.heard("recovery"), cluster.role("coordinator")
+def test_a_coordinator_with_notice_gets_an_heir_and_every_row_comes_out_once(make_cluster):
+    cluster = make_cluster(4)
+    for node in cluster.nodes:
+        node.options = ["--grace-period=600"]
+    cluster.begin(SPROUTS, *RECORD, save_every=40)
+    before, recoveries, leaver = restores(cluster), cluster.heard("recovery"), cluster.role("coordinator")
     add_spare(cluster)
     cluster.goes_on()
-    cluster.ask("drain", leaver.name)
+    leaver.process.terminate()
+    assert leaver.process.wait() == 0
     leaver.cut_power()
     leaver.swap_disk()
     cluster.goes_on(cluster.without(leaver))
     assert cluster.logged(ADOPTS) and cluster.logged(TAKEN_OVER)
-    assert (epochs(cluster), cluster.heard("recovery")) == (before, recoveries)
+    assert (restores(cluster), cluster.heard("recovery")) == (before, recoveries)
     cluster.finish()
 
     def export(_, *options):

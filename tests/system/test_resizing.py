@@ -20,7 +20,8 @@ def agents_on(cluster, node):
 
 
 def epochs(cluster):
-    return {re.search(r"epoch (\d+)", line)[1] for line in cluster.logged("begins at step")}
+    lines = cluster.logged("begins at step") + cluster.logged("running nodes, and repeats no step")
+    return {re.search(r"epoch (\d+)", line)[1] for line in lines}
 
 
 @pytest.mark.parametrize(

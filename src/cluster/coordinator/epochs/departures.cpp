@@ -196,6 +196,8 @@ bool Departures::is_to_resign() const {
 
 /// The node steps on meanwhile, so the wait costs the run nothing.
 bool Departures::awaits_replacement(const Member& member) const {
+  // An epoch that adopts the steppers begins as soon as those are heard, and a spare may be heard later.
+  if (membership_.since_opening() < heartbeat_interval(membership_.members().size()) + 1s) return true;
   if (!member.last_call) return false;
   const Duration half = *member.deadline - *member.last_call, notice_at = *member.last_call - half;
   const Duration wait = std::min(2 * half / 5, longest_wait_for_replacement);
