@@ -191,7 +191,15 @@ void Links::shed_logs() {
       longest = std::max(longest, {out.log.bytes(), peer});
     });
     if (longest.first == 0) return;  // Another thread has made room.
-    oldest_sent != UINT64_MAX ? trim_logs(oldest_sent) : abandon(longest.second);
+    if (oldest_sent != UINT64_MAX) {
+      trim_logs(oldest_sent);
+      continue;
+    }
+    Outlet& out = link_to(longest.second).out;
+    const std::scoped_lock lock(out.mutex);
+    if (out.state == Outlet::State::open) continue;  // It has been opened meanwhile.
+    out.state = Outlet::State::abandoned;
+    change_log(out, [](FrameLog& log) { log.drop(UINT64_MAX, log.end()); });
   }
 }
 
