@@ -28,7 +28,9 @@ void stand_in_now_and_then(Loop& loop) {
 }  // namespace
 
 struct RealLoop::State {
-  asio::io_context context{1};
+  /// With a hint of one thread, what a task posts waits in a queue of its own until that task returns. A
+  /// frame that the compute thread posted meanwhile then overtook the log that the loop had just sent.
+  asio::io_context context{2};
   std::chrono::steady_clock::time_point origin = std::chrono::steady_clock::now();
   std::list<asio::signal_set> signals;
   std::optional<IdleSockets> compute_sockets;

@@ -34,6 +34,22 @@ TYPED_TEST(LoopContract, FinishesWorkInOrder) {
   EXPECT_EQ(worked + done, "abcabc");
 }
 
+TEST(RealLoop, RunsWhatATaskPostsBeforeWhatAnotherThreadPostsLater) {
+  RealLoop loop;
+  std::string order;
+  const auto add = [&](char name) {
+    loop.post([&, name] {
+      if ((order += name).size() == 2) loop.stop();
+    });
+  };
+  loop.post([&] {
+    add('a');
+    std::thread(add, 'b').join();
+  });
+  loop.run();
+  EXPECT_EQ(order, "ab");
+}
+
 TEST(RealLoop, RunReturnsOnlyOnceWorkHasStopped) {
   RealLoop loop;
   bool finished = false;
