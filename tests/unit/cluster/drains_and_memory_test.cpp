@@ -242,6 +242,8 @@ TEST_F(Resizing, ADrainThatBeginsDuringARecoveryWaitsForMemory) {
   followers[1]->restart();
   for (sim::Machine* machine : followers) machine->faults = {};
   cluster->await([&] { return draining == 0 || told->progress > 80; });
+  // An epoch may just have begun, and the status has a node's agents only from its next heartbeat.
+  cluster->world.run_for(heartbeat_interval(3));
   EXPECT_EQ(draining, 1);
   EXPECT_GT(agents_on(*followers[0]), 3000);
 }
