@@ -44,11 +44,16 @@ hears all steps since then once more, from sums that the nodes have kept. So the
 - **That a save has one manifest.** The simulator's 225th schedule ended an epoch while the manifest had one copy, and the next epoch wrote another, since the sketch in it had changed.
   Both list the same shards, and every reader already took whichever it found. Deleting one safely would need an order among them that outlasts coordinators, so both stay until the save goes.
 - **That blame did not depend on rollbacks.** A coordinator that damaged all it sent used to be found out in the restore after its first bad frame. With an adoption there, the next trial left it without a region, and it failed to store manifests for ever.
+- **That a new coordinator has heard the last epoch once it has as many members.** An independent test gave the coordinator notice 40 times, with a spare there. In 6 the spare won the election, made up the number, and took a healthy node for lost.
+  The agenda now gives it the names.
 - **That a new epoch may begin the interval between saves anew.** A link that broke every few seconds would then put off every save, so nodes tell when the last was ordered.
 
 ## Measured
 
-@@MEASURED
+On a shared machine of 32 cores with a load of 50 to 90.
+
+- `churning_spheres`, 2.46 million agents of 224 visible, changing bytes on each of two nodes with `--memory-limit 4GiB`, 120 steps with no save: each node's peak was 3.0 GB.
+- A coordinator's resignation, on four real nodes: its successor's epoch had adopted them 0.1 s later (one run).
 
 ## What is left
 

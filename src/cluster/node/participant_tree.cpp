@@ -61,8 +61,9 @@ void Participant::change_topology(TopologyPtr next) {
   for (const NodeIndex node : next->nodes()) {
     const StepperId stepper = next->stepper_of(node);
     frames_.set_address(stepper, addresses_[stepper] = next->replica_of(node).address);
-    // A connection to an earlier life of a newcomer would fail the first save that needs it.
-    if (topology_ && !topology_->has(node, stepper))
+    // A connection to an earlier life of a newcomer would fail the first save that needs it. One to the
+    // coordinator may be carrying a manifest.
+    if (topology_ && !topology_->has(node, stepper) && addresses_[stepper] != coordinator_)
       services_.network.disconnect(addresses_[stepper], Lane::bulk);
   }
   note_take_overs(*next);

@@ -189,6 +189,25 @@ TEST_P(CoordinatorWithNotice, PassesItsRoleOnAndGetsAnHeir) {
   EXPECT_EQ(digests, 1);
 }
 
+/// The spares make up the number of nodes before the last of those is heard.
+TEST_F(Adoptions, AwaitALateNodeThoughASpareHasBecomeTheCoordinator) {
+  begin(4, long_run(1500));
+  const std::vector<sim::Machine*> followers = cluster->followers();
+  sim::Machine &leaver = cluster->coordinator(), &late = *followers[0];
+  cluster->options.is_spare = true;
+  const std::array spares{&cluster->add_node(), &cluster->add_node()};
+  cluster->world.run_for(4s);
+  for (sim::Machine* follower : followers) follower->faults.cut_from_store = true;
+  start_draining({&leaver});
+  cluster->await([&] {
+    return cluster->node(*spares[0]).is_coordinator() || cluster->node(*spares[1]).is_coordinator();
+  });
+  for (sim::Machine* follower : followers) follower->faults.cut_from_store = false;
+  late.pause();
+  cluster->world.after(3500ms, [&] { late.resume(); });
+  expect_no_repeated_step();
+}
+
 enum class Blow : uint8_t { connections, frame, coordinator, power_of_node, power_of_coordinator };
 enum class Phase : uint8_t { fault_told, held, begun, asked, answered, sent_again, reported };
 

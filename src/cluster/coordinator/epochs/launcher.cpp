@@ -14,7 +14,6 @@ constexpr Duration time_for_replicas = 30s;
 constexpr Duration time_for_disks = 5min, time_for_absent_disks = 1h;
 /// Only a new epoch deletes what a failed save left behind, so full disks are tried again now and then.
 constexpr Duration time_between_tries_of_full_disks = 100s;
-constexpr Duration time_for_old_coordinator = 1s;
 constexpr Duration longest_lack_of_nodes = 20s;
 constexpr uint32_t failed_saves_to_wait = 3;
 /// A round under each of two coordinators. The fault at which the first passes its role on is not recorded.
@@ -420,16 +419,7 @@ bool Launcher::gathered(const RunMetadata& run, Verdict& verdict) {
     return false;
   }
   if (!run.stepping()) return membership_.settled();
-  if (has_launched_) return true;
-  // This coordinator is new. If just one node is absent, it is most likely the old one.
-  const size_t absent = absent_nodes();
-  // It may have lost only the store, and so cannot look its successor up. Without it, all would roll back.
-  if (absent == 1) membership_.invite_absentees();
-  if (absent == 0 || (absent == 1 && membership_.since_last_arrival() > time_for_old_coordinator))
-    return true;
-  // The others may still trust the old one, so they get as long to be heard as any member does.
-  return membership_.settled() &&
-         membership_.since_opening() > longest_silence(registry_.metadata().epoch_nodes());
+  return has_launched_ || has_heard_last_epoch();
 }
 
 bool Launcher::has_room(const WorkerSet& chosen, Verdict& verdict) const {

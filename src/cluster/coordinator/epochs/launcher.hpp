@@ -127,6 +127,7 @@ class Launcher {
                           const WorkerSet& worker_set, Source& source, Verdict& verdict);
   void set_aside(const Blame::Finding& finding, bool tell_clients);
   size_t absent_nodes() const;
+  bool has_heard_last_epoch();
   bool gathered(const RunMetadata& run, Verdict& verdict);
   bool has_room(const WorkerSet& chosen, Verdict& verdict) const;
   void wait_or_fail_for_memory(const RunMetadata& run, const std::string& lack, Verdict& verdict) const;

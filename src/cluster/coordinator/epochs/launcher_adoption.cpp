@@ -1,8 +1,41 @@
-// The launcher's last decision: whether the epoch adopts the running steppers. And what it notes of any
-// launch.
+// The launcher's part in an adoption: whom it waits for, and whether the epoch adopts the steppers. And what
+// it notes of any launch.
 #include "cluster/coordinator/epochs/launcher.hpp"
 
 namespace halo {
+namespace {
+
+constexpr Duration time_for_old_coordinator = 1s;
+
+}  // namespace
+
+/// For a new coordinator.
+bool Launcher::has_heard_last_epoch() {
+  size_t absent = absent_nodes();
+  bool has_resigned = false;
+  for (const auto& [name, member] : membership_.members()) {
+    const wire::Held& held = member.latest.held();
+    if (!member.latest.has_held() || held.epoch() != registry_.metadata().epoch()) continue;
+    has_resigned |= member.leaving;
+    // A spare that coordinates knows only the number of nodes, and spares may make that up before the last
+    // has come.
+    const wire::Topology& topology = held.agenda().topology();
+    const auto is_absent = [this](const wire::Replica& node) {
+      return membership_.find(node.name()) == nullptr;
+    };
+    const auto nodes = topology.replicas().begin();
+    absent = std::max<size_t>(absent, std::count_if(nodes, nodes + topology.nodes_size(), is_absent));
+  }
+  if (absent == 0) return true;
+  // If just one node is absent, it is most likely the old coordinator, unless that is here and leaving. It
+  // may have lost only the store, and so cannot look its successor up.
+  if (absent == 1) membership_.invite_absentees();
+  if (absent == 1 && !has_resigned && membership_.since_last_arrival() > time_for_old_coordinator)
+    return true;
+  // The others may still trust the old one, so they get as long to be heard as any member does.
+  return membership_.settled() &&
+         membership_.since_opening() > longest_silence(registry_.metadata().epoch_nodes());
+}
 
 /// Draining nodes step on, and then leave as they do in any epoch.
 bool Launcher::adopts(const RunMetadata& run, const StoredState* unannounced_checkpoint, const Source& source,
