@@ -58,7 +58,7 @@ class Cluster {
   /// The coordinator is about to learn that its commit has been persisted.
   std::function<void(const sim::Machine& coordinator, const CommittedValue&)> on_commit;
   std::function<void(sim::Machine&)> on_old_drain_mark;  ///< an old disk has brought the file back
-  FrameAuditor frame_auditor;  ///< nodes tell it of their epochs until they end
+  FrameAuditor frame_auditor;                            ///< nodes tell it of their epochs until they end
   sim::SimWorld world;
   keeping::SimulatedEtcd etcd{world};
   DiskAuditor auditor;
