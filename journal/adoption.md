@@ -53,6 +53,9 @@ hears all steps since then once more, from sums that the nodes have kept. So the
 On a shared machine of 32 cores with a load of 50 to 90.
 
 - `churning_spheres`, 2.46 million agents of 224 visible, changing bytes on each of two nodes with `--memory-limit 4GiB`, 120 steps with no save: each node's peak was 3.0 GB.
+- The cost to a calm run, against the same commit with no logs, key frames or kept sums. `spheres`, 432,000 agents on four nodes, 400 steps, took 21.6, 20.0 and 16.2 s of processor time, against 20.3, 19.5 and 18.5.
+  `spheroid`, which has substances, took 2.3, 1.9 and 1.8 s for 150 steps, against 1.9, 1.8 and 1.8. That noise hides a cost of 1.5%, so the bar is not shown by these. In one profile of each build of `spheres`,
+  `Links` had under 0.1% of the samples, copying had no more with logs than without, and the kernel had 8.1% for 7.6%. It needs a quiet machine.
 - A coordinator's resignation, on four real nodes: its successor's epoch had adopted them 0.1 s later (one run).
 
 ## What is left
@@ -63,3 +66,4 @@ On a shared machine of 32 cores with a load of 50 to 90.
 - A node that has seen steps withdrawn, as for a stop, is not adopted.
 - The coordinator's children repeat their agendas in each heartbeat until the epoch begins. With thousands of nodes and many moves since the last save, that is megabytes each.
 - Logs take memory that a step with many migrants might have used. They shrink only when the state grows.
+- When an heir takes over, its peers close their connections for copies to it. A repair that is on its way there then waits for its time-out, and once held a save up for 10 s.

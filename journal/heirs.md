@@ -78,9 +78,7 @@ Six bugs were planted by hand, and each was caught: no key frame; no fresh solve
 
 ## What is left
 
-- **The coordinator has no heir.** It waits for its replacement, and then saves once, and all nodes restore. Among 8 nodes that is every eighth notice. It needs an epoch that adopts running steppers.
-- **Frames sent again.** `Links` has an outlet for each stepper, with its own count and log. To serve a broken link, an outlet must log while it is open, and be trimmed at each committed save. Plans must then name key frames for every peer at every save.
-  The solver's fresh workspace would then be too dear, and should become a fresh `Multigrid::plan`.
+- The coordinator's heir, and frames that are sent again, came with [adoption](adoption.md). Since then all nodes always log.
 - **Stand-ins** are steppers with ids of their own, several to a process: a frame already names the stepper that it is for. `Introducer` and `space_to_load` work for any box of a layout. The plans that wait in `HandOver` must come from a log that the nodes keep.
 - The digests cover the region's state, and not the rows that the heir recorded on its way there.
 - Frames that an heir has yet to work through are bounded only by its memory limit, at which it fails.
