@@ -189,6 +189,14 @@ def test_check_lets_a_rule_print_and_finds_a_global_that_is_not_the_same_each_ti
     assert re.search("CPython +first differs from the reference in step 1", checked.output)
 
 
+def test_check_shows_what_a_failing_rule_prints_and_its_traceback(path):
+    rule = "if self.model.steps: print('so far'); raise ValueError(f'β is {self.β}')\n        self.observe("
+    path.write_text(KIND.replace("self.observe(", rule) + MODEL)
+    checked = halo("check", path, "--steps=4", code=1)
+    assert "so far" in checked.output and "ValueError: β is 2.0" in checked.output
+    assert "step 2: agent" in checked.errors
+
+
 def test_nodes_need_no_python(starter, make_cluster, monkeypatch):
     cluster = make_cluster(2)
     monkeypatch.setenv("HALO_PYTHON", WITHOUT_PYTHON["HALO_PYTHON"])

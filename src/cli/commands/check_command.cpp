@@ -71,13 +71,12 @@ struct Result {
   }
 };
 
-/// The result of each step, from the first state on. Also gives the warnings that a run would.
-std::vector<Result> expected_results(const Submission& submission, uint64_t most_agents,
-                                     EventPrinter& printer) {
+/// Adds the result of each step, from the first state on. Also gives the warnings that a run would.
+void add_expected_results(const Submission& submission, uint64_t most_agents, EventPrinter& printer,
+                          std::vector<Result>& results) {
   const RunDefinition& definition = submission.definition;
   Reference reference(load_plain_build(submission.plugin, settings_of(definition)), definition.seed());
   reference.generate(true, most_agents);
-  std::vector<Result> results;
   SavedStep first;
   first.set_agents(reference.ledger().agents);
   printer.warn_of_result(first);
@@ -90,7 +89,6 @@ std::vector<Result> expected_results(const Submission& submission, uint64_t most
     results.push_back(Result::of(reference));
     if (reference.ledger().step == definition.steps() || reference.ended()) break;
   }
-  return results;
 }
 
 /// What went wrong, or nothing.
@@ -223,7 +221,15 @@ bool cpython_agrees(const CheckOptions& options, const Submission& submission,
 void check(const CheckOptions& options) {
   EventPrinter printer(false);
   const Submission submission = options.scenario.prepare(printer);
-  const std::vector<Result> expected = expected_results(submission, options.most_agents, printer);
+  std::vector<Result> expected;
+  try {
+    add_expected_results(submission, options.most_agents, printer, expected);
+  } catch (const ModelFailure&) {
+    // The user now wants `print`, `pdb` and a traceback, so CPython runs the step that failed too.
+    expected.emplace_back();
+    cpython_agrees(options, submission, expected);
+    throw;
+  }
   const bool is_faithful = cpython_agrees(options, submission, expected);
   bool all_agree = true;
   for (const Trial& trial : trials()) {
