@@ -32,7 +32,10 @@ class Model:
     def __init__(self, source: str) -> None:
         named = re.search(r"^\s*HALO_MODEL\s*\(\s*(?:\w+::)*(\w+)", source, re.MULTILINE)
         if not named:
-            raise BadInput("a model's source must end with a line HALO_MODEL(YourModel, YourKinds...)")
+            raise BadInput(
+                "a model's source must end with a line HALO_MODEL(YourModel, YourKinds...). "
+                "One in Python needs no %%halo: define its classes in a plain cell, and run the model's class"
+            )
         self.source = source
         self.name = named[1]
         if HEADER not in source:  # on an empty first line, so that the other lines keep their numbers

@@ -106,6 +106,21 @@ IN_RULES = {
     "self.position.x = 3": "make a new one",
     "self.size = None": "a number is needed here, and not None",
     "self.size = round(self.size, 2)": "round() does not take these arguments",
+    "old = self.genes; self.genes = [1, 2, 3]; self.weight = old[0]": "first take a copy",
+    "c = Cell(); old = c.genes; c.genes = self.genes; old[0] = 1": "first take a copy",
+    "for g in self.genes: self.genes = [g, 1, 2]": "first take a copy",
+    "g = self.genes\n        for _ in range(self.age): self.genes = [g[0] + 1, 2, 3]": "first take a copy",
+    "g = self.genes\n        if self.age: g = self.genes; self.genes = [1, 2, 3]\n        x = g[0]": "a copy",
+    "self.die": "add ()",
+    "self.position += Vec3(1)": "self.move_by(offset)",
+    "self.wide = 2**self.age": "multiply in a loop",
+    "x = math.radians(self.size)": "write its formula out",
+    "x = sorted(self.genes)": "use min() or max()",
+    "x = [0] * self.model.case": "not a parameter",
+    "first, *rest = self.genes": "give each value a name",
+    "x = 'old' if self.age else 'young'": "use an IntEnum",
+    "x = max(self.neighbours(), key=lambda other: (other.size, 1))": "a key that is one number",
+    "x = self.neighbours()[0] == self.neighbours()[1]": "compare their ids",
 }
 REFUSED = [
     *(("rule", mistake, advice) for mistake, advice in IN_RULES.items()),
@@ -120,6 +135,9 @@ REFUSED = [
     ("kind", "fate: Fate", "cannot have __bool__"),
     ("model", "rate = parameter(0.5)", "annotate this parameter"),
     ("model", "rate: float = parameter(2, 0, 1)", "within its range"),
+    ("model", "def step(self): pass", "only the `step` of each agent"),
+    ("setup", "world.grid(name='g', initial=1.0)", "lambda at: 1.0"),
+    ("setup", "x = world.count('cells') + 1", "world.reading(observable, lag)"),
     ("setup", "world.raduis = 2", "no setting `raduis`"),
     ("setup", "self.rate = 0.5; self.rate = 1", "has held another type"),
     ("setup", "if self.case: self.rate = 0.5\n        world.radius = self.rate", "on some path"),
@@ -151,6 +169,30 @@ def test_a_mistake_is_refused_with_its_line_and_advice(part, mistake, advice, tm
         path.read_text().splitlines()[line - 1].strip(),
     )
     assert advice in problem
+
+
+def test_under_cpython_a_name_keeps_the_list_that_was_replaced(tmp_path, monkeypatch):
+    monkeypatch.setenv("HALO", str(HALO))
+    rule = "old = self.genes; self.genes = [5, 6, 7]; self.weight = self.genes[0] - old[0]"
+    dish = load(written(tmp_path / "dish.py", rule=rule)).Dish
+    assert lang.interpret(dish, seed=1, steps=1).agents[0].fields.weight == 5
+
+
+def test_a_class_that_is_changed_between_two_runs_is_read_again(tmp_path, monkeypatch):
+    monkeypatch.setenv("HALO", str(HALO))
+    module = load(written(tmp_path / "dish.py", rule="self.wide += self.model.case"))
+    lang.translate(module.Dish)
+    module.Cell.wide, module.Dish.case = 12345, lang.parameter(54321)
+    assert all(number in lang.translate(module.Dish).cpp for number in ("12345", "54321"))
+    module.Cell.wide, module.Dish.case = 100, 4
+    assert lang.interpret(module.Dish, seed=1, steps=1).agents[0].fields.wide == 104
+
+
+def test_a_kind_that_is_defined_again_asks_for_the_model_again(tmp_path):
+    first, second = (load(written(tmp_path / name)) for name in ("first.py", "second.py"))
+    first.Cell = second.Cell
+    with pytest.raises(lang.ModelError, match="run the model's definition again"):
+        lang.translate(first.Dish)
 
 
 # What the run says. CPython fails too.

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from typing import Any, ClassVar, TypeVar, overload
 
@@ -130,7 +130,7 @@ class Agent(Record, Random):
         return bool(self._turn.inbox)
 
     @bound(on_lanes=True)
-    def messages(self, type_: type[Sent], /) -> Iterable[Sent]:
+    def messages(self, type_: type[Sent], /) -> Collection[Sent]:
         """Those that were sent to it in the last step: in order of the sender's id, and then as sent."""
         return tuple(message for message in self._turn.inbox if type(message) is type_)
 

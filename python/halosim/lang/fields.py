@@ -186,8 +186,18 @@ class Field:
     is_visible: bool
 
 
+CACHES: list[Any] = []
+
+
 def once_for_each_class(function: Callable[[Any], T]) -> Callable[[type], T]:
-    return functools.cache(function)
+    CACHES.append(cached := functools.cache(function))
+    return cached
+
+
+def read_classes_anew() -> None:
+    """A script may have changed one since the last run, as in `Cell.energy = 5`."""
+    for cache in CACHES:
+        cache.cache_clear()
 
 
 @once_for_each_class

@@ -27,7 +27,7 @@ class Items:
         return self.values[operator.index(index)]
 
     def __setitem__(self, index: int, value: Any) -> None:
-        self.values[index] = overwritten(self[index], stored(self.type.item, value))
+        self.values[index] = replacement(self.type.item, self[index], value)
 
     def __iter__(self) -> Iterator[Any]:
         """Each item is read when its turn comes, as a list's is."""
@@ -52,8 +52,13 @@ def stored(type_: Any, value: Any) -> Any:
     return type_(*value) if type_ in (Vec3, Vec3f) else type_(value)
 
 
+def replacement(type_: Any, old: Any, new: Any) -> Any:
+    """As in plain Python, other names keep the old list or record."""
+    return old if new is old else stored(type_, new)
+
+
 def overwritten(old: Any, new: Any) -> Any:
-    """Lists and records change in place, so that a name for one still means the field."""
+    """halo's libraries change lists and records in place."""
     if isinstance(old, Items):
         old.values = list(map(overwritten, old.values, new.values))
     elif isinstance(old, Record):
@@ -88,7 +93,7 @@ class Record(Declared):
         fields = fields_of(type(self))
         if name not in fields:
             raise AttributeError(f"{type(self).__name__} has no field `{name}`")
-        vars(self)[name] = overwritten(vars(self)[name], stored(fields[name].type, value))
+        vars(self)[name] = replacement(fields[name].type, vars(self)[name], value)
 
 
 # An editor would take any name for a field if it saw this.

@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 
 from halosim.errors import BadInput
 from halosim.lang.agent import Agent
-from halosim.lang.fields import Id, fields_of, is_enum
+from halosim.lang.fields import Id, fields_of, is_enum, read_classes_anew
 from halosim.lang.images import Image
 from halosim.lang.model import Model, parameters_of
 from halosim.lang.numbers import Vec3
@@ -55,6 +55,7 @@ class Interpreted:
     """A run under CPython. `agents` is its state, and `observed` has each observable's value in each step."""
 
     def __init__(self, model: type[Model], seed: int, parameters: Mapping[str, Any]) -> None:
+        read_classes_anew()
         self.model, self.world, self.seed = model_with(model, parameters), World(), seed
         self.model.setup(self.world)
         vars(self.model)["<is set up>"] = True

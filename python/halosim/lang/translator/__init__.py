@@ -8,6 +8,7 @@ annotations, and only the operations that are written out here can reach the C++
     paths, loops              where control flow parts and meets
     integers, arithmetic      operators
     places, attributes        fields, and what else follows a dot
+    replacements              names for a list or a record whose field has been given another
     containers                tuples, dictionaries, arrays and tables
     calls, functions,         the user's functions; Python's and halo's; those that take a generator;
       reductions, bindings    and members of the C++ API

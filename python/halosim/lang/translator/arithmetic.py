@@ -15,6 +15,7 @@ from halosim.lang.translator.integers import COMPARISONS, settled
 from halosim.lang.translator.values import (
     NUMBERS,
     VECTORS,
+    Inbox,
     Maybe,
     Neighbours,
     Other,
@@ -26,6 +27,7 @@ from halosim.lang.translator.values import (
     type_of,
 )
 from halosim.lang.triggers import Condition, Reading
+from halosim.lang.world import Observable
 
 OPERATORS: dict[str, Callable[[Any, Any], Any]] = {
     "+": operator.add,
@@ -110,6 +112,8 @@ def truth(t: Context, value: Any) -> Any:
         return binary(t, "&", value.exists, truth(t, value.value))
     if isinstance(value, Rows):
         return t.let(f"!{value.code}.empty()", bool)
+    if isinstance(value, Inbox):
+        return t.let(f"!self.messages<{t.names.of(value.type)}>().empty()", bool, lanes=False, varies=True)
     if isinstance(value, Neighbours):
         lanes = f"!{value.lanes}.empty()" if value.lanes else False
         return t.let(f"!{value.plain}.empty()", bool, lanes=lanes, varies=True, throws=True)
@@ -155,11 +159,14 @@ def compare(t: Context, sign: str, a: Any, b: Any) -> Any:
         return t.let(f"({a.code} {sign} {number.code})", Condition, number, lanes=False)
     if types <= set(NUMBERS):
         x, y = (real(t, each, f32) if f32 in types else exact_real(t, each) for each in (a, b))
-    elif len(types) == 1 and types <= {Id, *VECTORS} and sign in ("==", "!="):
+    elif types == {Id} or (len(types) == 1 and types <= set(VECTORS) and sign in ("==", "!=")):
         x, y = t.lift(a), t.lift(b)
     else:
-        t.refuse(f"{describe(a)} and {describe(b)} cannot be compared with {sign}: compare numbers or ids")
-    return t.let(f"({x.code} {sign} {y.code})", bool, x, y)
+        t.refuse(
+            f"{describe(a)} and {describe(b)} cannot be compared with {sign}: compare "
+            + ("their ids" if Other in types else "their items one by one" if tuple in types else "numbers")
+        )
+    return t.let(f"({x.code} {sign} {y.code})", bool, x, y, lanes=Id not in types or sign in ("==", "!="))
 
 
 def is_whole_on_some_path(value: Any) -> bool:
@@ -205,6 +212,10 @@ def vector_binary(t: Context, sign: str, a: Any, b: Any) -> Value:
             t.check(is_zero, "ZeroDivisionError: division by zero", True)
         if y.varies:
             x, y = spread(t, x, y)
+    elif Observable in (vector, type_of(b)):
+        t.refuse("to read an observable, store world.reading(observable, lag) in setup, and self.read() that")
+    elif sign == "*" and tuple in (vector, type_of(b)):
+        t.refuse("a list's length must be a constant, and not a parameter. To scale a vector, make it a Vec3")
     elif {vector, type_of(b)} == set(VECTORS):
         t.refuse("a Vec3 and a Vec3f do not mix: use widen() or narrow()")
     else:
@@ -225,7 +236,11 @@ def binary(t: Context, sign: str, a: Any, b: Any) -> Any:
         return integers.noted(t, by_cpython(t, OPERATORS[sign], a, b))
     if sign == "**":
         if not (type(b) is int and b == 2 and type_of(a) is int):
-            t.refuse("** on floats differs between machines: write x * x, or use halosim.lang's pow(x, y)")
+            t.refuse(
+                "of ints, ** can only square: multiply in a loop, or use halosim.lang's pow(x, y) for a float"
+                if types <= {int, bool}
+                else "** on floats differs between machines: write x * x, or use halosim.lang's pow(x, y)"
+            )
         a = settled(t, a)
         return Pending("*", a, a)
     if types == {Condition} and sign == "&":

@@ -153,6 +153,8 @@ def of_value(t: Context, owner: Value, name: str) -> Any:
         return of_class(t, owner, owner.type, name)
     if owner.type is int and owner.tag and name == "value":
         return replace(owner, tag=None)
+    if owner.type is int and hasattr(owner.tag, name):
+        t.refuse("of an enum that varies a model can read only `value`: use a dictionary, as in RATES[stage]")
     t.refuse(f"AttributeError: in a model, {describe(owner)} has no `{name}`")
 
 

@@ -78,6 +78,8 @@ def optional(t: Context, value: Any) -> str:
 
 
 def function_argument(t: Context, function: Any, takes: list[Any], gives: Any) -> str:
+    if type_of(function) in NUMBERS:
+        t.refuse("a function is needed here, and not a number: write one such as lambda at: 1.0")
     if takes == [Plot]:
         head, plot = "[[maybe_unused]] halo::Plot& plot", Receiver("plot", Plot)
         return calls.callback(t, function, head, (plot,), lambda _: "", Phase.populate).name
@@ -212,7 +214,12 @@ def steps_since(t: Context, trigger: Any) -> Maybe:
 def listed(t: Context, kind: Any) -> str:
     """The identifier of one of the model's kinds."""
     if not (isinstance(kind, type) and kind in t.model.kinds):
-        t.refuse(f"one of the model's `kinds` is needed here, and not {getattr(kind, '__name__', 'this')}")
+        name = getattr(kind, "__name__", "this")
+        t.refuse(
+            f"{name} has been defined again since the model listed it: run the model's definition again too"
+            if name in t.names.kinds
+            else f"one of the model's `kinds` is needed here, and not {name}"
+        )
     return t.names.of(kind)
 
 
@@ -262,6 +269,7 @@ def whole_record(t: Context, record: Any) -> Place:
         t.refuse(
             f"an agent, a message or a row that this rule has made is needed here, and not {describe(record)}"
         )
+    t.replacements.use(record)
     return record
 
 

@@ -8,6 +8,7 @@ import types
 from collections.abc import Sequence
 from typing import Any, Callable
 
+from halosim.lang import maths
 from halosim.lang.agent import Agent
 from halosim.lang.binding import BINDINGS, LIBRARY
 from halosim.lang.equations import integrate
@@ -32,8 +33,13 @@ STANDARD_LIBRARY = sysconfig.get_path("stdlib")
 DOING_NOTHING = (Agent.step, Model.setup, Model.populate)
 ADVICE = {
     "random": "draw with self.uniform(), self.chance(p) and so on, which the seed decides",
-    "numpy": "use Vec3, lists and the functions of halosim.lang",
+    "numpy": "use Vec3, lists, min(), max() and the functions of halosim.lang",
     "math": "its bits differ between machines: take the function of that name from halosim.lang",
+    "divmod": "write a // b, a % b",
+    "isinstance": "a value's type is fixed, and self.neighbours(Kind) gives those of one kind",
+    "list": "write [*items]. Neighbours and messages need no list: loop over them, or take their len()",
+    "sorted": "use min() or max() with a key, or a loop",
+    "tuple": "write (*items,)",
 }
 
 
@@ -104,7 +110,8 @@ def closure_of(t: Context, function: Any) -> Closure:
         t.refuse(f"only {'a message that has arrived' if name == 'sender' else 'a neighbour'} has `{name}`")
     if is_standard or package in ("halosim", "numpy"):
         advice = ADVICE.get(name) or ADVICE.get(package) or "it can call its own functions, and those of halo"
-        t.refuse(f"a model cannot call {name}(): {advice}")
+        is_lacking = package == "math" and name not in maths.ARGUMENTS
+        t.refuse(f"a model cannot call {name}(): {'write its formula out' if is_lacking else advice}")
     try:
         node = t.sources.node_of(function)
     except LookupError as error:
@@ -189,7 +196,7 @@ def local_function(
 ) -> Callback:
     """A C++ lambda that a library calls before it returns."""
     statement = t.emit(Callback(t.fresh("function"), head, [], is_local=True))
-    with t.inside(statement.body):
+    with t.inside(statement.body), t.replacements.repeated():
         result = call(t, function, arguments, {})
         if t.is_over:
             t.refuse("this function always fails")

@@ -15,6 +15,7 @@ from halosim.lang.model import Model
 from halosim.lang.numbers import f32
 from halosim.lang.translator import cpp
 from halosim.lang.translator.code import Body, Check, Group, Let, Line, Statement
+from halosim.lang.translator.replacements import Replacements
 from halosim.lang.translator.sources import Sources
 from halosim.lang.translator.values import (
     VECTORS,
@@ -22,6 +23,7 @@ from halosim.lang.translator.values import (
     Dictionary,
     Dynamic,
     Other,
+    Place,
     Unusable,
     Value,
     describe,
@@ -101,6 +103,7 @@ class Context:
         self.frames: list[Frame] = []
         self.scopes: list[Body] = []
         self.records = Group()  # local records are declared as their function begins, and so outlive loops
+        self.replacements = Replacements(self.refuse)
         self.loop_depth = 0
         self.is_over = False  # nothing can reach this point
         self.counter = itertools.count(1)
@@ -161,6 +164,8 @@ class Context:
             self.refuse(value.reason)
         if not self.is_in_scope(value):
             self.refuse("this value was made in a branch or a loop that has ended: pass it as an argument")
+        if isinstance(value, Place):
+            self.replacements.use(value)
         return tuple(map(self.usable, value)) if type(value) is tuple else value
 
     def let(

@@ -33,6 +33,7 @@ from halosim.lang.translator.values import (
     Closure,
     Dictionary,
     Maybe,
+    Method,
     Neighbours,
     Other,
     Place,
@@ -220,7 +221,7 @@ def comprehension(
 
 def each_of(t: Context, node: ast.ListComp | ast.DictComp, evaluate: Callable[[], Any]) -> tuple[Any, ...]:
     if node.generators[0].ifs:
-        t.refuse("a list must have a fixed length: use a loop, or a generator inside sum() or any()")
+        t.refuse("a list must have a fixed length: use a loop, or a generator inside sum(), any() or min()")
     items, values = source_of(t, node), []
     with comprehension(t, node):
         for read in loops.readers(t, items):
@@ -270,8 +271,8 @@ def discard(t: Context, node: ast.expr) -> None:
     elif isinstance(node, (ast.JoinedStr, ast.FormattedValue)):
         for each in ast.iter_child_nodes(node):
             discard(t, typing.cast(ast.expr, each))
-    else:
-        value(t, node)
+    elif isinstance(value(t, node), (Closure, Method)):
+        t.refuse("this names a function, and does not call it: add ()")
 
 
 def call(t: Context, node: ast.Call, is_iterated: bool = False, is_discarded: bool = False) -> Any:

@@ -18,6 +18,7 @@ from halosim.lang.translator.cpp import quoted
 from halosim.lang.translator.values import (
     VECTORS,
     Dictionary,
+    Inbox,
     Neighbours,
     Range,
     Rows,
@@ -91,6 +92,10 @@ def extreme(name: str, t: Context, a: Any, b: Any, /, *more: Any) -> Any:
 def count(t: Context, items: Any, /) -> Any:
     if isinstance(items, Rows):
         return t.let(f"fn::convert<int32_t>({items.code}.size())", int, low=0, high=I32.high)
+    if isinstance(items, Inbox):
+        turns = f"for ([[maybe_unused]] const auto each : self.messages<{t.names.of(items.type)}>()) ++n;"
+        code = f"[&] {{ int32_t n = 0; {turns} return n; }}()"
+        return t.let(code, int, lanes=False, varies=True, low=0, high=I32.high)
     if not isinstance(items, Neighbours):
         return len(loops.readers(t, items))
     plain, lanes = (each and f"fn::convert<int32_t>({each}.size())" for each in (items.plain, items.lanes))

@@ -69,6 +69,7 @@ def record_argument(t: Context, value: Any, hint: Any, is_changed: bool) -> str:
         t.refuse(f"a whole {cls.__name__} is needed here, such as a field of the agent itself")
     if is_changed and not value.code.startswith(bindings.SELF):
         t.refuse(f"this changes the {cls.__name__}, which must be a field of the agent whose rule is running")
+    t.replacements.use(value)
     return value.code
 
 

@@ -139,7 +139,7 @@ def repeat(t: Context, loop: Loop, stored: set[str], body: Callable[[], None], c
             paths.move(t, variable, before[name], moves)
         t.assigned = assigned
         with paths.block(t) as breaks:
-            with t.inside(t.emit(loop).body):
+            with t.inside(t.emit(loop).body), t.replacements.repeated():
                 frame.names = {**before, **{name: snapshot(t, each) for name, each in carried.items()}}
                 turn(t, breaks, body)
                 for name, variable in () if t.is_over else carried.items():

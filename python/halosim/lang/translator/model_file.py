@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from halosim.lang.agent import Agent
-from halosim.lang.fields import ModelError, Whole, fields_of, is_enum, refuse_class
+from halosim.lang.fields import ModelError, Whole, fields_of, is_enum, read_classes_anew, refuse_class
 from halosim.lang.images import Image
 from halosim.lang.model import Model, Plot, Table, parameters_of
 from halosim.lang.translator import attributes, calls, lanes_form, structs
@@ -44,6 +44,9 @@ def translate(model: type[Model]) -> Translation:
         refuse_class(model, "kinds", "list each kind once, and give each a name of its own")
     if not re.fullmatch(r"[^\W_a-z]\w*", model.__name__):
         refuse_class(model, "", "begin the name of the model's class with a capital letter")
+    if callable(getattr(model, "step", None)):
+        refuse_class(model, "step", "halo calls only the `step` of each agent: move this there, or rename it")
+    read_classes_anew()
     limit = sys.getrecursionlimit()
     sys.setrecursionlimit(max(limit, RECURSION_LIMIT))
     try:
@@ -53,8 +56,8 @@ def translate(model: type[Model]) -> Translation:
         sys.setrecursionlimit(limit)
     if t.has_numpy and t.unlike_numpy:
         raise ModelError(
-            f"{t.unlike_numpy}NumPy would do this otherwise, since it adds bools as `or`, and its ints "
-            "end at 2**63: write int(x) for a bool, or convert the NumPy constants with .tolist()"
+            f"{t.unlike_numpy}the model has NumPy constants, which may reach this line. NumPy adds bools as "
+            "`or`, and its ints end at 2**63: write int(x) for a bool, or convert those with .tolist()"
         )
     files = {file: source.text for file, source in t.sources.files.items()}
     return Translation(model.__name__, text, files, messages_of(t), tuple(t.notes))

@@ -14,6 +14,7 @@ from halosim.lang.translator.values import (
     NUMBERS,
     UNSET,
     VECTORS,
+    Array,
     Choice,
     Maybe,
     Other,
@@ -27,6 +28,12 @@ from halosim.lang.translator.values import (
 )
 
 RESULT = "<result>"  # of a function, or of a branch of an expression
+IN_EACH_BRANCH = "use it inside each branch of an `if`, or keep its numbers in variables of their own"
+ADVICE: dict[Any, str] = {
+    Array: "give all of its indices at once, as in rates[i, j]",
+    str: "use an IntEnum",
+    tuple: "give each item a variable of its own, and give min() and max() a key that is one number",
+}
 
 
 def edge(t: Context, result: Any = None) -> Edge:
@@ -58,7 +65,7 @@ def join(t: Context, edges: list[Edge], declarations: Group, only: Sequence[str]
 
 
 def joined(t: Context, name: str, values: Sequence[Any], edges: list[Edge], declarations: Group) -> Any:
-    first = values[0]
+    first = min(values, key=lambda each: getattr(each, "found_at", 0))  # of places, the oldest
     if all(is_same(first, each) for each in values) and t.is_in_scope(first):
         return first
     if all(type(each) is tuple and len(each) == len(first) for each in values):
@@ -97,9 +104,14 @@ def variable_for(t: Context, name: str, values: Sequence[Any], declarations: Gro
         types, may_be_int = {float}, True
     if len(types) > 1 or not types <= {*NUMBERS, *VECTORS, Id}:
         seen = " or ".join(sorted(set(map(describe, values))))
-        return Unusable(
-            f"{what} is {seen}, depending on the path. That can only be one type of number, vector or id: "
+        advice = (
             "convert it, as in float(x) or f32(0)"
+            if types <= set(NUMBERS)
+            else ADVICE.get(type_of(others[0]), IN_EACH_BRANCH)
+        )
+        return Unusable(
+            f"{what} is {seen}, depending on the path. "
+            f"That can only be one type of number, vector or id: {advice}"
         )
     variable = Value("", types.pop(), True, may_be_int=may_be_int, scope=t.body)
     if variable.type is int:

@@ -20,20 +20,25 @@ from halosim.lang.translator.values import Pending, Place, Value, describe, hold
 NOT_YOURS = "no agent can change another: send it a message"
 
 
-def inner(t: Context, whole: Place, code: str, type_: Any, **facts: Any) -> Place:
+def inner(t: Context, whole: Place, code: str, type_: Any, key: Any, **facts: Any) -> Place:
+    """`key` is a field's name or an index, or None for one that is not constant."""
     if whole.function not in (None, t.records):
         t.refuse("halo calls this function after setup, when the record is gone: read its fields first")
+    t.replacements.use(whole)
+    facts.update(path=(*(whole.path or [whole.code]), key), found_at=t.replacements.next_moment())
     return replace(whole, code=code, type=type_, extras={}, **facts)
 
 
 def field(t: Context, record: Place, name: str) -> Place:
     fields = fields_of(record.type)
+    if name == "position" and issubclass(record.type, Agent):
+        t.refuse("halo keeps the position: write self.move_by(offset) or self.move_to(place)")
     if name not in fields:
         known = ", ".join(fields) or "none"
         t.refuse(f"{record.type.__name__} has no field `{name}`: declare it in the class. It has {known}")
     if record.only_visible and not fields[name].is_visible:
         t.refuse(f"only the agent's own rule can read `{name}`: declare it as Visible[...]")
-    return inner(t, record, f"{record.code}.{t.names.of(name)}", fields[name].type)
+    return inner(t, record, f"{record.code}.{t.names.of(name)}", fields[name].type, name)
 
 
 def index_in(t: Context, index: Any, size: int) -> Value:
@@ -54,9 +59,9 @@ def item(t: Context, items: Place, index: Any) -> Place:
         t.refuse(f"{describe(items)} has no items")
     at = index_in(t, index, items.type.size)
     if at.low == at.high:
-        return inner(t, items, f"{items.code}[{at.low}]", items.type.item)
+        return inner(t, items, f"{items.code}[{at.low}]", items.type.item, at.low)
     facts = {"on_lanes": items.on_lanes and not at.varies, "is_partial": True, "scope": t.body}
-    return inner(t, items, f"{items.code}[{at.code}]", items.type.item, **facts)
+    return inner(t, items, f"{items.code}[{at.code}]", items.type.item, None, **facts)
 
 
 def load(t: Context, place: Place) -> Any:
@@ -128,8 +133,11 @@ def leaves(t: Context, place: Place, value: Any) -> Iterator[tuple[Place, str]]:
 def store(t: Context, place: Place, value: Any) -> None:
     if place.fixed:
         t.refuse(place.fixed)
+    t.replacements.use(place)
     for leaf, code in list(leaves(t, place, value)):  # all is read first, since the two may overlap
         t.emit(Assign(leaf.code, code, code if leaf.on_lanes and not isinstance(leaf.type, LinkTo) else None))
+    if (isinstance(place.type, ListOf) or is_record(place.type)) and not paths.is_same(place, value):
+        t.replacements.add(place, t.line())
 
 
 def has_links(type_: Any) -> bool:

@@ -85,7 +85,7 @@ def ask_neighbours(t: Context, terms: Terms, member: str, convert: Callable[[Any
         Loop(f"{head} -> {t.names.type(type_)}", [], items.lanes and f"!{items.lanes}.empty()", ");")
     )
     t.loop_depth += 1
-    with t.inside(loop.body):
+    with t.inside(loop.body), t.replacements.repeated():
         other.scope = t.body
         term = terms.use(t, other, convert, zero)
         t.let(f"return {t.lift(zero if t.is_over else term).code}", None, effect=True)

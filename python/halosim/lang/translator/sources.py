@@ -92,7 +92,9 @@ class Sources:
         linecache.checkcache(file)
         source = self.add(file, "".join(linecache.getlines(file, names)))
         if not source.text:
-            raise LookupError(f"the text of `{code.co_name}` is not kept: define it in a file or a notebook")
+            raise LookupError(
+                f"the text of `{code.co_name}` is not kept: define it in a file or a plain cell"
+            )
         if code not in compiled(source.tree, code.co_flags & FUTURES):
             raise LookupError(f"{file} has been edited since Python loaded `{code.co_name}`: load it again")
         nodes = [

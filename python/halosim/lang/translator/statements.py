@@ -45,6 +45,8 @@ def bind(t: Context, target: ast.expr, value: Any) -> None:
     if isinstance(target, ast.Name):
         bind_name(t, target.id, value)
     elif isinstance(target, (ast.Tuple, ast.List)):
+        if any(isinstance(each, ast.Starred) for each in target.elts):
+            t.refuse("a model cannot assign to *: give each value a name")
         if len(values := loops.unpacked(t, value)) != len(target.elts):
             t.refuse(f"there are {len(values)} values for {len(target.elts)} names")
         for each, part in zip(target.elts, values):

@@ -58,6 +58,8 @@ class Place(Dynamic):
     is_partial: bool = False  # it has an index that is not constant
     extras: dict[str, Value] = field(default_factory=dict)  # attributes that are not fields
     function: Group | None = None  # of a local record, the records of its C++ function
+    path: tuple[Any, ...] = ()  # the variable, fields and indices that lead to it; None for any index
+    found_at: int = 0  # see replacements.py
     scope: Body | None = None
 
 
@@ -186,12 +188,17 @@ def type_of(value: Any) -> Any:
     return int if isinstance(value, (Pending, enum.IntEnum)) else type(value)
 
 
+def with_article(noun: str) -> str:
+    return f"an {noun}" if noun[0] in "AEIOaeio" else f"a {noun}"
+
+
 def describe(value: Any) -> str:
     """For messages."""
     if isinstance(value, (Place, Receiver)):
-        return "a list" if isinstance(value.type, ListOf) else f"a {value.type.__name__}"
+        return "a list" if isinstance(value.type, ListOf) else with_article(value.type.__name__)
     words = {
         type(None): "None",
+        str: "a text",
         int: "an int",
         f32: "an f32",
         Id: "an id",
@@ -206,4 +213,4 @@ def describe(value: Any) -> str:
         Closure: "a function",
         Method: "a method",
     }
-    return words.get(type_of(value)) or f"a {getattr(type_of(value), '__name__', 'handle')}"
+    return words.get(type_of(value)) or with_article(getattr(type_of(value), "__name__", "handle"))
