@@ -58,6 +58,25 @@ One model with every function, floats, bounds and `when` had the same digest on 
 | A steep but smooth switch added 400 times the tolerance, and a root of nearly 0 added 280 | Wrong answer, also in 0.3.0 | Listed |
 | `==` and `!=` did not compile in a formula, and the message spoke of functions | Confusing | Mended |
 
+## An independent test of models in Python
+
+It tested 3d216be2 from the manual, with a build and not the wheel. Of 11 published models, written as one would in Python, one was accepted as first written, and all after at most six rounds of edits.
+All then passed `halo check`. On two nodes, five equalled NumPy or SciPy over one step, and two came near a closed form: the mass of a secreted substance, and an epidemic's final size. Four had no oracle but CPython.
+Of 153 small functions that were meant to mislead, 95 were accepted, and were run on 36 pairs of inputs. Eight of those failed loudly or were left out. The others were compared with `interpret`, and unless they drew random numbers with the same function on plain objects.
+Another 45 small models, edits after an import, a notebook's cells, `resume`, `--from` and a sweep were tried. No translated run differed from `interpret`. The first two finds were shared by both, so `halo check` could not see them.
+
+| Find | Class | Now |
+| --- | --- | --- |
+| After `old = self.levels` and `self.levels = integrate(...)`, `old` had the new values, so a difference of the two was 0. Likewise for records | Wrong answer | Refused, with the copy to write. Under CPython `old` keeps its values |
+| `Model.rate = 4.0` or `Cell.energy = 100` was ignored if the class had been run before, and obeyed if not | Wrong answer | Mended: each run reads the classes anew |
+| A `step` of the model, as Mesa has, was never called, and `self.die` with no brackets did nothing | Silent | Refused |
+| If a rule failed, `halo check` ended before CPython ran, so `print` and `pdb` did nothing just when they were wanted | Confusing | Mended |
+| Ids could not be ordered, and the refusal said to compare ids. Messages had no truth and no `len`, and each refusal suggested the other | Confusing | Accepted |
+| Refusals that gave no way on, or a wrong one: `float(x)` for a tuple, a text or an observable; a function that `halosim.lang` lacks; declaring `position`; "a float cannot be called" for `initial=1.0`; "one of the kinds, and not A" after a notebook's cell was run again; and others | Confusing | Reworded |
+| `log(-1)` is NaN where `sqrt(-1)` fails. A `raise` does not fill in its f-string | Confusing | In the manual |
+| One NumPy constant makes every sum of two bools in the model a refusal | Loud | Only reworded |
+| Forms that researchers write first are refused | Loud | The manual says what to write instead, and [the journal](python-models.md#what-is-left) lists them |
+
 ## Tests that were replaced
 
 Each was read by someone who had not changed it.
@@ -101,6 +120,7 @@ Each was read by someone who had not changed it.
 | `second_try_of_a_checkpoint_drops_the_last`, `failed_save_ends_all_checkpoints`, and two of `FarApartFaults` | A failed checkpoint is now dropped | Stricter: the first looks at every later epoch, and the last two allow no rollback. A dropped checkpoint is logged once, so the first still awaits a second try |
 | `meter_of_a_perfect_source_drifts` | Its error is rounding, whose bound is now stated | Weaker at first: a bound for each step let 1,000 steps drift by 4 · 10^-7, where the control had allowed 10^-10. That limit is back, and the small unit's drift of 5.3 · 10^-8 may not pass 6 |
 | Tests that were given `--from-here`, `--as-is` or `HALO_CXX` | halo now asks | As strict, or stricter. Each keeps its check, and the refusal without the word is tested |
+| The random programs' form that read a record after its field was replaced | It pinned a wrong answer, and is now refused | Not reviewed. The new form stores a record in its own field, changes it through another name, and reads a copy |
 | `old_archive_takes_any_source`, and the tests of what hinted at an option | halo asks for the options, and no longer searches | They follow the new behaviour. A wrong source with stated options is refuted only by `verify --sample`, as before |
 | Compound suspensions, a g++ without plug-ins, statics in unread code, and the ratio of floats | They are refused now, or were no bug | As strict. The old forms of statics still run, in a system header and in a library |
 | The scheduler, joined unit tests, joined and cached clang-tidy, and asan's short stacks | Cheaper tests | As strict. Of 3,323 tests of pytest, the 20 whose names are gone were renamed or replaced as above. The joined files have all 1,442 test macros, a leak is still found with two frames, and a batch fails if a listed test does not run |

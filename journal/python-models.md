@@ -37,6 +37,7 @@ The oracle and the translator share the reader of annotations, and the classes `
 | A run's identity | The Python files; **the C++, which ends with the Python as a comment** | A file, its class in a script, and the same cells in a later session then make one run. The `.py` files are stored too, but only so that `resume` notices an edit |
 | Two forms of a rule | The prototype asked a number's type, which a model must not do; **`lanes::in_two_forms`** | |
 | The order of message types | That of first use; **by name** | The digest depends on it, and must not depend on the translator's order of work |
+| A name for a list or a record whose field is then replaced | Let it show the new value, as at first; copy the old one aside; **refuse its next use** | The first was a wrong answer that the oracle shared, since it too overwrote in place. A copy would have to follow each branch and each index that varies. The oracle now replaces, as Python does |
 | A record made in a branch or a loop | The prototype moved its declaration when it escaped; **declare all at the top, and reset** | One of the prototype's two wrong answers was here |
 
 Reading the prototype against CPython showed more ways to a wrong answer. Each is now right or refused, and has a form among the random programs or a row in `test_translated_mistakes.py`. They were found by reading, and not run in the prototype.
@@ -129,5 +130,5 @@ A new form deals all others anew, so the coverage test may then ask for somethin
 | 10 | Any edit of a file makes another model, also of the `halosim.run(...)` at the end of a script | Store only the statements that were used, with lines counted from those |
 | 11 | `resume` does not notice an edit if the run began from a class; a file that gives only constants is not stored | Their values are in the C++, so no result is in doubt |
 | 12 | Constants that are records, and tuples that a loop carries, are refused. `other.offset` has the type `Any` for editors | |
-| 13 | Promises in `promises.md`, and a test by someone with only the manual | |
+| 13 | What [a tester with only the manual](independent-tests.md#an-independent-test-of-models-in-python) wrote first, and is still refused: `**` of a float, in 5 of 11 models; a filtered list of neighbours; `enumerate` and `sorted` of neighbours; a tuple as a key; a test that chooses an observable; a dictionary that `setup` fills in a loop; a field that may be `None`; a reply to a sender's id | `x ** 2` is the C library's `pow` in CPython, which is not promised to equal `x * x`. To accept it the oracle must rewrite the model's code. A filtered list could be a `Neighbours` with a test |
 | 14 | A campaign of 2,000 random models; rules that fail among them; AVX2 as well as this machine's widest vectors; planted bugs for `tissue.txt` | `HALO_LONG=1` runs 100 seeds, and 20 tissues. Failures are tested only by hand, in 19 cases |
