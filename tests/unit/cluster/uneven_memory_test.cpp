@@ -165,6 +165,28 @@ TEST(UnevenMemory, AStateThatNeedsEveryMachineWaitsForOneThatRestartsBeforeTheFi
   }
 }
 
+/// A substance takes more once it is being solved, and a run stops only at `fullness_to_stop`.
+TEST(UnevenMemory, AStateThatHasGrownJustPastItsBudgetGoesOnAfterARestartAndIsResumed) {
+  RunDefinition definition = huddles(40, {{"substance_voxels", "32"}});
+  definition.set_model_name("throngs");
+  const auto held_by = [](SmallCluster& cluster) {
+    const ClusterStatus status = cluster.status();
+    return static_cast<double>(status.nodes(0).memory_bytes() + status.nodes(1).memory_bytes());
+  };
+  SmallCluster roomy(2);
+  roomy.run_until_saved(definition, 20);
+  SmallCluster cluster(2, filled(2, 1.03 * state_bytes / held_by(roomy)));
+  const Transcript& told = cluster.run_until_saved(definition, 20);
+  ASSERT_FALSE(told.ending) << told.ending->reason();
+  ASSERT_GT(held_by(cluster), 2 * memory_budget(cluster.options.memory_limit_bytes));
+  sim::Machine& victim = *cluster.followers()[0];
+  victim.crash();
+  victim.start();
+  cluster.expect_right_ending(told);
+  resume(cluster, 50);
+  cluster.expect_right_ending(cluster.watch());
+}
+
 TEST(UnevenMemory, ADrainedMachineIsNotWaitedFor) {
   for (const bool coordinator : {false, true}) {
     SmallCluster cluster(5, filled(4, 0.5));

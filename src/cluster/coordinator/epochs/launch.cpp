@@ -1,6 +1,7 @@
 #include "cluster/coordinator/epochs/launch.hpp"
 
 #include <map>
+#include <numeric>
 #include <set>
 
 #include "balance/first_layout.hpp"
@@ -91,6 +92,9 @@ void lay_out(Launch& launch, const Model& model, const RunDefinition& definition
                                     launch.source ? bounds_of(*launch.source, everywhere) : everywhere);
     launch.layout = std::move(succession.layout);
     needed = static_cast<double>(succession.bytes_needed);
+    // A run steps on up to fullness_to_stop. If a node then restarted, it would wait for machines for ever.
+    const double held = std::accumulate(old.memory_bytes().begin(), old.memory_bytes().end(), 0.0);
+    if (std::cmp_greater_equal(nodes, old.nodes_size()) && held <= fullness_to_stop * budget) needed = 0;
   }
   if (needed != 0) launch.lack = memory_shortfall(needed, budget);
   if (definition.balance_off()) launch.layout = equal_boxes(model.domain, nodes);
