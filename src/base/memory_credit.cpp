@@ -88,6 +88,8 @@ bool MemoryCredit::settle_overdraft() {
          renew_credit(-account.left_bytes);
 }
 
+bool MemoryCredit::is_within_limit() { return account.holders == 0 || usable_bytes == 0 || renew_credit(0); }
+
 void MemoryCredit::allow_overdraft(bool allowed) { account.may_overdraw = allowed; }
 
 }  // namespace halo

@@ -41,6 +41,8 @@ class MemoryCredit {
   static void allow_overdraft(bool allowed);
   /// For the engine's code when a model's calls it: false if the overdraft does not fit.
   static bool settle_overdraft();
+  /// Likewise, but by what the process holds now, and not by spare room that its arrays may never fill.
+  static bool is_within_limit();
 };
 
 /// For a thread that may not fail just anywhere, since others wait for it. While this lives, clear_for_sweeps

@@ -43,6 +43,7 @@ class BlockStepper final : detail::Host {
   void step_kind(bool streams);
   void set_states(const PageSlots& page, size_t first, size_t count);
   void run_rules(AgentTable& table, size_t page, size_t count, const PageWriter& writer);
+  bool has_room_for(size_t bytes);
   void end_moves(AgentTable& table, size_t first, size_t count);
   /// Ends a move that is not plain. The agent's slot is vacant unless it stays.
   bool stays_after_move(const AgentTable& table, size_t index, Vec3 from);
@@ -97,6 +98,8 @@ class BlockStepper final : detail::Host {
   double longest_move_ = 0;  ///< as declared for the kind
   Slot first_slot_ = 0;
   size_t next_mailbox_ = 0;
+  size_t made_bytes_ = 0;      ///< of the page's messages and children, since the last look at the memory
+  bool lacks_memory_ = false;  ///< so the rest of them are dropped, and the step is given up after the page
 
   std::vector<detail::Crowd> crowds_;
   std::vector<const SearchSource*> sources_;

@@ -69,6 +69,40 @@ def test_so_is_an_addition_of_which_one_plot_is_too_large(run_dir):
     assert peak_mib <= LIMIT_MIB
 
 
+FLOOD = """
+#include <halo/halo.hpp>
+struct Cell { std::array<double, 30> genes{}; HALO_PRIVATE(genes) };
+struct Flood {
+  bool by_births = false;
+  void parameters(halo::Parameters& parameters) { parameters.add("by_births", by_births, "or by messages"); }
+  void setup(halo::World& world) {
+    world.size = {0.5, 0.5, 0.5};
+    world.longest_move = 0;
+    world.message<Cell>();
+  }
+  void populate(halo::Plot& plot) const {
+    for (auto left = plot.share(50); left > 0; --left) plot.add(Cell{}, plot.random_position());
+  }
+  void step(halo::Self<Cell> self) const {
+    const auto other = self.neighbours()[0];
+    for (int left = 40'000; left > 0; --left)
+      by_births ? void(self.give_birth(*self)) : self.send(other, *self);
+  }
+};
+HALO_MODEL(Flood, Cell)
+"""
+
+
+@pytest.mark.parametrize("by_births", ["false", "true"])
+def test_so_is_a_step_in_which_few_agents_make_too_much(run_dir, tmp_path, by_births):
+    """All are on one page, after which the node would look at its memory anyway."""
+    source = tmp_path / "flood.cpp"
+    source.write_text(FLOOD)
+    process, peak_mib = run_with_peak(Scenario(source, 2, f"by_births={by_births}"), run_dir, LIMIT)
+    assert process.code == 1 and "in step 1 node node0 needs more" in process.errors, process.errors
+    assert peak_mib <= LIMIT_MIB
+
+
 def test_also_by_a_run_without_nodes():
     errors = halo("observe", *throngs("dose=10000000 plot_side=100").arguments(), LIMIT, code=None).errors
     assert "a step needs more memory than --memory-limit allows" in errors
