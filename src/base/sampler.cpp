@@ -158,6 +158,11 @@ Sampler::Sampler() {
   SampledThreads& threads = SampledThreads::of_process();
   const std::scoped_lock lock(threads.mutex);
   if (threads.samples != nullptr) throw std::runtime_error("another profile is being taken");
+  // Without timers there are no samples, and all time would be shown as waiting.
+  timer_t trial{};
+  if (timer_create(CLOCK_MONOTONIC, nullptr, &trial) != 0)
+    throw std::runtime_error("the system gives no timer for a profile; raise `ulimit -i`");
+  timer_delete(trial);
   struct sigaction action {};
   action.sa_sigaction = note_sample;
   action.sa_flags = SA_SIGINFO | SA_RESTART | SA_ONSTACK;

@@ -26,7 +26,7 @@ struct Samples {
 /// At most one lives in a process.
 class Sampler {
  public:
-  /// Begins. Throws std::runtime_error if another lives.
+  /// Begins. Throws std::runtime_error if another lives, or the system gives no timer.
   Sampler();
   Sampler(const Sampler&) = delete;
   ~Sampler();

@@ -25,6 +25,9 @@ class LineList {
     if (const char* header = std::strstr(file, "/include/halo/"))
       outermost_header_ = header + std::strlen("/include/");
     if (!is_users(file)) return;
+    // This is the compiler's working folder (run_compiler.cpp), which a relative name in a #line gets.
+    constexpr std::string_view working_folder = "/proc/self/cwd/";
+    if (std::string_view(file).starts_with(working_folder)) file += working_folder.size();
     std::string line = fmt::format("{}:{}", file, number);
     if (lines_.size() < most_lines && std::ranges::count(lines_, line) == 0)
       lines_.push_back(std::move(line));

@@ -28,6 +28,7 @@ struct Known {
     for (auto n = plot.share(3000); n > 0; --n) plot.add(Idler{1}, plot.random_position());
     for (auto n = plot.share(500); n > 0; --n) plot.add(Idler{-1}, plot.random_position());
   }
+#line 21 "known.cpp"  // a relative name, as in a translation from Python
   void step(halo::Self<Worker>& self) const {
     for (int i = 0; i < rounds; ++i) self->level = 1 + 1 / self->level;  // the dear line
   }
@@ -66,7 +67,7 @@ def check_dearest_place(told):
     work = [row for row in told["rows"] if row["part"] != "waiting"]
     dearest = max(work, key=lambda row: row["seconds"])
     assert (dearest["part"], dearest["subject"]) == ("rule", "Worker")
-    assert dearest["place"].endswith(line_of("the dear line"))
+    assert dearest["place"] == line_of("the dear line")
     assert sum(row["seconds"] for row in told["rows"]) >= 0.99 * told["seconds"] * told["threads"]
 
 
@@ -119,6 +120,11 @@ def test_a_run_that_is_going_on_is_sampled_and_keeps_its_bits(model, run_dir):
     assert told["nodes"] == 3 and not running.events("recovery")
     last = running.events("saved")[-1]
     assert reference(Scenario(model, last["step"], "rounds=5000")).events()[-1]["digest"] == last["digest"]
+
+
+def test_it_says_so_if_it_can_take_no_samples():
+    outcome = halo("profile", "spheres", "--steps=1", prefix=["prlimit", "--sigpending=0"], code=1)
+    assert "ulimit -i" in outcome.errors
 
 
 def test_python_gives_tables(model):

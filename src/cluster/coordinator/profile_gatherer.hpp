@@ -17,7 +17,8 @@ class ProfileGatherer {
  private:
   struct Gathering {
     uint64_t id = 0;
-    Duration deadline{};
+    Duration deadline{}, asked_at{};
+    bool is_cut_short = false;
     std::set<Address> awaited = {};
     Profile sum = {};
   };

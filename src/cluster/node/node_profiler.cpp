@@ -5,6 +5,11 @@
 namespace halo {
 
 void NodeProfiler::begin(const Address& asker, const ProfileOrder& order) {
+  if (order.seconds() == 0) {
+    if (!taking_ || taking_->id != order.id()) return;
+    taking_->end = services_.loop.now();
+    return go_on();
+  }
   taking_.reset();
   const ModelPtr model = services_.models.model();
   if (!model) return answer(asker, order.id(), nullptr);

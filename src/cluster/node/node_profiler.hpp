@@ -10,7 +10,7 @@ class NodeProfiler {
  public:
   NodeProfiler(const Services& services, size_t threads) : services_(services), threads_(threads) {}
 
-  /// Replaces the profile that is being taken, whose coordinator may be gone.
+  /// Replaces the profile that is being taken, whose coordinator may be gone. An order of 0 seconds ends it.
   void begin(const Address& asker, const ProfileOrder& order);
 
  private:
