@@ -77,6 +77,24 @@ Another 45 small models, edits after an import, a notebook's cells, `resume`, `-
 | One NumPy constant makes every sum of two bools in the model a refusal | Loud | Only reworded |
 | Forms that researchers write first are refused | Loud | The manual says what to write instead, and [the journal](python-models.md#what-is-left) lists them |
 
+## Profiles, and memory that follows the agents
+
+A test of 22258a89 used both from the manual, with models of its own. It found no wrong bit and no loss. Planted costs of 1 : 2 : 1 came out as 15 : 28 : 15, and the parts agreed with `perf`.
+Profiles during kills of every node, a pause, saves and a stop failed no run. Of some 35 forms of clumps, additions, mass moves, threads and wide worlds, all that ended had the digest of 0.3.0 or of the reference, where that was computed.
+None that was tried on both ran only on 0.3.0. In single runs on a busy machine, the worst of the longer ones took about a tenth more processor time.
+
+| Find | Class | Cause, and the cure |
+| --- | --- | --- |
+| Two nodes with substances at 1.03 of their budget stepped to the end, but after one restart waited for machines for ever. So did 0.3.0 | Hang | A run stops at 1.1 of the budget, and a restore asked for 1.0. On no fewer nodes it now accepts 1.1 |
+| 6,000 agents in a clump, each writing to all others, took 655 MiB under a limit of 512. So did 0.3.0 | Broken promise | Memory was looked at only after a page of rules. It now is after each MiB of messages and children too: 500 MiB |
+| An interrupted profile held up all others for its whole time, up to an hour | Hang | It counted as abandoned only after its end. Ten seconds of silence now do |
+| After a run had ended, its profile went on, and showed that time as waiting. This was found in the code, and shown only on simulated machines | Confusing | The coordinator now ends it |
+| A profile in a run's first second showed the rate of one node in three, and did not say so | Confusing | Heartbeats lag. The stepping nodes are counted again at the end |
+| Lines of Python began with `/proc/self/cwd/` | Confusing | That is the compiler's name for its folder, and is dropped |
+| Under `ulimit -i 0`, all time was shown as waiting | Confusing | No timer could be made. That is now an error |
+
+Left as they are: a local run that ends during a profile gives none, and so does Ctrl-C. Nine million messages, which count as 622 MiB of state, are refused under a limit of 2 GiB, and the refusal does not name messages.
+
 ## Tests that were replaced
 
 Each was read by someone who had not changed it.
@@ -124,6 +142,8 @@ Each was read by someone who had not changed it.
 | `old_archive_takes_any_source`, and the tests of what hinted at an option | halo asks for the options, and no longer searches | They follow the new behaviour. A wrong source with stated options is refuted only by `verify --sample`, as before |
 | Compound suspensions, a g++ without plug-ins, statics in unread code, and the ratio of floats | They are refused now, or were no bug | As strict. The old forms of statics still run, in a system header and in a library |
 | The scheduler, joined unit tests, joined and cached clang-tidy, and asan's short stacks | Cheaper tests | As strict. Of 3,323 tests of pytest, the 20 whose names are gone were renamed or replaced as above. The joined files have all 1,442 test macros, a leak is still found with two frames, and a batch fails if a listed test does not run |
+| `test_so_it_may_if_they_would_take_that_node_past_its_limit` | The earlier cells no longer pass the limit, and a client hears of no recovery before the first state | Twice the cells are fair. With no step of rest it was weaker at first, since one node's own log did. The coordinator must now end the epoch for that cause, and the digest must be the reference's |
+| `SlowSteps.ArePlannedOnlyAMinuteAhead...` | One step is planned after a fault, and no longer two | As strict: both values are exact, and the first is lower |
 
 The same review used `halo reclaim` against a mock to replace seven machines, with no rollback; lost, cut off or paused a rack five times; and filled the disks under checkpoints. All digests were the reference's.
 In the model cache it found [three stale hits](bugs/stale-hits-of-the-shared-assembly.md).

@@ -144,10 +144,12 @@ def test_so_it_may_if_they_would_take_that_node_past_its_limit(run_dir, rest):
         plugin_for_tests("huddles"), 3, f"cells=800000 pull=0.9 pulled_steps=1 rest_steps={rest}"
     )
     outcome = run(scenario, run_dir, "--nodes=4", "--memory-limit=450MiB")
+    logs = "".join(log.read_text() for log in run_dir.glob("logs/node*.log"))
+    assert re.search(r"epoch \d+ ends: in step \d node \S+ needs more than its 450.0 MiB", logs)
     # Clients hear of no recovery if a node is full before all have reported the first state.
-    told = str(outcome.events("recovery")) if rest else (run_dir / "logs/node0.log").read_text()
-    assert "needs more than its 450.0 MiB" in told
+    assert rest == 0 or "needs more than its 450.0 MiB" in str(outcome.events("recovery"))
     assert outcome.done["agents"] > 799_000
+    assert outcome.done["digest"] == halo("reference", *scenario.arguments(), "--json").done["digest"]
 
 
 @pytest.mark.long
