@@ -37,7 +37,18 @@ Streaming just those might win the loss back. But only one step in eight would c
 Each figure is the speed over the row above, in two trials. A trial's noise is about 1%, so none of the three is proven by itself. `spheres` has 4.7 pairs an agent, and ordering them cost more than it spared.
 So a block with more than one pair for each agent has one tile, as before.
 
-| Losers, in the same trials | Speed |
+| All three together, against df787bee | Seconds before | Speed, in three trials | Aim |
+| --- | --- | --- | ---: |
+| `cortex`, scale 19.2, 1,000 steps, 32 threads | 44.0, 39.1, 44.2 | **1.033, 1.028, 1.025** | 1.25 |
+| Scale 9.6 to step 500, 32 nodes | 8.8, 8.8, 9.2 | 0.999, 0.980, 1.005 | 1.3 |
+| Scale 0.2 to step 800, one core | 4.2, 4.9, 4.9 | **0.90, 0.93,** 1.02 | 1.2 |
+| `spheres`, side 120, 32 threads | 2.8, 3.0, 2.9 | 1.004, 1.015, 0.991 | 1.5 |
+
+The runs on one core were too short: eight other models, which these changes hardly touch, had from 0.91 to 1.11. So `cortex` ran again on a crowded machine, sharing one core with a7e07743.
+It took 4.56, 4.77 and 4.87 s of user time, against 4.52, 4.82 and 4.90. The main job takes 114 to 129 ns an update. Moving 375 bytes, with the sorts, would take about 98, so it is near 80% of its roofline.
+Blocks of 22,000 agents, where the threads have enough of them, had 0.999 of the speed in one trial.
+
+| Losers, in the first two trials | Speed |
 | --- | --- |
 | Tiles of 2 pages, against 8 | 0.991, 0.993 |
 | The same, with the rule prefetching the whole next tile | 0.996, 1.001 |
