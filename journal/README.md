@@ -115,6 +115,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [joining-and-draining.md](joining-and-draining.md) | Changing the nodes of a running epoch, and what still stops it | Current |
 | [adoption.md](adoption.md) | An epoch adopts the running steppers, so a broken link or a new coordinator repeats no step | Current |
 | [heirs.md](heirs.md) | A replacement catches up from logged frames and takes a leaving node's place; a drain pays once | Current |
+| [lost-machines-on-64.md](lost-machines-on-64.md) | What lost machines cost on 64 real ones, and the main job there beside 0.3.0 | Current |
 
 ## Saves and faults
 
