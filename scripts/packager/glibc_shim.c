@@ -35,6 +35,19 @@ int tgkill(pid_t process, pid_t thread, int signal) {
   return (int)syscall(SYS_tgkill, process, thread, signal);
 }
 
+// Profiles' timers send signals, which needs nothing of glibc's. A timer_t holds the kernel's number.
+int timer_create(clockid_t clock, struct sigevent* event, timer_t* timer) {
+  int number = 0;
+  if (event == NULL || event->sigev_notify == SIGEV_THREAD) return errno = EINVAL, -1;
+  if (syscall(SYS_timer_create, clock, event, &number) != 0) return -1;
+  *timer = (timer_t)(intptr_t)number;
+  return 0;
+}
+int timer_settime(timer_t timer, int flags, const struct itimerspec* next, struct itimerspec* last) {
+  return (int)syscall(SYS_timer_settime, (intptr_t)timer, flags, next, last);
+}
+int timer_delete(timer_t timer) { return (int)syscall(SYS_timer_delete, (intptr_t)timer); }
+
 uint32_t arc4random(void) {
   uint32_t value = 0;
   while (syscall(SYS_getrandom, &value, sizeof value, 0) != sizeof value) {

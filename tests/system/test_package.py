@@ -139,6 +139,12 @@ def test_exceptions_pass_through_the_packaged_engine(dist, run_dir):
     )
 
 
+def test_the_packaged_engine_takes_a_profile(dist):
+    """Its timers are the shim's."""
+    arguments = ["cortex", "--set=scale=0.05", "--steps=400", "--threads=1"]
+    assert "rule: Segment" in halo("profile", *arguments, program=dist / "halo/bin/halo").output
+
+
 def test_the_packaged_engine_names_the_line_of_a_crash_and_shows_what_is_printed(dist, run_dir):
     scenario = Scenario(ROOT / "tests/models/chatty.cpp", 9, "talk=one crash=null")
     errors = halo(
