@@ -160,7 +160,7 @@ struct KeepOrder {
   std::set<std::string> blobs;  ///< by name
   /// Of the rest, only files that this names as superseded or abandoned are deleted.
   std::function<bool(const SaveId&)> is_obsolete = [](const SaveId&) { return true; };
-  std::set<std::string> replaced;  ///< files of epoch 0 that go all the same
+  std::set<std::string> replaced;  ///< files that go all the same
 };
 
 /// The requests and replies that a checkpoint store has received and could not read. Callers notice only a

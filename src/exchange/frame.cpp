@@ -24,7 +24,7 @@ FrameHeader peek_frame(ByteView frame) {
     throw Corrupt(
         fmt::format("a frame is of version {}, not {}", header.version, FrameHeader::current_version));
   }
-  if (header.round > Round::answer) throw Corrupt("a frame is of no known round");
+  if (header.round > Round::account) throw Corrupt("a frame is of no known round");
   return header;
 }
 
@@ -49,10 +49,10 @@ void end_section(Bytes& out, size_t begin, SectionType type, uint32_t kind, uint
   pad_to_word(out);
 }
 
-void add_section(Bytes& out, SectionType type, uint32_t kind, ByteView bytes) {
+void add_section(Bytes& out, SectionType type, uint32_t kind, ByteView bytes, uint32_t key) {
   const size_t begin = begin_section(out);
   out.append(bytes);
-  end_section(out, begin, type, kind);
+  end_section(out, begin, type, kind, key);
 }
 
 std::vector<Section> sections_of(ByteView frame, size_t kinds) {
@@ -61,7 +61,7 @@ std::vector<Section> sections_of(ByteView frame, size_t kinds) {
   in.take(sizeof(FrameHeader));
   while (in.left() != 0) {
     const auto header = in.get<SectionHeader>();
-    if (header.type > SectionType::packed_migrants || header.kind >= kinds)
+    if (header.type > SectionType::witness || header.kind >= kinds)
       throw Corrupt("a frame has an unknown section");
     sections.push_back({header.type, header.kind, header.key, in.take(header.bytes)});
     in.skip_padding();

@@ -25,10 +25,13 @@ enum class Round : uint8_t {
   tally_up,
   tally_down,
   solve,
-  digest,  ///< of a node's last state, for its heir
-  ask,     ///< how many fragments have come. These two are not counted: see links.hpp
-  answer,  ///< as many as `part` says
+  digest,   ///< of a node's last state, for its heir
+  ask,      ///< how many fragments have come. These two are not counted: see links.hpp
+  answer,   ///< as many as `part` says
+  account,  ///< from a stand-in to its heir: see replay.hpp
 };
+
+inline bool has_sections(Round round) { return round <= Round::far_end; }
 
 struct FrameHeader {
   static constexpr uint16_t current_version = 6;
@@ -70,6 +73,7 @@ enum class SectionType : uint16_t {
   deposits,
   voxels,
   packed_migrants,
+  witness,  ///< see witness.hpp
 };
 
 struct Section {
@@ -81,7 +85,7 @@ struct Section {
 /// Append a section's bytes between these two calls. The second takes what the first returned.
 size_t begin_section(Bytes& out);
 void end_section(Bytes& out, size_t begin, SectionType type, uint32_t kind = 0, uint32_t key = 0);
-void add_section(Bytes& out, SectionType type, uint32_t kind, ByteView bytes);
+void add_section(Bytes& out, SectionType type, uint32_t kind, ByteView bytes, uint32_t key = 0);
 
 /// Points into `frame`. Throws Corrupt.
 std::vector<Section> sections_of(ByteView frame, size_t kinds);

@@ -11,6 +11,8 @@ namespace halo {
 /// It counts in fragments, as FrameHeader::part does.
 class FrameLog {
  public:
+  explicit FrameLog(uint64_t first_whole_state = 0) : first_whole_state_(first_whole_state) {}
+
   /// Takes a sealed fragment whose part is `end()`.
   void add(Bytes fragment) {
     last_state_ = std::max(last_state_, peek_frame(fragment).step);

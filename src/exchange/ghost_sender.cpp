@@ -51,7 +51,8 @@ void GhostSender::aim(const Transition& transition, uint32_t index) {
   seen_.clear();
   for (const uint32_t place : transition.sources[index].peers) {
     const Transition::Peer& peer = transition.peers[place];
-    if (peer.region_after.empty() || !domain_.near(block_->box, peer.region_after, domain_.radius()))
+    if (peer.is_deaf || peer.region_after.empty() ||
+        !domain_.near(block_->box, peer.region_after, domain_.radius()))
       continue;
     for (uint32_t kind = 0; kind < sights_.size(); ++kind) {
       const AgentTable& agents = block_->kinds[kind].agents;

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "exchange/deal_check.hpp"
 #include "exchange/ghost_sender.hpp"
 #include "exchange/packed_migrants.hpp"
 #include "exchange/stage_planner.hpp"
@@ -20,6 +21,8 @@ class JobRunner {
     std::function<double()> clock_seconds;  ///< called from any thread
     double modelled_seconds_per_agent = 0;  ///< if not 0, a block's cost is worked out and not measured
     HaloCodec codec = HaloCodec::automatic;
+    CastPtr cast;  ///< these two only in a replay
+    DealCheck* deal_check = nullptr;
   };
 
   /// `rules` and `solver` must outlive this.
@@ -27,6 +30,8 @@ class JobRunner {
 
   /// Before any job: see Outbox::dry_map.
   void divert_to(MemoryMap& map);
+
+  StagePlanner& planner() { return planner_; }
 
   /// No two calls at once may have the same `thread`. Whatever is thrown ends up in job.failure.
   void run(StepJob& job, size_t thread);
@@ -57,6 +62,8 @@ class JobRunner {
   void send(StepJob& job);
   void receive(StepJob& job, const Tools& tools);
   void unpack_parcel(const StepJob& job, Router& router) const;
+  void receive_far(StepJob& job, const Tools& tools);
+  bool is_for_stand_ins(const Stage& stage) const;
   void close_far(StepJob& job);
   void deliver(const Stage& stage, const std::vector<Section>& sections, Router& router) const;
   void solve(StepJob& job);
@@ -66,7 +73,7 @@ class JobRunner {
   Solver& solver_;
   Settings settings_;
   std::vector<std::unique_ptr<Thread>> threads_;
-  StagePlanner planner_{rules_, solver_};
+  StagePlanner planner_{rules_, solver_, settings_.cast};
   MigrantPacker migrant_packer_{*rules_.model};
   StripedDeposits solver_deposits_;
   uint64_t solver_key_state_ = 0;

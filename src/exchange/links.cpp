@@ -123,6 +123,27 @@ void Links::resume(uint64_t epoch, const std::set<StepperId>& steppers) {
   });
 }
 
+void Links::redirect(NodeIndex node, StepperId heir, uint64_t first_state) {
+  const std::unique_lock no_sends(redirecting_);
+  Outlet &old = link_to(stepper_of(node, UINT64_MAX)).out, &out = link_to(heir).out;
+  add({node, heir});
+  const std::scoped_lock locks(old.mutex, out.mutex);
+  if (old.state == Outlet::State::abandoned || old.log.first_whole_state() > first_state)
+    throw Corrupt("a node lacked the memory to keep the frames that a replay needs");
+  out.log = FrameLog(first_state);
+  for (uint64_t part = old.log.begin(); part < old.log.end(); ++part) {
+    FrameHeader header = peek_frame(old.log[part]);
+    if (header.step < first_state) continue;
+    Bytes fragment = old.log[part];
+    header.part = out.log.end();
+    header.to_stepper = heir;
+    seal_frame(header, fragment);
+    change_log(out, [&](FrameLog& log) { log.add(std::move(fragment)); });
+  }
+  change_log(old, [](FrameLog& log) { log = FrameLog(UINT64_MAX); });
+  old.sent = 0;
+}
+
 void Links::send_count(StepperId to, Round round, uint64_t fragments) {
   FrameHeader header = header_for(to, round);
   header.part = fragments;
@@ -218,6 +239,7 @@ void Links::pass(StepperId to, Outlet& out, Bytes fragment) {
 size_t Links::send(NodeIndex to, Round round, uint64_t step, Bytes frame) {
   const size_t bytes = frame.size();
   if (step < first_sent_state_) return bytes;
+  const std::shared_lock no_redirection(redirecting_);
   const StepperId stepper = stepper_of(to, step), heir = heir_of(to, step).value_or(stepper);
   Bytes copy = heir != stepper ? frame : Bytes();
   send_to_stepper(stepper, round, step, std::move(frame));

@@ -17,6 +17,7 @@
 #include <mutex>
 #include <optional>
 #include <set>
+#include <shared_mutex>
 
 #include "exchange/frame_log.hpp"
 #include "exchange/heirs.hpp"
@@ -48,6 +49,9 @@ class Links {
 
   /// No thread is in `Send` once this returns, and none will be until `resume`.
   void hold();
+  /// While it is held: the node is lost, and that heir gets its frames for `first_state` and all later ones.
+  /// Throws Corrupt.
+  void redirect(NodeIndex node, StepperId heir, uint64_t first_state);
   /// Outlets to others than `steppers` stay paused. Throws Corrupt if a log has been lost.
   void resume(uint64_t epoch, const std::set<StepperId>& steppers);
   /// Takes an ask or an answer that `receive` has returned. Throws Corrupt if the peer lacks a fragment that
@@ -108,7 +112,8 @@ class Links {
   std::atomic<uint64_t> logged_bytes_ = 0, most_logged_bytes_ = UINT64_MAX;
   std::optional<uint64_t> delivered_state_;
 
-  mutable std::mutex mutex_;  ///< guards the rest
+  std::shared_mutex redirecting_;  ///< so that no frame is logged for a stepper whose log has been moved
+  mutable std::mutex mutex_;       ///< guards the rest
   bool is_held_ = false;
   std::map<StepperId, Link> links_;
   std::multimap<NodeIndex, TakeOver> take_overs_;  ///< oldest first

@@ -43,11 +43,14 @@ uint64_t Schedule::withdraw_steps() {
 void Schedule::end_replay_at(uint64_t state) {
   const std::scoped_lock lock(mutex_);
   replays_through_ = state;
+  open_next_stage();
 }
 
 void Schedule::take_over() {
   const std::scoped_lock lock(mutex_);
   replays_through_.reset();
+  // Taking in a whole region says nothing of what its steps cost.
+  if (settings_.cast) exchange_seconds_ = 0, load_report_state_ = stages_.back()->state;
   open_next_stage();
 }
 

@@ -13,6 +13,7 @@
 #include <variant>
 
 #include "exchange/agenda.hpp"
+#include "exchange/cast.hpp"
 #include "exchange/job_queues.hpp"
 #include "exchange/stage.hpp"
 
@@ -25,6 +26,7 @@ class Schedule {
     uint64_t snapshot_bytes = UINT64_MAX;
     uint64_t memory_budget = UINT64_MAX;
     bool is_heir = false;
+    CastPtr cast;  ///< only in a replay
   };
 
   // What the loop is to hear of, in order.

@@ -27,11 +27,17 @@ std::shared_ptr<const BlockSet> StagePlanner::choose_blocks(const Stage& stage, 
     const std::scoped_lock lock(entry.block->mutex);
     census_.push_back(entry.block->census);
   }
+  if (!expected_.empty()) census_ = std::exchange(expected_, {});
   BlockPlan plan =
       plan_blocks(rules_, region, census_, &blocks.plan(), replans ? Revision::all : Revision::faces);
   const bool changes = cramped || !blocks.follows(plan);
   if (replans) may_hasten_plan_ = changes;
   return changes ? std::make_shared<BlockSet>(rules_, std::move(plan), span, &blocks) : last.to;
+}
+
+std::vector<NodeIndex> StagePlanner::survivors_near(uint64_t state, double reach) const {
+  return cast_ ? cast_->survivors_near(rules_.model->domain, rules_.self, state, reach)
+               : std::vector<NodeIndex>();
 }
 
 void StagePlanner::estimate_new_blocks(const Transition& transition) const {
@@ -54,7 +60,8 @@ void StagePlanner::prepare(const StepJob& job) {
   if (last.changes_nothing() && !changes_blocks && stage.layout == last.after) {
     stage.transition = job.last;
   } else {
-    stage.transition = std::make_shared<Transition>(rules_, last.to, blocks, last.after, stage.layout);
+    stage.transition = std::make_shared<Transition>(rules_, last.to, blocks, last.after, stage.layout,
+                                                    survivors_near(stage.state, rules_.reach));
     graphs_.clear();
   }
   const Transition& transition = *stage.transition;
@@ -64,9 +71,10 @@ void StagePlanner::prepare(const StepJob& job) {
   if (const double move = rules_.far_move(stage.moment); move != 0) {
     stage.far.emplace().move = move;
     const Domain& domain = rules_.model->domain;
+    const double reach = move + domain.radius() + 4 * domain.slack();
     if (std::isfinite(move))
       stage.far->nodes =
-          transition.nodes_within(domain, rules_.self, move + domain.radius() + 4 * domain.slack());
+          transition.nodes_within(domain, rules_.self, reach, survivors_near(stage.state, reach));
   }
 
   if (!sorts_) sorts_.emplace(rules_, stage.state - 1);

@@ -1,14 +1,21 @@
 // Prepares one stage after another: chooses its blocks and its sorts, and works out what waits for what.
 #pragma once
 
+#include "exchange/cast.hpp"
 #include "exchange/stage.hpp"
 
 namespace halo {
 
 class StagePlanner {
  public:
-  /// Both must outlive this.
-  StagePlanner(const StepRules& rules, const Solver& solver) : rules_(rules), solver_(solver) {}
+  /// The first two must outlive this. `cast` is null unless the stepper begins in a replay.
+  StagePlanner(const StepRules& rules, const Solver& solver, CastPtr cast)
+      : rules_(rules), solver_(solver), cast_(std::move(cast)) {}
+
+  /// See Cast. None outside a replay.
+  std::vector<NodeIndex> survivors_near(uint64_t state, double reach) const;
+  /// While no stage is being prepared: the next one brings these agents to a node that has had no space.
+  void expect(std::vector<Clump> clumps) { expected_ = std::move(clumps); }
 
   /// For every stage but the first, in order.
   void prepare(const StepJob& job);
@@ -22,6 +29,8 @@ class StagePlanner {
 
   const StepRules& rules_;
   const Solver& solver_;
+  const CastPtr cast_;
+  std::vector<Clump> expected_;
   std::optional<SortPlanner> sorts_;
   std::vector<Clump> census_;  ///< of the last blocks, if they have been planned anew
   std::atomic<uint64_t> lost_in_bursts_ = 0;

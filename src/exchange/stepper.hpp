@@ -10,6 +10,7 @@
 //           tell each node how many senders to wait for.
 //   solve   Only in a step in which the solver acts: its rounds (solver/solver.hpp).
 //   digest  Only from a node that leaves to its heir (heirs.hpp).
+//   account Only from a stand-in to the heir of a lost node (replay.hpp).
 // They are logged, so a later epoch can *adopt* the stepper, and have those sent again that were lost
 // (links.hpp). No block is more than one step ahead of a block within its reach, on any node, which bounds
 // every queue. No block that a frame can concern is stepped before that frame is in, so a lost one can stall
@@ -25,6 +26,7 @@
 #include "agents/compression/compressed_chunk.hpp"
 #include "base/workers.hpp"
 #include "exchange/agenda.hpp"
+#include "exchange/cast.hpp"
 #include "exchange/halo_codec.hpp"
 #include "exchange/step_failure.hpp"
 #include "exchange/step_report.hpp"
@@ -55,6 +57,8 @@ struct StepperSettings {
   StepTesting testing = StepTesting::from_environment();
   RecordPlanPtr recording;  ///< null if the run records nothing
   std::optional<Inheritance> inheritance;
+  CastPtr
+      cast;  ///< makes it a stand-in, or the heir of a lost node, as `self` says. Its layouts are the cast's
 };
 
 class Stepper {
@@ -75,6 +79,7 @@ class Stepper {
     /// Nothing is called after this.
     std::function<void(Failure)> failed;
     /// A node has sent its heir the digest of its last state; or an heir has found its own to be the same.
+    /// In a replay: a stand-in has sent its last account; or the heir has found the replay confirmed.
     std::function<void()> handed_over;
     /// A frame was damaged, or one before it was lost. The stepper is unharmed, and can be adopted. Without
     /// this hook it has `failed`.
@@ -118,6 +123,10 @@ class Stepper {
   /// It sends nothing until `resume`, and goes as far as the frames that it has allow. The caller must give
   /// it no frame meanwhile.
   void hold();
+  /// While it is held: what it has had from each node since that state.
+  std::vector<Testimony> testimonies(uint64_t saved_state) const;
+  /// While it is held: see Links::redirect.
+  void redirect(NodeIndex node, StepperId heir, uint64_t first_state);
   /// It goes on in that epoch, with those steppers, and `send` in the hook's place. Throws Corrupt.
   void resume(uint64_t epoch, const std::set<StepperId>& steppers, decltype(Hooks::send) send);
   /// No frame for this state or a later one has been dropped from its logs for those steppers.

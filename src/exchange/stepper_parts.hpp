@@ -1,4 +1,5 @@
-// The inside of a Stepper. What it does with frames that come in, with logs and with heirs is in stepper.cpp.
+// The inside of a Stepper. What it does with frames that come in, with logs and with heirs is in stepper.cpp,
+// and its part in a replay in stepper_replay.cpp.
 #pragma once
 
 #include <atomic>
@@ -7,7 +8,7 @@
 #include "exchange/far_tally.hpp"
 #include "exchange/introducer.hpp"
 #include "exchange/job_runner.hpp"
-#include "exchange/schedule.hpp"
+#include "exchange/replay.hpp"
 #include "exchange/stepper.hpp"
 #include "platform/task_joiner.hpp"
 #include "step/first_state.hpp"
@@ -28,20 +29,21 @@ class Stepper::Parts : public std::enable_shared_from_this<Parts> {
         hooks_(std::move(hooks)),
         rules_(model, settings.seed, settings.self, workers_->threads(), settings.block_agents, settings.simd,
                settings.testing, settings.recording, workers_->homes()),
-        links_({.sender = settings.self,
-                .run = settings.run,
-                .epoch = settings.epoch,
-                .from_stepper = settings.inheritance ? settings.inheritance->id : settings.self},
-               [this](StepperId to, Bytes frame) {
-                 if (!stopped_) hooks_.send(to, std::move(frame));
-               }),
+        links_(own_header(), sender()),
+        witness_(rules_.formats.size()),
+        replay_(make_replay()),
         solver_(model, *layout_, settings.self, {*workers_, rules_.kernels.simd},
                 {.header_bytes = sizeof(FrameHeader), .meter_reach = settings.meter_reach}),
         first_state_(rules_, *workers_, layout_->region(settings.self), stopped_),
         runner_(rules_, solver_,
-                {[this] { return clock_seconds(); }, settings.modelled_seconds_per_agent, settings.codec}),
-        schedule_(rules_, settings.inheritance ? settings.inheritance->layouts : LayoutPath(0, layout_),
-                  {settings.snapshot_bytes, settings.memory_budget, settings.inheritance.has_value()}) {
+                {[this] { return clock_seconds(); }, settings.modelled_seconds_per_agent, settings.codec,
+                 settings.cast, replay_ ? &replay_->check() : nullptr}),
+        schedule_(rules_,
+                  settings.cast          ? settings.cast->layouts()
+                  : settings.inheritance ? settings.inheritance->layouts
+                                         : LayoutPath(0, layout_),
+                  {settings.snapshot_bytes, settings.memory_budget, settings.inheritance.has_value(),
+                   settings.cast}) {
     limit_logs(settings.memory_budget);
     if (settings.inheritance) {
       role_ = Role::heir;
@@ -49,6 +51,7 @@ class Stepper::Parts : public std::enable_shared_from_this<Parts> {
       solver_.load_margins();
       links_.send_from(UINT64_MAX);
     }
+    if (replay_) begin_replay();
     first_state_.take_rest = [this](const ChunkView& chunk) {
       if (introducer_) introducer_->add(chunk);
       for (const GridPart& part : chunk.grids) solver_.load(part);
@@ -89,7 +92,7 @@ class Stepper::Parts : public std::enable_shared_from_this<Parts> {
   std::vector<Box> space_to_load() const {
     const Box region = layout_->region(settings_.self);
     if (region.empty()) return {};
-    if (!settings_.inheritance) return {region};
+    if (!introducer_) return {region};
     const Domain& domain = rules_.model->domain;
     return parts_in_sight(domain, domain.box(), region, std::max(rules_.reach, solver_.margin_reach()));
   }
@@ -112,7 +115,8 @@ class Stepper::Parts : public std::enable_shared_from_this<Parts> {
     fill(
         [this, step] {
           const std::shared_ptr<const BlockSet> blocks = std::move(first_state_).finish(step);
-          const auto first = std::make_shared<Transition>(rules_, blocks, blocks, layout_, layout_);
+          const auto first = std::make_shared<Transition>(
+              rules_, blocks, blocks, layout_, layout_, runner_.planner().survivors_near(step, rules_.reach));
           for (size_t place = 0; introducer_ && place < first->peers.size(); ++place)
             schedule_.receive(introducer_->take_frame(first->peers[place].node, step));
           schedule_.start(step, first);
@@ -126,6 +130,8 @@ class Stepper::Parts : public std::enable_shared_from_this<Parts> {
               .load_reports = {*dry_state_},
               .moments = std::move(plan.moments)};
     }
+    if (replay_ && replay_->is_stand_in())
+      plan.through_step = std::min(plan.through_step, settings_.cast->script().last_state);
     for (const TakeOver& take_over : plan.take_overs) follow(take_over);
     if (plan.heirs) links_.set_heirs(*plan.heirs);
     trim_logs(plan);
@@ -142,19 +148,27 @@ class Stepper::Parts : public std::enable_shared_from_this<Parts> {
     std::vector<NodeIndex> nodes = schedule_.waiting_for();
     if (nodes.empty() && !tallies_.empty()) nodes = tallies_.begin()->second.waiting_for();
     const uint64_t state = reached_step_ ? *reached_step_ + 1 : first_step_;
-    for (NodeIndex& node : nodes) node = links_.stepper_of(node, state);
+    if (nodes.empty() && replay_) nodes = replay_->waiting_for();
+    for (NodeIndex& node : nodes) node = sender_for(node, state);
     return nodes;
   }
 
  private:
   enum class Role : uint8_t { node, heir };
 
+  FrameHeader own_header() const;
+  Links::Send sender();
   void limit_logs(uint64_t spare_bytes);
   void trim_logs(Plan& plan);
   std::optional<Bytes> take_in(Bytes fragment, const std::string& sender);
   void follow(const TakeOver& take_over);
   void digest_last_state();
   void take_over_if_equal();
+  StepperId sender_for(NodeIndex node, uint64_t state) const;
+  std::unique_ptr<Replay> make_replay();
+  void begin_replay();
+  void replay(Schedule::Reached reached);
+  void report_whole_states();
 
   bool is_modelled() const { return settings_.modelled_seconds_per_agent != 0; }
   double clock_seconds() const { return is_modelled() ? 0 : seconds_of(loop_.now()); }
@@ -277,6 +291,7 @@ class Stepper::Parts : public std::enable_shared_from_this<Parts> {
   void send_frames(StepJob& job) try {
     for (OutgoingFrame& outgoing : job.frames) {
       if (outgoing.to == settings_.self && outgoing.round != Round::solve) continue;
+      if (replay_ && replay_->takes(outgoing)) continue;
       outgoing.sent_bytes =
           links_.send(outgoing.to, outgoing.round, outgoing.state, std::move(outgoing.frame));
       count_sent(outgoing.state, outgoing.sent_bytes);
@@ -304,6 +319,10 @@ class Stepper::Parts : public std::enable_shared_from_this<Parts> {
 
   void handle(Schedule::SnapshotChunk& captured) {
     const size_t bytes = captured.chunk.bytes.size();
+    if (replay_ && replay_->is_stand_in()) {
+      schedule_.free_snapshot_bytes(bytes);
+      return replay_->add_captured(captured.state, std::move(captured.chunk));
+    }
     hooks_.captured(captured.state, std::move(captured.chunk), [alive = weak_from_this(), bytes] {
       const auto self = alive.lock();
       if (!self) return;
@@ -334,12 +353,17 @@ class Stepper::Parts : public std::enable_shared_from_this<Parts> {
                 .recorded = std::move(report.recorded),
                 .globals = std::move(globals_)};
     }
+    replay_ ? replay(std::move(reached)) : tell(reached);
+  }
+
+  void tell(Schedule::Reached& reached) {
+    const uint64_t step = reached.report.step;
     reached_step_ = step;
     limit_logs(reached.spare_bytes);
-    report.logs_are_half_full =
+    reached.report.logs_are_half_full =
         !solver_.has_grids() && links_.logged_bytes() > links_.most_logged_bytes() / 2;
     digest_last_state();
-    hooks_.stepped(std::move(report));
+    hooks_.stepped(std::move(reached.report));
     if (reached.captured && !stopped_) hooks_.snapshot_ended(step);
     if (reached.loads && !stopped_) hooks_.loads_reported(step, std::move(*reached.loads));
   }
@@ -358,6 +382,8 @@ class Stepper::Parts : public std::enable_shared_from_this<Parts> {
 
   StepRules rules_;
   Links links_;
+  Witness witness_;
+  const std::unique_ptr<Replay> replay_;  ///< null unless it began in one
   Solver solver_;
   FirstState first_state_;
   std::optional<Introducer> introducer_;

@@ -16,15 +16,32 @@ std::vector<Box> spans_of(const Layout& before, const Layout& after) {
   return spans;
 }
 
+}  // namespace
+
 std::vector<Extent> extents_of(const StepRules& rules, const Box& region) {
   return region.empty() ? std::vector<Extent>() : rules.grids.extents_of(region);
 }
 
-}  // namespace
+std::vector<NodeIndex> nodes_within(const Domain& domain, std::vector<Box> before,
+                                    const std::vector<Box>& after, NodeIndex self, double reach) {
+  before.resize(after.size());
+  // Not by the hull of a node's two regions: where new cuts send nodes far, that would make peers of nearly
+  // all.
+  const auto is_near = [&](const Box& region) {
+    return !region.empty() && std::ranges::any_of(std::array{before[self], after[self]}, [&](const Box& own) {
+      return !own.empty() && domain.near(region, own, reach);
+    });
+  };
+  std::vector<NodeIndex> nodes;
+  for (NodeIndex node = 0; node < after.size(); ++node) {
+    if (node != self && (is_near(before[node]) || is_near(after[node]))) nodes.push_back(node);
+  }
+  return nodes;
+}
 
 Transition::Transition(const StepRules& rules, std::shared_ptr<const BlockSet> its_from,
                        std::shared_ptr<const BlockSet> its_to, std::shared_ptr<const Layout> its_before,
-                       std::shared_ptr<const Layout> its_after)
+                       std::shared_ptr<const Layout> its_after, std::span<const NodeIndex> deaf)
     : from(std::move(its_from)),
       to(std::move(its_to)),
       before(std::move(its_before)),
@@ -36,7 +53,7 @@ Transition::Transition(const StepRules& rules, std::shared_ptr<const BlockSet> i
       sources(from->size()),
       targets(to->size()) {
   link_blocks(rules);
-  link_peers(rules);
+  link_peers(rules, deaf);
   find_depths();
 }
 
@@ -67,22 +84,11 @@ void Transition::link_blocks(const StepRules& rules) {
   }
 }
 
-std::vector<NodeIndex> Transition::nodes_within(const Domain& domain, NodeIndex self, double reach) const {
-  std::vector<Box> earlier = before->regions();
-  const std::vector<Box> later = after->regions();
-  earlier.resize(later.size());
-  // Not by the hull of a node's two regions: where new cuts send nodes far, that would make peers of nearly
-  // all.
-  const auto is_near = [&](const Box& region) {
-    return !region.empty() &&
-           std::ranges::any_of(std::array{earlier[self], later[self]}, [&](const Box& own) {
-             return !own.empty() && domain.near(region, own, reach);
-           });
-  };
+std::vector<NodeIndex> Transition::nodes_within(const Domain& domain, NodeIndex self, double reach,
+                                                std::span<const NodeIndex> also) const {
   std::vector<NodeIndex> nodes;
-  for (NodeIndex node = 0; node < later.size(); ++node) {
-    if (node != self && (is_near(earlier[node]) || is_near(later[node]))) nodes.push_back(node);
-  }
+  std::ranges::set_union(halo::nodes_within(domain, before->regions(), after->regions(), self, reach), also,
+                         std::back_inserter(nodes));
   return nodes;
 }
 
@@ -95,14 +101,15 @@ std::vector<NodeIndex> Transition::members() const {
   return nodes;
 }
 
-void Transition::link_peers(const StepRules& rules) {
+void Transition::link_peers(const StepRules& rules, std::span<const NodeIndex> deaf) {
   const std::vector<Box> earlier = before->regions(), later = after->regions();
-  for (const NodeIndex node : nodes_within(rules.model->domain, rules.self, rules.reach)) {
+  for (const NodeIndex node : nodes_within(rules.model->domain, rules.self, rules.reach, deaf)) {
     const Box was = node < earlier.size() ? earlier[node] : Box(), span = hull(was, later[node]);
     Peer peer{node, later[node], extents_of(rules, was), extents_of(rules, later[node])};
     from->for_each_near(span, rules.reach, [&](uint32_t index) {
       sources[index].peers.push_back(static_cast<uint32_t>(peers.size()));
     });
+    peer.is_deaf = std::ranges::binary_search(deaf, node);
     peer.is_receiver.resize(to->size());
     to->for_each_near(span, rules.reach, [&](uint32_t index) {
       peer.receivers.push_back(index);

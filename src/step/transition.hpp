@@ -12,6 +12,13 @@
 
 namespace halo {
 
+/// None for an empty region.
+std::vector<Extent> extents_of(const StepRules& rules, const Box& region);
+/// The other nodes whose regions, before or after, are within `reach` of one of `self`'s. It is the same from
+/// both ends.
+std::vector<NodeIndex> nodes_within(const Domain& domain, std::vector<Box> before,
+                                    const std::vector<Box>& after, NodeIndex self, double reach);
+
 struct Transition {
   /// A node whose space, before or after, is within reach of ours. Each sends the other one frame.
   struct Peer {
@@ -20,6 +27,7 @@ struct Transition {
     std::vector<Extent> extents_before, extents_after;  ///< of its region; none if that is empty
     std::vector<uint32_t> receivers;                    ///< the blocks of `to` that its frame can concern
     std::vector<bool> is_receiver;
+    bool is_deaf = false;
   };
   /// A block of `from`.
   struct Source {
@@ -38,8 +46,10 @@ struct Transition {
     std::vector<uint32_t> ancestors;  ///< of a new one: the blocks of `from` that overlap it
   };
 
+  /// The `deaf` nodes, in order, are peers however far they are, and need no ghosts.
   Transition(const StepRules& rules, std::shared_ptr<const BlockSet> from, std::shared_ptr<const BlockSet> to,
-             std::shared_ptr<const Layout> before, std::shared_ptr<const Layout> after);
+             std::shared_ptr<const Layout> before, std::shared_ptr<const Layout> after,
+             std::span<const NodeIndex> deaf = {});
 
   std::shared_ptr<const BlockSet> from, to;
   std::shared_ptr<const Layout> before, after;
@@ -58,14 +68,15 @@ struct Transition {
   }
   /// Null if it is not a peer.
   const Peer* find_peer(NodeIndex node) const;
-  /// The other nodes whose space, before or after, is within `reach` of ours. It is the same from both ends.
-  std::vector<NodeIndex> nodes_within(const Domain& domain, NodeIndex self, double reach) const;
+  /// As the function of that name says, and those in `also`. All are in order.
+  std::vector<NodeIndex> nodes_within(const Domain& domain, NodeIndex self, double reach,
+                                      std::span<const NodeIndex> also = {}) const;
   /// The nodes that have space before or after, in order.
   std::vector<NodeIndex> members() const;
 
  private:
   void link_blocks(const StepRules& rules);
-  void link_peers(const StepRules& rules);
+  void link_peers(const StepRules& rules, std::span<const NodeIndex> deaf);
   void find_depths();
 };
 

@@ -26,6 +26,7 @@ enum class Moment : uint8_t {
   catch_up,   ///< a frame for an heir that has not taken over, or a report from one
   plan,       ///< one that tells of a step which all nodes have reached
   adoption,   ///< a heartbeat with a held stepper, a Begin that adopts it, or a question about its frames
+  replay,     ///< a Begin with a replay, or a frame from or for a lost node's heir or a stand-in
 };
 /// Of those that any schedule aims at. The others are only for Operation::resize, Operation::hand_over and
 /// PassingFaults.

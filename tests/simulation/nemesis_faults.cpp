@@ -137,6 +137,23 @@ void Nemesis::list_passing_faults() {
   });
 }
 
+/// The coordinator waits a moment for a lost node, and a node that has come back is its own heir.
+void Nemesis::list_losses() {
+  const auto lose = [this](Machine& victim) {
+    world_.after(random_.within({0s, 200ms}), [this, &victim] {
+      const Duration outage = random_.within({0s, 300ms});
+      if (!random_.chance(0.3) || !swap_disk(victim, {}))
+        random_.chance(0.7) ? victim.crash() : victim.cut_power();
+      world_.after(outage, [this, &victim] { start(victim); });
+    });
+    return true;
+  };
+  passing_.push_back({"a node is lost and soon back", 4, lose, /*keeps_nodes_away=*/true});
+  passing_.push_back({"two nodes are lost and soon back", 1,
+                      [this, lose](Machine& victim) { return lose(victim) && lose(anyone()); },
+                      /*keeps_nodes_away=*/true});
+}
+
 void Nemesis::list_disk_faults() {
   add(
       "full disk", 3, [](Machine& victim) { victim.drive().capacity_bytes = victim.drive().used_bytes(); },

@@ -64,9 +64,9 @@ void RecordedRows::seal(uint32_t series) {
 }
 
 void RecordedRows::merge(RecordedRows&& other) {
-  if (other.open_.empty()) return;
-  if (open_.empty()) return void(*this = std::move(other));
+  if (open_.empty() && sealed_.empty() && !other.open_.empty()) return void(*this = std::move(other));
   std::ranges::move(other.sealed_, std::back_inserter(sealed_));
+  if (!other.open_.empty()) plan_ = other.plan_;
   for (uint32_t series = 0; series < other.open_.size(); ++series) {
     for (uint32_t kind = 0; kind < other.open_[series].kinds.size(); ++kind) {
       const AgentColumns rows = other.open_[series].kinds[kind].columns();

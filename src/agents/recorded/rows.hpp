@@ -25,6 +25,8 @@ class RecordedRows {
   /// `record` is the agent's. It is not read if the series has none of its fields.
   void add_to_frame(uint32_t series, uint32_t kind, Id id, Vec3 position, const std::byte* record);
 
+  /// One that `take_chunks` has given out elsewhere.
+  void add_chunk(CompressedChunk chunk) { sealed_.push_back(std::move(chunk)); }
   void merge(RecordedRows&& other);
   /// The chunks that are full or, `with_rest`, all rows.
   std::vector<CompressedChunk> take_chunks(bool with_rest);

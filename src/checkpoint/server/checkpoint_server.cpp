@@ -23,7 +23,8 @@ ModelPtr model_in(const std::string& bytes) {
 bool still_needed(const KeepOrder& order, const std::string& name) {
   const std::optional<SaveId> id = id_in_name(name);
   if (!id || id->run != order.moment.run) return true;
-  if (id->epoch == 0) return !order.replaced.contains(name);
+  if (order.replaced.contains(name)) return false;
+  if (id->epoch == 0) return true;
   if (std::tie(id->epoch, id->step) > std::tie(order.moment.epoch, order.moment.step)) return true;
   if (!order.is_obsolete(*id)) return true;
   return is_blob(name) && !is_manifest(name) ? order.blobs.contains(name) : order.saves.contains(*id);

@@ -5,11 +5,13 @@
 
 namespace halo {
 
-KeptAgenda::KeptAgenda(const wire::Begin& begin)
-    : layouts_(begin.inheritance().layouts().begin(), begin.inheritance().layouts().end()),
-      last_move_(layouts_.empty() ? 0 : layouts_.back().step()),
-      next_heir_(first_heir_id) {
-  fixed_.set_layout(begin.layout());
+KeptAgenda::KeptAgenda(const wire::Begin& begin) : next_heir_(first_heir_id) {
+  const wire::Agenda& adopted = begin.adoption().agenda();
+  const auto& layouts = begin.has_adoption() ? adopted.layouts() : begin.inheritance().layouts();
+  layouts_.assign(layouts.begin(), layouts.end());
+  if (!layouts_.empty()) last_move_ = layouts_.back().step();
+  fixed_.set_layout(begin.has_adoption() ? adopted.layout() : begin.layout());
+  if (begin.has_adoption()) fixed_.set_through_step(begin.step());
   if (begin.has_records_from()) fixed_.set_records_from(begin.records_from());
   fixed_.set_segment_epoch(begin.segment_epoch());
 }
@@ -40,6 +42,14 @@ void KeptAgenda::add(const wire::Plan& plan) {
     fixed_.set_layout(layouts_.front().layout());
     layouts_.pop_front();
   }
+}
+
+void KeptAgenda::note_replay(const wire::Adoption& adoption) {
+  *fixed_.mutable_save() = adoption.agenda().save();
+  *fixed_.mutable_lost_nodes() = adoption.agenda().lost_nodes();
+  fixed_.set_lost_epoch(adoption.agenda().lost_epoch());
+  for (const wire::Replay::Lost& lost : adoption.replay().lost())
+    next_heir_ = std::max<uint32_t>(next_heir_, lost.heir() + 1 + lost.hosts_size());
 }
 
 std::optional<uint64_t> KeptAgenda::saved_step() const {

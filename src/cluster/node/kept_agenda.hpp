@@ -16,6 +16,8 @@ class KeptAgenda {
   explicit KeptAgenda(const wire::Begin& begin);
 
   void add(const wire::Plan& plan);
+  /// A replay amends the last order to save, and uses up ids.
+  void note_replay(const wire::Adoption& adoption);
   /// It lacks the topology, and the count of plans.
   wire::Agenda encode() const;
   /// The plan that takes this agenda as far as `furthest`. Throws Corrupt if that does not follow from it.

@@ -9,7 +9,7 @@
 //
 // It mends nothing. At the first sign of fault it stops, and says why in every heartbeat until the
 // coordinator ends the epoch. If only messages were lost, it *holds* its stepper for the next epoch
-// (coordinator/epochs/adoption.hpp).
+// (coordinator/epochs/adoption.hpp). That epoch may also replay a lost node, with a stand-in here.
 #pragma once
 
 #include <atomic>
@@ -17,6 +17,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <shared_mutex>
 
 #include "cluster/node/kept_agenda.hpp"
 #include "cluster/node/known_peers.hpp"
@@ -90,6 +91,19 @@ class Participant {
   bool can_be_adopted() const;
   void hold_for(wire::FaultReport::Kind kind, const std::string& text, const Address& peer = {});
 
+  void catch_up(const wire::Begin& begin);
+
+  // In participant_replay.cpp.
+  void describe_starts(wire::Held& held) const;
+  bool is_heir_of_lost_node(const wire::Begin& begin) const;
+  void note_cast(const wire::Begin& begin);
+  void survive(const wire::Begin& begin);
+  void host_stand_in(const wire::Begin& begin);
+  void drop_stand_in();
+  void report(StepReport report);
+  void confirm_replay();
+  void fail_replay(const std::string& text);
+
   // In participant_tree.cpp.
   void pass_begin_down(const wire::Begin& begin);
   void join_tree(const wire::Begin& begin);
@@ -114,15 +128,17 @@ class Participant {
   void start(const wire::Begin& begin, const ModelPtr& model);
   void give_up_start();
   bool is_loading() const { return !model_ && !fault_; }
+  StepperSettings settings_for(const wire::Begin& begin) const;
   void make_stepper(const wire::Begin& begin);
   void receive_frames();
   void make_recorder(uint64_t first_step, uint64_t of_epoch);
-  void load_state(const wire::Begin& begin);
+  void fill(Stepper& stepper, CheckpointStore::JobPtr& restoring, const wire::Begin& begin, uint32_t sharers);
   void restore_failed(const RestoreResult& result);
   void pass_on_and_adopt(const wire::Plan& plan);
   void adopt(const wire::Plan& plan);
   void take_globals(const std::string& globals);
   void take_order_to_save(const wire::Plan& plan);
+  void take_replicas(const wire::Plan& plan);
   void take_places(const wire::Plan& plan);
   void stop_tracing();
   void stepped(StepReport report);
@@ -156,6 +172,10 @@ class Participant {
   bool is_adoptable_;            ///< as far as its agenda tells all that the coordinator has asked
   uint32_t idle_adoptions_ = 0;  ///< since its last step
   Duration save_ordered_at_ = services_.loop.now();
+  std::set<uint64_t> key_steps_;  ///< its first, and those saved: the ones that a recovery could begin from
+  std::optional<uint64_t>
+      replayed_step_;  ///< from which a lost node was replayed, until a later one is stored
+  std::optional<std::vector<StepReport>> unconfirmed_;  ///< only at that node's heir, until it is confirmed
 
   SaveId save_id_;  ///< of the epoch's first state, then of its latest save
   uint64_t first_step_;
@@ -213,6 +233,10 @@ class Participant {
   std::optional<Stepper> stepper_;
   CheckpointStore::JobPtr restoring_;
   std::unique_ptr<CheckpointStore::Saving> saving_;
+  std::optional<StepperId> stand_in_id_;
+  std::shared_mutex stand_in_gate_;  ///< shared by the threads that bring it frames
+  std::optional<Stepper> stand_in_;
+  CheckpointStore::JobPtr stand_in_restoring_;
   Lifetime lifetime_;
 };
 

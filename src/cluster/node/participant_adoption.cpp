@@ -17,7 +17,7 @@ std::set<StepperId> Participant::steppers() const {
 }
 
 bool Participant::can_be_held() const {
-  return is_adoptable_ && stepper_ && role_ == Role::node && !has_left() && !mistake_ &&
+  return is_adoptable_ && stepper_ && role_ == Role::node && !has_left() && !mistake_ && !replayed_step_ &&
          report_sender_->first_kept_step() && idle_adoptions_ < most_idle_adoptions;
 }
 
@@ -46,7 +46,7 @@ void Participant::describe_held(wire::Heartbeat& heartbeat) const {
   held.set_topology_version(topology_->version());
   held.set_first_kept_step(*report_sender_->first_kept_step());
   held.set_reached_step(*reached_step_);
-  held.set_first_logged_state(stepper_->first_logged_state(steppers()));
+  describe_starts(held);
   held.set_next_heir(agenda_.next_heir());
   held.set_seconds_since_save(seconds_of(services_.loop.now() - save_ordered_at_));
   // Plans come down the tree, so no node has one that the coordinator's children lack.
@@ -60,7 +60,16 @@ bool Participant::is_adopted_by(const wire::Begin& begin) const {
   const wire::Adoption& adoption = begin.adoption();
   return begin.has_adoption() && standing_ == Standing::held && can_be_held() && begin.run() == run() &&
          begin.origin_epoch() == origin_epoch_ && epoch() <= adoption.last_epoch() &&
-         plans_ <= begin.plan().serial() && topology_->version() == adoption.agenda().topology().version();
+         plans_ <= begin.plan().serial() && topology_->version() == adoption.agenda().topology().version() &&
+         !is_heir_of_lost_node(begin);
+}
+
+void Participant::catch_up(const wire::Begin& begin) {
+  wire::Plan missed = agenda_.catch_up_with(begin.adoption().agenda());
+  missed.set_serial(plans_);
+  adopt(missed);
+  plans_ = begin.plan().serial();
+  if (!fault_) adopt(begin.plan());
 }
 
 void Participant::resume(const wire::Begin& begin) try {
@@ -79,13 +88,11 @@ void Participant::resume(const wire::Begin& begin) try {
   topology_ = std::make_shared<const Topology>(agenda.topology());
   pass_begin_down(begin);
   frames_.begin(epoch());
+  if (begin.adoption().has_replay()) survive(begin);
   for (const StepperId stepper : steppers()) frames_.set_address(stepper, addresses_.at(stepper));
-  wire::Plan missed = agenda_.catch_up_with(agenda);
-  missed.set_serial(plans_);
-  adopt(missed);
-  plans_ = begin.plan().serial();
-  if (!fault_) adopt(begin.plan());
+  catch_up(begin);
   if (fault_) return;
+  if (begin.adoption().has_replay()) host_stand_in(begin);
   stepper_->resume(epoch(), steppers(), frames_.sender());
   receive_frames();
   report_sender_->restart(epoch(), topology_, coordinator_);

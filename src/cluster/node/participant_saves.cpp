@@ -25,6 +25,10 @@ void Participant::take_order_to_save(const wire::Plan& plan) {
   may_drop_save_ = plan.may_drop_save();
   saves_globals_ = plan.globals_node() == self_;
   has_had_globals_ = false;
+  take_replicas(plan);
+}
+
+void Participant::take_replicas(const wire::Plan& plan) {
   replicas_ = with_draining_nodes(topology_->replicas(),
                                   {plan.draining_nodes().begin(), plan.draining_nodes().end()});
   redundancy_.copies = topology_->copies();

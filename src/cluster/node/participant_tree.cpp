@@ -9,6 +9,10 @@ std::shared_ptr<const Layout> parse_layout(const std::string& bytes) {
   return std::make_shared<const Layout>(Layout::parse(view_of(bytes)));
 }
 
+const std::string& last_layout_of(const wire::Agenda& agenda) {
+  return agenda.layouts().empty() ? agenda.layout() : agenda.layouts().rbegin()->layout();
+}
+
 std::set<Address> addresses_in(const Topology& topology) {
   std::set<Address> addresses;
   for (const NodeIndex node : topology.nodes()) addresses.insert(topology.replica_of(node).address);
@@ -16,6 +20,7 @@ std::set<Address> addresses_in(const Topology& topology) {
 }
 
 TopologyPtr first_topology(const wire::Begin& begin, uint32_t nodes) {
+  if (begin.has_adoption()) return std::make_shared<const Topology>(begin.adoption().agenda().topology());
   if (begin.has_inheritance()) return std::make_shared<const Topology>(begin.inheritance().topology());
   if (begin.plan().has_next_topology()) return std::make_shared<const Topology>(begin.plan().next_topology());
   return std::make_shared<const Topology>(begin.step(), nodes, wire::decode(begin.replicas()),
@@ -26,7 +31,9 @@ TopologyPtr first_topology(const wire::Begin& begin, uint32_t nodes) {
 
 void Participant::join_tree(const wire::Begin& begin) {
   if (begin.has_inheritance()) role_ = Role::heir, id_ = begin.inheritance().id();
-  layout_ = parse_layout(begin.layout());
+  const std::string& layout =
+      begin.has_adoption() ? last_layout_of(begin.adoption().agenda()) : begin.layout();
+  layout_ = parse_layout(layout);
   change_topology(first_topology(begin, layout_->nodes));
   const std::optional<NodeIndex> self =
       is_heir() ? begin.inheritance().node() : topology_->find(services_.name);
@@ -34,7 +41,7 @@ void Participant::join_tree(const wire::Begin& begin) {
     throw Corrupt("an epoch does not list its nodes");
   self_ = *self;
   if (!is_heir()) id_ = topology_->stepper_of(self_);
-  layout_ = parse_next_layout(begin.layout());
+  layout_ = parse_next_layout(layout);
   replicas_ = topology_->replicas();
   const bool comes_late = is_heir() || begin.plan().has_next_topology();
   if (comes_late) plans_ = begin.plan().serial();

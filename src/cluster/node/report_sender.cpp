@@ -225,6 +225,7 @@ void ReportSender::send_soon() {
 
 void ReportSender::send() {
   if (is_held_) return;
+  if (last_part_) reported_save_ = last_part_->first;
   const Topology& tree = *place_.topology;
   next_batch_ = services_.loop.now() + report_period(tree.size());
   wire::Report earlier_steps;

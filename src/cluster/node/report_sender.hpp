@@ -46,6 +46,8 @@ class ReportSender {
   /// Those of the saved `step`, with which an epoch that opens there must be told them.
   void keep_globals(uint64_t step, const std::string& globals);
   std::optional<uint64_t> first_kept_step() const;
+  /// The last step whose part of a save has left this node.
+  uint64_t reported_save() const { return reported_save_; }
   /// It sends nothing until `restart`.
   void hold() { is_held_ = true; }
   /// Reports all steps from the topology's first once more, and the node's part of any later save. Throws
@@ -82,6 +84,7 @@ class ReportSender {
   std::deque<wire::StepSum> kept_sums_;  ///< of consecutive steps
   size_t kept_bytes_ = 0;
   std::optional<std::pair<uint64_t, wire::Report::SavePart>> last_part_;  ///< with its step
+  uint64_t reported_save_ = 0;
 
   double window_compute_ = 0;
   uint64_t halo_bytes_counted_;

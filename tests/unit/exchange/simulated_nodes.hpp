@@ -45,8 +45,11 @@ struct Shape {
 
 class Nodes {
  public:
-  Nodes(const ModelPtr& model, const Shape& shape) : model_(model), shape_(shape), world_(shape.layout_seed) {
-    for (NodeIndex node = 0; node < shape.nodes; ++node) add_stepper(node, layout_at(0));
+  Nodes(const ModelPtr& model, const Shape& shape) : Nodes(model, shape, shape.nodes) {}
+  /// Makes only the steppers of the first so many.
+  Nodes(const ModelPtr& model, const Shape& shape, uint32_t made)
+      : model_(model), shape_(shape), world_(shape.layout_seed) {
+    for (NodeIndex node = 0; node < made; ++node) add_stepper(node, layout_at(0));
   }
 
   /// Runs until nothing more happens. Starts from the first state unless given the chunks of `first`.
@@ -84,10 +87,17 @@ class Nodes {
   std::function<bool(Bytes&)> on_frame = [](Bytes&) { return true; };
 
  protected:
+  /// May change the hooks of a stepper that is being added.
+  std::function<Stepper::Hooks(StepperId, Stepper::Hooks)> adapt = [](StepperId, Stepper::Hooks hooks) {
+    return hooks;
+  };
+
   /// Its machine is named by its StepperId. What it reports of steps before `counts_from` is left out.
   Stepper& add_stepper(NodeIndex node, std::shared_ptr<const Layout> layout,
-                       std::optional<Inheritance> inheritance = {}, uint64_t counts_from = 0) {
-    machines.push_back(&world_.add_machine(std::to_string(inheritance ? inheritance->id : node)));
+                       std::optional<Inheritance> inheritance = {}, uint64_t counts_from = 0,
+                       CastPtr cast = {}) {
+    const StepperId id = cast ? cast->stepper_of(node) : inheritance ? inheritance->id : node;
+    machines.push_back(&world_.add_machine(std::to_string(id)));
     sim::Process& process = machines.back()->process();
     StepperSettings settings = shape_.settings;
     settings.self = node;
@@ -95,9 +105,10 @@ class Nodes {
     settings.testing.audits = shape_.audits;
     settings.modelled_seconds_per_agent = 1e-7;
     settings.inheritance = std::move(inheritance);
+    settings.cast = std::move(cast);
     steppers.push_back(&process.emplace<Stepper>(
         process.loop(), std::make_shared<Workers>(shape_.threads, shape_.cores_by_numa_node), model_,
-        std::move(layout), settings, hooks_for(process, node, counts_from)));
+        std::move(layout), settings, adapt(id, hooks_for(process, node, counts_from))));
     process.network().listen(Lane::halo, {[stepper = steppers.back()](const Address&, Bytes frame) {
                                             stepper->receive(std::move(frame));
                                           },

@@ -46,6 +46,10 @@ std::string flaw_in(const wire::Agenda& agenda, const RunMetadata& run, const So
   return "";
 }
 
+bool has_restarted(const wire::Heartbeat& latest, uint64_t last_epoch) {
+  return !latest.has_held() && latest.last_part().epoch() != last_epoch;
+}
+
 bool is_prefix_of(const wire::Held& furthest, const wire::Held& held) {
   return held.run() == furthest.run() && held.origin_epoch() == furthest.origin_epoch() &&
          held.epoch() <= furthest.epoch() && held.plans() <= furthest.plans() &&
@@ -59,9 +63,8 @@ bool spares_steppers(wire::FaultReport::Kind kind) {
          kind == wire::FaultReport::UNEXPLAINED;
 }
 
-std::shared_ptr<const Adoption> find_adoption(const RunMetadata& run, uint64_t last_epoch,
-                                              const WorkerSet& able, const Source& source,
-                                              std::string& why_not) {
+std::shared_ptr<Adoption> find_adoption(const RunMetadata& run, uint64_t last_epoch, const WorkerSet& able,
+                                        const Source& source, std::string& why_not) {
   const wire::Held* furthest = furthest_held(run, able);
   if (!furthest) return nullptr;
   // An epoch that no node has heard of may have been for another model, or have closed theirs.
@@ -83,9 +86,9 @@ std::shared_ptr<const Adoption> find_adoption(const RunMetadata& run, uint64_t l
   for (const Replica& node : *adoption->nodes.replicas) {
     if (std::ssize(adoption->nodes.nodes) == topology.nodes_size()) break;
     const auto member = members.find(node.name);
-    if (member == members.end()) {
-      why_not = fmt::format("node {} is not to step", node.name);
-      return nullptr;
+    if (member == members.end() || has_restarted(member->second->latest, last_epoch)) {
+      adoption->nodes.nodes.push_back(nullptr);
+      continue;
     }
     const wire::Held& held = member->second->latest.held();
     if (!is_prefix_of(*furthest, held) || held.first_kept_step() > source.step ||

@@ -37,15 +37,15 @@ struct Adoption {
   StepperId next_heir = first_heir_id;
   Duration since_save{};  ///< the last was ordered
   bool has_save = false;  ///< the agenda's is still to be dealt with
-  WorkerSet nodes;        ///< by place
+  WorkerSet nodes;        ///< by place. Null for one that is lost, until it has an heir (casting.hpp)
 
   const wire::Agenda& agenda() const { return message.agenda(); }
+  bool replays() const { return message.has_replay(); }
 };
 
 /// `able` are the members that could step. `last_epoch` is the metadata's. Returns null, and says `why_not`
 /// if any member holds a stepper.
-std::shared_ptr<const Adoption> find_adoption(const RunMetadata& run, uint64_t last_epoch,
-                                              const WorkerSet& able, const Source& source,
-                                              std::string& why_not);
+std::shared_ptr<Adoption> find_adoption(const RunMetadata& run, uint64_t last_epoch, const WorkerSet& able,
+                                        const Source& source, std::string& why_not);
 
 }  // namespace halo

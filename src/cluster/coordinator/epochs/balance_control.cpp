@@ -4,6 +4,7 @@
 
 #include "balance/first_layout.hpp"
 #include "balance/summary.hpp"
+#include "cluster/replay_script.hpp"
 #include "cluster/wire.hpp"
 
 namespace halo {
@@ -32,12 +33,7 @@ BalanceControl::BalanceControl(const Domain& domain, TopologyPtr topology, std::
       load_report_step_(topology_->first_step()) {}
 
 void BalanceControl::take_over(const wire::Agenda& agenda) {
-  const auto parse = [](const std::string& bytes) {
-    return std::make_shared<const Layout>(Layout::parse(view_of(bytes)));
-  };
-  path_ = LayoutPath(0, parse(agenda.layout()));
-  for (const wire::Plan::LayoutChange& change : agenda.layouts())
-    path_.add({change.step(), change.steps(), parse(change.layout())});
+  path_ = layouts_of(agenda);
   noted_ = path_.at(topology_->first_step());
   adopted_step_ = load_report_step_ = agenda.through_step();
   // A node that was leaving may not be any longer, and one that has just joined may still lack its share.

@@ -25,17 +25,16 @@ wire::Begin begin_of_epoch(const Services& services, const RunMetadata& run, uin
 
 wire::Begin begin_message(wire::Begin begin, const Services& services, const Launch& launch) {
   begin.set_step(launch.opening.step);
-  if (launch.adoption) {
-    *begin.mutable_adoption() = launch.adoption->message;
-    return begin;
-  }
+  if (launch.adoption) *begin.mutable_adoption() = launch.adoption->message;
+  if (launch.adoption && !launch.adoption->replays()) return begin;
   if (launch.stored_plugin) *begin.mutable_stored_plugin() = *launch.stored_plugin;
   if (launch.send_plugin && !launch.stored_plugin) begin.set_plugin(*services.models.plugin_of(begin.run()));
+  if (launch.source) begin.set_source(string_of(launch.source->serialise()));
+  if (launch.adoption) return begin;
   *begin.mutable_replicas() = wire::encode(*launch.replicas);
   begin.set_layout(string_of(launch.layout.serialise()));
   begin.set_copies(launch.redundancy.copies);
   if (launch.single_steps) begin.set_single_steps_through(launch.single_steps->last_step);
-  if (launch.source) begin.set_source(string_of(launch.source->serialise()));
   if (launch.only_maps) {
     const uint64_t smallest = std::ranges::min(launch.capacities, {}, &Capacity::memory_bytes).memory_bytes;
     begin.set_map_grain_bytes(whole_bytes(static_cast<double>(smallest) / grains_in_a_node + 1));

@@ -37,6 +37,7 @@ class Epoch {
   /// Unlike that, it does not count the progress of saves.
   Duration last_step_time() const { return last_step_time_; }
   void note_speeds(SpeedMemory& memory) const;
+  const Loads& loads() const { return balance_control_.balancer().loads(); }
 
   void receive(const wire::Report& report);
   /// Set when the epoch cannot go on.

@@ -128,6 +128,7 @@ void Launcher::note_progress(const Sessions& nodes) {
 
 void Launcher::forget_run() {
   chooser_.forget_run();
+  casting_.forget_run();
   blame_.forget_run();
   furthest_step_.reset();
   note_progress({});

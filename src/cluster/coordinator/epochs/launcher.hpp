@@ -4,7 +4,7 @@
 // machines, the model, a state and the memory for it. If the last saved step cannot be had, its replicas
 // get some time to come back, and then it is recomputed from an older state. If no lost node explains
 // the last fault, the members first test their links. If they can, they go on with the steppers that they
-// hold (adoption.hpp).
+// hold (adoption.hpp), and only a lost node's region is computed again (casting.hpp).
 //
 // No fault comes back for ever. suspects/blame.hpp says whom the next epoch does without, and when the
 // coordinator passes its role on. An unexplained fault that outlasts a second coordinator fails the run.
@@ -13,7 +13,7 @@
 #include <optional>
 #include <set>
 
-#include "cluster/coordinator/epochs/adoption.hpp"
+#include "cluster/coordinator/epochs/casting.hpp"
 #include "cluster/coordinator/epochs/fault_reports.hpp"
 #include "cluster/coordinator/epochs/model_supply.hpp"
 #include "cluster/coordinator/epochs/relay.hpp"
@@ -48,6 +48,7 @@ class Launcher {
   /// An epoch has stored a state with no shortage.
   void note_fit() { shortages_.note_fit(); }
   void note_map(uint64_t step, Loads map) { shortages_.note_map(step, std::move(map)); }
+  void note_end(const Epoch& epoch) { casting_.note_end(epoch); }
   /// These nodes have saved a step.
   void note_progress(const Sessions& nodes);
   void forget_run();
@@ -143,6 +144,7 @@ class Launcher {
   WorkerSetChooser chooser_;
   ModelSupply models_;
   Relay relay_;
+  Casting casting_;
   VanishingWatch vanishing_watch_;
   std::optional<uint64_t> furthest_step_;
   Shortages shortages_;

@@ -37,7 +37,8 @@ bool Launcher::has_heard_last_epoch() {
          membership_.since_opening() > longest_silence(registry_.metadata().epoch_nodes());
 }
 
-/// Draining nodes step on, and then leave as they do in any epoch.
+/// Draining nodes step on, and then leave as they do in any epoch. It also returns true, with no launch,
+/// while it waits a moment for a lost node's replacement.
 bool Launcher::adopts(const RunMetadata& run, const StoredState* unannounced_checkpoint, const Source& source,
                       VanishingWatch::Finding& finding, Verdict& verdict) {
   why_not_adopted_.clear();
@@ -46,10 +47,15 @@ bool Launcher::adopts(const RunMetadata& run, const StoredState* unannounced_che
       shortages_.pause_after(source.step) || std::ranges::none_of(membership_.members(), holds))
     return false;
   const WorkerSet able = chooser_.choose(run, /*with_draining=*/true);
-  const std::shared_ptr<const Adoption> adoption =
+  std::shared_ptr<Adoption> adoption =
       chooser_.has_broken_link(able)
           ? nullptr
           : find_adoption(run, registry_.metadata().epoch(), able, source, why_not_adopted_);
+  if (adoption && std::ranges::count(adoption->nodes.nodes, nullptr) != 0) {
+    why_not_adopted_ = casting_.cast(*adoption, {*services_.models.model(), run, source, membership_, able});
+    if (casting_.awaits_heir(services_.loop.now())) return true;
+    if (!why_not_adopted_.empty()) adoption.reset();
+  }
   if (!adoption) {
     chooser_.choose(run, needs_draining_nodes(run));  // It tells of the nodes that its last choice left out.
     return false;
@@ -57,6 +63,10 @@ bool Launcher::adopts(const RunMetadata& run, const StoredState* unannounced_che
   verdict.launch = launch_on(adoption->nodes, run, source, unannounced_checkpoint, membership_.speeds());
   verdict.launch->adoption = adoption;
   verdict.launch->draining.clear();
+  if (adoption->replays()) {
+    verdict.rollback = cause_.empty() ? "the coordinator was lost" : cause_;
+    if (verdict.launch->send_plugin) verdict.launch->stored_plugin = models_.stored_plugin_of(run);
+  }
   missing_since_.reset();
   note_lack_of_nodes(false);
   note_launch(run, adoption->nodes, finding, verdict);
@@ -75,6 +85,7 @@ void Launcher::note_launch(const RunMetadata& run, const WorkerSet& chosen, Vani
   for (const auto& [name, member] : membership_.members())
     damaged_messages_[name] = member.latest.damaged_messages();
   relay_.reset();
+  casting_.stop_waiting();
   blame_.note_launch([&](const std::string& name) { return verdict.nodes.contains(name); });
   chooser_.note_launch(chosen);
 }

@@ -42,6 +42,16 @@ void SaveTracker::take_over(const Adoption& adoption) {
   if (adoption.has_save) expect(agenda.save(), agenda.save().epoch());
   records_from_ = agenda.has_records_from() ? std::optional(agenda.records_from()) : std::nullopt;
   segment_epoch_ = agenda.segment_epoch();
+  lost_nodes_.assign(agenda.lost_nodes().begin(), agenda.lost_nodes().end());
+  lost_epoch_ = agenda.lost_epoch();
+}
+
+/// A lost node may be back under its name, with an empty disk. A copy that it does have is in its inventory.
+void SaveTracker::forget_lost_copies(Manifest& part) const {
+  if (part.id.epoch > lost_epoch_) return;
+  for (Shard& shard : part.shards) {
+    for (const std::string& lost : lost_nodes_) std::erase(shard.replicas, lost);
+  }
 }
 
 Redundancy SaveTracker::redundancy() const {
@@ -201,13 +211,15 @@ void SaveTracker::reach(Duration now, Ledger& ledger, const Layout& layout, bool
 }
 
 bool SaveTracker::add_part(const wire::Report::SavePart& part) {
-  const Manifest manifest = Manifest::parse(view_of(part.manifest()));
+  Manifest manifest = Manifest::parse(view_of(part.manifest()));
+  forget_lost_copies(manifest);
   if (!save_ || save_->missing_parts == 0 || !save_->topology->has(part.node()) ||
       manifest.id != save_->state.manifest.id || (!part.failure().empty() && !save_->may_drop)) {
     throw Corrupt("a node reported a save that was not planned");
   }
   if (std::optional<Manifest>& segment = save_->state.recorded) {
-    const Manifest recorded = Manifest::parse(view_of(part.recorded()));
+    Manifest recorded = Manifest::parse(view_of(part.recorded()));
+    forget_lost_copies(recorded);
     if (recorded.id != segment->id) throw Corrupt("a node has recorded other steps than were planned");
     segment->merge(recorded);
     if (!part.holds_recorded()) repeatable_from_.reset();
@@ -232,6 +244,10 @@ std::optional<wire::FaultReport> SaveTracker::check_stored() {
                                    state.manifest.agents));
   }
   if (state.copies.meets(redundancy())) return std::nullopt;
+  // The Announcer waits until the copies that a lost node had are made again.
+  const auto has_copy = [](const Shard& shard) { return !shard.replicas.empty(); };
+  if (state.manifest.id.epoch <= lost_epoch_ && std::ranges::all_of(state.manifest.shards, has_copy))
+    return std::nullopt;
   return passing_fault(fmt::format("step {} was stored with too few copies", save_->step));
 }
 

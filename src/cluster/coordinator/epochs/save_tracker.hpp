@@ -114,6 +114,7 @@ class SaveTracker {
   bool has_ample_room() const;
   bool may_fill_a_disk(double largest_share) const;
   void take_over(const Adoption& adoption);
+  void forget_lost_copies(Manifest& part) const;
   void expect(const wire::Plan& order, uint64_t epoch);
 
   const Roster& roster_;
@@ -134,6 +135,9 @@ class SaveTracker {
   bool awaits_room_;
   bool places_by_room_;      ///< once a save has failed
   bool stores_checkpoints_;  ///< false until a step is announced, if they may be in its way
+
+  std::vector<std::string> lost_nodes_;  ///< these two as in wire::Agenda
+  uint64_t lost_epoch_ = 0;
 
   std::optional<uint64_t> records_from_;
   uint64_t segment_epoch_ = epoch_;

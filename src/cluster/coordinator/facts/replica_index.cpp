@@ -328,6 +328,7 @@ void ReplicaIndex::recount(Group& group) const {
       const auto has_gone = [this](Copy copy) { return membership_.site(copy.site) == nullptr; };
       file.copies.erase(std::remove_if(file.copies.begin(), file.copies.end(), has_gone), file.copies.end());
       summary.has_shards |= files == &group.shards && !file.copies.empty();
+      summary.has_unlisted_shards |= files == &group.shards && !file.copies.empty() && !file.is_listed;
       if (file.is_listed) {
         summary.least = least_of(summary.least, count_of(holders_of(file), /*with_draining=*/true));
         summary.bytes += file.bytes;
@@ -345,6 +346,18 @@ std::vector<SaveId> ReplicaIndex::stored_states(uint64_t run) const {
     if (group->second.summary.has_shards && !group->first.is_recording) states.push_back(group->first);
   }
   return states;
+}
+
+std::vector<std::string> ReplicaIndex::stray_shards_of(uint64_t run) const {
+  std::vector<std::string> names;
+  for (auto entry = groups_.lower_bound({run}); entry != groups_.end() && entry->first.run == run; ++entry) {
+    const auto& [id, group] = *entry;
+    if (id.epoch == 0 || !group.summary.is_whole || !group.summary.has_unlisted_shards) continue;
+    for (const auto& [tail, file] : group.shards) {
+      if (!file.is_listed && group.shards.by_tail.count(tail) == 1) names.push_back(name_prefix(id) + tail);
+    }
+  }
+  return names;
 }
 
 std::map<uint64_t, bool> ReplicaIndex::stored_runs() const {

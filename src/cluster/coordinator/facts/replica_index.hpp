@@ -108,6 +108,9 @@ class ReplicaIndex {
   std::vector<std::string> other_uploads_of(const RunMetadata& run, const Redundancy& wanted) const;
   /// The manifest of such an upload that is whole, if the listed one is not.
   std::optional<Shard> stand_in_for_import(const RunMetadata& run);
+  /// The shards of the run's whole saves and segments that their manifests do not list. A lost node has
+  /// stored those, and its heir the same agents again.
+  std::vector<std::string> stray_shards_of(uint64_t run) const;
   /// Those that members have, the latest first.
   std::vector<StoredSketch> sketches_of(uint64_t run) const;
   /// The runs of which members have files, each with whether those show that its upload had ended.
@@ -163,7 +166,7 @@ class ReplicaIndex {
   struct Summary {
     CopyCount least;
     uint64_t bytes = 0;
-    bool is_whole = false, has_shards = false;
+    bool is_whole = false, has_shards = false, has_unlisted_shards = false;
   };
   /// All files that are named with one id.
   struct Group {

@@ -34,7 +34,8 @@ Announcer::Announcer(const Services& services, ReplicaIndex& replica_index, cons
       replicas_(std::move(replicas)),
       redundancy_(std::move(redundancy)),
       changed_(std::move(changed)),
-      state_(std::move(state)) {
+      state_(std::move(state)),
+      has_lost_copies_(!state_.manifest.shards.empty() && !state_.copies.meets(redundancy_)) {
   SavedStep& saved = *event_.mutable_saved() = std::move(state_.pages.told);
   saved.set_step(step());
   saved.set_agents(state_.agents);
@@ -80,10 +81,11 @@ bool Announcer::has_disks(const Membership& membership, const RunMetadata& run) 
   if (!failure().empty()) return true;
   const uint32_t needed = disks_needed(run);
   if (!of_state_) of_state_ = least_of(state_.copies, manifest_writer_->copies());
-  if (of_state_->disks < needed) {
+  if (of_state_->disks < needed || has_lost_copies_) {
     const CopyCount present = index_.count(state_.manifest.id);
     if (present.disks < needed || !present.meets(redundancy_)) return false;
     of_state_ = present;
+    has_lost_copies_ = false;
   }
   if (!writer_ || writer_->result().value().copies.disks >= needed) return true;
   if (services_.loop.now() < next_try_) return false;

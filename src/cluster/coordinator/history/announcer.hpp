@@ -28,6 +28,8 @@ class Announcer {
   /// Once ready: whether the state, its manifest and the new history have got the disks that they need.
   /// The history is stored again until it has.
   bool has_disks(const Membership& membership, const RunMetadata& run);
+  /// Whether that also waits for the copies of a node that was lost during the save.
+  bool has_lost_copies() const { return has_lost_copies_; }
   /// Once they have, the event says no more than holds of the manifest, the new history and the `other_files`
   /// too. If that changes the event, the history may have to be stored again.
   void count_in(const CopyCount& other_files, const RunMetadata& run);
@@ -49,6 +51,7 @@ class Announcer {
   Redundancy redundancy_;
   std::function<void()> changed_;
   StoredState state_;
+  bool has_lost_copies_;
   RunEvent event_;
   std::optional<LogSegmentWriter> writer_;
   std::optional<ManifestWriter> manifest_writer_;

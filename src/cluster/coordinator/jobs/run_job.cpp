@@ -1,5 +1,7 @@
 #include "cluster/coordinator/jobs/run_job.hpp"
 
+#include <fmt/ranges.h>
+
 #include "cluster/coordinator/epochs/deaths.hpp"
 #include "cluster/coordinator/facts/spare_saves.hpp"
 #include "cluster/costs.hpp"
@@ -83,7 +85,7 @@ Launcher::Verdict RunJob::consider_launch() {
     recovering_ = true;
     idle_since_ = std::min(*idle_since_, membership_.last_step_time(run.id()).value_or(*idle_since_));
   }
-  may_relaunch_ = !verdict.rollback.empty() && !orderly_;
+  may_relaunch_ = !verdict.rollback.empty() && !orderly_ && !adopts_;
   orderly_ = false;
   suspicions_ = verdict.suspicions;
   return verdict;
@@ -125,6 +127,12 @@ std::string RunJob::describe_launch(const Launch& launch) {
   if (launch.only_maps)
     return fmt::format("maps where the memory of step {} lies",
                        launch.opening.step + (launch.maps_next_state ? 1 : 0));
+  if (launch.adoption && launch.adoption->replays()) {
+    const wire::Replay& replay = launch.adoption->message.replay();
+    return fmt::format("keeps the other nodes' states, and replays {} from step {}, with {} stand-ins each",
+                       fmt::join(launch.adoption->agenda().lost_nodes(), ", "), launch.opening.step,
+                       replay.lost(0).hosts_size());
+  }
   if (launch.adoption)
     return fmt::format("adopts the {} running nodes, and repeats no step", control_.nodes().size());
   return fmt::format("begins at step {} on {} nodes", launch.opening.step, control_.nodes().size());
@@ -252,7 +260,9 @@ bool RunJob::commit_taken(Epoch& epoch) {
   const std::optional<CopyCount> other_files = reconciler_.insist_on_files(run(), announcer_->step());
   if (!announcer_->has_disks(membership_, run())) {
     reconciler_.insist_on_disks(announcer_->manifest().id);
-    waiting_ = awaiting_disks;
+    waiting_ = announcer_->has_lost_copies()
+                   ? "copying a save whose replica was lost, before it counts as saved"
+                   : awaiting_disks;
   } else if (!other_files) {
     waiting_ =
         "copying the model and the history, or recorded rows, to another disk, before a step counts as saved";
@@ -392,6 +402,7 @@ void RunJob::note_fault(const Epoch& epoch, const std::string& reporter, const w
 void RunJob::epoch_ends(const Epoch& epoch) {
   if (!idle_since_) idle_since_ = epoch.last_step_time();
   orderly_ |= epoch.map() != nullptr;
+  launcher_.note_end(epoch);
   share_of_forecast_ = epoch.saves().schedule().share_of_forecast();
   announcer_.reset();
   resizer_.reset();

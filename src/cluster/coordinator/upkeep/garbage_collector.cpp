@@ -111,8 +111,9 @@ std::vector<std::string> GarbageCollector::replaced_files_of(const RunMetadata& 
     const CopyCount room = membership_.room();
     names = index_.other_uploads_of(
         run, irreplaceable(redundancy_of(run.definition(), room.copies), room.machines));
-    names.resize(std::min(names.size(), most_replaced_files));
   }
+  std::ranges::move(index_.stray_shards_of(run.id()), std::back_inserter(names));
+  names.resize(std::min(names.size(), most_replaced_files));
   const std::vector<StoredSketch> sketches = index_.sketches_of(run.id());
   const auto safety = [](const StoredSketch& sketch) { return count_of(sketch.holders).safety({}); };
   for (const StoredSketch& sketch : sketches) {
