@@ -114,6 +114,7 @@ To learn today's design, read [neighbour-order](neighbour-order.md), [stable-slo
 | [sizing.md](sizing.md) | Sizing machines while moves are cheap, how much any sizing can win, and making room for fast growth | Current |
 | [joining-and-draining.md](joining-and-draining.md) | Changing the nodes of a running epoch, and what still stops it | Current |
 | [adoption.md](adoption.md) | An epoch adopts the running steppers, so a broken link or a new coordinator repeats no step | Current |
+| [stand-ins.md](stand-ins.md) | Stand-ins replay a lost region for its heir, while the other nodes keep their states | Current |
 | [heirs.md](heirs.md) | A replacement catches up from logged frames and takes a leaving node's place; a drain pays once | Current |
 | [lost-machines-on-64.md](lost-machines-on-64.md) | What lost machines cost on 64 real ones, and the main job there beside 0.3.0 | Current |
 
