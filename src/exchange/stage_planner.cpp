@@ -12,7 +12,7 @@ constexpr uint64_t steps_between_plans = 32;
 
 std::shared_ptr<const BlockSet> StagePlanner::choose_blocks(const Stage& stage, const Transition& last) {
   const BlockSet& blocks = *last.to;
-  const bool replans = !sorts_ || stage.state % steps_between_plans == 0 ||
+  const bool replans = !sorts_ || !expected_.empty() || stage.state % steps_between_plans == 0 ||
                        (blocks.is_overfull.exchange(false) && may_hasten_plan_);
   if (!replans && stage.layout == last.after) return last.to;
   const Box region = stage.layout->region(rules_.self), span = hull(last.region_after, region);
@@ -55,6 +55,7 @@ void StagePlanner::estimate_new_blocks(const Transition& transition) const {
 void StagePlanner::prepare(const StepJob& job) {
   Stage& stage = *job.stage;
   const Transition& last = *job.last;
+  const bool is_filled = !expected_.empty();
   const std::shared_ptr<const BlockSet> blocks = choose_blocks(stage, last);
   const bool changes_blocks = blocks != last.to;
   if (last.changes_nothing() && !changes_blocks && stage.layout == last.after) {
@@ -83,7 +84,7 @@ void StagePlanner::prepare(const StepJob& job) {
   for (const SlotCounts& counts : job.counts) agents_ += counts.agents;
   const bool follows_burst = 2 * lost_in_bursts_.exchange(0) > agents_;
   if (transition.before != transition.after) sorts_->note_move(stage.state);
-  stage.sorted = sorts_->choose(stage.moment, follows_burst);
+  stage.sorted = sorts_->choose(stage.moment, follows_burst || is_filled);
   StageGraph::Shape shape{false, stage.solves, stage.far.has_value(), !rules_.model->world.messages.empty()};
   for (size_t kind = 0; kind < stage.sorted.size(); ++kind)
     shape.shows_late |= stage.sorted[kind] && rules_.formats[kind].has_ghosts;
