@@ -18,7 +18,7 @@ class LostRegions : public Resizing {
     cluster->world.run_for(2s);
     cluster->world.on_send = [this](sim::Machine& from, const Address&, Lane lane, ByteView message) {
       if (lane == Lane::halo) on_frame(from, message);
-      if (lane == Lane::control) see_message(from, wire::open(message));
+      if (lane == Lane::control) see_message(wire::open(message));
     };
   }
 
@@ -47,13 +47,16 @@ class LostRegions : public Resizing {
     if (loss == Loss::restarted || loss == Loss::wiped) victim.start();
   }
 
-  void see_message(sim::Machine& from, const wire::Envelope& message) {
+  void see_message(const wire::Envelope& message) {
     const wire::Begin& begin = message.begin();
     if (begin.adoption().has_replay()) replays[begin.epoch()] = begin;
     if (message.has_begin() && !begin.has_adoption() && !begin.has_inheritance() &&
         !begin.plan().has_next_topology())
       restoring_epochs.insert(begin.epoch());
-    on_message(from, message);
+    for (const wire::Report::SavePart& part : message.report().parts()) {
+      if (message.report().epoch() == first_epoch)
+        parts[Manifest::parse(view_of(part.manifest())).id.step].insert(part.node());
+    }
   }
 
   void expect_only_replays(size_t count) {
@@ -72,7 +75,7 @@ class LostRegions : public Resizing {
   std::map<uint64_t, wire::Begin> replays;  ///< by epoch
   std::set<uint64_t> restoring_epochs;
   std::function<void(sim::Machine&, ByteView)> on_frame = [](auto&&...) {};
-  std::function<void(sim::Machine&, const wire::Envelope&)> on_message = [](auto&&...) {};
+  std::map<uint64_t, std::set<NodeIndex>> parts;  ///< that the first epoch's nodes have reported, by step
 };
 
 const auto losses =
@@ -88,6 +91,11 @@ class OneLostNode : public LostRegions, public testing::WithParamInterface<std::
     cluster->await([&] { return told->progress > told->saved.back().step() + 2; });
     cluster->world.run_for(170ms * delay);
     cause(loss);
+    cluster->await([&] { return !told->rollbacks.empty(); });
+    // A save that every survivor has completed may have a manifest with the lost node's shards.
+    const auto& [step, reporters] = *parts.rbegin();
+    if (replays.empty() && reporters.size() >= 4 && step > told->rollbacks[0].from_step())
+      return cluster->expect_right_ending(*told);
     expect_only_replays(1);
     EXPECT_EQ(told->saved.size(), definition.steps() / definition.save_every());
   }
