@@ -117,6 +117,14 @@ std::string Casting::cast(Adoption& adoption, const Facts& facts) {
   const uint64_t step = facts.source.step;
   std::vector<const Member*>& nodes = adoption.nodes.nodes;
   const Survey survey = survey_of(nodes, step);
+  // A node that is left out may be what keeps failing, and the logs and ghosts of the others came from it.
+  for (const uint32_t place : survey.lost) {
+    const std::string& name = adoption.agenda().topology().replicas(static_cast<int>(place)).name();
+    const Member* member = facts.membership.find(name);
+    if (nodes[place] == nullptr && member != nullptr &&
+        (member->latest.has_held() || member->latest.last_part().epoch() == adoption.message.last_epoch()))
+      return fmt::format("node {} is not to step", name);
+  }
   if (!can_be_replayed(facts.model))
     return "a region of a model with a solver, or with no longest_move, cannot be replayed";
   if (!facts.run.deaths().empty()) return "the model may be what ends nodes";
