@@ -52,7 +52,14 @@ A prototype had the stand-ins go on playing the lost node, while an heir caught 
 
 ## Measured
 
-MEASURED
+All on one machine with a load of 40 to 85, so these are rough. **The bars of issue 70, 70% and 38% of the calm speed, were not measured,** nor was the cost of checking the deal. The heir pays that, and only in a replay.
+
+| Cortex, 8 nodes, 7 stand-ins | Steps replayed | Replay | The same steps, calm |
+| --- | --- | --- | --- |
+| A million agents a node | 135 | 5.1 s | 29 s |
+| A million agents a node | 21 | 2.8 s | 4.6 s |
+
+About 2.3 s of a replay is fixed. Stand-ins load in 0.2 to 0.7 s. A lost coordinator adds 5.5 s for the election.
 
 ## Tested
 
@@ -61,7 +68,8 @@ MEASURED
 - The simulator's seeds from 140,000,000, where half of the losses are followed by any fault in the replay. `FrameAuditor` checks invariants 1 and 3 on every frame of every seed.
 - `tests/system/test_lost_regions.py`: real processes, with recorded rows against the reference's.
 
-PLANTED
+Six bugs were planted in the dealer, for 15 runs each: no ghosts of migrants, always or in one step; two kinds of short sight; messages dealt with no regard to moves; deposits dropped in one step.
+The check of the deal stopped 55 of the 90 runs, and the rest ended right. With the check off, the witness stopped 35, and **6 ended wrong with no failure**. One such bug is kept as `tests/planted/t-migrant-unseen-by-stand-in.patch`.
 
 ## What is left
 
@@ -70,6 +78,7 @@ PLANTED
 - The heir takes the whole region in one step, and all wait for that. It needs room for the agents twice.
 - The rim that a stand-in loads from the save, by `Introducer`, is outside the check of the deal.
 - A second loss before the next save is a rollback. So is a loss while a save is being committed, or after a join or a hand-over with no save since.
+- A node that is alive, and only set aside as unreliable, is not replayed.
 - A replacement that follows a young one which failed is set aside for a term, as before. The run then rolls back without it.
 - A machine that restarts at its address after a power cut may have stale connections, which cost the replay.
 - Recorded rows wait for nobody on their way from the stand-ins to the heir, whose memory limit bounds them.

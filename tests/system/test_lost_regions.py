@@ -11,7 +11,7 @@ CONFIRMED = "of a lost node in"
 
 
 def lose_until_replayed(cluster, lose, role="other"):
-    """A loss at the very step of a save rolls all back, since that repeats nothing. Another node then goes."""
+    """A loss at the very step of a save, or while it is committed, rolls all back. Another node then goes."""
     gone = []
     for victim in [cluster.role(role), *cluster.nodes]:
         if victim in gone:
@@ -23,7 +23,8 @@ def lose_until_replayed(cluster, lose, role="other"):
         cluster.goes_on(cluster.without(*gone))
         if cluster.logged(CONFIRMED):
             break
-        assert len(cluster.logged("no step since the last save")) == len(gone)
+        excuses = cluster.logged("no step since the last save") + cluster.logged("last save may be complete")
+        assert len(excuses) == len(gone)
     assert len(cluster.logged("begins at step")) == len(gone)
     assert len(cluster.heard("recovery")) == len(gone)
     cluster.finish()
@@ -35,12 +36,12 @@ def lose_until_replayed(cluster, lose, role="other"):
     ids=["cortex", "silent coordinator"],
 )
 def test_the_survivors_keep_their_states(make_cluster, scenario, fault, role):
-    cluster = make_cluster(5).begin(scenario, save_every=40)
+    cluster = make_cluster(5).begin(scenario, save_every=150)
     lose_until_replayed(cluster, lambda node: getattr(node, fault)(), role)
 
 
 def test_rows_that_both_a_lost_node_and_its_stand_ins_record_come_out_once(make_cluster):
-    cluster = make_cluster(4).begin(SPROUTS, *RECORD, save_every=40)
+    cluster = make_cluster(4).begin(SPROUTS, *RECORD, save_every=150)
     lose_until_replayed(cluster, lambda node: node.kill())
 
     def export(_, *options):

@@ -20,7 +20,9 @@ def agents_on(cluster, node):
 
 
 def epochs(cluster):
-    lines = cluster.logged("begins at step") + cluster.logged("repeats no step") + cluster.logged("and replays")
+    lines = (
+        cluster.logged("begins at step") + cluster.logged("repeats no step") + cluster.logged("and replays")
+    )
     return {re.search(r"epoch (\d+)", line)[1] for line in lines}
 
 

@@ -37,6 +37,9 @@ void Participant::adopt_heirs(const wire::Plan& message, Plan& plan) {
   for (const auto& heir : dismissed) {
     if (addresses_.contains(heir.first)) continue;  // It has taken over.
     if (heir.first == id_) return give_up(wire::FaultReport::PASSING, "it was dismissed");
+    // Under another id, it may have a lost node's place by now.
+    const auto is_there = [&](StepperId stepper) { return addresses_.at(stepper) == heir.second; };
+    if (std::ranges::any_of(steppers(), is_there)) continue;
     frames_.disconnect_if([&](const Address& peer) { return peer == heir.second; });
   }
 }

@@ -94,9 +94,13 @@ class OneLostNode : public LostRegions, public testing::WithParamInterface<std::
     cluster->await([&] { return !told->rollbacks.empty(); });
     // A save that every survivor has completed may have a manifest with the lost node's shards.
     const auto& [step, reporters] = *parts.rbegin();
-    if (replays.empty() && reporters.size() >= 4 && step > told->rollbacks[0].from_step())
-      return cluster->expect_right_ending(*told);
-    expect_only_replays(1);
+    if (delay > 0 && replays.empty() && reporters.size() >= 4 && step > told->rollbacks[0].from_step()) {
+      cluster->expect_right_ending(*told);
+      EXPECT_THAT(told->rollbacks, SizeIs(1));
+      EXPECT_THAT(restoring_epochs, SizeIs(1));
+    } else {
+      expect_only_replays(1);
+    }
     EXPECT_EQ(told->saved.size(), definition.steps() / definition.save_every());
   }
 };
