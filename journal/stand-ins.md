@@ -52,7 +52,7 @@ A prototype had the stand-ins go on playing the lost node, while an heir caught 
 
 ## Measured
 
-All on one machine with a load of 40 to 85, so these are rough. **The bars of issue 70, 70% and 38% of the calm speed, were not measured,** nor was the cost of checking the deal. The heir pays that, and only in a replay.
+All on one machine with a load of 40 to 85, so these are rough. **The bars of issue 70, 70% and 38% of the calm speed, were not measured.**
 
 | Cortex, 8 nodes, 7 stand-ins | Steps replayed | Replay | The same steps, calm |
 | --- | --- | --- | --- |
@@ -60,6 +60,9 @@ All on one machine with a load of 40 to 85, so these are rough. **The bars of is
 | A million agents a node | 21 | 2.8 s | 4.6 s |
 
 About 2.3 s of a replay is fixed. Stand-ins load in 0.2 to 0.7 s. A lost coordinator adds 5.5 s for the election.
+
+By one profile, counting their own symbols only, the check of the deal took the heir 0.27 s in a replay of 60 steps and 7.1 s, and the witness took 0.03% of the whole run.
+That run, at a load of 150, also showed the worst gap: a second node was killed 7 s after the replay, before any save, and all went back to the save before both.
 
 ## Tested
 
