@@ -95,6 +95,38 @@ None that was tried on both ran only on 0.3.0. In single runs on a busy machine,
 
 Left as they are: a local run that ends during a profile gives none, and so does Ctrl-C. Nine million messages, which count as 622 MiB of state, are refused under a limit of 2 GiB, and the refusal does not name messages.
 
+## Heirs, adoption and stand-ins
+
+It tested them from the manual, on five builds from before they landed, the last of which had all mends up to the link of a dismissed heir. Each of 287 runs had a fresh cluster of 4 to 7 real nodes,
+with 1 to 3 threads, up to two spares, and links of 1 to 12 ms. The 14 workloads had links, messages, grids, readings, triggers, a substance, long moves and recording. Most had a few thousand agents, and the largest 30,000.
+Of 2,079 faults, 215 were aimed into a hand-over, an adoption or a replay, and about 190 came before the first save. The logs show 350 hand-overs, 329 adoptions and 364 replayed regions, 26 of them from the first state.
+
+| Promise | Checked | Broken |
+| --- | --- | --- |
+| P1, P5: digests are the reference's | 17,067 | 0 |
+| P2, P3: each row of the ledger and the observables comes once, and is the reference's | 914,755 | 0 |
+| P10, P21, P22: saved steps come in order, none is left out, and each names two machines | 14,616 | 0 |
+| P11: no recovery goes behind a saved step | 815 | 0. One run recomputed a step, after three disks were wiped in 9 s |
+| P23: a late watcher is told the same past | 329 | 0 |
+| P94 to P96: exports of recordings are the reference's bytes | 1,152, with 91 million rows | 0 |
+| P15, P17, P28, P29: an archive is made, and `verify` comes to pass | 283 | 0 shown. In 16 runs an export or the archive found no copy of some rows. In the eight that were traced, two machines had been lost within about 10 s. In 15 `verify` then passed; the last was ended while it was recomputing |
+| P19, P27, P98: drains and stops succeed, and SIGTERM ends a node in time | 233, 309 and 297 | 0. One signal came before its node had started |
+| P35, P37: no run stalls or fails, and no node ends by itself | 287 | 2 stalled: the third find. Two rightly ended for lack of memory |
+| P98, P101, P102: a coordinator with notice and a spare repeats no step | 40, and 70 after the mends | 7, and then 0 |
+| P103: a killed coordinator is replayed, after the mends | 13 | 0. Two rolled back, since a save might have been complete |
+| A reader that pauses for up to 45 s keeps its step | 6 | 0 |
+
+The campaign's nine clients and 23 checks also held under 163 overlapping faults, with full disks and power losses, and compared 7,027 digests. Nearly all of those faults ended in a rollback.
+Not checked: nearly full and hung disks, racks, a coordinator's slow link, frames of several parts, more than a dozen nodes, and any speed.
+
+| Find | Class | Now |
+| --- | --- | --- |
+| A spare that became the coordinator took a healthy node for lost, since it counted the members. That cost a replay or a rollback, after a notice and after a kill | Broken promise, new | [Mended](adoption.md) |
+| An heir that was the coordinator took over while it stored a manifest. A healthy node "could not be reached", and the run rolled back. Seen twice | Broken promise, new | Mended, and not seen since |
+| A run with `--nodes` that is resumed before its first save waits for a lost node, beside idle spares | Stall, new | [Listed](../docs/known-issues.md#stalls-and-failures) |
+| A save, and with it the run, stood still for 10 s while an heir restored from it | Seen once, on the first build | Not explained |
+| A watcher often hears nothing for 5 s after a coordinator passes its role on | Delay, against no promise | As it was |
+
 ## Tests that were replaced
 
 Each was read by someone who had not changed it.
